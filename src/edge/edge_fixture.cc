@@ -9,7 +9,7 @@ StandInShield::StandInShield(timeline::StreamClock begins_at) : clock(begins_at)
   timeline::Master master;
   for (timeline::TrackId track = 0; track < kTracks; ++track) {
     const std::uint64_t bandwidth = 1'000'000UL << track;
-    master.variants.push_back({track, bandwidth, fmt::format("BANDWIDTH={}", bandwidth)});
+    master.variants.push_back({track, bandwidth});
   }
   commit({timeline::SetMaster{master}});
 }

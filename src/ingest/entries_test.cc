@@ -120,7 +120,7 @@ TEST_F(Entries, AnotherCodecBeginsANewEvent) {
   EXPECT_TRUE(broadcast({run(2)}, 0, 2));
   ASSERT_EQ(events().size(), 2);
   EXPECT_EQ(rig.listed(*events().front(), 0), "v1-0 v1-1 v1-2");
-  EXPECT_THAT(events().front()->master->variants[0].attributes, HasSubstr("avc1"));
+  EXPECT_THAT(events().front()->master->variants[0].codecs.at(0), HasSubstr("avc1"));
   EXPECT_EQ(rig.listed(0), "v2-0 v2-1");
   EXPECT_THAT(rig.master_playlist(), HasSubstr("hvc1"));
 }

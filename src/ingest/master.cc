@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "hls/attributes.h"
+#include "ingest/attributes.h"
 #include "ingest/limits.h"
 #include "timeline/earlier_variants.h"
 
@@ -95,15 +96,17 @@ Available available_part(ChannelDraft& channel, const MasterPlaylist& playlist) 
   for (const ListedRendition& alternative : playlist.alternatives) empty_groups.insert(alternative.group);
   for (const ListedRendition& alternative : playlist.alternatives) {
     if (const auto id = id_of(alternative); id || alternative.path.empty()) {
-      part.master.alternatives.push_back({id, alternative.attributes});
+      part.master.alternatives.push_back(with_attributes(timeline::Alternative{id}, alternative.attributes));
       empty_groups.erase(alternative.group);
     }
   }
   for (const ListedRendition& variant : playlist.variants) {
     if (const auto id = id_of(variant)) {
-      part.master.variants.push_back({*id, variant.bandwidth,
-                                      without_groups(variant.attributes, empty_groups), variant.family,
-                                      variant.ladder});
+      part.master.variants.push_back(with_attributes(timeline::Variant{.track = *id,
+                                                                       .bandwidth = variant.bandwidth,
+                                                                       .family = variant.family,
+                                                                       .ladder = variant.ladder},
+                                                     without_groups(variant.attributes, empty_groups)));
     }
   }
   part.complete = part.master.alternatives.size() == playlist.alternatives.size() &&
@@ -148,7 +151,7 @@ timeline::Master sole_variant(const timeline::Track& track) {
     peak = std::max(peak, 8.0 * slot.object.size / std::max(0.1, to_seconds(slot.duration)));
   }
   const auto bandwidth = static_cast<std::uint64_t>(peak);
-  return {.variants = {{0, bandwidth, fmt::format("BANDWIDTH={}", bandwidth)}}};
+  return {.variants = {{0, bandwidth}}};
 }
 
 }  // namespace

@@ -22,7 +22,7 @@ std::vector<TrackId> offered_media(const Event& event) {
   std::vector<TrackId> ids;
   for (const Variant& variant : event.master->variants) ids.push_back(variant.track);
   for (const Alternative& alternative : event.master->alternatives) {
-    if (alternative.track && alternative.attributes.find("TYPE=SUBTITLES") == std::string::npos)
+    if (alternative.track && alternative.type != timeline::GroupType::kSubtitles)
       ids.push_back(*alternative.track);
   }
   return ids;

@@ -1,8 +1,6 @@
 #include <fmt/core.h>
 
-#include <algorithm>
-#include <array>
-
+#include "manifest/attributes.h"
 #include "manifest/playlist.h"
 #include "timeline/earlier_variants.h"
 
@@ -12,37 +10,19 @@ namespace {
 using timeline::Alternative;
 using timeline::Variant;
 
-// Each pathway after the first has rendition groups of its own, named with a prefix.
-std::string in_groups_of(std::size_t pathway, std::string_view attributes) {
-  constexpr std::array<std::string_view, 5> kGroupAttributes = {
-      "GROUP-ID=", "AUDIO=", "VIDEO=", "SUBTITLES=", "CLOSED-CAPTIONS="};
-  std::string renamed;
-  std::size_t name_start = 0;
-  bool quoted = false;
-  for (std::size_t at = 0; at < attributes.size(); ++at) {
-    renamed += attributes[at];
-    if (attributes[at] == ',' && !quoted) name_start = at + 1;
-    if (attributes[at] != '"') continue;
-    quoted = !quoted;
-    const std::string_view name = attributes.substr(name_start, at - name_start);
-    if (pathway > 0 && std::ranges::find(kGroupAttributes, name) != kGroupAttributes.end()) {
-      renamed += fmt::format("p{}-", pathway);
-    }
-  }
-  return renamed;
-}
-
 std::string pathway_lines(const Master& master, const Offer& offer, std::size_t index) {
   const Pathway& pathway = offer.pathways[index];
   const auto uri = [&](TrackId track) { return fmt::format("{}{}{}", pathway.before, track, pathway.after); };
+  // Each pathway after the first has rendition groups of its own.
+  const std::string group_prefix = index == 0 ? "" : fmt::format("p{}-", index);
   std::string text;
   for (const Alternative& alternative : master.alternatives) {
-    text += "#EXT-X-MEDIA:" + in_groups_of(index, alternative.attributes);
+    text += "#EXT-X-MEDIA:" + attributes_of(alternative, group_prefix);
     text += alternative.track ? fmt::format(",URI=\"{}\"\n", uri(*alternative.track)) : "\n";
   }
   for (const Variant& variant : master.variants) {
     if (&master.within(variant, offer.max_bandwidth) != &variant) continue;
-    text += "#EXT-X-STREAM-INF:" + in_groups_of(index, variant.attributes);
+    text += "#EXT-X-STREAM-INF:" + attributes_of(variant, group_prefix);
     if (!pathway.id.empty()) text += fmt::format(",PATHWAY-ID=\"{}\"", pathway.id);
     text += fmt::format("\n{}\n", uri(variant.track));
   }

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/text.h"
+#include "manifest/attributes.h"
 #include "manifest/playlist.h"
 #include "timeline/date_ranges.h"
 #include "timeline/gaps.h"
@@ -103,7 +104,7 @@ Number with_unlisted_gaps(const Event& event, const View& view, Number first, Nu
 std::string key_lines(const std::vector<Key>& keys, TrackId source) {
   std::string lines;
   for (const Key& key : keys) {
-    lines += "#EXT-X-KEY:" + key.attributes;
+    lines += "#EXT-X-KEY:" + attributes_of(key);
     if (key.stored) lines += fmt::format(",URI=\"{}\"", ObjectName::of(source, {}, *key.stored).text());
     lines += '\n';
   }

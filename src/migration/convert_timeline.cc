@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "ingest/attributes.h"
 #include "migration/convert.h"
 
 namespace tidewave::migration {
@@ -11,7 +12,7 @@ std::vector<timeline::Key> keys_of(const std::vector<v2::Key>& old) {
   std::vector<timeline::Key> keys;
   keys.reserve(old.size());
   for (const v2::Key& key : old) {
-    keys.push_back({.attributes = key.attributes});
+    keys.push_back(ingest::with_attributes(timeline::Key{}, key.attributes));
     if (key.stored) keys.back().stored = convert(*key.stored);
   }
   return keys;
@@ -25,17 +26,16 @@ std::shared_ptr<const timeline::Decoding> decoding_of(const std::shared_ptr<cons
 }
 
 timeline::Variant variant_of(const v2::Variant& old) {
-  return {.track = old.track,
-          .bandwidth = old.bandwidth,
-          .attributes = old.attributes,
-          .family = old.family,
-          .ladder = old.ladder};
+  const timeline::Variant variant{
+      .track = old.track, .bandwidth = old.bandwidth, .family = old.family, .ladder = old.ladder};
+  return ingest::with_attributes(variant, old.attributes);
 }
 
 timeline::Master master_of(const v2::Master& old) {
   timeline::Master master{.lines = old.lines};
   for (const v2::Alternative& each : old.alternatives)
-    master.alternatives.push_back({.track = each.track, .attributes = each.attributes});
+    master.alternatives.push_back(
+        ingest::with_attributes(timeline::Alternative{each.track}, each.attributes));
   std::ranges::transform(old.variants, std::back_inserter(master.variants), variant_of);
   return master;
 }

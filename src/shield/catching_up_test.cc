@@ -26,7 +26,8 @@ class CatchingUp : public testing::Test {
   }
 
   void pad_timeline(std::size_t bytes) {
-    const timeline::Master master{.variants = {{0, 1, std::string(bytes, 'x')}}};
+    const timeline::Master master{
+        .variants = {{.bandwidth = 1, .other_attributes = std::string(bytes, 'x')}}};
     tree.broadcast.commit({{std::string(Broadcast::kChannel), timeline::SetMaster{master}}});
     tree.broadcast.commit({});
   }
@@ -64,7 +65,8 @@ TEST(AnEdgeOnANarrowLink, CatchesUpWithABusyTimeline) {
   Tree::EdgeNode& edge = tree.edges[0];
   tree.broadcast.publish();
   const auto commit = [&] {
-    const timeline::Master master{.variants = {{0, 1, std::string(64'000, 'x')}}};
+    const timeline::Master master{
+        .variants = {{.bandwidth = 1, .other_attributes = std::string(64'000, 'x')}}};
     tree.broadcast.commit({{std::string(Broadcast::kChannel), timeline::SetMaster{master}}});
     tree.world.run_for(400ms);
   };
@@ -97,7 +99,7 @@ class KeyedTimeline : public testing::Test {
   KeyedTimeline() {
     for (timeline::Number number = 0; number < kSegments; ++number) {
       timeline::AddSegment segment{0, number, {Digest::of(std::to_string(number)), 2'000'000}, 2s};
-      if (number / 100 != 5) segment.decoding.keys = {{fmt::format("URI={:A>1000}", number / 100)}};
+      if (number / 100 != 5) segment.decoding.keys = {{.uri = fmt::format("URI={:A>1000}", number / 100)}};
       broadcast.commit({{std::string(Broadcast::kChannel), segment}}, 2s);
     }
   }

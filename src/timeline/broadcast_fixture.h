@@ -32,7 +32,7 @@ class Broadcast {
     Master master;
     for (TrackId id = 0; id < 3; ++id) {
       master.variants.push_back(
-          {id, (id + 1) * 1'000'000UL, fmt::format("BANDWIDTH={}000000,AUDIO=\"a\"", id + 1)});
+          {.track = id, .bandwidth = (id + 1) * 1'000'000UL, .groups = {{GroupType::kAudio, "a"}}});
     }
     commit({SetMaster{master}});
   }

@@ -1,6 +1,7 @@
 // What playlists say around a restart, a stand-in and a change of master.
 #include <gmock/gmock.h>
 
+#include "manifest/attributes.h"
 #include "support/known_issue.h"
 #include "timeline/broadcast_fixture.h"
 #include "timeline/earlier_variants.h"
@@ -154,13 +155,13 @@ TEST_F(OtherInit, IsNotCarriedOnByAGap) {
 
 class NewMaster : public testing::Test {
  protected:
-  void set(std::uint64_t bandwidth, std::string_view codecs) {
-    const std::string attributes = fmt::format("BANDWIDTH={},CODECS=\"{}\",NAME=\"a\"", bandwidth, codecs);
-    match.commit({SetMaster{{.variants = {{0, bandwidth, attributes}}}}});
+  void set(std::uint64_t bandwidth, const char* video, const char* audio) {
+    const Variant variant{.bandwidth = bandwidth, .codecs = {video, audio}, .other_attributes = "NAME=\"a\""};
+    match.commit({SetMaster{{.variants = {variant}}}});
     match.publish_round();
   }
   std::string offered(bool rewind) const {
-    return offered_master(match.event(), rewind)->variants.at(0).attributes;
+    return manifest::attributes_of(offered_master(match.event(), rewind)->variants.at(0));
   }
 
   Broadcast match{{.live_window = 6s, .rewind_window = 20s, .retention = 0s, .format = kNewestFormat}};
@@ -169,9 +170,9 @@ class NewMaster : public testing::Test {
 TEST_F(NewMaster, CoversTheOldSegmentsForAsLongAsTheyAreListed) {
   constexpr std::string_view kBoth = R"(BANDWIDTH=4000000,CODECS="avc1.640028,mp4a.40.5",NAME="a")";
   constexpr std::string_view kNew = R"(BANDWIDTH=900000,CODECS="avc1.42c01e,mp4a.40.5",NAME="a")";
-  set(4'000'000, "avc1.640028,mp4a.40.2");
-  set(2'000'000, "avc1.4d401f,mp4a.40.2");
-  set(900'000, "avc1.42c01e,mp4a.40.5");
+  set(4'000'000, "avc1.640028", "mp4a.40.2");
+  set(2'000'000, "avc1.4d401f", "mp4a.40.2");
+  set(900'000, "avc1.42c01e", "mp4a.40.5");
   EXPECT_EQ(offered(false), kBoth);
   for (int count = 0; count < 2; ++count) match.publish_round();
   EXPECT_EQ(offered(false), kNew);

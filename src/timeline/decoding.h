@@ -13,14 +13,23 @@
 
 namespace tidewave::timeline {
 
-// One EXT-X-KEY line.
+// How one key system decrypts a segment. Empty: it is not stated.
 struct Key {
-  std::string attributes;        // With an explicit IV where the method has one. Has URI only if no `stored`.
   std::optional<Object> stored;  // The key itself, if the packager uploaded it.
+  std::string
+      method;       // As HLS names it: AES-128, SAMPLE-AES (cbcs in fMP4), SAMPLE-AES-CTR (cenc) and so on.
+  std::string uri;  // Where players get it, if it is not stored.
+  std::string format;  // The key system.
+  std::string id;      // Raw bytes, as is the IV.
+  std::string iv;  // Never left to the segment's number, as viewers see other numbers than the packager's.
+  std::string other_attributes;  // Of the packager's EXT-X-KEY, to be passed on.
+
+  bool encrypts_whole_segments() const { return method.starts_with("AES-"); }
 
   bool operator==(const Key&) const = default;
 
-  TIDEWAVE_TAGS(Key, (1, attributes), (2, stored));
+  TIDEWAVE_TAGS(Key, (2, stored), (3, method), (4, uri), (5, format), (6, id), (7, iv),
+                (8, other_attributes));
 };
 
 // What a player needs beside a segment's bytes.

@@ -1,26 +1,12 @@
 #include "timeline/earlier_variants.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <set>
 
 #include "base/text.h"
-#include "hls/attributes.h"
 
 namespace tidewave::timeline {
 namespace {
-
-hls::Attributes attributes_of(const Variant& variant) {
-  return hls::Attributes::parse(variant.attributes).value_or(hls::Attributes());
-}
-
-std::vector<std::string_view> codecs_of(const hls::Attributes& variant) {
-  std::vector<std::string_view> codecs;
-  for (std::string_view list = variant.find("CODECS").value_or(""); !list.empty();)
-    codecs.push_back(trim(take_until(list, ',')));
-  return codecs;
-}
 
 // Such as avc1 for avc1.64001f. Where a stream keeps its parameter sets makes no other codec of it.
 std::string_view kind_of(std::string_view codec) {
@@ -28,39 +14,41 @@ std::string_view kind_of(std::string_view codec) {
   return kind == "avc3" ? "avc1" : kind == "hev1" ? "hvc1" : kind;
 }
 
-// Orders numbers, and so the profiles and levels of one codec.
+// Orders the profiles and levels of one codec.
 std::string_view higher(std::string_view one, std::string_view other) {
   return std::pair(one.size(), one) < std::pair(other.size(), other) ? other : one;
 }
 
 bool has_codec_beside(const Variant& variant, const Variant& other) {
-  const std::vector<std::string_view> theirs = codecs_of(attributes_of(other));
-  return std::ranges::any_of(codecs_of(attributes_of(variant)), [&](std::string_view codec) {
-    return std::ranges::count(theirs, kind_of(codec), kind_of) == 0;
+  return std::ranges::any_of(variant.codecs, [&](std::string_view codec) {
+    return std::ranges::count(other.codecs, kind_of(codec), kind_of) == 0;
   });
 }
 
-// What a player takes the track for, in the words of EXT-X-MEDIA's TYPE. Empty if the master does not tell.
-std::set<std::string> types_of(const Master& master, TrackId track) {
-  std::set<std::string> types;
+// What a player takes the track for. Empty if the master does not tell.
+std::set<GroupType> types_of(const Master& master, TrackId track) {
+  std::set<GroupType> types;
   for (const Alternative& alternative : master.alternatives) {
-    if (alternative.track != track) continue;
-    if (const auto attributes = hls::Attributes::parse(alternative.attributes))
-      types.emplace(attributes->find("TYPE").value_or(""));
+    if (alternative.track == track) types.insert(alternative.type);
   }
   for (const Variant& variant : master.variants) {
     if (variant.track != track || variant.ladder.empty() || variant.ladder.starts_with("unknown")) continue;
     // A ladder's name begins with its video codecs.
-    const bool is_sound = variant.ladder.starts_with('/') && !attributes_of(variant).find("RESOLUTION");
-    types.emplace(is_sound ? "AUDIO" : "VIDEO");
+    const bool is_audio = variant.ladder.starts_with('/') && variant.width == 0;
+    types.insert(is_audio ? GroupType::kAudio : GroupType::kVideo);
   }
   return types;
 }
 
 bool changes_type(const Master& before, const Master& after, TrackId track) {
-  const std::set<std::string> old = types_of(before, track);
-  const std::set<std::string> now = types_of(after, track);
+  const std::set<GroupType> old = types_of(before, track);
+  const std::set<GroupType> now = types_of(after, track);
   return !old.empty() && !now.empty() && std::ranges::find_first_of(now, old) == now.end();
+}
+
+std::string_view audio_group(const Variant& variant) {
+  const auto group = variant.groups.find(GroupType::kAudio);
+  return group == variant.groups.end() ? std::string_view() : group->second;
 }
 
 void keep(Event& event, std::vector<EarlierVariant> all) {
@@ -71,28 +59,17 @@ void keep(Event& event, std::vector<EarlierVariant> all) {
 }  // namespace
 
 Variant covering(const Variant& variant, const Variant& other) {
-  const hls::Attributes own = attributes_of(variant);
-  const hls::Attributes theirs = attributes_of(other);
-  std::vector<std::string> texts;
-  for (const auto& [name, value, text] : own.all) {
-    std::string& written = texts.emplace_back(text);
-    if (name == "BANDWIDTH")
-      written = fmt::format("{}={}", name, higher(value, theirs.find(name).value_or("")));
-    if (name != "CODECS") continue;
-    std::vector<std::string_view> codecs = codecs_of(own);
-    for (const std::string_view earlier : codecs_of(theirs)) {
-      const auto same = std::ranges::find(codecs, kind_of(earlier), kind_of);
-      if (same != codecs.end()) *same = higher(*same, earlier);
-    }
-    if (codecs != codecs_of(own)) written = fmt::format("{}=\"{}\"", name, fmt::join(codecs, ","));
-  }
   Variant both = variant;
-  if (!texts.empty()) both.attributes = fmt::format("{}", fmt::join(texts, ","));
+  if (other.peak_bandwidth() > both.peak_bandwidth()) both.earlier_bandwidth = other.peak_bandwidth();
+  for (const std::string& earlier : other.codecs) {
+    const auto same = std::ranges::find(both.codecs, kind_of(earlier), kind_of);
+    if (same != both.codecs.end()) *same = higher(*same, earlier);
+  }
   return both;
 }
 
 bool is_same_variant(const Variant& one, const Variant& other) {
-  return one.track == other.track && attributes_of(one).find("AUDIO") == attributes_of(other).find("AUDIO");
+  return one.track == other.track && audio_group(one) == audio_group(other);
 }
 
 void note_earlier_variants(Event& event, const Master& next) {

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/text.h"
+#include "manifest/attributes.h"
 #include "timeline/broadcast_fixture.h"
 
 namespace tidewave::timeline {
@@ -21,12 +22,13 @@ bool one_in(int count) {
 }
 
 std::vector<Key> random_keys() {
-  const Key widevine{R"(METHOD=SAMPLE-AES,URI="data:w",KEYFORMAT="widevine")"};
-  const Key fairplay{R"(METHOD=SAMPLE-AES,URI="skd:f",KEYFORMAT="fairplay")"};
+  const Key widevine{.method = "SAMPLE-AES", .uri = "data:w", .format = "widevine"};
+  const Key fairplay{.method = "SAMPLE-AES", .uri = "skd:f", .format = "fairplay"};
   using Keys = std::vector<Key>;
-  return one_of(Keys{}, Keys{}, Keys{{"METHOD=AES-128,IV=0x01", object_of("k", Format::kKey)}},
-                Keys{{"METHOD=AES-128,IV=0x02", object_of("l", Format::kKey)}}, Keys{widevine},
-                Keys{fairplay, widevine});
+  return one_of(Keys{}, Keys{},
+                Keys{{.stored = object_of("k", Format::kKey), .method = "AES-128", .iv = "\1"}},
+                Keys{{.stored = object_of("l", Format::kKey), .method = "AES-128", .iv = "\2"}},
+                Keys{widevine}, Keys{fairplay, widevine});
 }
 
 class RandomBroadcast : public Broadcast {
@@ -159,7 +161,7 @@ std::map<std::string, std::string> keys_of(const std::vector<Key>& keys, TrackId
   Item item;
   for (const Key& key : keys) {
     read_key(
-        key.attributes +
+        manifest::attributes_of(key) +
             (key.stored ? fmt::format(",URI=\"{}\"", ObjectName::of(source, {}, *key.stored).text()) : ""),
         item);
   }

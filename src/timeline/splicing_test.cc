@@ -101,9 +101,10 @@ TEST_F(Splicing, NeverLowersToAVariantThatIsCutAtOtherTimes) {
 }
 
 TEST_F(Splicing, LowersAcrossAudioGroupsButNotAcrossCodecs) {
-  commit({SetMaster{{.variants = {{0, 1'000'000, "", "hvc1/low", "hvc1"},
-                                  {1, 2'000'000, "", "avc1/low", "avc1"},
-                                  {2, 3'000'000, "", "avc1/high", "avc1"}}}},
+  commit({SetMaster{
+              {.variants = {{.track = 0, .bandwidth = 1'000'000, .family = "hvc1/low", .ladder = "hvc1"},
+                            {.track = 1, .bandwidth = 2'000'000, .family = "avc1/low", .ladder = "avc1"},
+                            {.track = 2, .bandwidth = 3'000'000, .family = "avc1/high", .ladder = "avc1"}}}},
           SetCeiling{"north", 1}});
   publish({});
   EXPECT_EQ(sources(), "21");

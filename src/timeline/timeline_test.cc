@@ -182,8 +182,7 @@ TEST(MediaPlaylist, LowersOnlyNewEntriesOfOneSite) {
 
 TEST(MediaPlaylist, RepeatsInitKeyAndOpenDateRangeAfterSliding) {
   Broadcast match;
-  const Decoding decoding{
-      object_of("init", Format::kInit), {}, {{"METHOD=AES-128", object_of("k", Format::kKey)}}};
+  const Decoding decoding{object_of("init", Format::kInit), {}, {{object_of("k", Format::kKey), "AES-128"}}};
   for (int round = 1; round <= 40; ++round) {
     AddSegment segment = match.next_segment(0);
     segment.decoding = decoding;

@@ -21,7 +21,7 @@ State live_match() {
   for (Number number = 0; number < 3; ++number) {
     state = with(state, {{"m", AddSegment{0, number, {}, 2s}}, {"m", AddSegment{1, number, {}, 2s}}});
   }
-  return with(state, {{"m", SetMaster{{.variants = {{0, 1, "BANDWIDTH=1"}, {1, 2, "BANDWIDTH=2"}}}}}});
+  return with(state, {{"m", SetMaster{{.variants = {{0, 1}, {1, 2}}}}}});
 }
 
 void use(const State& state) {

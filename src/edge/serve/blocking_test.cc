@@ -10,7 +10,7 @@ TEST_F(Blocking, EndsBeforeTheServerGivesUpHoweverLongTheTargetDuration) {
   shield.commit({timeline::EndEvent{}});
   shield.commit({timeline::OpenEvent{{.target_duration = 60}}, timeline::AddTrack{0, 0},
                  timeline::AddSegment{0, 0, {Digest::of("long"), 4}, 60s},
-                 timeline::SetMaster{{.variants = {{0, 1000, "BANDWIDTH=1000"}}}}});
+                 timeline::SetMaster{{.variants = {{0, 1000}}}}});
   world.run_for(1s);
   const auto answer = ask(join() + "?_HLS_msn=1");
   EXPECT_FALSE(world.run_until([&] { return answer->response.has_value(); }, 90s));

@@ -220,7 +220,7 @@ TEST_F(Serving, AnEventHasNoMediaPlaylistUntilItsMasterHasSettledTheCeiling) {
   const std::string playlist =
       beside(old.substr(0, old.rfind('/')), fmt::format("{}/0.m3u8", shield.newest_event()));
   EXPECT_EQ(get(playlist).status, 404);
-  shield.commit({timeline::SetMaster{{.variants = {{0, 1, "BANDWIDTH=1"}}}}});
+  shield.commit({timeline::SetMaster{{.variants = {{0, 1}}}}});
   world.run_for(2s);
   EXPECT_EQ(get(playlist).status, 200);
 }

@@ -30,7 +30,7 @@ class Starting : public EdgeFixture {
   // The highest variant becomes the lowest one's sound.
   void separate_the_sound() {
     shield.commit(
-        {timeline::SetMaster{{.alternatives = {{2, "TYPE=AUDIO"}}, .variants = {{0, 1, "BANDWIDTH=1"}}}}});
+        {timeline::SetMaster{{.alternatives = {{2, timeline::GroupType::kAudio}}, .variants = {{0, 1}}}}});
     world.run_for(1s);
   }
   bool is_answered_soon(const std::shared_ptr<Answer>& answer) {

@@ -24,9 +24,8 @@ bool is_stalled(const timeline::Event& event, timeline::StreamClock clock) {
   if (!event.master) return std::ranges::none_of(event.tracks, goes_on);
   const timeline::Master& master = *event.master;
   const auto rank = [&](const timeline::Variant& variant) {
-    return std::pair(
-        variant.attributes.find("RESOLUTION=") != std::string::npos,
-        std::ranges::count(master.alternatives, variant.track, &timeline::Alternative::track) == 0);
+    return std::pair(variant.width != 0, std::ranges::count(master.alternatives, variant.track,
+                                                            &timeline::Alternative::track) == 0);
   };
   // A master may offer its sound as a variant too, so only those count that most surely have pictures.
   std::pair<bool, bool> best;
