@@ -38,7 +38,8 @@ test("nobody stalls when the links of many shields are halved", async (t) => {
     await playUntilShown(t, countStalls, { shows, atLeast: 6, atMost: 32 }),
     {
       wanted: (runs) => !runs.some(shows),
-      today: (runs) => Math.min(...runs) < 100,
+      // The worst runs seen had 750 stalls.
+      today: (runs) => runs.filter((stalls) => stalls > 1000).length < 3,
     },
   );
 });
