@@ -27,14 +27,14 @@ std::optional<std::vector<std::string>> read_overflow(TableReader& table, const 
   return names;
 }
 
-bool is_loopback(std::string_view host) {
+bool is_loopback_host(std::string_view host) {
   return host.starts_with("127.") || host == "::1" || host == "localhost";
 }
 
 bool is_on_one_machine(const Cluster& cluster) {
   NodeList nodes = cluster.all();
   std::erase_if(nodes, [](const NodeConfig* node) { return !faces_viewers(node->role); });
-  return std::ranges::all_of(nodes, is_loopback, &NodeConfig::host) ||
+  return std::ranges::all_of(nodes, is_loopback_host, &NodeConfig::host) ||
          std::ranges::all_of(nodes, [&](const NodeConfig* node) { return node->host == nodes[0]->host; });
 }
 

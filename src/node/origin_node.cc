@@ -50,7 +50,7 @@ void limit_arriving_uploads(const Setup& setup) {
                                         Allotment::read().memory_for_connections()));
 }
 
-net::TlsServerOptions tls_options(const Setup& setup) {
+net::TlsServerOptions ingest_tls_options(const Setup& setup) {
   const auto https = setup.settings<config::HttpsSettings>();
   // The gateway relies on the order of a connection's requests, which HTTP/2 does not keep. ffmpeg closes
   // without reading, and a TLS 1.3 ticket that it has left unread makes its kernel drop the rest of the
@@ -86,7 +86,7 @@ class OriginService final : public Service, public Node {
   }
 
   Result<> reload(const Setup& setup) override {
-    const Result<> certificate = tls_ ? tls_->reload(tls_options(setup)) : Result<>();
+    const Result<> certificate = tls_ ? tls_->reload(ingest_tls_options(setup)) : Result<>();
     return certificate.and_then([&] { return read_settings(setup); })
         .and_then([&](const origin::Settings& settings) {
           return origin_->reconfigure(setup.cluster.fleet(), settings);
@@ -158,7 +158,7 @@ class OriginService final : public Service, public Node {
 
   Result<> serve_packagers_over_tls(const Setup& setup) {
     if (setup.self.tls_port == 0) return {};
-    auto tls = net::TlsServer::load(tls_options(setup));
+    auto tls = net::TlsServer::load(ingest_tls_options(setup));
     if (!tls) return fail(tls.error());
     tls_ = std::move(*tls);
     return serve_packagers(setup.listen_address(setup.self.tls_port), tls_).map([this] {

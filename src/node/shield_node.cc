@@ -9,7 +9,7 @@
 namespace tidewave::node {
 namespace {
 
-Result<shield::Settings> read_settings(const Setup& setup) {
+Result<shield::Settings> read_shield_settings(const Setup& setup) {
   return cache_memory_of(setup.cluster, setup.self, Allotment::read().memory).map([&](ByteSize size) {
     auto settings = setup.settings<shield::Settings>();
     settings.cache_memory = size;
@@ -28,7 +28,7 @@ class ShieldService final : public Service {
   http::Handler& handler() { return ticket_keys_; }
 
   Result<> reload(const Setup& setup) override {
-    return read_settings(setup).map(
+    return read_shield_settings(setup).map(
         [&](const shield::Settings& settings) { shield_.reconfigure(setup.cluster.fleet(), settings); });
   }
 
@@ -42,7 +42,7 @@ class ShieldService final : public Service {
 }  // namespace
 
 Started start_shield(Host& host, const Setup& setup) {
-  const auto settings = read_settings(setup);
+  const auto settings = read_shield_settings(setup);
   if (!settings) return fail(settings.error());
   auto service = std::make_unique<ShieldService>(host, setup, *settings);
   if (const Result<> serving = host.serve_peers(service->handler()); !serving) return fail(serving.error());

@@ -31,7 +31,7 @@ edges = 1
       .and_then([&] { return init_from_hosts(folder.path() / "fleet", file); });
 }
 
-std::string error_of(std::string_view more) {
+std::string error_with(std::string_view more) {
   const auto cluster = fleet_with(more).and_then([](const config::Cluster& made) {
     return keepalived_configuration(made, {"edge-0", "eth0"});
   });
@@ -59,7 +59,7 @@ TEST(PublicNames, AMistakeNamesItsCure) {
       {"[sites.site-0]\noverflow = \"paris\"", R"(no edge has site = "paris")"},
       {"[sites.site-0]\nnetworks = \"10.0.0.0/33\"", "`networks`"},
       {"[sites.site-0]\nnetworks = [\"10.0.0.0/8\", \"10.0.0.0/8\"]", "is listed twice"}};
-  for (const auto& [more, expected] : mistakes) EXPECT_THAT(error_of(more), HasSubstr(expected)) << more;
+  for (const auto& [more, expected] : mistakes) EXPECT_THAT(error_with(more), HasSubstr(expected)) << more;
 }
 
 TEST(Keepalived, AMachineHoldsItsOwnAddressAndStandsInForTheTwoBeforeIt) {

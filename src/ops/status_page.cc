@@ -21,11 +21,11 @@ struct File {
   std::string_view asset;
   std::string_view type;
 };
-constexpr File kFiles[] = {{"/", "ops/status.html", "text/html"},
-                           {"/status.css", "ops/status.css", "text/css"},
-                           {"/status.js", "ops/status.js", "text/javascript"},
-                           {"/plot.js", "ops/plot.js", "text/javascript"},
-                           {"/dom.js", "ops/dom.js", "text/javascript"}};
+constexpr File kPageFiles[] = {{"/", "ops/status.html", "text/html"},
+                               {"/status.css", "ops/status.css", "text/css"},
+                               {"/status.js", "ops/status.js", "text/javascript"},
+                               {"/plot.js", "ops/plot.js", "text/javascript"},
+                               {"/dom.js", "ops/dom.js", "text/javascript"}};
 
 http::Response document(std::string_view type, Bytes body) {
   return {.headers = Bytes(fmt::format("Content-Type: {}; charset=utf-8\r\nCache-Control: no-store\r\n"
@@ -81,7 +81,7 @@ class Page final : public StatusPage, public http::Handler {
   std::uint16_t port() const override { return server_->port(); }
 
   void handle(const http::Request& request, http::Responder responder) override {
-    for (const File& file : kFiles) {
+    for (const File& file : kPageFiles) {
       if (request.path() == file.path)
         return responder.send(document(file.type, Bytes(nullptr, asset(file.asset))));
     }

@@ -14,7 +14,7 @@ using config::Role;
 using testing::HasSubstr;
 using testing::Not;
 
-constexpr std::string_view kHosts = R"(
+constexpr std::string_view kEarlierHosts = R"(
 [[hosts]]
 names = "core{1..3}"
 origins = 1
@@ -38,13 +38,13 @@ class Upgrade : public ClusterFixture {
 };
 
 TEST_F(Upgrade, AFleetsFirstRouterHasTheSettingsOfTheHostsFile) {
-  const auto cluster = with_router(must(from_hosts(kHosts)));
+  const auto cluster = with_router(must(from_hosts(kEarlierHosts)));
   EXPECT_EQ(listen_address(cluster), "::");
   EXPECT_TRUE(cluster.settings.at(Role::kRouter).contains("trusted_proxies"));
 }
 
 TEST_F(Upgrade, WithNoRouterTableTheFirstRouterListensAsTheEdgesDo) {
-  auto cluster = must(from_hosts(kHosts));
+  auto cluster = must(from_hosts(kEarlierHosts));
   cluster.settings[Role::kRouter].clear();
   ASSERT_TRUE(save(cluster));
   cluster = with_router(must(config::load(cluster.file)));

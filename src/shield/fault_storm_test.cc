@@ -11,24 +11,25 @@
 namespace tidewave::cache {
 namespace {
 
-constexpr std::array<std::size_t, 9> kSizes{1'000,  4'000,  12'000, 2'000,  8'000,
-                                            25'000, 12'000, 48'000, 150'000};
-constexpr Duration kRound = 2s;
+constexpr std::array<std::size_t, 9> kTrackSizes{1'000,  4'000,  12'000, 2'000,  8'000,
+                                                 25'000, 12'000, 48'000, 150'000};
+constexpr Duration kSegmentLength = 2s;
 constexpr Duration kStep = 20ms;
 constexpr Duration kLength = 40s;
 
 class Storm {
  public:
   explicit Storm(std::uint64_t seed)
-      : tree_(seed, 2 + static_cast<int>(seed % 4), std::array{2, 3, 4, 6, 8}.at(seed / 4 % 5), kSizes.size(),
-              true) {
+      : tree_(seed, 2 + static_cast<int>(seed % 4), std::array{2, 3, 4, 6, 8}.at(seed / 4 % 5),
+              kTrackSizes.size(), true) {
     for (Parent& origin : tree_.origins) origins_.push_back(&origin.host);
     for (Tree::ShieldNode& shield : tree_.shields) shields_.push_back(&shield.host);
     for (Tree::EdgeNode& edge : tree_.edges) edges_.push_back(&edge.host);
     // Three channels, each with its own beat.
-    for (std::size_t track = 0; track < kSizes.size(); ++track)
-      phases_.push_back(track % 3 == 0 ? Duration(kStep * world_.below(kRound / kStep)) : phases_.back());
-    play(2 * kRound);
+    for (std::size_t track = 0; track < kTrackSizes.size(); ++track)
+      phases_.push_back(track % 3 == 0 ? Duration(kStep * world_.below(kSegmentLength / kStep))
+                                       : phases_.back());
+    play(2 * kSegmentLength);
     next_fault(shields_);
     const std::size_t lanes = world_.chance(0.25) ? edges_.size() - 1 : (edges_.size() + 2) / 3;
     for (std::size_t lane = 0; lane < lanes; ++lane) next_fault(edges_);
@@ -181,7 +182,7 @@ class Storm {
 
   std::string describe(Duration since) const {
     std::string text = fmt::format("at {} ms, beside", world_.elapsed() / 1ms);
-    for (const Fault* fault : faults_since(since - kRound)) {
+    for (const Fault* fault : faults_since(since - kSegmentLength)) {
       text += fmt::format(" {} {} {}-{};", fault->kind, fault->victim->name(), fault->began / 1ms,
                           std::min(fault->ended, world_.elapsed()) / 1ms);
     }
@@ -202,9 +203,9 @@ class Storm {
 
   void play(Duration span) {
     for (Duration at{}; at < span; at += kStep) {
-      for (std::size_t track = 0; track < kSizes.size(); ++track) {
-        if (at % kRound != phases_[track]) continue;
-        const ObjectRef ref = tree_.broadcast.publish(track, kSizes.at(track));
+      for (std::size_t track = 0; track < kTrackSizes.size(); ++track) {
+        if (at % kSegmentLength != phases_[track]) continue;
+        const ObjectRef ref = tree_.broadcast.publish(track, kTrackSizes.at(track));
         for (Tree::EdgeNode& edge : tree_.edges) awaited_.push_back({ref, &edge, world_.elapsed()});
       }
       world_.run_for(kStep);

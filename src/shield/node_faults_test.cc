@@ -102,13 +102,13 @@ class Trial {
   std::vector<std::pair<ObjectRef, Duration>> awaited_;
 };
 
-struct Fault {
+struct NodeFault {
   std::string name;
   int edges = 0;
   std::function<void(Trial&)> strike;
 };
 
-void PrintTo(const Fault& fault, std::ostream* out) {
+void PrintTo(const NodeFault& fault, std::ostream* out) {
   *out << fault.name;
 }
 
@@ -127,7 +127,7 @@ void flap_all_shields_but_one(Trial& trial) {
       trial.world.between(300ms, 4s), trial.world.between(100ms, 1s), [=] { cut(1); }, [=] { cut(-1); });
 }
 
-const std::vector<Fault> kFaults{
+const std::vector<NodeFault> kFaults{
     {"starved_relays", 6,
      [](Trial& trial) {
        for (sim::Host* relay : trial.spoil_relays(2)) trial.stutter(*relay);
@@ -152,7 +152,7 @@ const std::vector<Fault> kFaults{
     {"starved_shield", 6, [](Trial& trial) { trial.stutter(trial.tree.shields[0].host); }},
 };
 
-class NodeFaults : public testing::TestWithParam<Fault> {};
+class NodeFaults : public testing::TestWithParam<NodeFault> {};
 
 TEST_P(NodeFaults, DelayNoSoundEdgeAndLowerNobody) {
   for (std::uint64_t seed = 0; seed < kSeeds; ++seed) {

@@ -62,6 +62,10 @@ Tree::ShieldNode& Tree::ranked(const ObjectRef& ref, std::size_t rank) {
   return *std::ranges::find(shields, name, [](const ShieldNode& node) { return node.host.name(); });
 }
 
+Tree::EdgeNode& Tree::ranked_edge(std::size_t rank) {
+  return *std::ranges::find(edges, rank, [](const EdgeNode& edge) { return edge.follower.cell().rank; });
+}
+
 std::optional<Duration> Tree::serve_everywhere(const std::vector<ObjectRef>& all, Duration delay,
                                                const EdgeNode* except) {
   world.run_for(delay);

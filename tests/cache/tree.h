@@ -48,6 +48,7 @@ class Tree {
   void restart(EdgeNode& node);
 
   ShieldNode& ranked(const ObjectRef& ref, std::size_t rank);
+  EdgeNode& ranked_edge(std::size_t rank);
 
   // Asks every edge for each of `all` after `delay`. None if some edge fails, or else how long the last took.
   std::optional<Duration> serve_everywhere(const std::vector<ObjectRef>& all, Duration delay = {},

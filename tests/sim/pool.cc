@@ -11,7 +11,7 @@
 namespace tidewave::sim {
 namespace {
 
-constexpr Duration kPatience = 2s;
+constexpr Duration kRequestTimeout = 2s;
 constexpr Duration kReload = 2s;
 constexpr int kMostRedirects = 8;
 // Moved viewers may use the reserve.
@@ -57,7 +57,8 @@ class Viewer {
       const std::string next(take_until(location, '/'));
       get({next, fmt::format("/{}", location)}, done, redirects + 1);
     };
-    pending_ = host().send({url.host, kViewerPort}, {.target = url.target, .timeout = kPatience}, follow);
+    pending_ =
+        host().send({url.host, kViewerPort}, {.target = url.target, .timeout = kRequestTimeout}, follow);
   }
 
   void join() {

@@ -18,7 +18,7 @@ std::string beside(std::string_view path, std::string_view uri) {
   return std::string(uri.starts_with('/') ? "" : path.substr(0, path.rfind('/') + 1)).append(uri);
 }
 
-struct Session {
+struct RudeSession {
   std::string playlist;
   std::string segment;
   Instant reload_at;
@@ -27,7 +27,7 @@ struct Session {
 // What the clients of one edge have in common.
 struct Target {
   Address address;
-  Session session;
+  RudeSession session;
   bool was_answered = false;
 };
 
@@ -104,8 +104,8 @@ class RudeClient final : private net::ReplyReader {
   const RudePlan& plan_;
   const net::TlsClient* tls_;
   Target& target_;
-  Session own_session_;
-  Session& session_;
+  RudeSession own_session_;
+  RudeSession& session_;
   std::optional<net::ClientConnection> connection_;
   Handle timer_;
   Asked asked_ = Asked::kMaster;

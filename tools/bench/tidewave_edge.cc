@@ -11,7 +11,7 @@
 namespace tidewave::bench {
 namespace {
 
-constexpr int kPortsNeeded = 32;
+constexpr int kClusterPorts = 32;
 
 Address address_of(const std::string& url) {
   const boost::urls::url_view view(url);
@@ -30,7 +30,7 @@ Result<> configure(const std::filesystem::path& file, std::size_t loops) {
 
 // Gives the content of nodes.json.
 Result<std::string> init(const Setup& setup, const std::filesystem::path& folder) {
-  const auto port = ops::find_free_ports(kPortsNeeded);
+  const auto port = ops::find_free_ports(kClusterPorts);
   if (!port) return fail(port.error());
   std::vector<std::string> command{
       setup.contender.program, "init",        "--dir",     folder,

@@ -40,7 +40,7 @@ Plot bitrate(const Findings& findings) {
           })}};
 }
 
-Plot publishing(const Findings& findings) {
+Plot publishing_plot(const Findings& findings) {
   const std::size_t seconds = findings.run.scenario.length / 1s + 1;
   Plot plot{"Publish delay, ms", {{"to the last edge"}, {"upload to acknowledgement"}}};
   for (Plot::Line& line : plot.lines) line.values.resize(seconds);
@@ -61,7 +61,7 @@ void add_to(Plot::Line& line, const std::vector<double>& values, std::size_t sec
   }
 }
 
-Plot origin_fetches(const Findings& findings) {
+Plot origin_fetches_plot(const Findings& findings) {
   Plot::Line sum{"all origins"};
   for (const RunnerRecord& runner : findings.records.runners) {
     for (const OriginRecord& origin : runner.origins)
@@ -174,8 +174,8 @@ std::vector<Plot> plots(const Findings& findings) {
       waits("Segment wait, ms", findings, &Figures::segment_wait),
       waits("Playlist wait, ms", findings, &Figures::playlist_wait),
       bitrate(findings),
-      publishing(findings),
-      origin_fetches(findings),
+      publishing_plot(findings),
+      origin_fetches_plot(findings),
       {"Requests a second",
        {line("all", findings, &Figures::requests), line("errors", findings, &Figures::errors),
         line("failovers", findings, &Figures::failovers)}},

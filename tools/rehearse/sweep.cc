@@ -16,7 +16,7 @@ constexpr Duration kPatience = 30s;
 constexpr int kTries = 3;
 constexpr Duration kRetryAfter = 250ms;
 constexpr std::int64_t kMostGuesses = 2 * kWindow / Programme::kSegmentLength;
-constexpr std::size_t kExamples = 5;
+constexpr std::size_t kSweepExamples = 5;
 
 std::string folder_of(const std::string& path) {
   return path.substr(0, path.rfind('/') + 1);
@@ -141,7 +141,7 @@ void Sweeper::settle(Worker& worker, const Acknowledgement& segment, std::uint64
                      std::string_view fault) {
   ++count;
   --unsettled_;
-  if (!fault.empty() && result_.examples.size() < kExamples) {
+  if (!fault.empty() && result_.examples.size() < kSweepExamples) {
     result_.examples.push_back(fmt::format("after the run: {}, rendition {}, number {}: {}",
                                            channels_[segment.channel], segment.rendition, segment.number,
                                            fault));

@@ -3,8 +3,8 @@
 namespace tidewave::cache {
 namespace {
 
-const metrics::CounterDef kRequests{"tidewave_cache_served_requests_total",
-                                    "Other caches' requests for segments, or for pieces of them."};
+const metrics::CounterDef kServedRequests{"tidewave_cache_served_requests_total",
+                                          "Other caches' requests for segments, or for pieces of them."};
 const metrics::CounterDef kBytes{"tidewave_cache_served_bytes_total",
                                  "Bytes of segments sent to other caches."};
 
@@ -18,7 +18,7 @@ FillServer::FillServer(Scheduler& scheduler, metrics::Registry& metrics, Filler&
     : scheduler_(scheduler),
       filler_(filler),
       owner_(std::move(owner)),
-      requests_(metrics.counter(kRequests)),
+      requests_(metrics.counter(kServedRequests)),
       bytes_(metrics.counter(kBytes)) {}
 
 void FillServer::serve(ShieldFill fill, http::Responder responder) {

@@ -12,7 +12,7 @@ constexpr Duration kPatience = 400ms;
 constexpr std::ptrdiff_t kMostMoving = 2;
 constexpr Duration kMovingFor = 5s;
 // This includes the time that the parent takes to encode it.
-constexpr Duration kLongestSilence = 30s;
+constexpr Duration kSnapshotIdleTimeout = 30s;
 constexpr Duration kLongestDownload = 1h;
 
 }  // namespace
@@ -47,8 +47,8 @@ void CatchUp::download(const Address& parent) {
 }
 
 void CatchUp::await_bytes() {
-  silence_ = scheduler_.after(kLongestSilence, [this] {
-    finish(fail("no parent has sent any of it for {} s", kLongestSilence / 1s));
+  silence_ = scheduler_.after(kSnapshotIdleTimeout, [this] {
+    finish(fail("no parent has sent any of it for {} s", kSnapshotIdleTimeout / 1s));
   });
 }
 

@@ -13,8 +13,8 @@ constexpr Duration kUsefulFor = 400ms;
 // its neighbours share the link, and would swamp it.
 constexpr Duration kQueueAllowance = 1s;
 
-const metrics::CounterDef kFailures{"tidewave_edge_refresh_failures_total",
-                                    "Polls of a shield or a neighbour that failed or were refused."};
+const metrics::CounterDef kRefreshFailures{"tidewave_edge_refresh_failures_total",
+                                           "Polls of a shield or a neighbour that failed or were refused."};
 const metrics::GaugeDef kRelay{
     "tidewave_edge_relay", "1 while this edge polls the shields, and 0 while it follows its cell's relays."};
 
@@ -30,7 +30,7 @@ Follower::Follower(Scheduler& scheduler, Transport& transport, metrics::Registry
                [this](const std::optional<Bytes>& entry, const timeline::State& state) {
                  entry ? feed_.append(*entry, state) : feed_.reset(state);
                }),
-      failures_(metrics.counter(kFailures)),
+      failures_(metrics.counter(kRefreshFailures)),
       relay_gauge_(metrics.gauge(kRelay)) {
   reconfigure(fleet);
   timer_ = scheduler_.after(0us, [this] { tick(); });

@@ -6,7 +6,7 @@ namespace {
 // Enough for the full rate at a round trip of 150 ms. Beyond it, a query goes only every kSlowInterval.
 constexpr std::size_t kFreelyOpen = 3;
 constexpr Duration kSlowInterval = 400ms;
-constexpr Duration kTimeout = 2s;
+constexpr Duration kPollTimeout = 2s;
 
 }  // namespace
 
@@ -16,7 +16,7 @@ bool Poller::ask(Call query, Done done) {
       sent - last_sent_ < (answering(sent) ? kSlowInterval : kAnswerCountsFor))
     return false;
   last_sent_ = sent;
-  query.timeout = kTimeout;
+  query.timeout = kPollTimeout;
   const std::uint64_t id = ++asked_;
   open_[id] =
       transport_.send(parent_.address, std::move(query),

@@ -3,7 +3,7 @@
 namespace tidewave::cache {
 namespace {
 
-const metrics::GaugeDef kBytes{"tidewave_cache_bytes", "Memory that cached segments take."};
+const metrics::GaugeDef kCachedBytes{"tidewave_cache_bytes", "Memory that cached segments take."};
 const metrics::CounterDef kEvictions{"tidewave_cache_evictions_total",
                                      "Segments dropped before their time, to keep within the memory limit."};
 
@@ -14,7 +14,7 @@ std::uint64_t cost(const VerifiedBody& body) {
 }  // namespace
 
 Store::Store(metrics::Registry& metrics, std::uint64_t limit)
-    : limit_(limit), bytes_gauge_(metrics.gauge(kBytes)), evictions_(metrics.counter(kEvictions)) {}
+    : limit_(limit), bytes_gauge_(metrics.gauge(kCachedBytes)), evictions_(metrics.counter(kEvictions)) {}
 
 std::optional<VerifiedBody> Store::find(const Digest& digest, Use use) {
   const auto found = index_.find(digest);

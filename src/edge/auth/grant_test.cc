@@ -5,17 +5,17 @@
 namespace tidewave::edge {
 namespace {
 
-const std::vector<std::string> kKeys{"a key"};
+const std::vector<std::string> kGrantKeys{"a key"};
 const WallTime kNow{1'800'000'000s};
 const Grant kPaid{{7, 0xffffffff}, true, true, "viewer.1\r\n", kNow + Grants::kLifetime};
 
 TEST(Grant, ComesBackAsItWasWritten) {
-  const Grants grants(kKeys);
+  const Grants grants(kGrantKeys);
   EXPECT_EQ(grants.read("match", grants.write("match", kPaid, kNow), kNow + 59s), kPaid);
 }
 
 TEST(Grant, GivesNoAccessOnceChangedOrOldOrOnAnotherChannel) {
-  const Grants grants(kKeys);
+  const Grants grants(kGrantKeys);
   const std::string text = grants.write("match", kPaid, kNow);
   EXPECT_EQ(grants.read("match", text, kNow + 60s), Grant{kPaid.hops});
   EXPECT_EQ(grants.read("other", text, kNow), Grant{kPaid.hops});

@@ -10,7 +10,7 @@
 namespace tidewave::edge {
 namespace {
 
-const std::vector<std::string> kKeys{"first", "second"};
+const std::vector<std::string> kSessionKeys{"first", "second"};
 
 Session any_session() {
   return {.id = *rc::gen::arbitrary<SessionId>(),
@@ -24,18 +24,18 @@ Session any_session() {
 RC_GTEST_PROP(SessionTokens, ASessionSurvivesItsUrlOnAnyEdgeThatHasTheKey,
               (std::uint64_t event, bool rewind)) {
   const Session session = any_session();
-  const std::string token = SessionTokens(std::span(kKeys).last(1)).write("match", session);
+  const std::string token = SessionTokens(std::span(kSessionKeys).last(1)).write("match", session);
   const manifest::Pathway pathway = session_pathway({.token = token, .event = event, .rewind = rewind});
   const std::string path = "/live/match/" + pathway.before + "7" + pathway.after;
   const Route route = parse_route(path);
   RC_ASSERT(route.resource == Resource::kPlaylist && route.event == event && route.track == 7 &&
             route.rewind == rewind);
-  RC_ASSERT(SessionTokens(kKeys).read(route.channel, route.token) == session);
+  RC_ASSERT(SessionTokens(kSessionKeys).read(route.channel, route.token) == session);
   RC_ASSERT(without_secrets(path + "?entry=x").find(token.substr(token.size() - 20)) == std::string::npos);
 }
 
 RC_GTEST_PROP(SessionTokens, AnyChangeSpoilsAToken, (char replacement)) {
-  const SessionTokens tokens(kKeys);
+  const SessionTokens tokens(kSessionKeys);
   const std::string token = tokens.write("match", any_session());
   const auto at = *rc::gen::resize(100, rc::gen::inRange<std::size_t>(0, token.size()));
   RC_PRE(token[at] != replacement);
@@ -45,20 +45,21 @@ RC_GTEST_PROP(SessionTokens, AnyChangeSpoilsAToken, (char replacement)) {
 }
 
 TEST(SessionTokens, AreGoodForOneChannelAndOneKey) {
-  const std::string token = SessionTokens(kKeys).write("match", {.site = "north"});
-  EXPECT_FALSE(SessionTokens(kKeys).read("match2", token));
-  EXPECT_FALSE(SessionTokens(kKeys).read("matchn", token.substr(1)));
-  EXPECT_FALSE(SessionTokens(std::span(kKeys).last(1)).read("match", token));
+  const std::string token = SessionTokens(kSessionKeys).write("match", {.site = "north"});
+  EXPECT_FALSE(SessionTokens(kSessionKeys).read("match2", token));
+  EXPECT_FALSE(SessionTokens(kSessionKeys).read("matchn", token.substr(1)));
+  EXPECT_FALSE(SessionTokens(std::span(kSessionKeys).last(1)).read("match", token));
 }
 
 // As release 5c03064 wrote it, with a home and the short bound.
 TEST(SessionTokens, OneWithAHomeKeepsItsSiteAndSubject) {
-  const SessionTokens tokens(kKeys);
+  const SessionTokens tokens(kSessionKeys);
   Session session{.id = 42, .site = "north", .expiry = {1h, false}, .has_access = true, .subject = "anna"};
   const std::string fields = "000000000000002a000000e107";
-  const std::string claims = Sealer(kKeys).seal(fields, session.subject) + "~north.00000000000000a1" + fields;
+  const std::string claims =
+      Sealer(kSessionKeys).seal(fields, session.subject) + "~north.00000000000000a1" + fields;
   session.has_home = true;
-  EXPECT_EQ(tokens.read("match", claims + Signer(kKeys, "session").sign("match", claims)), session);
+  EXPECT_EQ(tokens.read("match", claims + Signer(kSessionKeys, "session").sign("match", claims)), session);
 }
 
 TEST(Settings, NoWebOriginStandsForEverySite) {

@@ -16,7 +16,7 @@ namespace tidewave::edge {
 namespace {
 
 constexpr std::size_t kKeySize = 16;
-constexpr std::size_t kTagSize = 12;
+constexpr std::size_t kMacSize = 12;
 constexpr char kSeparator = '\0';
 
 void absorb(EVP_MAC_CTX* mac, std::string_view text) {
@@ -52,7 +52,7 @@ Signer::Signature Signer::sign_with(const Key& key, std::string_view subject, st
 
   Signature signature{};
   auto* after_hint = std::ranges::copy(key.hint, signature.begin()).out;
-  boost::algorithm::hex_lower(tag.begin(), tag.begin() + kTagSize, after_hint);
+  boost::algorithm::hex_lower(tag.begin(), tag.begin() + kMacSize, after_hint);
   return signature;
 }
 

@@ -10,7 +10,7 @@ constexpr timeline::Number kNearLive = 4;  // Players join three segments behind
 constexpr Duration kKeptReadyFor = 3s;
 
 // A viewer gets an error only when its player must long since have given up.
-constexpr Duration kLongestWait = cache::SegmentCache::kKeepTrying;
+constexpr Duration kLongestFillWait = cache::SegmentCache::kKeepTrying;
 constexpr Duration kRetryDelay = 250ms;
 
 bool near_live(const timeline::Located& located) {
@@ -93,7 +93,7 @@ void ObjectHandler::on_fetched(const timeline::Located& located, const Result<Ve
       const auto pending = parked.get();
       if (!pending) continue;
       pending->put_off_until = now + kRetryDelay;
-      if (now - pending->arrived < kLongestWait) {
+      if (now - pending->arrived < kLongestFillWait) {
         context_.hold(*pending, Wait::kFill);
       } else {
         context_.answer(*pending, error_reply(503, "no shield has given this segment", "Retry-After: 1\r\n"));

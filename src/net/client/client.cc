@@ -11,7 +11,6 @@ namespace tidewave::net {
 namespace {
 
 using Kind = ClientFailure::Kind;
-using Socket = ClientSocket::Socket;
 
 // A connection does this many reads or writes, and then lets the others have a turn.
 constexpr int kTransfersPerTurn = 32;
@@ -123,7 +122,7 @@ class ClientConnection::Exchanger : public std::enable_shared_from_this<Exchange
       unsent_body_ = {};
       return;
     }
-    socket_.wait(Socket::wait_write, [self = shared_from_this()](boost::system::error_code) {
+    socket_.wait(ClientSocket::Socket::wait_write, [self = shared_from_this()](boost::system::error_code) {
       if (!self->closed_) self->write();
     });
   }
@@ -137,7 +136,8 @@ class ClientConnection::Exchanger : public std::enable_shared_from_this<Exchange
   }
 
   void await_socket() {
-    socket_.wait(Socket::wait_read, [self = shared_from_this()](boost::system::error_code) { self->read(); });
+    socket_.wait(ClientSocket::Socket::wait_read,
+                 [self = shared_from_this()](boost::system::error_code) { self->read(); });
   }
 
   void read() {

@@ -10,12 +10,12 @@
 namespace tidewave::origin {
 namespace {
 
-const JournalHeader kHeader{.cluster_id = "harbor", .origin = "origin-0"};
+const JournalHeader kOwnHeader{.cluster_id = "harbor", .origin = "origin-0"};
 
 // Writes one entry after another, with enough padding to bring on a compaction every few writes.
 class Writer {
  public:
-  explicit Writer(sim::Host& host) : host_(host), journal_(host, host.disk(), kHeader, registry) {
+  explicit Writer(sim::Host& host) : host_(host), journal_(host, host.disk(), kOwnHeader, registry) {
     write_next();
   }
 
@@ -55,7 +55,7 @@ TEST(Journal, KeepsEveryAcknowledgedWriteThroughCompactionsFullDisksAndAPowerCut
     checkpoints += writer.registry.total("tidewave_origin_checkpoints_total");
 
     const std::string file = host.disk().image().at("journal");
-    const JournalContent content = decode_journal(file, kHeader).value();
+    const JournalContent content = decode_journal(file, kOwnHeader).value();
     CommittedLog log(0);
     ASSERT_TRUE(content.whole && log.load(content) == CommittedLog::Loaded::kAll);
     ASSERT_GE(log.position(), writer.acknowledged);

@@ -10,7 +10,7 @@ const metrics::CounterDef kShed{
     "Reads for rewinds or repair that were refused because too many were waiting."};
 
 constexpr std::size_t kBackgroundReads = 4;
-constexpr std::size_t kMaxWaiting = 4096;
+constexpr std::size_t kMaxWaitingReads = 4096;
 
 http::Response to_response(const std::optional<VerifiedBody>& body) {
   if (body) return {.body = body->bytes()};
@@ -93,7 +93,7 @@ void ObjectServer::take_copy(const ObjectCopy& copy, const std::function<void(Re
 void ObjectServer::read(bool urgent, Read read) {
   if (urgent || !store_.holds(read.digest) || store_.writing(read.digest))
     return start(Disk::Lane::kLiveRead, read);
-  if (waiting_.size() >= kMaxWaiting) {
+  if (waiting_.size() >= kMaxWaitingReads) {
     shed_.Increment();
     return read.responder.send(http::text_response(503, "too many reads of old segments are waiting"));
   }

@@ -10,8 +10,8 @@ constexpr Duration kUrgentHedge = 150ms;
 constexpr Duration kRepairHedge = 1s;
 constexpr double kSlowPace = 50e3;  // Bytes a second, for each of the fetches that share a link.
 // A call ends when no bytes come, or at last.
-constexpr Duration kSilence = 5s;
-constexpr Duration kTimeout = 10min;
+constexpr Duration kFetchIdleTimeout = 5s;
+constexpr Duration kFetchTimeout = 10min;
 
 }  // namespace
 
@@ -60,7 +60,7 @@ void PeerFetcher::ask_next(const Digest& digest) {
   const std::size_t turn = fetch.asked++;
   Call call{
       .target = fmt::format("{}{}{}", kCopyPath, digest.hex(), fetch.urgent ? "?urgent" : ""),
-      .timeout = kTimeout,
+      .timeout = kFetchTimeout,
       .on_progress = [this, digest, turn](std::size_t received) { progressed(digest, turn, received); }};
   fetch.calls.at(turn) = transport_.send(
       peers_.member(fetch.order.at(turn)).address, std::move(call),
@@ -71,7 +71,7 @@ void PeerFetcher::ask_next(const Digest& digest) {
 void PeerFetcher::progressed(const Digest& digest, std::size_t turn, std::size_t received) {
   Fetch& fetch = fetches_.at(digest);
   fetch.silences.at(turn) =
-      scheduler_.after(kSilence, [this, digest, turn] { answered(digest, turn, fail("silent")); });
+      scheduler_.after(kFetchIdleTimeout, [this, digest, turn] { answered(digest, turn, fail("silent")); });
   if (fetch.urgent || fetch.asked == fetch.order.size()) return;
   const Duration earned = from_seconds(static_cast<double>(received) / kSlowPace);
   hedge_after(digest, fetch.begun + kRepairHedge + earned - scheduler_.now());

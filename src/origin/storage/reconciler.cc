@@ -14,7 +14,7 @@ const metrics::GaugeDef kMissing{
 const metrics::GaugeDef kStored{"tidewave_origin_stored_bytes",
                                 "The size of the objects on this origin's disk."};
 
-constexpr Duration kTick = 250ms;
+constexpr Duration kReconcileTick = 250ms;
 constexpr Duration kSurveyInterval = 4s;
 // While nothing is amiss, a large store is surveyed less often. It would take a fifth of the loop.
 constexpr Duration kSurveyIntervalPerObject = 40us;
@@ -100,8 +100,8 @@ void Reconciler::tick() {
   if (survey_.in_use.empty() && scheduler_.now() - survey_.begun >= survey_interval()) begin_survey();
   const Instant began = scheduler_.now();
   continue_survey(kSurveyedPerStep);
-  const Duration rest = std::clamp(kRestsPerStep * (scheduler_.now() - began), kStep, kTick);
-  tick_ = scheduler_.after(survey_.in_use.empty() ? kTick : rest, [this] { tick(); });
+  const Duration rest = std::clamp(kRestsPerStep * (scheduler_.now() - began), kStep, kReconcileTick);
+  tick_ = scheduler_.after(survey_.in_use.empty() ? kReconcileTick : rest, [this] { tick(); });
   fetch_overdue();
   repair_.start_batches();
   store_.probe();

@@ -3,8 +3,8 @@
 namespace tidewave::origin {
 namespace {
 
-constexpr Duration kTick = 250ms;
-constexpr std::size_t kTicksPerPass = 15s / kTick;
+constexpr Duration kScrubTick = 250ms;
+constexpr std::size_t kTicksPerPass = 15s / kScrubTick;
 // Small files cost more than their bytes. A pass reads this many in a tick, or more if the rate allows for
 // them.
 constexpr std::size_t kFilesPerTick = 250;
@@ -14,8 +14,8 @@ constexpr std::size_t kMaxSyncs = 4;
 }  // namespace
 
 void Scrubber::tick() {
-  tick_ = scheduler_.after(kTick, [this] { tick(); });
-  const std::size_t bytes = rate_.bytes / (1s / kTick);
+  tick_ = scheduler_.after(kScrubTick, [this] { tick(); });
+  const std::size_t bytes = rate_.bytes / (1s / kScrubTick);
   bytes_allowed_ = std::min<std::int64_t>(bytes_allowed_, 0) + static_cast<std::int64_t>(bytes);
   files_allowed_ = std::min((store_.index().size() + kTicksPerPass - 1) / kTicksPerPass,
                             std::max(kFilesPerTick, bytes / kCostOfAFile));
