@@ -23,9 +23,19 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
 if(TIDEWAVE_SANITIZE)
   add_compile_options(-fsanitize=${TIDEWAVE_SANITIZE} -fno-sanitize-recover=all -O1)
-  # With a sanitizer GCC gives this warning for its own standard library.
-  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
+  # GCC gives these warnings for its own standard library, for Asio, and for files that are compiled as one.
+  add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized;-Wno-tsan;-Wno-subobject-linkage>")
   add_link_options(-fsanitize=${TIDEWAVE_SANITIZE})
+  # Most of a file's compile time goes to templates that its neighbours use too, so these builds compile a dozen
+  # files as one. File-local names must therefore differ within a library. See journal/ci.md.
+  set(CMAKE_UNITY_BUILD ON)
+  set(CMAKE_UNITY_BUILD_BATCH_SIZE 12)
+  # Their system headers clash with <netinet/tcp.h> and with OpenSSL's.
+  set_source_files_properties(src/net/io/socket.cc src/net/tls/aead.cc
+    PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
+  set_source_files_properties(src/ingest/read_media_playlist.cc src/ingest/numbering_test.cc
+    src/ingest/roaming_init_test.cc src/ingest/routes_test.cc src/ingest/sealed_audio_test.cc
+    PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 endif()
 if(TIDEWAVE_FUZZ)
   add_compile_options(-fsanitize=fuzzer-no-link)
@@ -79,6 +89,8 @@ list(FILTER commands EXCLUDE REGEX "/(commands|main)\\.cc$")
 add_executable(tidewave ${commands})
 target_link_libraries(tidewave PRIVATE command_line tidewave_node tidewave_ops)
 add_dependencies(tidewave tidewave-tools)
+# Every command's file uses the same local names.
+set_target_properties(tidewave tidewave-tools PROPERTIES UNITY_BUILD OFF)
 include(packaging/package.cmake)
 
 if(TIDEWAVE_TESTS)

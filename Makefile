@@ -3,16 +3,20 @@
 BUILD ?= build
 CMAKE_FLAGS ?=
 JOBS ?= $(shell nproc)
-# An end-to-end test runs a cluster, and often an encoder and a browser too.
-CLUSTERS_AT_ONCE ?= $(shell echo $$(( ($(JOBS) + 5) / 6 )))
+# An end-to-end test runs a cluster, and often an encoder and a browser too. On average that takes two thirds of a core.
+CLUSTERS_AT_ONCE ?= $(shell echo $$(( ($(JOBS) * 2 + 1) / 3 )))
 SEEDS ?= 200
-UNIT_TESTS ?= .
-END_TO_END ?= $(wildcard tests/end_to_end/*.test.mjs)
+# The folders whose unit tests are built and run, such as "edge net". All, if empty.
+FOLDERS ?=
+SCENARIOS = tests/end_to_end/scenarios.test.mjs
+END_TO_END ?= $(filter-out $(SCENARIOS),$(wildcard tests/end_to_end/*.test.mjs tests/known_issues/*.test.mjs))
 
 CXX_FILES = $(shell find src tools tests -name '*.cc' -o -name '*.h')
 JS_FILES = 'src/**/*.js' 'tools/**/*.js' 'tests/**/*.mjs'
+NODE_TEST = TIDEWAVE=$(abspath $(BUILD))/tidewave node --test --test-reporter=spec
 
-.PHONY: all run demo bench test test-long unit-test end-to-end-test known-issues-test everything lint format docs package configure clean
+.PHONY: all run demo bench test test-programs unit-test end-to-end-test scenarios-test test-long fuzzers fuzz
+.PHONY: lint format docs package configure clean
 .NOTPARALLEL:
 
 all: configure
@@ -27,35 +31,36 @@ demo: needs-demo all
 bench: all
 	$(BUILD)/tidewave bench $(BENCH_FLAGS)
 
-test: unit-test end-to-end-test known-issues-test
+test: unit-test end-to-end-test scenarios-test
 
-everything: needs-test configure
-	cmake --build $(BUILD) -j $(JOBS)
+test-programs: needs-test configure
+	cmake --build $(BUILD) -j $(JOBS) $(if $(FOLDERS),--target tidewave simulate $(FOLDERS:=_test))
 
-unit-test: everything
-	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --no-tests=error -R '$(UNIT_TESTS)'
-	$(BUILD)/simulate --seeds $(SEEDS)
-	$(BUILD)/simulate --pool --seeds 20
+unit-test: test-programs
+	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --no-tests=error \
+	  $(if $(FOLDERS),-R '^($(shell echo $(FOLDERS) | tr ' ' '|'))\.')
+	$(BUILD)/simulate --jobs $(JOBS) --seeds $(SEEDS)
+	$(BUILD)/simulate --jobs $(JOBS) --pool --seeds 20
 
 end-to-end-test: needs-test all
-	TIDEWAVE=$(abspath $(BUILD))/tidewave node --test --test-reporter=spec \
-	  --test-concurrency=$(CLUSTERS_AT_ONCE) $(END_TO_END)
+	$(NODE_TEST) --test-concurrency=$(CLUSTERS_AT_ONCE) $(END_TO_END)
 
-# These are expected to fail. They come last, so that they cannot disturb a timed test.
-known-issues-test:
-	$(MAKE) end-to-end-test END_TO_END="$(wildcard tests/known_issues/*.test.mjs)"
+# Their guards are timed, so no other test runs beside them.
+scenarios-test: needs-test all
+	$(NODE_TEST) $(SCENARIOS)
 
-# What takes too long for CI: seed sweeps, planted bugs and soaks. Each is a tidewave_long_test() in cmake/tests.cmake.
-test-long: everything
+# What takes too long for CI: seed sweeps, planted bugs and soaks. Each is a tidewave_long_test() in
+# cmake/tests.cmake, or a file of tests/long.
+test-long: test-programs
 	cmake --build $(BUILD) -j $(JOBS) --target long_tests -- -k 0
+	$(NODE_TEST) --test-concurrency=1 tests/long/*.test.mjs
+
+# These need a build with TIDEWAVE_FUZZ, such as `.ci/run fuzz` makes.
+fuzzers fuzz: configure
+	cmake --build $(BUILD) -j $(JOBS) --target $@
 
 lint: needs-lint configure
-	@clang-format --dry-run --Werror $(CXX_FILES)
-	npx prettier --log-level warn --check $(JS_FILES)
-	npx eslint .
-	npx tsc
-	@printf '%s\n' $(filter %.cc,$(CXX_FILES)) | xargs -P $(JOBS) -n 1 clang-tidy -p $(BUILD) --quiet \
-	  --extra-arg=-fno-caret-diagnostics
+	@BUILD=$(BUILD) JOBS=$(JOBS) .ci/lint
 
 format: needs-lint node_modules/.complete
 	@clang-format -i $(CXX_FILES)

@@ -79,12 +79,14 @@ tidewave_long_test(overload simulate_overload)
 
 # The target `fuzz` runs every fuzzer for a short while, from the seeds in tests/fuzz/corpus/<name>, if any.
 add_custom_target(fuzz)
+add_custom_target(fuzzers)
 function(tidewave_run_fuzzer name)
   file(GLOB seeds tests/fuzz/corpus/${name})
   file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/corpus/${name})
   add_custom_target(run_${name}
     COMMAND ${name} -max_total_time=20 -seed=1 -verbosity=0 -print_final_stats=1 corpus/${name} ${seeds})
   add_dependencies(fuzz run_${name})
+  add_dependencies(fuzzers ${name})
 endfunction()
 
 # Without libFuzzer the targets are still compiled, so that they cannot rot.

@@ -48,10 +48,20 @@ async function checkScenario(t, name, diskLag) {
   if (unshown.length > 0) t.skip(unshown.join(" "));
 }
 
+/** @param {import("node:test").TestContext} t */
+async function checkNarrowUplink(t) {
+  const { output, result } = await rehearseWithShare(await Workspace.open(t), "site-uplink", 0.3);
+  assert.deepEqual(brokenPromises(result), [], output);
+  assert.ok(result.figures.substituted_segments > 0, output);
+}
+
 test("the built-in scenarios keep the promises and guards", { concurrency: AT_ONCE }, async (t) => {
   assert.ok(names.includes("kick-off"));
   const diskLag = await watchDisk(t);
-  await Promise.all(names.map((name) => t.test(name, (subtest) => checkScenario(subtest, name, diskLag))));
+  await Promise.all([
+    ...names.map((name) => t.test(name, (subtest) => checkScenario(subtest, name, diskLag))),
+    t.test("viewers outlast an uplink that keeps under a third", checkNarrowUplink),
+  ]);
 });
 
 test("a lag explains a miss that is no longer than itself, and no lost segment or crash", () => {
@@ -75,10 +85,4 @@ test("a known issue explains a miss only up to its figure", () => {
   assert.equal(knownMiss("slow-origin", upload("at most 1100 ms"), 0), "packager-moves-late");
   assert.equal(knownMiss("slow-origin", upload("at most 1900 ms"), 100), undefined);
   assert.equal(knownMiss("slow-origin", upload("at most 60.0 s"), 1000), undefined);
-});
-
-test("viewers outlast an uplink that keeps under a third", async (t) => {
-  const { output, result } = await rehearseWithShare(await Workspace.open(t), "site-uplink", 0.3);
-  assert.deepEqual(brokenPromises(result), [], output);
-  assert.ok(result.figures.substituted_segments > 0, output);
 });
