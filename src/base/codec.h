@@ -271,6 +271,7 @@ void read_fields(protozero::pbf_reader in, T& value) {
     require(current > last);
   };
   const auto skip_to = [&](Tag tag) {
+    // NOLINTNEXTLINE(bugprone-infinite-loop): advance() raises `current`.
     for (; current < tag; advance())
       in.wire_type() == Wire::length_delimited ? void(read_bytes(in)) : in.skip();
   };

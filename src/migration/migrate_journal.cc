@@ -84,7 +84,7 @@ Result<Bytes> journal_of(v2::Journal old, origin::JournalHeader header) {
     checkpoint.hard_state.proposal = Bytes(codec::encode(origin::LogEntry{
         .leader = replayed.terms.empty() ? 0 : replayed.terms.back().author, .patch = *patch}));
   }
-  const Bytes file(origin::encode_journal(header, checkpoint));
+  Bytes file(origin::encode_journal(header, checkpoint));
   const Result<> verified = verify(file.view(), header, committed, replayed.state);
   if (!verified) return fail("after conversion, {}", verified.error().message);
   return file;

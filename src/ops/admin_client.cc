@@ -144,6 +144,7 @@ class Client final : public AdminClient {
           std::move(question));
     }
     std::vector<std::jthread> threads;
+    threads.reserve(workers_.size());
     for (Worker& worker : workers_) threads.emplace_back([&] { worker.ask_all(deadline); });
     threads.clear();
     return replies;

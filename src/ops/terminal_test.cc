@@ -12,6 +12,7 @@ using Terminal = ClusterFixture;
 TEST_F(Terminal, GetsNoControlCharacterFromStatus) {
   const config::Cluster cluster = on_one_machine();
   std::vector<Result<NodeReport>> reports;
+  reports.reserve(cluster.nodes.size());
   for (const auto& node : cluster.nodes)
     reports.emplace_back(NodeReport{.name = node.name, .revision = cluster.revision});
   reports.front()->status.problems.push_back({.text = "refused caf\u00e9 \u011b \u009b31m \x1b[0m"});

@@ -35,7 +35,7 @@ class RandomBroadcast {
     std::set<std::string> expected;
     std::set<std::string> listed;
     for (const Track& track : tracks_) expected.insert(track.expected.substr(1));
-    for (timeline::TrackId id = 0; id < rig_.event().tracks.size(); ++id) listed.insert(rig_.listed(id));
+    for (std::size_t id = 0; id < rig_.event().tracks.size(); ++id) listed.insert(rig_.listed(id));
     EXPECT_EQ(listed, expected);
     EXPECT_TRUE(rig_.event().ended);
   }

@@ -140,6 +140,7 @@ Instant Rendition::find_files(Held& held) {
 void Rendition::advance() {
   const Instant now = scheduler_.now();
   std::vector<Instant> due;
+  due.reserve(held_.size());
   for (Held& held : held_) due.push_back(find_files(held));
   for (const Instant each : due) {
     if (each == Instant::max()) return;

@@ -68,6 +68,7 @@ class Trial {
 
   void narrow_uplink(double share) {
     std::vector<sim::Host*> all;
+    all.reserve(tree.edges.size());
     for (Tree::EdgeNode& edge : tree.edges) all.push_back(&edge.host);
     narrow(all, share);
   }

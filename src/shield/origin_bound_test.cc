@@ -23,6 +23,7 @@ std::vector<ObjectRef> publish_history(Tree& tree, timeline::Number count, std::
   for (Tree::EdgeNode& edge : tree.edges) edge.host.resume();
   tree.world.run_for(5s);
   std::vector<ObjectRef> old;
+  old.reserve(count);
   for (timeline::Number number = 0; number < count; ++number) old.push_back(tree.broadcast.ref(0, number));
   return old;
 }

@@ -122,6 +122,7 @@ TEST(Shield, AShieldsDeathAndColdReturnSendNoRewindToAnOrigin) {
     tree.broadcast.publish();
     tree.world.run_for(100ms);
   }
+  old.reserve(80);
   for (timeline::Number number = 0; number < 80; ++number) old.push_back(tree.broadcast.ref(0, number));
   for (Tree::EdgeNode& edge : tree.edges) edge.host.resume();
   const std::vector<ObjectRef> while_dead(old.begin(), old.begin() + 40);

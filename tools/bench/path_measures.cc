@@ -99,7 +99,7 @@ Result<Figures> measure_viewers_on_path(Rig& rig) {
   if (!audience) return fail(audience.error());
   const Result<Window> window = audience->grow_as_asked(rig.method().length);
   if (!window) return fail(window.error());
-  const Figures figures = figures_of(*window);
+  Figures figures = figures_of(*window);
   if (const Result<> held = check_unless_links_are_bad(rig, *window); !held)
     return fail("{} ({})", held.error().message, one_line(figures));
   return figures;

@@ -128,7 +128,7 @@ void drop_below(const Event& event, Track& track, Number first) {
   trim_date_ranges(event, track);
 }
 
-Result<> trim(Event& event, const Trim& change) {
+Result<> trim_event(Event& event, const Trim& change) {
   const Number first = change.first;
   if (event.tracks.empty()) return fail("the event has no track to trim");
   for (std::size_t id = 0; id < event.tracks.size(); ++id) {
@@ -352,7 +352,8 @@ class StateEditor {
   }
 
   Result<> operator()(const Trim& change) {
-    return with_event(change.event, [&](auto& /*events*/, auto event) { return trim(own(*event), change); });
+    return with_event(change.event,
+                      [&](auto& /*events*/, auto event) { return trim_event(own(*event), change); });
   }
 
   Result<> operator()(const ForgetEvent& change) {

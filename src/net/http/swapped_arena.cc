@@ -37,11 +37,13 @@ SwappedArena::Turn::Turn(Tenant& tenant)
   arena_.swap_in(&tenant);
 }
 
+// NOLINTNEXTLINE(bugprone-exception-escape): swap_in() cannot overfill its static_vector.
 SwappedArena::Turn::~Turn() {
   arena_.working_ = interrupted_;
   if (interrupted_ != nullptr) arena_.swap_in(interrupted_);
 }
 
+// NOLINTNEXTLINE(bugprone-exception-escape): swap_in() cannot overfill its static_vector.
 SwappedArena::Tenant::~Tenant() {
   if (arena_->resident_ == this) arena_->swap_in(nullptr);
 }

@@ -105,7 +105,7 @@ void check_revocation(SSL_CTX* context, const decltype(TlsFiles::is_revoked)& is
 
 Result<Context> make_context(const SSL_METHOD* method, const TlsFiles& files, bool needs_identity) {
   ERR_clear_error();
-  const Context context(SSL_CTX_new(method), SSL_CTX_free);
+  Context context(SSL_CTX_new(method), SSL_CTX_free);
   if (!context) return fail("cannot start TLS: {}", take_openssl_error());
   if (const Result<> narrowed = narrow_policy(context.get()); !narrowed) return fail(narrowed.error());
   refuse_finite_field_groups(context.get());
