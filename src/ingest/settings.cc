@@ -9,7 +9,8 @@
 namespace tidewave::ingest {
 
 void ChannelSettings::describe(SettingVisitor& visitor) {
-  visitor.duration("delta", delta, {0s, 2s},
+  // An end marker is held for 3 s, then settles, and must show within 4 s.
+  visitor.duration("delta", delta, {0s, 600ms},
                    "How stale a playlist may be. A segment is listed 1.2 times this long after it is "
                    "released. Fixed while the channel has any event.");
   visitor.duration("live_window", live_window, {1s, 1h}, "How much a live playlist lists.");
@@ -76,6 +77,11 @@ void Settings::describe(SettingVisitor& visitor) {
 const ChannelSettings& Settings::of(std::string_view channel) const {
   const auto own = channels.find(channel);
   return own == channels.end() ? defaults : own->second;
+}
+
+bool Settings::uses_priority() const {
+  return defaults.priority ||
+         std::ranges::any_of(channels, [](const auto& channel) { return channel.second.priority; });
 }
 
 }  // namespace tidewave::ingest

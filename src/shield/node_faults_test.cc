@@ -3,6 +3,7 @@
 
 #include "cache/tree.h"
 #include "support/known_issue.h"
+#include "support/seeds.h"
 
 namespace tidewave::cache {
 namespace {
@@ -67,6 +68,7 @@ class Trial {
 
   void narrow_uplink(double share) {
     std::vector<sim::Host*> all;
+    all.reserve(tree.edges.size());
     for (Tree::EdgeNode& edge : tree.edges) all.push_back(&edge.host);
     narrow(all, share);
   }
@@ -101,13 +103,13 @@ class Trial {
   std::vector<std::pair<ObjectRef, Duration>> awaited_;
 };
 
-struct Fault {
+struct NodeFault {
   std::string name;
   int edges = 0;
   std::function<void(Trial&)> strike;
 };
 
-void PrintTo(const Fault& fault, std::ostream* out) {
+void PrintTo(const NodeFault& fault, std::ostream* out) {
   *out << fault.name;
 }
 
@@ -126,7 +128,7 @@ void flap_all_shields_but_one(Trial& trial) {
       trial.world.between(300ms, 4s), trial.world.between(100ms, 1s), [=] { cut(1); }, [=] { cut(-1); });
 }
 
-const std::vector<Fault> kFaults{
+const std::vector<NodeFault> kFaults{
     {"starved_relays", 6,
      [](Trial& trial) {
        for (sim::Host* relay : trial.spoil_relays(2)) trial.stutter(*relay);
@@ -151,7 +153,7 @@ const std::vector<Fault> kFaults{
     {"starved_shield", 6, [](Trial& trial) { trial.stutter(trial.tree.shields[0].host); }},
 };
 
-class NodeFaults : public testing::TestWithParam<Fault> {};
+class NodeFaults : public testing::TestWithParam<NodeFault> {};
 
 TEST_P(NodeFaults, DelayNoSoundEdgeAndLowerNobody) {
   for (std::uint64_t seed = 0; seed < kSeeds; ++seed) {
@@ -256,13 +258,12 @@ TEST_P(ThirtySeedsOfThreeLossyRelays, LowerNobody) {
 INSTANTIATE_TEST_SUITE_P(Random, ThirtySeedsOfThreeLossyRelays, testing::Range(0, 300, 30));
 
 TEST(ALossyRelayWhoseNeighboursAreMostlyLossyToo, LowersNobody) {
-  KNOWN_ISSUE("lossy-relays", {
-    for (std::uint64_t seed = 0; seed < 300; ++seed) {
-      Trial trial(seed, 4);
-      play_with_three_lossy_relays(trial);
-      ASSERT_FALSE(trial.lowered_after) << seed;
-    }
+  const int lowered = count_seeds(50, 300, [](std::uint64_t seed) {
+    Trial trial(seed, 4);
+    play_with_three_lossy_relays(trial);
+    return trial.lowered_after.has_value();
   });
+  EXPECT_KNOWN_ISSUE("lossy-relays", lowered, /*wanted=*/0, /*today=*/testing::Le(3));
 }
 
 void play_with_a_narrow_relay_and_a_lossy_shield(Trial& trial) {
@@ -338,7 +339,8 @@ TEST(SharedUplink, ThatSuddenlyCarriesUnderHalfGivesTheCaughtRoundInTime) {
   trial.narrow_uplink(0.45);
   trial.play(1);
   trial.play(3, true);
-  KNOWN_ISSUE("narrow-uplink", { EXPECT_LE(trial.slowest / 1ms, 4000); });
+  EXPECT_KNOWN_ISSUE("narrow-uplink", trial.slowest / 1ms, /*wanted=*/testing::Le(4000),
+                     /*today=*/testing::Le(5000));
 }
 
 }  // namespace

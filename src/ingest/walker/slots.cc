@@ -20,9 +20,7 @@ bool has_time_of(const Slot& slot, const Spot& spot) {
 
 // Packed audio that is encrypted whole, under a key that was uploaded.
 bool is_sealed_audio(const Segment& segment) {
-  const auto seals = [](const timeline::Key& key) {
-    return key.stored && key.attributes.find("METHOD=AES-") != std::string::npos;
-  };
+  const auto seals = [](const timeline::Key& key) { return key.stored && key.encrypts_whole_segments(); };
   const Format format = segment.object.format;
   return (format == Format::kAac || format == Format::kAc3 || format == Format::kEc3 ||
           format == Format::kMp3) &&

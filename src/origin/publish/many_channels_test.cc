@@ -1,7 +1,6 @@
 // As many channels as a cluster takes, all uploading at one instant, while an origin fails.
 #include <gtest/gtest.h>
 
-#include "support/known_issue.h"
 #include "support/origin_trio.h"
 
 namespace tidewave::origin {
@@ -54,7 +53,7 @@ TEST_F(AtOneInstant, DistantOriginsKeepUpWhenTheLeaderDies) {
   host(victim).kill();
   const Duration took = publish_all((victim + 1) % kOrigins);
   EXPECT_LT(took, 2s) << "the next segments would queue behind these";
-  KNOWN_ISSUE("many-channels-at-once", { EXPECT_LT(took / 1ms, 1000); });
+  EXPECT_LT(took / 1ms, 1000);
 }
 
 }  // namespace
