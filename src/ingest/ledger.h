@@ -33,6 +33,12 @@ class Ledger {
  public:
   using ObjectVisitor = std::function<void(const timeline::Object&)>;
 
+  Ledger() = default;
+  Ledger(timeline::State state, NoteEdits notes, const ClockNote& clocks)
+      : state_(std::move(state)), clocks_(clocks) {
+    notes_.apply(std::move(notes), state_.clock());
+  }
+
   const timeline::State& state() const { return state_; }
   const Notes& notes() const { return notes_; }
   const ClockNote& clocks() const { return clocks_; }
@@ -45,7 +51,7 @@ class Ledger {
   std::optional<timeline::StreamClock> next_deadline() const;
 
   // Calls `visit`, perhaps more than once, for every object that is published or still may be. An object is
-  // stored before its fact is committed, so keep a new one for a minute even if it is not visited.
+  // stored before its fact is committed, so keep a new one for a while even if it is not visited.
   void for_each_object(const ObjectVisitor& visit) const;
   // The same for one of channel_names().
   void for_each_object(const std::string& channel, const ObjectVisitor& visit) const;

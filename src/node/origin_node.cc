@@ -4,6 +4,7 @@
 #include "base/object_size.h"
 #include "base/text.h"
 #include "ingest/monitor.h"
+#include "migration/migrate.h"
 #include "net/http/server.h"
 #include "net/io/disk.h"
 #include "net/io/memory_budget.h"
@@ -49,7 +50,7 @@ void limit_arriving_uploads(const Setup& setup) {
                                         Allotment::read().memory_for_connections()));
 }
 
-net::TlsServerOptions tls_options(const Setup& setup) {
+net::TlsServerOptions ingest_tls_options(const Setup& setup) {
   const auto https = setup.settings<config::HttpsSettings>();
   // The gateway relies on the order of a connection's requests, which HTTP/2 does not keep. ffmpeg closes
   // without reading, and a TLS 1.3 ticket that it has left unread makes its kernel drop the rest of the
@@ -85,7 +86,7 @@ class OriginService final : public Service, public Node {
   }
 
   Result<> reload(const Setup& setup) override {
-    const Result<> certificate = tls_ ? tls_->reload(tls_options(setup)) : Result<>();
+    const Result<> certificate = tls_ ? tls_->reload(ingest_tls_options(setup)) : Result<>();
     return certificate.and_then([&] { return read_settings(setup); })
         .and_then([&](const origin::Settings& settings) {
           return origin_->reconfigure(setup.cluster.fleet(), settings);
@@ -109,6 +110,13 @@ class OriginService final : public Service, public Node {
   }
 
  private:
+  Result<> migrate(const origin::JournalHeader& header) {
+    const auto result = std::make_shared<std::optional<Result<>>>();
+    migration::migrate_folder(*disk_, header, [result](Result<> done) { *result = std::move(done); });
+    host_.loop().run_until([&] { return result->has_value(); }, 1h);
+    return result->value_or(fail("the disk did not answer while the journal was converted"));
+  }
+
   Result<> open_folder(const Setup& setup) {
     const auto settings = read_settings(setup);
     if (!settings) return fail(settings.error());
@@ -118,6 +126,8 @@ class OriginService final : public Service, public Node {
     disk_ = std::move(*disk);
 
     const Fleet fleet = setup.cluster.fleet();
+    if (const Result<> migrated = migrate({.cluster_id = fleet.cluster_id}); !migrated)
+      return fail("{}: {}", folder.string(), migrated.error().message);
     const auto index =
         std::ranges::find(fleet.origins, setup.self.name, &Member::name) - fleet.origins.begin();
     origin_ = origin::Origin::start({host_.loop(), host_.transport(), *disk_, host_.metrics()}, fleet, index,
@@ -148,7 +158,7 @@ class OriginService final : public Service, public Node {
 
   Result<> serve_packagers_over_tls(const Setup& setup) {
     if (setup.self.tls_port == 0) return {};
-    auto tls = net::TlsServer::load(tls_options(setup));
+    auto tls = net::TlsServer::load(ingest_tls_options(setup));
     if (!tls) return fail(tls.error());
     tls_ = std::move(*tls);
     return serve_packagers(setup.listen_address(setup.self.tls_port), tls_).map([this] {

@@ -37,7 +37,7 @@ async function checkScenario(t, name, diskLag) {
     if (guard.state === "unjudged" && NOT_UNDER_OVERLOAD.includes(guard.name)) continue;
     assert.equal(guard.state, "broken", output);
     const miss = `${guard.name}: ${guard.measured}`;
-    const issue = knownMiss(name, guard);
+    const issue = knownMiss(name, guard, lag);
     // An audience that is late makes all that it times late.
     const isExplained = lagToMiss(guard) <= (code === 0 ? lag : Number.MAX_VALUE);
     if (issue) t.diagnostic(`known issue ${issue}: ${miss}`);
@@ -48,10 +48,20 @@ async function checkScenario(t, name, diskLag) {
   if (unshown.length > 0) t.skip(unshown.join(" "));
 }
 
+/** @param {import("node:test").TestContext} t */
+async function checkNarrowUplink(t) {
+  const { output, result } = await rehearseWithShare(await Workspace.open(t), "site-uplink", 0.3);
+  assert.deepEqual(brokenPromises(result), [], output);
+  assert.ok(result.figures.substituted_segments > 0, output);
+}
+
 test("the built-in scenarios keep the promises and guards", { concurrency: AT_ONCE }, async (t) => {
   assert.ok(names.includes("kick-off"));
   const diskLag = await watchDisk(t);
-  await Promise.all(names.map((name) => t.test(name, (subtest) => checkScenario(subtest, name, diskLag))));
+  await Promise.all([
+    ...names.map((name) => t.test(name, (subtest) => checkScenario(subtest, name, diskLag))),
+    t.test("viewers outlast an uplink that keeps under a third", checkNarrowUplink),
+  ]);
 });
 
 test("a lag explains a miss that is no longer than itself, and no lost segment or crash", () => {
@@ -64,12 +74,15 @@ test("a lag explains a miss that is no longer than itself, and no lost segment o
   assert.equal(lagToMiss(guard(WAIT, waits, "p99.9 under 500 ms")), 200);
   assert.equal(lagToMiss(lost), Infinity);
   assert.equal(lagToMiss(guard("Crashes and failed commands", "1", "0")), Infinity);
-  assert.equal(knownMiss("kick-off", slow), undefined);
-  assert.equal(knownMiss("origin-links", lost), undefined);
+  assert.equal(knownMiss("kick-off", slow, 0), undefined);
+  assert.equal(knownMiss("origin-links", lost, 0), undefined);
+  assert.equal(lagToMiss(guard("Viewers admitted", "0.00% of 35", "99.9%")), Infinity);
 });
 
-test("viewers outlast an uplink that keeps under a third", async (t) => {
-  const { output, result } = await rehearseWithShare(await Workspace.open(t), "site-uplink", 0.3);
-  assert.deepEqual(brokenPromises(result), [], output);
-  assert.ok(result.figures.substituted_segments > 0, output);
+test("a known issue explains a miss only up to its figure", () => {
+  /** @param {string} measured */
+  const upload = (measured) => ({ name: UPLOAD, state: "broken", measured, limit: "under 1 s" });
+  assert.equal(knownMiss("slow-origin", upload("at most 1100 ms"), 0), "packager-moves-late");
+  assert.equal(knownMiss("slow-origin", upload("at most 1900 ms"), 100), undefined);
+  assert.equal(knownMiss("slow-origin", upload("at most 60.0 s"), 1000), undefined);
 });

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "ingest/attributes.h"
 #include "ingest/binder/fit.h"
 #include "ingest/binder/lookup.h"
 #include "ingest/binder/runs.h"
@@ -172,7 +173,7 @@ walker::Segment segment_of(const ListedSegment& listed, const File& file, const 
   const auto keys_of = [&](const std::vector<ListedKey>& all) {
     std::vector<timeline::Key> keys;
     for (const ListedKey& key : all) {
-      keys.push_back({key.attributes});
+      keys.push_back(with_attributes(timeline::Key{}, key.attributes));
       if (!key.path.empty()) keys.back().stored = as(Format::kKey, shared(key.path));
     }
     return keys;

@@ -6,6 +6,8 @@
 
 #include "base/text.h"
 #include "hls/attributes.h"
+#include "ingest/attributes.h"
+#include "ingest/made_master.h"
 #include "ingest/paths.h"
 #include "ingest/walker/feeds.h"
 #include "timeline/earlier_variants.h"
@@ -51,36 +53,29 @@ const Master* master_of(const State& state, const Run& run) {
   return best;
 }
 
-// A variant must not name a group that has no member.
-std::string without_groups(const std::string& attributes, const std::set<std::string>& groups) {
-  const auto parsed = hls::Attributes::parse(attributes);
-  if (groups.empty() || !parsed) return attributes;
-  std::vector<std::string_view> kept;
-  for (const hls::Attribute& attribute : parsed->all) {
-    if (!groups.contains(std::string(attribute.text))) kept.push_back(attribute.text);
-  }
-  return fmt::format("{}", fmt::join(kept, ","));
-}
-
 timeline::Master available_part(const Program& program, const MasterPlaylist& playlist) {
   timeline::Master part{.lines = playlist.lines};
   const auto id_of = [&](const ListedRendition& rendition) {
     const Track* track = find(program.tracks, path_in(program.tracks, rendition));
     return track == nullptr ? std::nullopt : std::optional(track->id);
   };
-  std::set<std::string> empty_groups;
-  for (const ListedRendition& alternative : playlist.alternatives) empty_groups.insert(alternative.group);
-  for (const ListedRendition& alternative : playlist.alternatives) {
-    if (const auto id = id_of(alternative); id || alternative.path.empty()) {
-      part.alternatives.push_back({id, alternative.attributes});
-      empty_groups.erase(alternative.group);
-    }
+  std::map<std::pair<timeline::GroupType, std::string>, bool> has_member;  // By group.
+  for (const ListedRendition& listed : playlist.alternatives) {
+    auto alternative = with_attributes(timeline::Alternative{id_of(listed)}, listed.attributes);
+    const bool is_available = alternative.track || listed.path.empty();
+    has_member[{alternative.type, alternative.group}] |= is_available;
+    if (is_available) part.alternatives.push_back(std::move(alternative));
   }
-  for (const ListedRendition& variant : playlist.variants) {
-    if (const auto id = id_of(variant)) {
-      part.variants.push_back({*id, variant.bandwidth, without_groups(variant.attributes, empty_groups),
-                               variant.family, variant.ladder});
-    }
+  const auto is_empty = [&](const auto& group) {
+    return has_member.contains(group) && !has_member.at(group);
+  };
+  for (const ListedRendition& listed : playlist.variants) {
+    const auto id = id_of(listed);
+    if (!id) continue;
+    const timeline::Variant variant{
+        .track = *id, .bandwidth = listed.bandwidth, .family = listed.family, .ladder = listed.ladder};
+    part.variants.push_back(with_attributes(variant, listed.attributes));
+    std::erase_if(part.variants.back().groups, is_empty);
   }
   return part;
 }
@@ -139,17 +134,11 @@ bool may_still_grow(const timeline::Event& event, const timeline::Master& part, 
   });
 }
 
-// For a packager that sends one media playlist and no master.
+// A new one replaces the last only if the media could be read, as it would say no more.
 timeline::Master made_master(const timeline::Event& event) {
-  if (event.tracks.size() != 1 || event.master) return {};
-  const timeline::Track& track = *event.tracks.front();
-  double peak = 1;
-  for (Number number = track.first; number < track.next; ++number) {
-    const Slot& slot = track.at(number);
-    peak = std::max(peak, 8.0 * slot.object.size / std::max(0.1, to_seconds(slot.duration)));
-  }
-  const auto bandwidth = static_cast<std::uint64_t>(peak);
-  return {.variants = {{0, bandwidth, fmt::format("BANDWIDTH={}", bandwidth)}}};
+  timeline::Master master = make_master(event);
+  if (event.master && !master.variants.empty() && master.variants.front().codecs.empty()) return {};
+  return master;
 }
 
 // Since when the run on air has been overdue with all offered variants, and has fed only playlists that its

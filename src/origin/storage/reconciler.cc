@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "ingest/publisher.h"
+
 namespace tidewave::origin {
 namespace {
 
@@ -12,7 +14,7 @@ const metrics::GaugeDef kMissing{
 const metrics::GaugeDef kStored{"tidewave_origin_stored_bytes",
                                 "The size of the objects on this origin's disk."};
 
-constexpr Duration kTick = 250ms;
+constexpr Duration kReconcileTick = 250ms;
 constexpr Duration kSurveyInterval = 4s;
 // While nothing is amiss, a large store is surveyed less often. It would take a fifth of the loop.
 constexpr Duration kSurveyIntervalPerObject = 40us;
@@ -23,8 +25,12 @@ constexpr Duration kStep = 20ms;
 constexpr std::size_t kSurveyedPerStep = 3000;
 constexpr int kRestsPerStep = 9;
 
-// Longer than from a put to the last moment at which its fact can be proposed.
-constexpr Duration kGrace = 60s;
+// From a put to the last moment at which its fact can be proposed: it is submitted, offered to the leader,
+// delayed on its way, and held there while contact lasts. The rest is for clocks that run at different rates.
+constexpr Duration kGrace = 15s;
+static_assert((ingest::Publisher::kSubmitWithin + Submissions::kDeadline + kOldestEcho + kContactTimeout) *
+                  1.25 <
+              kGrace);
 
 std::uint8_t first_byte(const Digest& digest) {
   return digest.bytes[0];
@@ -94,8 +100,8 @@ void Reconciler::tick() {
   if (survey_.in_use.empty() && scheduler_.now() - survey_.begun >= survey_interval()) begin_survey();
   const Instant began = scheduler_.now();
   continue_survey(kSurveyedPerStep);
-  const Duration rest = std::clamp(kRestsPerStep * (scheduler_.now() - began), kStep, kTick);
-  tick_ = scheduler_.after(survey_.in_use.empty() ? kTick : rest, [this] { tick(); });
+  const Duration rest = std::clamp(kRestsPerStep * (scheduler_.now() - began), kStep, kReconcileTick);
+  tick_ = scheduler_.after(survey_.in_use.empty() ? kReconcileTick : rest, [this] { tick(); });
   fetch_overdue();
   repair_.start_batches();
   store_.probe();
