@@ -22,6 +22,7 @@ struct Options {
   double before = 8;
   std::string forbid;
   std::string expect;
+  bool breaches = false;
 };
 
 bool matches(const std::string& text, const std::string& pattern) {
@@ -62,8 +63,8 @@ bool play(const Options& options, const std::string& name, Naming naming, const 
   const Duration wait = tally.waits.empty() ? 0s : tally.waits[tally.waits.size() * 99 / 100];
   print(name, "kept", tally.kept, wait);
   print(name, "broken", tally.broken, wait);
-  return has_finding(tally.kept, options.forbid) || has_finding(tally.kept, options.expect) ||
-         has_finding(tally.broken, options.expect);
+  const std::string& sought = options.expect.empty() ? options.forbid : options.expect;
+  return has_finding(tally.kept, sought) || (options.breaches && has_finding(tally.broken, sought));
 }
 
 }  // namespace
@@ -82,6 +83,9 @@ int main(int argc, char** argv) try {
   app.add_option("--before", options.before, "How many seconds before the finding to trace");
   app.add_option("--forbid", options.forbid, "Fail at a finding that matches, where the contract was kept");
   app.add_option("--expect", options.expect, "For planted bugs: fail unless a finding matches");
+  // Lets a planted bug show in input that must be refused. Off, as no receiver can always be right about such
+  // input. Give it for seeds that are known to pass. See journal/ingest-comparison.md.
+  app.add_flag("--breaches", options.breaches, "Those two also count where the contract was broken");
   CLI11_PARSE(app, argc, argv);
 
   bool has_played = false;

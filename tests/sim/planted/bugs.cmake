@@ -64,26 +64,25 @@ take_out(no_pacing pacing/loop_control.cc "set_rate(rates.segments)" "set_rate(k
 take_out(no_fair_share pacing/loop_control.cc "set_rate(rates.excess)" "set_rate(kUnlimited)" greedy-token)
 take_out(bookings_always_count admission/session_table.cc "lapsed && were_in_the_way" "false" repeated-masters)
 
-# Likewise for ingest: with each bug, the rough packager's oracle must report the expected fault in that setting.
-add_library(rough_broadcasts OBJECT EXCLUDE_FROM_ALL src/ingest/broadcast_test.cc)
-target_link_libraries(rough_broadcasts PUBLIC ingest_rig tidewave_origin test_support)
-
-function(mislist name file find put setting expected)
+# Likewise for ingest: with each bug, the oracle must find in these broadcasts what it does not find without it.
+function(mislist name file find put broadcasts expected)
   edit_copy(${name} ingest/${file} "${find}" "${put}")
-  add_executable(ingest_${name} EXCLUDE_FROM_ALL ${edited})
+  add_executable(ingest_${name} EXCLUDE_FROM_ALL ${edited} $<TARGET_OBJECTS:simulate_ingest>)
   target_compile_options(ingest_${name} PRIVATE -w)
-  target_link_libraries(ingest_${name} PRIVATE rough_broadcasts)
+  target_link_libraries(ingest_${name} PRIVATE packager)
   add_custom_target(catch_${name} VERBATIM
-    COMMAND sh -c "$<TARGET_FILE:ingest_${name}> --gtest_filter=*/${setting} | grep -m 1 '^wrong:.*${expected}'")
+    COMMAND simulate_ingest ^${broadcasts} --seeds 40 --forbid ${expected} --breaches
+    COMMAND ingest_${name} ^${broadcasts} --seeds 40 --expect ${expected} --breaches)
   add_dependencies(planted catch_${name})
 endfunction()
 
-mislist(late_is_acknowledged reply.cc "!has_unpublished_file(*name, sequence, is_published)" true named_stall untrue)
-mislist(hole_is_unmarked rows.cc "begin_period(channel_, run_, family_.id, ready)" "return add(ready)" named_stall "no discontinuity")
-mislist(any_marker_ends ending.cc "&run == air || follows(run, *air)" true named_backup "false end")
-mislist(backup_from_its_start sources.cc "if (is_beside) from" "if (false) from" named_backup "stale switch")
-mislist(span_is_endless derived.cc "born_ <= run.last ||" "true ||" derived_badlink "no discontinuity")
-mislist(any_bytes_will_do derived_binding.cc "is_within(file, from, run_.last, place_.feed.segment) && is_late_enough"
-  true derived_ordinary lost)
-mislist(any_init_will_do derived_binding.cc "if (sent >= from && !is_earlier_runs(file))" "if (true)" derived_badlink "wrong init")
-mislist(encoders_are_one evidence.cc "return is_taken &&" "return false &&" derived_rivals "wrong init")
+mislist(late_is_acknowledged reply.cc "if (its == Fate::kListed)" "if (its == Fate::kListed || its == Fate::kPassed)"
+  numbered/stall untrue:200)
+mislist(hole_is_unmarked walker/tracks.cc "list_filler(context_, spot)" "if (!missing) list_filler(context_, spot)"
+  numbered/lapses wrong:slip)
+mislist(tag_is_ignored walker/tracks.cc "!is_tagged(pending) || is_at_start_" true numbered/delays wrong:no-discontinuity)
+mislist(any_marker_ends walker/ending.cc "&run == &air || follows(run, air)" true numbered/stall wrong:false-end)
+mislist(end_is_not_held walker/ending.cc "if (!context.reached(due))" "if (false)" numbered/crashes wrong:false-end)
+mislist(backup_from_its_start walker/sources.cc "pending.made <= time" false numbered/takeovers wrong:stale-takeover)
+mislist(timestamps_never_wrap walker/run_time.cc "abs(abs(distance) - kWrap) > kWrap / 2" true
+  numbered/own_cuts flaw:needless-discontinuity)
