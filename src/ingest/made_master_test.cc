@@ -101,7 +101,7 @@ TEST_F(MadeMaster, StatesNothingThatItCouldNotRead) {
   add(8000, {kSmall, audio("", "mp4a")});
   EXPECT_TRUE(variants().empty());
   event.tracks.erase(event.tracks.begin());
-  EXPECT_EQ(text(), "\n#EXT-X-STREAM-INF:BANDWIDTH=8000,RESOLUTION=640x360\n1.m3u8\n");
+  EXPECT_EQ(text(), "\n#EXT-X-STREAM-INF:BANDWIDTH=8000,RESOLUTION=640x360\n0.m3u8\n");
   event.tracks.clear();
   add(800, {kText});
   EXPECT_TRUE(variants().empty());
