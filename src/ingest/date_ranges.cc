@@ -105,7 +105,7 @@ void reconcile_date_ranges(const timeline::Event& event, std::vector<timeline::M
   for (const timeline::Marker& marker : markers) {
     if (is_date_range(marker)) by_id[marker.id];
   }
-  if (by_id.empty() || !event.policy.guards_date_ranges()) return;
+  if (by_id.empty()) return;
   collect(event, by_id);
   for (timeline::Marker& marker : markers) {
     if (is_date_range(marker)) reconcile(marker, by_id.at(marker.id));

@@ -31,8 +31,6 @@ bool has_laggard(const ChannelDraft& channel, const Run& run, FamilyId family, P
 // Makes room for new tracks: forgets those that viewers never got, and that have long listed nothing.
 void forget_idle_tracks(ChannelDraft& channel);
 
-// Earlier playlist formats number all tracks alike.
-bool allows_families(const ChannelDraft& channel);
 Family& add_family(ChannelDraft& channel, Number first);
 // Where a family begins that joins late. Players that change variant look for a number near their last.
 Number joining_number(const Family& beside);

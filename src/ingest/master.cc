@@ -237,9 +237,7 @@ std::set<const Track*> main_variants(const ChannelDraft& channel, const Run& run
 // Only a named run's master is known to be its own.
 bool brings_another_codec(ChannelDraft& channel) {
   const timeline::Event* event = channel.event();
-  if (event == nullptr || !event->master || !event->policy.covers_earlier_masters() ||
-      !channel.note.master_stale)
-    return false;
+  if (event == nullptr || !event->master || !channel.note.master_stale) return false;
   const MasterNote* received = chosen_master(channel);
   return received != nullptr && received->label.start && received->label == channel.air()->label &&
          timeline::changes_codec(*event->master, available_part(channel, received->playlist).master);

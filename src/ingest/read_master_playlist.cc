@@ -132,7 +132,7 @@ class MasterPlaylistReader {
  public:
   MasterPlaylistReader(const Source& source, LeftOut& left_out) : source_(source), left_out_(left_out) {}
 
-  Result<MasterPlaylist> read(const hls::MasterPlaylist& master, bool states_version) {
+  Result<MasterPlaylist> read(const hls::MasterPlaylist& master) {
     for (const hls::Tag& tag : master.other_tags) {
       if (const auto listed = read_tag(tag); !listed) left_out_.add(tag.name, listed.error().message);
     }
@@ -149,7 +149,7 @@ class MasterPlaylistReader {
       if (listed->ladder.starts_with('/')) listed->ladder += rendition_of(variant, master);
       add(playlist_.variants, std::move(*listed));
     }
-    if (states_version && version_ != 0)
+    if (version_ != 0)
       playlist_.lines.insert(playlist_.lines.begin(), fmt::format("#EXT-X-VERSION:{}", version_));
     return std::move(playlist_);
   }
@@ -229,16 +229,14 @@ class MasterPlaylistReader {
 
 }  // namespace
 
-Result<MasterPlaylist> read_master_playlist(std::string_view text, const Source& source,
-                                            const ChannelSettings& settings, LeftOut& left_out) {
+Result<MasterPlaylist> read_master_playlist(std::string_view text, const Source& source, LeftOut& left_out) {
   if (text.size() > kLargestMaster) return fail("a master playlist may have {} bytes", kLargestMaster);
   const auto expanded = hls::expand_variables(text, kLargestMaster);
   if (!expanded) return fail(expanded.error());
   auto parsed = hls::parse_master(*expanded);
   if (!parsed) return fail(parsed.error());
   keep_first_pathway(*parsed);
-  // An edge that does not know format 3 would write a second EXT-X-VERSION.
-  auto playlist = MasterPlaylistReader(source, left_out).read(*parsed, settings.format >= 3);
+  auto playlist = MasterPlaylistReader(source, left_out).read(*parsed);
   if (playlist) playlist->grows = is_from_shaka_packager(text);
   return playlist;
 }

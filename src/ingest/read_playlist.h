@@ -20,7 +20,6 @@ Result<MediaPlaylist> read_media_playlist(std::string_view text, const Source& s
 // About how many bytes of memory it takes, which can be far more than its text had.
 std::size_t weight_of(const MediaPlaylist& playlist);
 
-Result<MasterPlaylist> read_master_playlist(std::string_view text, const Source& source,
-                                            const ChannelSettings& settings, LeftOut& left_out);
+Result<MasterPlaylist> read_master_playlist(std::string_view text, const Source& source, LeftOut& left_out);
 
 }  // namespace tidewave::ingest

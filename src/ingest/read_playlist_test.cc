@@ -34,7 +34,7 @@ class Playlists : public testing::Test, public Rig {
   std::vector<std::string> ladders_of(std::string_view lines) {
     LeftOut left_out;
     const auto playlist =
-        read_master_playlist(fmt::format("#EXTM3U\n{}", lines), {{"match", "master.m3u8"}}, {}, left_out);
+        read_master_playlist(fmt::format("#EXTM3U\n{}", lines), {{"match", "master.m3u8"}}, left_out);
     std::vector<std::string> all;
     for (const ListedRendition& variant : playlist.value().variants) all.push_back(variant.ladder);
     return all;

@@ -345,13 +345,12 @@ class Fitting {
 }  // namespace
 
 bool regroup(ChannelDraft& channel) {
-  return allows_families(channel) && std::ranges::any_of(channel.tracks, [&](auto& each) {
-           return Fitting(channel, each.first, each.second).regroup();
-         });
+  return std::ranges::any_of(channel.tracks,
+                             [&](auto& each) { return Fitting(channel, each.first, each.second).regroup(); });
 }
 
 void regroup_standby(ChannelDraft& channel, Run& run, const std::string& path) {
-  if (run.id == channel.note.air || channel.note.periods.empty() || !allows_families(channel)) return;
+  if (run.id == channel.note.air || channel.note.periods.empty()) return;
   const Track& track = channel.tracks.at(path);
   Feed& feed = run.feeds.at(path);
   for (auto& [other_path, other] : run.feeds) {

@@ -12,8 +12,7 @@ namespace tidewave::ingest {
 
 // All but the last four take effect when an event begins.
 struct ChannelSettings {
-  std::uint32_t format = kNewestFormat;  // The cluster's, so it is not described.
-  bool awaits_release = false;           // Likewise: its origin's.
+  bool awaits_release = false;  // Its origin's, so it is not described.
   Duration delta = 300ms;
   Duration live_window = 30s;
   Duration rewind_window = 600s;

@@ -39,7 +39,7 @@ Policy listed_policy(const Event& event, TrackId track, Number next) {
 }
 
 // A lowered number is listed once both tracks have it, for only then is it known whether they can be spliced.
-Number next_in_both(const Event& event, const View& view) {
+Number next_listed(const Event& event, const View& view) {
   const Track& own = *event.tracks[view.track];
   const Number released = view.ahead ? own.next : released_end(event, view.track, view.site);
   const Number own_end = listable_end(event, view.track, released);
@@ -57,23 +57,6 @@ Number next_in_both(const Event& event, const View& view) {
     if (next >= own_end && (!is_lowered || own.at(next).placement.closing)) break;
   }
   return next;
-}
-
-// One past the last number up to which every number's source has a slot to list.
-Number next_listed(const Event& event, const View& view) {
-  if (event.policy.checks_splices()) return next_in_both(event, view);
-  Number from = event.tracks[view.track]->first;
-  const auto reach = [&] {
-    return std::max(from, listable_end(event, event.lowered(view.site, view.track, from)));
-  };
-  if (const auto steps = event.lowering.find(view.site); steps != event.lowering.end()) {
-    for (const LoweringStep& step : steps->second) {
-      if (step.from <= from) continue;
-      if (reach() < step.from) break;
-      from = step.from;
-    }
-  }
-  return reach();
 }
 
 // The highest number from which the entries below `next` last `span`, or else the track's first.
@@ -168,15 +151,14 @@ class MediaWriter {
 
   // A gap after a restart may have no date.
   std::optional<WallTime> first_date(Number number) const {
-    while (policy_.guards_date_ranges() && number + 1 < next_ && !listed_slot(event_, view_, number).date)
-      ++number;
+    while (number + 1 < next_ && !listed_slot(event_, view_, number).date) ++number;
     return listed_slot(event_, view_, number).date;
   }
 
   // Shaka Player does not count the discontinuities that a delta update skips, so none is skipped.
   Number first_unskipped(Number first) const {
     const Number recent = std::max(first, start_of_span(event_, view_, next_, skip_boundary(policy_)));
-    for (Number number = first; number < recent && policy_.has_exact_deltas(); ++number) {
+    for (Number number = first; number < recent; ++number) {
       if (event_.breaks_before(view_.track, number)) return number;
     }
     return recent;
@@ -187,8 +169,7 @@ class MediaWriter {
     line("#EXT-X-SKIP:SKIPPED-SEGMENTS={}", shown - first);
     const Slot& listed = listed_slot(event_, view_, shown - 1);
     const Slot last = gap_for(listed).value_or(listed);
-    if (policy_.has_exact_deltas() && last.decoding)
-      skipped_keys_ = key_lines(last.decoding->keys, last.source);
+    if (last.decoding) skipped_keys_ = key_lines(last.decoding->keys, last.source);
   }
 
   void head(Number first, bool skips) {
@@ -206,7 +187,7 @@ class MediaWriter {
     if (event_.breaks_before(view_.track, number)) line("#EXT-X-DISCONTINUITY");
     decoding(slot);
     if (slot.date) date(slot.listed_date());
-    const Slot& marked = policy_.checks_splices() ? event_.tracks[view_.track]->at(number) : slot;
+    const Slot& marked = event_.tracks[view_.track]->at(number);
     if (marked.markers) {
       for (const Marker& marker : *marked.markers) line("{}", marker.line);
     }
@@ -249,7 +230,7 @@ class MediaWriter {
   void use_keys(std::string lines) {
     const std::string skipped = std::exchange(skipped_keys_, {});
     if (lines == keys_in_force_ && skipped.empty()) return;
-    if (lines.empty() || (policy_.has_exact_deltas() && !replace_all(lines, keys_in_force_ + skipped))) {
+    if (lines.empty() || !replace_all(lines, keys_in_force_ + skipped)) {
       line("#EXT-X-KEY:METHOD=NONE");
     }
     text_ += lines;
@@ -281,7 +262,7 @@ Number first_listed(const Event& event, const View& view) {
   // A higher target duration may ask for a longer playlist, but what has slid out does not come back.
   const Number raised_from = event.tracks[view.track]->raised_from;
   const Number first = std::max(first_before(next), next > raised_from ? first_before(raised_from) : 0);
-  return event.policy.format >= 4 ? with_unlisted_gaps(event, view, first, next) : first;
+  return with_unlisted_gaps(event, view, first, next);
 }
 
 const Slot& listed_slot(const Event& event, const View& view, Number number) {

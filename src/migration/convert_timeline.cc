@@ -155,7 +155,6 @@ timeline::Policy convert(const v2::Policy& policy) {
           .rewind_window = policy.rewind_window,
           .retention = policy.retention,
           .hold_back = policy.hold_back,
-          .format = kNewestFormat,
           .awaits_release = policy.awaits_release};
 }
 

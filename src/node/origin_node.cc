@@ -36,8 +36,6 @@ Result<origin::Settings> read_settings(const Setup& setup) {
   ingest.defaults = config::channel_defaults<ingest::ChannelSettings>(setup.cluster);
   ingest.channels =
       config::channel_settings<ingest::ChannelSettings, decltype(ingest.channels)>(setup.cluster);
-  ingest.defaults.format = setup.cluster.format;
-  for (auto& [name, channel] : ingest.channels) channel.format = setup.cluster.format;
   ingest.max_buffered = *max_buffered;
   ingest.token = setup.cluster.ingest_token;
   return settings;

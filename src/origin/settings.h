@@ -34,11 +34,10 @@ struct Settings {
         "further behind copies a snapshot. What another lacks is kept up to the size of a large journal, and "
         "up to 64 MiB while in contact. "
         "A change needs a restart.");
-    visit.duration(
-        "release_within", release_within, {0s, kLongestHold},
-        "From `format` 4, a site lists a segment once it has fetched it, or is about to, and at the "
-        "latest after this long. Until then a link that has just shrunk can still lower it. Zero: "
-        "new events do not wait, and such a link stalls viewers.");
+    visit.duration("release_within", release_within, {0s, kLongestHold},
+                   "A site lists a segment once it has fetched it, or is about to, and at the "
+                   "latest after this long. Until then a link that has just shrunk can still lower it. Zero: "
+                   "new events do not wait, and such a link stalls viewers.");
   }
 };
 

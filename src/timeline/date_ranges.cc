@@ -8,7 +8,6 @@ namespace tidewave::timeline {
 namespace {
 
 constexpr std::size_t kMostOfTrack = 4096;
-constexpr std::size_t kMostShared = 256;
 
 // By ID, its newest marker before `next`.
 std::map<std::string_view, const DateRange*> newest_before(const DateRanges& ranges, Number next) {
@@ -21,17 +20,6 @@ std::map<std::string_view, const DateRange*> newest_before(const DateRanges& ran
 
 bool lasts_past(const DateRange& range, std::optional<WallTime> date) {
   return date && date < range.marker.until;
-}
-
-// In the shared list, numbers need not rise.
-bool shared_in_force(const DateRanges& all, const DateRange& range, std::optional<WallTime> date,
-                     Number next) {
-  const DateRange* newest = &range;
-  for (const DateRange& other : all) {
-    if (other.number >= range.number && other.number < next && other.marker.id == range.marker.id)
-      newest = &other;
-  }
-  return lasts_past(*newest, date);
 }
 
 template <class Keep>
@@ -90,7 +78,7 @@ void add_renewals(const Track& track, Number number, std::vector<Marker>& marker
   }
 }
 
-void note_date_ranges(const Policy& policy, Track& track, std::vector<Marker>& markers) {
+void note_date_ranges(Track& track, std::vector<Marker>& markers) {
   if (std::ranges::none_of(markers, [](const Marker& marker) { return marker.until.has_value(); })) return;
   auto ranges =
       track.date_ranges ? std::make_shared<DateRanges>(*track.date_ranges) : std::make_shared<DateRanges>();
@@ -101,8 +89,7 @@ void note_date_ranges(const Policy& policy, Track& track, std::vector<Marker>& m
     if (marker.until) ranges->push_back({track.next, {is_new ? marker.line : "", marker.until, marker.id}});
     if (is_new) markers.push_back(std::move(marker));
   }
-  if (ranges->size() > kMostOfTrack && policy.guards_date_ranges()) make_room(*ranges);
-  if (ranges->size() > kMostOfTrack) ranges->erase(ranges->begin(), ranges->end() - kMostOfTrack);
+  if (ranges->size() > kMostOfTrack) make_room(*ranges);
   track.date_ranges = std::move(ranges);
 }
 
@@ -110,8 +97,7 @@ void trim_date_ranges(const Event& event, Track& track) {
   if (!track.date_ranges) return;
   const auto earlier = newest_before(*track.date_ranges, track.first);
   const auto latest = newest_before(*track.date_ranges, track.next);
-  const std::optional<WallTime> date =
-      event.policy.guards_date_ranges() ? earliest_date(event, track.first) : track.at(track.first).date;
+  const std::optional<WallTime> date = earliest_date(event, track.first);
   track.date_ranges = filtered(*track.date_ranges, [&](const DateRange& range) {
     if (range.number >= track.first) return true;
     const DateRange* newest = earlier.at(range.marker.id);
@@ -120,32 +106,12 @@ void trim_date_ranges(const Event& event, Track& track) {
   });
 }
 
-void note_shared_date_range(Event& event, Number number, const Marker& marker) {
-  auto ranges =
-      event.date_ranges ? std::make_shared<DateRanges>(*event.date_ranges) : std::make_shared<DateRanges>();
-  if (std::ranges::any_of(*ranges, [&](const DateRange& known) { return known.marker.line == marker.line; }))
-    return;
-  if (ranges->size() == kMostShared) ranges->erase(ranges->begin());
-  ranges->push_back({number, marker});
-  event.date_ranges = std::move(ranges);
-}
-
-void trim_shared_date_ranges(Event& event, Number first) {
-  if (!event.date_ranges || !event.tracks.front()->has(first)) return;
-  const std::optional<WallTime> date = event.tracks.front()->at(first).date;
-  event.date_ranges = filtered(*event.date_ranges, [&](const DateRange& range) {
-    return range.number >= first || shared_in_force(*event.date_ranges, range, date, first);
-  });
-}
-
 std::vector<std::string_view> leading_date_ranges(const Event& event, TrackId track, const Stretch& listed) {
-  const bool is_shared = !event.policy.renews_date_ranges();
-  const auto& ranges = is_shared ? event.date_ranges : event.tracks[track]->date_ranges;
+  const auto& ranges = event.tracks[track]->date_ranges;
   if (!ranges) return {};
   const auto newest = newest_before(*ranges, listed.next);
   const auto in_force = [&](const DateRange& range) {
-    return is_shared ? shared_in_force(*ranges, range, listed.date, listed.next)
-                     : lasts_past(*newest.at(range.marker.id), listed.date);
+    return lasts_past(*newest.at(range.marker.id), listed.date);
   };
   std::vector<std::string_view> lines;
   for (const DateRange& range : *ranges) {

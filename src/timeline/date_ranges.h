@@ -13,15 +13,11 @@
 namespace tidewave::timeline {
 
 // Notes the date ranges among the markers of the track's next slot, and removes those that it has had.
-void note_date_ranges(const Policy& policy, Track& track, std::vector<Marker>& markers);
+void note_date_ranges(Track& track, std::vector<Marker>& markers);
 // Adds the date ranges that the track renewed at this number, which its slot does not show.
 void add_renewals(const Track& track, Number number, std::vector<Marker>& markers);
 // Forgets those that no playlist of the track can show any more.
 void trim_date_ranges(const Event& event, Track& track);
-
-// Before format 3, all tracks share one list.
-void note_shared_date_range(Event& event, Number number, const Marker& marker);
-void trim_shared_date_ranges(Event& event, Number first);
 
 // The numbers of a playlist: [first, next), of which a delta update skips those below `shown`.
 struct Stretch {

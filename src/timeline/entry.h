@@ -45,44 +45,7 @@ struct Policy {
   Duration rewind_window = 600s;  // Zero: there is no rewind playlist.
   Duration retention = 600s;      // The least time for which a segment stays after it was published.
   Duration hold_back{};  // How far behind live players should stay. Never less than three target durations.
-  std::uint32_t format = kFirstFormat;
-  bool awaits_release = false;  // As release.h says. Only from format 4.
-
-  // Gaps show as gaps.h says, and not as a plain EXT-X-GAP.
-  bool smooths_gaps() const { return format >= 2; }
-  // Listed dates and durations are rounded so that they add up, and not each alone.
-  bool dates_add_up() const { return format >= 2; }
-  // A ceiling also covers what the tracks list before the first master, which nobody has seen.
-  bool lowers_from_start() const { return format >= 2; }
-  // A lowered playlist follows its own track, and lists another's segment only as splicing.h allows.
-  bool checks_splices() const { return format >= 3; }
-  // Each track has its own date ranges, which the packager can renew (date_ranges.h).
-  bool renews_date_ranges() const { return format >= 3; }
-  // Keys and discontinuities read the same in a delta update as in the whole playlist, in every player.
-  bool has_exact_deltas() const { return format >= 3; }
-  // A gap that the packager declared is listed at once, with its own date and markers.
-  bool keeps_declared_gaps() const { return format >= 3; }
-  // Slots have a Placement.
-  bool has_placements() const { return format >= 3; }
-  bool may_raise_target() const { return format >= 3; }
-  // Nothing is lowered from or to a slot whose time is in doubt.
-  bool heeds_doubt() const { return format >= 4; }
-  // Nothing is lowered to a variant that lags.
-  bool heeds_lag() const { return format >= 4; }
-  // A gap after a discontinuity has the date of the other tracks, and not of its own last slot.
-  bool dates_gaps_by_period() const { return format >= 4; }
-  // A stand-in with another init segment is a gap to players that keep their first.
-  bool hides_other_inits() const { return format >= 4; }
-  // A master stays true of the segments that an earlier one described (earlier_variants.h).
-  bool covers_earlier_masters() const { return format >= 4; }
-  // Chromium's player gets repeats for gaps, and newcomers may wait for a place to start (live_end.h).
-  bool spares_players() const { return format >= 4; }
-  // A short last segment is `closing` also where only an operator ends the event.
-  bool awaits_operators_end() const { return format >= 4; }
-  // A date range in force is the last to make room, and an ID never has two values for one attribute.
-  bool guards_date_ranges() const { return format >= 4; }
-  // Sessions' tokens name the timeline's history.
-  bool names_history() const { return format >= 4; }
+  bool awaits_release = false;  // As release.h says.
 
   // How much a playlist lists: never less than players need in order to start.
   Duration listed_span(bool rewind) const;
@@ -91,7 +54,7 @@ struct Policy {
   bool operator==(const Policy&) const = default;
 
   TIDEWAVE_TAGS(Policy, (1, delta), (2, target_duration), (3, live_window), (4, rewind_window),
-                (5, retention), (6, hold_back), (7, format), (8, awaits_release));
+                (5, retention), (6, hold_back), (8, awaits_release));
 };
 
 // Begins a new event, whose id is this entry's position. The channel's last event, if any, must have ended.
@@ -121,7 +84,7 @@ struct SetMaster {
   static constexpr codec::Tag kAlternativeTag = 3;
 };
 
-// Where a slot stands among those of the other tracks. It counts from format 3.
+// Where a slot stands among those of the other tracks.
 struct Placement {
   // Equal for tracks that are cut at the same times. A track may change it. Different families' numbers drift
   // apart.
@@ -130,7 +93,7 @@ struct Placement {
   // A last segment of under a second. It is listed with the end marker or with what follows it, because
   // Chromium's player takes it for a new one at each reload that ends with it, and then fails.
   bool closing = false;
-  // Its number may mean another time than it does in the rest of its family. It counts from format 4.
+  // Its number may mean another time than it does in the rest of its family.
   bool doubted = false;
 
   bool is_level_with(const Placement& other) const {
@@ -177,16 +140,8 @@ struct AddStandIn {
   static constexpr codec::Tag kAlternativeTag = 5;
 };
 
-// Puts a discontinuity before `number` in every track. No track may have reached that number.
-struct AddDiscontinuity {
-  Number number = 0;
-
-  TIDEWAVE_TAGS(AddDiscontinuity, (1, number));
-  static constexpr codec::Tag kAlternativeTag = 6;
-};
-
 struct EndEvent {
-  // By track, the date ranges that came after its last segment. They count from format 3.
+  // By track, the date ranges that came after its last segment.
   std::map<TrackId, std::vector<Marker>> date_ranges;
 
   TIDEWAVE_TAGS(EndEvent, (1, date_ranges));
@@ -240,8 +195,8 @@ struct Release {
 struct Change {
   // Changes apply to this channel's newest event, unless they name another. The last two have no channel.
   std::string channel;
-  std::variant<OpenEvent, AddTrack, SetMaster, AddSegment, AddStandIn, AddDiscontinuity, EndEvent, Trim,
-               ForgetEvent, TakeDown, SetCeiling, Release>
+  std::variant<OpenEvent, AddTrack, SetMaster, AddSegment, AddStandIn, EndEvent, Trim, ForgetEvent, TakeDown,
+               SetCeiling, Release>
       what;
 
   TIDEWAVE_TAGS(Change, (1, channel), (2, what));

@@ -39,22 +39,19 @@ Number Event::frontier() const {
 }
 
 bool Event::breaks_before(TrackId track, Number number) const {
-  return (tracks[track]->has(number) && tracks[track]->at(number).breaks) ||
-         std::ranges::binary_search(discontinuities, number);
+  return tracks[track]->has(number) && tracks[track]->at(number).breaks;
 }
 
 std::uint64_t Event::discontinuities_before(TrackId track, Number first) const {
-  const std::uint64_t of_all = forgotten_discontinuities +
-                               (std::ranges::lower_bound(discontinuities, first) - discontinuities.begin());
-  if (!tracks[track]->has(first)) return of_all;
+  if (!tracks[track]->has(first)) return 0;
   const Slot& slot = tracks[track]->at(first);
-  return of_all + slot.placement.discontinuity_sequence - (slot.breaks ? 1 : 0);
+  return slot.placement.discontinuity_sequence - (slot.breaks ? 1 : 0);
 }
 
 TrackId Event::lowering_source(std::string_view site, TrackId track, Number number) const {
   const auto steps = lowering.find(site);
   if (steps == lowering.end()) return track;
-  const std::uint64_t place = policy.checks_splices() ? tracks[track]->at(number).position : number;
+  const Position place = tracks[track]->at(number).position;
   const auto later = std::ranges::upper_bound(steps->second, place, {}, &LoweringStep::from);
   if (later == steps->second.begin()) return track;
   const auto& sources = std::prev(later)->sources;
@@ -64,7 +61,7 @@ TrackId Event::lowering_source(std::string_view site, TrackId track, Number numb
 
 TrackId Event::lowered(std::string_view site, TrackId track, Number number) const {
   const TrackId source = lowering_source(site, track, number);
-  if (source == track || !policy.checks_splices()) return source;
+  if (source == track) return source;
   if (!tracks[source]->has(number)) return track;
   const Slot& own = tracks[track]->at(number);
   const Slot& lower = tracks[source]->at(number);

@@ -86,7 +86,7 @@ struct Track {
 
 // From `from` until the next step, a site's playlist for track t lists the segments of sources[t].
 struct LoweringStep {
-  std::uint64_t from = 0;              // The Position of t's own slot. Before format 3, its Number.
+  std::uint64_t from = 0;              // The Position of t's own slot.
   std::map<TrackId, TrackId> sources;  // Only the tracks that are lowered.
 
   TIDEWAVE_TAGS(LoweringStep, (1, from), (2, sources));
@@ -105,10 +105,7 @@ struct Event {
   Policy policy;
   std::shared_ptr<const Master> master;  // Null until the event admits viewers.
   std::vector<std::shared_ptr<const Track>> tracks;
-  std::vector<Number> discontinuities;  // Rising. Each stands before its number in every track.
-  std::uint64_t forgotten_discontinuities = 0;
   std::map<std::string, std::vector<LoweringStep>, std::less<>> lowering;  // By site.
-  std::shared_ptr<const DateRanges> date_ranges;  // Of all tracks, before format 3. Null: none.
   std::optional<StreamClock> ended;
   WallTime last_published{};                // By the proposer's clock. For dashboards only.
   std::uint32_t first_target_duration = 0;  // Zero: it has not risen.
@@ -121,13 +118,12 @@ struct Event {
   bool breaks_before(TrackId track, Number number) const;
   // EXT-X-DISCONTINUITY-SEQUENCE, for a playlist of the track that begins at `first`.
   std::uint64_t discontinuities_before(TrackId track, Number first) const;
-  // Whose segment the site's ceiling asks for at a number of `track`. From format 3 the track must have it.
+  // Whose segment the site's ceiling asks for at a number of `track`. The track must have it.
   TrackId lowering_source(std::string_view site, TrackId track, Number number) const;
   // Whose segment the site's playlist for `track` lists at a listed number, before stand-ins are followed.
   TrackId lowered(std::string_view site, TrackId track, Number number) const;
 
-  TIDEWAVE_TAGS(Event, (1, id), (2, policy), (3, master), (4, tracks), (5, discontinuities),
-                (6, forgotten_discontinuities), (7, lowering), (8, date_ranges), (9, ended),
+  TIDEWAVE_TAGS(Event, (1, id), (2, policy), (3, master), (4, tracks), (7, lowering), (9, ended),
                 (10, last_published), (11, first_target_duration), (12, earlier_variants), (13, released));
 };
 

@@ -47,7 +47,7 @@ bool lags_behind(const Event& event, TrackId source, TrackId track) {
   constexpr Duration kLongestWait = 3s;
   const Track& own = *event.tracks[track];
   const Track& other = *event.tracks[source];
-  if (!event.policy.heeds_lag() || own.blocks.empty() || other.blocks.empty()) return false;
+  if (own.blocks.empty() || other.blocks.empty()) return false;
   const auto has_waited = [&](Number number, StreamClock until) {
     return number < own.next && own.at(std::max(number, own.first)).added + kLongestWait < until;
   };
@@ -62,7 +62,6 @@ bool lags_behind(const Event& event, TrackId source, TrackId track) {
 
 const Variant& lowered_variant(const Event& event, const Variant& variant, std::uint64_t ceiling) {
   const Master& master = *event.master;
-  if (!event.policy.checks_splices()) return master.within(variant, ceiling);
   const Variant* best = &variant;
   std::uint64_t best_peak = peak_bandwidth(master, variant.track);
   if (ceiling == 0 || best_peak <= ceiling) return variant;

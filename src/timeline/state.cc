@@ -29,8 +29,7 @@ const Event* State::event(std::string_view channel_name, EventId id) const {
 
 std::string State::next_entry(StreamClock clock, WallTime wall_time, std::vector<Change> changes) const {
   const bool names_history = history() == 0 && std::ranges::any_of(changes, [](const Change& change) {
-                               const auto* opening = std::get_if<OpenEvent>(&change.what);
-                               return opening != nullptr && opening->policy.names_history();
+                               return std::holds_alternative<OpenEvent>(change.what);
                              });
   return codec::encode(Entry{position() + 1, chain(), clock, wall_time, std::move(changes), names_history});
 }

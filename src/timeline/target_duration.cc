@@ -20,7 +20,7 @@ bool exceeds_target(const Event& event, const Slot& slot) {
 }
 
 std::optional<std::uint32_t> raised_target(const Event& event, TrackId track, const Slot& next) {
-  if (!event.policy.may_raise_target() || event.first_target_duration != 0 || !exceeds_target(event, next)) {
+  if (event.first_target_duration != 0 || !exceeds_target(event, next)) {
     return std::nullopt;
   }
   const Track& slots = *event.tracks[track];

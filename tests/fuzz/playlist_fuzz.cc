@@ -12,7 +12,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const ingest::Source source{{"match", "v.m3u8"}, "origin.test:8000", ingest::Rig::kToken};
   ingest::LeftOut left_out;
   if (!ingest::read_media_playlist(text, source, {}, left_out) &&
-      !ingest::read_master_playlist(text, source, {}, left_out))
+      !ingest::read_master_playlist(text, source, left_out))
     return 0;
 
   ingest::Rig rig;

@@ -110,7 +110,7 @@ std::string MasterHandler::master_playlist(const PendingRequest& pending,
                 .expiry = context_.expiry_after(configuration.channel(channel).session_lifetime),
                 .has_access = pending.has_access,
                 .subject = logs_subject ? pending.subject : "",
-                .is_chromium = pending.player == Player::kChromium && event.policy.spares_players()});
+                .is_chromium = pending.player == Player::kChromium});
 
   const Route session{.channel = channel, .token = token, .event = event.id, .rewind = pending.where.rewind};
   manifest::Offer offer{.pathways = {session_pathway(session)}};

@@ -31,8 +31,7 @@ Duration StartGate::patience(const timeline::Event& event, const Group& group) c
 
 void StartGate::pass(PendingRequest& pending, const timeline::Event& event, Instant now) {
   const bool is_robust = pending.player == Player::kOther || pending.player == Player::kFfmpeg;
-  if (is_robust || pending.options.head_only || !event.policy.spares_players())
-    return start_(pending, &event);
+  if (is_robust || pending.options.head_only) return start_(pending, &event);
   const std::string& site = context_.configuration->site;
   Group group{pending.where.channel, event.id, pending.player, has_gap_for(pending.player, event, site)};
   if (group.player == Player::kChromium && !manifest::is_uneven(event, site))

@@ -17,7 +17,6 @@ void add_waiting_settings(const ingest::Ledger& ledger, const ingest::Settings& 
         ingest::raised_retention(ingest::find_note(ledger.notes().tables().channels, name), event.id);
     const auto target = std::chrono::ceil<std::chrono::seconds>(wanted.target_duration).count();
     const std::pair<std::string_view, bool> changes[] = {
-        {"`format`", wanted.format != policy.format},
         {"`live_window`", wanted.live_window != policy.live_window},
         {"`rewind_window`", wanted.rewind_window != policy.rewind_window},
         {"`retention`", wanted.retention < std::max(policy.retention, raised)},
