@@ -3,8 +3,7 @@
 namespace tidewave::edge {
 
 StandInShield::StandInShield(timeline::StreamClock begins_at) : clock(begins_at) {
-  commit({timeline::OpenEvent{{.format = kNewestFormat}}, timeline::AddTrack{0}, timeline::AddTrack{1},
-          timeline::AddTrack{2}});
+  commit({timeline::OpenEvent{}, timeline::AddTrack{0}, timeline::AddTrack{1}, timeline::AddTrack{2}});
   publish();
   timeline::Master master;
   for (timeline::TrackId track = 0; track < kTracks; ++track) {

@@ -47,8 +47,7 @@ TEST_F(Crashes, TwoLanguagesThatEachHaveOneLongSegmentGoOn) {
 }
 
 // Only a sanitizer is sure to see this one.
-TEST_F(Crashes, AnOldFormatsDiscontinuityFreesNoEventThatIsBeingRead) {
-  settings.defaults.format = 2;
+TEST_F(Crashes, ADiscontinuityFreesNoEventThatIsBeingRead) {
   settings.defaults.operator_ends = true;
   reconfigure();
   const Encoder v{.rig = this, .tags = {{2, "#EXT-X-DISCONTINUITY"}}, .label = "@main.1"};

@@ -149,16 +149,11 @@ TEST_F(Joiners, AVariantThatIsCutOtherwiseBeginsNearItsLaddersNumber) {
   EXPECT_NEAR(event().tracks.at(1)->first, 5, 1);
 }
 
-TEST_F(Joiners, AVariantThatJoinsAtADiscontinuityLeavesItToTheOthersInEveryFormat) {
-  for (std::uint32_t format = kFirstFormat; format <= kNewestFormat; ++format) {
-    channel = fmt::format("format{}", format);
-    settings.defaults.format = format;
-    reconfigure();
-    play("main.1", 0, {{"v1", "2*5"}});
-    play("main.2", 12, {{.name = "v1", .lengths = "2*3", .delay = 0.1}, {"v2", "2*3"}});
-    finish();
-    EXPECT_THAT(listed(0), HasSubstr("main.1:v1:8 | main.2:v1:12")) << format;
-  }
+TEST_F(Joiners, AVariantThatJoinsAtADiscontinuityLeavesItToTheOthers) {
+  play("main.1", 0, {{"v1", "2*5"}});
+  play("main.2", 12, {{.name = "v1", .lengths = "2*3", .delay = 0.1}, {"v2", "2*3"}});
+  finish();
+  EXPECT_THAT(listed(0), HasSubstr("main.1:v1:8 | main.2:v1:12"));
 }
 
 TEST_F(Joiners, AnUndatedVariantMayJoinTheBackupFirst) {

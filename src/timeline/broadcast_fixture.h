@@ -26,7 +26,7 @@ inline Object object_of(std::string_view content, Format format = Format::kTs) {
 // One channel with three variants, of 1, 2 and 3 Mbit/s.
 class Broadcast {
  public:
-  explicit Broadcast(Policy policy = {.format = kNewestFormat}) {
+  explicit Broadcast(Policy policy = {}) {
     commit({OpenEvent{policy}, AddTrack{0}, AddTrack{1}, AddTrack{2}});
     publish_round();
     Master master;
@@ -48,7 +48,10 @@ class Broadcast {
 
   AddSegment next_segment(TrackId track, Duration duration = 2s) const {
     const Number number = event().tracks[track]->next;
-    return {track, number, object_of(fmt::format("{}/{}", track, number)), duration, WallTime(number * 2s)};
+    AddSegment segment{track, number, object_of(fmt::format("{}/{}", track, number)), duration,
+                       WallTime(number * 2s)};
+    segment.placement.discontinuity_sequence = discontinuity_sequence;
+    return segment;
   }
   void publish_round() {
     clock += 2s;
@@ -66,6 +69,7 @@ class Broadcast {
 
   State state;
   StreamClock clock{};
+  std::uint64_t discontinuity_sequence = 0;  // Of the segments to come.
 };
 
 }  // namespace tidewave::timeline

@@ -44,12 +44,6 @@ TEST_F(GapAfterARestart, HasNoDateWhileNoTrackHasOne) {
   EXPECT_EQ(lose_first().date, std::nullopt);
 }
 
-TEST_F(GapAfterARestart, KeepsItsTextInEarlierFormats) {
-  match = Broadcast({.format = 3});
-  restart(1, 0);
-  EXPECT_EQ(lose_first().date, WallTime(2s));
-}
-
 // Track 0 is one segment short at a restart.
 Broadcast left_short(Format container) {
   Broadcast match;
@@ -117,7 +111,7 @@ class OtherInit : public testing::Test {
   }
 
   static constexpr View kFfmpeg{.track = 2, .keeps_its_init = true};
-  Broadcast match{{.live_window = 6s, .rewind_window = 0s, .retention = 0s, .format = kNewestFormat}};
+  Broadcast match{{.live_window = 6s, .rewind_window = 0s, .retention = 0s}};
 };
 
 TEST_F(OtherInit, IsAGapForPlayersThatKeepTheirFirst) {
@@ -164,7 +158,7 @@ class NewMaster : public testing::Test {
     return manifest::attributes_of(offered_master(match.event(), rewind)->variants.at(0));
   }
 
-  Broadcast match{{.live_window = 6s, .rewind_window = 20s, .retention = 0s, .format = kNewestFormat}};
+  Broadcast match{{.live_window = 6s, .rewind_window = 20s, .retention = 0s}};
 };
 
 TEST_F(NewMaster, CoversTheOldSegmentsForAsLongAsTheyAreListed) {
@@ -185,7 +179,7 @@ TEST_F(NewMaster, CoversTheOldSegmentsForAsLongAsTheyAreListed) {
 }
 
 TEST(DateRanges, OneInForceOutlastsThousandsThatAreOver) {
-  Broadcast match({.rewind_window = 6h, .format = kNewestFormat});
+  Broadcast match({.rewind_window = 6h});
   const auto range = [](const std::string& id, WallTime until) {
     return Marker{fmt::format("#EXT-X-DATERANGE:ID=\"{}\"", id), until, id};
   };
@@ -201,7 +195,7 @@ TEST(DateRanges, OneInForceOutlastsThousandsThatAreOver) {
 }
 
 TEST(DateRanges, ExpiryKeepsOneThatAppliesAgainWhereTheDatesStepBack) {
-  Broadcast match({.live_window = 6s, .rewind_window = 0s, .retention = 0s, .format = kNewestFormat});
+  Broadcast match({.live_window = 6s, .rewind_window = 0s, .retention = 0s});
   for (int number = 1; number < 40; ++number) {
     match.clock += 2s;
     for (TrackId track = 0; track < 3; ++track) {

@@ -9,7 +9,7 @@ namespace {
 using testing::HasSubstr;
 using testing::Not;
 
-class ShortLastSegment : public testing::TestWithParam<std::uint32_t> {
+class ShortLastSegment : public testing::Test {
  protected:
   AddSegment closing() const {
     AddSegment segment = match.next_segment(0, 500ms);
@@ -22,10 +22,10 @@ class ShortLastSegment : public testing::TestWithParam<std::uint32_t> {
   }
   Number listed() const { return playlist_version(match.event(), {0})->next; }
 
-  Broadcast match{{.format = GetParam()}};
+  Broadcast match;
 };
 
-TEST_P(ShortLastSegment, TheEndKeepsTheGapsThatWereListedAfterIt) {
+TEST_F(ShortLastSegment, TheEndKeepsTheGapsThatWereListedAfterIt) {
   match.commit({closing()});
   for (int count = 0; count < 3; ++count) match.commit({gap()});
   ASSERT_EQ(listed(), 5);
@@ -34,7 +34,7 @@ TEST_P(ShortLastSegment, TheEndKeepsTheGapsThatWereListedAfterIt) {
   EXPECT_EQ(match.playlist({0}), before + "#EXT-X-ENDLIST\n");
 }
 
-TEST_P(ShortLastSegment, AListedGapAfterItStaysAGapAtARestart) {
+TEST_F(ShortLastSegment, AListedGapAfterItStaysAGapAtARestart) {
   for (int count = 0; count < 2; ++count) match.commit({gap()});
   match.commit({closing()});
   match.commit({gap()});
@@ -44,7 +44,7 @@ TEST_P(ShortLastSegment, AListedGapAfterItStaysAGapAtARestart) {
   EXPECT_THAT(match.playlist({0}), testing::StartsWith(before));
 }
 
-TEST_P(ShortLastSegment, AGapThatComesWithTheRestartRepeatsIt) {
+TEST_F(ShortLastSegment, AGapThatComesWithTheRestartRepeatsIt) {
   for (int count = 0; count < 2; ++count) match.commit({gap()});
   match.commit({closing()});
   match.commit({gap(), after_restart(5)});
@@ -52,10 +52,8 @@ TEST_P(ShortLastSegment, AGapThatComesWithTheRestartRepeatsIt) {
   EXPECT_THAT(text.substr(text.find(match.name(0, 3))), Not(HasSubstr("#EXT-X-GAP")));
 }
 
-INSTANTIATE_TEST_SUITE_P(Formats, ShortLastSegment, testing::Range(3U, kNewestFormat + 1));
-
 TEST(HeldGaps, AreAllListedThoughTheyOutlastTheWindow) {
-  Broadcast match({.live_window = 6s, .format = kNewestFormat});
+  Broadcast match({.live_window = 6s});
   for (Number number = 1; number < 8; ++number) {
     const Number listed = playlist_version(match.event(), {0})->next;
     const Number first = first_listed(match.event(), {0});

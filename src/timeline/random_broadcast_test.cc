@@ -41,7 +41,6 @@ class RandomBroadcast : public Broadcast {
     const auto track = one_of<TrackId, TrackId, TrackId>(0, 1, 2);
     clock += 3s;
     if (one_in(12)) return commit({SetCeiling{"north", one_of(0UL, 1UL, 2'000'000UL)}});
-    if (!event().policy.has_placements() && one_in(12)) return commit({AddDiscontinuity{event().frontier()}});
     if (event().policy.awaits_release && one_in(4)) return release();
     if (one_in(10)) return expire();
     Placement placement = event().tracks[track]->newest().placement;
@@ -71,7 +70,6 @@ class RandomBroadcast : public Broadcast {
     segment.object.format = container_;
     segment.object.signature = one_in(10) ? one_of(0, 1) : 2;
     segment.decoding = decoding_;
-    if (event().policy.format < 3) return segment;
     if (one_in(3)) decoding_.keys = random_keys();
     if (one_in(30))
       decoding_ = {object_of(std::to_string(state.position()), Format::kInit), random_keys(), decoding_.keys};
@@ -169,8 +167,7 @@ std::map<std::string, std::string> keys_of(const std::vector<Key>& keys, TrackId
 }
 
 RC_GTEST_PROP(MediaPlaylist, AnyDeltaMergedIntoAnyEarlierCopyGivesTheWholePlaylistInEveryPlayer, ()) {
-  RandomBroadcast match(
-      {.live_window = 50s, .rewind_window = 0s, .retention = 0s, .format = one_of(3U, kNewestFormat)});
+  RandomBroadcast match({.live_window = 50s, .rewind_window = 0s, .retention = 0s});
   const View view{2, "north"};
   std::deque<Copy> copies;
   for (int step = 0; step < 150; ++step) {
@@ -227,16 +224,11 @@ void expect_no_step_back_ever(const Policy& policy) {
 }
 
 RC_GTEST_PROP(MediaPlaylist, NeverGoesBackwardsAndListsOnlyWhatCanBeFetched, ()) {
-  expect_no_step_back_ever(
-      {.live_window = 6s, .rewind_window = 0s, .retention = 0s, .format = one_of(2U, 3U, kNewestFormat)});
+  expect_no_step_back_ever({.live_window = 6s, .rewind_window = 0s, .retention = 0s});
 }
 
 RC_GTEST_PROP(MediaPlaylist, NeverGoesBackwardsThoughCeilingsReachBackToTheLastRelease, ()) {
-  expect_no_step_back_ever({.live_window = 6s,
-                            .rewind_window = 0s,
-                            .retention = 0s,
-                            .format = kNewestFormat,
-                            .awaits_release = true});
+  expect_no_step_back_ever({.live_window = 6s, .rewind_window = 0s, .retention = 0s, .awaits_release = true});
 }
 
 }  // namespace

@@ -15,7 +15,7 @@ class Releases : public testing::Test {
   Number listed(std::string_view site) const { return playlist_version(match.event(), {2, site})->next; }
   Position now() const { return match.state.position(); }
 
-  Broadcast match{{.format = kNewestFormat, .awaits_release = true}};
+  Broadcast match{{.awaits_release = true}};
 };
 
 TEST_F(Releases, ASlotIsListedOnceItIsReleasedAndCachesSeeItBefore) {
@@ -73,15 +73,13 @@ TEST_F(Releases, AnEndReleasesEverything) {
   EXPECT_FALSE(has_unreleased(match.event()));
 }
 
-TEST(EarlierEvents, ListAtOnceAndAreNotLoweredAfterwards) {
-  Broadcast match({.format = 3});
+TEST(EventsThatAwaitNoRelease, ListAtOnceAndAreNotLoweredAfterwards) {
+  Broadcast match;
   match.publish_round();
   match.commit({SetCeiling{"north", 1'000'000}});
   EXPECT_THAT(match.playlist({2, "north"}), HasSubstr(match.name(2, 1)));
   EXPECT_THAT(match.playlist({2, "north"}), Not(HasSubstr(match.name(0, 1))));
   EXPECT_FALSE(has_unreleased(match.event()));
-  match.commit({EndEvent{}});
-  EXPECT_FALSE(match.attempt({OpenEvent{{.format = 3, .awaits_release = true}}}));
 }
 
 }  // namespace

@@ -7,7 +7,7 @@ namespace tidewave::timeline {
 namespace {
 
 TEST(StandIns, KeepADateRangeForAsLongAsTheirSourceRenewsIt) {
-  Broadcast match({.live_window = 6s, .format = kNewestFormat});
+  Broadcast match({.live_window = 6s});
   for (Number number = 1; number < 12; ++number) {
     AddSegment segment = match.next_segment(1);
     segment.markers = {{"#EXT-X-DATERANGE:ID=\"a\"", segment.date.value_or(WallTime()) + 2s, "a"}};

@@ -25,7 +25,8 @@ TEST(State, RefusesChangesThatWouldAlterAListedEntry) {
   AddSegment again = match.next_segment(0);
   again.number = 0;
   EXPECT_FALSE(match.attempt({again}));
-  EXPECT_FALSE(match.attempt({AddDiscontinuity{0}}));
+  again.placement.discontinuity_sequence = 1;
+  EXPECT_FALSE(match.attempt({again}));
   EXPECT_FALSE(match.attempt({AddStandIn{0, 1, 1}}));
   EXPECT_FALSE(match.attempt({OpenEvent{}}));
   match.commit({EndEvent{}});
@@ -49,7 +50,7 @@ TEST(State, SnapshotRestoresTheStateAndIsChecked) {
 
 TEST(MediaPlaylist, SlidesAndCountsDiscontinuities) {
   Broadcast match;
-  match.commit({AddDiscontinuity{1}});
+  ++match.discontinuity_sequence;
   for (int round = 0; round < 15; ++round) match.publish_round();
   EXPECT_THAT(match.playlist({0}),
               HasSubstr("SEQUENCE:1\n#EXT-X-DISCONTINUITY-SEQUENCE:0\n#EXT-X-DISCONTINUITY\n"
@@ -64,18 +65,10 @@ TEST(MediaPlaylist, DatesTheEntryAfterAnOutage) {
   Broadcast match;
   AddSegment segment = match.next_segment(0);
   segment.date = WallTime(62s);
-  match.commit({AddDiscontinuity{1}, segment});
+  segment.placement.discontinuity_sequence = 1;
+  match.commit({segment});
   EXPECT_THAT(match.playlist({0}),
               HasSubstr("DISCONTINUITY\n#EXT-X-PROGRAM-DATE-TIME:1970-01-01T00:01:02.000Z\n"));
-}
-
-TEST(MediaPlaylist, KeepsTheFormOfGapsInAnEventOfTheFirstRelease) {
-  Broadcast match(Policy{});
-  match.commit({AddStandIn{0, 1, std::nullopt, 2s}, AddDiscontinuity{2}});
-  const std::string name = "0-1-0000000000000000.ts";
-  EXPECT_THAT(match.playlist({0}), testing::EndsWith("#EXT-X-GAP\n#EXTINF:2.000,\n" + name + "\n"));
-  EXPECT_FALSE(gap_body(match.event(), *ObjectName::parse(name)));
-  EXPECT_FALSE(locate(match.event(), *ObjectName::parse(name)));
 }
 
 TEST(MediaPlaylist, EndsAtOnceThoughAGapIsHeld) {
@@ -127,8 +120,8 @@ TEST(MediaPlaylist, ListsAClosingSegmentOnlyWithTheEndOrWhatFollows) {
 }
 
 // What TARGETDURATION says after each of these segments.
-std::string targets(std::initializer_list<int> seconds, std::uint32_t format = kNewestFormat) {
-  Broadcast match({.format = format});
+std::string targets(std::initializer_list<int> seconds) {
+  Broadcast match;
   std::string all;
   for (const int each : seconds) {
     match.commit({match.next_segment(0, std::chrono::seconds(each))});
@@ -142,13 +135,13 @@ TEST(MediaPlaylist, RaisesTheTargetDurationOnceWhenSegmentsKeepExceedingIt) {
   EXPECT_EQ(targets({2, 6, 6, 6, 9, 9, 9}), "2266666");
   EXPECT_EQ(targets({4, 2, 4, 2, 4, 2}), "222244");
   EXPECT_EQ(targets({2, 6, 2, 2, 7, 2}), "222222");
-  EXPECT_EQ(targets({6, 6, 6}, 2), "222");
 }
 
 TEST(MediaPlaylist, RepeatsTheLastSegmentOfATrackThatARestartLeftAWholeSegmentShort) {
   Broadcast match;
-  match.commit({AddStandIn{0, 1, std::nullopt, 2s}, AddStandIn{1, 1, std::nullopt, 300ms},
-                match.next_segment(2), AddDiscontinuity{2}});
+  match.commit(
+      {AddStandIn{0, 1, std::nullopt, 2s}, AddStandIn{1, 1, std::nullopt, 300ms}, match.next_segment(2)});
+  ++match.discontinuity_sequence;
   match.publish_round();
   const Object last = match.event().tracks[0]->at(0).object;
   const ObjectName again = ObjectName::of(0, 1, last);
@@ -206,8 +199,8 @@ TEST(MasterPlaylist, ShortensTheLadderAndSeparatesPathways) {
 }
 
 // The last entries of 48 kHz sound, dated as ffmpeg does it, with an outage of 0.5 s before the last.
-std::string dated_sound(bool dates_add_up) {
-  Broadcast match({.live_window = 8s, .format = dates_add_up ? kNewestFormat : kFirstFormat});
+std::string dated_sound() {
+  Broadcast match({.live_window = 8s});
   for (const Duration date : {10'000ms, 12'005ms, 14'010ms, 16'016ms, 18'521ms}) {
     AddSegment segment = match.next_segment(0, 2'005'333us);
     segment.date = WallTime(date);
@@ -222,13 +215,12 @@ std::string dated_sound(bool dates_add_up) {
   return times;
 }
 
-TEST(MediaPlaylist, DatesAndDurationsAddUpExceptAtAJumpOrInAnEventOfTheFirstRelease) {
-  EXPECT_EQ(dated_sound(true), "12.005Z2.005,14.010Z2.005,16.015Z2.006,18.521Z2.005,");
-  EXPECT_EQ(dated_sound(false), "12.005Z2.005,14.010Z2.005,16.016Z2.005,18.521Z2.005,");
+TEST(MediaPlaylist, DatesAndDurationsAddUpExceptAtAJump) {
+  EXPECT_EQ(dated_sound(), "12.005Z2.005,14.010Z2.005,16.015Z2.006,18.521Z2.005,");
 }
 
 TEST(MediaPlaylist, WholeMillisecondsStayAsThePackagerSentThem) {
-  Broadcast match({.format = kNewestFormat});
+  Broadcast match;
   for (const Duration date : {10'000ms, 12'001ms}) {
     AddSegment segment = match.next_segment(0);
     segment.date = WallTime(date);
@@ -274,7 +266,7 @@ TEST(Expiry, KeepsAPausedStreamAndForgetsAnEndedOne) {
 
 // Sound in 1.5 s segments beside pictures in 2 s and subtitles in 6 s.
 TEST(Expiry, TrimsEachFamilyByItself) {
-  Broadcast match({.rewind_window = 0s, .retention = 60s, .format = kNewestFormat});
+  Broadcast match({.rewind_window = 0s, .retention = 60s});
   constexpr std::array<Duration, 3> kDurations = {2s, 1500ms, 6s};
   for (; match.clock < 1h; match.clock += 500ms) {
     for (TrackId id = 0; id < 3; ++id) {

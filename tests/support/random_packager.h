@@ -22,7 +22,7 @@ class RandomPackager {
   RandomPackager(Numbers numbers, Choose choose, bool traces = false)
       : numbers_(numbers), choose_(std::move(choose)), traces_(traces) {
     rig_.publisher.decides_twice = percent(20);
-    if (percent(25)) rig_.settings.defaults.format = pick(1, 2, 3, 3);
+
     if (percent(30)) {
       rig_.settings.defaults.retention = 1s;
       rig_.settings.defaults.rewind_window = 0s;

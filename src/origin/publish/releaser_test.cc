@@ -114,19 +114,12 @@ TEST_F(Releasing, AFollowerThatIsCutOffFromTheShieldsReleasesNothing) {
   EXPECT_GT(listed_after("pier"), 1900);
 }
 
-TEST_F(Releasing, NothingWaitsBeforeFormat4) {
-  settings.ingest.defaults.format = 3;
-  begin();
-  publish_beside(0);
-  EXPECT_LT(listed_after("pier"), 50);
-  EXPECT_EQ(event().released.through, 0);
-}
-
 TEST_F(Releasing, NothingWaitsIfTheOperatorSaysSo) {
   settings.release_within = 0s;
   begin();
   publish_beside(0);
   EXPECT_LT(listed_after("pier"), 50);
+  EXPECT_EQ(event().released.through, 0);
 }
 
 }  // namespace
