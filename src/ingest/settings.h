@@ -13,8 +13,7 @@ namespace tidewave::ingest {
 
 // Those down to `target_duration` take effect when an event begins.
 struct ChannelSettings {
-  std::uint32_t format = kNewestFormat;  // The cluster's, so it is not described.
-  bool awaits_release = false;           // Likewise: its origin's.
+  bool awaits_release = false;  // Its origin's, so it is not described.
   Duration delta = 300ms;
   Duration live_window = 30s;
   Duration rewind_window = 600s;
