@@ -13,9 +13,10 @@ namespace tidewave::migration {
 timeline::Object convert(const v2::Object& object);
 timeline::Marker convert(const v2::Marker& marker);
 timeline::Policy convert(const v2::Policy& policy);
-Result<timeline::State> convert(const v2::State& state);
+timeline::Decoding convert(const v2::Decoding& decoding);
+// The notes tell where each live track stands in its encoder's time.
+Result<timeline::State> convert(const v2::State& state, const v2::notes::Tables<v2::Table>& tables);
 
-// `state` is the ledger's, converted.
-ingest::NoteEdits convert_notes(const v2::Ledger& ledger, const timeline::State& state);
+ingest::NoteEdits convert_notes(const v2::notes::Tables<v2::Table>& tables, const timeline::State& state);
 
 }  // namespace tidewave::migration

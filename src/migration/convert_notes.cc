@@ -1,41 +1,62 @@
-#include "base/codec.h"
-#include "migration/convert.h"
+#include "migration/convert_notes.h"
+
+#include <boost/mp11/algorithm.hpp>
+#include <boost/pfr/core.hpp>
 
 namespace tidewave::migration {
 namespace {
 
-// Before playlist format 3, periods were not numbered as the discontinuities are.
-void renumber_periods(ingest::NoteEdits& notes, const std::string& channel, const timeline::Event& event) {
-  std::optional<ingest::ChannelNote>* note = ingest::find_note(notes.channels, channel);
-  if (note == nullptr || !*note || (*note)->periods.empty()) return;
-  const ingest::PeriodId newest = (*note)->periods.back().id;
-  ingest::PeriodId shift = 0;
-  for (const auto& track : event.tracks) {
-    if (track->blocks.empty()) continue;
-    shift = std::max(shift, std::max(track->newest().placement.discontinuity_sequence, newest) - newest);
-  }
-  for (ingest::Period& period : (*note)->periods) period.id += shift;
-  for (auto& [key, track] : notes.tracks) {
-    if (track && key.starts_with(channel + '/')) track->period += shift;
-  }
-  for (auto& [key, family] : notes.families) {
-    if (!family || !key.starts_with(channel + '/')) continue;
-    family->period += shift;
-    for (ingest::Row& row : family->rows) row.period += shift;
-  }
+ingest::ChannelNote channel_note_of(const old::ChannelNote& was, const timeline::Event* live,
+                                    timeline::StreamClock now) {
+  ingest::ChannelNote note{.taken_down = was.taken_down,
+                           .operator_ended = was.operator_ended,
+                           .last_run = was.last_run,
+                           .active = was.active,
+                           .due = now,
+                           .is_live = live != nullptr,
+                           .needs_place = was.needs_place,
+                           .counting_since = now,
+                           .retention = was.policy.retention,
+                           .retentions = was.retentions,
+                           .cleared = was.cleared};
+  if (live != nullptr) note.retention = std::max(note.retention, live->policy.retention);
+  for (const ingest::OriginIndex origin : ingest::kEveryOrigin)
+    note.last_orders.at(origin) = convert(was.last_orders.at(origin));
+  return note;
+}
+
+ingest::OrderNote order_of(const old::OrderNote& was) {
+  return {.id = was.id,
+          .position = was.position,
+          .decided = was.decided,
+          .verdict = static_cast<ingest::Verdict::Kind>(was.verdict),
+          .message = was.message};
+}
+
+void add_channel(ingest::NoteEdits& notes, const std::string& name, ChannelTables tables) {
+  boost::mp11::mp_for_each<boost::mp11::mp_iota_c<boost::pfr::tuple_size_v<ChannelTables>>>([&](auto at) {
+    for (auto& [key, note] : boost::pfr::get<at>(tables))
+      boost::pfr::get<at>(notes)[fmt::format("{}/{}", name, key)] = std::move(note);
+  });
 }
 
 }  // namespace
 
-// Today's notes have the fields of 0.2.0's.
-ingest::NoteEdits convert_notes(const v2::Ledger& ledger, const timeline::State& state) {
-  using Tables = ingest::Tables<ingest::Table>;
-  const Tables tables = codec::decode<Tables>(codec::encode(ledger.current_notes())).value();
+ingest::NoteEdits convert_notes(const old::Tables<v2::Table>& tables, const timeline::State& state) {
   ingest::NoteEdits notes;
-  boost::mp11::mp_for_each<boost::mp11::mp_iota_c<boost::pfr::tuple_size_v<Tables>>>([&](auto at) {
-    boost::pfr::get<at>(notes) = {boost::pfr::get<at>(tables).begin(), boost::pfr::get<at>(tables).end()};
-  });
-  for (const auto& [name, channel] : state.channels()) renumber_periods(notes, name, channel->newest());
+  for (const auto& [key, order] : tables.orders) notes.orders[key] = order_of(order);
+  for (const auto& [name, note] : tables.channels) {
+    const timeline::Channel* events = state.channel(name);
+    const timeline::Event* live = events == nullptr || events->newest().ended ? nullptr : &events->newest();
+    notes.channels[name] = channel_note_of(note, live, state.clock());
+
+    const OldChannel channel(tables, name);
+    ChannelTables converted;
+    add_names(converted, channel, name, tables.names);
+    add_binder_runs(converted, channel, state.clock());
+    add_walker_state(converted, channel, live);
+    add_channel(notes, name, std::move(converted));
+  }
   return notes;
 }
 

@@ -2,6 +2,7 @@
 
 #include "ingest/attributes.h"
 #include "migration/convert.h"
+#include "migration/old_channel.h"
 
 namespace tidewave::migration {
 namespace {
@@ -19,10 +20,7 @@ std::vector<timeline::Key> keys_of(const std::vector<v2::Key>& old) {
 }
 
 std::shared_ptr<const timeline::Decoding> decoding_of(const std::shared_ptr<const v2::Decoding>& old) {
-  if (!old) return nullptr;
-  timeline::Decoding decoding{.init_keys = keys_of(old->init_keys), .keys = keys_of(old->keys)};
-  if (old->init) decoding.init = convert(*old->init);
-  return std::make_shared<timeline::Decoding>(std::move(decoding));
+  return old ? std::make_shared<timeline::Decoding>(convert(*old)) : nullptr;
 }
 
 timeline::Variant variant_of(const v2::Variant& old) {
@@ -84,7 +82,23 @@ std::shared_ptr<const timeline::DateRanges> date_ranges_of(const v2::Event& even
   return ranges;
 }
 
-timeline::Track track_of(const v2::Event& event, const v2::Track& old) {
+// Each slot's start in its run's time. Rows have that of the newest, and the others follow from their
+// lengths.
+std::vector<Duration> starts_of(const v2::Event& event, v2::TrackId id, const OldChannel& notes) {
+  const v2::Track& track = *event.tracks[id];
+  std::vector<Duration> starts(track.next - track.first_of_blocks);
+  Duration start{};
+  for (Number number = track.next; number-- > track.first_of_blocks;) {
+    const v2::notes::Row* row = event.ended ? nullptr : notes.row(id, number);
+    start = row == nullptr ? start - track.at(number).duration : row->start;
+    starts[number - track.first_of_blocks] = start;
+  }
+  return starts;
+}
+
+timeline::Track track_of(const v2::Event& event, v2::TrackId id, const OldChannel& notes) {
+  const v2::Track& old = *event.tracks[id];
+  const std::vector<Duration> starts = starts_of(event, id, notes);
   timeline::Track track{.first = old.first,
                         .next = old.next,
                         .first_of_blocks = old.first_of_blocks,
@@ -94,7 +108,10 @@ timeline::Track track_of(const v2::Event& event, const v2::Track& old) {
   for (const auto& slots : old.blocks) {
     auto block = std::make_shared<timeline::Track::Block>();
     block->reserve(slots->size());
-    for (const v2::Slot& slot : *slots) block->push_back(slot_of(event, slot, number++));
+    for (const v2::Slot& slot : *slots) {
+      block->push_back(slot_of(event, slot, number));
+      block->back().placement.start = starts[number++ - old.first_of_blocks];
+    }
     track.blocks.push_back(std::move(block));
   }
   return track;
@@ -111,7 +128,7 @@ timeline::Position start_of(const v2::LoweringStep& step, const v2::Event& event
   return start;
 }
 
-timeline::Event event_of(const v2::Event& old, timeline::Position end) {
+timeline::Event event_of(const v2::Event& old, const OldChannel& notes, timeline::Position end) {
   timeline::Event event{.id = old.id,
                         .policy = convert(old.policy),
                         .ended = old.ended,
@@ -119,8 +136,8 @@ timeline::Event event_of(const v2::Event& old, timeline::Position end) {
                         .first_target_duration = old.first_target_duration,
                         .released = {old.released.through, old.released.held}};
   if (old.master) event.master = std::make_shared<timeline::Master>(master_of(*old.master));
-  for (const auto& track : old.tracks)
-    event.tracks.push_back(std::make_shared<timeline::Track>(track_of(old, *track)));
+  for (v2::TrackId id = 0; std::size_t{id} < old.tracks.size(); ++id)
+    event.tracks.push_back(std::make_shared<timeline::Track>(track_of(old, id, notes)));
   for (const auto& [site, steps] : old.lowering) {
     for (const v2::LoweringStep& step : steps)
       event.lowering[site].push_back({start_of(step, old, end), step.sources});
@@ -144,6 +161,12 @@ timeline::Object convert(const v2::Object& object) {
           .signature = object.signature};
 }
 
+timeline::Decoding convert(const v2::Decoding& decoding) {
+  timeline::Decoding converted{.init_keys = keys_of(decoding.init_keys), .keys = keys_of(decoding.keys)};
+  if (decoding.init) converted.init = convert(*decoding.init);
+  return converted;
+}
+
 timeline::Marker convert(const v2::Marker& marker) {
   return {.line = marker.line, .until = marker.until, .id = marker.id};
 }
@@ -159,13 +182,14 @@ timeline::Policy convert(const v2::Policy& policy) {
 }
 
 // The chain stays as it is: it names the old entry, which is the same on every origin.
-Result<timeline::State> convert(const v2::State& state) {
+Result<timeline::State> convert(const v2::State& state, const v2::notes::Tables<v2::Table>& tables) {
   timeline::State::Data data{
       .position = state.position, .chain = state.chain, .clock = state.clock, .history = state.history};
   for (const auto& [name, old] : state.channels) {
+    const OldChannel notes(tables, name);
     auto channel = std::make_shared<timeline::Channel>();
     for (const auto& event : old->events)
-      channel->events.push_back(std::make_shared<timeline::Event>(event_of(*event, state.position)));
+      channel->events.push_back(std::make_shared<timeline::Event>(event_of(*event, notes, state.position)));
     data.channels.emplace(name, std::move(channel));
   }
   for (const auto& [site, ceiling] : state.ceilings)

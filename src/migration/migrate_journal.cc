@@ -9,9 +9,10 @@ namespace tidewave::migration {
 namespace {
 
 Result<ingest::Ledger> ledger_of(const v2::Ledger& old) {
-  return convert(old.state).map([&](const timeline::State& state) {
+  const auto notes = old.current_notes();
+  return convert(old.state, notes).map([&](const timeline::State& state) {
     return ingest::Ledger(
-        state, convert_notes(old, state),
+        state, convert_notes(notes, state),
         {.lost = old.clocks.lost, .resumed = old.clocks.resumed, .wall_offsets = old.clocks.wall_offsets});
   });
 }

@@ -253,6 +253,7 @@ Verdict take_playlist(ChannelDraft& channel, const Arrival& arrival, const Media
   const auto found = run_for(channel, runs, arrival, playlist);
   if (!found) return found.error();
   Run& run = **found;
+  if (run.label.source.empty() && run.addresses.empty()) run.addresses = {arrival.route.address};
   if (!has_room_for_feed(channel, run, playlist.path)) {
     return {Kind::kOverLimit, fmt::format("a channel has at most {} media playlists, with those that have "
                                           "left its live event: `tidewave end` frees those",

@@ -204,8 +204,10 @@ struct Run {
   bool is_numbered() const { return label.start && previous == 0; }
   bool comes_in_copies() const { return copied + 2 * target >= made; }
   bool comes_from(Route route) const {
-    return !label.source.empty() ||
-           (addresses.contains(route.address) && !foreign_origins.contains(route.origin));
+    // A migrated run may have no address until its next playlist, and a migrated file none at all.
+    const bool may_be_its_address =
+        addresses.empty() || route.address == 0 || addresses.contains(route.address);
+    return !label.source.empty() || (may_be_its_address && !foreign_origins.contains(route.origin));
   }
   bool operator==(const Run&) const = default;
 
