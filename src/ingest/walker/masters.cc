@@ -301,7 +301,10 @@ void publish_master(Context& context) {
                                              names_other_video(context, *master->playlist)))) {
     // Players read a master once, so one that the packager may yet send is worth the wait.
     const Duration wait = std::ranges::all_of(feeds, is_audio) ? kAudioOnlyWait : kMasterPatience;
-    if (!context.reached(program.opened + wait)) return;
+    // A run that is older than the event has had that time, and only its playlists have to come round.
+    if (!context.reached(
+            std::clamp(context.air()->heard + wait, program.opened + kPatience, program.opened + wait)))
+      return;
     if (!event->master) program.offered.reset();
     if (!program.offered) offer = made_master(*event);
   } else {
