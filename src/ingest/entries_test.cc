@@ -385,9 +385,10 @@ TEST_F(Entries, NoneExceedsTheTargetDurationWhichNeverChanges) {
     ASSERT_EQ(list(lengths), 200);
   };
   for (const char* length : {"2", "2", "6"}) add(length);
-  KNOWN_ISSUE("entry-over-target", { EXPECT_GE(rig.event().policy.target_duration, 6); });
+  EXPECT_KNOWN_ISSUE("entry-over-target", rig.event().policy.target_duration, testing::Ge(6U), 2U);
   add("6");
-  KNOWN_ISSUE("entry-over-target", { EXPECT_THAT(values("#EXT-X-TARGETDURATION:"), ElementsAre("2")); });
+  EXPECT_KNOWN_ISSUE("entry-over-target", values("#EXT-X-TARGETDURATION:"), ElementsAre("2"),
+                     ElementsAre("6"));
 }
 
 }  // namespace

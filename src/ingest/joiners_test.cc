@@ -227,10 +227,8 @@ TEST_F(Joiners, AnUndatedVariantThatBeganLateIsToldFromOneThatLags) {
   };
   EXPECT_EQ(stand_in_for({.name = "v2", .lengths = "2*11", .delay = 2}), "main.1:v1:10");
   channel = "twin";
-  KNOWN_ISSUE("undated-joiner", {
-    EXPECT_THAT(stand_in_for({.name = "v2", .lengths = "2*11", .from = 2}),
-                testing::AnyOf("main.1:v1:12", "gap"));
-  });
+  EXPECT_KNOWN_ISSUE("unreadable-media", stand_in_for({.name = "v2", .lengths = "2*11", .from = 2}),
+                     testing::AnyOf("main.1:v1:12", "gap"), testing::StrEq("main.1:v1:10"));
 }
 
 // Until its second playlist, the low variant may as well have begun a segment after the other.
@@ -241,8 +239,8 @@ TEST_F(Joiners, AnUndatedRestartIsLoweredThoughItsLowVariantIsLateOnce) {
   play("main.2", 12, {{.name = "v1", .lengths = "2*6", .held = {13, 15.55}}, {"v2", "2*6"}});
   finish();
   EXPECT_THAT(listing("v2", "north"), testing::EndsWith("main.2:v1:18 main.2:v1:20 main.2:v1:22"));
-  KNOWN_ISSUE("undated-joiner",
-              { EXPECT_THAT(listing("v2", "north"), testing::Not(HasSubstr("main.2:v2"))); });
+  EXPECT_KNOWN_ISSUE("unreadable-media", listing("v2", "north"), testing::Not(HasSubstr("main.2:v2")),
+                     HasSubstr("| main.2:v2:12 main.2:v1:14 main.2:v1:16"));
 }
 
 // The last upload of the second variant is lost, and all its playlists are late.

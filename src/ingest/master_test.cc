@@ -75,8 +75,8 @@ TEST_F(NumberedPlaylists, AnUnnamedRestartWithASizeMoreKeepsPicturesOutOfTheSoun
   run(2, 3);
   const auto& first = *rig.state().channel(rig.channel)->events.front();
   ASSERT_THAT(rig.listed(first, 2), testing::StartsWith("a2-1-0"));
-  KNOWN_ISSUE("unnamed-other-playlists",
-              { EXPECT_THAT(rig.listed(first, 2), testing::Not(testing::HasSubstr("v2-2"))); });
+  EXPECT_KNOWN_ISSUE("unreadable-media", rig.listed(first, 2), testing::Not(testing::HasSubstr("v2-2")),
+                     testing::StrEq("a2-1-0 a2-1-1 a2-1-2 a2-1-3 | v2-2-0 v2-2-1 v2-2-2 v2-2-3"));
 }
 
 TEST_F(NumberedPlaylists, ARestartWithASizeMoreBeginsANewEvent) {
@@ -126,10 +126,8 @@ class LonePlaylist : public testing::Test {
 TEST_F(LonePlaylist, ThatComesBackUnderAnotherNameIsOfferedInANewEvent) {
   run(1, "v");
   run(2, "w");
-  KNOWN_ISSUE("lone-playlist-renamed", {
-    EXPECT_EQ(events(), 2);
-    EXPECT_EQ(offered(), "w2-0 w2-1 w2-2 w2-3 w2-4 w2-5");
-  });
+  EXPECT_EQ(events(), 2);
+  EXPECT_EQ(offered(), "w2-0 w2-1 w2-2 w2-3 w2-4 w2-5");
   run(3, "v");
   EXPECT_THAT(offered(), testing::EndsWith("v3-0 v3-1 v3-2 v3-3 v3-4 v3-5"));
 }
@@ -162,13 +160,13 @@ TEST_F(LonePlaylist, OfSoundGoesOnInTheSameEventWhenItsMasterComesLate) {
 TEST_F(LonePlaylist, IsNotOfferedWhileItsPicturesMayBeOnTheirWay) {
   broadcast({{.rig = &rig, .name = "a", .label = "@main.1"}}, 0, 4);
   rig.wait(1900ms);
-  KNOWN_ISSUE("sound-before-the-master", { EXPECT_EQ(offered(), ""); });
+  EXPECT_KNOWN_ISSUE("unreadable-media", offered(), testing::IsEmpty(), testing::StrEq("a0 a1 a2 a3"));
 }
 
 TEST_F(LonePlaylist, OfAnUnnamedRunIsOfferedUnderAnotherNameToo) {
   run(1, "v", false);
   run(2, "w", false);
-  KNOWN_ISSUE("lone-playlist-renamed", { EXPECT_THAT(offered(), testing::HasSubstr("w2-5")); });
+  EXPECT_THAT(offered(), testing::HasSubstr("w2-5"));
 }
 
 class NextMaster : public testing::Test {
@@ -200,8 +198,7 @@ class NextMaster : public testing::Test {
 TEST_F(NextMaster, IsUsedThoughItCameToAnotherOriginThanThePlaylists) {
   send_master(first.at(1), "avc1.640032");
   broadcast({first}, 3, 4);
-  KNOWN_ISSUE("master-at-another-origin",
-              { EXPECT_THAT(rig.master_playlist(), testing::HasSubstr("avc1.640032")); });
+  EXPECT_THAT(rig.master_playlist(), testing::HasSubstr("avc1.640032"));
 }
 
 TEST_F(NextMaster, IsUsedFromAnotherOriginIfItNamesAPlaylistThatTheRunHasAdded) {
@@ -290,7 +287,7 @@ TEST_F(NextMaster, JustAfterTheFirstPlaylistKeepsAnotherCodecOutOfTheOldEvent) {
 
 TEST_F(NextMaster, LongAfterTheFirstPlaylistKeepsAnotherCodecOutOfTheOldEvent) {
   restart_with_another_codec(1s);
-  KNOWN_ISSUE("late-master", { EXPECT_EQ(rig.listed(0), "b0 b1 b2"); });
+  EXPECT_KNOWN_ISSUE("unreadable-media", rig.listed(0), testing::StrEq("b0 b1 b2"), testing::StrEq("b1 b2"));
 }
 
 TEST_F(NextMaster, IsAwaitedForANewEvent) {

@@ -174,7 +174,7 @@ TEST_P(MainAndBackup, ABackupThatEndsJustAfterTheMainDiedEndsTheEvent) {
   wait(segment);
   EXPECT_FALSE(event().ended);
   wait(2s);
-  KNOWN_ISSUE("backups-end-is-late", { EXPECT_TRUE(event().ended); });
+  EXPECT_KNOWN_ISSUE("backups-end-is-late", event().ended.has_value(), true, false);
   wait(main->last_upload + 30'100ms - world.elapsed());
   EXPECT_TRUE(event().ended);
   EXPECT_EQ(events(), 1);
@@ -330,18 +330,26 @@ TEST_F(Runs, AnUnnamedRestartThatNumbersFromTheClockBeginsAnEventAfterAnOperator
   wait(8s);
   const Encoder restarted{.rig = this, .content = "b", .first = 10};
   broadcast({restarted}, 10, 14);
-  KNOWN_ISSUE("clock-numbers-stay-ended", { EXPECT_EQ(events(), 2); });
+  EXPECT_EQ(events(), 2);
   ASSERT_TRUE(command({"allow", {{"channel", "match"}}}));
   broadcast({restarted}, 14, 16);
   EXPECT_EQ(events(), 2);
 }
 
-TEST_F(Runs, AnUnnamedRestartThatReadsItsPlaylistBackBeginsAnEventAfterAnOperatorsEnd) {
+// It sends just what the ended encoder would at an ad break.
+TEST_F(Runs, AnUnnamedRestartThatReadsItsPlaylistBackIsRefusedAfterAnOperatorsEndUntilAllow) {
   broadcast({a}, 0, 6);
   ASSERT_TRUE(command({"end", {{"channel", "match"}}}));
   wait(6s);
-  broadcast({{.rig = this, .content = "b", .tags = {{6, "#EXT-X-DISCONTINUITY"}}}}, 6, 12);
-  KNOWN_ISSUE("clock-numbers-stay-ended", { EXPECT_EQ(events(), 2); });
+  const Encoder restarted{.rig = this, .content = "b", .tags = {{6, "#EXT-X-DISCONTINUITY"}}};
+  broadcast({restarted}, 6, 12);
+  const http::Response refusal = await(restarted.start_push(12));
+  EXPECT_EQ(refusal.status, 409);
+  EXPECT_THAT(refusal.body.view(), testing::AllOf(HasSubstr("clause 8"), HasSubstr("tidewave allow")));
+  EXPECT_EQ(events(), 1);
+  ASSERT_TRUE(command({"allow", {{"channel", "match"}}}));
+  broadcast({restarted}, 13, 15);
+  EXPECT_EQ(listed(0), "b13 b14");
 }
 
 TEST_F(Runs, WhatACutHeldUpOfABackupBeginsNoEventAfterTheEnd) {
@@ -355,7 +363,8 @@ TEST_F(Runs, WhatACutHeldUpOfABackupBeginsNoEventAfterTheEnd) {
   for (int number = 4; number < 8; ++number) backup.push(number);
   backup.end(7);
   wait(5s);
-  KNOWN_ISSUE("held-up-past-the-end", { EXPECT_EQ(events(), 1); });
+  EXPECT_EQ(events(), 1);
+  EXPECT_THAT(await(backup.start_push(8)).body.view(), HasSubstr("clause 8"));
 }
 
 TEST_F(Runs, ARestartWithALowerNumberIsNotToldThatWhatIsPublishedLaterCameTooLate) {

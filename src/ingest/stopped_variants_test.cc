@@ -146,8 +146,8 @@ TEST_F(LateOrStopped, ABackupThatIsASegmentBehindAndLateWithTheMainChangesNothin
   for (const auto& [run, from] : {std::pair{"main.1", 0.0}, {"backup.1", 2.3}})
     play(run, from, {{"a", "2*15"}, {.name = "v", .lengths = "2*15", .held = {from + 9.9, from + 15}}});
   wait(30100ms);
-  KNOWN_ISSUE("video-late-or-stopped",
-              { EXPECT_THAT(listing("v"), ContainsRegex("^(main.1:v:[0-9]+ ?){15}$")); });
+  EXPECT_KNOWN_ISSUE("video-late-or-stopped", listing("v"), ContainsRegex("^(main.1:v:[0-9]+ ?){15}$"),
+                     ContainsRegex("^[^|]*main.1:v:6 gap \\|( backup.1:v:[0-9.]+){10}$"));
 }
 
 TEST_F(LateOrStopped, ABackupThatHasTakenOverSoKeepsTheAirAndLosesNothing) {
@@ -182,8 +182,8 @@ TEST_F(LateOrStopped, ABackupThatLagsTakesOverAsSoonAsAnyOther) {
   play("main.1", 0, {{"a", "2*15"}, {"v", "2*4"}});
   play("backup.1", 1.6, {{"a", "2*15"}, {"v", "2*15"}});
   wait(8s + 2s + 800ms + 300ms);
-  KNOWN_ISSUE("video-late-or-stopped",
-              { EXPECT_THAT(listing("v"), ContainsRegex("main.1:v:6 (gap )?\\| backup.1")); });
+  EXPECT_KNOWN_ISSUE("video-late-or-stopped", listing("v"), ContainsRegex("main.1:v:6 (gap )?\\| backup.1"),
+                     EndsWith("main.1:v:6"));
 }
 
 INSTANTIATE_TEST_SUITE_P(, StoppedVariants,
