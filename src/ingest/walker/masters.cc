@@ -155,7 +155,7 @@ StreamClock left_master_at(const Context& context) {
     if (track != nullptr &&
         std::ranges::count(event->master->variants, track->id, &timeline::Variant::track) > 0) {
       since = std::max(since, next_due(feed) + kSilence);
-    } else if (context.now() < feed.supplied + feed.promised + kSilence) {
+    } else if (first_ready(feed) || context.now() < feed.supplied + feed.promised + kSilence) {
       other_fed = std::max(other_fed, feed.fed);
     }
   }
