@@ -42,7 +42,9 @@ std::optional<StreamClock> marker_due(const Context& context, const Run& run) {
   for (const auto& [id, later] : context.state.runs) {
     if (follows(later, run)) resumed = std::max(resumed, later.heard);
   }
-  return std::max({due, came + kEndHold, resumed + target + kEndHold});
+  return std::max({due,
+                   std::max(came, period.cause == Period::Cause::kTakeover ? period.opened : came) + kEndHold,
+                   resumed + target + kEndHold});
 }
 
 // The same, once no other source can take over.

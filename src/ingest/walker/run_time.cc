@@ -22,6 +22,11 @@ std::optional<Duration> by_timestamps(const Mark& from, const Mark& to) {
   return distance > 0s ? distance - kWrap : distance + kWrap;
 }
 
+// Timestamps may begin again at a discontinuity, so those from before one that `to` has counted say nothing.
+std::optional<Duration> by_timestamps_since_tag(const Mark& from, const Mark& to) {
+  return from.discontinuity_sequence < to.discontinuity_sequence ? std::nullopt : by_timestamps(from, to);
+}
+
 std::optional<Duration> by_dates(const Mark& from, const Mark& to) {
   return from.date && to.date ? std::optional<Duration>(*to.date - *from.date) : std::nullopt;
 }
@@ -154,7 +159,7 @@ class Placer {
   std::optional<Duration> by_clocks(const Mark& mark, Duration earliest, Duration expected, Duration range) {
     const std::optional<Duration> dated = by_clock(by_dates, mark, earliest, expected, range);
     const std::optional<Duration> stamped =
-        by_clock(by_timestamps, mark, earliest, dated.value_or(expected), range);
+        by_clock(by_timestamps_since_tag, mark, earliest, dated.value_or(expected), range);
     return stamped ? stamped : dated;
   }
 
@@ -245,15 +250,19 @@ class Placer {
 
   void add_slots(const timeline::Track& slots, const Mark& done) {
     Mark later{.sequence = done.sequence + 1, .start = done.end()};
+    std::uint64_t counted = done.discontinuity_sequence;
     for (Number number = slots.next - 1; slots.has(number); --number) {
       const Slot& slot = slots.at(number);
       const Period* period = context_.period(slot.placement.discontinuity_sequence);
       if (period == nullptr || period->run != run_.start.id || slot.added + kMostLag < context_.now()) break;
+      const std::uint64_t its_count = counted;
+      if (slot.breaks && period->cause == Period::Cause::kTag && counted > 0) --counted;
       if (slot.kind != Slot::Kind::kSegment) continue;
       const bool is_counted = later.sequence > 0 && agree(end_of(slot), later.start);
       later = {
           is_counted ? later.sequence - 1 : kUnnumbered, slot.placement.start, slot.duration, {}, slot.date};
       if (slot.timing.is_known()) later.timestamp = slot.timing.start_time();
+      later.discontinuity_sequence = its_count;
       others_.push_back(later);
     }
   }

@@ -29,7 +29,7 @@ bool is_sealed_audio(const Segment& segment) {
 
 // What a new track takes from the one that it lines up with.
 struct Joining {
-  std::int64_t number = 0;  // Negative for a time from before the first number of its ladder.
+  std::int64_t number = 0;  // Negative for a time that its ladder has no number for.
   std::optional<std::uint32_t> family;
   Duration shortfall{};
 };
@@ -68,7 +68,13 @@ Joining joining_at(const Context& context, const Spot& spot) {
     const std::tuple rank(is_alike, is_sibling, context.role(spot.period.run, path).is_main);
     if (rank <= best_rank) continue;
     best_rank = rank;
+    // Its ladder has no slot for that time, and has gone on beyond a discontinuity.
+    const bool is_skipped =
+        is_sibling && !has_time_of(slot, spot) &&
+        slots.newest().placement.discontinuity_sequence > slot.placement.discontinuity_sequence &&
+        (its != &spot.period || beyond >= -kTolerance);
     best = is_alike ? Joining{number, slot.placement.family, track.shortfall} : Joining{number};
+    if (is_skipped) best.number = -1;
   }
   return best;
 }
@@ -259,7 +265,7 @@ std::optional<timeline::TrackId> lender_for(const Context& context, const Spot& 
   return best ? std::optional(std::get<2>(*best)) : std::nullopt;
 }
 
-bool precedes_ladder(const Context& context, const Spot& spot) {
+bool is_outside_ladder(const Context& context, const Spot& spot) {
   return joining_at(context, spot).number < 0;
 }
 

@@ -21,8 +21,8 @@ void list_filler(Context& context, const Spot& spot);
 // The variant whose segment best stands in: the nearest below, else above, that has the same time.
 std::optional<timeline::TrackId> lender_for(const Context& context, const Spot& spot);
 
-// Whether a new track that began there would need a number below 0 to be level with its ladder.
-bool precedes_ladder(const Context& context, const Spot& spot);
+// Whether a new track cannot begin there, as its ladder has no number for that time.
+bool is_outside_ladder(const Context& context, const Spot& spot);
 
 // Whether two playlists of the run are variants whose segments may stand in for each other's.
 bool share_ladder(const Context& context, RunId run, std::string_view path, std::string_view other);

@@ -141,9 +141,20 @@ class Cursor {
            (mark.start + kTolerance < end && mark.middle() < end + shortfall_);
   }
 
+  // Whether a tag at this time is the one with which the period begins, and not the next.
+  bool is_tag_of_period(Duration at) const {
+    const Period* next = next_period();
+
+    if (next != nullptr && next->cause == Cause::kTag) return at - period_->start <= next->start - at;
+    return feed_->doubted || period_->cause == Cause::kTag || at <= period_->start + kTolerance;
+  }
+
   // Whether a discontinuity must stand before the entry, and none does yet.
   bool needs_period(const Pending& pending) const {
-    if (!is_tagged(pending) || is_at_start_) return false;
+    if (!is_tagged(pending)) return false;
+    if (is_at_start_)
+      return track_ != nullptr && pending.entry.discontinuity &&
+             !is_tag_of_period(pending.start.value_or(reach_));
     if (track_ == nullptr) return next_period() == nullptr;
     if (pending.entry.discontinuity && pending.start >= period_->start + half()) return true;
     // After nothing but gaps, the period's own discontinuity serves.
@@ -280,21 +291,26 @@ const Period* period_for(const Context& context, RunId run, const Feed& feed, co
   return found;
 }
 
-// Whether a playlist would join ahead of what fixes its number and period: its ladder has yet to enter the
-// period, or the others have yet to reach a discontinuity that it has counted.
-bool is_early(const Context& context, const std::string& path, const Period& period, const Mark& first) {
-  std::optional<std::uint64_t> ladder_at;
+// Whether a playlist would join ahead of what fixes its number and period: its ladder has yet to come to its
+// time, or the others to a discontinuity that it has counted.
+bool must_wait(const Context& context, const std::string& path, const Period& period, const Mark& first) {
+  std::optional<std::pair<std::uint64_t, Duration>> ladder_at;
   std::optional<std::uint64_t> counted;
   for (const auto& [other, track] : context.program.tracks) {
+    const Slot& newest = context.slots(track).newest();
     if (share_ladder(context, period.run, path, other))
-      ladder_at =
-          std::max(ladder_at.value_or(0), context.slots(track).newest().placement.discontinuity_sequence);
+      ladder_at = std::max(ladder_at,
+                           std::optional(std::pair(newest.placement.discontinuity_sequence, end_of(newest))));
     if (const Feed* feed = context.feed(period.run, other); feed != nullptr && feed->done)
       counted = std::max(counted.value_or(0), feed->done->discontinuity_sequence);
   }
+  const StreamClock since = std::max(first.made, period.opened);
+  if (ladder_at && *ladder_at < std::pair(period.id, first.start - kTolerance) &&
+      !context.reached(since + kPatience))
+    return true;
   const bool is_tagged = context.feed(period.run, path)->pending.at(first.sequence).entry.discontinuity;
-  return (ladder_at && *ladder_at < period.id) ||
-         (counted && *counted < first.discontinuity_sequence && !is_tagged);
+  return counted && *counted < first.discontinuity_sequence && !is_tagged && !period.end &&
+         context.live_edge() < first.middle() && !context.reached(since + kLongestAwaited);
 }
 
 // For a playlist of a run that is or was on air, and that is no track yet.
@@ -311,10 +327,8 @@ bool join(Context& context, RunId run, const std::string& path, Feed& feed, bool
     if (!context.reached(feed.pending.at(first->sequence).since + kPatience)) return false;
     pop_entry(feed, Fate::kPassed, true);
   }
-  if (is_early(context, path, *period, *first) &&
-      !context.reached(std::max(first->made, period->opened) + kPatience))
-    return false;
-  if (precedes_ladder(context, {path, *period, first->start, first->duration})) {
+  if (must_wait(context, path, *period, *first)) return false;
+  if (is_outside_ladder(context, {path, *period, first->start, first->duration})) {
     pop_entry(feed, Fate::kPassed, true);
     return true;
   }
