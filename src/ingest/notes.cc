@@ -83,7 +83,8 @@ std::string name_key(const Label& label, std::string_view path) {
 }
 
 std::string run_key(RunId run) {
-  return fmt::format("{:010}", run);
+  const std::string digits = std::to_string(run);
+  return std::to_string(digits.size() - 1) + digits;
 }
 
 std::string feed_key(RunId run, std::string_view path) {
@@ -91,7 +92,7 @@ std::string feed_key(RunId run, std::string_view path) {
 }
 
 std::pair<RunId, std::string_view> split_feed_key(std::string_view key) {
-  const RunId run = parse_number<RunId>(take_until(key, '/')).value_or(0);
+  const RunId run = parse_number<RunId>(take_until(key, '/').substr(1)).value_or(0);
   return {run, key};
 }
 

@@ -56,7 +56,7 @@ class Comparison {
     if (is_remade || contradicts()) return Kind::kDiffers;
     const bool may_be_new = arrival_.times.opened > run_.made;
     // A rendition that comes back while the others go on may do so at any number.
-    if (run_.made > feed_.made + run_.target + kSilence && silence_ < run_.target + kSilence)
+    if (run_.made > feed_.made + feed_.usual + kSilence && silence_ < run_.target + kSilence)
       return Kind::kJoins;
     if (begins_afresh() && (may_be_new || (oldest_ > feed_.next && !run_.is_numbered()))) return Kind::kJumps;
     // Under its own number an encoder may skip numbers, and pause for as long as it likes.
