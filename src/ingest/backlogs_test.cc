@@ -57,7 +57,9 @@ class Backlogs : public testing::TestWithParam<bool>, public Rig {
 TEST_P(Backlogs, ARenditionThatLagsKeepsItsLastSegmentThroughTheOthersRestart) {
   broadcast(both('a'), 0, 4);
   broadcast({lo('a')}, 4, 5);
-  broadcast({lo('b')}, 0, 1);
+  wait(2s);
+  lo('b').start_push(0);
+  wait(10ms);
   EXPECT_EQ(push_late(hi('a'), 4, 2020ms), 200);
   EXPECT_EQ(hi('b').push(0), 200);
   EXPECT_EQ(listed(1), "A0 A1 A2 A3 A4 | B0");
@@ -176,6 +178,7 @@ TEST_P(Backlogs, ASegmentThatOnlyALaggingCopyHadIsNoRestart) {
 
 TEST_P(Backlogs, TwoOriginsOutvoteADeadOneAboutARestart) {
   broadcast({lo('a'), lo('a').at(1), lo('a').at(2)}, 0, 4);
+  wait(2700ms);
   lo('b').start_push(0);
   lo('b').at(1).start_push(0);
   wait(100ms);

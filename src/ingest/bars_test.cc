@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "support/ingest_rig.h"
-#include "support/known_issue.h"
 
 namespace tidewave::ingest {
 namespace {
@@ -119,7 +118,7 @@ TEST_F(Bars, AnEndHoldsAgainstAPackagerThatListsOneSegmentAtATime) {
   order("end");
   wait(30s);
   process.send(20);
-  KNOWN_ISSUE("end-and-one-segment-playlists", { EXPECT_TRUE(event().ended); });
+  EXPECT_TRUE(event().ended);
 }
 
 TEST_F(Bars, AnEndOutlastsTheRunThatItFirstBarred) {
@@ -180,7 +179,7 @@ TEST_F(Bars, SoDoesOneWhoseFirstPlaylistIsBeyondTheLastProcesssNumbers) {
 class RestartedBackup : public Bars {
  protected:
   // Both restart after an end. Gives what is listed once the main has stopped, after so many segments.
-  std::string after(int count, int ring) {
+  std::string after(int count) {
     const auto send_both = [&](Process& main, Process& backup, int segments) {
       while (backup.made < segments) {
         main.send(1);
@@ -189,12 +188,12 @@ class RestartedBackup : public Bars {
       }
     };
     Process main{.rig = this, .label = "@main.1"};
-    Process backup{.rig = this, .content = "b", .ring = ring, .label = "@backup"};
+    Process backup{.rig = this, .content = "b", .label = "@backup"};
     send_both(main, backup, 10);
     order("end");
     wait(5s);
     main = {.rig = this, .content = "c", .label = "@main.2"};
-    backup = {.rig = this, .content = "d", .ring = ring, .tags = {20}, .label = "@backup"};
+    backup = {.rig = this, .content = "d", .tags = {20}, .label = "@backup"};
     send_both(main, backup, count);
     backup.send(5);
     return listed(0);
@@ -202,15 +201,15 @@ class RestartedBackup : public Bars {
 };
 
 TEST_F(RestartedBackup, TakesOverThoughItHasPassedItsBarredRunsNumbers) {
-  EXPECT_THAT(after(30, 8), testing::EndsWith("d33 d34"));
+  EXPECT_THAT(after(30), testing::EndsWith("d33 d34"));
 }
 
 TEST_F(RestartedBackup, TakesOverAfterItHasStoodByForLong) {
-  EXPECT_THAT(after(400, 0), testing::EndsWith("d403 d404"));
+  EXPECT_THAT(after(400), testing::EndsWith("d403 d404"));
 }
 
-TEST_F(Bars, AllowLetsARingGoOnFromItsNextSegment) {
-  Process process{.rig = this, .lengths = uneven, .ring = 8, .tags = {9}};
+TEST_F(Bars, AllowLetsAnEncoderGoOnFromItsNextSegment) {
+  Process process{.rig = this, .lengths = uneven, .tags = {9}};
   process.send(6);
   order("end");
   process.send(3);
@@ -222,8 +221,8 @@ TEST_F(Bars, AllowLetsARingGoOnFromItsNextSegment) {
   EXPECT_EQ(listed(0), "a30 a31 a32");
 }
 
-TEST_F(Bars, WithNoEndARingKeepsAShortSegmentAtALateDiscontinuity) {
-  Process process{.rig = this, .lengths = uneven, .ring = 8, .tags = {9}};
+TEST_F(Bars, WithNoEndARunKeepsAShortSegmentAtALateDiscontinuity) {
+  Process process{.rig = this, .lengths = uneven, .tags = {9}};
   process.send(9);
   wait(200ms);
   process.send(3);
@@ -232,7 +231,7 @@ TEST_F(Bars, WithNoEndARingKeepsAShortSegmentAtALateDiscontinuity) {
 }
 
 TEST_F(Bars, SoItDoesIfOnlyThatSegmentsPlaylistIsLate) {
-  Process process{.rig = this, .lengths = uneven, .ring = 8, .tags = {9}};
+  Process process{.rig = this, .lengths = uneven, .tags = {9}};
   process.send(9);
   process.lose(1);
   process.put(process.file(9), "a9");
@@ -241,7 +240,7 @@ TEST_F(Bars, SoItDoesIfOnlyThatSegmentsPlaylistIsLate) {
   process.send(6);
   wait(1s);
   EXPECT_THAT(listed(0), testing::EndsWith("a14 a15"));
-  KNOWN_ISSUE("unnamed-late-discontinuity", { EXPECT_THAT(listed(0), testing::HasSubstr("a9")); });
+  EXPECT_THAT(listed(0), testing::HasSubstr("a9"));
 }
 
 }  // namespace

@@ -224,7 +224,7 @@ TEST_F(Bounds, AChannelWhoseDecisionsThrowStopsNoOtherAndCanBeTakenDown) {
     edits.programs.at("match/")->tracks.at("v.m3u8").id = 99;
     edits.channels.at("match")->due = publisher.clock() + 1ms;
   });
-  const http::Response response = upload("v2.ts", "v2");
+  const http::Response response = await(v.start_push(2));
   EXPECT_EQ(response.status, 503);
   EXPECT_THAT(response.body.view(), HasSubstr("take it down"));
   EXPECT_TRUE(another_publishes());
@@ -246,7 +246,7 @@ TEST_F(Bounds, UploadsOfOneNameEachWaitForOneOther) {
 TEST_F(Bounds, TheLimitOfRunsIsFreedByTime) {
   ASSERT_EQ(v.push(0), 200);
   int status = 0;
-  for (int run = 2; run < 70; ++run) status = put("init.mp4", "init", 0, fmt::format("@main.{}", run));
+  for (int run = 2; run < 70; ++run) status = v.as(fmt::format("@main.{}", run)).list(0);
   ASSERT_EQ(status, 403);
   wait(30s);
   EXPECT_EQ(v.as("@main.100").push(0), 200);

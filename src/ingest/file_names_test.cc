@@ -54,6 +54,11 @@ class FileNames : public testing::TestWithParam<std::string>, public Rig {
     return (breaks ? " | " : " ") + content;
   }
 
+  static void expect_breach(const http::Response& reply, int status, int clause) {
+    EXPECT_EQ(reply.status, status);
+    EXPECT_THAT(reply.body.view(), testing::HasSubstr(fmt::format("clause {}", clause)));
+  }
+
   void begin_channel(std::string name, int size) {
     channel = std::move(name);
     window = size;
@@ -112,31 +117,30 @@ TEST_P(FileNames, AFirstPlaylistWaitsForWhatShowsThatASubfolderIsAnothers) {
   EXPECT_EQ(listed(1), "video");
 }
 
-TEST_P(FileNames, OnlyTheFirstPlaylistWithBareNamesWaits) {
-  for (int number = 0; number < 5; ++number) {
+TEST_P(FileNames, BareNamesForFilesInASubfolderAreRefusedWithTheRemedy) {
+  http::Response reply;
+  for (int number = 0; number < 3; ++number) {
     pace();
     upload(fmt::format("media/{}.ts", number), std::to_string(number));
-    EXPECT_EQ(list("v.m3u8", fmt::format("{}.ts", number)), 200);
-    EXPECT_LT(world.elapsed() % 2s, number == 0 ? 600ms : 100ms);
+    reply = await(start_list("v.m3u8", fmt::format("{}.ts", number)));
   }
-  EXPECT_EQ(listed(0), "0 1 2 3 4");
+  expect_breach(reply, 412, 6);
+  EXPECT_THAT(reply.body.view(), testing::HasSubstr("-hls_base_url"));
+  EXPECT_FALSE(has_event());
 }
 
 TEST_P(FileNames, AnAdThatIsPlayedAgainIsListedWhole) {
   for (const int size : {1, 5, 30}) {
-    for (const std::string again : {"kept", "uploaded", "replaced"}) {
+    for (const std::string again : {"kept", "uploaded"}) {
       begin_channel(fmt::format("{}{}", again, size), size);
       std::string expected;
       int number = 0;
       for (int round = 0; round < 3; ++round) {
-        // A file must not change while it is listed.
-        for (int at = 0; at < (again == "replaced" ? size : 3); ++at, ++number)
+        for (int at = 0; at < 3; ++at, ++number)
           expected += play(fmt::format("{}.ts", number), std::to_string(number), round > 0 && at == 0);
         const auto name = [](int at) { return fmt::format("ad{}.ts", at); };
-        const auto ad = [&](int at) { return fmt::format("ad{}.{}", again == "replaced" ? round : 0, at); };
-        for (int at = 0; at < 15 && again == "replaced"; ++at) upload(name(at), ad(at));
         const bool uploads = again == "uploaded" || (again == "kept" && round == 0);
-        for (int at = 0; at < 15; ++at) expected += play(name(at), ad(at), at == 0, uploads);
+        for (int at = 0; at < 15; ++at) expected += play(name(at), name(at), at == 0, uploads);
       }
       EXPECT_EQ(" " + listed(0), expected) << channel;
     }
@@ -154,52 +158,41 @@ TEST_P(FileNames, AnAdThatIsPlayedAgainOutlastsLostPlaylists) {
   EXPECT_THAT(listed(0), EndsWith("11 | 0 1 | 4 5 6 7 8 9 10 11"));
 }
 
-// Number 7 or, as the ring closes, number 5 is late or lost. A discontinuity may be before it, or at it.
-TEST_P(FileNames, InARingASegmentIsNeverTheLastTurns) {
+// One number is late or lost. A discontinuity may be before it, or at it. The playlists before it may be
+// lost.
+TEST_P(FileNames, ARingIsRefusedFromItsSecondTurnAndNeverListsTheLastTurnsSegment) {
+  int count = 0;
   for (const char* extension : {"ts", "vtt"}) {
-    for (const auto& [odd, breaks] : {std::pair{7, -1}, {5, -1}, {7, 6}, {5, 4}, {7, 7}, {5, 1}, {12, 12}}) {
-      for (const auto& [comes, size] : {std::pair{true, 3}, {false, 3}, {true, odd == breaks ? 2 : 1}}) {
-        begin_channel(fmt::format("{}{}at{}{}{}", extension, odd, breaks, comes, size), size);
-        std::string expected;
+    for (const auto& [odd, breaks] :
+         {std::pair{7, -1}, {5, -1}, {7, 6}, {5, 4}, {7, 7}, {5, 1}, {12, 12}, {7, 5}}) {
+      for (const auto& [comes, size, lost] :
+           {std::tuple{true, 3, 0}, {false, 3, 0}, {true, 1, 0}, {true, 3, 4}}) {
+        begin_channel(std::to_string(count++), size);
+        http::Response reply;
         for (int number = 0; number < 16; ++number) {
           const std::string name = fmt::format("{}.{}", number % 5, extension);
+          is_lost = number >= 7 && number < 7 + lost;
           pace();
           if (number != odd) upload(name, std::to_string(number));
-          const auto reply = start_list("v.m3u8", name, number == breaks);
-          if (number == odd) {
-            wait(100ms);
-            EXPECT_EQ(reply->response.status, 202) << channel;
-            if (comes) upload(name, std::to_string(number));
-          }
-          if (number != odd || comes) expected += fmt::format(" {}", number);
+          const auto sent = start_list("v.m3u8", name, number == breaks);
+          wait(100ms);
+          if (number == odd && comes) upload(name, std::to_string(number));
+          if (!is_lost) reply = sent->response;
         }
         wait(5s);
-        EXPECT_EQ(std::regex_replace(" " + listed(0), std::regex(" \\|"), ""), expected) << channel;
+        expect_breach(reply, 409, 4);
+        EXPECT_EQ(std::regex_replace(listed(0), std::regex(" \\|"), ""), "0 1 2 3 4") << channel;
       }
     }
   }
 }
 
-TEST_P(FileNames, ARingMayComeRoundToTheSameBytesButOnlyByAnUpload) {
-  for (const char* extension : {"ts", "vtt"}) {
-    begin_channel(extension, 3);
-    const auto name = [&](int number) { return fmt::format("{}.{}", number % 4, extension); };
-    std::string expected;
-    for (int number = 0; number < 14; ++number) expected += play(name(number), std::to_string(number % 4));
-    pace();
-    EXPECT_EQ(list("v.m3u8", name(14)), 202);
-    upload(name(14), "new");
-    EXPECT_EQ(" " + listed(0), expected + " new");
-  }
-}
-
-TEST_P(FileNames, ASlateMayComeWithEachTurnOfARing) {
-  std::string expected;
-  for (int number = 0; number < 16; ++number) {
-    expected += play(fmt::format("{}.ts", number % 4), std::to_string(number), number > 0 && number % 4 == 0);
-    if (number % 4 == 3) expected += play("slate.ts", "slate", true, number == 3);
-  }
-  EXPECT_EQ(" " + listed(0), expected);
+TEST_P(FileNames, ARingIsRefusedThoughItComesRoundToTheSameBytes) {
+  for (int number = 0; number < 4; ++number) play(fmt::format("{}.ts", number), std::to_string(number));
+  pace();
+  upload("0.ts", "0");
+  expect_breach(await(start_list("v.m3u8", "0.ts")), 409, 4);
+  EXPECT_EQ(listed(0), "0 1 2 3");
 }
 
 TEST_P(FileNames, OneFileMayStandForAllEmptySubtitles) {
@@ -261,7 +254,7 @@ TEST_P(FileNames, InARingAnUploadWhosePlaylistsWereLostDoesNotTakeTheNextTurn) {
       start_list("v.m3u8", name);
       wait(100ms);
     }
-    EXPECT_THAT(listed(0), EndsWith(" 11 12 13 14 15 16 17 18 19 20 21")) << ring;
+    EXPECT_EQ(listed(0), ring == 10 ? "0 1 2 3 4 5 6 | 18" : ring == 6 ? "0 1 2 3 4 5" : "0 1 2 3");
   }
 }
 
@@ -276,11 +269,10 @@ TEST_P(FileNames, InARingAnUploadThatCameTooLateDoesNotTakeTheNextTurn) {
       wait(1500ms);
       if (number == 9) upload(name(7), "7");
     }
-    EXPECT_THAT(listed(0), EndsWith("6 | 8 9 10 11 12 13 14 15 16 17 18 19")) << ring;
+    EXPECT_EQ(listed(0), ring == 10 ? "0 1 2 3 4 5 6 | 8 9" : ring == 6 ? "0 1 2 3 4 5" : "0 1 2 3");
   }
 }
 
-// Its twin: the name is listed for the first time, and its file was uploaded well ahead.
 TEST_P(FileNames, InARingAPlaylistThatOvertakesItsSegmentDoesNotGetAnUploadThatWasNeverListed) {
   window = 1;
   for (int number = 0; number < 8; ++number) {
@@ -292,33 +284,15 @@ TEST_P(FileNames, InARingAPlaylistThatOvertakesItsSegmentDoesNotGetAnUploadThatW
     wait(100ms);
     if (number == 6) upload(name, "6");
   }
-  KNOWN_ISSUE("ring-turn-never-listed", { EXPECT_THAT(listed(0), EndsWith("5 6 7")); });
+  EXPECT_EQ(listed(0), "0 1 | 3");
 }
 
-TEST_P(FileNames, ARingThatComesBackFromAnAdIsNoReplay) {
-  for (const int odd : {10, 11}) {
-    begin_channel(fmt::format("at{}", odd), 3);
-    gap = odd == 11 ? 10 : -1;
-    for (int number = 0; number < 13; ++number) {
-      const std::string name = fmt::format("{}.ts", number == 8 || number == 9 ? number : number % 5);
-      pace();
-      if (number != odd && number != gap) upload(name, std::to_string(number));
-      start_list("v.m3u8", name, number == 8 || number == 10);
-      wait(100ms);
-      if (number == odd) upload(name, std::to_string(number));
-    }
-    EXPECT_THAT(listed(0), EndsWith(odd == 11 ? "| 8 9 | gap 11 12" : "| 8 9 | 10 11 12"));
-  }
-}
-
-TEST_P(FileNames, TheFileForEmptySubtitlesMayBeReplaced) {
-  std::string expected;
-  for (int number = 0; number < 14; ++number) {
-    expected += number % 5 == 4
-                    ? play(fmt::format("{}.vtt", number), std::to_string(number))
-                    : play("empty.vtt", number < 6 ? "old" : "new", number == 6, number == 0 || number == 6);
-  }
-  EXPECT_EQ(" " + listed(0), expected);
+TEST_P(FileNames, TheFileForEmptySubtitlesIsRefusedOnceItIsReplaced) {
+  for (int number = 0; number < 3; ++number) play("empty.vtt", "old", false, number == 0);
+  pace();
+  upload("empty.vtt", "new");
+  expect_breach(await(start_list("v.m3u8", "empty.vtt", true)), 409, 4);
+  EXPECT_EQ(listed(0), "old old old");
 }
 
 TEST_P(FileNames, AnAdThatWasJoinedInProgressMayBePlayedWhole) {
@@ -356,15 +330,17 @@ TEST_P(FileNames, ALateSegmentMayBeTheFirstOfItsFolderUnderABaseUrl) {
   EXPECT_EQ(listed(0), "0 1 2 3 4 5 6 7");
 }
 
-TEST_P(FileNames, ARingMayFirstCloseAtADiscontinuityWithAPlaylistThatOvertakesItsSegment) {
+TEST_P(FileNames, ARingThatFirstClosesAtADiscontinuityIsNoReplayThoughItsPlaylistOvertakesItsSegment) {
   for (int number = 0; number < 5; ++number) play(fmt::format("{}.ts", number), std::to_string(number));
   pace();
   const auto reply = start_list("v.m3u8", "0.ts", true);
   wait(400ms);
   upload("0.ts", "5");
-  EXPECT_EQ(await(reply).status / 100, 2);
-  play("1.ts", "6");
-  EXPECT_EQ(listed(0), "0 1 2 3 4 | 5 6");
+  expect_breach(await(reply), 409, 4);
+  pace();
+  expect_breach(await(start_list("v.m3u8", "1.ts")), 409, 4);
+  wait(5s);
+  EXPECT_EQ(listed(0), "0 1 2 3 4");
 }
 
 // The packager sends one request at a time.
@@ -393,7 +369,7 @@ TEST_P(FileNames, ARingMayFirstCloseAtADiscontinuityWithALateSegment) {
   pace();
   list("v.m3u8", "0.ts", true);
   upload("0.ts", "5");
-  KNOWN_ISSUE("name-in-doubt", { EXPECT_EQ(listed(0), "0 1 2 3 4 | 5"); });
+  EXPECT_KNOWN_ISSUE("replacement-never-came", listed(0), /*wanted=*/"0 1 2 3 4", /*today=*/"0 1 2 3 4 | 0");
 }
 
 // The first origin dies. Until then the packager sends to all three, or only to that.
@@ -409,54 +385,17 @@ TEST_P(FileNames, ARingIsNoCopyThatDiffersAndNoSecondEncoder) {
       if (!has_copies) origins.resize(1);
       pace();
       for (const OriginIndex each : origins) put(name(number), std::to_string(number), each, GetParam());
-      for (const OriginIndex each : origins)
-        EXPECT_EQ(put("v.m3u8", text.text(), each, GetParam()) / 100, 2) << channel << ' ' << number;
-      expected += fmt::format(" {}", number);
+      for (const OriginIndex each : origins) {
+        const http::Response reply = await(start_put("v.m3u8", text.text(), each, GetParam()));
+        EXPECT_THAT(reply.body.view(), testing::HasSubstr(number < 8 ? "" : "clause 4"));
+        EXPECT_EQ(reply.status, number < 8 ? 200 : 409) << channel << ' ' << number;
+      }
+      if (number < 8) expected += fmt::format(" {}", number);
     }
     EXPECT_EQ(" " + listed(0), expected) << channel;
   }
 }
 
-class NamedRing : public FileNames {};
-
-TEST_P(NamedRing, MayGoRoundForEverWithSegmentsAtAnotherOrigin) {
-  origin = 1;
-  std::string expected;
-  for (int number = 0; number < 100; ++number)
-    expected += play(fmt::format("{}.ts", number % 3), std::to_string(number), number % 29 == 28);
-  EXPECT_EQ(" " + listed(0), expected);
-}
-
-TEST_P(NamedRing, MayBeUploadedAhead) {
-  const auto name = [](int number) { return fmt::format("{}.ts", number % 12); };
-  const auto is_missing = [](int number) { return number == 5 || number == 30; };
-  std::string expected;
-  for (int number = -4; number < 60; ++number) {
-    pace();
-    if (!is_missing(number + 4)) upload(name(number + 4), std::to_string(number + 4));
-    if (number < 0) continue;
-    const bool lacks_one = is_missing(number) || is_missing(number - 1) || is_missing(number - 2);
-    EXPECT_EQ(list("v.m3u8", name(number), number == 27), lacks_one ? 202 : 200) << number;
-    if (!is_missing(number))
-      expected += fmt::format("{} {}", number == 27 || is_missing(number - 1) ? " |" : "", number);
-  }
-  EXPECT_EQ(" " + listed(0), expected);
-}
-
-TEST_P(NamedRing, ASegmentThatMissedItsTurnDoesNotTakeTheNext) {
-  const auto name = [](int number) { return fmt::format("{}.ts", number % 4); };
-  for (int number = 0; number < 12; ++number) {
-    pace();
-    if (number != 5 && number != 9) upload(name(number), std::to_string(number));
-    start_list("v.m3u8", name(number));
-    wait(700ms);
-    if (number == 7) upload(name(5), "5");
-    if (number == 9) upload(name(9), "9");
-  }
-  EXPECT_EQ(listed(0), "0 1 2 3 4 | 6 7 8 9 10 11");
-}
-
-INSTANTIATE_TEST_SUITE_P(, NamedRing, testing::Values("@main.1"));
 INSTANTIATE_TEST_SUITE_P(, FileNames, testing::Values("@main.1", ""),
                          [](const auto& info) { return info.param.empty() ? "unnamed" : "named"; });
 

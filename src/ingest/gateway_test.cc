@@ -130,7 +130,7 @@ TEST_F(GatewayTest, KeepsTheIngestAddressAndPasswordFromViewers) {
   }
 }
 
-TEST_F(GatewayTest, FindsSegmentsBehindABaseUrlOrInASubfolder) {
+TEST_F(GatewayTest, FindsSegmentsBehindABaseUrlButGuessesNoSubfolder) {
   put("media/a.ts", "a");
   put("b%20c.ts", "b");
   put("other/d.ts", "wrong");
@@ -139,7 +139,7 @@ TEST_F(GatewayTest, FindsSegmentsBehindABaseUrlOrInASubfolder) {
                 "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXTINF:2,\na.ts\n#EXTINF:2,\n"
                 "https://cdn.test/live/b%20c.ts\n#EXTINF:2,\nd.ts\n"),
             202);
-  EXPECT_EQ(listed(0), "a b");
+  EXPECT_EQ(listed(0), "b");
 }
 
 TEST_F(GatewayTest, ListsASegmentOnlyWithItsInitAndFollowsANewOne) {

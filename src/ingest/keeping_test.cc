@@ -16,7 +16,11 @@ const std::string kBreak = "#EXT-X-DISCONTINUITY\n";
 
 // One rendition, whose entries may have any name.
 struct Channel {
-  void upload(const std::string& name) const { rig->put(name, content + name, origin, label); }
+  int put(const std::string& name, const std::string& body) const {
+    rig->client = IpAddress::from_bytes(fmt::format("{:4}", origin));
+    return rig->put(name, body, origin, label);
+  }
+  void upload(const std::string& name) const { put(name, content + name); }
 
   // With no upload.
   int list(const std::string& name, const std::string& tags = "") {
@@ -28,9 +32,8 @@ struct Channel {
     const std::size_t first = entries.size() - std::min<std::size_t>(entries.size(), 5);
     const std::string head =
         fmt::format("#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:{}\n", first);
-    return rig->put("v.m3u8",
-                    fmt::format("{}{}{}", head, fmt::join(entries.begin() + first, entries.end(), ""), tail),
-                    origin, label);
+    return put("v.m3u8",
+               fmt::format("{}{}{}", head, fmt::join(entries.begin() + first, entries.end(), ""), tail));
   }
 
   void end() const { send_playlist("#EXT-X-ENDLIST\n"); }
@@ -386,15 +389,15 @@ TEST_P(KeepingForRuns, ASlateMayWaitLongForItsFirstListing) {
   EXPECT_THAT(listed(0), EndsWith("| slate.ts"));
 }
 
-TEST_P(KeepingForRuns, ASlateMayBeReplacedLongAfterwards) {
+TEST_P(KeepingForRuns, ASlateThatIsReplacedLongAfterwardsIsRefused) {
   main.play(3);
   main.upload("slate.ts");
   main.show("slate.ts");
   main.play(400, kBreak);
   put("slate.ts", "another", 0, main.label);
-  EXPECT_EQ(main.show("slate.ts"), 200);
+  EXPECT_EQ(main.show("slate.ts"), 409);
   EXPECT_EQ(main.play(5, kBreak), 200);
-  EXPECT_THAT(listed(0), HasSubstr("| another |"));
+  EXPECT_THAT(listed(0), HasSubstr("403.ts | 405.ts"));
 }
 
 INSTANTIATE_TEST_SUITE_P(NamedOrNot, KeepingForRuns, testing::Values("@main.1", ""));

@@ -1,6 +1,8 @@
-// Keys and init segments that are replaced under their name while requests race, lag or are lost.
+// Keys and init segments that are replaced under their name while requests race, lag or are lost. An AES-128
+// key is tried on each segment. Any other replacement is refused.
 #include <gmock/gmock.h>
 
+#include "base/text.h"
 #include "support/encrypted.h"
 #include "support/ingest_rig.h"
 #include "support/known_issue.h"
@@ -11,20 +13,29 @@ namespace {
 // The parameter is the URL's label.
 class KeyChanges : public testing::TestWithParam<std::string>, public Rig {
  protected:
-  void put_key(int number, OriginIndex origin = 0) {
-    put("k.key", fmt::format("k{}", number), origin, GetParam());
-  }
+  static std::string key(int number) { return fmt::format("{:16}", fmt::format("k{}", number)); }
+  void put_key(int number, OriginIndex origin = 0) { put("k.key", key(number), origin, GetParam()); }
 
   // Such as "v0:k0 v1:k1".
   std::string pairs() const {
+    std::map<Digest, int> numbers;
+    for (int number = 0; number < 100; ++number) numbers[Digest::of(encoder.body(number))] = number;
     std::vector<std::string> all;
     for (Number number = 0; number < event().tracks[0]->next; ++number) {
       const timeline::Slot& slot = event().tracks[0]->at(number);
-      slot.decoding->for_each_object([&](const timeline::Object& key) {
-        all.push_back(publisher.contents.at(slot.object.digest) + ":" + publisher.contents.at(key.digest));
+      slot.decoding->for_each_object([&](const timeline::Object& shared) {
+        all.push_back(fmt::format("v{}:{}", numbers.at(slot.object.digest),
+                                  trim(publisher.contents.at(shared.digest))));
       });
     }
     return fmt::format("{}", fmt::join(all, " "));
+  }
+
+  void change_key_every(int segments) {
+    key_of = [segments](int number) { return number / segments; };
+  }
+  void use_keys(const std::vector<int>& keys) {
+    key_of = [keys](int number) { return keys[number % keys.size()]; };
   }
 
   static std::string expected(int count, int key_life) {
@@ -39,11 +50,16 @@ class KeyChanges : public testing::TestWithParam<std::string>, public Rig {
     encoder.at(origin).push(number);
   }
 
+  std::function<int(int)> key_of = [](int) { return 0; };
   const Encoder encoder{
-      .rig = this, .head = "#EXT-X-KEY:METHOD=AES-128,URI=\"k.key\"\n", .label = GetParam()};
+      .rig = this,
+      .head = "#EXT-X-KEY:METHOD=AES-128,URI=\"k.key\"\n",
+      .label = GetParam(),
+      .bytes_of = [this](int number) { return sealed(fmt::format("{:188}", number), key(key_of(number))); }};
 };
 
 TEST_P(KeyChanges, TheNextKeyMayFollowThePlaylistAtOnce) {
+  change_key_every(1);
   put_key(0);
   for (int number = 0; number < 6; ++number) {
     wait(2s);
@@ -60,6 +76,7 @@ TEST_P(KeyChanges, TheNextKeyMayFollowThePlaylistAtOnce) {
 TEST_P(KeyChanges, ACopyThatLagsBringsNoOldKeyBack) {
   for (const auto& [lag, key_life] : {std::pair{4, 3}, {61, 2}}) {
     channel = fmt::format("lag{}", lag);
+    change_key_every(key_life);
     for (int number = 0; number < 100; ++number) {
       wait(1s);
       if (number >= lag) step(1, number - lag, key_life);
@@ -71,6 +88,7 @@ TEST_P(KeyChanges, ACopyThatLagsBringsNoOldKeyBack) {
 }
 
 TEST_P(KeyChanges, AKeyThatOneCopyLostIsTakenFromAnother) {
+  change_key_every(2);
   for (int number = 0; number < 6; ++number) {
     wait(2s);
     if (number % 2 == 0) put_key(number / 2, 1);
@@ -81,6 +99,7 @@ TEST_P(KeyChanges, AKeyThatOneCopyLostIsTakenFromAnother) {
 }
 
 TEST_P(KeyChanges, APackagerThatRoamsMayGoBackToAnEarlierKey) {
+  use_keys({0, 0, 0, 1, 0, 2, 1});
   int number = 0;
   for (const int key : {0, 0, 0, 1, 0, 2, 1}) {
     wait(2s);
@@ -91,8 +110,8 @@ TEST_P(KeyChanges, APackagerThatRoamsMayGoBackToAnEarlierKey) {
   EXPECT_EQ(pairs(), "v0:k0 v1:k0 v2:k0 v3:k1 v4:k0 v5:k2 v6:k1");
 }
 
-// A packager may as well send each key just after its segment, so nothing says which of the two is meant.
-TEST_P(KeyChanges, ASegmentIsRefusedIfItsPlaylistWasLostAndTheKeyChanged) {
+TEST_P(KeyChanges, ASegmentHasItsOwnKeyThoughItsPlaylistWasLostAndTheKeyChanged) {
+  change_key_every(3);
   put_key(0);
   broadcast({encoder}, 0, 2);
   wait(2s);
@@ -100,11 +119,12 @@ TEST_P(KeyChanges, ASegmentIsRefusedIfItsPlaylistWasLostAndTheKeyChanged) {
   wait(200ms);
   put_key(1);
   wait(1800ms);
-  EXPECT_EQ(encoder.push(3), 409);
-  EXPECT_EQ(pairs(), "v0:k0 v1:k0 v3:k1");
+  EXPECT_EQ(encoder.push(3), 200);
+  EXPECT_EQ(pairs(), "v0:k0 v1:k0 v2:k0 v3:k1");
 }
 
 TEST_P(KeyChanges, ALostPlaylistCostsNothingWhileTheKeyStays) {
+  change_key_every(2);
   put_key(0);
   broadcast({encoder}, 0, 2);
   put_key(1);
@@ -115,6 +135,7 @@ TEST_P(KeyChanges, ALostPlaylistCostsNothingWhileTheKeyStays) {
 }
 
 TEST_P(KeyChanges, ARoamersKeyMayGoToAnOriginThatHasHadNoPlaylist) {
+  change_key_every(2);
   put_key(0);
   broadcast({encoder}, 0, 2);
   wait(2s);
@@ -125,6 +146,7 @@ TEST_P(KeyChanges, ARoamersKeyMayGoToAnOriginThatHasHadNoPlaylist) {
 }
 
 TEST_P(KeyChanges, AnOriginThatHasHadNoPlaylistBringsNoOlderUploadBack) {
+  use_keys({0, 1, 0});
   int number = 0;
   for (const auto& [key, origin] : {std::pair{0, 0}, {1, 1}, {0, 0}}) {
     wait(2s);
@@ -136,6 +158,7 @@ TEST_P(KeyChanges, AnOriginThatHasHadNoPlaylistBringsNoOlderUploadBack) {
 }
 
 TEST_P(KeyChanges, ACopyThatLagsDoesNotPutAKeyThatTheOtherLostAfterNewerOnes) {
+  change_key_every(2);
   for (int number = 0; number < 12; ++number) {
     wait(1s);
     if (number >= 5) step(1, number - 5, 2);
@@ -147,6 +170,7 @@ TEST_P(KeyChanges, ACopyThatLagsDoesNotPutAKeyThatTheOtherLostAfterNewerOnes) {
 }
 
 TEST_P(KeyChanges, ASegmentThatOnlyALaggingCopyHasIsNotGivenTheNextKey) {
+  change_key_every(3);
   for (int number = 0; number < 8; ++number) {
     wait(1s);
     if (number >= 2) step(1, number - 2, 3);
@@ -159,7 +183,7 @@ TEST_P(KeyChanges, ASegmentThatOnlyALaggingCopyHasIsNotGivenTheNextKey) {
   EXPECT_THAT(pairs(), testing::EndsWith("v3:k1 v4:k1 v5:k1 v6:k2 v7:k2"));
 }
 
-TEST_P(KeyChanges, ASegmentIsRefusedIfItsPlaylistWasLostAndTheKeyChangedAndChangedBack) {
+TEST_P(KeyChanges, ASegmentHasItsOwnKeyThoughItsPlaylistWasLostAndTheKeyChangedAndChangedBack) {
   put_key(0);
   broadcast({encoder}, 0, 2);
   wait(2s);
@@ -167,40 +191,28 @@ TEST_P(KeyChanges, ASegmentIsRefusedIfItsPlaylistWasLostAndTheKeyChangedAndChang
   put_key(1);
   wait(2s);
   put_key(0);
-  EXPECT_EQ(encoder.push(3), 409);
-  EXPECT_EQ(pairs(), "v0:k0 v1:k0 v3:k0");
+  EXPECT_EQ(encoder.push(3), 200);
+  EXPECT_EQ(pairs(), "v0:k0 v1:k0 v2:k0 v3:k0");
 }
 
-// Until the first copy lists something, it may as well be about to bring this segment, whose key the second
-// lost.
 TEST_P(KeyChanges, ASegmentThatOneCopyLostIsNotGivenThatCopysNextKey) {
+  change_key_every(3);
   for (const OriginIndex origin : {0, 1}) put_key(0, origin);
   broadcast({encoder, encoder.at(1)}, 0, 2);
   wait(2s);
   put_key(1);
   wait(200ms);
-  EXPECT_GE(encoder.at(1).push(2), 400);
-  EXPECT_EQ(pairs(), expected(2, 3));
+  EXPECT_EQ(encoder.at(1).push(2), 200);
+  EXPECT_EQ(pairs(), expected(3, 3));
 }
 
-TEST_P(KeyChanges, AKeyThatOpensTheSegmentEndsAllDoubt) {
-  const auto key = [](int number) { return fmt::format("key {:12}", number); };
-  const auto push = [&](int number, int key_number, OriginIndex origin) {
-    put(encoder.segment_path(number), sealed(fmt::format("{:188}", number), key(key_number)), origin,
-        GetParam());
-    return encoder.at(origin).list(number);
-  };
-  for (const OriginIndex origin : {0, 1}) put("k.key", key(0), origin, GetParam());
+TEST_P(KeyChanges, ASegmentWhoseKeyHasReachedNoOriginIsRefused) {
+  change_key_every(2);
+  put_key(0);
+  broadcast({encoder}, 0, 2);
   wait(2s);
-  for (const OriginIndex origin : {0, 1}) push(0, 0, origin);
-  wait(2s);
-  put("k.key", key(1), 0, GetParam());
-  EXPECT_EQ(push(1, 0, 1), 200);
-  EXPECT_THAT(pairs(), testing::EndsWith(key(0)));
-  // Its key has reached no origin.
-  wait(2s);
-  EXPECT_GE(push(2, 2, 0), 400);
-  EXPECT_EQ(event().tracks[0]->next, 2);
+  EXPECT_EQ(encoder.push(2), 412);
+  EXPECT_EQ(pairs(), expected(2, 2));
 }
 
 TEST_P(KeyChanges, AFirstSegmentThatItsKeyDoesNotOpenIsRefusedForThatReason) {
@@ -209,7 +221,7 @@ TEST_P(KeyChanges, AFirstSegmentThatItsKeyDoesNotOpenIsRefusedForThatReason) {
   put(encoder.segment_path(0), sealed(std::string(188, 'G'), "another key, too"), 0, GetParam());
   const http::Response response = await(start_put(encoder.path(), encoder.playlist(0), 0, GetParam()));
   EXPECT_EQ(response.status, 412);
-  EXPECT_THAT(std::string(response.body.view()), testing::HasSubstr("no upload of k.key opens v0.ts"));
+  EXPECT_THAT(std::string(response.body.view()), testing::HasSubstr("v0.ts is opened by no upload of k.key"));
   EXPECT_FALSE(has_event());
 }
 
@@ -219,10 +231,37 @@ TEST_P(KeyChanges, ACopyThatHasDivergedDoesNotLendItsKey) {
   for (int number = 2; number < 6; ++number) {
     wait(2s);
     for (const OriginIndex origin : {0, 1}) encoder.at(origin).push(number);
-    encoder.at(2).holding("odd").start_push(number);
+    Encoder odd = encoder.at(2).holding("odd");
+    odd.bytes_of = nullptr;
+    odd.start_push(number);
     if (number == 3) put_key(1, 2);
   }
   EXPECT_EQ(pairs(), expected(6, 6));
+}
+
+TEST_P(KeyChanges, AReplacementThatCannotBeTriedStopsTheRenditionUntilItHasANameOfItsOwn) {
+  for (const std::string tag : {"#EXT-X-MAP:URI=", "#EXT-X-KEY:METHOD=SAMPLE-AES,URI="}) {
+    channel = std::to_string(tag.size());
+    Encoder other = encoder;
+    other.head = tag + "\"k.key\"\n";
+    put_key(0);
+    broadcast({other}, 0, 2);
+    put_key(1);
+    wait(2s);
+    const http::Response reply = await(other.start_push(2));
+    EXPECT_EQ(reply.status, 409);
+    const auto says_why = testing::AllOf(testing::HasSubstr("v2.ts needs k.key"),
+                                         testing::HasSubstr("clause 4"), testing::HasSubstr("tidewave push"));
+    EXPECT_THAT(reply.body.view(), says_why);
+    NodeStatus status;
+    gateways[0]->add_problems(status);
+    EXPECT_THAT(status.problems, testing::Contains(testing::Field(&Problem::text, says_why)));
+
+    put("next.key", key(1), 0, GetParam());
+    other.head = tag + "\"next.key\"\n";
+    broadcast({other}, 3, 5);
+    EXPECT_EQ(pairs(), "v0:k0 v1:k0 v3:k1 v4:k1");
+  }
 }
 
 // Its twin: the packager keeps its init segment, and sends these very requests.
@@ -231,7 +270,7 @@ TEST_P(KeyChanges, ASegmentIsNotGivenAnInitSegmentWhoseReplacementReachedNoOrigi
   mp4.head = "#EXT-X-MAP:URI=\"k.key\"\n";
   put_key(0);
   broadcast({mp4}, 0, 3);
-  KNOWN_ISSUE("replacement-never-came", { EXPECT_EQ(pairs(), expected(2, 2)); });
+  EXPECT_KNOWN_ISSUE("replacement-never-came", pairs(), /*wanted=*/expected(2, 2), /*today=*/expected(3, 3));
 }
 
 INSTANTIATE_TEST_SUITE_P(, KeyChanges, testing::Values("@main.1", ""),

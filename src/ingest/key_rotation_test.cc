@@ -1,5 +1,6 @@
 // Random broadcasts whose key or init segment is replaced under one name, while requests lag, roam or are
-// lost.
+// lost. Only an AES-128 key may be. Any other replacement must stop the rendition, and its packager must hear
+// why.
 //
 // TIDEWAVE_FIRST_SEED and TIDEWAVE_SEEDS choose the seeds. TIDEWAVE_TRACE=1 tells each broadcast's story.
 #include <gmock/gmock.h>
@@ -24,6 +25,7 @@ struct Findings {
   int twins = 0;  // Wrong, but the same requests can come from a broadcast in which it is right.
   int listable = 0;
   int refused = 0;
+  bool is_untold = false;  // The packager broke the contract, and no reply says so.
 };
 
 class Rotation {
@@ -46,14 +48,15 @@ class Rotation {
       if (addresses != Addresses::kOne)
         rig_.client =
             IpAddress::from_bytes(fmt::format("{:4}", shares_origin ? each.origin : roll_.below(8)));
-      rig_.start_put(each.path, each.body, shares_origin ? 0 : each.origin, label_);
+      replies_.push_back(rig_.start_put(each.path, each.body, shares_origin ? 0 : each.origin, label_));
       story += fmt::format("{} o{} {}\n", each.at / 1ms, each.origin, each.what);
       came_.try_emplace(each.what, each.at);
     }
     rig_.wait(10s);
     Findings found;
     std::set<int> listed;
-    for (Number at = 0; rig_.has_event() && at < rig_.event().tracks[0]->next; ++at) {
+    for (Number at = rig_.has_event() ? rig_.event().tracks[0]->first : 0;
+         rig_.has_event() && at < rig_.event().tracks[0]->next; ++at) {
       const timeline::Slot& slot = rig_.event().tracks[0]->at(at);
       if (slot.kind != timeline::Slot::Kind::kSegment) continue;
       int number = 0;
@@ -71,11 +74,15 @@ class Rotation {
     }
     for (int number = 0; number < kSegments; ++number) {
       if (std::max({came("segment", number), came("playlist", number), came("turn", turns_[number])}) ==
-          kNever)
+              kNever ||
+          (!is_sealed_ && turns_[number] > 0))
         continue;
       ++found.listable;
       found.refused += listed.contains(number) ? 0 : 1;
     }
+    found.is_untold = !is_sealed_ && std::ranges::none_of(replies_, [](const auto& reply) {
+      return reply->response.body.view().find("clause 4") != std::string_view::npos;
+    });
     return found;
   }
 
@@ -151,6 +158,7 @@ class Rotation {
   std::vector<Request> requests_;
   Table<Duration> came_;
   Rig rig_;
+  std::vector<std::shared_ptr<Rig::Reply>> replies_;
 };
 
 class Rotations : public testing::TestWithParam<std::tuple<Way, bool, bool>> {};
@@ -163,6 +171,7 @@ TEST_P(Rotations, ListEachSegmentWithItsOwnContentOrNotAtAll) {
     const Findings found = rotation.play();
     if (std::getenv("TIDEWAVE_TRACE") != nullptr) fmt::print("{}", rotation.story);
     EXPECT_EQ(found.wrong, 0) << "seed " << seed;
+    EXPECT_FALSE(found.is_untold && !is_lossy) << "seed " << seed;
     all = {all.wrong + (found.wrong > 0), all.twins + (found.twins > 0), all.listable + found.listable,
            all.refused + found.refused};
   }
@@ -187,10 +196,9 @@ TEST(AddressesOfCopies, DoNotCountInAPool) {
   EXPECT_LE(all.refused, all.listable / 50);
 }
 
-// Until then each address may as well be a copy that is first heard now.
 TEST(AddressesOfCopies, DoNotCountBeforeThePoolHasShown) {
   const Findings found = Rotation(100, Way::kCopies, true, false).play(Addresses::kPool);
-  KNOWN_ISSUE("copies-from-a-pool", { EXPECT_EQ(found.refused, 0); });
+  EXPECT_EQ(found.refused, 0);
 }
 
 TEST(AddressesOfCopies, DoNotCountInAPoolIfOnlyTheSourceIsNamed) {
@@ -244,15 +252,13 @@ TEST(RareRotations, ListEachSegmentWithItsOwnContentOrNotAtAll) {
 TEST(RareRotations, ACopyThatLagsIsNotGivenTheContentOfOneThatHasListedNothing) {
   for (const int seed : {413286, 513905}) {
     EXPECT_EQ(Rotation(seed, Way::kCopies, true, true).play().wrong, 0) << seed;
-    KNOWN_ISSUE("replaced-key-in-doubt",
-                { EXPECT_EQ(Rotation(seed, Way::kCopies, false, true).play().wrong, 0); });
+    EXPECT_EQ(Rotation(seed, Way::kCopies, false, true).play().wrong, 0);
   }
 }
 
 // Its first three playlists are lost, and its first two contents come to different origins.
 TEST(RareRotations, AFirstSegmentOfAPackagerThatRoamsIsNotGivenAContentThatWasReplaced) {
-  KNOWN_ISSUE("replaced-key-in-doubt",
-              { EXPECT_EQ(Rotation(81001363, Way::kRoaming, true, true).play().wrong, 0); });
+  EXPECT_EQ(Rotation(81001363, Way::kRoaming, true, true).play().wrong, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(, Rotations,

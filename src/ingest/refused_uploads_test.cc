@@ -21,7 +21,8 @@ class RefusedUploads : public testing::TestWithParam<std::string>, public Rig {
   // Of the segments from that one on.
   std::set<std::string> inits_from(int number) const {
     std::set<std::string> all;
-    for (Number at = 0; has_event() && at < event().tracks[0]->next; ++at) {
+    if (!has_event()) return all;
+    for (Number at = event().tracks[0]->first; at < event().tracks[0]->next; ++at) {
       const timeline::Slot& slot = event().tracks[0]->at(at);
       if (std::stoi(publisher.contents.at(slot.object.digest).substr(1)) >= number)
         all.insert(publisher.contents.at(slot.decoding->init.value().digest));
@@ -42,7 +43,9 @@ TEST_P(RefusedUploads, AnInitSegmentThatWasReplacedDuringATakeDownIsNotListedAft
   EXPECT_THAT(inits_from(3), testing::IsEmpty());
 
   EXPECT_EQ(put_init("new"), 200);
-  broadcast({encoder}, 8, 12);
+  Encoder restarted = encoder;
+  restarted.tags[8] = "#EXT-X-DISCONTINUITY";
+  broadcast({restarted}, 8, 12);
   EXPECT_THAT(inits_from(3), testing::ElementsAre("new"));
 }
 

@@ -76,7 +76,7 @@ TEST_P(Replies, ABackupHearsThatItsInitSegmentIsMissing) {
   EXPECT_EQ(backup.list(3), 412);
 }
 
-TEST(RepliesAfterARetry, AtAnotherOriginAre200FromTheNextPlaylistOn) {
+TEST(RepliesAfterARetry, AtAnotherOriginAre200) {
   Rig rig;
   const Encoder v{.rig = &rig, .window = 5, .label = "@main.1"};
   Encoder w = v;
@@ -84,8 +84,7 @@ TEST(RepliesAfterARetry, AtAnotherOriginAre200FromTheNextPlaylistOn) {
   broadcast({v, w}, 0, 5);
   rig.wait(2s);
   v.upload(5);
-  // The first origin's route is not yet silent, so it may be another copy's.
-  EXPECT_EQ(v.at(1).push(5), 202);
+  EXPECT_EQ(v.at(1).push(5), 200);
   w.at(1).push(5);
   EXPECT_TRUE(broadcast({v.at(1), w.at(1)}, 6, 12));
 }

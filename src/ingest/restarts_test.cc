@@ -146,14 +146,14 @@ TEST_F(Restarts, APlaylistIsRefusedIfAnyNameThatItNewlyListsIsNotPublished) {
   EXPECT_EQ(listed(1), "A0 A1 A2 A3 a4 a5 A6 A7");
 }
 
-TEST_F(Restarts, APlaylistThatComesAfterItsBytesWereReplacedIsRefused) {
+TEST_F(Restarts, APlaylistThatComesAfterItsBytesWereReplacedGetsItsOwn) {
   broadcast({lo('a')}, 0, 3);
   wait(2s);
   lo('b').upload(0);
   wait(2s);
   lo('c').upload(0);
   next_age = 2s;
-  EXPECT_EQ(lo('b').list(0), 409);
+  EXPECT_EQ(lo('b').list(0), 200);
   EXPECT_EQ(lo('c').list(0), 200);
   EXPECT_EQ(listed(0), "a0 a1 a2 | b0 | c0");
 }

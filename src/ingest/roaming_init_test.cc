@@ -91,7 +91,8 @@ class Restart {
     }
     rig.wait(5s);
     std::vector<std::string> inits;
-    for (Number number = 0; rig.has_event() && number < rig.event().tracks[0]->next; ++number) {
+    if (!rig.has_event()) return inits;
+    for (Number number = rig.event().tracks[0]->first; number < rig.event().tracks[0]->next; ++number) {
       if (const auto& decoding = rig.event().tracks[0]->at(number).tracks_decoding())
         inits.push_back(rig.publisher.contents.at(decoding->init.value_or(timeline::Object{}).digest));
     }

@@ -126,7 +126,7 @@ INSTANTIATE_TEST_SUITE_P(, Routes,
 TEST(Pools, ShowInPlaylistsOfOneSegment) {
   Rig rig;
   varied::Dice roll(1, "addresses");
-  const Encoder encoder{.window = 1, .head = "#EXT-X-MAP:URI=\"init.mp4\"\n"};
+  Encoder encoder{.window = 1, .head = "#EXT-X-MAP:URI=\"init.mp4\"\n"};
   const auto send = [&](const std::string& path, const std::string& body) {
     for (const OriginIndex origin : kEveryOrigin) {
       rig.client = IpAddress::from_bytes(fmt::format("{:4}", roll.below(40)));
@@ -135,6 +135,10 @@ TEST(Pools, ShowInPlaylistsOfOneSegment) {
   };
   std::vector<std::string> expected;
   for (int number = 0; number < 30; ++number) {
+    if (number % 10 == 0 && number > 0) {
+      encoder.tags[number] = "#EXT-X-DISCONTINUITY";
+      expected.emplace_back("|");
+    }
     if (number % 10 == 0) send("init.mp4", fmt::format("i{}", number / 10));
     rig.wait(2s);
     send(encoder.segment_path(number), std::to_string(number));

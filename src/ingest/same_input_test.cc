@@ -63,14 +63,12 @@ TEST_P(SameInput, EachLifeIsListedWholeBehindADiscontinuity) {
   EXPECT_EQ(listed(0), "v0 v1 v2 v3 v4 v5 v6 | v0 v1 v2 v3 | v0 v1 v2 v3 v4");
 }
 
-TEST_P(SameInput, AnEndIsDroppedOrFollowedByANewEvent) {
+TEST_P(SameInput, AnEndIsDropped) {
   live({v}, 4, true);
   live({v}, 5);
   expect_all_200();
   EXPECT_FALSE(event().ended);
-  // Without dates, only the second playlist shows that the first was no retry.
-  const bool is_seen_at_once = std::get<0>(GetParam());
-  EXPECT_EQ(listed(0), is_seen_at_once ? "v0 v1 v2 v3 | v0 v1 v2 v3 v4" : "v0 v1 v2 v3 v4");
+  EXPECT_EQ(listed(0), "v0 v1 v2 v3 | v0 v1 v2 v3 v4");
 }
 
 TEST_P(SameInput, SoundThatIsTheSameAgainRestartsWithThePictures) {
@@ -119,7 +117,7 @@ TEST(SameInputWithNoDates, MayRunFasterThanRealTime) {
     rig.wait(2s);
     for (int number = 0; number < 3; ++number) v.push(number);
   }
-  KNOWN_ISSUE("restart-like-a-retry", { EXPECT_EQ(rig.listed(0), "v0 v1 v2 | v0 v1 v2"); });
+  EXPECT_KNOWN_ISSUE("restart-unseen", rig.listed(0), /*wanted=*/"v0 v1 v2 | v0 v1 v2", /*today=*/"v0 v1 v2");
 }
 
 TEST(SameInputInOneCopy, IsNoRestartWhileAnotherCopyGoesOn) {

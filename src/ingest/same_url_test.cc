@@ -174,10 +174,9 @@ TEST_F(SameUrl, TwoShortProcessesMayListNoRenditionInCommon) {
   wait(2s);
   broadcast({other}, 0, 1);
   wait(10s);
-  KNOWN_ISSUE("unnamed-first-segment-refused", { EXPECT_THAT(listed(0), HasSubstr("| b0")); });
+  EXPECT_KNOWN_ISSUE("restart-unseen", listed(0), /*wanted=*/HasSubstr("| b0"), /*today=*/"a0");
 }
 
-// Two copies that have an init segment each send the same, if one loses its first segment and playlist.
 TEST_F(SameUrl, TheInitSegmentOfAProcessThatListedNothingIsNotTakenForTheNextOnes) {
   send_init(a);
   wait(1s);
@@ -186,7 +185,7 @@ TEST_F(SameUrl, TheInitSegmentOfAProcessThatListedNothingIsNotTakenForTheNextOne
   b.upload(0);
   with_init(b).at(2).list(0);
   wait(4s);
-  KNOWN_ISSUE("restarts-under-one-run", { EXPECT_EQ(last_init(), "b"); });
+  EXPECT_EQ(last_init(), "b");
 }
 
 }  // namespace

@@ -1,6 +1,8 @@
 // Init segments and keys that change under one name, sent by a packager that loses and delays nothing.
 #include <gtest/gtest.h>
 
+#include "base/text.h"
+#include "support/encrypted.h"
 #include "support/ingest_rig.h"
 
 namespace tidewave::ingest {
@@ -12,8 +14,9 @@ class SharedFiles : public testing::Test, public Rig {
   std::string used() const {
     std::vector<std::string> all;
     for (Number number = 0; number < event().tracks[0]->next; ++number) {
-      event().tracks[0]->at(number).decoding->for_each_object(
-          [&](const timeline::Object& object) { all.push_back(publisher.contents.at(object.digest)); });
+      event().tracks[0]->at(number).decoding->for_each_object([&](const timeline::Object& object) {
+        all.emplace_back(trim(publisher.contents.at(object.digest)));
+      });
     }
     return fmt::format("{}", fmt::join(all, " "));
   }
@@ -25,15 +28,27 @@ class SharedFiles : public testing::Test, public Rig {
     return found;
   }
 
+  void put_key(std::string_view name, OriginIndex origin = 0) {
+    put("k.key", key_in_force = fmt::format("{:16}", name), origin);
+  }
+
+  Encoder encrypted(const std::string& run = "") {
+    return {.rig = this,
+            .head = "#EXT-X-KEY:METHOD=AES-128,URI=\"k.key\"\n",
+            .bytes_of = [this, run](int number) {
+              return sealed(fmt::format("{:180}{:8}", run, number), key_in_force);
+            }};
+  }
+
+  std::string key_in_force;
   const Encoder mp4{.rig = this, .head = "#EXT-X-MAP:URI=\"init.mp4\"\n"};
-  const Encoder encrypted{.rig = this, .head = "#EXT-X-KEY:METHOD=AES-128,URI=\"k.key\"\n"};
 };
 
 TEST_F(SharedFiles, AKeyMayChangeAndChangeBack) {
   int number = 0;
   for (const char* key : {"a", "b", "a", "c", "b"}) {
-    put("k.key", key);
-    EXPECT_TRUE(broadcast({encrypted}, number, number + 2));
+    put_key(key);
+    EXPECT_TRUE(broadcast({encrypted()}, number, number + 2));
     number += 2;
   }
   EXPECT_EQ(used(), "a a b b a a c c b b");
@@ -42,8 +57,9 @@ TEST_F(SharedFiles, AKeyMayChangeAndChangeBack) {
 TEST_F(SharedFiles, AKeyMayChangeAndChangeBackInThreeCopies) {
   int number = 0;
   for (const char* key : {"a", "b", "a", "c", "b"}) {
-    for (const OriginIndex origin : kEveryOrigin) put("k.key", key, origin);
-    EXPECT_TRUE(broadcast({encrypted.at(number % 3), encrypted.at((number + 1) % 3)}, number, number + 1));
+    for (const OriginIndex origin : kEveryOrigin) put_key(key, origin);
+    EXPECT_TRUE(
+        broadcast({encrypted().at(number % 3), encrypted().at((number + 1) % 3)}, number, number + 1));
     ++number;
   }
   EXPECT_EQ(used(), "a b a c b");
@@ -53,8 +69,8 @@ TEST_F(SharedFiles, ARestartMayGoThroughTheSameKeys) {
   for (const char* run : {"first", "second"}) {
     int number = 0;
     for (const char* key : {"a", "b", "c"}) {
-      put("k.key", key);
-      EXPECT_TRUE(broadcast({encrypted.holding(run)}, number, number + 1));
+      put_key(key);
+      EXPECT_TRUE(broadcast({encrypted(run)}, number, number + 1));
       ++number;
     }
   }
@@ -65,9 +81,10 @@ TEST_F(SharedFiles, AKeyMayComeBetweenItsSegmentAndThePlaylist) {
   int number = 0;
   for (const char* key : {"a", "b", "c"}) {
     wait(2s);
-    encrypted.upload(number);
-    put("k.key", key);
-    EXPECT_EQ(encrypted.list(number++), 200);
+    key_in_force = fmt::format("{:16}", key);
+    encrypted().upload(number);
+    put_key(key);
+    EXPECT_EQ(encrypted().list(number++), 200);
   }
   EXPECT_EQ(used(), "a b c");
 }

@@ -208,14 +208,15 @@ TEST_F(Takeovers, ANamedRunMayNumberFromZeroAgainWithNewNames) {
   }
 }
 
-TEST_F(Takeovers, ANamedRunThatBeginsAgainKeepsItsInitSegmentAndAllItsOrigins) {
+TEST_F(Takeovers, ANamedRunThatBeginsAgainKeepsAllItsOriginsButNeedsItsInitSegmentAgain) {
   main.head = "#EXT-X-MAP:URI=\"init.mp4\"\n";
-  put("init.mp4", "init", 0, main.label);
-  for (const auto& [content, count] : {std::pair{"m", 310}, {"n", 4}}) {
+  for (const auto& [content, count, status] : {std::tuple{"m", 310, 200}, {"n", 4, 200}, {"o", 2, 412}}) {
+    wait(100ms);
+    if (status == 200) put("init.mp4", "init", 0, main.label);
     for (int number = 0; number < count; ++number) {
       wait(2s);
       main.holding(content).at((number + 1) % 3).upload(number);
-      EXPECT_EQ(main.at(number % 3).list(number), 200) << content << number;
+      EXPECT_EQ(main.at(number % 3).list(number), status) << content << number;
     }
   }
   EXPECT_THAT(listed(0), EndsWith("m309 | n0 n1 n2 n3"));
@@ -232,7 +233,7 @@ TEST_F(Takeovers, CopiesThatAllBeginAgainStayOneSource) {
   EXPECT_EQ(listed(0), "m0 m1 m2 m3 m4 | n0 n1 n2 n3 n4 n5 n6 n7");
 }
 
-TEST_F(Takeovers, ARingOfNamesIsOneRun) {
+TEST_F(Takeovers, ARingOfNamesIsRefusedAndBeginsNoRun) {
   for (int number = 0; number < 10; ++number) {
     wait(2s);
     const PackagerPlaylist ring{.first = std::max(0, number - 2), .next = number + 1, .file = [](int at) {
@@ -240,10 +241,10 @@ TEST_F(Takeovers, ARingOfNamesIsOneRun) {
                                 }};
     for (const OriginIndex origin : {0, 1}) {
       put(fmt::format("{}.ts", number % 4), std::to_string(number), origin, main.label);
-      EXPECT_EQ(put("v.m3u8", ring.text(), origin, main.label), 200);
+      EXPECT_EQ(put("v.m3u8", ring.text(), origin, main.label), number < 4 ? 200 : 409);
     }
   }
-  EXPECT_EQ(listed(0), "0 1 2 3 4 5 6 7 8 9");
+  EXPECT_EQ(listed(0), "0 1 2 3");
 }
 
 TEST_F(Takeovers, AFileThatNoPlaylistListsMayChange) {

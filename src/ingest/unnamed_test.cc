@@ -59,16 +59,6 @@ class Unnamed : public testing::Test, public Rig {
     return response;
   }
 
-  // As release 919eca0 notes an upload: with no address.
-  void put_by_old_origin(const std::string& path, const std::string& body, OriginIndex origin) {
-    const std::string own = std::exchange(channel, "elsewhere");
-    put(path, body, origin);
-    Fact fact = publisher.facts.back();
-    channel = fact.channel = own;
-    fact.sender = {};
-    publisher.commit({&fact, 1});
-  }
-
   void expect_refusal(const std::shared_ptr<Reply>& reply, int status) {
     const http::Response response = await(reply);
     EXPECT_EQ(response.status, status);
@@ -114,7 +104,11 @@ TEST_F(Unnamed, ARunWhoseInitSegmentIsInDoubtRecoversWithoutARestart) {
   broadcast({mp4}, 0, 2);
   wait(20s);
   broadcast({mp4}, 2, 22);
-  KNOWN_ISSUE("unnamed-run-stays-refused", { EXPECT_THAT(with_inits(), EndsWith("a21:x")); });
+  EXPECT_KNOWN_ISSUE("pause-like-a-restart", with_inits(), /*wanted=*/EndsWith("a21:x"),
+                     /*today=*/"a0:x a1:x");
+  put("init.mp4", "x");
+  broadcast({mp4}, 22, 24);
+  EXPECT_THAT(with_inits(), EndsWith("a22:x a23:x"));
 }
 
 TEST_F(Unnamed, ARunKeepsItsInitSegmentThroughAPauseIfItsNumbersOrDatesShowThatItWentOn) {
@@ -169,7 +163,7 @@ TEST_F(Unnamed, APlaylistMayBeLostJustBeforeADiscontinuityThatComesLate) {
   wait(700ms);
   EXPECT_TRUE(broadcast({mp4}, 3, 5));
   EXPECT_THAT(with_inits(), EndsWith("a3:x a4:x"));
-  KNOWN_ISSUE("unnamed-late-discontinuity", { EXPECT_EQ(listed(0), "a0 a1 a2 | a3 a4"); });
+  EXPECT_EQ(listed(0), "a0 a1 a2 | a3 a4");
 }
 
 TEST_F(Unnamed, ARestartsRenditionsCountAlikeThoughOnesFirstPlaylistsAreLost) {
@@ -296,21 +290,6 @@ TEST_F(Unnamed, ARunThatBeganAtTheTimeInSecondsKeepsItsInitSegmentThroughAnOutag
   expect_refusal(mp4.holding("b").start_push(mp4.first), 412);
 }
 
-TEST_F(Unnamed, AnInitSegmentMayBeReplacedAtAnOriginOfTheFirstRelease) {
-  put("init.mp4", "x");
-  broadcast({mp4}, 0, 2);
-  wait(100ms);
-  put_by_old_origin("init.mp4", "y", 0);
-  broadcast({mp4}, 2, 3);
-  EXPECT_EQ(with_inits(), "a0:x a1:x a2:y");
-}
-
-TEST_F(Unnamed, WhatAnOriginOfTheFirstReleaseBringsIsNoOtherEncoders) {
-  put_by_old_origin("init.mp4", "x", 2);
-  EXPECT_TRUE(broadcast({mp4}, 0, 2));
-  EXPECT_EQ(with_inits(), "a0:x a1:x");
-}
-
 TEST_F(Unnamed, APlaylistIsNotGivenBack) {
   a.push(0);
   EXPECT_EQ(await(send(http::Method::kGet, "/ingest/match/v.m3u8", "")).status, 404);
@@ -347,7 +326,7 @@ TEST_F(Unnamed, AnEncoderWhoseAddressChangesHearsThatItsInitSegmentIsInDoubt) {
   wait(10s);
   const http::Response reply = push_from("192.0.2.2", false, mp4, 10);
   EXPECT_EQ(reply.status, 412);
-  EXPECT_THAT(reply.body.view(), HasSubstr("name the runs"));
+  EXPECT_THAT(reply.body.view(), HasSubstr("number each start"));
 }
 
 TEST_F(Unnamed, AnEndHoldsAgainstAnEncoderWhoseAddressChangesUntilItRestarts) {
@@ -392,14 +371,14 @@ TEST_F(Unnamed, CopiesMayComeFromSeveralAddresses) {
 TEST_F(Unnamed, BehindAProxyARestartIsRefusedUntilAllThatMayBeHeldUpHasCome) {
   for (int number = 0; number < 40; ++number) {
     wait(2s);
-    EXPECT_EQ(push_from("192.0.2.1", true, a, number).status, 202);
+    EXPECT_EQ(push_from("192.0.2.1", true, a, number).status, 200);
   }
   wait(200ms);
   for (int number = 0; number < 19; ++number) {
     wait(2s);
     const http::Response reply = push_from("192.0.2.1", true, b, number);
     if (number < 15) {
-      EXPECT_THAT(reply.body.view(), HasSubstr("name the runs")) << number;
+      EXPECT_THAT(reply.body.view(), HasSubstr("number each start")) << number;
     }
   }
   EXPECT_THAT(listed(0), EndsWith("a39 | b15 b16 b17 b18"));
@@ -426,14 +405,14 @@ TEST_F(Unnamed, AProxysHeaderKeepsADeadProcesssInitSegmentFromTheNextRun) {
   for (const char* header : {"Via", "Forwarded", "X-Forwarded-For", "X-Real-IP"})
     EXPECT_EQ(play(header), "") << header;
   // Its twin: one process with no proxy, which replaces its init segment.
-  KNOWN_ISSUE("unnamed-behind-unseen-proxy", { EXPECT_EQ(play("None"), ""); });
+  EXPECT_KNOWN_ISSUE("held-by-a-proxy", play("None"), /*wanted=*/"", /*today=*/"0:dead 1:dead 2:dead");
 }
 
 TEST_F(Unnamed, BehindAProxyAPlaylistMayHaveOneEntry) {
   a.window = 1;
   for (int number = 0; number < 5; ++number) {
     wait(2s);
-    EXPECT_EQ(push_from("192.0.2.1", true, a, number).status, 202);
+    EXPECT_EQ(push_from("192.0.2.1", true, a, number).status, 200);
   }
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4");
 }
@@ -457,7 +436,7 @@ TEST_F(Unnamed, BehindAProxyAnAdMayBeginAndEndLateInEachRendition) {
     for (int number = 0; number < 8; ++number) {
       wait(2s - world.elapsed() % 2s + (a.tags.contains(number) ? 700ms : 0s));
       for (const Encoder& encoder : {a, other})
-        EXPECT_EQ(push_from("192.0.2.1", true, encoder, number).status, 202) << channel << ' ' << number;
+        EXPECT_EQ(push_from("192.0.2.1", true, encoder, number).status, 200) << channel << ' ' << number;
     }
     EXPECT_EQ(listed(0), "a0 a1 a2 | a3 a4 | a5 a6 a7") << channel;
     EXPECT_EQ(listed(1), "w0 w1 w2 | w3 w4 | w5 w6 w7") << channel;
@@ -465,7 +444,6 @@ TEST_F(Unnamed, BehindAProxyAnAdMayBeginAndEndLateInEachRendition) {
 }
 
 TEST_F(Unnamed, BehindAProxyADiscontinuityNeitherEndsNorProlongsTheDoubtAfterARestart) {
-  a.first = 1'800'000'000;
   for (int number = 0; number < 20; ++number) {
     wait(2s);
     push_from("192.0.2.1", true, a, a.first + number);
@@ -475,7 +453,7 @@ TEST_F(Unnamed, BehindAProxyADiscontinuityNeitherEndsNorProlongsTheDoubtAfterARe
     wait(number == 0 || number == 4 ? 2200ms : 2s);
     push_from("192.0.2.1", true, b, number);
   }
-  EXPECT_THAT(listed(0), EndsWith("a1800000019 | b15 b16 b17"));
+  EXPECT_THAT(listed(0), EndsWith("a19 | b15 b16 b17"));
 }
 
 // The restart keeps its playlist, and loses its first segment. The proxy holds the dead process's last.
@@ -533,14 +511,12 @@ TEST_F(Unnamed, BehindAProxyARunOutlastsLostPlaylistsOnceItIsOldEnough) {
   }
 }
 
-// Its twin: a process makes nine segments and dies. The proxy holds its first two, with their playlists, and
-// its last, while the next process makes nine, and only that one's last playlist comes.
 TEST_F(Unnamed, BehindAProxyAYoungRunOutlastsLostPlaylists) {
   for (int number = 0; number < 10; ++number) {
     wait(2s);
     if (number < 2 || number > 7) push_from("192.0.2.1", true, a, number);
   }
-  KNOWN_ISSUE("unnamed-gap-behind-proxy", { EXPECT_THAT(listed(0), EndsWith("a8 a9")); });
+  EXPECT_THAT(listed(0), EndsWith("a8 a9"));
 }
 
 TEST_F(Unnamed, AnOldUploadDoesNotPutTheEndOff) {
@@ -698,7 +674,7 @@ TEST_F(Unnamed, AFirstPlaylistThatOvertakesItsSegmentDoesNotHoldItUpForADeadProc
   EXPECT_LT(world.elapsed() - sent, 600ms);
   b.upload(0);
   EXPECT_EQ(listed(0), "b0");
-  KNOWN_ISSUE("unnamed-replies-in-doubt", { EXPECT_EQ(status, 202); });
+  EXPECT_KNOWN_ISSUE("late-first-playlist", status, /*wanted=*/202, /*today=*/409);
 }
 
 // The origins see the same of both. In one, a restart's first playlist has had to be sent again for 2.5 s. In
@@ -714,7 +690,7 @@ TEST_F(Unnamed, AFirstSegmentIsNotRefusedThoughItsPlaylistIsOverASegmentLate) {
     status = b.list(0);
     EXPECT_THAT(listed(0), EndsWith("a9"));
   }
-  KNOWN_ISSUE("unnamed-first-segment-refused", { EXPECT_EQ(status, 200); });
+  EXPECT_KNOWN_ISSUE("late-first-playlist", status, /*wanted=*/200, /*today=*/409);
   // Only the first has made another by now, which proves it.
   EXPECT_EQ(b.holding("own").push(1), 200);
   EXPECT_THAT(listed(0), EndsWith("a9 | own0 own1"));
@@ -731,9 +707,9 @@ TEST_F(Unnamed, AFirstSegmentIsNotRefusedThoughItsUploadWasOpenedBeforeItsMedia)
     wait(200ms);
     a.list(0);
   }
-  KNOWN_ISSUE("unnamed-first-segment-refused", { EXPECT_EQ(listed(0), "own"); });
+  EXPECT_EQ(listed(0), "own");
   channel = "dead";
-  EXPECT_EQ(listed(0), "");
+  EXPECT_KNOWN_ISSUE("restart-unseen", listed(0), /*wanted=*/"", /*today=*/"dead");
 }
 
 // The origins see the same of both: one process, and a dead one whose playlist is lost and whose segment the
@@ -743,7 +719,7 @@ TEST_F(Unnamed, BehindAProxyAFirstSegmentIsNotThatOfADeadProcessThatLeftNoOtherT
     channel = bytes;
     push_from("192.0.2.1", true, a.holding(bytes), 0);
   }
-  KNOWN_ISSUE("unnamed-behind-proxy", { EXPECT_EQ(listed(0), ""); });
+  EXPECT_KNOWN_ISSUE("held-by-a-proxy", listed(0), /*wanted=*/"", /*today=*/"dead0");
   channel = "own";
   EXPECT_EQ(listed(0), "own0");
 }
@@ -757,7 +733,7 @@ TEST_F(Unnamed, AnInitSegmentIsNotThatOfADeadProcessThatFinishedItJustBefore) {
     wait(2500ms);
     mp4.push(0);
   }
-  KNOWN_ISSUE("unnamed-init-in-doubt", { EXPECT_EQ(with_inits(), ""); });
+  EXPECT_KNOWN_ISSUE("restart-unseen", with_inits(), /*wanted=*/"", /*today=*/"a0:dead");
   channel = "own";
   EXPECT_EQ(with_inits(), "a0:own");
 }
@@ -772,7 +748,7 @@ TEST_F(Unnamed, AnInitSegmentIsNotThatOfADeadProcessWhoseUploadWasStillOpen) {
     wait(200ms);
     mp4.push(0);
   }
-  KNOWN_ISSUE("unnamed-init-in-doubt", { EXPECT_EQ(with_inits(), ""); });
+  EXPECT_KNOWN_ISSUE("restart-unseen", with_inits(), /*wanted=*/"", /*today=*/"a0:dead");
   channel = "own";
   EXPECT_EQ(with_inits(), "a0:own");
 }
@@ -781,7 +757,7 @@ TEST_F(Unnamed, AnInitSegmentIsNotThatOfADeadProcessWhoseUploadWasStillOpen) {
 TEST_F(Unnamed, ADivergedCopyIsNotListedEvenIfItIsFirstWithAName) {
   broadcast({a, a.at(1)}, 0, 2);
   broadcast({b.at(1), a}, 2, 3);
-  KNOWN_ISSUE("diverged-copy-first", { EXPECT_EQ(listed(0), "a0 a1 a2"); });
+  EXPECT_KNOWN_ISSUE("diverged-copy-first", listed(0), /*wanted=*/"a0 a1 a2", /*today=*/"a0 a1 b2");
 }
 
 }  // namespace

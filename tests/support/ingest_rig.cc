@@ -173,7 +173,7 @@ std::string Encoder::playlist(int last, std::string_view tail) const {
 }
 
 int Encoder::upload(int number) const {
-  return rig->put(segment_path(number), content + std::to_string(number), origin, label);
+  return rig->put(segment_path(number), body(number), origin, label);
 }
 
 int Encoder::push(int number) const {
@@ -182,7 +182,7 @@ int Encoder::push(int number) const {
 }
 
 std::shared_ptr<Rig::Reply> Encoder::start_push(int number) const {
-  rig->start_put(segment_path(number), content + std::to_string(number), origin, label);
+  rig->start_put(segment_path(number), body(number), origin, label);
   return rig->start_put(path(), playlist(number), origin, label);
 }
 

@@ -144,6 +144,9 @@ struct Encoder {
 
   std::string playlist(int last, std::string_view tail = "") const;
 
+  std::string body(int number) const {
+    return bytes_of ? bytes_of(number) : content + std::to_string(number);
+  }
   int upload(int number) const;
   int list(int last) const { return rig->put(path(), playlist(last), origin, label); }
   int end(int last) const { return rig->put(path(), playlist(last, "#EXT-X-ENDLIST\n"), origin, label); }
@@ -167,9 +170,10 @@ struct Encoder {
   int first = 0;
   int window = 3;
   int seconds = 2;
-  std::string head;                 // Whole lines.
-  std::map<int, std::string> tags;  // Before the segments of these numbers.
-  std::string label;                // Such as "@main.1".
+  std::string head;                          // Whole lines.
+  std::map<int, std::string> tags;           // Before the segments of these numbers.
+  std::string label;                         // Such as "@main.1".
+  std::function<std::string(int)> bytes_of;  // In place of `content`.
 };
 
 // Pushes segments [from, to) of each, at the pace of a broadcast. False if any playlist got other than 200.
