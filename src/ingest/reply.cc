@@ -165,7 +165,12 @@ class Reading {
                     number_the_starts());
     }
     const StreamClock supplied = walked_feed_ == nullptr ? kLongAgo : walked_feed_->supplied;
-    if (now_ < std::max(entry.listed, supplied) + 3 * (run_.target + 1s))
+    // Files that come under other paths than those listed show sooner than files that are lost.
+    const auto* label = channel_.find<LabelNote>(text_of(run_.label));
+    const bool is_misnamed = !run_.has_segments && label != nullptr &&
+                             label->active > channel_.on_stream_clock(run_.first_listed) + kPatience;
+    if (!is_misnamed &&
+        now_ < std::max(std::min(entry.listed, oldest_waiting()), supplied) + 3 * (run_.target + 1s))
       return {Kind::kAwaitingBytes, fmt::format("waiting for {}", path)};
     return breach(Kind::kIncomplete, fmt::format("{} is listed but was never uploaded by this run", path), 6,
                   "list each file by the path that it is uploaded to (ffmpeg: -hls_base_url)");

@@ -248,6 +248,10 @@ bool bind(ChannelDraft& channel, const Place& place) {
   if (lookup.outcome == Lookup::Outcome::kNameAgain && !place.feed.is_ring &&
       !channel.name(place.run.label, place.entry.segment.path).at_break)
     channel.edit<Feed>(feed_key(place.run.id, place.path)).is_ring = true;
+  // What follows a name that has been written again is no replay.
+  if (lookup.outcome == Lookup::Outcome::kTwoContents && place.feed.is_replaying &&
+      place.sequence + 1 == place.feed.next)
+    channel.edit<Feed>(feed_key(place.run.id, place.path)).is_replaying = false;
   if (!lookup.segment) return false;
   take_segment(channel, place, *lookup.segment);
   const Run& run = *channel.run(place.run.id);

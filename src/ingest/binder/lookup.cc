@@ -68,7 +68,9 @@ class SegmentLookup {
       return &bound.oldest();
     }
     if (entry_.is_replay) return choose_for_replay(own);
-    if (was_listed_before()) return tl::unexpected(Outcome::kNameAgain);
+    // In a ring, a name that seems new may hold the file of a turn whose playlists were lost.
+    if (was_listed_before() || (place_.feed.is_ring && (name_.uses.size() > 1 || is_stale(own))))
+      return tl::unexpected(Outcome::kNameAgain);
     if (own.empty()) return tl::unexpected(has_older_file() ? Outcome::kOlderProcess : Outcome::kMissing);
 
     if (!run_.via_proxy || run_.label.start) narrow(own);
@@ -155,6 +157,11 @@ class SegmentLookup {
              return run_.comes_from(file.route) && is_older_than_its_media(file) &&
                     std::ranges::count(name_.uses, file.checksum(), &Use::checksum) == 0;
            });
+  }
+
+  bool is_stale(const Candidates& own) const {
+    return own.any(
+        [&](const File& file) { return file.times.done + 2 * place_.feed.usual < entry_.times.sent; });
   }
 
   bool was_listed_before() const {
