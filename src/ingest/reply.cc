@@ -285,8 +285,10 @@ Verdict reply_to(const Ledger& ledger, const Fact& fact, const MediaPlaylist& wh
   const Feed* feed = run == nullptr ? nullptr : channel.feed(run->id, whole.path);
   if (feed == nullptr) return {Kind::kAwaitingBytes, "nothing shows yet which run this playlist belongs to"};
   Verdict verdict = Reading(channel, fact, whole, *run, *feed, placed.clock, placed.clock + waited).read();
-  if (verdict.kind != Kind::kDone || !may_be_new) return verdict;
-  return waited < kDoubt ? Verdict{Kind::kUndecided} : unproved(newest);
+  if (!may_be_new || weight(verdict) > weight(unproved(newest))) return verdict;
+  return waited < kDoubt               ? Verdict{Kind::kUndecided}
+         : verdict.kind == Kind::kDone ? unproved(newest)
+                                       : verdict;
 }
 
 }  // namespace tidewave::ingest

@@ -144,7 +144,8 @@ tl::expected<Run*, Verdict> run_for(ChannelDraft& channel, const std::vector<con
   return &begin_claim(channel, previous, fit_of(channel, previous, arrival, playlist), arrival, playlist);
 }
 
-// The oldest goes, but a content's only upload is the last to, and one that a run has taken the very last.
+// The oldest goes, but a content's first and last uploads stay longer, and those that a run has taken
+// longest.
 void make_room(const ChannelDraft& channel, NameNote& name) {
   std::vector<File>& files = name.files;
   if (!name.shared)
@@ -153,7 +154,9 @@ void make_room(const ChannelDraft& channel, NameNote& name) {
   const auto worth = [&](const File& file) {
     const Run* run = channel.run(file.run);
     const auto is_like = [&](const File& other) { return other.run == file.run && other.is_like(file); };
-    return std::pair(std::ranges::count_if(files, is_like) == 1 && (run != nullptr || file.run == 0),
+    const bool is_outer = &*std::ranges::find_if(files, is_like) == &file ||
+                          &*std::find_if(files.rbegin(), files.rend(), is_like) == &file;
+    return std::pair(is_outer && (run != nullptr || file.run == 0),
                      run != nullptr && run->replaced == kNever);
   };
   files.erase(std::ranges::min_element(files, {}, worth));
@@ -195,13 +198,20 @@ File file_of(const ChannelDraft& channel, const Arrival& arrival, const Uploaded
 
 // A file that comes after an end marker may be the first of the next process.
 void put_off_end(ChannelDraft& channel, const Arrival& arrival) {
-  for (const auto& [key, feed] : channel.all<Feed>()) {
-    const Run* run = feed->ended ? channel.run(split_feed_key(key).first) : nullptr;
-    if (run != nullptr && run->is_admitted() && run->label.source == arrival.label.source &&
-        run->comes_from(arrival.route) && arrival.times.sent > run->made + kSlack &&
-        channel.now() < run->fed + kMostLag && std::ranges::count(feed->rival_routes, arrival.route) == 0)
-      return channel.walker().note_upload(run->source);
+  const NoteList<Feed> feeds = channel.all<Feed>();
+  if (std::ranges::none_of(feeds, [](const auto& each) { return each.second->ended; })) return;
+  const Run* ended = nullptr;
+  for (const auto& [key, feed] : feeds) {
+    const Run& run = *channel.run(split_feed_key(key).first);
+    if (run.label.source != arrival.label.source || !run.comes_from(arrival.route) ||
+        channel.now() > run.fed + kMostLag)
+      continue;
+    if (run.status == Status::kRival && run.is_stray &&
+        feed->origins.at(arrival.route.origin).sent != kLongAgo)
+      return;
+    if (feed->ended && run.is_admitted() && arrival.times.sent > run.made + kSlack) ended = &run;
   }
+  if (ended != nullptr) channel.walker().note_upload(ended->source);
 }
 
 RunId on_air(const ChannelDraft& channel) {

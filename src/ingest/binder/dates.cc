@@ -41,8 +41,8 @@ void follow_step(const Feed& feed, const MediaPlaylist& playlist, std::optional<
                          std::clamp(nearest - feed.next, -kFarthest, kFarthest) * segment.duration -
                          *segment.date;
   const Duration known = offset.value_or(0s);
-  const bool is_set_right = known > kLongestStepBack && known - shown > kLongestStepBack;
-  if (is_set_right || shown - known > kLongestStepBack) offset = beyond_jitter(shown);
+  // Each rendition of such a copy begins again by itself.
+  if (known > kLongestStepBack || shown - known > kLongestStepBack) offset = beyond_jitter(shown);
 }
 
 }  // namespace
@@ -61,6 +61,7 @@ bool compare_clocks(const ChannelDraft& channel, Run& run, const Arrival& arriva
     follow_step(*feed, playlist, offset);
     return true;
   }
+  if (const Feed* before = channel.feed(run.previous, playlist.path)) follow_step(*before, playlist, offset);
   if (offset || !first || !run.first_date || !run.label.start) return true;
   const Duration shown = beyond_jitter(*run.first_date - *first);
   // It began just when the others did, so dates that say otherwise are from another clock.

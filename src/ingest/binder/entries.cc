@@ -69,6 +69,8 @@ class Listing {
                                ? !run_.is_numbered() && !run_.is_stray
                                : segment.discontinuity && arrival_.times.opened > feed_.made &&
                                      arrival_.times.sent > feed_.made + segment.duration + kSlack;
+    entry.follows_silence = segment.discontinuity && sequence > feed_.first &&
+                            arrival_.times.sent > feed_.made + segment.duration + feed_.usual;
     if (!segment.gap) {
       NameNote& name = channel_.edit_name(name_key(run_.label, segment.path));
       feed_.is_replaying = is_replay(name, sequence);
@@ -111,7 +113,9 @@ class Listing {
     bool was_listed = false;
     for (const Use& use : name.uses) {
       if (use.track != track_) continue;
-      if (use.run == run_.id && use.sequence >= *feed_.tag) return false;
+      if (use.run == run_.id &&
+          (use.sequence >= *feed_.tag || (use.sequence == feed_.first && !feed_.is_replaying)))
+        return false;
       was_listed |= use.run == run_.id;
     }
     // A name that an earlier run had at the same number is that run's own segment.
@@ -325,9 +329,12 @@ bool enter(ChannelDraft& channel, Run& run, const Arrival& arrival, const MediaP
 void bind_waiting(ChannelDraft& channel, RunId run, const std::string& path) {
   std::vector<Sequence> done;
   std::vector<Sequence> missing;
+  const auto* walked = channel.find<walker::Feed>(feed_key(run, path));
+  const Sequence passed = walked != nullptr && walked->done ? walked->done->sequence : -1;
   for (const auto& [sequence, entry] : channel.feed(run, path)->waiting) {
     channel.count_work(2);
-    const bool is_done = bind(channel, {*channel.run(run), path, *channel.feed(run, path), sequence, entry});
+    const bool is_done = sequence <= passed ||
+                         bind(channel, {*channel.run(run), path, *channel.feed(run, path), sequence, entry});
     (is_done || entry.listed + 2 * kMostLag < channel.now() ? done : missing).push_back(sequence);
   }
   const std::size_t most = channel.run(run)->is_admitted() ? kMostMissing : kMostAwaited;

@@ -160,8 +160,9 @@ class SegmentLookup {
   }
 
   bool is_stale(const Candidates& own) const {
-    return own.any(
-        [&](const File& file) { return file.times.done + 2 * place_.feed.usual < entry_.times.sent; });
+    return own.any([&](const File& file) {
+      return std::chrono::abs(file.times.done - entry_.times.sent) > 2 * place_.feed.usual;
+    });
   }
 
   bool was_listed_before() const {
@@ -279,7 +280,9 @@ class SharedLookup {
     // Behind a proxy the previous run may seem to have lived on.
     if (run_.via_proxy && !run_.reuses_names && std::ranges::none_of(name_.uses, is_anothers)) return true;
     // An init segment is made from the first media, but a key may be uploaded beforehand.
-    const UploadTime began = std::min({run_.began, run_.born, segment_.times.done - entry_.segment.duration});
+    const Sequence unseen = feed_.first < Sequence{kMostAwaited} ? std::max<Sequence>(feed_.first - 1, 0) : 0;
+    const UploadTime began = std::min(
+        {run_.began - unseen * feed_.usual, run_.born, segment_.times.done - entry_.segment.duration});
     if (path_ == entry_.segment.init_path && file.times.done + entry_.segment.duration / 2 < began)
       return false;
     if (file.times.sent > std::min(run_.after, run_.began)) return true;
@@ -320,7 +323,9 @@ Lookup look_up(const ChannelDraft& channel, const Place& place) {
   const Choice segment = SegmentLookup(channel, place).find();
   if (!segment) return {segment.error()};
   const Run& run = place.run;
-  if (run.via_proxy && run.reuses_names && !run.label.start && place.entry.times.sent < run.after + kMostLag)
+  const bool has_just_restarted =
+      run.reuses_names && place.entry.times.sent < run.after + run.target + kMostLag;
+  if (run.via_proxy && (has_just_restarted || (place.entry.follows_silence && !run.label.start)))
     return {Outcome::kBehindProxy, **segment};
   Lookup lookup{.segment = **segment};
   for (const std::string_view path : shared_paths(place.entry.segment)) {

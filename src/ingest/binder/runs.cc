@@ -90,7 +90,7 @@ bool is_due(ChannelDraft& channel, const Run& run, const Run& current) {
   const UploadTime contested = last_contested(channel, current, run);
   const bool is_over = has_ended(channel, current.id);
   const bool may_have_diverged =
-      (!run.is_young || current.is_numbered()) && lone_origin(channel, run, current);
+      run.reuses_names && (!run.is_young || current.is_numbered()) && lone_origin(channel, run, current);
   // That is a little sooner than a backup would take over.
   if (run.status == Status::kRestart && !may_have_diverged)
     return is_over ||
@@ -239,8 +239,8 @@ void note_claim(const ChannelDraft& channel, Run& run, const Fit& fit, const Med
   }
 }
 
-// Equal bytes are a retry, unless they follow an end marker or come at the pace of a broadcast. A proxy may
-// have held a retry up until then.
+// Equal bytes are a retry, unless they follow an end marker at a URL with no number, or come at the pace of a
+// broadcast. A proxy may have held a retry up until then.
 void weigh_proof(ChannelDraft& channel, Run& run, const Place& place, const File& file) {
   const NameNote& name = channel.name(run.label, place.entry.segment.path);
   const Use* before = name.use_at(run.previous, short_checksum(place.path), place.sequence);
@@ -248,7 +248,7 @@ void weigh_proof(ChannelDraft& channel, Run& run, const Place& place, const File
       before != nullptr ? before->checksum != 0 && !is_bound_to(name, *before, file) : !run.reuses_names;
   if (!run.differs && run.via_proxy) return;
   if (!run.differs && !(run.is_young && keeps_pace(channel, place, file)) &&
-      (place.feed.ended || !has_ended(channel, run.previous)))
+      (place.feed.ended || run.label.start || !has_ended(channel, run.previous)))
     return;
   run.status = run.is_stray ? Status::kRival : Status::kRestart;
   if (!run.is_stray && channel.run(run.previous) != nullptr) {

@@ -100,14 +100,15 @@ struct Entry {
   Route route;
   Times times;
   StreamClock listed{};
-  bool was_newest = false;      // In that playlist.
-  bool may_be_restart = false;  // It may be the first segment of a process that has had a forerunner.
-  bool is_replay = false;       // Of an ad, a slate or empty subtitles, so an old upload may serve.
+  bool was_newest = false;       // In that playlist.
+  bool may_be_restart = false;   // It may be the first segment of a process that has had a forerunner.
+  bool follows_silence = false;  // At a discontinuity, so long that a dead process may have made it.
+  bool is_replay = false;        // Of an ad, a slate or empty subtitles, so an old upload may serve.
 
   bool operator==(const Entry&) const = default;
 
   TIDEWAVE_TAGS(Entry, (1, segment), (2, route), (3, times), (4, listed), (5, was_newest), (6, is_replay),
-                (7, may_be_restart));
+                (7, may_be_restart), (8, follows_silence));
 };
 
 // The last playlist of a feed that one origin has received.
