@@ -128,8 +128,12 @@ class SegmentLookup {
         file.route == entry_.route && file.times.sent > run_.after &&
         file.came > channel_.on_stream_clock(std::max(file.times.done, run_.began)) + kDoubt &&
         file.came <= channel_.on_stream_clock(entry_.times.sent) + kSlack;
+    // The kernel of a dead process delivers what that had written. Its playlist then comes the same way.
+    const bool has_outlived_sender =
+        file.times.sent < file.times.latest && entry_.times.sent > file.times.latest + kSlack;
     return !run_.is_numbered() && !was_awaited &&
-           (file.times.done <= run_.began || file.times.sent + place_.feed.usual / 2 < run_.began);
+           (has_outlived_sender || file.times.done <= run_.began ||
+            file.times.sent + place_.feed.usual / 2 < run_.began);
   }
 
   bool is_another_runs(const File& file) const {
