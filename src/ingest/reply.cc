@@ -74,6 +74,8 @@ class Reading {
  private:
   Fate fate(Sequence sequence) const {
     if (sequence < feed_.floor) return Fate::kPassed;
+    if (walked_feed_ == nullptr && channel_.event() != nullptr && program_->air_source != run_.source)
+      return Fate::kStandingBy;
     return walked_feed_ == nullptr ? Fate::kWaiting
                                    : walker::fate_of(*program_, *walked_run_, *walked_feed_, sequence);
   }
@@ -192,7 +194,7 @@ class Reading {
     }
     const Progress& reached = feed_.origins.at(route_.origin);
     if (own != nullptr && sequence + 1 == whole_.next() && sequence + 1 < reached.next &&
-        own->times.done < reached.sent && reached.sent < times_.sent)
+        name.files.back().times.done < reached.sent && reached.sent < times_.sent)
       return false;
     if (own != nullptr && !binder::precedes_feed(feed_, *own)) return binder::is_bound_to(name, *use, *own);
     return name.reusable || origins.size() != 1 || use->origin == route_.origin || goes_on() || whole_.ended;
@@ -277,7 +279,7 @@ Verdict reply_to(const Ledger& ledger, const Fact& fact, const MediaPlaylist& wh
     const Use* before =
         channel.name(run->label, newest).use_at(run->previous, short_checksum(whole.path), whole.next() - 1);
     // A retry sends the same as a new process whose segment is yet to come.
-    may_be_new = lookup.outcome == Outcome::kMissing;
+    may_be_new = !run->differs && lookup.outcome == Outcome::kMissing;
     if (!run->differs && (may_be_new || (lookup.segment && before != nullptr && before->checksum != 0)))
       run = channel.run(run->previous);
   }

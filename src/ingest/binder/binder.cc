@@ -196,7 +196,7 @@ File file_of(const ChannelDraft& channel, const Arrival& arrival, const Uploaded
           arrival.times,   arrival.stamp,    channel.now()};
 }
 
-// A file that comes after an end marker may be the first of the next process.
+// What comes after an end marker may be the first of the next process.
 void put_off_end(ChannelDraft& channel, const Arrival& arrival) {
   const NoteList<Feed> feeds = channel.all<Feed>();
   if (std::ranges::none_of(feeds, [](const auto& each) { return each.second->ended; })) return;
@@ -223,17 +223,12 @@ RunId on_air(const ChannelDraft& channel) {
 
 bool take_file(ChannelDraft& channel, const Arrival& arrival, const Uploaded& uploaded) {
   const File file = file_of(channel, arrival, uploaded);
-  bool is_claimed = false;
-  bool is_repeated = false;
-  for (const File& other : channel.name(arrival.label, uploaded.path).files) {
-    is_claimed |= other.is_like(file) && other.run != 0;
-    is_repeated |= other.is_like(file) && other.route == file.route;
-  }
   if (!add_file(channel, arrival.label, uploaded.path, file)) return false;
-
-  const std::vector<Use>& uses = channel.name(arrival.label, uploaded.path).uses;
-  if ((!is_claimed || is_repeated) && (uses.empty() || uses.back().checksum != 0))
+  const NameNote& name = channel.name(arrival.label, uploaded.path);
+  if (!name.files.back().is_copy && (name.uses.empty() || name.uses.back().checksum != 0))
     put_off_end(channel, arrival);
+  const bool is_claimed = std::ranges::any_of(
+      name.files, [&](const File& other) { return other.is_like(file) && other.run != 0; });
   if (is_claimed) return true;
   auto& label = channel.edit<LabelNote>(text_of(arrival.label));
   label.active = channel.now();
@@ -273,6 +268,7 @@ Verdict take_playlist(ChannelDraft& channel, const Arrival& arrival, const Media
       channel.upload_time() < arrival.times.done + kPatience)
     return {Kind::kUndecided, "this copy's dates cannot yet be compared with the others'"};
   if (enter(channel, run, arrival, playlist)) refute_claims(channel, run, playlist.path, arrival);
+  if (run.status == Status::kUnproved && run.went_back && !playlist.ended) put_off_end(channel, arrival);
   // It may as well be the previous run's last playlist.
   const Feed* before = channel.feed(run.previous, playlist.path);
   if (playlist.ended && run.status == Status::kUnproved && !run.differs && before != nullptr &&

@@ -319,6 +319,7 @@ bool enter(ChannelDraft& channel, Run& run, const Arrival& arrival, const MediaP
   listing.entries.erase(listing.entries.begin(), listing.entries.begin() + hidden);
   listing.first += hidden;
   listing.ended &= is_current;
+  listing.own_numbers = feed.goes_on;
   for (walker::Entry& entry : listing.entries) {
     if (entry.date) *entry.date += correction;
   }

@@ -146,7 +146,7 @@ class SegmentLookup {
   bool may_be_the_next_runs(const File& file) const {
     const Duration making =
         std::clamp<Sequence>(place_.sequence - place_.feed.first + 1, 1, kMostAwaited) * place_.feed.usual;
-    return (!run_.is_numbered() || file.times.sent > entry_.times.sent + kPatience) &&
+    return (!run_.is_numbered() || (!run_.has_segments && file.times.sent > entry_.times.sent + kPatience)) &&
            file.times.done - run_.made >= making &&
            file.times.sent - run_.made > making - place_.feed.usual + kSlack;
   }
@@ -265,8 +265,16 @@ class SharedLookup {
                                           : fixed.times.latest > made_by_ ||
                                                 (other.times.latest > fixed.times.latest && !run_.is_stray);
     });
-    if (is_replaced) return tl::unexpected(Outcome::kSharedReplaced);
+    if (is_replaced || is_ahead_of_copy(in_time, fixed)) return tl::unexpected(Outcome::kSharedReplaced);
     return &fixed;
+  }
+
+  // Whether another copy may have replaced the content while the playlist's own lags.
+  bool is_ahead_of_copy(Candidates all, const File& fixed) const {
+    const bool has_copies = run_.comes_in_copies() || all.any(std::mem_fn(&File::is_copy));
+    all.prefer([&](const File& file) { return file.route == entry_.route; });
+    return !run_.is_stray && !all.newest().is_like(fixed) &&
+           (has_copies || (run_.is_numbered() && !entry_.was_newest));
   }
 
   bool is_old(const File& file) const {
@@ -285,14 +293,15 @@ class SharedLookup {
     if (run_.via_proxy && !run_.reuses_names && std::ranges::none_of(name_.uses, is_anothers)) return true;
     // An init segment is made from the first media, but a key may be uploaded beforehand.
     const Sequence unseen = feed_.first < Sequence{kMostAwaited} ? std::max<Sequence>(feed_.first - 1, 0) : 0;
-    const UploadTime began = std::min(
-        {run_.began - unseen * feed_.usual, run_.born, segment_.times.done - entry_.segment.duration});
+    const UploadTime began = std::min({run_.began - unseen * feed_.usual * 5 / 4, run_.born,
+                                       segment_.times.done - entry_.segment.duration});
     if (path_ == entry_.segment.init_path && file.times.done + entry_.segment.duration / 2 < began)
       return false;
     if (file.times.sent > std::min(run_.after, run_.began)) return true;
     // A second encoder sends it while the first goes on.
     const Use* use = name_.use_at(run_.previous, 0, 0);
-    return use != nullptr && file.times.sent > use->bound && !is_bound_to(name_, *use, file);
+    return use != nullptr && file.times.sent > std::min(use->bound, run_.began - feed_.usual / 2) &&
+           !is_bound_to(name_, *use, file);
   }
 
   // Whether a process has made a segment of this name since, and before the run began.

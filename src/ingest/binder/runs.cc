@@ -118,6 +118,16 @@ void adopt_address(ChannelDraft& channel, const Arrival& arrival, const MediaPla
   }
 }
 
+// Those that were listed by then will never be published.
+void drop_entries(ChannelDraft& channel, RunId rival, UploadTime until) {
+  for (const auto& [key, held] : channel.all<Feed>(feed_key(rival, ""))) {
+    if (held->waiting.empty()) continue;
+    Feed& feed = channel.edit<Feed>(key);
+    while (!feed.waiting.empty() && feed.waiting.begin()->second.times.sent <= until)
+      feed.floor = feed.waiting.extract(feed.waiting.begin()).key() + 1;
+  }
+}
+
 std::set<OriginIndex> origins_of(const ChannelDraft& channel, const Run& run) {
   std::set<OriginIndex> origins;
   for (const auto& [key, feed] : channel.all<Feed>(feed_key(run.id, ""))) {
@@ -140,6 +150,7 @@ bool make_backup(ChannelDraft& channel, Run& rival, const Run& current) {
   rival.foreign_origins.erase(route.origin);
   rival.source = fmt::format("unnamed+{}", rival.id);
   rival.previous = 0;
+  rival.after = kLongAgo;
   return true;
 }
 
@@ -244,8 +255,9 @@ void note_claim(const ChannelDraft& channel, Run& run, const Fit& fit, const Med
 void weigh_proof(ChannelDraft& channel, Run& run, const Place& place, const File& file) {
   const NameNote& name = channel.name(run.label, place.entry.segment.path);
   const Use* before = name.use_at(run.previous, short_checksum(place.path), place.sequence);
-  run.differs |=
-      before != nullptr ? before->checksum != 0 && !is_bound_to(name, *before, file) : !run.reuses_names;
+  run.differs |= before != nullptr ? (before->checksum != 0 || (run.went_back && run.is_young)) &&
+                                         !is_bound_to(name, *before, file)
+                                   : !run.reuses_names;
   if (!run.differs && run.via_proxy) return;
   if (!run.differs && !(run.is_young && keeps_pace(channel, place, file)) &&
       (place.feed.ended || run.label.start || !has_ended(channel, run.previous)))
@@ -273,12 +285,7 @@ void refute_claims(ChannelDraft& channel, Run& run, std::string_view path, const
     Run& rival = channel.edit<Run>(run_key(id));
     rival.status = Status::kRival;
     if (make_backup(channel, rival, run)) continue;
-    for (const auto& [key, held] : channel.all<Feed>(feed_key(id, ""))) {
-      if (held->floor == held->next) continue;
-      Feed& feed = channel.edit<Feed>(key);
-      feed.waiting.clear();
-      feed.floor = feed.next;
-    }
+    drop_entries(channel, id, kNever);
   }
 }
 
@@ -309,6 +316,8 @@ std::vector<RunId> admit_due(ChannelDraft& channel) {
     const Run* current = current_of(runs_of(channel, claim->label, route));
     if (current != nullptr && (current->id > claim->id || !is_due(channel, *claim, *current))) continue;
     Run& run = channel.edit<Run>(key);
+    if (current != nullptr && run.status == Status::kRival)
+      drop_entries(channel, run.id, last_contested(channel, *current, run) + run.target / 2);
     if (current != nullptr)
       channel.edit<Run>(run_key(current->id)).replaced = std::max(run.first_listed, current->made + kSlack);
     run.status = Status::kAdmitted;

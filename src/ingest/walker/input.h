@@ -58,6 +58,7 @@ struct Listing {
   std::vector<Entry> entries;
   bool ended = false;
   Rules rules;
+  bool own_numbers = false;  // They say nothing of its place, as it goes on from the run before.
 
   Sequence next() const { return first + std::ssize(entries); }
 };

@@ -100,7 +100,7 @@ class Placer {
     const std::optional<Duration> by_number = is_like_first ? before : by_numbers(mark);
     const Duration numbered = by_number.value_or(arrived);
     const bool is_numbered =
-        by_number && numbered >= earliest &&
+        by_number && (last || !feed_.own_numbers) && numbered >= earliest &&
         abs(lag(numbered, arrived)) <= (last ? kMostLag : kLongestAwaited) &&
         (is_like_first ? front.discontinuity_sequence == run_.first->discontinuity_sequence
                        : !is_after_a_later_tag(numbered, mark));
