@@ -50,7 +50,7 @@ TEST_F(Receiving, AnInitSegmentThatIsReplacedUnderAKeyStaysUnencrypted) {
   const timeline::Decoding& decoding = *event().tracks[0]->newest().decoding;
   EXPECT_THAT(decoding.init_keys, testing::IsEmpty());
   EXPECT_THAT(decoding.keys,
-              testing::ElementsAre(testing::Field(&timeline::Key::attributes, HasSubstr("skd://id"))));
+              testing::ElementsAre(testing::Field(&timeline::Key::uri, HasSubstr("skd://id"))));
 }
 
 TEST_F(Receiving, TheLocalUrlReachesNoOrigin) {

@@ -11,7 +11,7 @@ TEST(Feed, ASnapshotIsNoLargerThanTheTimelineIsInMemory) {
   Broadcast broadcast;
   for (timeline::Number number = 0; number < kSegments; ++number) {
     timeline::AddSegment segment{0, number, {Digest::of(std::to_string(number)), 2'000'000}, 2s};
-    segment.decoding.keys = {{fmt::format("URI={:A>1000}", number / 100)}};
+    segment.decoding.keys = {{.uri = fmt::format("URI={:A>1000}", number / 100)}};
     broadcast.commit({{std::string(Broadcast::kChannel), segment}}, 2s);
   }
   EXPECT_LE(broadcast.state().short_snapshot().size(), kSegments * sizeof(timeline::Slot));
