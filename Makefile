@@ -37,7 +37,7 @@ test-programs: needs-test configure
 	cmake --build $(BUILD) -j $(JOBS) $(if $(FOLDERS),--target tidewave simulate $(FOLDERS:=_test))
 
 unit-test: test-programs
-	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --no-tests=error \
+	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --no-tests=error $(CTEST_FLAGS) \
 	  $(if $(FOLDERS),-R '^($(shell echo $(FOLDERS) | tr ' ' '|'))\.')
 	$(BUILD)/simulate --jobs $(JOBS) --seeds $(SEEDS)
 	$(BUILD)/simulate --jobs $(JOBS) --pool --seeds 20
@@ -54,6 +54,7 @@ scenarios-test: needs-test all
 test-long: test-programs
 	cmake --build $(BUILD) -j $(JOBS) --target long_tests -- -k 0
 	$(NODE_TEST) --test-concurrency=1 tests/long/*.test.mjs
+	.ci/run asan-sweeps
 
 # These need a build with TIDEWAVE_FUZZ, such as `.ci/run fuzz` makes.
 fuzzers fuzz: configure

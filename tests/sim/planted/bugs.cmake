@@ -50,7 +50,7 @@ plant(checksum_not_checked base/digest.cc "Digest::of(bytes.view()) != published
 # Likewise for overload control: with one rule taken out, the case that needs it must fail.
 function(take_out name file find put case)
   edit_copy(${name} overload/${file} "${find}" "${put}")
-  add_executable(simulate_${name} EXCLUDE_FROM_ALL ${edited} tests/sim/load/main.cc)
+  add_executable(simulate_${name} EXCLUDE_FROM_ALL ${edited} $<TARGET_OBJECTS:simulate_overload>)
   target_compile_options(simulate_${name} PRIVATE -w)
   target_link_libraries(simulate_${name} PRIVATE load_model)
   add_custom_target(catch_${name} VERBATIM COMMAND simulate_${name} --only ${case} --seeds 20 --expect-failure)

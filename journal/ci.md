@@ -1,0 +1,57 @@
+# A CI of twelve minutes
+
+**The problem.** CI took 1,345 s at best on 32 cores. It starts from a fresh clone, on a machine whose caches may be empty. Twelve minutes are 384 core-minutes,
+and a review put the builds and lint alone at 270. Then came the tests in real time, with most cores idle.
+
+All figures here are from a machine that other work kept at a load of 30 to 80, with stages run singly. The whole run's duration is calculated, not measured.
+
+## Where a build's time goes
+
+Linking is 0.4% of a build, so I tried no other linker. Processor seconds for one file, from single runs:
+
+| | `edge.cc` | `serving_test.cc` | `cell_test.cc` | `state.cc` |
+|---|---|---|---|---|
+| As it is, at `-O2` | 8.6 | 10.6 | 13.4 | 10.3 |
+| Syntax only | 4.2 | 4.7 | 5.5 | 3.8 |
+| With 33 library headers precompiled | 8.2 | 9.6 | 11.8 | 8.0 |
+| That, at `-Og` | 5.8 | 6.1 | 10.3 | 7.0 |
+| Clang 14 | 5.3 | 9.6 | 11.9 | 9.4 |
+
+**Wrong guess:** that parsing headers is the cost. It is instantiating and optimising the same containers and variants in each file, with no template standing out.
+
+| Option | By itself | Outcome |
+|---|---|---|
+| Precompiled headers | 12% | Dropped: too little for a file of 188 MB and a sloppier ccache |
+| A larger heap before GCC collects garbage | 5 to 11% | Dropped |
+| `-Og` under ASan | 22.9 to 12.4 s for a test file | Dropped, for fear of slower tests. That was not measured |
+| Clang for ASan | 22.9 to 16.1 s, and 12.6 to 10.9 s | Not taken. The next thing to try |
+| Rigs in libraries of their own | Not measured | Kept |
+| A dozen files compiled as one | TSan's whole build takes 16 core-minutes, with only the folders that it tests. The review's estimate for all, file by file, was 45 | Kept for sanitized builds |
+
+Batches cost about thirty renames of file-local names, and a rule that such names differ within a library. The release is still built file by file, so a missing include still shows.
+They gain least under ASan: 70 of its 161 steps took 30 core-minutes.
+
+## Lint
+
+clang-tidy 14 took 12.4 and 15.0 s on two files, and 22 took 5.3 and 4.8 s. Of the checks that 22 adds, thirteen object to this code's usual ways and are off.
+
+A clone does not say what a change is based on. `HEAD~1` would miss earlier commits, so the base is the last commit that passed on this machine, and without one everything is linted.
+The schedule assumes that worst case.
+
+## The schedule
+
+| Work | Core-minutes |
+|---|---|
+| Builds: release, ASan, TSan, fuzzers | About 65 and 58 (estimated), 16 and 14 |
+| Lint of everything | About 47, from 5 s a file |
+| Unit tests | About 11 |
+| Those under ASan | `timeline_test` took 12 times as long. At that rate 130, or 44 without the seed sweeps, which therefore run under ASan only in `make test-long` |
+| Unit tests under TSan; fuzzing; simulation | 2.5; 5; 1.5 |
+| Tests on real clusters | About 16, in 1,500 s of waiting |
+| Scenarios | 0.4 each, in 49 s |
+
+The builds take all 32 cores for about five minutes. Then `make test` has sixteen for about seven: one for unit tests, three and a half for clusters, and three waves of scenarios.
+The other sixteen have about 106 core-minutes to do in that time, with lint at the lowest priority to fill the gaps. That makes just under twelve minutes, with no slack.
+
+Those sixteen cores are half idle, and lending them out is tempting. Beside builds at idle priority 96 runs of scenarios missed only their known guards. But when I ran the scenarios and a compiler on
+the same five cores at equal priority, two of 46 broke promise 5. They stay reserved.
