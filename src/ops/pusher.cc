@@ -15,9 +15,8 @@ namespace tidewave::ops {
 namespace {
 
 constexpr Duration kLeastBetweenStarts = 1s;
-// An encoder's last requests are still in the kernel when it exits. Reading them takes at least the first of
-// these, for those that wait to be accepted, and at most the second.
-constexpr Duration kShortestDrain = 50ms;
+// An encoder's last connections may still wait to be accepted when it exits.
+constexpr Duration kQuietTime = 50ms;
 constexpr Duration kLongestDrain = 5s;
 
 bool mentions(const std::vector<std::string>& command, std::string_view text) {
@@ -134,14 +133,16 @@ void Pusher::stop() {
 void Pusher::watch(Run& run) {
   const std::optional<int> status = run.process ? run.process->exit_status() : std::nullopt;
   if (!status) return;
-  if (!run.exited) {
-    run.exited = loop_.now();
-    // What a failed script leaves behind may hold the port of its input.
-    if (!is_ending_) kill(-run.process->pid(), SIGKILL);
-  }
-  const Duration waited = loop_.now() - *run.exited;
-  if (waited < (run.server->stats().connections == 0 ? kShortestDrain : kLongestDrain)) return;
   is_ending_ |= *status == 0;
+  if (!run.exited) run.exited = loop_.now();
+  // A script's encoder may outlive it, to write its last segment. After a failure it would only hold its
+  // input.
+  const Duration waited = loop_.now() - *run.exited;
+  const bool has_leftovers =
+      kill(-run.process->pid(), is_ending_ && waited < kLongestDrain ? 0 : SIGKILL) == 0;
+  const bool is_busy = (is_ending_ && has_leftovers) || run.server->stats().connections > 0;
+  if (is_busy || !run.busy) run.busy = loop_.now();
+  if (waited < kLongestDrain && loop_.now() < *run.busy + kQuietTime) return;
   run.receiver->finish(is_ending_);
   run_.reset();
   if (is_ending_) return;

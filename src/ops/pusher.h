@@ -40,6 +40,7 @@ class Pusher {
     std::unique_ptr<net::Server> server;
     std::optional<Process> process;
     std::optional<Instant> exited;
+    std::optional<Instant> busy;  // When, since then, it last had a process or a connection.
   };
 
   Pusher(net::Loop& loop, Options options);

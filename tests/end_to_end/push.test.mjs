@@ -140,6 +140,19 @@ test("push", { concurrency: true }, async (t) => {
       await assertWhole("file");
     }),
 
+    t.test("a stop waits for the last uploads of an encoder that outlives its shell", async () => {
+      const encode = `${FFMPEG.join(" ")} -i ${clip} -c copy -f hls -master_pl_name master.m3u8 {url}/v.m3u8`;
+      const pushing = push(cluster, "slow", [
+        "sh",
+        "-c",
+        `(trap 'sleep 0.5; ${encode}; exit' TERM; echo ready; sleep 60 & wait); exit 1`,
+      ]);
+      await printed(pushing, /ready/);
+      assert.equal(await pushing.stop("SIGTERM"), 0);
+      assert.doesNotMatch(pushing.output, /refused/);
+      await assertWhole("slow");
+    }),
+
     ...["srt", "rtmp"].map((scheme) =>
       t.test(`a sender of ${scheme} drops out, and comes back to the same event`, async (subtest) => {
         const port = await freePort();
@@ -251,6 +264,19 @@ test("push delivers a whole broadcast that was made while all origins hung", asy
   const session = await Session.join(cluster.masterUrl("match"));
   await session.watchToEnd();
   assert.deepEqual([session.variants[0].entries.length, session.variants[0].discontinuities], [6, []]);
+});
+
+test("push takes HTTPS only from an origin whose certificate it trusts", async (t) => {
+  const cluster = await Cluster.start(t, { shields: 1, init: ["--tls"] });
+  const { workspace } = cluster;
+  const command =
+    words(`${TIDEWAVE} push match@main --origins ${cluster.origins.map(({ entry }) => entry.ingest_tls_url)}
+    --token-file cluster/secrets/ingest.token -- ${FFMPEG.join(" ")} -i ${await makeClip(workspace, 4)}
+    -c copy -f hls -master_pl_name master.m3u8 {url}/v.m3u8`);
+  await printed(workspace.start(command), /takes no uploads.*certificate/);
+  const [, certificate] = /^certificate = "(.*)"/m.exec(await readFile(cluster.config, "utf8")) ?? [];
+  await workspace.start(command, { SSL_CERT_FILE: `cluster/${certificate}` }).finished();
+  await (await Session.join(cluster.masterUrl("match"))).watchToEnd();
 });
 
 test("push names what is wrong with its arguments", async (t) => {
