@@ -62,8 +62,7 @@ std::string percent(double share) {
   return fmt::format("{:.0f}%", share * 100);
 }
 
-std::vector<Named> highest_first(const std::map<std::string, Figures>& groups,
-                                 const std::function<double(const Figures&)>& rank) {
+std::vector<Named> highest_first(const std::map<std::string, Figures>& groups, const auto& rank) {
   std::vector<Named> sorted(groups.begin(), groups.end());
   std::ranges::stable_sort(sorted, std::greater(), [&](const Named& group) { return rank(group.second); });
   return sorted;
@@ -154,8 +153,11 @@ std::string sources_text(const Figures& channel) {
 std::string channels_text(const FleetStatus& status) {
   if (status.channels.empty()) return "\nNo channel is known.\n";
   std::vector<Row> rows{{"CHANNEL", "VIEWERS", "RENDITIONS", "LAST SEGMENT", "AGE IN S", "ON AIR", "STATE"}};
-  const auto viewers = [](const Figures& channel) { return figure(channel, "viewers"); };
-  for (const auto& [name, channel] : highest_first(status.channels, viewers)) {
+  const auto interest = [](const Figures& channel) {
+    const bool is_live = channel.contains("ended") && figure(channel, "ended") == 0;
+    return std::tuple(is_live, figure(channel, "viewers"), figure(channel, "stalled") == 0);
+  };
+  for (const auto& [name, channel] : highest_first(status.channels, interest)) {
     rows.push_back({name, count(channel, "viewers"), count(channel, "renditions"),
                     count(channel, "last_segment"), count(channel, "segment_age_seconds"),
                     sources_text(channel), channel_state(channel)});

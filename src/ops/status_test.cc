@@ -33,6 +33,19 @@ TEST_F(Status, AHealthyFleetHasNoProblem) {
   EXPECT_EQ(status().tiers["edge"]["ready"], 400);
 }
 
+TEST_F(Status, ShowsEveryLiveChannelBeforeAnyThatHasEnded) {
+  auto& channels = report("origin-0")->status.channels;
+  report("origin-0")->status.figures["position"] = 1;
+  for (int i = 0; i < 7; ++i) {
+    channels[fmt::format("a{}", i)] = {{"ended", 1}};
+    channels[fmt::format("b{}", i)] = {{"taken_down", 1}};
+  }
+  channels["wembley"] = {{"ended", 0}};
+  channels["turin"] = {{"ended", 0}, {"stalled", 1}};
+  EXPECT_THAT(status_text(status()),
+              testing::ContainsRegex("STATE\nwembley [^\n]*live\nturin [^\n]*stalled\n"));
+}
+
 TEST_F(Status, PutsTheWorstFirstAndGathersWhatIsAlike) {
   report("shield-0")->revision = "older";
   for (int i = 100; i < 200; ++i) {

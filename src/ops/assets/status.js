@@ -200,7 +200,7 @@ function showChannels(channels) {
   const row = (/** @type {string} */ tag, /** @type {string[]} */ cells) =>
     html("tr", {}, ...cells.map((text) => html(tag, {}, text)));
   const rows = Object.entries(channels)
-    .sort(([, a], [, b]) => (b.viewers ?? 0) - (a.viewers ?? 0))
+    .sort(([, a], [, b]) => (a.ended ?? 1) - (b.ended ?? 1) || (b.viewers ?? 0) - (a.viewers ?? 0))
     .map(([name, channel]) =>
       row("td", [
         name,
