@@ -8,6 +8,8 @@
 
 **Fix.** Origins report an event that an operator ended, and the demo starts nothing until `allow`.
 
-**Test.** `demo.test.mjs`: "starts no encoder against an operator's end".
+**It came back once the event had expired,** as the report was a part of the event's figures. It now comes from the note of the order, and lasts as long as the origins refuse the old run.
+
+**Test.** `Origins.AnOperatorsEndIsStillReportedOnceTheEventHasExpired`, and `demo.test.mjs`: "starts no encoder against an operator's end".
 
 **Cost.** None.

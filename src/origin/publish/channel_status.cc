@@ -105,19 +105,20 @@ void add_sources(const std::string& name, const ingest::Ledger& ledger, NodeStat
 }  // namespace
 
 void add_channels(const ingest::Ledger& ledger, WallTime now, NodeStatus& status) {
-  // The timeline has forgotten these.
+  const timeline::State& state = ledger.state();
+  // An operator's orders outlast the channel's events.
   for (const auto& [name, note] : ledger.notes().tables().channels) {
     if (note.taken_down) status.channels[name]["taken_down"] = 1;
+    const timeline::Channel* channel = state.channel(name);
+    if (!note.taken_down && note.operator_ended != ingest::kLongAgo &&
+        (channel == nullptr || channel->newest().ended))
+      status.channels[name] = {{"ended", 1}, {"ended_by_operator", 1}};
   }
-  const timeline::State& state = ledger.state();
   for (const auto& [name, channel] : state.channels()) {
     const timeline::Event& event = channel->newest();
     NodeStatus::Figures& figures = status.channels[name];
     figures["renditions"] = static_cast<double>(event.tracks.size());
     figures["ended"] = event.ended ? 1 : 0;
-    const ingest::ChannelNote* note = ingest::find_note(ledger.notes().tables().channels, name);
-    if (event.ended && note != nullptr && note->operator_ended != ingest::kLongAgo)
-      figures["ended_by_operator"] = 1;
     if (event.frontier() > 0) {
       figures["last_segment"] = static_cast<double>(event.frontier() - 1);
       figures["segment_age_seconds"] = to_seconds(now - event.last_published);
