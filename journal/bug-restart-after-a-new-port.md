@@ -15,13 +15,17 @@ At first a shield's callers were taken to be the edges alone, and a tester of th
 **A reload did the same,** as the tester then found. Only the node whose own port had changed refused the file, so after `reload`, or an `add` or `drain` that said "nothing was changed", the others called closed ports.
 Now the commands reload nobody while any node runs on another port than the file's.
 
-**An edited `admin_port` made a running node count as stopped,** so `rotate session --retire` succeeded while it served the retired key. On one machine a node whose other ports are held now counts as silent,
-and the commands fail. On many machines nothing tells it from a stopped one, and the runbook says to stop it before the edit.
+**An edited `admin_port` made a running node count as stopped,** so `rotate session --retire` succeeded while it served the retired key. A node whose other ports take a connection now counts as silent,
+and the commands fail. At first they tried to bind those ports, which works only on one machine.
 
-**Limits.** A SIGHUP goes to a node directly, and is not checked. If the same edit changes another setting that needs a restart, callers refuse the reload. The command then ends with that error, and the stream goes on without the one node until the setting is put back and reloaded.
+**A SIGHUP goes to a node directly,** so no command could check it, and an edge lost its only shield. Refusing every reload that moves a peer would also refuse the one that `restart` gives.
+So the caller itself now copes: a call that fails at the new port is made again at the former one, until the new one has answered (`node/former_ports.h`).
+Trying the former port first was rejected, as another program that takes it over would answer for ever.
+
+**Limits.** A node that starts on the new file knows only the new port. If the same edit changes another setting that needs a restart, callers refuse the reload. The command then ends with that error, and the stream goes on without the one node until the setting is put back and reloaded.
 Nodes of earlier releases report no port.
 
 **Test.** `safe-commands.test.mjs`: "restart begins with an origin whose port has changed", "restart tells its callers" and "no node is reloaded while a port waits".
-`new-port.test.mjs`, marked as `port-edited-while-running`, shows an edge that a SIGHUP cuts off from its only shield. The `admin_port` on many machines has no test.
+`new-port.test.mjs` has the SIGHUP, and the control port on many machines.
 
 **Cost.** New ports for several origins or shields take a restart each, or a stop of the whole cluster.

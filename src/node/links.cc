@@ -36,6 +36,7 @@ Result<std::unique_ptr<Links>> Links::open(net::Loop& loop, const Setup& setup) 
   }
   links->transport_ =
       std::make_unique<net::PooledTransport>(loop, "", net::ClientOptions{.tls = links->tls_client_.get()});
+  links->calls_.emplace(*links->transport_).adopt(setup.cluster);
   return links;
 }
 
@@ -44,7 +45,7 @@ Handle Links::send(const Address& to, Call call, Done done) {
   if (call.max_reply_size > Call().max_reply_size)
     call.max_reply_size = std::min(call.max_reply_size, Allotment::read().largest_snapshot());
   call.headers += credentials_.headers_for(to);
-  return transport_->send(to, std::move(call), std::move(done));
+  return calls_->send(to, std::move(call), std::move(done));
 }
 
 Result<> Links::reload(const Setup& setup, const std::function<Result<>()>& reload_role) {
@@ -63,6 +64,7 @@ Result<> Links::reload(const Setup& setup, const std::function<Result<>()>& relo
     *tls_client_ = *(*tls)->client;
   }
   for (const Address& address : credentials_.vacated_since(earlier)) transport_->retire_connections(address);
+  calls_->adopt(setup.cluster);
   // A new node calls before the others have been told of it.
   std::erase_if(refused_, [&](const auto& refusal) {
     return credentials_.knows(refusal.first) && !earlier.knows(refusal.first);

@@ -11,6 +11,7 @@
 #include "net/http/server.h"
 #include "net/tls/tls.h"
 #include "node/credentials.h"
+#include "node/former_ports.h"
 #include "node/host.h"
 
 namespace tidewave::node {
@@ -56,6 +57,7 @@ class Links final : public Transport, private http::Handler {
   std::shared_ptr<net::TlsServer> tls_server_;
   std::shared_ptr<net::TlsClient> tls_client_;
   std::unique_ptr<net::PooledTransport> transport_;
+  std::optional<FormerPorts> calls_;  // Through `transport_`.
   http::Handler* peer_handler_ = nullptr;
   std::optional<net::LocalNames> local_names_;
   std::vector<std::unique_ptr<net::Server>> servers_;
