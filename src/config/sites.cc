@@ -86,6 +86,20 @@ void read_sites(TableReader& root, Cluster& cluster) {
   check_routers_reach_sites(root, cluster);
 }
 
+std::vector<std::string> edges_that_routers_miss(const Cluster& cluster) {
+  const NodeList routers = cluster.with_role(Role::kRouter);
+  if (routers.empty()) return {};
+  const bool needs_https = std::ranges::any_of(routers, &NodeConfig::tls_port);
+  std::vector<std::string> missed;
+  for (const auto& [name, site] : cluster.directory()) {
+    if (needs_https ? overload::is_https(site.settings.url) : !site.settings.url.empty()) continue;
+    for (const overload::EdgeListing& edge : site.edges) {
+      if (!(needs_https ? edge.has_https_name() : edge.has_own_name())) missed.push_back(edge.name);
+    }
+  }
+  return missed;
+}
+
 Result<> check_https_redirects(const Cluster& cluster) {
   if (std::ranges::none_of(cluster.with_role(Role::kRouter), &NodeConfig::tls_port)) return {};
   for (const auto& [name, site] : cluster.directory()) {

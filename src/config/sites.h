@@ -17,6 +17,12 @@ std::string sites_to_toml(const Cluster& cluster);
 
 bool is_ip_address(std::string_view text);
 
+// The edges to which no router can send a viewer, as neither they nor their site have a public name. If
+// routers have a `tls_port`, it must be one for HTTPS.
+std::vector<std::string> edges_that_routers_miss(const Cluster& cluster);
+inline constexpr std::string_view kRoutersMissIt =
+    "routers can send it nobody; give it a `floating_address`, and for HTTPS a `public_url`";
+
 // That routers with a `tls_port` can send viewers to each site without leaving HTTPS.
 Result<> check_https_redirects(const Cluster& cluster);
 

@@ -16,6 +16,9 @@ struct NewPlace {
   std::string host;   // May be empty if the cluster has only one.
   std::string site;   // For edges. May be empty if the cluster has only one.
   int base_port = 0;  // 0 goes on after the host's highest port.
+  // One for each new node, or none.
+  std::vector<std::string> floating_addresses;
+  std::vector<std::string> public_urls;
 };
 
 Result<> change(const config::Cluster& cluster, const config::ClusterChanges& changes);

@@ -88,3 +88,27 @@ test("a second cluster's edge cannot share a viewers' port", async (t) => {
   second.edges[0].start();
   await assert.rejects(second.edges[0].ready(), RegExp(`${taken}: Address already in use`));
 });
+
+test("an edge to which routers could send nobody is neither added nor passed", async (t) => {
+  const operator = await Operator.begin(t);
+  // Written like this, loopback addresses count as several machines.
+  const group = (/** @type {string} */ hosts, /** @type {string} */ nodes) =>
+    `[[hosts]]\nnames = "::ffff:127.0.7.${hosts}"\n${nodes}\n`;
+  await writeFile(
+    operator.path("hosts.toml"),
+    `base_port = ${randomInt(20_000, 30_000)}\n` +
+      group("1", "origins = 3\nshields = 1\nrouters = 1") +
+      group("{2..3}", 'edges = 1\nfloating_addresses = "127.0.8.{2..3}"'),
+  );
+  await operator.run("tidewave init --dir fleet --hosts hosts.toml");
+  operator.folder = "fleet";
+  const add = "tidewave add edge --host 127.0.7.4";
+  assert.match(await operator.run(add, 1), /edge-2.*--floating-address/);
+  await operator.run(`${add} --floating-address 127.0.8.4`);
+  await operator.run("tidewave check");
+
+  const text = await readFile(operator.path("cluster.toml"), "utf8");
+  await writeFile(operator.path("cluster.toml"), text.replace('floating_address = "127.0.8.4"\n', ""));
+  assert.match(await operator.run("tidewave check", 1), /edge-2.*`floating_address`/);
+  assert.match(await operator.run("tidewave status"), /edge-2: routers can send it nobody/);
+});
