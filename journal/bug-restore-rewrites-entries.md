@@ -20,7 +20,7 @@ and forgetting its word would give up acknowledged segments that a folder put ba
 An origin that had heard no peer yet also advised giving the entries up, though nothing was lost. It now names the peers that it waits for.
 
 **What is left:** `sessions-outlive-a-restore`. If every node is stopped and the origins start on a backup, nothing in the cluster remembers the later entries, and a player need not say what it has seen.
-Its requests are then the same as those of a session that paused before the backup, which must be served. So no rule can refuse only the first, and the runbook ends both by replacing the session key.
+Its requests are then the same as those of a session that paused before the backup, which must be served. So no rule can refuse only the first, and a restore must end both.
 Sessions that had expired work again too, as their expiry is a time on the stream clock.
 Nor can the origins end every session when they find that they were restored: their disks are exactly those of a plain restart after a long outage, which sessions must survive.
 
@@ -33,7 +33,14 @@ A token or a timeline without one rules nothing out, so sessions go on through a
 | Bind the token to its event | Reasoned only. A token is good for its channel, and an expired one would work again with another event's number in the URL |
 | List the leaders in the timeline, so that a session from *after* a backup is known | Reasoned only. Those from before it, which in a live event is most, still need the new key |
 
-The runbook's step failed on many machines, where `rotate session` takes two calls, as another tester found. It now says so.
+**`tidewave restore` ends them for a backup too.** The runbook used to replace the session key, which took three commands and a copy to every edge, and was easily forgotten.
+The command adds one entry to the backup's journal that names the history anew. The format already had that flag, so nothing stored has changed.
+
+| Option | Outcome |
+|---|---|
+| Rename all three folders | Reasoned only. Backups stop at different positions and lie on three machines, so the three entries would be three forks |
+| Leave a marker, and let the first leader rename | Reasoned only. Edges could serve the old name until that entry is committed |
+| Restore one folder, and start the others empty | Chosen. Origins already fill empty folders. The entry has an author of its own, so a folder that was not emptied shows as another history |
 
 **Tests.** `Expiring.ASessionEndsWhenTheTimelineBeginsAfresh`, `restore.test.mjs`, `Restoring.*` and `FollowerTest.RefusesTheSnapshotOfAForkThatListsOtherSegments`. With the fix the tester's script joined in 0 of 15 and 0 of 8 starts.
 

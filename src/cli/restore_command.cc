@@ -1,0 +1,27 @@
+#include "cli/commands.h"
+#include "ops/restore.h"
+
+namespace tidewave::cli {
+namespace {
+
+struct Arguments {
+  std::filesystem::path config;
+  std::filesystem::path backup;
+};
+
+void add_restore(CLI::App& app) {
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command =
+      *app.add_subcommand("restore", "Take a stopped cluster back to a backup, and end all sessions");
+  add_config_option(command, arguments->config);
+  command.add_option("backup", arguments->backup, "A copy of any one origin's data folder")
+      ->required()
+      ->type_name("DIR");
+  command.callback(
+      [arguments] { check(ops::restore(check(config::load(arguments->config)), arguments->backup)); });
+}
+
+const Registration kRegistration{Section::kChange, add_restore};
+
+}  // namespace
+}  // namespace tidewave::cli

@@ -1,0 +1,99 @@
+#include "ops/restore.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "config/files.h"
+#include "migration/migrate.h"
+#include "net/io/disk.h"
+#include "net/io/loop.h"
+#include "ops/orders.h"
+#include "ops/progress.h"
+#include "ops/supervisor.h"
+#include "ops/survey.h"
+#include "origin/storage/backup.h"
+
+namespace tidewave::ops {
+namespace {
+
+namespace fs = std::filesystem;
+using config::Cluster;
+
+constexpr const char* kObjects = "objects";
+constexpr std::size_t kLargestJournalMib = 4096;
+
+// A shield or edge that ran on would keep the history that is being given up.
+Result<> none_runs(const Cluster& cluster) {
+  return AdminClient::open(cluster).and_then([&](std::unique_ptr<AdminClient> client) -> Result<> {
+    const NodeList running = Orders(cluster, std::move(client)).running(cluster.all());
+    return running.empty() ? Result<>() : fail("stop every node first; still running: {}", names_of(running));
+  });
+}
+
+Result<std::string> journal_from(const fs::path& backup, const origin::JournalHeader& header,
+                                 Scheduler& scheduler) {
+  return config::read_file(backup / origin::kJournalPath, kLargestJournalMib)
+      .and_then([&](const std::string& stored) {
+        return migration::migrated_journal(stored, header)
+            .and_then([&](const std::optional<Bytes>& migrated) {
+              return origin::restored_journal(migrated ? migrated->view() : stored, header,
+                                              scheduler.wall_time(), scheduler.random() | 1);
+            });
+      });
+}
+
+// The journal goes first, so that a folder which is left half way counts as empty.
+void set_aside(const fs::path& folder, const std::string& subfolder) {
+  for (const char* name : {origin::kJournalPath, kObjects}) {
+    if (!fs::exists(folder / name)) continue;
+    if (fs::create_directory(folder / subfolder))
+      say("Keeping the old files in {}.", (folder / subfolder).string());
+    fs::rename(folder / name, folder / subfolder / name);
+  }
+}
+
+}  // namespace
+
+Result<> restore(const Cluster& cluster, const fs::path& backup) {
+  const auto host = none_runs(cluster).and_then([&] { return local_host(cluster); });
+  if (!host) return fail(host.error());
+  NodeList local;
+  NodeList remote;
+  for (const auto* node : cluster.with_role(Role::kOrigin))
+    (node->host == *host ? local : remote).push_back(node);
+  if (local.empty()) return fail("{} has no origin; run this on a machine that has one", *host);
+
+  net::Loop loop;
+  const auto journal = journal_from(backup, {.cluster_id = cluster.id, .origin = local.front()->name}, loop);
+  if (!journal) return fail("{} cannot be restored: {}", backup.string(), journal.error().message);
+  std::vector<std::unique_ptr<Disk>> locks;
+  for (const auto* node : local) {
+    const fs::path folder = cluster.resolve(node->data_dir);
+    auto disk = net::open_disk(loop, folder);
+    if (!disk) return fail(disk.error());
+    locks.push_back(std::move(*disk));
+    struct stat status {};
+    if (stat(folder.c_str(), &status) == 0 && status.st_uid != geteuid())
+      return fail("{} belongs to user {}; run this as that user", folder.string(), status.st_uid);
+  }
+
+  const fs::path folder = cluster.resolve(local.front()->data_dir);
+  const fs::path draft = folder / "restoring";
+  fs::remove_all(draft);
+  fs::create_directories(draft / kObjects);
+  if (fs::exists(backup / kObjects)) fs::copy(backup / kObjects, draft / kObjects);
+  if (auto written = config::write_file(draft / origin::kJournalPath, *journal, config::Access::kOwner);
+      !written)
+    return written;
+  sync();
+  const std::string subfolder = fmt::format("before-restore-{}", loop.wall_time().time_since_epoch() / 1ms);
+  for (const auto* node : local) set_aside(cluster.resolve(node->data_dir), subfolder);
+  for (const char* name : {kObjects, origin::kJournalPath}) fs::rename(draft / name, folder / name);
+  fs::remove(draft);
+  sync();
+  say("{} has the backup, and will fill the other origins. All sessions have ended.", local.front()->name);
+  if (!remote.empty()) say("Empty the data folders of {} before you start any node.", names_of(remote));
+  return {};
+}
+
+}  // namespace tidewave::ops

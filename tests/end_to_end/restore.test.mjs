@@ -1,0 +1,88 @@
+// `tidewave restore` takes a cluster back to a backup, and no session sees an entry change.
+import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
+import { cp, readFile, readdir, rm, writeFile } from "node:fs/promises";
+import { test } from "node:test";
+
+import { Cluster } from "./support/cluster.mjs";
+import { RandomChannel, ask, listed } from "./support/edge.mjs";
+import { until } from "./support/process.mjs";
+import { download } from "./support/viewer.mjs";
+
+/** @param {Cluster} cluster */
+const stop = (cluster) => Promise.all(cluster.nodes.map((node) => node.kill()));
+/** @param {Cluster} cluster */
+const start = (cluster) => Promise.all(cluster.nodes.map((node) => node.restart()));
+/** @param {string} playlist */
+const segmentsOf = async (playlist) => Promise.all((await listed(playlist)).map((url) => download(url)));
+
+/**
+ * A running cluster with four segments, of which the backup, origin-1's folder, has three.
+ * @param {import("node:test").TestContext} t
+ */
+async function withBackup(t) {
+  const cluster = await Cluster.start(t, { shields: 1 });
+  const folders = cluster.origins.map(({ entry }) => `${entry.data_dir}`);
+  const backup = cluster.workspace.path("backup");
+  const channel = await RandomChannel.start(cluster);
+  const sessions = [await channel.join()];
+  const counts = () => Promise.all(folders.map(async (folder) => `${await readdir(`${folder}/objects`)}`));
+  await until("every copy", async () => new Set(await counts()).size === 1);
+  await stop(cluster);
+  await cp(folders[1], backup, { recursive: true });
+  await start(cluster);
+  await channel.publish();
+  sessions.push(await channel.join());
+  return { cluster, folders, backup, sessions };
+}
+
+test("a restore brings the backup's segments back, and ends every older session", async (t) => {
+  const { cluster, folders, backup, sessions } = await withBackup(t);
+  const kept = (await segmentsOf(sessions[0].playlist)).slice(0, 3);
+  const journal = await readFile(`${backup}/journal`);
+
+  // The second time too, though the backup is the same.
+  for (let round = 0; round < 2; ++round) {
+    await stop(cluster);
+    const replaced = await readFile(`${folders[0]}/journal`);
+    const [, aside] = /old files in (\S+)\./.exec(await cluster.command("restore", backup)) ?? [];
+    assert.deepEqual(await readFile(`${aside}/journal`), replaced);
+    await start(cluster);
+    const other = randomBytes(1000);
+    await cluster.packager("match").publish("low", 3, other);
+    const [playlist] = await listed(cluster.masterUrl("match"));
+    await until("the other segment", async () => (await listed(playlist)).length > 3);
+    assert.deepEqual(await segmentsOf(playlist), [...kept, other]);
+    for (const session of sessions) assert.equal((await ask(session.playlist)).status, 403);
+    sessions.push({ ...sessions[0], playlist });
+  }
+  assert.deepEqual(await readFile(`${backup}/journal`), journal);
+});
+
+test("a restore changes nothing while a node runs, or if the backup is damaged or missing", async (t) => {
+  const { cluster, folders, backup } = await withBackup(t);
+  await Promise.all(cluster.origins.map((origin) => origin.kill()));
+  const state = () =>
+    Promise.all(folders.flatMap((folder) => [readdir(folder), readFile(`${folder}/journal`)]));
+  const before = await state();
+  await assert.rejects(cluster.command("restore", backup), /still running: shield-0, edge-0/);
+  await stop(cluster);
+  await assert.rejects(cluster.command("restore", "nowhere"), /nowhere\/journal/);
+  await writeFile(`${backup}/journal`, (await readFile(`${backup}/journal`)).fill(255, 100, 110));
+  await assert.rejects(cluster.command("restore", backup), /journal is damaged/);
+  assert.deepEqual(await state(), before);
+});
+
+test("a folder that was not emptied does not undo a restore", async (t) => {
+  const { cluster, folders, backup, sessions } = await withBackup(t);
+  await stop(cluster);
+  const forgotten = await readFile(`${folders[2]}/journal`);
+  await cluster.command("restore", backup);
+  await writeFile(`${folders[2]}/journal`, forgotten);
+  for (const node of cluster.nodes) node.start();
+  await until("a word on the other history", async () => /history/.test(await cluster.command("status")), 20);
+  await stop(cluster);
+  await rm(folders[2], { recursive: true });
+  await start(cluster);
+  assert.equal((await ask(sessions[0].playlist)).status, 403);
+});
