@@ -74,6 +74,7 @@ include(tests/sim/planted/bugs.cmake)
 add_dependencies(long_tests planted)
 tidewave_long_test(faults simulate --seeds 2000)
 tidewave_long_test(unnamed_runs simulate --unnamed --seed 1000001 --seeds 1000)
+tidewave_long_test(push ${CMAKE_COMMAND} -E env TIDEWAVE_SEEDS=2000 $<TARGET_FILE:push_test>)
 tidewave_long_test(pool simulate --pool --seeds 500)
 tidewave_long_test(overload simulate_overload)
 

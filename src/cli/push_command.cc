@@ -42,17 +42,24 @@ void push(Arguments arguments) {
   if (isatty(STDIN_FILENO) == 0) options.encoder.input = STDIN_FILENO;
 
   net::Loop loop;
-  int signals = 0;
-  const Handle watching = net::watch_signals(loop, {SIGINT, SIGTERM}, [&](int /*number*/) { ++signals; });
-  const auto pusher = check(ops::Pusher::start(loop, options));
-  std::optional<Result<>> outcome;
-  for (int heeded = 0; !(outcome = pusher->poll());) {
-    if (!loop.run_until([&] { return signals > heeded; }, 20ms)) continue;
-    if (++heeded > 1) give_up({"stopped before all was delivered"});
+  std::unique_ptr<ops::Pusher> pusher;
+  bool is_stopping = false;
+  const Handle signals = net::watch_signals(loop, {SIGINT, SIGTERM}, [&](int /*number*/) {
+    if (std::exchange(is_stopping, true)) return loop.stop();
     ops::warn("Stopping the encoder, and delivering what is left. A second signal gives that up.");
     pusher->stop();
-  }
-  check(*outcome);
+  });
+  pusher = check(ops::Pusher::start(loop, options));
+  std::optional<Result<>> outcome;
+  Handle timer;
+  const std::function<void()> poll = [&] {
+    outcome = pusher->poll();
+    if (outcome) return loop.stop();
+    timer = loop.after(50ms, poll);
+  };
+  poll();
+  loop.run();
+  check(outcome.value_or(fail("stopped before all was delivered")));
 }
 
 void add_push(CLI::App& app) {

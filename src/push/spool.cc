@@ -147,7 +147,7 @@ void Spool::send_due(std::size_t origin) {
 void Spool::send(Queue& queue, std::size_t origin) {
   Cursor& cursor = queue.cursors[origin];
   // Only the newest master counts, and some packagers write one for every segment.
-  if (queue.at(cursor.next).upload.kind == Kind::kMaster) cursor.next = queue.end() - 1;
+  while (cursor.next + 1 < queue.end() && queue.at(cursor.next).upload.kind == Kind::kMaster) ++cursor.next;
   const std::size_t index = cursor.next;
   const Upload& upload = queue.at(index).upload;
   const auto lacking =

@@ -210,15 +210,12 @@ test("push", { concurrency: true }, async (t) => {
     }),
 
     t.test("a script's SCTE-35 tags reach viewers, and a wrong token is shown and fails", async () => {
-      const tags = [
-        '#EXT-X-DATERANGE:ID="7",START-DATE="2027-01-01T00:00:00.000Z",PLANNED-DURATION=30,SCTE35-OUT=0xFC3011',
-        "#EXT-X-CUE-OUT:30",
-      ];
+      const [, tags] = /```m3u8\n([^`]*)/.exec(await readFile(join(ROOT, "docs/push.md"), "utf8")) ?? [];
       const head = "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-PROGRAM-DATE-TIME:2027-01-01T00:00:00.000Z";
       const files = {
         "master.m3u8": "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1000\nv.m3u8\n",
-        "0.ts": "an ad",
-        "v.m3u8": [head, ...tags, "#EXTINF:2,", "0.ts"].join("\n"),
+        "ad-0.ts": "an ad",
+        "v.m3u8": `${head}\n${tags}`,
       };
       const script = `for (const [name, body] of Object.entries(${JSON.stringify(files)}))
         await fetch(process.argv[1] + "/" + name, { method: "PUT", body });`;
@@ -231,7 +228,7 @@ test("push", { concurrency: true }, async (t) => {
       await writeFile(workspace.path("token"), `\uFEFF\r\n${cluster.token}\r\n`);
       await push(cluster, "ads", command, where).finished();
       const text = `${await download((await Session.join(cluster.masterUrl("ads"))).variants[0].url)}`;
-      assert.match(text, /^#EXT-X-DATERANGE:.*SCTE35-OUT=0xFC3011/m);
+      assert.match(text, /^#EXT-X-DATERANGE:.*SCTE35-OUT=0xFC30/m);
       assert.match(text, /^#EXT-X-CUE-OUT:30$/m);
     }),
 
@@ -274,8 +271,7 @@ test("push takes HTTPS only from an origin whose certificate it trusts", async (
     --token-file cluster/secrets/ingest.token -- ${FFMPEG.join(" ")} -i ${await makeClip(workspace, 4)}
     -c copy -f hls -master_pl_name master.m3u8 {url}/v.m3u8`);
   await printed(workspace.start(command), /takes no uploads.*certificate/);
-  const [, certificate] = /^certificate = "(.*)"/m.exec(await readFile(cluster.config, "utf8")) ?? [];
-  await workspace.start(command, { SSL_CERT_FILE: `cluster/${certificate}` }).finished();
+  await workspace.start(command, { SSL_CERT_FILE: "cluster/secrets/authority.pem" }).finished();
   await (await Session.join(cluster.masterUrl("match"))).watchToEnd();
 });
 
