@@ -43,8 +43,7 @@ foreach(name IN LISTS folders)
       PROPERTIES TIMEOUT 600 ENVIRONMENT "RC_PARAMS=seed=1")
   endif()
 endforeach()
-# The rough broadcasts date uploads with the origins' own clock.
-target_link_libraries(ingest_test PRIVATE ingest_rig tidewave_origin)
+target_link_libraries(ingest_test PRIVATE ingest_rig)
 target_link_libraries(origin_test PRIVATE ingest_rig)
 
 # A rig is compiled once, for all the tests that share it.
@@ -86,6 +85,7 @@ add_dependencies(long_tests planted)
 tidewave_long_test(faults simulate --seeds 2000)
 tidewave_long_test(unnamed_runs simulate --unnamed --seed 1000001 --seeds 1000)
 tidewave_long_test(push ${CMAKE_COMMAND} -E env TIDEWAVE_SEEDS=2000 $<TARGET_FILE:push_test>)
+tidewave_long_test(ingest simulate_ingest "^(numbered|push)/" --seed 1000001 --seeds 2000 --forbid "^(wrong|untrue)")
 tidewave_long_test(pool simulate --pool --seeds 500)
 tidewave_long_test(overload simulate_overload)
 

@@ -2,10 +2,10 @@
 #include <gmock/gmock.h>
 
 #include "base/text.h"
+#include "support/dice.h"
 #include "support/ingest_rig.h"
 #include "support/known_issue.h"
 #include "support/seeds.h"
-#include "support/varied_features.h"
 
 namespace tidewave::ingest {
 namespace {
@@ -233,7 +233,7 @@ TEST_F(Entries, RenditionsHaveOneClockThoughEachCopyBringsOneFirst) {
 // Each copy has a clock and a lag of its own, and may lose a rendition's first playlist.
 TEST_F(Entries, CopiesWithClocksOfTheirOwnKeepALadderInStep) {
   for (const std::uint64_t seed : seeds(200)) {
-    varied::Dice roll(seed, "clocks");
+    Dice roll(seed, "clocks");
     Rig own;
     own.put("master.m3u8",
             master_of("avc1", "a") + "#EXT-X-STREAM-INF:BANDWIDTH=2000,CODECS=\"avc1\"\nv.m3u8\n", 0,
@@ -274,7 +274,7 @@ TEST_F(Entries, CopiesWithClocksOfTheirOwnKeepALadderInStep) {
 // Playlists with no entry in common cannot be compared, as lengths vary and dates may jump.
 TEST_F(Entries, OnePackagerBehindABalancerKeepsItsDatesThoughEachPlaylistHasOneEntry) {
   for (const std::uint64_t seed : seeds(40)) {
-    varied::Dice roll(seed, "balancer");
+    Dice roll(seed, "balancer");
     Rig own;
     std::vector<int> starts;
     for (int number = 0, second = 0; number < 5; ++number) {

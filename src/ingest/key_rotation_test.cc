@@ -5,11 +5,11 @@
 // TIDEWAVE_FIRST_SEED and TIDEWAVE_SEEDS choose the seeds. TIDEWAVE_TRACE=1 tells each broadcast's story.
 #include <gmock/gmock.h>
 
+#include "support/dice.h"
 #include "support/encrypted.h"
 #include "support/ingest_rig.h"
 #include "support/known_issue.h"
 #include "support/seeds.h"
-#include "support/varied_features.h"
 
 namespace tidewave::ingest {
 namespace {
@@ -147,7 +147,7 @@ class Rotation {
     }
   }
 
-  varied::Dice roll_;
+  Dice roll_;
   const Way way_;
   std::string label_;
   const bool is_sealed_ = roll_.percent(25);

@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "support/ingest_rig.h"
-#include "support/rough_oracle.h"
 
 namespace tidewave::ingest {
 namespace {
@@ -101,12 +100,6 @@ TEST(RepliesAfterARetry, OfAPlaylistAloneDoNotSayThatAListedSegmentIsAwaited) {
 
 INSTANTIATE_TEST_SUITE_P(, Replies, testing::Values("@main.1", ""),
                          [](const auto& info) { return info.param.empty() ? "unnamed" : "named"; });
-
-// The last event has ended, and the run's init segment comes seconds after its first segments.
-TEST(TooLate, IsNotSaidOfASegmentWhoseRunIsAboutToBeginAnEvent) {
-  const rough::Broadcast broadcast(49002260, rough::kSettings.at("badlink"), true);
-  EXPECT_EQ(broadcast.findings.wrong, std::set<std::string>());
-}
 
 }  // namespace
 }  // namespace tidewave::ingest

@@ -1,9 +1,9 @@
 // An unnamed packager that sends each request to any origin, after a process that left only its init segment.
 #include <gmock/gmock.h>
 
+#include "support/dice.h"
 #include "support/ingest_rig.h"
 #include "support/seeds.h"
-#include "support/varied_features.h"
 
 namespace tidewave::ingest {
 namespace {
@@ -124,7 +124,7 @@ class Restart {
       requests_.insert({at + roll_.between(10ms, 900ms), {next, path, body}});
   }
 
-  varied::Dice roll_;
+  Dice roll_;
   const Trouble trouble_;
   std::multimap<Duration, Upload> requests_;
 };

@@ -4,9 +4,9 @@
 // TIDEWAVE_FIRST_SEED and TIDEWAVE_SEEDS choose the seeds. TIDEWAVE_TRACE=1 tells each broadcast's story.
 #include <gmock/gmock.h>
 
+#include "support/dice.h"
 #include "support/ingest_rig.h"
 #include "support/seeds.h"
-#include "support/varied_features.h"
 
 namespace tidewave::ingest {
 namespace {
@@ -94,7 +94,7 @@ class Lives {
     rig.wait(20ms);
   }
 
-  varied::Dice roll_;
+  Dice roll_;
   const Way way_;
   const int addresses_;
   OriginIndex origin_ = 0;
@@ -125,7 +125,7 @@ INSTANTIATE_TEST_SUITE_P(, Routes,
 
 TEST(Pools, ShowInPlaylistsOfOneSegment) {
   Rig rig;
-  varied::Dice roll(1, "addresses");
+  Dice roll(1, "addresses");
   Encoder encoder{.window = 1, .head = "#EXT-X-MAP:URI=\"init.mp4\"\n"};
   const auto send = [&](const std::string& path, const std::string& body) {
     for (const OriginIndex origin : kEveryOrigin) {

@@ -5,13 +5,12 @@
 #include <map>
 
 #include "packager/broadcast.h"
-#include "support/restarted_clock.h"
+#include "packager/restarted_clock.h"
 
 namespace tidewave::packager {
 namespace {
 
 using Fault = Network::Fault;
-using rough::OriginRestart;
 
 constexpr Duration kTimeout = 1500ms;
 

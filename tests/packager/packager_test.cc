@@ -4,10 +4,92 @@
 #include <random>
 
 #include "packager/erratic.h"
+#include "packager/sweep.h"
+#include "packager/trace.h"
+#include "support/known_issue.h"
 #include "support/seeds.h"
 
 namespace tidewave::packager {
 namespace {
+
+using testing::Each;
+using testing::Le;
+using testing::Pointwise;
+using Topic = Setting::Topic;
+
+// Broadcasts with a wrong listing, an untrue reply, a lost segment, and a flaw.
+using Harmed = std::array<int, kHarms.size()>;
+
+struct Block {
+  Naming naming;
+  Topic topic;
+  int seeds;  // Of each of the topic's settings.
+  // The known issues, where the encoder kept the contract and where it broke it.
+  Harmed kept{}, broken{};
+
+  friend void PrintTo(const Block& block, std::ostream* out) {
+    *out << kNamings.at(static_cast<int>(block.naming)) << '_'
+         << std::array{"media", "faults", "breaches"}.at(static_cast<int>(block.topic));
+  }
+};
+
+constexpr auto kBlocks = std::to_array<Block>({
+    {Naming::kNumbered, Topic::kMedia, 40, {0, 0, 0, 1}, {0, 0, 0, 1}},
+    {Naming::kNumbered, Topic::kFaults, 100, {0, 1, 0, 5}},
+    {Naming::kNumbered, Topic::kBreaches, 100, {}, {55, 64, 28, 37}},
+    {Naming::kPush, Topic::kMedia, 10},
+    {Naming::kPush, Topic::kFaults, 40, {2, 1, 0, 2}},
+    {Naming::kNewNames, Topic::kMedia, 10, {0, 0, 1, 2}},
+    {Naming::kNewNames, Topic::kFaults, 40, {2, 8, 9, 10}, {0, 0, 3, 2}},
+    {Naming::kNewNames, Topic::kBreaches, 20, {}, {8, 8, 0, 3}},
+    {Naming::kReusedNames, Topic::kMedia, 10, {0, 0, 2, 2}},
+    {Naming::kReusedNames, Topic::kFaults, 100, {7, 8, 22, 24}, {27, 32, 114, 20}},
+    {Naming::kReusedNames, Topic::kBreaches, 100, {}, {55, 65, 24, 38}},
+    {Naming::kFixedNumber, Topic::kMedia, 10, {0, 0, 2, 2}},
+    {Naming::kFixedNumber, Topic::kFaults, 40, {12, 10, 12, 19}, {16, 14, 17, 8}},
+    {Naming::kFixedNumber, Topic::kBreaches, 20, {}, {13, 10, 6, 6}},
+});
+
+// Prints the seeds of each finding.
+void add_up(const Tally::Part& part, std::string_view name, Harmed& total) {
+  std::ranges::transform(total, part.harmed, total.begin(), std::plus());
+  for (const auto& [kind, all] : part.seeds) {
+    fmt::print("in {}: simulate_ingest ^{} --seed {} --explain {}\n", all.size(), name, all.front(), kind);
+  }
+}
+
+class Broadcasts : public testing::TestWithParam<Block> {};
+
+TEST_P(Broadcasts, AreListedRightAndGetTrueReplies) {
+  const Block& block = GetParam();
+  Harmed kept{}, broken{};
+  std::string example;
+  for (const Setting& setting : settings()) {
+    if (setting.topic != block.topic || !suits(block.naming, setting)) continue;
+    const Tally tally = sweep(block.naming, setting, seeds(block.seeds));
+    const std::string name = fmt::format("{}/{}", kNamings.at(static_cast<int>(block.naming)), setting.name);
+    add_up(tally.kept, name, kept);
+    add_up(tally.broken, name, broken);
+    if (!example.empty() || tally.kept.seeds.empty()) continue;
+    const auto& [kind, all] = *tally.kept.seeds.rbegin();
+    example = explain({all.front(), block.naming, setting}, kind);
+  }
+  fmt::print("kept {{{}}}, broken {{{}}}\n", fmt::join(kept, ", "), fmt::join(broken, ", "));
+  if (block.kept == Harmed{}) {
+    EXPECT_THAT(kept, Each(0)) << example;
+  } else if (block.naming == Naming::kNumbered || block.naming == Naming::kPush) {
+    EXPECT_KNOWN_ISSUE("changes-at-once", kept, Each(0), Pointwise(Le(), block.kept)) << example;
+  } else {
+    EXPECT_KNOWN_ISSUE("unnamed-crash-loops", kept, Each(0), Pointwise(Le(), block.kept)) << example;
+  }
+  if (block.broken == Harmed{}) {
+    EXPECT_THAT(broken, Each(0));
+  } else {
+    EXPECT_KNOWN_ISSUE("unseen-breaches", broken, Each(0), Pointwise(Le(), block.broken));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, Broadcasts, testing::ValuesIn(kBlocks), testing::PrintToStringParamName());
 
 class Erratic : public testing::TestWithParam<Numbers> {};
 

@@ -71,7 +71,12 @@ Setting rough(std::string_view name, const Network& network, const List& always 
   const List any = {kVariants, kVariants, kAudio,   kFmp4,       kReadable,  kKeys,
                     kDates,    kEnds,     kEnds,    kNoSource,   kEpoch,     kAppend,
                     kCopies,   kRoaming,  kRetries, kPersistent, kOvertaking};
-  return {name, always + List{kCrashes, kJitter}, any + sometimes, network, 40s};
+  return {name, always + List{kCrashes, kJitter}, any + sometimes, network, 40s, Setting::Topic::kFaults};
+}
+
+Setting breach(Setting setting) {
+  setting.topic = Setting::Topic::kBreaches;
+  return setting;
 }
 
 // In percent, each time that a setting lists it.
@@ -137,10 +142,10 @@ std::span<const Setting> settings() {
       rough("takeovers", kFlaky, {kBackup}),
       rough("storm", bad_link(Proxy::kNone), {},
             cuts + List{kAds, kUneven, kSameInput, kReadBack, kPool, kReloads}),
-      rough("divergence", kFlaky, {kDivergence, kCopies}, {kPool}),
-      varied("ring", {kRing}, {kAds, kLoss, kRoaming, kLateFiles}),
-      varied("replacement", {kReplacement, kKeys}, {kAds, kRoaming, kJitter}),
-      varied("intruder", {kIntruder}, {kNoSource, kRoaming, kJitter, kPersistent}),
+      breach(rough("divergence", kFlaky, {kDivergence, kCopies}, {kPool})),
+      breach(varied("ring", {kRing}, {kAds, kLoss, kRoaming, kLateFiles})),
+      breach(varied("replacement", {kReplacement, kKeys}, {kAds, kRoaming, kJitter})),
+      breach(varied("intruder", {kIntruder}, {kNoSource, kRoaming, kJitter, kPersistent})),
   };
   return all;
 }

@@ -121,10 +121,13 @@ struct Network {
 
 // A kind of broadcast. Each seed draws some of the features in `sometimes`.
 struct Setting {
+  enum class Topic : std::uint8_t { kMedia, kFaults, kBreaches };
+
   std::string_view name;
   std::vector<Feature> always, sometimes;
   Network network;
   Duration length{};
+  Topic topic = Topic::kMedia;
 };
 std::span<const Setting> settings();
 // Throws if there is none.

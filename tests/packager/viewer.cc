@@ -80,7 +80,7 @@ std::string_view Viewer::fetch(const timeline::Event& event, std::string_view ur
 }
 
 Listing Viewer::read(const timeline::Event& event, timeline::TrackId track, std::string_view site) const {
-  const manifest::View view{track, site, true};
+  const manifest::View view{track, site, event.policy.rewind_window > 0s};
   const std::string text = manifest::write_media_playlist(event, view);
   const hls::MediaPlaylist playlist = hls::parse_media(text).value();
   Listing listing;

@@ -7,7 +7,7 @@
 #include "ingest/decide.h"
 #include "origin/consensus/upload_clock.h"
 
-namespace tidewave::rough {
+namespace tidewave::packager {
 
 struct OriginRestart {
   struct Dating {
@@ -41,4 +41,4 @@ struct OriginRestart {
   Duration wall_error{};
 };
 
-}  // namespace tidewave::rough
+}  // namespace tidewave::packager
