@@ -77,7 +77,8 @@ Number with_unlisted_gaps(const Event& event, const View& view, Number first, Nu
   };
   if (first >= next || !own.has(next - 1) || !may_be_held(first - 1)) return first;
   const Number unlisted = listable_end_before(event, view.track, next - 1);
-  if (unlisted >= first || first - unlisted > kMostExtra) return first;
+  // If they reach back to what has expired, there may have been more.
+  if (unlisted >= first || first - unlisted > kMostExtra || unlisted == own.first) return first;
   for (Number number = unlisted; number < first; ++number) {
     if (!may_be_held(number)) return first;
   }
