@@ -156,7 +156,8 @@ class Cursor {
       return track_ != nullptr && pending.entry.discontinuity &&
              !is_tag_of_period(pending.start.value_or(reach_));
     if (track_ == nullptr) return next_period() == nullptr;
-    if (pending.entry.discontinuity && pending.start >= period_->start + half()) return true;
+    const Duration at = pending.start.value_or(reach_);
+    if (pending.entry.discontinuity && (at >= period_->start + half() || !is_tag_of_period(at))) return true;
     // After nothing but gaps, the period's own discontinuity serves.
     const timeline::Track& slots = context_.slots(*track_);
     for (Number number = slots.next - 1; slots.has(number) && slots.at(number).kind == Slot::Kind::kGap;
