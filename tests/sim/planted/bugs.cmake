@@ -86,3 +86,11 @@ mislist(end_is_not_held walker/ending.cc "if (!context.reached(due))" "if (false
 mislist(backup_from_its_start walker/sources.cc "pending.made <= time" false numbered/takeovers wrong:stale-takeover)
 mislist(timestamps_never_wrap walker/run_time.cc "abs(abs(distance) - kWrap) > kWrap / 2" true
   numbered/own_cuts flaw:needless-discontinuity)
+mislist(any_bytes_will_do binder/lookup.cc "return &own.oldest()" "return &name_.files.front()"
+  reused_names/crashes wrong:order)
+mislist(any_init_will_do binder/lookup.cc "return &fixed" "return &name_.files.front()" reused_names/crashes wrong:init)
+mislist(any_key_opens binder/lookup.cc "trial == Trial::kOpens" "trial != Trial::kNotPossible"
+  reused_names/crashes wrong:key)
+mislist(restart_goes_unseen binder/fit.cc "return Kind::kDiffers" "return Kind::kKnown" reused_names/restarts lost:v)
+mislist(rivals_are_not_told reply.cc "run->is_stray || run->status == Run::Status::kRival" false
+  new_names/intruder untrue)
