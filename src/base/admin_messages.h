@@ -16,9 +16,6 @@ inline constexpr const char* kCommandPath = "/command";
 inline constexpr const char* kMachineStatusPath = "/machine-status";
 inline constexpr Duration kMachineSurveyTime = 500ms;
 
-// A figure: 1 if the node's `tidewave up` may be unable to read cluster.toml, and so to start new nodes.
-inline constexpr const char* kUnderOldUp = "under_old_up";
-
 struct NodeReport {
   std::string name;
   std::string cluster_id;

@@ -21,15 +21,13 @@ inline bool faces_viewers(Role role) {
 
 // As the receiver's cluster.toml lists it. Nothing here is taken from the request.
 struct Caller {
-  // Empty if it showed only its role's shared token, which a fleet accepts until its upgrade is finished.
-  // Its site is then unknown too.
   std::string name;
   Role role = Role::kEdge;
   std::string site;  // Edges only.
 
   // An edge speaks for its own site, a shield passes on what any edge said, and a router speaks for none.
   bool speaks_for(std::string_view other_site) const {
-    return role == Role::kShield || (role == Role::kEdge && (name.empty() || site == other_site));
+    return role == Role::kShield || (role == Role::kEdge && site == other_site);
   }
 };
 

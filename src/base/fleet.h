@@ -13,12 +13,6 @@
 
 namespace tidewave {
 
-// How playlists are written from the timeline. Every edge must give the same text, so a cluster keeps to the
-// format that its configuration names, and a release that does not know that format refuses the file.
-inline constexpr std::uint32_t kFirstFormat = 1;
-inline constexpr std::uint32_t kFirstFormatWithCells = 3;
-inline constexpr std::uint32_t kNewestFormat = 4;
-
 struct Address {
   std::string host;
   std::uint16_t port = 0;

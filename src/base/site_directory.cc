@@ -18,8 +18,7 @@ SiteDirectory::SiteDirectory(const Fleet& fleet) {
 bool SiteDirectory::may_report(const Caller& caller, std::string_view edge, std::string_view site) const {
   const auto listed = edges_.find(edge);
   if (listed == edges_.end() || listed->second.site != site || !caller.speaks_for(site)) return false;
-  return caller.role != Role::kEdge || caller.name.empty() ||
-         std::ranges::count(neighbours_of(caller.name), edge) > 0;
+  return caller.role != Role::kEdge || std::ranges::count(neighbours_of(caller.name), edge) > 0;
 }
 
 std::span<const std::string> SiteDirectory::neighbours_of(std::string_view edge) const {

@@ -43,7 +43,7 @@ void CellServer::handle(const http::Request& request, http::Responder responder)
   if (auto refusal = screen(request)) return responder.send(*std::move(refusal));
   if (request.path() == kRefreshPath) return responder.send(answer_refresh(request));
   if (request.path() == kSnapshotPath)
-    return follower_.feed().send_snapshot(scheduler_, request, std::move(responder));
+    return follower_.feed().send_snapshot(scheduler_, std::move(responder));
   if (request.path() == kProbePath) return probe_.serve(request, std::move(responder));
   if (auto fill = ShieldFill::parse(request)) return fills_.serve(*std::move(fill), std::move(responder));
   responder.send(http::text_response(404, "an edge serves refreshes, snapshots, probes and fills here"));

@@ -26,13 +26,11 @@ Result<> check_role(const Cluster& cluster, Role role) {
   for (const std::string& name : secrets_of(role)) {
     if (const auto keys = read_keys(cluster, name); !keys) return fail(keys.error());
   }
-  if (cluster.role_tokens.empty()) return {};
-  return read_role_token(cluster, role).map([](const auto&) {});
+  return {};
 }
 
 // Of the host's nodes, or of all.
 Result<> check_node_keys(const Cluster& cluster, const std::optional<std::string>& host) {
-  if (!cluster.has_node_keys()) return {};
   return NodeKeys::read(cluster).and_then([&](const NodeKeys& keys) -> Result<> {
     for (const NodeConfig& node : cluster.nodes) {
       if (host && node.host != *host) continue;
@@ -87,15 +85,6 @@ bool misses_on_loopback(const std::string& host, const std::string& listen) {
 }
 
 }  // namespace
-
-Result<std::string> read_role_token(const Cluster& cluster, Role role) {
-  if (role == Role::kRouter) role = Role::kEdge;
-  const std::string name = secret::role_token(role);
-  auto token = read_secret(cluster, name);
-  if (!token || cluster.role_tokens.at(role).accepts(*token)) return token;
-  return fail("{} does not match `{}` under [token_checksums] in {}; copy both from one `tidewave init`",
-              secret_path(cluster, name).string(), to_string(role), cluster.file.string());
-}
 
 Result<> check_shared_secrets(const Cluster& cluster) {
   for (const Role role : kRoles) {

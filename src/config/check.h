@@ -19,7 +19,4 @@ Result<> check_https_dates(const Cluster& cluster);
 // Reads the keys that hosts get copies of.
 Result<> check_shared_secrets(const Cluster& cluster);
 
-// The shared token that nodes of `role` present, if it is the one in Cluster::role_tokens.
-Result<std::string> read_role_token(const Cluster& cluster, Role role);
-
 }  // namespace tidewave::config

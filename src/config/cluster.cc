@@ -36,11 +36,6 @@ Address NodeConfig::address() const {
   return advertise.value_or(Address{host, role_port()});
 }
 
-bool Cluster::has_node_keys() const {
-  return role_tokens.empty() ||
-         std::ranges::any_of(nodes, [](const NodeConfig& node) { return node.public_key.has_value(); });
-}
-
 Fleet Cluster::fleet() const {
   const auto members = [&](Role role) {
     const auto chosen = with_role(role);
@@ -49,8 +44,7 @@ Fleet Cluster::fleet() const {
     for (const NodeConfig* node : chosen) {
       if (node->drained) continue;
       Member& member = all.emplace_back(Member{node->name, node->address(), node->site});
-      if (role == Role::kEdge && node->peer_port != 0 && format >= kFirstFormatWithCells)
-        member.peer = Address{node->host, node->peer_port};
+      if (role == Role::kEdge && node->peer_port != 0) member.peer = Address{node->host, node->peer_port};
       if (role == Role::kEdge) member.max_viewers = settings_of<edge::Settings>(*this, *node).max_viewers;
     }
     return all;

@@ -96,10 +96,7 @@ struct Cluster {
   std::string revision;        // A checksum of the text as loaded, which shows copies that differ.
   std::string id;
   bool mutual_tls = false;  // Whether calls between nodes use it.
-  std::uint32_t format = kNewestFormat;
 
-  std::map<Role, TokenCheck>
-      role_tokens;  // Shared by a role's nodes. Only in a fleet that is being upgraded.
   TokenCheck ingest_token;
   PublicKey admin_key;
   Revoked revoked;
@@ -110,8 +107,6 @@ struct Cluster {
   std::vector<NodeConfig> nodes;
   std::map<std::string, overload::SiteSettings> sites;
 
-  // False until the upgrade of a fleet that was made with role tokens has begun to replace them.
-  bool has_node_keys() const;
   Fleet fleet() const;
   overload::Directory directory() const;
   Result<const NodeConfig*> find(std::string_view name) const;

@@ -34,7 +34,7 @@ void set_key(std::vector<std::string>& lines, const toml::table& node, const Pub
     lines.at(node.get("name")->source().end.line - 1) += line;
 }
 
-std::string edited_text(const TomlFile& file, const Cluster& cluster, const ClusterChanges& changes) {
+std::string edited_text(const TomlFile& file, const ClusterChanges& changes) {
   std::map<std::string, const toml::table*> tables;
   for (const toml::node& node : *file.root["node"].as_array()) {
     tables[node.at_path("name").value_or(std::string())] = node.as_table();
@@ -51,11 +51,8 @@ std::string edited_text(const TomlFile& file, const Cluster& cluster, const Clus
         fmt::format("admin_public_key = \"{}\"\n", changes.admin_key->hex());
   }
   const toml::table& tokens_table = *file.root["token_checksums"].as_table();
-  if (changes.ingest_token || changes.withdraw_role_tokens) {
-    Cluster tokens{.ingest_token = changes.ingest_token.value_or(cluster.ingest_token)};
-    if (!changes.withdraw_role_tokens) tokens.role_tokens = cluster.role_tokens;
-    blank_out(lines, tokens_table) = token_table(tokens);
-  }
+  if (changes.ingest_token)
+    blank_out(lines, tokens_table) = token_table({.ingest_token = *changes.ingest_token});
   if (!changes.revoke.empty())
     lines.at(tokens_table.source().begin.line - 1).insert(0, to_toml(changes.revoke).substr(1) + "\n");
   return fmt::format("{}", fmt::join(lines, ""));
@@ -72,7 +69,7 @@ Result<Draft> draft(const Cluster& cluster, const ClusterChanges& changes) {
   if (revision_of(file->text) != cluster.revision)
     return fail("{} has changed meanwhile; run the command again", file->name);
 
-  std::string text = edited_text(*file, cluster, changes);
+  std::string text = edited_text(*file, changes);
   auto edited = parse(cluster.file, text);
   if (!edited) return fail("nothing was changed, as the result would be invalid: {}", edited.error().message);
   return Draft{std::move(text), std::move(*edited)};

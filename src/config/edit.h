@@ -15,7 +15,6 @@ struct ClusterChanges {
   Revoked revoke;
   std::optional<TokenCheck> ingest_token;
   std::optional<PublicKey> admin_key;
-  bool withdraw_role_tokens = false;
 };
 
 // Returns the new cluster. The file is untouched if the result is invalid, or if it has changed since

@@ -24,9 +24,6 @@ bool spans_machines(const Cluster& cluster);
 // The host that this folder was written for. The operator's folder has none.
 std::optional<std::string> folder_host(const Cluster& cluster);
 
-// In the environment of the nodes that `tidewave up` starts: the newest `format` that it can read.
-inline constexpr const char* kUpFormatVariable = "TIDEWAVE_UP_FORMAT";
-
 // The command that runs one node.
 std::vector<std::string> node_command(const Cluster& cluster, const NodeConfig& node);
 

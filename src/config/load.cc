@@ -22,9 +22,12 @@ TokenCheck read_token_check(TableReader& table, std::string_view key) {
 }
 
 void read_token_checks(TableReader table, Cluster& cluster) {
-  if (table.has("origin") || table.has("shield") || table.has("edge")) {
-    for (const Role role : {Role::kOrigin, Role::kShield, Role::kEdge})
-      cluster.role_tokens[role] = read_token_check(table, to_string(role));
+  for (const char* role : {"origin", "shield", "edge"}) {
+    if (!table.has(role)) continue;
+    table.reject(
+        role,
+        "nodes no longer share a token for each role: delete the lines `origin`, `shield` and `edge` "
+        "here, and run `tidewave export` in the operator's folder, which gives each node a key");
   }
   cluster.ingest_token = read_token_check(table, "ingest");
   table.finish();
@@ -178,11 +181,8 @@ Result<Cluster> read_cluster(const std::filesystem::path& file, NodeBatches text
   cluster.file = std::filesystem::absolute(file).lexically_normal();
   cluster.id = read_name(root, "id");
   cluster.mutual_tls = root.flag("mutual_tls", true);
-  // Later formats carry the fixes that change playlists' text; their gains are in CHANGELOG.md. A file that
-  // names none gets the first, as nodes of different releases must write the same text during an upgrade.
-  // `init` writes the newest. Raise it once every node is upgraded. See journal/playlist-format.md.
-  cluster.format =
-      static_cast<std::uint32_t>(root.number("format", {kFirstFormat, kNewestFormat}, kFirstFormat));
+  // Files of releases up to 0.2.0 name one of their playlist formats. It has no effect.
+  root.number("format", {1, 4}, 4);
   cluster.admin_key = read_public_key(root, "admin_public_key");
   read_revoked(root, cluster);
   read_settings_tables(root, cluster);

@@ -44,9 +44,7 @@ std::string settings_tables(const Cluster& cluster) {
 }  // namespace
 
 std::string token_table(const Cluster& cluster) {
-  std::string text = "\n[token_checksums]\n";
-  for (const auto& [role, token] : cluster.role_tokens) text += line(to_string(role), token.hex());
-  return text + line("ingest", cluster.ingest_token.hex());
+  return "\n[token_checksums]\n" + line("ingest", cluster.ingest_token.hex());
 }
 
 std::string to_toml(const Revoked& revoked) {
@@ -77,7 +75,6 @@ Result<> save(const Cluster& cluster) {
       "# A Tidewave cluster. This file holds no secret, and every machine has the same copy.\n"
       "# `tidewave reference settings` lists the settings. After an edit, run `tidewave reload`.\n\n";
   text += line("id", cluster.id) + line("mutual_tls", cluster.mutual_tls);
-  if (cluster.format != kFirstFormat) text += line("format", std::int64_t{cluster.format});
   text += line("admin_public_key", cluster.admin_key.hex());
   text += settings_tables(cluster) + sites_to_toml(cluster) + token_table(cluster) + to_toml(cluster.revoked);
   for (const NodeConfig& node : cluster.nodes) text += to_toml(node);

@@ -11,10 +11,6 @@
 
 namespace tidewave::config {
 
-std::string secret::role_token(Role role) {
-  return fmt::format("{}.token", to_string(role));
-}
-
 std::filesystem::path secret_path(const Cluster& cluster, std::string_view name) {
   return cluster.resolve("secrets") / name;
 }

@@ -30,8 +30,6 @@ inline constexpr std::string_view kMachineKey = "machine.key";
 
 // The private keys of the folder's nodes: see config/node_keys.h.
 inline constexpr std::string_view kNodeKeys = "node.keys";
-// What all nodes of `role` present, in a fleet that still has Cluster::role_tokens.
-std::string role_token(Role role);
 
 }  // namespace secret
 

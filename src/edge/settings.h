@@ -147,7 +147,6 @@ struct Configuration {
   Keys keys;
   ChannelSettings channel_defaults;
   std::map<std::string, ChannelSettings, std::less<>> channels;
-  std::uint32_t format = kNewestFormat;  // The cluster's.
 
   // For redirects: how this node is called, how many routers share the work, and where viewers can be sent.
   std::string host;

@@ -1,7 +1,7 @@
 #include "node/credentials.h"
 
+#include "base/program.h"
 #include "base/text.h"
-#include "config/check.h"
 #include "config/node_keys.h"
 
 namespace tidewave::node {
@@ -10,6 +10,13 @@ namespace {
 using config::NodeConfig;
 
 constexpr std::string_view kHeader = "Tidewave-Caller";  // The caller's name, a space and its token.
+
+constexpr std::string_view kVersionHeader = "Tidewave-Version";
+
+std::string_view protocol_version() {
+  const std::string_view version = kVersion;
+  return version.substr(0, version.rfind('.'));
+}
 
 bool calls(const NodeConfig& from, const NodeConfig& to) {
   switch (to.role) {
@@ -26,7 +33,7 @@ bool calls(const NodeConfig& from, const NodeConfig& to) {
 }
 
 std::string message_for(const config::PublicKey& receiver) {
-  return "tidewave call to " + receiver.hex();
+  return fmt::format("tidewave {} call to {}", protocol_version(), receiver.hex());
 }
 
 }  // namespace
@@ -36,20 +43,9 @@ Result<Credentials> Credentials::read(const config::Cluster& cluster, const Node
   Credentials made;
   made.name_ = self.name;
   made.key_ = self.public_key;
-  if (self.public_key || cluster.role_tokens.empty()) {
-    auto secret = read_node_secret(cluster, self);
-    if (!secret) return fail(secret.error());
-    made.secret_ = std::move(*secret);
-  }
-  if (!cluster.role_tokens.empty()) {
-    const auto token = read_role_token(cluster, self.role);
-    if (!token) return fail(token.error());
-    made.role_header_ = bearer_header(*token);
-    for (const auto& [role, check] : cluster.role_tokens) {
-      if (calls({.role = role, .site = self.site}, self))
-        made.by_role_token_.emplace_back(check, Caller{.role = role});
-    }
-  }
+  auto secret = read_node_secret(cluster, self);
+  if (!secret) return fail(secret.error());
+  made.secret_ = std::move(*secret);
   for (const NodeConfig& node : cluster.nodes) {
     if (calls(node, self)) made.add_peer(node, earlier);
     if (!calls(self, node)) continue;
@@ -78,11 +74,12 @@ void Credentials::add_receiver(const Address& address, const NodeConfig& node, c
 
 std::string Credentials::headers_for(const Address& to) {
   const auto found = receivers_.find(to);
-  if (found == receivers_.end()) return role_header_;
+  if (found == receivers_.end()) return "";
   auto& [key, header] = found->second;
   if (header.empty() && key && key_)
-    header = fmt::format("{}: {} {}\r\n", kHeader, name_, config::sign(message_for(*key), secret_));
-  return header + role_header_;
+    header = fmt::format("{}: {} {}\r\n{}: {}\r\n", kHeader, name_, config::sign(message_for(*key), secret_),
+                         kVersionHeader, protocol_version());
+  return header;
 }
 
 const Caller* Credentials::identify(const http::Request& request) {
@@ -93,9 +90,6 @@ const Caller* Credentials::identify(const http::Request& request) {
     if (peer.token != checksum && peer.key.verifies(message_for(*key_), token)) peer.token = checksum;
     if (peer.token == checksum) return &peer.caller;
   }
-  for (const auto& [check, caller] : by_role_token_) {
-    if (check.accepts(request)) return &caller;
-  }
   return nullptr;
 }
 
@@ -103,6 +97,10 @@ std::string_view Credentials::claimed_name(const http::Request& request) {
   std::string_view header = request.header(kHeader);
   const std::string_view name = take_until(header, ' ');
   return config::is_plain_name(name) ? name : "";
+}
+
+bool Credentials::claims_this_version(const http::Request& request) {
+  return request.header(kVersionHeader) == protocol_version();
 }
 
 std::vector<Address> Credentials::vacated_since(const Credentials& earlier) const {

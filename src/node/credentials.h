@@ -1,7 +1,8 @@
 // How this node proves who it is to the nodes that it calls, and recognises those that call it.
 //
 // A call's token is the caller's signature of the receiver's public key, so it is good at that receiver only.
-// Each is made or verified once, on first use, and afterwards only compared.
+// It also covers the version, less its last number: nodes that differ in more cannot read each other's
+// messages. Each is made or verified once, on first use, and afterwards only compared.
 #pragma once
 
 #include <map>
@@ -26,11 +27,11 @@ class Credentials {
   const Caller* identify(const http::Request& request);
   // Who the request says it is from. Empty if that is not a node's name.
   static std::string_view claimed_name(const http::Request& request);
+  static bool claims_this_version(const http::Request& request);
 
   // The addresses at which `earlier` expected a node that is no longer there.
   std::vector<Address> vacated_since(const Credentials& earlier) const;
   bool knows(std::string_view name) const { return peers_.contains(name); }
-  bool accepts_role_tokens() const { return !by_role_token_.empty(); }
 
  private:
   struct Peer {
@@ -51,10 +52,6 @@ class Credentials {
   std::string secret_;
   std::map<std::string, Peer, std::less<>> peers_;
   std::map<Address, Receiver> receivers_;
-
-  // Only until a fleet that was made with shared tokens has finished its upgrade.
-  std::string role_header_;
-  std::vector<std::pair<TokenCheck, Caller>> by_role_token_;
 };
 
 }  // namespace tidewave::node

@@ -10,6 +10,8 @@
 namespace tidewave::node {
 namespace {
 
+constexpr std::string_view kNotListed = "revoked, or not in its cluster.toml";
+constexpr std::string_view kOtherVersion = "of another version of Tidewave; upgrade as the changelog says";
 constexpr Duration kRefusalShownFor = 30s;
 constexpr std::size_t kMostRefusalsShown = 16;
 
@@ -87,41 +89,37 @@ void Links::handle(const http::Request& request, http::Responder responder) {
 
 http::Request Links::identified(http::Request request) {
   request.caller = credentials_.identify(request);
-  if (request.caller == nullptr) note_refusal(Credentials::claimed_name(request));
+  if (request.caller == nullptr)
+    note_refusal(Credentials::claimed_name(request),
+                 Credentials::claims_this_version(request) ? kNotListed : kOtherVersion);
   return request;
 }
 
 bool Links::is_revoked(const std::string& serial) {
   const auto found = revoked_.find(serial);
-  if (found != revoked_.end()) note_refusal(found->second);
+  if (found != revoked_.end()) note_refusal(found->second, kNotListed);
   return found != revoked_.end();
 }
 
-void Links::note_refusal(std::string_view name) {
+void Links::note_refusal(std::string_view name, std::string_view cause) {
   if (name.empty()) return;
   const Instant now = loop_.now();
-  std::erase_if(refused_, [&](const auto& refusal) { return now - refusal.second > kRefusalShownFor; });
+  std::erase_if(refused_, [&](const auto& refusal) { return now - refusal.second.at > kRefusalShownFor; });
   if (const auto known = refused_.find(name); known != refused_.end()) {
-    known->second = now;
+    known->second = {now, cause};
   } else if (refused_.size() < kMostRefusalsShown) {
-    refused_.emplace(name, now);
-    log::warn("refused a node that is revoked or not listed", {{"caller", name}});
+    refused_.emplace(name, Refusal{now, cause});
+    log::warn("refused a node", {{"caller", name}, {"cause", cause}});
   }
 }
 
 void Links::add_problems(NodeStatus& status) {
-  std::vector<std::string_view> names;
-  for (const auto& [name, at] : refused_) {
-    if (loop_.now() - at <= kRefusalShownFor) names.emplace_back(name);
+  std::map<std::string_view, std::vector<std::string_view>> names_by_cause;
+  for (const auto& [name, refusal] : refused_) {
+    if (loop_.now() - refusal.at <= kRefusalShownFor) names_by_cause[refusal.cause].emplace_back(name);
   }
-  if (!names.empty()) {
-    status.problems.push_back(
-        {.text = fmt::format("refuses {}: revoked, or not in its cluster.toml", fmt::join(names, ", "))});
-  }
-  if (credentials_.accepts_role_tokens()) {
-    status.problems.push_back({.text = "accepts shared tokens, so no host can be revoked; finish the upgrade "
-                                       "with `tidewave rotate role-tokens`"});
-  }
+  for (const auto& [cause, names] : names_by_cause)
+    status.problems.push_back({.text = fmt::format("refuses {}: {}", fmt::join(names, ", "), cause)});
 }
 
 Result<std::optional<Links::Tls>> Links::read_tls(const config::Cluster& cluster) {

@@ -31,6 +31,10 @@ class Links final : public Transport, private http::Handler {
   void add_problems(NodeStatus& status);
 
  private:
+  struct Refusal {
+    Instant at;
+    std::string_view cause;
+  };
   struct Tls {
     net::TlsServerOptions server;
     std::shared_ptr<net::TlsClient> client;
@@ -45,14 +49,14 @@ class Links final : public Transport, private http::Handler {
   void handle(const http::Request& request, http::Responder responder) override;
   http::Request identified(http::Request request);
   bool is_revoked(const std::string& serial);
-  void note_refusal(std::string_view name);
+  void note_refusal(std::string_view name, std::string_view cause);
 
   net::Loop& loop_;
   config::NodeConfig self_;
   config::HostSettings settings_;
   Credentials credentials_;
   config::Revoked revoked_;
-  std::map<std::string, Instant, std::less<>> refused_;  // Nodes and hosts, and when each last called.
+  std::map<std::string, Refusal, std::less<>> refused_;  // Nodes and hosts, and when each last called.
 
   std::shared_ptr<net::TlsServer> tls_server_;
   std::shared_ptr<net::TlsClient> tls_client_;

@@ -1,5 +1,7 @@
 #include "ops/issued.h"
 
+#include <algorithm>
+
 #include "base/text.h"
 #include "config/files.h"
 #include "config/folder.h"
@@ -21,7 +23,9 @@ IssuedCertificates found_in_host_folders(const Cluster& cluster) {
   std::error_code no_folder;
   for (const auto& entry : fs::directory_iterator(host_folders(cluster), no_folder))
     issued.add_found(cluster, entry.path().filename());
-  const bool has_node_keys = cluster.has_node_keys();
+  // The first releases made certificates, and no keys.
+  const bool has_node_keys =
+      std::ranges::any_of(cluster.nodes, [](const auto& node) { return node.public_key.has_value(); });
   for (const config::NodeConfig& node : cluster.nodes) {
     const bool was_exported = node.public_key || !has_node_keys;
     if (cluster.mutual_tls && was_exported &&

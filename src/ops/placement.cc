@@ -8,10 +8,7 @@ using config::NodeConfig;
 using config::Role;
 
 Placement::Placement(const config::Cluster& cluster, int base_port, bool https)
-    : base_port_(base_port),
-      https_(https),
-      control_port_(cluster.mutual_tls),
-      cells_(cluster.format >= kFirstFormatWithCells) {
+    : base_port_(base_port), https_(https), control_port_(cluster.mutual_tls) {
   for (const NodeConfig& node : cluster.nodes) {
     const auto number =
         parse_number<std::uint16_t>(std::string_view(node.name).substr(node.name.rfind('-') + 1));
@@ -30,7 +27,7 @@ Result<NodeConfig> Placement::place(Role role, const std::string& host, const st
   if (role == Role::kOrigin) node.peer_port = next_port++;
   if (role != Role::kShield && https_) node.tls_port = next_port++;
   if (control_port_) node.control_port = next_port++;
-  if (role == Role::kEdge && cells_) node.peer_port = next_port++;
+  if (role == Role::kEdge) node.peer_port = next_port++;
   if (next_port > 65536) {
     return fail("{} would need a port above 65535 on {}; choose a lower base port or fewer nodes", node.name,
                 host);

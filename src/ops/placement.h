@@ -24,7 +24,6 @@ class Placement {
   int base_port_;
   bool https_;
   bool control_port_;
-  bool cells_;
   std::map<config::Role, int> next_number_;
   std::map<std::string, int> next_port_;  // By host.
 };

@@ -165,20 +165,13 @@ Result<> write_host_folder(const Cluster& cluster, const std::string& host, cons
     return copy_file(secret_path(cluster, name), folder / "secrets" / name, access);
   };
   auto done = config::write_file(folder / config::kHostFile, host + "\n");
-  if (done && cluster.has_node_keys())
-    done = keys.write(folder / "secrets" / secret::kNodeKeys, machine.nodes);
-  const auto files_of = [](Role role) {
-    std::vector<std::string> names = config::secrets_of(role);
-    names.push_back(secret::role_token(role == Role::kRouter ? Role::kEdge : role));
-    return names;
-  };
+  if (done) done = keys.write(folder / "secrets" / secret::kNodeKeys, machine.nodes);
   std::set<std::string> needed;
   for (const Role role : machine.roles) {
-    std::ranges::copy(cluster.role_tokens.empty() ? config::secrets_of(role) : files_of(role),
-                      std::inserter(needed, needed.end()));
+    std::ranges::copy(config::secrets_of(role), std::inserter(needed, needed.end()));
   }
   for (const Role role : config::kRoles) {
-    for (const std::string& name : files_of(role)) {
+    for (const std::string& name : config::secrets_of(role)) {
       if (!needed.contains(name))
         fs::remove(folder / "secrets" / name);
       else if (done)
@@ -231,8 +224,7 @@ Result<> create_secrets(Cluster& cluster) {
 Result<config::ClusterChanges> replace_secrets(const Cluster& cluster) {
   Cluster renewed = cluster;
   const Secrets secrets = make_secrets(renewed);
-  config::ClusterChanges changes{
-      .ingest_token = renewed.ingest_token, .admin_key = renewed.admin_key, .withdraw_role_tokens = true};
+  config::ClusterChanges changes{.ingest_token = renewed.ingest_token, .admin_key = renewed.admin_key};
   for (const NodeConfig& node : renewed.nodes) {
     if (node.public_key) changes.keys.emplace(node.name, *node.public_key);
   }
@@ -272,10 +264,6 @@ Result<> write_host_folders(const Cluster& cluster) {
 }
 
 Result<> drop_replaced_secrets(const Cluster& before, const Cluster& after) {
-  if (!after.has_node_keys()) return {};
-  if (after.role_tokens.empty()) {
-    for (const Role role : config::kRoles) fs::remove(secret_path(after, secret::role_token(role)));
-  }
   std::set<std::optional<config::PublicKey>> kept;
   for (const NodeConfig& node : after.nodes) kept.insert(node.public_key);
   return config::NodeKeys::read(after).and_then([&](config::NodeKeys keys) {

@@ -182,18 +182,6 @@ Result<> retire_old_keys(const Cluster& cluster, const std::string& secret) {
       .and_then([&](const std::string& key) { return set_keys(cluster, file, {key}); });
 }
 
-Result<> replace_role_tokens(const Cluster& cluster) {
-  if (cluster.role_tokens.empty()) {
-    say("Every node already has a key of its own.");
-    return {};
-  }
-  const auto give_keys = [](const Cluster& now) { return change_with_new_keys(now, {}, now.all()); };
-  const auto withdraw_tokens = [](const Cluster& now) {
-    return change(now, {.withdraw_role_tokens = true}).map([] { say("The shared tokens are withdrawn."); });
-  };
-  return take_steps(cluster, cluster.has_node_keys(), give_keys, withdraw_tokens);
-}
-
 Result<> replace_all_secrets(const Cluster& cluster) {
   if (folder_host(cluster))
     return fail("this is a host's folder; run it in the operator's, which has hosts/");
@@ -205,8 +193,6 @@ Result<> replace_all_secrets(const Cluster& cluster) {
 }
 
 Result<> rekey(const Cluster& cluster, const NodeList& nodes, bool force) {
-  if (!cluster.role_tokens.empty())
-    return fail("these nodes still hold shared tokens; run `tidewave rotate role-tokens` first");
   auto orders = Orders::open(cluster);
   if (!orders) return fail(orders.error());
   if (!spans_machines(cluster))

@@ -20,9 +20,6 @@ Result<> rotate(const config::Cluster& cluster, const std::string& secret);
 // Refuses all keys but the one in use.
 Result<> retire_old_keys(const config::Cluster& cluster, const std::string& secret);
 
-// For a fleet made with a shared token for each role: gives every node a key, and then withdraws the tokens.
-Result<> replace_role_tokens(const config::Cluster& cluster);
-
 // For when the operator's folder has been stolen. No node may be running. Settings and stored data stay.
 Result<> replace_all_secrets(const config::Cluster& cluster);
 

@@ -135,11 +135,8 @@ std::optional<Supervisor::Failure> Supervisor::keep_running(const config::NodeCo
   }
   child.follow(node);
   if (!child.is_due(node)) return {};
-  const Result<> started = child.start(
-      node,
-      Process::Options{.command = node_command(cluster_, node),
-                       .log = log,
-                       .environment = {fmt::format("{}={}", config::kUpFormatVariable, kNewestFormat)}});
+  const Result<> started =
+      child.start(node, Process::Options{.command = node_command(cluster_, node), .log = log});
   if (!started) return Failure{started.error().message, is_first_start(node)};
   return {};
 }

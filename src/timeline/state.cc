@@ -61,10 +61,6 @@ Result<State> State::preview(StreamClock clock, const Change& change) const {
 }
 
 std::string State::snapshot() const {
-  return seal(codec::encode(*data_));
-}
-
-std::string State::short_snapshot() const {
   Data data = *data_;
   leave_out_repeats(data);
   return seal(codec::encode(data));

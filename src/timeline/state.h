@@ -67,8 +67,6 @@ class State {
 
   // The whole state, for a node that is too far behind for entries. Carries its own checksum.
   std::string snapshot() const;
-  // The same with no repeats (repeats.h). Earlier releases would misread it, so it is never stored.
-  std::string short_snapshot() const;
   static Result<State> from_snapshot(std::string_view snapshot);
   // Refuses data that contradict themselves.
   static Result<State> from_data(Data data);

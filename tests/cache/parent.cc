@@ -11,7 +11,7 @@ void Parent::handle(const http::Request& request, http::Responder responder) {
   if (request.path() == kRefreshPath) return responder.send(refresh(request));
   if (request.path() == kSnapshotPath) {
     ++snapshots;
-    if (snapshot_time == 0s) return broadcast->feed.send_snapshot(host, request, responder);
+    if (snapshot_time == 0s) return broadcast->feed.send_snapshot(host, responder);
     const Bytes body(broadcast->state().snapshot());
     return host.world().schedule(snapshot_time, host.in_process([=] { responder.send({.body = body}); }));
   }

@@ -15,7 +15,7 @@ namespace {
 void check_tokens(const http::Request& request) {
   static const std::vector<std::string> keys{"first", "second"};
   static const SessionTokens tokens(keys);
-  static const Signer signer(keys, "session");
+  static const Signer signer(keys, SessionTokens::kPurpose);
   const Route route = parse_route(request.path());
   assert(!tokens.read(route.channel, route.token));
   static const AccessTokens access(std::make_shared<Configuration>(Configuration{.keys = {.access = keys}}));

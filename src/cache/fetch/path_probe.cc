@@ -70,7 +70,7 @@ Duration ProbeRequest::longest_time() const {
 }
 
 std::vector<Address> ProbeRequest::shields_named_in(std::string_view answer) const {
-  const auto named = codec::decode<std::vector<Address>>(answer).value_or(shields);
+  const auto named = codec::decode<std::vector<Address>>(answer).value_or(std::vector<Address>());
   std::vector<Address> free;
   std::ranges::copy_if(shields, std::back_inserter(free),
                        [&](const Address& one) { return std::ranges::count(named, one) > 0; });
@@ -94,7 +94,6 @@ void PathProbe::serve(const http::Request& request, http::Responder responder) {
 }
 
 bool PathProbe::answer_repeat(std::uint64_t id, const http::Responder& responder) {
-  if (id == 0) return false;
   if (const auto probe = std::ranges::find(probes_, id, &Probe::id); probe != probes_.end()) {
     probe->responders.size() < kMostRepeats ? probe->responders.push_back(responder)
                                             : responder.send(too_many());

@@ -28,7 +28,7 @@ struct ProbeRequest {
   static std::optional<ProbeRequest> read(std::string_view body, const std::vector<Member>& shields);
   // By then an edge that runs has answered.
   Duration longest_time() const;
-  // By a 200. An edge of an earlier release names none, and has found them all free.
+  // By a 200.
   std::vector<Address> shields_named_in(std::string_view answer) const;
   ProbeRequest for_sample_from(const Address& shield) const { return {{}, round_trip, shield, sample}; }
 
@@ -39,7 +39,7 @@ struct ProbeRequest {
   // in time.
   Address holder;
   std::string sample;
-  std::uint64_t id = 0;  // The same in repeats. Zero: from an earlier release.
+  std::uint64_t id = 0;  // The same in repeats.
 };
 
 class PathProbe {

@@ -38,7 +38,7 @@ void CatchUp::download(const Address& parent) {
     await_bytes();
   };
   downloads_[parent].call = transport_.send(parent,
-                                            {.target = fmt::format("{}?{}=1", kSnapshotPath, kShortSnapshot),
+                                            {.target = std::string(kSnapshotPath),
                                              .timeout = kLongestDownload,
                                              .max_reply_size = kLargestSnapshot,
                                              .on_progress = moved},

@@ -19,9 +19,7 @@ void Feed::append(Bytes encoded_entry, timeline::State after) {
     entry_bytes_ -= entries_.front().size();
     entries_.pop_front();
   }
-  for (std::shared_ptr<Snapshot>& snapshot : snapshots_) {
-    if (snapshot && snapshot->position < oldest_snapshot()) snapshot.reset();
-  }
+  if (snapshot_ && snapshot_->position < oldest_snapshot()) snapshot_.reset();
 }
 
 Update Feed::since(const Query& query) const {
@@ -34,22 +32,19 @@ Update Feed::since(const Query& query) const {
   return update;
 }
 
-void Feed::send_snapshot(Scheduler& scheduler, const http::Request& request, http::Responder responder) {
-  const bool is_short = request.query(kShortSnapshot).has_value();
-  std::shared_ptr<Snapshot>& kept = snapshots_.at(is_short ? 1 : 0);
-  if (!kept) {
-    kept = std::make_shared<Snapshot>(Snapshot{state_.position()});
-    scheduler.offload(Scheduler::Lane::kLong, [state = state_, snapshot = kept, is_short]() mutable {
-      return [bytes = Bytes(is_short ? state.short_snapshot() : state.snapshot()),
-              snapshot = std::move(snapshot)] {
+void Feed::send_snapshot(Scheduler& scheduler, http::Responder responder) {
+  if (!snapshot_) {
+    snapshot_ = std::make_shared<Snapshot>(Snapshot{state_.position()});
+    scheduler.offload(Scheduler::Lane::kLong, [state = state_, snapshot = snapshot_]() mutable {
+      return [bytes = Bytes(state.snapshot()), snapshot = std::move(snapshot)] {
         snapshot->bytes = bytes;
         for (const http::Responder& waiting : std::exchange(snapshot->waiting, {}))
           waiting.send({.body = bytes});
       };
     });
   }
-  if (const std::optional<Bytes>& bytes = kept->bytes) return responder.send({.body = *bytes});
-  kept->waiting.push_back(std::move(responder));
+  if (const std::optional<Bytes>& bytes = snapshot_->bytes) return responder.send({.body = *bytes});
+  snapshot_->waiting.push_back(std::move(responder));
 }
 
 }  // namespace tidewave::cache

@@ -28,7 +28,7 @@ class Feed {
   Update since(const Query& query) const;
   // Answers a GET of kSnapshotPath. The snapshot may be a little old: since() leads on from it. It is encoded
   // off the loop, as hundreds of channels take a second.
-  void send_snapshot(Scheduler& scheduler, const http::Request& request, http::Responder responder);
+  void send_snapshot(Scheduler& scheduler, http::Responder responder);
 
  private:
   struct Snapshot {
@@ -44,7 +44,7 @@ class Feed {
   timeline::State state_;
   std::deque<Bytes> entries_;  // The last is at state_'s position.
   std::size_t entry_bytes_ = 0;
-  std::array<std::shared_ptr<Snapshot>, 2> snapshots_;  // In full, and short.
+  std::shared_ptr<Snapshot> snapshot_;
 };
 
 }  // namespace tidewave::cache

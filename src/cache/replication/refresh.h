@@ -17,8 +17,6 @@ namespace tidewave::cache {
 
 inline constexpr std::string_view kRefreshPath = "/refresh";
 inline constexpr std::string_view kSnapshotPath = "/snapshot";
-// In its query: the caller can read State::short_snapshot().
-inline constexpr std::string_view kShortSnapshot = "short";
 inline constexpr Duration kRefreshInterval = 50ms;
 // A cache whose newest refresh is older than this cannot do its job.
 inline constexpr Duration kCutOffAge = 1500ms;

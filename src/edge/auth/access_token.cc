@@ -76,11 +76,6 @@ Result<AccessClaims> AccessTokens::check(std::string_view token, std::string_vie
   if (!read) return fail(read.error());
   json& claims = *read;  // An absent claim reads as null.
   if (claims["channel"] != channel) return fail("its claim \"channel\" does not name this channel");
-  // Until the upgrade is finished a fleet cannot name its audience, and must admit whom its older edges do.
-  if (configuration_->format < 3 && settings.entry_audience.empty() && settings.entry_public_keys.empty()) {
-    claims.erase("aud");
-    if (!read_subject(claims["sub"])) claims.erase("sub");
-  }
   return check_audience(claims["aud"], settings.entry_audience)
       .and_then([&] { return check_times(claims["exp"], claims["nbf"], now); })
       .and_then([&] { return read_subject(claims["sub"]); })

@@ -14,9 +14,7 @@ constexpr std::size_t kExpirySize = 9;
 constexpr std::size_t kFieldsSize = kIdSize + kExpirySize + 1;
 constexpr std::int64_t kLatestExpiry = (std::int64_t{1} << (4 * kExpirySize)) - 1;
 constexpr int kHasAccess = 1;
-constexpr int kHasHome = 2;
-constexpr int kIsByStreamClock = 4;  // Beside a home, it meant something else.
-constexpr int kIsChromium = 8;
+constexpr int kIsChromium = 2;
 
 }  // namespace
 
@@ -26,8 +24,7 @@ std::string SessionTokens::write(std::string_view channel, const Session& sessio
       session.expiry.history == 0 ? "" : fmt::format("{:08x}", session.expiry.history);
   std::string claims =
       fmt::format(FMT_COMPILE("{}.{}{:016x}{:09x}{:x}"), session.site, history, session.id, expiry,
-                  (session.has_access ? kHasAccess : 0) | (session.is_chromium ? kIsChromium : 0) |
-                      (session.expiry.is_by_stream_clock ? kIsByStreamClock : 0));
+                  (session.has_access ? kHasAccess : 0) | (session.is_chromium ? kIsChromium : 0));
   if (!session.subject.empty())
     claims = sealer_.seal(claims.substr(claims.size() - kFieldsSize), session.subject) + '~' + claims;
   return claims + signer_.sign(channel, claims);
@@ -46,8 +43,7 @@ std::optional<Session> SessionTokens::read(std::string_view channel, std::string
   std::string_view site = claims.substr(0, claims.size() - kFieldsSize);
   const std::size_t dot = site.rfind('.');
   if (dot == std::string_view::npos) return std::nullopt;
-  const bool has_home = (flags & kHasHome) != 0;
-  const auto history = has_home ? std::nullopt : parse_number<timeline::HistoryId>(site.substr(dot + 1), 16);
+  const auto history = parse_number<timeline::HistoryId>(site.substr(dot + 1), 16);
   site = site.substr(0, dot);
   std::string subject;
   if (const std::size_t end = site.rfind('~'); end != std::string_view::npos) {
@@ -56,11 +52,9 @@ std::optional<Session> SessionTokens::read(std::string_view channel, std::string
   }
   return Session{.id = *id,
                  .site = std::string(site),
-                 .expiry = {std::chrono::seconds(*expiry),
-                            (flags & (kIsByStreamClock | kHasHome)) == kIsByStreamClock, history.value_or(0)},
+                 .expiry = {std::chrono::seconds(*expiry), history.value_or(0)},
                  .has_access = (flags & kHasAccess) != 0,
                  .subject = std::move(subject),
-                 .has_home = has_home,
                  .is_chromium = (flags & kIsChromium) != 0};
 }
 

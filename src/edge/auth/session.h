@@ -1,6 +1,6 @@
 // A viewer's session, which lives wholly in a token in its URLs, so that any edge can check it alone.
 //
-// A token is "<site>.[<home> or <history>]<id><expiry><flags><signature>", all in hex after the site. The
+// A token is "<site>.[<history>]<id><expiry><flags><signature>", all in hex after the site. The
 // signature also covers the channel, which stands elsewhere in the URL. A subject comes first, encrypted and
 // followed by
 // "~".
@@ -21,10 +21,9 @@ namespace tidewave::edge {
 
 using SessionId = std::uint64_t;
 
-// All edges share the stream clock. Before format 4 they go by their wall clocks, which may disagree.
+// All edges share the stream clock.
 struct Expiry {
   std::chrono::seconds time{};
-  bool is_by_stream_clock = false;
   timeline::HistoryId history = 0;  // Whose stream clock. Zero: any.
 
   bool operator==(const Expiry&) const = default;
@@ -34,10 +33,8 @@ struct Session {
   SessionId id = 0;
   std::string site;  // Whose ceilings lower it. Empty: it is never lowered.
   Expiry expiry;
-  bool has_access = false;  // It began with an access token.
-  std::string subject;      // That token's "sub", where access logs need it.
-  // Only read. Release 5c03064 named the edge that admitted a session, and that edge listed segments at once.
-  bool has_home = false;
+  bool has_access = false;   // It began with an access token.
+  std::string subject;       // That token's "sub", where access logs need it.
   bool is_chromium = false;  // Its player is Chromium's own.
 
   bool operator==(const Session&) const = default;
@@ -46,7 +43,11 @@ struct Session {
 // Belongs to one thread.
 class SessionTokens {
  public:
-  explicit SessionTokens(std::span<const std::string> keys) : signer_(keys, "session"), sealer_(keys) {}
+  // Signed with each token. A release that changes the token, or what a session has been listed, takes a new
+  // one.
+  static constexpr const char* kPurpose = "session 2";
+
+  explicit SessionTokens(std::span<const std::string> keys) : signer_(keys, kPurpose), sealer_(keys) {}
 
   std::string write(std::string_view channel, const Session& session) const;
   // Accepts only what write() gave for this channel under one of the keys. Does not look at the expiry.

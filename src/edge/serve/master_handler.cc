@@ -102,14 +102,12 @@ std::string MasterHandler::master_playlist(const PendingRequest& pending,
   const Configuration& configuration = *context_.configuration;
   const std::string& channel = pending.where.channel;
   const bool can_be_lowered = !(keeps_its_init(pending.player) && has_init_segments(event));
-  // Before format 3, other edges may take a subject for a part of the site's name.
-  const bool logs_subject = configuration.settings.access_log && configuration.format >= 3;
   const std::string token = tokens_.write(
       channel, {.id = pending.session,
                 .site = can_be_lowered ? configuration.site : "",
                 .expiry = context_.expiry_after(configuration.channel(channel).session_lifetime),
                 .has_access = pending.has_access,
-                .subject = logs_subject ? pending.subject : "",
+                .subject = configuration.settings.access_log ? pending.subject : "",
                 .is_chromium = pending.player == Player::kChromium});
 
   const Route session{.channel = channel, .token = token, .event = event.id, .rewind = pending.where.rewind};

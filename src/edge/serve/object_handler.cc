@@ -44,7 +44,7 @@ void ObjectHandler::serve(PendingRequest& pending, Instant now) {
   send(pending, ready->second.replies.reply(pending.options), *located, now);
 }
 
-// A session's home may have listed it just now, unless a refresh that began after this request says
+// Another edge may have listed it just now, unless a refresh that began after this request says
 // otherwise.
 void ObjectHandler::serve_unknown(PendingRequest& pending) {
   if (context_.barrier.floor(0s, pending.arrived) == nullptr) {

@@ -30,8 +30,8 @@ std::optional<manifest::PlaylistVersion> version_in(const timeline::State& state
 void PlaylistHandler::serve(PendingRequest& pending, Instant now) {
   const PlaylistId& id = pending.where;
   const auto version_of = [&](const timeline::State& state) { return version_in(state, id); };
-  const timeline::State* state = context_.barrier.pass(context_.delta(id.channel), pending.arrived, now,
-                                                       version_of, pending.may_have_seen_unsettled);
+  const timeline::State* state =
+      context_.barrier.pass(context_.delta(id.channel), pending.arrived, now, version_of);
   if (state == nullptr) return context_.hold(pending, Wait::kBarrier);
 
   const timeline::Event* event = settled_event(*state, id);

@@ -28,11 +28,10 @@ class ReadBarrier {
 
   // The state from which to answer a request, or null while it must wait. `version_of` gives the optional
   // version of the one playlist asked for, so that a change to another holds nothing up. If the playlist is
-  // missing from the state returned, it does not exist. With `strict`, the floor allows no staleness.
+  // missing from the state returned, it does not exist.
   template <class VersionOf>
-  const timeline::State* pass(Duration delta, Instant arrived, Instant now, VersionOf version_of,
-                              bool strict = false) const {
-    const timeline::State* least = floor(strict ? 0s : delta, arrived);
+  const timeline::State* pass(Duration delta, Instant arrived, Instant now, VersionOf version_of) const {
+    const timeline::State* least = floor(delta, arrived);
     if (least == nullptr) return nullptr;
     const timeline::State* most = settled(delta, now);
     if (most != nullptr && most->position() >= least->position()) return most;

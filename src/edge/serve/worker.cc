@@ -9,8 +9,6 @@
 namespace tidewave::edge {
 namespace {
 
-constexpr std::uint32_t kFirstFormatWithoutHomes = 4;
-
 bool same_ceilings(const timeline::State& a, const timeline::State& b) {
   return std::ranges::equal(a.ceilings(), b.ceilings(), [](const auto& one, const auto& other) {
     return one.first == other.first && one.second.in_force() == other.second.in_force();
@@ -84,8 +82,6 @@ Result<> Worker::check_session(const Route& route, PendingRequest& pending) cons
   }
   pending.session = session->id;
   pending.expiry = session->expiry;
-  pending.may_have_seen_unsettled =
-      session->has_home && context_.configuration->format < kFirstFormatWithoutHomes;
   pending.subject = std::move(session->subject);
   pending.where.site = std::move(session->site);
   pending.where.for_chromium = session->is_chromium;

@@ -7,8 +7,6 @@
 namespace tidewave::edge {
 namespace {
 
-constexpr std::uint32_t kFirstFormatWithStreamExpiry = 4;
-
 // "<session> <subject>". A newcomer that is sent away has no session.
 Bytes log_note(const PendingRequest& pending, const http::Response& response) {
   const bool has_session =
@@ -54,27 +52,21 @@ Duration WorkerContext::delta(std::string_view channel) const {
   return known == nullptr ? 0s : known->newest().policy.delta;
 }
 
-Duration WorkerContext::read_clock(bool is_stream_clock, Instant now) const {
-  return is_stream_clock ? session_clock.read(now) : loop.wall_time().time_since_epoch();
-}
-
 Expiry WorkerContext::expiry_after(Duration lifetime) const {
-  const bool by_stream = configuration->format >= kFirstFormatWithStreamExpiry;
-  return {std::chrono::ceil<std::chrono::seconds>(read_clock(by_stream, loop.now()) + lifetime), by_stream,
-          by_stream ? barrier.newest().history() : 0};
+  return {std::chrono::ceil<std::chrono::seconds>(session_clock.read(loop.now()) + lifetime),
+          barrier.newest().history()};
 }
 
 Result<> WorkerContext::check(const Expiry& expiry, Instant now) const {
   const timeline::HistoryId history = barrier.newest().history();
   if (expiry.history != 0 && history != 0 && expiry.history != history)
     return fail("the origins have begun afresh since the session began: start from master.m3u8");
-  if (expiry.time <= read_clock(expiry.is_by_stream_clock, now))
-    return fail("the session has expired: start from master.m3u8");
+  if (expiry.time <= session_clock.read(now)) return fail("the session has expired: start from master.m3u8");
   return {};
 }
 
 bool WorkerContext::may_have_passed(const Expiry& expiry, Instant now) const {
-  return expiry.is_by_stream_clock && expiry.time <= session_clock.if_it_ran_on(now);
+  return expiry.time <= session_clock.if_it_ran_on(now);
 }
 
 void WorkerContext::note_activity(const PendingRequest& pending, const timeline::Event& event) {

@@ -31,8 +31,7 @@ struct PendingRequest {
   PlaylistId where;  // For an object, the channel and event. For a master, the channel and kind.
   timeline::ObjectName object;
   SessionId session = 0;
-  std::optional<Expiry> expiry;          // None for a newcomer.
-  bool may_have_seen_unsettled = false;  // Its session may have, on an edge that is not yet upgraded.
+  std::optional<Expiry> expiry;  // None for a newcomer.
   RequestOptions options;
   std::string subject;       // The "sub" of the viewer's access token.
   std::string cors_headers;  // In place of the usual ones, on a channel with web_origins.
@@ -93,8 +92,6 @@ class WorkerContext {
   std::shared_ptr<const Configuration> configuration;
 
  private:
-  Duration read_clock(bool is_stream_clock, Instant now) const;
-
   std::vector<ParkedRequest> held_;
 };
 

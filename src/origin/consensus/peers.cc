@@ -62,7 +62,7 @@ void Peers::beat() {
 }
 
 Result<> Peers::check_sender(std::size_t from, std::string_view caller) const {
-  if (from < kOrigins && from != self_ && (caller.empty() || caller == member(from).name)) return {};
+  if (from < kOrigins && from != self_ && caller == member(from).name) return {};
   return fail("the origins' lists of origins differ: cluster.toml must name them in one order everywhere");
 }
 

@@ -15,7 +15,7 @@ void check_reports(std::vector<Report>& reports, const Caller& caller, const Sit
 
 void check_places(PlacesQuery& query, const Caller& caller, const SiteDirectory& sites) {
   std::erase_if(query.heard, [&](const SitePlaces& places) { return !caller.speaks_for(places.site); });
-  if (query.heard.empty() || caller.role != Role::kEdge || caller.name.empty()) return;
+  if (query.heard.empty() || caller.role != Role::kEdge) return;
   std::vector<EdgeId> neighbours;
   std::ranges::transform(sites.neighbours_of(caller.name), std::back_inserter(neighbours), edge_id);
   for (SitePlaces& places : query.heard)
