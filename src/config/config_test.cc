@@ -29,9 +29,6 @@ require_entry = true
 [channels.final]
 session_lifetime = "90 min"
 [token_checksums]
-origin = "SUM"
-shield = "SUM"
-edge = "SUM"
 ingest = "SUM"
 
 [[node]]
@@ -154,10 +151,12 @@ TEST(Config, AMistakeNamesTheFileTheLineTheSettingAndTheCure) {
       {"session_lifetime = \"90 min\"", "delta = \"601ms\"", "`delta` must be"},
       {"\"90 min\"", "90", "c.toml:9: `session_lifetime` must be a time in ms, s, min or h"},
       {"\\[edge\\]", "[edges]", "c.toml:4: `edges` is not a setting of this table; did you mean `edge`?"},
+      {"ingest = ", "edge = \"0\"\ningest = ",
+       "c.toml:11: nodes no longer share a token for each role: delete the lines"},
       {"mutual_tls = false", "format = 99", "c.toml:2: `format` must be a whole number from 1 to"},
-      {"port = 14", "port = 12", "c.toml:61: e0 already has the port 12 of 127.0.0.1; choose another `port`"},
-      {"port = 14", "port = 70000", "c.toml:61: `port` must be a whole number from 1 to 65535"},
-      {"port = 14", "", "c.toml:57: `port` is missing"},
+      {"port = 14", "port = 12", "c.toml:58: e0 already has the port 12 of 127.0.0.1; choose another `port`"},
+      {"port = 14", "port = 70000", "c.toml:58: `port` must be a whole number from 1 to 65535"},
+      {"port = 14", "", "c.toml:54: `port` is missing"},
       {"port = 14", "port = 14\ncontrol_port = 20", "`control_port` needs mutual_tls = true"},
       {"\"e1\"", "\"e0\"", "e0 already has the name e0"},
       {"\"e1\"", "\"../e\"", "`name` must be 1 to 64 letters"},
@@ -165,7 +164,7 @@ TEST(Config, AMistakeNamesTheFileTheLineTheSettingAndTheCure) {
       {"\"shield\"", "\"relay\"", R"(`role` must be "origin", "shield", "edge" or "router")"},
       {"port = 10", "port = 10\ndrained = true", R"(no [[node]] in service has role = "shield")"},
       {"\\[::1\\]:99", "somewhere", "`advertise` must be a host and a port"},
-      {"ingest = .*", "ingest = \"secret\"", "c.toml:14: `ingest` must be the token's SHA-256"},
+      {"ingest = .*", "ingest = \"secret\"", "c.toml:11: `ingest` must be the token's SHA-256"},
   };
   for (const auto& [pattern, with, expected] : cases)
     EXPECT_THAT(error_with(pattern, with), HasSubstr(expected));
@@ -217,12 +216,15 @@ TEST_F(ConfigFile, SavingLosesNothing) {
   EXPECT_EQ(again.channel_defaults, cluster.channel_defaults);
 }
 
-TEST_F(ConfigFile, AFileThatNamesNoFormatKeepsTheFirst) {
-  const Cluster cluster = load_text(sample());
-  EXPECT_EQ(cluster.format, kFirstFormat);
-  ASSERT_TRUE(save(cluster));
-  EXPECT_THAT(read_file(file_).value(), Not(HasSubstr("format")));
-  EXPECT_EQ(load_text("format = 2\n" + sample()).format, 2);
+TEST_F(ConfigFile, AnEarlierReleasesFormatChangesNothing) {
+  const auto saved = [&](const std::string& text) {
+    EXPECT_TRUE(save(load_text(text)));
+    return read_file(file_).value();
+  };
+  const std::string without = saved(sample());
+  EXPECT_THAT(without, Not(HasSubstr("format")));
+  for (int format = 1; format <= 4; ++format)
+    EXPECT_EQ(saved(fmt::format("format = {}\n{}", format, sample())), without);
 }
 
 TEST_F(ConfigFile, AnEditKeepsCommentsAndTheOriginsOrder) {

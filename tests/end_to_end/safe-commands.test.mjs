@@ -401,19 +401,6 @@ describe("commands", { concurrency: 3 }, () => {
     );
   });
 
-  test("nothing is replaced under an up of an older release", async (t) => {
-    const { cluster, operator } = await stopped(t);
-    const starts = cluster.nodes.map(
-      ({ entry }) => `setpriv --pdeathsig KILL ${entry.command.join(" ")} &\n`,
-    );
-    await writeFile(operator.path("up"), `${starts.join("")}wait\n`);
-    operator.start("sh up");
-    await allReady(cluster);
-    assert.match(await operator.run("tidewave status"), /`tidewave up` is of an older release/);
-    for (const line of ["replace-origin origin-2", "add edge"])
-      assert.match(await operator.run(`timeout 20 tidewave ${line}`, 1), /nothing was changed/);
-  });
-
   test(
     "root leaves the folder's files to their owner",
     { skip: process.getuid?.() !== 0 && "needs root" },

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Runs the seeds FIRST to LAST, each with options of its own, and adds up all the verdicts in FOLDER.
-# OLD is the last release's program, for the upgrades. Allow four cores for each of the JOBS.
+# OLD is an earlier program of the same minor version, for the upgrades. Allow four cores for each of the JOBS.
 set -eu
 [ $# -eq 3 ] || { echo "Usage: [OLD=PROGRAM] [JOBS=N] $0 FOLDER FIRST LAST" >&2; exit 2; }
 here=$(dirname "$0") folder=$1

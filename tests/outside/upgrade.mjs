@@ -1,6 +1,5 @@
-// Upgrades a running cluster by the steps in the changelog.
+// Upgrades a running cluster node by node, as between programs whose versions differ only in the last number.
 import fs from "node:fs";
-import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { now } from "./record.mjs";
 
@@ -44,10 +43,5 @@ export async function upgrade(stage, cluster, program) {
   going = false;
   const restarted = await Promise.all(restarts);
   failed.push(...cluster.nodes.filter((_, i) => !restarted[i]).map(({ name }) => name));
-  const config = join(cluster.dir, "cluster.toml");
-  fs.writeFileSync(config, fs.readFileSync(config, "utf8").replace(/^format = \d+/m, "format = 4"));
-  for (const step of ["reload", "rotate role-tokens"]) {
-    if (!(await cluster.order(...step.split(" ")))) failed.push(step);
-  }
   stage.record.add("upgrade", { t, end: now(), failed });
 }

@@ -14,7 +14,7 @@ TEST(Feed, ASnapshotIsNoLargerThanTheTimelineIsInMemory) {
     segment.decoding.keys = {{.uri = fmt::format("URI={:A>1000}", number / 100)}};
     broadcast.commit({{std::string(Broadcast::kChannel), segment}}, 2s);
   }
-  EXPECT_LE(broadcast.state().short_snapshot().size(), kSegments * sizeof(timeline::Slot));
+  EXPECT_LE(broadcast.state().snapshot().size(), kSegments * sizeof(timeline::Slot));
 }
 
 }  // namespace

@@ -50,13 +50,12 @@ TEST(AccessTokens, NeedAWholeSignatureByOneOfTheKeys) {
   EXPECT_NE(verdict(to_base64url(R"({"alg":"none"})") + payload), "admitted");
 }
 
-TEST(AccessTokens, ThatOlderEdgesTakeAreGoodUntilTheUpgradeIsFinished) {
+TEST(AccessTokens, AreRefusedForAnotherAudienceOrABadSubject) {
   for (const json& claim :
        {json{{"aud", "live"}}, json{{"sub", std::string(300, 'a')}}, json{{"sub", true}}}) {
-    EXPECT_EQ(verdict(token_with(claim), WallTime(99s), {.format = 2}), "admitted") << claim;
     EXPECT_NE(verdict(token_with(claim)), "admitted") << claim;
   }
-  const Configuration named{.channel_defaults = {.entry_audience = "live"}, .format = 2};
+  const Configuration named{.channel_defaults = {.entry_audience = "live"}};
   EXPECT_EQ(verdict(token_with({{"aud", "live"}}), WallTime(99s), named), "admitted");
   EXPECT_THAT(verdict(token_with({{"aud", "other"}}), WallTime(99s), named), HasSubstr("aud"));
 }

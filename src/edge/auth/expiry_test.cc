@@ -82,13 +82,12 @@ TEST_F(Expiring, ASessionEndsWhenTheTimelineBeginsAfresh) {
   EXPECT_EQ(get(join()).status, 200);
 }
 
-TEST_F(Expiring, BeforeFormat4ASessionGoesByTheWallClockThatOlderEdgesUse) {
-  reconfigure([](Configuration& configuration) { configuration.format = 3; });
+TEST_F(Expiring, NoEdgesWallClockEndsASession) {
   const std::string playlist = join();
   current = 1;
   EXPECT_EQ(get(playlist).status, 200);
   here().host.wall_offset += 25h;
-  EXPECT_EQ(get(playlist).status, 403);
+  EXPECT_EQ(get(playlist).status, 200);
 }
 
 }  // namespace

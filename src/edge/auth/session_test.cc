@@ -15,7 +15,7 @@ const std::vector<std::string> kSessionKeys{"first", "second"};
 Session any_session() {
   return {.id = *rc::gen::arbitrary<SessionId>(),
           .site = *rc::gen::container<std::string>(rc::gen::elementOf(std::string("ab09.-_"))),
-          .expiry = {std::chrono::seconds(*rc::gen::arbitrary<std::uint32_t>()), *rc::gen::arbitrary<bool>(),
+          .expiry = {std::chrono::seconds(*rc::gen::arbitrary<std::uint32_t>()),
                      *rc::gen::arbitrary<timeline::HistoryId>()},
           .has_access = *rc::gen::arbitrary<bool>(),
           .subject = *rc::gen::arbitrary<std::string>()};
@@ -49,17 +49,6 @@ TEST(SessionTokens, AreGoodForOneChannelAndOneKey) {
   EXPECT_FALSE(SessionTokens(kSessionKeys).read("match2", token));
   EXPECT_FALSE(SessionTokens(kSessionKeys).read("matchn", token.substr(1)));
   EXPECT_FALSE(SessionTokens(std::span(kSessionKeys).last(1)).read("match", token));
-}
-
-// As release 5c03064 wrote it, with a home and the short bound.
-TEST(SessionTokens, OneWithAHomeKeepsItsSiteAndSubject) {
-  const SessionTokens tokens(kSessionKeys);
-  Session session{.id = 42, .site = "north", .expiry = {1h, false}, .has_access = true, .subject = "anna"};
-  const std::string fields = "000000000000002a000000e107";
-  const std::string claims =
-      Sealer(kSessionKeys).seal(fields, session.subject) + "~north.00000000000000a1" + fields;
-  session.has_home = true;
-  EXPECT_EQ(tokens.read("match", claims + Signer(kSessionKeys, "session").sign("match", claims)), session);
 }
 
 TEST(Settings, NoWebOriginStandsForEverySite) {

@@ -29,9 +29,8 @@ class Failover : public EdgeFixture {
     return uris(get(playlist)).size();
   }
 
-  // As an edge of release 5c03064 wrote it, for a session whose home it was.
-  void give_the_session_a_home() {
-    const std::string claims = "north.00000000000000a1000000000000002affffffff06";
+  // As releases up to 0.2.0 signed them.
+  void sign_as_before(const std::string& claims) {
     const std::string_view token = parse_route(playlist).token;
     playlist.replace(token.data() - playlist.data(), token.size(),
                      claims + Signer(here().configuration.keys.session, "session").sign("match", claims));
@@ -110,24 +109,16 @@ TEST_F(Failover, AnEdgeWithEveryClockFrozenDoesNotGoBackwards) {
                      /*today=*/testing::Le(2U));
 }
 
-// Its home may still run the older release, and list a segment the moment that it is published.
-TEST_F(Failover, ASessionWithAHomeGetsAllThatIsPublishedAndOnlyOnceItHasSettled) {
-  give_the_session_a_home();
-  reconfigure([](Configuration& configuration) { configuration.format = 3; });
-  const std::size_t before = listed_at(0);
-  shield.publish();
-  const Duration asked = world.elapsed();
-  EXPECT_EQ(listed_at(0), before + 1);
-  EXPECT_GE(world.elapsed() - asked, 360ms);
-}
-
-TEST_F(Failover, ASessionWithAHomeIsLikeAnyOtherOnceEveryEdgeIsUpgraded) {
-  give_the_session_a_home();
-  const std::size_t before = listed_at(0);
-  shield.publish();
-  const auto answer = ask(playlist);
-  ASSERT_TRUE(answer->response);
-  EXPECT_EQ(uris(answer->response.value_or(http::Response{})).size(), before);
+// They were listed other entries, by other rules.
+TEST_F(Failover, SessionsOfEarlierReleasesAreRefused) {
+  const std::string_view token = parse_route(playlist).token;
+  const std::string todays(token.substr(0, token.size() - Signer::kSignatureSize));
+  const std::string of_0_2_0 = "north.000000000000002affffffff04";
+  const std::string with_a_home = "north.00000000000000a1000000000000002affffffff06";
+  for (const std::string& claims : {todays, of_0_2_0, with_a_home}) {
+    sign_as_before(claims);
+    EXPECT_EQ(get(playlist).status, 403) << claims;
+  }
 }
 
 }  // namespace

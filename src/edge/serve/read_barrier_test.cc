@@ -26,12 +26,11 @@ Instant at(int milliseconds) {
 }
 
 // The position served, of a playlist that changes at every `period`-th position, or 0 if the request waits.
-timeline::Position served(ReadBarrier& barrier, int arrived, int now, timeline::Position period = 1,
-                          bool strict = false) {
+timeline::Position served(ReadBarrier& barrier, int arrived, int now, timeline::Position period = 1) {
   const auto version_of = [&](const timeline::State& state) {
     return std::optional(state.position() / period);
   };
-  const timeline::State* state = barrier.pass(kDelta, at(arrived), at(now), version_of, strict);
+  const timeline::State* state = barrier.pass(kDelta, at(arrived), at(now), version_of);
   return state == nullptr ? 0 : state->position();
 }
 
@@ -76,11 +75,9 @@ TEST(ReadBarrier, ATimelineThatNeverRestsStarvesNoRequest) {
 }
 
 // Position p is committed at 100p ms. Refreshes are honest but late, and reach four edges in any order.
-// Edges restart. The session may have a home in the older release, which lists whatever is committed, or as
-// little as its shortest bound allows.
-RC_GTEST_PROP(ReadBarrier, NoEdgeServesLessThanAnyServedBeforeTheRequestArrived, (bool has_home)) {
+// Edges restart.
+RC_GTEST_PROP(ReadBarrier, NoEdgeServesLessThanAnyServedBeforeTheRequestArrived, ()) {
   std::array<ReadBarrier, 4> barriers;
-  timeline::Position home = 0;
   std::map<int, timeline::Position> highest_served{{0, 0}};  // Up to each time.
   for (int now = 1000; now < 5000; now += *rc::gen::inRange(1, 40)) {
     const int edge = *rc::gen::resize(100, rc::gen::inRange(0, 4));
@@ -92,9 +89,7 @@ RC_GTEST_PROP(ReadBarrier, NoEdgeServesLessThanAnyServedBeforeTheRequestArrived,
       continue;
     }
     const int arrived = now - *rc::gen::inRange(0, 400);
-    timeline::Position position = served(barrier, arrived, now, 1, has_home);
-    if (has_home && edge == 0)
-      position = home = std::max<timeline::Position>(home, *rc::gen::inRange(arrived - 200, now + 1) / 100);
+    const timeline::Position position = served(barrier, arrived, now);
     if (position != 0) {
       RC_ASSERT(position >= std::prev(highest_served.upper_bound(arrived))->second);
       const timeline::Position highest = std::max(position, highest_served.rbegin()->second);
