@@ -1,105 +1,172 @@
-// The changelog's steps, under a stream, for a fleet whose nodes share a token for each role.
-//
-// With TIDEWAVE_OLD set to the program of release 919eca0, that program makes and first runs the fleet.
-// Without it, this program runs a folder that is rewritten to look like one of that release.
+// The changelog's steps, on what earlier releases left behind. src/migration/from_0_2_0_test.cc says what
+// tests/data/cluster-0.2.0 holds.
 import assert from "node:assert/strict";
-import { createHash, randomBytes } from "node:crypto";
-import { copyFile, readFile, readdir, rename, rm, writeFile } from "node:fs/promises";
+import { createHash, randomInt } from "node:crypto";
+import { copyFile, cp, readFile, readdir, rename, rm, writeFile } from "node:fs/promises";
 import { dirname } from "node:path";
 import { test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
 
-import { ask } from "./support/edge.mjs";
 import { Fleet, Stream, nodesIn } from "./support/fleet.mjs";
-import { TIDEWAVE, Workspace } from "./support/process.mjs";
+import { Packager } from "./support/packager.mjs";
+import { TIDEWAVE, Workspace, until } from "./support/process.mjs";
 
-const OLD = process.env.TIDEWAVE_OLD;
+const RELEASED = fileURLToPath(new URL("../data/cluster-0.2.0", import.meta.url));
+const SHARED_TOKEN = "0123456789abcdef".repeat(4);
 
-/** @param {string} config */
+/** @param {string | Buffer} bytes */
+const sha256 = (bytes) => createHash("sha256").update(bytes).digest("hex");
+
+/** @param {string} file @param {(text: string) => string} change */
+const edit = async (file, change) => writeFile(file, change(await readFile(file, "utf8")));
+
+/** @param {string | URL} url */
+async function get(url) {
+  const reply = await fetch(url);
+  assert.equal(reply.status, 200, `${url}`);
+  return Buffer.from(await reply.arrayBuffer());
+}
+
+/** The stopped cluster, with nothing changed but its ports. @param {Fleet} fleet */
+async function putInPlace({ operator, config }) {
+  await cp(`${RELEASED}/secrets`, operator.path("fleet/secrets"), { recursive: true });
+  await operator.run("chmod -R go= fleet/secrets");
+  await copyFile(`${RELEASED}/cluster.toml`, config);
+  const shift = randomInt(11_000, 21_000);
+  await edit(config, (text) => text.replace(/(?<=port = )\d+/g, (port) => `${Number(port) + shift}`));
+  for (const name of ["origin-0", "origin-1", "origin-2"]) {
+    await cp(`${RELEASED}/objects`, operator.path(`fleet/data/${name}/objects`), { recursive: true });
+    await copyFile(`${RELEASED}/${name}.journal`, operator.path(`fleet/data/${name}/journal`));
+  }
+}
+
+/** Makes the folder one of the first releases, whose nodes had no keys. @param {string} config */
 async function shareTokens(config) {
-  let text = (await readFile(config, "utf8"))
-    .replace(/^public_key = .*\n/gm, "")
-    .replace(/^format = \d+/m, "format = 2");
-  for (const role of ["origin", "shield", "edge"]) {
-    const token = randomBytes(32).toString("hex");
-    await writeFile(`${dirname(config)}/secrets/${role}.token`, token);
-    const line = `${role} = "${createHash("sha256").update(token).digest("hex")}"`;
-    text = text.replace("[token_checksums]", `[token_checksums]\n${line}`);
-  }
+  const roles = ["origin", "shield", "edge"];
+  for (const role of roles) await writeFile(`${dirname(config)}/secrets/${role}.token`, SHARED_TOKEN);
   await rm(`${dirname(config)}/secrets/node.keys`);
-  await writeFile(config, text);
+  await edit(config, (text) =>
+    text
+      .replace(/^(public_key|format) = .*\n/gm, "")
+      .replace(
+        "[token_checksums]",
+        `$&${roles.map((role) => `\n${role} = "${sha256(SHARED_TOKEN)}"`).join("")}`,
+      ),
+  );
 }
 
-/** @param {Fleet} fleet @param {string} program */
-async function install({ operator }, program) {
-  await copyFile(program, operator.path("draft"));
-  await rename(operator.path("draft"), operator.path("installed"));
+/** @param {Fleet} fleet */
+async function doAsCheckSays(fleet) {
+  assert.match(
+    await fleet.run("check", 1),
+    /delete the lines `origin`, `shield` and `edge` here, and run `tidewave export`/,
+  );
+  await edit(fleet.config, (text) => text.replace(/^(origin|shield|edge) = .*\n/gm, ""));
+  await fleet.run("export");
 }
 
-/**
- * @param {import("node:test").TestContext} t
- * @param {Fleet} fleet It is running.
- * @param {() => Promise<void>} replaceTokens
- */
-async function upgrade(t, fleet, replaceTokens) {
-  const stream = await Stream.start(t, fleet.config);
-  const edges = (await nodesIn(fleet.config)).filter(({ role }) => role === "edge");
-  for (const edge of edges)
-    await stream.watch([edge, ...edges.filter((other) => other !== edge && other.site === edge.site)]);
-
-  if (OLD) {
-    assert.match(await fleet.run("rotate role-tokens", 1), /must be upgraded first/);
-    await install(fleet, TIDEWAVE);
-    await fleet.run("restart");
-  }
-  assert.match(await fleet.run("status"), /tidewave rotate role-tokens/);
-  await replaceTokens();
-  assert.doesNotMatch(await fleet.run("status"), /role-tokens|refuses/);
-  const secrets = await readdir(fleet.operator.path("fleet/secrets"));
-  assert.deepEqual(secrets.filter((name) => name.endsWith(".token")).sort(), ["admin.token", "ingest.token"]);
-  t.diagnostic(`slowest of ${stream.segments.length} segments: ${await stream.finish()} ms`);
+/** The URL of a track's rewind playlist, in a new session. @param {Fleet} fleet @param {string} channel */
+async function rewindUrl(fleet, channel, track = "0") {
+  const master = `http://127.0.0.1:${(await fleet.node("edge-0")).port}/live/${channel}/rewind.m3u8`;
+  const variant = `${await get(master)}`.split("\n").find((line) => line.endsWith(".m3u8")) ?? "";
+  return new URL(`${track}-rewind.m3u8`, new URL(variant, master));
 }
 
-test("a cluster on one machine gets node keys", async (t) => {
-  const fleet = new Fleet(await Workspace.open(t));
-  await install(fleet, OLD ?? TIDEWAVE);
-  await fleet.operator.run("./installed init --dir fleet --edges 2 --base-port 0");
-  if (!OLD) await shareTokens(fleet.config);
-  fleet.operator.start("./installed up --config fleet/cluster.toml");
-  await fleet.ready();
-  const token = (await readFile(fleet.operator.path("fleet/secrets/edge.token"), "utf8")).trim();
-  const { port } = await fleet.node("shield-0");
-  const withSharedToken = async () =>
-    (await ask(`http://127.0.0.1:${port}/snapshot`, { headers: { Authorization: `Bearer ${token}` } }))
-      .status;
-  assert.equal(await withSharedToken(), 200);
+/** Each segment is there, with the bytes that its name promises. @param {string} playlist @param {URL} url */
+async function fetchAllOf(playlist, url) {
+  const names = [...playlist.matchAll(/\d+-\w+-([0-9a-f]{16})\.\w+/g)];
+  assert.ok(names.length >= 3);
+  for (const [name, checksum] of names)
+    assert.ok(sha256(await get(new URL(name, url))).startsWith(checksum), name);
+}
 
-  await upgrade(t, fleet, async () => void (await fleet.run("rotate role-tokens")));
-  assert.equal(await withSharedToken(), 401);
-});
+for (const sharesTokens of [false, true]) {
+  test(`the folders of 0.2.0 serve what they did${sharesTokens ? ", once shared tokens are replaced" : ""}`, async (t) => {
+    const fleet = new Fleet(await Workspace.open(t));
+    await putInPlace(fleet);
+    if (sharesTokens) await shareTokens(fleet.config).then(() => doAsCheckSays(fleet));
+    await fleet.run("check");
+    fleet.operator.start("tidewave up --config fleet/cluster.toml");
+    await fleet.ready();
 
-test("a fleet under mutual TLS gets node keys, whatever order its hosts reload in", async (t) => {
-  const fleet = new Fleet(await Workspace.open(t));
-  await install(fleet, OLD ?? TIDEWAVE);
-  await fleet.init("./installed");
-  if (!OLD) {
-    await shareTokens(fleet.config);
-    await fleet.run("export");
-  }
-  await fleet.start("./installed");
-
-  await upgrade(t, fleet, async () => {
-    for (const order of [
-      ["edge", "shield", "origin"],
-      ["origin-1", "shield-0", "north", "origin", "shield", "edge"],
-    ]) {
-      await fleet.run("rotate role-tokens");
-      await fleet.copyOut();
-      for (const nodes of order) {
-        await fleet.run(`reload ${nodes}`);
-        await sleep(500);
-        assert.doesNotMatch(await fleet.run("status"), /refuses|not ready/);
-      }
+    const served = (await readdir(`${RELEASED}/playlists`)).filter((name) =>
+      /^(final|match|quiz|weather)-.*rewind/.test(name),
+    );
+    assert.equal(served.length, 6);
+    for (const name of served) {
+      const [channel, , track] = name.split("-");
+      const before = await readFile(`${RELEASED}/playlists/${name}`, "utf8");
+      const url = await rewindUrl(fleet, channel, track);
+      if (before.endsWith("#EXT-X-ENDLIST\n")) assert.equal(`${await get(url)}`, before);
+      await fetchAllOf(before, url);
     }
+
+    const token = (await readFile(`${RELEASED}/secrets/ingest.token`, "utf8")).trim();
+    const folder = `http://127.0.0.1:${(await fleet.node("origin-1")).port}/ingest/quiz@b.1`;
+    const packager = new Packager(
+      async (file, body) => {
+        const init = {
+          method: "PUT",
+          body: Buffer.from(body),
+          headers: { Authorization: `Bearer ${token}` },
+        };
+        assert.equal((await fetch(`${folder}/${file}`, init)).status, 200);
+      },
+      { listed: 3 },
+    );
+    await packager.publish("video", 7, "next");
+    const url = await rewindUrl(fleet, "quiz");
+    const before = await readFile(`${RELEASED}/playlists/quiz-132-0-rewind.m3u8`, "utf8");
+    const after = `${before}#EXTINF:2.000,\n0-7-${sha256("next").slice(0, 16)}.ts\n`;
+    await until("the live event to go on", async () => `${await get(url)}` === after);
+
+    const shield = `http://127.0.0.1:${(await fleet.node("shield-0")).port}/snapshot`;
+    assert.equal((await fetch(shield, { headers: { Authorization: `Bearer ${SHARED_TOKEN}` } })).status, 401);
   });
+}
+
+test("a node of 0.2.0 is refused, and status says why", async (t) => {
+  const fleet = new Fleet(await Workspace.open(t));
+  await putInPlace(fleet);
+  fleet.operator.start("tidewave up --config fleet/cluster.toml");
+  await fleet.ready();
+  const headers = {
+    "Tidewave-Caller": (await readFile(`${RELEASED}/edge-0-to-shield-0.txt`, "utf8")).trim(),
+  };
+  const { port } = await fleet.node("shield-0");
+  assert.equal((await fetch(`http://127.0.0.1:${port}/snapshot`, { headers })).status, 401);
+  assert.match(await fleet.run("status"), /refuses edge-0: of another version/);
 });
+
+for (const underUp of [false, true]) {
+  const name = `a fleet under mutual TLS gets node keys, and a new program with no stall, ${underUp ? "under `up`" : "as under systemd"}`;
+  test(name, async (t) => {
+    const fleet = new Fleet(await Workspace.open(t));
+    const { operator } = fleet;
+    const install = async () => {
+      await copyFile(TIDEWAVE, operator.path("draft"));
+      await rename(operator.path("draft"), operator.path("installed"));
+    };
+    await fleet.init();
+    await shareTokens(fleet.config);
+    await doAsCheckSays(fleet);
+    await fleet.copyOut();
+    await install();
+    const nodes = await nodesIn(fleet.config);
+    for (const node of nodes) {
+      await operator.run(`./installed check --config ${node.host}/cluster.toml`);
+      if (underUp) operator.start(`./installed up --config ${node.host}/cluster.toml`);
+      else fleet.startNode(node, "./installed");
+    }
+    await fleet.ready();
+    const stream = await Stream.start(t, fleet.config);
+    const edges = nodes.filter(({ role }) => role === "edge");
+    for (const edge of edges)
+      await stream.watch([edge, ...edges.filter((other) => other !== edge && other.site === edge.site)]);
+
+    await install();
+    await fleet.run("restart");
+    assert.doesNotMatch(await fleet.run("status --check"), /runs version|refuses/);
+    t.diagnostic(`slowest of ${stream.segments.length} segments: ${await stream.finish()} ms`);
+  });
+}
