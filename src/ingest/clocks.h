@@ -5,11 +5,12 @@
 
 #include <algorithm>
 
+#include "base/tags.h"
 #include "ingest/fact.h"
 
 namespace tidewave::ingest {
 
-// How the two stand at one entry of the log. Stored, so fields are only ever added at the end.
+// How the two stand at one entry of the log.
 struct ClockNote {
   Duration lost{};                  // The upload clock is ahead by this.
   timeline::StreamClock resumed{};  // When the last outage ended.
@@ -25,6 +26,8 @@ struct ClockNote {
   }
 
   bool operator==(const ClockNote&) const = default;
+
+  TIDEWAVE_TAGS(ClockNote, (1, lost), (2, resumed), (3, wall_offsets));
 };
 
 }  // namespace tidewave::ingest

@@ -226,6 +226,8 @@ struct Verdict {
   std::string message;
   RunId run = 0;  // For kPlaced, with the time of the decision.
   timeline::StreamClock clock{};
+
+  TIDEWAVE_TAGS(Verdict, (1, kind), (2, message), (3, run), (4, clock));
 };
 
 }  // namespace tidewave::ingest

@@ -11,6 +11,7 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "base/tags.h"
 #include "ingest/clocks.h"
 #include "ingest/notes.h"
 #include "timeline/state.h"
@@ -21,17 +22,27 @@ namespace tidewave::ingest {
 struct Record {
   std::string entry;                // An encoded timeline::Entry, for the caches.
   std::string notes;                // The notes that change with it. They never leave the origins.
-  std::optional<ClockNote> clocks;  // None: from an earlier release.
+  std::optional<ClockNote> clocks;  // None: they stay as they are.
 
   bool operator==(const Record&) const = default;
+
+  TIDEWAVE_TAGS(Record, (1, entry), (2, notes), (3, clocks));
 };
 
-// For Record::notes. Earlier releases refuse these, so no origin goes on with notes that it has only part of.
+// For Record::notes.
 std::string encode_notes(const NoteEdits& edits);
 
 class Ledger {
  public:
   using ObjectVisitor = std::function<void(const timeline::Object&)>;
+
+  struct Snapshot {
+    std::string state;
+    std::string notes;
+    ClockNote clocks;
+
+    TIDEWAVE_TAGS(Snapshot, (1, state), (2, notes), (3, clocks));
+  };
 
   Ledger() = default;
   Ledger(timeline::State state, NoteEdits notes, const ClockNote& clocks)

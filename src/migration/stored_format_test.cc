@@ -85,7 +85,9 @@ TEST(TodaysFormat, HasThePinnedTagsAndTypes) {
   schema.add<origin::JournalHeader>();
   schema.add<origin::Checkpoint>();
   schema.add<origin::Update>();
-  schema.add<origin::LedgerPatch>();
+  schema.add<origin::LogEntry>();
+  schema.add<ingest::Ledger::Snapshot>();
+  schema.add<ingest::NoteEdits>();
   schema.add<timeline::Entry>();
   schema.add<timeline::State::Data>();
 
@@ -109,6 +111,24 @@ TEST(TodaysFormat, HasThePinnedEnumValues) {
                                Format::kMp3, Format::kVtt, Format::kKey, Format::kInit}));
   EXPECT_TRUE(count_from_zero({Slot::kSegment, Slot::kStandIn, Slot::kGap}));
   EXPECT_TRUE(count_from_zero({media::Kind::kVideo, media::Kind::kAudio, media::Kind::kSubtitles}));
+  using Group = timeline::GroupType;
+  EXPECT_TRUE(count_from_zero({Group::kAudio, Group::kVideo, Group::kSubtitles, Group::kCaptions}));
+  using media::Container;
+  EXPECT_TRUE(count_from_zero({Container::kUnknown, Container::kTs, Container::kFmp4, Container::kFmp4Init,
+                               Container::kPackedAudio, Container::kWebVtt}));
+  using Status = ingest::Run::Status;
+  EXPECT_TRUE(count_from_zero({Status::kUnproved, Status::kRestart, Status::kRival, Status::kAdmitted}));
+  using Bar = ingest::walker::Run::Bar;
+  EXPECT_TRUE(count_from_zero({Bar::kNone, Bar::kNoNewEvent, Bar::kOffAir}));
+  using Cause = ingest::walker::Period::Cause;
+  EXPECT_TRUE(count_from_zero({Cause::kStart, Cause::kTakeover, Cause::kTag, Cause::kOutage}));
+  using ingest::walker::Fate;
+  EXPECT_TRUE(
+      count_from_zero({Fate::kListed, Fate::kWaiting, Fate::kStandingBy, Fate::kPassed, Fate::kEnded}));
+  using enum ingest::Verdict::Kind;
+  EXPECT_TRUE(count_from_zero({kDone, kAwaitingBytes, kUndecided, kDiverged, kLate, kIncomplete, kTakenDown,
+                               kOverLimit, kNoSuchEvent, kFailed, kPlaced, kStandby, kUnnamedStandby, kEnded,
+                               kOutOfOrder}));
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/digest.h"
+#include "base/tags.h"
 #include "base/time.h"
 #include "ingest/fact.h"
 #include "ingest/ledger.h"
@@ -39,6 +40,8 @@ struct Receipt {
   Incarnation incarnation = 0;
   std::uint64_t serial = 0;
   ingest::Verdict verdict;
+
+  TIDEWAVE_TAGS(Receipt, (1, origin), (2, incarnation), (3, serial), (4, verdict));
 };
 
 struct LogEntry {
@@ -48,6 +51,8 @@ struct LogEntry {
       uploaded;                      // By its facts, so that each origin can look for its copies at once.
   Incarnation leader = 0;            // Zero in entries that were stored before 0.2.0.
   std::optional<LedgerPatch> patch;  // In place of the record.
+
+  TIDEWAVE_TAGS(LogEntry, (1, record), (2, receipts), (3, uploaded), (4, leader), (5, patch));
 };
 
 // Names one message. The time is its sender's own, and only its sender compares it with a clock.
