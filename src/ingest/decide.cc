@@ -217,8 +217,8 @@ void meet_deadline(Draft& draft, const std::string& name) {
 }  // namespace
 
 Decision decide(const Ledger& ledger, std::span<const Fact> facts, StreamClock clock, WallTime wall_time,
-                const ClockNote& clocks) {
-  Draft draft{ledger.notes(), clock, ledger.state(), clocks};
+                const ClockNote& clocks, const Delays& delays) {
+  Draft draft{ledger.notes(), clock, ledger.state(), clocks, delays};
   Decision decision;
   for (const Fact& fact : facts) {
     const auto take = [&] { return take_fact(draft, fact); };

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "ingest/delays.h"
 #include "ingest/fact.h"
 #include "ingest/ledger.h"
 #include "ingest/notice.h"
@@ -22,7 +23,7 @@ struct Decision {
 
 // `clock` must not be below the ledger's. Gives a record whenever the ledger's deadline has come.
 Decision decide(const Ledger& ledger, std::span<const Fact> facts, timeline::StreamClock clock,
-                WallTime wall_time, const ClockNote& clocks);
+                WallTime wall_time, const ClockNote& clocks, const Delays& delays = {});
 
 // A record that only moves the clock on.
 Record empty_record(const Ledger& ledger, timeline::StreamClock clock, WallTime wall_time);

@@ -111,6 +111,13 @@ bool ChannelDraft::reached(StreamClock time) {
   return time <= now();
 }
 
+bool ChannelDraft::is_overdue(StreamClock deadline) {
+  if (!reached(deadline)) return false;
+  // The delay may be over before it has run out.
+  constexpr Duration kRecheck = 500ms;
+  return reached(std::min(deadline + parent_.delays.of(name_), now() + kRecheck));
+}
+
 const timeline::Event* ChannelDraft::last_event() const {
   const timeline::Channel* channel = own_.state.channel(name_);
   return channel == nullptr ? nullptr : &channel->newest();

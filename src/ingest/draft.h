@@ -28,6 +28,7 @@ struct Draft {
   StreamClock clock{};
   timeline::State state;  // With `changes` made.
   ClockNote clocks;
+  Delays delays;
   std::vector<timeline::Change> changes;
   NoteEdits edits;
   std::vector<Notice> notices;
@@ -57,6 +58,7 @@ class ChannelDraft : public walker::Output {
   UploadTime upload_time() const { return now() + own_.clocks.lost; }
   StreamClock on_stream_clock(UploadTime time) const { return own_.clocks.on_stream_clock(time); }
   bool reached(StreamClock time) override;
+  bool is_overdue(StreamClock deadline) override;
 
   // The live event, or null. Valid until the next emit().
   const timeline::Event* event() const;

@@ -35,6 +35,9 @@ class Gateway : public http::Handler {
   void command(const Command& command, Node::CommandDone done);
   // Adds what is wrong with the packagers' streams.
   void add_problems(NodeStatus& status) const;
+  // As in Outbox.
+  const Delays& measure_delays();
+  bool is_overloaded() const;
   // Logs and counts.
   void report(std::span<const Notice> notices);
   void reconfigure(Settings settings);

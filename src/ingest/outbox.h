@@ -10,6 +10,7 @@
 #include <optional>
 #include <set>
 
+#include "ingest/delays.h"
 #include "ingest/monitor.h"
 #include "ingest/publisher.h"
 #include "ingest/request_times.h"
@@ -44,6 +45,11 @@ class Outbox {
   void send(Id id, decltype(Fact::what) what, std::size_t size);
   // Ends it with no fact: refused, or with nothing to publish.
   void dismiss(Id id, const std::optional<Refusal>& refusal);
+
+  // Call every heartbeat.
+  const Delays& measure_delays();
+  // Whether uploads have been queuing for longer than a burst of them takes.
+  bool is_overloaded() const;
 
  private:
   struct Job {
@@ -86,6 +92,7 @@ class Outbox {
   void await_turn(Id id, Job& job);
   void admit_waiting();
   void leave_window(Job& job);
+  void note_wait(const Job& job, Instant now);
   void submit(Id id);
   void confirm(Id id);
   void end_submission(const std::string& channel, std::size_t weight);
@@ -107,6 +114,8 @@ class Outbox {
   std::map<Id, Job> jobs_;
   std::map<std::string, Lanes> channels_;
   std::array<UploadQueue, 2> queues_;  // Without priority, and with.
+  DelayMeter delay_meter_;
+  Delays delays_;
   bool is_admitting_ = false;
   std::string last_failure_;  // Unless an upload has been committed since.
   std::size_t bytes_ = 0;

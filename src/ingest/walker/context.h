@@ -39,7 +39,7 @@ class Context {
   Context(State& stored, Output& given) : state(stored), program(stored.program), output(given) {}
 
   StreamClock now() const { return output.now(); }
-  bool reached(StreamClock time) const { return is_ending || (time < kNever && output.reached(time)); }
+  bool reached(StreamClock time) const { return is_ending || (time < kNever && output.is_overdue(time)); }
 
   // The live event, or null. It and its slots are valid until the next emit().
   const timeline::Event* event() const;

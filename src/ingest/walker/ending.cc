@@ -125,7 +125,7 @@ bool go_on_in_next_event(Context& context) {
   std::optional<std::uint64_t> from = std::exchange(context.next_event_from, std::nullopt);
   if (!from && has_left_its_master(context)) from = program.periods.back().id;
   const Period* first = from ? context.period(*from) : nullptr;
-  if (first == nullptr || !context.reached(program.opened + 1ms)) return false;
+  if (first == nullptr || !(context.is_ending || context.output.reached(program.opened + 1ms))) return false;
   const auto is_behind = [&](const auto& each) {
     const Slot& newest = context.slots(each.second).newest();
     const Period& its = *context.period(newest.placement.discontinuity_sequence);

@@ -20,6 +20,8 @@ class Output {
   virtual StreamClock now() const = 0;
   // Whether that time has come. If not, advance() must be called again when it does.
   virtual bool reached(StreamClock time) = 0;
+  // The same for an upload that is awaited, which also gets the time that the origins have lost.
+  virtual bool is_overdue(StreamClock deadline) = 0;
   // The channel's newest event, live or not, or null. Valid until the next emit().
   virtual const timeline::Event* last_event() const = 0;
   virtual void emit(decltype(timeline::Change::what) change) = 0;

@@ -8,6 +8,7 @@
 
 #include "base/digest.h"
 #include "base/time.h"
+#include "ingest/delays.h"
 #include "ingest/fact.h"
 #include "ingest/ledger.h"
 #include "origin/consensus/ledger_patch.h"
@@ -90,6 +91,8 @@ struct Message {
   Incarnation leader = 0;            // Of the entry at `peer_state.committed`. Zero: not known.
   bool rules_out_addressee = false;  // The sender knows that the addressee has another history.
   bool began_with_entries = false;   // The sender did not start on an empty folder.
+
+  std::optional<ingest::Delays> delays;  // Once in a heartbeat.
 };
 
 // What is too large for a message. It may come before or after the messages that leave it out.

@@ -21,8 +21,8 @@ std::optional<Duration> Proposer::until_deadline(Instant now) const {
   return deadline ? std::optional(*deadline - clock(now)) : std::nullopt;
 }
 
-std::optional<Bytes> Proposer::next_entry(std::span<const Backlog> backlogs, bool forced, Instant now,
-                                          WallTime wall_time) {
+std::optional<Bytes> Proposer::next_entry(std::span<const Backlog> backlogs, const ingest::Delays& delays,
+                                          bool forced, Instant now, WallTime wall_time) {
   LogEntry entry{.leader = self_};
   std::vector<ingest::Fact> facts;
   std::vector<std::size_t> receipt_of_fact;
@@ -48,7 +48,7 @@ std::optional<Bytes> Proposer::next_entry(std::span<const Backlog> backlogs, boo
   if (entry.receipts.empty() && !forced) return std::nullopt;
 
   const ingest::ClockNote clocks = upload_clock_.note(clock(now), now, wall_time);
-  ingest::Decision decision = ingest::decide(ledger_, facts, clock(now), wall_time, clocks);
+  ingest::Decision decision = ingest::decide(ledger_, facts, clock(now), wall_time, clocks, delays);
   for (std::size_t fact = 0; fact < facts.size(); ++fact) {
     entry.receipts[receipt_of_fact[fact]].verdict = std::move(decision.verdicts[fact]);
   }

@@ -33,8 +33,8 @@ class Proposer {
   // How long it is until the ledger needs an entry though nothing is submitted.
   std::optional<Duration> until_deadline(Instant now) const;
   // An encoded LogEntry. None if nothing is undecided, unless `forced`.
-  std::optional<Bytes> next_entry(std::span<const Backlog> backlogs, bool forced, Instant now,
-                                  WallTime wall_time);
+  std::optional<Bytes> next_entry(std::span<const Backlog> backlogs, const ingest::Delays& delays,
+                                  bool forced, Instant now, WallTime wall_time);
 
   // Call once the ledger has applied `entry`. Gives its notices, if it was made here.
   std::vector<ingest::Notice> committed(const LogEntry& entry, Instant now);

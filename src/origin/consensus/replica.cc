@@ -141,7 +141,8 @@ Message Replica::compose(std::size_t peer) {
                   .upload_clock = upload_clock_.read(scheduler_.now(), scheduler_.wall_time()),
                   .leader = log_.term_history().at(log_.position()),
                   .rules_out_addressee = heard_[peer].is_ruled_out || is_outvoted(peer),
-                  .began_with_entries = position_at_start_ > 0};
+                  .began_with_entries = position_at_start_ > 0,
+                  .delays = delays_.take_news_for(peer)};
   sender_.pack(peer, message);
   return message;
 }
@@ -225,6 +226,7 @@ void Replica::deliver(std::size_t peer, Message message) {
                        scheduler_.wall_time());
   if (is_partner && !heard.forked && message.peer_state.committed <= log_.position())
     upload_clock_.in_touch(now);
+  if (message.delays && !heard.forked) delays_.hear(peer, std::move(*message.delays), now);
   const bool first_word = !paxos_.peer_states()[peer];
   heard.submissions = std::move(message.submissions);
   heard.batched_from = message.batched_from;
@@ -357,6 +359,7 @@ void Replica::tick() {
   tick_ = scheduler_.after(kHeartbeat, [this] { tick(); });
   const Instant now = scheduler_.now();
   submissions_.expire();
+  delays_.measured(observer_.measure_delays(), now);
   if (now - scrubbed_at_ >= kJournalScrub) {
     scrubbed_at_ = now;
     journal_.read_back([](const std::optional<Bytes>&) {});
@@ -449,7 +452,8 @@ void Replica::propose() {
   if (wait <= 0s) forced_at_ = now;
   if (wait > 0s && wait < kHeartbeat)
     deadline_ = scheduler_.after(std::max(wait, kShortestWait), [this] { advance(); });
-  auto entry = proposer_.next_entry(backlogs, /*forced=*/wait <= 0s, now, scheduler_.wall_time());
+  auto entry =
+      proposer_.next_entry(backlogs, delays_.longest(), /*forced=*/wait <= 0s, now, scheduler_.wall_time());
   if (entry) paxos_.propose(std::move(*entry));
 }
 

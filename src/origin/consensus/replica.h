@@ -8,6 +8,7 @@
 #include "origin/consensus/election.h"
 #include "origin/consensus/proposer.h"
 #include "origin/consensus/replication_sender.h"
+#include "origin/consensus/shared_delays.h"
 #include "origin/consensus/shield_contact.h"
 #include "origin/consensus/snapshot_fetch.h"
 #include "origin/consensus/submissions.h"
@@ -25,6 +26,7 @@ class Replica : private Peers::Listener {
     // The ledger has been replaced by a later one.
     virtual void jumped() = 0;
     virtual void joined() = 0;
+    virtual ingest::Delays measure_delays() = 0;
     // As in Peers::Listener.
     virtual void reconnected(std::size_t peer) = 0;
   };
@@ -128,6 +130,7 @@ class Replica : private Peers::Listener {
   Proposer proposer_;
   SnapshotFetch snapshot_fetch_;
   std::array<Heard, kOrigins> heard_;
+  SharedDelays delays_;
 
   Instant started_at_;
   Instant jumped_at_ =

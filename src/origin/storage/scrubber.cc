@@ -15,10 +15,11 @@ constexpr std::size_t kMaxSyncs = 4;
 
 void Scrubber::tick() {
   tick_ = scheduler_.after(kScrubTick, [this] { tick(); });
-  const std::size_t bytes = rate_.bytes / (1s / kScrubTick);
+  const std::size_t slowdown = must_yield_() ? 10 : 1;
+  const std::size_t bytes = rate_.bytes / (1s / kScrubTick) / slowdown;
   bytes_allowed_ = std::min<std::int64_t>(bytes_allowed_, 0) + static_cast<std::int64_t>(bytes);
   files_allowed_ = std::min((store_.index().size() + kTicksPerPass - 1) / kTicksPerPass,
-                            std::max(kFilesPerTick, bytes / kCostOfAFile));
+                            std::max(kFilesPerTick / slowdown, bytes / kCostOfAFile));
   check_next();
 }
 

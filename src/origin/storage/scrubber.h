@@ -8,9 +8,10 @@ namespace tidewave::origin {
 
 class Scrubber {
  public:
-  // `rate` is bytes a second. It must outlive this, and may change.
-  Scrubber(Scheduler& scheduler, ObjectStore& store, const ByteSize& rate)
-      : scheduler_(scheduler), store_(store), rate_(rate) {
+  // `rate` is bytes a second. It must outlive this, and may change. While `must_yield`, it reads a tenth as
+  // much.
+  Scrubber(Scheduler& scheduler, ObjectStore& store, const ByteSize& rate, std::function<bool()> must_yield)
+      : scheduler_(scheduler), store_(store), rate_(rate), must_yield_(std::move(must_yield)) {
     tick();
   }
 
@@ -22,6 +23,7 @@ class Scrubber {
   Scheduler& scheduler_;
   ObjectStore& store_;
   const ByteSize& rate_;
+  std::function<bool()> must_yield_;
   Digest last_checked_;
   // What may still be read before the next tick. A large object is paid for over several.
   std::int64_t bytes_allowed_ = 0;

@@ -1,0 +1,42 @@
+// Time that the origins themselves have lost, which must not count against a packager. Each origin measures
+// how long it keeps uploads waiting and tells the others, and the leader waits that much longer before it
+// gives up on a segment or an encoder. See journal/origin-distance.md.
+//
+// Does no I/O and reads no clock.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "base/time.h"
+
+namespace tidewave::ingest {
+
+struct Delays {
+  // For requests that waited to be read. Those behind them may be any channel's.
+  static constexpr std::string_view kAnyChannel{};
+  // How long a delay counts after its end: time for the packager to send what it had to hold back.
+  static constexpr Duration kRemembered = 3s;
+
+  std::map<std::string, Duration, std::less<>> channels;  // Normally empty.
+
+  Duration of(std::string_view channel) const;
+  void merge(const Delays& other);
+};
+
+class DelayMeter {
+ public:
+  // An upload has waited so long, so far or in all.
+  void note(std::string_view channel, Duration waited, Instant now);
+  Delays read(Instant now);
+
+ private:
+  struct Longest {
+    Duration waited{};
+    Instant at;
+  };
+
+  std::map<std::string, Longest, std::less<>> longest_;
+};
+
+}  // namespace tidewave::ingest
