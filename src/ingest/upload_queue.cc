@@ -5,29 +5,32 @@
 namespace tidewave::ingest {
 namespace {
 
-constexpr double kStepsPerSecond = 16'000;  // More than one loop can store and commit.
-// What queues may add to a step, beyond waiting for the log entry that is under way.
-constexpr Duration kQueueing = 50ms;
+// A window beyond what an origin can do in a commit's time gains nothing, and a burst would fill it.
+constexpr double kStepsPerSecond = 16'000;
+constexpr std::size_t kAlwaysUseful = 64;
+// A commit may wait for the entry that is under way, and then for a sync that is. Beyond that it has queued.
+constexpr int kCommitTimes = 3;
+constexpr Duration kLongestQueueing = 50ms;
+constexpr Duration kLongestStoring = 1500ms;  // Half of the time after which copies are given up.
 // A request that comes this soon after a reply was waiting for it.
 constexpr Duration kFollowUp = 250ms;
 constexpr std::size_t kUploadsPerTurn = 64;
 
 }  // namespace
 
-void UploadWindow::measure(Instant began, int steps, Instant now) {
-  const Duration step = (now - began) / steps;
-  round_.quickest = std::min(round_.quickest, step);
-  round_.total += step;
+void UploadWindow::measure(const Sample& upload) {
+  round_.storing += upload.submitted - upload.admitted;
+  round_.committing += upload.committed - upload.submitted;
   ++round_.uploads;
-  if (began < round_.began) return;
+  if (upload.admitted < round_.began) return;
 
-  // The smallest window makes no queue. If it is slow, the way has grown longer, as when the nearer peer
-  // dies.
-  unloaded_ = size_ == kSmallest ? round_.quickest : std::min(unloaded_, round_.quickest);
-  const bool is_congested = round_.total / round_.uploads > 2 * unloaded_ + kQueueing;
-  const auto useful = static_cast<std::size_t>(kStepsPerSecond * to_seconds(unloaded_));
-  size_ = std::clamp(std::min(is_congested ? size_ / 2 : size_ * 2, useful), kSmallest, kLargest);
-  round_ = {.began = now};
+  const bool is_congested =
+      round_.storing / round_.uploads > kLongestStoring ||
+      round_.committing / round_.uploads > kCommitTimes * upload.least_commit_time + kLongestQueueing;
+  const auto useful = static_cast<std::size_t>(kStepsPerSecond * to_seconds(upload.least_commit_time));
+  size_ = std::clamp(is_congested ? size_ / 2 : size_ + size_ / 4, kSmallest,
+                     std::clamp(useful, kAlwaysUseful, kLargest));
+  round_ = {.began = upload.committed};
 }
 
 bool UploadQueue::Channel::is_active(Instant now) const {

@@ -21,24 +21,29 @@ namespace tidewave::ingest {
 // Widens while that adds little delay, so it fits near and distant origins, and quick and slow disks.
 class UploadWindow {
  public:
-  static constexpr std::size_t kSmallest = 16;
+  static constexpr std::size_t kSmallest = 12;
   static constexpr std::size_t kLargest = 2048;
 
+  struct Sample {
+    Instant admitted;
+    Instant submitted;
+    Instant committed;
+    Duration least_commit_time{};  // As in Publisher.
+  };
+
   std::size_t size() const { return size_; }
-  // An upload that began at `began` has just been through so many `steps`: storing, and committing.
-  void measure(Instant began, int steps, Instant now);
+  void measure(const Sample& upload);
 
  private:
-  // Lasts until an upload that began in it has finished.
+  // Lasts until an upload that was admitted in it is committed.
   struct Round {
     Instant began = Instant::min();
-    Duration quickest = Duration::max();
-    Duration total{};
+    Duration storing{};
+    Duration committing{};
     int uploads = 0;
   };
 
   std::size_t size_ = kLargest;
-  Duration unloaded_ = Duration::max();  // What a step takes that waits for no other.
   Round round_;
 };
 

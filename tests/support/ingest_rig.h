@@ -27,6 +27,7 @@ class LocalPublisher : public Publisher {
 
   std::optional<UploadTime> upload_time(Instant instant) const override;
 
+  Duration least_commit_time() const override { return 100ms; }
   const Ledger& ledger() const override { return ledger_; }
 
   std::vector<Verdict> commit(std::span<const Fact> batch);

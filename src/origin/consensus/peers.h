@@ -10,6 +10,7 @@
 
 #include "base/ports.h"
 #include "origin/consensus/messages.h"
+#include "origin/consensus/recent_minimum.h"
 
 namespace tidewave::origin {
 
@@ -48,6 +49,7 @@ class Peers {
   bool is_current(std::size_t peer) const;
   // What a few calls have all taken, the last to end or some still under way. One lost packet does not count.
   Duration round_trip(std::size_t peer) const;
+  Duration least_round_trip(std::size_t peer) const { return links_[peer].least_round_trip.value(); }
 
   // Succeeds if `from` is a peer, and the one that the transport has authenticated, if it knows a name.
   Result<> check_sender(std::size_t from, std::string_view caller) const;
@@ -75,6 +77,7 @@ class Peers {
     bool stale = false;  // There is news that it has not been sent.
     std::map<Instant, Handle> calls;
     std::array<Duration, 3> round_trips{};  // Oldest first.
+    RecentMinimum least_round_trip;
   };
 
   bool hears(const Link& link) const;

@@ -102,6 +102,16 @@ bool Replica::lags_behind(std::size_t peer) const {
          (log_.position() < heard.goal && scheduler_.now() - heard.goal_since > kLongestLag);
 }
 
+Duration Replica::least_commit_time() const {
+  const std::size_t leader = election_.leader().value_or(peers_.self());
+  std::optional<Duration> round_trip;
+  for (const std::size_t peer : peers_.others()) {
+    if (peer == leader || (leader == peers_.self() && votes_within_reach(peer)))
+      round_trip = std::min(round_trip.value_or(Duration::max()), peers_.least_round_trip(peer));
+  }
+  return round_trip.value_or(Duration()) + least_sync_time_.value();
+}
+
 Result<> Replica::can_vote() const {
   if (disk_trouble_) return fail("cannot vote: {}", disk_trouble_->message);
   if (journal_.busy() && scheduler_.now() - stored_at_ > kHungDisk)
@@ -468,6 +478,7 @@ void Replica::store() {
   const auto finish = [this, hard_state](const Result<>& result) {
     if (result) {
       disk_trouble_.reset();
+      least_sync_time_.add(scheduler_.now() - stored_at_, scheduler_.now());
       synced_position_ = stored_position_;
       paxos_.synced(hard_state);
       peers_.tell_all();

@@ -60,6 +60,8 @@ class Replica : private Peers::Listener {
   Result<> in_touch() const;
   bool leads() const { return paxos_.owns_ballot(); }
   Position accepted_position() const { return paxos_.accepted_position(); }
+  // As in ingest::Publisher.
+  Duration least_commit_time() const;
   const Peers& peers() const { return peers_; }
   const UploadClock& upload_clock() const { return upload_clock_; }
   void add_status(NodeStatus& status) const;
@@ -145,6 +147,7 @@ class Replica : private Peers::Listener {
   Position stored_position_ = 0;  // As of the last write, which may be under way.
   Position synced_position_ = 0;
   Instant stored_at_;
+  RecentMinimum least_sync_time_;
   Instant scrubbed_at_;
   std::optional<Error> disk_trouble_;
 
