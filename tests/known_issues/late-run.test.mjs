@@ -20,7 +20,7 @@ test("a run that only fell behind has no discontinuity", async (t) => {
   const { text } = await ask(playlist);
   expectKnownIssue(
     t,
-    "late-unnamed-run-gets-a-discontinuity",
+    "pause-like-a-restart",
     text.split("#EXT-X-DISCONTINUITY\n").length - 1,
     {
       wanted: (count) => count === 0,

@@ -1,4 +1,5 @@
-// All three origins go back to a backup, and a packager has replaced its init segment since.
+// All three origins go back to a backup, and a packager has replaced its init segment since, at a
+// discontinuity.
 #include <gtest/gtest.h>
 
 #include "support/known_issue.h"
@@ -17,10 +18,12 @@ class Restored : public testing::Test, public Trio {
   void send(int run, int first, int next) {
     for (int number = first; number < next; ++number, world.run_for(2s)) {
       put(run, fmt::format("{}.m4s", number), fmt::format("run {}, segment {}", run, number));
-      const PackagerPlaylist playlist{.first = std::max(number - 2, first),
-                                      .next = number + 1,
-                                      .head = "#EXT-X-MAP:URI=\"init.mp4\"\n",
-                                      .file = [](int listed) { return fmt::format("{}.m4s", listed); }};
+      const PackagerPlaylist playlist{
+          .first = std::max(number - 2, first),
+          .next = number + 1,
+          .head = "#EXT-X-MAP:URI=\"init.mp4\"\n",
+          .file = [](int listed) { return fmt::format("{}.m4s", listed); },
+          .tags = [](int listed) { return listed == 3 ? "#EXT-X-DISCONTINUITY\n" : ""; }};
       put(run, "video.m3u8", playlist.text());
     }
   }
@@ -53,7 +56,7 @@ TEST_F(Restored, ARunThatGoesOnIsNotListedWithTheBackupsInitSegment) {
   const timeline::Slot& slot = newest_slot();
   const bool is_listed = slot.object.digest == Digest::of("run 1, segment 11");
   const timeline::Object first{.digest = Digest::of("first"), .format = timeline::Format::kInit};
-  EXPECT_KNOWN_ISSUE("run-outlives-a-restore", is_listed ? slot.decoding->init : second,
+  EXPECT_KNOWN_ISSUE("replacement-never-came", is_listed ? slot.decoding->init : second,
                      /*wanted=*/testing::Eq(second), /*today=*/testing::Eq(first));
 }
 
