@@ -80,6 +80,13 @@ class Reading {
                                    : walker::fate_of(*program_, *walked_run_, *walked_feed_, sequence);
   }
 
+  // By the run before.
+  bool was_listed_before(Sequence sequence) const {
+    const auto* run = channel_.find<walker::Run>(run_key(run_.previous));
+    const auto* feed = channel_.find<walker::Feed>(feed_key(run_.previous, whole_.path));
+    return feed != nullptr && walker::fate_of(*program_, *run, *feed, sequence) == Fate::kListed;
+  }
+
   // This outlasts the names.
   bool are_listed_before(Sequence end) const {
     const Sequence oldest = whole_.first - whole_.dropped;
@@ -91,7 +98,7 @@ class Reading {
 
   Verdict read(Sequence sequence) const {
     const ListedSegment& segment = whole_.at(sequence);
-    if (segment.gap) return {};
+    if (segment.gap || (feed_.goes_on && sequence < feed_.floor && was_listed_before(sequence))) return {};
     const Fate its = fate(sequence);
     if (its == Fate::kListed) return is_this_senders(sequence) ? Verdict{} : unproved(segment.path);
     if (its == Fate::kEnded) return ended(segment.path);

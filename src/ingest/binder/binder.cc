@@ -63,13 +63,15 @@ Match match_of(const ChannelDraft& channel, const std::vector<const Run*>& runs,
       (current.reuses_names && !arrival.via_proxy))
     return best;
   const Fit fit = fit_of(channel, *previous, arrival, playlist);
-  const auto was_its = [&](const ListedSegment& segment) {
-    return std::ranges::count(channel.name(arrival.label, segment.path).uses, previous->id, &Use::run) > 0;
+  const auto lists_a_name_of = [&](const Run& run) {
+    return std::ranges::any_of(playlist.segments, [&](const ListedSegment& segment) {
+      return std::ranges::count(channel.name(arrival.label, segment.path).uses, run.id, &Use::run) > 0;
+    });
   };
   const bool is_its = fit.kind == Fit::Kind::kCopy || fit.kind == Fit::Kind::kKnown ||
                       (arrival.via_proxy && fit.kind == Fit::Kind::kExtends) ||
                       (fit.kind != Fit::Kind::kDiffers && !current.reuses_names &&
-                       std::ranges::any_of(playlist.segments, was_its));
+                       lists_a_name_of(*previous) && !lists_a_name_of(current));
   return is_its ? Match{previous, fit} : Match{};
 }
 

@@ -212,7 +212,8 @@ void take_segment(ChannelDraft& channel, const Place& place, const File& file) {
     use.checksum = file.checksum();
     use.bound = channel.upload_time();
     keep_for_retention(channel, name, file.object.digest);
-    channel.edit<LabelNote>(text_of(run.label)).unclaimed = 0;
+    auto& label = channel.edit<LabelNote>(text_of(run.label));
+    label = {label.master_sent, label.active};
     if (run.status == Run::Status::kUnproved) weigh_proof(channel, run, place, file);
     if (place.feed.first_upload == kLongAgo && !place.entry.is_replay) {
       const Duration later = place.entry.was_newest ? 0s : place.entry.segment.duration;
@@ -249,13 +250,11 @@ void take_shared(ChannelDraft& channel, const Run& run, const Lookup::Shared& sh
 bool bind(ChannelDraft& channel, const Place& place) {
   const Lookup lookup = look_up(channel, place);
   if (lookup.outcome == Lookup::Outcome::kInDoubt) channel.reached(place.entry.listed + kDoubt);
-  if (lookup.outcome == Lookup::Outcome::kNameAgain && !place.feed.is_ring &&
-      !channel.name(place.run.label, place.entry.segment.path).at_break)
+  const bool shows_ring = lookup.outcome == Lookup::Outcome::kNameAgain
+                              ? !channel.name(place.run.label, place.entry.segment.path).at_break
+                              : lookup.outcome == Lookup::Outcome::kTwoContents && place.entry.is_replay;
+  if (shows_ring && !place.feed.is_ring)
     channel.edit<Feed>(feed_key(place.run.id, place.path)).is_ring = true;
-  // What follows a name that has been written again is no replay.
-  if (lookup.outcome == Lookup::Outcome::kTwoContents && place.feed.is_replaying &&
-      place.sequence + 1 == place.feed.next)
-    channel.edit<Feed>(feed_key(place.run.id, place.path)).is_replaying = false;
   if (!lookup.segment) return false;
   take_segment(channel, place, *lookup.segment);
   const Run& run = *channel.run(place.run.id);
@@ -299,7 +298,8 @@ bool enter(ChannelDraft& channel, Run& run, const Arrival& arrival, const MediaP
     const ListedSegment& newest = playlist.segments.back();
     if (newest.date) feed.end_date = *newest.date + correction + newest.duration;
   }
-  if (Progress& last = feed.origins.at(arrival.route.origin); playlist.next() > last.next) {
+  if (Progress& last = feed.origins.at(arrival.route.origin);
+      playlist.next() > last.next && (playlist.next() == feed.next || last.sent != kLongAgo)) {
     if (!playlist.ended && std::ranges::count(feed.origins, playlist.next(), &Progress::next) > 0)
       run.copied = run.made;
     last = {playlist.next(), arrival.times.sent};

@@ -36,7 +36,7 @@ class Comparison {
   Fit fit() const {
     const Kind kind = extends() ? kind_if_ahead() : kind_if_level();
     // No restart gets as far as the run at once, and by another way.
-    const bool is_abreast = playlist_.next() == feed_.next && !goes_back();
+    const bool is_abreast = playlist_.next() == feed_.next && !goes_back() && use_at(newest_) != nullptr;
     const bool shows_start =
         begins() && (kind != Kind::kDiffers || (is_sent_anew(playlist_.first) && !is_abreast));
     const Duration expected = length_of(playlist_.next() - feed_.next, feed_.usual);

@@ -270,11 +270,9 @@ class SharedLookup {
   }
 
   // Whether another copy may have replaced the content while the playlist's own lags.
-  bool is_ahead_of_copy(Candidates all, const File& fixed) const {
-    const bool has_copies = run_.comes_in_copies() || all.any(std::mem_fn(&File::is_copy));
-    all.prefer([&](const File& file) { return file.route == entry_.route; });
-    return !run_.is_stray && !all.newest().is_like(fixed) &&
-           (has_copies || (run_.is_numbered() && !entry_.was_newest));
+  bool is_ahead_of_copy(const Candidates& all, const File& fixed) const {
+    return !run_.is_stray && fixed.run == 0 && !all.agree() && fixed.route != entry_.route &&
+           (fixed.times.latest > segment_.times.done || (run_.is_numbered() && !entry_.was_newest));
   }
 
   bool is_old(const File& file) const {

@@ -255,9 +255,10 @@ void note_claim(const ChannelDraft& channel, Run& run, const Fit& fit, const Med
 void weigh_proof(ChannelDraft& channel, Run& run, const Place& place, const File& file) {
   const NameNote& name = channel.name(run.label, place.entry.segment.path);
   const Use* before = name.use_at(run.previous, short_checksum(place.path), place.sequence);
-  run.differs |= before != nullptr ? (before->checksum != 0 || (run.went_back && run.is_young)) &&
-                                         !is_bound_to(name, *before, file)
-                                   : !run.reuses_names;
+  run.differs |= before != nullptr
+                     ? (before->checksum != 0 || (run.went_back && run.is_young && !run.label.start)) &&
+                           !is_bound_to(name, *before, file)
+                     : !run.reuses_names && channel.feed(run.previous, place.path) != nullptr;
   if (!run.differs && run.via_proxy) return;
   if (!run.differs && !(run.is_young && keeps_pace(channel, place, file)) &&
       (place.feed.ended || run.label.start || !has_ended(channel, run.previous)))

@@ -144,7 +144,7 @@ struct Feed {
 
   UploadTime first_upload = kLongAgo;  // When the first file that it bound had come.
   bool goes_on = false;                // From the previous run's, as only other renditions have restarted.
-  bool is_ring = false;                // It has listed a name again outside a replay.
+  bool is_ring = false;                // It has listed a name again that was no replay.
   std::set<std::string> shared;        // The shared files in force.
 
   bool operator==(const Feed&) const = default;
