@@ -56,7 +56,7 @@ test("ffmpeg's HLS muxer", { concurrency: true }, async (t) => {
     deleting: () => "-hls_list_size 2 -hls_flags delete_segments",
     strftime: (url) =>
       `-strftime 1 -hls_flags second_level_segment_index -hls_segment_filename ${url}/%H%M%S-%%d.ts`,
-    subfolder: (url) => `-hls_segment_filename ${url}/media/part%d.ts`,
+    subfolder: (url) => `-hls_segment_filename ${url}/media/part%d.ts -hls_base_url media/`,
     "base-url": (url) => `-hls_base_url ${url}/`,
     query: (url) => `-hls_segment_filename ${url}/part%d.ts?key=secret`,
     encrypted: () => "-hls_enc 1 -hls_enc_key 0123456789abcdef",
