@@ -36,22 +36,27 @@ Duration Context::live_edge(bool only_main) const {
   return edge;
 }
 
-void Context::begin_period(RunId run, Period::Cause cause, Duration start, Duration last_end) {
+bool Context::is_last_period_empty() const {
+  return std::ranges::none_of(program.tracks, [&](const auto& each) {
+    return slots(each.second).newest().placement.discontinuity_sequence == program.periods.back().id;
+  });
+}
+
+bool Context::begin_period(RunId run, Period::Cause cause, Duration start, Duration last_end) {
   std::vector<Period>& periods = program.periods;
   Period next{.run = run, .cause = cause, .start = start, .opened = now()};
-  if (periods.empty()) return periods.push_back(next);
-  const auto is_in_last = [&](const auto& each) {
-    return slots(each.second).newest().placement.discontinuity_sequence == periods.back().id;
-  };
-  next.id = periods.back().id;
-  if (std::ranges::any_of(program.tracks, is_in_last)) {
-    periods.back().end = last_end;
-    ++next.id;
-  } else {
-    if (periods.back().run == run) next.cause = periods.back().cause;
+  if (!periods.empty() && is_last_period_empty()) {
+    const Period& last = periods.back();
+    if (last.run == run && start <= last.start) return false;
+    next.id = last.id;
+    if (last.run == run) next.cause = last.cause;
     periods.pop_back();
+  } else if (!periods.empty()) {
+    periods.back().end = last_end;
+    next.id = periods.back().id + 1;
   }
   periods.push_back(next);
+  return true;
 }
 
 }  // namespace tidewave::ingest::walker

@@ -51,8 +51,11 @@ class Context {
   Period* period(std::uint64_t id) const;
   // How far the tracks have listed the last period: any of them, or only the main ones.
   Duration live_edge(bool only_main = false) const;
-  // Ends the last period, if there is one, at `last_end`. One in which nothing is listed is replaced.
-  void begin_period(RunId run, Period::Cause cause, Duration start, Duration last_end);
+  // Whether no track has a slot in the last period yet.
+  bool is_last_period_empty() const;
+  // Ends the last period, if there is one, at `last_end`. One that is empty is replaced, but within a run
+  // only by a later one, so that steps cannot go round in circles. False if nothing changed.
+  bool begin_period(RunId run, Period::Cause cause, Duration start, Duration last_end);
 
   State& state;
   Program& program;

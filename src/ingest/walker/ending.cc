@@ -47,7 +47,18 @@ std::optional<StreamClock> marker_due(const Context& context, const Run& run) {
                    resumed + target + kEndHold});
 }
 
-// The same, once no other source can take over.
+// A source whose playlists go on may only have lost a few uploads.
+StreamClock may_take_over_until(const Context& context, const Run& run) {
+  const StreamClock alive = alive_until(context.state, run);
+  StreamClock listing = alive;
+  for (const auto& [path, feed] : context.state.feeds.at(run.start.id)) {
+    if (context.role(run.start.id, path).is_main)
+      listing = std::max(listing, feed.fed + feed.target + kSilence);
+  }
+  return std::min(listing, alive + kLongestAwaited);
+}
+
+// As marker_due(), once no other source can take over.
 std::optional<StreamClock> end_due(const Context& context, const Run& run) {
   const Run& air = *context.air();
   const bool is_on_air = &run == &air || follows(run, air);
@@ -56,7 +67,7 @@ std::optional<StreamClock> end_due(const Context& context, const Run& run) {
     return std::nullopt;
   for (const auto& [id, other] : context.state.runs) {
     if (other.start.source == run.start.source) continue;
-    due = std::max(*due, alive_until(context.state, other));
+    due = std::max(*due, may_take_over_until(context, other));
     if (is_on_air) continue;
     // The source on air may only be late, or be a restart that has yet to make its first segment.
     for (const auto& [path, feed] : context.state.feeds.at(id)) due = std::max(*due, feed.fed + kMostLag);

@@ -89,6 +89,8 @@ void take_listing(const Context& context, Feed& feed, const Listing& listing) {
   for (Sequence sequence = listing.first; sequence <= last; ++sequence) {
     const Entry& entry = listing.entries[sequence - listing.first];
     after -= entry.duration;
+    if (Pending* known = find(feed.pending, sequence))
+      known->made = std::min(known->made, context.now() - after);
     if ((!feed.done || sequence > feed.done->sequence) && !feed.pending.contains(sequence)) {
       Pending& added =
           feed.pending[sequence] = {.entry = entry, .made = context.now() - after, .since = context.now()};
@@ -146,7 +148,8 @@ void pop_entry(Feed& feed, Fate fate, bool keeps_markers) {
   Pending& pending = node.mapped();
   Mark mark = mark_of(node.key(), pending);
   const bool follows = feed.done && feed.done->sequence + 1 == mark.sequence;
-  if (feed.done && !follows && fate == Fate::kListed) note_fate(feed, feed.done->sequence + 1, Fate::kPassed);
+  if (feed.done && !follows)
+    note_fate(feed, feed.done->sequence + 1, fate == Fate::kListed ? Fate::kPassed : fate);
   note_fate(feed, mark.sequence, fate);
   // So that a step back in the timestamps shows across a lost segment.
   if (follows && !mark.timestamp && feed.done->timestamp && !pending.entry.discontinuity)

@@ -67,7 +67,8 @@ class Placer {
     const Duration jump = *step - last.duration;
     if (!pending.entry.discontinuity && jump <= half())
       return stamped && abs(jump) < last.duration / 2 ? last.start + *stamped : last.end();
-    if (const auto shared = by_clocks(mark, last.end() - half(), last.end(), 0s)) return *shared;
+    if (const auto shared = by_clocks(mark, pending.entry.discontinuity, last.end() - half(), last.end(), 0s))
+      return *shared;
     // Unless the feed was silent for as long, it is only its clock that has jumped.
     return jump > half() && jump < pause + half() ? last.end() + jump : last.end();
   }
@@ -101,11 +102,12 @@ class Placer {
     const Duration numbered = by_number.value_or(arrived);
     const bool is_numbered =
         by_number && (last || !feed_.own_numbers) && numbered >= earliest &&
-        abs(lag(numbered, arrived)) <= (last ? kMostLag : kLongestAwaited) &&
+        abs(lag(numbered, arrived)) <= (last || (is_like_first && is_track()) ? kMostLag : kLongestAwaited) &&
         (is_like_first ? front.discontinuity_sequence == run_.first->discontinuity_sequence
                        : !is_after_a_later_tag(numbered, mark));
     Duration start = is_numbered ? numbered : arrived;
-    if (const std::optional<Duration> clocked = by_clocks(mark, earliest, start, kMostLag)) {
+    if (const std::optional<Duration> clocked =
+            by_clocks(mark, whole->second.entry.discontinuity, earliest, start, kMostLag)) {
       // Each rendition's dates may come from its own reading of the clock.
       if (!is_numbered || mark.timestamp || abs(*clocked - start) >= shortest() / 2) start = *clocked;
       feed_.doubted = false;
@@ -156,11 +158,14 @@ class Placer {
 
   // The start that the others' segments give it, if one is no further than `range` from it. Timestamps are
   // the more exact, but each ad may begin them again, so dates tell which of several is meant.
-  std::optional<Duration> by_clocks(const Mark& mark, Duration earliest, Duration expected, Duration range) {
+  std::optional<Duration> by_clocks(const Mark& mark, bool is_tagged, Duration earliest, Duration expected,
+                                    Duration range) {
     const std::optional<Duration> dated = by_clock(by_dates, mark, earliest, expected, range);
     const std::optional<Duration> stamped =
         by_clock(by_timestamps_since_tag, mark, earliest, dated.value_or(expected), range);
-    return stamped ? stamped : dated;
+    // At a tag they can only refine: an equal one elsewhere is another ad's.
+    const bool is_meant = stamped && (!is_tagged || abs(*stamped - dated.value_or(expected)) <= half());
+    return is_meant ? stamped : dated;
   }
 
   // Of several answers, the nearest to `expected`.
@@ -221,6 +226,13 @@ class Placer {
     }
     const Mark& fallback = own ? *own : run_.first.value_or(mark);
     return (best ? best->second : fallback.end() - fallback.made) + mark.made - mark.duration;
+  }
+
+  // Whether an earlier run has fed this playlist, so that it is no newcomer.
+  bool is_track() const {
+    return std::ranges::any_of(feeds(), [&](const auto& each) {
+      return &each.second == &feed_ && context_.program.tracks.contains(each.first);
+    });
   }
 
   Duration shortest() const {

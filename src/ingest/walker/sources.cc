@@ -78,6 +78,9 @@ class Chooser {
   std::optional<Choice> choose() {
     if (candidates_.empty()) return std::nullopt;
     if (context_.program.periods.empty()) return first_start([](const Run& /*run*/) { return true; });
+    // Two runs of which neither can list anything must not take turns for ever.
+    if (context_.is_last_period_empty() && !context_.reached(context_.program.periods.back().opened + kDoubt))
+      return std::nullopt;
     if (Run* run = preferred()) {
       if (const auto start = continuation(*run)) return Choice{run, Cause::kTakeover, *start};
     }

@@ -43,16 +43,7 @@ class Cursor {
     if (context_.is_giving_way && !period_->end &&
         (next == nullptr ? reach_ + half() : front_mark().middle()) > context_.live_edge())
       return false;
-    if (next != nullptr && next->is_whole() && needs_period(*next)) {
-      Run& run = context_.state.runs.at(period_->run);
-      const Duration at =
-          feed_->doubted ? start_by_arrival(context_, run, *feed_, front_mark()) : front_mark().start;
-      // All renditions may have paused before it.
-      context_.begin_period(period_->run, Cause::kTag, at,
-                            feed_->doubted || track_ == nullptr ? at : std::min(at, context_.live_edge()));
-      context_.program.periods.back().packagers_sequence = next->entry.discontinuity_sequence;
-      return true;
-    }
+    if (next != nullptr && next->is_whole() && needs_period(*next) && begin_tag(*next)) return true;
     if (next != nullptr && next->segment) return list(*next);
     if (!may_fill) return false;
     if (next != nullptr && next->entry.gap)
@@ -208,12 +199,21 @@ class Cursor {
     is_at_start_ = true;
   }
 
+  bool begin_tag(const Pending& pending) {
+    Run& run = context_.state.runs.at(period_->run);
+    const Duration at =
+        feed_->doubted ? start_by_arrival(context_, run, *feed_, front_mark()) : front_mark().start;
+    // All renditions may have paused before it.
+    const Duration last_end = feed_->doubted || track_ == nullptr ? at : std::min(at, context_.live_edge());
+    if (!context_.begin_period(period_->run, Cause::kTag, at, last_end)) return false;
+    context_.program.periods.back().packagers_sequence = pending.entry.discontinuity_sequence;
+    return true;
+  }
+
   bool list(const Pending& pending) {
     if (pending.segment && !fits_event(*pending.segment)) {
-      if (!is_at_start_ && track_ != nullptr && next_period() == nullptr) {
-        context_.begin_period(period_->run, Cause::kTag, reach_, reach_);
-        return true;
-      }
+      if (!is_at_start_ && track_ != nullptr && next_period() == nullptr)
+        return context_.begin_period(period_->run, Cause::kTag, reach_, reach_);
       context_.next_event_from = std::min(context_.next_event_from.value_or(period_->id), period_->id);
       return false;
     }
@@ -259,10 +259,15 @@ class Cursor {
     const Hole fate = fate_of_hole(context_, hole);
     if (fate != Hole::kLeftOut)
       return fate == Hole::kFilled && fill(filler_at(context_, hole, missing), missing);
-    context_.output.notify(Notice::Kind::kLeftOut,
-                           fmt::format("before number {}", context_.slots(*track_).next));
-    context_.begin_period(period_->run, Cause::kOutage, later->start,
-                          std::min(context_.live_edge(), later->start));
+    if (context_.begin_period(period_->run, Cause::kOutage, later->start,
+                              std::min(context_.live_edge(), later->start))) {
+      context_.output.notify(Notice::Kind::kLeftOut,
+                             fmt::format("before number {}", context_.slots(*track_).next));
+      return true;
+    }
+    // The period begins there already, so what is missing has no length.
+    if (front()->is_ready()) return false;
+    pop_entry(*feed_, Fate::kPassed, true);
     return true;
   }
 
