@@ -66,7 +66,7 @@ take_out(bookings_always_count admission/session_table.cc "lapsed && were_in_the
 
 # Likewise for ingest: with each bug, the oracle must find in these broadcasts what it does not find without it.
 function(mislist name file find put broadcasts expected)
-  edit_copy(${name} ingest/${file} "${find}" "${put}")
+  edit_copy(${name} ingest/${file} "${find}" "${put}" ${ARGN})
   add_executable(ingest_${name} EXCLUDE_FROM_ALL ${edited} $<TARGET_OBJECTS:simulate_ingest>)
   target_compile_options(ingest_${name} PRIVATE -w)
   target_link_libraries(ingest_${name} PRIVATE packager)
@@ -79,8 +79,8 @@ endfunction()
 mislist(late_is_acknowledged reply.cc "if (its == Fate::kListed)" "if (its == Fate::kListed || its == Fate::kPassed)"
   numbered/stall untrue:200)
 mislist(hole_is_unmarked walker/tracks.cc "list_filler(context_, spot)" "if (!missing) list_filler(context_, spot)"
-  numbered/lapses wrong:slip)
-mislist(tag_is_ignored walker/tracks.cc "!is_tagged(pending) || is_at_start_" true numbered/delays wrong:no-discontinuity)
+  numbered/lapses wrong:slip "if (has_hole) return nullptr" "if (has_hole) return front()")
+mislist(tag_is_ignored walker/tracks.cc "if (!is_tagged(pending))" "if (true)" numbered/delays wrong:no-discontinuity)
 mislist(any_marker_ends walker/ending.cc "&run == &air || follows(run, air)" true numbered/stall wrong:false-end)
 mislist(end_is_not_held walker/ending.cc "if (!context.reached(due))" "if (false)" numbered/crashes wrong:false-end)
 mislist(backup_from_its_start walker/sources.cc "pending.made <= time" false numbered/takeovers wrong:stale-takeover)
@@ -92,5 +92,4 @@ mislist(any_init_will_do binder/lookup.cc "return &fixed" "return &name_.files.f
 mislist(any_key_opens binder/lookup.cc "trial == Trial::kOpens" "trial != Trial::kNotPossible"
   reused_names/crashes wrong:key)
 mislist(restart_goes_unseen binder/fit.cc "return Kind::kDiffers" "return Kind::kKnown" reused_names/restarts lost:v)
-mislist(rivals_are_not_told reply.cc "run->is_stray || run->status == Run::Status::kRival" false
-  new_names/intruder untrue)
+mislist(encoders_are_one gateway.cc "short_checksum(request.client.text())" 1 reused_names/backup lost:v)
