@@ -182,7 +182,9 @@ class Comparison {
     for (Sequence sequence = playlist_.first; sequence <= std::min(newest_, feed_.next - 1); ++sequence) {
       const bool may_be_remade = is_young_ || (sequence == feed_.first && newest_ + 1 < feed_.next);
       if (has_other_name(sequence) || (may_be_remade && is_rewritten(sequence))) return true;
-      if ((may_be_remade || sequence == newest_) && has_other_content(sequence)) return true;
+      if ((may_be_remade || sequence == newest_ || !(extends() || is_usual_origin())) &&
+          has_other_content(sequence))
+        return true;
       if (may_be_remade && has_later_date(sequence)) return true;
     }
     return false;

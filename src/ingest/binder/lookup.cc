@@ -259,8 +259,12 @@ class SharedLookup {
       if (later.newest().times.latest > sent_by) return &later.newest();
       if (channel_.now() < entry_.listed + kDoubt) return tl::unexpected(Outcome::kInDoubt);
     }
+    const UploadTime alive =
+        feed_.first_upload == kLongAgo ? run_.first_listed : std::min(run_.first_listed, feed_.first_upload);
     const bool is_replaced = own.any([&](const File& other) {
       if (other.is_like(fixed) || is_a_later_runs(other)) return false;
+      if (!feed_.tag && !run_.is_stray && alive < other.times.latest && other.times.latest <= listed_by_)
+        return true;
       return other.times.latest > sent_by ? other.times.latest <= listed_by_
                                           : fixed.times.latest > made_by_ ||
                                                 (other.times.latest > fixed.times.latest && !run_.is_stray);
@@ -271,8 +275,18 @@ class SharedLookup {
 
   // Whether another copy may have replaced the content while the playlist's own lags.
   bool is_ahead_of_copy(const Candidates& all, const File& fixed) const {
-    return !run_.is_stray && fixed.run == 0 && !all.agree() && fixed.route != entry_.route &&
-           (fixed.times.latest > segment_.times.done || (run_.is_numbered() && !entry_.was_newest));
+    const auto is_here = [&](const File& file) { return file.route == entry_.route && file.is_like(fixed); };
+    if (run_.is_stray || all.agree() || all.any(is_here)) return false;
+    // With no number, the older content is more likely a dead process's.
+    const auto came_first = [&](const File& file) {
+      return file.is_like(fixed) && file.times.latest <= segment_.times.done;
+    };
+    const Use* use = name_.use_at(run_.id, 0, 0);
+    if (use != nullptr && (feed_.tag || use->bound <= listed_by_)) return false;
+    const auto was_replaced = [&](const File& file) {
+      return file.route == fixed.route && !file.is_like(fixed);
+    };
+    return !all.any(came_first) || (run_.is_numbered() && (all.any(was_replaced) || !entry_.was_newest));
   }
 
   bool is_old(const File& file) const {
