@@ -295,9 +295,9 @@ Verdict reply_to(const Ledger& ledger, const Fact& fact, const MediaPlaylist& wh
   if (feed == nullptr) return {Kind::kAwaitingBytes, "nothing shows yet which run this playlist belongs to"};
   Verdict verdict = Reading(channel, fact, whole, *run, *feed, placed.clock, placed.clock + waited).read();
   if (!may_be_new || weight(verdict) > weight(unproved(newest))) return verdict;
-  return waited < kDoubt               ? Verdict{Kind::kUndecided}
-         : verdict.kind == Kind::kDone ? unproved(newest)
-                                       : verdict;
+  return waited < kDoubt && !whole.ended ? Verdict{Kind::kUndecided}
+         : verdict.kind == Kind::kDone   ? unproved(newest)
+                                         : verdict;
 }
 
 }  // namespace tidewave::ingest
