@@ -19,7 +19,7 @@ class Restored : public testing::Test, public Trio {
     for (int number = first; number < next; ++number, world.run_for(2s)) {
       put(run, fmt::format("{}.m4s", number), fmt::format("run {}, segment {}", run, number));
       const PackagerPlaylist playlist{
-          .first = std::max(number - 2, first),
+          .first = std::max(number - 2, 0),
           .next = number + 1,
           .head = "#EXT-X-MAP:URI=\"init.mp4\"\n",
           .file = [](int listed) { return fmt::format("{}.m4s", listed); },
