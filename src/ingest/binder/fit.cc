@@ -36,7 +36,7 @@ class Comparison {
   Fit fit() const {
     const Kind kind = extends() ? kind_if_ahead() : kind_if_level();
     // No restart gets as far as the run at once, and by another way.
-    const bool is_abreast = playlist_.next() == feed_.next && !goes_back();
+    const bool is_abreast = playlist_.next() == feed_.next && !goes_back() && use_at(newest_) != nullptr;
     const bool shows_start =
         begins() && (kind != Kind::kDiffers || (is_sent_anew(playlist_.first) && !is_abreast));
     const Duration expected = length_of(playlist_.next() - feed_.next, feed_.usual);
@@ -182,7 +182,9 @@ class Comparison {
     for (Sequence sequence = playlist_.first; sequence <= std::min(newest_, feed_.next - 1); ++sequence) {
       const bool may_be_remade = is_young_ || (sequence == feed_.first && newest_ + 1 < feed_.next);
       if (has_other_name(sequence) || (may_be_remade && is_rewritten(sequence))) return true;
-      if ((may_be_remade || sequence == newest_) && has_other_content(sequence)) return true;
+      if ((may_be_remade || sequence == newest_ || !(extends() || is_usual_origin())) &&
+          has_other_content(sequence))
+        return true;
       if (may_be_remade && has_later_date(sequence)) return true;
     }
     return false;

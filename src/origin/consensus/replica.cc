@@ -102,6 +102,16 @@ bool Replica::lags_behind(std::size_t peer) const {
          (log_.position() < heard.goal && scheduler_.now() - heard.goal_since > kLongestLag);
 }
 
+Duration Replica::least_commit_time() const {
+  const std::size_t leader = election_.leader().value_or(peers_.self());
+  std::optional<Duration> round_trip;
+  for (const std::size_t peer : peers_.others()) {
+    if (peer == leader || (leader == peers_.self() && votes_within_reach(peer)))
+      round_trip = std::min(round_trip.value_or(Duration::max()), peers_.least_round_trip(peer));
+  }
+  return round_trip.value_or(Duration()) + least_sync_time_.value();
+}
+
 Result<> Replica::can_vote() const {
   if (disk_trouble_) return fail("cannot vote: {}", disk_trouble_->message);
   if (journal_.busy() && scheduler_.now() - stored_at_ > kHungDisk)
@@ -141,7 +151,8 @@ Message Replica::compose(std::size_t peer) {
                   .upload_clock = upload_clock_.read(scheduler_.now(), scheduler_.wall_time()),
                   .leader = log_.term_history().at(log_.position()),
                   .rules_out_addressee = heard_[peer].is_ruled_out || is_outvoted(peer),
-                  .began_with_entries = position_at_start_ > 0};
+                  .began_with_entries = position_at_start_ > 0,
+                  .delays = delays_.take_news_for(peer)};
   sender_.pack(peer, message);
   return message;
 }
@@ -225,6 +236,7 @@ void Replica::deliver(std::size_t peer, Message message) {
                        scheduler_.wall_time());
   if (is_partner && !heard.forked && message.peer_state.committed <= log_.position())
     upload_clock_.in_touch(now);
+  if (message.delays && !heard.forked) delays_.hear(peer, std::move(*message.delays), now);
   const bool first_word = !paxos_.peer_states()[peer];
   heard.submissions = std::move(message.submissions);
   heard.batched_from = message.batched_from;
@@ -357,6 +369,7 @@ void Replica::tick() {
   tick_ = scheduler_.after(kHeartbeat, [this] { tick(); });
   const Instant now = scheduler_.now();
   submissions_.expire();
+  delays_.measured(observer_.measure_delays(), now);
   if (now - scrubbed_at_ >= kJournalScrub) {
     scrubbed_at_ = now;
     journal_.read_back([](const std::optional<Bytes>&) {});
@@ -449,7 +462,8 @@ void Replica::propose() {
   if (wait <= 0s) forced_at_ = now;
   if (wait > 0s && wait < kHeartbeat)
     deadline_ = scheduler_.after(std::max(wait, kShortestWait), [this] { advance(); });
-  auto entry = proposer_.next_entry(backlogs, /*forced=*/wait <= 0s, now, scheduler_.wall_time());
+  auto entry =
+      proposer_.next_entry(backlogs, delays_.longest(), /*forced=*/wait <= 0s, now, scheduler_.wall_time());
   if (entry) paxos_.propose(std::move(*entry));
 }
 
@@ -464,6 +478,7 @@ void Replica::store() {
   const auto finish = [this, hard_state](const Result<>& result) {
     if (result) {
       disk_trouble_.reset();
+      least_sync_time_.add(scheduler_.now() - stored_at_, scheduler_.now());
       synced_position_ = stored_position_;
       paxos_.synced(hard_state);
       peers_.tell_all();

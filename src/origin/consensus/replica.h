@@ -8,6 +8,7 @@
 #include "origin/consensus/election.h"
 #include "origin/consensus/proposer.h"
 #include "origin/consensus/replication_sender.h"
+#include "origin/consensus/shared_delays.h"
 #include "origin/consensus/shield_contact.h"
 #include "origin/consensus/snapshot_fetch.h"
 #include "origin/consensus/submissions.h"
@@ -25,6 +26,7 @@ class Replica : private Peers::Listener {
     // The ledger has been replaced by a later one.
     virtual void jumped() = 0;
     virtual void joined() = 0;
+    virtual ingest::Delays measure_delays() = 0;
     // As in Peers::Listener.
     virtual void reconnected(std::size_t peer) = 0;
   };
@@ -58,6 +60,8 @@ class Replica : private Peers::Listener {
   Result<> in_touch() const;
   bool leads() const { return paxos_.owns_ballot(); }
   Position accepted_position() const { return paxos_.accepted_position(); }
+  // As in ingest::Publisher.
+  Duration least_commit_time() const;
   const Peers& peers() const { return peers_; }
   const UploadClock& upload_clock() const { return upload_clock_; }
   void add_status(NodeStatus& status) const;
@@ -128,6 +132,7 @@ class Replica : private Peers::Listener {
   Proposer proposer_;
   SnapshotFetch snapshot_fetch_;
   std::array<Heard, kOrigins> heard_;
+  SharedDelays delays_;
 
   Instant started_at_;
   Instant jumped_at_ =
@@ -142,6 +147,7 @@ class Replica : private Peers::Listener {
   Position stored_position_ = 0;  // As of the last write, which may be under way.
   Position synced_position_ = 0;
   Instant stored_at_;
+  RecentMinimum least_sync_time_;
   Instant scrubbed_at_;
   std::optional<Error> disk_trouble_;
 
