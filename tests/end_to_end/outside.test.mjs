@@ -187,6 +187,17 @@ const cutDuring = (run, kind) => [
 const markLast = (run) =>
   [19, 39, 59].map((i) => edit(run, i, /.*\n.*\n#EXT-X-ENDLIST/, "#EXT-X-DISCONTINUITY\n$&"));
 
+/** A blocking reload gets 503 after three target durations, but for `change`. @param {Run} run @param {Partial<Get>} [change] */
+const block = (run, change) =>
+  run.get.push({
+    ...gets(run, "blocker", "playlist")[0],
+    t: 600,
+    end: 6600,
+    awaited: 4,
+    status: 503,
+    ...change,
+  });
+
 /** @type {[string, string, (run: Run) => unknown][]} */
 const SPOILS = [
   ["bytes", "another segment's bytes", (run) => (gets(run, "probe", "segment")[3].body = shaOf(0, 4))],
@@ -228,6 +239,10 @@ const SPOILS = [
   ["neverRefused", "a refusal of what came while standing by", (run) => [pair(run), leaveOut(run)]],
   ["repliesAreTrue", "a 200 before the segment", (run) => (run.put[8].t += 100)],
   ["reloadsBlock", "an early answer", (run) => (gets(run, "blocker", "playlist")[0].awaited = 2)],
+  ["reloadsBlock", "the last playlist at the timeout", (run) => block(run, { status: 200 })],
+  ["reloadsBlock", "an early 503", (run) => block(run, { end: 6590 })],
+  ["reloadsBlock", "a 503 for a number that was listed", (run) => block(run, { awaited: 2 })],
+  ["noErrors", "another error at a blocking reload's timeout", (run) => block(run, { status: 504 })],
   ["noErrors", "a 404 for a listed segment", (run) => repeat(run, run.get[1], { status: 404 })],
   ["noErrors", "a refused playlist", (run) => repeat(run, run.get[0], { status: 503 })],
   ["noErrors", "a slow 503 when nothing has failed", failSlowly],
@@ -493,6 +508,12 @@ test("a lag of a second excuses no spoilt record from a distance, and no lag exc
     else lag(run, -22_000, 1000);
     assert.ok(findings(run, check), what);
   }
+});
+
+test("a blocking reload whose number does not come may get 503 after three target durations", () => {
+  const run = specimen();
+  block(run);
+  assert.equal(judge(run).exitCode, 0);
 });
 
 test("a restart may be held only at an origin that the old copy did not reach", () => {

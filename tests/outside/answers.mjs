@@ -107,17 +107,51 @@ export function repliesAreTrue(history, expect) {
   }
 }
 
-/** A blocking reload is answered when its number is listed, at the end, or after three target durations. @type {Check} */
-export function reloadsBlock({ playlists }, expect) {
-  for (const { get, list } of playlists.filter(({ get }) => get.awaited !== undefined)) {
-    const due = list.last >= Number(get.awaited) || list.ended || get.end - get.t >= 3 * SEGMENT_MS;
-    expect(due, get.t, () => `Number ${get.awaited} was not waited for: ${replyOf(get)}`);
+/** @param {import("./types.js").Get} get */
+const timedOut = ({ awaited, status }) => awaited !== undefined && status === 503;
+
+/**
+ * A blocking reload gets a playlist only with its number or the end marker. It gets 503 only after three target durations,
+ * and from a live edge only if that had not listed the number a second before they were over.
+ * @type {Check}
+ */
+export function reloadsBlock(history, expect) {
+  const { run, playlists } = history;
+  /** @param {(typeof playlists)[0]["list"]} list @param {number} [awaited] */
+  const answers = (list, awaited) => list.last >= Number(awaited) || list.ended;
+  for (const { get, list } of playlists.filter(({ get }) => get.awaited !== undefined))
+    expect(
+      answers(list, get.awaited),
+      get.t,
+      () => `Number ${get.awaited} was not waited for: ${replyOf(get)}`,
+    );
+  for (const get of run.get.filter(timedOut)) {
+    const timeout = get.t + 3 * SEGMENT_MS;
+    expect(
+      get.end >= timeout,
+      get.t,
+      () => `Timed out after ${Math.round(get.end - get.t)} ms: ${replyOf(get)}`,
+    );
+    if (!history.covered(get.t, get.end) || !history.live(get.edge, get.t, get.end)) continue;
+    const listed = playlists.some(
+      ({ get: other, list }) =>
+        other.edge === get.edge &&
+        other.path === get.path &&
+        other.end < timeout - 1000 &&
+        answers(list, get.awaited),
+    );
+    expect(!listed, get.t, () => `Number ${get.awaited} had been listed: ${replyOf(get)}`);
   }
 }
 
-/** An admitted viewer gets no error, but for a 503 on a segment after 15 s in which no shield could give it. @type {Check} */
+/**
+ * An admitted viewer gets no error, but for a 503 on a segment after 15 s in which no shield could give it.
+ * `reloadsBlock` judges a blocking reload's 503.
+ * @type {Check}
+ */
 export function noErrors(history, expect) {
   for (const get of history.run.get.filter(({ what, status, to }) => what !== "master" && status && !to)) {
+    if (timedOut(get)) continue;
     const cut =
       (history.made.get(checksumIn(get.path)) ?? history.inits.get(checksumIn(get.path)))?.t ?? Infinity;
     if (get.end - cut > history.setup.retention) continue;
