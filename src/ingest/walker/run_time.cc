@@ -69,8 +69,11 @@ class Placer {
       return stamped && abs(jump) < last.duration / 2 ? last.start + *stamped : last.end();
     if (const auto shared = by_clocks(mark, pending.entry.discontinuity, last.end() - half(), last.end(), 0s))
       return *shared;
-    // Unless the feed was silent for as long, it is only its clock that has jumped.
-    return jump > half() && jump < pause + half() ? last.end() + jump : last.end();
+    // Run time skips only what other feeds have had while this one was silent. Else it is the clock that has
+    // jumped.
+    const auto went_on = [&](const Mark& other) { return other.end() > last.end() + half(); };
+    const bool was_away = jump > half() && jump < pause + half() && std::ranges::any_of(others(), went_on);
+    return last.end() + (was_away ? jump : 0s);
   }
 
   // A feed with no clock may go on with its next number when the others have long gone on without it.
@@ -113,7 +116,9 @@ class Placer {
       feed_.doubted = false;
     } else if (last) {
       if (!is_numbered) start = start_after_loss(*last, mark, before, arrived);
-    } else if (!is_numbered && abs(arrived - before) <= std::min(half(), kPatience)) {
+    } else if (abs(arrived - before) <= std::min(half(), kPatience)) {
+      // It began with the run. Numbers that would put it in the future are its own.
+      feed_.doubted = is_numbered && !agree(start, before);
       start = before;
     } else {
       feed_.doubted = !is_numbered || !is_level(start, arrived);

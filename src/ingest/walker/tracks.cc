@@ -44,6 +44,11 @@ class Cursor {
         (next == nullptr ? reach_ + half() : front_mark().middle()) > context_.live_edge())
       return false;
     if (next != nullptr && next->is_whole() && needs_period(*next) && begin_tag(*next)) return true;
+    if (next != nullptr && track_ != nullptr && !is_at_start_ && period_->end && is_before_own_tag() &&
+        has_ladder_moved_on()) {
+      pop_entry(*feed_, Fate::kPassed, true);
+      return true;
+    }
     if (next != nullptr && next->segment) return list(*next);
     if (!may_fill) return false;
     if (next != nullptr && next->entry.gap)
@@ -109,6 +114,7 @@ class Cursor {
   Pending* entry_here() const {
     if (front() == nullptr || !front()->start) return nullptr;
     const Mark mark = front_mark();
+    if (begins_with_period() && !period_->end) return front();
     const bool has_hole = is_sequel() ? mark.start > reach_ + half() &&
                                             is_listed_elsewhere(context_, *period_, reach_, mark.start)
                                       : mark.start > reach_ + (is_at_start_ ? half() : kTolerance);
@@ -126,10 +132,18 @@ class Cursor {
     if (next == nullptr) return true;
     if (needs_period(*front())) return false;
     if (next->cause == Cause::kTag)
-      return mark.start + kTolerance < next->start || mark.end() <= next->start + half();
+      return mark.start + kTolerance < next->start || mark.end() <= next->start + half() ||
+             is_before_own_tag();
     const Duration end = period_->end.value_or(0s);
     return mark.end() <= end + kTolerance ||
            (mark.start + kTolerance < end && mark.middle() < end + shortfall_);
+  }
+
+  // Whether the entry after the first has the tag for the last period, as when it has one segment more than
+  // the others.
+  bool is_before_own_tag() const {
+    const Pending* second = find(feed_->pending, feed_->pending.begin()->first + 1);
+    return second != nullptr && second->entry.discontinuity && !next_period()->end;
   }
 
   // Whether a tag at this time is the one with which the period begins, and not the next.
@@ -218,16 +232,26 @@ class Cursor {
       return false;
     }
     Spot spot = spot_of(pending);
-    // With no clock, the packager's discontinuity is the one moment that renditions are known to share.
-    const Mark mark = front_mark();
-    const bool is_moved = is_at_start_ && period_->cause == Cause::kTag && pending.entry.discontinuity &&
-                          !mark.timestamp && !mark.date &&
-                          (feed_->doubted || std::chrono::abs(mark.start - period_->start) < half());
+    const bool is_moved = begins_with_period();
     if (is_moved) spot.start = period_->start;
     leave_last_period(spot);
     list_entry(context_, spot, *feed_);
     if (is_moved) place_entries(context_, context_.state.runs.at(period_->run), *feed_);
     return true;
+  }
+
+  // Whether the feed's first entry is put at the start of the packager's discontinuity, which is the one
+  // moment that
+  // renditions are known to share: if it has no clock, or comes after a segment that the others lack.
+  bool begins_with_period() const {
+    if (!is_at_start_ || period_->cause != Cause::kTag || !front()->entry.discontinuity) return false;
+    const Mark mark = front_mark();
+    const std::optional<Mark>& done = feed_->done;
+    if (done && done->sequence + 1 == mark.sequence && agree(done->start, period_->start) &&
+        done->discontinuity_sequence < mark.discontinuity_sequence && !period_->end)
+      return true;
+    return !mark.timestamp && !mark.date &&
+           (feed_->doubted || std::chrono::abs(mark.start - period_->start) < half());
   }
 
   bool fits_event(const Segment& segment) const {

@@ -41,7 +41,7 @@ void pass_stragglers(const Program& program, const Run& run, Feed& feed) {
   while (run.ended_at && !feed.pending.empty()) {
     const Pending& oldest = feed.pending.begin()->second;
     const bool is_old = oldest.start && *oldest.start + oldest.entry.duration / 2 < *run.ended_at;
-    if (!is_old && !(feed.ended && program.periods.empty())) return;
+    if (!is_old && !(feed.ended && program.periods.empty() && !oldest.entry.discontinuity)) return;
     pop_entry(feed, is_closed(program, run) ? Fate::kEnded : Fate::kPassed, false);
   }
 }
