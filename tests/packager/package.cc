@@ -221,7 +221,8 @@ class Packagers {
   Dice roll_ = plan_.dice("packager");
   const int window_ = roll_.among({3, 4, 5, 6, 10});
   const int ahead_ = roll_.among({1, 3}) * (has(kEarlyFiles) ? 1 : 0);
-  const bool uploads_again_ = roll_.percent(30);  // An ad that it plays again.
+  // An ad that it plays again. Origins keep ads only where `retention` is 10 minutes or more.
+  const bool uploads_again_ = roll_.percent(30) || has(kExpiry);
   Files files_{broadcast_, window_};
   std::map<std::pair<std::string, std::size_t>, Listed> last_lists_;  // By source and lane.
 };

@@ -92,4 +92,4 @@ mislist(any_init_will_do binder/lookup.cc "return &fixed" "return &name_.files.f
 mislist(any_key_opens binder/lookup.cc "trial == Trial::kOpens" "trial != Trial::kNotPossible"
   reused_names/crashes wrong:key)
 mislist(restart_goes_unseen binder/fit.cc "return Kind::kDiffers" "return Kind::kKnown" reused_names/restarts lost:v)
-mislist(encoders_are_one gateway.cc "short_checksum(request.client.text())" 1 reused_names/backup lost:v)
+mislist(encoders_are_one gateway.cc "short_checksum(request.client.text())" 1 reused_names/takeovers wrong)
