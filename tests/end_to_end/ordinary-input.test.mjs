@@ -20,9 +20,17 @@ test("ordinary input", { concurrency: true }, async (t) => {
   const players = await openPlayers(t, workspace, []);
   const authorization = { Authorization: `Bearer ${cluster.token}` };
 
-  /** @param {string} output */
-  const encode = (output) =>
-    workspace.start([...FFMPEG, ...words(`-re -stream_loop -1 -i ${clip} -f hls -method PUT ${output}`)]);
+  /**
+   * @param {string} output
+   * @param {string[]} [options]
+   */
+  const encode = (output, options = []) =>
+    workspace.start([
+      ...FFMPEG,
+      ...words(`-re -stream_loop -1 -i ${clip} -f hls -method PUT`),
+      ...options,
+      ...words(output),
+    ]);
 
   /** @param {RegExp} pattern */
   const statusShows = (pattern) =>
@@ -46,7 +54,24 @@ test("ordinary input", { concurrency: true }, async (t) => {
     return session.master.text;
   }
 
+  const cameras = ["mpegts", "fmp4"].map((type) =>
+    t.test(`video with no audio and no master: ${type}`, async () => {
+      encode(`-map 0:1 -c copy -hls_segment_type ${type} ${cluster.ingestUrl(`${type}@main.1`)}/out.m3u8`);
+      assert.match(await plays(type), /BANDWIDTH=\d+,RESOLUTION=128x72,CODECS="avc1\.42c0\w\w"\n/);
+    }),
+  );
+
   await Promise.all([
+    ...cameras,
+
+    t.test("two sizes and two languages with no master", async () => {
+      const output = `-map 0 -c copy -hls_segment_type fmp4 ${cluster.ingestUrl("ladder")}/out%v_.m3u8`;
+      encode(output, ["-var_stream_map", "v:0 v:1 a:0 a:1"]);
+      const master = await plays("ladder");
+      assert.deepEqual(master.match(/(?<=LANGUAGE=")\w+/g)?.sort(), ["eng", "fra"]);
+      assert.equal(master.match(/CODECS="avc1\.\w+,mp4a\.40\.2",AUDIO=/g)?.length, 2);
+    }),
+
     t.test("ffmpeg names its files in the query, as for OBS", async () => {
       encode(`-map 0:1 -map 0:2 -c copy ${cluster.ingestUrl("query")}/upload?copy=0&file=out.m3u8`);
       await plays("query");
