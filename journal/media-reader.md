@@ -61,6 +61,8 @@ Medians of 101 calls, in microseconds, on 2 s of H.264 and AAC. The machine had 
 Two thirds of MPEG-TS's time, and nearly all of fMP4's, is the content checksum (XXH3). Reading only the head and tail of a transport stream could save at most the other
 third, which is 8% of the SHA-256 beside it, and would lose the count of frames. It was not built.
 
+Time is linear in size. The worst inputs that were tried, 64 MiB of empty boxes, of 8-byte audio frames or of one-packet frames, took 0.24 s, which is three to five times their SHA-256.
+
 ## The timeline's model
 
 Every edge holds every slot. Codecs went into `Decoding`, which a track's slots already share and snapshots already write once, so a slot grew only by its timing, 16 bytes.
@@ -78,5 +80,11 @@ Two bandwidths had hidden in the old form: the number, by which sites are lowere
 |---|---|
 | A master with no variant | Taken, named in `status`, and replaced by one made from the media. A clearer refusal would have reached nobody, as ffmpeg reads no reply. |
 | Names in the query | `file=` replaces a last path part that has no extension, in requests and in playlists alike: ffmpeg lists `upload?copy=0&file=out0.ts`, and sends `init.mp4` with no query. A path with an extension keeps its meaning. A playlist under any other name is refused, so no other form of query fails silently. |
-| gzip | Inflated on the loop, up to 8 MiB. The trailer states the size, so a bomb is refused before any work. |
+| gzip | Inflated on the loop, up to 8 MiB. A first version refused by the size in the trailer alone, and so called a file that was cut short too large. Now it inflates up to the limit. |
 | A chunked upload that is too large | The handler gives the server a limit for each request. One for the port could not tell a playlist from a segment, or follow a reload. |
+
+## Restarts of stock encoders
+
+`stock-encoders.test.mjs` starts each encoder three times at one URL, the last two with the same bytes. Its first version killed a start after two segments, and Shaka Packager failed:
+fed through a pipe, it sends its first two 0.65 s apart, so the same two again are a retry (`restart-like-a-retry`). Viewers got each segment once and in order, with no discontinuity.
+After a life of three, four or six segments the restart was seen, so the test waits for three. That packager's first segment is also short, and with it the first target duration, so the test sets `target_duration`.

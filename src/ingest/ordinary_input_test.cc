@@ -85,7 +85,9 @@ TEST_F(OrdinaryInput, BadCompressionIsRefusedByName) {
   const std::string bomb = gzipped(std::string((8 << 20) + 1, '#'));
   EXPECT_THAT(reply_to("v.m3u8", bomb, {gzip}), testing::ContainsRegex("^413 .*8388608"));
   const std::string understated = bomb.substr(0, bomb.size() - 2) + std::string(2, '\0');
-  for (const std::string& body : {understated, v.playlist(0), gzipped("a") + gzipped("b"), std::string("x")})
+  const std::string cut = gzipped(v.playlist(0)).substr(0, 40);
+  for (const std::string& body :
+       {understated, cut, v.playlist(0), gzipped("a") + gzipped("b"), std::string("x")})
     EXPECT_THAT(reply_to("v.m3u8", body, {gzip}), testing::ContainsRegex("^400 .*gzip"));
   EXPECT_THAT(reply_to("v.m3u8", "x", {{"Content-Encoding", "br"}}), testing::ContainsRegex("^400 .*gzip"));
 }
