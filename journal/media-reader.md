@@ -72,6 +72,8 @@ Variants, alternatives and keys are fields now, and `src/manifest` alone writes 
 `CHANNELS="16/JOC"`, are passed on as text, so nothing that a packager says is lost. The same function converts stored data. Facts still carry the packager's checked text, since they
 describe its playlist, and it becomes the model as it enters the timeline.
 
+Key ids and IVs were first kept as bytes, and written in capitals. That broke the test that key lines reach viewers as Shaka Packager wrote them, so they keep their digits.
+
 Two bandwidths had hidden in the old form: the number, by which sites are lowered, and the text, which was raised to cover an earlier master's segments. They are two fields now.
 
 ## Ordinary input

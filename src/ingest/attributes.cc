@@ -30,9 +30,8 @@ bool set(bool& field, std::string_view value) {
   return field;
 }
 
-bool set_bytes(std::string& field, std::string_view value) {
-  if (!take_prefix(value, "0x") && !take_prefix(value, "0X")) return false;
-  return set(field, from_hex(std::string(value.size() % 2, '0').append(value)).value_or(""));
+bool set_digits(std::string& field, std::string_view value) {
+  return (take_prefix(value, "0x") || take_prefix(value, "0X")) && set(field, value);
 }
 
 bool set_resolution(timeline::Variant& variant, std::string_view value) {
@@ -90,8 +89,8 @@ bool take(timeline::Key& key, const hls::Attribute& attribute) {
   if (name == "METHOD") return set(key.method, value);
   if (name == "URI") return set(key.uri, value);
   if (name == "KEYFORMAT") return set(key.format, value);
-  if (name == "KEYID") return set_bytes(key.id, value);
-  return name == "IV" && set_bytes(key.iv, value);
+  if (name == "KEYID") return set_digits(key.id, value);
+  return name == "IV" && set_digits(key.iv, value);
 }
 
 template <class Model>

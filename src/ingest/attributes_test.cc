@@ -48,12 +48,12 @@ TEST(Attributes, OfAKeyBecomeFieldsAndTextAgain) {
   EXPECT_EQ(key, (timeline::Key{.method = "SAMPLE-AES",
                                 .uri = "data:,a",
                                 .format = "urn:uuid:e",
-                                .id = "id",
-                                .iv = "\nK",
+                                .id = "6964",
+                                .iv = "a4b",
                                 .other_attributes = R"(KEYFORMATVERSIONS="1")"}));
   EXPECT_EQ(
       attributes_of(key),
-      R"(METHOD=SAMPLE-AES,URI="data:,a",KEYID=0x6964,IV=0x0A4B,KEYFORMAT="urn:uuid:e",KEYFORMATVERSIONS="1")");
+      R"(METHOD=SAMPLE-AES,URI="data:,a",KEYID=0x6964,IV=0xa4b,KEYFORMAT="urn:uuid:e",KEYFORMATVERSIONS="1")");
 }
 
 TEST(Attributes, WhoseValuesFitNoFieldArePassedOn) {

@@ -2,10 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <array>
-
-#include "base/text.h"
 
 namespace tidewave::manifest {
 namespace {
@@ -26,12 +23,6 @@ class AttributeList {
     plain(name, value == 0 ? "" : std::to_string(value));
   }
   void flag(std::string_view name, bool value) { plain(name, value ? "YES" : ""); }
-  // In capitals, as RFC 8216, 4.2, asks.
-  void bytes(std::string_view name, std::string_view value) {
-    std::string digits = to_hex(value);
-    for (char& digit : digits) digit = static_cast<char>(std::toupper(digit));
-    plain(name, digits, "0x");
-  }
 
   std::string finish(const std::string& others) && {
     if (!others.empty()) text_.append(",").append(others);
@@ -76,8 +67,8 @@ std::string attributes_of(const timeline::Key& key) {
   AttributeList list;
   list.plain("METHOD", key.method);
   list.quoted("URI", key.uri);
-  list.bytes("KEYID", key.id);
-  list.bytes("IV", key.iv);
+  list.plain("KEYID", key.id, "0x");
+  list.plain("IV", key.iv, "0x");
   list.quoted("KEYFORMAT", key.format);
   return std::move(list).finish(key.other_attributes);
 }

@@ -20,7 +20,7 @@ struct Key {
       method;       // As HLS names it: AES-128, SAMPLE-AES (cbcs in fMP4), SAMPLE-AES-CTR (cenc) and so on.
   std::string uri;  // Where players get it, if it is not stored.
   std::string format;  // The key system.
-  std::string id;      // Raw bytes, as is the IV.
+  std::string id;      // Hexadecimal digits, as is the IV.
   std::string iv;  // Never left to the segment's number, as viewers see other numbers than the packager's.
   std::string other_attributes;  // Of the packager's EXT-X-KEY, to be passed on.
 

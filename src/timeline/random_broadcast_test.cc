@@ -26,8 +26,8 @@ std::vector<Key> random_keys() {
   const Key fairplay{.method = "SAMPLE-AES", .uri = "skd:f", .format = "fairplay"};
   using Keys = std::vector<Key>;
   return one_of(Keys{}, Keys{},
-                Keys{{.stored = object_of("k", Format::kKey), .method = "AES-128", .iv = "\1"}},
-                Keys{{.stored = object_of("l", Format::kKey), .method = "AES-128", .iv = "\2"}},
+                Keys{{.stored = object_of("k", Format::kKey), .method = "AES-128", .iv = "01"}},
+                Keys{{.stored = object_of("l", Format::kKey), .method = "AES-128", .iv = "02"}},
                 Keys{widevine}, Keys{fairplay, widevine});
 }
 
