@@ -49,12 +49,10 @@ std::string Segment::label() const {
   return fmt::format("r{}/{}#{}{}", run->id, rendition, index, original == nullptr ? "" : "'");
 }
 
-Broadcast generate(const Plan& plan) {
-  Broadcast broadcast(plan);
+void generate(Broadcast& broadcast) {
   encode(broadcast);
   package(broadcast);
   deliver(broadcast);
-  return broadcast;
 }
 
 int broken_clause(const Broadcast& broadcast) {

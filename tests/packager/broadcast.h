@@ -107,7 +107,7 @@ struct Interval {
 struct Broadcast {
   // An empty one. Its parts point at each other, so it is never copied.
   explicit Broadcast(const Plan& plan) : plan(plan) {}
-  Broadcast(Broadcast&&) = default;
+  Broadcast(const Broadcast&) = delete;
 
   Plan plan;
   std::vector<std::string> renditions;
@@ -120,7 +120,8 @@ struct Broadcast {
   std::vector<Interval> outages;  // No two origins are in touch.
 };
 
-Broadcast generate(const Plan& plan);
+// Fills an empty one, by the three steps below.
+void generate(Broadcast& broadcast);
 
 void encode(Broadcast& broadcast);
 void package(Broadcast& broadcast);

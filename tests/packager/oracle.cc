@@ -15,7 +15,8 @@ void judge(Trial& trial) {
 }
 
 Findings findings_of(const Plan& plan) {
-  const Broadcast broadcast = generate(plan);
+  Broadcast broadcast(plan);
+  generate(broadcast);
   Trial trial(broadcast);
   judge(trial);
   return trial.findings;

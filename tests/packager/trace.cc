@@ -74,7 +74,8 @@ std::string explain(Plan plan, const std::string& kind, Duration before) {
     plan.features[feature] = !findings.examples.contains(kind) ||
                              (findings.broken_clause != clause && findings.broken_clause != 0);
   }
-  const Broadcast broadcast = generate(plan);
+  Broadcast broadcast(plan);
+  generate(broadcast);
   Trial trial(broadcast);
   judge(trial);
   const Duration at = trial.findings.examples.at(kind).at;

@@ -70,11 +70,9 @@ class Trial::Player {
     const auto watch = [&] {
       if (plan_.has(kExpiry) && viewer_.has_new_gaps()) viewer_.look();
       const auto deadline = rig_.publisher.ledger().next_deadline();
-      if (!deadline || *deadline > rig_.publisher.clock() + 20ms) {
-        busy_since_ = kNever;
-      } else if (now() > (busy_since_ = std::min(busy_since_, now())) + 10s) {
-        throw std::logic_error("the channel never settles");
-      }
+      const bool is_busy = deadline && *deadline <= rig_.publisher.clock() + 20ms;
+      busy_since_ = is_busy ? std::min(busy_since_, now()) : kNever;
+      if (now() > busy_since_ + 10s) throw std::logic_error("the channel never settles");
       return false;
     };
     if (time >= now()) rig_.world.run_until(watch, time - now());

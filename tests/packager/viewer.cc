@@ -12,7 +12,7 @@ namespace {
 
 using Kind = timeline::Slot::Kind;
 
-auto text_of(const Entry& entry) {
+auto listed_fields(const Entry& entry) {
   return std::tie(entry.uri, entry.init, entry.key, entry.iv, entry.date, entry.length, entry.period);
 }
 
@@ -124,8 +124,8 @@ void Viewer::follow(Listing& all, Listing now) {
       entry.at = all.empty() ? 0s : all.back().at + all.back().length;
       all.push_back(std::move(entry));
     } else if (const Entry& old = *std::ranges::lower_bound(all, entry.number, {}, &Entry::number);
-               text_of(old) != text_of(entry)) {
-      findings_.add(kWrong, "changed", time, "{} became {}", text_of(old), text_of(entry));
+               listed_fields(old) != listed_fields(entry)) {
+      findings_.add(kWrong, "changed", time, "{} became {}", listed_fields(old), listed_fields(entry));
     }
   }
 }
