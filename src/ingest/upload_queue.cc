@@ -24,11 +24,11 @@ void UploadWindow::measure(const Sample& upload) {
   ++round_.uploads;
   if (upload.admitted < round_.began) return;
 
-  const bool is_congested =
+  is_congested_ =
       round_.storing / round_.uploads > kLongestStoring ||
       round_.committing / round_.uploads > kCommitTimes * upload.least_commit_time + kLongestQueueing;
   const auto useful = static_cast<std::size_t>(kStepsPerSecond * to_seconds(upload.least_commit_time));
-  size_ = std::clamp(is_congested ? size_ / 2 : size_ + size_ / 4, kSmallest,
+  size_ = std::clamp(is_congested_ ? size_ / 2 : size_ + size_ / 4, kSmallest,
                      std::clamp(useful, kAlwaysUseful, kLargest));
   round_ = {.began = upload.committed};
 }
@@ -38,7 +38,7 @@ bool UploadQueue::Channel::is_active(Instant now) const {
 }
 
 void UploadQueue::add(const std::string& channel, Id id, Instant now) {
-  if (!backlog_since()) backlog_since_ = now;
+  if (!is_overloaded()) calm_at_ = now;
   Channel& own = channels_[channel];
   if (own.waiting.empty()) (own.left_of_turn > 0 && own.is_active(now) ? in_turn_ : in_line_).push_back(&own);
   own.waiting.push_back(id);
@@ -53,7 +53,7 @@ void UploadQueue::remove(const std::string& channel, Id id) {
 }
 
 std::optional<UploadQueue::Id> UploadQueue::admit() {
-  if (admitted_ >= window_.size() || !backlog_since()) return std::nullopt;
+  if (admitted_ >= window_.size() || !has_backlog()) return std::nullopt;
   if (in_turn_.empty()) {
     in_line_.front()->left_of_turn = kUploadsPerTurn;
     in_turn_.push_back(in_line_.front());
@@ -80,10 +80,6 @@ void UploadQueue::leave(const std::string& channel, Instant now) {
   swept_at_ = now;
   std::erase_if(channels_,
                 [&](const auto& each) { return each.second.waiting.empty() && !each.second.is_active(now); });
-}
-
-std::optional<Instant> UploadQueue::backlog_since() const {
-  return in_turn_.empty() && in_line_.empty() ? std::nullopt : std::optional(backlog_since_);
 }
 
 }  // namespace tidewave::ingest

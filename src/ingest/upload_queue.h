@@ -32,6 +32,7 @@ class UploadWindow {
   };
 
   std::size_t size() const { return size_; }
+  bool is_congested() const { return is_congested_; }
   void measure(const Sample& upload);
 
  private:
@@ -44,6 +45,7 @@ class UploadWindow {
   };
 
   std::size_t size_ = kLargest;
+  bool is_congested_ = false;  // In the last round.
   Round round_;
 };
 
@@ -59,8 +61,9 @@ class UploadQueue {
   void leave(const std::string& channel, Instant now);
 
   UploadWindow& window() { return window_; }
-  // Since when uploads have been waiting without a break.
-  std::optional<Instant> backlog_since() const;
+  bool has_backlog() const { return !in_turn_.empty() || !in_line_.empty(); }
+  // For how long uploads have been queuing without a break, here or further on.
+  Duration overloaded_for(Instant now) const { return is_overloaded() ? now - calm_at_ : Duration(); }
 
  private:
   struct Channel {
@@ -72,13 +75,15 @@ class UploadQueue {
     bool is_active(Instant now) const;
   };
 
+  bool is_overloaded() const { return has_backlog() || (admitted_ > 0 && window_.is_congested()); }
+
   UploadWindow window_;
   std::size_t admitted_ = 0;
   std::map<std::string, Channel> channels_;
   // A channel with waiting uploads is in just one of these.
   std::deque<Channel*> in_turn_;
   std::deque<Channel*> in_line_;
-  Instant backlog_since_;
+  Instant calm_at_;  // When an upload last came and found no overload.
   Instant swept_at_;
 };
 
