@@ -86,8 +86,9 @@ void ObjectServer::take_copy(const ObjectCopy& copy, const std::function<void(Re
     body ? store_.put(*body, Disk::Lane::kPublish, stored) : done(kCopyNeedsBytes);
   };
   if (copy.bytes.empty()) return store_.get(copy.digest, Disk::Lane::kPublish, put);
-  const auto body = VerifiedBody::check(copy.bytes, copy.digest);
-  body ? put(body) : done(fail("the bytes do not match their checksum"));
+  store_.verify(copy.bytes, copy.digest, [put, done](const std::optional<VerifiedBody>& body) {
+    body ? put(body) : done(fail("the bytes do not match their checksum"));
+  });
 }
 
 void ObjectServer::read(bool urgent, Read read) {

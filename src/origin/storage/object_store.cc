@@ -24,6 +24,7 @@ constexpr Duration kUsualWrite = 1s;
 // One in the background may wait for much else.
 constexpr Duration kHungRead = 60s;
 constexpr Duration kProbeInterval = 1s;
+constexpr std::size_t kHashedOffTheLoop = 64 << 10;  // A smaller one takes less than waking a thread.
 constexpr std::size_t kMaxWrites = 8192;
 constexpr std::uint64_t kMaxBytesInWrites = std::uint64_t{1} << 30;
 
@@ -140,22 +141,33 @@ void ObjectStore::discard(const Digest& digest, Instant untouched_since) {
 void ObjectStore::read(const Digest& digest, Disk::Lane lane, Found found) {
   const auto synced = index_.at(digest).synced;
   const auto begun = reads_begun_.insert(scheduler_.now());
-  const auto check = [=, this, found = std::move(found)](Result<std::optional<Bytes>> file) {
+  const auto judge = [=, this, found = std::move(found)](std::string_view cause,
+                                                         std::optional<VerifiedBody> body) {
     reads_begun_.erase(begun);
-    auto body = file && *file ? VerifiedBody::check(**file, digest) : std::nullopt;
     const auto copy = index_.find(digest);
     if (copy != index_.end() && !std::exchange(copy->second.checked, true)) --unchecked_;
     // What was read says nothing about a file that has been replaced meanwhile.
     const bool is_same_file = copy != index_.end() && copy->second.synced == synced;
     if (is_same_file && std::exchange(copy->second.good, body.has_value()) && !body) {
-      log::error("a stored object is damaged",
-                 {{"sha256", digest.hex()}, {"cause", file ? "wrong or no bytes" : file.error().message}});
+      log::error("a stored object is damaged", {{"sha256", digest.hex()}, {"cause", cause}});
       damaged_.Increment();
       on_damage(digest);
     }
     found(std::move(body));
   };
-  disk_.read(lane, path_of(digest), check);
+  disk_.read(lane, path_of(digest), [=, this](const Result<std::optional<Bytes>>& file) {
+    if (!file) return judge(file.error().message, std::nullopt);
+    if (!file->has_value()) return judge("no such file", std::nullopt);
+    verify(file->value_or(Bytes()), digest, std::bind_front(judge, "wrong bytes"));
+  });
+}
+
+void ObjectStore::verify(Bytes bytes, const Digest& digest, Found found) {
+  if (bytes.size() < kHashedOffTheLoop) return found(VerifiedBody::check(std::move(bytes), digest));
+  scheduler_.offload(Scheduler::Lane::kShort, [bytes = std::move(bytes), digest,
+                                               found = std::move(found)]() mutable {
+    return [found = std::move(found), body = VerifiedBody::check(std::move(bytes), digest)] { found(body); };
+  });
 }
 
 void ObjectStore::begin_write(const Digest& digest) {

@@ -41,6 +41,8 @@ class ObjectStore {
   // As put(), for a copy that is being written or has just been. False, with no callback, for any other.
   bool put_again(const Digest& digest, const Disk::Done& done);
   void get(const Digest& digest, Disk::Lane lane, Found found);
+  // Hashes large objects off the loop, and calls back at once for small ones.
+  void verify(Bytes bytes, const Digest& digest, Found found);
   // Does nothing to a copy that was put at or after `untouched_since`, or is being put.
   void discard(const Digest& digest, Instant untouched_since);
 
