@@ -2,7 +2,7 @@
 // of the whole window. That needs h2load, from nghttp2-client.
 //
 //   node bench/origin.mjs [--channels 51] [--window 300] [--scale 1] [--seconds 20] [--unnamed] [--isolation]
-//                         [--priority] [--faults] [--folder DIR]
+//                         [--priority] [--faults] [--throughput] [--folder DIR]
 //
 // The first channel has segments of `scale` times the full size, and the others of a hundredth. Every channel
 // first gets `window` segments of each rendition as fast as they are taken. Then all publish at the same
@@ -11,6 +11,8 @@
 // and while four of them list 24 hours in each playlist. --isolation stops after that, and --priority gives that
 // channel priority. --folder keeps the cluster there, so that the next run with that folder need not fill the window.
 // --faults only times every channel while the leading origin is killed, paused or emptied, and while it returns.
+// --throughput only times channels that all have `scale`, spread over the 2 s and over the three origins. Each of them
+// adds 7 MB a second to the disks.
 import { once } from "node:events";
 import { existsSync, mkdirSync, mkdtempSync, readFileSync, readdirSync, rmSync, statSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
@@ -32,7 +34,7 @@ const options = { channels: text, window: text, scale: text, seconds: text, fold
 // of this file says when to give each. See journal/channel-isolation.md, which has the figures for
 // --priority.
 const flag = /** @type {const} */ ({ type: "boolean" });
-const { values } = parseArgs({ options: { ...options, unnamed: flag, isolation: flag, priority: flag, faults: flag } });
+const { values } = parseArgs({ options: { ...options, unnamed: flag, isolation: flag, priority: flag, faults: flag, throughput: flag } });
 const channels = [...Array(Number(values.channels ?? 51)).keys()];
 const window = Number(values.window ?? 300);
 const scale = Number(values.scale ?? 1);
@@ -137,6 +139,35 @@ async function timeIngest() {
   );
   const memory = origins.map((origin) => /VmRSS:\s*(\d+)/.exec(procFile(origin, "status")));
   show("largest_origin_mb", Math.max(...memory.map((match) => Number(match?.[1]))) / 1000);
+  show("campaigns", await cluster.metric("tidewave_origin_campaigns_total"));
+}
+
+async function timeThroughput() {
+  const publishers = origins.map(({ url }) => new Publisher({ ...publisher.target, url }));
+  const loopSeconds = () =>
+    origins.map((node) => Number(procFile(node, `task/${node.child?.process.pid}/schedstat`).split(" ")[0]) / 1e9);
+  const [processBefore, loopBefore, begun] = [cpuSeconds(), loopSeconds(), performance.now()];
+  /** @type {number[]} */
+  const delays = [];
+  /** @param {number} channel @param {number} rung */
+  const publishInOrder = async (channel, rung) => {
+    for (let round = 0; round < rounds; round++) {
+      const due = begun + 2000 * (round + channel / channels.length);
+      await sleep(Math.max(0, due - performance.now()));
+      await publishers[channel % 3].publish(`c${channel}`, rung, next + round, { scale }).catch(countRefusal);
+      delays.push(performance.now() - due);
+    }
+  };
+  await Promise.all(channels.flatMap((channel) => LADDER.map((_, rung) => publishInOrder(channel, rung))));
+  next += rounds;
+  for (const each of publishers) each.agent.destroy();
+  delays.sort((a, b) => a - b);
+  show("publish_ms_p50", delays[delays.length >> 1]);
+  show("publish_ms_p99", delays[Math.floor(delays.length * 0.99)]);
+  /** @param {number[]} now @param {number[]} before */
+  const busiest = (now, before) => Math.max(...now.map((time, at) => time - before[at])) / secondsSince(begun);
+  show("busiest_origin_cores", busiest(cpuSeconds(), processBefore));
+  show("busiest_loop_cores", busiest(loopSeconds(), loopBefore));
   show("campaigns", await cluster.metric("tidewave_origin_campaigns_total"));
 }
 
@@ -263,12 +294,14 @@ try {
     for (const spread of [true, false]) {
       for (const fault of /** @type {const} */ (["killed", "paused", "emptied"])) await timeFault(fault, spread);
     }
+  } else if (values.throughput) {
+    await timeThroughput();
   } else {
     await timeIngest();
     await timeIsolation();
   }
   show("uploads_refused", refused);
-  if (!values.isolation && !values.faults) {
+  if (!values.isolation && !values.faults && !values.throughput) {
     await timePlaylist();
     await timeReturn(false);
     await timeReturn(true);
