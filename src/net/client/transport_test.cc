@@ -189,6 +189,13 @@ TEST_F(TlsTransportTest, ABurstSharesAFewConnections) {
   EXPECT_LT(server->stats().accepted, 100);
 }
 
+TEST_F(TlsTransportTest, AnUrgentCallWaitsForNoConnectionBehindOthers) {
+  std::vector<Handle> others(100);
+  for (Handle& other : others) other = transport.send(address, {.target = "/never"}, [](const auto&) {});
+  EXPECT_THAT(call({.target = "/", .timeout = 30s, .is_urgent = true}), testing::EndsWith("#1"));
+  EXPECT_LT(handler.held.size(), 10);
+}
+
 TEST_F(TlsTransportTest, GivingUpCallsStartsNoFurtherHandshakes) {
   for (int i = 0; i < 200; ++i) {
     const Handle cancelled = secure->send(address, {.target = "/"}, [](const auto&) { ADD_FAILURE(); });

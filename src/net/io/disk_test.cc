@@ -46,6 +46,20 @@ TEST_F(DiskTest, WritesAppendsRenamesAndRemoves) {
   EXPECT_FALSE(read("a/final"));
 }
 
+TEST_F(DiskTest, EachOfManySyncsAtOnceGetsItsOwnAnswer) {
+  constexpr int kFiles = 200;
+  for (int file = 0; file < kFiles; file += 2)
+    ASSERT_TRUE(run(&Disk::write, fmt::format("a/{}", file), Bytes("x")));
+  int answers = 0;
+  for (int file = 0; file < kFiles; ++file) {
+    disk_->sync(lane_, fmt::format("a/{}", file), [&answers, file](const Result<>& synced) {
+      EXPECT_EQ(synced.has_value(), file % 2 == 0);
+      ++answers;
+    });
+  }
+  EXPECT_TRUE(loop_.run_until([&] { return answers == kFiles; }, 1min));
+}
+
 TEST_F(DiskTest, AFileWhoseLengthIsCorruptReadsAsDamagedAndNotAsWhole) {
   ASSERT_TRUE(run(&Disk::write, "file", Bytes("bytes")));
   std::filesystem::resize_file(folder_ / "data/file", (std::uint64_t{1} << 40) + 5);
