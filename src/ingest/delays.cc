@@ -7,8 +7,6 @@
 namespace tidewave::ingest {
 namespace {
 
-// Ingest's timeouts allow for this much, which distant origins need with no fault.
-constexpr Duration kUsualWait = 500ms;
 // A packager may wait for the reply to a segment before it sends the playlist.
 constexpr int kRequestsInTurn = 2;
 
@@ -28,7 +26,7 @@ void Delays::merge(const Delays& other) {
 }
 
 void DelayMeter::note(std::string_view channel, Duration waited, Instant now) {
-  if (waited <= kUsualWait) return;
+  if (waited <= kNegligible) return;
   Longest& longest = longest_[std::string(channel)];
   if (waited >= longest.waited || now - longest.at > Delays::kRemembered) longest = {waited, now};
 }

@@ -26,7 +26,9 @@ struct Delays {
 
 class DelayMeter {
  public:
-  // An upload has waited so long, so far or in all.
+  static constexpr Duration kNegligible = 200ms;
+
+  // An upload has waited so much longer than it would on idle origins, so far or in all.
   void note(std::string_view channel, Duration waited, Instant now);
   Delays read(Instant now);
 

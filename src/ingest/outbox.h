@@ -92,6 +92,7 @@ class Outbox {
   void await_turn(Id id, Job& job);
   void admit_waiting();
   void leave_window(Job& job);
+  Duration overloaded_for() const;
   void note_wait(const Job& job, Instant now);
   void submit(Id id);
   void confirm(Id id);

@@ -26,7 +26,7 @@ class Publisher {
                      std::function<void(Result<std::uint8_t>)> done) = 0;
   // Succeeds once the fact has been decided on, and the verdict holds.
   virtual void submit(Fact fact, std::function<void(Result<Verdict>)> done) = 0;
-  // What a submission would now take on idle origins: a round trip and a sync.
+  // What a submission would now take on idle origins: a round trip and a sync. Zero with no quorum.
   virtual Duration least_commit_time() const = 0;
   // What the upload clock showed at a past instant. None until this origin has been in touch since then.
   virtual std::optional<UploadTime> upload_time(Instant instant) const = 0;

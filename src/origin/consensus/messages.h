@@ -98,6 +98,7 @@ struct Message {
   bool began_with_entries = false;   // The sender did not start on an empty folder.
 
   std::optional<ingest::Delays> delays;  // Once in a heartbeat.
+  Duration sync_time{};                  // The least that the sender now needs to store a vote.
 };
 
 // What is too large for a message. It may come before or after the messages that leave it out.

@@ -102,14 +102,16 @@ bool Replica::lags_behind(std::size_t peer) const {
          (log_.position() < heard.goal && scheduler_.now() - heard.goal_since > kLongestLag);
 }
 
+// The second vote decides, and no commit is quicker than the way to the leader.
 Duration Replica::least_commit_time() const {
-  const std::size_t leader = election_.leader().value_or(peers_.self());
-  std::optional<Duration> round_trip;
-  for (const std::size_t peer : peers_.others()) {
-    if (peer == leader || (leader == peers_.self() && votes_within_reach(peer)))
-      round_trip = std::min(round_trip.value_or(Duration::max()), peers_.least_round_trip(peer));
-  }
-  return round_trip.value_or(Duration()) + least_sync_time_.value();
+  std::array<Duration, kOrigins> votes{};
+  votes[peers_.self()] = sync_time();
+  for (const std::size_t peer : peers_.others())
+    votes[peer] =
+        votes_within_reach(peer) ? peers_.least_round_trip(peer) + heard_[peer].sync_time : kHungDisk;
+  std::ranges::sort(votes);
+  if (votes[kQuorum - 1] >= kHungDisk) return {};
+  return std::max(votes[kQuorum - 1], peers_.least_round_trip(election_.leader().value_or(peers_.self())));
 }
 
 Result<> Replica::can_vote() const {
@@ -152,7 +154,8 @@ Message Replica::compose(std::size_t peer) {
                   .leader = log_.term_history().at(log_.position()),
                   .rules_out_addressee = heard_[peer].is_ruled_out || is_outvoted(peer),
                   .began_with_entries = position_at_start_ > 0,
-                  .delays = delays_.take_news_for(peer)};
+                  .delays = delays_.take_news_for(peer),
+                  .sync_time = sync_time()};
   sender_.pack(peer, message);
   return message;
 }
@@ -195,6 +198,7 @@ void Replica::deliver(std::size_t peer, Message message) {
   heard.began_with_entries = message.began_with_entries;
   heard.committed = message.peer_state.committed;
   heard.chain = message.chain;
+  heard.sync_time = message.sync_time;
   heard.leader = message.leader;
   heard.is_ruled_out =
       heard.lacks_what_was_stored || (heard.committed < log_.position() && contradicts(heard));

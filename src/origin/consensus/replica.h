@@ -78,6 +78,7 @@ class Replica : private Peers::Listener {
     bool forked = false;
     bool is_ruled_out = false;  // By what this origin knows, which the peer may not.
     bool votes = false;
+    Duration sync_time{};
     bool began_with_entries = false;
     bool lacks_what_was_stored = false;  // Like the other peer, though both vote.
     std::uint64_t batched_from = 0;      // As in Message.
@@ -110,6 +111,7 @@ class Replica : private Peers::Listener {
   bool votes_within_reach(std::size_t peer) const;
   bool lags_behind(std::size_t peer) const;
   Result<> can_vote() const;
+  Duration sync_time() const { return can_vote() ? least_sync_time_.value() : kHungDisk; }
   bool shields_know_more() const;
   void propose();
   void store();
