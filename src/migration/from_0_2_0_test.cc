@@ -59,12 +59,13 @@ std::string without_last_frame(const std::string& journal) {
   return journal.substr(0, journal.rfind("TWJ\n"));
 }
 
-TEST(JournalOf020, GivesThePlaylistsThatItServed) {
-  const timeline::State state = log_of(converted(2)).state();
+void expect_playlists_as_served(const std::string& folder) {
+  const timeline::State state =
+      log_of(converted(released_files().at(folder + "origin-2.journal"), 2)).state();
   Folder playlists;
   for (const auto& [name, channel] : state.channels()) {
     for (const auto& event : channel->events) {
-      const std::string stem = fmt::format("playlists/{}-{}", name, event->id);
+      const std::string stem = fmt::format("{}playlists/{}-{}", folder, name, event->id);
       playlists[stem + "-master.m3u8"] =
           manifest::write_master_playlist(*manifest::offered_master(*event, true), {.pathways = {{}}});
       for (timeline::TrackId track = 0; std::size_t{track} < event->tracks.size(); ++track) {
@@ -75,9 +76,18 @@ TEST(JournalOf020, GivesThePlaylistsThatItServed) {
       }
     }
   }
-  const Folder served = files_under("playlists/");
+  const Folder served = files_under(folder + "playlists/");
   EXPECT_EQ(playlists.size(), served.size());
   for (const auto& [name, text] : served) EXPECT_EQ(playlists[name], text) << name;
+}
+
+TEST(JournalOf020, GivesThePlaylistsThatItServed) {
+  expect_playlists_as_served("");
+}
+
+// The same evening under `format = 2`, which kept discontinuities, date ranges and lowering by number.
+TEST(JournalOf020, GivesThePlaylistsThatItServedInFormat2) {
+  expect_playlists_as_served("format-2/");
 }
 
 // The figures are as 0.2.0 reads them.
