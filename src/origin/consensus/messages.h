@@ -1,5 +1,4 @@
-// What origins send each other, and what their log holds. Sent and stored as it is: add fields only at the
-// end.
+// What origins send each other, and what their log holds.
 #pragma once
 
 #include <optional>

@@ -1,5 +1,4 @@
-// What an origin promises, accepts and tells the others. Stored and sent as it is: add fields only at the
-// end.
+// What an origin promises, accepts and tells the others.
 #pragma once
 
 #include <array>
