@@ -38,6 +38,10 @@ bool is_better(const ChannelDraft& channel, const Match& later, const Match& ear
   if (later.fit.is_usual_origin != earlier.fit.is_usual_origin && later.fit.kind != Fit::Kind::kJoins &&
       !earlier.fit.is_young)
     return later.fit.is_usual_origin;
+  // A claim that came too soon for a restart does not get the playlist that comes just when the run's is due.
+  if (!later.run->is_young && earlier.fit.drift < kDoubt / 2 &&
+      later.fit.drift > earlier.fit.drift + 2 * kSlack)
+    return false;
   if (later.run->status == Status::kUnproved) return !later.run->is_stray;
   return later.run->status == Status::kRestart || later.fit.drift + kDoubt / 2 < earlier.fit.drift;
 }

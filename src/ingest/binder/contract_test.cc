@@ -55,6 +55,19 @@ TEST_P(Contract, ASecondEncoderAtOneUrlAndAddressIsRefusedUntilTheFirstDies) {
   }
 }
 
+TEST_P(Contract, SoIsOneThatStartsWithinTheFirstOnesFirstSegment) {
+  const Encoder second = a.holding("b");
+  std::shared_ptr<Reply> reply;
+  for (int number = 0; number < 8; ++number) {
+    wait(1300ms);
+    a.start_push(number);
+    wait(700ms);
+    reply = second.start_push(number);
+  }
+  EXPECT_EQ(await(reply).status, 409);
+  EXPECT_EQ(listed(0), segments("a", 0, 8));
+}
+
 // As GStreamer's hlssink does in its last playlist.
 TEST_P(Contract, AWindowMaySlideThoughItsMediaSequenceDoesNotRise) {
   broadcast({a}, 0, 3);

@@ -157,8 +157,11 @@ class SegmentLookup {
 
   // One that no run has taken, so that it may be this run's after all.
   bool has_older_file() const {
-    return is_first() && std::ranges::any_of(name_.files, [&](const File& file) {
-             return run_.comes_from(file.route) && is_older_than_its_media(file) &&
+    const auto lacks_file = [&](const Use& use) { return use.run == run_.previous && use.checksum == 0; };
+    return is_first() && std::ranges::none_of(name_.uses, lacks_file) &&
+           std::ranges::any_of(name_.files, [&](const File& file) {
+             return run_.comes_from(file.route) && file.times.sent > run_.after + kDoubt &&
+                    is_older_than_its_media(file) &&
                     std::ranges::count(name_.uses, file.checksum(), &Use::checksum) == 0;
            });
   }
