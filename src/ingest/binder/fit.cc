@@ -242,7 +242,7 @@ class Comparison {
     const Use* use = use_at(sequence);
     return use != nullptr && use->checksum != 0 &&
            std::ranges::any_of(name_at(sequence).files, [&](const File& file) {
-             const bool may_be_meant = is_young_ || file.route == arrival_.route;
+             const bool may_be_meant = is_young_ || (file.route == arrival_.route && file.run == 0);
              return may_be_meant && is_new(file) && !is_bound_to(name_at(sequence), *use, file);
            });
   }
