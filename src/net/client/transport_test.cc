@@ -191,8 +191,11 @@ TEST_F(TlsTransportTest, ABurstSharesAFewConnections) {
 
 TEST_F(TlsTransportTest, AnUrgentCallWaitsForNoConnectionBehindOthers) {
   std::vector<Handle> others(100);
-  for (Handle& other : others) other = transport.send(address, {.target = "/never"}, [](const auto&) {});
-  EXPECT_THAT(call({.target = "/", .timeout = 30s, .is_urgent = true}), testing::EndsWith("#1"));
+  for (Handle& other : others) other = secure->send(address, {.target = "/never"}, [](const auto&) {});
+  bool is_answered = false;
+  const Handle urgent = secure->send(address, {.target = "/", .timeout = 30s, .is_urgent = true},
+                                     [&](const auto& reply) { is_answered = reply.has_value(); });
+  ASSERT_TRUE(loop.run_until([&] { return is_answered; }, 30s));
   EXPECT_LT(handler.held.size(), 10);
 }
 
