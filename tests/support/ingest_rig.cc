@@ -78,7 +78,7 @@ void LocalPublisher::sweep() {
     if (!kept.contains(object.digest) && contents.contains(object.digest))
       throw std::logic_error("an object is in use after it was deleted: " + contents.at(object.digest));
   });
-  std::erase_if(stored_, [&](const auto& each) { return each.second + 60s < swept_; });
+  std::erase_if(stored_, [&](const auto& each) { return each.second + 15s < swept_; });
   stored_.merge(kept);
 }
 

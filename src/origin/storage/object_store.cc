@@ -104,6 +104,7 @@ void ObjectStore::probe() {
 bool ObjectStore::put_again(const Digest& digest, const Disk::Done& done) {
   if (const auto write = writes_.find(digest); write != writes_.end()) {
     write->second.waiters.push_back(done);
+    write->second.is_put = true;
     return true;
   }
   if (!holds(digest)) return false;
@@ -115,14 +116,23 @@ bool ObjectStore::put_again(const Digest& digest, const Disk::Done& done) {
 }
 
 void ObjectStore::put(const VerifiedBody& body, Disk::Lane lane, Disk::Done done) {
-  const Digest& digest = body.digest();
-  if (put_again(digest, done)) return;
+  if (!put_again(body.digest(), done)) add_write({body, lane, {std::move(done)}, scheduler_.now()});
+}
+
+void ObjectStore::make_durable(const VerifiedBody& body, Disk::Done done) {
+  if (writing(body.digest()) || !holds(body.digest())) return soon(std::move(done), Result<>());
+  add_write({body, Disk::Lane::kBackground, {std::move(done)}, scheduler_.now(), /*is_put=*/false});
+}
+
+void ObjectStore::add_write(Write write) {
   if (writes_.size() >= kMaxWrites || bytes_in_writes_ > most_in_writes_) {
     write_failures_.Increment();
-    return soon(std::move(done), fail("the disk is too slow: {} objects are waiting for it", writes_.size()));
+    return soon(std::move(write.waiters.front()),
+                fail("the disk is too slow: {} objects are waiting for it", writes_.size()));
   }
-  writes_.emplace(digest, Write{body, lane, {std::move(done)}, scheduler_.now()});
-  bytes_in_writes_ += body.bytes().size();
+  const Digest digest = write.body.digest();
+  bytes_in_writes_ += write.body.bytes().size();
+  writes_.emplace(digest, std::move(write));
   if (!removals_.contains(digest)) begin_write(digest);
 }
 
@@ -212,8 +222,9 @@ void ObjectStore::finish_write(const Digest& digest, const Result<>& result) {
   bytes_in_writes_ -= size;
   if (result) {
     const Instant now = scheduler_.now();
+    const Instant touched = write.is_put ? now : index_.at(digest).touched;
     forget(digest);
-    index_.emplace(digest, Copy{.size = size, .touched = now, .synced = now});
+    index_.emplace(digest, Copy{.size = size, .touched = touched, .synced = now});
     bytes_ += size;
     trouble_.reset();
   } else {

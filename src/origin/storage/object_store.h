@@ -40,6 +40,8 @@ class ObjectStore {
   void put(const VerifiedBody& body, Disk::Lane lane, Disk::Done done);
   // As put(), for a copy that is being written or has just been. False, with no callback, for any other.
   bool put_again(const Digest& digest, const Disk::Done& done);
+  // As put(), for a copy that was found at the start. It does not put off the copy's deletion.
+  void make_durable(const VerifiedBody& body, Disk::Done done);
   void get(const Digest& digest, Disk::Lane lane, Found found);
   // Hashes large objects off the loop, and calls back at once for small ones.
   void verify(Bytes bytes, const Digest& digest, Found found);
@@ -68,11 +70,13 @@ class ObjectStore {
     Disk::Lane lane;
     std::vector<Disk::Done> waiters;
     Instant begun;
+    bool is_put = true;
   };
 
   template <class Callback, class Value>
   void soon(Callback callback, Value value);
   void read(const Digest& digest, Disk::Lane lane, Found found);
+  void add_write(Write write);
   void begin_write(const Digest& digest);
   void write_file(const Digest& digest);
   void replace_file(const Digest& digest);

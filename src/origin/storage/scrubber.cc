@@ -56,7 +56,7 @@ void Scrubber::check_next() {
 void Scrubber::sync(const VerifiedBody& body) {
   if (syncs_ == kMaxSyncs) return;
   ++syncs_;
-  store_.put(body, Disk::Lane::kBackground, [this](const Result<>&) { --syncs_; });
+  store_.make_durable(body, [this](const Result<>&) { --syncs_; });
 }
 
 }  // namespace tidewave::origin
