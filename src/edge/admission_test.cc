@@ -1,5 +1,6 @@
 // Who gets a session, and when an edge sends its viewers elsewhere.
 #include "edge/auth/access_token.h"
+#include "edge/auth/grant.h"
 #include "edge/edge_fixture.h"
 
 namespace tidewave::edge {
@@ -156,6 +157,24 @@ TEST_F(Admission, APlayerThatRestartsGetsItsOwnPlaceBack) {
     EXPECT_EQ(get_on(connection, kMaster).status, 200);
     world.run_for(9s);
   }
+}
+
+TEST_F(Admission, ARedirectedNewcomerWaitsForThePlaceOfAViewerWhoHasLeft) {
+  set_capacity(1);
+  const std::string segment = newest_segment(play());
+  const std::string master = fmt::format(
+      "{}?grant={}", kMaster,
+      Grants(here().configuration.keys.session).write("match", {.hops = {1}}, here().host.wall_time()));
+  const auto while_it_plays = ask(master);
+  world.run_for(1900ms);
+  ASSERT_TRUE(while_it_plays->response);
+  EXPECT_EQ(while_it_plays->response.value().status, 503);
+
+  get(segment);
+  const Instant last_request = here().host.now();
+  world.run_for(1s);  // It changes channel halfway to its next.
+  EXPECT_EQ(get(master).status, 200);
+  EXPECT_NEAR(to_seconds(here().host.now() - last_request), 7.25, 0.25);
 }
 
 TEST_F(Admission, ViewersWhoTakeTurnsOnAProxysConnectionAllCount) {
