@@ -125,6 +125,16 @@ TEST(NoAllowanceIsNeeded, ForDelays) {
                      Each(AsRecorded()));
 }
 
+// These pass on their usual seeds, so they have no allowance. The one that misses most often is searched
+// first.
+TEST(CasesWithoutAnAllowance, HoldOnEverySeed) {
+  const Names names{"delay-most-plays-on",  "narrow-site-link",    "ramp-link",
+                    "halve-edge-link",      "halve-for-good-link", "halve-some-lowerable",
+                    "cold-crowd-processor", "slow-readers",        "calm",
+                    "halving-is-noticed"};
+  EXPECT_KNOWN_ISSUE("rare-overload-misses", misses_of_each(names), Each(Never()), Each(AsRecorded()));
+}
+
 TEST(NobodyStalls, WhileNewcomersFillALinkOfUnknownWidth) {
   EXPECT_KNOWN_ISSUE("unknown-link", stalls("stay-full-site"), Never(), AsRecorded());
 }
