@@ -28,6 +28,8 @@ struct NodeReport {
   std::int64_t ticket = 0;      // For a SignedOrder. Zero from a release that takes none.
   std::string access_revision;  // Of the rules of access in force. Empty from such a release too.
   std::uint16_t role_port = 0;  // Which it opened at its start. Zero from an earlier release.
+  std::uint64_t reloads = 0;    // That this process has finished, with or without success.
+  std::string reload_error;     // Why the last of them failed, if it did.
 };
 
 // A command for one process, good once. A node answers with kOrderLapsed if it was overtaken or came late.
