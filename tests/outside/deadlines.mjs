@@ -362,10 +362,9 @@ export function roomIsUsed(history, expect) {
 export function fleetIsUsed(history, expect) {
   const room = Math.floor(history.setup.maxViewers * 0.85) || Infinity;
   const taken = mostTaken(history.direct);
-  const oldRelease = (/** @type {number} */ t) => history.run.upgrade.some(({ end }) => t < end);
   for (const get of history.masters.filter(({ follows }) => follows && history.setup.pooled)) {
     const live = (/** @type {string} */ edge) => history.live(edge, get.t - 4000, get.end);
-    if (!history.covered(get.t, get.end) || !live(get.edge) || oldRelease(get.t)) continue;
+    if (!history.covered(get.t, get.end) || !live(get.edge)) continue;
     const edges = get.status === 503 ? history.names("edge").filter(live) : [];
     const used = edges.reduce((sum, edge) => sum + Math.min(room, taken({ ...get, edge })), 0);
     const places = edges.length && edges.length * room;

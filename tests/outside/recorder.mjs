@@ -5,7 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { keepBarring, keepLookingCold } from "./asides.mjs";
 import { authorityIn, describe, LocalCluster } from "./cluster.mjs";
 import { empty, hasFile, mountSmall } from "./disks.mjs";
-import { CALM_START_MS, Faults, keepLowering } from "./faults.mjs";
+import { Faults, keepLowering } from "./faults.mjs";
 import { keepComparingForms } from "./forms.mjs";
 import { runLanes } from "./lanes.mjs";
 import { Network } from "./network.mjs";
@@ -30,19 +30,17 @@ const LAST_LOOK_MS = 5000;
 
 /**
  * @param {Stage} stage @param {Random} random @param {Options} options
- * @param {{ cluster?: LocalCluster, faults?: Promise<unknown>, upgraded?: Promise<unknown>, suffix?: string }} place
+ * @param {{ cluster?: LocalCluster, faults?: () => Promise<unknown>, prelude?: (channels: string[]) => Promise<void>, suffix?: string }} place
  */
 async function perform(stage, random, { out, viewers, crowd, rough: more = 0, relentless }, place) {
-  const { cluster, faults, upgraded, suffix = "" } = place;
+  const { cluster, faults, prelude, suffix = "" } = place;
   stage.record.add("setup", stage.setup);
   const [match, rough, quiet, pair] = ["match", "rough", "quiet", "pair"].map((name) => name + suffix);
   const others = Array.from({ length: more }, (_, i) => `${rough}-${i}`);
   const channels = [match, rough, quiet, pair, ...others];
-  /** The last release knows no named runs. @param {import("./packager.mjs").Habits} habits */
-  const send = async (habits) => {
-    if (habits.named) await upgraded;
-    await new Packager(stage, random.fork(`${habits.channel} ${habits.source}`), habits).run();
-  };
+  /** @param {import("./packager.mjs").Habits} habits */
+  const send = (habits) =>
+    new Packager(stage, random.fork(`${habits.channel} ${habits.source}`), habits).run();
   const packagers = channels.flatMap((channel) => {
     const [own, i] = [random.fork(channel), others.indexOf(channel)];
     /** @type {import("./packager.mjs").Habits} */
@@ -54,7 +52,7 @@ async function perform(stage, random, { out, viewers, crowd, rough: more = 0, re
       loops: i % 2 === 0,
       dawdles: relentless,
       fmp4: i >= 0 ? i % 3 !== 0 : channel === pair && own.chance(50),
-      named: channel === match ? !upgraded && own.chance(50) : channel !== quiet && (i < 0 || i % 4 < 2),
+      named: channel === match ? own.chance(50) : channel !== quiet && (i < 0 || i % 4 < 2),
       fullSize: channel === match && stage.setup.fullSize,
       phase: own.between(0, 1000),
     };
@@ -65,6 +63,7 @@ async function perform(stage, random, { out, viewers, crowd, rough: more = 0, re
       cluster && keepSwitching(stage, cluster, own, channel),
     ];
   });
+  await prelude?.(channels);
   const audience = [
     ...channels.map((channel) => probeChannel(stage, channel)),
     playAudience(stage, random, out, { viewers, crowd, channels: [match, match, rough, pair] }),
@@ -73,7 +72,7 @@ async function perform(stage, random, { out, viewers, crowd, rough: more = 0, re
     ...stage.setup.nodes.map((node) => keepSampling(stage, node, cluster)),
     watchForLag(stage, cluster),
   ];
-  await Promise.all([stage.rest(stage.left), faults]);
+  await Promise.all([stage.rest(stage.left), faults?.()]);
   await stage.rest(LAST_LOOK_MS);
   stage.close();
   await Promise.all([...packagers, ...audience]);
@@ -110,7 +109,7 @@ export async function recordLocal(options) {
   const sites = options.orders || random.chance(50) ? 1 : 2;
   const installed = upgradeFrom ? join(out, "tidewave") : program;
   if (upgradeFrom) install(upgradeFrom, installed);
-  const counts = { ...shape, sites, ...(upgradeFrom ? {} : { routers: 2 }) };
+  const counts = { ...shape, sites, routers: 2 };
   const cluster = LocalCluster.create(installed, join(out, "cluster"), record, counts);
   if (harsh) cluster.vary(random.fork("settings"));
   if (relentless) cluster.fitSlowDisks(random.fork("syncs").pick([0, 10, 30, 30]));
@@ -135,20 +134,20 @@ export async function recordLocal(options) {
         sha,
         count: origins.filter((one) => hasFile(one.data_dir, sha)).length,
       });
-    const upgraded = upgradeFrom
-      ? sleep(CALM_START_MS).then(() => upgrade(stage, cluster, program))
-      : undefined;
+    /** An upgrade ends all sessions, so viewers come after it. @param {string[]} channels */
+    const prelude = async (channels) => {
+      if (upgradeFrom) await upgrade(stage, cluster, program, channels);
+    };
     const causes = new Faults(stage, cluster, network, { drains: options.orders, harsh, relentless });
-    const faults = Promise.resolve(upgraded).then(() =>
+    const faults = () =>
       Promise.all([
         relentless ? runLanes(causes, random.fork("lanes")) : causes.run(random.fork("faults"), beyond),
         relentless && keepComparingForms(stage, random.fork("forms")),
         options.orders && keepLowering(stage, cluster, random.fork("ceilings")),
         harsh && keepBarring(stage, cluster, random.fork("bars")),
         harsh && keepLookingCold(stage, random.fork("idle")),
-      ]),
-    );
-    await perform(stage, random, options, { cluster, faults, upgraded });
+      ]);
+    await perform(stage, random, options, { cluster, faults, prelude });
 
     // All nodes die at once, and one origin loses its disk: any two must hold everything. They need a word from the
     // third in order to start, and it then stays away.

@@ -1,13 +1,14 @@
-// Upgrades a running cluster node by node, as between programs whose versions differ only in the last number.
+// Upgrades a running cluster by the steps in the changelog.
 import fs from "node:fs";
-import { setTimeout as sleep } from "node:timers/promises";
+import { Client } from "./client.mjs";
+import { CALM_START_MS } from "./faults.mjs";
+import { PROBE_MS } from "./probes.mjs";
 import { now } from "./record.mjs";
+import { request } from "./request.mjs";
+import { BANDWIDTHS } from "./stage.mjs";
 
-/** @import { LocalCluster, LocalNode } from "./cluster.mjs" */
+/** @import { LocalCluster } from "./cluster.mjs" */
 /** @import { Stage } from "./stage.mjs" */
-
-/** A node that stops gives replies under way this long. */
-const STOPPING_MS = 1000;
 
 /** Replaces the program as a package does, with a new file. @param {string} program @param {string} path */
 export function install(program, path) {
@@ -16,32 +17,41 @@ export function install(program, path) {
 }
 
 /**
- * Records a node's restart as a fault: from when it was last ready on the old program until it is ready on the new.
- * @param {Stage} stage @param {LocalCluster} cluster @param {LocalNode} node @param {() => boolean} going
+ * Records what the old release lists in its time, for the judge to compare, and gives the session's paths.
+ * @param {Stage} stage @param {string} channel
  */
-async function watchRestart(stage, cluster, node, going) {
-  const isOld = () => fs.readlinkSync(`/proc/${cluster.pid(node)}/exe`).endsWith("(deleted)");
-  let t = now();
-  for (; cluster.pid(node) && isOld(); await sleep(50)) {
-    if (!going()) return false;
-    if ((await cluster.isReady(node)) && cluster.pid(node) && isOld()) t = now();
+async function followOldRelease(stage, channel) {
+  const client = new Client(stage, "probe", channel);
+  const [edge] = stage.all("edge");
+  /** @type {import("./client.mjs").Variant[]} */
+  let variants = [];
+  while ((await stage.rest(PROBE_MS)) && now() < stage.began + CALM_START_MS) {
+    if (variants.length < BANDWIDTHS.length) ({ variants } = await client.join(edge));
+    await Promise.all(variants.map((variant) => client.playlist(edge, variant)));
   }
-  const ready = await cluster.ready([node]);
-  stage.record.add("fault", { t: t - STOPPING_MS, end: now(), kind: "upgrade", nodes: [node.name] });
-  if (node.role === "origin")
-    stage.record.add("repair", { t: now(), end: now(), node: node.name, lacked: 0, whole: ready });
-  return ready;
+  client.close();
+  return variants.map(({ path }) => path);
 }
 
-/** @param {Stage} stage @param {LocalCluster} cluster @param {string} program */
-export async function upgrade(stage, cluster, program) {
+/**
+ * Stops and starts every node while the packagers go on. Sessions from before must then get 403.
+ * @param {Stage} stage @param {LocalCluster} cluster @param {string} program @param {string[]} channels
+ */
+export async function upgrade(stage, cluster, program, channels) {
+  const { nodes } = cluster;
+  const paths = (await Promise.all(channels.map((channel) => followOldRelease(stage, channel)))).flat();
+  install(program, nodes[0].command[0]);
+  const failed = (await cluster.order("check")) ? [] : ["check"];
+  if (!paths.length) failed.push("a session on the old release");
   const t = now();
-  install(program, cluster.nodes[0].command[0]);
-  let going = true;
-  const restarts = cluster.nodes.map((node) => watchRestart(stage, cluster, node, () => going));
-  const failed = (await cluster.order("restart")) ? [] : ["restart"];
-  going = false;
-  const restarted = await Promise.all(restarts);
-  failed.push(...cluster.nodes.filter((_, i) => !restarted[i]).map(({ name }) => name));
+  await Promise.all(nodes.map((node) => cluster.stop(node, "SIGTERM")));
+  nodes.forEach((node) => cluster.start(node));
+  const ready = await Promise.all(nodes.map((node) => cluster.ready([node])));
+  failed.push(...nodes.filter((_, i) => !ready[i]).map(({ name }) => name));
+  stage.record.add("fault", { t, end: now(), kind: "upgrade", nodes: nodes.map(({ name }) => name) });
+  for (const path of paths) {
+    const { status } = await request(stage.all("edge")[0].url + path, { patience: 5000 });
+    if (status !== 403) failed.push(`an old session, which got ${status}`);
+  }
   stage.record.add("upgrade", { t, end: now(), failed });
 }
