@@ -159,20 +159,22 @@ TEST_F(Admission, APlayerThatRestartsGetsItsOwnPlaceBack) {
   }
 }
 
-TEST_F(Admission, ARedirectedNewcomerWaitsForThePlaceOfAViewerWhoHasLeft) {
-  set_capacity(1);
-  const std::string segment = newest_segment(play());
+TEST_F(Admission, ARedirectedNewcomerWaitsForThePlacesOfViewersWhoHaveLeft) {
+  set_capacity(40);
+  std::vector<std::string> segments(34);
+  for (std::string& segment : segments) get(segment = newest_segment(join()));
+  world.run_for(2 * kTick);
   const std::string master = fmt::format(
       "{}?grant={}", kMaster,
       Grants(here().configuration.keys.session).write("match", {.hops = {1}}, here().host.wall_time()));
-  const auto while_it_plays = ask(master);
+  const auto while_they_play = ask(master);
   world.run_for(1900ms);
-  ASSERT_TRUE(while_it_plays->response);
-  EXPECT_EQ(while_it_plays->response.value().status, 503);
+  ASSERT_TRUE(while_they_play->response);
+  EXPECT_EQ(while_they_play->response.value().status, 503);
 
-  get(segment);
+  for (const std::string& segment : segments) ask(segment);
   const Instant last_request = here().host.now();
-  world.run_for(1s);  // It changes channel halfway to its next.
+  world.run_for(1s);  // They change channel halfway to their next.
   EXPECT_EQ(get(master).status, 200);
   EXPECT_NEAR(to_seconds(here().host.now() - last_request), 7.25, 0.25);
 }
