@@ -171,8 +171,10 @@ double SessionTable::estimate_departed(Instant now) const {
     just_missed += silence >= kOverdue && silence < kOverdue + kRecent ? 1 : 0;
     just_asked += silence < kRecent ? 1 : 0;
   }
-  return std::lerp(overdue, static_cast<double>(viewers_.size()),
-                   just_missed / std::max(1.0, just_missed + just_asked));
+  const double departed = std::lerp(overdue, static_cast<double>(viewers_.size()),
+                                    just_missed / std::max(kFewestVotes, just_missed + just_asked));
+  // A few are always late or leaving. For those, nobody is held past the 2 s after which players may give up.
+  return departed < kFewestVotes ? 0 : departed;
 }
 
 std::size_t SessionTable::viewers() const {
