@@ -16,7 +16,7 @@ A player with three segments of 2 s can be silent for 6 s and play on. No edge c
 
 ## The design
 
-1. An edge adds the viewers that seem to have left to its `vacant` places. Those are the ones that have been silent for 2.25 s, and of the rest the same share as has just missed a request.
+1. An edge adds the viewers that seem to have left to its `vacant` places. Those are the ones that have been silent for 2.25 s, and of the rest the same share as has just missed a request. Fewer than 20 count as none.
 2. That evidence comes after the newcomers do. So a router holds whoever finds no room for 1.5 s in any case, up to 20,000 for each loop, and then for up to 7 s as far as places are vacant.
 3. A router serves those who wait in the order of their arrival.
 4. A full edge holds a redirected newcomer on the same terms, if it can send it nowhere.
@@ -34,6 +34,8 @@ Refusals of 3,200 in virtual time (`src/router/channel_change_test.cc`), by the 
 **Wrong guesses.** I took the quickest change for the hardest. In a slow one, new arrivals took each place as it lapsed, and those who waited ran out of time. I also thought that the router alone needed the change.
 But it sends a few more than fit before it hears that the edges are full, and the edges refused those.
 
+The first estimate had no floor. Where viewers ask in step, one that left made all 100 count as gone, and the check from outside saw a newcomer held for over 2 s at a full edge. The floor of 20 changed none of the waits above.
+
 **Real processes,** one run each, side by side on three cores of a machine whose cores were all busy:
 
 | | Refused | Stalled | Wait for a master: median, longest |
@@ -46,5 +48,7 @@ But it sends a few more than fit before it hears that the edges are full, and th
 - A full fleet's router refuses after 1.5 to 1.75 s, and not at once. An edge sweeps its sessions twice as often.
 - A viewer who changes channel alone, just after a request, is not missed within the 1.5 s. If the fleet has no other place vacant, it is refused like any newcomer. My first edge test expected otherwise.
   Covering it would make every refusal take over 2 s.
+- The margin is thin. A second run also refused none, but one that shared its three cores with three other clusters refused 590, which was not traced. A wait of 13 s in place of 7 refused 1,346 in one such run, so it was not kept.
+- While 20 or more of an edge's viewers are missing, a newcomer can be held for over 2 s and still be refused.
 - With longer segments a place lingers for three of them, which is longer than players wait for a master.
 - Without routers nothing has changed: an edge hands a place over on the player's own connection, once. It cannot afford to hold a crowd.
