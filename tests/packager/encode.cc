@@ -23,7 +23,8 @@ class Encoders {
     plan_source("main", 1s, main_lasts);
     if (has(kBackup)) plan_source("backup", plan_.dice("backup").between(1500ms, 9s), !main_lasts);
     if (has(kIntruder)) {
-      const Duration start = plan_.dice("intruder").between(15s, 30s);
+      const Duration start =
+          plan_.dice("intruder").between(1300ms, plan_.dice("close").percent(30) ? 5s : 30s);
       const Duration stop = std::min(plan_.length, start + plan_.dice("stay").between(10s, 45s));
       add_run({0, "main", start - 100ms, start, stop, stop, false, true});
     }
