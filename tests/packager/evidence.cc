@@ -33,7 +33,7 @@ Evidence::Evidence(Trial& trial) {
 }
 
 // Several segments can have the same bytes. An entry is then the one that the next entry goes on from, or
-// else the last that the packager had listed, and that explains a discontinuity after it.
+// else the last that the packager had listed, and that explains a discontinuity among gaps after it.
 void Evidence::identify(Listing& listing, Findings& findings) const {
   const Entry* next = nullptr;
   for (auto entry = listing.rbegin(); entry != listing.rend(); ++entry) {
@@ -49,8 +49,8 @@ void Evidence::identify(Listing& listing, Findings& findings) const {
       const bool leads_on =
           next != nullptr && segment->run == next->segment->run && entry->period == next->period &&
           std::chrono::abs(next->segment->start - segment->start - (next->at - entry->at)) < kFrames;
-      const bool explains_break = next == nullptr || entry->period == next->period ||
-                                  segment->run != next->segment->run ||
+      const bool explains_break = next == nullptr || entry->number + 1 == next->number ||
+                                  entry->period == next->period || segment->run != next->segment->run ||
                                   segment->piece != next->segment->piece;
       return std::tuple(leads_on, playlist != nullptr && playlist->came <= entry->added, is_before,
                         explains_break, segment->start);
