@@ -35,19 +35,19 @@ struct Block {
 
 constexpr auto kBlocks = std::to_array<Block>({
     {Naming::kNumbered, Topic::kMedia, 40, {0, 0, 0, 1}, {0, 0, 0, 1}},
-    {Naming::kNumbered, Topic::kFaults, 100, {0, 1, 0, 5}},
-    {Naming::kNumbered, Topic::kBreaches, 100, {}, {55, 64, 28, 37}},
+    {Naming::kNumbered, Topic::kFaults, 100, {0, 0, 0, 3}},
+    {Naming::kNumbered, Topic::kBreaches, 100, {}, {62, 81, 48, 20}},
     {Naming::kPush, Topic::kMedia, 10},
-    {Naming::kPush, Topic::kFaults, 40, {2, 1, 0, 2}},
+    {Naming::kPush, Topic::kFaults, 40},
     {Naming::kNewNames, Topic::kMedia, 10, {0, 0, 1, 2}},
-    {Naming::kNewNames, Topic::kFaults, 40, {2, 8, 9, 10}, {0, 0, 3, 2}},
-    {Naming::kNewNames, Topic::kBreaches, 20, {}, {8, 8, 0, 3}},
-    {Naming::kReusedNames, Topic::kMedia, 10, {0, 0, 2, 2}},
-    {Naming::kReusedNames, Topic::kFaults, 100, {7, 8, 22, 24}, {27, 32, 114, 20}},
-    {Naming::kReusedNames, Topic::kBreaches, 100, {}, {55, 65, 24, 38}},
-    {Naming::kFixedNumber, Topic::kMedia, 10, {0, 0, 2, 2}},
-    {Naming::kFixedNumber, Topic::kFaults, 40, {12, 10, 12, 19}, {16, 14, 17, 8}},
-    {Naming::kFixedNumber, Topic::kBreaches, 20, {}, {13, 10, 6, 6}},
+    {Naming::kNewNames, Topic::kFaults, 40, {2, 4, 2, 6}, {0, 0, 3, 2}},
+    {Naming::kNewNames, Topic::kBreaches, 20, {}, {7, 8, 1, 1}},
+    {Naming::kReusedNames, Topic::kMedia, 10, {0, 0, 2, 3}},
+    {Naming::kReusedNames, Topic::kFaults, 100, {6, 4, 13, 19}, {29, 33, 116, 18}},
+    {Naming::kReusedNames, Topic::kBreaches, 100, {}, {60, 83, 45, 19}},
+    {Naming::kFixedNumber, Topic::kMedia, 10, {0, 0, 2, 3}},
+    {Naming::kFixedNumber, Topic::kFaults, 40, {8, 12, 12, 14}, {10, 14, 47, 6}},
+    {Naming::kFixedNumber, Topic::kBreaches, 20, {}, {12, 15, 7, 3}},
 });
 
 // Prints the seeds of each finding.
