@@ -6,6 +6,7 @@ import { dirname, join } from "node:path";
 import { test } from "node:test";
 
 import { HlsJs, openPage } from "./support/browser.mjs";
+import { documentedCommand } from "./support/media.mjs";
 import { Operator, pidOf, printed } from "./support/operator.mjs";
 import { ROOT, until } from "./support/process.mjs";
 
@@ -106,20 +107,24 @@ test("the demo plays, and leaves nothing behind", async (t) => {
   assert.deepEqual(readdirSync(operator.path(".")), []);
 });
 
-test("the README's commands make a cluster and push a stream that plays while nodes are killed", async (t) => {
+/**
+ * Plays a stream on the README's cluster while each origin and shield is killed in turn.
+ * @param {import("node:test").TestContext} t
+ * @param {number} renditions
+ * @param {(operator: Operator, nodes: {url: string}[]) => unknown} startEncoder
+ */
+async function playWhileNodesAreKilled(t, renditions, startEncoder) {
   const operator = await Operator.begin(t);
   const up = await type(
     operator,
     commands("README.md").filter((line) => /^tidewave (init|up) /.test(line)),
   );
   const { nodes } = JSON.parse(readFileSync(operator.path("local/nodes.json"), "utf8"));
-  operator.start(
-    commands("README.md").find((line) => line.startsWith("tidewave push ")) ?? assert.fail("no push"),
-  );
+  await startEncoder(operator, nodes);
   const url = `${nodes.at(-1).url}/live/match/master.m3u8`;
-  await until("its rendition at an edge", async () => {
+  await until("every rendition at an edge", async () => {
     const master = await (await fetch(url)).text();
-    return master.match(/EXT-X-STREAM-INF/g)?.length === 1;
+    return master.match(/EXT-X-STREAM-INF/g)?.length === renditions;
   });
 
   const player = await HlsJs.play(await openPage(t), url);
@@ -136,7 +141,24 @@ test("the README's commands make a cluster and push a stream that plays while no
   }
   // More than it can have had in its buffer.
   await player.playFor(10);
-});
+}
+
+test("the README's commands make a cluster and push a stream that plays while nodes are killed", (t) =>
+  playWhileNodesAreKilled(t, 1, (operator) =>
+    operator.start(
+      commands("README.md").find((line) => line.startsWith("tidewave push ")) ?? assert.fail("no push"),
+    ),
+  ));
+
+test("six renditions that ffmpeg sends to all three origins play while nodes are killed", (t) =>
+  playWhileNodesAreKilled(t, 6, async (operator, nodes) => {
+    const command = await documentedCommand("docs/encoders.md", "ffmpeg, fMP4 to all three origins");
+    const hosts = nodes.slice(0, 3).map(({ url }, index) => [`ORIGIN${index}`, new URL(url).host]);
+    operator.workspace.start(command, {
+      TOKEN: readFileSync(operator.path("local/secrets/ingest.token"), "utf8").trim(),
+      ...Object.fromEntries(hosts),
+    });
+  }));
 
 test("the runbook's commands work on a live stream", async (t) => {
   const operator = await Operator.begin(t);
