@@ -271,7 +271,8 @@ Admission admission_of(const Context& context, RunId run) {
   const StreamClock since =
       run == context.program.air && !context.is_ending ? left_master_at(context) : kNever;
   if (since > context.now()) return Admission::kNow;
-  return context.reached(since + kMasterPatience) ? Admission::kInNextEvent : Admission::kNotYet;
+  if (!context.reached(since + kMasterPatience)) return Admission::kNotYet;
+  return has_left_its_master(context) ? Admission::kInNextEvent : Admission::kNow;
 }
 
 bool renames_all(const State& state, RunId run) {
@@ -283,7 +284,19 @@ bool renames_all(const State& state, RunId run) {
 }
 
 bool has_left_its_master(const Context& context) {
-  return context.reached(left_master_at(context) + kMasterPatience);
+  const StreamClock since = left_master_at(context);
+  if (!context.reached(since + kMasterPatience)) return false;
+  // What a bad link has held up comes once, and does not go on.
+  return std::ranges::any_of(context.state.feeds.at(context.program.air), [&](const auto& each) {
+    const Feed& feed = each.second;
+    const bool has_gone_on =
+        feed.pending.empty() || feed.fed > feed.pending.begin()->second.since + kPatience;
+    return has_gone_on && context.now() < feed.supplied + feed.promised + kSilence;
+  });
+}
+
+bool awaits_next_event(const Context& context) {
+  return left_master_at(context) <= context.now();
 }
 
 void publish_master(Context& context) {

@@ -29,6 +29,9 @@ bool renames_all(const State& state, RunId run);
 // Whether the run on air has long fed no offered variant, but another playlist that no master names.
 bool has_left_its_master(const Context& context);
 
+// Whether its new playlists are held back for that.
+bool awaits_next_event(const Context& context);
+
 // Sets the event's master if that is due.
 void publish_master(Context& context);
 

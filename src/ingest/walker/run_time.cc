@@ -61,6 +61,10 @@ class Placer {
     const Mark mark = mark_of(last.sequence + 1, pending);
     const std::optional<Duration> stamped = by_timestamps(last, mark);
     pending.entry.discontinuity |= stamped && *stamped < 0s;
+    if (const Period* period = pending.entry.discontinuity ? period_of_tag(last, mark) : nullptr)
+      return period->start > last.end() + half()
+                 ? period->start
+                 : by_clocks(mark, true, last.end() - half(), last.end(), 0s).value_or(last.end());
     const std::optional<Duration> step = clock_distance(last, mark);
     const Duration pause = mark.made - last.made - mark.duration;
     if (!step) return pause > kMostLag ? start_after_pause(last, mark) : last.end();
@@ -74,6 +78,15 @@ class Placer {
     const auto went_on = [&](const Mark& other) { return other.end() > last.end() + half(); };
     const bool was_away = jump > half() && jump < pause + half() && std::ranges::any_of(others(), went_on);
     return last.end() + (was_away ? jump : 0s);
+  }
+
+  // The next discontinuity that another feed has begun, if both playlists count it alike.
+  const Period* period_of_tag(const Mark& last, const Mark& mark) const {
+    for (const Period& period : context_.program.periods) {
+      if (period.run == run_.start.id && period.cause == Period::Cause::kTag && period.start > last.middle())
+        return !feed_.doubted && period.packagers_sequence == mark.discontinuity_sequence ? &period : nullptr;
+    }
+    return nullptr;
   }
 
   // A feed with no clock may go on with its next number when the others have long gone on without it.

@@ -132,7 +132,7 @@ class Chooser {
   bool has_more() const {
     return std::ranges::any_of(feeds_of(*air_), [&](const auto& each) {
       const auto ready = first_ready(each.second, context_.live_edge());
-      return ready && is_main(*air_, each.first) &&
+      return ready && is_main(*air_, each.first) && !awaits_next_event(context_) &&
              !context_.reached(std::max(each.second.pending.at(ready->sequence).since,
                                         context_.program.periods.back().opened) +
                                2 * kPatience);

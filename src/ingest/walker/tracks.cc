@@ -179,13 +179,14 @@ class Cursor {
     if (next->cause == Cause::kTag && front() != nullptr && is_sequel() &&
         front_mark().start <= reach_ + half())
       return true;
+    if (has_ladder_moved_on()) return true;
     if (is_locked(*next)) {
       // Variants must keep level. Audio and subtitles go on from wherever they are.
       if (!context_.role(period_->run, path_).is_main) return true;
     } else if (twin_of(context_, path_, *period_, reach_) != nullptr) {
       return false;
     }
-    if (has_ladder_moved_on()) return true;
+
     // A track that has listed too much skips a filler, but not what a source that has given way still brings.
     const bool lives_on = next->cause == Cause::kTakeover && feed_ != nullptr && !feed_->ended &&
                           !context_.reached(next_due(*feed_));
@@ -209,7 +210,7 @@ class Cursor {
     const Duration lacking = period_->end.value_or(0s) - reach_;
     const bool is_seamless = next.cause == Cause::kTag || is_locked(next);
     if (!is_seamless) shortfall_ += lacking;
-    enter(next, next.start - (is_seamless ? lacking : 0s));
+    enter(next, next.cause == Cause::kTag ? reach_ : next.start - (is_seamless ? lacking : 0s));
     is_at_start_ = true;
   }
 
@@ -217,9 +218,7 @@ class Cursor {
     Run& run = context_.state.runs.at(period_->run);
     const Duration at =
         feed_->doubted ? start_by_arrival(context_, run, *feed_, front_mark()) : front_mark().start;
-    // All renditions may have paused before it.
-    const Duration last_end = feed_->doubted || track_ == nullptr ? at : std::min(at, context_.live_edge());
-    if (!context_.begin_period(period_->run, Cause::kTag, at, last_end)) return false;
+    if (!context_.begin_period(period_->run, Cause::kTag, at, at)) return false;
     context_.program.periods.back().packagers_sequence = pending.entry.discontinuity_sequence;
     return true;
   }
