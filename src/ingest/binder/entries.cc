@@ -320,6 +320,7 @@ bool enter(ChannelDraft& channel, Run& run, const Arrival& arrival, const MediaP
   listing.first += hidden;
   listing.ended &= is_current;
   listing.own_numbers = feed.goes_on;
+  listing.came = channel.on_stream_clock(arrival.times.latest);
   for (walker::Entry& entry : listing.entries) {
     if (entry.date) *entry.date += correction;
   }
@@ -362,6 +363,7 @@ void list_waiting(ChannelDraft& channel, const Run& run, const std::string& path
     walker::Listing listing = walker::listing_of(stretch);
     listing.ended = feed.ended && stretch.next() == feed.next;
     listing.rules = run.rules;
+    listing.came = channel.on_stream_clock(feed.waiting.at(stretch.next() - 1).times.latest);
     channel.walker().add_listing(run.id, path, listing);
   }
   std::erase_if(feed.waiting, [](const auto& each) { return each.second.segment.gap; });

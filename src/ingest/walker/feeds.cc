@@ -85,15 +85,15 @@ void take_listing(const Context& context, Feed& feed, const Listing& listing) {
     after += entry.duration;
     longest = std::max(longest, entry.duration);
   }
+  const StreamClock came = std::min(listing.came, context.now());
   NewDateRanges ranges(feed);
   for (Sequence sequence = listing.first; sequence <= last; ++sequence) {
     const Entry& entry = listing.entries[sequence - listing.first];
     after -= entry.duration;
-    if (Pending* known = find(feed.pending, sequence))
-      known->made = std::min(known->made, context.now() - after);
+    if (Pending* known = find(feed.pending, sequence)) known->made = std::min(known->made, came - after);
     if ((!feed.done || sequence > feed.done->sequence) && !feed.pending.contains(sequence)) {
       Pending& added =
-          feed.pending[sequence] = {.entry = entry, .made = context.now() - after, .since = context.now()};
+          feed.pending[sequence] = {.entry = entry, .made = came - after, .since = context.now()};
       ranges.keep_in(added.entry.markers);
       if (entry.gap) feed.supplied = context.now();
     } else if (is_current) {

@@ -59,6 +59,8 @@ struct Listing {
   bool ended = false;
   Rules rules;
   bool own_numbers = false;  // They say nothing of its place, as it goes on from the run before.
+  timeline::StreamClock came =
+      timeline::StreamClock::max();  // When it reached an origin, if that was before now.
 
   Sequence next() const { return first + std::ssize(entries); }
 };

@@ -148,16 +148,24 @@ StreamClock left_master_at(const Context& context) {
   const Run* air = context.air();
   if (event == nullptr || !event->master || air == nullptr) return kNever;
   const Feeds& feeds = context.state.feeds.at(air->start.id);
-  StreamClock since = air->heard;
+  const auto is_offered = [&](std::string_view path) {
+    const Track* track = find(context.program.tracks, path);
+    return track != nullptr &&
+           std::ranges::count(event->master->variants, track->id, &timeline::Variant::track) > 0;
+  };
+  // A packager that awaits its reply pauses, and so goes on as another run.
+  const Run* before = find(context.state.runs, air->start.continues);
+  const Run& first = before == nullptr ? *air : *before;
+  StreamClock since = first.heard;
+  for (const Run* run : {&first, air}) {
+    for (const auto& [path, feed] : context.state.feeds.at(run->start.id)) {
+      if (is_offered(path)) since = std::max(since, next_due(feed) + kSilence);
+    }
+  }
   StreamClock other_fed = kLongAgo;
   for (const auto& [path, feed] : feeds) {
-    const Track* track = find(context.program.tracks, path);
-    if (track != nullptr &&
-        std::ranges::count(event->master->variants, track->id, &timeline::Variant::track) > 0) {
-      since = std::max(since, next_due(feed) + kSilence);
-    } else if (first_ready(feed) || context.now() < feed.supplied + feed.promised + kSilence) {
-      other_fed = std::max(other_fed, feed.fed);
-    }
+    const bool is_alive = first_ready(feed) || context.now() < feed.supplied + feed.promised + kSilence;
+    if (is_alive && !is_offered(path)) other_fed = std::max(other_fed, feed.fed);
   }
   if (other_fed < since) return kNever;
   const Master* master = master_of(context.state, *air);

@@ -75,16 +75,19 @@ class Placer {
       return *shared;
     // Run time skips only what other feeds have had while this one was silent. Else it is the clock that has
     // jumped.
-    const auto went_on = [&](const Mark& other) { return other.end() > last.end() + half(); };
-    const bool was_away = jump > half() && jump < pause + half() && std::ranges::any_of(others(), went_on);
-    return last.end() + (was_away ? jump : 0s);
+    Duration edge = last.end();
+    for (const Mark& other : others()) edge = std::max(edge, other.end());
+    if (jump <= half() || jump >= pause + half() || edge <= last.end() + half()) return last.end();
+    return pending.entry.discontinuity ? std::min(last.end() + jump, edge) : last.end() + jump;
   }
 
   // The next discontinuity that another feed has begun, if both playlists count it alike.
   const Period* period_of_tag(const Mark& last, const Mark& mark) const {
     for (const Period& period : context_.program.periods) {
-      if (period.run == run_.start.id && period.cause == Period::Cause::kTag && period.start > last.middle())
-        return !feed_.doubted && period.packagers_sequence == mark.discontinuity_sequence ? &period : nullptr;
+      if (period.run != run_.start.id || period.start <= last.middle()) continue;
+      const bool is_counted_alike =
+          period.cause == Period::Cause::kTag && period.packagers_sequence == mark.discontinuity_sequence;
+      return is_counted_alike && !feed_.doubted ? &period : nullptr;
     }
     return nullptr;
   }

@@ -68,6 +68,18 @@ TEST_F(SourceOrder, AnOperatorsChoiceHoldsUntilThatSourceFallsSilent) {
   EXPECT_THAT(aired(), ElementsAre("main.1", "slate.1", "main.1"));
 }
 
+TEST_F(SourceOrder, WithNoOrderASwitchDoesNotBringBackASourceThatHasSinceLostTheAir) {
+  settings.defaults.sources.clear();
+  reconfigure();
+  play("main.1", 0, {{"v", "2*6"}});
+  play("backup.1", 1.8, {{"v", "2*13"}});
+  play("main.2", 15, {{"v", "2*6"}});
+  wait(3s);
+  ASSERT_TRUE(command({"switch", {{"channel", channel}, {"source", "main"}}}));
+  finish();
+  EXPECT_THAT(aired(), ElementsAre("main.1", "backup.1"));
+}
+
 // Whether they have timestamps or only dates, and by how much the backup lags behind the main.
 class LockedEncoders : public testing::TestWithParam<std::tuple<bool, double>>, public ScriptedRuns {
  protected:

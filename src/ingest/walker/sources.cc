@@ -338,6 +338,7 @@ bool change_air(Context& context) {
   run.bar = Run::Bar::kNone;
   for (auto& [path, feed] : context.state.feeds.at(run.start.id))
     std::erase_if(feed.carried, [](const timeline::Marker& marker) { return !marker.until; });
+  if (program.wanted == program.air_source && program.wanted != run.start.source) program.wanted.reset();
   program.air = run.start.id;
   program.air_source = run.start.source;
   program.master_stale = true;
