@@ -135,12 +135,14 @@ class RunningEdge final : public Edge {
   }
 
   void time_publishing(const timeline::State& next) {
+    const timeline::Site site = next.site(configuration_->site);
+    const timeline::Site site_before = state_.site(configuration_->site);
     for (const auto& [name, channel] : next.channels()) {
       const timeline::Event& event = channel->newest();
       const timeline::Event* before = state_.event(name, event.id);
-      if (before == nullptr || before == &event) continue;
-      const timeline::Slot* newest = timeline::newest_released(event, configuration_->site);
-      const timeline::Slot* last = timeline::newest_released(*before, configuration_->site);
+      if (before == nullptr || (before == &event && site.released == site_before.released)) continue;
+      const timeline::Slot* newest = timeline::newest_released(event, site);
+      const timeline::Slot* last = timeline::newest_released(*before, site_before);
       if (newest == nullptr || (last != nullptr && last->position == newest->position)) continue;
       const Duration travel =
           std::max<Duration>(0s, loop_.wall_time() - timeline::published_at(event, *newest));

@@ -11,6 +11,7 @@
 #include "manifest/playlist.h"
 #include "overload/signals.h"
 #include "overload/tuning.h"
+#include "timeline/state.h"
 
 namespace tidewave::edge {
 
@@ -27,7 +28,9 @@ struct PlaylistId {
   std::string site;  // Empty: the player keeps its first init segment, and so is never lowered.
   bool for_chromium = false;
 
-  manifest::View view() const { return {track, site, rewind, site.empty(), for_chromium}; }
+  manifest::View view(const timeline::State& state) const {
+    return {track, state.site(site), rewind, site.empty(), for_chromium};
+  }
   bool operator==(const PlaylistId&) const = default;
   bool operator<(const PlaylistId& other) const {
     return std::tie(event, track, rewind, channel, site, for_chromium) <

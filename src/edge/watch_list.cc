@@ -54,7 +54,7 @@ std::vector<cache::ObjectRef> WatchList::news(const timeline::State& state, Inst
   for (auto entry = watches_.begin(); entry != watches_.end();) {
     auto& [id, watch] = *entry;
     const timeline::Event* event = state.event(id.channel, id.event);
-    manifest::View view = id.view();
+    manifest::View view = id.view(state);
     view.ahead = true;
     const auto version = event == nullptr ? std::nullopt : manifest::playlist_version(*event, view);
     if (!version || now - watch.asked_at >
@@ -64,7 +64,7 @@ std::vector<cache::ObjectRef> WatchList::news(const timeline::State& state, Inst
     }
     const timeline::Number end = version->next;
     if (ceilings_changed && watch.next) watch.next = std::min(*watch.next, watch.released);
-    watch.released = timeline::released_end(*event, id.track, id.site);
+    watch.released = timeline::released_end(*event, id.track, view.site);
     if (watch.next != end) {
       const timeline::Number recent = watch.next
                                           ? end - std::min(end, kMostNewSegments)
@@ -103,9 +103,9 @@ double WatchList::viewers_above(std::uint64_t ceiling, const timeline::State& st
   double viewers = 0;
   for (const auto& [id, watch] : watches_) {
     const timeline::Event* event = state.event(id.channel, id.event);
-    const auto version = event == nullptr ? std::nullopt : manifest::playlist_version(*event, id.view());
-    if (!version || version->next <= manifest::first_listed(*event, id.view())) continue;
-    const timeline::TrackId source = manifest::listed_slot(*event, id.view(), version->next - 1).source;
+    const auto version = event == nullptr ? std::nullopt : manifest::playlist_version(*event, id.view(state));
+    if (!version || version->next <= manifest::first_listed(*event, id.view(state))) continue;
+    const timeline::TrackId source = manifest::listed_slot(*event, id.view(state), version->next - 1).source;
     if (cache::exceeds_ceiling(*event, source, ceiling)) viewers += watch.viewers_at(*event, now);
   }
   return viewers;

@@ -3,6 +3,7 @@
 
 #include "base/text.h"
 #include "support/ingest_rig.h"
+#include "timeline/lowering.h"
 
 namespace tidewave::ingest {
 namespace {
@@ -84,7 +85,7 @@ class Families : public testing::TestWithParam<bool>, public Rig {
   // Between discontinuities, each segment that a site lists begins where the one before ended.
   void expect_seamless(std::string_view site = "") const {
     for (std::size_t id = 0; id < event().tracks.size(); ++id) {
-      const manifest::View view{static_cast<timeline::TrackId>(id), site};
+      const manifest::View view{static_cast<timeline::TrackId>(id), state().site(site)};
       for (Number number = event().tracks[id]->first + 1;
            number < playlist_version(event(), view).value().next; ++number) {
         const Slot& before = listed_slot(event(), view, number - 1);
@@ -156,7 +157,7 @@ TEST_P(Families, StandInsAndLoweringKeepToVariantsThatAreCutAlike) {
   expect_whole();
   expect_seamless("north");
   EXPECT_THAT(listed(id_of("hi")), testing::HasSubstr(" mid:20:"));
-  EXPECT_EQ(event().lowered("north", id_of("hi"), 50), id_of("mid"));
+  EXPECT_EQ(lowered(event(), state().site("north"), id_of("hi"), 50), id_of("mid"));
 }
 
 TEST_P(Families, RestartsKeepDiscontinuityNumbersAndLengthsInStep) {

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "support/ingest_rig.h"
+#include "timeline/lowering.h"
 
 namespace tidewave::ingest {
 namespace {
@@ -35,7 +36,7 @@ TEST_F(Numbering, ACeilingHoldsFromTheStartOfAnEventWhoseMasterWaitedForARenditi
   ASSERT_FALSE(event().master);
   for (const int number : {0, 1}) en.push(number);
   ASSERT_TRUE(event().master);
-  for (const Number number : {0, 1}) EXPECT_EQ(event().lowered("north", 1, number), 0);
+  for (const Number number : {0, 1}) EXPECT_EQ(lowered(event(), state().site("north"), 1, number), 0);
 }
 
 TEST_F(Numbering, ARenditionThatIsAheadOfAllVariantsMakesNoneOverdue) {

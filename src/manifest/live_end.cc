@@ -65,7 +65,7 @@ bool is_behind(const Event& event, const View& view) {
   });
 }
 
-bool is_uneven(const Event& event, std::string_view site) {
+bool is_uneven(const Event& event, const Site& site) {
   std::map<std::uint32_t, Number> by_family;
   return !event.ended && std::ranges::any_of(offered_media(event), [&](TrackId id) {
     const Number end = listed_end(event, {id, site});
@@ -73,7 +73,7 @@ bool is_uneven(const Event& event, std::string_view site) {
   });
 }
 
-std::optional<Number> end_beside_sound(const Event& event, std::string_view site) {
+std::optional<Number> end_beside_sound(const Event& event, const Site& site) {
   const std::vector<Variant>& variants = event.master->variants;
   if (event.ended || variants.empty() || offered_media(event).size() == variants.size()) return std::nullopt;
   return listed_end(event, {variants.front().track, site});

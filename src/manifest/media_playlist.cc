@@ -9,6 +9,7 @@
 #include "manifest/playlist.h"
 #include "timeline/date_ranges.h"
 #include "timeline/gaps.h"
+#include "timeline/lowering.h"
 #include "timeline/names.h"
 #include "timeline/release.h"
 
@@ -16,7 +17,6 @@ namespace tidewave::manifest {
 namespace {
 
 using timeline::Key;
-using timeline::LoweringStep;
 using timeline::Marker;
 using timeline::ObjectName;
 using timeline::Policy;
@@ -43,17 +43,11 @@ Number next_listed(const Event& event, const View& view) {
   const Track& own = *event.tracks[view.track];
   const Number released = view.ahead ? own.next : released_end(event, view.track, view.site);
   const Number own_end = listable_end(event, view.track, released);
-  const auto steps = event.lowering.find(view.site);
-  if (steps == event.lowering.end()) return own_end;
-  Number next = own_end;
-  for (const LoweringStep& step : steps->second) {
-    if (const auto source = step.sources.find(view.track); source != step.sources.end()) {
-      next = std::min(next, event.tracks[source->second]->next);
-    }
-  }
+  if (view.site.ceilings.empty()) return own_end;
+  Number next = std::min(own_end, reached_by_sources(event, view.track));
   for (next = std::max(next, own.first); next < released; ++next) {
-    if (next >= event.tracks[event.lowering_source(view.site, view.track, next)]->next) break;
-    const bool is_lowered = event.lowered(view.site, view.track, next) != view.track;
+    if (next >= event.tracks[lowering_source(event, view.site, view.track, next)]->next) break;
+    const bool is_lowered = lowered(event, view.site, view.track, next) != view.track;
     if (next >= own_end && (!is_lowered || own.at(next).placement.closing)) break;
   }
   return next;
@@ -192,7 +186,7 @@ class MediaWriter {
     if (marked.markers) {
       for (const Marker& marker : *marked.markers) line("{}", marker.line);
     }
-    const TrackId source = event_.lowered(view_.site, view_.track, number);
+    const TrackId source = lowered(event_, view_.site, view_.track, number);
     const Shown shown = gap ? shown_as_gap(*gap) : shown_at(event_, source, number, view_.skips_gaps);
     ObjectName name = ObjectName::of(slot.source, number, shown.object);
     const auto repeated =
@@ -267,7 +261,7 @@ Number first_listed(const Event& event, const View& view) {
 }
 
 const Slot& listed_slot(const Event& event, const View& view, Number number) {
-  return event.tracks[event.lowered(view.site, view.track, number)]->at(number);
+  return event.tracks[lowered(event, view.site, view.track, number)]->at(number);
 }
 
 std::string write_media_playlist(const Event& event, const View& view, bool delta_update) {

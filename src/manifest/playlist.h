@@ -8,19 +8,21 @@
 #include <vector>
 
 #include "timeline/event.h"
+#include "timeline/site.h"
 
 namespace tidewave::manifest {
 
 using timeline::Event;
 using timeline::Master;
 using timeline::Number;
+using timeline::Site;
 using timeline::Slot;
 using timeline::TrackId;
 
 // One media playlist of an event.
 struct View {
   TrackId track = 0;
-  std::string_view site;        // Where the session began. Empty: it is never lowered.
+  Site site;                    // Where the session began.
   bool rewind = false;          // List the rewind window instead of the live one.
   bool keeps_its_init = false;  // The player decodes all segments with the first init segment that it got.
   bool skips_gaps = false;      // The player gives a gap no time, so its sound and pictures would part.

@@ -3,6 +3,7 @@
 #include "ingest/attributes.h"
 #include "migration/convert.h"
 #include "migration/old_channel.h"
+#include "timeline/lowering.h"
 
 namespace tidewave::migration {
 namespace {
@@ -128,20 +129,32 @@ timeline::Position start_of(const v2::LoweringStep& step, const v2::Event& event
   return start;
 }
 
+// The last position before a site's present ceiling. Earlier ceilings mattered only to the sessions of the
+// time.
+timeline::Position before_ceiling(const v2::State& state, const std::string& site) {
+  timeline::Position before = state.position;
+  for (const auto& [name, channel] : state.channels) {
+    const v2::Event& event = *channel->events.back();
+    if (const auto steps = event.lowering.find(site); steps != event.lowering.end() && !event.ended)
+      before =
+          std::min(before, std::max(start_of(steps->second.back(), event, state.position), event.id) - 1);
+  }
+  return before;
+}
+
 timeline::Event event_of(const v2::Event& old, const OldChannel& notes, timeline::Position end) {
   timeline::Event event{.id = old.id,
                         .policy = convert(old.policy),
                         .ended = old.ended,
                         .last_published = old.last_published,
                         .first_target_duration = old.first_target_duration,
-                        .released = {old.released.through, old.released.held}};
+                        .offered_at = old.id};
+  // The upgrade ends all sessions, so nothing needs to be held back from any site.
+  event.releases = {old.ended ? end : old.released.through};
   if (old.master) event.master = std::make_shared<timeline::Master>(master_of(*old.master));
   for (v2::TrackId id = 0; std::size_t{id} < old.tracks.size(); ++id)
     event.tracks.push_back(std::make_shared<timeline::Track>(track_of(old, id, notes)));
-  for (const auto& [site, steps] : old.lowering) {
-    for (const v2::LoweringStep& step : steps)
-      event.lowering[site].push_back({start_of(step, old, end), step.sources});
-  }
+  if (event.master) timeline::note_splices(event, 0);
   if (old.earlier_variants) {
     auto earlier = std::make_shared<std::vector<timeline::EarlierVariant>>();
     for (const v2::EarlierVariant& each : *old.earlier_variants)
@@ -192,8 +205,16 @@ Result<timeline::State> convert(const v2::State& state, const v2::notes::Tables<
       channel->events.push_back(std::make_shared<timeline::Event>(event_of(*event, notes, state.position)));
     data.channels.emplace(name, std::move(channel));
   }
-  for (const auto& [site, ceiling] : state.ceilings)
-    data.ceilings[site] = {.automatic = ceiling.automatic, .by_operator = ceiling.by_operator};
+  auto ceilings = std::make_shared<timeline::State::Ceilings>();
+  auto steps = std::make_shared<timeline::State::CeilingSteps>();
+  for (const auto& [site, old] : state.ceilings) {
+    const timeline::Ceiling ceiling{.automatic = old.automatic, .by_operator = old.by_operator};
+    const timeline::CeilingStep step{before_ceiling(state, site), state.position, ceiling.in_force()};
+    ceilings->emplace(site, ceiling);
+    steps->emplace(site, std::make_shared<std::vector<timeline::CeilingStep>>(1, step));
+  }
+  data.ceilings = std::move(ceilings);
+  data.ceiling_steps = std::move(steps);
   return timeline::State::from_data(std::move(data));
 }
 

@@ -70,9 +70,9 @@ void expect_playlists_as_served(const std::string& folder) {
           manifest::write_master_playlist(*manifest::offered_master(*event, true), {.pathways = {{}}});
       for (timeline::TrackId track = 0; std::size_t{track} < event->tracks.size(); ++track) {
         playlists[fmt::format("{}-{}-rewind.m3u8", stem, track)] =
-            manifest::write_media_playlist(*event, {.track = track, .rewind = true});
+            manifest::write_media_playlist(*event, {.track = track, .site = state.site(""), .rewind = true});
         playlists[fmt::format("{}-{}-pier.m3u8", stem, track)] =
-            manifest::write_media_playlist(*event, {.track = track, .site = "pier"});
+            manifest::write_media_playlist(*event, {.track = track, .site = state.site("pier")});
       }
     }
   }

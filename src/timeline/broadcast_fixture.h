@@ -6,6 +6,7 @@
 #include "manifest/playlist.h"
 #include "timeline/expiry.h"
 #include "timeline/gaps.h"
+#include "timeline/lowering.h"
 #include "timeline/names.h"
 
 namespace tidewave::timeline {

@@ -195,11 +195,19 @@ struct Release {
   static constexpr codec::Tag kAlternativeTag = 12;
 };
 
+// Forgets the ceilings that only slots below this position had. Made by due_expiry().
+struct ForgetCeilings {
+  Position below = 0;
+
+  TIDEWAVE_TAGS(ForgetCeilings, (1, below));
+  static constexpr codec::Tag kAlternativeTag = 13;
+};
+
 struct Change {
-  // Changes apply to this channel's newest event, unless they name another. The last two have no channel.
+  // Changes apply to this channel's newest event, unless they name another. The last three have no channel.
   std::string channel;
   std::variant<OpenEvent, AddTrack, SetMaster, AddSegment, AddStandIn, EndEvent, Trim, ForgetEvent, TakeDown,
-               SetCeiling, Release>
+               SetCeiling, Release, ForgetCeilings>
       what;
 
   TIDEWAVE_TAGS(Change, (1, channel), (2, what));

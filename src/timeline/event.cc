@@ -1,8 +1,7 @@
 #include "timeline/event.h"
 
 #include <algorithm>
-
-#include "timeline/splicing.h"
+#include <limits>
 
 namespace tidewave::timeline {
 
@@ -48,26 +47,12 @@ std::uint64_t Event::discontinuities_before(TrackId track, Number first) const {
   return slot.placement.discontinuity_sequence - (slot.breaks ? 1 : 0);
 }
 
-TrackId Event::lowering_source(std::string_view site, TrackId track, Number number) const {
-  const auto steps = lowering.find(site);
-  if (steps == lowering.end()) return track;
-  const Position place = tracks[track]->at(number).position;
-  const auto later = std::ranges::upper_bound(steps->second, place, {}, &LoweringStep::from);
-  if (later == steps->second.begin()) return track;
-  const auto& sources = std::prev(later)->sources;
-  const auto source = sources.find(track);
-  return source == sources.end() ? track : source->second;
-}
-
-TrackId Event::lowered(std::string_view site, TrackId track, Number number) const {
-  const TrackId source = lowering_source(site, track, number);
-  if (source == track) return source;
-  if (!tracks[source]->has(number)) return track;
-  const Slot& own = tracks[track]->at(number);
-  const Slot& lower = tracks[source]->at(number);
-  const bool fits = lower.kind != Slot::Kind::kGap && own.placement.is_level_with(lower.placement) &&
-                    can_splice(own, lower);
-  return fits ? source : track;
+Position Event::oldest_position() const {
+  Position oldest = std::numeric_limits<Position>::max();
+  for (const auto& track : tracks) {
+    if (track->has(track->first)) oldest = std::min(oldest, track->at(track->first).position);
+  }
+  return oldest;
 }
 
 const Event* Channel::event(EventId id) const {

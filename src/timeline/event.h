@@ -84,12 +84,23 @@ struct Track {
                 (6, raised_from));
 };
 
-// From `from` until the next step, a site's playlist for track t lists the segments of sources[t].
-struct LoweringStep {
-  std::uint64_t from = 0;              // The Position of t's own slot.
-  std::map<TrackId, TrackId> sources;  // Only the tracks that are lowered.
+// What one track may be lowered to.
+struct Splices {
+  // The highest, if the master offers it with several audio groups. Zero: it is no variant.
+  std::uint64_t bandwidth = 0;
+  std::uint64_t sources = 0;  // Bit i: track i's segments may be listed in its place.
 
-  TIDEWAVE_TAGS(LoweringStep, (1, from), (2, sources));
+  bool operator==(const Splices&) const = default;
+
+  TIDEWAVE_TAGS(Splices, (1, bandwidth), (2, sources));
+};
+
+// Holds for the slots from that position until the next step's.
+struct SpliceStep {
+  Position from = 0;
+  std::shared_ptr<const std::vector<Splices>> tracks;
+
+  TIDEWAVE_TAGS(SpliceStep, (1, from), (2, tracks));
 };
 
 // What earlier masters said of a variant's numbers below `until`.
@@ -105,26 +116,27 @@ struct Event {
   Policy policy;
   std::shared_ptr<const Master> master;  // Null until the event admits viewers.
   std::vector<std::shared_ptr<const Track>> tracks;
-  std::map<std::string, std::vector<LoweringStep>, std::less<>> lowering;  // By site.
+  std::shared_ptr<const std::vector<SpliceStep>> splices;  // Null without a master. See lowering.h.
   std::optional<StreamClock> ended;
   WallTime last_published{};                // By the proposer's clock. For dashboards only.
   std::uint32_t first_target_duration = 0;  // Zero: it has not risen.
   std::shared_ptr<const std::vector<EarlierVariant>> earlier_variants;  // Null: none.
-  Release released;                                                     // See release.h.
+  Position offered_at = 0;                                              // Of its first master.
+  // Of its masters and its end, each of which releases all of its slots to every site. See release.h.
+  std::vector<Position> releases;
 
   // The first number that no track has reached.
   Number frontier() const;
+  // Of its oldest slot. The highest possible if it has none.
+  Position oldest_position() const;
   // Whether EXT-X-DISCONTINUITY stands before the number in the track's playlist.
   bool breaks_before(TrackId track, Number number) const;
   // EXT-X-DISCONTINUITY-SEQUENCE, for a playlist of the track that begins at `first`.
   std::uint64_t discontinuities_before(TrackId track, Number first) const;
-  // Whose segment the site's ceiling asks for at a number of `track`. The track must have it.
-  TrackId lowering_source(std::string_view site, TrackId track, Number number) const;
-  // Whose segment the site's playlist for `track` lists at a listed number, before stand-ins are followed.
-  TrackId lowered(std::string_view site, TrackId track, Number number) const;
 
-  TIDEWAVE_TAGS(Event, (1, id), (2, policy), (3, master), (4, tracks), (7, lowering), (9, ended),
-                (10, last_published), (11, first_target_duration), (12, earlier_variants), (13, released));
+  TIDEWAVE_TAGS(Event, (1, id), (2, policy), (3, master), (4, tracks), (7, splices), (9, ended),
+                (10, last_published), (11, first_target_duration), (12, earlier_variants), (13, offered_at),
+                (14, releases));
 };
 
 struct Channel {

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "timeline/gaps.h"
+#include "timeline/lowering.h"
 #include "timeline/release.h"
 
 namespace tidewave::timeline {
@@ -89,7 +90,8 @@ Number kept_for_gaps(const Group& group, Number first) {
   return first;
 }
 
-std::vector<Trim> due_trims(const Event& event, const Policy& policy, StreamClock clock) {
+std::vector<Trim> due_trims(const Event& event, const Policy& policy, const Site& slowest,
+                            StreamClock clock) {
   const std::vector<Group> groups = groups_of(event);
   std::vector<Trim> due;
   for (const Group& group : groups) {
@@ -97,7 +99,7 @@ std::vector<Trim> due_trims(const Event& event, const Policy& policy, StreamCloc
     const Number retained = reached_by(group, clock - retention(policy));
     Number next = reached_by(group, clock - grace(policy));
     for (const TrackId id : group.ids)
-      next = std::min(next, listable_end(event, id, released_everywhere(event, id)));
+      next = std::min(next, listable_end(event, id, released_end(event, id, slowest)));
     const Number listed = lowest_listed(group, policy.listed_span(true), next, oldest);
     Number first = std::min(retained, listed);
     first = std::max(oldest, kept_for_gaps(group, first));
@@ -108,12 +110,26 @@ std::vector<Trim> due_trims(const Event& event, const Policy& policy, StreamCloc
   return due;
 }
 
+std::optional<ForgetCeilings> due_ceilings(const State& state) {
+  Position oldest = state.position() + 1;
+  for (const auto& [name, channel] : state.channels()) {
+    for (const auto& event : channel->events) oldest = std::min(oldest, event->oldest_position());
+  }
+  const bool is_due = std::ranges::any_of(state.ceiling_steps(), [&](const auto& site) {
+    return needed_from(*site.second, oldest).size() < site.second->size();
+  });
+  return is_due ? std::optional(ForgetCeilings{oldest}) : std::nullopt;
+}
+
 }  // namespace
 
 std::vector<Change> due_expiry(const State& state, StreamClock clock,
                                const std::function<bool(std::size_t)>& is_swept,
                                const std::function<Duration(std::string_view, EventId)>& raised_retention) {
   std::vector<Change> due;
+  if (const auto ceilings = !is_swept || is_swept(0) ? due_ceilings(state) : std::nullopt)
+    due.push_back({"", *ceilings});
+  const Site slowest = slowest_site(state);
   std::size_t nth = 0;
   for (const auto& [name, channel] : state.channels()) {
     if (is_swept && !is_swept(nth++)) continue;
@@ -124,7 +140,7 @@ std::vector<Change> due_expiry(const State& state, StreamClock clock,
       if (event->ended && clock - *event->ended >= afterlife) {
         due.push_back({name, ForgetEvent{event->id}});
       } else {
-        for (Trim& trim : due_trims(*event, policy, clock)) due.push_back({name, std::move(trim)});
+        for (Trim& trim : due_trims(*event, policy, slowest, clock)) due.push_back({name, std::move(trim)});
       }
     }
   }

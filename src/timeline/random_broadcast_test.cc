@@ -43,6 +43,7 @@ class RandomBroadcast : public Broadcast {
     if (one_in(12)) return commit({SetCeiling{"north", one_of(0UL, 1UL, 2'000'000UL)}});
     if (event().policy.awaits_release && one_in(4)) return release();
     if (one_in(10)) return expire();
+    if (one_in(30)) return commit({SetMaster{*event().master}});
     Placement placement = event().tracks[track]->newest().placement;
     placement.discontinuity_sequence += one_in(40) ? 1 : 0;
     placement.closing = one_in(20);
@@ -168,11 +169,12 @@ std::map<std::string, std::string> keys_of(const std::vector<Key>& keys, TrackId
 
 RC_GTEST_PROP(MediaPlaylist, AnyDeltaMergedIntoAnyEarlierCopyGivesTheWholePlaylistInEveryPlayer, ()) {
   RandomBroadcast match({.live_window = 50s, .rewind_window = 0s, .retention = 0s});
-  const View view{2, "north"};
   std::deque<Copy> copies;
   for (int step = 0; step < 150; ++step) {
+    View view{2, match.state.site("north")};
     const PlaylistVersion was = playlist_version(match.event(), view).value_or(PlaylistVersion());
     match.step();
+    view.site = match.state.site("north");
     if (playlist_version(match.event(), view) == was) continue;
     const Copy& whole = copies.emplace_front(read(match.playlist(view)).value_or(Copy()));
     for (const auto& [number, item] : whole.items) {
@@ -192,13 +194,18 @@ RC_GTEST_PROP(MediaPlaylist, AnyDeltaMergedIntoAnyEarlierCopyGivesTheWholePlayli
   }
 }
 
-void expect_no_step_back(const Event& before, const Event& after, const View& view) {
-  const PlaylistVersion was = *playlist_version(before, view);
+void expect_no_step_back(const State& earlier, const State& later, View view, std::string_view site) {
+  const Event& before = earlier.channel("match")->newest();
+  const Event& after = later.channel("match")->newest();
+  View earlier_view = view;
+  earlier_view.site = earlier.site(site);
+  view.site = later.site(site);
+  const PlaylistVersion was = *playlist_version(before, earlier_view);
   const PlaylistVersion is = *playlist_version(after, view);
   RC_ASSERT(is >= was);
-  RC_ASSERT(first_listed(after, view) >= first_listed(before, view));
-  if (is == was) RC_ASSERT(write_media_playlist(after, view) == write_media_playlist(before, view));
-  const Copy earlier_copy = read(write_media_playlist(before, view)).value_or(Copy());
+  RC_ASSERT(first_listed(after, view) >= first_listed(before, earlier_view));
+  if (is == was) RC_ASSERT(write_media_playlist(after, view) == write_media_playlist(before, earlier_view));
+  const Copy earlier_copy = read(write_media_playlist(before, earlier_view)).value_or(Copy());
   for (const auto& [number, item] : read(write_media_playlist(after, view)).value_or(Copy()).items) {
     RC_ASSERT((number >= was.next || earlier_copy.items.at(number) == item));
     const ObjectName name = ObjectName::parse(item.lines.substr(item.lines.rfind('\n') + 1)).value();
@@ -209,15 +216,15 @@ void expect_no_step_back(const Event& before, const Event& after, const View& vi
 void expect_no_step_back_ever(const Policy& policy) {
   RandomBroadcast match(policy);
   const View for_one_player =
-      one_of(View{.track = 2, .keeps_its_init = true}, View{.track = 2, .site = "north", .skips_gaps = true});
+      one_of(View{.track = 2, .keeps_its_init = true}, View{.track = 2, .skips_gaps = true});
   for (int step = 0; step < 200; ++step) {
     const State earlier = match.state;
-    const Event& before = earlier.channel("match")->newest();
     match.step();
     const State ended = match.attempt({EndEvent{}}).value();
-    for (const View& view : {View{2, "north"}, for_one_player}) {
-      expect_no_step_back(before, match.event(), view);
-      expect_no_step_back(match.event(), ended.channel("match")->newest(), view);
+    for (const View& view : {View{2}, for_one_player}) {
+      const std::string_view site = view.keeps_its_init ? "" : "north";
+      expect_no_step_back(earlier, match.state, view, site);
+      expect_no_step_back(match.state, ended, view, site);
     }
   }
   RC_ASSERT(State::from_snapshot(match.state.snapshot()).has_value());

@@ -6,11 +6,10 @@
 namespace tidewave::timeline {
 namespace {
 
-constexpr Position kEverything = std::numeric_limits<Position>::max();
-
-Position through_for(const Release& release, std::string_view site) {
-  const auto held = release.held.find(site);
-  return held == release.held.end() ? release.through : std::min(held->second, release.through);
+// The site's playlists list no slot of a later position.
+Position released_through(const Event& event, const Site& site) {
+  if (!event.policy.awaits_release) return std::numeric_limits<Position>::max();
+  return std::max(site.released, event.releases.empty() ? 0 : event.releases.back());
 }
 
 Number end_at(const Track& track, Position through) {
@@ -19,24 +18,40 @@ Number end_at(const Track& track, Position through) {
   return end;
 }
 
-}  // namespace
-
-Position released_through(const Event& event, std::string_view site) {
-  return event.policy.awaits_release && !event.ended ? through_for(event.released, site) : kEverything;
+// Of the slots that some site has yet to be given, rising.
+std::vector<Position> unreleased_positions(const State& state) {
+  const Site slowest = slowest_site(state);
+  std::vector<Position> positions;
+  for (const auto& [name, channel] : state.channels()) {
+    const Position through = released_through(channel->newest(), slowest);
+    for (const auto& track : channel->newest().tracks) {
+      for (Number number = end_at(*track, through); number < track->next; ++number)
+        positions.push_back(track->at(number).position);
+    }
+  }
+  std::ranges::sort(positions);
+  return positions;
 }
 
-Number released_end(const Event& event, TrackId track, std::string_view site) {
+}  // namespace
+
+Position released_to(const Release& release, std::string_view site) {
+  const auto held = release.held.find(site);
+  return held == release.held.end() ? release.through : std::min(held->second, release.through);
+}
+
+Site slowest_site(const State& state) {
+  Site slowest{.released = state.released().through};
+  for (const auto& [site, position] : state.released().held)
+    slowest.released = std::min(slowest.released, position);
+  return slowest;
+}
+
+Number released_end(const Event& event, TrackId track, const Site& site) {
   return end_at(*event.tracks[track], released_through(event, site));
 }
 
-Number released_everywhere(const Event& event, TrackId track) {
-  Position through = released_through(event, "");
-  for (const auto& [site, position] : event.released.held)
-    through = std::min(through, released_through(event, site));
-  return end_at(*event.tracks[track], through);
-}
-
-const Slot* newest_released(const Event& event, std::string_view site) {
+const Slot* newest_released(const Event& event, const Site& site) {
   const Position through = released_through(event, site);
   const Slot* newest = nullptr;
   for (const auto& track : event.tracks) {
@@ -56,38 +71,32 @@ WallTime published_at(const Event& event, const Slot& slot) {
 }
 
 bool is_held_below(const State& state, std::string_view site, Position through) {
-  return std::ranges::any_of(state.channels(), [&](const auto& channel) {
-    const Event& event = channel.second->newest();
-    return released_through(event, site) < std::min(through, event.released.through);
-  });
+  return released_to(state.released(), site) < std::min(through, state.released().through);
 }
 
-bool has_unreleased(const Event& event) {
-  return releases_any(event, {.through = kEverything});
+bool has_unreleased(const State& state) {
+  return !unreleased_positions(state).empty();
 }
 
-bool releases_any(const Event& event, const Release& change) {
+bool releases_any(const State& state, const Release& change) {
+  const std::vector<Position> unreleased = unreleased_positions(state);
   const auto gains = [&](std::string_view site) {
-    const Position before = released_through(event, site);
-    const Position after = through_for(change, site);
-    return after > before && std::ranges::any_of(event.tracks, [&](const auto& track) {
-             return end_at(*track, after) > end_at(*track, before);
-           });
+    const auto next = std::ranges::upper_bound(unreleased, released_to(state.released(), site));
+    return next != unreleased.end() && *next <= released_to(change, site);
   };
   return gains("") ||
-         std::ranges::any_of(event.released.held, [&](const auto& held) { return gains(held.first); });
+         std::ranges::any_of(state.released().held, [&](const auto& held) { return gains(held.first); });
 }
 
-void release(Event& event, const Release& change) {
-  const Release& before = event.released;
+Release merged(const Release& before, const Release& change) {
   Release after{.through = std::max(before.through, change.through)};
   for (const Release* either : {&before, &change}) {
     for (const auto& [site, position] : either->held) {
-      const Position through = std::max(through_for(before, site), through_for(change, site));
+      const Position through = std::max(released_to(before, site), released_to(change, site));
       if (!site.empty() && through < after.through) after.held[site] = through;
     }
   }
-  event.released = std::move(after);
+  return after;
 }
 
 }  // namespace tidewave::timeline

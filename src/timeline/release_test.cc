@@ -12,7 +12,9 @@ using testing::Not;
 
 class Releases : public testing::Test {
  protected:
-  Number listed(std::string_view site) const { return playlist_version(match.event(), {2, site})->next; }
+  Number listed(std::string_view site) const {
+    return playlist_version(match.event(), {2, match.state.site(site)})->next;
+  }
   Position now() const { return match.state.position(); }
 
   Broadcast match{{.awaits_release = true}};
@@ -23,13 +25,15 @@ TEST_F(Releases, ASlotIsListedOnceItIsReleasedAndCachesSeeItBefore) {
   const Position first = now();
   match.publish_round();
   EXPECT_EQ(listed("north"), 1);
-  EXPECT_EQ(playlist_version(match.event(), {.track = 2, .site = "north", .ahead = true})->next, 3);
+  EXPECT_EQ(
+      playlist_version(match.event(), {.track = 2, .site = match.state.site("north"), .ahead = true})->next,
+      3);
   match.commit({Release{first}});
   EXPECT_EQ(listed("north"), 2);
-  EXPECT_TRUE(has_unreleased(match.event()));
+  EXPECT_TRUE(has_unreleased(match.state));
   match.commit({Release{now()}});
   EXPECT_EQ(listed("north"), 3);
-  EXPECT_FALSE(has_unreleased(match.event()));
+  EXPECT_FALSE(has_unreleased(match.state));
   EXPECT_FALSE(match.attempt({Release{now() + 1}}));
 }
 
@@ -40,9 +44,9 @@ TEST_F(Releases, AFallingCeilingLowersWhatItsSiteHasNotBeenGiven) {
   EXPECT_EQ(listed("north"), 1);
   EXPECT_EQ(listed("south"), 2);
   match.commit({SetCeiling{"north", 1'000'000}, SetCeiling{"south", 1'000'000}, Release{now()}});
-  EXPECT_THAT(match.playlist({2, "north"}), HasSubstr(match.name(2, 0)));
-  EXPECT_THAT(match.playlist({2, "north"}), HasSubstr(match.name(0, 1)));
-  EXPECT_THAT(match.playlist({2, "south"}), HasSubstr(match.name(2, 1)));
+  EXPECT_THAT(match.playlist({2, match.state.site("north")}), HasSubstr(match.name(2, 0)));
+  EXPECT_THAT(match.playlist({2, match.state.site("north")}), HasSubstr(match.name(0, 1)));
+  EXPECT_THAT(match.playlist({2, match.state.site("south")}), HasSubstr(match.name(2, 1)));
 }
 
 TEST_F(Releases, ARaiseBeginsWithTheNextRound) {
@@ -51,8 +55,8 @@ TEST_F(Releases, ARaiseBeginsWithTheNextRound) {
   match.commit({SetCeiling{"north", 0}});
   match.publish_round();
   match.commit({Release{now()}});
-  EXPECT_THAT(match.playlist({2, "north"}), HasSubstr(match.name(0, 1)));
-  EXPECT_THAT(match.playlist({2, "north"}), HasSubstr(match.name(2, 2)));
+  EXPECT_THAT(match.playlist({2, match.state.site("north")}), HasSubstr(match.name(0, 1)));
+  EXPECT_THAT(match.playlist({2, match.state.site("north")}), HasSubstr(match.name(2, 2)));
 }
 
 TEST_F(Releases, AReleaseThatComesLateTakesNothingBack) {
@@ -63,23 +67,57 @@ TEST_F(Releases, AReleaseThatComesLateTakesNothingBack) {
   match.commit({Release{now(), {{"north", before}}}, Release{before}, SetCeiling{"north", 1'000'000}});
   EXPECT_EQ(listed("north"), 2);
   EXPECT_EQ(listed("south"), 3);
-  EXPECT_THAT(match.playlist({2, "north"}), HasSubstr(match.name(2, 1)));
+  EXPECT_THAT(match.playlist({2, match.state.site("north")}), HasSubstr(match.name(2, 1)));
 }
 
 TEST_F(Releases, AnEndReleasesEverything) {
   match.publish_round();
   match.commit({EndEvent{}, SetCeiling{"north", 1'000'000}});
-  EXPECT_THAT(match.playlist({2, "north"}), HasSubstr(match.name(2, 1) + "\n#EXT-X-ENDLIST"));
-  EXPECT_FALSE(has_unreleased(match.event()));
+  EXPECT_THAT(match.playlist({2, match.state.site("north")}),
+              HasSubstr(match.name(2, 1) + "\n#EXT-X-ENDLIST"));
+  EXPECT_FALSE(has_unreleased(match.state));
 }
 
 TEST(EventsThatAwaitNoRelease, ListAtOnceAndAreNotLoweredAfterwards) {
   Broadcast match;
   match.publish_round();
   match.commit({SetCeiling{"north", 1'000'000}});
-  EXPECT_THAT(match.playlist({2, "north"}), HasSubstr(match.name(2, 1)));
-  EXPECT_THAT(match.playlist({2, "north"}), Not(HasSubstr(match.name(0, 1))));
-  EXPECT_FALSE(has_unreleased(match.event()));
+  EXPECT_THAT(match.playlist({2, match.state.site("north")}), HasSubstr(match.name(2, 1)));
+  EXPECT_THAT(match.playlist({2, match.state.site("north")}), Not(HasSubstr(match.name(0, 1))));
+  EXPECT_FALSE(has_unreleased(match.state));
+}
+
+TEST_F(Releases, AMasterReleasesItsEventsSlotsAndNoLaterCeilingLowersThem) {
+  match.publish_round();
+  match.commit({SetMaster{*match.event().master}});
+  match.publish_round();
+  match.commit({SetCeiling{"north", 1'000'000}, Release{now()}});
+  const std::string playlist = match.playlist({2, match.state.site("north")});
+  EXPECT_THAT(playlist, HasSubstr(match.name(2, 1)));
+  EXPECT_THAT(playlist, HasSubstr(match.name(0, 2)));
+}
+
+TEST_F(Releases, NeitherTheyNorCeilingsCopyAChannel) {
+  match.publish_round();
+  const State before = match.state;
+  match.commit({SetCeiling{"north", 1'000'000}, Release{now(), {{"south", 0}}}});
+  EXPECT_EQ(match.state.channel("match"), before.channel("match"));
+}
+
+TEST(Ceilings, AreForgottenWithTheLastSlotThatTheyLowered) {
+  Broadcast match({.live_window = 6s, .rewind_window = 0s, .retention = 0s});
+  match.commit({SetCeiling{"north", 1'000'000}, SetCeiling{"south", 2'000'000}});
+  match.publish_round();
+  match.commit({SetCeiling{"north", 0}, SetCeiling{"south", 1'000'000}});
+  for (; match.event().tracks[2]->has(1); match.expire()) {
+    EXPECT_EQ(lowered(match.event(), match.state.site("north"), 2, 1), 0);
+    EXPECT_EQ(lowered(match.event(), match.state.site("south"), 2, 1), 1);
+    match.publish_round();
+  }
+  match.expire();
+  EXPECT_FALSE(match.state.ceiling_steps().contains("north"));
+  EXPECT_EQ(match.state.site("south").ceilings.size(), 1);
+  EXPECT_EQ(lowered(match.event(), match.state.site("south"), 2, 2), 0);
 }
 
 }  // namespace

@@ -3,22 +3,6 @@
 #include <algorithm>
 
 namespace tidewave::timeline {
-namespace {
-
-const std::string& ladder_of(const Variant& variant) {
-  return variant.ladder.empty() ? variant.family : variant.ladder;
-}
-
-// A master may offer one track with several audio groups. It fits under a ceiling only if all of them do.
-std::uint64_t peak_bandwidth(const Master& master, TrackId track) {
-  std::uint64_t peak = 0;
-  for (const Variant& variant : master.variants) {
-    if (variant.track == track) peak = std::max(peak, variant.bandwidth);
-  }
-  return peak;
-}
-
-}  // namespace
 
 // An init segment describes the media that follows it.
 std::uint32_t signature_of(const Slot& slot) {
@@ -58,27 +42,6 @@ bool lags_behind(const Event& event, TrackId source, TrackId track) {
   return own.newest().placement.family == other.newest().placement.family &&
          ((is_lost(other.next - 1) && is_lost(other.next - 2)) ||
           has_waited(other.next - 1, other.newest().added) || has_waited(other.next, own.newest().added));
-}
-
-const Variant& lowered_variant(const Event& event, const Variant& variant, std::uint64_t ceiling) {
-  const Master& master = *event.master;
-  const Variant* best = &variant;
-  std::uint64_t best_peak = peak_bandwidth(master, variant.track);
-  if (ceiling == 0 || best_peak <= ceiling) return variant;
-  const Slot& own = event.tracks[variant.track]->newest();
-  for (const Variant& other : master.variants) {
-    const Slot& newest = event.tracks[other.track]->newest();
-    if (ladder_of(other) != ladder_of(variant) || newest.placement.family != own.placement.family ||
-        own.placement.doubted || newest.placement.doubted || !can_splice(own, newest) ||
-        lags_behind(event, other.track, variant.track))
-      continue;
-    const std::uint64_t peak = peak_bandwidth(master, other.track);
-    if (best_peak <= ceiling ? peak <= ceiling && peak > best_peak : peak < best_peak) {
-      best = &other;
-      best_peak = peak;
-    }
-  }
-  return *best;
 }
 
 }  // namespace tidewave::timeline

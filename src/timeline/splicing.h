@@ -21,8 +21,4 @@ bool can_stand_in(const Event& event, TrackId track, TrackId source, Number numb
 // Whether a playlist of `track` would wait too long for the segments of `source`.
 bool lags_behind(const Event& event, TrackId source, TrackId track);
 
-// The variant whose segments a site with this ceiling (zero: none) lists for one of the event's variants: the
-// best that fits and can be spliced, or else the lowest that can be spliced. That may be the variant itself.
-const Variant& lowered_variant(const Event& event, const Variant& variant, std::uint64_t ceiling);
-
 }  // namespace tidewave::timeline

@@ -21,7 +21,7 @@ class Splicing : public testing::Test, public Broadcast {
 
   // Whose segment the top variant's lowered playlist lists at each number.
   std::string sources() const {
-    const View view{2, "north"};
+    const View view{2, state.site("north")};
     std::string all;
     for (Number number = 0; number < playlist_version(event(), view).value_or(PlaylistVersion()).next;
          ++number) {

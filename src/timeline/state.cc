@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "timeline/edit.h"
+#include "timeline/release.h"
 #include "timeline/repeats.h"
 
 namespace tidewave::timeline {
@@ -25,6 +26,13 @@ const Channel* State::channel(std::string_view name) const {
 const Event* State::event(std::string_view channel_name, EventId id) const {
   const Channel* found = channel(channel_name);
   return found == nullptr ? nullptr : found->event(id);
+}
+
+Site State::site(std::string_view name) const {
+  Site site{.released = released_to(released(), name)};
+  if (const auto steps = ceiling_steps().find(name); steps != ceiling_steps().end())
+    site.ceilings = *steps->second;
+  return site;
 }
 
 std::string State::next_entry(StreamClock clock, WallTime wall_time, std::vector<Change> changes) const {

@@ -14,6 +14,7 @@
 #include "base/result.h"
 #include "base/tags.h"
 #include "timeline/event.h"
+#include "timeline/site.h"
 
 namespace tidewave::timeline {
 
@@ -31,16 +32,21 @@ class State {
  public:
   // Flat, because every entry copies it.
   using Channels = boost::container::flat_map<std::string, std::shared_ptr<const Channel>, std::less<>>;
-  using Ceilings = std::map<std::string, Ceiling, std::less<>>;
+  using Ceilings = boost::container::flat_map<std::string, Ceiling, std::less<>>;
+  using CeilingSteps =
+      boost::container::flat_map<std::string, std::shared_ptr<const std::vector<CeilingStep>>, std::less<>>;
   struct Data {
     Position position = 0;
     Digest chain;
     StreamClock clock{};
     Channels channels;
-    Ceilings ceilings;
+    std::shared_ptr<const Ceilings> ceilings = std::make_shared<Ceilings>();  // In force, by site.
     HistoryId history = 0;
+    std::shared_ptr<const CeilingSteps> ceiling_steps = std::make_shared<CeilingSteps>();
+    std::shared_ptr<const Release> released = std::make_shared<Release>();
 
-    TIDEWAVE_TAGS(Data, (1, position), (2, chain), (3, clock), (4, channels), (5, ceilings), (6, history));
+    TIDEWAVE_TAGS(Data, (1, position), (2, chain), (3, clock), (4, channels), (5, ceilings), (6, history),
+                  (7, ceiling_steps), (8, released));
   };
 
   State();
@@ -52,7 +58,11 @@ class State {
   // Tells this timeline from one that was begun afresh. Zero until an event opens.
   HistoryId history() const { return data_->history; }
   const Channels& channels() const { return data_->channels; }
-  const Ceilings& ceilings() const { return data_->ceilings; }
+  const Ceilings& ceilings() const { return *data_->ceilings; }
+  const CeilingSteps& ceiling_steps() const { return *data_->ceiling_steps; }
+  const Release& released() const { return *data_->released; }
+  // A site with no name is never held or lowered.
+  Site site(std::string_view name) const;
 
   // Null if there is none. Valid while any copy of this state lives.
   const Channel* channel(std::string_view name) const;

@@ -42,8 +42,8 @@ TEST(State, SnapshotRestoresTheStateAndIsChecked) {
   std::string snapshot = match.state.snapshot();
   const State restored = State::from_snapshot(snapshot).value();
   EXPECT_EQ(restored.chain(), match.state.chain());
-  EXPECT_EQ(write_media_playlist(restored.channel("match")->newest(), {2, "north"}),
-            match.playlist({2, "north"}));
+  EXPECT_EQ(write_media_playlist(restored.channel("match")->newest(), {2, restored.site("north")}),
+            match.playlist({2, match.state.site("north")}));
   snapshot[40] ^= 1;
   EXPECT_FALSE(State::from_snapshot(snapshot));
 }
@@ -166,11 +166,11 @@ TEST(MediaPlaylist, LowersOnlyNewEntriesOfOneSite) {
   match.publish_round();
   match.commit({SetCeiling{"north", 0}});
   match.publish_round();
-  const std::string lowered = match.playlist({2, "north"});
+  const std::string lowered = match.playlist({2, match.state.site("north")});
   EXPECT_THAT(lowered, HasSubstr(match.name(2, 0)));
   EXPECT_THAT(lowered, HasSubstr(match.name(1, 1)));
   EXPECT_THAT(lowered, HasSubstr(match.name(2, 2)));
-  EXPECT_THAT(match.playlist({2, "south"}), HasSubstr(match.name(2, 1)));
+  EXPECT_THAT(match.playlist({2, match.state.site("south")}), HasSubstr(match.name(2, 1)));
 }
 
 TEST(MediaPlaylist, RepeatsInitKeyAndOpenDateRangeAfterSliding) {

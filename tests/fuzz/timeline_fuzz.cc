@@ -29,9 +29,9 @@ void use(const State& state) {
     const Event& event = channel->newest();
     if (event.master) manifest::write_master_playlist(*event.master, {{{}}, 1});
     for (auto track = static_cast<TrackId>(event.tracks.size()); track-- > 0;) {
-      manifest::write_media_playlist(event, {track, "", true});
-      for (const auto& [site, steps] : event.lowering)
-        manifest::write_media_playlist(event, {track, site}, true);
+      manifest::write_media_playlist(event, {track, state.site(""), true});
+      for (const auto& [site, steps] : state.ceiling_steps())
+        manifest::write_media_playlist(event, {track, state.site(site)}, true);
     }
   }
   state.for_each_object([](const Object&) {});

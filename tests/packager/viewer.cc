@@ -33,7 +33,7 @@ void Viewer::look() {
     if (const auto ended = event->ended) seen.ended = rig_.publisher.real_time(*ended) - start_;
     for (timeline::TrackId id = 0; SeenTrack & track : seen.tracks) {
       follow(track.listing, read(*event, id, ""));
-      if (event->master && (event->lowering.contains(kSite) || !track.lowered.empty()))
+      if (event->master && (rig_.state().ceiling_steps().contains(kSite) || !track.lowered.empty()))
         follow(track.lowered, read(*event, id, kSite));
       track.is_offered = event->master && offers(*event->master, id);
       ++id;
@@ -80,7 +80,7 @@ std::string_view Viewer::fetch(const timeline::Event& event, std::string_view ur
 }
 
 Listing Viewer::read(const timeline::Event& event, timeline::TrackId track, std::string_view site) const {
-  const manifest::View view{track, site, event.policy.rewind_window > 0s};
+  const manifest::View view{track, rig_.state().site(site), event.policy.rewind_window > 0s};
   const std::string text = manifest::write_media_playlist(event, view);
   const hls::MediaPlaylist playlist = hls::parse_media(text).value();
   Listing listing;

@@ -46,7 +46,7 @@ class ScriptedRuns : public Rig {
   void finish() { wait(last_upload_ + 700ms - world.elapsed()); }
 
   std::vector<Entry> entries(std::string_view name, std::string_view site = "") const {
-    const manifest::View view{id_of(name), site, true};
+    const manifest::View view{id_of(name), state().site(site), true};
     std::vector<Entry> all;
     double start = 0;
     for (Number number = event().tracks[view.track]->first;

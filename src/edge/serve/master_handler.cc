@@ -49,7 +49,7 @@ void MasterHandler::serve(PendingRequest& pending, Instant now) {
   const timeline::State* state =
       context_.barrier.pass(context_.delta(channel), pending.arrived, now, version_of);
   if (const timeline::Event* event = state == nullptr ? nullptr : open_event(*state, pending.where)) {
-    admit(pending, *event, now);
+    admit(pending, *state, *event, now);
   } else if (state == nullptr || open_event(context_.barrier.newest(), pending.where) != nullptr) {
     context_.hold(pending, Wait::kBarrier);
   } else {
@@ -57,7 +57,8 @@ void MasterHandler::serve(PendingRequest& pending, Instant now) {
   }
 }
 
-void MasterHandler::admit(PendingRequest& pending, const timeline::Event& event, Instant now) {
+void MasterHandler::admit(PendingRequest& pending, const timeline::State& state, const timeline::Event& event,
+                          Instant now) {
   pending.session = context_.loop.random();
   // HEAD gets no token, so it takes no place.
   if (!pending.options.head_only) {
@@ -70,7 +71,7 @@ void MasterHandler::admit(PendingRequest& pending, const timeline::Event& event,
       return turn_away(pending, verdict.limit, may_wait && verdict.answer == overload::Verdict::kWait, now);
     context_.meters.admitted();
   }
-  gate_.pass(pending, event, now);
+  gate_.pass(pending, state, event, now);
 }
 
 void MasterHandler::start(PendingRequest& pending, const timeline::Event* event) {

@@ -21,7 +21,8 @@ class MasterHandler {
   http::Response steering_manifest() const;
 
  private:
-  void admit(PendingRequest& pending, const timeline::Event& event, Instant now);
+  void admit(PendingRequest& pending, const timeline::State& state, const timeline::Event& event,
+             Instant now);
   // `may_wait`: there will soon be room here.
   void turn_away(PendingRequest& pending, overload::Limit limit, bool may_wait, Instant now);
   void start(PendingRequest& pending, const timeline::Event* event);

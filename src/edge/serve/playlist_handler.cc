@@ -22,7 +22,7 @@ const timeline::Event* settled_event(const timeline::State& state, const Playlis
 
 std::optional<manifest::PlaylistVersion> version_in(const timeline::State& state, const PlaylistId& id) {
   const timeline::Event* event = settled_event(state, id);
-  return event == nullptr ? std::nullopt : manifest::playlist_version(*event, id.view());
+  return event == nullptr ? std::nullopt : manifest::playlist_version(*event, id.view(state));
 }
 
 }  // namespace
@@ -35,13 +35,15 @@ void PlaylistHandler::serve(PendingRequest& pending, Instant now) {
   if (state == nullptr) return context_.hold(pending, Wait::kBarrier);
 
   const timeline::Event* event = settled_event(*state, id);
-  if (event != nullptr && id.track < event->tracks.size()) return serve_from(*event, pending, now);
+  if (event != nullptr && id.track < event->tracks.size())
+    return serve_from(*event, id.view(*state), pending, now);
   if (version_of(context_.barrier.newest())) return context_.hold(pending, Wait::kBarrier);
   context_.answer(pending, error_reply(404, "there is no such playlist"));
 }
 
-void PlaylistHandler::serve_from(const timeline::Event& event, PendingRequest& pending, Instant now) {
-  const manifest::PlaylistVersion version = *manifest::playlist_version(event, pending.where.view());
+void PlaylistHandler::serve_from(const timeline::Event& event, const manifest::View& view,
+                                 PendingRequest& pending, Instant now) {
+  const manifest::PlaylistVersion version = *manifest::playlist_version(event, view);
   Playlist& playlist = playlists_[pending.where];
   playlist.asked_at = now;
   if (playlist.version != version) {
@@ -52,7 +54,7 @@ void PlaylistHandler::serve_from(const timeline::Event& event, PendingRequest& p
 
   // Chromium gives up if it switches at its start to a playlist that ends sooner than the one it began with.
   const bool is_new_to_chromium = pending.where.for_chromium && pending.options.if_none_match.empty();
-  if (is_new_to_chromium && !pending.options.block_until && manifest::is_behind(event, pending.where.view()))
+  if (is_new_to_chromium && !pending.options.block_until && manifest::is_behind(event, view))
     pending.options.block_until = version.next;
 
   if (const auto wanted = pending.options.block_until; wanted && *wanted >= version.next && !version.ended) {
@@ -71,7 +73,7 @@ void PlaylistHandler::serve_from(const timeline::Event& event, PendingRequest& p
 
   ++playlist.requests;
   context_.note_activity(pending, event);
-  context_.answer(pending, replies(playlist, event, pending).reply(pending.options));
+  context_.answer(pending, replies(playlist, event, view, pending).reply(pending.options));
 }
 
 // Until the playlist changes, or at the latest until `deadline`.
@@ -86,12 +88,11 @@ void PlaylistHandler::block(Playlist& playlist, PendingRequest& pending, Wait re
 }
 
 TextReplies& PlaylistHandler::replies(Playlist& playlist, const timeline::Event& event,
-                                      const PendingRequest& pending) const {
+                                      const manifest::View& view, const PendingRequest& pending) const {
   const bool delta_update = pending.options.delta_update && !playlist.version.ended;
   std::optional<TextReplies>& made = playlist.replies[delta_update ? 1 : 0];
   if (!made) {
-    made.emplace(kPlaylistType,
-                 Bytes(manifest::write_media_playlist(event, pending.where.view(), delta_update)),
+    made.emplace(kPlaylistType, Bytes(manifest::write_media_playlist(event, view, delta_update)),
                  server_data_header(pending.where.site));
   }
   return *made;

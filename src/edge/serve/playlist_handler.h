@@ -34,9 +34,11 @@ class PlaylistHandler {
     std::uint32_t requests = 0;
   };
 
-  void serve_from(const timeline::Event& event, PendingRequest& pending, Instant now);
+  void serve_from(const timeline::Event& event, const manifest::View& view, PendingRequest& pending,
+                  Instant now);
   void block(Playlist& playlist, PendingRequest& pending, Wait reason, Instant deadline);
-  TextReplies& replies(Playlist& playlist, const timeline::Event& event, const PendingRequest& pending) const;
+  TextReplies& replies(Playlist& playlist, const timeline::Event& event, const manifest::View& view,
+                       const PendingRequest& pending) const;
   std::string server_data_header(std::string_view site) const;
 
   WorkerContext& context_;

@@ -18,7 +18,7 @@ class StartGate {
   StartGate(WorkerContext& context, Start start) : context_(context), start_(std::move(start)) {}
 
   // Starts it now or later.
-  void pass(PendingRequest& pending, const timeline::Event& event, Instant now);
+  void pass(PendingRequest& pending, const timeline::State& state, const timeline::Event& event, Instant now);
   void release(Instant now);
 
  private:
@@ -37,7 +37,7 @@ class StartGate {
   };
 
   // How long a newcomer may be held as things stand. Zero: it can start.
-  Duration patience(const timeline::Event& event, const Group& group) const;
+  Duration longest_hold(const timeline::State& state, const timeline::Event& event, const Group& group) const;
 
   WorkerContext& context_;
   Start start_;

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "support/scripted_runs.h"
+#include "timeline/lowering.h"
 
 namespace tidewave::ingest {
 namespace {
@@ -110,7 +111,7 @@ TEST_F(Timestamps, InAnEditListPlaceAJoinerButDoNotSpliceIt) {
     }
   }
   EXPECT_EQ(event().tracks.at(1)->first, 2);
-  EXPECT_EQ(event().lowered("north", 1, 5), 1);
+  EXPECT_EQ(lowered(event(), state().site("north"), 1, 5), 1);
 }
 
 // ffmpeg's `dash` muxer numbers its playlists by stream, so one size more gives the audio's name to a video.

@@ -4,7 +4,7 @@
 
 #include "ingest/source_status.h"
 #include "manifest/playlist.h"
-#include "timeline/splicing.h"
+#include "timeline/lowering.h"
 #include "timeline/target_duration.h"
 
 namespace tidewave::origin {

@@ -28,17 +28,13 @@ void Releaser::hear(const std::string& site, Position through) {
 }
 
 void Releaser::tick() {
-  const auto any_event = [this](const auto& predicate) {
-    return std::ranges::any_of(log_.state().channels(),
-                               [&](const auto& channel) { return predicate(channel.second->newest()); });
-  };
-  is_ticking_ = any_event(timeline::has_unreleased);
+  is_ticking_ = timeline::has_unreleased(log_.state());
   if (!is_ticking_) return;
   tick_ = scheduler_.after(kTick, [this] { tick(); });
   if (is_unanswered_) return;
   timeline::Release change = due(scheduler_.now());
   if (!replica_.leads()) limit_to_lifting_holds(change);
-  if (!any_event([&](const timeline::Event& event) { return timeline::releases_any(event, change); })) return;
+  if (!timeline::releases_any(log_.state(), change)) return;
   is_unanswered_ = true;
   replica_.submit(ingest::Fact{.what = std::move(change)},
                   [this](const Result<ingest::Verdict>&) { is_unanswered_ = false; });
@@ -57,16 +53,11 @@ timeline::Release Releaser::due(Instant now) {
 
 // The leader may be cut off from the shields. So may this origin, so it speaks only for sites that it hears.
 void Releaser::limit_to_lifting_holds(timeline::Release& change) const {
-  Position released = 0;
-  for (const auto& [name, channel] : log_.state().channels()) {
-    const timeline::Event& event = channel->newest();
-    if (event.ended) continue;
-    released = std::max(released, event.released.through);
-    for (const auto& [site, position] : event.released.held) {
-      if (!sites_.contains(site)) change.held[site] = 0;
-    }
+  const timeline::Release& released = log_.state().released();
+  for (const auto& [site, position] : released.held) {
+    if (!sites_.contains(site)) change.held[site] = 0;
   }
-  change.through = std::min(change.through, released);
+  change.through = std::min(change.through, released.through);
 }
 
 Duration Releaser::soonest() const {

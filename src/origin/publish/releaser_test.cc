@@ -22,7 +22,7 @@ class Releasing : public testing::Test, public Trio {
 
   const timeline::Event& event() { return origin(witness).state().channel("match")->newest(); }
   bool is_listed(std::string_view site) {
-    return manifest::playlist_version(event(), {0, site})->next == published;
+    return manifest::playlist_version(event(), {0, origin(witness).state().site(site)})->next == published;
   }
 
   // Publishes a segment, for which "pier" vouches only so far, as a shield would tell every origin.
@@ -119,7 +119,7 @@ TEST_F(Releasing, NothingWaitsIfTheOperatorSaysSo) {
   begin();
   publish_beside(0);
   EXPECT_LT(listed_after("pier"), 50);
-  EXPECT_EQ(event().released.through, 0);
+  EXPECT_EQ(origin(witness).state().released().through, 0);
 }
 
 }  // namespace
