@@ -17,7 +17,7 @@ A peer of 5c03064 would take that vote for none, so it says in its envelope whet
 Large entries reach a distant origin after the messages that tell of them, so under steady load it was level with both peers only by chance. It now joins once it has
 what they had accepted when it first heard them, which is all that an earlier run of it can have voted for. We expected it never to join without this, but in virtual time it did, after 0.7 s.
 
-**Test.** `LargeEntries.*`, on links of limited rate, and `Agreement.*WhenProposalsComeApartFromVotes`. With real processes, a cluster that 5c03064 had wedged published 4 s after all three
+**Test.** `LargeEntries.*`, on links of limited rate, and `Paxos.*WhenProposalsComeApartFromVotes`. With real processes, a cluster that 5c03064 had wedged published 4 s after all three
 started on this release. Upgraded one by one, it stayed stopped until the last, whose own messages never arrived, and published 8 s after that.
 
 **Cost.** None was measured. Entries under 64 KiB travel as before.

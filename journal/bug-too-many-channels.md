@@ -69,7 +69,7 @@ The limit now grows with the quickest copy to that peer, up to 384. Origins with
 
 The last was not kept. It takes a connection for each rendition, which are opened two at a time under TLS, and the 0.7 s of computing would come on top. With the packager near its origin, the test went from 2.9 s to 1.09 s.
 
-**What is left** is `many-channels-at-once`. Only faster origins or a lower `max_channels` would end it, and a lower one would refuse channels that publish in time whenever their encoders are not in step.
+**What 0.2.0 left** was `many-channels-at-once`, which [a later entry](origin-overload.md) takes up. Only faster origins or a lower `max_channels` would end it, and a lower one would refuse channels that publish in time whenever their encoders are not in step.
 
 **Test.** `ManyChannels.*`, `AtOneInstant.*` and `ServerTest.OneThatTakesHalfTheLoop*`. The survey's pace shows only in the benchmark.
 

@@ -63,7 +63,7 @@ channel, so it sees no audience, and a side channel has the match's shape. Hence
 | A window of what the loop can process in the quickest recent step, from 48 to 512 | Chosen, once for storing and once for committing. Every queue behind it stays short, on the peers too |
 
 Two queues lie outside the windows. The server reads a priority channel's connections first, known by their last path, or without TLS their first.
-And its copies may use calls to a peer beyond the others' 64. With no priority set anywhere, there is no window.
+And its copies may use calls to a peer beyond the others' 64. With no priority set anywhere, there is no window. (0.3.0 [replaced](origin-overload.md) both windows.)
 
 A profile of full windows (930,000 objects, a journal of 350 MB) showed two stalls of the loop that the 25-segment window had hidden:
 

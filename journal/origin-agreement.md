@@ -15,7 +15,7 @@ decision on the ledger before it, so only one can be under way.
 | A leader that must sync before it commits | Built as a patch. With 2 s syncs or a full disk on the leader, uploads failed outright: it still sends heartbeats, so nobody replaces it. It would need a second detector for slow disks. |
 | **Multi-Paxos where any two disks commit** | Chosen. The leader's disk is one of three, so its being slow or full needs no handling at all. |
 
-Three choices keep it small (`agreement.cc` is about 150 lines):
+Three choices keep it small (`paxos.cc` is about 150 lines):
 
 - **Origins exchange state, not requests.** Each sends its whole stance when it changes, and every 100 ms. There
   are no replies to match, and no retries: the next message is the retry. Everyone sees everyone's votes, so a
@@ -117,7 +117,7 @@ All five promises held, no upload took over 61 ms, and all 1,674 segments came b
 
 ## Testing
 
-`agreement_test` runs the state machine under an adversary, with duels, restarts and lost disks. Its first
+`paxos_test` runs the state machine under an adversary, with duels, restarts and lost disks. Its first
 version picked faults independently at each step, passed, and caught 1 of 6 planted bugs. With spells of cut links
 and stalled disks it catches 5, within 280 seeds. The sixth counts a promise before it is synced, which is nearly
 harmless because a restarted origin takes its promises back from its peers.

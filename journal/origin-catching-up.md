@@ -6,7 +6,7 @@ Paxos assumes that an acceptor keeps its promises and its accepted entries. Ours
 corrupt disk, and cannot tell the first from a good one. Waiting for both peers at every start would be safe, but
 then two good origins could not resume after a power cut that the third did not survive.
 
-All of this is reasoned, and then checked by `agreement_test`, `origin_test` and the simulator.
+All of this is reasoned, and then checked by `paxos_test`, `origin_test` and the simulator.
 
 ## What can be lost, and what covers it
 

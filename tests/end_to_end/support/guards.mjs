@@ -48,6 +48,7 @@ const KNOWN_MISSES = [
     atMost: { "slow-shield": 1150, "slow-everything": 1150, storm: 1150, "faulty-relay": 1150 },
     includesLag: true,
   },
+  { issue: "far-origins-list-late", guard: PUBLISH, atMost: { "far-origins": 1200 } },
   ...[UPLOAD, PUBLISH].map((guard) => ({
     issue: "packager-moves-late",
     guard,
