@@ -8,7 +8,6 @@
 #pragma once
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <iostream>
 #include <string_view>
@@ -31,23 +30,6 @@ testing::AssertionResult is_known_issue(std::string_view name, const Value& valu
   return testing::AssertionSuccess();
 }
 
-// The form without an upper bound, which any failure in the block satisfies. Only src/ingest may use it.
-template <typename Block>
-void expect_known_issue(std::string_view name, const Block& block) {
-  testing::TestPartResultArray results;
-  {
-    const testing::ScopedFakeTestPartResultReporter catcher(&results);
-    block();
-  }
-  for (int index = 0; index < results.size(); ++index) {
-    if (!results.GetTestPartResult(index).failed()) continue;
-    std::cout << "Known issue " << name << ": " << results.GetTestPartResult(index).message() << '\n';
-    return;
-  }
-  ADD_FAILURE() << "The known issue " << name << " has begun to pass: remove its mark and its row";
-}
-
 }  // namespace tidewave
 
 #define EXPECT_KNOWN_ISSUE(...) EXPECT_TRUE(::tidewave::is_known_issue(__VA_ARGS__))
-#define KNOWN_ISSUE(name, ...) ::tidewave::expect_known_issue(name, [&] __VA_ARGS__)
