@@ -52,6 +52,8 @@ The window halves when commits take over three times that and 50 ms, and otherwi
 
 A copy had a call, and so a connection, of its own, and votes waited for the same connections and disk threads. Votes now have their own. Small copies share a call, and one that was sent before goes as its checksum.
 With entries of up to 2,048 facts from each origin, 256 channels at one instant, 100 ms between origins and the leader killed, a publish fell from 1,089 to 776 ms in virtual time.
+On real, near origins with no fault, two alternate runs gave a p99 of 1,210 and 871 ms, against 1,350 and 1,110 under 0.2.0, at a load average of 150. At other busy moments the slowest took 1.6 to 2.7 s, with a fault or without.
+So the second still needs free cores, on which we did not measure.
 
 ## Syncs
 

@@ -62,6 +62,7 @@ class Outbox {
     std::set<Id> blockers;
     std::vector<Id> blocked;
     bool is_released = false;  // It has had its effect, and holds up nothing.
+    Duration longest_delay{};  // Of its channel, while its reply has waited.
     bool is_queued = false;
     bool has_had_turn = false;  // For this attempt.
     std::optional<Instant> in_window_since;

@@ -83,6 +83,27 @@ TEST_F(HeldUp, ASegmentThatWaitedInAFollowerIsNotLateButOneThatNeverCameIs) {
   EXPECT_TRUE(high_slot(2)) << "the rendition's viewers would stall";
 }
 
+TEST_F(HeldUp, APlaylistThatWaitedBehindAPostponedDeadlineIsNotRefused) {
+  std::array<ShutToCopies, kOrigins> ports;
+  for (std::size_t at = 0; at < kOrigins; ++at) {
+    ports[at].next = &origin(at).peer_handler();
+    host(at).serve(kPeerPort, ports[at]);
+  }
+  // Segment 1 of "high" never comes.
+  begin_publishing(0, "low", 1, low_);
+  begin_publishing(0, "high", 2, high_);
+  world.run_for(100ms);
+  for (ShutToCopies& port : ports) port.shut_to = host(0).name();
+  const Call put{http::Method::kPut, "/ingest/match@main.1/low/2.ts", bearer_header("ingest"),
+                 Bytes("low 2")};
+  const Handle held_up = client.send({host(0).name(), kIngestPort}, put, [](const auto&) {});
+  high_ = 0;
+  world.run_for(2300ms);
+  for (ShutToCopies& port : ports) port.shut_to.clear();
+  world.run_for(8s);
+  EXPECT_EQ(high_ / 100, 2);
+}
+
 TEST_F(HeldUp, ARetryAtAnotherOriginSendsNoBytesAgain) {
   ASSERT_EQ(upload(0, "again.ts", "the bytes").status, 200);
   std::size_t copied = 0;
