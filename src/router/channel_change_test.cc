@@ -6,6 +6,7 @@
 #include "overload/tuning.h"
 #include "router/worker.h"
 #include "sim/world/world.h"
+#include "support/known_issue.h"
 
 namespace tidewave::router {
 namespace {
@@ -144,7 +145,7 @@ TEST_P(ChannelChangeWithin, RefusesNobodyInAFleetThatIsFourFifthsFull) {
   world_.run_for(30s);
   EXPECT_EQ(refused_, 0);
   EXPECT_EQ(admitted_, 3200);
-  EXPECT_LT(to_seconds(longest_wait_), 8);
+  EXPECT_KNOWN_ISSUE("channel-change-waits", to_seconds(longest_wait_), testing::Lt(2), testing::Lt(8));
 }
 
 INSTANTIATE_TEST_SUITE_P(Milliseconds, ChannelChangeWithin, testing::Values(500, 2000, 5000, 15000));
