@@ -1,6 +1,6 @@
 # A rendition lists its last segment twice at a restart
 
-Found by: the second recorder, seed 46046. **Open.**
+Found by: the second recorder, seed 46046. Fixed in 0.3.0.
 
 **How it shows.** At one number a rendition had its run's first segment, beside the others' second. It was first read as two renditions that were one number apart, but the record's URLs show those two in step.
 
@@ -21,7 +21,6 @@ In the one run of `players.test.mjs`, both Shaka Players on fMP4 then stopped wi
 
 GStreamer's figures leave out fMP4 whose timestamps begin again, where it freezes either way, and most runs had two restarts, so one freeze can count twice. So Shaka Player's failure did not come back, and has no known cause. But GStreamer needs the repeat as much as Chromium does.
 
-**Left to try.** Give the gap to all but those two. On fMP4 an edge knows GStreamer's sessions, with ffmpeg's. On MPEG-TS it needs a new flag in the token, whose digit of flags is full.
-It was not done: the gain is 2 s skipped in place of 2 s repeated, hls.js pays with 2 s of its buffer, and untested players may stop as GStreamer does.
+**Fix.** All players get the gap but those two, whose sessions have a flag in their token. The price is that hls.js may spend 2 s of its buffer there, and that an untested player may stop as GStreamer does.
 
-**Test.** `ShortAtARestart.NoSegmentIsListedTwice`, which is expected to fail.
+**Tests.** `ShortAtARestart.*`, and `Starting.GStreamerAloneGetsTheLastSegmentAgainForAGapAtARestart`.

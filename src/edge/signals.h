@@ -27,14 +27,16 @@ struct PlaylistId {
   std::string channel;
   std::string site;  // Empty: the player keeps its first init segment, and so is never lowered.
   bool for_chromium = false;
+  bool for_gstreamer = false;
 
   manifest::View view(const timeline::State& state) const {
-    return {track, state.site(site), rewind, site.empty(), for_chromium};
+    return {track, state.site(site), rewind, site.empty(), for_chromium, false, for_gstreamer};
   }
   bool operator==(const PlaylistId&) const = default;
   bool operator<(const PlaylistId& other) const {
-    return std::tie(event, track, rewind, channel, site, for_chromium) <
-           std::tie(other.event, other.track, other.rewind, other.channel, other.site, other.for_chromium);
+    return std::tie(event, track, rewind, channel, site, for_chromium, for_gstreamer) <
+           std::tie(other.event, other.track, other.rewind, other.channel, other.site, other.for_chromium,
+                    other.for_gstreamer);
   }
 };
 

@@ -48,7 +48,7 @@ Number lead_of(const Event& event, const View& view) {
 bool is_gap_to(const Event& event, const View& view, Number number) {
   const Track& track = *event.tracks[view.track];
   if (view.skips_gaps)
-    return shown_at(event, view.track, number, true).marked && !repeated_for(track, number);
+    return shown_at(event, view.track, number, view.repeats()).marked && !repeated_for(track, number);
   const Slot& slot = track.at(number);
   return slot.kind == Slot::Kind::kGap || (view.keeps_its_init && slot.own_decoding);
 }

@@ -187,7 +187,7 @@ class MediaWriter {
       for (const Marker& marker : *marked.markers) line("{}", marker.line);
     }
     const TrackId source = lowered(event_, view_.site, view_.track, number);
-    const Shown shown = gap ? shown_as_gap(*gap) : shown_at(event_, source, number, view_.skips_gaps);
+    const Shown shown = gap ? shown_as_gap(*gap) : shown_at(event_, source, number, view_.repeats());
     ObjectName name = ObjectName::of(slot.source, number, shown.object);
     const auto repeated =
         shown.marked && view_.skips_gaps ? repeated_for(*event_.tracks[source], number) : std::nullopt;

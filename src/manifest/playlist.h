@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "timeline/event.h"
+#include "timeline/gaps.h"
 #include "timeline/site.h"
 
 namespace tidewave::manifest {
@@ -27,6 +28,12 @@ struct View {
   bool keeps_its_init = false;  // The player decodes all segments with the first init segment that it got.
   bool skips_gaps = false;      // The player gives a gap no time, so its sound and pictures would part.
   bool ahead = false;           // For caches, and no player: what it will list once every slot is released.
+  bool stops_at_gaps = false;   // The player freezes at a gap just before a discontinuity.
+
+  timeline::Repeats repeats() const {
+    if (skips_gaps) return timeline::Repeats::kIfChromiumCan;
+    return stops_at_gaps ? timeline::Repeats::kAlways : timeline::Repeats::kNever;
+  }
 };
 
 // How far a playlist has come. It never falls as the timeline grows, and equal versions have equal text.

@@ -29,8 +29,12 @@ struct Shown {
   std::optional<std::string_view> filler;
 };
 
+// Whether a gap just before a discontinuity is shown as the last segment again. GStreamer freezes at such a
+// gap, and Chromium's player loses sync.
+enum class Repeats : std::uint8_t { kNever, kAlways, kIfChromiumCan };
+
 // The track must have the number.
-Shown shown_at(const Event& event, TrackId track, Number number, bool to_chromium = false);
+Shown shown_at(const Event& event, TrackId track, Number number, Repeats repeats = Repeats::kNever);
 
 // A stand-in with an `own_decoding`, as the gap that it is to players that keep their first init segment.
 Slot as_gap(Slot stand_in, TrackId track);

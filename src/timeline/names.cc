@@ -86,7 +86,7 @@ std::optional<Located> locate(const Event& event, const ObjectName& name) {
   if (!name.number) return locate_shared(track, name);
   if (!track.has(*name.number)) return std::nullopt;
   const Slot& slot = track.at(*name.number);
-  const Shown shown = shown_at(event, name.track, *name.number);
+  const Shown shown = shown_at(event, name.track, *name.number, Repeats::kAlways);
   const bool is_stored = slot.kind != Slot::Kind::kStandIn && !shown.marked && !shown.filler;
   if (!is_stored || ObjectName::of(name.track, name.number, shown.object) != name) return std::nullopt;
   return Located{shown.object, slot.position, track.next - 1 - *name.number};

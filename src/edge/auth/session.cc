@@ -15,6 +15,7 @@ constexpr std::size_t kFieldsSize = kIdSize + kExpirySize + 1;
 constexpr std::int64_t kLatestExpiry = (std::int64_t{1} << (4 * kExpirySize)) - 1;
 constexpr int kHasAccess = 1;
 constexpr int kIsChromium = 2;
+constexpr int kIsGStreamer = 4;
 
 }  // namespace
 
@@ -24,7 +25,8 @@ std::string SessionTokens::write(std::string_view channel, const Session& sessio
       session.expiry.history == 0 ? "" : fmt::format("{:08x}", session.expiry.history);
   std::string claims =
       fmt::format(FMT_COMPILE("{}.{}{:016x}{:09x}{:x}"), session.site, history, session.id, expiry,
-                  (session.has_access ? kHasAccess : 0) | (session.is_chromium ? kIsChromium : 0));
+                  (session.has_access ? kHasAccess : 0) | (session.is_chromium ? kIsChromium : 0) |
+                      (session.is_gstreamer ? kIsGStreamer : 0));
   if (!session.subject.empty())
     claims = sealer_.seal(claims.substr(claims.size() - kFieldsSize), session.subject) + '~' + claims;
   return claims + signer_.sign(channel, claims);
@@ -55,7 +57,8 @@ std::optional<Session> SessionTokens::read(std::string_view channel, std::string
                  .expiry = {std::chrono::seconds(*expiry), history.value_or(0)},
                  .has_access = (flags & kHasAccess) != 0,
                  .subject = std::move(subject),
-                 .is_chromium = (flags & kIsChromium) != 0};
+                 .is_chromium = (flags & kIsChromium) != 0,
+                 .is_gstreamer = (flags & kIsGStreamer) != 0};
 }
 
 std::string without_secrets(std::string_view target) {

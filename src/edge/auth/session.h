@@ -36,6 +36,7 @@ struct Session {
   bool has_access = false;   // It began with an access token.
   std::string subject;       // That token's "sub", where access logs need it.
   bool is_chromium = false;  // Its player is Chromium's own.
+  bool is_gstreamer = false;
 
   bool operator==(const Session&) const = default;
 };

@@ -113,7 +113,8 @@ std::string MasterHandler::master_playlist(const PendingRequest& pending,
                 .expiry = context_.expiry_after(configuration.channel(channel).session_lifetime),
                 .has_access = pending.has_access,
                 .subject = configuration.settings.access_log ? pending.subject : "",
-                .is_chromium = pending.player == Player::kChromium});
+                .is_chromium = pending.player == Player::kChromium,
+                .is_gstreamer = pending.player == Player::kGStreamer});
 
   const Route session{.channel = channel, .token = token, .event = event.id, .rewind = pending.where.rewind};
   manifest::Offer offer{.pathways = {session_pathway(session)}};

@@ -119,6 +119,18 @@ TEST_F(Starting, ChromiumNeverSwitchesToAShorterPlaylist) {
   EXPECT_THAT(uris(answer->response.value_or(http::Response{0})).back(), StartsWith("2-5-"));
 }
 
+TEST_F(Starting, GStreamerAloneGetsTheLastSegmentAgainForAGapAtARestart) {
+  const std::string playlist = join(kMaster, {{"User-Agent", "GStreamer souphttpsrc"}});
+  const std::string of_another_player = join(kMaster, script);
+  const std::string bytes = StandInShield::content(2, 6);
+  timeline::AddSegment first{2, 6, {Digest::of(bytes), static_cast<std::uint32_t>(bytes.size())}, 2s};
+  first.placement.discontinuity_sequence = 1;
+  shield.commit({timeline::AddStandIn{2, 5, std::nullopt, 2s}, first});
+  world.run_for(1s);
+  EXPECT_THAT(get(playlist).body.view(), testing::AllOf(HasSubstr("2-6-"), Not(HasSubstr("#EXT-X-GAP"))));
+  EXPECT_THAT(get(of_another_player).body.view(), HasSubstr("#EXT-X-GAP"));
+}
+
 TEST_F(Starting, ChromiumGetsTheLastSegmentAgainForAGap) {
   const std::string playlist = join(kMaster, chromium);
   const std::string of_another_player = join(kMaster, script);

@@ -85,6 +85,7 @@ Result<> Worker::check_session(const Route& route, PendingRequest& pending) cons
   pending.subject = std::move(session->subject);
   pending.where.site = std::move(session->site);
   pending.where.for_chromium = session->is_chromium;
+  pending.where.for_gstreamer = session->is_gstreamer;
   return {};
 }
 
