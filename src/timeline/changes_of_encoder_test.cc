@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "manifest/attributes.h"
-#include "support/known_issue.h"
 #include "timeline/broadcast_fixture.h"
 #include "timeline/earlier_variants.h"
 
@@ -56,16 +55,17 @@ Broadcast left_short(Format container) {
   return match;
 }
 
-TEST(ShortAtARestart, PicturesInMpegTsAreRepeatedForAllButChromium) {
+TEST(ShortAtARestart, VideoInMpegTsIsRepeatedForGStreamerButNotChromium) {
   const Broadcast match = left_short(Format::kTs);
-  EXPECT_THAT(match.playlist({0}), Not(HasSubstr("#EXT-X-GAP")));
+  EXPECT_THAT(match.playlist({.stops_at_gaps = true}), Not(HasSubstr("#EXT-X-GAP")));
   const ObjectName gap = ObjectName::of(0, 2, object_of(""));
   EXPECT_THAT(match.playlist({.skips_gaps = true}), HasSubstr("#EXT-X-GAP\n#EXTINF:2.000,\n" + gap.text()));
   EXPECT_EQ(gap_body(match.event(), gap), "");
 }
 
-TEST(ShortAtARestart, PicturesInFmp4AreRepeatedForAll) {
+TEST(ShortAtARestart, VideoInFmp4IsRepeatedForBoth) {
   const Broadcast match = left_short(Format::kMp4);
+  EXPECT_THAT(match.playlist({.stops_at_gaps = true}), Not(HasSubstr("#EXT-X-GAP")));
   EXPECT_THAT(match.playlist({.skips_gaps = true}), Not(HasSubstr("#EXT-X-GAP")));
 }
 
@@ -73,8 +73,9 @@ TEST(ShortAtARestart, NoSegmentIsListedTwice) {
   const Broadcast match = left_short(Format::kTs);
   const ObjectName again = ObjectName::of(0, 2, match.event().tracks[0]->at(1).object);
   const std::string playlist = match.playlist({0});
-  EXPECT_KNOWN_ISSUE("repeat-at-a-restart", playlist, /*wanted=*/Not(HasSubstr(again.text())),
-                     /*today=*/HasSubstr(again.text() + "\n#EXT-X-DISCONTINUITY\n"));
+  EXPECT_THAT(playlist, Not(HasSubstr(again.text())));
+  const ObjectName gap = ObjectName::of(0, 2, object_of(""));
+  EXPECT_THAT(playlist, HasSubstr("#EXT-X-GAP\n#EXTINF:2.000,\n" + gap.text() + "\n#EXT-X-DISCONTINUITY\n"));
 }
 
 TEST(LostPictures, InFmp4AreRepeatedForChromiumAlone) {

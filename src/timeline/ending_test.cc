@@ -42,13 +42,14 @@ TEST_F(ShortLastSegment, AListedGapAfterItStaysAGapAtARestart) {
   const std::string before = match.playlist({0});
   match.commit({after_restart(5)});
   EXPECT_THAT(match.playlist({0}), testing::StartsWith(before));
+  EXPECT_THAT(match.playlist({.stops_at_gaps = true}), testing::StartsWith(before));
 }
 
 TEST_F(ShortLastSegment, AGapThatComesWithTheRestartRepeatsIt) {
   for (int count = 0; count < 2; ++count) match.commit({gap()});
   match.commit({closing()});
   match.commit({gap(), after_restart(5)});
-  const std::string text = match.playlist({0});
+  const std::string text = match.playlist({.stops_at_gaps = true});
   EXPECT_THAT(text.substr(text.find(match.name(0, 3))), Not(HasSubstr("#EXT-X-GAP")));
 }
 

@@ -221,7 +221,7 @@ void expect_no_step_back_ever(const Policy& policy) {
     const State earlier = match.state;
     match.step();
     const State ended = match.attempt({EndEvent{}}).value();
-    for (const View& view : {View{2}, for_one_player}) {
+    for (const View& view : {View{2}, View{.track = 2, .stops_at_gaps = true}, for_one_player}) {
       const std::string_view site = view.keeps_its_init ? "" : "north";
       expect_no_step_back(earlier, match.state, view, site);
       expect_no_step_back(match.state, ended, view, site);

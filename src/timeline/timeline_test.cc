@@ -145,9 +145,9 @@ TEST(MediaPlaylist, RepeatsTheLastSegmentOfATrackThatARestartLeftAWholeSegmentSh
   match.publish_round();
   const Object last = match.event().tracks[0]->at(0).object;
   const ObjectName again = ObjectName::of(0, 1, last);
-  EXPECT_THAT(match.playlist({0}), HasSubstr("Z\n#EXTINF:2.000,\n" + again.text()));
+  EXPECT_THAT(match.playlist({.stops_at_gaps = true}), HasSubstr("Z\n#EXTINF:2.000,\n" + again.text()));
   EXPECT_EQ(locate(match.event(), again)->object, last);
-  EXPECT_THAT(match.playlist({1}), HasSubstr("#EXT-X-GAP\n#EXTINF:0.300,\n"));
+  EXPECT_THAT(match.playlist({.track = 1, .stops_at_gaps = true}), HasSubstr("#EXT-X-GAP\n#EXTINF:0.300,\n"));
 }
 
 TEST(MediaPlaylist, ListsLostSubtitlesAtOnceAsASegmentWithNoCues) {
