@@ -101,10 +101,11 @@ void obey_end_marker(Context& context) {
       std::tie(ender, due) = std::tuple(&run, *its);
   }
   if (ender == nullptr) return;
-  if (!context.reached(due)) {
+  // The end has a deadline of its own, so time that the origins have lost is not added.
+  if (!context.output.reached(due)) {
     // A leader that restarts knows the clock only from the last record, so a hold is recorded in steps.
     constexpr Duration kHoldStep = 250ms;
-    context.reached(context.now() + kHoldStep);
+    context.output.reached(context.now() + kHoldStep);
     return;
   }
   finish_event(context, "by the packager");
