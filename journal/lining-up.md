@@ -1,5 +1,7 @@
 # Lining renditions up
 
+This is the design of 0.2.0. [Placing by media time](ingest-placement.md) replaced it.
+
 Ingest lined renditions up by sequence number, by the longest segment so far and by arrival, and then kept that guess. It read neither their dates nor their
 count of discontinuities. Ten of the bugs in this folder have that root.
 

@@ -1,0 +1,65 @@
+# Placing segments by media time
+
+0.2.0 [lined renditions up](lining-up.md) with stored *rows* and *families*: guesses at which renditions were cut alike and which numbers meant one time. Each guess that proved wrong had to be
+mended while segments waited on it. The known issue `changes-at-once` was the mending going wrong, and seven more came from never looking at the media.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Keep rows, and feed them timestamps | Reasoned only. The guesses get better, but all the mending stays, for subtitles and encrypted segments. |
+| List by timestamps alone | Reasoned only. WebVTT has none, `AES-128` hides them, and each ad may begin them again. |
+| **Let each track walk alone, and work families out for each slot** | Chosen. 0.2.0 had rejected it untried. |
+
+## The design
+
+The walker (`src/ingest/walker/`) is told of entries and their files, and sees no file name or address.
+
+- **Run time** (`run_time.cc`) is one axis for a run's playlists. An entry that follows another begins where that ends, so the usual case needs no clock. Only a first entry, or one
+  after a loss, is compared with the other playlists: by timestamps, dates, numbers or arrival, whichever comes first.
+- **A track stores no position.** Its newest slot has its period and start. So nothing about it can be out of date, and a segment changes only its own playlist's note.
+- **A step** (`tracks.cc`, `fillers.cc`) lists the track's own segment, or a stand-in or gap, or begins a period.
+- **A family is output** (`slots.cc`): slots share one if number, period and times agree. A wrong one cannot outlast its slot.
+- **Sources** (`sources.cc`) share no clock unless `locked_encoders` says so, and are otherwise compared by when their segments came.
+
+With `sources`, a better source takes the air back, as a slate would otherwise stay on for good. It must first send for 10 s, or an encoder in a crash loop would cost a discontinuity
+at each turn. A locked takeover keeps its discontinuity, since continuity counters and init segments may differ.
+
+## What was measured
+
+Real players were tried first, as the design was only reasoned. hls.js, Shaka Player, Chromium, ffmpeg and GStreamer passed the existing tests unchanged: lowering, lost audio, both kinds of restart, joining and the end.
+
+| On 0.2.0's varied broadcasts, 400 seeds | With any fault |
+|---|---|
+| The first version | 18 |
+| After the first three corrections below, and smaller ones | 1 |
+
+That suite then gave way to the [one generator](random-packager.md). Its restarts that read their playlist back were the hardest for the walker:
+
+| 200 seeds, 7,223 segments | Wrong broadcasts | Lost segments |
+|---|---|---|
+| Run time skips every pause | 14 | 37 |
+| It skips only what another rendition has had | 7 | 17 |
+| And a tag finds its period by the packager's count | 4 | 4 |
+
+In a simulated broadcast of four renditions the walker took 4% of the processor time, and all of deciding 25%.
+
+## Wrong guesses
+
+- **A switch can open its period at once, for a segment yet to come.** If that segment never came, audio had already entered the period. Now the source on air holds its next segment until the other has one.
+- **One target duration serves for both waits.** A source is silent by what viewers were told, but a track must wait as long as its playlist says, or 10 s subtitles are replaced by gaps.
+- **A track that has listed too much can skip a whole segment.** That lost audio at takeovers. Only one that lies across a period's start may be skipped.
+- **An equal timestamp is the same moment.** Every ad has the same ones, and joiners were put in an earlier ad. Timestamps are now never compared across a counted discontinuity, and at a tag they only refine.
+- **The walker needs no time but the decision's.** A playlist that was held up made a dead backup look fresh. It is told when each playlist reached an origin.
+- **Every step makes progress.** Erratic packagers made a track open the same empty period for ever. Such a period can now only move forward.
+- **A playlist that no master names, after 7 s of silence, has been renamed.** On a bad link it was only held up, and the event ended. It must also go on.
+
+## What cannot be known
+
+**Unreadable media.** Take a variant with no timestamps or dates whose segment 0 comes 1.2 s after the others'. It lags by that, or began a segment later and is 0.8 s quicker. Both send the same requests
+at the same times, and `Joiners.AnUndatedVariantThatBeganLateIsToldFromOneThatLags` plays both. Likewise, opaque segments of another codec look like those of a restart that sends no master, and opaque
+audio looks like the only playlist of a radio channel. `Timestamps.*` shows each of these right once the bytes can be read.
+
+**Late video and dead video.** At the deadline both have sent nothing. Waiting longer spares the first and stalls the viewers of the second. Unlocked encoders share no clock, so a backup's lag cannot be measured either.
+
+**A joiner inside an ad that no other playlist has shown yet.** If its own playlist does not count the discontinuity, its first segment is listed before that.
