@@ -1,9 +1,16 @@
-// A short block of seeds. TIDEWAVE_FIRST_SEED and TIDEWAVE_SEEDS choose others, and simulate_ingest sweeps.
+// A short block of seeds; simulate_ingest sweeps, and explains a seed. Any finding fails, unless it is in
+// tests/data/open-findings.txt, and so does one of those that has gone. After a fix, write that file anew:
+//
+//   build/packager_test --gtest_filter='Broadcasts.*' | sed -n 's/^open: //p' | sort >
+//     tests/data/open-findings.txt
 #include <gmock/gmock.h>
 
+#include <fstream>
 #include <random>
+#include <set>
 
 #include "packager/erratic.h"
+#include "packager/oracle.h"
 #include "packager/sweep.h"
 #include "packager/trace.h"
 #include "support/known_issue.h"
@@ -12,20 +19,14 @@
 namespace tidewave::packager {
 namespace {
 
-using testing::Each;
-using testing::Le;
-using testing::Pointwise;
+using testing::IsEmpty;
+using Lines = std::vector<std::string>;
 using Topic = Setting::Topic;
-
-// Broadcasts with a wrong listing, an untrue reply, a lost segment, and a flaw.
-using Harmed = std::array<int, kHarms.size()>;
 
 struct Block {
   Naming naming;
   Topic topic;
-  int seeds;  // Of each of the topic's settings.
-  // The known issues, where the encoder kept the contract and where it broke it.
-  Harmed kept{}, broken{};
+  int seeds;  // Of each of the topic's settings, from 1.
 
   friend void PrintTo(const Block& block, std::ostream* out) {
     *out << kNamings.at(static_cast<int>(block.naming)) << '_'
@@ -34,66 +35,134 @@ struct Block {
 };
 
 constexpr auto kBlocks = std::to_array<Block>({
-    {Naming::kNumbered, Topic::kMedia, 40, {0, 0, 0, 1}, {0, 0, 0, 1}},
-    {Naming::kNumbered, Topic::kFaults, 100, {0, 0, 0, 3}},
-    {Naming::kNumbered, Topic::kBreaches, 100, {}, {62, 81, 48, 20}},
+    {Naming::kNumbered, Topic::kMedia, 40},
+    {Naming::kNumbered, Topic::kFaults, 100},
+    {Naming::kNumbered, Topic::kBreaches, 100},
     {Naming::kPush, Topic::kMedia, 10},
     {Naming::kPush, Topic::kFaults, 40},
-    {Naming::kNewNames, Topic::kMedia, 10, {0, 0, 1, 2}},
-    {Naming::kNewNames, Topic::kFaults, 40, {2, 4, 2, 6}, {0, 0, 3, 2}},
-    {Naming::kNewNames, Topic::kBreaches, 20, {}, {7, 8, 1, 1}},
-    {Naming::kReusedNames, Topic::kMedia, 10, {0, 0, 2, 3}},
-    {Naming::kReusedNames, Topic::kFaults, 100, {6, 4, 13, 19}, {29, 33, 116, 18}},
-    {Naming::kReusedNames, Topic::kBreaches, 100, {}, {60, 83, 45, 19}},
-    {Naming::kFixedNumber, Topic::kMedia, 10, {0, 0, 2, 3}},
-    {Naming::kFixedNumber, Topic::kFaults, 40, {8, 12, 12, 14}, {10, 14, 47, 6}},
-    {Naming::kFixedNumber, Topic::kBreaches, 20, {}, {12, 15, 7, 3}},
+    {Naming::kNewNames, Topic::kMedia, 10},
+    {Naming::kNewNames, Topic::kFaults, 40},
+    {Naming::kNewNames, Topic::kBreaches, 20},
+    {Naming::kReusedNames, Topic::kMedia, 10},
+    {Naming::kReusedNames, Topic::kFaults, 100},
+    {Naming::kReusedNames, Topic::kBreaches, 100},
+    {Naming::kFixedNumber, Topic::kMedia, 10},
+    {Naming::kFixedNumber, Topic::kFaults, 40},
+    {Naming::kFixedNumber, Topic::kBreaches, 20},
 });
 
-// Prints the seeds of each finding.
-void add_up(const Tally::Part& part, std::string_view name, Harmed& total) {
-  std::ranges::transform(total, part.harmed, total.begin(), std::plus());
-  for (const auto& [kind, all] : part.seeds) {
-    fmt::print("in {}: simulate_ingest ^{} --seed {} --explain {}\n", all.size(), name, all.front(), kind);
+// Such as "numbered/stall kept lost 3 17": for each harm, the seeds that have it.
+Lines lines_of(const Tally::Part& part, const std::string& prefix) {
+  Lines lines;
+  for (const std::string_view harm : kHarms) {
+    std::set<std::uint64_t> harmed;
+    for (const auto& [kind, its] : part.seeds) {
+      if (kind.starts_with(harm)) harmed.insert(its.begin(), its.end());
+    }
+    if (!harmed.empty()) lines.push_back(fmt::format("{}{} {}", prefix, harm, fmt::join(harmed, " ")));
   }
+  return lines;
+}
+
+Lines recorded(const std::string& prefix) {
+  Lines lines;
+  std::ifstream file(TIDEWAVE_TEST_DATA "/open-findings.txt");
+  for (std::string line; std::getline(file, line);) {
+    if (line.starts_with(prefix)) lines.push_back(line);
+  }
+  return lines;
 }
 
 class Broadcasts : public testing::TestWithParam<Block> {};
 
 TEST_P(Broadcasts, AreListedRightAndGetTrueReplies) {
   const Block& block = GetParam();
-  Harmed kept{}, broken{};
-  std::string example;
+  std::vector<std::uint64_t> all(block.seeds);
+  std::iota(all.begin(), all.end(), 1);
   for (const Setting& setting : settings()) {
     if (setting.topic != block.topic || !suits(block.naming, setting)) continue;
-    const Tally tally = sweep(block.naming, setting, seeds(block.seeds));
-    const std::string name = fmt::format("{}/{}", kNamings.at(static_cast<int>(block.naming)), setting.name);
-    add_up(tally.kept, name, kept);
-    add_up(tally.broken, name, broken);
-    if (!example.empty() || tally.kept.seeds.empty()) continue;
-    const auto& [kind, all] = *tally.kept.seeds.rbegin();
-    example = explain({all.front(), block.naming, setting}, kind);
-  }
-  fmt::print("kept {{{}}}, broken {{{}}}\n", fmt::join(kept, ", "), fmt::join(broken, ", "));
-  if (block.kept == Harmed{}) {
-    EXPECT_THAT(kept, Each(0)) << example;
-  } else if (block.naming == Naming::kNumbered || block.naming == Naming::kPush) {
-    EXPECT_KNOWN_ISSUE("changes-at-once", kept, Each(0), Pointwise(Le(), block.kept)) << example;
-  } else {
-    EXPECT_KNOWN_ISSUE("unnamed-crash-loops", kept, Each(0), Pointwise(Le(), block.kept)) << example;
-  }
-  if (block.broken == Harmed{}) {
-    EXPECT_THAT(broken, Each(0));
-  } else {
-    EXPECT_KNOWN_ISSUE("unseen-breaches", broken, Each(0), Pointwise(Le(), block.broken));
+    const Tally tally = sweep(block.naming, setting, all);
+    for (const bool kept : {true, false}) {
+      const std::string prefix = fmt::format("{}/{} {} ", kNamings.at(static_cast<int>(block.naming)),
+                                             setting.name, kept ? "kept" : "broken");
+      const Lines found = lines_of(kept ? tally.kept : tally.broken, prefix);
+      const Lines known = recorded(prefix);
+      for (const std::string& line : found) fmt::print("open: {}\n", line);
+      if (known.empty()) {
+        EXPECT_THAT(found, IsEmpty());
+      } else if (!kept) {
+        EXPECT_KNOWN_ISSUE("unseen-breaches", found, IsEmpty(), known);
+      } else if (block.naming == Naming::kNumbered || block.naming == Naming::kPush) {
+        EXPECT_KNOWN_ISSUE("changes-at-once", found, IsEmpty(), known);
+      } else {
+        EXPECT_KNOWN_ISSUE("unnamed-crash-loops", found, IsEmpty(), known);
+      }
+    }
   }
 }
 
 INSTANTIATE_TEST_SUITE_P(, Broadcasts, testing::ValuesIn(kBlocks), testing::PrintToStringParamName());
 
+struct FixedCase {
+  Naming naming;
+  std::string_view setting;
+  std::uint64_t seed;
+  std::string_view what;
+};
+
+constexpr auto kFixedCases = std::to_array<FixedCase>({
+    {Naming::kNumbered, "one_cut", 18, "copies of a repeated playlist look like a restart"},
+    {Naming::kNumbered, "replays", 43, "so they do at an ad"},
+    {Naming::kNumbered, "frozen", 100, "copies of an end marker look like a restart"},
+    {Naming::kNumbered, "backup", 82, "so do a standby's"},
+    {Naming::kNumbered, "prft", 41, "a repeated playlist loses its init segment"},
+    {Naming::kNumbered, "outage", 42, "a playlist overtakes its file among copies"},
+    {Naming::kNumbered, "late_close", 9, "so it does while connections close late"},
+    {Naming::kNumbered, "backup", 10, "a standby repeats its first playlist"},
+    {Naming::kNumbered, "lapses", 15, "a rendition returns while it lags"},
+    {Naming::kNumbered, "stall", 24, "a run's first entry never comes"},
+    {Naming::kNumbered, "bad_link", 90, "a held playlist comes after the end"},
+    {Naming::kNumbered, "takeovers", 42, "so it does, for a time that a stand-in covers"},
+    {Naming::kNumbered, "crashes", 5, "the last file comes after its end marker"},
+    {Naming::kNumbered, "crashes", 143, "a key comes after the end marker"},
+    {Naming::kNumbered, "own_numbers", 58, "an undated rendition joins in an ad"},
+    {Naming::kNumbered, "joiners", 7, "so it does, with cuts of its own"},
+    {Naming::kNumbered, "joiners", 129, "two ads have the same timestamps"},
+    {Naming::kNumbered, "bad_link", 119, "a restart brings a playlist that an event with no master lacks"},
+    {Naming::kNumbered, "storm", 151, "a run's first segment is lost, and its second has a tag"},
+    {Naming::kNumbered, "proxy", 162, "a playlist brings several entries at once"},
+    {Naming::kNumbered, "stall", 110, "so it does after a stall"},
+    {Naming::kNumbered, "takeovers", 10119, "a dead backup's playlist is held up"},
+    {Naming::kPush, "proxy", 175, "a retry of an old playlist is held up"},
+    {Naming::kPush, "proxy", 1, "a copy lags past the end"},
+    {Naming::kPush, "hidden_proxy", 117, "a copy's backlog comes after the end"},
+    {Naming::kPush, "storm", 17, "so it does, with several renditions"},
+    {Naming::kNewNames, "outage", 9, "a playlist is retried through an outage"},
+    {Naming::kNewNames, "proxy", 3, "a dead run's playlist comes late"},
+    {Naming::kReusedNames, "crashes", 122, "a one-segment life's playlist overtakes its file"},
+    {Naming::kReusedNames, "crashes", 163, "so it does, at another origin"},
+    {Naming::kReusedNames, "bad_link", 6, "so it does among copies"},
+    {Naming::kReusedNames, "bad_link", 61, "a dead process's segment is held up"},
+    {Naming::kReusedNames, "bad_link", 122, "so it is, past two restarts"},
+    {Naming::kReusedNames, "bad_link", 7, "a held retry comes by another origin"},
+    {Naming::kReusedNames, "takeovers", 96, "a process that listed nothing left an init segment"},
+    {Naming::kReusedNames, "read_back", 6, "a restart that reads back sends its key again"},
+    {Naming::kReusedNames, "read_back", 5, "its first file comes after a long pause"},
+    {Naming::kReusedNames, "read_back", 23, "it follows an end"},
+});
+
+TEST(BroadcastsThatWentWrong, HaveNoFinding) {
+  for (const auto& [naming, setting, seed, what] : kFixedCases) {
+    const Plan plan(seed, naming, setting_named(setting));
+    const Findings findings = findings_of(plan);
+    EXPECT_EQ(findings.text(), "") << setting << ' ' << seed << ": " << what << '\n'
+                                   << explain(plan, findings.examples.begin()->first);
+  }
+}
+
 class Erratic : public testing::TestWithParam<Numbers> {};
 
-// TIDEWAVE_TRACE prints each request.
+// TIDEWAVE_FIRST_SEED and TIDEWAVE_SEEDS choose other seeds, and TIDEWAVE_TRACE prints each request.
 TEST_P(Erratic, PackagersNeverStopTheOrigins) {
   for (const std::uint64_t seed : seeds(40)) {
     // A crash leaves no other trace of its seed.
