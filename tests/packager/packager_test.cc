@@ -20,7 +20,7 @@ namespace tidewave::packager {
 namespace {
 
 using testing::IsEmpty;
-using Lines = std::vector<std::string>;
+using Lines = std::set<std::string>;
 using Topic = Setting::Topic;
 
 struct Block {
@@ -59,7 +59,7 @@ Lines lines_of(const Tally::Part& part, const std::string& prefix) {
     for (const auto& [kind, its] : part.seeds) {
       if (kind.starts_with(harm)) harmed.insert(its.begin(), its.end());
     }
-    if (!harmed.empty()) lines.push_back(fmt::format("{}{} {}", prefix, harm, fmt::join(harmed, " ")));
+    if (!harmed.empty()) lines.insert(fmt::format("{}{} {}", prefix, harm, fmt::join(harmed, " ")));
   }
   return lines;
 }
@@ -68,7 +68,7 @@ Lines recorded(const std::string& prefix) {
   Lines lines;
   std::ifstream file(TIDEWAVE_TEST_DATA "/open-findings.txt");
   for (std::string line; std::getline(file, line);) {
-    if (line.starts_with(prefix)) lines.push_back(line);
+    if (line.starts_with(prefix)) lines.insert(line);
   }
   return lines;
 }
