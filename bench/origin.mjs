@@ -14,7 +14,16 @@
 // --throughput only times channels that all have `scale`, spread over the 2 s and over the three origins. Each of them
 // adds 7 MB a second to the disks.
 import { once } from "node:events";
-import { existsSync, mkdirSync, mkdtempSync, readFileSync, readdirSync, rmSync, statSync, writeFileSync } from "node:fs";
+import {
+  existsSync,
+  mkdirSync,
+  mkdtempSync,
+  readFileSync,
+  readdirSync,
+  rmSync,
+  statSync,
+  writeFileSync,
+} from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -34,7 +43,9 @@ const options = { channels: text, window: text, scale: text, seconds: text, fold
 // of this file says when to give each. See journal/channel-isolation.md, which has the figures for
 // --priority.
 const flag = /** @type {const} */ ({ type: "boolean" });
-const { values } = parseArgs({ options: { ...options, unnamed: flag, isolation: flag, priority: flag, faults: flag, throughput: flag } });
+const { values } = parseArgs({
+  options: { ...options, unnamed: flag, isolation: flag, priority: flag, faults: flag, throughput: flag },
+});
 const channels = [...Array(Number(values.channels ?? 51)).keys()];
 const window = Number(values.window ?? 300);
 const scale = Number(values.scale ?? 1);
@@ -55,7 +66,10 @@ async function makeCluster() {
 }
 
 if (!isFilled) await makeCluster();
-const cluster = new Cluster(workspace, JSON.parse(readFileSync(workspace.path("cluster/nodes.json"), "utf8")));
+const cluster = new Cluster(
+  workspace,
+  JSON.parse(readFileSync(workspace.path("cluster/nodes.json"), "utf8")),
+);
 for (const node of cluster.nodes) node.entry.command[0] = TIDEWAVE;
 const favoured = values.priority ? ["shield_restarts", "spread_shield_restarts", "long_playlists"] : [];
 const tables = favoured.map((name) => `\n[channels.${probe(name)}]\npriority = true\n`);
@@ -79,7 +93,11 @@ let next = isFilled ? Number(readFileSync(progress, "utf8")) : window;
 const publishRound = (some, number, isListed = true) =>
   Promise.all(
     some.flatMap((channel) =>
-      LADDER.map((_, rung) => publisher.publish(`c${channel}`, rung, number, { isListed, ...(channel === 0 && { scale }) }).catch(countRefusal)),
+      LADDER.map((_, rung) =>
+        publisher
+          .publish(`c${channel}`, rung, number, { isListed, ...(channel === 0 && { scale }) })
+          .catch(countRefusal),
+      ),
     ),
   );
 
@@ -145,7 +163,9 @@ async function timeIngest() {
 async function timeThroughput() {
   const publishers = origins.map(({ url }) => new Publisher({ ...publisher.target, url }));
   const loopSeconds = () =>
-    origins.map((node) => Number(procFile(node, `task/${node.child?.process.pid}/schedstat`).split(" ")[0]) / 1e9);
+    origins.map(
+      (node) => Number(procFile(node, `task/${node.child?.process.pid}/schedstat`).split(" ")[0]) / 1e9,
+    );
   const [processBefore, loopBefore, begun] = [cpuSeconds(), loopSeconds(), performance.now()];
   /** @type {number[]} */
   const delays = [];
@@ -165,7 +185,8 @@ async function timeThroughput() {
   show("publish_ms_p50", delays[delays.length >> 1]);
   show("publish_ms_p99", delays[Math.floor(delays.length * 0.99)]);
   /** @param {number[]} now @param {number[]} before */
-  const busiest = (now, before) => Math.max(...now.map((time, at) => time - before[at])) / secondsSince(begun);
+  const busiest = (now, before) =>
+    Math.max(...now.map((time, at) => time - before[at])) / secondsSince(begun);
   show("busiest_origin_cores", busiest(cpuSeconds(), processBefore));
   show("busiest_loop_cores", busiest(loopSeconds(), loopBefore));
   show("campaigns", await cluster.metric("tidewave_origin_campaigns_total"));
@@ -221,7 +242,11 @@ const isRepaired = async (origin) =>
  */
 async function timeFault(fault, spread) {
   for (const origin of origins) await until("the repair", () => isRepaired(origin), 600);
-  const leads = await Promise.all(origins.map(async (origin) => JSON.parse(await call(`${origin.entry.admin_url}/status`)).status.figures.leader));
+  const leads = await Promise.all(
+    origins.map(
+      async (origin) => JSON.parse(await call(`${origin.entry.admin_url}/status`)).status.figures.leader,
+    ),
+  );
   const victim = origins[leads.findIndex(Boolean)];
   if (!victim) throw new Error("no origin leads");
   publisher.target.url = origins[victim === origins[0] ? 1 : 0].url;
@@ -230,7 +255,10 @@ async function timeFault(fault, spread) {
     const begun = sleep(100).then(begin);
     let slowest = 0;
     for (let round = 0; round < 3 || !(await isOver()); round++) {
-      const [times] = await Promise.all([spread ? publishSpread(next++) : publishRound(channels, next++), sleep(2000)]);
+      const [times] = await Promise.all([
+        spread ? publishSpread(next++) : publishRound(channels, next++),
+        sleep(2000),
+      ]);
       slowest = Math.max(slowest, ...times.flat());
     }
     await begun;
@@ -239,7 +267,11 @@ async function timeFault(fault, spread) {
   await time("before", () => {});
   await time("away", () => (fault === "paused" ? victim.pause() : victim.kill()));
   if (fault === "emptied") rmSync(victim.entry.data_dir ?? "", { recursive: true });
-  await time("returning", () => (fault === "paused" ? victim.resume() : victim.start()), () => isRepaired(victim));
+  await time(
+    "returning",
+    () => (fault === "paused" ? victim.resume() : victim.start()),
+    () => isRepaired(victim),
+  );
 }
 
 /** Gives the edge's processor time for each request, while the stream goes on. */
@@ -292,7 +324,8 @@ try {
   if (!isFilled) await fillWindow();
   if (values.faults) {
     for (const spread of [true, false]) {
-      for (const fault of /** @type {const} */ (["killed", "paused", "emptied"])) await timeFault(fault, spread);
+      for (const fault of /** @type {const} */ (["killed", "paused", "emptied"]))
+        await timeFault(fault, spread);
     }
   } else if (values.throughput) {
     await timeThroughput();

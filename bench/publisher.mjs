@@ -50,7 +50,9 @@ export class Publisher {
 
   /** @param {string} channel */
   master(channel) {
-    return this.#packager(channel).putMaster(Object.fromEntries(LADDER.map((rate, rung) => [rung, rate * 1e6])));
+    return this.#packager(channel).putMaster(
+      Object.fromEntries(LADDER.map((rate, rung) => [rung, rate * 1e6])),
+    );
   }
 
   /**

@@ -1,4 +1,4 @@
-// Redirects a second on one core: a router beside nginx with a fixed redirect. 
+// Redirects a second on one core: a router beside nginx with a fixed redirect.
 //
 //   make needs-bench
 //   node bench/router.mjs SERVER_CORE LOAD_CORES      such as: 0 1-6
@@ -59,7 +59,9 @@ test("redirects a second", async (t) => {
       for (const { name, node, pid } of servers) {
         const url = `${secure ? node.entry.tls_url : node.url}${PATH}`;
         const wrk = (/** @type {string} */ time) =>
-          workspace.start(["taskset", "-c", loadCores, "wrk", "-t6", "-c120", "-d", time, ...options, url]).finished();
+          workspace
+            .start(["taskset", "-c", loadCores, "wrk", "-t6", "-c120", "-d", time, ...options, url])
+            .finished();
         // A router paces its redirects until it has seen that nobody follows them.
         if (name === "router") await wrk("2s");
         const before = await cpuSeconds(pid);

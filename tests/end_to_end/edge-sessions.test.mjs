@@ -106,10 +106,10 @@ describe("sessions", { concurrency: true }, () => {
     const reloadEdge = (/** @type {string} */ text) =>
       writeFile(cluster.config, text).then(() => edge.child?.process.kill("SIGHUP"));
     const deadEnd = createServer((connection) => connection.destroy());
-    await once(deadEnd.listen(0, "127.0.0.1"), "listening");
+    await once(deadEnd.listen(0, "127.0.0.2"), "listening");
     t.after(() => deadEnd.close());
     const { port } = /** @type {import("node:net").AddressInfo} */ (deadEnd.address());
-    await reloadEdge(right.replace('name = "shield-0"', `$&\nadvertise = "127.0.0.1:${port}"`));
+    await reloadEdge(right.replace('name = "shield-0"', `$&\nadvertise = "127.0.0.2:${port}"`));
     await until("the port to close", () => isRefusingConnections(playlist));
     await listed(playlist.replace(edge.url, cluster.edges[1].url));
     await reloadEdge(right);

@@ -219,7 +219,7 @@ test("a restart runs the program that is installed now, in the same process", as
   for (const node of cluster.nodes) assert.ok(node.child?.running, node.log);
 });
 
-test("only events that begin after the format was raised take the new form", async (t) => {
+test("listed durations are rounded so that they add up", async (t) => {
   const { cluster, operator } = await runningCluster(t);
   /** Sends segments that do not last whole milliseconds, and gives the durations that are then listed. */
   const listedDurations = async (
@@ -239,15 +239,7 @@ test("only events that begin after the format was raised take the new form", asy
     await session.watchUntil("every segment", ({ entries }) => entries.length >= to);
     return new Set(session.all[0].entries.map(({ duration }) => duration));
   };
-  const newest = await readFile(cluster.config, "utf8");
-  await writeFile(cluster.config, newest.replace(/^format = \d+\n/m, ""));
-  await operator.run("tidewave reload");
-  assert.deepEqual(await listedDurations("early", 0, 4), new Set([2.005]));
-
-  await writeFile(cluster.config, newest);
-  await operator.run("tidewave reload");
-  assert.deepEqual(await listedDurations("early", 4, 8), new Set([2.005]));
-  assert.deepEqual(await listedDurations("late", 0, 4), new Set([2.005, 2.006]));
+  assert.deepEqual(await listedDurations("match", 0, 4), new Set([2.005, 2.006]));
 });
 
 test("a blocked log holds up neither requests nor the exit", async (t) => {

@@ -18,13 +18,8 @@ test("a run that only fell behind has no discontinuity", async (t) => {
   const [playlist] = await listed(cluster.masterUrl("match"));
   await until("the second segment", async () => (await listed(playlist)).length > 1);
   const { text } = await ask(playlist);
-  expectKnownIssue(
-    t,
-    "pause-like-a-restart",
-    text.split("#EXT-X-DISCONTINUITY\n").length - 1,
-    {
-      wanted: (count) => count === 0,
-      today: (count) => count === 1,
-    },
-  );
+  expectKnownIssue(t, "pause-like-a-restart", text.split("#EXT-X-DISCONTINUITY\n").length - 1, {
+    wanted: (count) => count === 0,
+    today: (count) => count === 1,
+  });
 });
