@@ -27,7 +27,8 @@ Arrival arrival_of(const ChannelDraft& channel, const Fact& fact) {
   Times times = fact.sender.times.value_or(Times{now, now, now, now});
   for (UploadTime* time : {&times.opened, &times.sent, &times.latest, &times.done})
     *time = std::clamp(*time, kLongAgo, now + kSlack);
-  return {fact.sender.label, Route::of(fact), times, fact.stamp, fact.sender.via_proxy};
+  return {fact.sender.label, Route::of(fact),       times,
+          fact.stamp,        fact.sender.via_proxy, fact.sender.is_unique};
 }
 
 // Applies one fact to its channel, and settles the channel.

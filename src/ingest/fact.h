@@ -70,6 +70,7 @@ struct Sender {
   std::optional<Times> times;                 // None: from an earlier release.
   std::optional<std::uint32_t> max_channels;  // Its origin's setting. None likewise.
   bool via_proxy = false;                     // So its times are only those of its arrival.
+  bool is_unique = false;                     // It vouches that no other process uses its label.
 };
 
 // A segment, an init segment or a key is on two disks. Only a playlist can tell which it is.

@@ -155,6 +155,7 @@ void Spool::send(Queue& queue, std::size_t origin) {
   const File& file = lacking == upload.needs.end() ? upload.file : *lacking;
   Call call{.method = http::Method::kPut,
             .target = fmt::format("/ingest/{}.{}/{}", stream_, queue.run, file.path),
+            .headers = "Tidewave-Run: unique\r\n",
             .body = file.body,
             .timeout = kTimeout + from_seconds(static_cast<double>(file.body.size()) / kSlowestRate),
             .max_reply_size = 64 << 10};

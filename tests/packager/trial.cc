@@ -126,7 +126,9 @@ class Trial::Player {
   ingest::Rig rig_;
   Viewer viewer_{rig_, kStart, trial_.findings};
   const std::string bearer_ = fmt::format("Bearer {}", ingest::Rig::kToken);
-  const std::vector<http::Header> headers_{{"Authorization", bearer_}, {"Host", "origin.test:8000"}};
+  const std::vector<http::Header> headers_{{"Authorization", bearer_},
+                                           {"Host", "origin.test:8000"},
+                                           {"Tidewave-Run", plan_.naming == Naming::kPush ? "unique" : ""}};
   std::map<int, std::shared_ptr<Connection>> connections_;
   std::vector<Interval>::const_iterator outage_ = broadcast_.outages.begin();
   Dice reloads_ = plan_.dice("reloads");

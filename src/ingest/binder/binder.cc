@@ -122,6 +122,7 @@ tl::expected<Run*, Verdict> run_for(ChannelDraft& channel, const std::vector<con
     return tl::unexpected(Verdict{kind, std::move(why)});
   };
   const Run* current = current_of(runs);
+  if (current != nullptr && arrival.is_unique) return &channel.edit<Run>(run_key(current->id));
   const Match match = current == nullptr ? Match{} : match_of(channel, runs, *current, arrival, playlist);
   if (awaits_backlog(channel, current, match, arrival, playlist))
     return refuse(Kind::kOutOfOrder, "the uploads that were held up with it are still coming");

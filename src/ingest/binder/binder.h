@@ -14,7 +14,8 @@ struct Arrival {
   Route route;
   Times times;
   Stamp stamp;
-  bool via_proxy = false;
+  bool via_proxy = false;  // These two are as in Sender.
+  bool is_unique = false;
 };
 
 // False if it is there already.

@@ -144,6 +144,21 @@ TEST_P(Contract, NorDoesAnOriginThatItHadToGiveUp) {
   EXPECT_EQ(listed(0), "a0 a1 a2");
 }
 
+TEST(UniqueRun, NeverBeginsAgainThoughItsRetriesComeAtThePaceOfABroadcast) {
+  for (const char* vouched : {"unique", ""}) {
+    Rig rig;
+    const Encoder v;
+    for (const int number : {0, 1, 2, 0, 1}) {
+      rig.wait(2s);
+      for (const auto& [path, body] :
+           {std::pair{v.segment_path(number), v.body(number)}, {v.path(), v.playlist(number)}})
+        rig.await(rig.send(http::Method::kPut, "/ingest/match@main.1/" + path, body, 0,
+                           {{"Tidewave-Run", vouched}}));
+    }
+    EXPECT_EQ(rig.listed(0), *vouched == 0 ? "v0 v1 v2 | v0 v1" : "v0 v1 v2");
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(, Contract, testing::Values("@main.1", "@main", ""));
 
 }  // namespace
