@@ -144,6 +144,17 @@ TEST_P(Contract, NorDoesAnOriginThatItHadToGiveUp) {
   EXPECT_EQ(listed(0), "a0 a1 a2");
 }
 
+TEST(NextProcess, DoesNotJoinTheLastWithARenditionThatThatNeverListed) {
+  Rig rig;
+  const Encoder v{.rig = &rig, .content = "a"};
+  const Encoder w{.rig = &rig, .name = "w"};
+  broadcast({v}, 0, 2);
+  rig.wait(1s);
+  broadcast({w, v.holding("b")}, 0, 2);
+  EXPECT_EQ(rig.listed(0), "a0 a1 | b0 b1");
+  EXPECT_EQ(rig.listed(1), "w0 w1");
+}
+
 TEST(UniqueRun, NeverBeginsAgainThoughItsRetriesComeAtThePaceOfABroadcast) {
   for (const char* vouched : {"unique", ""}) {
     Rig rig;

@@ -8,8 +8,6 @@
 namespace tidewave::ingest::binder {
 namespace {
 
-using Kind = Fit::Kind;
-
 // Numbers from here on are taken from a clock, so no restart repeats them.
 constexpr Sequence kClockNumbers = 1'000'000'000;
 
@@ -19,6 +17,8 @@ Duration length_of(Sequence segments, Duration each) {
 }
 
 class Comparison {
+  using Kind = Fit::Kind;
+
  public:
   Comparison(const ChannelDraft& channel, const Run& run, const Feed& feed, const Arrival& arrival,
              const MediaPlaylist& playlist)
@@ -278,17 +278,17 @@ Fit fit_of(const ChannelDraft& channel, const Run& run, const Arrival& arrival,
   Fit fit{.is_young = arrival.times.sent - run.made >= age,
           .distance = std::numeric_limits<Sequence>::max(),
           .drift = kMostLag};
-  // No rendition joins a run that has missed a whole segment.
-  if (!run.is_numbered() && arrival.times.opened > run.made && fit.is_young &&
-      channel.on_stream_clock(arrival.times.sent) - channel.on_stream_clock(run.made) >=
-          2 * run.target + kSlack) {
-    fit.kind = Kind::kJumps;
-    fit.is_start = true;
-  }
   // Renditions mostly share their numbers.
   for (const auto& [key, feed] : channel.all<Feed>(feed_key(run.id, ""))) {
     const Sequence ahead = playlist.next() - feed->next;
     fit.distance = std::min(fit.distance, ahead > 0 ? ahead - 1 : -ahead);
+  }
+  // No rendition joins a run that has missed a whole segment, or begins behind one that is overdue.
+  const Duration silence = channel.on_stream_clock(arrival.times.sent) - channel.on_stream_clock(run.made);
+  if (!run.is_numbered() && arrival.times.opened > run.made && fit.is_young &&
+      silence >= run.target + (fit.distance > 0 ? kSilence : run.target + kSlack)) {
+    fit.kind = Fit::Kind::kJumps;
+    fit.is_start = true;
   }
   return fit;
 }

@@ -132,7 +132,7 @@ class SegmentLookup {
     const bool has_outlived_sender =
         file.times.sent < file.times.latest && entry_.times.sent > file.times.latest + kSlack;
     return !run_.is_numbered() && !was_awaited &&
-           (has_outlived_sender || file.times.done <= run_.began ||
+           (has_outlived_sender || file.times.done <= run_.began + kSlack ||
             file.times.sent + place_.feed.usual / 2 < run_.began);
   }
 
