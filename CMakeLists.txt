@@ -33,9 +33,6 @@ if(TIDEWAVE_SANITIZE)
   # Their system headers clash with <netinet/tcp.h> and with OpenSSL's.
   set_source_files_properties(src/net/io/socket.cc src/net/tls/aead.cc
     PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
-  set_source_files_properties(src/ingest/read_media_playlist.cc src/ingest/numbering_test.cc
-    src/ingest/roaming_init_test.cc src/ingest/routes_test.cc src/ingest/sealed_audio_test.cc
-    PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 endif()
 if(TIDEWAVE_FUZZ)
   add_compile_options(-fsanitize=fuzzer-no-link)

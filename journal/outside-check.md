@@ -973,7 +973,7 @@ The spot checks of P9, P28, P30, P33 and P52 were repeated where they broke, so 
 | P35 | 1101515 | 60 fetches for 57 segments by the metrics, in a span that began 1.9 s before a shield was cut off. `fetchesAddUp` held. Not traced |
 
 **P37.** A 30-minute churn of sessions, runs, events and channels (new channels met `max_channels`), and the caps under rewinds, clients that stop reading and two hung origins. Caches and routers stayed flat, and so did descriptors and disk.
-The origin that took the uploads grew by 0.27 MB a minute, which fits `Echoes` in `src/ingest/gateway.cc` (cleared at 64 MiB), and the other two by 0.05. Neither was followed to its bound, and the table does not count them. O's `flat` was never met.
+The origin that took the uploads grew by 0.27 MB a minute, which fits `Echoes` in `src/ingest/gateway/gateway.cc` (cleared at 64 MiB), and the other two by 0.05. Neither was followed to its bound, and the table does not count them. O's `flat` was never met.
 **P46** does not retry the two known `stolen-edge-*` issues; the control showed that an edge still lowers its own site. **P4, P6 and P11** had kills, but no real power cut.
 
 Left out of the counts:

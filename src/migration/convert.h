@@ -4,7 +4,7 @@
 // depends on nothing but the arguments: on no clock, setting or stored object.
 #pragma once
 
-#include "ingest/notes.h"
+#include "ingest/ledger/notes.h"
 #include "migration/v2/journal.h"
 #include "timeline/state.h"
 

@@ -1,6 +1,6 @@
 #include <algorithm>
 
-#include "ingest/attributes.h"
+#include "ingest/playlist/attributes.h"
 #include "migration/convert.h"
 #include "migration/old_channel.h"
 #include "timeline/lowering.h"

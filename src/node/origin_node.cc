@@ -3,7 +3,7 @@
 
 #include "base/object_size.h"
 #include "base/text.h"
-#include "ingest/monitor.h"
+#include "ingest/gateway/monitor.h"
 #include "migration/migrate.h"
 #include "net/http/server.h"
 #include "net/io/disk.h"

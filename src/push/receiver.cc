@@ -4,8 +4,8 @@
 
 #include "base/digest.h"
 #include "hls/variables.h"
+#include "ingest/gateway/webdav.h"
 #include "ingest/limits.h"
-#include "ingest/webdav.h"
 
 namespace tidewave::push {
 namespace {

@@ -2,7 +2,7 @@
 #include <cstdint>
 
 #include "hls/parse.h"
-#include "ingest/read_playlist.h"
+#include "ingest/playlist/read_playlist.h"
 #include "support/ingest_rig.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {

@@ -4,7 +4,7 @@
 
 #include <stdexcept>
 
-#include "ingest/decide.h"
+#include "ingest/ledger/decide.h"
 #include "origin/consensus/upload_clock.h"
 
 namespace tidewave::packager {

@@ -7,8 +7,8 @@
 #include <stdexcept>
 
 #include "base/codec.h"
-#include "ingest/gateway.h"
-#include "ingest/notes.h"
+#include "ingest/gateway/gateway.h"
+#include "ingest/ledger/notes.h"
 #include "manifest/playlist.h"
 #include "sim/world/world.h"
 #include "support/packager_playlist.h"

@@ -4,7 +4,7 @@
 // Every call may be repeated with no further effect. advance() must follow each.
 #pragma once
 
-#include "ingest/draft.h"
+#include "ingest/ledger/draft.h"
 
 namespace tidewave::ingest::binder {
 

@@ -2,13 +2,13 @@
 
 #include <algorithm>
 
-#include "ingest/attributes.h"
 #include "ingest/binder/fit.h"
 #include "ingest/binder/lookup.h"
 #include "ingest/binder/runs.h"
-#include "ingest/keeping.h"
+#include "ingest/ledger/keeping.h"
 #include "ingest/limits.h"
 #include "ingest/paths.h"
+#include "ingest/playlist/attributes.h"
 
 namespace tidewave::ingest::binder {
 namespace {

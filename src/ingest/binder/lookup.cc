@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "ingest/keeping.h"
-#include "ingest/key_trial.h"
+#include "ingest/binder/key_trial.h"
+#include "ingest/ledger/keeping.h"
 #include "ingest/limits.h"
 
 namespace tidewave::ingest::binder {

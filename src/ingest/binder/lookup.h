@@ -1,7 +1,7 @@
 // Which uploads a playlist's entry means. Changes nothing, so replies ask the same question.
 #pragma once
 
-#include "ingest/draft.h"
+#include "ingest/ledger/draft.h"
 
 namespace tidewave::ingest::binder {
 

@@ -6,10 +6,10 @@
 
 #include "base/text.h"
 #include "hls/attributes.h"
-#include "ingest/attributes.h"
-#include "ingest/made_master.h"
 #include "ingest/paths.h"
+#include "ingest/playlist/attributes.h"
 #include "ingest/walker/feeds.h"
+#include "ingest/walker/made_master.h"
 #include "timeline/earlier_variants.h"
 
 namespace tidewave::ingest::walker {

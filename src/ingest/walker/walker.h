@@ -6,7 +6,7 @@
 
 #include <string_view>
 
-#include "ingest/notice.h"
+#include "ingest/ledger/notice.h"
 #include "ingest/walker/state.h"
 #include "timeline/event.h"
 

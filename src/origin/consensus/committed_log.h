@@ -4,7 +4,7 @@
 #include <deque>
 #include <limits>
 
-#include "ingest/ledger.h"
+#include "ingest/ledger/ledger.h"
 #include "origin/consensus/messages.h"
 #include "origin/storage/journal_format.h"
 

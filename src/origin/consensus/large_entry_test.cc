@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
-#include "ingest/decide.h"
+#include "ingest/ledger/decide.h"
 #include "origin/consensus/messages.h"
 #include "origin/storage/journal_format.h"
 #include "support/origin_trio.h"

@@ -3,7 +3,7 @@
 // It stands for an entry that was accepted under another storage version's rules (migration/migrate.h).
 #pragma once
 
-#include "ingest/ledger.h"
+#include "ingest/ledger/ledger.h"
 
 namespace tidewave::origin {
 

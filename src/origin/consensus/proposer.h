@@ -12,7 +12,7 @@
 #include <optional>
 #include <span>
 
-#include "ingest/decide.h"
+#include "ingest/ledger/decide.h"
 #include "origin/consensus/messages.h"
 
 namespace tidewave::origin {

@@ -4,7 +4,7 @@
 #include <optional>
 #include <utility>
 
-#include "ingest/delays.h"
+#include "ingest/ledger/delays.h"
 #include "origin/consensus/vote.h"
 
 namespace tidewave::origin {

@@ -9,7 +9,7 @@
 #include <deque>
 #include <optional>
 
-#include "ingest/ledger.h"
+#include "ingest/ledger/ledger.h"
 
 namespace tidewave::origin {
 

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "ingest/decide.h"
+#include "ingest/ledger/decide.h"
 
 namespace tidewave::origin {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "ingest/source_status.h"
+#include "ingest/ledger/source_status.h"
 #include "manifest/playlist.h"
 #include "timeline/lowering.h"
 #include "timeline/target_duration.h"

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "ingest/keeping.h"
+#include "ingest/ledger/keeping.h"
 
 namespace tidewave::origin {
 

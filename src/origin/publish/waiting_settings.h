@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/node.h"
-#include "ingest/ledger.h"
+#include "ingest/ledger/ledger.h"
 #include "ingest/settings.h"
 
 namespace tidewave::origin {

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
-#include "ingest/decide.h"
+#include "ingest/ledger/decide.h"
 #include "origin/consensus/committed_log.h"
 #include "sim/world/world.h"
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "ingest/publisher.h"
+#include "ingest/gateway/publisher.h"
 
 namespace tidewave::origin {
 namespace {

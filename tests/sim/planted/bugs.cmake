@@ -76,7 +76,7 @@ function(mislist name file find put broadcasts expected)
   add_dependencies(planted catch_${name})
 endfunction()
 
-mislist(late_is_acknowledged reply.cc "if (its == Fate::kListed)" "if (its == Fate::kListed || its == Fate::kPassed)"
+mislist(late_is_acknowledged gateway/reply.cc "if (its == Fate::kListed)" "if (its == Fate::kListed || its == Fate::kPassed)"
   numbered/stall untrue:200)
 mislist(hole_is_unmarked walker/tracks.cc "list_filler(context_, spot)" "if (!missing) list_filler(context_, spot)"
   numbered/lapses wrong:slip "if (has_hole) return nullptr" "if (has_hole) return front()")
@@ -92,4 +92,4 @@ mislist(any_init_will_do binder/lookup.cc "return &fixed" "return &name_.files.f
 mislist(any_key_opens binder/lookup.cc "trial == Trial::kOpens" "trial != Trial::kNotPossible"
   reused_names/crashes wrong:key)
 mislist(restart_goes_unseen binder/fit.cc "return Kind::kDiffers" "return Kind::kKnown" reused_names/restarts lost:v)
-mislist(encoders_are_one gateway.cc "short_checksum(request.client.text())" 1 reused_names/takeovers wrong)
+mislist(encoders_are_one gateway/gateway.cc "short_checksum(request.client.text())" 1 reused_names/takeovers wrong)

@@ -1,0 +1,80 @@
+#include "ingest/gateway/condense.h"
+
+#include <algorithm>
+
+#include "ingest/limits.h"
+
+namespace tidewave::ingest {
+namespace {
+
+// Enough overlap to tell a restart from a copy.
+constexpr Sequence kKeptSegments = 12;
+
+// Whether a run has listed the name since its last upload.
+bool is_settled(const NameNote& name, Sequence sequence) {
+  const auto is_its = [&](const Use& use) {
+    return use.sequence == sequence && (name.files.empty() || use.checksum == name.files.back().checksum());
+  };
+  return std::ranges::any_of(name.uses, is_its);
+}
+
+void drop_before(MediaPlaylist& playlist, Sequence first) {
+  if (first == playlist.first) return;
+  for (Sequence dropped = playlist.first; dropped < first; ++dropped) {
+    const ListedSegment& segment = playlist.at(dropped);
+    playlist.earlier = (segment.discontinuity ? 0s : playlist.earlier) + segment.duration;
+  }
+
+  // A packager may put a new date range anywhere in its playlist.
+  const auto kept = playlist.segments.begin() + (first - playlist.first);
+  std::vector<timeline::Marker> ranges;
+  for (auto dropped = playlist.segments.begin(); dropped != kept; ++dropped) {
+    std::ranges::copy_if(dropped->markers, std::back_inserter(ranges), [&](const timeline::Marker& marker) {
+      return marker.until && (!kept->date || *marker.until >= *kept->date);
+    });
+  }
+  kept->markers.insert(kept->markers.begin(), ranges.begin(), ranges.end());
+  playlist.segments.erase(playlist.segments.begin(), kept);
+  playlist.dropped += first - std::exchange(playlist.first, first);
+}
+
+}  // namespace
+
+void drop_oldest(MediaPlaylist& playlist) {
+  if (playlist.segments.size() <= kMostAwaited) return;
+  drop_before(playlist, playlist.next() - static_cast<Sequence>(kMostAwaited));
+  playlist.segments.shrink_to_fit();
+}
+
+void drop_settled(MediaPlaylist& playlist, const Fact& fact, const Notes& notes) {
+  const Sequence oldest = playlist.first;
+  Sequence first = std::max(oldest, playlist.next() - kKeptSegments);
+  for (std::size_t missing = kKeptSegments; first > oldest; --first) {
+    const NameNote* name = notes.name(fact.channel, fact.sender.label, playlist.at(first - 1).path);
+    if (name == nullptr ? ++missing > kMostMissing : is_settled(*name, first - 1)) break;
+  }
+  drop_before(playlist, first);
+}
+
+void correct_sequence(MediaPlaylist& playlist, const Fact& fact, const Notes& notes) {
+  const std::uint32_t track = short_checksum(playlist.path);
+  const Use* last = nullptr;
+  Sequence shift = 0;
+  for (Sequence sequence = playlist.first; sequence < playlist.next(); ++sequence) {
+    const NameNote* name = notes.name(fact.channel, fact.sender.label, playlist.at(sequence).path);
+    const Use* use = name == nullptr || name->uses.empty() ? nullptr : &name->uses.back();
+    if (use == nullptr || (last != nullptr && use->run != last->run)) break;
+    if (last == nullptr) shift = use->sequence - sequence;
+    if (shift <= 0 || use->track != track || use->sequence != sequence + shift || name->reusable ||
+        !is_settled(*name, use->sequence))
+      return;
+    last = use;
+  }
+  if (last == nullptr) return;
+  // Only a window that has slid reaches the newest entry.
+  const Feed* feed =
+      find_note(notes.tables().feeds, fmt::format("{}/{}", fact.channel, feed_key(last->run, playlist.path)));
+  if (feed != nullptr && last->sequence + 1 == feed->next) playlist.first += shift;
+}
+
+}  // namespace tidewave::ingest

@@ -1,0 +1,357 @@
+#include "ingest/gateway/gateway.h"
+
+#include "base/text.h"
+#include "hls/parse.h"
+#include "ingest/binder/key_trial.h"
+#include "ingest/gateway/checks.h"
+#include "ingest/gateway/condense.h"
+#include "ingest/gateway/gzip.h"
+#include "ingest/gateway/outbox.h"
+#include "ingest/gateway/read_queue.h"
+#include "ingest/gateway/segment_reader.h"
+#include "ingest/gateway/webdav.h"
+#include "ingest/ledger/notes.h"
+#include "ingest/ledger/source_status.h"
+#include "ingest/limits.h"
+#include "ingest/playlist/read_playlist.h"
+#include "timeline/names.h"
+
+namespace tidewave::ingest {
+namespace {
+
+using http::Method;
+using Reason = Refusal::Reason;
+
+constexpr const char* kBufferIsFull = "too many uploads are waiting to be stored: see max_buffered";
+
+bool is_playlist(std::string_view path) {
+  const std::string extension = extension_of(path);
+  return extension == ".m3u8" || extension == ".m3u";
+}
+
+bool is_gzipped(const http::Request& request) {
+  return equal_ignoring_case(request.header("Content-Encoding"), "gzip");
+}
+
+// The last playlists received here, for ffmpeg's append_list, which reads its own back.
+class Echoes {
+ public:
+  void keep(const Location& where, const Bytes& text) {
+    if (bytes_ > kMostBytes) *this = {};
+    // A copy, as the request's buffer may be far larger than its body.
+    Bytes& kept = texts_[key_of(where)];
+    bytes_ += text.size() + (kept.empty() ? kOverhead : 0) - kept.size();
+    kept = Bytes(std::string(text.view()));
+  }
+
+  http::Response get(const Location& where) const {
+    const Bytes* text = find_note(texts_, key_of(where));
+    if (text == nullptr) return http::text_response(404, "this origin has received no such playlist");
+    return {200, Bytes("Content-Type: application/vnd.apple.mpegurl\r\nCache-Control: no-store\r\n"), *text};
+  }
+
+ private:
+  static constexpr std::size_t kMostBytes = std::size_t{64} << 20;
+  static constexpr std::size_t kOverhead = 1024;
+
+  static std::string key_of(const Location& where) {
+    return fmt::format("{}{}/{}", where.channel, text_of(where.label), where.path);
+  }
+
+  Table<Bytes> texts_;
+  std::size_t bytes_ = 0;
+};
+
+// All that reading a playlist needs, as that may happen on another thread.
+struct PlaylistUpload {
+  Location where;
+  Bytes text;
+  std::string host;
+  std::string credential;
+  ChannelSettings settings;
+};
+
+Result<decltype(Fact::what)> read_playlist(const PlaylistUpload& upload, LeftOut& left_out) {
+  const Source source{upload.where, upload.host, upload.credential};
+  const std::string_view text = upload.text.view();
+  if (hls::is_master(text)) return read_master_playlist(text, source, left_out);
+  auto playlist = read_media_playlist(text, source, upload.settings, left_out);
+  if (playlist) drop_oldest(*playlist);
+  return playlist;
+}
+
+Result<Fact> fact_for(const Command& command) {
+  const auto argument = [&](const std::string& name) {
+    const auto found = command.arguments.find(name);
+    return found == command.arguments.end() ? std::string() : found->second;
+  };
+  if (command.name == "ceiling") {
+    const auto bandwidth = parse_number<std::uint64_t>(argument("bandwidth"));
+    if (!timeline::is_channel_name(argument("site")))
+      return fail("\"{}\" is no site's name", argument("site"));
+    if (!bandwidth) return fail("the bandwidth must be a whole number of bit/s, or 0 to lift the ceiling");
+    return Fact{.what = timeline::SetCeiling{argument("site"), *bandwidth, true}};
+  }
+  static const std::map<std::string, Order> orders = {
+      {"end", Order::kEnd}, {"take-down", Order::kTakeDown}, {"allow", Order::kAllow}};
+  const auto order = orders.find(command.name);
+  if (order == orders.end() && command.name != "switch")
+    return fail("an origin has no command \"{}\"", command.name);
+  if (!timeline::is_channel_name(argument("channel")))
+    return fail("\"{}\" is no channel's name", argument("channel"));
+  if (order == orders.end()) return Fact{argument("channel"), Switch{argument("source")}};
+  return Fact{argument("channel"), order->second};
+}
+
+Result<OrderMark> mark_of(const Command& command, std::optional<UploadTime> now) {
+  const std::string* text = find_note(command.arguments, "seen");
+  const auto seen = parse_number<timeline::Position>(text == nullptr ? "" : *text);
+  if (!seen) return fail("the order names no position of the timeline");
+  if (!now) return fail("this origin has no contact with another; `tidewave status` shows why");
+  return OrderMark{command.arguments.at("order"), *seen, *now + command.time_left};
+}
+
+}  // namespace
+
+class Gateway::Parts {
+ public:
+  Parts(OriginIndex origin, Settings settings, Scheduler& scheduler, Publisher& publisher,
+        metrics::Registry& metrics)
+      : settings(std::move(settings)),
+        publisher(publisher),
+        scheduler(scheduler),
+        monitor(scheduler, metrics),
+        left_out_report(metrics),
+        outbox_(scheduler, publisher, monitor),
+        reads_(scheduler),
+        stamp_{origin, scheduler.random()} {}
+
+  std::size_t largest_upload(std::string_view path) const {
+    return is_playlist(path) ? kLargestPlaylist : settings.max_upload.bytes;
+  }
+
+  // All that can be judged from a request's head.
+  tl::expected<Location, http::Response> admit(const http::Request& head) {
+    const auto where = Location::of_target(is_webdav(head.method) ? fmt::format("{}/file", head.path())
+                                                                  : std::string(head.target));
+    const auto refuse = [&](Reason reason, std::string message) {
+      return tl::unexpected(monitor.refuse(where.value_or(Location{}), {reason, std::move(message)}));
+    };
+    const auto credential = credential_of(head);
+    if (!credential && !head.header("Expect").empty()) {
+      // ffmpeg opens every upload like this, and sends its password only when it is asked.
+      return tl::unexpected(response_for({Reason::kUnauthorized, "present the ingest key"}));
+    }
+    if (!where) return refuse(Reason::kBadRequest, where.error().message);
+    if (!credential || !may_publish(*credential, where->channel, settings)) {
+      return refuse(Reason::kUnauthorized,
+                    "present this channel's ingest key, as a bearer token or a password");
+    }
+    if (head.method == Method::kOther) {
+      return refuse(Reason::kBadRequest, "ingest takes PUT, POST, DELETE, and GET of a playlist");
+    }
+    if (const auto coding = head.header("Content-Encoding");
+        !coding.empty() && coding != "identity" && !is_gzipped(head)) {
+      return refuse(Reason::kBadRequest, "Content-Encoding can only be gzip");
+    }
+    if (!head.header("Content-Range").empty())
+      return refuse(Reason::kBadRequest, "Content-Range is not supported");
+    const std::size_t most = largest_upload(where->path);
+    const auto size = parse_number<std::size_t>(head.header("Content-Length")).value_or(head.body.size());
+    if (size > most) {
+      return refuse(Reason::kTooLarge, fmt::format("this upload may have at most {} bytes", most));
+    }
+    if (size > 0 && !has_room(where->channel, size)) return refuse(Reason::kUnavailable, kBufferIsFull);
+    return *where;
+  }
+
+  void handle(const http::Request& request, const http::Responder& responder) {
+    const LocalTimes times = times_of(request, responder, scheduler.now());
+    const auto where = admit(request);
+    if (!where) return responder.send(where.error());
+    if (is_webdav(request.method)) return responder.send(webdav_reply(request));
+    if (request.method == Method::kGet || request.method == Method::kHead)
+      return responder.send(echoes_.get(*where));
+    // Origins keep their own window, and viewers get no DASH.
+    if (request.method == Method::kDelete || extension_of(where->path) == ".mpd") return responder.send({});
+
+    const auto body = check_body(request, *where);
+    if (!body) return responder.send(monitor.refuse(*where, body.error()));
+    const Bytes& bytes = body->bytes();
+    const std::size_t size = bytes.size();
+    const Sender sender{.label = where->label,
+                        .address = short_checksum(request.client.text()),
+                        .max_channels = static_cast<std::uint32_t>(settings.max_channels),
+                        .via_proxy = came_via_proxy(request) && !settings.of(where->channel).prompt_proxy,
+                        .is_unique = where->label.start && request.header("Tidewave-Run") == "unique"};
+    PendingUpload upload{
+        *where, {.channel = where->channel, .stamp = next_stamp(), .sender = sender}, {}, size, times};
+    upload.digest = body->digest();
+    upload.has_priority = settings.of(where->channel).priority;
+    if (outbox_.join(upload, responder)) return;
+    if (!is_playlist(where->path)) upload.body = *body;
+    const Outbox::Id id = outbox_.reserve(std::move(upload), responder);
+    if (is_playlist(where->path)) {
+      return read(id, {*where, bytes, std::string(request.header("Host")),
+                       credential_of(request).value_or(""), settings.of(where->channel)});
+    }
+    media::Reading reading = segments_.read(where->channel, bytes.view());
+    const timeline::Object object{
+        .digest = body->digest(), .size = static_cast<std::uint32_t>(size), .signature = reading.signature};
+    const bool is_locked = segments_.is_locked(where->channel, size, reading);
+    outbox_.send(id, Uploaded{where->path, object, is_locked, sample_of(bytes.view()), std::move(reading)},
+                 size);
+  }
+
+  Outbox& outbox() { return outbox_; }
+
+  Stamp next_stamp() {
+    ++stamp_.serial;
+    return stamp_;
+  }
+
+  Settings settings;
+  Publisher& publisher;
+  Scheduler& scheduler;
+  Monitor monitor;
+  LeftOutReport left_out_report;
+
+ private:
+  // The last quarter of the buffer is for the channels with priority, if there are any.
+  bool has_room(const std::string& channel, std::size_t size) const {
+    const std::size_t all = settings.max_buffered.bytes;
+    return outbox_.has_room(channel, size, all / 4 * 3) ||
+           (outbox_.has_room(channel, size, all) &&
+            (settings.of(channel).priority || !settings.uses_priority()));
+  }
+
+  tl::expected<VerifiedBody, Refusal> check_body(const http::Request& request, const Location& where) {
+    const auto refuse = [](Reason reason, std::string message) {
+      return tl::unexpected(Refusal{reason, std::move(message)});
+    };
+    Bytes bytes = request.body;
+    if (is_gzipped(request)) {
+      // This runs on the loop, so a segment may hold no more than a playlist.
+      auto plain = gunzip(bytes.view(), std::min(largest_upload(where.path), kLargestPlaylist));
+      if (!plain) return tl::unexpected(plain.error());
+      if (!has_room(where.channel, plain->size())) return refuse(Reason::kUnavailable, kBufferIsFull);
+      bytes = Bytes(std::move(*plain));
+    }
+    if (bytes.empty()) return refuse(Reason::kBadRequest, "the upload is empty");
+    if (!is_playlist(where.path) && hls::is_playlist(bytes.view())) {
+      return refuse(Reason::kBadRequest,
+                    "this is a playlist, so its name must end with .m3u8, in the URL's path or after file=");
+    }
+    VerifiedBody body = VerifiedBody::at_ingest(bytes);
+    // The packager's digest is of the bytes as they were sent (RFC 9530, sections 2 and 3).
+    const Digest sent = is_gzipped(request) ? Digest::of(request.body.view()) : body.digest();
+    if (const auto checked = check_digests(request, sent); !checked) {
+      return refuse(Reason::kBadDigest, checked.error().message);
+    }
+    return body;
+  }
+
+  void read(Outbox::Id id, const PlaylistUpload& upload) {
+    reads_.add(upload.where.channel, upload.text.size(), [this, id, upload] {
+      LeftOut left_out;
+      auto what = read_playlist(upload, left_out);
+      return [this, id, upload, left_out, what = std::move(what)]() mutable {
+        if (!what) return outbox_.dismiss(id, Refusal{Reason::kBadPlaylist, what.error().message});
+        left_out_report.note(upload.where.channel, left_out, scheduler.now());
+        // Origins hold playlists of different ages, so renditions that went on from them would be out of
+        // step.
+        if (upload.where.label.start) echoes_.keep(upload.where, upload.text);
+        const auto* playlist = std::get_if<MediaPlaylist>(&*what);
+        if (playlist != nullptr && playlist->segments.empty() && !playlist->ended && !playlist->is_making)
+          return outbox_.dismiss(id, std::nullopt);
+        const std::size_t size = playlist == nullptr ? upload.text.size() : weight_of(*playlist);
+        outbox_.send(id, std::move(*what), size);
+      };
+    });
+  }
+
+  Outbox outbox_;
+  ReadQueue reads_;
+  Echoes echoes_;
+  SegmentReader segments_;
+  Stamp stamp_;
+};
+
+Gateway::Gateway(OriginIndex origin, Settings settings, Scheduler& scheduler, Publisher& publisher,
+                 metrics::Registry& metrics)
+    : parts_(std::make_unique<Parts>(origin, std::move(settings), scheduler, publisher, metrics)) {}
+
+Gateway::~Gateway() = default;
+
+std::optional<http::Response> Gateway::screen(const http::Request& head) {
+  const auto admitted = parts_->admit(head);
+  return admitted ? std::nullopt : std::optional(admitted.error());
+}
+
+std::size_t Gateway::largest_body(const http::Request& head) const {
+  return parts_->largest_upload(Location::of_target(head.target).value_or(Location{}).path);
+}
+
+void Gateway::handle(const http::Request& request, http::Responder responder) {
+  parts_->handle(request, responder);
+}
+
+void Gateway::command(const Command& command, Node::CommandDone done) {
+  auto fact = fact_for(command);
+  if (!fact) return done(fail(fact.error()));
+  if (const auto* change = std::get_if<timeline::SetCeiling>(&fact->what)) {
+    const auto* ceiling = find_note(parts_->publisher.ledger().state().ceilings(), change->site);
+    const std::string* error = find_note(command.arguments, "if_none");
+    if (error != nullptr && (ceiling == nullptr || ceiling->by_operator == 0))
+      return done(fail(Error{*error}));
+  }
+  if (command.arguments.contains("order")) {
+    const auto mark = mark_of(command, parts_->publisher.upload_time(parts_->scheduler.now()));
+    if (!mark) return done(fail(mark.error()));
+    fact->order = *mark;
+  }
+  fact->stamp = parts_->next_stamp();
+  parts_->publisher.submit(std::move(*fact), [done = std::move(done)](Result<Verdict> verdict) {
+    if (!verdict) return done(fail(verdict.error()));
+    if (verdict->kind != Verdict::Kind::kDone) return done(fail(Error{verdict->message}));
+    done("done");
+  });
+}
+
+void Gateway::add_problems(NodeStatus& status) const {
+  parts_->monitor.add_problems(status);
+  if (is_overloaded()) {
+    status.problems.push_back({Problem::Severity::kWarning,
+                               "uploads are queuing: an origin is short of processor time, disk or link. "
+                               "Channels without `priority` fall behind"});
+  }
+  parts_->left_out_report.add_problems(status, parts_->scheduler.now());
+  const Ledger& ledger = parts_->publisher.ledger();
+  std::ranges::move(unclaimed_uploads(ledger), std::back_inserter(status.problems));
+  for (const auto& [name, channel] : ledger.state().channels()) {
+    const walker::Program* program = find_note(ledger.notes().tables().programs, name + '/');
+    if (channel->newest().master || channel->newest().ended || program == nullptr || program->master_stale)
+      continue;
+    status.problems.push_back(
+        {Problem::Severity::kCritical,
+         fmt::format("{}: nobody can watch, as no master playlist names its renditions", name)});
+  }
+}
+
+const Delays& Gateway::measure_delays() {
+  return parts_->outbox().measure_delays();
+}
+
+bool Gateway::is_overloaded() const {
+  return parts_->outbox().is_overloaded();
+}
+
+void Gateway::report(std::span<const Notice> notices) {
+  for (const Notice& notice : notices) parts_->monitor.report(notice);
+}
+
+void Gateway::reconfigure(Settings settings) {
+  parts_->settings = std::move(settings);
+}
+
+}  // namespace tidewave::ingest

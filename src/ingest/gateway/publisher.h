@@ -1,0 +1,37 @@
+// What the gateway needs from its origin.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+
+#include "base/digest.h"
+#include "base/result.h"
+#include "ingest/fact.h"
+#include "ingest/ledger/ledger.h"
+
+namespace tidewave::ingest {
+
+// Each callback runs exactly once, within a few seconds, and never from inside the call. After a failure,
+// which may still have had its effect, the gateway tries again.
+class Publisher {
+ public:
+  // A fact may name bytes for this long after the call that stored them. Origins delete bytes that nothing
+  // names, so then they must be stored again, which sends only their checksum.
+  static constexpr Duration kSubmitWithin = 6s;
+
+  virtual ~Publisher() = default;
+
+  // Succeeds once two origins have synced the bytes. Gives timeline::Object::holders.
+  virtual void store(std::string_view channel, VerifiedBody body,
+                     std::function<void(Result<std::uint8_t>)> done) = 0;
+  // Succeeds once the fact has been decided on, and the verdict holds.
+  virtual void submit(Fact fact, std::function<void(Result<Verdict>)> done) = 0;
+  // What a submission would now take on idle origins: a round trip and a sync. Zero with no quorum.
+  virtual Duration least_commit_time() const = 0;
+  // What the upload clock showed at a past instant. None until this origin has been in touch since then.
+  virtual std::optional<UploadTime> upload_time(Instant instant) const = 0;
+  // What this origin knows to be committed. It may be behind.
+  virtual const Ledger& ledger() const = 0;
+};
+
+}  // namespace tidewave::ingest

@@ -1,0 +1,303 @@
+#include "ingest/gateway/reply.h"
+
+#include <algorithm>
+
+#include "ingest/binder/runs.h"
+#include "ingest/limits.h"
+#include "ingest/paths.h"
+
+namespace tidewave::ingest {
+namespace {
+
+using binder::Lookup;
+using walker::Fate;
+using Kind = Verdict::Kind;
+using Outcome = Lookup::Outcome;
+
+int weight(const Verdict& verdict) {
+  if (verdict.kind == Kind::kDone) return 0;
+  if (verdict.kind == Kind::kAwaitingBytes) return 1;
+  if (verdict.kind == Kind::kStandby || verdict.kind == Kind::kUnnamedStandby) return 2;
+  return verdict.kind == Kind::kUndecided ? 4 : 3;
+}
+
+// The clauses are those of the contract in docs/reference/ingest.md.
+Verdict breach(Kind kind, std::string_view what, int clause, std::string_view remedy) {
+  return {kind, fmt::format("{} (ingest contract, clause {}): {}", what, clause, remedy)};
+}
+
+Verdict unproved(std::string_view path) {
+  return {Kind::kAwaitingBytes,
+          fmt::format("{} is published, but nothing shows that this sender uploaded it", path)};
+}
+
+// One playlist, as the ledger has it.
+class Reading {
+ public:
+  Reading(const ChannelDraft& channel, const Fact& fact, const MediaPlaylist& whole, const Run& run,
+          const Feed& feed, StreamClock came, StreamClock now)
+      : channel_(channel),
+        playlist_(std::get<MediaPlaylist>(fact.what)),
+        whole_(whole),
+        route_(Route::of(fact)),
+        times_(fact.sender.times.value_or(Times{})),
+        run_(run),
+        feed_(feed),
+        program_(channel.find<walker::Program>("")),
+        walked_run_(channel.find<walker::Run>(run_key(run.id))),
+        walked_feed_(channel.find<walker::Feed>(feed_key(run.id, whole.path))),
+        came_(came),
+        now_(now) {}
+
+  // The newest of the weightiest verdicts on its entries.
+  Verdict read() const {
+    Verdict verdict;
+    const auto weigh = [&](Verdict one) {
+      if (weight(one) > weight(verdict)) verdict = std::move(one);
+    };
+    Duration age{};
+    Sequence sequence = whole_.next();
+    for (; sequence > whole_.first && verdict.kind != Kind::kUndecided; age += whole_.at(sequence).duration) {
+      if (sequence <= playlist_.first && (are_listed_before(sequence) || age > kFileMemory)) break;
+      weigh(read(--sequence));
+    }
+    if (are_listed_before(sequence)) return verdict;
+    if (playlist_.segments.size() == kMostAwaited && playlist_.dropped > 0) {
+      weigh({Kind::kOverLimit,
+             fmt::format("a playlist has at most {} new segments: those before {} are left out", kMostAwaited,
+                         playlist_.at(playlist_.first).path)});
+    }
+    weigh({Kind::kAwaitingBytes, "some of its oldest segments cannot be shown to have been published"});
+    return verdict;
+  }
+
+ private:
+  Fate fate(Sequence sequence) const {
+    if (sequence < feed_.floor) return Fate::kPassed;
+    if (walked_feed_ == nullptr && channel_.event() != nullptr && program_->air_source != run_.source)
+      return Fate::kStandingBy;
+    return walked_feed_ == nullptr ? Fate::kWaiting
+                                   : walker::fate_of(*program_, *walked_run_, *walked_feed_, sequence);
+  }
+
+  // By the run before.
+  bool was_listed_before(Sequence sequence) const {
+    const auto* run = channel_.find<walker::Run>(run_key(run_.previous));
+    const auto* feed = channel_.find<walker::Feed>(feed_key(run_.previous, whole_.path));
+    return feed != nullptr && walker::fate_of(*program_, *run, *feed, sequence) == Fate::kListed;
+  }
+
+  // This outlasts the names.
+  bool are_listed_before(Sequence end) const {
+    const Sequence oldest = whole_.first - whole_.dropped;
+    if (end == oldest) return true;
+    if (fate(oldest) != Fate::kListed || fate(end - 1) != Fate::kListed) return false;
+    const auto change = walked_feed_->fates.upper_bound(oldest);
+    return change == walked_feed_->fates.end() || change->first >= end;
+  }
+
+  Verdict read(Sequence sequence) const {
+    const ListedSegment& segment = whole_.at(sequence);
+    if (segment.gap || (feed_.goes_on && sequence < feed_.floor && was_listed_before(sequence))) return {};
+    const Fate its = fate(sequence);
+    if (its == Fate::kListed) return is_this_senders(sequence) ? Verdict{} : unproved(segment.path);
+    if (its == Fate::kEnded) return ended(segment.path);
+    const Use* use = use_at(sequence);
+    if (sequence < feed_.floor && (use == nullptr || use->checksum == 0))
+      return {Kind::kAwaitingBytes, fmt::format("{} is from before this run went on air", segment.path)};
+
+    const Entry* waiting = find_note(feed_.waiting, sequence);
+    const Entry entry = waiting != nullptr ? *waiting : Entry{segment, route_, times_, came_};
+    if (waiting != nullptr || use == nullptr || use->checksum == 0) {
+      const Lookup lookup = binder::look_up(channel_, {run_, whole_.path, feed_, sequence, entry});
+      if (lookup.outcome != Outcome::kFound && lookup.outcome != Outcome::kInDoubt)
+        return read_unbound(entry, lookup, its);
+    }
+    if (its == Fate::kStandingBy) return standby(segment.path);
+    if (its == Fate::kPassed) {
+      return breach(Kind::kLate,
+                    fmt::format("{} came too late: viewers have gone on without it", segment.path), 6,
+                    "send each segment before its playlist, and both on time");
+    }
+    // It waits on only while its run goes on sending. Otherwise what it waits for may be behind this reply.
+    if (now_ < std::clamp(run_.fed, came_, came_ + kLongestAwaited) + kReplyBy)
+      return {Kind::kUndecided, fmt::format("{} is not yet published", segment.path)};
+    return {Kind::kLate, fmt::format("{} is not yet published: it waits for its turn", segment.path)};
+  }
+
+  Verdict read_unbound(const Entry& entry, const Lookup& lookup, Fate its) const {
+    constexpr std::string_view kRename = "give each content a name of its own, or use `tidewave push`";
+    const std::string& path = entry.segment.path;
+    switch (lookup.outcome) {
+      case Outcome::kNameAgain:
+        return breach(Kind::kDiverged, fmt::format("{} is listed again under another number", path), 4,
+                      kRename);
+      case Outcome::kTwoContents:
+        return breach(Kind::kDiverged, fmt::format("{} has had two contents in this run", path), 4, kRename);
+      case Outcome::kSharedReplaced:
+        return breach(
+            Kind::kDiverged,
+            fmt::format("{} needs {}, which has had two contents in this run", path, lookup.culprit), 4,
+            kRename);
+      case Outcome::kBehindProxy:
+        return breach(Kind::kDiverged,
+                      fmt::format("{} may be a dead process's, as names are used again behind a proxy", path),
+                      3, number_the_starts() + ", or set `prompt_proxy`");
+      case Outcome::kSharedMissing:
+      case Outcome::kWrongKey:
+        // It may be on its way. A run that has lacked it for long is told at once.
+        if (now_ < std::min(entry.listed, oldest_waiting()) + kReplyBy)
+          return {Kind::kUndecided, fmt::format("{} is not yet published", path)};
+        return lacks_shared(path, lookup);
+      default:
+        return its == Fate::kStandingBy ? standby(path) : missing(entry, lookup);
+    }
+  }
+
+  Verdict lacks_shared(std::string_view path, const Lookup& lookup) const {
+    if (lookup.outcome == Outcome::kWrongKey) {
+      return breach(Kind::kIncomplete, fmt::format("{} is opened by no upload of {}", path, lookup.culprit),
+                    5, "upload its key, and pad it as PKCS7 says");
+    }
+    return breach(Kind::kIncomplete,
+                  fmt::format("{}: {} is listed but was never uploaded by this run", path, lookup.culprit), 5,
+                  "upload it to this URL under that path, or restart the encoder" +
+                      (run_.label.start ? "" : " and " + number_the_starts()));
+  }
+
+  Verdict missing(const Entry& entry, const Lookup& lookup) const {
+    const std::string& path = entry.segment.path;
+    if (lookup.outcome == Outcome::kOlderProcess) {
+      if (now_ < entry.listed + kDoubt) return {Kind::kUndecided};
+      return breach(Kind::kLate,
+                    fmt::format("{} is older than its media, so it may be a dead process's", path), 3,
+                    number_the_starts());
+    }
+    const StreamClock supplied = walked_feed_ == nullptr ? kLongAgo : walked_feed_->supplied;
+    // Files that come under other paths than those listed show sooner than files that are lost.
+    const auto* label = channel_.find<LabelNote>(text_of(run_.label));
+    const bool is_misnamed = !run_.has_segments && label != nullptr &&
+                             label->active > channel_.on_stream_clock(run_.first_listed) + kPatience;
+    if (!is_misnamed &&
+        now_ < std::max(std::min(entry.listed, oldest_waiting()), supplied) + 3 * (run_.target + 1s))
+      return {Kind::kAwaitingBytes, fmt::format("waiting for {}", path)};
+    return breach(Kind::kIncomplete, fmt::format("{} is listed but was never uploaded by this run", path), 6,
+                  "list each file by the path that it is uploaded to (ffmpeg: -hls_base_url)");
+  }
+
+  // A copy or a second encoder may have sent other bytes than those that are published, or none.
+  bool is_this_senders(Sequence sequence) const {
+    const NameNote& name = channel_.name(run_.label, whole_.at(sequence).path);
+    const Use* use = use_at(sequence);
+    if (use == nullptr) return name.files.empty() && (sequence < playlist_.first || goes_on());
+    const File* own = nullptr;
+    std::set<OriginIndex> origins;
+    for (const File& file : name.files) {
+      if (file.route == route_ && !binder::is_left_over(run_, feed_, file) &&
+          file.times.latest <= times_.latest + kTick &&
+          (own == nullptr || file.times.sent >= own->times.sent))
+        own = &file;
+      if (binder::is_bound_to(name, *use, file)) origins.insert(file.route.origin);
+    }
+    const Progress& reached = feed_.origins.at(route_.origin);
+    if (own != nullptr && sequence + 1 == whole_.next() && sequence + 1 < reached.next &&
+        name.files.back().times.done < reached.sent && reached.sent < times_.sent)
+      return false;
+    if (own != nullptr && !binder::precedes_feed(feed_, *own)) return binder::is_bound_to(name, *use, *own);
+    return name.reusable || origins.size() != 1 || use->origin == route_.origin || goes_on() || whole_.ended;
+  }
+
+  // Whether this playlist was the first to list its newest entry.
+  bool goes_on() const {
+    const Use* use = use_at(whole_.next() - 1);
+    return use != nullptr && (use->origin == route_.origin ||
+                              (whole_.next() == feed_.next && times_.sent + kSlack < feed_.made));
+  }
+
+  Verdict standby(std::string_view path) const {
+    const bool is_on_air = program_->air_source == run_.source;
+    if (run_.label.source.empty() && !is_on_air)
+      return {Kind::kUnnamedStandby, "standby: another encoder is on air, and this one stands by"};
+    const Kind kind = run_.label.source.empty() ? Kind::kUnnamedStandby : Kind::kStandby;
+    if (!is_on_air) return {kind, fmt::format("standby: {} is on air", program_->air_source)};
+    if (program_->wanted) return {kind, fmt::format("standby: {} is going on air", *program_->wanted)};
+    return {kind, fmt::format("standby: {} is from before this source went on air", path)};
+  }
+
+  Verdict ended(std::string_view path) const {
+    const bool by_operator = walked_run_->bar == walker::Run::Bar::kOffAir;
+    return breach(Kind::kEnded,
+                  fmt::format("{} is left out, as {} has ended this event", path,
+                              by_operator ? "an operator" : "another encoder"),
+                  8, "restart the encoder, or use `tidewave allow`");
+  }
+
+  std::string number_the_starts() const {
+    return "number each start, as in " + named_url(channel_.channel_name(), run_.label.source);
+  }
+
+  StreamClock oldest_waiting() const {
+    return feed_.waiting.empty() || !feed_.shared.empty() ? kNever : feed_.waiting.begin()->second.listed;
+  }
+
+  const Use* use_at(Sequence sequence) const {
+    return channel_.name(run_.label, whole_.at(sequence).path)
+        .use_at(run_.id, short_checksum(whole_.path), sequence);
+  }
+
+  const ChannelDraft& channel_;
+  const MediaPlaylist& playlist_;
+  const MediaPlaylist& whole_;
+  const Route route_;
+  const Times times_;
+  const Run& run_;
+  const Feed& feed_;
+  // Null until the run is admitted.
+  const walker::Program* const program_;
+  const walker::Run* const walked_run_;
+  const walker::Feed* const walked_feed_;
+  const StreamClock came_;
+  const StreamClock now_;
+};
+
+}  // namespace
+
+Verdict reply_to(const Ledger& ledger, const Fact& fact, const MediaPlaylist& whole, const Verdict& placed,
+                 Duration waited) {
+  Draft draft{ledger.notes(), ledger.state().clock(), ledger.state(), ledger.clocks()};
+  const ChannelDraft channel(draft, fact.channel);
+  const std::string& newest = whole.segments.back().path;
+  const Run* run = channel.run(placed.run);
+  if (run != nullptr && !run->is_admitted() && (run->is_stray || run->status == Run::Status::kRival)) {
+    return breach(
+        Kind::kDiverged,
+        fmt::format("{} is refused, as these segments differ from those of the encoder that already "
+                    "sends to this URL",
+                    newest),
+        1, "stop one of the two, or give each a source name of its own, as in CHANNEL@backup");
+  }
+  bool may_be_new = false;
+  if (run != nullptr && run->status == Run::Status::kUnproved) {
+    const Feed* feed = channel.feed(run->id, whole.path);
+    const Entry* entry = feed == nullptr ? nullptr : find_note(feed->waiting, whole.next() - 1);
+    const Lookup lookup = entry == nullptr
+                              ? Lookup{Outcome::kMissing}
+                              : binder::look_up(channel, {*run, whole.path, *feed, whole.next() - 1, *entry});
+    const Use* before =
+        channel.name(run->label, newest).use_at(run->previous, short_checksum(whole.path), whole.next() - 1);
+    // A retry sends the same as a new process whose segment is yet to come.
+    may_be_new = !run->differs && lookup.outcome == Outcome::kMissing;
+    if (!run->differs && (may_be_new || (lookup.segment && before != nullptr && before->checksum != 0)))
+      run = channel.run(run->previous);
+  }
+  if (run == nullptr) run = binder::current_of(binder::runs_of(channel, fact.sender.label, Route::of(fact)));
+  const Feed* feed = run == nullptr ? nullptr : channel.feed(run->id, whole.path);
+  if (feed == nullptr) return {Kind::kAwaitingBytes, "nothing shows yet which run this playlist belongs to"};
+  Verdict verdict = Reading(channel, fact, whole, *run, *feed, placed.clock, placed.clock + waited).read();
+  if (!may_be_new || weight(verdict) > weight(unproved(newest))) return verdict;
+  return waited < kDoubt && !whole.ended ? Verdict{Kind::kUndecided}
+         : verdict.kind == Kind::kDone   ? unproved(newest)
+                                         : verdict;
+}
+
+}  // namespace tidewave::ingest

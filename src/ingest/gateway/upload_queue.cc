@@ -1,0 +1,85 @@
+#include "ingest/gateway/upload_queue.h"
+
+#include <algorithm>
+
+namespace tidewave::ingest {
+namespace {
+
+// A window beyond what an origin can do in a commit's time gains nothing, and a burst would fill it.
+constexpr double kStepsPerSecond = 16'000;
+constexpr std::size_t kAlwaysUseful = 64;
+// A commit may wait for the entry that is under way, and then for a sync that is. Beyond that it has queued.
+constexpr int kCommitTimes = 3;
+constexpr Duration kLongestQueueing = 50ms;
+constexpr Duration kLongestStoring = 1500ms;  // Half of the time after which copies are given up.
+// A request that comes this soon after a reply was waiting for it.
+constexpr Duration kFollowUp = 250ms;
+constexpr std::size_t kUploadsPerTurn = 64;
+
+}  // namespace
+
+void UploadWindow::measure(const Sample& upload) {
+  round_.storing += upload.submitted - upload.admitted;
+  round_.committing += upload.committed - upload.submitted;
+  ++round_.uploads;
+  if (upload.admitted < round_.began) return;
+
+  is_congested_ =
+      round_.storing / round_.uploads > kLongestStoring ||
+      round_.committing / round_.uploads > kCommitTimes * upload.least_commit_time + kLongestQueueing;
+  const auto useful = static_cast<std::size_t>(kStepsPerSecond * to_seconds(upload.least_commit_time));
+  size_ = std::clamp(is_congested_ ? size_ / 2 : size_ + size_ / 4, kSmallest,
+                     std::clamp(useful, kAlwaysUseful, kLargest));
+  round_ = {.began = upload.committed};
+}
+
+bool UploadQueue::Channel::is_active(Instant now) const {
+  return admitted > 0 || now - finished_at < kFollowUp;
+}
+
+void UploadQueue::add(const std::string& channel, Id id, Instant now) {
+  if (!is_overloaded()) calm_at_ = now;
+  Channel& own = channels_[channel];
+  if (own.waiting.empty()) (own.left_of_turn > 0 && own.is_active(now) ? in_turn_ : in_line_).push_back(&own);
+  own.waiting.push_back(id);
+}
+
+void UploadQueue::remove(const std::string& channel, Id id) {
+  Channel& own = channels_.at(channel);
+  std::erase(own.waiting, id);
+  if (!own.waiting.empty()) return;
+  std::erase(in_turn_, &own);
+  std::erase(in_line_, &own);
+}
+
+std::optional<UploadQueue::Id> UploadQueue::admit() {
+  if (admitted_ >= window_.size() || !has_backlog()) return std::nullopt;
+  if (in_turn_.empty()) {
+    in_line_.front()->left_of_turn = kUploadsPerTurn;
+    in_turn_.push_back(in_line_.front());
+    in_line_.pop_front();
+  }
+  Channel& next = *in_turn_.front();
+  const Id id = next.waiting.front();
+  next.waiting.pop_front();
+  ++next.admitted;
+  ++admitted_;
+  if (--next.left_of_turn == 0 || next.waiting.empty()) {
+    in_turn_.pop_front();
+    if (!next.waiting.empty()) in_line_.push_back(&next);
+  }
+  return id;
+}
+
+void UploadQueue::leave(const std::string& channel, Instant now) {
+  Channel& own = channels_.at(channel);
+  --own.admitted;
+  --admitted_;
+  own.finished_at = now;
+  if (now - swept_at_ < kFollowUp) return;
+  swept_at_ = now;
+  std::erase_if(channels_,
+                [&](const auto& each) { return each.second.waiting.empty() && !each.second.is_active(now); });
+}
+
+}  // namespace tidewave::ingest

@@ -1,0 +1,73 @@
+#include "ingest/gateway/upload_queue.h"
+
+#include <gtest/gtest.h>
+
+#include "support/ingest_rig.h"
+
+namespace tidewave::ingest {
+namespace {
+
+// The window's size after many rounds, each of which takes `per_upload` for every upload in the window.
+std::size_t settled_window(Duration least_commit_time, Duration per_upload, Duration storing = {}) {
+  UploadWindow window;
+  Instant now;
+  for (int round = 0; round < 100; ++round) {
+    const Instant admitted = now;
+    now += storing + least_commit_time + per_upload * window.size();
+    window.measure({admitted, admitted + storing, now, least_commit_time});
+  }
+  return window.size();
+}
+
+TEST(UploadWindow, IsWideBetweenDistantOriginsAndNarrowOnBusyOnes) {
+  EXPECT_GT(settled_window(70ms, 60us), 1000);
+  EXPECT_GT(settled_window(70ms, 60us, /*storing=*/800ms), 1000);
+  EXPECT_LT(settled_window(70ms, 2ms), 130);
+  EXPECT_LT(settled_window(2ms, 2ms), 40);
+  EXPECT_EQ(settled_window(70ms, 60us, /*storing=*/2s), UploadWindow::kSmallest);
+}
+
+TEST(UploadQueue, AFollowUpGoesFirstUntilItsChannelsTurnIsOver) {
+  constexpr UploadQueue::Id kOther = 1;
+  constexpr UploadQueue::Id kFollowing = 2;
+  UploadQueue queue;
+  const Instant now;
+  queue.add("first", kFollowing, now);
+  queue.add("other", kOther, now);
+  int in_a_row = 0;
+  for (; queue.admit() == kFollowing && in_a_row < 1000; ++in_a_row) {
+    queue.leave("first", now);
+    queue.add("first", kFollowing, now);
+  }
+  EXPECT_EQ(in_a_row, 64);
+}
+
+class FullQueue : public testing::Test, public Rig {
+ protected:
+  std::shared_ptr<Reply> start(std::string_view path, std::string body) {
+    return send(http::Method::kPut, fmt::format("/ingest/{}", path), std::move(body));
+  }
+};
+
+TEST_F(FullQueue, ARetryJoinsTheUploadThatItRepeatsAndOtherBytesDoNot) {
+  for (std::size_t nth = 0; nth < UploadWindow::kLargest; ++nth)
+    start(fmt::format("side{}@main.1/{}.ts", nth / 16, nth), "side");
+  std::vector<std::shared_ptr<Reply>> replies;
+  for (const char* body : {"first", "first", "first", "second", "first"})
+    replies.push_back(start("match@main.1/0.ts", body));
+  for (const auto& reply : replies) EXPECT_EQ(await(reply).status, 200);
+  EXPECT_EQ(std::ranges::count(publisher.facts, "match", &Fact::channel), 3);
+}
+
+TEST_F(FullQueue, ChannelsWithoutPriorityAreRefusedFirst) {
+  settings.max_buffered = {100'000};
+  settings.channels["match"].priority = true;
+  reconfigure();
+  const std::string body(20'000, 'x');
+  for (const char* path : {"a/0.ts", "b/0.ts", "c/0.ts"}) EXPECT_EQ(start(path, body)->response.status, 0);
+  EXPECT_EQ(start("d/0.ts", body)->response.status, 503);
+  EXPECT_EQ(await(start("match/0.ts", body)).status, 200);
+}
+
+}  // namespace
+}  // namespace tidewave::ingest

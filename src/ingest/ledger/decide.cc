@@ -1,0 +1,257 @@
+#include "ingest/ledger/decide.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "ingest/binder/binder.h"
+#include "ingest/ledger/draft.h"
+#include "ingest/ledger/keeping.h"
+#include "ingest/ledger/orders.h"
+#include "ingest/ledger/room.h"
+#include "ingest/ledger/settle.h"
+#include "ingest/ledger/turn.h"
+#include "ingest/limits.h"
+#include "timeline/expiry.h"
+#include "timeline/names.h"
+
+namespace tidewave::ingest {
+namespace {
+
+using binder::Arrival;
+using Kind = Verdict::Kind;
+
+// An origin's count of the upload clock may be a little ahead of the leader's.
+Arrival arrival_of(const ChannelDraft& channel, const Fact& fact) {
+  const UploadTime now = channel.upload_time();
+  Times times = fact.sender.times.value_or(Times{now, now, now, now});
+  for (UploadTime* time : {&times.opened, &times.sent, &times.latest, &times.done})
+    *time = std::clamp(*time, kLongAgo, now + kSlack);
+  return {fact.sender.label, Route::of(fact),       times,
+          fact.stamp,        fact.sender.via_proxy, fact.sender.is_unique};
+}
+
+// Applies one fact to its channel, and settles the channel.
+class FactTaker {
+ public:
+  FactTaker(ChannelDraft& channel, const Fact& fact)
+      : channel_(channel), note_(channel.note), stamp_(fact.stamp), arrival_(arrival_of(channel, fact)) {}
+
+  Verdict operator()(const Uploaded& uploaded) {
+    if (note_.uploads_counted >= kMostUploads) {
+      return {Kind::kOverLimit, fmt::format("a channel takes {} uploads in 10 minutes", kMostUploads)};
+    }
+    note_.uploads_counted += binder::take_file(channel_, arrival_, uploaded) ? 1 : 0;
+    return settled();
+  }
+
+  Verdict operator()(const MediaPlaylist& playlist) {
+    take_retention(playlist.policy.retention);
+    Verdict verdict = binder::take_playlist(channel_, arrival_, playlist);
+    settled();
+    return verdict;
+  }
+
+  Verdict operator()(const MasterPlaylist& playlist) {
+    binder::take_master(channel_, arrival_, playlist);
+    return settled();
+  }
+
+  Verdict operator()(Order order) {
+    if (!is_new_order()) return {};
+    if (order == Order::kEnd && channel_.event() == nullptr) {
+      settled();
+      return {Kind::kNoSuchEvent, "the channel has no live event"};
+    }
+    if (order == Order::kEnd) {
+      channel_.allow_work(kMostEnding);
+      channel_.walker().end_event();
+      note_.operator_ended = channel_.upload_time();
+    } else if (order == Order::kAllow) {
+      channel_.walker().allow();
+      note_.operator_ended = kLongAgo;
+    } else {
+      channel_.walker().take_down();
+      binder::drop_waiting(channel_);
+      note_.cleared = channel_.upload_time() + 1us;
+    }
+    note_.taken_down = order == Order::kTakeDown;
+    return settled();
+  }
+
+  Verdict operator()(const Switch& order) {
+    if (!is_new_order()) return {};
+    const Result<> switched = channel_.walker().switch_to(order.source);
+    settled();
+    return switched ? Verdict{} : Verdict{Kind::kNoSuchEvent, switched.error().message};
+  }
+
+  Verdict operator()(const timeline::SetCeiling& /*ceiling*/) {
+    return {Kind::kFailed, "a ceiling has no channel"};
+  }
+
+  Verdict operator()(const timeline::Release& /*release*/) {
+    return {Kind::kFailed, "a release has no channel"};
+  }
+
+ private:
+  Verdict settled() {
+    note_.active = channel_.now();
+    settle(channel_);
+    return {};
+  }
+
+  // A longer retention changes no playlist, so it need not wait for the next event.
+  void take_retention(Duration retention) {
+    const timeline::Event* event = channel_.event();
+    note_.retention = event == nullptr ? retention : std::max(note_.retention, retention);
+    if (event != nullptr && note_.retention > event->policy.retention)
+      note_.retentions[event->id] = note_.retention;
+  }
+
+  bool is_new_order() {
+    Stamp& last = note_.last_orders.at(stamp_.origin);
+    if (!stamp_.follows(last)) return false;
+    last = stamp_;
+    return true;
+  }
+
+  ChannelDraft& channel_;
+  ChannelNote& note_;
+  const Stamp& stamp_;
+  const Arrival arrival_;
+};
+
+Verdict add_for_all_channels(Draft& draft, const auto& change) {
+  const Result<> added = draft.add({"", change});
+  return added ? Verdict{} : Verdict{Kind::kFailed, added.error().message};
+}
+
+Verdict set_ceiling(Draft& draft, const timeline::SetCeiling& change) {
+  const timeline::Ceiling* known = find_note(draft.state.ceilings(), change.site);
+  const timeline::Ceiling before = known == nullptr ? timeline::Ceiling{} : *known;
+  if (change.bandwidth == (change.by_operator ? before.by_operator : before.automatic)) return {};
+  return add_for_all_channels(draft, change);
+}
+
+Verdict take_upload(Draft& draft, const Fact& fact) {
+  const std::size_t most = fact.sender.max_channels.value_or(kMostChannels);
+  if (!has_room_for_channel(draft, fact.channel, most))
+    return {Kind::kOverLimit, fmt::format("this cluster has at most {} channels (`max_channels`)", most)};
+  const std::size_t limit =
+      std::holds_alternative<Uploaded>(fact.what) ? kHeaviestNotesForFiles : kHeaviestNotes;
+  return take_turn(draft, fact.channel, limit, [&](ChannelDraft& channel) -> Verdict {
+    if (channel.note.weight_counted >= kMostAdded) {
+      return {
+          Kind::kOverLimit,
+          fmt::format("a channel may add {} MiB of tags, entries and names in 10 minutes", kMostAdded >> 20)};
+    }
+    channel.note.needs_place = false;
+    return std::visit(FactTaker(channel, fact), fact.what);
+  });
+}
+
+// A refused file may have replaced a content that playlists go on to name. And a run whose master is refused
+// would be given another run's, once the channel takes uploads again.
+Verdict refuse(Draft& draft, const Fact& fact, const Verdict& refusal) {
+  const auto* uploaded = std::get_if<Uploaded>(&fact.what);
+  const auto* master = gave_place_away(*draft.note_of(fact.channel), draft.clock)
+                           ? std::get_if<MasterPlaylist>(&fact.what)
+                           : nullptr;
+  if (uploaded == nullptr && master == nullptr) return refusal;
+  const Verdict noted = take_turn(draft, fact.channel, SIZE_MAX, [&](ChannelDraft& channel) {
+    const Arrival arrival = arrival_of(channel, fact);
+    uploaded != nullptr ? binder::note_refused(channel, arrival, *uploaded)
+                        : binder::note_refused(channel, arrival, *master);
+    return Verdict{};
+  });
+  return noted.kind == Kind::kUndecided ? noted : refusal;
+}
+
+Verdict take_order(Draft& draft, const Fact& fact) {
+  const auto obey = [&](ChannelDraft& channel) {
+    // An order counts as activity, but must not bring a place back.
+    channel.note.needs_place = gave_place_away(channel.note, channel.now());
+    return std::visit(FactTaker(channel, fact), fact.what);
+  };
+  Verdict verdict = take_turn(draft, fact.channel, std::nullopt, obey);
+  const auto* order = std::get_if<Order>(&fact.what);
+  if (verdict.kind != Kind::kFailed || order == nullptr || *order != Order::kTakeDown) return verdict;
+  // It is the operator's way out of whatever is wrong with a channel.
+  start_afresh(draft, fact.channel);
+  return take_turn(draft, fact.channel, std::nullopt, obey);
+}
+
+Verdict take_fact(Draft& draft, const Fact& fact) {
+  if (const auto* ceiling = std::get_if<timeline::SetCeiling>(&fact.what))
+    return set_ceiling(draft, *ceiling);
+  if (const auto* release = std::get_if<timeline::Release>(&fact.what))
+    return add_for_all_channels(draft, *release);
+  if (!timeline::is_channel_name(fact.channel) || fact.stamp.origin >= kOrigins) {
+    return {Kind::kFailed, "the fact names no channel, or no origin"};
+  }
+  if (std::holds_alternative<Order>(fact.what)) return take_order(draft, fact);
+  if (const ChannelNote* note = draft.note_of(fact.channel); note != nullptr && note->taken_down)
+    return refuse(draft, fact, {Kind::kTakenDown, "an operator has taken this channel down"});
+  if (std::holds_alternative<Switch>(fact.what)) return take_order(draft, fact);
+  const Verdict verdict = take_upload(draft, fact);
+  const bool is_refused = verdict.kind == Kind::kOverLimit && draft.note_of(fact.channel) != nullptr;
+  return is_refused ? refuse(draft, fact, verdict) : verdict;
+}
+
+void meet_deadline(Draft& draft, const std::string& name) {
+  const ChannelNote* note = draft.note_of(name);
+  if (note == nullptr || note->due.value_or(kNever) > draft.clock) return;
+  const Verdict verdict = take_turn(draft, name, SIZE_MAX, [](ChannelDraft& channel) {
+    settle(channel);
+    return Verdict{};
+  });
+  if (verdict.kind == Kind::kDone) return;
+  if (verdict.kind == Kind::kOverLimit) return start_afresh(draft, name);
+  // The deadline must move on, or this channel would keep the proposer busy.
+  ChannelNote later = *draft.note_of(name);
+  later.due = verdict.kind == Kind::kUndecided ? draft.clock + 1ms : next_sweep(draft.clock);
+  draft.edits.channels[name] = std::move(later);
+  if (verdict.kind == Kind::kFailed) draft.notices.push_back({Notice::Kind::kFailed, name, verdict.message});
+}
+
+}  // namespace
+
+Decision decide(const Ledger& ledger, std::span<const Fact> facts, StreamClock clock, WallTime wall_time,
+                const ClockNote& clocks, const Delays& delays) {
+  Draft draft{ledger.notes(), clock, ledger.state(), clocks, delays};
+  Decision decision;
+  for (const Fact& fact : facts) {
+    const auto take = [&] { return take_fact(draft, fact); };
+    decision.verdicts.push_back(fact.order ? obey_once(draft, fact, take) : take());
+  }
+  for (const auto& [due, name] : ledger.notes().channels_due()) {
+    if (due > clock) break;
+    meet_deadline(draft, name);
+  }
+  renew_names(draft);
+  // A sweep reads a channel's whole window, so channels take turns in groups.
+  const auto is_swept = [&](std::size_t nth_channel) {
+    const Duration offset = static_cast<int>(nth_channel / 32) * 150ms;
+    return clock + offset >= next_sweep(ledger.state().clock() + offset);
+  };
+  const auto raised = [&](std::string_view name, timeline::EventId event) {
+    return raised_retention(draft.note_of(name), event);
+  };
+  for (timeline::Change& change : timeline::due_expiry(draft.state, clock, is_swept, raised))
+    draft.add(std::move(change));
+
+  const auto deadline = ledger.next_deadline();
+  if (!draft.changes.empty() || !is_empty(draft.edits) || (deadline && *deadline <= clock)) {
+    decision.record = {ledger.state().next_entry(clock, wall_time, std::move(draft.changes)),
+                       encode_notes(draft.edits), clocks};
+  }
+  decision.notices = std::move(draft.notices);
+  return decision;
+}
+
+Record empty_record(const Ledger& ledger, StreamClock clock, WallTime wall_time) {
+  return {ledger.state().next_entry(clock, wall_time, {})};
+}
+
+}  // namespace tidewave::ingest

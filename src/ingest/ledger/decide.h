@@ -1,0 +1,31 @@
+// Turns facts into the next record of the origins' log. A pure function, run by the proposer.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "ingest/fact.h"
+#include "ingest/ledger/delays.h"
+#include "ingest/ledger/ledger.h"
+#include "ingest/ledger/notice.h"
+
+namespace tidewave::ingest {
+
+struct Decision {
+  // None if nothing changes. The verdicts then hold only if `ledger` was the newest committed one: commit an
+  // empty record to be sure of that.
+  std::optional<Record> record;
+  std::vector<Verdict> verdicts;  // One for each fact.
+  std::vector<Notice> notices;    // For Gateway::report(), once the record is committed.
+};
+
+// `clock` must not be below the ledger's. Gives a record whenever the ledger's deadline has come.
+Decision decide(const Ledger& ledger, std::span<const Fact> facts, timeline::StreamClock clock,
+                WallTime wall_time, const ClockNote& clocks, const Delays& delays = {});
+
+// A record that only moves the clock on.
+Record empty_record(const Ledger& ledger, timeline::StreamClock clock, WallTime wall_time);
+
+}  // namespace tidewave::ingest

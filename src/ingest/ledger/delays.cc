@@ -1,0 +1,41 @@
+#include "ingest/ledger/delays.h"
+
+#include <algorithm>
+
+#include "ingest/limits.h"
+
+namespace tidewave::ingest {
+namespace {
+
+// A packager may wait for the reply to a segment before it sends the playlist.
+constexpr int kRequestsInTurn = 2;
+
+}  // namespace
+
+Duration Delays::of(std::string_view channel) const {
+  Duration longest{};
+  for (const std::string_view name : {channel, kAnyChannel}) {
+    if (const auto found = channels.find(name); found != channels.end())
+      longest = std::max(longest, found->second);
+  }
+  return std::min(longest, kMostLag);
+}
+
+void Delays::merge(const Delays& other) {
+  for (const auto& [channel, delay] : other.channels) channels[channel] = std::max(channels[channel], delay);
+}
+
+void DelayMeter::note(std::string_view channel, Duration waited, Instant now) {
+  if (waited <= kNegligible) return;
+  Longest& longest = longest_[std::string(channel)];
+  if (waited >= longest.waited || now - longest.at > Delays::kRemembered) longest = {waited, now};
+}
+
+Delays DelayMeter::read(Instant now) {
+  std::erase_if(longest_, [&](const auto& each) { return now - each.second.at > Delays::kRemembered; });
+  Delays delays;
+  for (const auto& [channel, longest] : longest_) delays.channels[channel] = kRequestsInTurn * longest.waited;
+  return delays;
+}
+
+}  // namespace tidewave::ingest

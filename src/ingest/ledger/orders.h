@@ -1,0 +1,15 @@
+// Lets each order of an operator take effect at most once, and never after a later one. A command that gets
+// no answer sends its order to the next origin, and the first may still pass its copy on at any time.
+#pragma once
+
+#include <functional>
+
+#include "ingest/ledger/draft.h"
+
+namespace tidewave::ingest {
+
+// Calls `obey` for an order that is new, still in time, and was given after the last one for its channel or
+// site. A repeat gets the first verdict again. `fact.order` must be set.
+Verdict obey_once(Draft& draft, const Fact& fact, const std::function<Verdict()>& obey);
+
+}  // namespace tidewave::ingest

@@ -1,0 +1,45 @@
+#include "ingest/ledger/source_status.h"
+
+#include "ingest/ledger/draft.h"
+#include "ingest/limits.h"
+#include "ingest/paths.h"
+
+namespace tidewave::ingest {
+
+SourceStatus source_status(const Ledger& ledger, const std::string& name) {
+  Draft draft{ledger.notes(), ledger.state().clock(), ledger.state(), ledger.clocks()};
+  ChannelDraft channel(draft, name);
+  if (channel.event() == nullptr) return {};
+  SourceStatus status{walker::source_states(channel.walker_state(), channel.now())};
+  for (const auto& [key, run] : channel.all<Run>()) {
+    if (run->is_admitted() && run->reuses_names && !run->label.start && run->fed + kMostLag > channel.now())
+      status.better_url = named_url(name, run->label.source);
+  }
+  return status;
+}
+
+std::vector<Problem> unclaimed_uploads(const Ledger& ledger) {
+  const StreamClock now = ledger.state().clock();
+  std::vector<Problem> problems;
+  for (const auto& [key, label] : ledger.notes().tables().labels) {
+    if (label.unclaimed == 0 || now < label.unclaimed_since + kMostLag || now > label.active + kFileMemory)
+      continue;
+    const std::string channel = key.substr(0, key.find('/'));
+    const std::string text = key.substr(channel.size() + 1);
+    const auto has_run = [&](const auto& each) {
+      return each.second.has_segments && text_of(each.second.label) == text;
+    };
+    // An encoder that dies may leave its last files.
+    if (label.active < label.unclaimed_since + kMostLag &&
+        std::ranges::any_of(of_channel(ledger.notes().tables().runs, channel), has_run))
+      continue;
+    problems.push_back(
+        {now < label.active + kMostLag ? Problem::Severity::kWarning : Problem::Severity::kNotice,
+         fmt::format("{}{}: no playlist lists its last uploads ({}, from {} on), so viewers do not "
+                     "get them: send HLS media playlists too (ffmpeg -f dash: -hls_playlist 1)",
+                     channel, text, label.unclaimed, label.unclaimed_path)});
+  }
+  return problems;
+}
+
+}  // namespace tidewave::ingest

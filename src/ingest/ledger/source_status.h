@@ -1,0 +1,27 @@
+// What an operator should know of a channel's sources.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "base/node.h"
+#include "ingest/ledger/ledger.h"
+#include "ingest/walker/walker.h"
+
+namespace tidewave::ingest {
+
+struct SourceStatus {
+  using State = walker::SourceState;
+
+  std::map<std::string, State> sources;  // By the name that `tidewave switch` takes.
+  // An ingest URL that names its runs, if the packager names none and has used file names again.
+  std::optional<std::string> better_url;
+};
+
+SourceStatus source_status(const Ledger& ledger, const std::string& channel);
+
+// One for each URL whose uploads no playlist has claimed for a while.
+std::vector<Problem> unclaimed_uploads(const Ledger& ledger);
+
+}  // namespace tidewave::ingest
