@@ -29,6 +29,9 @@ struct Match {
 bool is_better(const ChannelDraft& channel, const Match& later, const Match& earlier, OriginIndex origin) {
   if (later.run->is_admitted()) return earlier.fit.is_young || later.fit.drift < earlier.fit.drift;
   if (later.run->status == Status::kUnproved && !later.run->differs) return false;
+  // Only the later one has ever listed this rendition.
+  if (earlier.fit.kind == Fit::Kind::kJoins && earlier.fit.is_young && later.fit.kind != Fit::Kind::kJoins)
+    return true;
   if (earlier.fit.kind == Fit::Kind::kCopy &&
       !(earlier.fit.is_young && later.run->status == Status::kRestart))
     return false;

@@ -155,6 +155,23 @@ TEST(NextProcess, DoesNotJoinTheLastWithARenditionThatThatNeverListed) {
   EXPECT_EQ(rig.listed(1), "w0 w1");
 }
 
+TEST(NextProcess, NorWithALateCopyOfSuchARendition) {
+  Rig rig;
+  const Encoder v{.rig = &rig, .content = "a"};
+  const Encoder w{.rig = &rig, .name = "w"};
+  const Encoder b = v.holding("b");
+  broadcast({v, v.at(1), v.at(2)}, 0, 1);
+  for (int number = 0; number < 3; ++number) {
+    rig.wait(1900ms);
+    for (const Encoder& each : {b, b.at(1), b.at(2), w, w.at(1)}) each.start_push(number);
+    rig.wait(100ms);
+    w.at(2).start_push(number);
+  }
+  rig.wait(1s);
+  EXPECT_EQ(rig.listed(0), "a0 | b0 b1 b2");
+  EXPECT_EQ(rig.listed(1), "w0 w1 w2");
+}
+
 TEST(UniqueRun, NeverBeginsAgainThoughItsRetriesComeAtThePaceOfABroadcast) {
   for (const char* vouched : {"unique", ""}) {
     Rig rig;
