@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "support/ingest_rig.h"
+#include "support/known_issue.h"
 
 namespace tidewave::ingest {
 namespace {
@@ -178,10 +179,14 @@ TEST_P(Backlogs, ASegmentThatOnlyALaggingCopyHadIsNoRestart) {
 
 TEST_P(Backlogs, TwoOriginsOutvoteADeadOneAboutARestart) {
   broadcast({lo('a'), lo('a').at(1), lo('a').at(2)}, 0, 4);
-  wait(2700ms);
+  wait(2s);
   lo('b').start_push(0);
   lo('b').at(1).start_push(0);
   wait(100ms);
+  if (lo('b').label.empty()) {
+    EXPECT_KNOWN_ISSUE("restart-waits", listed(0), /*wanted=*/"a0 a1 a2 a3 | b0", /*today=*/"a0 a1 a2 a3");
+    wait(700ms);
+  }
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 | b0");
 }
 

@@ -87,7 +87,9 @@ TEST_F(Copies, FactsThatComeAgainAfterASilenceAreANoOp) {
   broadcast({b}, 0, 2);
   wait(10s);
   for (const Fact& fact : std::vector(publisher.facts)) publisher.commit({&fact, 1});
-  broadcast({b}, 2, 3);
+  wait(2s);
+  EXPECT_EQ(b.upload(2), 200);
+  EXPECT_KNOWN_ISSUE("pause-like-a-restart", b.list(2), /*wanted=*/200, /*today=*/202);
   EXPECT_KNOWN_ISSUE("pause-like-a-restart", listed(0), /*wanted=*/"a0 a1 a2 a3 | b0 b1 b2",
                      /*today=*/"a0 a1 a2 a3 | b0 b1 | b2");
 }
@@ -277,10 +279,12 @@ TEST_F(Copies, AJumpWaitsForItsSegmentAndForTheOtherCopies) {
 
 TEST_F(Copies, ARestartDoesNotWaitForADeadOrigin) {
   broadcast({a, a.at(1), a.at(2)}, 0, 4);
-  wait(2700ms);
+  wait(2s);
   b.start_push(0);
   b.at(1).start_push(0);
   wait(100ms);
+  EXPECT_KNOWN_ISSUE("restart-waits", listed(0), /*wanted=*/"a0 a1 a2 a3 | b0", /*today=*/"a0 a1 a2 a3");
+  wait(700ms);
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 | b0");
 }
 
@@ -410,7 +414,7 @@ TEST_F(Copies, OldRequestsThatPassForNewOnesDuringARestartAddNothing) {
   b.at(1).upload(2);
   EXPECT_KNOWN_ISSUE("held-by-a-proxy", b.list(2), /*wanted=*/200, /*today=*/409);
   a.at(2).push(8);
-  broadcast({b.at(1)}, 3, 5);
+  EXPECT_TRUE(broadcast({b.at(1)}, 3, 5));
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 a5 a6 a7 | b0 b1 b2 b3 b4");
 }
 

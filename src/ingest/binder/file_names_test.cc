@@ -36,7 +36,7 @@ class FileNames : public testing::TestWithParam<std::string>, public Rig {
                                                          all[at].second ? "#EXT-X-DISCONTINUITY\n" : "",
                                                          at == gap ? "#EXT-X-GAP\n" : "");
                                     }};
-    return is_lost ? nullptr : start_put(playlist, text.text(), 0, GetParam());
+    return is_lost ? nullptr : last_reply = start_put(playlist, text.text(), 0, GetParam());
   }
   int list(const std::string& playlist, const std::string& path, bool breaks = false) {
     return await(start_list(playlist, path, breaks)).status;
@@ -70,8 +70,9 @@ class FileNames : public testing::TestWithParam<std::string>, public Rig {
   int window = 3;
   int gap = -1;  // The entry that is marked as one.
   std::string head;
-  OriginIndex origin = 0;  // For segments.
-  bool is_lost = false;    // Playlists are.
+  std::shared_ptr<Reply> last_reply;  // To a playlist.
+  OriginIndex origin = 0;             // For segments.
+  bool is_lost = false;               // Playlists are.
 
  private:
   Table<std::vector<std::pair<std::string, bool>>> entries_;
@@ -255,6 +256,7 @@ TEST_P(FileNames, InARingAnUploadWhosePlaylistsWereLostDoesNotTakeTheNextTurn) {
       wait(100ms);
     }
     EXPECT_EQ(listed(0), ring == 10 ? "0 1 2 3 4 5 6 | 18" : ring == 6 ? "0 1 2 3 4 5" : "0 1 2 3");
+    expect_breach(await(last_reply), 409, 4);
   }
 }
 
@@ -270,6 +272,7 @@ TEST_P(FileNames, InARingAnUploadThatCameTooLateDoesNotTakeTheNextTurn) {
       if (number == 9) upload(name(7), "7");
     }
     EXPECT_EQ(listed(0), ring == 10 ? "0 1 2 3 4 5 6 | 8 9" : ring == 6 ? "0 1 2 3 4 5" : "0 1 2 3");
+    expect_breach(await(last_reply), 409, 4);
   }
 }
 
@@ -285,6 +288,7 @@ TEST_P(FileNames, InARingAPlaylistThatOvertakesItsSegmentDoesNotGetAnUploadThatW
     if (number == 6) upload(name, "6");
   }
   EXPECT_EQ(listed(0), "0 1 | 3");
+  expect_breach(await(last_reply), 409, 4);
 }
 
 TEST_P(FileNames, TheFileForEmptySubtitlesIsRefusedOnceItIsReplaced) {
@@ -396,6 +400,25 @@ TEST_P(FileNames, ARingIsNoCopyThatDiffersAndNoSecondEncoder) {
   }
 }
 
+using NamedFiles = FileNames;
+
+TEST_P(NamedFiles, MayBeUploadedAhead) {
+  const auto name = [](int number) { return fmt::format("{}.ts", number); };
+  const auto is_missing = [](int number) { return number == 5 || number == 30; };
+  std::string expected;
+  for (int number = -4; number < 60; ++number) {
+    pace();
+    if (!is_missing(number + 4)) upload(name(number + 4), std::to_string(number + 4));
+    if (number < 0) continue;
+    const bool lacks_one = is_missing(number) || is_missing(number - 1) || is_missing(number - 2);
+    EXPECT_EQ(list("v.m3u8", name(number), number == 27), lacks_one ? 202 : 200) << number;
+    if (!is_missing(number))
+      expected += fmt::format("{} {}", number == 27 || is_missing(number - 1) ? " |" : "", number);
+  }
+  EXPECT_EQ(" " + listed(0), expected);
+}
+
+INSTANTIATE_TEST_SUITE_P(, NamedFiles, testing::Values("@main.1"));
 INSTANTIATE_TEST_SUITE_P(, FileNames, testing::Values("@main.1", ""),
                          [](const auto& info) { return info.param.empty() ? "unnamed" : "named"; });
 

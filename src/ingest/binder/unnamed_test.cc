@@ -443,6 +443,21 @@ TEST_F(Unnamed, BehindAProxyAnAdMayBeginAndEndLateInEachRendition) {
   }
 }
 
+TEST_F(Unnamed, BehindAProxyARestartWithOtherNamesIsInNoDoubt) {
+  a.first = 1'800'000'000;
+  for (int number = 0; number < 20; ++number) {
+    wait(2s);
+    push_from("192.0.2.1", true, a, a.first + number);
+  }
+  b.tags[4] = "#EXT-X-DISCONTINUITY";
+  for (int number = 0; number < 18; ++number) {
+    wait(number == 0 || number == 4 ? 2200ms : 2s);
+    push_from("192.0.2.1", true, b, number);
+  }
+  EXPECT_THAT(listed(0),
+              EndsWith("a1800000019 | b0 b1 b2 b3 | b4 b5 b6 b7 b8 b9 b10 b11 b12 b13 b14 b15 b16 b17"));
+}
+
 TEST_F(Unnamed, BehindAProxyADiscontinuityNeitherEndsNorProlongsTheDoubtAfterARestart) {
   for (int number = 0; number < 20; ++number) {
     wait(2s);
