@@ -1,6 +1,6 @@
 # Ingest by runs and rows
 
-[The first two designs](ingest.md) guessed from timing rules which process an upload came from. This one replaced them.
+[The first two designs](ingest.md) guessed from timing rules which process an upload came from. This one replaced them. [A contract](ingest-contract.md) has since replaced it in turn.
 
 ## The problem
 
