@@ -1,7 +1,7 @@
 # Placing segments by media time
 
 0.2.0 [lined renditions up](lining-up.md) with stored *rows* and *families*: guesses at which renditions were cut alike and which numbers meant one time. Each guess that proved wrong had to be
-mended while segments waited on it. The known issue `changes-at-once` was the mending going wrong, and seven more came from never looking at the media.
+mended while segments waited on it. The known issue `changes-at-once` was the mending going wrong, and five more came from never looking at the media.
 
 ## Options
 
@@ -31,7 +31,7 @@ Real players were tried first, as the design was only reasoned. hls.js, Shaka Pl
 
 | On 0.2.0's varied broadcasts, 400 seeds | With any fault |
 |---|---|
-| The first version | 18 |
+| The first version | 19 |
 | After the first three corrections below, and smaller ones | 1 |
 
 That suite then gave way to the [one generator](random-packager.md). Its restarts that read their playlist back were the hardest for the walker:
