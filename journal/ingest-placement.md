@@ -41,6 +41,9 @@ That suite then gave way to the [one generator](random-packager.md). Its restart
 | Run time skips every pause | 14 | 37 |
 | It skips only what another rendition has had | 7 | 17 |
 | And a tag finds its period by the packager's count | 4 | 4 |
+| But after a pause of all renditions, they go on together | 2 | 0 |
+
+What is left are crash loops in which renditions lack different segments, mostly with neither timestamps nor dates. On 300 other seeds 5 were wrong, where 0.2.0 had none.
 
 In a simulated broadcast of four renditions the walker took 4% of the processor time, and all of deciding 25%.
 

@@ -61,24 +61,45 @@ class Placer {
     const Mark mark = mark_of(last.sequence + 1, pending);
     const std::optional<Duration> stamped = by_timestamps(last, mark);
     pending.entry.discontinuity |= stamped && *stamped < 0s;
-    if (const Period* period = pending.entry.discontinuity ? period_of_tag(last, mark) : nullptr)
-      return period->start > last.end() + half()
-                 ? period->start
-                 : by_clocks(mark, true, last.end() - half(), last.end(), 0s).value_or(last.end());
-    const std::optional<Duration> step = clock_distance(last, mark);
     const Duration pause = mark.made - last.made - mark.duration;
+    if (pending.entry.discontinuity) return start_at_tag(last, mark, pause > half());
+    const std::optional<Duration> step = clock_distance(last, mark);
     if (!step) return pause > kMostLag ? start_after_pause(last, mark) : last.end();
     const Duration jump = *step - last.duration;
-    if (!pending.entry.discontinuity && jump <= half())
-      return stamped && abs(jump) < last.duration / 2 ? last.start + *stamped : last.end();
-    if (const auto shared = by_clocks(mark, pending.entry.discontinuity, last.end() - half(), last.end(), 0s))
-      return *shared;
+    if (jump <= half()) return stamped && abs(jump) < last.duration / 2 ? last.start + *stamped : last.end();
+    if (const auto shared = by_clocks(mark, false, last.end() - half(), last.end(), 0s)) return *shared;
     // Run time skips only what other feeds have had while this one was silent. Else it is the clock that has
     // jumped.
-    Duration edge = last.end();
-    for (const Mark& other : others()) edge = std::max(edge, other.end());
-    if (jump <= half() || jump >= pause + half() || edge <= last.end() + half()) return last.end();
-    return pending.entry.discontinuity ? std::min(last.end() + jump, edge) : last.end() + jump;
+    const auto went_on = [&](const Mark& other) { return other.end() > last.end() + half(); };
+    return last.end() + (jump < pause + half() && std::ranges::any_of(others(), went_on) ? jump : 0s);
+  }
+
+  Duration start_at_tag(const Mark& last, const Mark& mark, bool has_paused) {
+    if (const auto dated = by_clock(by_dates, mark, last.end() - half(), last.end(), 0s))
+      return by_clocks(mark, true, last.end() - half(), last.end(), 0s).value_or(*dated);
+    const Period* period = period_of_tag(last, mark);
+    Duration start = period == nullptr ? last.end() : period->start;
+    if (has_paused) start = start_of_resumption(mark).value_or(start);
+    if (start <= last.end() + half()) start = last.end();
+    return by_clocks(mark, true, start - half(), start, 0s).value_or(start);
+  }
+
+  // Where the run goes on if all of its feeds have paused, as at a restart that reads its playlists back.
+  // Each may have lacked other segments and tags before that, so their counts say nothing.
+  std::optional<Duration> start_of_resumption(const Mark& mark) const {
+    const std::vector<Period>& periods = context_.program.periods;
+    const auto is_tagged = [](const auto& each) { return each.second.entry.discontinuity; };
+    // An entry before the last tag is a dead process's, which only now is listed.
+    if (periods.empty() || periods.back().run != run_.start.id ||
+        std::any_of(feed_.pending.upper_bound(mark.sequence), feed_.pending.end(), is_tagged))
+      return std::nullopt;
+    if (periods.back().cause == Period::Cause::kTag && abs(periods.back().opened - mark.made) < half())
+      return periods.back().start;
+    const bool have_paused = std::ranges::all_of(feeds(), [&](const auto& each) {
+      return !each.second.done ||
+             each.second.done->made + std::max(each.second.usual, mark.duration) + kTolerance < mark.made;
+    });
+    return have_paused ? std::optional(context_.live_edge()) : std::nullopt;
   }
 
   // The next discontinuity that another feed has begun, if both playlists count it alike.
