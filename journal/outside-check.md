@@ -1055,3 +1055,81 @@ The last fixes were also tried on real processes. These are not in the counts ab
 | P54: ffmpeg with `epoch` numbers and segments of 3 and 1 s stays refused, if its restart loses the first playlist | 6 of 6 | 0 of 3 |
 | P54: a scripted restart that reads its playlist back stays refused (5c03064: 0 of 24) | 20 of 24 | 12 of 24 |
 | P13: an unnamed fMP4 run dies just after a late discontinuity, and that segment is listed twice (5c03064: the same) | 15 of 15 | 15 of 15 |
+
+## The check of the new ingest engine (07b3577)
+
+By a tester who wrote none of the code. The same set of runs was made on ec3727f, and on fresh seeds on 07b3577, after two more fixes in ingest.
+The machine's load was 67 to 120 on 32 cores. (+n) are misses near a lag, which are void. Both void runs had the default crowd, which their cores could not drive. The others had a crowd of 60.
+
+The second recorder (R) was changed to demand the 503 of a blocking reload, and to order ceilings all the time in three runs of eight. In two, a TUN device added
+60 or 80 ms to each round trip to an origin or shield. Two had 16 unnamed packagers that restart every few segments.
+
+| | ec3727f, seeds from 7601 | 07b3577, seeds from 7701 |
+|---|---|---|
+| R: held, broke, void | 5, 3, 0, with 476 faults | 6, 2, 0, with 588 faults |
+| `tests/outside` (O) | 3, 0, 1, with 176 faults | 3, 0, 1, with 186 faults |
+
+| 07b3577 | Broken of judged |
+|---|---|
+| P1 | R 0 of 26,906; O 0 of 469,422 |
+| P2 | R 0 of 108,009; O 0 of 235,609 |
+| P4 | R 0 of 11,199; O 0 of 2,902 |
+| P5 | R true 200s 0 of 15,369, listed 0 of 8,082; O 0 of 5,726 |
+| P7 | R 0 of 6,079; O 0 of 234,711 |
+| P8 | **R 6 of 10,588, and with unnamed restarts 9 of 11,222,** all at a distance; O 0 of 13,879 (+69) |
+| P9, P10 | R 0 of 74 and of 99; O 0 of 23 and of 24 |
+| P11 | R 0 of 4,786; O 0 of 6,340 |
+| P12 | R 0 of 17,642, **and with unnamed restarts 2 of 16,227;** O 0 of 17,393 |
+| P13 | R 0 of 33,006, and with unnamed restarts 0 of 21,308; O 0 of 295,617 |
+| P15 | O 0 of 165 (+1) |
+| P16 | R 0 of 25; O 0 of 105 |
+| P19 | R 0 of 73,516, of which 3,558 were under a ceiling; O 0 of 187,742 |
+| P20 | R 0 of 671,527; O 0 of 45,880 |
+| P21 | R 0 of 2,824; O 0 of 18,895 |
+| P22 | R 0 of 37,575; O 0 of 17,371 (+304) |
+| P24 | R 0 of 671, and 0 of 12 timeouts; O 0 of 155 |
+| P25 | R 0 of 439; O 0 of 608 (+8) |
+| P26 | R 0 of 12,500; O 0 of 1,579 |
+| P27, P28 | R 0 of 8,625; O 0 of 1,414 and of 739 |
+| P29 | R 0 of 40,614; O 0 of 955 |
+| P30 | R 0 of 3,735; O 0 of 1,367 |
+| P34 | **Not shown.** Of O's three valid runs, all missed publish to fetched (1.03 to 1.14 s) and two the segment wait (0.51 and 0.82 s). Each had 14 lags or more |
+| P35 | R 0 of 8,558; O 0 of 2,977 |
+| P40, P41, P50 | O 0 of 55; R 0 of 18; R 0 of 245 and O 0 of 73 |
+| P53 | O 0 of 1, from 0.2.0 |
+| P54 | R 0 of 269; O 0 of 35 |
+
+**Not judged:** P3, P6, P14, P17, P18, P23, P31 to P33, P36 to P39, P42 to P49, P51, P52 and P55 to P58. P4 and P11 had kills but no power cut, and no run lasted P7's ten minutes.
+
+On ec3727f, P8 broke 4 times at 80 ms, and with unnamed restarts P12 once and P13 4 times. Those four came from two restarts whose first playlist overtook its file, just after a process
+had died with only a first segment sent. The dead one's segment was listed among the new one's. Nothing shows that 07b3577 cures that.
+The late uploads that were read took 1.03 to 1.15 s, or were given up at 1.1 s. At 100 ms, 0.2.0 misses P8 too, and both releases now and then fetch a segment twice with no fault (1 of 1,123, and 2 of 1,114 in 0.2.0).
+
+### What it found
+
+Each was cut down to a short script or a pair of encoders, and also run on 0.2.0.
+
+| Fault | 0.2.0 | 07b3577 |
+|---|---|---|
+| A run died before one rendition's first playlist. That rendition of its restart joined the dead run, and the others were refused as a second encoder's and froze | Right | Fixed |
+| An upload that lay at a cut-off origin put the end off to 5.7 s, in numbered runs too | 3.4 s | Fixed |
+| `switch` to the source on air stayed pending, and later took the air from a healthy backup | Right | Fixed |
+| An MPEG-TS rendition that a restart left short repeated a segment, though another could stand in | Right | Fixed |
+| A second ffmpeg starts at the same URL 1.1, 1.4 or 1.8 s after the first. Its first segment is listed, and the first's follow with no discontinuity | Wrong at all 8 offsets from 0.2 to 2.5 s | **Wrong at those 3** |
+| After a life of one segment, a restart's first playlist overtakes its file. It gets 409, "too late", and the file is never listed | 409, but listed | **Open** |
+
+The two encoders seemed cured in three runs at one offset, 0.7 s, which was near the edge of the fault. Only a range of offsets showed otherwise.
+
+### By hand, with ffmpeg 5.1 and 9
+
+Each listed frame was decoded and matched with the source's.
+
+| Tried | Result |
+|---|---|
+| Ten kinds of encoder that restart five times at a fixed URL, with and without origins pausing and dying | Nine were whole. One that made the same bytes each time lost its life of one segment |
+| `sources` | The main took the air back about 12 s after its first segment, and the backup covered its death |
+| Seven channels through `tidewave push`: a leader killed, one paused for 12 s, all cut off for 21 s, and an encoder killed three times | No finished segment was missing |
+| An upgrade from 0.2.0 under nine channels (3177de6) | What was listed stayed, live events went on, orders held, and old sessions got 403. The `dash` muxer's segment from the moment of the stop never came |
+| `tidewave restore` (3177de6) | It went back to the backup and ended the sessions. It refused running nodes and an empty folder, but **took a backup with no segment files without a word** |
+| gzip, names in the query, and 400 damaged segments | No crash. A cut gzip file got 413, which is fixed |
+| HTTP/2 on loopback (before the new engine) | Streams ended in the order of their priorities, and SIGTERM failed none of 506 requests. Pacing on a narrow link was not tried |
