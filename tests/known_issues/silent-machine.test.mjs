@@ -14,7 +14,7 @@ import {
 import { expectKnownIssue } from "../end_to_end/support/known_issue.mjs";
 import { Machine } from "../end_to_end/support/lan.mjs";
 import { LossyUplink } from "../end_to_end/support/lossy-uplink.mjs";
-import { each, openPlayers } from "../end_to_end/support/players.mjs";
+import { openPlayers } from "../end_to_end/support/players.mjs";
 import { Workspace, until } from "../end_to_end/support/process.mjs";
 import { TestCard } from "../end_to_end/support/test-card.mjs";
 import { Session } from "../end_to_end/support/viewer.mjs";
@@ -26,10 +26,10 @@ async function playIntoSilence(t) {
   const machines = [await Machine.plugIn(network, 11), await Machine.plugIn(network, 12)];
   const cluster = await Cluster.start(t, { shields: 1, edges: 2, prepare: (made) => layOut(made, machines) });
   const card = new TestCard(cluster, await LossyUplink.open(t, cluster));
-  await each([0, 1], (index) => startKeepalived(cluster, cluster.edges[index].name, machines[index]));
+  // keepalived would give the address up while the shield is paused below, perhaps before a request has come.
+  await network.start([...machines[0].prefix, "ip", "address", "add", FLOATING[0], "dev", "eth0"]).finished();
   const session = await until("the channel", () => Session.join(cluster.masterUrl("ts")));
   await session.watchUntil("four segments", ({ entries }) => entries.length >= 4);
-  await until("the first machine to hold its address", () => machines[0].holds(FLOATING[0]));
   const url = new URL(cluster.masterUrl("ts"));
   url.hostname = FLOATING[0];
   const player = (await openPlayers(t, cluster.workspace, [])).ffmpeg(url.href);
@@ -38,8 +38,10 @@ async function playIntoSilence(t) {
   // Without a shield the edges hold playlist requests, so that one is surely under way.
   cluster.shields[0].pause();
   await sleep(3000);
+  await until("a request to be held", () => cluster.edges[0].metric("tidewave_edge_waiting_requests"));
   await machines[0].goSilent();
   cluster.shields[0].resume();
+  await startKeepalived(cluster, cluster.edges[1].name, machines[1]);
   await until("the second machine to take the address", () => machines[1].holds(FLOATING[0]));
   const goal = card.liveFrame;
   await sleep(10_000);
