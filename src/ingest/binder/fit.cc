@@ -283,10 +283,13 @@ Fit fit_of(const ChannelDraft& channel, const Run& run, const Arrival& arrival,
     const Sequence ahead = playlist.next() - feed->next;
     fit.distance = std::min(fit.distance, ahead > 0 ? ahead - 1 : -ahead);
   }
+  const bool begins_behind =
+      fit.distance > 0 && std::ranges::any_of(channel.name(run.label, playlist.segments.back().path).files,
+                                              [&](const File& file) { return file.times.done > run.made; });
   // No rendition joins a run that has missed a whole segment, or begins behind one that is overdue.
   const Duration silence = channel.on_stream_clock(arrival.times.sent) - channel.on_stream_clock(run.made);
   if (!run.is_numbered() && arrival.times.opened > run.made && fit.is_young &&
-      silence >= run.target + (fit.distance > 0 ? kSilence : run.target + kSlack)) {
+      silence >= run.target + (begins_behind ? kSilence : run.target + kSlack)) {
     fit.kind = Fit::Kind::kJumps;
     fit.is_start = true;
   }
