@@ -94,14 +94,22 @@ test("an origin notices nginx, and takes no chance on an unnamed restart behind 
       headers: { Authorization: `Bearer ${cluster.token}` },
       body,
     });
+  let content = "first start";
   const begin = async (/** @type {string} */ folder) => {
-    await until("nginx", async () => (await put(`${folder}/0.ts`, `${Math.random()}`)).ok);
+    await until("nginx", async () => (await put(`${folder}/0.ts`, content)).ok);
     return (await put(`${folder}/v.m3u8`, "#EXTM3U\n#EXT-X-TARGETDURATION:4\n#EXTINF:4,\n0.ts\n")).status;
   };
   const statuses = [await begin("plain"), await begin("bare"), await begin("named@main.1")];
   await sleep(4500);
+  content = "restart";
   statuses.push(await begin("plain"), await begin("bare"), await begin("named@main.2"));
-  assert.deepEqual(statuses, [202, 202, 200, 409, 409, 200]);
+  assert.deepEqual(statuses, [200, 200, 200, 409, 409, 200]);
+  for (const channel of ["plain", "bare"]) {
+    const url = `${cluster.edges[0].url}/live/${channel}/master.m3u8`;
+    const segments = await until(channel, async () => listed(urlsIn((await ask(url)).text, url)[0]));
+    const contents = await Promise.all(segments.map(async (segment) => (await ask(segment)).text));
+    assert.deepEqual(contents, ["first start"]);
+  }
 });
 
 test("viewers who share nginx's connections to an edge each take a place", async (t) => {
