@@ -24,7 +24,8 @@ export class Machine {
    * @param {import("./process.mjs").Workspace} workspace
    */
   static async makeBridge(workspace) {
-    const script = `ip link set lo up; ip link add lan type bridge; ip link set lan up
+    // A bridge with no MAC of its own takes a port's, and would still hear that machine once it is silent.
+    const script = `ip link set lo up; ip link add lan address 02:00:00:00:00:01 type bridge; ip link set lan up
       ip address add ${BRIDGE_ADDRESS}/24 dev lan`;
     await workspace.start(["sh", "-ec", script]).finished();
   }
