@@ -2,6 +2,7 @@
 #include <CLI/CLI.hpp>
 #include <numeric>
 #include <regex>
+#include <set>
 #include <thread>
 
 #include "packager/oracle.h"
@@ -13,6 +14,8 @@ namespace {
 using namespace tidewave;
 using namespace tidewave::packager;
 
+using Seeds = std::set<std::uint64_t>;
+
 struct Options {
   std::string only = ".";
   std::uint64_t first = 1;
@@ -22,6 +25,7 @@ struct Options {
   double before = 8;
   std::string forbid;
   std::string expect;
+  Seeds known;
   bool breaches = false;
 };
 
@@ -29,8 +33,10 @@ bool matches(const std::string& text, const std::string& pattern) {
   return !pattern.empty() && std::regex_search(text, std::regex(pattern));
 }
 
-bool has_finding(const Tally::Part& part, const std::string& pattern) {
-  return std::ranges::any_of(part.seeds, [&](const auto& each) { return matches(each.first, pattern); });
+void add_seeds(const Tally::Part& part, const std::string& pattern, Seeds& found) {
+  for (const auto& [kind, seeds] : part.seeds) {
+    if (matches(kind, pattern)) found.insert(seeds.begin(), seeds.end());
+  }
 }
 
 void print(const std::string& name, std::string_view contract, const Tally::Part& part, Duration wait) {
@@ -45,8 +51,8 @@ void print(const std::string& name, std::string_view contract, const Tally::Part
   std::fflush(stdout);
 }
 
-// Whether it found what is forbidden or expected.
-bool play(const Options& options, const std::string& name, Naming naming, const Setting& setting) {
+// Gives the seeds that have what is forbidden or expected.
+Seeds play(const Options& options, const std::string& name, Naming naming, const Setting& setting) {
   if (!options.explain.empty()) {
     const Plan plan(options.first, naming, setting);
     for (const auto& [kind, example] : findings_of(plan).examples) {
@@ -54,7 +60,7 @@ bool play(const Options& options, const std::string& name, Naming naming, const 
       fmt::print("{}", explain(plan, kind, from_seconds(options.before)));
       break;
     }
-    return false;
+    return {};
   }
   std::vector<std::uint64_t> seeds(options.seeds);
   std::iota(seeds.begin(), seeds.end(), options.first);
@@ -64,7 +70,10 @@ bool play(const Options& options, const std::string& name, Naming naming, const 
   print(name, "kept", tally.kept, wait);
   print(name, "broken", tally.broken, wait);
   const std::string& sought = options.expect.empty() ? options.forbid : options.expect;
-  return has_finding(tally.kept, sought) || (options.breaches && has_finding(tally.broken, sought));
+  Seeds found;
+  add_seeds(tally.kept, sought, found);
+  if (options.breaches) add_seeds(tally.broken, sought, found);
+  return found;
 }
 
 }  // namespace
@@ -82,25 +91,28 @@ int main(int argc, char** argv) try {
                  "Trace the seed's first finding that matches, such as wrong:init");
   app.add_option("--before", options.before, "How many seconds before the finding to trace");
   app.add_option("--forbid", options.forbid, "Fail at a finding that matches, where the contract was kept");
+  app.add_option("--known", options.known, "The seeds of a known issue: these, and no others, must have one");
   app.add_option("--expect", options.expect, "For planted bugs: fail unless a finding matches");
   // Lets a planted bug show in input that must be refused. Off, as no receiver can always be right about such
   // input. Give it for seeds that are known to pass. See journal/ingest-comparison.md.
-  app.add_flag("--breaches", options.breaches, "Those two also count where the contract was broken");
+  app.add_flag("--breaches", options.breaches, "Findings also count where the contract was broken");
   CLI11_PARSE(app, argc, argv);
 
   bool has_played = false;
-  bool has_found = false;
+  Seeds found;
   for (std::size_t index = 0; index < kNamings.size(); ++index) {
     const auto naming = static_cast<Naming>(index);
     for (const Setting& setting : settings()) {
       const std::string name = fmt::format("{}/{}", kNamings[index], setting.name);
       if (!suits(naming, setting) || !matches(name, options.only)) continue;
       has_played = true;
-      has_found |= play(options, name, naming, setting);
+      found.merge(play(options, name, naming, setting));
     }
   }
   if (!has_played) throw std::invalid_argument("no naming and setting match " + options.only);
-  return has_found == options.expect.empty() ? 1 : 0;
+  if (!options.expect.empty()) return found.empty() ? 1 : 0;
+  if (!options.forbid.empty()) fmt::print("seeds with what is forbidden: {}\n", fmt::join(found, " "));
+  return found == options.known ? 0 : 1;
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s\n", error.what());
   return 2;
