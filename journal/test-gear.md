@@ -11,14 +11,15 @@ written afresh. So they were listed by what they do: who writes a media playlist
 |---|---|---|
 | JavaScript, real time | `tests/end_to_end/support/packager.mjs` | Eight copies: `RandomChannel`, `Stream`, `bench/publisher.mjs`, and those in the tests of origins, expiry, operations and the broadcast (two) |
 | C++, real time | `tools/rehearse/packager.h` | Nothing: the benchmark already ran it |
-| C++, virtual time | `tests/support/packager_playlist.h` writes the playlists | Those of the simulator, `ingest_rig.h`, `rough_packager.h` and `origin_trio.h` |
+| C++, virtual time | `tests/support/packager_playlist.h` writes the playlists | Those of the simulator, `ingest_rig.h` and `origin_trio.h` |
+| C++, random broadcasts | [`tests/packager`](ingest-comparison.md) | The rough, varied and random packagers, and their oracles |
 
 The JavaScript one takes the function that uploads. The copies differed there and nowhere else: one must get 200 at once, one
 stays with an origin until it fails, one begins at the first origin each time, and the benchmark needs a cheaper client than `fetch`.
 Options for all four would have been longer than the four functions.
 
 In virtual time only the text is shared, and it is the same to the byte. Three things still decide when uploads are sent.
-`sim::Packager` reacts to replies and checks deadlines. The rough packager draws a whole schedule beforehand, because its oracle needs
+`sim::Packager` reacts to replies and checks deadlines. The generator draws a whole schedule beforehand, because its oracle needs
 the truth behind each request. The unit tests send one upload at a time. Joining them would change what every recorded seed plays.
 
 Tests of malformed or unusual playlists keep their text in the test. Real encoders are run by `media.mjs` and `test-card.mjs`.
