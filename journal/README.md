@@ -1,0 +1,369 @@
+# Journal
+
+Each entry records a decision or a bug as it was understood at the time: the problem, the options and their numbers, and the wrong guesses.
+The [manual](../README.md#manual) describes the present.
+
+## Ingest
+
+- [A clock for uploads, and replies that are proved](ingest-clock-and-replies.md)
+- [The old and the new ingest engine, under one generator](ingest-comparison.md)
+- [Ingest by contract](ingest-contract.md)
+- [Placing segments by media time](ingest-placement.md)
+- [Ingest by runs and rows](ingest-runs.md)
+- [Making one stream from what packagers send](ingest.md)
+- [Lining renditions up](lining-up.md)
+- [Reading the media](media-reader.md)
+- [`tidewave push`](push.md)
+- [The random packager](random-packager.md)
+
+## Origins and storage
+
+- [One channel must not delay another](channel-isolation.md)
+- [How the origins agree](origin-agreement.md)
+- [An origin that may have forgotten](origin-catching-up.md)
+- [Origins in three regions](origin-distance.md)
+- [An origin's memory](origin-memory.md)
+- [Overload at the origins](origin-overload.md)
+- [Storage at the origins](origin-storage.md)
+- [The stored format, and one migration](stored-format.md)
+
+## The timeline and playlists
+
+- [What a blocking reload gets when the stream pauses](blocking-reload-timeout.md)
+- [The home edge](home-edge.md)
+- [Testing with real players](players.md)
+- [Changing the text of playlists in a running cluster](playlist-format.md)
+- [What players make of our playlists, and what packagers send](playlist-text.md)
+- [How caches follow the timeline](refresh.md)
+- [Keeping each site's ceilings and release outside the events](sites-outside-events.md)
+- [Listing one variant's segments in another's playlist](splicing.md)
+- [Stale-while-revalidate, and the choice of δ](stale-while-revalidate.md)
+- [One timeline for all channels, holding decisions](timeline.md)
+
+## Caches
+
+- [Cells: a site fetches a segment a few times](cells.md)
+- [One fetch per object, and a bound that the shields enforce](coalescing.md)
+- [A full link above the edges](full-links.md)
+- [When a fetch is slow](hedging.md)
+- [The hot segment](hot-segment.md)
+- [When a shield may ask the origins again](origin-bound-retries.md)
+- [Which shield gets a segment](shield-hashing.md)
+
+## Overload
+
+- [Admission by measured pressure](admission.md)
+- [A mass change of channel](channel-change.md)
+- [One controller](controller.md)
+- [A crowd at a busy edge](crowd.md)
+- [Lowering viewers when a link is full](lowering.md)
+- [Fewer packets, timers and acknowledgements](paced-writes.md)
+- [A pacer that cannot do harm](pacer.md)
+- [One pool of places: redirects and routers](redirects.md)
+
+## Serving and security
+
+- [Access tokens with private keys](access-tokens.md)
+- [Clients' addresses, names and ports](addresses-and-names.md)
+- [Memory that connections hold](connection-memory.md)
+- [The HTTP server, and what an edge core is spent on](http-server.md)
+- [Pacing and ordering replies on HTTP/2](http2-streams.md)
+- [A credential for each node](node-credentials.md)
+- [Session tokens and entries](session-tokens.md)
+- [TLS ticket keys](ticket-keys.md)
+- [Who encrypts a viewer's bytes](tls-records.md)
+
+## Operating
+
+- [Changing a running cluster](changing-a-running-cluster.md)
+- [Status of 2,043 nodes in two seconds](fleet-status.md)
+
+## Testing and measuring
+
+- [How the audience judges, and stays cheap](audience.md)
+- [The baseline, and how the benchmark was made](baseline.md)
+- [A CI of twelve minutes](ci.md)
+- [Eased tests, narrowed promises and unsteady tests](eased-tests.md)
+- [Expected failures that can fail](expected-failures.md)
+- [The fleet's figures before cells](fleet-figures.md)
+- [Growing to four million viewers](full-count.md)
+- [Loopback figures at 919eca0](loopback-figures.md)
+- [A check from the outside](outside-check.md)
+- [Measuring the edge on a realistic path](realistic-path.md)
+- [How a rehearsal is built, and how it does its faults](rehearsal.md)
+- [What the scenarios gave](scenario-results.md)
+- [Deterministic simulation](simulation.md)
+- [One packager, load generator and supervisor for each language and kind of time](test-gear.md)
+
+## Bugs
+
+- [An ad marker was listed twice](bug-ad-marker-twice.md)
+- [An ad that was played again was cut off](bug-ad-played-again.md)
+- [The loopback admin port answered any `Host`](bug-admin-port-answers-any-host.md)
+- [With a separate audio track, an edge did not see that its link was full](bug-audio-hides-a-full-link.md)
+- [An edge that came back from a cut got its site lowered](bug-backlog-after-a-cut-lowers.md)
+- [A dead run's backlog began a new event after the end](bug-backlog-begins-an-event.md)
+- [A cache that was behind filled its link with copies of the backlog](bug-backlog-fills-a-narrow-link.md)
+- [A backup that cut its audio differently had no audio, or no video](bug-backup-cut-differently.md)
+- [A backup that had been cut off never went on air, or got the main's init segment](bug-backup-cut-off.md)
+- [A live backup did not take over, or took as long as the main's longest segment](bug-backup-waits.md)
+- [One bad EXTINF took the channel off the air](bug-bad-duration.md)
+- [A base URL lost renditions, and a remote ad got the programme's bytes](bug-base-url-with-folders.md)
+- [Rounds of the benchmark failed on refusals and closed connections](bug-benchmark-meets-refusals.md)
+- [A test of admission failed once on a starved machine](bug-bookings-lapse.md)
+- [The ceiling of a removed site could not be lifted](bug-ceiling-of-a-removed-site.md)
+- [A ceiling stopped Shaka Player](bug-ceiling-stops-shaka.md)
+- [A ceiling froze the top playlist while the lowest variant lagged](bug-ceiling-waits-for-a-laggard.md)
+- [`rekey` left certificates valid](bug-certificates-not-revoked.md)
+- [A rendition that joined, came back or lagged as the source changed lost segments, or its ladder](bug-changes-at-once.md)
+- [A channel that had given its place away came back without one](bug-channel-returns-without-a-place.md)
+- [Chromium could not play the manual's fMP4 command](bug-chromium-cannot-start.md)
+- [Chromium gave up at a repeated segment of MPEG-TS](bug-chromium-dies-at-repeat.md)
+- [Chromium's sound was 2 s off for good](bug-chromium-out-of-step.md)
+- [After `end`, an unnamed encoder that numbers from the clock stays refused](bug-clock-numbers-stay-ended.md)
+- [`restart`, `rekey`, `add` and `up` could stop nodes that the stream needed](bug-commands-stop-nodes.md)
+- [Commands stopped a node that the stream needed](bug-commands-stop-what-is-needed.md)
+- [Copies from a NAT pool stopped at a new init segment or key](bug-copies-from-a-pool.md)
+- [After an origin's outage, entries were dated 1970](bug-copy-dates.md)
+- [One file with a corrupt length aborted an origin at every start](bug-corrupt-length-aborts.md)
+- [Ten small ClientHellos a second stopped any node with a TLS port](bug-costly-key-exchange.md)
+- [Five playlists killed two origins, and again at every start](bug-crash-at-every-start.md)
+- [What a crowd still costs](bug-crowds.md)
+- [A router that had lost the shields sent newcomers to a dead edge](bug-cut-off-router-guesses.md)
+- [A date range in force vanished after 4,096 others](bug-date-range-dropped.md)
+- [One date range ID had two start dates](bug-date-range-id.md)
+- [One packager behind a balancer got wrong dates](bug-dates-behind-a-balancer.md)
+- [A dead process's upload passed for a live one's, if its close came after it](bug-dead-sender-seems-alive.md)
+- [A leader that was cut off from the shields lowered no site](bug-deaf-leader-lowers-nobody.md)
+- [The demo undid an operator's end](bug-demo-undoes-end.md)
+- [The packager's discontinuity was dropped](bug-discontinuity-dropped.md)
+- [Numbers that were far apart overflowed a time](bug-distant-numbers-overflow.md)
+- [`drain` ended playback on one machine, and did nothing to a router](bug-drain-ends-playback.md)
+- [Audio and video drifted apart at each restart or takeover](bug-drift-over-restarts.md)
+- [Viewers are sent to an edge that only the nodes can reach](bug-edge-cut-off-from-viewers.md)
+- [With default settings an edge outgrew its memory cap](bug-edge-outgrows-memory-cap.md)
+- [The checksum of an empty ingest key was accepted](bug-empty-ingest-key.md)
+- [An empty origin copied a history that had been given up](bug-empty-origin-takes-a-given-up-history.md)
+- [`end` did not hold against a backup that no origin had heard](bug-end-and-an-unheard-backup.md)
+- [An operator's end did not hold](bug-end-does-not-hold.md)
+- [An end marker, or an init segment that is not MP4, was given up after 30 s of an outage](bug-end-given-up-in-an-outage.md)
+- [`end` lapsed against an unnamed encoder that had never restarted](bug-end-lapses.md)
+- [The end marker of a backup that had not gone on air was dropped](bug-end-of-a-backup-that-stands-by.md)
+- [The end of an event took listed entries back](bug-end-shortens-playlist.md)
+- [An entry can exceed the target duration](bug-entry-over-target.md)
+- [An expired HTTPS certificate replaced a good one](bug-expired-certificate.md)
+- [An origin that returns keeps its expired files for 70 s](bug-expired-files-fill-a-disk.md)
+- [Sessions expired while the origins were down, and then worked again](bug-expired-in-an-outage.md)
+- [A failed read made an origin delete a good copy](bug-failed-read-deletes.md)
+- [Viewers of a silent edge stall in the next edge's handshakes](bug-failover-handshakes.md)
+- [A viewer whose edge went silent was held at the next edge](bug-failover-is-held.md)
+- [ffmpeg can lose a short last segment and its end marker](bug-ffmpeg-drops-its-last-uploads.md)
+- [Five origin fetches for one segment under congestion](bug-fifth-origin-fetch.md)
+- [A late segment was replaced by a file of the same name from a subfolder](bug-file-from-a-subfolder.md)
+- [When a firewall forgot its connections, each cost a second](bug-firewall-forgets-connections.md)
+- [A fleet's first router listened on loopback](bug-first-router-on-loopback.md)
+- [A run's first subtitle or audio segment was refused](bug-first-segment-refused.md)
+- [Links that came and went were taken for a full link](bug-flapping-links-look-full.md)
+- [A stream with two audio languages crashed origins](bug-freed-cell.md)
+- [A thawed machine sent playlists backwards](bug-frozen-clock.md)
+- [A gap after a discontinuity had the old run's date](bug-gap-date.md)
+- [One gap froze a stood-in variant for 30 s](bug-gap-froze-variant.md)
+- [Greedy downloads made an edge underrate its link](bug-greedy-downloads-mislead-an-edge.md)
+- [CI passed while scenarios missed their guards](bug-guards-not-asserted.md)
+- [A backup site cannot lower the viewers that it takes in](bug-guests-not-lowered.md)
+- [Viewers stalled when a link above the edges was halved](bug-halved-links-stall.md)
+- [A stolen host stayed a parent after `rekey` and a reload](bug-handshake-outlives-rekey.md)
+- [A node that hung and was then reset stayed unreachable for 30 s](bug-handshake-with-a-reset-machine.md)
+- [A lagging copy's first content was listed after a newer one](bug-held-playlist-hides-a-copy.md)
+- [A held round took over 4 s to an edge that lost its cell](bug-held-round-and-lost-cell.md)
+- [Uploads that a cut held up begin an event after the end](bug-held-up-past-the-end.md)
+- [A relay that had handed over sent newcomers to a dead edge](bug-helped-relay-hears-no-places.md)
+- [A hung disk could hold a gigabyte of copies, whatever the memory cap](bug-hung-disk-fills-memory.md)
+- [Under `up`, a hung node could be neither replaced nor removed](bug-hung-node-under-up.md)
+- [A read that hung stopped the scrub, and the origin stayed ready](bug-hung-read-stops-the-scrub.md)
+- [One hung shield stalled rewinding viewers](bug-hung-shield-stalls-rewinds.md)
+- [`ingest.token` broke encoders after a rotation, and did not count after an edit](bug-ingest-token-file.md)
+- [A file that looked like a huge init segment held up an origin](bug-init-of-many-tracks.md)
+- [An unnamed run went back to a dead process's init segment](bug-init-segment-goes-back.md)
+- [An edge that was cut off from all nodes kept its port open](bug-isolated-edge-stays-open.md)
+- [Renumbering changed the IV of AES-256 segments](bug-iv-of-aes-256.md)
+- [Newcomers who joined near a gap gave up or hung](bug-join-at-gap.md)
+- [A rendition that joined late damaged the others at every later ad](bug-joiner-doubled-breaks.md)
+- [In formats 1 and 2, a joiner took the others' discontinuity away](bug-joiner-took-the-break.md)
+- [Renditions that join beside a backup or a restart lost segments, or their ladder](bug-joiners-beside-a-backup.md)
+- [A restart whose numbers jumped ahead got no discontinuity](bug-jump-without-a-discontinuity.md)
+- [A narrow relay beside a lossy shield could lower a site](bug-lacking-sample-lowers-a-site.md)
+- [A rendition that lagged over a jump of the dates got other discontinuity numbers for good](bug-laggard-and-a-date-jump.md)
+- [One large entry ended all contact between the origins](bug-large-entry-stops-origins.md)
+- [A date range in a dying run's last playlist was lost](bug-last-date-range-lost.md)
+- [In a ring of names, a late segment got the last turn's bytes](bug-last-turn-of-a-ring.md)
+- [A discontinuity that was 50 ms late broke an unnamed run in two](bug-late-discontinuity.md)
+- [An old upload put the end off, and an end cut a run off](bug-late-end.md)
+- [An undated variant that was late ended short of the others](bug-late-rendition-ends-short.md)
+- [A variant whose first playlist was held up left its ladder for good](bug-late-variant-apart.md)
+- [A length that the next playlist corrects was published as 0](bug-length-comes-later.md)
+- [Four limits were used up by the past](bug-limits-never-freed.md)
+- [A segment that was listed before a ceiling was fetched last](bug-listed-segment-goes-last.md)
+- [`check` and `restart` accepted a `listen` at which no node calls](bug-listen-where-no-node-calls.md)
+- [An edge that could reach a shield was never served](bug-live-edge-never-served.md)
+- [A lone playlist that comes back under another name cannot be watched](bug-lone-playlist-renamed.md)
+- [A blocking reload got no answer under a long target duration](bug-long-block-unanswered.md)
+- [With a long `delta` every end marker is late](bug-long-delta-delays-the-end.md)
+- [An edge with many channels could not get its site lowered](bug-long-ladder-drops-reports.md)
+- [The pacer stalled viewers whose paths had only grown longer](bug-longer-paths-stall.md)
+- [A lossy relay kept its cell waiting](bug-lossy-relay-keeps-its-cell.md)
+- [`status` saw nothing wrong while a listed segment was lost](bug-lost-file-unreported.md)
+- [Where requests are the limit, a loss of capacity stalled viewers](bug-lowering-saves-only-bytes.md)
+- [A backup listed an ad marker again that the main had listed](bug-marker-twice-at-a-takeover.md)
+- [After a change of encoder the master was untrue of what was listed](bug-master-after-change.md)
+- [A restart with another codec put its first segment under the old master](bug-master-after-first-playlist.md)
+- [A changed master that went to another origin was never used](bug-master-at-another-origin.md)
+- [After a take-down, a new run had the old run's master](bug-master-during-a-take-down.md)
+- [An edge whose viewers could be moved lowered its site](bug-moves-end-in-lowering.md)
+- [A named run that began again with the same bytes was not listed](bug-named-restart-on-the-same-input.md)
+- [Each new leader put the raise of a ceiling off](bug-new-leader-puts-a-raise-off.md)
+- [A redirected newcomer was held until its player gave up](bug-newcomer-held-twice.md)
+- [An event that another container began had the last event's settings](bug-next-event-keeps-old-settings.md)
+- [In a ring of names, a lost segment got the next turn's bytes](bug-next-turn-of-a-ring.md)
+- [Two short unnamed processes with no rendition in common](bug-no-rendition-in-common.md)
+- [Faults of relays and shields lowered a site](bug-node-faults-lower-a-site.md)
+- [A named run that began again and changed origin replayed its last life](bug-numbers-begin-again-elsewhere.md)
+- [A named run whose numbers or names began again](bug-numbers-begin-again.md)
+- [An origin with an old disk voted, and acknowledged segments vanished](bug-old-disk-votes.md)
+- [Init segments, keys and slates were forgotten after ten minutes](bug-old-files-forgotten.md)
+- [An ended run's master replaced the live one](bug-old-master.md)
+- [An old order was obeyed again](bug-old-order-obeyed-again.md)
+- [An upgrade left old programs running, without a word](bug-old-programs-unnoticed.md)
+- [One channel's playlists stopped every channel](bug-one-channel-stops-all.md)
+- [One client made a router refuse newcomers while every edge was empty](bug-one-client-takes-routers-turns.md)
+- [In a site of nine edges or more, one overloaded edge was never relieved](bug-one-edge-of-many-never-relieved.md)
+- [French viewers were given English](bug-one-language-for-another.md)
+- [Uploads of one name took memory by their square](bug-one-name-squared.md)
+- [An order for a channel that nobody sends to took a channel's place](bug-order-takes-a-channels-place.md)
+- [The token of one order was good for any order, for ever](bug-order-token-lasts.md)
+- [Where the bound on origin fetches is still broken](bug-origin-bound-that-is-left.md)
+- [One faulty shield made origin fetches grow with the number of sites](bug-origin-fetches-grow-with-sites.md)
+- [An origin could not catch up with a large timeline](bug-origin-never-catches-up.md)
+- [An origin under a memory cap died where it should have refused](bug-origin-outgrows-memory-cap.md)
+- [A restarted origin never caught up while the stream ran](bug-origin-stuck-behind-a-large-entry.md)
+- [One folder of another history overwrote two sound origins](bug-other-history-overwrites.md)
+- [ffmpeg and GStreamer got segments that they could not decode](bug-other-init.md)
+- [A channel with keys for access tokens was open to all](bug-paid-channel-open.md)
+- [All three origins missed a copy that nobody needed](bug-phantom-missing-copy.md)
+- [A first playlist that came twice began two runs](bug-phantom-run.md)
+- [No origin ever knew that it was behind a proxy](bug-proxy-never-noticed.md)
+- [Rare untrue replies in rough broadcasts](bug-rare-untrue-replies.md)
+- [The README's push ended with its origin](bug-readme-push-dies.md)
+- [Viewers on HTTPS were redirected to plain HTTP, or to a name without a certificate](bug-redirect-leaves-https.md)
+- [A redirect admitted to a paid channel long after its token had expired](bug-redirect-outlives-token.md)
+- [Newcomers were sent to an edge that had died 6 s ago](bug-redirects-to-a-dead-edge.md)
+- [An init segment that was replaced during a take-down stayed in force](bug-refused-replacement.md)
+- [A segment that only waited for its turn was refused as too late](bug-refused-while-waiting.md)
+- [A rehearsal blamed a site for another site's crowd](bug-rehearsal-blames-another-site.md)
+- [The rehearsal's report said untrue things](bug-rehearsal-blames-the-cluster.md)
+- [A rehearsal passed after a crash, and gave no verdict on a loss](bug-rehearsal-passes-a-crash.md)
+- [`rekey` put a running host beyond the reach of any command](bug-rekey-strands-running-host.md)
+- [Sound edges waited for relays whose own links were bad](bug-relays-hold-up-their-cell.md)
+- [`remove` ended playback on one machine](bug-remove-ends-playback.md)
+- [Repair never ended on a slow link](bug-repair-never-ends.md)
+- [An origin said that it was repaired while it lacked segments](bug-repaired-too-soon.md)
+- [A rendition lists its last segment twice at a restart](bug-repeat-at-a-restart.md)
+- [Sixteen HTTP/2 connections stalled every viewer of a loop](bug-repeated-header.md)
+- [A restart's subtitles were lost if they all came before its video](bug-repeated-subtitles-lost.md)
+- [`replace-origin` dropped `advertise` and a chosen `data_dir` without a word](bug-replace-origin-drops-settings.md)
+- [A replaced key or init segment went with the wrong segments](bug-replaced-key.md)
+- [A request to a machine that goes silent freezes stock players](bug-request-to-a-silent-machine.md)
+- [`restart` after an edit of an origin's port stopped the stream for good](bug-restart-after-a-new-port.md)
+- [A restart on the same input was not seen after an upgrade](bug-restart-after-upgrade.md)
+- [A named run that began again at its last number lost a segment and its discontinuity](bug-restart-at-the-last-number.md)
+- [`restart` cut all three copies of one long segment](bug-restart-cuts-all-copies.md)
+- [`restart` gave up on an origin that was still reading its folder](bug-restart-gives-up-on-a-large-folder.md)
+- [One client that keeps starting again takes the places of many](bug-restart-loop-takes-places.md)
+- [Restart cases that an earlier release got right had been deleted or bent](bug-restart-tests-deleted.md)
+- [A restarted main was taken for dead before its first video was due](bug-restarted-main-taken-for-dead.md)
+- [An origin that had just restarted let a dead process's files into the next run](bug-restarted-origin-misdates.md)
+- [Processes that shared one run number were mixed up](bug-restarts-under-one-run.md)
+- [Origins that were restored from a backup rewrote listed entries](bug-restore-rewrites-entries.md)
+- [A longer retention was accepted and ignored](bug-retention-ignored.md)
+- [A restart lost its first segments when its first playlist had to be sent again](bug-retried-first-playlist.md)
+- [A herd of requests for one old segment cost over 100 origin fetches](bug-rewind-herd.md)
+- [A ring of names listed old bytes after 16 turns](bug-ring-after-many-turns.md)
+- [Identical copies of an unnamed ring were taken for copies that differ](bug-ring-in-copies.md)
+- [A ring of names stopped if its files were uploaded ahead](bug-ring-uploaded-ahead.md)
+- [A roll-back erased all that was published since the upgrade](bug-roll-back-erases.md)
+- [After a command as root no node could start](bug-root-takes-the-files.md)
+- [`rotate everything` said "nothing was changed" after it had replaced every secret](bug-rotation-before-the-edit.md)
+- [After a restore, a packager that ran on was listed with the backup's init segment or key](bug-run-outlives-a-restore.md)
+- [Two silent runs took turns on air for ever](bug-runs-take-turns.md)
+- [One label could begin any number of runs](bug-runs-without-limit.md)
+- [The scrub never read the disk](bug-scrub-reads-page-cache.md)
+- [The scrub was too slow for one real channel](bug-scrub-too-slow.md)
+- [Encrypted packed audio was spliced unchecked](bug-sealed-audio-spliced.md)
+- [For 20 s after a raise of the ceiling, a new loss was not answered](bug-second-loss-unanswered.md)
+- [A second fault held a live segment up for seconds](bug-second-shield-fault-holds-a-segment.md)
+- [Traffic secrets of closed TLS connections stayed in memory](bug-secrets-in-freed-memory.md)
+- [A reload did not say that a live event keeps its settings](bug-settings-wait-unannounced.md)
+- [A short `log_history` paused publishing](bug-short-history-pauses.md)
+- [With operator_ends, Chromium looped a short last segment](bug-short-last-loops.md)
+- [The right key was refused for segments with an unusual extension](bug-short-padding.md)
+- [The short piece before a discontinuity was refused](bug-short-piece-refused.md)
+- [An unnamed ring lost a short segment at a late discontinuity](bug-short-segment-at-a-late-discontinuity.md)
+- [A reload during a start ended the node](bug-signals-at-start.md)
+- [Strangers on `control_port` took the descriptors kept for files](bug-silent-connections-take-descriptors.md)
+- [A slate was listed after all three origins had deleted it](bug-slate-deleted.md)
+- [A slow provider stalled the viewers of other providers](bug-slow-provider.md)
+- [Two dozen slow viewers lowered a site and closed an idle edge](bug-slow-viewers-lower-a-site.md)
+- [Three small faults of the commands](bug-small-command-faults.md)
+- [A cache that needed a large snapshot never caught up](bug-snapshot-never-finishes.md)
+- [A cache took a snapshot of any size](bug-snapshot-without-limit.md)
+- [The first viewers get a master with only the sound](bug-sound-before-the-master.md)
+- [After a restart with another ladder, a video playlist listed sound](bug-sound-in-a-video-playlist.md)
+- [A source whose video had died kept the air with its sound](bug-sound-keeps-the-air.md)
+- [Sound or subtitles were offered as the only variant](bug-sound-offered-as-variant.md)
+- [A shield's failed requests counted long after its fault](bug-spent-requests-outlast-a-fault.md)
+- [A retired key stayed in force on one edge, unnoticed](bug-stale-keys-unnoticed.md)
+- [Playing viewers stalled when a link filled or narrowed](bug-stalls-under-overload.md)
+- [A variant that was stood in for lost an open date range early](bug-stand-in-loses-a-date-range.md)
+- [A stand-in showed the wrong moment of the match](bug-stand-in-wrong-moment.md)
+- [Relays that were short of processor time lowered their site](bug-starved-relays-lower-the-site.md)
+- [`status` showed the channels of an origin that was kept out](bug-status-of-another-history.md)
+- [A stranger could put a terminal control into `tidewave status`](bug-status-prints-controls.md)
+- [A channel whose video had stopped was reported as healthy](bug-stopped-video-looks-healthy.md)
+- [On a halved link, old transfers starved beside new ones](bug-stuck-transfers-starve.md)
+- [An edge that only stuttered lowered its site](bug-stuttering-edge-lowers-its-site.md)
+- [`switch` said "done", held the playlists, and was dropped](bug-switch-dropped.md)
+- [A take-down held up another channel's segment](bug-take-down-holds-equal-bytes.md)
+- [A take-down freed no file that had never been listed](bug-take-down-kept-unlisted-files.md)
+- [A takeover made two discontinuities](bug-takeover-two-breaks.md)
+- [A test's server ran on while its fixture was destroyed](bug-test-server-outlives-its-fixture.md)
+- [ffmpeg lost segments and its end marker over HTTPS](bug-ticket-cuts-uploads.md)
+- [Whole tokens reached the access log](bug-tokens-in-access-log.md)
+- [A site whose edges have a few viewers each was never lowered](bug-too-few-to-be-lowered.md)
+- [A player with too little buffered stalls when an edge goes silent](bug-too-little-buffered.md)
+- [A cluster took more channels than it could publish in time](bug-too-many-channels.md)
+- [MPEG-TS was listed under an fMP4 init segment](bug-ts-under-map.md)
+- [Two commands at once stopped two origins, or lost a key](bug-two-commands-at-once.md)
+- [Two processes of one edge sent playlists backwards](bug-two-processes-of-one-edge.md)
+- [Unnamed runs got a dead process's init segment, or a row of gaps, after a stall](bug-unnamed-after-a-stall.md)
+- [Behind a proxy, an unnamed restart was listed with another process's files](bug-unnamed-behind-proxy.md)
+- [Unnamed crash loops](bug-unnamed-crash-loops.md)
+- [Unnamed runs were refused, or held up, with no fault of their own](bug-unnamed-refusals.md)
+- [An unnamed ring of names listed an upload from the turn before](bug-unnamed-ring.md)
+- [One unnamed process was taken for two](bug-unnamed-run-split.md)
+- [Unnamed runs were listed on guesses](bug-unnamed-runs-guessed.md)
+- [A playlist got 200 though a segment was never published](bug-untrue-200.md)
+- ["Came too late" for a segment that had not](bug-untrue-refusal.md)
+- [`up` started a node again that `remove` or `replace-origin` had stopped](bug-up-starts-a-removed-node.md)
+- [`up` stopped every node when it could not print, or got SIGHUP](bug-up-stops-every-node.md)
+- [The upgrade from 919eca0 could ignore a new key, or refuse a packager for good](bug-upgrade-forgets-addresses.md)
+- [After an upgrade, a late variant gave its ladder a discontinuity too many](bug-upgrade-inherits-a-wrong-place.md)
+- [Variants that were cut alike were separated for the rest of the event](bug-variants-apart.md)
+- [Viewers who could not be moved waited 3 s for a ceiling](bug-viewers-who-cannot-be-moved.md)
+- [After a retry, playlists heard that a listed segment was awaited](bug-waiting-after-a-retry.md)
+- [An edit that waited for a restart made commands stop the stream](bug-waiting-edit-breaks-commands.md)
+- [One origin's wrong wall clock made a restart out of nothing](bug-wall-clock-makes-restart.md)
+- [The watch page understated the delay after a reload](bug-watch-page-delay.md)
+- [The watch page kept its figures through an outage](bug-watch-page-figures.md)
+- [The watch page played on after an outage, though it was paused](bug-watch-page-unpauses.md)
+- [What a stolen edge can do, and keeps](bug-what-a-stolen-edge-keeps.md)
+- [One edge's wrong clock made sound edges refuse its viewers](bug-wrong-clock-expires-sessions.md)
