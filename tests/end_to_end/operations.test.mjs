@@ -220,7 +220,7 @@ test("a restart runs the program that is installed now, in the same process", as
 });
 
 test("listed durations are rounded so that they add up", async (t) => {
-  const { cluster, operator } = await runningCluster(t);
+  const { cluster } = await runningCluster(t);
   /** Sends segments that do not last whole milliseconds, and gives the durations that are then listed. */
   const listedDurations = async (
     /** @type {string} */ channel,
