@@ -278,8 +278,8 @@ test("a broadcast in 6 s segments stays right through lost sound, lost subtitles
     assert.deepEqual(seconds, [0, 6, 12, 18, 24 + OUTAGE, 30 + OUTAGE, 36 + OUTAGE]);
   }
   const [french, text] = [session.audio[1], session.subtitles[0]];
-  assert.equal(french.playlist?.text.match(/#EXT-X-GAP/g)?.length, 1);
-  assert.deepEqual([french.entries[1].bytes.length, french.entries[3].bytes], [0, french.entries[2].bytes]);
+  assert.equal(french.playlist?.text.match(/#EXT-X-GAP/g)?.length, 2);
+  assert.deepEqual([french.entries[1].bytes.length, french.entries[3].bytes.length], [0, 0]);
   assert.equal(text.entries[1].bytes.toString(), "WEBVTT\n\n");
 
   const plays = /** @type {const} */ (["hls.js", "Shaka"]).map(async (library) => {
