@@ -1,5 +1,9 @@
 # A mass change of channel
 
+**The design below was built (262a82e, 92b2afc) and taken out again.** The check from outside saw edges hold newcomers for over 2 s, which players take for a dead edge. A floor on the departures was the first answer.
+With it, one run of the check still had 17 such requests of 3,774, on busy cores. Those were not traced to the hold one by one, but it can cause them by design: it keeps a newcomer waiting whenever many viewers have left, for any reason.
+The next design should free the place sooner, or tell who is changing channel, and not wait for it.
+
 **The problem.** Four edges with `max_viewers = 1000` admit 3,400 viewers. When 3,200 changed channel within 2 s through a router, and kept their connections, 2,928 got 503.
 Their old sessions count for 7 s after their last request, so the fleet looked full. Stock players do not retry a 503.
 

@@ -1,6 +1,5 @@
 // Who gets a session, and when an edge sends its viewers elsewhere.
 #include "edge/auth/access_token.h"
-#include "edge/auth/grant.h"
 #include "edge/edge_fixture.h"
 
 namespace tidewave::edge {
@@ -157,26 +156,6 @@ TEST_F(Admission, APlayerThatRestartsGetsItsOwnPlaceBack) {
     EXPECT_EQ(get_on(connection, kMaster).status, 200);
     world.run_for(9s);
   }
-}
-
-TEST_F(Admission, ARedirectedNewcomerWaitsForThePlacesOfViewersWhoHaveLeft) {
-  set_capacity(40);
-  std::vector<std::string> segments(34);
-  for (std::string& segment : segments) get(segment = newest_segment(join()));
-  world.run_for(2 * kTick);
-  const std::string master = fmt::format(
-      "{}?grant={}", kMaster,
-      Grants(here().configuration.keys.session).write("match", {.hops = {1}}, here().host.wall_time()));
-  const auto while_they_play = ask(master);
-  world.run_for(1900ms);
-  ASSERT_TRUE(while_they_play->response);
-  EXPECT_EQ(while_they_play->response.value().status, 503);
-
-  for (const std::string& segment : segments) ask(segment);
-  const Instant last_request = here().host.now();
-  world.run_for(1s);  // They change channel halfway to their next.
-  EXPECT_EQ(get(master).status, 200);
-  EXPECT_NEAR(to_seconds(here().host.now() - last_request), 7.25, 0.25);
 }
 
 TEST_F(Admission, ViewersWhoTakeTurnsOnAProxysConnectionAllCount) {

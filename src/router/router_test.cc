@@ -23,7 +23,7 @@ struct Newcomer : http::ReplySink {
   }
   bool wants(std::uint64_t /*ticket*/) const override { return true; }
 
-  std::string sent_to = "held";
+  std::string sent_to;
 };
 
 // It stands in for the shield, and for the edges a and b.
@@ -144,7 +144,7 @@ TEST_F(CutOffRouter, BelievesThatEdgesAreFullUntilTheirFiguresExpire) {
   free_ = 0;
   world_.run_for(1s);
   cut_off_from(shield_);
-  EXPECT_THAT(destinations(800ms), ElementsAre("held"));
+  EXPECT_THAT(destinations(800ms), ElementsAre("refused"));
   world_.run_for(500ms);
   EXPECT_THAT(destinations(1s), ElementsAre("a", "b"));
 }

@@ -15,8 +15,6 @@ constexpr std::uint64_t kLeastRetrySeconds = 2;
 constexpr std::uint64_t kMostRetrySeconds = 15;
 // Behind other requests of the same connection.
 constexpr Duration kLongestWait = 6s;
-// A loop that holds this many newcomers gives no more of them overload::kGrace.
-constexpr std::size_t kMostInGrace = 20'000;
 
 // A connection holds one turn at a time, unless it is a trusted proxy's.
 struct HeldTurn final : http::ConnectionState {
@@ -72,36 +70,22 @@ http::Response Worker::fixed_reply(const http::Request& request, const edge::Rou
 
 void Worker::place(Exchange exchange) {
   const Instant now = loop_.now();
-  const Instant held_until = HeldTurn::of(exchange.responder);
+  Instant& held_until = HeldTurn::of(exchange.responder);
   if (!exchange.join.turn_at && now < held_until) {
     if (held_until > exchange.arrived + kLongestWait) return refuse(exchange);
     return wait(held_until, std::move(exchange));
   }
-  exchange.join.is_in_grace = now < exchange.arrived + overload::kGrace && waiting_.size() < kMostInGrace;
-  // It must not take the room for which others have waited.
-  if (exchange.join.is_in_grace && !exchange.join.turn_at && now < queued_until_)
-    return hold(queued_until_, std::move(exchange));
   if (auto redirect = redirector_.send_elsewhere(exchange.join, now))
     return answer(exchange, *std::move(redirect));
   const std::optional<Instant> turn = exchange.join.turn_at;
-  if (turn && exchange.join.has_turn) return hold(*turn, std::move(exchange));
-  if (!turn && !exchange.join.is_in_grace) return refuse(exchange);
-  // Those without a turn all ask again at one instant, so that the earliest arrival asks first.
-  queued_until_ = overload::next_round(now);
-  hold(queued_until_, std::move(exchange));
-}
-
-// Its connection's other requests wait behind it.
-void Worker::hold(Instant until, Exchange exchange) {
-  exchange.join.turn_at = until;
-  if (!exchange.via_proxy) HeldTurn::of(exchange.responder) = until;
-  wait(until, std::move(exchange));
+  if (!turn) return refuse(exchange);
+  if (!exchange.via_proxy) held_until = *turn;
+  wait(*turn, std::move(exchange));
 }
 
 void Worker::wait(Instant until, Exchange exchange) {
   if (waiting_.empty()) timer_ = loop_.after(kQueueTick, [this] { place_those_due(); });
-  const std::pair order(until, exchange.arrived);
-  waiting_.emplace(order, std::move(exchange));
+  waiting_.emplace(until, std::move(exchange));
 }
 
 void Worker::refuse(const Exchange& exchange) {
@@ -114,7 +98,7 @@ void Worker::refuse(const Exchange& exchange) {
 
 void Worker::place_those_due() {
   const Instant now = loop_.now();
-  while (!waiting_.empty() && waiting_.begin()->first.first <= now) {
+  while (!waiting_.empty() && waiting_.begin()->first <= now) {
     if (const auto exchange = waiting_.extract(waiting_.begin()).mapped().get()) place(std::move(*exchange));
   }
   if (!waiting_.empty()) timer_ = loop_.after(kQueueTick, [this] { place_those_due(); });

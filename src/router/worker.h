@@ -33,7 +33,6 @@ class Worker final : public http::Handler {
 
   http::Response fixed_reply(const http::Request& request, const edge::Route& route);
   void place(Exchange exchange);
-  void hold(Instant until, Exchange exchange);
   void wait(Instant until, Exchange exchange);
   void refuse(const Exchange& exchange);
   void place_those_due();
@@ -44,9 +43,7 @@ class Worker final : public http::Handler {
   std::shared_ptr<const edge::Configuration> configuration_;
   edge::Redirector redirector_;
   edge::WatchPage watch_page_;
-  // By when each is due, and then by when it arrived.
-  std::multimap<std::pair<Instant, Instant>, http::Parked<Exchange>> waiting_;
-  Instant queued_until_;  // The round for which somebody waits who has found no room.
+  std::multimap<Instant, http::Parked<Exchange>> waiting_;  // By their turn.
   Handle timer_;
 };
 

@@ -19,9 +19,8 @@ const metrics::CounterDef kMoved{"tidewave_edge_moved_viewers_total",
 
 constexpr std::string_view kGrant = "grant";
 constexpr std::string_view kVia = "via";
-// By then the place has lapsed that a viewer held before it changed channel. A turn can add a second, and
-// ExoPlayer, which has the shortest timeout, gives a master playlist 8 s.
-constexpr Duration kLongestWait = overload::kLinger;
+// A turn can add a second. ExoPlayer, the least patient, gives a master playlist 8 s.
+constexpr Duration kLongestWait = 6s;
 // Players leave a silent connection after 2 s. Whoever has waited for room here has had that much of its
 // turn.
 constexpr Duration kLatestTurn = 1500ms;
@@ -144,8 +143,7 @@ std::optional<http::Response> Redirector::send_elsewhere(Join& join, Instant now
        .max_sites = static_cast<std::size_t>(configuration_->channel(join.channel).max_sites),
        .has_waited = std::exchange(join.has_turn, false),
        // An edge cannot afford to hold a crowd, but those who were sent to it are few.
-       .may_wait_long =
-           (is_router || join.grant.is_valid) && !join.is_in_grace && now < join.read_at + kLongestWait},
+       .may_wait_long = (is_router || join.grant.is_valid) && now < join.read_at + kLongestWait},
       now);
   if (choice.wait > 0s) {
     join.turn_at = now + choice.wait;

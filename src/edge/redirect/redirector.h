@@ -38,7 +38,6 @@ struct Join {
   Instant read_at;
   std::optional<Instant> turn_at;  // Once it has been told to wait.
   bool has_turn = false;           // At that time, and not only another try.
-  bool is_in_grace = false;        // A router holds it anyway, so it claims none of the vacant places.
   bool has_arrived = false;
 };
 

@@ -85,10 +85,6 @@ void MasterHandler::turn_away(PendingRequest& pending, overload::Limit limit, bo
   if (may_wait && !pending.join->grant.hops.empty()) return context_.hold(pending, Wait::kAdmission);
   if (auto redirect = redirector_.send_elsewhere(*pending.join, now))
     return context_.answer(pending, *std::move(redirect));
-  // An edge cannot afford to hold a crowd, but those who were sent to it are few.
-  if (!pending.join->turn_at && pending.join->grant.is_valid && context_.held() < overload::kCrowd &&
-      context_.sessions.is_worth_waiting(pending.queued + (now - pending.arrived)))
-    pending.join->turn_at = now + overload::kRecent;
   if (may_wait || pending.join->turn_at) return context_.hold(pending, Wait::kAdmission);
   refuse(pending, limit);
 }

@@ -44,12 +44,6 @@ Verdict SessionTable::admit(SessionId newcomer, Duration waited, bool was_redire
   return {};
 }
 
-bool SessionTable::is_worth_waiting(Duration waited) const {
-  const std::lock_guard lock(mutex_);
-  const double may_lapse = waited < kGrace ? static_cast<double>(viewers_.size()) : departed_;
-  return waited < kLinger + kRecent && may_lapse > 0 && places_taken() - may_lapse < allowance_.places;
-}
-
 void SessionTable::note_arrival(Duration queued, Instant now) {
   const std::lock_guard lock(mutex_);
   queued_in_a_row_ = queued >= kRecent ? queued_in_a_row_ + 1 : 0;
@@ -143,11 +137,10 @@ void SessionTable::allow(const Allowance& allowance, Instant now) {
     if (lapsed && entry.second.was_redirected && !allowance.has_queue) learn(redirected_that_play_, false);
     return lapsed;
   });
-  if (now - swept_at_ < kRecent) return;
+  if (now - swept_at_ < kLoadWindow) return;
   swept_at_ = now;
   boost::unordered::erase_if(moved_at_, [&](const auto& moved) { return now - moved.second > kTrendWindow; });
   boost::unordered::erase_if(viewers_, [&](const auto& viewer) { return viewer.second.leaves <= now; });
-  departed_ = estimate_departed(now);
   double sampled = 0;
   double staying = 0;
   for (const auto& [session, viewer] : viewers_) {
@@ -155,26 +148,6 @@ void SessionTable::allow(const Allowance& allowance, Instant now) {
     staying += viewer.can_move.value_or(true) ? 0 : 1;
   }
   cannot_move_ = staying / std::max(1.0, sampled);
-}
-
-// A viewer that has left shows only once its next request is overdue. Of those that are not due yet, the same
-// share is taken to have left as of those that were due just now.
-double SessionTable::estimate_departed(Instant now) const {
-  constexpr Duration kOverdue = 2s + kRecent;  // Players of 2 s segments ask at least this often.
-  double overdue = 0;
-  double just_missed = 0;
-  double just_asked = 0;
-  for (const auto& [session, viewer] : viewers_) {
-    // With longer segments a place lingers longer, and this is only the silence in its last kLinger.
-    const Duration silence = now - (viewer.leaves - kLinger);
-    overdue += silence >= kOverdue ? 1 : 0;
-    just_missed += silence >= kOverdue && silence < kOverdue + kRecent ? 1 : 0;
-    just_asked += silence < kRecent ? 1 : 0;
-  }
-  const double departed = std::lerp(overdue, static_cast<double>(viewers_.size()),
-                                    just_missed / std::max(kFewestVotes, just_missed + just_asked));
-  // A few are always late or leaving. For those, nobody is held past the 2 s after which players may give up.
-  return departed < kFewestVotes ? 0 : departed;
 }
 
 std::size_t SessionTable::viewers() const {
@@ -191,7 +164,7 @@ double SessionTable::free_places() const {
 
 double SessionTable::vacant_places() const {
   const std::lock_guard lock(mutex_);
-  return std::max(0.0, allowance_.places - places_taken() + departed_);
+  return std::max(0.0, allowance_.places - places_taken());
 }
 
 double SessionTable::share_of_redirected_that_play() const {

@@ -19,10 +19,6 @@ namespace tidewave::overload {
 
 using SessionId = std::uint64_t;
 
-// Viewers who change channel ask for a place before any edge can have missed them. So for this long, a
-// newcomer may wait without any sign of room.
-inline constexpr Duration kGrace = 1500ms;
-
 struct Allowance {
   double places = kUnlimited;
   Limit limit = Limit::kViewers;
@@ -54,8 +50,6 @@ class SessionTable {
  public:
   // `waited` is the time since the newcomer's request reached this machine.
   Verdict admit(SessionId newcomer, Duration waited, bool was_redirected, Instant now);
-  // Whether a newcomer who has nowhere else to go may yet get the place of a viewer who has left.
-  bool is_worth_waiting(Duration waited) const;
   // Call once for each newcomer, with the time for which its request lay unread.
   void note_arrival(Duration queued, Instant now);
   // Whether all of the latest newcomers had to queue for long.
@@ -81,8 +75,7 @@ class SessionTable {
   // sent in vain costs a connection. So the offer starts small, and grows with the rate at which they are
   // admitted.
   double free_places() const;
-  // The places that are left, however long it would take to fill them, and those of viewers who seem to have
-  // left. Newcomers may wait for the latter, but get them only when they lapse.
+  // The places that are left, however long it would take to fill them.
   double vacant_places() const;
   // Lately, of those who were given a place. Anybody can show a grant, any number of times.
   double share_of_redirected_that_play() const;
@@ -105,7 +98,6 @@ class SessionTable {
   };
 
   double places_taken() const;
-  double estimate_departed(Instant now) const;
   static void learn(double& share, bool played);
 
   mutable std::mutex mutex_;
@@ -118,8 +110,7 @@ class SessionTable {
   double likely_to_play_ = 1;
   double redirected_that_play_ = 1;
   double cannot_move_ = 0;
-  double departed_ = 0;  // An estimate of the viewers who have left, but still count.
-  double joins_ = 0;     // Fades with kFirstRequest.
+  double joins_ = 0;  // Fades with kFirstRequest.
   Instant held_up_at_ = Instant::min();
   Instant allowed_at_;
   Instant swept_at_;

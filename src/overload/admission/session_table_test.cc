@@ -41,20 +41,6 @@ TEST(SessionTable, SlowNewcomersDoNotOverfillAnEdge) {
                      /*today=*/testing::Le(40));
 }
 
-// Blocking reloads make all viewers ask at one instant.
-TEST(SessionTable, OneViewerWhoLeavesIsNoReasonToHoldNewcomers) {
-  constexpr SessionId kViewers = 100;
-  const Instant start{100s};
-  SessionTable table;
-  for (Instant now = start; now < start + kLinger; now += kTick) {
-    for (SessionId session = now == start ? 0 : 1; (now - start) % 2s == 0s && session < kViewers; ++session)
-      table.note({{{.session = session, .linger = kLinger, .is_segment = true}}}, now);
-    table.allow({.places = kViewers}, now);
-    ASSERT_EQ(table.vacant_places(), 0);
-    ASSERT_FALSE(table.is_worth_waiting(kGrace));
-  }
-}
-
 // One client begins ten sessions a second, and each fetches one segment.
 TEST(SessionTable, AClientThatKeepsStartingAgainDoesNotShutOthersOut) {
   const Instant start{100s};

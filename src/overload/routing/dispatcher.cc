@@ -47,10 +47,6 @@ bool is_made(const Choice& choice) {
 
 }  // namespace
 
-Instant next_round(Instant now) {
-  return now - now.time_since_epoch() % kShortWait + kShortWait;
-}
-
 // A crowd is let in gradually, so that the edges can say what it costs them before most of it has been sent.
 double Dispatcher::Budget::depth() const {
   constexpr double kHarmlessBurst = 200;
@@ -335,11 +331,12 @@ bool Dispatcher::can_go_by_name(const Site& site, const Constraints& constraints
   return &site != own_site_ && !url.empty() && (constraints.secure != true || is_https(url));
 }
 
+// Each of those who wait asks once in a period.
 Choice Dispatcher::wait_without_turn(Site& site, const Constraints& constraints, Instant now) const {
   if (site.vacant == 0) return {};
   if (site.for_the_patient.pick(constraints) == nullptr && !can_go_by_name(site, constraints)) return {};
-  if (now >= site.round_ends) {
-    site.round_ends = next_round(now);
+  if (now >= site.counted_since + kShortWait) {
+    site.counted_since = now;
     site.without_turn = 0;
   }
   if (site.without_turn + 1 > site.vacant) return {};

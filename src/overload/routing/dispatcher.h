@@ -54,9 +54,6 @@ struct Choice {
   bool is_turn = true;  // If not, it has yet to get one.
 };
 
-// Newcomers who wait without a turn ask once in each round. This gives the start of the next.
-Instant next_round(Instant now);
-
 class Dispatcher {
  public:
   // The node that it chooses for. A router has no site.
@@ -134,8 +131,8 @@ class Dispatcher {
     WeightedEdges for_the_patient;  // By the places that they would fill in the end.
     double free = 0;
     double vacant = 0;        // This node's share.
-    double without_turn = 0;  // Newcomers that it told to wait for those, in the round that ends at:
-    Instant round_ends;
+    double without_turn = 0;  // Newcomers that it told to wait for those, in the period that began at:
+    Instant counted_since;
     double weight = 0;  // In the draw that is under way.
     bool late = false;
     Budget budget;
