@@ -55,3 +55,8 @@ The other sixteen have about 106 core-minutes to do in that time, with lint at t
 
 Those sixteen cores are half idle, and lending them out is tempting. Beside builds at idle priority 96 runs of scenarios missed only their known guards. But when I ran the scenarios and a compiler on
 the same five cores at equal priority, two of 46 broke promise 5. They stay reserved.
+
+## The first whole run
+
+From a fresh clone with an empty compiler cache, on 32 idle cores, it took 905 s and not the 12 minutes that were calculated. The builds took 350 s and `make test` 555 s:
+71 for unit tests, 283 end to end and 192 for scenarios. Lint, ASan and TSan ran beside those and ended sooner. The builds had grown meanwhile, to about 68 core-minutes each for release and ASan.
