@@ -1,9 +1,8 @@
 // A viewer's session, which lives wholly in a token in its URLs, so that any edge can check it alone.
 //
-// A token is "<site>.[<history>]<id><expiry><flags><signature>", all in hex after the site. The
-// signature also covers the channel, which stands elsewhere in the URL. A subject comes first, encrypted and
-// followed by
-// "~".
+// A token is "<id>.<expiry><fields><signature>". The fields are those of Session that are not at their
+// defaults, in base64url, and the rest is hex. The signature also covers the channel, which stands elsewhere
+// in the URL. A subject comes first, encrypted and followed by "~".
 #pragma once
 
 #include <chrono>
@@ -29,6 +28,7 @@ struct Expiry {
   bool operator==(const Expiry&) const = default;
 };
 
+// A member that is added here travels in the token, and takes room only where it is set.
 struct Session {
   SessionId id = 0;
   std::string site;  // Whose ceilings lower it. Empty: it is never lowered.
@@ -37,6 +37,7 @@ struct Session {
   std::string subject;       // That token's "sub", where access logs need it.
   bool is_chromium = false;  // Its player is Chromium's own.
   bool is_gstreamer = false;
+  std::optional<std::chrono::milliseconds> delta;  // Its read barrier's staleness bound. None: the event's.
 
   bool operator==(const Session&) const = default;
 };
@@ -46,7 +47,7 @@ class SessionTokens {
  public:
   // Signed with each token. A release that changes the token, or what a session has been listed, takes a new
   // one.
-  static constexpr const char* kPurpose = "session 2";
+  static constexpr const char* kPurpose = "session 3";
 
   explicit SessionTokens(std::span<const std::string> keys) : signer_(keys, kPurpose), sealer_(keys) {}
 
