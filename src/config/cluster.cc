@@ -44,6 +44,7 @@ Fleet Cluster::fleet() const {
     for (const NodeConfig* node : chosen) {
       if (node->drained) continue;
       Member& member = all.emplace_back(Member{node->name, node->address(), node->site});
+      member.region = region_of(*node);
       if (role == Role::kEdge && node->peer_port != 0) member.peer = Address{node->host, node->peer_port};
       if (role == Role::kEdge) member.max_viewers = settings_of<edge::Settings>(*this, *node).max_viewers;
     }
@@ -60,6 +61,11 @@ Result<const NodeConfig*> Cluster::find(std::string_view name) const {
   if (found != nodes.end()) return &*found;
   return fail("{}: no [[node]] has name = \"{}\"; add one, or use a listed name such as \"{}\"",
               file.string(), name, nodes.back().name);
+}
+
+std::string Cluster::region_of(const NodeConfig& node) const {
+  const auto site = sites.find(node.site);
+  return site == sites.end() ? node.region : site->second.region;
 }
 
 NodeList Cluster::all() const {

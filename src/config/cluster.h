@@ -38,6 +38,7 @@ struct NodeConfig {
   // to serve. `tidewave drain` turns it on, before maintenance. See journal/changing-a-running-cluster.md.
   bool drained = false;  // Shields only. Other nodes then do not use it.
   std::string site;      // Edges only.
+  std::string region;    // Not for edges, which have that of their site: see Cluster::region_of().
 
   std::uint16_t port = 0;          // Viewers at an edge, packagers at an origin, other nodes at a shield.
   std::uint16_t tls_port = 0;      // The same over HTTPS, at an edge or an origin.
@@ -110,6 +111,8 @@ struct Cluster {
   Fleet fleet() const;
   overload::Directory directory() const;
   Result<const NodeConfig*> find(std::string_view name) const;
+  // Empty if none is set.
+  std::string region_of(const NodeConfig& node) const;
   NodeList all() const;
   NodeList with_role(Role role) const { return only(all(), role); }
   std::filesystem::path resolve(const std::filesystem::path& path) const { return file.parent_path() / path; }

@@ -93,6 +93,10 @@ NodeConfig read_node(TableReader& table) {
   node.advertise = read_advertised(table);
   read_public_names(table, node);
   if (node.role == Role::kEdge) node.site = read_name(table, "site");
+  if (node.role != Role::kEdge) node.region = read_region(table);
+  if (node.role == Role::kEdge && table.has("region"))
+    table.reject("region",
+                 fmt::format("an edge is in the region of its site; set `region` in [sites.{}]", node.site));
   if (node.role == Role::kShield) node.drained = table.flag("drained", false);
   if (node.role == Role::kOrigin) node.data_dir = table.text("data_dir");
   node.settings = table.finish_as_settings(role_schema(node.role));

@@ -68,6 +68,7 @@ std::string to_toml(const NodeConfig& node) {
   std::string text = "\n[[node]]\n" + line("name", node.name) +
                      line("role", std::string(to_string(node.role))) + line("host", node.host);
   if (node.role == Role::kEdge) text += line("site", node.site);
+  if (!node.region.empty()) text += line("region", node.region);
   for (const PortField& field : kPortFields) {
     if (node.*field.member != 0) text += line(field.name, std::int64_t{node.*field.member});
   }

@@ -64,6 +64,13 @@ void read_public_names(TableReader& table, NodeConfig& node) {
     table.reject("floating_address", "`floating_address` must be an IP address, with no port");
 }
 
+std::string read_region(TableReader& table) {
+  std::string region = table.text("region", "");
+  if (!region.empty() && !is_plain_name(region))
+    table.reject("region", "`region` must be 1 to 64 letters, digits, dots, dashes or underscores");
+  return region;
+}
+
 void read_sites(TableReader& root, Cluster& cluster) {
   const overload::Directory known = cluster.directory();
   NetworkSet networks;
@@ -72,8 +79,8 @@ void read_sites(TableReader& root, Cluster& cluster) {
     TableReader table = tables.table(name);
     if (!known.contains(name))
       tables.reject(name, fmt::format(R"(no edge has site = "{}"; remove this table, or add one)", name));
-    const auto& site =
-        cluster.sites[name] = {read_url(table, "url"), table.texts("networks"), read_overflow(table, known)};
+    const auto& site = cluster.sites[name] = {read_url(table, "url"), table.texts("networks"),
+                                              read_overflow(table, known), read_region(table)};
     for (const std::string& network : site.networks) {
       const Result<IpNetwork> parsed = IpNetwork::parse(network);
       if (!parsed) table.reject("networks", fmt::format("`networks`: {}", parsed.error().message));
@@ -121,6 +128,7 @@ std::string sites_to_toml(const Cluster& cluster) {
   std::string text;
   for (const auto& [name, site] : cluster.sites) {
     text += fmt::format("\n[sites.\"{}\"]\n", name);
+    if (!site.region.empty()) text += fmt::format("region = \"{}\"\n", site.region);
     if (!site.url.empty()) text += fmt::format("url = \"{}\"\n", site.url);
     if (!site.networks.empty()) text += fmt::format("networks = {}\n", list(site.networks));
     if (site.overflow) text += fmt::format("overflow = {}\n", list(*site.overflow));

@@ -13,6 +13,8 @@ namespace tidewave::config {
 void read_sites(TableReader& root, Cluster& cluster);
 // `public_url` and `floating_address` of a [[node]] table.
 void read_public_names(TableReader& table, NodeConfig& node);
+// The `region` of a table. Empty if it has none.
+std::string read_region(TableReader& table);
 std::string sites_to_toml(const Cluster& cluster);
 
 bool is_ip_address(std::string_view text);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "base/text.h"
 #include "config/sites.h"
@@ -73,6 +74,7 @@ void read_group(TableReader& table, Placement& placement, config::Cluster& clust
   std::map<Role, std::int64_t> counts;
   for (const Role role : config::kRoles)
     counts[role] = table.number(fmt::format("{}s", to_string(role)), {0, 10'000}, 0);
+  const std::string region = config::read_region(table);
   const ViewerPorts viewer_ports(table);
   table.finish();
   if (hosts.empty())
@@ -99,11 +101,25 @@ void read_group(TableReader& table, Placement& placement, config::Cluster& clust
           return table.reject("names", given.error().message);
         if (role == floating && address != addresses.end()) node->floating_address = *address++;
         if (role == Role::kEdge && !urls.empty()) node->public_url = urls[edges - 1];
+        node->region = region;
         if (count > 1) share_cores(*node, cluster);
         confine_to_loopback_host(*node);
         cluster.nodes.push_back(std::move(*node));
       }
     }
+  }
+}
+
+// A [[hosts]] table gives its region to all its nodes, but an edge's belongs to its site.
+void move_regions_to_sites(TableReader& root, config::Cluster& cluster) {
+  for (config::NodeConfig& node : cluster.nodes) {
+    if (node.role != Role::kEdge || node.region.empty()) continue;
+    std::string& region = cluster.sites[node.site].region;
+    if (!region.empty() && region != node.region) {
+      root.reject("hosts", fmt::format("site {} is in regions {} and {}; give each region its own `sites`",
+                                       node.site, region, node.region));
+    }
+    region = std::exchange(node.region, {});
   }
 }
 
@@ -155,6 +171,7 @@ Result<config::Cluster> read_hosts_file(const std::filesystem::path& file) {
                       root.flag("tls", false));
   for (TableReader& group : root.tables("hosts")) read_group(group, placement, cluster);
   read_sites(root, cluster);
+  move_regions_to_sites(root, cluster);
   root.finish();
   check_counts(root, cluster);
   if (!toml->outcome) return fail(toml->outcome.error());

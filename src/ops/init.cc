@@ -21,13 +21,17 @@ using config::Role;
 
 Result<> place_nodes(Cluster& cluster, const InitOptions& options, int base_port) {
   Placement placement(cluster, base_port, options.tls);
+  const auto region = [&](int number) { return fmt::format("region-{}", number % options.regions); };
   for (const auto& [role, count] : {std::pair{Role::kOrigin, 3},
                                     {Role::kShield, options.shields},
                                     {Role::kEdge, options.edges},
                                     {Role::kRouter, options.routers}}) {
     for (int i = 0; i < count; ++i) {
-      auto node = placement.place(role, "127.0.0.1", fmt::format("site-{}", i * options.sites / count));
+      const int site = i * options.sites / count;
+      auto node = placement.place(role, "127.0.0.1", fmt::format("site-{}", site));
       if (!node) return fail(node.error());
+      if (options.regions > 1 && role == Role::kEdge) cluster.sites[node->site].region = region(site);
+      if (options.regions > 1 && role != Role::kEdge) node->region = region(i);
       cluster.nodes.push_back(std::move(*node));
     }
   }
@@ -72,6 +76,7 @@ nlohmann::ordered_json describe(const Cluster& cluster, const NodeConfig& node) 
                               {"command", node_command(cluster, node)}};
   if (node.role == Role::kOrigin) json["data_dir"] = cluster.resolve(node.data_dir);
   if (faces_viewers(node.role)) json["site"] = node.site;
+  if (const std::string region = cluster.region_of(node); !region.empty()) json["region"] = region;
   if (node.tls_port != 0)
     json[faces_viewers(node.role) ? "tls_url" : "ingest_tls_url"] = url_of(node, node.tls_port);
   return json;

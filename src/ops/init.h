@@ -14,7 +14,10 @@ struct InitOptions {
   int shields = 2;
   int edges = 2;
   int routers = 0;
-  int sites = 1;                // Edges are split into equal runs, named site-0, site-1 and so on.
+  int sites = 1;  // Edges are split into equal runs, named site-0, site-1 and so on.
+  // With two or more, origins, shields, routers and sites are each dealt in turn to region-0, region-1 and so
+  // on.
+  int regions = 1;
   std::uint16_t base_port = 0;  // 0 picks a run of ports that is free now.
   bool tls = false;             // Edges, routers and origins also serve HTTPS.
 

@@ -52,6 +52,38 @@ TEST_F(Init, KeepsSecretsOutOfTheConfigurationAndFromOtherUsers) {
   EXPECT_EQ(error_of(check_secrets(cluster)), "no error");
 }
 
+std::vector<std::string> regions_of(const std::vector<Member>& members) {
+  std::vector<std::string> regions;
+  std::ranges::transform(members, std::back_inserter(regions), &Member::region);
+  return regions;
+}
+
+TEST_F(Init, DealsNodesAndSitesToRegions) {
+  const auto cluster = on_one_machine({.shields = 3, .edges = 4, .routers = 2, .sites = 2, .regions = 2});
+  const Fleet fleet = cluster.fleet();
+  EXPECT_THAT(regions_of(fleet.origins), ElementsAre("region-0", "region-1", "region-0"));
+  EXPECT_THAT(regions_of(fleet.shields), ElementsAre("region-0", "region-1", "region-0"));
+  EXPECT_THAT(regions_of(fleet.edges), ElementsAre("region-0", "region-0", "region-1", "region-1"));
+  EXPECT_EQ(cluster.region_of(*must(cluster.find("router-1"))), "region-1");
+  EXPECT_EQ(cluster.directory().at("site-1").settings.region, "region-1");
+  EXPECT_THAT(error_of(add_nodes(cluster, Role::kShield, 1, {})), HasSubstr("say which with --region"));
+}
+
+TEST_F(Init, GivesTheRegionOfHostsToTheirSites) {
+  const auto read = [&](std::string_view second_site) {
+    fs::create_directories(dir());
+    EXPECT_TRUE(config::write_file(dir() / "hosts.toml", fmt::format(R"(
+hosts = [{{names = "a{{1..3}}", region = "east", origins = 1, shields = 1, edges = 1, sites = "one"}},
+         {{names = "b", region = "west", shields = 1, edges = 1, sites = "{}"}}])",
+                                                                     second_site)));
+    return read_hosts_file(dir() / "hosts.toml");
+  };
+  const Fleet fleet = must(read("two")).fleet();
+  EXPECT_THAT(regions_of(fleet.shields), ElementsAre("east", "east", "east", "west"));
+  EXPECT_THAT(regions_of(fleet.edges), ElementsAre("east", "east", "east", "west"));
+  EXPECT_THAT(error_of(read("one")), HasSubstr("site one is in regions east and west"));
+}
+
 TEST(FreePorts, RunsThatAreNotYetInUseDoNotOverlap) {
   std::set<int> ports;
   for (int run = 0; run < 60; ++run) {

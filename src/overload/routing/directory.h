@@ -21,6 +21,7 @@ struct SiteSettings {
   std::vector<std::string> networks;  // Routers send viewers from these here first.
   // The sites that take its newcomers when it is full, in order. No value: all, by their free places.
   std::optional<std::vector<std::string>> overflow;
+  std::string region;  // Empty if none is set.
 
   bool operator==(const SiteSettings&) const = default;
 };
