@@ -88,6 +88,8 @@ class ReplySink {
   virtual ~ReplySink() = default;
   virtual void reply(std::uint64_t ticket, Response response) = 0;
   virtual bool wants(std::uint64_t ticket) const = 0;
+  virtual bool is_stream(std::uint64_t /*ticket*/) const { return false; }
+  virtual void push(std::uint64_t ticket, Bytes message) { reply(ticket, {.body = std::move(message)}); }
   // Owns `state` until the request is answered or abandoned, or gives false. See parked.h.
   virtual bool keep(std::uint64_t /*ticket*/, const std::shared_ptr<void>& /*state*/) { return false; }
   // Costs a system call.
@@ -109,6 +111,12 @@ class Responder {
 
   // Call once. Does nothing if the client has gone.
   void send(Response response) const { sink_->reply(ticket_, std::move(response)); }
+  // Whether the request offers a stream (see Call). Each further message from the caller then comes as the
+  // same request with a new body, and has the same connection_state().
+  bool is_stream() const { return sink_->is_stream(ticket_); }
+  // Sends a message on the stream, which send() ends. Without a stream, the message is the whole reply. It
+  // never blocks, so the handler must bound what the caller has not acknowledged.
+  void push(Bytes message) const { sink_->push(ticket_, std::move(message)); }
   bool client_gone() const { return !sink_->wants(ticket_); }
   bool keep(const std::shared_ptr<void>& state) const { return sink_->keep(ticket_, state); }
   void limit_output(std::optional<std::size_t> bytes) const { sink_->limit_output(ticket_, bytes); }

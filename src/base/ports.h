@@ -59,6 +59,14 @@ struct Call {
   std::function<void(std::size_t)> on_progress;
   // Urgent calls have connections of their own, and so never wait for one behind the others.
   bool is_urgent = false;
+
+  // With both of these, a call that has a body offers to become a stream: messages in both directions, whole
+  // and in order, on a connection of its own. The server accepts by pushing one (http::Responder::push), or
+  // declines with an ordinary reply. Once it has accepted, `timeout` no longer applies, `max_reply_size` and
+  // `on_progress` apply to each message, and the call can end only with an error.
+  using Writer = std::function<void(const Bytes& message)>;  // Does nothing once the stream has ended.
+  std::function<void(Writer)> on_open;
+  std::function<void(const Bytes& message)> on_message;
 };
 
 // Calls run side by side, each on a connection of its own, so they may overtake each other. The transport
