@@ -35,7 +35,9 @@ std::shared_ptr<const Master> offered_master(const Event& event, bool rewind) {
   if (!event.earlier_variants) return event.master;
   auto master = std::make_shared<Master>(*event.master);
   for (const auto& [earlier, until] : *event.earlier_variants) {
-    if (first_listed(event, {.track = earlier.track, .rewind = rewind}) >= until) continue;
+    // Only its pages could tell where a rewind playlist begins.
+    const bool is_sealed = rewind && event.archive;
+    if (!is_sealed && first_listed(event, {.track = earlier.track, .rewind = rewind}) >= until) continue;
     for (Variant& variant : master->variants) {
       if (is_same_variant(variant, earlier)) variant = covering(variant, earlier);
     }

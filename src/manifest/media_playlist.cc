@@ -60,6 +60,17 @@ Number start_of_span(const Event& event, const View& view, Number next, Duration
   return next;
 }
 
+// A higher target duration may ask for a longer playlist, but what has slid out does not come back.
+Number start_of_window(const Event& event, const View& view, Number next, Duration rewind_window) {
+  const auto first_before = [&](Number end) {
+    Policy policy = listed_policy(event, view.track, end);
+    policy.rewind_window = rewind_window;
+    return start_of_span(event, view, end, policy.listed_span(view.rewind));
+  };
+  const Number raised_from = event.tracks[view.track]->raised_from;
+  return std::max(first_before(next), next > raised_from ? first_before(raised_from) : 0);
+}
+
 // Gaps that were held back, or that came together, may last longer than a short window. Each is listed once,
 // and so is a closing segment that was held back with them.
 Number with_unlisted_gaps(const Event& event, const View& view, Number first, Number next) {
@@ -110,24 +121,25 @@ class MediaWriter {
   MediaWriter(const Event& event, const View& view)
       : event_(event),
         view_(view),
-        next_(next_listed(event, view)),
+        next_(view.bounds ? view.bounds->next : next_listed(event, view)),
         policy_(listed_policy(event, view.track, next_)) {}
 
   std::string write(bool delta_update) {
     const Number first = first_listed(event_, view_);
-    const Number shown = delta_update && !event_.ended ? first_unskipped(first) : first;
-    head(first, shown > first);
+    const bool is_closed = view_.bounds && view_.bounds->is_closed;
+    const Number shown = delta_update && !event_.ended && !is_closed ? first_unskipped(first) : first;
+    head(first, shown);
     if (shown > first) skip(first, shown);
     if (first < next_) {
       const Stretch listed{first, shown, next_, first_date(first)};
       for (const std::string_view range : leading_date_ranges(event_, view_.track, listed)) line("{}", range);
     }
     for (Number number = shown; number < next_; ++number) entry(number);
-    if (event_.ended) {
+    if (event_.ended && !is_closed) {
       for (const std::string_view range : trailing_date_ranges(*event_.tracks[view_.track], next_))
         line("{}", range);
-      line("#EXT-X-ENDLIST");
     }
+    if (event_.ended || is_closed) line("#EXT-X-ENDLIST");
     return std::move(text_);
   }
 
@@ -150,9 +162,11 @@ class MediaWriter {
     return listed_slot(event_, view_, number).date;
   }
 
-  // Shaka Player does not count the discontinuities that a delta update skips, so none is skipped.
+  // Shaka Player does not count the discontinuities that a delta update skips. A live playlist is short, so
+  // it skips none, and is the same for all players.
   Number first_unskipped(Number first) const {
     const Number recent = std::max(first, start_of_span(event_, view_, next_, skip_boundary(policy_)));
+    if (view_.rewind) return recent;
     for (Number number = first; number < recent; ++number) {
       if (event_.breaks_before(view_.track, number)) return number;
     }
@@ -167,12 +181,15 @@ class MediaWriter {
     if (last.decoding) skipped_keys_ = key_lines(last.decoding->keys, last.source);
   }
 
-  void head(Number first, bool skips) {
-    line("#EXTM3U\n#EXT-X-VERSION:{}\n#EXT-X-TARGETDURATION:{}", skips ? 9 : 6, policy_.target_duration);
+  void head(Number first, Number shown) {
+    line("#EXTM3U\n#EXT-X-VERSION:{}\n#EXT-X-TARGETDURATION:{}", shown > first ? 9 : 6,
+         policy_.target_duration);
     line("#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,CAN-SKIP-UNTIL={:.1f},HOLD-BACK={:.1f}",
          to_seconds(skip_boundary(policy_)), to_seconds(policy_.effective_hold_back()));
+    if (view_.bounds) line("{}", kStartAtFirstSegment);
     line("#EXT-X-MEDIA-SEQUENCE:{}", first);
-    line("#EXT-X-DISCONTINUITY-SEQUENCE:{}", event_.discontinuities_before(view_.track, first));
+    line("#EXT-X-DISCONTINUITY-SEQUENCE:{}",
+         event_.discontinuities_before(view_.track, view_.misses_skipped_breaks ? shown : first));
   }
 
   void entry(Number number) {
@@ -250,13 +267,13 @@ std::optional<PlaylistVersion> playlist_version(const Event& event, const View& 
 }
 
 Number first_listed(const Event& event, const View& view) {
-  const auto first_before = [&](Number next) {
-    return start_of_span(event, view, next, listed_policy(event, view.track, next).listed_span(view.rewind));
-  };
+  if (view.bounds) return view.bounds->first;
   const Number next = next_listed(event, view);
-  // A higher target duration may ask for a longer playlist, but what has slid out does not come back.
-  const Number raised_from = event.tracks[view.track]->raised_from;
-  const Number first = std::max(first_before(next), next > raised_from ? first_before(raised_from) : 0);
+  Number first = start_of_window(event, view, next, event.policy.rewind_window);
+  for (const auto& [window, until] : event.earlier_windows) {
+    if (view.rewind && view.track < until.size())
+      first = std::max(first, start_of_window(event, view, std::min(next, until[view.track]), window));
+  }
   return with_unlisted_gaps(event, view, first, next);
 }
 

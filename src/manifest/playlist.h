@@ -20,6 +20,17 @@ using timeline::Site;
 using timeline::Slot;
 using timeline::TrackId;
 
+inline constexpr std::string_view kStartAtFirstSegment = "#EXT-X-START:TIME-OFFSET=0";
+
+// The numbers [first, next) of a playlist that does not slide.
+struct Bounds {
+  Number first = 0;
+  Number next = 0;
+  bool is_closed = false;  // It ends there, though its event may go on.
+
+  bool operator==(const Bounds&) const = default;
+};
+
 // One media playlist of an event.
 struct View {
   TrackId track = 0;
@@ -29,6 +40,9 @@ struct View {
   bool skips_gaps = false;      // The player gives a gap no time, so its sound and pictures would part.
   bool ahead = false;           // For caches, and no player: what it will list once every slot is released.
   bool stops_at_gaps = false;   // The player freezes at a gap just before a discontinuity.
+  // The player does not count the discontinuities that a delta update skips. Only for those that rewind.
+  bool misses_skipped_breaks = false;
+  std::optional<Bounds> bounds;  // In place of a window. See excerpts.h.
 
   timeline::Repeats repeats() const {
     if (skips_gaps) return timeline::Repeats::kIfChromiumCan;

@@ -105,12 +105,18 @@ timeline::Track track_of(const v2::Event& event, v2::TrackId id, const OldChanne
                         .first_of_blocks = old.first_of_blocks,
                         .date_ranges = date_ranges_of(event, old),
                         .raised_from = old.raised_from};
+  // Only the event's newest segment has its time of publication. The stream clock gives the others'.
+  timeline::StreamClock newest{};
+  for (const auto& each : event.tracks) {
+    if (!each->blocks.empty()) newest = std::max(newest, each->blocks.back()->back().added);
+  }
   Number number = old.first_of_blocks;
   for (const auto& slots : old.blocks) {
     auto block = std::make_shared<timeline::Track::Block>();
     block->reserve(slots->size());
     for (const v2::Slot& slot : *slots) {
       block->push_back(slot_of(event, slot, number));
+      block->back().published = event.last_published - (newest - slot.added);
       block->back().placement.start = starts[number++ - old.first_of_blocks];
     }
     track.blocks.push_back(std::move(block));

@@ -9,6 +9,7 @@
 
 #include "base/codec.h"
 #include "origin/consensus/committed_log.h"
+#include "timeline/page.h"
 
 namespace tidewave::migration {
 namespace {
@@ -90,6 +91,7 @@ TEST(TodaysFormat, HasThePinnedTagsAndTypes) {
   schema.add<ingest::NoteEdits>();
   schema.add<timeline::Entry>();
   schema.add<timeline::State::Data>();
+  schema.add<timeline::Page>();
 
   const char* path = TIDEWAVE_TEST_DATA "/stored-format.txt";
   std::ostringstream pinned;
@@ -108,7 +110,7 @@ TEST(TodaysFormat, HasThePinnedEnumValues) {
   using timeline::Format;
   using Slot = timeline::Slot::Kind;
   EXPECT_TRUE(count_from_zero({Format::kTs, Format::kMp4, Format::kAac, Format::kAc3, Format::kEc3,
-                               Format::kMp3, Format::kVtt, Format::kKey, Format::kInit}));
+                               Format::kMp3, Format::kVtt, Format::kKey, Format::kInit, Format::kPage}));
   EXPECT_TRUE(count_from_zero({Slot::kSegment, Slot::kStandIn, Slot::kGap}));
   EXPECT_TRUE(count_from_zero({media::Kind::kVideo, media::Kind::kAudio, media::Kind::kSubtitles}));
   using Group = timeline::GroupType;

@@ -95,7 +95,7 @@ void trim_earlier_variants(Event& event) {
   if (!event.earlier_variants) return;
   auto all = *event.earlier_variants;
   std::erase_if(
-      all, [&](const EarlierVariant& each) { return each.until <= event.tracks[each.variant.track]->first; });
+      all, [&](const EarlierVariant& each) { return each.until <= event.oldest_number(each.variant.track); });
   keep(event, std::move(all));
 }
 

@@ -1,4 +1,4 @@
-// Applies one change to a state's data. The rules that entry.h states are checked here. Used by State alone.
+// Applies one change to a state's data. The rules that entry.h states are checked here.
 #pragma once
 
 #include "timeline/state.h"
@@ -18,5 +18,7 @@ Result<> apply_change(State::Data& data, const Stamp& stamp, const Change& chang
 
 // Whether readers can rely on the shape of data that did not come from apply_change().
 bool well_formed(const State::Data& data);
+bool well_formed(const Track& track, std::size_t track_count);
+bool well_formed(const PageRef& page, std::size_t track_count);
 
 }  // namespace tidewave::timeline

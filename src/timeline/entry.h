@@ -36,8 +36,8 @@ using StreamClock = Duration;
 inline constexpr std::size_t kMaxTracks = 64;
 inline constexpr Duration kLongestTarget = 60s;  // Of EXT-X-TARGETDURATION.
 
-// Fixed for an event's life, but that the target duration may rise once. All events of a channel have the
-// same delta.
+// Fixed for an event's life, but that the target duration may rise once, and the rewind window may grow. All
+// events of a channel have the same delta.
 struct Policy {
   Duration delta = 300ms;  // The bound on a playlist's staleness.
   std::uint32_t target_duration = 2;
@@ -151,7 +151,7 @@ struct EndEvent {
   static constexpr codec::Tag kAlternativeTag = 7;
 };
 
-// Forgets an event's numbers below `first`. Made by due_expiry().
+// Forgets an event's numbers below `first`, if it has no pages. Made by due_expiry().
 struct Trim {
   EventId event = 0;
   Number first = 0;
@@ -159,6 +159,60 @@ struct Trim {
 
   TIDEWAVE_TAGS(Trim, (1, event), (2, first), (3, tracks));
   static constexpr codec::Tag kAlternativeTag = 8;
+};
+
+// What a page holds of one track: the numbers [first, next), which may be none.
+struct Extent {
+  Number first = 0;
+  Number next = 0;
+  Duration span{};  // The sum of Slot::span().
+  // No slot begins before the one or ends after the other, by Slot::time().
+  WallTime earliest = WallTime::max();
+  WallTime latest = WallTime::min();
+
+  TIDEWAVE_TAGS(Extent, (1, first), (2, next), (3, span), (4, earliest), (5, latest));
+};
+
+// Names a page of the archive (page.h), and says enough of it to tell who needs to read it.
+struct PageRef {
+  Object object;
+  std::uint8_t level = 0;   // Zero: a leaf, which holds slots. Any other holds PageRefs of the level below.
+  std::uint64_t index = 0;  // Of its first leaf, among the event's.
+  Position oldest = 0;      // No slot here, or in a later page, has a lower position.
+  Position sealed = 0;      // Of the entry that added it.
+  StreamClock added{};      // Of its newest slot.
+  std::vector<Extent> tracks;
+  // 32 bits of the checksum of each init segment and key, in order. None: they are too many to list.
+  std::optional<std::vector<std::uint32_t>> shared;
+
+  TIDEWAVE_TAGS(PageRef, (1, object), (2, level), (3, index), (4, oldest), (5, sealed), (6, added),
+                (7, tracks), (8, shared));
+};
+
+// Replaces an event's oldest slots, or its oldest pages of one level, by a page that two origins have stored.
+struct Seal {
+  EventId event = 0;
+  PageRef page;
+
+  TIDEWAVE_TAGS(Seal, (1, event), (2, page));
+  static constexpr codec::Tag kAlternativeTag = 30;
+};
+
+// Forgets an event's oldest pages. Made by due_expiry().
+struct ForgetPages {
+  EventId event = 0;
+  std::uint32_t count = 0;
+
+  TIDEWAVE_TAGS(ForgetPages, (1, event), (2, count));
+  static constexpr codec::Tag kAlternativeTag = 31;
+};
+
+// Lengthens the rewind window. What has slid out of a playlist does not come back.
+struct GrowWindow {
+  Duration rewind_window{};
+
+  TIDEWAVE_TAGS(GrowWindow, (1, rewind_window));
+  static constexpr codec::Tag kAlternativeTag = 32;
 };
 
 // Forgets an event. Made by due_expiry().
@@ -206,8 +260,8 @@ struct ForgetCeilings {
 struct Change {
   // Changes apply to this channel's newest event, unless they name another. The last three have no channel.
   std::string channel;
-  std::variant<OpenEvent, AddTrack, SetMaster, AddSegment, AddStandIn, EndEvent, Trim, ForgetEvent, TakeDown,
-               SetCeiling, Release, ForgetCeilings>
+  std::variant<OpenEvent, AddTrack, SetMaster, AddSegment, AddStandIn, EndEvent, Trim, Seal, ForgetPages,
+               GrowWindow, ForgetEvent, TakeDown, SetCeiling, Release, ForgetCeilings>
       what;
 
   TIDEWAVE_TAGS(Change, (1, channel), (2, what));

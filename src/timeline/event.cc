@@ -31,6 +31,31 @@ const Variant& Master::within(const Variant& variant, std::uint64_t ceiling) con
   return *best;
 }
 
+// As playlists show it, and far enough from the ends of the clock for sums to be safe.
+std::optional<WallTime> Slot::time() const {
+  const auto bounded = [](WallTime time) {
+    return std::clamp(time, WallTime(), WallTime(Duration::max() / 4));
+  };
+  if (date) return bounded(*date) + Duration(date_rounding);
+  return kind == Kind::kGap ? std::nullopt : std::optional(bounded(published) - duration);
+}
+
+std::optional<WallTime> Slot::end_time() const {
+  const std::optional<WallTime> begin = time();
+  return begin ? std::optional(*begin + listed_duration()) : std::nullopt;
+}
+
+void Track::for_each_object(const std::function<void(const Object&)>& visit) const {
+  const Decoding* visited = nullptr;
+  for (Number number = first; number < next; ++number) {
+    const Slot& slot = at(number);
+    if (slot.kind == Slot::Kind::kSegment) visit(slot.object);
+    if (slot.decoding && slot.decoding.get() != visited) slot.decoding->for_each_object(visit);
+    if (slot.own_decoding) slot.own_decoding->for_each_object(visit);
+    visited = slot.decoding.get();
+  }
+}
+
 Number Event::frontier() const {
   Number frontier = 0;
   for (const auto& track : tracks) frontier = std::max(frontier, track->next);
@@ -47,7 +72,15 @@ std::uint64_t Event::discontinuities_before(TrackId track, Number first) const {
   return slot.placement.discontinuity_sequence - (slot.breaks ? 1 : 0);
 }
 
+Number Event::oldest_number(TrackId track) const {
+  for (const PageRef& page : pages()) {
+    if (track < page.tracks.size()) return page.tracks[track].first;
+  }
+  return tracks[track]->first;
+}
+
 Position Event::oldest_position() const {
+  if (archive) return archive->front().oldest;
   Position oldest = std::numeric_limits<Position>::max();
   for (const auto& track : tracks) {
     if (track->has(track->first)) oldest = std::min(oldest, track->at(track->first).position);

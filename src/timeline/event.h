@@ -2,8 +2,10 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -36,19 +38,23 @@ struct Slot {
       own_decoding;       // Its track's last, if it stands in with another init segment.
   bool is_sound = false;  // A gap in what the master then offered as an audio rendition.
   media::Timing timing;   // Unknown for a gap. Its codecs are in `decoding`.
+  WallTime published{};   // By the proposer's clock.
 
   const std::shared_ptr<const Decoding>& tracks_decoding() const {
     return own_decoding ? own_decoding : decoding;
   }
   WallTime listed_date() const { return *date + Duration(date_rounding); }
   Duration listed_duration() const { return duration + Duration(duration_rounding); }
+  // When it begins and ends, for playing by time. None for a gap without a date.
+  std::optional<WallTime> time() const;
+  std::optional<WallTime> end_time() const;
   // What it takes up of a playlist's window. Never nothing, or segments of no length would pile up for ever.
   Duration span() const { return std::max<Duration>(duration, 10ms); }
 
   TIDEWAVE_TAGS(Slot, (1, object), (2, position), (3, added), (4, duration), (5, date), (6, decoding),
                 (7, markers), (8, kind), (9, source), (10, date_rounding), (11, duration_rounding),
                 (12, declared), (13, placement), (14, breaks), (15, own_decoding), (16, is_sound),
-                (17, timing));
+                (17, timing), (18, published));
 };
 
 // A marker with an `until`, and the first number that carried it. One with no line only renews its `id`.
@@ -60,7 +66,8 @@ struct DateRange {
 };
 using DateRanges = std::vector<DateRange>;
 
-// The slots of numbers [first, next). They are kept in shared blocks, so that adding one copies little.
+// The slots of numbers [first, next). Older ones are in the event's pages. They are kept in shared blocks, so
+// that adding one copies little.
 struct Track {
   static constexpr Number kBlockSize = 32;
   using Block = std::vector<Slot>;
@@ -79,6 +86,8 @@ struct Track {
   }
   // It must have had a slot.
   const Slot& newest() const { return blocks.back()->back(); }
+  // Segments, init segments and keys, perhaps more than once.
+  void for_each_object(const std::function<void(const Object&)>& visit) const;
 
   TIDEWAVE_TAGS(Track, (1, first), (2, next), (3, first_of_blocks), (4, blocks), (5, date_ranges),
                 (6, raised_from));
@@ -111,6 +120,14 @@ struct EarlierVariant {
   TIDEWAVE_TAGS(EarlierVariant, (1, variant), (2, until));
 };
 
+// The rewind window before it grew.
+struct EarlierWindow {
+  Duration rewind_window{};
+  std::vector<Number> until;  // By track: its next number when the window grew.
+
+  TIDEWAVE_TAGS(EarlierWindow, (1, rewind_window), (2, until));
+};
+
 struct Event {
   EventId id = 0;
   Policy policy;
@@ -124,10 +141,17 @@ struct Event {
   Position offered_at = 0;                                              // Of its first master.
   // Of its masters and its end, each of which releases all of its slots to every site. See release.h.
   std::vector<Position> releases;
+  std::shared_ptr<const std::vector<PageRef>> archive;  // Oldest first. Null: it has no pages. See page.h.
+  std::vector<EarlierWindow> earlier_windows;           // Oldest first.
 
+  std::span<const PageRef> pages() const {
+    return archive ? std::span(*archive) : std::span<const PageRef>();
+  }
+  // The track's first number, in a page or not.
+  Number oldest_number(TrackId track) const;
   // The first number that no track has reached.
   Number frontier() const;
-  // Of its oldest slot. The highest possible if it has none.
+  // No slot has a lower one, in a page or not. The highest possible if it has no slot.
   Position oldest_position() const;
   // Whether EXT-X-DISCONTINUITY stands before the number in the track's playlist.
   bool breaks_before(TrackId track, Number number) const;
@@ -136,7 +160,7 @@ struct Event {
 
   TIDEWAVE_TAGS(Event, (1, id), (2, policy), (3, master), (4, tracks), (7, splices), (9, ended),
                 (10, last_published), (11, first_target_duration), (12, earlier_variants), (13, offered_at),
-                (14, releases));
+                (14, releases), (30, archive), (31, earlier_windows));
 };
 
 struct Channel {

@@ -90,6 +90,14 @@ Number kept_for_gaps(const Group& group, Number first) {
   return first;
 }
 
+// No playlist of the group ends before this number, at any site.
+Number listed_by_all(const Event& event, const Group& group, const Site& slowest) {
+  Number next = std::numeric_limits<Number>::max();
+  for (const TrackId id : group.ids)
+    next = std::min(next, listable_end(event, id, released_end(event, id, slowest)));
+  return next;
+}
+
 std::vector<Trim> due_trims(const Event& event, const Policy& policy, const Site& slowest,
                             StreamClock clock) {
   const std::vector<Group> groups = groups_of(event);
@@ -97,9 +105,8 @@ std::vector<Trim> due_trims(const Event& event, const Policy& policy, const Site
   for (const Group& group : groups) {
     const Number oldest = (*std::ranges::min_element(group.tracks, {}, &Track::first))->first;
     const Number retained = reached_by(group, clock - retention(policy));
-    Number next = reached_by(group, clock - grace(policy));
-    for (const TrackId id : group.ids)
-      next = std::min(next, listable_end(event, id, released_end(event, id, slowest)));
+    const Number next =
+        std::min(reached_by(group, clock - grace(policy)), listed_by_all(event, group, slowest));
     const Number listed = lowest_listed(group, policy.listed_span(true), next, oldest);
     Number first = std::min(retained, listed);
     first = std::max(oldest, kept_for_gaps(group, first));
@@ -108,6 +115,38 @@ std::vector<Trim> due_trims(const Event& event, const Policy& policy, const Site
     }
   }
   return due;
+}
+
+// How many of the oldest pages lay wholly before the track's longest playlist at `time`.
+std::size_t pages_unlisted_by(const Event& event, TrackId id, const Policy& policy, StreamClock time) {
+  const Track& track = *event.tracks[id];
+  // How a gap is shown depends on the slots before it.
+  Duration span = policy.listed_span(true) + kMostRepeats * std::chrono::seconds(policy.target_duration);
+  for (Number number = track.first; number < track.next && track.at(number).added <= time; ++number)
+    span -= track.at(number).span();
+  const std::span<const PageRef> pages = event.pages();
+  std::size_t count = pages.size();
+  for (; count > 0 && span > 0s && id < pages[count - 1].tracks.size(); --count) {
+    if (pages[count - 1].added <= time) span -= pages[count - 1].tracks[id].span;
+  }
+  return count;
+}
+
+// A page holds all tracks, so one that has stopped for good must not keep the others' segments for ever.
+std::size_t due_pages(const Event& event, const Policy& policy, StreamClock clock) {
+  const std::span<const PageRef> pages = event.pages();
+  std::size_t count = 0;
+  while (count < pages.size() && pages[count].added <= clock - retention(policy)) ++count;
+  StreamClock newest{};
+  for (const auto& track : event.tracks) {
+    if (!track->blocks.empty()) newest = std::max(newest, track->newest().added);
+  }
+  for (TrackId id = 0; count > 0 && std::size_t{id} < event.tracks.size(); ++id) {
+    const Track& track = *event.tracks[id];
+    if (!track.blocks.empty() && track.newest().added > newest - grace(policy))
+      count = std::min(count, pages_unlisted_by(event, id, policy, clock - grace(policy)));
+  }
+  return count;
 }
 
 std::optional<ForgetCeilings> due_ceilings(const State& state) {
@@ -122,6 +161,20 @@ std::optional<ForgetCeilings> due_ceilings(const State& state) {
 }
 
 }  // namespace
+
+std::vector<Number> first_needed_live(const Event& event, const Site& slowest, Duration margin) {
+  std::vector<Number> firsts(event.tracks.size());
+  for (const Group& group : groups_of(event)) {
+    const Number oldest = (*std::ranges::min_element(group.tracks, {}, &Track::first))->first;
+    const Number next = listed_by_all(event, group, slowest);
+    const Duration span = event.policy.listed_span(false);
+    const Number listed = lowest_listed(group, span, next, oldest);
+    const Number first = std::min(listed - std::min(listed, kPlaylistContext),
+                                  lowest_listed(group, span + margin, next, oldest));
+    for (const TrackId id : group.ids) firsts[id] = std::max(first, event.tracks[id]->first);
+  }
+  return firsts;
+}
 
 std::vector<Change> due_expiry(const State& state, StreamClock clock,
                                const std::function<bool(std::size_t)>& is_swept,
@@ -139,6 +192,9 @@ std::vector<Change> due_expiry(const State& state, StreamClock clock,
       const Duration afterlife = std::max(retention(policy), grace(policy));
       if (event->ended && clock - *event->ended >= afterlife) {
         due.push_back({name, ForgetEvent{event->id}});
+      } else if (event->archive) {
+        if (const std::size_t count = due_pages(*event, policy, clock); count > 0)
+          due.push_back({name, ForgetPages{event->id, static_cast<std::uint32_t>(count)}});
       } else {
         for (Trim& trim : due_trims(*event, policy, slowest, clock)) due.push_back({name, std::move(trim)});
       }

@@ -12,6 +12,8 @@ namespace tidewave::timeline {
 
 // How many gaps in a row repeated_for() fills. No gap's text depends on a slot further back.
 inline constexpr Number kMostRepeats = 3;
+// No playlist's text depends on a slot more than so many numbers before its window, or after its end.
+inline constexpr Number kPlaylistContext = 12;
 
 // One past the last number that the track's playlist may list. Shaka Player stops for good at an EXT-X-GAP
 // that nothing follows, so a few wait for the next segment, unless the packager declared them. So does a

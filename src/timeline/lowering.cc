@@ -106,12 +106,17 @@ TrackId lowered(const Event& event, const Site& site, TrackId track, Number numb
   return fits ? source : track;
 }
 
-Number reached_by_sources(const Event& event, TrackId track) {
-  Number reached = event.tracks[track]->next;
-  if (!event.splices) return reached;
+std::uint64_t lowering_sources(const Event& event, TrackId track) {
+  if (!event.splices) return 0;
   std::uint64_t sources = 0;
   for (const SpliceStep& step : *event.splices)
     sources |= track < step.tracks->size() ? (*step.tracks)[track].sources : 0;
+  return sources;
+}
+
+Number reached_by_sources(const Event& event, TrackId track) {
+  Number reached = event.tracks[track]->next;
+  const std::uint64_t sources = lowering_sources(event, track);
   for (std::size_t source = 0; source < event.tracks.size(); ++source) {
     if ((sources >> source & 1) != 0) reached = std::min(reached, event.tracks[source]->next);
   }

@@ -22,6 +22,8 @@ const Variant& lowered_variant(const Event& event, const Variant& variant, std::
 TrackId lowering_source(const Event& event, const Site& site, TrackId track, Number number);
 // Whose segment the site's playlist for `track` lists at a listed number, before stand-ins are followed.
 TrackId lowered(const Event& event, const Site& site, TrackId track, Number number);
+// Bit i: some slot of `track` may be lowered to track i.
+std::uint64_t lowering_sources(const Event& event, TrackId track);
 // Every track that `track` may be lowered to has reached this number.
 Number reached_by_sources(const Event& event, TrackId track);
 

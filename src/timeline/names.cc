@@ -17,15 +17,16 @@ struct FormatNames {
 };
 
 // In the order of Format.
-constexpr std::array<FormatNames, 9> kFormats{{{"ts", "video/mp2t"},
-                                               {"m4s", "video/iso.segment"},
-                                               {"aac", "audio/aac"},
-                                               {"ac3", "audio/ac3"},
-                                               {"ec3", "audio/eac3"},
-                                               {"mp3", "audio/mpeg"},
-                                               {"vtt", "text/vtt"},
-                                               {"key", "application/octet-stream"},
-                                               {"mp4", "video/mp4"}}};
+constexpr std::array<FormatNames, 10> kFormats{{{"ts", "video/mp2t"},
+                                                {"m4s", "video/iso.segment"},
+                                                {"aac", "audio/aac"},
+                                                {"ac3", "audio/ac3"},
+                                                {"ec3", "audio/eac3"},
+                                                {"mp3", "audio/mpeg"},
+                                                {"vtt", "text/vtt"},
+                                                {"key", "application/octet-stream"},
+                                                {"mp4", "video/mp4"},
+                                                {"page", "application/octet-stream"}}};
 
 const FormatNames& names_of(Format format) {
   return kFormats[std::min(static_cast<std::size_t>(format), kFormats.size() - 1)];

@@ -20,10 +20,11 @@ enum class Format : std::uint8_t {
   kMp3 = 5,
   kVtt = 6,
   kKey = 7,
-  kInit = 8
+  kInit = 8,
+  kPage = 9  // Of the archive. Never sent to viewers.
 };
 
-// Stored bytes: a segment, an init segment or a key.
+// Stored bytes: a segment, an init segment, a key or a page.
 struct Object {
   Digest digest;
   std::uint32_t size = 0;

@@ -93,16 +93,8 @@ void State::for_each_object(const std::function<void(const Object&)>& visit) con
 void State::for_each_object(std::string_view name, const std::function<void(const Object&)>& visit) const {
   if (const Channel* found = channel(name)) {
     for (const auto& event : found->events) {
-      for (const auto& track : event->tracks) {
-        const Decoding* visited = nullptr;
-        for (Number number = track->first; number < track->next; ++number) {
-          const Slot& slot = track->at(number);
-          if (slot.kind == Slot::Kind::kSegment) visit(slot.object);
-          if (slot.decoding && slot.decoding.get() != visited) slot.decoding->for_each_object(visit);
-          if (slot.own_decoding) slot.own_decoding->for_each_object(visit);
-          visited = slot.decoding.get();
-        }
-      }
+      for (const PageRef& page : event->pages()) visit(page.object);
+      for (const auto& track : event->tracks) track->for_each_object(visit);
     }
   }
 }

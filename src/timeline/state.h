@@ -81,7 +81,8 @@ class State {
   // Refuses data that contradict themselves.
   static Result<State> from_data(Data data);
 
-  // Calls `visit` for every object that can be fetched, perhaps more than once.
+  // Calls `visit` for every object that the state itself names, perhaps more than once. Some are pages, which
+  // name more.
   void for_each_object(const std::function<void(const Object&)>& visit) const;
   // The same for the channel of that name, if there is one.
   void for_each_object(std::string_view name, const std::function<void(const Object&)>& visit) const;

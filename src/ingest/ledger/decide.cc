@@ -94,6 +94,8 @@ class FactTaker {
     return {Kind::kFailed, "a release has no channel"};
   }
 
+  Verdict operator()(const timeline::Seal& /*seal*/) { return {Kind::kFailed, "a page is not an upload"}; }
+
  private:
   Verdict settled() {
     note_.active = channel_.now();
@@ -187,6 +189,10 @@ Verdict take_fact(Draft& draft, const Fact& fact) {
     return set_ceiling(draft, *ceiling);
   if (const auto* release = std::get_if<timeline::Release>(&fact.what))
     return add_for_all_channels(draft, *release);
+  if (const auto* seal = std::get_if<timeline::Seal>(&fact.what)) {
+    const Result<> added = draft.add({fact.channel, *seal});
+    return added ? Verdict{} : Verdict{Kind::kFailed, added.error().message};
+  }
   if (!timeline::is_channel_name(fact.channel) || fact.stamp.origin >= kOrigins) {
     return {Kind::kFailed, "the fact names no channel, or no origin"};
   }

@@ -1,0 +1,20 @@
+// What a playlist that reaches into the archive is written from. timeline/archive.h explains PageSource.
+#pragma once
+
+#include "manifest/playlist.h"
+#include "timeline/archive.h"
+
+namespace tidewave::manifest {
+
+// Give both to write_media_playlist().
+struct Excerpt {
+  Event event;
+  View view;
+};
+
+// For the rewind window, or else for `range`. None if the track lists nothing in that range. It must exist.
+std::optional<Excerpt> excerpt_for(const Event& event, View view,
+                                   const std::optional<timeline::TimeRange>& range,
+                                   const timeline::PageSource& pages);
+
+}  // namespace tidewave::manifest
