@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -40,6 +41,14 @@ struct Edge {
   // When it is stopped or cut off, until it is ready again. It is not probed then, and its viewers' waits are
   // counted apart. So are the waits of viewers whose connection an edge refuses or has closed.
   std::vector<Period> outages;
+};
+
+// A time during which whole sites are stopped or cut off, while others work.
+struct SiteLoss {
+  std::set<std::string> sites;
+  Period period;
+  // They neither answer nor refuse. Two timeouts then take all of the reference player's buffer.
+  bool is_silent = false;
 };
 
 struct Channel {
@@ -92,6 +101,8 @@ struct Plan {
   double byte_scale = 0.01;
   std::vector<Rung> ladder = standard_ladder();  // Lowest first.
   std::vector<Edge> edges;
+  std::vector<SiteLoss> site_losses;
+  Duration time_to_backup{};      // Stands in for the distance to a backup site.
   std::vector<Channel> channels;  // The first is the match.
   std::vector<Crowd> crowds;
   std::vector<Surge> surges;

@@ -14,6 +14,7 @@ constexpr Duration kReloadIfUnchanged = 1s;
 constexpr Duration kHop = 250ms;
 constexpr std::uint64_t kHopsPerSwap = 16;
 constexpr int kErrorsBeforeFailover = 2;
+constexpr int kEdgesBeforeBackup = 2;
 constexpr int kStormCopies = 3;
 constexpr double kSlowBytesPerSecond = 10'000;
 
@@ -59,6 +60,7 @@ void Player::restart(Duration now) {
 
 void Player::finish(Duration now) {
   watch_buffer(now);
+  record_recovery(now);
 }
 
 Duration Player::step(Duration now) {
@@ -120,6 +122,7 @@ Duration Player::segment_due() const {
 
 void Player::watch_buffer(Duration now) {
   if (state_.stalled || state_.ended || !session_.admitted()) return;
+  if (state_.loss == nullptr) state_.loss = shared_.loss_at(session_.edge(), now);
   if (state_.playing && now > state_.buffer_end) {
     stall(state_.buffer_end, fmt::format("the buffer ran empty before number {}, which was {}listed",
                                          state_.next, state_.next >= state_.known ? "not " : ""));
@@ -129,7 +132,10 @@ void Player::watch_buffer(Duration now) {
 }
 
 void Player::stall(Duration time, std::string_view why) {
-  if (!std::exchange(state_.stalled, true) && habit_ != Habit::kSlowReader) {
+  if (std::exchange(state_.stalled, true) || habit_ == Habit::kSlowReader) return;
+  if (state_.loss != nullptr && state_.loss->is_silent) {
+    ++shared_.tally.at(time).silent_site_stalls;
+  } else {
     const std::string& failure = session_.last_failure();
     session_.report(&Figures::stalls, time,
                     fmt::format("{} (last failure: {})", why, failure.empty() ? "none" : failure));
@@ -161,7 +167,7 @@ void Player::settle(Duration now, Outcome outcome) {
     default:
       return on_failure(now, outcome);
   }
-  state_.errors_in_a_row = state_.failures_in_a_row = 0;
+  state_.errors_in_a_row = state_.failures_in_a_row = state_.failed_edges = 0;
   const MediaPlaylist* playlist = session_.playlist();
   if (state_.positioned && playlist->ended && state_.next >= playlist->next()) {
     ++shared_.tally.at(now).ends;
@@ -215,6 +221,7 @@ void Player::on_fetched(Duration now) {
     return;
   }
   if (habit_ != Habit::kSlowReader) record_segment(now);
+  if (shared_.loss_at(session_.edge(), now) == nullptr) record_recovery(now);
   state_.buffer_end = std::max(state_.buffer_end, now) + session_.entry().duration;
   state_.playing = true;
   state_.stalled = false;
@@ -247,7 +254,27 @@ void Player::on_failure(Duration now, Outcome outcome) {
   state_.errors_in_a_row = 0;
   ++shared_.tally.at(now).failovers;
   session_.hang_up();
-  session_.move_to(shared_.another_edge(session_.edge()));
+  change_edge(now);
+}
+
+void Player::change_edge(Duration now) {
+  const bool leaves_site = ++state_.failed_edges % kEdgesBeforeBackup == 0;
+  if (leaves_site && !session_.admitted() && session_.join_redirects() > 0) {
+    session_.reset();
+    session_.move_to(entrance_);
+  } else if (leaves_site && session_.admitted() && session_.move_to_backup()) {
+    ++shared_.tally.at(now).backup_moves;
+    state_.resume_at += shared_.plan.time_to_backup;
+    round_.fill(session_.edge());
+  } else {
+    session_.move_to(shared_.another_edge(session_.edge()));
+  }
+}
+
+void Player::record_recovery(Duration now) {
+  const SiteLoss* loss = std::exchange(state_.loss, nullptr);
+  if (loss != nullptr && habit_ != Habit::kSlowReader)
+    shared_.tally.at(now).recovery.add(now - std::max(loss->period.from, state_.admitted_at));
 }
 
 SiteFigures& Player::site_of(std::size_t edge) const {

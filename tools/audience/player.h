@@ -2,8 +2,9 @@
 //
 // It starts 3 segments behind live and buffers 6 s at most. It reloads 2 s after its last reload began, or 1
 // s if nothing was new. After 2 s without progress, a broken connection or two errors in a row, it changes
-// edge and keeps the path. A skipped segment is a stall. It follows redirects. Once admitted it never gives
-// up, so that a run also shows the recovery.
+// edge and keeps the path. Once two edges have failed in a row it goes to its master's next backup site, or
+// if it has no master yet, asks again where it began. A skipped segment is a stall. It follows redirects.
+// Once admitted it never gives up, so that a run also shows the recovery.
 #pragma once
 
 #include <array>
@@ -55,6 +56,8 @@ class Player final : public Client {
     std::size_t arrived_at = 0;  // The edge that it asked first.
     int errors_in_a_row = 0;
     int failures_in_a_row = 0;
+    int failed_edges = 0;            // In a row, at one site.
+    const SiteLoss* loss = nullptr;  // Of its site, until it has a segment from a working one.
     bool positioned = false;
     bool playing = false;
     bool stalled = false;
@@ -78,6 +81,8 @@ class Player final : public Client {
   void on_listed(Duration now);
   void on_fetched(Duration now);
   void on_failure(Duration now, Outcome outcome);
+  void change_edge(Duration now);
+  void record_recovery(Duration now);
   void record_segment(Duration now);
   SiteFigures& site_of(std::size_t edge) const;
 

@@ -123,6 +123,41 @@ TEST_F(Play, AsksARouterFirstAndFollowsItsRedirect) {
   EXPECT_EQ(seen.start_up.max(), 40ms);
 }
 
+void offer_backup(Exchange& it) {
+  if (it.what == Exchange::For::kMaster)
+    it.body += "#EXT-X-STREAM-INF:BANDWIDTH=800000\nhttp://far:80/live/match/s/token/1.m3u8\n";
+}
+
+TEST_F(Play, GoesToItsBackupOnlyOnceTwoEdgesHaveFailed) {
+  for (const std::size_t dead : {1, 2}) {
+    const Figures seen = watch(12s, [&](Exchange& it) {
+      offer_backup(it);
+      if (it.at > 3s && it.edge < dead) it.status = kConnectionRefused;
+    });
+    EXPECT_EQ(log_.back().edge, dead);
+    EXPECT_EQ(seen.backup_moves, dead - 1);
+    EXPECT_EQ(seen.stalls, 0);
+  }
+}
+
+TEST_F(Play, AStallIsCountedApartOnlyWhileItsSiteIsSilentAndItsRecoveryIsTimed) {
+  const auto silence = [](Exchange& it) {
+    if (it.at > 3s && it.edge < 2) it.status = kNoReply;
+  };
+  plan_.site_losses = {{{""}, {3s, 60s}, true}};
+  EXPECT_EQ(watch(20s, silence).recovery.max(), 17s);
+  for (const bool is_silent : {true, false}) {
+    plan_.site_losses[0].is_silent = is_silent;
+    const Figures seen = watch(20s, [&](Exchange& it) {
+      offer_backup(it);
+      silence(it);
+    });
+    EXPECT_EQ(seen.silent_site_stalls, is_silent ? 1 : 0);
+    EXPECT_EQ(seen.stalls, is_silent ? 0 : 1);
+    EXPECT_EQ(seen.recovery.max(), 5130ms);
+  }
+}
+
 TEST_F(Play, IsCountedAsTurnedAwayWhereItArrivedWhoeverRefusesIt) {
   watch(1s, [](Exchange& it) {
     if (it.edge == 0) return it.redirect(302, "http://far:80", "?via=a");

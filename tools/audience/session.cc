@@ -100,7 +100,7 @@ Outcome Session::on_complete(Duration now) {
   const Asked what = std::exchange(asked_, Asked::kNothing);
   const std::string text = std::move(text_);
   text_.clear();
-  if ((status_ == 302 || status_ == 307) && what != Asked::kSegment) return follow_redirect(now, what);
+  if (status_ == 302 || status_ == 307) return follow_redirect(now, what);
   if (status_ != 200) return judge_status(now, what);
 
   if (what == Asked::kSegment) {
@@ -122,17 +122,17 @@ bool Session::times_out(Duration now) {
 }
 
 Outcome Session::follow_redirect(Duration now, Asked what) {
-  std::string_view path = location_;
-  const bool absolute = take_prefix(path, "http://") || take_prefix(path, "https://");
-  const std::optional<std::size_t> edge = absolute ? shared_.edge_at(take_until(path, '/')) : std::nullopt;
+  const std::optional<std::size_t> edge = shared_.edge_at(location_);
   if (!edge || ++redirects_in_a_row_ > kMostRedirects) return judge_status(now, what);
+  // Chromium's own player fails on a segment's redirect, so only a site that is lost may send one.
+  if (what == Asked::kSegment && !shared_.is_out(edge_, {asked_at_, now})) return judge_status(now, what);
 
   asked_ = what;
   std::string& next = what == Asked::kMaster ? master_target_ : playlist_target_;
   if (following_ == Following::kStays) {
     next = target() + "?stay=1";
   } else {
-    next = fmt::format("/{}", path);
+    next = resolve({}, location_);
     if (what == Asked::kMaster) {
       ++join_redirects_;
       ++shared_.tally.at(now).redirects;
@@ -176,6 +176,12 @@ Result<> Session::take_master(std::string_view text) {
   catalog_ = &shared_.catalog(channel_, rendition_);
   served_by_ = edge_;
   playlist_path_ = resolve(master_path(), chosen->uri);
+  pathways_.clear();
+  for (const hls::Variant& variant : master->variants) {
+    if (&variant == chosen || variant.bandwidth != chosen->bandwidth) continue;
+    if (const auto backup = shared_.edge_at(variant.uri)) pathways_.push_back(*backup);
+  }
+  if (!pathways_.empty()) pathways_.push_back(edge_);
   return {};
 }
 
@@ -203,6 +209,13 @@ Result<> Session::take_segment(Duration now) {
   ++figures.segments;
   figures.bytes += label->size;
   return {};
+}
+
+bool Session::move_to_backup() {
+  if (pathways_.empty()) return false;
+  move_to(pathways_.front());
+  std::ranges::rotate(pathways_, pathways_.begin() + 1);
+  return true;
 }
 
 void Session::hang_up() {

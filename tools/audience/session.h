@@ -66,6 +66,8 @@ class Session {
     edge_ = edge;
     reloads_at_.reset();
   }
+  // Goes on to the next site that its master listed, and from the last to the first. False if it listed one.
+  bool move_to_backup();
   // Hangs up, and forgets the session and where the master's redirects led.
   void reset();
 
@@ -125,6 +127,7 @@ class Session {
   Catalog* catalog_ = nullptr;
   std::size_t rendition_ = 0;
   std::string playlist_path_;
+  std::vector<std::size_t> pathways_;  // An edge of each site that lists its variant, if there are several.
   std::shared_ptr<const MediaPlaylist> playlist_;
 
   Asked asked_ = Asked::kNothing;

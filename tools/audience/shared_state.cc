@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/text.h"
+
 namespace tidewave::audience {
 
 SharedState::SharedState(const Plan& plan, std::uint64_t seed) : plan(plan), random(seed) {
@@ -34,14 +36,22 @@ std::size_t SharedState::entrance(std::size_t edge) {
   return routers == edges_by_site_.end() ? edge : routers->second[random() % routers->second.size()];
 }
 
-std::optional<std::size_t> SharedState::edge_at(std::string_view authority) const {
-  const auto found = edges_by_authority_.find(authority);
+std::optional<std::size_t> SharedState::edge_at(std::string_view url) const {
+  if (!take_prefix(url, "http://") && !take_prefix(url, "https://")) return std::nullopt;
+  const auto found = edges_by_authority_.find(take_until(url, '/'));
   return found == edges_by_authority_.end() ? std::nullopt : std::optional(found->second);
 }
 
 bool SharedState::is_out(std::size_t edge, const Period& period) const {
   return std::ranges::any_of(plan.edges[edge].outages,
                              [&](const Period& out) { return out.overlaps(period); });
+}
+
+const SiteLoss* SharedState::loss_at(std::size_t edge, Duration now) const {
+  const auto found = std::ranges::find_if(plan.site_losses, [&](const SiteLoss& loss) {
+    return loss.period.holds(now) && loss.sites.contains(plan.edges[edge].site);
+  });
+  return found == plan.site_losses.end() ? nullptr : &*found;
 }
 
 bool SharedState::in_surge(Surge::Kind kind, double lot, Duration now) const {

@@ -23,10 +23,12 @@ class SharedState {
   std::size_t another_edge(std::size_t edge);
   // Where a viewer of this edge asks for the master playlist: any router, or else the edge itself.
   std::size_t entrance(std::size_t edge);
-  // By "host:port".
-  std::optional<std::size_t> edge_at(std::string_view authority) const;
+  // The edge that an absolute URL names.
+  std::optional<std::size_t> edge_at(std::string_view url) const;
   // Whether the plan has the edge out at some time in `period`.
   bool is_out(std::size_t edge, const Period& period) const;
+  // The loss that the edge's site is under, or null.
+  const SiteLoss* loss_at(std::size_t edge, Duration now) const;
   // Whether a surge of this kind is on for the viewer who drew `lot`, between 0 and 1.
   bool in_surge(Surge::Kind kind, double lot, Duration now) const;
 

@@ -32,6 +32,8 @@ const FigureNames<std::uint64_t>& count_names() {
                                                 {"requests", &Figures::requests},
                                                 {"errors", &Figures::errors},
                                                 {"failovers", &Figures::failovers},
+                                                {"backup_moves", &Figures::backup_moves},
+                                                {"silent_site_stalls", &Figures::silent_site_stalls},
                                                 {"segments", &Figures::segments},
                                                 {"bytes", &Figures::bytes},
                                                 {"rewinds", &Figures::rewinds},
@@ -50,11 +52,15 @@ const FigureNames<std::uint64_t>& count_names() {
 }
 
 const FigureNames<Histogram>& histogram_names() {
-  static const FigureNames<Histogram> names{
-      {"lateness", &Figures::lateness},           {"start_up", &Figures::start_up},
-      {"segment_wait", &Figures::segment_wait},   {"stopped_edge_wait", &Figures::stopped_edge_wait},
-      {"playlist_wait", &Figures::playlist_wait}, {"admitted_at", &Figures::admitted_at},
-      {"refused_at", &Figures::refused_at},       {"retry_after", &Figures::retry_after}};
+  static const FigureNames<Histogram> names{{"lateness", &Figures::lateness},
+                                            {"start_up", &Figures::start_up},
+                                            {"segment_wait", &Figures::segment_wait},
+                                            {"stopped_edge_wait", &Figures::stopped_edge_wait},
+                                            {"playlist_wait", &Figures::playlist_wait},
+                                            {"admitted_at", &Figures::admitted_at},
+                                            {"refused_at", &Figures::refused_at},
+                                            {"retry_after", &Figures::retry_after},
+                                            {"recovery", &Figures::recovery}};
   return names;
 }
 

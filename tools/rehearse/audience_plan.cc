@@ -30,11 +30,12 @@ std::string next_host_with_edges(const Run& run, const std::string& host) {
   return hosts[(std::ranges::find(hosts, host) - hosts.begin() + 1) % hosts.size()];
 }
 
-// Whether the step stops an edge that it is on, or cuts it off from every shield.
+// Whether the step stops an edge that it is on, or cuts it off from every shield or from the other regions.
 bool takes_down(const Run& run, const Step& step, const StepNodes& step_nodes) {
   if (step.action != Action::kDrop) {
     return std::ranges::count(kStoppingActions, step.action) > 0;
   }
+  if (step.on.kind == Target::Kind::kRegion && step.with.kind == Target::Kind::kRest) return true;
   const auto is_shield = [&](std::size_t node) { return run.cluster.nodes[node].role == Role::kShield; };
   return std::ranges::count_if(step_nodes.with, is_shield) ==
          std::ssize(run.cluster.with_role(Role::kShield));
@@ -50,6 +51,25 @@ std::vector<Period> outages(const Run& run, const std::vector<StepNodes>& nodes_
     periods.push_back({step.period.from - kClockSlack, step.period.until + kReturnTime});
   }
   return periods;
+}
+
+// The steps that take down all of a site's edges, but not the whole fleet's.
+std::vector<audience::SiteLoss> site_losses(const Run& run, const std::vector<StepNodes>& nodes_by_step) {
+  std::map<std::string, std::size_t> sizes;
+  for (const NodeConfig* edge : run.cluster.with_role(Role::kEdge)) ++sizes[edge->site];
+  std::vector<audience::SiteLoss> losses;
+  for (std::size_t index = 0; index < nodes_by_step.size(); ++index) {
+    const Step& step = run.scenario.steps[index];
+    if (!takes_down(run, step, nodes_by_step[index])) continue;
+    audience::SiteLoss loss{.period = step.period, .is_silent = step.action == Action::kPause};
+    std::map<std::string, std::size_t> hit;
+    for (const std::size_t place : nodes_by_step[index].on) {
+      const NodeConfig& node = run.cluster.nodes[place];
+      if (node.role == Role::kEdge && ++hit[node.site] == sizes[node.site]) loss.sites.insert(node.site);
+    }
+    if (!loss.sites.empty() && loss.sites.size() < sizes.size()) losses.push_back(std::move(loss));
+  }
+  return losses;
 }
 
 std::vector<audience::Channel> channels(const Run& run) {
@@ -143,10 +163,13 @@ audience::Plan audience_plan(const Run& run, const std::vector<StepNodes>& nodes
                       .seed = scenario.seed * hosts.size() + (std::ranges::find(hosts, host) - hosts.begin()),
                       .byte_scale = scenario.byte_scale,
                       .edges = edges(run, nodes_by_step, host),
+                      .site_losses = site_losses(run, nodes_by_step),
                       .channels = channels(run),
                       .urls_hold_checksums = run.software == Software::kTidewave,
                       .resumers = scenario.resumers,
                       .quitters = scenario.quitters};
+  // For TCP, TLS and the first request. Loopback has no such delay, and several machines have their own.
+  if (scenario.regions > 1 && hosts.size() == 1) plan.time_to_backup = 3 * scenario.region_round_trip;
   if (scenario.tls) plan.tls_authority = config::secret_path(run.cluster, config::secret::kAuthority);
 
   const auto add_crowd = [&](const audience::Crowd& whole) {

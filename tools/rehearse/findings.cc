@@ -11,6 +11,12 @@ constexpr Duration kRecoveryTime = 10s;
 constexpr Duration kLastProbes = 5s;
 // With one shield and one origin faulty. Each cold return of a shield may add one.
 constexpr std::uint64_t kFetchBound = 4;
+constexpr std::uint64_t kFetchBoundWithoutARegion = 6;
+
+bool loses_a_region(const Scenario& scenario) {
+  return std::ranges::any_of(scenario.steps,
+                             [](const Step& step) { return step.on.kind == Target::Kind::kRegion; });
+}
 
 std::vector<Delivery> deliveries_of(const Run& run, const Records& records) {
   if (!records.packager) return {};
@@ -86,7 +92,7 @@ Findings::Findings(const Run& run, const Records& records)
       deliveries(deliveries_of(run, records)),
       fetches(summarise(records, &OriginRecord::fetches)),
       healthy_fetches(summarise(records, &OriginRecord::fetches_while_healthy)),
-      fetch_bound(kFetchBound) {
+      fetch_bound(loses_a_region(run.scenario) ? kFetchBoundWithoutARegion : kFetchBound) {
   judged = during_seconds([&](const Period& second) { return !excused(second.from); });
   for (const Delivery& delivery : deliveries) {
     if (excused(delivery.due)) continue;

@@ -18,6 +18,7 @@ constexpr Duration kPublishDelayP99 = 1s;
 constexpr Duration kLongestPublishing = 1s;
 constexpr Duration kStartUpP99 = 2s;
 constexpr Duration kSegmentWaitP999 = 500ms;
+constexpr Duration kRecoveryP99 = 10s;
 constexpr Duration kRepairWithin = 30s;
 constexpr Duration kWorstPackagerLateness = 1s;
 constexpr double kLeastAdmitted = 0.999;
@@ -116,9 +117,17 @@ Check no_stalls(const Findings& findings) {
   std::string measured =
       fmt::format("{} stalls, {} newcomers turned away", findings.judged.stalls, findings.total.turned_away);
   if (excused > 0) measured += fmt::format(" ({} more stalls beyond the promises)", excused);
+  const audience::Histogram& recovery = findings.judged.recovery;
+  const bool recovered = recovery.quantile(0.99) <= kRecoveryP99;
+  if (recovery.count() > 0) {
+    measured += fmt::format("; 99% of {} viewers who lost their site had a segment from elsewhere in {}",
+                            recovery.count(), text_of(recovery.quantile(0.99)));
+  }
+  if (const std::uint64_t apart = findings.judged.silent_site_stalls; apart > 0)
+    measured += fmt::format(", and {} stalled as it went silent", apart);
   if (!bounded) measured += fmt::format("; {} origin fetches of one segment", findings.fetches.most);
   return {.name = "5. Overload redirects, lowers or refuses, and never stalls a viewer",
-          .state = held_if(findings.judged.stalls == 0 && bounded, findings.judged.segments),
+          .state = held_if(findings.judged.stalls == 0 && bounded && recovered, findings.judged.segments),
           .measured = measured,
           .examples = examples(findings, "stalls")};
 }

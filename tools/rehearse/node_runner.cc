@@ -1,6 +1,7 @@
 #include "rehearse/node_runner.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 #include <thread>
 
@@ -45,6 +46,7 @@ Result<> NodeRunner::open(Duration limit) {
   if (Result<> readable = check_counts_readable(); !readable) return readable;
   net::raise_descriptor_limit();
 
+  if (Result<> rigged = rig_regions(); !rigged) return rigged;
   Shaper::Links capped;
   for (std::size_t index = 0; index < nodes_by_step_.size(); ++index) {
     const Step& step = run_.scenario.steps[index];
@@ -107,6 +109,25 @@ Result<> NodeRunner::rig(const Step& step, const StepNodes& step_nodes) {
     }
   }
   return rigged;
+}
+
+// Several machines have their own distances.
+Result<> NodeRunner::rig_regions() {
+  if (run_.scenario.regions == 1 || run_.hosts().size() > 1) return {};
+  const auto region_of = [&](std::size_t place) { return run_.cluster.region_of(run_.cluster.nodes[place]); };
+  std::map<std::string, LinkFault> outbound;
+  for (const std::size_t caller : std::views::keys(by_place_)) {
+    LinkFault& fault = outbound[std::string(region_of(caller))];
+    fault.delay = run_.scenario.region_round_trip / 2;
+    fault.senders.insert(caller);
+    for (const std::size_t callee : std::views::keys(by_place_)) {
+      if (region_of(callee) == region_of(caller)) continue;
+      fault.receivers.insert(callee);
+      if (Result<> rigged = rig_detour(caller, callee); !rigged) return rigged;
+    }
+  }
+  for (auto& [region, fault] : outbound) distances_.push_back(relay_.impose(std::move(fault)));
+  return {};
 }
 
 Result<> NodeRunner::rig_shim(std::size_t node) {

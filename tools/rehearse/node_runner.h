@@ -34,6 +34,7 @@ class NodeRunner {
   friend class StepRunner;
 
   Result<> rig(const Step& step, const StepNodes& step_nodes);
+  Result<> rig_regions();
   Result<> rig_shim(std::size_t node);
   Result<> rig_uplink(std::size_t edge);
   Result<> rig_detour(std::size_t caller, std::size_t callee);
@@ -51,6 +52,7 @@ class NodeRunner {
   bool shim_written_ = false;
   Relay relay_;
   std::map<std::size_t, std::uint16_t> relay_ports_;
+  std::vector<std::shared_ptr<const LinkFault>> distances_;  // From each region to the others.
   std::vector<StepNodes> nodes_by_step_;
 
   std::list<ManagedNode> nodes_;

@@ -104,6 +104,7 @@ Result<Outcome> rehearse_on_this_machine(Run run) {
                             .edges = scenario.edges,
                             .routers = scenario.routers,
                             .sites = scenario.sites,
+                            .regions = scenario.regions,
                             .tls = scenario.tls,
                             .settings = scenario.settings,
                             .channel_defaults = scenario.channel_settings,

@@ -27,9 +27,9 @@ void shrink(Scenario& scenario, Size& size) {
     compress_time(scenario, to_seconds(kSmallLength) / to_seconds(scenario.length));
   }
   for (Step& step : scenario.steps) step.share = step.small_share > 0 ? step.small_share : step.share;
-  scenario.sites = std::min(scenario.sites, 2);
+  scenario.sites = std::min(scenario.sites, std::max(2, scenario.regions));
   scenario.side_channels = std::min(scenario.side_channels, scenario.small_side_channels);
-  if (size.shields == 0) size.shields = std::min(scenario.shields, 4);
+  if (size.shields == 0) size.shields = std::min(scenario.shields, std::max(4, 2 * scenario.regions));
   if (size.edges == 0) size.edges = std::min(scenario.edges, kSmallSite * scenario.sites);
   // A set capacity counts viewers, and a few dozen are too few to fill it evenly.
   if (capacity_in(scenario.settings[config::Role::kEdge]))
@@ -64,6 +64,7 @@ Scenario resized(Scenario scenario, Size size) {
   if (size.shields != 0) scenario.shields = size.shields;
   if (size.edges != 0) scenario.edges = size.edges;
   scenario.sites = std::min(scenario.sites, scenario.edges);
+  scenario.regions = std::min({scenario.regions, scenario.sites, scenario.shields});
 
   for (audience::CurvePoint& point : scenario.curve)
     point.viewers = std::llround(point.viewers * audience_factor);

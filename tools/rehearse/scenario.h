@@ -19,12 +19,24 @@ using audience::Period;
 
 // Which nodes a step hits. step_nodes.h finds them.
 struct Target {
-  enum class Kind : std::uint8_t { kNone, kNamed, kBusiest, kLeader, kFollower, kSite, kSame, kRelay };
+  enum class Kind : std::uint8_t {
+    kNone,
+    kNamed,
+    kBusiest,
+    kLeader,
+    kFollower,
+    kSite,
+    kSame,
+    kRelay,
+    kBusiestSite,
+    kRegion,
+    kRest
+  };
 
   Kind kind = Kind::kNone;
   config::Role role = config::Role::kEdge;  // For kBusiest.
   double share = 0;                         // For kBusiest: of the role's nodes, and at least one.
-  std::string name;                         // Of a node or a site.
+  std::string name;  // Of a node, a site or a region. Empty: the last site, or the busiest region.
 };
 
 // In runs: done to nodes, to links, by the operator, by the audience, and by others.
@@ -110,7 +122,9 @@ struct Scenario {
   int shields = 4;
   int edges = 8;
   int sites = 1;
-  int routers = 0;  // With any, viewers ask them first.
+  int regions = 1;
+  Duration region_round_trip = 70ms;  // Between nodes of different regions.
+  int routers = 0;                    // With any, viewers ask them first.
   // Makes the viewers use HTTPS, as real ones do. Off, as it takes over three times the processor for each
   // full-size viewer (docs/performance.md). Set it to size a fleet. See journal/tls-records.md.
   bool tls = false;

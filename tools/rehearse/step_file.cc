@@ -33,6 +33,10 @@ std::optional<Target> parse_target(std::string_view text) {
   if (text == "leading origin") return Target{Kind::kLeader};
   if (text == "following origin") return Target{Kind::kFollower};
   if (text == "last site") return Target{Kind::kSite};
+  if (text == "busiest site") return Target{Kind::kBusiestSite};
+  if (text == "busiest region") return Target{Kind::kRegion};
+  if (text == "the rest") return Target{Kind::kRest};
+  if (take_prefix(text, "region ")) return Target{.kind = Kind::kRegion, .name = std::string(text)};
   if (take_prefix(text, "site ")) return Target{.kind = Kind::kSite, .name = std::string(text)};
   if (take_prefix(text, "busiest ")) return busiest(text, 0);
   if (take_prefix(text, "all ")) return busiest(text, 1);
@@ -46,11 +50,11 @@ Target read_target(TableReader& table, std::string_view key, bool required) {
   if (table.find(key, required) == nullptr) return {};
   const auto target = parse_target(table.text(key));
   if (!target) {
-    table.reject(
-        key,
-        fmt::format(R"(`{}` must be a node's name, or like "leading origin", "following origin", )"
-                    R"("busiest shield", "5% of edges", "all origins", "site NAME", "last site" or "same")",
-                    key));
+    table.reject(key,
+                 fmt::format(R"(`{}` must be a node's name, or like "leading origin", "following origin", )"
+                             R"("busiest shield", "5% of edges", "all origins", "site NAME", "last site", )"
+                             R"("busiest site", "region NAME", "busiest region", "the rest" or "same")",
+                             key));
   }
   return target.value_or(Target{});
 }

@@ -75,6 +75,22 @@ NodeSet site(const Run& run, std::string name) {
                      [&](const NodeConfig& node) { return node.role == Role::kEdge && node.site == name; });
 }
 
+// The site or region, as `group_of` names an edge's, at which most viewers arrive.
+template <class GroupOf>
+std::string busiest_group(const Run& run, GroupOf group_of) {
+  const std::vector<double> weights = edge_weights(run);
+  std::map<std::string, double> sums;
+  for (const std::size_t edge : nodes_of(run, Role::kEdge))
+    sums[std::string(std::invoke(group_of, run.cluster.nodes[edge]))] += weights[edge];
+  return std::ranges::max_element(sums, {}, [](const auto& sum) { return sum.second; })->first;
+}
+
+NodeSet region(const Run& run, std::string name) {
+  const auto region_of = [&](const NodeConfig& node) { return run.cluster.region_of(node); };
+  if (name.empty()) name = busiest_group(run, region_of);
+  return nodes_where(run, [&](const NodeConfig& node) { return !name.empty() && region_of(node) == name; });
+}
+
 NodeSet find(const Run& run, const Target& target, const std::vector<StepNodes>& earlier) {
   switch (target.kind) {
     case Kind::kNamed:
@@ -86,10 +102,15 @@ NodeSet find(const Run& run, const Target& target, const std::vector<StepNodes>&
       return nodes_of(run, Role::kOrigin);
     case Kind::kSite:
       return site(run, target.name);
+    case Kind::kBusiestSite:
+      return site(run, busiest_group(run, &NodeConfig::site));
+    case Kind::kRegion:
+      return region(run, target.name);
     case Kind::kRelay:
       return first_relay(run);
     case Kind::kSame:
       return earlier.empty() ? NodeSet{} : earlier.back().on;
+    case Kind::kRest:
     case Kind::kNone:
       break;
   }
@@ -98,7 +119,7 @@ NodeSet find(const Run& run, const Target& target, const std::vector<StepNodes>&
 
 Result<> check(const Run& run, const Step& step, const StepNodes& step_nodes) {
   if (step.on.kind != Kind::kNone && step_nodes.on.empty())
-    return fail("the cluster has no such node or site");
+    return fail("the cluster has no such node, site or region");
   if (step.is_on_links() && step_nodes.with.empty())
     return fail("the cluster has no node or site like its `with`");
   if ((step.is_local() || step.on.kind == Kind::kFollower) && run.hosts().size() > 1) {
@@ -135,8 +156,11 @@ Result<std::vector<StepNodes>> find_step_nodes(const Run& run) {
   std::vector<StepNodes> nodes_by_step;
   for (const Step& step : run.scenario.steps) {
     StepNodes step_nodes{find(run, step.on, nodes_by_step), find(run, step.with, nodes_by_step)};
-    if (step.is_on_links() && step.with.kind == Kind::kNone) {
+    if (step.is_on_links() && (step.with.kind == Kind::kNone || step.with.kind == Kind::kRest)) {
       step_nodes.with = nodes_where(run, [](const NodeConfig&) { return true; });
+    }
+    if (step.with.kind == Kind::kRest) {
+      for (const std::size_t node : step_nodes.on) std::erase(step_nodes.with, node);
     }
     if (const Result<> valid = check(run, step, step_nodes); !valid) {
       return fail("{}: step {} ({}): {}", run.scenario.name, nodes_by_step.size() + 1, step.text,

@@ -69,5 +69,37 @@ TEST(AudiencePlan, AnEdgeIsExcusedOnlyWhenCutOffFromEveryShield) {
   EXPECT_EQ(outages("90% of shields"), 0);
 }
 
+rehearse::Run run_in_regions(std::string_view step) {
+  rehearse::Run run = test_run(test_scenario(fmt::format(
+      "[fleet]\nshields = 6\nedges = 12\nsites = 6\nregions = 3\n[[step]]\nat = \"1s\"\n{}", step)));
+  for (std::size_t index = 0; index < 9; ++index)
+    run.cluster.nodes[index].region = fmt::format("r{}", index % 3);
+  for (int site = 0; site < 6; ++site)
+    run.cluster.sites[fmt::format("site-{}", site)].region = fmt::format("r{}", site % 3);
+  return run;
+}
+
+TEST(StepNodes, ARegionThatIsCutOffKeepsItsInnerLinks) {
+  const rehearse::Run run = run_in_regions("do = \"drop\"\non = \"region r1\"\nwith = \"the rest\"");
+  const std::vector<StepNodes> nodes = find_step_nodes(run).value();
+  EXPECT_THAT(nodes[0].on, testing::ElementsAre(1, 4, 7, 11, 12, 17, 18));
+  EXPECT_THAT(nodes[0].with, testing::AllOf(testing::SizeIs(14),
+                                            testing::Each(testing::Not(testing::AnyOfArray(nodes[0].on)))));
+  const audience::SiteLoss loss = audience_plan(run, nodes, "host-0").site_losses.at(0);
+  EXPECT_THAT(loss.sites, testing::ElementsAre("site-1", "site-4"));
+  EXPECT_FALSE(loss.is_silent);
+}
+
+TEST(AudiencePlan, OnlyAWholeSiteIsLostAndOnlyWhileAnotherWorks) {
+  const auto losses = [](std::string_view on) {
+    const rehearse::Run run = run_in_regions(fmt::format("do = \"pause\"\non = \"{}\"", on));
+    return audience_plan(run, find_step_nodes(run).value(), "host-0").site_losses;
+  };
+  EXPECT_THAT(losses("busiest site").at(0).sites, testing::ElementsAre("site-0"));
+  EXPECT_THAT(losses("busiest region").at(0).sites, testing::Contains("site-0"));
+  EXPECT_TRUE(losses("busiest edge").empty());
+  EXPECT_TRUE(losses("all edges").empty());
+}
+
 }  // namespace
 }  // namespace tidewave::rehearse
