@@ -40,10 +40,7 @@ void print_token(const Options& options) {
   if (options.subject.size() > edge::AccessClaims::kLongestSubject)
     give_up({fmt::format("--subject may have {} bytes at most", edge::AccessClaims::kLongestSubject)});
   const config::Cluster cluster = check(config::load(options.config));
-  const auto settings =
-      config::channel_settings<edge::ChannelSettings>(cluster)
-          .try_emplace(options.channel, config::channel_defaults<edge::ChannelSettings>(cluster))
-          .first->second;
+  const auto settings = config::settings_of_channel<edge::ChannelSettings>(cluster, options.channel);
   const auto now = std::chrono::floor<Duration>(std::chrono::system_clock::now());
   const std::string token = edge::make_access_token(
       signing_key(options, cluster, settings), {options.channel, now + std::chrono::seconds(options.seconds),

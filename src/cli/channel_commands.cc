@@ -15,18 +15,10 @@ struct Arguments {
   double bandwidth = 0;
 };
 
-// A name that no channel has can be barred too, so a typing mistake must not look like success.
-void warn_if_unknown(ops::Orders& orders, const config::Cluster& cluster, const std::string& channel) {
-  const auto lists_it = [&](const NodeReport& report) { return report.status.channels.contains(channel); };
-  if (!orders.those_that(cluster.with_role(config::Role::kOrigin), lists_it).empty()) return;
-  fmt::print(stderr, "tidewave: no origin lists a channel \"{}\"; `tidewave status` has the names\n",
-             channel);
-}
-
 void order_for_channel(const std::string& name, const Arguments& arguments) {
   const auto cluster = check(config::load(arguments.config));
   ops::Orders orders = check(ops::Orders::open(cluster));
-  warn_if_unknown(orders, cluster, arguments.channel);
+  orders.warn_if_unknown(arguments.channel);
   fmt::print(
       "{}\n",
       check(orders.order_an_origin({name, {{"channel", arguments.channel}, {"source", arguments.source}}})));

@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
+
 #include "base/program.h"
 #include "base/text.h"
 #include "config/files.h"
@@ -31,9 +33,12 @@ std::string keys_revision(const Cluster& cluster, Role role) {
 std::string access_revision(const Cluster& cluster) {
   std::string all = cluster.admin_key.hex() + token_table(cluster) + to_toml(cluster.revoked);
   for (const NodeConfig& node : cluster.nodes) all += node.public_key.value_or(PublicKey()).hex();
+  constexpr std::array kRules{"require_entry", "entry_",       "ingest_key",
+                              "revoke_key",    "bind_session", "countries"};
   const auto add_rules = [&](std::string_view channel, const Values& values) {
     for (const auto& [name, value] : values) {
-      if (name != "require_entry" && !name.starts_with("entry_") && !name.starts_with("ingest_key")) continue;
+      const auto is_named = [&key = name](const char* rule) { return key.starts_with(rule); };
+      if (std::ranges::none_of(kRules, is_named)) continue;
       std::visit([&, &key = name](const auto& held) { all += fmt::format("\n{} {} {}", channel, key, held); },
                  value);
     }

@@ -45,4 +45,11 @@ Map channel_settings(const Cluster& cluster) {
   return all;
 }
 
+template <class Settings>
+Settings settings_of_channel(const Cluster& cluster, const std::string& name) {
+  const auto own = cluster.channels.find(name);
+  return overridden(channel_defaults<Settings>(cluster),
+                    own == cluster.channels.end() ? Values() : own->second);
+}
+
 }  // namespace tidewave::config

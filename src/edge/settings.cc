@@ -5,6 +5,7 @@
 #include "base/ip.h"
 #include "edge/auth/jws.h"
 #include "edge/serve/web_origins.h"
+#include "timeline/restrictions.h"
 
 namespace tidewave::edge {
 
@@ -19,6 +20,13 @@ Result<> Settings::check() const {
 Result<> ChannelSettings::check() const {
   if (const auto keys = JwsKey::read_public(entry_public_keys); !keys)
     return fail("entry_public_keys: {}", keys.error().message);
+  if (!binds_sessions() && bind_session != "none") return fail(R"(bind_session must be "none" or "network")");
+  if (const auto valid = timeline::check_countries(countries); !valid)
+    return fail("countries: {}", valid.error().message);
+  const auto key = TokenCheck::from_hex(revoke_key_sha256);
+  // What sha256sum makes of an unset variable, after printf or echo.
+  if (!revoke_key_sha256.empty() && (!key || key->accepts("") || key->accepts("\n")))
+    return fail("revoke_key_sha256 must be the SHA-256, in hex, of a key that is not empty");
   return check_web_origins(web_origins);
 }
 

@@ -44,6 +44,9 @@ struct Settings {
   // that sends no PROXY header would pass on a client's own. Set it for balancers that always send one. See
   // journal/addresses-and-names.md.
   std::string proxy_protocol_from;
+  // Tells viewers' countries, for `countries` and blackouts. Off, as such a database is licensed apart. Set
+  // it before an event whose rights end at a border. See journal/territories.md.
+  std::string country_database;
 
   // The defaults for a machine or container with so many bytes.
   static Settings within(double memory) {
@@ -64,6 +67,9 @@ struct Settings {
     visit.text("backup_url", backup_url,
                "Another edge or site as viewers reach it, like \"https://b.example.net\". Master playlists "
                "then list each variant there too, and content steering moves players there during a drain.");
+    visit.text("country_database", country_database,
+               "A file in the MaxMind DB format that gives an address's country, such as GeoLite2 Country. "
+               "A reload reads it again.");
     describe_ports(visit);
   }
 
@@ -108,8 +114,18 @@ struct ChannelSettings {
   // copied, where all otherwise share one. Neither gain nor cost was measured. Set it if a player sends
   // credentials. See journal/access-tokens.md.
   std::string web_origins;
+  // Lets a backend revoke over HTTP. Off, as it needs a key to be made and handed out. Set it if the backend
+  // limits streams or hunts pirates. See journal/revocation.md.
+  std::string revoke_key_sha256;
+  // Makes a session's URLs useless to whoever they are passed to. Off, as a viewer who changes network, or
+  // between IPv4 and IPv6, must start again. Turn it on for a paid channel whose players do that by
+  // themselves. See journal/revocation.md.
+  std::string bind_session = "none";
+  // Empty, as rights are the operator's to know. See journal/territories.md.
+  std::vector<std::string> countries;
 
   Result<> check() const;
+  bool binds_sessions() const { return bind_session == "network"; }
   bool takes_shared_keys() const { return entry_public_keys.empty() || entry_shared_keys_too; }
 
   void describe(SettingVisitor& visit) {
@@ -125,6 +141,15 @@ struct ChannelSettings {
     visit.text("web_origins", web_origins,
                "The origins of pages that may send cookies or other credentials, like "
                "\"https://www.example.net, https://tv.example.net\".");
+    visit.text("revoke_key_sha256", revoke_key_sha256,
+               "The SHA-256, in hex, of a key with which a backend can revoke sessions and do nothing else. "
+               "While one key replaces another, give both, with a space between them.");
+    visit.text("bind_session", bind_session,
+               "With \"network\", a session works only in the IPv4 /24 or IPv6 /56 in which it began.");
+    visit.texts("countries", countries,
+                "The only countries in which it can be watched, like [\"PT\", \"ES\"]. \"ZZ\" stands for "
+                "addresses that "
+                "the edges' `country_database` does not know. Empty is everywhere.");
     visit.duration("session_lifetime", session_lifetime, {1s, 366 * 24h},
                    "How long a session works after its master playlist was served.");
     visit.number("max_sites", max_sites, {0, 10'000},

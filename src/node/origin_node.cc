@@ -3,6 +3,7 @@
 
 #include "base/object_size.h"
 #include "base/text.h"
+#include "edge/settings.h"
 #include "ingest/gateway/monitor.h"
 #include "migration/migrate.h"
 #include "net/http/server.h"
@@ -28,6 +29,17 @@ const metrics::GaugeDef kSource{
 
 constexpr std::size_t kLargestUpload = kLargestObject;  // The gateway has its own, lower limit.
 
+ingest::RevocationRules read_revocation_rules(const config::Cluster& cluster) {
+  const auto rule_of = [](const edge::ChannelSettings& channel) {
+    return ingest::RevocationRules::Rule{TokenCheck::from_hex(channel.revoke_key_sha256),
+                                         channel.session_lifetime};
+  };
+  ingest::RevocationRules rules{rule_of(config::channel_defaults<edge::ChannelSettings>(cluster))};
+  for (const auto& [name, channel] : config::channel_settings<edge::ChannelSettings>(cluster))
+    rules.channels[name] = rule_of(channel);
+  return rules;
+}
+
 Result<origin::Settings> read_settings(const Setup& setup) {
   const auto max_buffered = max_buffered_of(setup.cluster, setup.self, Allotment::read().memory);
   if (!max_buffered) return fail(max_buffered.error());
@@ -36,6 +48,7 @@ Result<origin::Settings> read_settings(const Setup& setup) {
   ingest.defaults = config::channel_defaults<ingest::ChannelSettings>(setup.cluster);
   ingest.channels =
       config::channel_settings<ingest::ChannelSettings, decltype(ingest.channels)>(setup.cluster);
+  settings.revocation = read_revocation_rules(setup.cluster);
   ingest.max_buffered = *max_buffered;
   ingest.token = setup.cluster.ingest_token;
   return settings;

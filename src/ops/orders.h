@@ -33,6 +33,8 @@ class Orders {
   Result<> order(const NodeList& nodes, const Command& command);
   // For what any origin can commit. Tries each in turn, and the order takes effect once at most.
   Result<std::string> order_an_origin(Command command);
+  // Orders are taken for a name that no channel has yet, so a typing mistake must not look like success.
+  void warn_if_unknown(const std::string& channel);
 
   // Origins first and edges last. Nodes that are stopped are left out: they read the files when they start.
   // Fails, once the rest have reloaded, if any but `excused` is silent, and at once if a new port waits for a

@@ -2,12 +2,14 @@
 #pragma once
 
 #include "base/settings.h"
+#include "ingest/access/revocation_api.h"
 #include "ingest/settings.h"
 
 namespace tidewave::origin {
 
 struct Settings {
   ingest::Settings ingest;
+  ingest::RevocationRules revocation;  // From the channels' tables, so it is not described.
   ByteSize scrub_rate{std::uint64_t{512} << 20};
   ByteSize log_history{std::uint64_t{16} << 20};
   Duration release_within = kLongestHold;

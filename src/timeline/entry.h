@@ -20,6 +20,7 @@
 #include "timeline/marker.h"
 #include "timeline/master.h"
 #include "timeline/object.h"
+#include "timeline/restrictions.h"
 
 namespace tidewave::timeline {
 
@@ -261,7 +262,7 @@ struct Change {
   // Changes apply to this channel's newest event, unless they name another. The last three have no channel.
   std::string channel;
   std::variant<OpenEvent, AddTrack, SetMaster, AddSegment, AddStandIn, EndEvent, Trim, Seal, ForgetPages,
-               GrowWindow, ForgetEvent, TakeDown, SetCeiling, Release, ForgetCeilings>
+               GrowWindow, ForgetEvent, TakeDown, Restrict, SetCeiling, Release, ForgetCeilings>
       what;
 
   TIDEWAVE_TAGS(Change, (1, channel), (2, what));

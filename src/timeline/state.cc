@@ -54,6 +54,7 @@ Result<State> State::apply(std::string_view encoded_entry) const {
   data.position = entry->position;
   data.chain = Digest::of(encoded_entry);
   data.clock = entry->clock;
+  drop_expired(data.restrictions, data.clock);
   if (entry->names_history)
     data.history = std::max<HistoryId>(static_cast<HistoryId>(data.chain.prefix()), 1);
   for (const Change& change : entry->changes) {

@@ -44,9 +44,10 @@ class State {
     HistoryId history = 0;
     std::shared_ptr<const CeilingSteps> ceiling_steps = std::make_shared<CeilingSteps>();
     std::shared_ptr<const Release> released = std::make_shared<Release>();
+    std::shared_ptr<const Restrictions> restrictions = std::make_shared<Restrictions>();
 
     TIDEWAVE_TAGS(Data, (1, position), (2, chain), (3, clock), (4, channels), (5, ceilings), (6, history),
-                  (7, ceiling_steps), (8, released));
+                  (7, ceiling_steps), (8, released), (20, restrictions));
   };
 
   State();
@@ -61,6 +62,7 @@ class State {
   const Ceilings& ceilings() const { return *data_->ceilings; }
   const CeilingSteps& ceiling_steps() const { return *data_->ceiling_steps; }
   const Release& released() const { return *data_->released; }
+  const Restrictions& restrictions() const { return *data_->restrictions; }
   // A site with no name is never held or lowered.
   Site site(std::string_view name) const;
 

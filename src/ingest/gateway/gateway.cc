@@ -2,6 +2,7 @@
 
 #include "base/text.h"
 #include "hls/parse.h"
+#include "ingest/access/restriction_orders.h"
 #include "ingest/binder/key_trial.h"
 #include "ingest/gateway/checks.h"
 #include "ingest/gateway/condense.h"
@@ -81,6 +82,7 @@ Result<decltype(Fact::what)> read_playlist(const PlaylistUpload& upload, LeftOut
 }
 
 Result<Fact> fact_for(const Command& command) {
+  if (is_restriction_order(command)) return restriction_fact(command);
   const auto argument = [&](const std::string& name) {
     const auto found = command.arguments.find(name);
     return found == command.arguments.end() ? std::string() : found->second;
@@ -305,7 +307,7 @@ void Gateway::command(const Command& command, Node::CommandDone done) {
     if (error != nullptr && (ceiling == nullptr || ceiling->by_operator == 0))
       return done(fail(Error{*error}));
   }
-  if (command.arguments.contains("order")) {
+  if (command.arguments.contains("order") && !is_revocation(*fact)) {
     const auto mark = mark_of(command, parts_->publisher.upload_time(parts_->scheduler.now()));
     if (!mark) return done(fail(mark.error()));
     fact->order = *mark;

@@ -30,8 +30,8 @@ class Gateway : public http::Handler {
   void handle(const http::Request& request, http::Responder responder) override;
 
   // "end", "take-down" and "allow" take `channel`, and "switch" `source` too. "ceiling" takes `site`, and
-  // `bandwidth` in bit/s, where 0 lifts it, and perhaps `if_none`, its error if the site has no ceiling. Any
-  // other name fails.
+  // `bandwidth` in bit/s, where 0 lifts it, and perhaps `if_none`, its error if the site has no ceiling. See
+  // also ingest/access/restriction_orders.h. Any other name fails.
   void command(const Command& command, Node::CommandDone done);
   // Adds what is wrong with the packagers' streams.
   void add_problems(NodeStatus& status) const;

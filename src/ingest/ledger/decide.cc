@@ -96,6 +96,10 @@ class FactTaker {
 
   Verdict operator()(const timeline::Seal& /*seal*/) { return {Kind::kFailed, "a page is not an upload"}; }
 
+  Verdict operator()(const timeline::Restrict& /*restriction*/) {
+    return {Kind::kFailed, "a restriction is no upload"};
+  }
+
  private:
   Verdict settled() {
     note_.active = channel_.now();
@@ -124,8 +128,8 @@ class FactTaker {
   const Arrival arrival_;
 };
 
-Verdict add_for_all_channels(Draft& draft, const auto& change) {
-  const Result<> added = draft.add({"", change});
+Verdict add_change(Draft& draft, timeline::Change change) {
+  const Result<> added = draft.add(std::move(change));
   return added ? Verdict{} : Verdict{Kind::kFailed, added.error().message};
 }
 
@@ -133,7 +137,7 @@ Verdict set_ceiling(Draft& draft, const timeline::SetCeiling& change) {
   const timeline::Ceiling* known = find_note(draft.state.ceilings(), change.site);
   const timeline::Ceiling before = known == nullptr ? timeline::Ceiling{} : *known;
   if (change.bandwidth == (change.by_operator ? before.by_operator : before.automatic)) return {};
-  return add_for_all_channels(draft, change);
+  return add_change(draft, {"", change});
 }
 
 Verdict take_upload(Draft& draft, const Fact& fact) {
@@ -188,11 +192,11 @@ Verdict take_fact(Draft& draft, const Fact& fact) {
   if (const auto* ceiling = std::get_if<timeline::SetCeiling>(&fact.what))
     return set_ceiling(draft, *ceiling);
   if (const auto* release = std::get_if<timeline::Release>(&fact.what))
-    return add_for_all_channels(draft, *release);
-  if (const auto* seal = std::get_if<timeline::Seal>(&fact.what)) {
-    const Result<> added = draft.add({fact.channel, *seal});
-    return added ? Verdict{} : Verdict{Kind::kFailed, added.error().message};
-  }
+    return add_change(draft, {"", *release});
+  if (const auto* restriction = std::get_if<timeline::Restrict>(&fact.what))
+    return add_change(draft, {fact.channel, *restriction});
+  if (const auto* seal = std::get_if<timeline::Seal>(&fact.what))
+    return add_change(draft, {fact.channel, *seal});
   if (!timeline::is_channel_name(fact.channel) || fact.stamp.origin >= kOrigins) {
     return {Kind::kFailed, "the fact names no channel, or no origin"};
   }

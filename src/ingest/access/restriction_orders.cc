@@ -1,0 +1,61 @@
+#include "ingest/access/restriction_orders.h"
+
+#include <fmt/format.h>
+
+#include "base/text.h"
+#include "timeline/names.h"
+
+namespace tidewave::ingest {
+
+bool is_restriction_order(const Command& command) {
+  return command.name == "revoke" || command.name == "blackout";
+}
+
+Result<Fact> restriction_fact(const Command& command) {
+  auto arguments = command.arguments;
+  const std::string& channel = arguments["channel"];
+  if (!timeline::is_channel_name(channel)) return fail("\"{}\" is no channel's name", channel);
+  if (command.name == "blackout") {
+    timeline::SetBlackout blackout;
+    std::string_view list = arguments["countries"];
+    for (std::string_view code; !(code = take_list_item(list)).empty();)
+      blackout.countries.emplace_back(code);
+    return timeline::check_countries(blackout.countries).map([&] {
+      return Fact{channel, timeline::Restrict{blackout}};
+    });
+  }
+
+  const std::string& subject = arguments["subject"];
+  const std::string& session = arguments["session"];
+  if (subject.empty() == session.empty()) return fail("name either a subject or a session");
+  const auto seconds = parse_number<std::uint32_t>(arguments["seconds"]);
+  if (!seconds) return fail("a revocation lasts a whole number of seconds");
+  const auto keys = session.empty() ? std::vector{timeline::subject_key(channel, subject)}
+                                    : timeline::session_keys(channel, session);
+  if (*seconds == 0) return Fact{channel, timeline::Restrict{timeline::LiftRevocation{keys}}};
+  timeline::Revoke revoke;
+  for (const timeline::RevocationKey key : keys) revoke.durations[key] = std::chrono::seconds(*seconds);
+  return Fact{channel, timeline::Restrict{revoke}};
+}
+
+bool is_revocation(const Fact& fact) {
+  const auto* change = std::get_if<timeline::Restrict>(&fact.what);
+  return change != nullptr && std::holds_alternative<timeline::Revoke>(change->what);
+}
+
+void add_restrictions(const timeline::State& state, NodeStatus& status) {
+  constexpr std::size_t kMost = timeline::Restrictions::kMostRevocations;
+  const std::size_t revocations = state.restrictions().count_revocations(state.clock());
+  status.figures["revocations_max"] = static_cast<double>(revocations);
+  if (revocations > kMost / 4 * 3) {
+    status.problems.push_back(
+        {Problem::Severity::kWarning,
+         fmt::format("the list of revocations is nearly full: it has room for {}", kMost)});
+  }
+  for (const auto& [channel, countries] : state.restrictions().blackouts) {
+    status.problems.push_back({Problem::Severity::kNotice,
+                               fmt::format("{} is blacked out in {}", channel, fmt::join(countries, ", "))});
+  }
+}
+
+}  // namespace tidewave::ingest

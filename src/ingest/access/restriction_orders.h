@@ -1,0 +1,23 @@
+// An operator's orders about who may watch, as changes to the timeline.
+#pragma once
+
+#include "base/node.h"
+#include "ingest/fact.h"
+#include "timeline/state.h"
+
+namespace tidewave::ingest {
+
+// A session may begin just before an edge hears of its account's revocation, which must still outlast it.
+inline constexpr Duration kRevocationMargin = 1min;
+
+// "revoke" takes `channel`, `subject` or `session`, and `seconds`, of which 0 lifts the revocation.
+// "blackout" takes `channel` and `countries`.
+bool is_restriction_order(const Command& command);
+Result<Fact> restriction_fact(const Command& command);
+
+// Revocations have the same effect in any order, so many may be given at once.
+bool is_revocation(const Fact& fact);
+
+void add_restrictions(const timeline::State& state, NodeStatus& status);
+
+}  // namespace tidewave::ingest

@@ -1,0 +1,158 @@
+#include "timeline/restrictions.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <boost/endian/arithmetic.hpp>
+#include <span>
+
+#include "base/digest.h"
+#include "base/text.h"
+#include "timeline/names.h"
+
+namespace tidewave::timeline {
+namespace {
+
+struct Revocation {
+  boost::endian::little_uint64_t key;
+  boost::endian::little_uint32_t expiry_seconds;
+
+  Duration expiry() const { return std::chrono::seconds(expiry_seconds.value()); }
+};
+static_assert(sizeof(Revocation) == 12 && alignof(Revocation) == 1);
+
+constexpr int kBucketBits = 10;
+// Eleven standard deviations above the mean of a full list.
+constexpr std::size_t kLargestBucket = (Restrictions::kMostRevocations >> kBucketBits) * 5 / 4;
+
+std::uint16_t bucket_of(RevocationKey key) {
+  return static_cast<std::uint16_t>(key >> (64 - kBucketBits));
+}
+
+std::span<const Revocation> revocations_in(const Bytes& bucket) {
+  return {reinterpret_cast<const Revocation*>(bucket.data()), bucket.size() / sizeof(Revocation)};
+}
+
+auto place_of_key(auto& revocations, RevocationKey key) {
+  return std::ranges::lower_bound(revocations, key, {},
+                                  [](const Revocation& one) { return one.key.value(); });
+}
+
+// Zero if the key is not listed.
+Duration expiry_of_key(const Restrictions& restrictions, RevocationKey key) {
+  const auto bucket = restrictions.buckets.find(bucket_of(key));
+  if (bucket == restrictions.buckets.end()) return 0s;
+  const std::span<const Revocation> revocations = revocations_in(bucket->second);
+  const auto found = place_of_key(revocations, key);
+  return found != revocations.end() && found->key == key ? found->expiry() : 0s;
+}
+
+Result<> set_expiry(Restrictions& restrictions, RevocationKey key, Duration expiry, Duration clock) {
+  Bytes& bucket = restrictions.buckets[bucket_of(key)];
+  const auto kept = std::make_shared<std::vector<Revocation>>();
+  kept->reserve(revocations_in(bucket).size() + 1);
+  std::ranges::copy_if(revocations_in(bucket), std::back_inserter(*kept),
+                       [&](const Revocation& one) { return one.key != key && one.expiry() > clock; });
+  if (expiry > clock) {
+    if (kept->size() >= kLargestBucket)
+      return fail("the list of revocations is full: it has over {}", Restrictions::kMostRevocations);
+    const Revocation added{
+        key, static_cast<std::uint32_t>(std::chrono::ceil<std::chrono::seconds>(expiry).count())};
+    kept->insert(place_of_key(*kept, key), added);
+    restrictions.last_expiry = std::max(restrictions.last_expiry, added.expiry());
+  }
+  bucket = Bytes(kept, {reinterpret_cast<const char*>(kept->data()), kept->size() * sizeof(Revocation)});
+  if (bucket.empty()) restrictions.buckets.erase(bucket_of(key));
+  return {};
+}
+
+struct RestrictionEditor {
+  Restrictions& restrictions;
+  const std::string& channel;
+  Duration clock;
+
+  Result<> operator()(const Revoke& change) const {
+    for (const auto& [key, duration] : change.durations) {
+      if (duration <= 0s || duration > Restrictions::kLongestRevocation)
+        return fail("a revocation lasts from a second to a year");
+      if (expiry_of_key(restrictions, key) >= clock + duration) continue;
+      if (auto set = set_expiry(restrictions, key, clock + duration, clock); !set) return set;
+    }
+    return {};
+  }
+
+  Result<> operator()(const LiftRevocation& change) const {
+    for (const RevocationKey key : change.keys) set_expiry(restrictions, key, 0s, clock);
+    return {};
+  }
+
+  Result<> operator()(const SetBlackout& change) const {
+    if (!is_channel_name(channel)) return fail("that is no channel's name");
+    return check_countries(change.countries).map([&] {
+      restrictions.blackouts[channel] = change.countries;
+      if (change.countries.empty()) restrictions.blackouts.erase(channel);
+    });
+  }
+};
+
+}  // namespace
+
+// Viewers may choose their accounts' names, so nobody must be able to aim at another's key.
+RevocationKey subject_key(std::string_view channel, std::string_view subject) {
+  return Digest::of(fmt::format("subject {} {}", channel, subject)).prefix();
+}
+
+// Needed for every request, and ids are random or checksums already.
+RevocationKey session_key(std::string_view channel, std::uint64_t session_id) {
+  return XXH64(channel.data(), channel.size(), session_id);
+}
+
+std::uint64_t session_id_of_sid(std::string_view sid) {
+  return Digest::of(fmt::format("sid {}", sid)).prefix();
+}
+
+std::vector<RevocationKey> session_keys(std::string_view channel, std::string_view name) {
+  std::vector keys{session_key(channel, session_id_of_sid(name))};
+  if (const auto id = parse_number<std::uint64_t>(name, 16); id && name.size() == 16)
+    keys.push_back(session_key(channel, *id));
+  return keys;
+}
+
+Result<> check_countries(const std::vector<std::string>& countries) {
+  constexpr std::size_t kAllCodes = std::size_t{26} * 26;
+  if (countries.size() > kAllCodes) return fail("there may be {} countries at most", kAllCodes);
+  for (const std::string& code : countries) {
+    if (code.size() != 2 || !std::ranges::all_of(code, [](char c) { return c >= 'A' && c <= 'Z'; }))
+      return fail(R"("{}" is not a country's code of two capital letters, like "PT")", code);
+    if (code == "UK") return fail(R"(the United Kingdom's code is "GB")");
+  }
+  return {};
+}
+
+bool Restrictions::is_revoked(RevocationKey key, Duration clock) const {
+  return expiry_of_key(*this, key) > clock;
+}
+
+std::size_t Restrictions::count_revocations(Duration clock) const {
+  std::size_t count = 0;
+  for (const auto& [number, bucket] : buckets)
+    count +=
+        std::ranges::count_if(revocations_in(bucket), [&](const auto& one) { return one.expiry() > clock; });
+  return count;
+}
+
+bool Restrictions::well_formed() const {
+  return std::ranges::all_of(buckets,
+                             [](const auto& each) { return each.second.size() % sizeof(Revocation) == 0; });
+}
+
+Result<> Restrictions::apply(const std::string& channel, const Restrict& change, Duration clock) {
+  return std::visit(RestrictionEditor{*this, channel, clock}, change.what);
+}
+
+void drop_expired(std::shared_ptr<const Restrictions>& restrictions, Duration clock) {
+  if (!restrictions->buckets.empty() && restrictions->last_expiry <= clock)
+    restrictions = std::make_shared<Restrictions>(Restrictions{.blackouts = restrictions->blackouts});
+}
+
+}  // namespace tidewave::timeline

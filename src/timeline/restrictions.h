@@ -1,0 +1,88 @@
+// Who may not watch: revoked sessions and accounts, and countries that are blacked out. They are part of the
+// timeline, so every edge learns them as it learns of segments, and a restarted one before it serves any.
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+#include <cstdint>
+#include <map>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/result.h"
+#include "base/tags.h"
+#include "base/time.h"
+
+namespace tidewave::timeline {
+
+// A checksum of a channel and a name, so that no account's name is stored or sent to edges.
+using RevocationKey = std::uint64_t;
+
+RevocationKey subject_key(std::string_view channel, std::string_view subject);
+RevocationKey session_key(std::string_view channel, std::uint64_t session_id);
+// The id of the one session that access tokens with this "sid" start.
+std::uint64_t session_id_of_sid(std::string_view sid);
+// `name` is a "sid", or a session's id in 16 hex digits. If it could be either, there is a key for each.
+std::vector<RevocationKey> session_keys(std::string_view channel, std::string_view name);
+
+// Two capital letters, as in ISO 3166-1.
+Result<> check_countries(const std::vector<std::string>& countries);
+
+// Never shortens a revocation.
+struct Revoke {
+  std::map<RevocationKey, Duration> durations;
+
+  TIDEWAVE_TAGS(Revoke, (1, durations));
+  static constexpr codec::Tag kAlternativeTag = 1;
+};
+
+struct LiftRevocation {
+  std::vector<RevocationKey> keys;
+
+  TIDEWAVE_TAGS(LiftRevocation, (1, keys));
+  static constexpr codec::Tag kAlternativeTag = 2;
+};
+
+// Replaces the countries in which the change's channel is blacked out.
+struct SetBlackout {
+  std::vector<std::string> countries;
+
+  TIDEWAVE_TAGS(SetBlackout, (1, countries));
+  static constexpr codec::Tag kAlternativeTag = 3;
+};
+
+struct Restrict {
+  std::variant<Revoke, LiftRevocation, SetBlackout> what;
+
+  TIDEWAVE_TAGS(Restrict, (1, what));
+  static constexpr codec::Tag kAlternativeTag = 20;
+};
+
+// Each `clock` is the stream clock.
+struct Restrictions {
+  // There is room for at least this many at once, at 12 bytes each on every node.
+  static constexpr std::size_t kMostRevocations = 2'000'000;
+  static constexpr Duration kLongestRevocation = 367 * 24h;
+
+  // By the top bits of their keys, so that a change copies one small bucket. Each is an array sorted by key.
+  boost::container::flat_map<std::uint16_t, Bytes> buckets;
+  Duration last_expiry{};
+  std::map<std::string, std::vector<std::string>, std::less<>> blackouts;  // By channel.
+
+  bool is_revoked(RevocationKey key, Duration clock) const;
+  // Reads them all.
+  std::size_t count_revocations(Duration clock) const;
+  bool well_formed() const;
+
+  // After a failure this value must be dropped.
+  Result<> apply(const std::string& channel, const Restrict& change, Duration clock);
+
+  TIDEWAVE_TAGS(Restrictions, (1, buckets), (2, last_expiry), (3, blackouts));
+};
+
+// Frees the revocations once all have expired. Until then a bucket sheds its own whenever it changes.
+void drop_expired(std::shared_ptr<const Restrictions>& restrictions, Duration clock);
+
+}  // namespace tidewave::timeline
