@@ -30,8 +30,8 @@ Result<> none_runs(const Cluster& cluster) {
   });
 }
 
-Result<std::string> journal_from(const fs::path& backup, const origin::JournalHeader& header,
-                                 Scheduler& scheduler) {
+Result<origin::RestoredJournal> journal_from(const fs::path& backup, const origin::JournalHeader& header,
+                                             Scheduler& scheduler) {
   return config::read_file(backup / origin::kJournalPath, kLargestJournalMib)
       .and_then([&](const std::string& stored) {
         return migration::migrated_journal(stored, header)
@@ -40,6 +40,17 @@ Result<std::string> journal_from(const fs::path& backup, const origin::JournalHe
                                               scheduler.wall_time(), scheduler.random() | 1);
             });
       });
+}
+
+// The other origins start empty, so nothing could fill a hole.
+Result<> has_objects(const fs::path& backup, const std::set<Digest>& listed) {
+  const auto is_missing = [&](const Digest& digest) { return !fs::exists(backup / kObjects / digest.hex()); };
+  const auto first = std::ranges::find_if(listed, is_missing);
+  if (first == listed.end()) return {};
+  return fail(
+      "{} lacks {} of the {} files that its journal lists, such as {}/{}; copy them from another origin's "
+      "folder or backup",
+      backup.string(), std::count_if(first, listed.end(), is_missing), listed.size(), kObjects, first->hex());
 }
 
 // The journal goes first, so that a folder which is left half way counts as empty.
@@ -66,6 +77,7 @@ Result<> restore(const Cluster& cluster, const fs::path& backup) {
   net::Loop loop;
   const auto journal = journal_from(backup, {.cluster_id = cluster.id, .origin = local.front()->name}, loop);
   if (!journal) return fail("{} cannot be restored: {}", backup.string(), journal.error().message);
+  if (auto whole = has_objects(backup, journal->objects); !whole) return whole;
   std::vector<std::unique_ptr<Disk>> locks;
   for (const auto* node : local) {
     const fs::path folder = cluster.resolve(node->data_dir);
@@ -82,7 +94,7 @@ Result<> restore(const Cluster& cluster, const fs::path& backup) {
   fs::remove_all(draft);
   fs::create_directories(draft / kObjects);
   if (fs::exists(backup / kObjects)) fs::copy(backup / kObjects, draft / kObjects);
-  if (auto written = config::write_file(draft / origin::kJournalPath, *journal, config::Access::kOwner);
+  if (auto written = config::write_file(draft / origin::kJournalPath, journal->bytes, config::Access::kOwner);
       !written)
     return written;
   sync();

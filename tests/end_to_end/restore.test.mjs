@@ -68,6 +68,11 @@ test("a restore changes nothing while a node runs, or if the backup is damaged o
   await assert.rejects(cluster.command("restore", backup), /still running: shield-0, edge-0/);
   await stop(cluster);
   await assert.rejects(cluster.command("restore", "nowhere"), /nowhere\/journal/);
+  await rm(`${backup}/objects`, { recursive: true });
+  await assert.rejects(
+    cluster.command("restore", backup),
+    /lacks (\d+) of the \1 files that its journal lists/,
+  );
   await writeFile(`${backup}/journal`, (await readFile(`${backup}/journal`)).fill(255, 100, 110));
   await assert.rejects(cluster.command("restore", backup), /journal is damaged/);
   assert.deepEqual(await state(), before);

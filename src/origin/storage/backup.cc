@@ -5,8 +5,8 @@
 
 namespace tidewave::origin {
 
-Result<std::string> restored_journal(std::string_view backup, const JournalHeader& header, WallTime now,
-                                     Incarnation author) {
+Result<RestoredJournal> restored_journal(std::string_view backup, const JournalHeader& header, WallTime now,
+                                         Incarnation author) {
   // Any origin's folder will do, so it is read as its own origin would read it.
   std::string_view frames = backup;
   JournalHeader own = codec::decode<JournalHeader>(take_frame(frames).value_or("")).value_or(header);
@@ -29,7 +29,10 @@ Result<std::string> restored_journal(std::string_view backup, const JournalHeade
   const LogEntry entry{.record = {.entry = codec::encode(renaming), .notes = ingest::encode_notes({})},
                        .leader = author};
   return log.append(Bytes(codec::encode(entry))).map([&](const LogEntry& /*appended*/) {
-    return encode_journal(header, log.checkpoint({}));
+    RestoredJournal restored{encode_journal(header, log.checkpoint({}))};
+    log.state().for_each_object(
+        [&](const timeline::Object& object) { restored.objects.insert(object.digest); });
+    return restored;
   });
 }
 

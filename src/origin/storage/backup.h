@@ -1,14 +1,21 @@
 // Turns a backup's journal into the beginning of a new history.
 #pragma once
 
+#include <set>
+
 #include "origin/storage/journal_format.h"
 
 namespace tidewave::origin {
 
+struct RestoredJournal {
+  std::string bytes;
+  std::set<Digest> objects;  // That its timeline lists.
+};
+
 // The journal of the origin that `header` names, with one more entry. That renames the timeline's history, so
 // that edges refuse older sessions, and origins tell older folders from this one. `author` must be random.
 // Fails if the backup is damaged, or is another cluster's.
-Result<std::string> restored_journal(std::string_view backup, const JournalHeader& header, WallTime now,
-                                     Incarnation author);
+Result<RestoredJournal> restored_journal(std::string_view backup, const JournalHeader& header, WallTime now,
+                                         Incarnation author);
 
 }  // namespace tidewave::origin
