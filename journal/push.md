@@ -21,7 +21,7 @@ an upload is known from its head on, and its name follows from the next number. 
 ## Delivery
 
 Each playlist has a queue, and each origin a cursor in it. An origin may hold a playlist's reply for seconds, so a queue goes on after 0.5 s.
-Queues stay within 3 s of each other, lest the audio of a backlog run away from its video. That was reasoned, and its gain was not measured.
+Queues first stayed within 3 s of each other, lest the audio of a backlog run away from its video. That was only reasoned, and [lost segments](push-backlogs.md).
 
 What one origin has accepted is on two disks, so the others are offered it for only 10 s more. Otherwise one dead origin would fill the spool.
 The spool is in memory: a push that dies takes its encoder with it, and a disk would save only the backlog of an outage at that moment.

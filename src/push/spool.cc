@@ -15,8 +15,6 @@ constexpr Duration kTimeout = 15s;
 constexpr double kSlowestRate = 128 << 10;  // Bytes a second.
 // An origin may hold a playlist's reply for seconds, until other renditions have come. Its queue goes on.
 constexpr Duration kPlaylistWait = 500ms;
-// How far one queue may get ahead of another. An origin gives up on a rendition that lags.
-constexpr Duration kMostLead = 3s;
 // What one origin has accepted is on two disks, and known to all. So another is offered it only this long,
 constexpr Duration kCopyTime = 10s;
 // and the exit waits only this long for it.
@@ -126,6 +124,8 @@ void Spool::drop_front(Queue& queue) {
   ++queue.first;
 }
 
+// An origin gives up on a rendition that lags. So files go side by side, but a media playlist never overtakes
+// what the encoder had finished before it.
 void Spool::send_due(std::size_t origin) {
   std::vector<Queue*> waiting;  // Of the oldest run that has anything left.
   Instant oldest = Instant::max();
@@ -134,14 +134,23 @@ void Spool::send_due(std::size_t origin) {
     if (index == queue.end()) continue;
     if (!waiting.empty() && waiting.front()->run != queue.run) break;
     waiting.push_back(&queue);
-    oldest = std::min(oldest, queue.at(index).added);
+    // A playlist has had its turn once it is sent, as its reply may wait for the others.
+    const bool is_sent =
+        queue.at(index).upload.kind != Kind::kSegment && queue.cursors[origin].calls.contains(index);
+    if (const std::size_t owed = is_sent ? index + 1 : index; owed < queue.end())
+      oldest = std::min(oldest, queue.at(owed).added);
   }
+  bool has_sent = false;
   for (Queue* queue : waiting) {
     const Cursor& cursor = queue->cursors[origin];
-    if (!cursor.timer && !cursor.calls.contains(cursor.next) &&
-        queue->at(cursor.next).added <= oldest + kMostLead)
-      send(*queue, origin);
+    const Item& item = queue->at(cursor.next);
+    if (cursor.timer || cursor.calls.contains(cursor.next) ||
+        (item.upload.kind == Kind::kMediaPlaylist && item.added > oldest))
+      continue;
+    send(*queue, origin);
+    has_sent = true;
   }
+  if (has_sent) send_due(origin);
 }
 
 void Spool::send(Queue& queue, std::size_t origin) {

@@ -219,7 +219,8 @@ void put_off_end(ChannelDraft& channel, const Arrival& arrival) {
     if (run.status == Status::kRival && run.is_stray &&
         feed->origins.at(arrival.route.origin).sent != kLongAgo)
       return;
-    if (feed->ended && run.is_admitted() && arrival.times.sent > run.made + kSlack) ended = &run;
+    const bool is_own = arrival.is_unique && arrival.label == run.label;
+    if (feed->ended && run.is_admitted() && !is_own && arrival.times.sent > run.made + kSlack) ended = &run;
   }
   if (ended != nullptr) channel.walker().note_upload(ended->source);
 }

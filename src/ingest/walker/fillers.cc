@@ -106,9 +106,11 @@ class Wait {
     if (feed_->ended) return std::max(listed, has_lender ? kLongAgo : *feed_->ended + kEndHold) + kPatience;
     // A variant has nothing to gain from a gap, and its segment may only be long.
     if (context_.role(period_.run, spot_.path).is_main && !has_lender && !has_sibling_ahead()) return kNever;
-    return std::max(needed,
-                    feed_->fed + std::max(has_lender ? feed_->target : feed_->promised, spot_.duration)) +
-           kPatience;
+    const Duration length = std::max(has_lender ? feed_->target : feed_->promised, spot_.duration);
+    // While all of the run is overdue, it is the link that has failed, and this segment may wait behind it.
+    const StreamClock due = std::max({needed, feed_->fed + length, context_.air()->steady_since}) + kPatience;
+    const auto goes_on = [&](const auto& each) { return each.second.ended || next_due(each.second) >= due; };
+    return std::ranges::any_of(context_.state.feeds.at(period_.run), goes_on) ? due : kNever;
   }
 
   // Whether a run that has since gone on air has something for the track.

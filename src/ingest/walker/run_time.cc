@@ -79,22 +79,26 @@ class Placer {
       return by_clocks(mark, true, last.end() - half(), last.end(), 0s).value_or(*dated);
     const Period* period = period_of_tag(last, mark);
     Duration start = period == nullptr ? last.end() : period->start;
-    if (has_paused) start = start_of_resumption(mark).value_or(start);
+    if (has_paused) start = start_of_resumption(last, mark).value_or(start);
     if (start <= last.end() + half()) start = last.end();
     return by_clocks(mark, true, start - half(), start, 0s).value_or(start);
   }
 
   // Where the run goes on if all of its feeds have paused, as at a restart that reads its playlists back.
   // Each may have lacked other segments and tags before that, so their counts say nothing.
-  std::optional<Duration> start_of_resumption(const Mark& mark) const {
+  std::optional<Duration> start_of_resumption(const Mark& last, const Mark& mark) const {
     const std::vector<Period>& periods = context_.program.periods;
     const auto is_tagged = [](const auto& each) { return each.second.entry.discontinuity; };
     // An entry before the last tag is a dead process's, which only now is listed.
     if (periods.empty() || periods.back().run != run_.start.id ||
         std::any_of(feed_.pending.upper_bound(mark.sequence), feed_.pending.end(), is_tagged))
       return std::nullopt;
-    if (periods.back().cause == Period::Cause::kTag && abs(periods.back().opened - mark.made) < half())
-      return periods.back().start;
+    // Another feed may have gone on through several tags already, if it had a backlog.
+    for (const Period& period : periods) {
+      if (period.run == run_.start.id && period.cause == Period::Cause::kTag &&
+          period.start > last.middle() && abs(period.opened - mark.made) < half())
+        return period.start;
+    }
     const bool have_paused = std::ranges::all_of(feeds(), [&](const auto& each) {
       return !each.second.done ||
              each.second.done->made + std::max(each.second.usual, mark.duration) + kTolerance < mark.made;
