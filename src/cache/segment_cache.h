@@ -43,7 +43,9 @@ class SegmentCache {
  private:
   void watch_fills();
   void follow_relays();
-  std::optional<timeline::Position> vouch();
+  std::optional<Ready> vouch();
+  void vouch_if_news();
+  void await_cells_requests();
   bool is_late_itself() const;
   bool shares_full_link() const;
   bool is_above_ceiling(const ObjectRef& ref) const;
@@ -61,6 +63,9 @@ class SegmentCache {
   LinkWarmer warmer_;
   Handover handover_;
   bool has_neighbour_ = false;
+  timeline::ChannelPositions awaited_;  // The watched slots that are ready and not yet released.
+  bool has_news_ = false;               // No query has told of some of them.
+  Handle vouch_timer_;
   Handle timer_;
 };
 

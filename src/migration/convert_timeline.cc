@@ -148,13 +148,15 @@ timeline::Position before_ceiling(const v2::State& state, const std::string& sit
   return before;
 }
 
-timeline::Event event_of(const v2::Event& old, const OldChannel& notes, timeline::Position end) {
+timeline::Event event_of(const std::string& channel, const v2::Event& old, const OldChannel& notes,
+                         timeline::Position end) {
   timeline::Event event{.id = old.id,
                         .policy = convert(old.policy),
                         .ended = old.ended,
                         .last_published = old.last_published,
                         .first_target_duration = old.first_target_duration,
-                        .offered_at = old.id};
+                        .offered_at = old.id,
+                        .channel = channel};
   // The upgrade ends all sessions, so nothing needs to be held back from any site.
   event.releases = {old.ended ? end : old.released.through};
   if (old.master) event.master = std::make_shared<timeline::Master>(master_of(*old.master));
@@ -208,7 +210,8 @@ Result<timeline::State> convert(const v2::State& state, const v2::notes::Tables<
     const OldChannel notes(tables, name);
     auto channel = std::make_shared<timeline::Channel>();
     for (const auto& event : old->events)
-      channel->events.push_back(std::make_shared<timeline::Event>(event_of(*event, notes, state.position)));
+      channel->events.push_back(
+          std::make_shared<timeline::Event>(event_of(name, *event, notes, state.position)));
     data.channels.emplace(name, std::move(channel));
   }
   auto ceilings = std::make_shared<timeline::State::Ceilings>();

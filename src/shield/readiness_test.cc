@@ -33,7 +33,7 @@ class Vouching : public testing::Test {
     std::vector<Query>& queries = tree.origins[0].queries;
     const auto vouches = [&] {
       return std::ranges::any_of(std::exchange(queries, {}), [&](const Query& query) {
-        return query.ready.contains("north") && query.ready.at("north") >= ref.located.position;
+        return query.ready.contains("north") && query.ready.at("north").through >= ref.located.position;
       });
     };
     tree.world.run_until(vouches, 5s);
@@ -62,6 +62,25 @@ TEST_F(Vouching, WaitsUntilTheBytesAreAboutToCome) {
   ASSERT_TRUE(tree.world.run_until([&] { return first_relay().cache.filler().stored(ref).has_value(); }, 5s));
   EXPECT_LT(vouched, 1000);
   EXPECT_LT((tree.world.elapsed() - began) / 1ms, vouched + 500);
+}
+
+TEST_F(Vouching, ForOneChannelDoesNotWaitForAnother) {
+  Broadcast& broadcast = tree.broadcast;
+  const ObjectRef stuck = broadcast.publish(0);
+  broadcast.bodies[stuck.digest()] = Bytes(std::string("corrupt"));
+  const timeline::Object object{Digest::of("final"), 5, {}, 0b011};
+  broadcast.bodies[object.digest] = Bytes(std::string("final"));
+  broadcast.commit({{"final", timeline::OpenEvent{{.awaits_release = true}}},
+                    {"final", timeline::AddTrack{}},
+                    {"final", timeline::AddSegment{0, 0, object, 2s}}});
+  const timeline::Position position = broadcast.state().position();
+  first_relay().cache.prefetch(
+      ObjectRef::find(broadcast.state(), "final", position, timeline::ObjectName::of(0, 0, object)).value());
+  tree.world.run_for(300ms);
+  Ready told;
+  for (Query& query : tree.origins[0].queries) told.add(query.ready["north"], broadcast.state());
+  EXPECT_LT(told.through, stuck.located.position);
+  EXPECT_THAT(told.ahead, testing::ElementsAre(testing::Pair("final", position)));
 }
 
 TEST_F(Vouching, FallsToTheSecondRelayIfTheFirstIsSilent) {

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/log.h"
-#include "timeline/release.h"
 
 namespace tidewave::shield {
 namespace {
@@ -69,13 +68,14 @@ void Refresher::pass_on(overload::Report report) {
   reports_[edge] = std::move(report);
 }
 
-void Refresher::pass_on_ready(const std::string& site, timeline::Position through) {
-  timeline::Position& furthest = ready_[site];
-  furthest = std::max(furthest, through);
+void Refresher::pass_on_ready(const std::string& site, const cache::Ready& ready) {
+  ready_[site].add(ready, state());
   // Every moment counts for a site that the origins are waiting for.
-  timeline::Position& told = told_ready_[site];
-  if (through > told && timeline::is_held_below(state(), site, through)) hurry();
-  told = std::max(told, std::min(through, state().position()));
+  cache::Ready& told = told_ready_[site];
+  const cache::Ready before = told;
+  told.add(ready, state());
+  told.limit_to(state().position());
+  if (told != before) hurry();
 }
 
 bool Refresher::suspect(std::size_t origin) const {

@@ -46,7 +46,7 @@ class Refresher {
   // Sends `report` to the origins with the next round, in place of an earlier one from the same edge.
   void pass_on(overload::Report report);
   // Likewise, unless another of the site's relays is further.
-  void pass_on_ready(const std::string& site, timeline::Position through);
+  void pass_on_ready(const std::string& site, const cache::Ready& ready);
 
   // Whether the origin at this place in the fleet has lately been failing, or much slower than the others.
   bool suspect(std::size_t origin) const;

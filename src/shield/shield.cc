@@ -84,9 +84,8 @@ http::Response Shield::answer_refresh(const http::Request& request) {
   if (!query) return http::text_response(400, query.error().message);
   overload::check_reports(query->reports, *request.caller, sites_);
   for (overload::Report& report : query->reports) refresher_.pass_on(std::move(report));
-  for (const auto& [site, through] : query->ready) {
-    if (request.caller->speaks_for(site) && sites_.edges_in(site) != 0)
-      refresher_.pass_on_ready(site, through);
+  for (const auto& [site, ready] : query->ready) {
+    if (request.caller->speaks_for(site) && sites_.edges_in(site) != 0) refresher_.pass_on_ready(site, ready);
   }
   const std::optional<Duration> age = refresher_.age();
   if (!age) return cache::cut_off_response();

@@ -241,12 +241,26 @@ struct SetCeiling {
   static constexpr codec::Tag kAlternativeTag = 11;
 };
 
-// Lets playlists list the slots that entries up to `through` added, on every channel.
+// A site gets the next number when a Release first holds it, and keeps that number.
+using SiteNumber = std::uint32_t;
+
+// Releases one channel further than the others, to some sites.
+struct ChannelRelease {
+  std::string channel;
+  Position through = 0;
+  std::vector<SiteNumber> sites;  // Rising.
+
+  TIDEWAVE_TAGS(ChannelRelease, (1, channel), (2, through), (3, sites));
+};
+
+// Lets playlists list the slots that entries up to `through` added, on every channel. Some sites get less.
 struct Release {
   Position through = 0;
-  std::map<std::string, Position, std::less<>> held;  // By site: a lower position for its playlists.
+  std::map<std::string, Position, std::less<>> held;  // Lower positions, for sites that have no number yet.
+  std::string lags;                                   // Likewise by number, from pack_lags().
+  std::vector<ChannelRelease> channels;
 
-  TIDEWAVE_TAGS(Release, (1, through), (2, held));
+  TIDEWAVE_TAGS(Release, (1, through), (2, held), (3, lags), (4, channels));
   static constexpr codec::Tag kAlternativeTag = 12;
 };
 

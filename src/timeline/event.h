@@ -143,6 +143,7 @@ struct Event {
   std::vector<Position> releases;
   std::shared_ptr<const std::vector<PageRef>> archive;  // Oldest first. Null: it has no pages. See page.h.
   std::vector<EarlierWindow> earlier_windows;           // Oldest first.
+  std::string channel;
 
   std::span<const PageRef> pages() const {
     return archive ? std::span(*archive) : std::span<const PageRef>();
@@ -160,7 +161,7 @@ struct Event {
 
   TIDEWAVE_TAGS(Event, (1, id), (2, policy), (3, master), (4, tracks), (7, splices), (9, ended),
                 (10, last_published), (11, first_target_duration), (12, earlier_variants), (13, offered_at),
-                (14, releases), (30, archive), (31, earlier_windows));
+                (14, releases), (20, channel), (30, archive), (31, earlier_windows));
 };
 
 struct Channel {

@@ -42,7 +42,9 @@ std::uint64_t ceiling_at(const Event& event, const Site& site, Position slot) {
   // so that the links are tried before that is released.
   for (std::uint64_t before = ceiling; step != site.ceilings.end(); before = step++->bandwidth) {
     const bool had_viewers = step->decided > event.offered_at;
-    const bool was_released = !event.policy.awaits_release || step->released >= slot ||
+    const auto ahead = step->ahead.find(event.channel);
+    const Position released = ahead == step->ahead.end() ? step->released : ahead->second;
+    const bool was_released = !event.policy.awaits_release || released >= slot ||
                               (own_release != event.releases.end() && *own_release <= step->decided);
     if (had_viewers && was_released) break;
     const bool falls = step->bandwidth != 0 && (before == 0 || step->bandwidth < before);

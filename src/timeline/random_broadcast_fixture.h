@@ -61,7 +61,10 @@ class RandomBroadcast : public Broadcast {
   // Also one that was decided long ago.
   void release() {
     const auto lately = [&] { return state.position() - one_of(0UL, 1UL, 3UL, 7UL); };
-    commit({one_in(2) ? Release{lately()} : Release{lately(), {{"north", lately()}}}});
+    Release change{lately()};
+    if (one_in(2)) change.held = {{"north", lately()}};
+    if (!change.held.empty() && one_in(2)) change.channels = {{"match", lately(), {0}}};
+    commit({change});
   }
 
   AddSegment segment(TrackId track, Placement placement) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <limits>
+#include <protozero/buffer_string.hpp>
+#include <protozero/varint.hpp>
 
 namespace tidewave::timeline {
 namespace {
@@ -9,7 +11,7 @@ namespace {
 // The site's playlists list no slot of a later position.
 Position released_through(const Event& event, const Site& site) {
   if (!event.policy.awaits_release) return std::numeric_limits<Position>::max();
-  return std::max(site.released, event.releases.empty() ? 0 : event.releases.back());
+  return std::max(site.released_on(event.channel), event.releases.empty() ? 0 : event.releases.back());
 }
 
 Number end_at(const Track& track, Position through) {
@@ -33,18 +35,47 @@ std::vector<Position> unreleased_positions(const State& state) {
   return positions;
 }
 
-}  // namespace
-
-Position released_to(const Release& release, std::string_view site) {
-  const auto held = release.held.find(site);
-  return held == release.held.end() ? release.through : std::min(held->second, release.through);
+// Each lag is a varint: 0 for no change, or else one more than the distance from `through`. Sites after the
+// last have no lag.
+Result<std::vector<Position>> unpack_lags(const Release& change, std::size_t sites) {
+  std::vector<Position> positions(sites, change.through);
+  const char* next = change.lags.data();
+  const char* const end = next + change.lags.size();
+  try {
+    for (auto site = positions.begin(); site != positions.end() && next != end; ++site) {
+      const std::uint64_t lag = protozero::decode_varint(&next, end);
+      *site = lag == 0 ? 0 : change.through - std::min(change.through, lag - 1);
+    }
+  } catch (const protozero::exception&) {
+    return fail("the release is malformed");
+  }
+  if (next != end) return fail("the release has more sites than the timeline");
+  return positions;
 }
 
+void number_new_sites(Releases& releases, const Release& change) {
+  std::shared_ptr<Releases::Numbers> numbers;
+  for (const auto& [name, position] : change.held) {
+    if (name.empty() || releases.numbers->contains(name)) continue;
+    if (!numbers) releases.numbers = numbers = std::make_shared<Releases::Numbers>(*releases.numbers);
+    numbers->emplace(name, releases.sites.size());
+    releases.sites.push_back(releases.through);
+  }
+}
+
+bool fits(const ChannelRelease& one, const Releases& releases) {
+  return !one.sites.empty() && std::ranges::is_sorted(one.sites) && one.sites.back() < releases.sites.size();
+}
+
+bool is_ahead(const ChannelRelease& one, const Releases& releases) {
+  return std::ranges::any_of(one.sites, [&](SiteNumber site) { return releases.sites[site] < one.through; });
+}
+
+}  // namespace
+
 Site slowest_site(const State& state) {
-  Site slowest{.released = state.released().through};
-  for (const auto& [site, position] : state.released().held)
-    slowest.released = std::min(slowest.released, position);
-  return slowest;
+  const Releases& releases = state.released();
+  return {.released = releases.sites.empty() ? releases.through : std::ranges::min(releases.sites)};
 }
 
 Number released_end(const Event& event, TrackId track, const Site& site) {
@@ -70,33 +101,62 @@ WallTime published_at(const Event& event, const Slot& slot) {
   return event.last_published - (last - slot.added);
 }
 
-bool is_held_below(const State& state, std::string_view site, Position through) {
-  return released_to(state.released(), site) < std::min(through, state.released().through);
-}
-
 bool has_unreleased(const State& state) {
   return !unreleased_positions(state).empty();
 }
 
-bool releases_any(const State& state, const Release& change) {
+bool releases_any(const State& state, const Releases& before, const Release& change) {
+  const Result<Releases> after = merged(before, change);
+  if (!after) return false;
+  for (const ChannelRelease& one : change.channels) {
+    const auto lacks_it = [&](SiteNumber site) {
+      return before.site(site).released_on(one.channel) < one.through;
+    };
+    if (std::ranges::any_of(one.sites, lacks_it)) return true;
+  }
   const std::vector<Position> unreleased = unreleased_positions(state);
-  const auto gains = [&](std::string_view site) {
-    const auto next = std::ranges::upper_bound(unreleased, released_to(state.released(), site));
-    return next != unreleased.end() && *next <= released_to(change, site);
+  const auto passes_a_slot = [&](Position from, Position to) {
+    const auto next = from == to ? unreleased.end() : std::ranges::upper_bound(unreleased, from);
+    return next != unreleased.end() && *next <= to;
   };
-  return gains("") ||
-         std::ranges::any_of(state.released().held, [&](const auto& held) { return gains(held.first); });
+  for (SiteNumber site = 0; site < after->sites.size(); ++site) {
+    if (passes_a_slot(before.site(site).released, after->sites[site])) return true;
+  }
+  return passes_a_slot(before.through, after->through);
 }
 
-Release merged(const Release& before, const Release& change) {
-  Release after{.through = std::max(before.through, change.through)};
-  for (const Release* either : {&before, &change}) {
-    for (const auto& [site, position] : either->held) {
-      const Position through = std::max(released_to(before, site), released_to(change, site));
-      if (!site.empty() && through < after.through) after.held[site] = through;
-    }
+std::string pack_lags(Position through, std::span<const Position> sites) {
+  while (!sites.empty() && sites.back() >= through) sites = sites.first(sites.size() - 1);
+  std::string lags;
+  for (const Position position : sites)
+    protozero::add_varint_to_buffer(&lags, position == 0 ? 0 : 1 + through - std::min(through, position));
+  return lags;
+}
+
+Result<Releases> merged(Releases releases, const Release& change) {
+  number_new_sites(releases, change);
+  auto positions = unpack_lags(change, releases.sites.size());
+  if (!positions) return fail(positions.error());
+  for (const auto& [name, position] : change.held) {
+    if (!name.empty()) (*positions)[releases.numbers->at(name)] = std::min(position, change.through);
   }
-  return after;
+  std::ranges::transform(releases.sites, *positions, releases.sites.begin(), std::ranges::max);
+  releases.through = std::max(releases.through, change.through);
+
+  std::vector<ChannelRelease>& channels = releases.channels;
+  for (const ChannelRelease& one : change.channels) {
+    if (!fits(one, releases)) return fail("the release of {} has sites that the timeline lacks", one.channel);
+    channels.insert(std::ranges::upper_bound(channels, one.channel, {}, &ChannelRelease::channel), one);
+  }
+  std::erase_if(channels, [&](const ChannelRelease& one) { return !is_ahead(one, releases); });
+  return releases;
+}
+
+bool well_formed(const Releases& releases) {
+  const auto has_position = [&](const auto& site) { return site.second < releases.sites.size(); };
+  return releases.numbers && std::ranges::all_of(*releases.numbers, has_position) &&
+         std::ranges::is_sorted(releases.channels, {}, &ChannelRelease::channel) &&
+         std::ranges::all_of(releases.channels, [&](const auto& one) { return fits(one, releases); });
 }
 
 }  // namespace tidewave::timeline

@@ -3,6 +3,9 @@
 // A listed entry never changes, and nobody knows that a link has shrunk until a round crosses it. So caches
 // fetch a slot from when it is published, and playlists list it from when it is released. A ceiling that
 // falls in between still lowers it.
+//
+// Each site has one position, for all channels. While a slow fetch holds that back, the channels that are
+// ready there are released by name.
 #pragma once
 
 #include <string_view>
@@ -11,7 +14,6 @@
 
 namespace tidewave::timeline {
 
-Position released_to(const Release& release, std::string_view site);
 // The site that is furthest behind, without its ceilings.
 Site slowest_site(const State& state);
 
@@ -22,13 +24,15 @@ const Slot* newest_released(const Event& event, const Site& site);
 // By the proposer's clock, for one of the event's last slots. For dashboards only.
 WallTime published_at(const Event& event, const Slot& slot);
 
-// Whether the site lacks some slot up to `through` that others have been given.
-bool is_held_below(const State& state, std::string_view site, Position through);
 // Whether some site has yet to be given some slot.
 bool has_unreleased(const State& state);
-// Whether it gives some site some slot.
-bool releases_any(const State& state, const Release& change);
-// Nothing that is released is taken back.
-Release merged(const Release& before, const Release& change);
+// Whether it gives some site a slot of `state` that `before` does not.
+bool releases_any(const State& state, const Releases& before, const Release& change);
+
+// Release::lags, from the sites' positions by number. Zero leaves a site as it is. A site takes about a byte.
+std::string pack_lags(Position through, std::span<const Position> sites);
+// Nothing that is released is taken back. Refuses a change with numbers that no site has.
+Result<Releases> merged(Releases releases, const Release& change);
+bool well_formed(const Releases& releases);
 
 }  // namespace tidewave::timeline

@@ -70,6 +70,46 @@ TEST_F(Releases, AReleaseThatComesLateTakesNothingBack) {
   EXPECT_THAT(match.playlist({2, match.state.site("north")}), HasSubstr(match.name(2, 1)));
 }
 
+TEST_F(Releases, AThousandSitesTakeAByteEachOnceTheyHaveNumbers) {
+  Release first{now()};
+  for (int site = 1000; site < 2000; ++site) first.held[fmt::format("site-{}", site)] = 1;
+  match.commit({first});
+  for (int round = 0; round < 40; ++round) match.publish_round();
+  std::vector<Position> positions(1000);
+  for (std::size_t site = 1; site < positions.size(); ++site) positions[site] = now() - site % 100;
+  const Release packed{.through = now(), .lags = pack_lags(now(), positions)};
+  EXPECT_LT(match.state.next_entry({}, {}, {{"", packed}}).size(), 1100);
+  match.commit({packed});
+  positions[0] = 1;
+  for (std::size_t site = 0; site < positions.size(); ++site)
+    EXPECT_EQ(match.state.site(fmt::format("site-{}", 1000 + site)).released, positions[site]);
+  EXPECT_EQ(pack_lags(now(), std::vector(1000, now())), "");
+}
+
+TEST_F(Releases, AreRefusedWithNumbersThatNoSiteHas) {
+  match.commit({Release{now(), {{"north", 0}}}});
+  EXPECT_TRUE(match.attempt({Release{.lags = "\1", .channels = {{"match", now(), {0}}}}}));
+  EXPECT_FALSE(match.attempt({Release{.lags = "\1\1"}}));
+  EXPECT_FALSE(match.attempt({Release{.lags = "\x80"}}));
+  EXPECT_FALSE(match.attempt({Release{.channels = {{"match", now(), {1}}}}}));
+  EXPECT_FALSE(match.attempt({Release{.channels = {{"match", now() + 1, {0}}}}}));
+}
+
+TEST_F(Releases, OfOneChannelReachOnlyItsSitesAndNoLaterCeilingLowersThem) {
+  const Position before = now();
+  match.publish_round();
+  match.commit({Release{.through = now(),
+                        .held = {{"north", before}, {"south", before}},
+                        .channels = {{"match", now(), {0}}, {"other", now(), {1}}}}});
+  match.state = State::from_snapshot(match.state.snapshot()).value();
+  EXPECT_EQ(listed("north"), 2);
+  EXPECT_EQ(listed("south"), 1);
+  match.commit({SetCeiling{"north", 1'000'000}, SetCeiling{"south", 1'000'000}, Release{now()}});
+  EXPECT_THAT(match.playlist({2, match.state.site("north")}), HasSubstr(match.name(2, 1)));
+  EXPECT_THAT(match.playlist({2, match.state.site("south")}), HasSubstr(match.name(0, 1)));
+  EXPECT_TRUE(match.state.released().channels.empty());
+}
+
 TEST_F(Releases, AnEndReleasesEverything) {
   match.publish_round();
   match.commit({EndEvent{}, SetCeiling{"north", 1'000'000}});

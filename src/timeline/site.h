@@ -2,7 +2,9 @@
 // change to a site costs nothing for each channel.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <limits>
+#include <memory>
 #include <span>
 
 #include "base/tags.h"
@@ -10,19 +12,44 @@
 
 namespace tidewave::timeline {
 
+using ChannelPositions = std::map<std::string, Position, std::less<>>;
+
 // A change of a site's ceiling.
 struct CeilingStep {
   Position decided = 0;
   Position released = 0;        // How far the site had been released by then.
   std::uint64_t bandwidth = 0;  // Zero: no ceiling.
+  ChannelPositions ahead;       // The channels that had been released further.
 
-  TIDEWAVE_TAGS(CeilingStep, (1, decided), (2, released), (3, bandwidth));
+  TIDEWAVE_TAGS(CeilingStep, (1, decided), (2, released), (3, bandwidth), (4, ahead));
 };
 
 // From State::site(), and valid while that state lives. By default: all that is published, and not lowered.
 struct Site {
   Position released = std::numeric_limits<Position>::max();
-  std::span<const CeilingStep> ceilings;  // Oldest first.
+  std::span<const CeilingStep> ceilings;     // Oldest first.
+  std::span<const ChannelRelease> channels;  // Sorted by channel. Those that have `number` apply.
+  SiteNumber number = 0;
+
+  Position released_on(std::string_view channel) const;
+  // Those that are released beyond `released`.
+  ChannelPositions channels_ahead() const;
+};
+
+// How far each site has been released. See release.h.
+struct Releases {
+  using Numbers = boost::container::flat_map<std::string, SiteNumber, std::less<>>;
+
+  Position through = 0;  // For a site that has no number. No other is further on all channels.
+  std::shared_ptr<const Numbers> numbers = std::make_shared<Numbers>();
+  std::vector<Position> sites;           // By number.
+  std::vector<ChannelRelease> channels;  // Sorted by channel. Each stays until `sites` has caught up with it.
+
+  // Both leave out the ceilings.
+  Site site(std::string_view name) const;
+  Site site(SiteNumber number) const;
+
+  TIDEWAVE_TAGS(Releases, (1, through), (2, numbers), (3, sites), (4, channels));
 };
 
 }  // namespace tidewave::timeline

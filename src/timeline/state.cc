@@ -4,7 +4,6 @@
 
 #include "base/codec.h"
 #include "timeline/edit.h"
-#include "timeline/release.h"
 #include "timeline/repeats.h"
 
 namespace tidewave::timeline {
@@ -29,7 +28,7 @@ const Event* State::event(std::string_view channel_name, EventId id) const {
 }
 
 Site State::site(std::string_view name) const {
-  Site site{.released = released_to(released(), name)};
+  Site site = released().site(name);
   if (const auto steps = ceiling_steps().find(name); steps != ceiling_steps().end())
     site.ceilings = *steps->second;
   return site;

@@ -43,11 +43,11 @@ class State {
     std::shared_ptr<const Ceilings> ceilings = std::make_shared<Ceilings>();  // In force, by site.
     HistoryId history = 0;
     std::shared_ptr<const CeilingSteps> ceiling_steps = std::make_shared<CeilingSteps>();
-    std::shared_ptr<const Release> released = std::make_shared<Release>();
+    std::shared_ptr<const Releases> released = std::make_shared<Releases>();
     std::shared_ptr<const Restrictions> restrictions = std::make_shared<Restrictions>();
 
     TIDEWAVE_TAGS(Data, (1, position), (2, chain), (3, clock), (4, channels), (5, ceilings), (6, history),
-                  (7, ceiling_steps), (8, released), (20, restrictions));
+                  (7, ceiling_steps), (9, released), (20, restrictions));
   };
 
   State();
@@ -61,7 +61,7 @@ class State {
   const Channels& channels() const { return data_->channels; }
   const Ceilings& ceilings() const { return *data_->ceilings; }
   const CeilingSteps& ceiling_steps() const { return *data_->ceiling_steps; }
-  const Release& released() const { return *data_->released; }
+  const Releases& released() const { return *data_->released; }
   const Restrictions& restrictions() const { return *data_->restrictions; }
   // A site with no name is never held or lowered.
   Site site(std::string_view name) const;

@@ -190,6 +190,9 @@ Backlog Filler::backlog_after(timeline::Position position) const {
         now - fetch.began > kLongestRound)
       continue;
     backlog.first = backlog.missing == 0 ? slot.position : std::min(backlog.first, slot.position);
+    timeline::Position& first =
+        backlog.first_by_channel.try_emplace(fetch.ref.channel, slot.position).first->second;
+    first = std::min(first, slot.position);
     backlog.age = std::max(backlog.age, now - fetch.began);
     backlog.received = std::max(backlog.received, context_.bytes_from_shields - fetch.bytes_before);
     const std::size_t from_shields = fetch.running ? fetch.running->outstanding(now) : 0;
@@ -198,8 +201,10 @@ Backlog Filler::backlog_after(timeline::Position position) const {
   return backlog;
 }
 
-bool Filler::is_in_use() const {
-  return live_wanted_at_ > context_.scheduler.now() - kInUseFor;
+const std::map<std::string, Instant>& Filler::live_channels() {
+  const Instant oldest = context_.scheduler.now() - kInUseFor;
+  std::erase_if(live_channels_, [&](const auto& channel) { return channel.second <= oldest; });
+  return live_channels_;
 }
 
 const Filler::Fetch* Filler::oldest_live_fetch() const {
@@ -280,7 +285,7 @@ void Filler::join(const ObjectRef& ref, Waiter waiter, Want want) {
     }
   }
   if (ref.live()) {
-    live_wanted_at_ = context_.scheduler.now();
+    live_channels_[ref.channel] = context_.scheduler.now();
     fetch.ref = ref;
     // A cache below that has yet to hear of the ceiling goes on prefetching.
     if (fetch.queued && (fetch.want.awaited || !fetch.is_stopped)) start_fetch(fetch);

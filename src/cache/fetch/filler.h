@@ -90,8 +90,8 @@ class Filler {
   std::optional<ProbeRequest> is_overdue() const;
   // Of the slots after that position. What goes last does not count.
   Backlog backlog_after(timeline::Position position) const;
-  // Whether a live object has been wanted lately.
-  bool is_in_use() const;
+  // The channels whose live end has been wanted lately, and when it last was.
+  const std::map<std::string, Instant>& live_channels();
   // Whether bytes have lately come slowly. If none come, it is silence that holds up the fills.
   bool trickles() const;
   void note_poll(const Address& shield, Instant sent) { context_.note_poll(shield, sent); }
@@ -159,7 +159,7 @@ class Filler {
   std::size_t rewinds_running_ = 0;
   std::uint64_t rewind_bytes_running_ = 0;
   Instant next_sweep_;
-  Instant live_wanted_at_ = Instant::min();
+  std::map<std::string, Instant> live_channels_;
   Instant late_until_ = Instant::min();
 };
 

@@ -1,6 +1,6 @@
 #include "cache/replication/readiness.h"
 
-#include <utility>
+#include "timeline/release.h"
 
 namespace tidewave::cache {
 namespace {
@@ -21,22 +21,31 @@ bool is_on_course(const Backlog& backlog) {
 }  // namespace
 
 void Readiness::follow(timeline::Position position, Instant now) {
-  if (position <= (positions_.empty() ? through_ : positions_.back().position)) return;
+  if (position <= (positions_.empty() ? counted_ : positions_.back().position)) return;
   if (positions_.size() == kMostPositions) positions_.pop_front();
   positions_.push_back({position, now});
 }
 
-bool Readiness::has_caught_up(const Backlog& backlog) {
-  return is_on_course(backlog) && std::exchange(is_behind_, false);
+void Readiness::update(const Backlog& backlog, Instant known_since) {
+  for (; !positions_.empty() && positions_.front().at <= known_since; positions_.pop_front())
+    counted_ = positions_.front().position;
+  through_ = std::max(through_, is_on_course(backlog) ? counted_ : std::min(counted_, backlog.first - 1));
+  first_missing_ = backlog.first_by_channel;
 }
 
-void Readiness::update(const Backlog& backlog, Instant known_since) {
-  is_behind_ = false;
-  for (; !positions_.empty() && positions_.front().at <= known_since; positions_.pop_front()) {
-    is_behind_ = !is_on_course(backlog) && positions_.front().position >= backlog.first;
-    if (is_behind_) break;
-    through_ = positions_.front().position;
-  }
+std::optional<Instant> Readiness::oldest_uncounted() const {
+  return positions_.empty() ? std::nullopt : std::optional(positions_.front().at);
+}
+
+std::optional<timeline::Position> Readiness::awaiting_release(const timeline::Event& event,
+                                                              const timeline::Site& site) const {
+  const auto missing = first_missing_.find(event.channel);
+  const timeline::Position fetched =
+      missing == first_missing_.end() ? counted_ : std::min(counted_, missing->second - 1);
+  const timeline::Slot* ready = timeline::newest_released(event, {.released = std::max(through_, fetched)});
+  const timeline::Slot* listed = timeline::newest_released(event, site);
+  if (ready == nullptr || (listed != nullptr && listed->position >= ready->position)) return std::nullopt;
+  return ready->position;
 }
 
 }  // namespace tidewave::cache

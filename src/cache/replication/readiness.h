@@ -1,11 +1,11 @@
 // How far a relay can vouch for its cell's new segments, so that the origins may release them to its site
-// (timeline/release.h). It says so in every poll. A full link holds the polls up too, which then errs on the
+// (timeline/release.h). It says so in every query. A full link holds those up too, which then errs on the
 // safe side. Reads no clock.
 #pragma once
 
 #include <deque>
 
-#include "timeline/entry.h"
+#include "cache/replication/ready.h"
 
 namespace tidewave::cache {
 
@@ -15,6 +15,7 @@ struct Backlog {
   std::uint64_t missing = 0;     // In bytes. Zero: there are none.
   Duration age{};                // Of the oldest.
   std::uint64_t received = 0;    // From the shields, in that time.
+  timeline::ChannelPositions first_by_channel;
 };
 
 class Readiness {
@@ -22,11 +23,14 @@ class Readiness {
   void follow(timeline::Position position, Instant now);
   // Only entries that had come by `known_since` count.
   void update(const Backlog& backlog, Instant known_since);
-  // True once, if the last update was held up by a backlog and the next will not be.
-  bool has_caught_up(const Backlog& backlog);
-  bool is_behind() const { return is_behind_; }
-  // What entries up to here have published is fetched, if it is wanted, or about to be. It never falls.
+  // When the oldest entry came that does not count yet.
+  std::optional<Instant> oldest_uncounted() const;
+  // As Ready::through. It never falls.
   timeline::Position through() const { return through_; }
+  // Of the channel's newest slot that is ready, if the site has yet to be given it. Other channels' fetches
+  // do not hold it up.
+  std::optional<timeline::Position> awaiting_release(const timeline::Event& event,
+                                                     const timeline::Site& site) const;
 
  private:
   struct Receipt {
@@ -35,8 +39,9 @@ class Readiness {
   };
 
   timeline::Position through_ = 0;
-  bool is_behind_ = false;
-  std::deque<Receipt> positions_;  // Those after `through_`.
+  timeline::Position counted_ = 0;
+  timeline::ChannelPositions first_missing_;
+  std::deque<Receipt> positions_;  // Those after `counted_`.
 };
 
 }  // namespace tidewave::cache

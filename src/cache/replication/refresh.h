@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/ports.h"
+#include "cache/replication/ready.h"
 #include "overload/lowering/report.h"
 #include "overload/routing/places.h"
 #include "timeline/entry.h"
@@ -20,9 +21,6 @@ inline constexpr std::string_view kSnapshotPath = "/snapshot";
 inline constexpr Duration kRefreshInterval = 50ms;
 // A cache whose newest refresh is older than this cannot do its job.
 inline constexpr Duration kCutOffAge = 1500ms;
-
-// By site: as Readiness::through() says, for the relay that is furthest.
-using ReadySites = std::map<std::string, timeline::Position, std::less<>>;
 
 struct Query {
   std::string cluster_id;

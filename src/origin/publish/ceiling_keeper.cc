@@ -10,6 +10,7 @@ namespace {
 // How long a follower leaves a change to the leader.
 constexpr Duration kWaitToLower = 200ms;
 constexpr Duration kWaitToRaise = 3s;
+constexpr Duration kBetweenLooks = 10ms;
 
 }  // namespace
 
@@ -19,7 +20,18 @@ void CeilingKeeper::hear(std::span<const overload::Report> reports) {
   const auto is_urgent = [](const overload::Report& one) {
     return one.strained || one.is_short || one.is_delayed;
   };
-  if (std::ranges::any_of(reports, is_urgent)) submit_changes();
+  if (std::ranges::any_of(reports, is_urgent)) hurry();
+}
+
+// Each look goes through all sites, and when links are full every query from every shield is urgent.
+void CeilingKeeper::hurry() {
+  is_hurried_ = static_cast<bool>(rest_);
+  if (is_hurried_) return;
+  submit_changes();
+  rest_ = scheduler_.after(kBetweenLooks, [this] {
+    rest_.reset();
+    if (is_hurried_) hurry();
+  });
 }
 
 void CeilingKeeper::tick() {
@@ -32,15 +44,16 @@ void CeilingKeeper::submit_changes() {
   for (const auto& [site, ceiling] : log_.state().ceilings()) in_force[site] = ceiling.automatic;
   // The shield that it does not hear may be the only one that hears a site.
   if (!shields_.hears_all(scheduler_.now())) governor_.forget_silence();
-  if (unanswered_ > 0) return governor_.follow(in_force, scheduler_.now());
-  const overload::Ceilings changes = governor_.changes(in_force, scheduler_.now());
+  if (!unanswered_.empty() && !replica_.in_touch()) return governor_.follow(in_force, scheduler_.now());
+  overload::Ceilings changes = governor_.changes(in_force, scheduler_.now());
+  std::erase_if(changes, [this](const auto& change) { return unanswered_.contains(change.first); });
   const overload::Ceilings overdue = left_undone(changes, in_force);
   for (const auto& [site, bandwidth] : replica_.leads() ? changes : overdue) {
     log::info("changing a site's ceiling", {{"site", site}, {"bandwidth", bandwidth}});
     wishes_.erase(site);
-    ++unanswered_;
+    unanswered_.insert(site);
     replica_.submit(ingest::Fact{.what = timeline::SetCeiling{.site = site, .bandwidth = bandwidth}},
-                    [this](const Result<ingest::Verdict>&) { --unanswered_; });
+                    [this, site = site](const Result<ingest::Verdict>&) { unanswered_.erase(site); });
   }
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 
 #include "origin/consensus/replica.h"
@@ -27,6 +28,7 @@ class CeilingKeeper {
   };
 
   void tick();
+  void hurry();
   void submit_changes();
   overload::Ceilings left_undone(const overload::Ceilings& changes, const overload::Ceilings& in_force);
 
@@ -36,7 +38,9 @@ class CeilingKeeper {
   const ShieldContact& shields_;
   overload::Governor governor_;
   std::map<std::string, Wish> wishes_;  // By site.
-  std::size_t unanswered_ = 0;
+  std::set<std::string> unanswered_;    // The sites whose change is being committed.
+  bool is_hurried_ = false;
+  Handle rest_;
   Handle tick_;
   Handle second_look_;
 };

@@ -82,5 +82,21 @@ TEST_P(OneDeafOrigin, TheCeilingOfASiteThatHasGoneSilentIsLifted) {
   EXPECT_EQ(ceiling(), 0);
 }
 
+TEST(DistantOrigins, LowerASiteWhileAnothersCeilingIsBeingCommitted) {
+  Trio trio;
+  trio.fleet.edges.push_back({"edge-1", {}, "quay"});
+  ASSERT_TRUE(trio.form());
+  trio.world.run_for(2s);
+  const std::size_t leader = trio.leader();
+  for (const std::size_t other : {1, 2})
+    trio.world.link(trio.host(leader), trio.host((leader + other) % kOrigins)).delay = 30ms;
+  const std::vector<overload::Rung> ladder{{400'000, 10}, {5'000'000, 1000}};
+  trio.refresh(leader, {.reports = {{"edge-0", "pier", true, ladder}}});
+  trio.refresh(leader, {.reports = {{"edge-1", "quay", true, ladder}}});
+  ASSERT_TRUE(trio.origin(leader).state().ceilings().empty());
+  trio.world.run_for(100ms);
+  EXPECT_EQ(trio.origin(leader).state().ceilings().size(), 2);
+}
+
 }  // namespace
 }  // namespace tidewave::origin

@@ -2,12 +2,14 @@
 // and the leader acts.
 //
 // A site gets a slot when one of its relays vouches for it, and otherwise when it is `release_within` old.
-// One that has said nothing lately is not waited for.
+// One that has said nothing lately is not waited for. One entry serves all the sites that are ready.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
-#include <map>
+#include <list>
 
+#include "cache/replication/ready.h"
 #include "origin/consensus/replica.h"
 #include "origin/settings.h"
 
@@ -22,8 +24,7 @@ class Releaser {
 
   // Call whenever the log has grown.
   void follow();
-  // A relay of the site vouches for the entries up to `through`.
-  void hear(const std::string& site, Position through);
+  void hear(const std::string& site, const cache::Ready& ready);
 
  private:
   struct Commit {
@@ -31,14 +32,16 @@ class Releaser {
     Instant at;
   };
   struct Site {
-    Position ready = 0;
+    cache::Ready ready;
     Instant heard_at;
   };
 
   void tick();
-  timeline::Release due(Instant now);
-  void limit_to_lifting_holds(timeline::Release& change) const;
-  Duration soonest() const;
+  // Both give the time until the next tick.
+  Duration act_as_leader();
+  Duration act_as_follower();
+  timeline::Release due(const timeline::Releases& expected);
+  void submit(const timeline::Release& change);
   Position committed_by(Instant time) const;
 
   Scheduler& scheduler_;
@@ -46,9 +49,10 @@ class Releaser {
   Replica& replica_;
   const Settings& settings_;
   std::deque<Commit> commits_;
-  std::map<std::string, Site> sites_;
+  boost::unordered_flat_map<std::string, Site> sites_;
   bool is_ticking_ = false;
-  bool is_unanswered_ = false;
+  std::list<timeline::Release> unanswered_;
+  std::optional<timeline::Release> left_to_leader_;  // At the last tick.
   Handle tick_;
 };
 

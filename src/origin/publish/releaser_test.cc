@@ -27,7 +27,7 @@ class Releasing : public testing::Test, public Trio {
 
   // Publishes a segment, for which "pier" vouches only so far, as a shield would tell every origin.
   void publish_beside(Position pier_is_ready) {
-    ready = {{"pier", pier_is_ready}};
+    ready = {{"pier", {pier_is_ready}}};
     tell();
     ASSERT_EQ(publish(witness).status, 200);
     published_at = world.elapsed();
@@ -61,8 +61,25 @@ TEST_F(Releasing, ASiteWaitsUntilItVouchesAndHoldsUpNoOther) {
   EXPECT_LT(listed_after(""), 300);
   world.run_for(400ms);
   EXPECT_FALSE(is_listed("pier"));
-  ready["pier"] = origin(witness).state().position();
+  ready["pier"].through = origin(witness).state().position();
   EXPECT_LT(listed_after("pier"), 800);
+}
+
+TEST_F(Releasing, ASiteThatIsReadyWaitsForNothingElse) {
+  begin();
+  publish_beside(0);
+  ready["pier"].through = origin(witness).state().position();
+  EXPECT_LE(listed_after("pier"), 60);
+}
+
+TEST_F(Releasing, AChannelThatIsReadyDoesNotWaitForItsSitesOthers) {
+  begin();
+  publish_beside(0);
+  const Position position = origin(witness).state().position();
+  ready["pier"].ahead = {{"match", position}, {"no-such-channel", position}};
+  EXPECT_LE(listed_after("pier"), 80);
+  EXPECT_LT(origin(witness).state().site("pier").released, event().tracks[0]->newest().position);
+  EXPECT_EQ(origin(witness).state().released().channels.size(), 1);
 }
 
 TEST_F(Releasing, ASiteThatNeverVouchesWaitsTwoSeconds) {
@@ -84,7 +101,7 @@ TEST_F(Releasing, ASiteThatFallsSilentIsWaitedForOnce) {
 TEST_F(Releasing, NoSiteVouchesForWhatIsYetToCome) {
   begin();
   publish_beside(1'000'000);
-  ready["pier"] = 0;
+  ready["pier"].through = 0;
   EXPECT_GT(listed_after("pier"), 1900);
 }
 
@@ -103,7 +120,7 @@ TEST_F(Releasing, ALeaderThatIsCutOffFromTheShieldsHoldsNobodyUp) {
   begin();
   publish_beside(0);
   deaf = leader();
-  ready["pier"] = origin(witness).state().position();
+  ready["pier"].through = origin(witness).state().position();
   EXPECT_LT(listed_after("pier"), 300);
 }
 
