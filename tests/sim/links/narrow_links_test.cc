@@ -7,7 +7,6 @@
 #include "cache/topology/ranking.h"
 #include "hls/parse.h"
 #include "sim/tree.h"
-#include "support/known_issue.h"
 #include "support/packager_playlist.h"
 
 namespace tidewave::sim {
@@ -194,9 +193,8 @@ TEST(SoundLinks, OfEightyMillisecondsGiveEverySegmentWithinASecond) {
     }
   }
   const std::int64_t slowest = match.play(10s);
-  EXPECT_LT(slowest, 2000);
+  EXPECT_LT(slowest, 1000);
   EXPECT_FALSE(match.tree.has_ceiling());
-  EXPECT_KNOWN_ISSUE("late-release", slowest, /*wanted=*/testing::Lt(1000), /*today=*/testing::Le(1200));
 }
 
 // Long enough for the ceiling to be raised in vain.
