@@ -39,6 +39,7 @@ if(TIDEWAVE_FUZZ)
 endif()
 
 include(cmake/dependencies.cmake)
+include(cmake/bpf.cmake)
 include(cmake/folders.cmake)
 
 # The library that a rehearsal preloads into nodes to make disks, clocks and links fail.

@@ -20,8 +20,8 @@ namespace {
 namespace fs = std::filesystem;
 using Kind = Contender::Kind;
 
-constexpr std::size_t kLoadCoresPerEdgeCore = 4;
-constexpr std::size_t kPathCoresPerEdgeCore = 5;
+constexpr std::size_t kLoadCoresPerEdgeCore = 8;
+constexpr std::size_t kPathCoresPerEdgeCore = 16;
 
 bool uses_path(const Options& options) {
   return std::ranges::any_of(options.cells, &Cell::on_path);

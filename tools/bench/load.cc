@@ -55,7 +55,11 @@ class Ticker final : public audience::Client {
   void settle(Duration now, Outcome outcome) override {
     listed_ = outcome == Outcome::kListed && !session_.playlist()->entries.empty();
     if (outcome == Outcome::kAdmitted) {
-      is_new_ = true;
+      is_new_ = joining_ != Load::Joining::kAhead;
+      if (is_new_) return;
+      ++sample_.joins;
+      session_.hang_up();
+      due_.clear();
       return;
     }
     const bool has_joined = listed_ && std::exchange(is_new_, false);
@@ -135,7 +139,8 @@ class Load::Thread {
         shared_(options.plan, index),
         dialer_(std::move(dialer)),
         copies_(*loop_, dialer_, {}),
-        context_{*loop_, loop_->now(), shared_, dialer_, copies_} {
+        context_{*loop_, loop_->now(), shared_, dialer_, copies_},
+        joins_ahead_(options.joining == Joining::kAhead) {
     for (std::size_t i = index; i < options.connections; i += options.cores.size()) {
       audience::ClientDriver& driver =
           *drivers_.emplace_back(std::make_unique<audience::ClientDriver>(context_, drivers_.size()));
@@ -190,6 +195,7 @@ class Load::Thread {
     const Duration since = std::exchange(paced_at_, now);
     for (owed_ += rate_ * to_seconds(now - since); owed_ >= 1 && active_ > 0; --owed_) {
       turn_ = (turn_ + 1) % active_;
+      if (joins_ahead_ && active_ == drivers_.size() && tickers_[turn_]->session().admitted()) continue;
       tickers_[turn_]->add_tick(now);
       drivers_[turn_]->step(now);
     }
@@ -201,6 +207,7 @@ class Load::Thread {
   audience::Dialer dialer_;
   audience::Copies copies_;
   audience::DriverContext context_;
+  bool joins_ahead_;
   Sample sample_;
   std::vector<std::unique_ptr<audience::ClientDriver>> drivers_;
   std::vector<Ticker*> tickers_;

@@ -41,6 +41,7 @@ class Load {
   // When a connection is opened and a session begun.
   enum class Joining : std::uint8_t {
     kFirstTickAlone,  // In the first tick, which fetches no segment.
+    kAhead,           // The first tick only gets a session, and the second connects again.
     kFirstTick,
     kEveryTick,
   };
@@ -57,7 +58,8 @@ class Load {
   static Result<std::unique_ptr<Load>> start(Options options);
   ~Load();
 
-  // The first `connections` take turns.
+  // The first `connections` take turns. With Joining::kAhead and all of them, only those without a session
+  // do.
   void pace(double ticks_per_second, std::size_t connections);
   Sample take_sample();
 

@@ -12,6 +12,7 @@ namespace {
 using Figures = std::vector<Figure>;
 
 constexpr std::size_t kMostConnections = 19'000;  // Fits a limit of 20,000 descriptors.
+constexpr std::size_t kSessionsPerCore = 7000;    // More than any edge has carried.
 
 double milliseconds(Duration span) {
   return 1000 * to_seconds(span);
@@ -20,10 +21,17 @@ double milliseconds(Duration span) {
 class Audience : public Growth {
  public:
   static Result<Audience> start(Rig& rig) {
-    const std::size_t connections =
-        rig.method().connections > 0 ? rig.method().connections : kMostConnections;
-    return rig.start_load({.connections = connections, .joining = Load::Joining::kFirstTick})
-        .map([&](std::unique_ptr<Load> load) { return Audience(rig, std::move(load), connections); });
+    const bool is_ahead = rig.method().measure == Measure::kCarried;
+    std::size_t connections = rig.method().connections;
+    if (connections == 0)
+      connections =
+          std::min(kMostConnections, is_ahead ? kSessionsPerCore * rig.setup().edge_cores.size() : SIZE_MAX);
+    auto load = rig.start_load({.connections = connections,
+                                .joining = is_ahead ? Load::Joining::kAhead : Load::Joining::kFirstTick});
+    if (!load) return fail(load.error());
+    return (is_ahead ? rig.warm_up(**load, connections, &Sample::joins) : Result<>()).map([&] {
+      return Audience(rig, std::move(*load), connections);
+    });
   }
 
   Load& load() { return *load_; }
@@ -35,6 +43,10 @@ class Audience : public Growth {
 
   std::unique_ptr<Load> load_;
 };
+
+double segment_mean_ms(const Window& window) {
+  return milliseconds(window.sample.segment_time) / static_cast<double>(window.sample.ticks);
+}
 
 Figures figures_of(const Window& window) {
   const Sample& sample = window.sample;
@@ -48,7 +60,7 @@ Figures figures_of(const Window& window) {
           {"viewers", kSecondsPerTick / per_tick(to_seconds(window.length))},
           {"busy_percent", 100 * window.busy},
           {"process_clock_percent", 100 * to_seconds(window.processes.total()) / window.core_seconds},
-          {"segment_mean_ms", per_tick(milliseconds(sample.segment_time))},
+          {"segment_mean_ms", segment_mean_ms(window)},
           {"segment_p50_ms", milliseconds(sample.segment_times.quantile(0.5))},
           {"segment_p99_ms", milliseconds(sample.segment_times.quantile(0.99))},
           {"playlist_p99_ms", milliseconds(sample.playlist_times.quantile(0.99))},
@@ -106,29 +118,39 @@ Result<Figures> measure_viewers_on_path(Rig& rig) {
 }
 
 Result<Figures> measure_capacity(Rig& rig) {
-  constexpr double kStep = 1.07;
+  constexpr double kStep = 1.05;
   constexpr double kLeastServed = 0.98;  // Less, and the waits are growing towards a stall.
+  constexpr double kMostSlowing = 1.1;
+  constexpr double kFewViewers = 300;
   Result<Audience> audience = Audience::start(rig);
   if (!audience) return fail(audience.error());
+  const auto play = [&](double viewers) {
+    return audience->grow_to(viewers).and_then([&] { return audience->play(rig.method().length); });
+  };
+  const Result<Window> unloaded = audience->grow_to(kFewViewers).and_then([&] { return play(kFewViewers); });
+  if (!unloaded) return fail(unloaded.error());
   if (const auto grown = audience->grow_as_asked(); !grown) return fail(grown.error());
   Figures best;
+  double most = 0;
   for (double viewers = audience->viewers();; viewers *= kStep) {
-    const Result<Window> window =
-        audience->grow_to(viewers).and_then([&] { return audience->play(rig.method().length); });
+    const Result<Window> window = play(viewers);
     if (!window) return fail(window.error());
     const double due = viewers / kSecondsPerTick * to_seconds(window->length);
     Result<> held = rig.check_guards(window->sample);
     if (held && static_cast<double>(window->sample.ticks) < kLeastServed * due) held = fail("it fell behind");
-    if (!held) {
-      fmt::print(stderr, "  With {:.0f} viewers, the edge {:.0f}% busy and the load {:.0f}%: {}\n", viewers,
-                 100 * window->busy, 100 * window->load_busy, held.error().message);
-      return held.or_else([&](const Error&) { return best.empty() ? held : Result<>(); }).map([&] {
-        return best;
-      });
-    }
+    fmt::print(stderr, "  {:.0f} viewers: the edge {:.0f}% busy, the load {:.0f}%, a segment {:.0f} ms. {}\n",
+               viewers, 100 * window->busy, 100 * window->load_busy, segment_mean_ms(*window),
+               held ? "" : held.error().message);
+    if (!held && best.empty()) return fail(held.error());
+    if (!held) break;
+    most = viewers;
+    if (segment_mean_ms(*window) > kMostSlowing * segment_mean_ms(*unloaded)) continue;
     best = figures_of(*window);
     best.insert(best.begin(), {"most_viewers", viewers});
   }
+  best.insert(best.end(), {{"most_viewers_at_any_speed", most},
+                           {"unloaded_segment_mean_ms", segment_mean_ms(*unloaded)}});
+  return best;
 }
 
 Result<Figures> measure_players(Rig& rig) {

@@ -50,7 +50,8 @@ Result<> Rig::make_path() {
   auto made = path::Path::make({.mix = method_.links,
                                 .homes = players_homes(),
                                 .cores = method_.path_cores,
-                                .interrupt_cores = setup_.edge_cores});
+                                .interrupt_cores = setup_.edge_cores,
+                                .between_interrupts = Duration(method_.interrupt_us)});
   if (!made) return fail(made.error());
   path_ = std::move(*made);
   const std::string& congestion = setup_.contender.congestion_control;

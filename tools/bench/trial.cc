@@ -43,6 +43,7 @@ class Trial {
       case Measure::kHandshakes:
         return measure_handshakes();
       case Measure::kCapacity:
+      case Measure::kCarried:
         return measure_capacity(rig_);
       case Measure::kPlayers:
         return measure_players(rig_);
@@ -183,7 +184,7 @@ Result<Figures> run_trial(const Setup& setup, const Method& method) {
   if (!setup.cell.tls && std::ranges::count(kOnlyWithTls, method.measure) > 0) {
     return fail("this measure needs --protocols tls");
   }
-  constexpr std::array kOnlyOnPath{Measure::kCapacity, Measure::kPlayers};
+  constexpr std::array kOnlyOnPath{Measure::kCapacity, Measure::kCarried, Measure::kPlayers};
   if (!setup.cell.on_path && std::ranges::count(kOnlyOnPath, method.measure) > 0) {
     return fail("this measure needs --networks path");
   }

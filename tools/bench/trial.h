@@ -18,7 +18,8 @@ enum class Measure : std::uint8_t {
   kMemoryHttp2,
   kMemoryTls12,
   kHandshakes,  // A burst of newcomers, on an idle edge and then beside viewers.
-  kCapacity,    // The most viewers with no stall.
+  kCapacity,    // The most viewers that it admits, with no stall.
+  kCarried,     // The same, of viewers who have their sessions already, and so cannot be refused.
   kPlayers,     // What hls.js gets on good and bad links, beside the viewers.
 };
 
@@ -31,6 +32,7 @@ struct Method {
   std::size_t viewers = 0;      // On the path: so many, however busy that makes the edge.
   path::LinkMix links;
   Cores path_cores;
+  int interrupt_us = 1000;       // Between those of a receive queue.
   std::string sysctls;           // Lines for the path, after the package's.
   std::string group = "X25519";  // The key exchange that h2load offers.
 };

@@ -17,6 +17,7 @@ const std::map<std::string, bench::Measure> kMeasures{{"viewers", bench::Measure
                                                       {"memory-tls12", bench::Measure::kMemoryTls12},
                                                       {"handshakes", bench::Measure::kHandshakes},
                                                       {"capacity", bench::Measure::kCapacity},
+                                                      {"carried", bench::Measure::kCarried},
                                                       {"players", bench::Measure::kPlayers}};
 
 struct Arguments {
@@ -46,7 +47,8 @@ std::vector<bench::Cell> cells_of(const Arguments& arguments) {
   };
   Words networks{"loopback"};
   if (arguments.measure == "viewers") networks = {"path", "loopback"};
-  if (arguments.measure == "capacity" || arguments.measure == "players") networks = {"path"};
+  if (arguments.measure == "capacity" || arguments.measure == "carried" || arguments.measure == "players")
+    networks = {"path"};
   std::vector<bench::Cell> cells;
   for (const std::string& network : either(arguments.networks, networks)) {
     const bool on_path = network == "path";
@@ -104,14 +106,16 @@ void add_bench(CLI::App& app) {
       "A folder with a newer OpenSSL for ats, haproxy and varnish")
       ->check(CLI::ExistingDirectory);
   add("--measure", arguments->measure, "",
-      "viewers: per core; capacity: the most with no stall; players: hls.js on good and bad links; cadence: "
+      "capacity: the most viewers admitted with no stall; carried: the same with none refused; players: "
+      "hls.js on good and bad links; viewers: per core; cadence: "
       "the same with a connection for each; http2: the same over HTTP/2; joins: "
       "per core second; handshakes: a burst of 2,000 joins; memory, memory-http2, memory-tls12: per idle "
       "viewer")
       ->check(CLI::IsMember(kMeasures))
       ->capture_default_str();
   add("--networks", arguments->networks, "",
-      "path has round trips and home links, and needs root. Unless told: both for viewers, path for capacity "
+      "path has round trips and home links, and needs root. Unless told: both for viewers, path for "
+      "capacity, carried "
       "and players, otherwise loopback")
       ->delimiter(',')
       ->check(CLI::IsMember({"path", "loopback"}));
@@ -144,6 +148,10 @@ void add_bench(CLI::App& app) {
   // congestion controls. See journal/realistic-path.md.
   command.add_flag("--shared", links.shared, "Each link also carries a download that never ends");
   add("--sysctl", arguments->sysctls, "NAME=VALUE", "For every edge on the path, on top of the package's");
+  add("--interrupt-us", options.method.interrupt_us, "N",
+      "On the path: the time between two interrupts of a receive queue")
+      ->check(CLI::Range(50, 10'000))
+      ->capture_default_str();
   add("--viewers", options.method.viewers, "N", "On the path: so many, instead of as many as --busy allows")
       ->check(CLI::Range(10, 1'000'000));
   add("--rounds", options.rounds, "N", "Each starts every edge afresh")
@@ -164,9 +172,9 @@ void add_bench(CLI::App& app) {
       ->check(CLI::Range(0.05, 0.95));
   add("--edge-cores", arguments->edge_cores, "LIST", "Such as 0-7, for a loop on each; one core unless told");
   add("--load-cores", arguments->load_cores, "LIST",
-      "For the viewers; up to four for each of the edge's unless told");
+      "For the viewers; up to eight for each of the edge's unless told");
   add("--path-cores", arguments->path_cores, "LIST",
-      "For the path; up to five for each of the edge's unless told");
+      "For the path; up to sixteen for each of the edge's unless told");
   add("--tree-cores", arguments->tree_cores, "LIST", "For the packager, origins and shields");
   command.callback([arguments] { run_bench(*arguments); });
 }

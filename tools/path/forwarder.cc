@@ -1,7 +1,5 @@
 #include "path/forwarder.h"
 
-#include <linux/if_ether.h>
-#include <linux/if_packet.h>
 #include <poll.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -54,9 +52,9 @@ bool Forwarder::step() {
       if (late) add(counts_.late, delivery.segments);
     }
     std::ranges::move(std::exchange(slot.to_servers, {}), std::back_inserter(returning_));
-    send_to_servers();
     worked = true;
   }
+  while (!returning_.empty() && send_to_servers(returning_.front())) returning_.pop_front();
   while (take_from_viewer(now)) worked = true;
   return worked;
 }
@@ -114,10 +112,9 @@ bool Forwarder::take_from_viewer(Time now) {
   if (!headers.is_tcp(size)) return size > 0;
   const std::uint64_t key = key_of(headers.ip.saddr, headers.tcp.source);
   const Time delay = link_of(headers.ip.saddr, headers.tcp.source, now).delay();
-  const std::size_t queue = (key * 0x9e3779b97f4a7c15 >> 32) % devices_.inputs.size();
+  const auto hash = static_cast<std::uint32_t>(key * 0x9e3779b97f4a7c15 >> 32);
   slot_at(now + delay)
-      .to_servers.push_back(
-          {{reinterpret_cast<const char*>(&headers.ip), size - sizeof(Offloads)}, devices_.inputs[queue]});
+      .to_servers.push_back({{reinterpret_cast<const char*>(&headers.ip), size - sizeof(Offloads)}, hash});
   if (headers.tcp.rst) links_.erase(key);
   add(counts_.returned, 1);
   return true;
@@ -145,24 +142,14 @@ void Forwarder::deliver(const Delivery& delivery) const {
   std::ignore = writev(devices_.home.descriptor(), parts.data(), parts.size());
 }
 
-// What a full receive queue refuses is offered again with the next slot.
-void Forwarder::send_to_servers() {
-  constexpr std::size_t kBatch = 128;
-  std::array<sockaddr_ll, kBatch> addresses;
-  std::array<iovec, kBatch> parts;
-  std::array<mmsghdr, kBatch> messages;
-  for (bool room = true; room && !returning_.empty();) {
-    const std::size_t count = std::min(kBatch, returning_.size());
-    for (std::size_t i = 0; i < count; ++i) {
-      addresses[i] = {AF_PACKET, htons(ETH_P_IP), returning_[i].input, 0, 0, ETH_ALEN, {2, 0, 0, 0, 0, 1}};
-      parts[i] = {returning_[i].bytes.data(), returning_[i].bytes.size()};
-      messages[i] = {{&addresses[i], sizeof addresses[i], &parts[i], 1}};
-    }
-    const int sent = std::max(0, sendmmsg(devices_.packet_socket.descriptor(), messages.data(), count, 0));
-    returning_.erase(returning_.begin(), returning_.begin() + sent);
-    room = sent == static_cast<int>(count);
-  }
-  if (!returning_.empty()) last_due_ = std::max(last_due_, next_slot_ * kSlot);
+bool Forwarder::send_to_servers(const Returning& packet) const {
+  if (!devices_.queues.empty())
+    return devices_.queues[packet.hash % devices_.queues.size()]->send(packet.bytes);
+  Offloads none{};
+  const std::array<iovec, 2> parts{
+      {{&none, sizeof none}, {const_cast<char*>(packet.bytes.data()), packet.bytes.size()}}};
+  std::ignore = writev(devices_.card.descriptor(), parts.data(), parts.size());
+  return true;
 }
 
 std::shared_ptr<Packet> Forwarder::new_packet() {

@@ -1,12 +1,14 @@
 // Carries some connections' packets between the servers and the viewers, each connection through a Link.
 //
 //   server -> tun "card" -> cut into segments, queued, delayed -> tun "home" -> viewer
-//   server <- veth       <- delayed                            <- tun "home" <- viewer
+//   server <- tun "card" <- delayed                            <- tun "home" <- viewer
 //
+// Where the servers' cores are to pay for receiving, a ReceiveQueue stands in for the way back.
 // Both ends are the kernel's own TCP. No packet is made up or changed, except as a card would cut it.
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <map>
 #include <memory>
 #include <unordered_map>
@@ -14,6 +16,7 @@
 #include "path/link.h"
 #include "path/namespace.h"
 #include "path/packet.h"
+#include "path/receive_queue.h"
 
 namespace tidewave::path {
 
@@ -31,8 +34,7 @@ class Forwarder {
   struct Devices {
     Descriptor card;
     Descriptor home;
-    Descriptor packet_socket;
-    std::vector<int> inputs;  // The indexes of veths. Each stands for a receive queue of the servers' card.
+    std::span<const std::unique_ptr<ReceiveQueue>> queues;
   };
   // All connections from such an address share one link. The keys are in network order.
   using Homes = std::map<std::uint32_t, LinkSpec>;
@@ -56,7 +58,7 @@ class Forwarder {
   };
   struct Returning {
     std::string bytes;
-    int input;
+    std::uint32_t hash;
   };
   struct Slot {
     std::vector<Delivery> to_viewers;
@@ -68,7 +70,7 @@ class Forwarder {
   Link& link_of(std::uint32_t address, std::uint16_t port, Time now);
   Slot& slot_at(Time time);
   void deliver(const Delivery& delivery) const;
-  void send_to_servers();
+  bool send_to_servers(const Returning& packet) const;
   std::shared_ptr<Packet> new_packet();
 
   Devices devices_;
@@ -82,8 +84,8 @@ class Forwarder {
   std::vector<Slot> slots_;  // A ring, by time.
   std::int64_t next_slot_;
   Time last_due_{};
-  std::vector<Returning> returning_;
-  Counts counts_;  // Used through std::atomic_ref.
+  std::deque<Returning> returning_;  // Due, but not yet taken by a receive queue.
+  Counts counts_;                    // Used through std::atomic_ref.
 };
 
 }  // namespace tidewave::path

@@ -25,8 +25,7 @@ void switch_to(const Descriptor& target) {
   if (setns(target.descriptor(), CLONE_NEWNET) != 0) std::abort();
 }
 
-Result<> write_setting(int folder, const std::string& path, std::string_view value) {
-  const Descriptor file(openat(folder, path.c_str(), O_WRONLY | O_CLOEXEC));
+Result<> write_setting(const Descriptor& file, const std::string& path, std::string_view value) {
   if (file.is_open() && write(file.descriptor(), value.data(), value.size()) == std::ssize(value)) return {};
   return fail("cannot set {} to {}: {}", path, value, std::strerror(errno));
 }
@@ -62,16 +61,21 @@ Result<> Namespace::set_sysctl(std::string name, std::string_view value) const {
   if (!name.starts_with("net.")) return fail("{} is not a setting of a network namespace", name);
   std::ranges::replace(name, '.', '/');
   const Entered entered(*this);
-  return write_setting(AT_FDCWD, "/proc/sys/" + name, value);
+  name.insert(0, "/proc/sys/");
+  return write_setting(Descriptor(open(name.c_str(), O_WRONLY | O_CLOEXEC)), name, value);
 }
 
 // A sysfs shows the devices of the namespace that mounted it. This one is attached nowhere.
-Result<> Namespace::set_device_attribute(const std::string& path, std::string_view value) const {
+Descriptor Namespace::open_device_attribute(const std::string& path, int flags) const {
   const Entered entered(*this);
   const Descriptor context(fsopen("sysfs", FSOPEN_CLOEXEC));
   fsconfig(context.descriptor(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0);
   const Descriptor sysfs(fsmount(context.descriptor(), FSMOUNT_CLOEXEC, 0));
-  return write_setting(sysfs.descriptor(), "class/net/" + path, value);
+  return Descriptor(openat(sysfs.descriptor(), ("class/net/" + path).c_str(), flags | O_CLOEXEC));
+}
+
+Result<> Namespace::set_device_attribute(const std::string& path, std::string_view value) const {
+  return write_setting(open_device_attribute(path, O_WRONLY), path, value);
 }
 
 std::string Namespace::file() const {

@@ -34,7 +34,8 @@ class Namespace {
   Result<> configure(std::string_view commands) const;
   // `name` is as sysctl(8) writes it, and begins with "net.".
   Result<> set_sysctl(std::string name, std::string_view value) const;
-  // Writes the file /sys/class/net/`path`.
+  // The file /sys/class/net/`path`.
+  Descriptor open_device_attribute(const std::string& path, int flags) const;
   Result<> set_device_attribute(const std::string& path, std::string_view value) const;
   // A name by which `ip` finds it.
   std::string file() const;

@@ -21,8 +21,9 @@ class Path {
     std::size_t threads = 1;
     // With these there is a thread on each instead. It never sleeps, so no server pays for waking it.
     std::vector<int> cores;
-    // These cores take the servers' receive interrupts, each at most every 250 us. Needs root.
+    // Each of these cores has one of the servers' receive queues. Needs root.
     std::vector<int> interrupt_cores;
+    Duration between_interrupts = 1ms;
   };
 
   static Result<std::unique_ptr<Path>> make(const Options& options);
@@ -36,13 +37,14 @@ class Path {
  private:
   Path(Namespace servers, Namespace viewers) : servers_(std::move(servers)), viewers_(std::move(viewers)) {}
 
-  Result<> add_devices(std::size_t inputs) const;
-  Result<> steer_interrupts(const std::vector<int>& cores) const;
-  Result<Forwarder::Devices> open_devices(std::size_t inputs) const;
-  Result<> start_forwarders(const Options& options, std::size_t inputs);
+  Result<> add_devices() const;
+  Result<> add_receive_queues(const Options& options);
+  Result<Forwarder::Devices> open_devices() const;
+  Result<> start_forwarders(const Options& options);
 
   Namespace servers_;
   Namespace viewers_;
+  std::vector<std::unique_ptr<ReceiveQueue>> queues_;
   std::vector<std::unique_ptr<Forwarder>> forwarders_;
   std::vector<std::jthread> threads_;  // Last, so that they end before the rest goes.
 };
