@@ -1,6 +1,7 @@
 // Who gets a session, and when an edge sends its viewers elsewhere.
 #include "edge/auth/access_token.h"
 #include "edge/edge_fixture.h"
+#include "edge/redirect/steering.h"
 
 namespace tidewave::edge {
 namespace {

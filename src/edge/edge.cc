@@ -7,6 +7,7 @@
 #include "cache/cell_server.h"
 #include "cache/replication/follower.h"
 #include "cache/segment_cache.h"
+#include "edge/redirect/evacuation.h"
 #include "edge/serve/worker.h"
 #include "edge/status.h"
 #include "edge/watch_list.h"
@@ -23,6 +24,7 @@ constexpr Duration kSteadyAfter = 2s;
 constexpr Duration kCutOffAfter = 500ms;
 constexpr Duration kLongestReload = 60s;
 constexpr Duration kReportPeriod = 250ms;
+constexpr Duration kUnvisitedAfter = 1s;
 
 class RunningEdge final : public Edge {
  public:
@@ -38,10 +40,9 @@ class RunningEdge final : public Edge {
                   configuration_->settings.cache_memory.bytes),
         cell_(loop_, registry, fleet, configuration_->site, follower_, segments_),
         controller_(ports_.loops.size()),
-        site_(loop_, ports_.neighbours),
+        site_(loop_, ports_.neighbours.http),
         waiting_(ports_.loops.size()) {
-    site_.reconfigure(fleet, configuration_->name, configuration_->site, configuration_->keys.session);
-    balancer_.reconfigure(*configuration_);
+    configure_redirects(fleet);
     for (std::size_t index = 0; index < ports_.loops.size(); ++index) add_worker(index);
   }
 
@@ -53,9 +54,8 @@ class RunningEdge final : public Edge {
     follower_.reconfigure(fleet);
     segments_.reconfigure(fleet, configuration_->settings.cache_memory.bytes);
     cell_.reconfigure(fleet);
-    site_.reconfigure(fleet, configuration_->name, configuration_->site, configuration_->keys.session);
-    balancer_.reconfigure(*configuration_);
-    balancer_.follow(follower_.places(), loop_.random(), loop_.now());
+    configure_redirects(fleet);
+    balancer_.follow(follower_.places(), reachability_, loop_.random(), loop_.now());
     tell_workers([configuration = configuration_](Worker& worker) { worker.reconfigure(configuration); });
   }
 
@@ -85,6 +85,13 @@ class RunningEdge final : public Edge {
   }
 
  private:
+  void configure_redirects(const Fleet& fleet) {
+    site_.reconfigure(fleet, configuration_->name, configuration_->site, configuration_->keys.session);
+    balancer_.reconfigure(*configuration_);
+    reachability_.reconfigure(configuration_->keys.session);
+    evacuation_.reconfigure(fleet, *configuration_);
+  }
+
   void add_worker(std::size_t index) {
     Scheduler& home = *ports_.loops[index];
     const auto fetch = [this, &home](const cache::ObjectRef& ref, const cache::SegmentCache::Done& done) {
@@ -177,8 +184,15 @@ class RunningEdge final : public Edge {
     }
 
     const bool draining = draining_since_.has_value();
-    const OverloadActions actions{decision_.excess > 0, draining,
-                                  !draining && freshness_.fresh_for(kSteadyAfter, now)};
+    std::vector<overload::Destination> refuges = evacuation_.update(freshness_);
+    const OverloadActions actions{.overloaded = decision_.excess > 0,
+                                  .draining = draining,
+                                  .steady = !draining && freshness_.fresh_for(kSteadyAfter, now) &&
+                                            freshness_.is_within(kSteadyWithin, now),
+                                  .evacuating = !refuges.empty()};
+    balancer_.set_refuges(std::move(refuges));
+    if (actions.evacuating && !actions_.evacuating)
+      log::warn("sending viewers to other sites, as this one is cut off");
     if (std::exchange(actions_, actions) != actions)
       tell_workers([actions](Worker& worker) { worker.apply_actions(actions); });
 
@@ -192,12 +206,13 @@ class RunningEdge final : public Edge {
     } else if (decision_.is_short && !was_short) {
       log::warn("this edge has more viewers than it can serve", {{"limit", to_string(decision_.tightest())}});
       report(now);
-    } else if ((decision_.is_short || decision_.is_delayed || late_fills_ || ceiling().automatic != 0) &&
-               now - reported_at_ >= kReportPeriod) {
+    } else if (now - reported_at_ >= kReportPeriod &&
+               (decision_.is_short || decision_.is_delayed || late_fills_ || is_lowered())) {
       report(now);
     }
-    balancer_.follow(follower_.places(), loop_.random(), now);
-    balancer_.report(room(), follower_.places(), now);
+    balancer_.follow(follower_.places(), reachability_, loop_.random(), now);
+    // Routers that are cut off with it must not take it for the last edge alive.
+    if (!actions_.evacuating) balancer_.report(room(), follower_.places(), now);
     consider_closing(now);
   }
 
@@ -229,7 +244,8 @@ class RunningEdge final : public Edge {
             late_fills_,
             hands_over || (most != 0 && sessions_.viewers() > most),
             count(sessions_.vacant_places()),
-            sessions_.share_of_redirected_that_play()};
+            sessions_.share_of_redirected_that_play(),
+            loop_.now() >= asked_at_ + kUnvisitedAfter};
   }
 
   overload::Situation situation() const {
@@ -249,11 +265,36 @@ class RunningEdge final : public Edge {
     return found == state_.ceilings().end() ? timeline::Ceiling{} : found->second;
   }
 
+  bool has_lowered_guests_from(const std::string& site) const {
+    const auto found = state_.ceilings().find(site);
+    return found != state_.ceilings().end() && found->second.automatic != 0;
+  }
+
+  // Its own viewers, or any guests.
+  bool is_lowered() const {
+    return ceiling().automatic != 0 ||
+           (!state_.ceilings().empty() &&
+            std::ranges::any_of(watched_.guest_sites(configuration_->site),
+                                std::bind_front(&RunningEdge::has_lowered_guests_from, this)));
+  }
+
+  // Successive reports go round them.
+  std::vector<std::string> next_guest_sites() {
+    std::vector<std::string> sites = watched_.guest_sites(configuration_->site);
+    std::ranges::rotate(sites, std::ranges::upper_bound(sites, last_guest_site_));
+    sites.resize(std::min(sites.size(), overload::kMostGuestSites));
+    if (!sites.empty()) last_guest_site_ = sites.back();
+    return sites;
+  }
+
   void report(Instant now) {
     reported_at_ = now;
-    follower_.report({configuration_->name, configuration_->site, decision_.strained || late_fills_,
-                      watched_.ladder(state_, now), site_.edges_in_site(), late_fills_, decision_.is_short,
-                      decision_.is_delayed});
+    overload::Report report{
+        configuration_->name,         configuration_->site,  decision_.strained || late_fills_,
+        watched_.ladder(state_, now), site_.edges_in_site(), late_fills_,
+        decision_.is_short,           decision_.is_delayed};
+    report.guests_from = next_guest_sites();
+    follower_.report(std::move(report));
   }
 
   void consider_closing(Instant now) {
@@ -288,7 +329,8 @@ class RunningEdge final : public Edge {
         .refusing = sessions_.refuses(loop_.now()),
         .draining = draining_since_.has_value(),
         .is_depended_on = is_depended_on(loop_.now()),
-        .close_reason = close_reason_};
+        .close_reason = close_reason_,
+        .evacuating = actions_.evacuating};
     if (const auto began = freshness_.newest_began()) status.refresh_age = loop_.now() - *began;
     for (const std::size_t waiting : waiting_) status.waiting += waiting;
     return status;
@@ -315,8 +357,11 @@ class RunningEdge final : public Edge {
   overload::Decision decision_;
   OverloadActions actions_;
   Instant reported_at_;
+  std::string last_guest_site_;
 
   SiteWatch site_;
+  Reachability reachability_{loop_, ports_.neighbours, balancer_.dispatcher()};
+  Evacuation evacuation_{loop_, ports_.neighbours, balancer_.dispatcher()};
   std::optional<Instant> draining_since_;
   Instant asked_at_ = Instant::min();  // For a media playlist.
   CloseReason close_reason_ = CloseReason::kNone;

@@ -21,7 +21,7 @@ namespace tidewave::edge {
 struct Ports {
   std::vector<Scheduler*> loops;  // The rest belongs to the first, unless it says otherwise.
   Transport& shields;             // And to the other edges' peer ports.
-  Transport& neighbours;          // To the other edges' viewer ports, where it must present no token.
+  PublicNetwork neighbours;       // To the other edges' viewer ports.
   std::function<overload::Vitals()> read_vitals = [] { return overload::Vitals{}; };
   // Called on that loop.
   std::function<overload::LoopTotals(std::size_t loop)> read_totals = [](std::size_t) {

@@ -43,11 +43,13 @@ void StandInShield::handle(const http::Request& request, http::Responder respond
   }
   const cache::Query query = cache::read_query(request, "").value();
   reports.insert(reports.end(), query.reports.begin(), query.reports.end());
-  responder.send(cache::to_response({.update = feed_.since(query), .age = age()}));
+  responder.send(cache::to_response(
+      {.update = feed_.since(query), .age = age(), .places = places.answer(query.places, now())}));
 }
 
 EdgeFixture::EdgeFixture() {
   shield_host.serve(80, shield);
+  shield.now = [this] { return shield_host.now(); };
   fleet.shields = {{"shield", {"shield", 80}}};
   for (const std::string name : {"a", "b", "c"}) fleet.edges.push_back({name, {name, 80}, "north"});
   for (const Member& member : fleet.edges) add_edge(member);
@@ -64,7 +66,7 @@ void EdgeFixture::add_edge(const Member& member, const std::optional<std::string
   made.edge = Edge::start(
       {.loops = {&host, &host},
        .shields = host,
-       .neighbours = host,
+       .neighbours = {host, host},
        .read_vitals = [&made] { return made.vitals; },
        .read_totals = [&made](std::size_t) { return made.totals; },
        .set_ports_closed = [&made](CloseReason close_reason) { made.close_reason = close_reason; }},

@@ -34,6 +34,8 @@ class StandInShield : public http::Handler {
 
   timeline::StreamClock clock{};
   std::function<Duration()> age = [] { return 0s; };
+  std::function<Instant()> now = [] { return Instant(); };
+  overload::PlacesTable places;  // Tells of no edge until it is given the fleet.
   int fills = 0;
   bool gives_segments = true;
   std::vector<overload::Report> reports;

@@ -26,10 +26,9 @@ struct Settings {
   // journal/bug-stalls-under-overload.md.
   std::int64_t max_viewers = 0;
   ByteSize cache_memory{std::uint64_t{512} << 20};
-  // Gives hls.js and Shaka Player a second place to go when this edge fails or drains. The gain was not
-  // measured. Off, as it needs a URL, and a site's name gives every player failover without it. Set it if
-  // there is no such name or floating address. No journal entry covers it; journal/redirects.md has those
-  // other ways.
+  // Gives hls.js and Shaka Player one fixed place to go when this edge fails or drains. The gain was not
+  // measured. Off, as masters otherwise list backups in other sites by themselves. Set it in a fleet of one
+  // site that has no shared name or floating addresses. See journal/site-loss.md.
   std::string backup_url;
   // Shows who asked for what, at a line for each request. Neither gain nor cost was measured. Off, as that is
   // two lines for each viewer and segment, with the viewer's address. Turn it on to trace a player or an
@@ -66,7 +65,7 @@ struct Settings {
                "container's.");
     visit.text("backup_url", backup_url,
                "Another edge or site as viewers reach it, like \"https://b.example.net\". Master playlists "
-               "then list each variant there too, and content steering moves players there during a drain.");
+               "then list it as their only backup, and content steering moves players there during a drain.");
     visit.text("country_database", country_database,
                "A file in the MaxMind DB format that gives an address's country, such as GeoLite2 Country. "
                "A reload reads it again.");

@@ -16,8 +16,6 @@
 namespace tidewave::edge {
 
 using overload::kTick;
-// How often players that follow content steering ask where to go.
-inline constexpr std::chrono::seconds kSteeringPeriod = 5s;
 
 // One media playlist that viewers ask for.
 struct PlaylistId {
@@ -56,7 +54,8 @@ struct Observation {
 struct OverloadActions {
   bool overloaded = false;  // Some viewers must move.
   bool draining = false;
-  bool steady = false;  // It could take over another edge's viewers.
+  bool steady = false;      // It could take over another edge's viewers.
+  bool evacuating = false;  // Its site is cut off, and requests that would wait go to another.
 
   bool operator==(const OverloadActions&) const = default;
 };

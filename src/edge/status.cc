@@ -42,6 +42,7 @@ std::vector<Problem> problems(const EdgeStatus& edge) {
   if (const Result<> fresh = freshness(edge); !fresh) found.push_back({kCritical, fresh.error().message});
   if (edge.close_reason == CloseReason::kCutOff)
     found.push_back({kCritical, "has closed its port, being cut off"});
+  if (edge.evacuating) found.push_back({kCritical, "sends its viewers to other sites, being cut off"});
   const std::string_view limit = to_string(edge.decision.tightest());
   if (edge.decision.strained) {
     found.push_back(
@@ -77,6 +78,8 @@ NodeStatus describe(const EdgeStatus& edge) {
                     .problems = problems(edge)};
   const double spare = edge.decision.allowance.places - static_cast<double>(edge.viewers);
   status.figures["spare"] = std::clamp<double>(spare, 0, overload::kMostFree);
+  status.figures["failover_room"] =
+      std::floor(std::clamp<double>(edge.decision.spare, 0, overload::kMostFree));
   if (edge.refresh_age) status.figures["refresh_age_seconds"] = to_seconds(*edge.refresh_age);
   if (edge.publish_delay) status.figures["publish_delay_seconds"] = to_seconds(*edge.publish_delay);
   return status;

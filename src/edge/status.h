@@ -27,6 +27,7 @@ struct EdgeStatus {
   bool draining = false;
   bool is_depended_on = false;  // By players that know no other address.
   CloseReason close_reason = CloseReason::kNone;
+  bool evacuating = false;
 };
 
 Result<> readiness(const EdgeStatus& edge);

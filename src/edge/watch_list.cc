@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "cache/segment_cache.h"
 #include "timeline/release.h"
@@ -97,6 +98,14 @@ std::vector<overload::Rung> WatchList::ladder(const timeline::State& state, Inst
     ladder.push_back({bandwidth, static_cast<std::uint32_t>(std::ceil(count))});
   overload::shorten_ladder(ladder);
   return ladder;
+}
+
+std::vector<std::string> WatchList::guest_sites(std::string_view own) const {
+  std::set<std::string_view> sites;
+  for (const auto& [id, watch] : watches_) {
+    if (!id.site.empty() && id.site != own) sites.insert(id.site);
+  }
+  return {sites.begin(), sites.end()};
 }
 
 double WatchList::viewers_above(std::uint64_t ceiling, const timeline::State& state, Instant now) const {

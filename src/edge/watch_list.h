@@ -19,6 +19,8 @@ class WatchList {
   std::vector<cache::ObjectRef> news(const timeline::State& state, Instant now);
   // The variants of the watched events, with an estimate of the viewers who ask for each.
   std::vector<overload::Rung> ladder(const timeline::State& state, Instant now) const;
+  // The sites other than `own` whose sessions ask here, sorted.
+  std::vector<std::string> guest_sites(std::string_view own) const;
   // An estimate of the viewers whose playlists still list what is above the ceiling.
   double viewers_above(std::uint64_t ceiling, const timeline::State& state, Instant now) const;
 

@@ -5,9 +5,9 @@
 #include "base/log.h"
 #include "edge/edge.h"
 #include "edge/serve/route.h"
-#include "net/client/transport.h"
 #include "net/io/ack_filter.h"
 #include "net/io/host_tuning.h"
+#include "node/public_calls.h"
 #include "node/site_tickets.h"
 #include "node/viewer_ports.h"
 #include "node/vitals.h"
@@ -115,7 +115,7 @@ class Listeners {
 class EdgeService final : public Service, public Node {
  public:
   EdgeService(Host& host, std::size_t loops)
-      : host_(host), other_loops_(loops - 1), neighbours_(host.loop(), ""), vitals_(host.loop()) {}
+      : host_(host), other_loops_(loops - 1), neighbours_(host.loop()), vitals_(host.loop()) {}
 
   ~EdgeService() override {
     for (net::Loop& loop : other_loops_) loop.stop();
@@ -128,7 +128,7 @@ class EdgeService final : public Service, public Node {
 
     edge::Ports ports{
         .shields = host_.transport(),
-        .neighbours = neighbours_,
+        .neighbours = neighbours_.network(),
         .read_vitals = [this] { return vitals_.read(); },
         .read_totals = [this](std::size_t loop) { return listeners_[loop].totals(); },
         .set_ports_closed = [this](edge::CloseReason close_reason) { set_ports_closed(close_reason); }};
@@ -218,7 +218,7 @@ class EdgeService final : public Service, public Node {
 
   Host& host_;
   std::deque<net::Loop> other_loops_;
-  net::PooledTransport neighbours_;
+  PublicCalls neighbours_;
   VitalsReader vitals_;
   std::shared_ptr<net::TlsServer> tls_;
   std::optional<TicketKeyFollower> ticket_keys_;

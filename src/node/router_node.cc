@@ -2,7 +2,7 @@
 #include <deque>
 #include <thread>
 
-#include "net/client/transport.h"
+#include "node/public_calls.h"
 #include "node/viewer_ports.h"
 #include "router/router.h"
 
@@ -15,7 +15,7 @@ constexpr Duration kIdleTime = 3s;
 class RouterService final : public Service {
  public:
   RouterService(Host& host, std::size_t loops)
-      : other_loops_(loops - 1), loops_{&host.loop()}, to_edges_(host.loop(), "") {
+      : other_loops_(loops - 1), loops_{&host.loop()}, to_edges_(host.loop()) {
     for (net::Loop& loop : other_loops_) loops_.push_back(&loop);
   }
 
@@ -26,7 +26,7 @@ class RouterService final : public Service {
 
   Result<> start(Host& host, const Setup& setup, edge::Configuration configuration) {
     router_ = std::make_unique<router::Router>(std::vector<Scheduler*>(loops_.begin(), loops_.end()),
-                                               host.transport(), to_edges_, setup.cluster.fleet(),
+                                               host.transport(), to_edges_.network(), setup.cluster.fleet(),
                                                std::move(configuration), host.metrics());
     if (Result<> listening = listen(setup, setup.self.port); !listening) return listening;
     if (setup.self.tls_port != 0) {
@@ -63,7 +63,7 @@ class RouterService final : public Service {
 
   std::deque<net::Loop> other_loops_;
   std::vector<net::Loop*> loops_;
-  net::PooledTransport to_edges_;
+  PublicCalls to_edges_;
   std::shared_ptr<net::TlsServer> tls_;
   std::unique_ptr<router::Router> router_;
   std::vector<std::unique_ptr<net::Server>> servers_;

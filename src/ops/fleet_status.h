@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "config/cluster.h"
+#include "ops/loss_room.h"
 #include "ops/survey.h"
 
 namespace tidewave::ops {
@@ -37,6 +38,7 @@ struct FleetStatus {
   std::map<std::string, Figures> channels;
   std::vector<FleetProblem> problems;  // Worst first.
   std::vector<NodeState> nodes;
+  std::vector<LossRoom> losses;
 
   bool critical() const { return !problems.empty() && problems[0].severity == Problem::Severity::kCritical; }
 };

@@ -176,7 +176,7 @@ std::string list_briefly(const std::vector<std::string>& names) {
 
 std::string status_text(const FleetStatus& status) {
   return problems_text(status.problems) + tuning_text(status) + tiers_text(status) + sites_text(status) +
-         channels_text(status);
+         losses_text(status.losses) + channels_text(status);
 }
 
 std::string status_json(const FleetStatus& status) {
@@ -185,9 +185,16 @@ std::string status_json(const FleetStatus& status) {
     problems.push_back(
         {{"severity", to_string(problem.severity)}, {"text", problem.text}, {"nodes", problem.nodes}});
   }
-  const nlohmann::json json{{"cluster_id", status.cluster_id}, {"problems", problems},
-                            {"tiers", status.tiers},           {"sites", status.sites},
-                            {"channels", status.channels},     {"nodes", status.nodes}};
+  auto losses = nlohmann::json::array();
+  for (const auto& [lost, viewers, room] : status.losses)
+    losses.push_back({{"lost", lost}, {"viewers", viewers}, {"room", room}});
+  const nlohmann::json json{{"cluster_id", status.cluster_id},
+                            {"losses", losses},
+                            {"problems", problems},
+                            {"tiers", status.tiers},
+                            {"sites", status.sites},
+                            {"channels", status.channels},
+                            {"nodes", status.nodes}};
   return json.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace);
 }
 

@@ -33,6 +33,25 @@ TEST_F(Status, AHealthyFleetHasNoProblem) {
   EXPECT_EQ(status().tiers["edge"]["ready"], 400);
 }
 
+TEST_F(Status, SaysWhetherTheBusiestSiteAndRegionCouldBeLost) {
+  for (int site = 0; site < 40; ++site)
+    cluster_.sites[fmt::format("site-{}", site)].region = site < 30 ? "big" : "small";
+  for (int edge = 0; edge < 400; ++edge)
+    report(fmt::format("edge-{}", edge))->status.figures = {{"viewers", edge == 0 ? 90 : 50},
+                                                            {"failover_room", 50}};
+  EXPECT_THAT(status_text(status()), AllOf(HasSubstr("is room to lose the busiest site site-0: it has 540 "
+                                                     "viewers, and its backups could take 19500."),
+                                           HasSubstr("NO room to lose the busiest region big: it has 15040 "
+                                                     "viewers, and its backups could take 5000.")));
+  cluster_.sites["site-0"].overflow = std::vector<std::string>{"site-1"};
+  EXPECT_THAT(status_text(status()), HasSubstr("NO room to lose the busiest site site-0"));
+
+  EXPECT_THAT(planned_losses_text(cluster_), HasSubstr("only `tidewave status` can tell"));
+  cluster_.settings[config::Role::kEdge]["max_viewers"] = std::int64_t{100};
+  EXPECT_THAT(planned_losses_text(cluster_), AllOf(HasSubstr("site site-0 while sites are at up to 50%"),
+                                                   HasSubstr("region big while sites are at up to 25%")));
+}
+
 TEST_F(Status, ShowsEveryLiveChannelBeforeAnyThatHasEnded) {
   auto& channels = report("origin-0")->status.channels;
   report("origin-0")->status.figures["position"] = 1;

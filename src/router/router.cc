@@ -11,13 +11,15 @@ constexpr Duration kTick = 100ms;
 
 }  // namespace
 
-Router::Router(const std::vector<Scheduler*>& loops, Transport& shields, Transport& edges, const Fleet& fleet,
-               edge::Configuration configuration, metrics::Registry& registry)
+Router::Router(const std::vector<Scheduler*>& loops, Transport& shields, edge::PublicNetwork edges,
+               const Fleet& fleet, edge::Configuration configuration, metrics::Registry& registry)
     : loop_(*loops.front()),
       registry_(registry),
+      reachability_(loop_, edges, balancer_.dispatcher()),
       follower_(loop_, shields, registry, fleet, configuration.name,
                 [this](const cache::Refresh&) { follow_places(); }),
-      probe_(loop_, edges) {
+      probe_(loop_, edges.http) {
+  reachability_.reconfigure(configuration.keys.session);
   balancer_.reconfigure(configuration);
   probe_.reconfigure(fleet, configuration.keys.session);
   const auto shared = std::make_shared<const edge::Configuration>(std::move(configuration));
@@ -40,11 +42,12 @@ void Router::guess_if_cut_off() {
 }
 
 void Router::follow_places() {
-  balancer_.follow(follower_.places(), loop_.random(), loop_.now());
+  balancer_.follow(follower_.places(), reachability_, loop_.random(), loop_.now());
 }
 
 void Router::reconfigure(const Fleet& fleet, edge::Configuration configuration) {
   follower_.reconfigure(fleet);
+  reachability_.reconfigure(configuration.keys.session);
   probe_.reconfigure(fleet, configuration.keys.session);
   balancer_.reconfigure(configuration);
   const auto shared = std::make_shared<const edge::Configuration>(std::move(configuration));
@@ -74,6 +77,11 @@ NodeStatus Router::status() const {
   if (is_draining_) {
     status.figures["draining"] = 1;
     status.problems.push_back({Problem::Severity::kNotice, "is draining"});
+  }
+  if (const auto& urls = reachability_.unreachable(); !urls.empty()) {
+    status.problems.push_back(
+        {.text = fmt::format("cannot reach {}{}, where no viewer arrives either", urls.front(),
+                             urls.size() > 1 ? fmt::format(" and {} more", urls.size() - 1) : "")});
   }
   if (ready() && totals.free == 0) status.problems.push_back({.text = "refuses newcomers: no edge has room"});
   return status;

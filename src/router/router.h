@@ -20,9 +20,9 @@ namespace tidewave::router {
 // Belongs to the first loop. Make it before the other loops run.
 class Router final : public Node {
  public:
-  // The transports belong to the first loop. `edges` must present no token.
-  Router(const std::vector<Scheduler*>& loops, Transport& shields, Transport& edges, const Fleet& fleet,
-         edge::Configuration configuration, metrics::Registry& registry);
+  // The transports belong to the first loop.
+  Router(const std::vector<Scheduler*>& loops, Transport& shields, edge::PublicNetwork edges,
+         const Fleet& fleet, edge::Configuration configuration, metrics::Registry& registry);
 
   // For the servers of that loop.
   http::Handler& worker(std::size_t loop) { return *workers_.at(loop); }
@@ -42,6 +42,7 @@ class Router final : public Node {
   Scheduler& loop_;
   metrics::Registry& registry_;
   edge::Balancer balancer_;
+  edge::Reachability reachability_;
   cache::Follower follower_;
   EdgeProbe probe_;
   bool is_draining_ = false;

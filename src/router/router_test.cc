@@ -82,7 +82,7 @@ class CutOffRouter : public testing::Test, public http::Handler {
   metrics::Registry metrics_;
   Router router_{{&host_},
                  host_,
-                 host_,
+                 {host_, host_},
                  fleet_,
                  {.name = "router",
                   .keys = {kKeys, {"entry key"}},

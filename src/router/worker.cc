@@ -34,11 +34,13 @@ Worker::Worker(Scheduler& loop, edge::Balancer& balancer, metrics::Registry& reg
     : loop_(loop),
       refused_(registry.counter(kRefused)),
       configuration_(std::move(configuration)),
-      redirector_(loop, balancer, registry, configuration_) {}
+      redirector_(loop, balancer, registry, configuration_),
+      tokens_(configuration_->keys.session) {}
 
 void Worker::reconfigure(std::shared_ptr<const edge::Configuration> configuration) {
   configuration_ = std::move(configuration);
   redirector_.reconfigure(configuration_);
+  tokens_ = edge::SessionTokens(configuration_->keys.session);
 }
 
 double Worker::refused(metrics::Registry& registry) {
@@ -49,6 +51,8 @@ void Worker::handle(const http::Request& request, http::Responder responder) {
   const edge::Route route = edge::parse_route(request.path());
   Exchange exchange{std::move(responder), redirector_.cors_headers_for(request, route)};
   if (auto reply = edge::reply_unless_reading(request)) return answer(exchange, *std::move(reply));
+  if (route.resource != Resource::kUnknown && !route.token.empty())
+    return answer(exchange, session_reply(request, route));
   if (route.resource != Resource::kMaster) return answer(exchange, fixed_reply(request, route));
 
   Result<edge::Join> join = redirector_.read_join(request, route.channel);
@@ -57,6 +61,16 @@ void Worker::handle(const http::Request& request, http::Responder responder) {
   exchange.via_proxy = request.via_proxy;
   exchange.arrived = loop_.now();
   place(std::move(exchange));
+}
+
+// For a player that resolves the master's lines against the URL that it first asked. The edge checks the rest
+// of the token.
+http::Response Worker::session_reply(const http::Request& request, const edge::Route& route) const {
+  const auto session = tokens_.read(route.channel, route.token);
+  if (!session)
+    return edge::error_reply(403, "this is not a session of this channel: start from master.m3u8");
+  if (auto redirect = redirector_.send_home(request, route.channel, *session)) return *std::move(redirect);
+  return edge::error_reply(503, "this router knows of no live edge", "Retry-After: 1\r\n");
 }
 
 http::Response Worker::fixed_reply(const http::Request& request, const edge::Route& route) {

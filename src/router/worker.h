@@ -32,6 +32,7 @@ class Worker final : public http::Handler {
   };
 
   http::Response fixed_reply(const http::Request& request, const edge::Route& route);
+  http::Response session_reply(const http::Request& request, const edge::Route& route) const;
   void place(Exchange exchange);
   void wait(Instant until, Exchange exchange);
   void refuse(const Exchange& exchange);
@@ -42,6 +43,7 @@ class Worker final : public http::Handler {
   metrics::Counter& refused_;
   std::shared_ptr<const edge::Configuration> configuration_;
   edge::Redirector redirector_;
+  edge::SessionTokens tokens_;
   edge::WatchPage watch_page_;
   std::multimap<Instant, http::Parked<Exchange>> waiting_;  // By their turn.
   Handle timer_;

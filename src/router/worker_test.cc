@@ -12,10 +12,12 @@ namespace {
 struct Client : http::ReplySink {
   void reply(std::uint64_t /*ticket*/, http::Response response) override {
     statuses.push_back(response.status);
+    location = response.header("Location");
   }
   bool wants(std::uint64_t /*ticket*/) const override { return true; }
 
   std::vector<int> statuses;
+  std::string location;  // Of the last reply.
 };
 
 // One edge, which takes 20 newcomers a second.
@@ -82,6 +84,39 @@ TEST_F(Turns, ACrowdThatFitsIsSentOnWithinTwoSeconds) {
                      /*today=*/testing::Ge(55U));
   world_.run_for(5s);
   EXPECT_EQ(std::ranges::count(crowd->statuses, 302), 100);
+}
+
+TEST(SessionUrls, GoToTheSessionsSiteOrWhileThatIsDownToAnotherRegion) {
+  sim::World world;
+  sim::Host& host = world.add_host("router");
+  overload::Directory directory;
+  overload::Places places;
+  for (const auto& [site, region] : {std::pair{"far", "2"}, {"near", "1"}, {"north", "1"}}) {
+    directory[site] = {.edges = {{site, fmt::format("http://{}", site)}}};
+    directory[site].settings.region = region;
+    places.push_back({site, {{overload::edge_id(site)}}});
+  }
+  const auto configuration = std::make_shared<const edge::Configuration>(
+      edge::Configuration{.name = "router",
+                          .keys = {{"session key"}, {"entry key"}},
+                          .directory = std::make_shared<const overload::Directory>(directory)});
+  metrics::Registry metrics;
+  edge::Balancer balancer;
+  balancer.reconfigure(*configuration);
+  Worker worker(host, balancer, metrics, configuration);
+  const auto ask = [&](const std::string& target) {
+    const auto client = std::make_shared<Client>();
+    balancer.dispatcher().update(places, 1, host.now());
+    worker.handle({.target = target}, http::Responder(client, 0));
+    return fmt::format("{} {}", client->statuses.at(0), client->location);
+  };
+  const std::string folder =
+      "/live/a/s/" + edge::SessionTokens(configuration->keys.session).write("a", {.id = 7, .site = "north"});
+  for (const std::string file : {"/1/0.m3u8?_HLS_msn=4", "/1/0-4-0123456789abcdef.ts", "/steering.json"})
+    EXPECT_THAT(ask(folder + file), testing::StartsWith(fmt::format("307 http://north{}{}", folder, file)));
+  EXPECT_EQ(ask(folder + "0/1/0.m3u8"), "403 ");
+  places.pop_back();
+  EXPECT_THAT(ask(folder + "/1/0.m3u8"), testing::StartsWith("307 http://far/"));
 }
 
 }  // namespace

@@ -8,38 +8,10 @@ import { editAndReload } from "./support/edge.mjs";
 import { FLOATING, UNSHARE, canMakeNetworks, layOut, startKeepalived } from "./support/floating.mjs";
 import { Machine } from "./support/lan.mjs";
 import { LossyUplink } from "./support/lossy-uplink.mjs";
-import { each, openPlayers } from "./support/players.mjs";
+import { each, openPlayers, timeFreezes } from "./support/players.mjs";
 import { Workspace, until } from "./support/process.mjs";
 import { TestCard } from "./support/test-card.mjs";
 import { Session } from "./support/viewer.mjs";
-
-/**
- * Gives a function that says for how long each player's picture has stood still at most, since it was last called.
- * @param {import("node:test").TestContext} t
- * @param {Record<string, import("./support/players.mjs").Player>} players
- */
-function timeFreezes(t, players) {
-  const watched = Object.entries(players).map(([name, player]) => ({
-    name,
-    player,
-    seen: 0,
-    at: 0,
-    longest: 0,
-  }));
-  const timer = setInterval(() => {
-    for (const one of watched) {
-      const now = performance.now();
-      if (one.seen > 0) one.longest = Math.max(one.longest, now - one.at);
-      if (one.player.pictures.length > one.seen) [one.seen, one.at] = [one.player.pictures.length, now];
-    }
-  }, 50);
-  t.after(() => clearInterval(timer));
-  return () => {
-    const text = watched.map(({ name, longest }) => `${name} ${(longest / 1000).toFixed(1)} s`).join(", ");
-    for (const one of watched) one.longest = 0;
-    return text;
-  };
-}
 
 /** @param {import("node:test").TestContext} t */
 async function playThroughFailures(t) {

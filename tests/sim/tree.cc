@@ -162,15 +162,16 @@ void Tree::set_max_viewers(const std::string& edge, std::size_t max_viewers) {
 }
 
 void Tree::start_router(Host& host, Process& process) const {
-  auto router = std::make_unique<router::Router>(std::vector<Scheduler*>{&host}, host, host, fleet_,
-                                                 configuration_of(host), process.metrics);
+  auto router =
+      std::make_unique<router::Router>(std::vector<Scheduler*>{&host}, host, edge::PublicNetwork{host, host},
+                                       fleet_, configuration_of(host), process.metrics);
   host.serve(kViewerPort, router->worker(0));
   process.node = std::move(router);
 }
 
 void Tree::start_edge(Host& host, Process& process) const {
   process.second_transport = std::make_unique<Anonymous>(host);
-  edge::Ports ports{{&host}, host, *process.second_transport};
+  edge::Ports ports{{&host}, host, {*process.second_transport, *process.second_transport}};
   ports.set_ports_closed = [&host, &process](edge::CloseReason close_reason) {
     if (close_reason != edge::CloseReason::kNone) return host.close(kViewerPort);
     host.serve(kViewerPort, static_cast<edge::Edge&>(*process.node).worker(0));

@@ -19,17 +19,26 @@ std::uint32_t narrow(double count) {
   return static_cast<std::uint32_t>(std::clamp(std::ceil(count), 0.0, 1e8));
 }
 
+overload::Condition condition_of(const Room& room) {
+  if (room.late) return overload::Condition::kLate;
+  return room.unvisited ? overload::Condition::kUnvisited : overload::Condition::kWell;
+}
+
 }  // namespace
 
 void Balancer::reconfigure(const Configuration& configuration) {
   id_ = overload::edge_id(configuration.name);
+  is_router_ = configuration.site.empty();
   dispatcher_.reconfigure(configuration.directory,
                           {configuration.name, configuration.site, configuration.routers});
 }
 
-void Balancer::follow(const overload::PlacesTable& places, std::uint64_t random, Instant now) {
-  if (std::exchange(followed_, places.heard_at()) != places.heard_at())
-    dispatcher_.update(places.live(), random, now);
+void Balancer::follow(const overload::PlacesTable& places, Reachability& reachability, std::uint64_t random,
+                      Instant now) {
+  if (std::exchange(followed_, places.revision()) == places.revision()) return;
+  // An edge that sends nobody away has no need to call the others.
+  const bool sends_viewers = is_router_ || is_moving() || now < turned_away_at_ + kMoveRemembered;
+  dispatcher_.update(sends_viewers ? reachability.filter(places.live()) : places.live(), random, now);
 }
 
 void Balancer::report(const Room& room, overload::PlacesTable& places, Instant now) {
@@ -48,7 +57,7 @@ void Balancer::report(const Room& room, overload::PlacesTable& places, Instant n
        .free = narrow(kept * static_cast<double>(room.free)),
        .spare = now < had_excess_at_ + kRestAfterExcess ? 0 : narrow(static_cast<double>(room.spare)),
        .redirecting = now < turned_away_at_ + kRecently,
-       .late = room.late,
+       .condition = condition_of(room),
        .arriving = narrow(std::round(room.share_that_plays * arriving_)),
        .vacant = narrow(static_cast<double>(room.vacant))},
       now);
@@ -101,6 +110,24 @@ std::optional<overload::Destination> Balancer::move(SessionId session,
 void Balancer::forget(SessionId session) {
   const std::lock_guard lock(mutex_);
   moves_.erase(session);
+}
+
+void Balancer::set_refuges(std::vector<overload::Destination> refuges) {
+  const std::lock_guard lock(mutex_);
+  refuges_ = std::move(refuges);
+}
+
+// Each of a session's requests goes to the same one.
+std::optional<overload::Destination> Balancer::refuge(const overload::Guest& guest) {
+  const std::lock_guard lock(mutex_);
+  for (std::size_t i = 0; i < refuges_.size(); ++i) {
+    const overload::Destination& to = refuges_[(guest.lot + i) % refuges_.size()];
+    const bool fits = to.edge != nullptr
+                          ? guest.constraints.allow(*to.edge, to.id)
+                          : guest.constraints.secure != true || overload::is_https(to.site->settings.url);
+    if (fits) return to;
+  }
+  return std::nullopt;
 }
 
 }  // namespace tidewave::edge

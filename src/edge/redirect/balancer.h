@@ -9,6 +9,7 @@
 #include <mutex>
 
 #include "edge/auth/session.h"
+#include "edge/redirect/reachability.h"
 #include "edge/settings.h"
 #include "overload/routing/dispatcher.h"
 
@@ -23,13 +24,15 @@ struct Room {
   bool is_over_max_viewers = false;
   std::size_t vacant = 0;       // Newcomers that it would admit in the end.
   double share_that_plays = 1;  // Of the newcomers that redirects have brought lately.
+  bool unvisited = false;       // No viewer has called it lately.
 };
 
 class Balancer {
  public:
   void reconfigure(const Configuration& configuration);
   // Call both every tick. A router has nothing to report.
-  void follow(const overload::PlacesTable& places, std::uint64_t random, Instant now);
+  void follow(const overload::PlacesTable& places, Reachability& reachability, std::uint64_t random,
+              Instant now);
   void report(const Room& room, overload::PlacesTable& places, Instant now);
 
   overload::Dispatcher& dispatcher() { return dispatcher_; }
@@ -52,6 +55,10 @@ class Balancer {
                                             Instant now);
   void forget(SessionId session);
 
+  // Where this edge sends all who wait while its site is cut off. Empty while they stay.
+  void set_refuges(std::vector<overload::Destination> refuges);
+  std::optional<overload::Destination> refuge(const overload::Guest& guest);
+
  private:
   struct Move {
     overload::EdgeId to = 0;
@@ -60,7 +67,8 @@ class Balancer {
 
   overload::Dispatcher dispatcher_;
   overload::EdgeId id_ = 0;
-  Instant followed_ = Instant::min();
+  std::pair<Instant, std::uint64_t> followed_ = overload::PlacesTable().revision();
+  bool is_router_ = false;
 
   std::atomic<std::uint32_t> arrived_ = 0;  // Newcomers with a grant.
   double arriving_ = 0;                     // The same, a second.
@@ -78,6 +86,7 @@ class Balancer {
   bool is_over_max_viewers_ = false;
   boost::unordered_flat_map<SessionId, Move> moves_;
   Instant swept_at_;
+  std::vector<overload::Destination> refuges_;
 };
 
 }  // namespace tidewave::edge

@@ -16,6 +16,9 @@ const metrics::CounterDef kNewcomers{"tidewave_redirected_newcomers_total",
                                      "Newcomers that this edge or router sent to an edge or site with room."};
 const metrics::CounterDef kMoved{"tidewave_edge_moved_viewers_total",
                                  "Playing viewers that this edge moved to another of its site."};
+const metrics::CounterDef kEvacuated{
+    "tidewave_edge_evacuated_requests_total",
+    "Requests that this edge redirected to another site, as its own was cut off."};
 
 constexpr std::string_view kGrant = "grant";
 constexpr std::string_view kVia = "via";
@@ -67,6 +70,7 @@ Redirector::Redirector(Scheduler& loop, Balancer& balancer, metrics::Registry& r
       balancer_(balancer),
       newcomers_(registry.counter(kNewcomers)),
       moved_(registry.counter(kMoved)),
+      evacuated_(registry.counter(kEvacuated)),
       configuration_(std::move(configuration)),
       grants_(configuration_->keys.session),
       access_tokens_(configuration_),
@@ -152,13 +156,16 @@ std::optional<http::Response> Redirector::send_elsewhere(Join& join, Instant now
       join.turn_at = std::clamp(join.read_at + kLatestTurn, now, *join.turn_at);
   }
   if (!choice.destination) return std::nullopt;
+  return send_newcomer(join, *choice.destination);
+}
 
+http::Response Redirector::send_newcomer(Join& join, const overload::Destination& to) {
   newcomers_.Increment();
   join.grant.hops.push_back(id_);
   // The newcomer has no more use for its connection, and a full edge has none to spare.
-  return redirect(302, base_url(*choice.destination, join.approach), join.target, kGrant,
+  return redirect(302, base_url(to, join.approach), join.target, kGrant,
                   grants_.write(join.channel, join.grant, loop_.wall_time()),
-                  is_router ? "" : "Connection: close\r\n");
+                  configuration_->site.empty() ? "" : "Connection: close\r\n");
 }
 
 // A viewer who cannot follow would stop playing. So it keeps its scheme, which ExoPlayer insists on, and is
@@ -181,7 +188,7 @@ std::optional<http::Response> Redirector::move(const http::Request& request, Ses
     sessions.note_mobility(session, can_move(request));
   }
   if (!balancer_.is_moving() || has_flag(request, "stay")) return std::nullopt;
-  Hops hops = read_hops(request.query(kVia).value_or(""));
+  const Hops hops = read_hops(request.query(kVia).value_or(""));
   // It has come back, as when this machine has taken over the address of the edge that it was sent to.
   if (std::ranges::count(hops, id_) > 0) {
     balancer_.forget(session);
@@ -199,18 +206,60 @@ std::optional<http::Response> Redirector::move(const http::Request& request, Ses
     moved_.Increment();
   }
   if (!destination) return std::nullopt;
-  hops.push_back(id_);
-  return redirect(307, base_url(*destination, approach), target_without(request, kVia), kVia,
-                  write_hops(hops));
+  return send_viewer({target_without(request, kVia), approach, hops}, *destination);
+}
+
+http::Response Redirector::send_viewer(Visit visit, const overload::Destination& to) const {
+  visit.hops.push_back(id_);
+  return redirect(307, base_url(to, visit.approach), visit.target, kVia, write_hops(visit.hops));
+}
+
+overload::Guest Redirector::guest(SessionId session, std::string_view channel,
+                                  const Approach& approach) const {
+  return {.lot = session,
+          .constraints = {.reaches_this_machine = configuration_->site.empty() || approach.direct,
+                          .secure = approach.secure ? std::optional(true) : std::nullopt},
+          .channel = channel,
+          .max_sites = static_cast<std::size_t>(configuration_->channel(channel).max_sites)};
+}
+
+std::optional<Visit> Redirector::read_visit(const http::Request& request) const {
+  Hops hops = read_hops(request.query(kVia).value_or(""));
+  if (has_flag(request, "stay") || hops.size() >= kMostHops || std::ranges::count(hops, id_) > 0)
+    return std::nullopt;
+  return Visit{target_without(request, kVia), approach_of(request), std::move(hops)};
+}
+
+std::optional<http::Response> Redirector::evacuate(Join& join) {
+  if (join.stays || join.grant.hops.size() >= kMostHops) return std::nullopt;
+  const auto to = balancer_.refuge(guest(loop_.random(), join.channel, join.approach));
+  if (!to) return std::nullopt;
+  evacuated_.Increment();
+  return send_newcomer(join, *to);
+}
+
+std::optional<http::Response> Redirector::evacuate(const Visit& visit, SessionId session) {
+  const auto to = balancer_.refuge(guest(session, {}, visit.approach));
+  if (!to) return std::nullopt;
+  evacuated_.Increment();
+  return send_viewer(visit, *to);
+}
+
+std::optional<http::Response> Redirector::send_home(const http::Request& request, std::string_view channel,
+                                                    const Session& session) const {
+  const Approach approach = approach_of(request);
+  const auto to = balancer_.dispatcher().host_of(session.site, guest(session.id, channel, approach));
+  if (!to) return std::nullopt;
+  return send_viewer({target_without(request, kVia), approach}, *to);
 }
 
 std::string Redirector::cors_headers_for(const http::Request& request, const Route& route) const {
   const std::string& origins = configuration_->channel(route.channel).web_origins;
   if (origins.empty()) return {};
-  // A media playlist's URL holds the session's token, so whoever can ask for it has nothing more to learn.
+  // A session's URL holds its token, so whoever can ask for it has nothing more to learn.
   const bool redirected =
       request.header("Origin") == "null" &&
-      (route.resource == Resource::kPlaylist
+      (!route.token.empty()
            ? has_flag(request, kVia)
            : grants_.read(route.channel, request.query(kGrant).value_or(""), loop_.wall_time()).is_valid);
   return edge::cors_headers_for(request, redirected ? "null" : std::string_view(origins));

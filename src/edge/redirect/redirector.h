@@ -1,6 +1,6 @@
 // Sends viewers to other edges: newcomers by a 302 on the master playlist, and playing viewers by a 307 on a
-// media playlist. A full edge and a router both use it. Segments are never redirected, as Chromium's own
-// player fails on that.
+// media playlist. A full edge and a router both use it. An edge redirects a segment only while its site is
+// cut off, and never for Chromium's own player, which fails on that.
 //
 // A request with `?stay` is never redirected by an edge, so that a monitor can watch one edge.
 // Belongs to one loop.
@@ -14,18 +14,12 @@
 #include "base/ports.h"
 #include "edge/auth/access_token.h"
 #include "edge/auth/grant.h"
+#include "edge/redirect/approach.h"
 #include "edge/redirect/balancer.h"
 #include "edge/serve/route.h"
 #include "overload/admission/session_table.h"
 
 namespace tidewave::edge {
-
-// The scheme and host by which a viewer reached this node, from which a redirect's URL is built.
-struct Approach {
-  bool secure = false;
-  std::string host;     // As in its Host header, without the port. Empty if that is no plain name.
-  bool direct = false;  // Nothing shows that a proxy or NAT stands between.
-};
 
 // A request for a master playlist, as far as a redirect needs it.
 struct Join {
@@ -62,20 +56,36 @@ class Redirector {
   std::optional<http::Response> move(const http::Request& request, SessionId session,
                                      overload::SessionTable& sessions, Instant now);
 
+  // None for a request that must stay, or has been redirected too often.
+  std::optional<Visit> read_visit(const http::Request& request) const;
+  // Both give the redirect to another site, if this one is cut off and has somewhere to send its viewers.
+  std::optional<http::Response> evacuate(Join& join);
+  std::optional<http::Response> evacuate(const Visit& visit, SessionId session);
+  // For a router: the redirect of any URL of a session to its site, or to another if that is down.
+  std::optional<http::Response> send_home(const http::Request& request, std::string_view channel,
+                                          const Session& session) const;
+
+  const Configuration& configuration() const { return *configuration_; }
+  Approach approach_of(const http::Request& request) const;
+  std::string base_url(const overload::Destination& to, const Approach& approach) const;
+  // The views refer to the arguments.
+  overload::Guest guest(SessionId session, std::string_view channel, const Approach& approach) const;
+
   // As in web_origins.h. But after one of the cluster's redirects a browser hides the page's origin, and then
   // the origin "null" is allowed too.
   std::string cors_headers_for(const http::Request& request, const Route& route) const;
 
  private:
-  Approach approach_of(const http::Request& request) const;
   overload::Constraints constraints_of_move(const Approach& approach, const Hops& hops) const;
   bool can_move(const http::Request& request) const;
-  std::string base_url(const overload::Destination& to, const Approach& approach) const;
+  http::Response send_newcomer(Join& join, const overload::Destination& to);
+  http::Response send_viewer(Visit visit, const overload::Destination& to) const;
 
   Scheduler& loop_;
   Balancer& balancer_;
   metrics::Counter& newcomers_;
   metrics::Counter& moved_;
+  metrics::Counter& evacuated_;
   std::shared_ptr<const Configuration> configuration_;
   Grants grants_;
   AccessTokens access_tokens_;

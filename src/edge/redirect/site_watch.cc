@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <boost/url/parse.hpp>
 
 #include "edge/auth/signer.h"
 #include "edge/serve/replies.h"
@@ -14,10 +15,27 @@ namespace {
 constexpr std::size_t kMostPeers = 15;
 constexpr Duration kAskingPeriod = 1s;
 constexpr Duration kAnswerLife = 2500ms;
+constexpr Duration kPublicTimeout = 1500ms;  // Enough for TCP and TLS across the world.
 
 constexpr std::string_view kPurpose = "standing";
 constexpr std::string_view kQuestion = "question";
 constexpr std::string_view kSteady = "steady";
+
+// The question is added to the target that `call` has.
+Handle send_question(Scheduler& loop, Transport& transport, const Address& edge,
+                     std::span<const std::string> keys, Call call,
+                     std::function<void(std::optional<bool>)> done) {
+  const std::string nonce = fmt::format("{:016x}", loop.random());
+  const Signer signer(keys, kPurpose);
+  call.target +=
+      fmt::format("{}?nonce={}&signature={}", kSiteHealthPath, nonce, signer.sign(kQuestion, nonce));
+  call.max_reply_size = 1024;
+  return transport.send(edge, std::move(call),
+                        [signer, nonce, done = std::move(done)](const Result<http::Response>& reply) {
+                          if (!reply || reply->status != 200) return done(std::nullopt);
+                          done(signer.verifies(kSteady, nonce, reply->body.view()));
+                        });
+}
 
 }  // namespace
 
@@ -88,17 +106,32 @@ void SiteWatch::ask(Peer& peer) {
 Handle ask_if_steady(Scheduler& loop, Transport& transport, const Address& edge,
                      std::span<const std::string> keys, Duration timeout,
                      std::function<void(std::optional<bool>)> done) {
-  const std::string nonce = fmt::format("{:016x}", loop.random());
-  const Signer signer(keys, kPurpose);
-  Call call{.target = fmt::format("{}?nonce={}&signature={}", kSiteHealthPath, nonce,
-                                  signer.sign(kQuestion, nonce)),
-            .timeout = timeout,
-            .max_reply_size = 1024};
-  return transport.send(edge, std::move(call),
-                        [signer, nonce, done = std::move(done)](const Result<http::Response>& reply) {
-                          if (!reply || reply->status != 200) return done(std::nullopt);
-                          done(signer.verifies(kSteady, nonce, reply->body.view()));
-                        });
+  return send_question(loop, transport, edge, keys, {.timeout = timeout}, std::move(done));
+}
+
+Handle ask_if_steady(Scheduler& loop, PublicNetwork network, std::string_view url,
+                     std::span<const std::string> keys, std::function<void(std::optional<bool>)> done) {
+  const auto parsed = boost::urls::parse_absolute_uri(url);
+  if (!parsed) return loop.after(0s, [done = std::move(done)] { done(std::nullopt); });
+  const bool secure = overload::is_https(url);
+  const std::uint16_t usual_port = secure ? 443 : 80;
+  return send_question(loop, secure ? network.https : network.http,
+                       {parsed->host_address(), parsed->has_port() ? parsed->port_number() : usual_port},
+                       keys,
+                       {.target = std::string(parsed->encoded_path()),
+                        .headers = "Connection: close\r\n",
+                        .timeout = kPublicTimeout},
+                       std::move(done));
+}
+
+std::string url_of(const Address& edge) {
+  const bool is_ipv6 = edge.host.find(':') != std::string::npos;
+  return fmt::format("http://{}:{}", is_ipv6 ? "[" + edge.host + "]" : edge.host, edge.port);
+}
+
+std::string url_of(const overload::Destination& to) {
+  if (to.edge == nullptr) return to.site->settings.url;
+  return to.edge->url.empty() ? url_of(Address{to.edge->host, to.edge->port}) : to.edge->url;
 }
 
 http::Response site_health_reply(const http::Request& request, std::span<const std::string> keys,

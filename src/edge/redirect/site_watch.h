@@ -12,11 +12,22 @@
 #include <vector>
 
 #include "base/ports.h"
+#include "overload/routing/dispatcher.h"
 
 namespace tidewave::edge {
 
 // An edge whose newest refresh began longer ago than this is stale.
 inline constexpr Duration kFreshWithin = 1500ms;
+// It stops calling itself steady sooner, so that edges which are cut off together do not count on each other.
+inline constexpr Duration kSteadyWithin = 1s;
+// Sooner still it may miss sites that are alive, as their figures expire.
+inline constexpr Duration kCurrentWithin = 500ms;
+
+// Reaches the names that viewers are given. Neither transport may present a token.
+struct PublicNetwork {
+  Transport& http;
+  Transport& https;
+};
 
 // Whether refreshes are arriving. Reads no clock.
 class Freshness {
@@ -27,6 +38,7 @@ class Freshness {
 
   bool fresh_for(Duration span, Instant now) const { return fresh_ && now - *since_ >= span; }
   bool stale_for(Duration span, Instant now) const { return !fresh_ && since_ && now - *since_ >= span; }
+  bool is_within(Duration age, Instant now) const { return newest_began_ >= now - age; }
   // Whether a parent answers, if only with an old refresh.
   bool hears_parent(Instant now) const { return now < received_at_ + kFreshWithin; }
   std::optional<Instant> newest_began() const { return newest_began_; }
@@ -77,6 +89,13 @@ class SiteWatch {
 [[nodiscard]] Handle ask_if_steady(Scheduler& loop, Transport& transport, const Address& edge,
                                    std::span<const std::string> keys, Duration timeout,
                                    std::function<void(std::optional<bool>)> done);
+// The same on a new connection to a base URL, as a viewer would come.
+[[nodiscard]] Handle ask_if_steady(Scheduler& loop, PublicNetwork network, std::string_view url,
+                                   std::span<const std::string> keys,
+                                   std::function<void(std::optional<bool>)> done);
+// For that. An edge with no URL of its own is asked on its plain port.
+std::string url_of(const overload::Destination& to);
+std::string url_of(const Address& edge);
 // The answer to that question.
 http::Response site_health_reply(const http::Request& request, std::span<const std::string> keys,
                                  bool steady);

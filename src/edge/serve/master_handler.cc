@@ -14,9 +14,6 @@ namespace {
 
 constexpr std::uint64_t kLeastRetrySeconds = 2;
 
-constexpr std::string_view kMainPathway = "main";
-constexpr std::string_view kBackupPathway = "backup";
-
 // The event that newcomers join, if any. While a new one is not ready, they are not sent to the old one's
 // end.
 const timeline::Event* open_event(const timeline::State& state, const PlaylistId& where) {
@@ -113,23 +110,10 @@ std::string MasterHandler::master_playlist(const PendingRequest& pending,
                 .is_gstreamer = pending.player == Player::kGStreamer});
 
   const Route session{.channel = channel, .token = token, .event = event.id, .rewind = pending.where.rewind};
-  manifest::Offer offer{.pathways = {session_pathway(session)}};
-  if (!configuration.settings.backup_url.empty()) {
-    offer.pathways.push_back(session_pathway(session, configuration.settings.backup_url));
-    offer.pathways.front().id = kMainPathway;
-    offer.pathways.back().id = kBackupPathway;
-    offer.steering_uri = steering_uri(token);
-  }
+  // The others open every variant, or may begin with any of equal bandwidth.
+  const bool follows_backups = pending.player == Player::kScript || pending.player == Player::kOther;
+  const manifest::Offer offer = steering_.offer(session, pending.session, *pending.join, follows_backups);
   return manifest::write_master_playlist(*manifest::offered_master(event, pending.where.rewind), offer);
-}
-
-http::Response MasterHandler::steering_manifest() const {
-  const bool leave = context_.actions.draining;
-  return private_reply(
-      "application/json",
-      fmt::format(R"({{"VERSION":1,"TTL":{},"PATHWAY-PRIORITY":["{}","{}"]}})", kSteeringPeriod.count(),
-                  leave ? kBackupPathway : kMainPathway, leave ? kMainPathway : kBackupPathway),
-      false);
 }
 
 }  // namespace tidewave::edge

@@ -3,6 +3,7 @@
 
 #include "edge/auth/session.h"
 #include "edge/redirect/redirector.h"
+#include "edge/redirect/steering.h"
 #include "edge/serve/start_gate.h"
 #include "edge/serve/worker_context.h"
 
@@ -10,15 +11,14 @@ namespace tidewave::edge {
 
 class MasterHandler {
  public:
-  MasterHandler(WorkerContext& context, const SessionTokens& tokens, Redirector& redirector)
-      : context_(context), tokens_(tokens), redirector_(redirector) {}
+  MasterHandler(WorkerContext& context, const SessionTokens& tokens, Redirector& redirector,
+                const Steering& steering)
+      : context_(context), tokens_(tokens), redirector_(redirector), steering_(steering) {}
 
   // Answers or holds the request.
   void serve(PendingRequest& pending, Instant now);
   // Answers the admitted newcomers that can start by now.
   void release(Instant now) { gate_.release(now); }
-  // The content steering manifest, which sends players to the backup while this edge drains.
-  http::Response steering_manifest() const;
 
  private:
   void admit(PendingRequest& pending, const timeline::State& state, const timeline::Event& event,
@@ -32,6 +32,7 @@ class MasterHandler {
   WorkerContext& context_;
   const SessionTokens& tokens_;
   Redirector& redirector_;
+  const Steering& steering_;
   StartGate gate_{context_, std::bind_front(&MasterHandler::start, this)};
 };
 

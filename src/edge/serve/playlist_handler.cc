@@ -115,7 +115,7 @@ void PlaylistHandler::release(Instant now) {
     if (playlist.blocked.empty()) continue;
     const timeline::State* servable = context_.barrier.settled(context_.delta(id.channel), now);
     const bool changed = servable != nullptr && version_in(*servable, id) != playlist.version;
-    if (!changed && now < playlist.unblock_at) continue;
+    if (!changed && !context_.actions.evacuating && now < playlist.unblock_at) continue;
     for (ParkedRequest& parked : std::exchange(playlist.blocked, {})) context_.hold(std::move(parked));
   }
 }

@@ -22,7 +22,8 @@ Worker::Worker(Scheduler& loop, metrics::Registry& registry,
     : context_(loop, links.sessions, registry, std::move(configuration)),
       tokens_(context_.configuration->keys.session),
       redirector_(loop, links.balancer, registry, context_.configuration),
-      masters_(context_, tokens_, redirector_),
+      steering_(loop, links.balancer.dispatcher(), redirector_),
+      masters_(context_, tokens_, redirector_, steering_),
       playlists_(context_),
       objects_(context_, std::move(links.fetch)),
       observe_(std::move(links.observe)),
@@ -56,6 +57,13 @@ void Worker::handle(const http::Request& request, http::Responder responder) {
       if (route.resource == Resource::kPlaylist) {
         if (auto moved = redirector_.move(request, pending.session, context_.sessions, pending.arrived))
           return context_.answer(pending, *std::move(moved));
+      }
+      if (route.resource == Resource::kSteering) return steer(request, pending);
+      if (route.resource == Resource::kPlaylist) pending.visit = redirector_.read_visit(request);
+      // A segment that has not reached a site that is cut off never will.
+      if (route.resource == Resource::kObject && context_.actions.evacuating && !pending.where.for_chromium) {
+        pending.visit = redirector_.read_visit(request);
+        if (evacuate(pending)) return;
       }
       return charge_and_dispatch(pending);
     }
@@ -112,6 +120,30 @@ void Worker::send_fixed(PendingRequest& pending, http::Response response) {
                        [this, response](PendingRequest& later) { context_.answer(later, response); });
 }
 
+void Worker::steer(const http::Request& request, PendingRequest& pending) {
+  const Instant now = pending.arrived;
+  const OverloadActions& actions = context_.actions;
+  http::Response response =
+      steering_.manifest(request, pending.session,
+                         {.is_draining = actions.draining,
+                          .knows_the_fleet = actions.steady && now <= refreshed_at_ + kCurrentWithin});
+  if (context_.control.charge_request(pending.responder, pending.session, now) ||
+      context_.control.take_spare(0, now))
+    return context_.answer(pending, std::move(response));
+  context_.await_spare(pending, 0,
+                       [this, response](PendingRequest& later) { context_.answer(later, response); });
+}
+
+bool Worker::evacuate(PendingRequest& pending) {
+  if (!context_.actions.evacuating) return false;
+  std::optional<http::Response> redirect;
+  if (pending.join) redirect = redirector_.evacuate(*pending.join);
+  if (pending.visit) redirect = redirector_.evacuate(*pending.visit, pending.session);
+  if (!redirect) return false;
+  context_.answer(pending, *std::move(redirect));
+  return true;
+}
+
 // An object is charged once its size is known.
 void Worker::charge_and_dispatch(PendingRequest& pending) {
   overload::LoopControl& control = context_.control;
@@ -140,10 +172,8 @@ void Worker::dispatch(PendingRequest& pending, Instant now) {
       if (pending.expiry && context_.may_have_passed(*pending.expiry, pending.arrived))
         return context_.hold(pending, Wait::kBarrier);
       return objects_.serve(pending, now);
-    case Resource::kMaster:
-      return masters_.serve(pending, now);
     default:
-      return context_.answer(pending, masters_.steering_manifest());
+      return masters_.serve(pending, now);
   }
 }
 
@@ -151,6 +181,7 @@ void Worker::refresh(const cache::Refresh& refresh) {
   const bool is_new = refresh.state.position() > context_.barrier.newest().position();
   if (is_new && !same_ceilings(refresh.state, context_.barrier.newest())) playlists_.forget_replies();
   context_.barrier.add(refresh.state, refresh.began, refresh.received);
+  refreshed_at_ = std::max(refreshed_at_, refresh.began);
   context_.session_clock.hear(context_.barrier.newest(), refresh.began, refresh.received);
   if (is_new) {
     watch_for_settling();
@@ -174,7 +205,7 @@ void Worker::retry_waiting() {
   std::vector<ParkedRequest> newcomers;
   for (ParkedRequest& parked : context_.take_held()) {
     const auto pending = parked.get();
-    if (!pending) continue;
+    if (!pending || evacuate(*pending)) continue;
     pending->resource == Resource::kMaster ? newcomers.push_back(std::move(parked)) : dispatch(*pending, now);
   }
   for (const ParkedRequest& parked : newcomers) {

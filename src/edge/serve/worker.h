@@ -47,6 +47,9 @@ class Worker final : public http::Handler {
   Result<> check_access(const http::Request& request, PendingRequest& pending) const;
   Result<> check_session(const Route& route, PendingRequest& pending) const;
   http::Response fixed_reply(const http::Request& request, const Route& route, const RequestOptions& options);
+  void steer(const http::Request& request, PendingRequest& pending);
+  // Says whether the request was sent to another site.
+  bool evacuate(PendingRequest& pending);
   void charge_and_dispatch(PendingRequest& pending);
   void send_fixed(PendingRequest& pending, http::Response response);
   void dispatch(PendingRequest& pending, Instant now);
@@ -58,6 +61,8 @@ class Worker final : public http::Handler {
   FreezeWatch freezes_{context_.loop};
   SessionTokens tokens_;
   Redirector redirector_;
+  Steering steering_;
+  Instant refreshed_at_ = Instant::min();  // When the newest refresh began.
   MasterHandler masters_;
   PlaylistHandler playlists_;
   ObjectHandler objects_;

@@ -11,6 +11,7 @@
 #include "base/ports.h"
 #include "edge/auth/session.h"
 #include "edge/auth/session_clock.h"
+#include "edge/redirect/approach.h"
 #include "edge/serve/meters.h"
 #include "edge/serve/player.h"
 #include "edge/serve/read_barrier.h"
@@ -41,6 +42,7 @@ struct PendingRequest {
   std::shared_ptr<Join> join;            // A newcomer's.
   Duration queued{};                     // A newcomer's, before it arrived.
   std::optional<overload::Grant> grant;  // An object's, once it has been charged to its session.
+  std::optional<Visit> visit;            // A playlist's, if it may be sent to another site.
   std::optional<Instant> put_off_until;
   std::optional<Wait> waiting_for;
 };

@@ -57,6 +57,29 @@ TEST_P(OneDeafOrigin, AStrainedSiteIsLoweredAndRaisedOnceItIsCalm) {
   EXPECT_EQ(ceiling(), 0);
 }
 
+class Guests : public testing::Test, public Trio {};
+
+TEST_F(Guests, AHostLowersTheirHomeOnlyWhileThatIsDown) {
+  fleet.shields = {{"shield-0", {"shield-0", 1}}};
+  fleet.edges.push_back({"far-0", {"far-0", 1}, "far"});
+  ASSERT_TRUE(form());
+  const auto report_for = [&](Duration span, bool home_reports) {
+    cache::Query query{.from = "shield-0"};
+    query.reports = {{"edge-0", "pier", true, {{400'000, 10}, {5'000'000, 1000}}}};
+    query.reports[0].guests_from = {"far", "unlisted"};
+    if (home_reports) query.places.heard = {{"far", {{overload::edge_id("far-0")}}}};
+    for (const Duration end = world.elapsed() + span; world.elapsed() < end; world.run_for(50ms)) {
+      for (std::size_t at = 0; at < kOrigins; ++at) refresh(at, query);
+    }
+    std::string lowered;
+    for (const auto& [site, ceiling] : origin(leader()).state().ceilings()) lowered += site + ' ';
+    return lowered;
+  };
+  EXPECT_EQ(report_for(500ms, false), "pier ");  // The origins have only just begun to listen.
+  EXPECT_EQ(report_for(5s, true), "pier ");
+  EXPECT_EQ(report_for(1500ms, false), "far pier ");
+}
+
 TEST_P(OneDeafOrigin, ACeilingStaysWhileTheStrainLasts) {
   report_for(400ms, true);
   ASSERT_EQ(ceiling(), kLowest);

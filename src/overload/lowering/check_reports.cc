@@ -10,10 +10,23 @@ void check_reports(std::vector<Report>& reports, const Caller& caller, const Sit
   for (Report& report : reports) {
     report.site_edges = sites.edges_in(report.site);
     shorten_ladder(report.ladder);
+    report.guests_from.resize(std::min(report.guests_from.size(), kMostGuestSites));
   }
 }
 
+void add_reports_for_guests(std::vector<Report>& reports, const PlacesTable& places, Instant now) {
+  std::vector<Report> copies;
+  for (const Report& report : reports) {
+    for (const std::string& home : report.guests_from) {
+      if (places.is_down(home, now)) copies.emplace_back(report).site = home;
+    }
+  }
+  std::ranges::move(copies, std::back_inserter(reports));
+}
+
 void check_places(PlacesQuery& query, const Caller& caller, const SiteDirectory& sites) {
+  query.callers.clear();
+  if (caller.role == Role::kEdge) query.callers.push_back(caller.site);
   std::erase_if(query.heard, [&](const SitePlaces& places) { return !caller.speaks_for(places.site); });
   if (query.heard.empty() || caller.role != Role::kEdge) return;
   std::vector<EdgeId> neighbours;

@@ -16,4 +16,9 @@ void check_reports(std::vector<Report>& reports, const Caller& caller, const Sit
 // Drops the figures of the edges that `caller` does not speak for.
 void check_places(PlacesQuery& query, const Caller& caller, const SiteDirectory& sites);
 
+// At an origin. A session is lowered only by the ceiling of the site where it began. While that site is down
+// or cut off, the reports of the edges that host its viewers count as its own. Otherwise no edge can lower
+// another site.
+void add_reports_for_guests(std::vector<Report>& reports, const PlacesTable& places, Instant now);
+
 }  // namespace tidewave::overload

@@ -19,6 +19,9 @@ struct Rung {
   bool operator==(const Rung&) const = default;
 };
 
+// An edge with guests from more sites than this names others each time.
+inline constexpr std::size_t kMostGuestSites = 4;
+
 struct Report {
   std::string edge;
   std::string site;
@@ -28,6 +31,8 @@ struct Report {
   bool late_fills = false;       // The strain is on the links above the edge.
   bool is_short = false;  // It has more viewers than it can serve, though the rest of its site may have room.
   bool is_delayed = false;  // Its last few deliveries were late.
+  // Some of the other sites whose sessions play here. While one is down, this report stands for it too.
+  std::vector<std::string> guests_from;
 
   bool operator==(const Report&) const = default;
 };

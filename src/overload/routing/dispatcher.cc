@@ -25,18 +25,6 @@ double advance(double& cursor) {
   return cursor -= std::floor(cursor);
 }
 
-bool allows(const Constraints& constraints, const EdgeListing& edge, EdgeId id) {
-  if (std::ranges::count(constraints.passed, id) > 0) return false;
-  if (edge.on_this_machine && !constraints.reaches_this_machine) return false;
-  if (!constraints.secure) return true;
-  return *constraints.secure ? edge.has_https_name() : !is_https(edge.url);
-}
-
-std::uint64_t rank(std::uint64_t channel, std::uint64_t site) {
-  std::uint64_t mixed = (channel ^ site) * 0x9e3779b97f4a7c15;
-  return (mixed ^ (mixed >> 32)) * 0xd6e8feb86659fd93;
-}
-
 bool has_missed_twice(const Newcomer& newcomer) {
   return newcomer.constraints.passed.size() >= 2;
 }
@@ -46,6 +34,18 @@ bool is_made(const Choice& choice) {
 }
 
 }  // namespace
+
+bool Constraints::allow(const EdgeListing& edge, EdgeId id) const {
+  if (std::ranges::count(passed, id) > 0) return false;
+  if (edge.on_this_machine && !reaches_this_machine) return false;
+  if (!secure) return true;
+  return *secure ? edge.has_https_name() : !is_https(edge.url);
+}
+
+std::uint64_t rank(std::uint64_t key, std::uint64_t candidate) {
+  std::uint64_t mixed = (key ^ candidate) * 0x9e3779b97f4a7c15;
+  return (mixed ^ (mixed >> 32)) * 0xd6e8feb86659fd93;
+}
 
 // A crowd is let in gradually, so that the edges can say what it costs them before most of it has been sent.
 double Dispatcher::Budget::depth() const {
@@ -91,7 +91,7 @@ const Dispatcher::Target* Dispatcher::WeightedEdges::pick(const Constraints& con
   const std::size_t first = std::ranges::upper_bound(sums, advance(cursor) * total()) - sums.begin();
   for (std::size_t i = 0; i < std::min(targets.size(), kMostTries); ++i) {
     const Target& target = targets[(first + i) % targets.size()];
-    if (allows(constraints, *target.listing, target.id)) return &target;
+    if (constraints.allow(*target.listing, target.id)) return &target;
   }
   return nullptr;
 }
@@ -101,6 +101,7 @@ void Dispatcher::reconfigure(std::shared_ptr<const Directory> directory, const S
   NetworkTable<Site*> networks;
   for (const auto& [name, listing] : *directory) {
     Site& site = sites[name];
+    site.name = name;
     site.listing = &listing;
     site.hash = Digest::of(name).prefix();
     for (const EdgeListing& edge : listing.edges) {
@@ -142,6 +143,7 @@ void Dispatcher::apply_places(std::uint64_t random) {
   for (Site* site : std::exchange(live_sites_, {})) {
     site->free = site->vacant = 0;
     site->alive.clear();
+    site->is_alive = false;
   }
   for_viewers_ = {.cursor = for_viewers_.cursor};
   totals_ = {};
@@ -196,15 +198,20 @@ void Dispatcher::update_boost(Site& site, const SitePlaces& places, Instant now)
 void Dispatcher::update_site(Site& site, const SitePlaces& places) {
   site.for_newcomers = {.cursor = site.for_newcomers.cursor};
   site.for_the_patient = {};
+  site.is_alive = true;
+  site.has_room = places.free > 0;
+  site.spare = static_cast<double>(places.spare);
+  site.hosts.clear();
   // The site's own name would lead a viewer back to the edge that it is at.
   const bool by_site_name = &site != own_site_ && !site.listing->settings.url.empty();
   std::size_t late = 0;
   for (const EdgePlaces& edge : places.edges) {
-    late += edge.late ? 1 : 0;
+    late += edge.condition == Condition::kLate ? 1 : 0;
     const auto target = std::ranges::lower_bound(site.named, edge.id, {}, &Target::id);
     const bool is_named = target != site.named.end() && target->id == edge.id;
     if (is_named || by_site_name) site.vacant += edge.vacant;
     if (!is_named) continue;
+    site.hosts.push_back({*target, static_cast<double>(edge.spare)});
     site.for_newcomers.add(*target, edge.free);
     site.for_the_patient.add(*target, edge.vacant);
     if (&site != own_site_) continue;
@@ -357,7 +364,7 @@ std::optional<Destination> Dispatcher::place_viewer(const Constraints& constrain
 
 bool Dispatcher::allows_any_move(const Constraints& constraints) const {
   const std::lock_guard lock(mutex_);
-  const auto is_allowed = [&](const Target& to) { return allows(constraints, *to.listing, to.id); };
+  const auto is_allowed = [&](const Target& to) { return constraints.allow(*to.listing, to.id); };
   return own_site_ != nullptr && std::ranges::any_of(own_site_->named, is_allowed);
 }
 
@@ -365,7 +372,7 @@ std::optional<Destination> Dispatcher::find(EdgeId id, const Constraints& constr
   const std::lock_guard lock(mutex_);
   if (own_site_ == nullptr) return std::nullopt;
   const auto target = std::ranges::lower_bound(own_site_->alive, id, {}, &Target::id);
-  if (target == own_site_->alive.end() || target->id != id || !allows(constraints, *target->listing, id))
+  if (target == own_site_->alive.end() || target->id != id || !constraints.allow(*target->listing, id))
     return std::nullopt;
   return destination(*own_site_, &*target);
 }
@@ -373,7 +380,8 @@ std::optional<Destination> Dispatcher::find(EdgeId id, const Constraints& constr
 Destination Dispatcher::destination(const Site& site, const Target* target) const {
   return {{directory_, site.listing},
           target != nullptr ? target->listing : nullptr,
-          target != nullptr ? target->id : 0};
+          target != nullptr ? target->id : 0,
+          site.name};
 }
 
 std::size_t Dispatcher::room_in_site() const {

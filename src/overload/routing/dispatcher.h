@@ -29,6 +29,8 @@ struct Constraints {
   std::span<const EdgeId> passed;    // The nodes that have already redirected it.
   bool reaches_this_machine = true;  // False behind a proxy, which hides the other ports.
   std::optional<bool> secure;        // Whether the edge's URL must be HTTPS, or must not.
+
+  bool allow(const EdgeListing& edge, EdgeId id) const;
 };
 
 struct Newcomer {
@@ -40,11 +42,25 @@ struct Newcomer {
   bool may_wait_long = false;  // For places that the edges cannot fill within a turn.
 };
 
+// A session for which another site is sought.
+struct Guest {
+  std::uint64_t lot = 0;  // Random, and the same at each call for one session.
+  Constraints constraints;
+  std::string_view channel;
+  std::size_t max_sites = 0;
+};
+
+enum class SiteHealth : std::uint8_t { kDown, kFull, kHasRoom };
+
+// Mixes two hashes, so that every node orders the candidates alike for one key.
+std::uint64_t rank(std::uint64_t key, std::uint64_t candidate);
+
 // Keeps its directory alive.
 struct Destination {
   std::shared_ptr<const SiteListing> site;
   const EdgeListing* edge = nullptr;  // Null: the site's own URL.
   EdgeId id = 0;
+  std::string_view site_name;
 };
 
 // With neither, there is no room.
@@ -73,6 +89,17 @@ class Dispatcher {
                                           bool is_over_max_viewers = false);
   // That edge of this one's site, if it is still alive.
   std::optional<Destination> find(EdgeId id, const Constraints& constraints) const;
+
+  // Live sites that could take over a session of this edge, drawn by their spare places. They are in other
+  // regions than this site and than each other, as far as the fleet allows.
+  std::vector<Destination> backups(const Guest& guest, std::size_t count) const;
+  // The session's own site while that lives, and otherwise its first backup.
+  std::optional<Destination> host_of(std::string_view home, const Guest& guest) const;
+  // Where the session would enter that site, by the edges that were last alive there.
+  std::optional<Destination> entrance(std::string_view site, const Guest& guest) const;
+  // How viewers are sent to that edge. None for this one.
+  std::optional<Destination> way_to(std::string_view site, EdgeId id) const;
+  SiteHealth health_of(std::string_view site) const;
 
   // How many playing viewers the site's other edges could take over.
   std::size_t room_in_site() const;
@@ -120,12 +147,21 @@ class Dispatcher {
     const Target* pick(const Constraints& constraints);
     double total() const { return sums.empty() ? 0 : sums.back(); }
   };
+  struct Host {
+    Target target;
+    double spare = 0;
+  };
   struct Site {
+    std::string_view name;
     const SiteListing* listing = nullptr;
     std::uint64_t hash = 0;
     std::vector<Target> named;  // The edges that have names of their own, by rising id. Not this one.
     std::optional<std::vector<Site*>> overflow;
 
+    bool is_alive = false;
+    bool has_room = false;
+    double spare = 0;
+    std::vector<Host> hosts;  // Its named edges that were alive when it last was.
     std::vector<Target> alive;
     WeightedEdges for_newcomers;
     WeightedEdges for_the_patient;  // By the places that they would fill in the end.
@@ -142,6 +178,9 @@ class Dispatcher {
     Instant queued_at = Instant::min();
   };
 
+  const Site* site_named(std::string_view name) const;
+  std::optional<Destination> entrance(const Site& site, const Guest& guest) const;
+  std::vector<Destination> hosts_other_than(const Site* home, const Guest& guest, std::size_t count) const;
   void apply_places(std::uint64_t random);
   static void update_boost(Site& site, const SitePlaces& places, Instant now);
   void update_site(Site& site, const SitePlaces& places);

@@ -33,8 +33,9 @@ class Dispatching : public testing::Test {
       SitePlaces& site = sites[edge.substr(0, 1)];
       site.site = edge.substr(0, 1);
       const auto places = static_cast<std::uint32_t>(count);
-      site.edges.push_back(
-          {edge_id(edge), places, places + 10, false, site.site == late_site, 0, arriving_, vacant_});
+      site.edges.push_back({edge_id(edge), places, places + 10, false,
+                            site.site == late_site ? Condition::kLate : Condition::kWell, 0, arriving_,
+                            vacant_});
       site.free += places;
       site.redirecting = redirecting;
     }

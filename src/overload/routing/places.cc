@@ -29,8 +29,12 @@ constexpr Duration kLongestOvertaking = 5min;
 constexpr std::size_t kMostEarlierRuns = 4;
 constexpr Duration kEarlierRunsKept = 5min;
 
+// Figures that expire sooner than this show a dead site by themselves.
+constexpr Duration kLongestUnwatchedLifetime = 1500ms;
+
 struct Table {
   Places places;
+  std::optional<SilentSites::Names> silent;
 };
 
 // `size` of the edges, beginning with the nth such group, so that all get their turn. Those with room come
@@ -105,9 +109,14 @@ bool PlacesTable::needs_other_sites(Instant now) const {
 }
 
 PlacesQuery PlacesTable::ask(Instant now) {
-  if (now < asked_at_ + period_) return {};
+  // Only a shield passes its callers on. A relay is one of its site's callers itself.
+  SilentSites::Names callers = own_site_.empty() ? silent_.take_callers(now) : SilentSites::Names();
+  if (now < asked_at_ + period_) return {.callers = std::move(callers)};
   asked_at_ = now;
-  PlacesQuery query{.wants_table = true, .site = own_site_, .own_site_only = !needs_other_sites(now)};
+  PlacesQuery query{.wants_table = true,
+                    .site = own_site_,
+                    .own_site_only = !needs_other_sites(now),
+                    .callers = std::move(callers)};
   for (auto& [name, site] : sites_) {
     SitePlaces news{name};
     for (auto& [id, entry] : site.edges) {
@@ -132,6 +141,7 @@ bool PlacesTable::take_turn_at_shield(Instant now) {
 void PlacesTable::hear(const Bytes& table, Instant now) {
   if (table.view().empty()) return;
   const auto decoded = codec::decode<Table>(table.view());
+  if (decoded && decoded->silent) silent_.hear(*decoded->silent, now);
   // A table that was long on its way would leave this node with no edge at all.
   if (!decoded || !merge(decoded->places, false, now)) return;
   heard_at_ = now;
@@ -139,9 +149,31 @@ void PlacesTable::hear(const Bytes& table, Instant now) {
     heard_of_others_at_ = now;
 }
 
+std::optional<SilentSites::Names> PlacesTable::silent_sites(Instant now) {
+  if (lifetime() <= kLongestUnwatchedLifetime) return std::nullopt;
+  const bool has_no_parent = asked_at_ == Instant::min();
+  if (has_no_parent) silent_.judge(2 * lifetime() + kPeriodsForOtherSites * period_, now);
+  return silent_.to_pass_on(now);
+}
+
+bool PlacesTable::is_down(const std::string& site, Instant now) const {
+  const auto found = sites_.find(site);
+  if (found == sites_.end() || now > answered_at_ + kSlack) return false;
+  const auto counts = [&](const auto& edge) { return edge.second.measured_at + lifetime() > now; };
+  return answering_since_ <= now - lifetime() &&
+         (silent_.contains(site) || std::ranges::none_of(found->second.edges, counts));
+}
+
 Bytes PlacesTable::answer(const PlacesQuery& query, Instant now) {
   merge(query.heard, true, now);
-  if (!query.wants_table || !(query.site.empty() || sites_.contains(query.site))) return {};
+  if (std::exchange(answered_at_, now) + kSlack < now) answering_since_ = now;
+  for (const std::string& site : query.callers) {
+    if (lifetime() > kLongestUnwatchedLifetime && sites_.contains(site)) silent_.note_call(site, now);
+  }
+  if (!query.wants_table || !(query.site.empty() || sites_.contains(query.site))) {
+    const Table brief{.silent = silent_sites(now)};
+    return brief.silent ? Bytes(codec::encode(brief)) : Bytes();
+  }
   if (now >= answers_made_at_ + period_ / 4) {
     answers_.clear();
     selected_ = select(now);
@@ -158,7 +190,7 @@ Bytes PlacesTable::answer(const PlacesQuery& query, Instant now) {
     const std::size_t size =
         in_full ? site.edges.size() : std::max<std::size_t>(1, kSampleSize / selected_.size());
     table.places.push_back(
-        {site.site, sample_of(site.edges, size, samples_drawn_), site.free, site.redirecting});
+        {site.site, sample_of(site.edges, size, samples_drawn_), site.free, site.redirecting, site.spare});
   }
   return answer->second = Bytes(codec::encode(table));
 }
@@ -172,7 +204,8 @@ bool PlacesTable::merge(const Places& places, bool from_below, Instant now) {
     for (const EdgePlaces& figures : told.edges) is_young |= merge(site->second, figures, from_below, now);
     any_young |= is_young;
     if (from_below || !is_young) continue;
-    auto& [listed, most_free, edges, free, redirecting] = site->second;
+    auto& [listed, most_free, edges, free, redirecting, spare] = site->second;
+    spare = std::min(told.spare, most_free);
     free = std::min(told.free, most_free);
     redirecting = std::min<std::size_t>(told.redirecting, listed.size());
     // Edges that were only sampled once make way for others.
@@ -241,15 +274,20 @@ Places PlacesTable::select(Instant now) const {
       if (entry.measured_at + lifetime() <= at) continue;
       live.edges.emplace_back(entry.figures).age_ms = std::max<Duration>(at - entry.measured_at, 0s) / 1ms;
       live.free += entry.figures.free;
+      live.spare += entry.figures.spare;
       live.redirecting += entry.figures.redirecting ? 1 : 0;
     }
     if (live.edges.empty()) continue;
     if (is_sampled) {
       live.free = site.free;
+      live.spare = site.spare;
       live.redirecting = site.redirecting;
     }
     places.push_back(std::move(live));
   }
+  // If all seem silent, the fault is more likely between the shields and the origins.
+  const auto is_silent = [&](const SitePlaces& site) { return silent_.contains(site.site); };
+  if (!std::ranges::all_of(places, is_silent)) std::erase_if(places, is_silent);
   return places;
 }
 

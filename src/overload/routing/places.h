@@ -19,6 +19,7 @@
 #include "base/bytes.h"
 #include "base/fleet.h"
 #include "base/time.h"
+#include "overload/routing/silent_sites.h"
 
 namespace tidewave::overload {
 
@@ -30,13 +31,19 @@ EdgeId edge_id(std::string_view name);
 // `max_viewers`.
 inline constexpr std::uint32_t kMostFree = 100'000;
 
+enum class Condition : std::uint8_t {
+  kWell,
+  kLate,       // Its fills are late, so other sites are a better choice.
+  kUnvisited,  // No viewer has called it lately.
+};
+
 // These travel between nodes (base/codec.h: add fields last).
 struct EdgePlaces {
   EdgeId id = 0;
   std::uint32_t free = 0;    // Newcomers that it would admit within the next second.
   std::uint32_t spare = 0;   // Playing viewers that it could take over, in its failover reserve too.
   bool redirecting = false;  // It has newcomers of its own to send elsewhere.
-  bool late = false;         // Its fills are late, so other sites are a better choice.
+  Condition condition = Condition::kWell;
   std::uint32_t age_ms = 0;
   std::uint32_t arriving = 0;   // Newcomers a second that redirects bring to it.
   std::uint32_t vacant = 0;     // Newcomers that it would admit in the end, at its own pace.
@@ -50,6 +57,7 @@ struct SitePlaces {
   // Sums over the whole site. They matter where `edges` is only a sample.
   std::uint64_t free = 0;
   std::uint32_t redirecting = 0;
+  std::uint64_t spare = 0;
 };
 
 using Places = std::vector<SitePlaces>;
@@ -59,6 +67,7 @@ struct PlacesQuery {
   bool wants_table = false;
   std::string site;            // Whose edges it wants in full, with a sample of the others'. Empty: all.
   bool own_site_only = false;  // It can do without the others for now.
+  SilentSites::Names callers;  // The sites that call a shield. See check_places() for an edge.
 };
 
 // Belongs to one loop. Does no I/O and reads no clock.
@@ -78,13 +87,17 @@ class PlacesTable {
   // Whether a shield is to be asked for the table this time. A calm cell of a large fleet skips some turns.
   bool take_turn_at_shield(Instant now);
   void hear(const Bytes& table, Instant now);
-  // The caller must have dropped what the asker may not say. Empty if no table was wanted.
+  // The caller must have dropped what the asker may not say. Empty if there is nothing to tell.
   Bytes answer(const PlacesQuery& query, Instant now);
 
   // The edges that were alive when a table last came. So a node that is cut off keeps what it knew.
   Places live() const { return select(heard_at_); }
-  // Changes when a table comes.
+  // When a table last came.
   Instant heard_at() const { return heard_at_; }
+  // Changes when live() may have.
+  std::pair<Instant, std::uint64_t> revision() const { return {heard_at_, silent_.revision()}; }
+  // At an origin: whether no edge of the site is heard, though this table has been listening.
+  bool is_down(const std::string& site, Instant now) const;
   // For how long an edge's figures count.
   Duration lifetime() const;
 
@@ -116,8 +129,9 @@ class PlacesTable {
     boost::container::flat_map<EdgeId, Listing> listed;
     std::uint64_t most_free = 0;  // The sum of what they may claim.
     boost::container::flat_map<EdgeId, Entry> edges;
-    std::uint64_t free = 0;  // As last heard from above, like the next.
+    std::uint64_t free = 0;  // As last heard from above, like the next two.
     std::uint32_t redirecting = 0;
+    std::uint64_t spare = 0;
   };
 
   // Both say whether any of the figures are young enough to count.
@@ -125,6 +139,7 @@ class PlacesTable {
   bool merge(Site& site, EdgePlaces figures, bool from_below, Instant now) const;
   Places select(Instant now) const;
   bool needs_other_sites(Instant now) const;
+  std::optional<SilentSites::Names> silent_sites(Instant now);
 
   std::string own_site_;
   std::optional<Instant> first_report_at_;
@@ -139,6 +154,9 @@ class PlacesTable {
   Places selected_;                                        // What they are made from.
   Instant answers_made_at_ = Instant::min();
   std::size_t samples_drawn_ = 0;
+  SilentSites silent_;
+  Instant answered_at_ = Instant::min();
+  Instant answering_since_ = Instant::max();
 };
 
 }  // namespace tidewave::overload

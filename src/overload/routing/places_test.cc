@@ -59,6 +59,73 @@ class Tables : public testing::Test {
   Instant now_{100s};
 };
 
+// 30,000 edges are listed, and one of each of three sites runs.
+class LargeFleet : public testing::Test {
+ protected:
+  LargeFleet() {
+    for (std::size_t i = 0; i < 30'000; ++i)
+      fleet_.edges.push_back({.name = fmt::format("edge-{}", i), .site = fmt::format("site-{}", i % 1000)});
+    for (PlacesTable* table : {&origins_[0], &origins_[1], &shields_[0], &shields_[1], &router_})
+      table->reconfigure(fleet_);
+    for (std::size_t i = 0; i < edges_.size(); ++i) edges_[i].reconfigure(fleet_, fleet_.edges[i].site);
+    run(20s);
+  }
+
+  // The first site has the second shield to itself.
+  void run(Duration span) {
+    for (const Instant end = now_ + span; now_ < end; now_ += 50ms) {
+      router_.hear(shields_[0].answer(router_.ask(now_), now_), now_);
+      for (PlacesTable& shield : shields_) {
+        const PlacesQuery query = shield.ask(now_);
+        shield.hear(origins_[0].answer(query, now_), now_);
+        if (&shield == shields_.data() || !one_link_is_cut_)
+          shield.hear(origins_[1].answer(query, now_), now_);
+      }
+      for (std::size_t i = first_site_is_dead_ ? 1 : 0; i < edges_.size(); ++i) {
+        edges_[i].report({edge_id(fleet_.edges[i].name), 10}, now_);
+        PlacesQuery query = edges_[i].ask(now_);
+        query.callers = {fleet_.edges[i].site};
+        edges_[i].hear(shields_[i == 0 ? 1 : 0].answer(query, now_), now_);
+      }
+    }
+  }
+
+  Fleet fleet_;
+  std::array<PlacesTable, 2> origins_;
+  std::array<PlacesTable, 2> shields_;
+  std::array<PlacesTable, 3> edges_;
+  PlacesTable router_;
+  bool first_site_is_dead_ = false;
+  bool one_link_is_cut_ = false;
+  Instant now_{100s};
+};
+
+TEST_F(LargeFleet, ADeadSiteIsDroppedEverywhereWithinTwoSecondsAndComesBack) {
+  ASSERT_EQ(router_.live().size(), 3);
+  ASSERT_EQ(edges_[1].live().size(), 3);
+  EXPECT_FALSE(origins_[0].is_down("site-0", now_));
+  first_site_is_dead_ = true;
+  run(1600ms);  // The rest is for the way, which takes no time here.
+  EXPECT_EQ(router_.live().size(), 2);
+  EXPECT_EQ(edges_[1].live().size(), 2);
+  EXPECT_TRUE(origins_[0].is_down("site-0", now_));
+  for (int second = 0; second < 40; ++second) {
+    run(1s);
+    ASSERT_EQ(router_.live().size() + edges_[1].live().size(), 4) << second;
+  }
+  first_site_is_dead_ = false;
+  run(8s);
+  EXPECT_EQ(router_.live().size(), 3);
+}
+
+TEST_F(LargeFleet, OneOriginThatDoesNotHearASiteCannotHaveItDropped) {
+  one_link_is_cut_ = true;
+  for (int i = 0; i < 100; ++i) {
+    run(50ms);
+    ASSERT_EQ(router_.live().size(), 3);
+  }
+}
+
 TEST_F(Tables, ADeadEdgeDropsOutWithinASecond) {
   build(1, 3);
   run(1s);

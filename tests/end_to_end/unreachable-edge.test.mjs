@@ -1,14 +1,14 @@
 // The nodes hear an edge, but the name that viewers are given for it leads nowhere.
+import assert from "node:assert/strict";
 import { once } from "node:events";
 import { readFile, writeFile } from "node:fs/promises";
 import { createServer } from "node:net";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { Cluster } from "../end_to_end/support/cluster.mjs";
-import { RandomChannel, ask } from "../end_to_end/support/edge.mjs";
-import { expectKnownIssue } from "../end_to_end/support/known_issue.mjs";
-import { until } from "../end_to_end/support/process.mjs";
+import { Cluster } from "./support/cluster.mjs";
+import { RandomChannel, ask } from "./support/edge.mjs";
+import { until } from "./support/process.mjs";
 
 test("newcomers are not sent to an edge that they cannot reach", async (t) => {
   const deadEnd = createServer((connection) => connection.destroy());
@@ -30,9 +30,6 @@ test("newcomers are not sent to an edge that they cannot reach", async (t) => {
   const arrivals = [];
   for (; arrivals.length < 80; await sleep(50))
     arrivals.push(await ask(`${(await ask(master)).headers.location}`).then(Boolean, () => false));
-  // Half are sent there. That none or all of 40 are by chance is out of the question.
-  expectKnownIssue(t, "edge-cut-off-from-viewers", arrivals.slice(-40).filter((arrived) => !arrived).length, {
-    wanted: (lost) => lost === 0,
-    today: (lost) => lost <= 35,
-  });
+  assert.equal(arrivals.slice(-40).filter((arrived) => !arrived).length, 0);
+  assert.match(await cluster.command("status"), new RegExp(`cannot reach http://127.0.0.1:${port}`));
 });

@@ -1,0 +1,73 @@
+#include "edge/redirect/reachability.h"
+
+#include <algorithm>
+
+namespace tidewave::edge {
+namespace {
+
+constexpr Duration kAskAgainAfter = 3s;
+constexpr Duration kAskAgainAfterFailure = 1s;
+// Before a match every edge is idle, and each question costs a handshake.
+constexpr Duration kBetweenQuestions = 5ms;
+constexpr std::int64_t kMostQuestionsAtOnce = 200;
+
+}  // namespace
+
+bool Reachability::has_failed(const std::string& site, const overload::EdgePlaces& edge) {
+  const auto way =
+      edge.condition == overload::Condition::kUnvisited ? dispatcher_.way_to(site, edge.id) : std::nullopt;
+  if (!way) return false;
+  Name& name = names_[url_of(*way)];
+  name.needed_at = filtered_at_;
+  return name.has_failed;
+}
+
+overload::Places Reachability::filter(overload::Places places) {
+  filtered_at_ = loop_.now();
+  overload::Places reachable = places;
+  for (overload::SitePlaces& site : reachable) {
+    const overload::EdgeId any = site.edges.empty() ? 0 : site.edges.front().id;
+    std::erase_if(site.edges, [&](const overload::EdgePlaces& edge) {
+      if (!has_failed(site.site, edge)) return false;
+      site.free -= std::min<std::uint64_t>(site.free, edge.free);
+      site.spare -= std::min<std::uint64_t>(site.spare, edge.spare);
+      return true;
+    });
+    // The site lives, and these may be only a sample of its edges.
+    if (site.edges.empty()) site.edges.push_back({any});
+  }
+
+  std::erase_if(names_, [&](const auto& name) { return name.second.needed_at != filtered_at_; });
+  unreachable_.clear();
+  for (const auto& [url, name] : names_) {
+    if (name.has_failed) unreachable_.push_back(url);
+  }
+  ask_those_due();
+  return std::ranges::any_of(reachable, &overload::SitePlaces::free) ? std::move(reachable)
+                                                                     : std::move(places);
+}
+
+// An edge that has just lost its viewers has never been asked, and so comes first.
+void Reachability::ask_those_due() {
+  const Instant now = loop_.now();
+  std::vector<decltype(names_)::value_type*> due;
+  for (auto& entry : names_) {
+    if (!entry.second.call && entry.second.due <= now) due.push_back(&entry);
+  }
+  const std::int64_t count =
+      std::min({std::ssize(due), (now - asked_at_) / kBetweenQuestions, kMostQuestionsAtOnce});
+  if (count > 0) asked_at_ = now;
+  std::ranges::partial_sort(due, due.begin() + count, {},
+                            [](const auto* entry) { return entry->second.due; });
+  for (auto* entry : std::span(due).first(count)) {
+    Name& name = entry->second;
+    name.call =
+        ask_if_steady(loop_, network_, entry->first, keys_, [this, &name](std::optional<bool> answer) {
+          name.has_failed = !answer.has_value();
+          name.due = loop_.now() + (name.has_failed ? kAskAgainAfterFailure : kAskAgainAfter);
+          name.call.reset();
+        });
+  }
+}
+
+}  // namespace tidewave::edge

@@ -1,0 +1,50 @@
+// Keeps viewers from being sent to an edge that the cluster hears, but whose public name leads nowhere.
+//
+// That takes two signs, neither of which a client can give: the edge says that no viewer has called it
+// lately, and this node fails to reach it under the name that viewers are given. Belongs to one loop.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "edge/redirect/site_watch.h"
+#include "overload/routing/dispatcher.h"
+
+namespace tidewave::edge {
+
+class Reachability {
+ public:
+  Reachability(Scheduler& loop, PublicNetwork network, const overload::Dispatcher& dispatcher)
+      : loop_(loop), network_(network), dispatcher_(dispatcher) {}
+
+  void reconfigure(std::vector<std::string> keys) { keys_ = std::move(keys); }
+
+  // `places` without the room of the unreachable edges, unless no other has any: the fault may be this
+  // node's. Also asks those that are due.
+  overload::Places filter(overload::Places places);
+  // The URLs that were unreachable at the last call.
+  const std::vector<std::string>& unreachable() const { return unreachable_; }
+
+ private:
+  struct Name {
+    Instant due;
+    Instant needed_at;
+    bool has_failed = false;
+    Handle call;
+  };
+
+  bool has_failed(const std::string& site, const overload::EdgePlaces& edge);
+  void ask_those_due();
+
+  Scheduler& loop_;
+  PublicNetwork network_;
+  const overload::Dispatcher& dispatcher_;
+  std::vector<std::string> keys_;
+  std::map<std::string, Name> names_;  // By URL. Only of edges that no viewer calls.
+  std::vector<std::string> unreachable_;
+  Instant filtered_at_;
+  Instant asked_at_;
+};
+
+}  // namespace tidewave::edge

@@ -1,0 +1,207 @@
+// Backups in masters, Content Steering between them, and what a site does when it is cut off.
+#include "edge/edge_fixture.h"
+
+namespace tidewave::edge {
+namespace {
+
+using testing::AnyOf;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Not;
+using testing::StartsWith;
+
+// The sites north (edges a, b and c) and near (d) share a region. South (e) and cape (f) share another, and
+// west (g) has its own.
+class SiteLoss : public EdgeFixture {
+ protected:
+  SiteLoss() {
+    for (const auto& [name, site] : {std::pair{"d", "near"}, {"e", "south"}, {"f", "cape"}, {"g", "west"}})
+      fleet.edges.push_back({name, {name, 80}, site});
+    for (const auto& [site, region] :
+         {std::pair{"north", "1"}, {"near", "1"}, {"south", "2"}, {"cape", "2"}, {"west", "3"}})
+      directory[site].settings.region = region;
+    for (const Member& edge : fleet.edges) {
+      directory[edge.site].edges.push_back({edge.name, "http://" + edge.name});
+      if (edge.site != "north") add_edge(edge);
+    }
+    shield.places.reconfigure(fleet);
+    configure_all();
+  }
+
+  void configure_all() {
+    for (current = 0; current < edges.size(); ++current) {
+      reconfigure([&](Configuration& configuration) {
+        configuration.directory = std::make_shared<const overload::Directory>(directory);
+        configuration.settings.max_viewers = configuration.site == "south" ? 3000 : 1000;
+      });
+    }
+    current = 0;
+    world.run_for(4s);
+  }
+
+  static char host_of(std::string_view url) { return url.starts_with("http://") ? url[7] : '-'; }
+
+  http::Response follow(std::string_view url) {
+    current = host_of(url) - 'a';
+    return get(url.substr(8));
+  }
+
+  // A letter for each backup's edge.
+  std::string backups(const Headers& headers = {}) {
+    const std::vector<std::string> variants = uris(get(kMaster, headers));
+    std::string hosts;
+    for (std::size_t i = StandInShield::kTracks; i < variants.size(); i += StandInShield::kTracks)
+      hosts += host_of(variants[i]);
+    return hosts;
+  }
+
+  void cut_off(std::string_view hosts, std::string_view also_from = {}) {
+    for (const char name : hosts) {
+      world.cut_both_ways(edges[name - 'a']->host, shield_host);
+      for (const char other : also_from)
+        world.cut_both_ways(edges[name - 'a']->host, edges[other - 'a']->host);
+    }
+  }
+
+  // Asks as a player on `pathway` does, and keeps the URL for its next question.
+  std::string steer(std::string& url, std::string_view pathway) {
+    const std::string reply(follow(fmt::format("{}&_HLS_pathway={}", url, pathway)).body.view());
+    if (const std::size_t at = reply.find("http://"); at != std::string::npos)
+      url = reply.substr(at, reply.find('"', at) - at);
+    return reply.substr(reply.find('['));
+  }
+
+  std::string steering_url() {
+    const std::string playlist = home_playlist();
+    return "http://a" + beside(playlist.substr(0, playlist.rfind('/')),
+                               "steering.json?main=north&backup=south&backup2=west");
+  }
+
+  std::string home_playlist(const Headers& headers = {}) {
+    return beside(kMaster, uris(get(kMaster, headers)).at(2));
+  }
+
+  overload::Directory directory;
+};
+
+TEST_F(SiteLoss, BackupsAreInTwoOtherRegionsAndDrawnByTheirRoom) {
+  std::map<char, int> first;
+  for (int i = 0; i < 500; ++i) {
+    const std::string hosts = backups();
+    ASSERT_THAT(hosts, AnyOf("eg", "fg", "ge", "gf"));
+    ++first[hosts[0]];
+  }
+  EXPECT_NEAR(first['e'], 300, 40);
+  EXPECT_NEAR(first['f'], 100, 35);
+  EXPECT_NEAR(first['g'], 100, 35);
+}
+
+TEST_F(SiteLoss, NoBackupIsDeadOrOutsideTheSitesOverflow) {
+  directory["north"].settings.overflow = {"near", "south", "west"};
+  configure_all();
+  cut_off("e");
+  world.run_for(2500ms);
+  for (int i = 0; i < 20; ++i) EXPECT_EQ(backups(), "gd");
+  directory["north"].settings.overflow.emplace();
+  configure_all();
+  EXPECT_THAT(get(kMaster).body.view(), Not(HasSubstr("PATHWAY")));
+}
+
+TEST_F(SiteLoss, PlayersThatWouldOpenEveryVariantGetNoBackup) {
+  EXPECT_EQ(backups({{"User-Agent", "Lavf/59"}}), "");
+  EXPECT_EQ(backups({{"User-Agent", "GStreamer"}}), "");
+}
+
+TEST_F(SiteLoss, SteeringComesFromASiteThatThePlayerIsNotOnAndOutlastsTwoLosses) {
+  std::string url = steering_url();
+  EXPECT_THAT(steer(url, "main"), StartsWith(R"(["main","backup","backup2"])"));
+  EXPECT_EQ(host_of(url), 'e');
+  cut_off("abc");
+  world.run_for(2s);
+  EXPECT_THAT(steer(url, "main"), StartsWith(R"(["backup","backup2","main"])"));
+  EXPECT_EQ(host_of(url), 'g');
+  cut_off("e");
+  world.run_for(2s);
+  EXPECT_THAT(steer(url, "backup"), StartsWith(R"(["backup2",)"));
+}
+
+TEST_F(SiteLoss, PlayersAreSteeredHomeByAndByAndOnlyWhileItHasRoom) {
+  std::string url = steering_url();
+  const auto sent_home = [&] {
+    int count = 0;
+    for (int i = 0; i < 100; ++i) count += steer(url, "backup").starts_with(R"(["main")") ? 1 : 0;
+    return count;
+  };
+  EXPECT_NEAR(sent_home(), 25, 15);
+  for (current = 0; current < 3; ++current) command("drain");
+  world.run_for(2s);
+  EXPECT_EQ(sent_home(), 0);
+}
+
+TEST_F(SiteLoss, ASteeringServerThatIsCutOffMovesNobodyAndHandsOver) {
+  std::string url = steering_url();
+  steer(url, "main");
+  cut_off("e");
+  world.run_for(600ms);
+  EXPECT_THAT(steer(url, "main"), StartsWith(R"(["main",)"));
+  EXPECT_EQ(host_of(url), 'g');
+}
+
+TEST_F(SiteLoss, ASiteThatIsCutOffSendsThoseWhoWaitToAnotherRegionWithinTwoSeconds) {
+  const std::string playlist = home_playlist();
+  const std::string segment = newest_segment(playlist);
+  const auto blocked = ask(playlist + "?_HLS_msn=1");
+  cut_off("abcd");
+  world.run_for(700ms);
+  const auto held = ask(playlist);
+  const auto newcomer = ask(kMaster);
+  const auto monitor = ask(playlist + "?stay");
+  shield.publish();
+  world.run_for(1300ms);
+  EXPECT_FALSE(monitor->response);
+  for (const auto& [answer, status] :
+       {std::pair{blocked, 307}, {held, 307}, {newcomer, 302}, {ask(segment), 307}}) {
+    const http::Response redirect = answer->response.value_or(http::Response{0});
+    ASSERT_EQ(redirect.status, status);
+    EXPECT_THAT(host_of(redirect.header("Location")), AnyOf('e', 'f', 'g'));
+    EXPECT_EQ(follow(redirect.header("Location")).status, 200);
+  }
+}
+
+TEST_F(SiteLoss, SoDoesOneThatReachesNoOtherSiteButOnlyToThoseThatWereAlive) {
+  const std::string playlist = home_playlist();
+  cut_off("eg");
+  world.run_for(4s);
+  cut_off("abc", "defg");
+  world.run_for(2400ms);
+  EXPECT_EQ(host_of(get(playlist).header("Location")), 'f');
+}
+
+TEST_F(SiteLoss, NobodyIsSentAwayWhenEverySiteIsStaleOrOnlyOneEdgeIs) {
+  const std::string playlist = home_playlist();
+  cut_off("a");
+  world.run_for(700ms);
+  const auto alone = ask(playlist);
+  world.run_until([&] { return here().close_reason == CloseReason::kCutOff; }, 3s);
+  EXPECT_FALSE(alone->response);
+
+  current = 1;
+  cut_off("bcdefg");
+  world.run_for(700ms);
+  EXPECT_EQ(get(playlist).status, 0);
+}
+
+TEST_F(SiteLoss, AHostNamesItsGuestsSiteForAsLongAsThatIsLowered) {
+  const std::string playlist = home_playlist();
+  shield.commit({timeline::SetCeiling{"north", 1'000'000}});
+  publish();
+  EXPECT_THAT(uris(follow("http://e" + playlist)).back(), StartsWith("0-1-"));
+  world.run_for(500ms);
+  std::erase_if(shield.reports, [](const overload::Report& report) { return report.site == "north"; });
+  ASSERT_FALSE(shield.reports.empty());
+  EXPECT_EQ(shield.reports.back().edge, "e");
+  EXPECT_THAT(shield.reports.back().guests_from, ElementsAre("north"));
+}
+
+}  // namespace
+}  // namespace tidewave::edge

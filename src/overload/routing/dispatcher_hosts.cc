@@ -1,0 +1,115 @@
+// The dispatcher's choices for a session whose site may be lost. None of them takes a place, and all are
+// drawn by weighted rendezvous hashing, so that a session keeps its choice while the figures change a little.
+#include <algorithm>
+#include <cmath>
+
+#include "base/digest.h"
+#include "overload/routing/dispatcher.h"
+
+namespace tidewave::overload {
+namespace {
+
+// Among several, each has the highest score in proportion to its weight.
+double score(double weight, std::uint64_t lot, std::uint64_t candidate) {
+  const double uniform = std::ldexp(static_cast<double>(rank(lot, candidate) >> 12) + 0.5, -52);
+  return -weight / std::log(uniform);
+}
+
+}  // namespace
+
+// A site's name outlives each of its edges.
+std::optional<Destination> Dispatcher::entrance(const Site& site, const Guest& guest) const {
+  if (can_go_by_name(site, guest.constraints)) return destination(site, nullptr);
+  const Host* best = nullptr;
+  double best_score = 0;
+  for (const Host& host : site.hosts) {
+    const double own = score(host.spare + 1, guest.lot, host.target.id);
+    if (own <= best_score || !guest.constraints.allow(*host.target.listing, host.target.id)) continue;
+    best = &host;
+    best_score = own;
+  }
+  return best == nullptr ? std::nullopt : std::optional(destination(site, &best->target));
+}
+
+std::vector<Destination> Dispatcher::hosts_other_than(const Site* home, const Guest& guest,
+                                                      std::size_t count) const {
+  std::vector<const Site*> sites;
+  for (const Site* site : home != nullptr && home->overflow ? *home->overflow : live_sites_) {
+    if (site != home && site->is_alive) sites.push_back(site);
+  }
+  std::vector<std::string_view> regions;  // That the session already relies on.
+  if (home != nullptr) regions.push_back(home->listing->settings.region);
+
+  // Those that newcomers of a channel with `max_sites` are sent to.
+  const std::uint64_t channel = guest.max_sites == 0 ? 0 : Digest::of(guest.channel).prefix();
+  const auto rank_of = [&](const Site* site) { return rank(channel, site->hash); };
+  std::uint64_t last_rank = ~std::uint64_t{0};
+  if (guest.max_sites != 0 && guest.max_sites < sites.size()) {
+    const auto last = sites.begin() + static_cast<std::ptrdiff_t>(guest.max_sites) - 1;
+    std::ranges::nth_element(sites, last, {}, rank_of);
+    last_rank = rank_of(*last);
+  }
+
+  std::vector<std::pair<const Site*, double>> drawn;
+  drawn.reserve(sites.size());
+  for (const Site* site : sites) drawn.emplace_back(site, score(site->spare + 1, guest.lot, site->hash));
+  std::vector<Destination> hosts;
+  while (hosts.size() < count && !drawn.empty()) {
+    const auto best = std::ranges::max_element(drawn, {}, [&](const auto& one) {
+      const std::string& region = one.first->listing->settings.region;
+      const bool is_abroad = home == nullptr || region != regions.front();
+      return std::tuple(is_abroad, rank_of(one.first) <= last_rank, std::ranges::count(regions, region) == 0,
+                        one.second);
+    });
+    if (auto host = entrance(*best->first, guest)) {
+      hosts.push_back(*std::move(host));
+      regions.push_back(best->first->listing->settings.region);
+    }
+    drawn.erase(best);
+  }
+  return hosts;
+}
+
+std::vector<Destination> Dispatcher::backups(const Guest& guest, std::size_t count) const {
+  const std::lock_guard lock(mutex_);
+  return hosts_other_than(own_site_, guest, count);
+}
+
+const Dispatcher::Site* Dispatcher::site_named(std::string_view name) const {
+  const auto found = sites_.find(name);
+  return found == sites_.end() || found->second.listing == nullptr ? nullptr : &found->second;
+}
+
+std::optional<Destination> Dispatcher::entrance(std::string_view site, const Guest& guest) const {
+  const std::lock_guard lock(mutex_);
+  const Site* found = site_named(site);
+  return found == nullptr ? std::nullopt : entrance(*found, guest);
+}
+
+std::optional<Destination> Dispatcher::host_of(std::string_view home, const Guest& guest) const {
+  const std::lock_guard lock(mutex_);
+  const Site* site = site_named(home);
+  if (site != nullptr && site->is_alive) {
+    if (auto at_home = entrance(*site, guest)) return at_home;
+  }
+  std::vector<Destination> hosts = hosts_other_than(site, guest, 1);
+  return hosts.empty() ? std::nullopt : std::optional(std::move(hosts.front()));
+}
+
+SiteHealth Dispatcher::health_of(std::string_view site) const {
+  const std::lock_guard lock(mutex_);
+  const Site* found = site_named(site);
+  if (found == nullptr || !found->is_alive) return SiteHealth::kDown;
+  return found->has_room ? SiteHealth::kHasRoom : SiteHealth::kFull;
+}
+
+std::optional<Destination> Dispatcher::way_to(std::string_view site, EdgeId id) const {
+  const std::lock_guard lock(mutex_);
+  const Site* found = site_named(site);
+  if (found == nullptr) return std::nullopt;
+  const auto target = std::ranges::lower_bound(found->named, id, {}, &Target::id);
+  if (target != found->named.end() && target->id == id) return destination(*found, &*target);
+  return can_go_by_name(*found, {}) ? std::optional(destination(*found, nullptr)) : std::nullopt;
+}
+
+}  // namespace tidewave::overload
