@@ -20,16 +20,20 @@ struct Options {
   std::string edge_url;
   std::filesystem::path private_key;
   std::string subject;
+  std::string sid;
 };
 
 edge::JwsKey signing_key(const Options& options, const config::Cluster& cluster,
                          const edge::ChannelSettings& settings) {
-  if (options.private_key.empty()) {
+  std::filesystem::path file = options.private_key;
+  if (file.empty()) {
     if (!settings.takes_shared_keys()) give_up({"this channel has entry_public_keys: give --private-key"});
-    return edge::JwsKey::shared(check(config::read_secret(cluster, config::secret::kEntryKeys)));
+    const std::string line = check(config::read_secret(cluster, config::secret::kEntryKeys));
+    if (!edge::JwsKey::is_public_line(line)) return edge::JwsKey::shared(line);
+    file = config::secret_path(cluster, config::secret::kEntryPrivateKey);
   }
-  const auto key = edge::JwsKey::read_private(check(config::read_file(options.private_key)));
-  if (!key) give_up({fmt::format("{}: {}", options.private_key.string(), key.error().message)});
+  const auto key = edge::JwsKey::read_private(check(config::read_file(file)));
+  if (!key) give_up({fmt::format("{}: {}", file.string(), key.error().message)});
   return *key;
 }
 
@@ -37,14 +41,15 @@ void print_token(const Options& options) {
   if (!timeline::is_channel_name(options.channel)) {
     give_up({"a channel's name is 1 to 64 letters, digits, '-', '_' and '.'"});
   }
-  if (options.subject.size() > edge::AccessClaims::kLongestSubject)
-    give_up({fmt::format("--subject may have {} bytes at most", edge::AccessClaims::kLongestSubject)});
+  if (std::max(options.subject.size(), options.sid.size()) > edge::AccessClaims::kLongestSubject)
+    give_up(
+        {fmt::format("--subject and --sid may have {} bytes at most", edge::AccessClaims::kLongestSubject)});
   const config::Cluster cluster = check(config::load(options.config));
   const auto settings = config::settings_of_channel<edge::ChannelSettings>(cluster, options.channel);
   const auto now = std::chrono::floor<Duration>(std::chrono::system_clock::now());
   const std::string token = edge::make_access_token(
       signing_key(options, cluster, settings), {options.channel, now + std::chrono::seconds(options.seconds),
-                                                settings.entry_audience, options.subject});
+                                                settings.entry_audience, options.subject, options.sid});
   std::string_view edge_url = options.edge_url;
   if (edge_url.ends_with('/')) edge_url.remove_suffix(1);
   if (edge_url.empty()) {
@@ -64,8 +69,9 @@ void add_commands(CLI::App& app) {
       ->capture_default_str();
   command->add_option("--edge-url", options->edge_url, "Print the master playlist's whole URL on this edge");
   command->add_option("--private-key", options->private_key,
-                      "Sign with this P-256 or Ed25519 key in PEM, instead of secrets/entry.keys");
-  command->add_option("--subject", options->subject, "Who the viewer is, for the access log");
+                      "Sign with this P-256 or Ed25519 key in PEM, instead of the cluster's own");
+  command->add_option("--subject", options->subject, "Who the viewer is, for the access log and `revoke`");
+  command->add_option("--sid", options->sid, "A name for the one session that the token starts");
   command->callback([options] { print_token(*options); });
 }
 

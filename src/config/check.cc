@@ -6,6 +6,7 @@
 #include "config/files.h"
 #include "config/folder.h"
 #include "config/host_settings.h"
+#include "config/ip_database.h"
 #include "config/machine_tls.h"
 #include "config/node_keys.h"
 #include "config/settings.h"
@@ -57,6 +58,7 @@ Result<> check_host(const Cluster& cluster, const std::optional<std::string>& ho
   Result<> outcome = check_machine_tls(cluster).and_then([&] { return check_node_keys(cluster, host); });
   std::set<Role> roles;
   std::set<std::pair<std::string, std::string>> certificates;
+  std::set<std::string> databases;
   for (const NodeConfig& node : cluster.nodes) {
     if (host && node.host != *host) continue;
     if (outcome && roles.insert(node.role).second) outcome = check_role(cluster, node.role);
@@ -64,6 +66,9 @@ Result<> check_host(const Cluster& cluster, const std::optional<std::string>& ho
     if (outcome && node.tls_port != 0 && certificates.emplace(https.certificate, https.key).second) {
       outcome = check_tls({cluster.resolve(https.certificate), cluster.resolve(https.key)});
     }
+    if (!outcome || node.role != Role::kEdge) continue;
+    edge::Configuration edge{.name = node.name, .settings = settings_of<edge::Settings>(cluster, node)};
+    if (databases.insert(edge.settings.country_database).second) outcome = read_ip_databases(cluster, edge);
   }
   return outcome;
 }

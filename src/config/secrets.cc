@@ -8,6 +8,7 @@
 
 #include "base/text.h"
 #include "config/files.h"
+#include "edge/auth/jws.h"
 
 namespace tidewave::config {
 
@@ -30,6 +31,9 @@ Result<std::vector<std::string>> read_keys(const Cluster& cluster, std::string_v
     return fail("{}: needs a key of at least {} characters on each line; `openssl rand -hex 32` makes one",
                 path.string(), kShortestKey);
   }
+  if (!std::ranges::all_of(keys, [](const auto& key) { return edge::JwsKey::read_line(key).has_value(); }))
+    return fail(R"({}: "public:" must be followed by a P-256 or Ed25519 key's DER, in base64)",
+                path.string());
   return keys;
 }
 

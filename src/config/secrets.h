@@ -16,9 +16,13 @@ namespace secret {
 inline constexpr std::string_view kAdminToken = "admin.token";
 inline constexpr std::string_view kIngestToken = "ingest.token";
 inline constexpr std::string_view kIngestTokens = "ingest.tokens";  // See config/operator_tokens.h.
+// Signs access tokens, in PEM. The second is its successor, between the two steps of a rotation.
+inline constexpr std::string_view kEntryPrivateKey = "entry.pem";
+inline constexpr std::string_view kNextEntryPrivateKey = "entry.next.pem";
 inline constexpr std::string_view kIssuedCertificates = "certificates.issued";  // See ops/issued.h.
 
-// Edges. Each file has a key a line: the first signs, and all verify.
+// Edges. Each file has a key a line: the first signs, and all verify. Those for access tokens may be public
+// keys.
 inline constexpr std::string_view kSessionKeys = "session.keys";
 inline constexpr std::string_view kEntryKeys = "entry.keys";
 

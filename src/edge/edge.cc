@@ -67,6 +67,10 @@ class RunningEdge final : public Edge {
     Meters::add_figures(registry_, status.figures);
     status.figures["redirected"] = redirected_newcomers(registry_);
     status.figures["moved"] = moved_viewers(registry_);
+    clients_.add_most_shared(status);
+    if (!state_.restrictions().blackouts.empty() && configuration_->settings.country_database.empty())
+      status.problems.push_back(
+          {Problem::Severity::kCritical, "cannot keep a blackout: it has no `country_database`"});
     const auto viewers = sessions_.viewers_by_channel();
     for (const auto& [name, channel] : state_.channels()) {
       const auto count = viewers.find(overload::channel_mark(name));
@@ -105,10 +109,10 @@ class RunningEdge final : public Edge {
       run_on_first_loop(
           home, [this, index, observation = std::move(observation)] { on_observation(index, observation); });
     };
-    workers_.push_back(std::make_unique<Worker>(
-        home, registry_, configuration_, Worker::Links{sessions_, balancer_, fetch, observe, [this, index] {
-                                                         return ports_.read_totals(index);
-                                                       }}));
+    workers_.push_back(
+        std::make_unique<Worker>(home, registry_, configuration_,
+                                 Worker::Links{sessions_, clients_, balancer_, fetch, observe,
+                                               [this, index] { return ports_.read_totals(index); }}));
   }
 
   template <class Task>
@@ -352,6 +356,7 @@ class RunningEdge final : public Edge {
   std::optional<Duration> last_publish_delay_;
 
   overload::SessionTable sessions_;
+  ClientTable clients_;
   Balancer balancer_;
   overload::Controller controller_;
   overload::Decision decision_;

@@ -21,7 +21,7 @@ void StandInShield::commit(const std::vector<What>& whats) {
   std::vector<timeline::Change> changes;
   changes.reserve(whats.size());
   for (const What& what : whats) changes.push_back({"match", what});
-  const Bytes entry(feed_.state().next_entry(clock, {}, changes));
+  const Bytes entry(feed_.state().next_entry(clock, wall_time, changes));
   feed_.append(entry, feed_.state().apply(entry.view()).value());
 }
 
@@ -87,7 +87,10 @@ void EdgeFixture::command(const std::string& name) {
 std::shared_ptr<Answer> EdgeFixture::ask(std::string_view target, const Headers& headers,
                                          http::Method method) {
   auto answer = std::make_shared<Answer>();
-  here().edge->worker(++asked_ % 2).handle({method, target, headers}, http::Responder(answer, 0));
+  here()
+      .edge->worker(++asked_ % 2)
+      .handle({.method = method, .target = target, .headers = headers, .client = client},
+              http::Responder(answer, 0));
   return answer;
 }
 

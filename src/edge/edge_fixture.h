@@ -33,6 +33,7 @@ class StandInShield : public http::Handler {
   void handle(const http::Request& request, http::Responder responder) override;
 
   timeline::StreamClock clock{};
+  WallTime wall_time;
   std::function<Duration()> age = [] { return 0s; };
   std::function<Instant()> now = [] { return Instant(); };
   overload::PlacesTable places;  // Tells of no edge until it is given the fleet.
@@ -105,6 +106,7 @@ class EdgeFixture : public testing::Test {
   Fleet fleet;
   std::vector<std::unique_ptr<TestEdge>> edges;
   std::size_t current = 0;
+  IpAddress client;
 
  private:
   std::size_t asked_ = 0;

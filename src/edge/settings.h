@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -171,6 +172,8 @@ struct Configuration {
   Keys keys;
   ChannelSettings channel_defaults;
   std::map<std::string, ChannelSettings, std::less<>> channels;
+  // From `country_database`. Empty for an address that is not known.
+  std::function<std::string_view(const IpAddress&)> country_of = [](const IpAddress&) { return ""; };
 
   // For redirects: how this node is called, how many routers share the work, and where viewers can be sent.
   std::string host;

@@ -29,6 +29,14 @@ struct FleetProblem {
   std::vector<std::string> nodes;
 };
 
+// A session that plays at several addresses. They are summed over the edges that saw more than one.
+struct SharedSession {
+  std::string channel;
+  std::string session;
+  std::string subject;
+  double addresses = 0;
+};
+
 // A group's figures are its nodes' summed, or the highest where a sum means nothing. Groups of nodes also
 // have "nodes" and "ready". Groups of edges have "spare", the newcomers they can admit.
 struct FleetStatus {
@@ -39,6 +47,7 @@ struct FleetStatus {
   std::vector<FleetProblem> problems;  // Worst first.
   std::vector<NodeState> nodes;
   std::vector<LossRoom> losses;
+  std::vector<SharedSession> shared_sessions;  // The most shared first.
 
   bool critical() const { return !problems.empty() && problems[0].severity == Problem::Severity::kCritical; }
 };

@@ -9,6 +9,7 @@
 #include "config/host_settings.h"
 #include "config/node_keys.h"
 #include "config/secrets.h"
+#include "edge/auth/jws.h"
 #include "net/tls/certificates.h"
 #include "ops/issued.h"
 
@@ -194,6 +195,9 @@ Secrets make_secrets(Cluster& cluster) {
   std::map<std::string, std::string, std::less<>> made;
   for (const auto name : {secret::kAdminToken, secret::kIngestToken})
     made.emplace(name, config::make_secret());
+  const edge::JwsKey::Pair entry = edge::JwsKey::make_pair();
+  made.emplace(secret::kEntryPrivateKey, trim(entry.private_pem));
+  made.emplace(secret::kEntryKeys, entry.public_line);
   const auto made_as = [&](std::string_view name) { return made.find(name)->second; };
   for (const Role role : config::kRoles) {
     for (const std::string& name : config::secrets_of(role)) made.emplace(name, config::make_secret());

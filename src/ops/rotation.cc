@@ -8,6 +8,7 @@
 #include "config/files.h"
 #include "config/operator_tokens.h"
 #include "config/secrets.h"
+#include "edge/auth/jws.h"
 #include "ops/issued.h"
 #include "ops/membership.h"
 #include "ops/progress.h"
@@ -130,6 +131,16 @@ Result<> keeps_the_stream(Orders& orders, const Cluster& cluster, const NodeList
               spared.error().message);
 }
 
+void say_what_a_thief_admits(const Cluster& cluster) {
+  if (std::ranges::all_of(read_keys(cluster, config::secret::kEntryKeys).value_or(Keys{""}),
+                          edge::JwsKey::is_public_line)) {
+    say("A thief's copy of session.keys makes no paid sessions, but can copy one until you rotate and retire "
+        "it.");
+  } else {
+    say("A thief's copy of session.keys and entry.keys admits anyone until you rotate and retire both.");
+  }
+}
+
 using Step = std::function<Result<>(const Cluster&)>;
 
 // The second step follows the first at once on one machine, and otherwise in the operator's next call.
@@ -158,16 +169,26 @@ Result<> rotate(const Cluster& cluster, const std::string& secret) {
   const std::string_view file = kFiles.at(secret);
   auto keys = keys_in(cluster, file);
   if (!keys) return fail(keys.error());
+  const bool is_pair = edge::JwsKey::is_public_line(keys->front());
+  const auto next_private = secret_path(cluster, config::secret::kNextEntryPrivateKey);
   const auto add = [&](const Cluster& now) {
     keys->push_back(config::make_secret());
+    if (is_pair) {
+      const edge::JwsKey::Pair pair = edge::JwsKey::make_pair();
+      if (auto written = write_file(next_private, pair.private_pem, config::Access::kOwner); !written)
+        return written;
+      keys->back() = pair.public_line;
+    }
     return set_keys(now, file, *keys, true);
   };
   const auto use = [&](const Cluster& now) {
+    const auto in_use = secret_path(now, is_pair ? config::secret::kEntryPrivateKey : file);
+    if (is_pair && std::filesystem::exists(next_private)) std::filesystem::rename(next_private, in_use);
     keys->insert(keys->begin(), std::string(keys->back()));
     keys->pop_back();
     return set_keys(now, file, *keys).map([&] {
-      say("The new key is the first line of {}. `tidewave rotate {} --retire` withdraws the old.",
-          secret_path(now, file).string(), secret);
+      say("The new key is {} {}. `tidewave rotate {} --retire` withdraws the old.",
+          is_pair ? "in" : "the first line of", in_use.string(), secret);
     });
   };
   return take_steps(cluster, has_next_key(cluster, file), add, use);
@@ -189,7 +210,7 @@ Result<> replace_all_secrets(const Cluster& cluster) {
     return fail("stop {} first: nodes with old and new secrets cannot work together", names_of(running));
   return replace_secrets(cluster)
       .and_then([&](const config::ClusterChanges& changes) { return change(cluster, changes); })
-      .map([] { say("Every secret is new. Give packagers ingest.token, and your backend entry.keys."); });
+      .map([] { say("Every secret is new. Give packagers ingest.token, and your backend entry.pem."); });
 }
 
 Result<> rekey(const Cluster& cluster, const NodeList& nodes, bool force) {
@@ -217,8 +238,7 @@ Result<> rekey(const Cluster& cluster, const NodeList& nodes, bool force) {
     say("Once the others have reloaded, {} can run only from the new folder. A running node takes that up by "
         "itself, once it has been copied there.",
         names_of(on_them));
-    if (!std::ranges::all_of(on_them, is_parent))
-      say("A thief's copy of session.keys and entry.keys admits anyone until you rotate and retire both.");
+    if (!std::ranges::all_of(on_them, is_parent)) say_what_a_thief_admits(cluster);
     if (!only(on_them, config::Role::kOrigin).empty())
       say("A thief may have seen the ingest token and channels' own keys: rotate those too.");
     return issued->knows_all_of(cluster, hosts);

@@ -10,6 +10,7 @@
 namespace tidewave::ops {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeState, name, role, host, site, state, figures)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SharedSession, channel, session, subject, addresses)
 
 namespace {
 
@@ -165,6 +166,14 @@ std::string channels_text(const FleetStatus& status) {
   return table(rows);
 }
 
+std::string shared_sessions_text(const FleetStatus& status) {
+  if (status.shared_sessions.empty()) return "";
+  std::vector<Row> rows{{"SHARED SESSION", "ADDRESSES", "CHANNEL", "SUBJECT"}};
+  for (const SharedSession& shared : status.shared_sessions)
+    rows.push_back({shared.session, fmt::format("{:.0f}", shared.addresses), shared.channel, shared.subject});
+  return table(rows);
+}
+
 }  // namespace
 
 std::string list_briefly(const std::vector<std::string>& names) {
@@ -176,7 +185,7 @@ std::string list_briefly(const std::vector<std::string>& names) {
 
 std::string status_text(const FleetStatus& status) {
   return problems_text(status.problems) + tuning_text(status) + tiers_text(status) + sites_text(status) +
-         losses_text(status.losses) + channels_text(status);
+         losses_text(status.losses) + channels_text(status) + shared_sessions_text(status);
 }
 
 std::string status_json(const FleetStatus& status) {
@@ -194,7 +203,8 @@ std::string status_json(const FleetStatus& status) {
                             {"tiers", status.tiers},
                             {"sites", status.sites},
                             {"channels", status.channels},
-                            {"nodes", status.nodes}};
+                            {"nodes", status.nodes},
+                            {"shared_sessions", status.shared_sessions}};
   return json.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace);
 }
 

@@ -120,7 +120,8 @@ void Worker::place_those_due() {
 
 void Worker::answer(const Exchange& exchange, http::Response response) const {
   if (!exchange.cors_headers.empty()) edge::replace_cors_headers(response, exchange.cors_headers);
-  if (configuration_->settings.access_log) response.log_note = Bytes(" " + exchange.join.grant.subject);
+  if (configuration_->settings.access_log)
+    response.log_note = Bytes(" " + exchange.join.claims.value_or(edge::AccessClaims()).subject);
   exchange.responder.send(std::move(response));
 }
 

@@ -130,7 +130,7 @@ Result<> check_countries(const std::vector<std::string>& countries) {
 }
 
 bool Restrictions::is_revoked(RevocationKey key, Duration clock) const {
-  return expiry_of_key(*this, key) > clock;
+  return expiry_of_key(*this, key) > std::max<Duration>(clock, 0s);
 }
 
 std::size_t Restrictions::count_revocations(Duration clock) const {

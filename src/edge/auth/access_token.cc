@@ -23,9 +23,10 @@ Result<> check_audience(const json& claim, const std::string& ours) {
   return {};
 }
 
-Result<> check_times(const json& expires, const json& begins, WallTime now) {
-  const double seconds = to_seconds(now.time_since_epoch());
+Result<> check_times(const json& expires, const json& begins, std::optional<WallTime> now) {
   if (!expires.is_number()) return fail("it has no claim \"exp\" that is a number");
+  if (!now) return {};
+  const double seconds = to_seconds(now->time_since_epoch());
   if (expires <= seconds) return fail("it has expired");
   if (begins.is_null()) return {};
   if (!begins.is_number()) return fail("its claim \"nbf\" is not a number");
@@ -34,12 +35,29 @@ Result<> check_times(const json& expires, const json& begins, WallTime now) {
 }
 
 // Many backends give a number.
-Result<std::string> read_subject(const json& claim) {
+Result<std::string> read_name(json& claims, const char* name) {
+  const json& claim = claims[name];
   if (claim.is_null()) return "";
   if (claim.is_number()) return claim.dump();
   if (claim.is_string() && claim.get_ref<const std::string&>().size() <= AccessClaims::kLongestSubject)
     return claim.get<std::string>();
-  return fail("its claim \"sub\" is not a text of at most {} bytes", AccessClaims::kLongestSubject);
+  return fail("its claim \"{}\" is not a text of at most {} bytes", name, AccessClaims::kLongestSubject);
+}
+
+Result<AccessClaims> read_viewer(json& claims, const ChannelSettings& settings) {
+  auto subject = read_name(claims, "sub");
+  auto sid = read_name(claims, "sid");
+  if (!subject || !sid) return fail(subject ? sid.error() : subject.error());
+  constexpr double kFarOff = 8e9;  // In seconds, and within the range of a WallTime.
+  const auto seconds = static_cast<std::int64_t>(std::clamp(claims["exp"].get<double>(), 0.0, kFarOff));
+  AccessClaims read{.expires = WallTime(std::chrono::seconds(seconds)),
+                    .subject = *std::move(subject),
+                    .sid = *std::move(sid)};
+  if (const json& ip = claims["ip"]; !ip.is_null() && settings.binds_sessions()) {
+    if (ip.is_string()) read.ip = IpAddress::parse(ip.get_ref<const std::string&>());
+    if (!read.ip) return fail("its claim \"ip\" is not an IP address");
+  }
+  return read;
 }
 
 }  // namespace
@@ -49,6 +67,8 @@ std::string make_access_token(const JwsKey& key, const AccessClaims& claims) {
                {"exp", std::chrono::ceil<std::chrono::seconds>(claims.expires.time_since_epoch()).count()}};
   if (!claims.audience.empty()) written["aud"] = claims.audience;
   if (!claims.subject.empty()) written["sub"] = claims.subject;
+  if (!claims.sid.empty()) written["sid"] = claims.sid;
+  if (claims.ip) written["ip"] = claims.ip->text();
   return write_jwt(key, written);
 }
 
@@ -62,13 +82,19 @@ const std::vector<JwsKey>& AccessTokens::keys_of(const ChannelSettings& settings
   if (!is_new) return keys;
   keys = JwsKey::read_public(settings.entry_public_keys).value_or(keys);
   if (settings.takes_shared_keys()) {
-    for (const std::string& secret : configuration_->keys.access) keys.push_back(JwsKey::shared(secret));
+    for (const std::string& line : configuration_->keys.access) {
+      if (Result<JwsKey> key = JwsKey::read_line(line)) keys.push_back(*std::move(key));
+    }
   }
   return keys;
 }
 
+bool AccessTokens::takes_shared_secret(std::string_view channel) const {
+  return std::ranges::any_of(keys_of(configuration_->channel(channel)), &JwsKey::is_shared);
+}
+
 Result<AccessClaims> AccessTokens::check(std::string_view token, std::string_view channel,
-                                         WallTime now) const {
+                                         std::optional<WallTime> now) const {
   if (token.empty()) return fail("there is none: add ?entry=<JWT> to the URL");
   if (token.size() > kLongestToken) return fail("it is longer than {} bytes", kLongestToken);
   const ChannelSettings& settings = configuration_->channel(channel);
@@ -78,12 +104,10 @@ Result<AccessClaims> AccessTokens::check(std::string_view token, std::string_vie
   if (claims["channel"] != channel) return fail("its claim \"channel\" does not name this channel");
   return check_audience(claims["aud"], settings.entry_audience)
       .and_then([&] { return check_times(claims["exp"], claims["nbf"], now); })
-      .and_then([&] { return read_subject(claims["sub"]); })
-      .map([&](std::string subject) {
-        constexpr double kFarOff = 8e9;  // In seconds, and within the range of a WallTime.
-        const auto seconds = static_cast<std::int64_t>(std::min(claims["exp"].get<double>(), kFarOff));
-        return AccessClaims{.expires = WallTime(std::chrono::seconds(seconds)),
-                            .subject = std::move(subject)};
+      .and_then([&] { return read_viewer(claims, settings); })
+      .map([&](AccessClaims viewer) {
+        viewer.is_proof = is_signed_with_private_key(token);
+        return viewer;
       });
 }
 

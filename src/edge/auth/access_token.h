@@ -20,8 +20,11 @@ struct AccessClaims {
 
   std::string channel;
   WallTime expires;
-  std::string audience;  // Each of these two is left out if empty.
+  std::string audience;  // Each of these is left out if empty.
   std::string subject;
+  std::string sid;              // Names the one session that it starts.
+  std::optional<IpAddress> ip;  // The viewer's. Read only where sessions are bound to networks.
+  bool is_proof = false;        // Not a claim: it is signed with a private key, which no edge has.
 };
 
 std::string make_access_token(const JwsKey& key, const AccessClaims& claims);
@@ -35,8 +38,10 @@ class AccessTokens {
   explicit AccessTokens(std::shared_ptr<const Configuration> configuration)
       : configuration_(std::move(configuration)) {}
 
-  // Gives the token's "sub" and "exp", if it admits to this channel at `now`.
-  Result<AccessClaims> check(std::string_view token, std::string_view channel, WallTime now) const;
+  // Gives the token's claims, if it admits to this channel at `now`, or without that at any time.
+  Result<AccessClaims> check(std::string_view token, std::string_view channel,
+                             std::optional<WallTime> now) const;
+  bool takes_shared_secret(std::string_view channel) const;
 
  private:
   const std::vector<JwsKey>& keys_of(const ChannelSettings& settings) const;

@@ -65,7 +65,7 @@ TEST(AccessTokens, TheirSubjectCannotBeReadOrFollowedInUrls) {
   const SessionTokens tokens{std::span(kKeys).last(1)};
   const std::string session = tokens.write("match", {.id = 1, .subject = subject});
   const std::string grant =
-      Grants(std::span(kKeys).last(1)).write("match", {.subject = subject}, WallTime(0s));
+      Grants(std::span(kKeys).last(1)).write("match", {.access_token = subject}, WallTime(0s));
   for (const std::string& part :
        {session.substr(0, session.find('~')), grant.substr(1, grant.rfind('.') - 1)}) {
     EXPECT_THAT(from_base64url(part).value(), Not(HasSubstr(subject)));
@@ -73,7 +73,7 @@ TEST(AccessTokens, TheirSubjectCannotBeReadOrFollowedInUrls) {
   }
   EXPECT_NE(tokens.write("match", {.id = 2, .subject = subject}).substr(0, 16), session.substr(0, 16));
   EXPECT_EQ(SessionTokens(kKeys).read("match", session).value().subject, subject);
-  EXPECT_EQ(Grants(kKeys).read("match", grant, WallTime(0s)).subject, subject);
+  EXPECT_EQ(Grants(kKeys).read("match", grant, WallTime(0s)).access_token, subject);
 }
 
 }  // namespace

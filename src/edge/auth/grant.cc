@@ -35,8 +35,8 @@ Hops read_hops(std::string_view text) {
 std::string Grants::write(std::string_view channel, const Grant& grant, WallTime now) const {
   const std::string terms = fmt::format(FMT_COMPILE("{:d}{:x}"), grant.has_access,
                                         seconds_of(std::min(now + kLifetime, grant.expires)));
-  const std::string claims =
-      fmt::format(FMT_COMPILE("{}.{}.{}"), write_hops(grant.hops), sealer_.seal(terms, grant.subject), terms);
+  const std::string claims = fmt::format(FMT_COMPILE("{}.{}.{}"), write_hops(grant.hops),
+                                         sealer_.seal(terms, grant.access_token), terms);
   return claims + signer_.sign(channel, claims);
 }
 
@@ -48,11 +48,11 @@ Grant Grants::read(std::string_view channel, std::string_view text, WallTime now
 
   take_until(claims, '.');
   const std::string_view sealed = take_until(claims, '.');
-  std::optional<std::string> subject = sealer_.open(claims, sealed);
-  if (!subject || claims.empty()) return grant;
+  std::optional<std::string> token = sealer_.open(claims, sealed);
+  if (!token || claims.empty()) return grant;
   const std::int64_t expires = parse_number<std::int64_t>(claims.substr(1), 16).value_or(0);
   if (expires <= seconds_of(now)) return grant;
-  return {std::move(grant.hops), true, claims.front() == '1', std::move(*subject),
+  return {std::move(grant.hops), true, claims.front() == '1', std::move(*token),
           WallTime(std::chrono::seconds(expires))};
 }
 

@@ -1,7 +1,8 @@
 // What a redirect of a master playlist carries to the next edge, as `?grant=`.
 //
-// It names the nodes that the newcomer has passed, so that it is not sent back to one. It also stands for the
-// access token, because players drop Authorization when they follow a redirect to another host.
+// It names the nodes that the newcomer has passed, so that it is not sent back to one. It also carries an
+// access token that came as Authorization, which players drop when they follow a redirect to another host.
+// The next edge checks that token again.
 #pragma once
 
 #include <optional>
@@ -29,14 +30,14 @@ struct Grant {
   Hops hops;
   bool is_valid =
       false;  // If not, only `hops` is set: they still end a loop between edges whose clocks differ.
-  bool has_access = false;
-  std::string subject;
+  bool has_access = false;             // The newcomer has shown an access token.
+  std::string access_token;            // Empty if the URL has it anyway.
   WallTime expires = WallTime::max();  // No later than the token or grant that it stands for.
 
   bool operator==(const Grant&) const = default;
 };
 
-// A grant is "<hops>.<subject>.<flag><expiry><signature>", in hex but for the encrypted subject. The
+// A grant is "<hops>.<access token>.<flag><expiry><signature>", in hex but for the encrypted token. The
 // signature also covers the channel. Belongs to one thread.
 class Grants {
  public:

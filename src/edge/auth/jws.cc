@@ -17,6 +17,7 @@ namespace {
 constexpr std::string_view kHs256 = "HS256";
 constexpr std::string_view kEs256 = "ES256";
 constexpr std::string_view kEdDsa = "EdDSA";
+constexpr std::string_view kPublicMark = "public:";
 constexpr int kCoordinateSize = 32;
 constexpr std::size_t kSignatureSize = 64;  // Of both ES256 and EdDSA.
 constexpr std::size_t kLongestDerSignature = 72;
@@ -102,9 +103,7 @@ Result<std::vector<JwsKey>> JwsKey::read_public(std::string_view pem) {
     std::string base64(pem.substr(0, pem.find(kEnd)));
     pem.remove_prefix(base64.size() + kEnd.size());
     std::erase_if(base64, [](unsigned char letter) { return std::isspace(letter) != 0; });
-    const std::string der = from_base64(base64).value_or("");
-    const unsigned char* start = octets(der);
-    Result<JwsKey> key = adopt(d2i_PUBKEY(nullptr, &start, std::ssize(der)));
+    Result<JwsKey> key = read_base64(base64);
     if (!key) return fail("key {}: {}", keys.size() + 1, key.error().message);
     if (keys.size() == kMostPublicKeys) return fail("there may be {} keys at most", kMostPublicKeys);
     keys.push_back(std::move(*key));
@@ -115,6 +114,35 @@ Result<std::vector<JwsKey>> JwsKey::read_public(std::string_view pem) {
 Result<JwsKey> JwsKey::read_private(std::string_view pem) {
   const auto no_password = [](char*, int, int, void*) { return -1; };
   return adopt(PEM_read_bio_PrivateKey(reader_of(pem).get(), nullptr, no_password, nullptr));
+}
+
+Result<JwsKey> JwsKey::read_base64(std::string_view text) {
+  const std::string der = from_base64(text).value_or("");
+  const unsigned char* start = octets(der);
+  return adopt(d2i_PUBKEY(nullptr, &start, std::ssize(der)));
+}
+
+bool JwsKey::is_public_line(std::string_view line) {
+  return line.starts_with(kPublicMark);
+}
+
+Result<JwsKey> JwsKey::read_line(std::string_view line) {
+  return take_prefix(line, kPublicMark) ? read_base64(line) : shared(std::string(line));
+}
+
+JwsKey::Pair JwsKey::make_pair() {
+  const std::shared_ptr<EVP_PKEY> key(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"), EVP_PKEY_free);
+  const std::shared_ptr<BIO> pem(BIO_new(BIO_s_mem()), BIO_free);
+  const std::shared_ptr<BIO> der(BIO_new(BIO_s_mem()), BIO_free);
+  if (!key || PEM_write_bio_PrivateKey(pem.get(), key.get(), nullptr, nullptr, 0, nullptr, nullptr) != 1 ||
+      i2d_PUBKEY_bio(der.get(), key.get()) != 1)
+    throw std::runtime_error("OpenSSL cannot make a P-256 key");
+  const auto written_to = [](const std::shared_ptr<BIO>& memory) {
+    char* text = nullptr;
+    const long size = BIO_get_mem_data(memory.get(), &text);
+    return std::string(text, static_cast<std::size_t>(size));
+  };
+  return {written_to(pem), std::string(kPublicMark) + to_base64(written_to(der))};
 }
 
 std::string JwsKey::sign(std::string_view text) const {
@@ -157,6 +185,10 @@ std::string write_jwt(const JwsKey& key, const nlohmann::json& claims) {
   const nlohmann::json header{{"alg", key.algorithm()}, {"typ", "JWT"}};
   const std::string text = to_base64url(header.dump()) + '.' + to_base64url(claims.dump());
   return text + '.' + to_base64url(key.sign(text));
+}
+
+bool is_signed_with_private_key(std::string_view token) {
+  return from_base64url(token.substr(token.rfind('.') + 1)).value_or("").size() == kSignatureSize;
 }
 
 Result<nlohmann::json> read_jwt(std::span<const JwsKey> keys, std::string_view token) {

@@ -2,7 +2,7 @@
 //
 // A token is "<id>.<expiry><fields><signature>". The fields are those of Session that are not at their
 // defaults, in base64url, and the rest is hex. The signature also covers the channel, which stands elsewhere
-// in the URL. A subject comes first, encrypted and followed by "~".
+// in the URL. A subject or an access token comes first, encrypted and followed by "~".
 #pragma once
 
 #include <chrono>
@@ -34,10 +34,12 @@ struct Session {
   std::string site;  // Whose ceilings lower it. Empty: it is never lowered.
   Expiry expiry;
   bool has_access = false;   // It began with an access token.
-  std::string subject;       // That token's "sub", where access logs need it.
+  std::string subject;       // That token's "sub", unless the token itself is carried.
   bool is_chromium = false;  // Its player is Chromium's own.
   bool is_gstreamer = false;
   std::optional<std::chrono::milliseconds> delta;  // Its read barrier's staleness bound. None: the event's.
+  std::optional<std::uint32_t> network;            // The one that it is bound to: see networks.h.
+  std::string access_token;  // The one that it began with, as its proof: see session_checker.h.
 
   bool operator==(const Session&) const = default;
 };
@@ -54,6 +56,8 @@ class SessionTokens {
   std::string write(std::string_view channel, const Session& session) const;
   // Accepts only what write() gave for this channel under one of the keys. Does not look at the expiry.
   std::optional<Session> read(std::string_view channel, std::string_view token) const;
+  // Reading such a token takes many times as long.
+  static bool has_encrypted_part(std::string_view token) { return token.find('~') != std::string_view::npos; }
 
  private:
   Signer signer_;

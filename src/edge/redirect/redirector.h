@@ -27,7 +27,9 @@ struct Join {
   std::string channel;
   IpAddress client;
   Approach approach;
-  Grant grant;  // What it brought, and what this node has checked.
+  Grant grant;                         // What it brought, and what this node has checked.
+  std::optional<AccessClaims> claims;  // On a paid channel, with the token that has them.
+  std::string access_token;
   bool stays = false;
   Instant read_at;
   std::optional<Instant> turn_at;  // Once it has been told to wait.
@@ -42,8 +44,7 @@ class Redirector {
 
   void reconfigure(std::shared_ptr<const Configuration> configuration);
 
-  // Fails if the channel is paid, and the request has neither an access token nor a grant that stands for
-  // one.
+  // Fails if the channel is paid, and the request has neither an access token nor a grant that carries one.
   Result<Join> read_join(const http::Request& request, std::string_view channel) const;
   // Call when it asks for a place. Counts it once, if a redirect brought it.
   void note_arrival(Join& join);

@@ -56,10 +56,11 @@ void MasterHandler::serve(PendingRequest& pending, Instant now) {
 
 void MasterHandler::admit(PendingRequest& pending, const timeline::State& state, const timeline::Event& event,
                           Instant now) {
-  pending.session = context_.loop.random();
+  pending.session = access_.session_id_for(pending);
   // HEAD gets no token, so it takes no place.
   if (!pending.options.head_only) {
     redirector_.note_arrival(*pending.join);
+    if (!access_.may_start(pending, now)) return turn_away(pending, overload::Limit::kViewers, false, now);
     const bool may_wait = context_.held() < overload::kCrowd;
     const overload::Verdict verdict =
         context_.sessions.admit(pending.session, pending.queued + (now - pending.arrived),
@@ -100,12 +101,10 @@ std::string MasterHandler::master_playlist(const PendingRequest& pending,
   const Configuration& configuration = *context_.configuration;
   const std::string& channel = pending.where.channel;
   const bool can_be_lowered = !(keeps_its_init(pending.player) && has_init_segments(event));
-  const std::string token = tokens_.write(
-      channel, {.id = pending.session,
+  const std::string token = access_.issue(
+      pending, {.id = pending.session,
                 .site = can_be_lowered ? configuration.site : "",
                 .expiry = context_.expiry_after(configuration.channel(channel).session_lifetime),
-                .has_access = pending.has_access,
-                .subject = configuration.settings.access_log ? pending.subject : "",
                 .is_chromium = pending.player == Player::kChromium,
                 .is_gstreamer = pending.player == Player::kGStreamer});
 

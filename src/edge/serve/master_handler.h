@@ -1,9 +1,9 @@
 // Admits newcomers: the one place where a viewer can be refused, and only if no other edge has room.
 #pragma once
 
-#include "edge/auth/session.h"
 #include "edge/redirect/redirector.h"
 #include "edge/redirect/steering.h"
+#include "edge/serve/access_control.h"
 #include "edge/serve/start_gate.h"
 #include "edge/serve/worker_context.h"
 
@@ -11,9 +11,9 @@ namespace tidewave::edge {
 
 class MasterHandler {
  public:
-  MasterHandler(WorkerContext& context, const SessionTokens& tokens, Redirector& redirector,
+  MasterHandler(WorkerContext& context, AccessControl& access, Redirector& redirector,
                 const Steering& steering)
-      : context_(context), tokens_(tokens), redirector_(redirector), steering_(steering) {}
+      : context_(context), access_(access), redirector_(redirector), steering_(steering) {}
 
   // Answers or holds the request.
   void serve(PendingRequest& pending, Instant now);
@@ -30,7 +30,7 @@ class MasterHandler {
   std::string master_playlist(const PendingRequest& pending, const timeline::Event& event) const;
 
   WorkerContext& context_;
-  const SessionTokens& tokens_;
+  AccessControl& access_;
   Redirector& redirector_;
   const Steering& steering_;
   StartGate gate_{context_, std::bind_front(&MasterHandler::start, this)};

@@ -20,10 +20,10 @@ bool same_ceilings(const timeline::State& a, const timeline::State& b) {
 Worker::Worker(Scheduler& loop, metrics::Registry& registry,
                std::shared_ptr<const Configuration> configuration, Links links)
     : context_(loop, links.sessions, registry, std::move(configuration)),
-      tokens_(context_.configuration->keys.session),
+      access_(context_, links.clients, registry),
       redirector_(loop, links.balancer, registry, context_.configuration),
       steering_(loop, links.balancer.dispatcher(), redirector_),
-      masters_(context_, tokens_, redirector_, steering_),
+      masters_(context_, access_, redirector_, steering_),
       playlists_(context_),
       objects_(context_, std::move(links.fetch)),
       observe_(std::move(links.observe)),
@@ -37,7 +37,8 @@ void Worker::handle(const http::Request& request, http::Responder responder) {
                          .arrived = context_.loop.now(),
                          .resource = route.resource,
                          .where = {route.event, route.track, route.rewind, std::string(route.channel)},
-                         .object = route.object};
+                         .object = route.object,
+                         .client = request.client};
   pending.cors_headers = redirector_.cors_headers_for(request, route);
 
   if (auto reply = reply_unless_reading(request)) return context_.answer(pending, *std::move(reply));
@@ -72,25 +73,17 @@ void Worker::handle(const http::Request& request, http::Responder responder) {
   }
 }
 
-Result<> Worker::check_access(const http::Request& request, PendingRequest& pending) const {
+Result<> Worker::check_access(const http::Request& request, PendingRequest& pending) {
   pending.player = player_of(request);
-  return redirector_.read_join(request, pending.where.channel).map([&](Join join) {
-    pending.has_access = join.grant.has_access;
-    pending.subject = join.grant.subject;
+  return redirector_.read_join(request, pending.where.channel).and_then([&](Join join) {
     pending.join = std::make_shared<Join>(std::move(join));
+    return access_.check_newcomer(*pending.join, pending);
   });
 }
 
-Result<> Worker::check_session(const Route& route, PendingRequest& pending) const {
-  std::optional<Session> session = tokens_.read(route.channel, route.token);
-  if (!session) return fail("this is not a session of this channel: start from master.m3u8");
-  if (auto lasts = context_.check(session->expiry, pending.arrived); !lasts) return lasts;
-  if (!session->has_access && context_.configuration->channel(route.channel).require_entry) {
-    return fail("this channel needs an access token, and the session began without one");
-  }
-  pending.session = session->id;
-  pending.expiry = session->expiry;
-  pending.subject = std::move(session->subject);
+Result<> Worker::check_session(const Route& route, PendingRequest& pending) {
+  Result<Session> session = access_.check_session(route.token, pending);
+  if (!session) return fail(session.error());
   pending.where.site = std::move(session->site);
   pending.where.for_chromium = session->is_chromium;
   pending.where.for_gstreamer = session->is_gstreamer;
@@ -159,9 +152,9 @@ void Worker::charge_and_dispatch(PendingRequest& pending) {
 
 void Worker::dispatch(PendingRequest& pending, Instant now) {
   context_.barrier.distrust_until(freezes_.last_thaw());
-  // It may have come before this edge knew the stream clock.
-  if (pending.waiting_for && pending.expiry) {
-    if (const Result<> lasts = context_.check(*pending.expiry, pending.arrived); !lasts)
+  // It may have come before this edge knew the timeline.
+  if (pending.waiting_for) {
+    if (const Result<> lasts = access_.check_timeline(pending); !lasts)
       return context_.answer(pending, error_reply(403, lasts.error().message));
   }
   switch (pending.resource) {
@@ -219,9 +212,9 @@ void Worker::apply_actions(const OverloadActions& actions) {
 }
 
 void Worker::reconfigure(std::shared_ptr<const Configuration> configuration) {
-  tokens_ = SessionTokens(configuration->keys.session);
   redirector_.reconfigure(configuration);
   context_.configuration = std::move(configuration);
+  access_.reconfigure();
 }
 
 void Worker::tick() {
@@ -231,6 +224,7 @@ void Worker::tick() {
   context_.barrier.distrust_until(freezes_.last_thaw());
   retry_waiting();
   Observation observation{.waiting = context_.held() + context_.control.waiting()};
+  access_.tick(now);
   playlists_.tick(now, observation);
   objects_.tick(now, observation);
   observation.usage = context_.control.tick(read_totals_(), now);

@@ -9,7 +9,7 @@
 #include <memory>
 
 #include "base/freeze_watch.h"
-#include "edge/auth/session.h"
+#include "edge/serve/access_control.h"
 #include "edge/serve/master_handler.h"
 #include "edge/serve/object_handler.h"
 #include "edge/serve/playlist_handler.h"
@@ -24,6 +24,7 @@ class Worker final : public http::Handler {
   // The worker's ways to the control part.
   struct Links {
     overload::SessionTable& sessions;
+    ClientTable& clients;
     Balancer& balancer;
     Fetch fetch;
     std::function<void(Observation)> observe;
@@ -44,8 +45,8 @@ class Worker final : public http::Handler {
   Scheduler& loop() const { return context_.loop; }
 
  private:
-  Result<> check_access(const http::Request& request, PendingRequest& pending) const;
-  Result<> check_session(const Route& route, PendingRequest& pending) const;
+  Result<> check_access(const http::Request& request, PendingRequest& pending);
+  Result<> check_session(const Route& route, PendingRequest& pending);
   http::Response fixed_reply(const http::Request& request, const Route& route, const RequestOptions& options);
   void steer(const http::Request& request, PendingRequest& pending);
   // Says whether the request was sent to another site.
@@ -59,7 +60,7 @@ class Worker final : public http::Handler {
 
   WorkerContext context_;
   FreezeWatch freezes_{context_.loop};
-  SessionTokens tokens_;
+  AccessControl access_;
   Redirector redirector_;
   Steering steering_;
   Instant refreshed_at_ = Instant::min();  // When the newest refresh began.

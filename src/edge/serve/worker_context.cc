@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "edge/auth/networks.h"
 #include "edge/serve/web_origins.h"
 
 namespace tidewave::edge {
@@ -16,6 +17,10 @@ Bytes log_note(const PendingRequest& pending, const http::Response& response) {
 }
 
 }  // namespace
+
+ClientTable::ClientId PendingRequest::client_id() const {
+  return account ? *account : subscriber_of(client);
+}
 
 void WorkerContext::answer(PendingRequest& pending, http::Response response) {
   note_wait(pending, std::nullopt);
@@ -74,6 +79,10 @@ void WorkerContext::note_activity(const PendingRequest& pending, const timeline:
   const timeline::Track& track = *event.tracks[is_segment ? pending.object.track : pending.where.track];
   const Duration linger =
       std::max<Duration>(overload::kLinger, 3 * std::chrono::seconds(event.policy.target_duration));
+  if (is_segment) {
+    sightings.push_back({pending.session, pending.client_id(), subscriber_of(pending.client), linger,
+                         pending.where.channel, pending.subject});
+  }
   control.note({pending.session, overload::channel_mark(pending.where.channel),
                 static_cast<std::uint32_t>(track.next), linger, is_segment});
 }

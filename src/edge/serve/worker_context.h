@@ -9,6 +9,7 @@
 
 #include "base/parked.h"
 #include "base/ports.h"
+#include "edge/auth/client_table.h"
 #include "edge/auth/session.h"
 #include "edge/auth/session_clock.h"
 #include "edge/redirect/approach.h"
@@ -37,7 +38,6 @@ struct PendingRequest {
   std::string subject;       // The "sub" of the viewer's access token.
   std::string cors_headers;  // In place of the usual ones, on a channel with web_origins.
 
-  bool has_access = false;               // A newcomer that showed an access token.
   Player player = Player::kOther;        // A newcomer's.
   std::shared_ptr<Join> join;            // A newcomer's.
   Duration queued{};                     // A newcomer's, before it arrived.
@@ -45,6 +45,12 @@ struct PendingRequest {
   std::optional<Visit> visit;            // A playlist's, if it may be sent to another site.
   std::optional<Instant> put_off_until;
   std::optional<Wait> waiting_for;
+
+  IpAddress client;
+  std::optional<timeline::RevocationKey> account;  // These two are as in CheckedSession.
+  WallTime latest_end = WallTime::max();
+
+  ClientTable::ClientId client_id() const;
 };
 
 using ParkedRequest = http::Parked<PendingRequest>;
@@ -91,6 +97,7 @@ class WorkerContext {
   ReadBarrier barrier;
   SessionClock session_clock;
   OverloadActions actions;
+  std::vector<ClientTable::Sighting> sightings;  // Since the last tick.
   std::shared_ptr<const Configuration> configuration;
 
  private:
