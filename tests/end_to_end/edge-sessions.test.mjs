@@ -4,20 +4,12 @@ import { createHmac } from "node:crypto";
 import { once } from "node:events";
 import { readFile, writeFile } from "node:fs/promises";
 import { createServer } from "node:net";
-import { join } from "node:path";
 import { describe, test } from "node:test";
 
 import { Cluster } from "./support/cluster.mjs";
 import { RandomChannel, ask, editAndReload, listed, urlsIn } from "./support/edge.mjs";
-import { ROOT, until } from "./support/process.mjs";
+import { until } from "./support/process.mjs";
 import { readPlaylist } from "./support/viewer.mjs";
-
-/** The manual's few lines for a web backend, as they stand there. */
-async function documentedTokenMaker() {
-  const source =
-    (await readFile(join(ROOT, "docs/sessions.md"), "utf8")).match(/```js\n([^]*?)```/)?.[1] ?? "";
-  return (await import(`data:text/javascript,${encodeURIComponent(source)}`)).makeToken;
-}
 
 /**
  * @param {string} key
@@ -43,14 +35,14 @@ describe("sessions", { concurrency: true }, () => {
     const channel = await RandomChannel.start(cluster, "match", 3, "encrypted");
     const free = await (await RandomChannel.start(cluster, "free")).join();
     const master = cluster.masterUrl("match");
-    const key =
-      (await readFile(cluster.workspace.path("cluster/secrets/entry.keys"), "utf8")).match(/^\w+$/m)?.[0] ??
-      "";
+    // A shared secret, as clusters made before 0.3.0 have.
+    const key = "fedcba9876543210".repeat(4);
+    await editAndReload(cluster, "secrets/entry.keys", () => `${key}\n`);
     const fromCommand = (await cluster.command("entry", "match", "--edge-url", cluster.edges[0].url)).trim();
     const paid = await channel.join(fromCommand);
-    await listed(`${master}?entry=${(await documentedTokenMaker())(key, "match")}`);
-
     const exp = Date.now() / 1000 + 600;
+    await listed(`${master}?entry=${signedToken(key, { channel: "match", exp })}`);
+
     const bad = [
       "",
       signedToken("another key", { channel: "match", exp }),

@@ -7,7 +7,7 @@ import { test } from "node:test";
 import { openPage } from "./support/browser.mjs";
 import { Cluster } from "./support/cluster.mjs";
 import { RandomChannel, accessLog, ask, editAndReload } from "./support/edge.mjs";
-import { until } from "./support/process.mjs";
+import { ROOT, TIDEWAVE, until } from "./support/process.mjs";
 
 const pairs = {
   ES256: generateKeyPairSync("ec", { namedCurve: "P-256" }),
@@ -100,6 +100,57 @@ test("a channel with public keys takes only tokens that no edge could make, and 
   assert.equal(lines[0].path, "/live/match/master.m3u8");
   assert.match(lines[0].session, /^[0-9a-f]{16}$/);
   assert.deepEqual([...new Set(lines.map((line) => line.session))], [lines[0].session]);
+});
+
+test("a session that a stolen edge made without the backend's signature is refused", async (t) => {
+  const rule = (/** @type {"ES256" | "EdDSA"} */ alg) =>
+    `entry_public_keys = """\n${pairs[alg].publicKey.export({ type: "spki", format: "pem" })}"""\n`;
+  const channels = (/** @type {string} */ own, usual = "") =>
+    `[channels.match]\nrequire_entry = true\n${own}[channels.usual]\nrequire_entry = true\n${usual}`;
+  const cluster = await Cluster.start(t, { shields: 1, edges: 2, toml: channels(rule("EdDSA")) });
+  const [honest, stolen] = cluster.edges;
+  const [copy, key] = ["stolen.toml", "thief.pem"].map((file) => cluster.workspace.path(`cluster/${file}`));
+  const text = await readFile(cluster.config, "utf8");
+  await writeFile(copy, text.replace(channels(rule("EdDSA")), channels(rule("ES256"), rule("ES256"))));
+  await writeFile(key, pairs.ES256.privateKey.export({ type: "pkcs8", format: "pem" }));
+  stolen.entry.command = stolen.entry.command.map((word) => (word === cluster.config ? copy : word));
+  await stolen.restart();
+  const forged = [];
+  for (const name of ["match", "usual"]) {
+    const entry = await cluster.workspace
+      .start([TIDEWAVE, "entry", name, "--config", copy, "--private-key", key])
+      .finished();
+    const channel = await RandomChannel.start(cluster, name);
+    const { playlist, segment } = await channel.join(
+      `${cluster.masterUrl(name, stolen)}?entry=${entry.trim()}`,
+    );
+    forged.push(...[playlist, segment].map((url) => url.replace(stolen.url, honest.url)));
+  }
+
+  for (const url of forged) assert.equal((await ask(url)).status, 403, url);
+  await stolen.kill();
+  await cluster.command("rekey", stolen.name);
+  for (const url of forged) assert.equal((await ask(url)).status, 403, url);
+});
+
+test("the manual's backend signs with the cluster's key pair, which rotates with nobody dropped", async (t) => {
+  const cluster = await Cluster.start(t, { shields: 1, toml: "[channels.match]\nrequire_entry = true\n" });
+  const channel = await RandomChannel.start(cluster);
+  const [, source] = (await readFile(`${ROOT}/docs/access.md`, "utf8")).match(/```js\n([^]*?)```/) ?? [];
+  const { makeToken } = await import(`data:text/javascript,${encodeURIComponent(source)}`);
+  const master = async () => {
+    const key = await readFile(cluster.workspace.path("cluster/secrets/entry.pem"), "utf8");
+    return `${cluster.masterUrl("match")}?entry=${makeToken(key, "match", "fan")}`;
+  };
+  const old = await master();
+  const earlier = await channel.join(old);
+  await cluster.command("rotate", "entry");
+  const later = await channel.join(await master());
+  const statuses = () =>
+    Promise.all([old, earlier.segment, later.segment].map(async (url) => (await ask(url)).status));
+  assert.deepEqual(await statuses(), [200, 200, 200]);
+  await cluster.command("rotate", "entry", "--retire");
+  assert.deepEqual(await statuses(), [403, 403, 200]);
 });
 
 test("a page may send credentials only from a listed origin", async (t) => {

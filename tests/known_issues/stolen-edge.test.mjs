@@ -1,38 +1,11 @@
 // What the holder of one edge's folder can do to the others.
-import { generateKeyPairSync } from "node:crypto";
-import { readFile, writeFile } from "node:fs/promises";
+import { readFile } from "node:fs/promises";
 import { test } from "node:test";
 
 import { Cluster } from "../end_to_end/support/cluster.mjs";
 import { credential, field, small } from "../end_to_end/support/credentials.mjs";
-import { RandomChannel, ask } from "../end_to_end/support/edge.mjs";
 import { expectKnownIssue } from "../end_to_end/support/known_issue.mjs";
-import { TIDEWAVE, until } from "../end_to_end/support/process.mjs";
-
-test("a session that a revoked edge made without the backend's signature is refused", async (t) => {
-  const pem = generateKeyPairSync("ed25519").publicKey.export({ type: "spki", format: "pem" });
-  const rule = `entry_public_keys = """\n${pem}"""\n`;
-  const cluster = await Cluster.start(t, {
-    edges: 2,
-    toml: `[channels.match]\nrequire_entry = true\n${rule}`,
-  });
-  const [honest, stolen] = cluster.edges;
-  const copy = cluster.workspace.path("cluster/stolen.toml");
-  await writeFile(copy, (await readFile(cluster.config, "utf8")).replace(rule, ""));
-  stolen.entry.command = stolen.entry.command.map((word) => (word === cluster.config ? copy : word));
-  await stolen.restart();
-  const entry = await cluster.workspace.start([TIDEWAVE, "entry", "match", "--config", copy]).finished();
-  const channel = await RandomChannel.start(cluster);
-  const { playlist } = await channel.join(`${cluster.masterUrl("match", stolen)}?entry=${entry.trim()}`);
-  await stolen.kill();
-  await cluster.command("rekey", stolen.name);
-
-  const { status } = await ask(playlist.replace(stolen.url, honest.url));
-  expectKnownIssue(t, "stolen-edge-makes-sessions", status, {
-    wanted: (code) => code === 403,
-    today: (code) => code === 200,
-  });
-});
+import { until } from "../end_to_end/support/process.mjs";
 
 test("one edge cannot lower its idle site by reporting for its neighbours", async (t) => {
   const cluster = await Cluster.start(t, { edges: 4 });

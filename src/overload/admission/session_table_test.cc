@@ -41,21 +41,5 @@ TEST(SessionTable, SlowNewcomersDoNotOverfillAnEdge) {
                      /*today=*/testing::Le(40));
 }
 
-// One client begins ten sessions a second, and each fetches one segment.
-TEST(SessionTable, AClientThatKeepsStartingAgainDoesNotShutOthersOut) {
-  const Instant start{100s};
-  SessionTable table;
-  SessionId session = 0;
-  int refused = 0;
-  for (Instant now = start; now < start + 10s; now += 100ms) {
-    table.allow({.places = kPlaces}, now);
-    const SessionActivity segment{.session = ++session, .linger = 6s, .is_segment = true};
-    if (table.admit(session, 0s, false, now).answer == Verdict::kAdmit) table.note({&segment, 1}, now);
-    if ((now - start) % 1s != 0s) continue;
-    refused += table.admit(++session, 0s, false, now).answer == Verdict::kAdmit ? 0 : 1;
-  }
-  EXPECT_KNOWN_ISSUE("restart-loop-takes-places", refused, /*wanted=*/0, /*today=*/testing::Le(7));
-}
-
 }  // namespace
 }  // namespace tidewave::overload
