@@ -6,7 +6,6 @@
 #include <string>
 
 #include "cache/fetch/filler.h"
-#include "cache/fetch/link_warmer.h"
 #include "cache/replication/follower.h"
 #include "cache/topology/handover.h"
 #include "cache/topology/ranking.h"
@@ -56,11 +55,11 @@ class SegmentCache {
   Follower& follower_;
   std::string name_;
   std::string site_;
+  std::string region_;
   timeline::State state_;
   Ranking shields_;
   Filler filler_;
   Readiness readiness_;
-  LinkWarmer warmer_;
   Handover handover_;
   bool has_neighbour_ = false;
   timeline::ChannelPositions awaited_;  // The watched slots that are ready and not yet released.

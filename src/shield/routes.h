@@ -8,6 +8,9 @@
 //   A keeper's share is two requests to the origins, and any other shield's is one. It goes beyond that only
 //   as often as its OriginTally allows, and only if no other keeper can give it even one byte.
 //
+// With regions, a shield that is not its region's best asks the two best of its region before the keepers. So
+// an object enters each region once. A keeper prefers the origin of its region.
+//
 // A peek is answered at once. So a shield waits only on those that outrank it, and lists that disagree cannot
 // make a loop.
 #pragma once
@@ -24,6 +27,7 @@ class Routes {
  public:
   Routes(const Fleet& fleet, std::string_view shield_name, const Refresher& refresher);
 
+  const std::string& region() const { return region_; }
   // None while this shield is drained.
   std::optional<std::size_t> rank(const Digest& digest) const;
   cache::Filler::Plan plan(const cache::ObjectRef& ref, const cache::OriginTally& tally) const;
@@ -31,10 +35,13 @@ class Routes {
  private:
   const Member* second_keeper(const Digest& digest) const;
   std::vector<const Member*> shields_above(const Digest& digest) const;
+  void put_nearest_first(std::vector<const Member*>& above) const;
+  cache::Source source_at(const Member& shield, bool begins_with_a_byte) const;
   std::vector<std::size_t> origins_to_ask(const timeline::Object& object, bool reversed) const;
 
   std::string name_;
   cache::Ranking shields_;
+  std::string region_;
   bool listed_;
   std::vector<Member> origins_;
   const Refresher* refresher_;

@@ -45,19 +45,18 @@ Shield::Shield(Scheduler& scheduler, Transport& transport, metrics::Registry& me
              {.state = [this]() -> const timeline::State& { return refresher_.state(); },
               .cut_off = [this] { return refresher_.cut_off(); },
               .hurry = [this] { refresher_.hurry(); },
-              .has_spare_fetch = std::bind_front(&Shield::has_spare_fetch, this)}),
-      warmer_(scheduler, transport, fleet, name_) {
+              .has_spare_fetch = std::bind_front(&Shield::has_spare_fetch, this)}) {
   reconfigure(fleet, settings);
 }
 
 void Shield::reconfigure(const Fleet& fleet, const Settings& settings) {
   cluster_id_ = fleet.cluster_id;
   sites_ = SiteDirectory(fleet);
-  cells_ = cache::Cell::of(fleet, name_).cells_in_fleet;
-  shields_ = fleet.shields.size();
   refresher_.reconfigure(fleet);
-  warmer_.reconfigure(fleet);
   routes_ = Routes(fleet, name_, refresher_);
+  cells_ = cache::Cell::count_in(fleet, routes_.region());
+  shields_ = std::ranges::count(fleet.shields, routes_.region(), &Member::region);
+  filler_.shield_health().reconfigure(fleet, name_, routes_.region());
   filler_.set_memory_limit(settings.cache_memory.bytes);
 }
 

@@ -10,7 +10,6 @@
 #include "base/node.h"
 #include "base/site_directory.h"
 #include "cache/fetch/fill_server.h"
-#include "cache/fetch/link_warmer.h"
 #include "shield/refresher.h"
 #include "shield/routes.h"
 #include "shield/settings.h"
@@ -51,7 +50,7 @@ class Shield final : public http::Handler, public Node {
   Routes routes_;
   cache::Filler filler_;
   cache::FillServer fills_;
-  cache::LinkWarmer warmer_;
+  // Of its region.
   std::size_t cells_ = 0;
   std::size_t shields_ = 0;
   std::map<Digest, Handle> second_copies_;  // Timers.

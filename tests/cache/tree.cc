@@ -25,7 +25,8 @@ void Tree::EdgeNode::follow(const timeline::State& state) {
   }
 }
 
-Tree::Tree(std::uint64_t seed, int shield_count, int edge_count, timeline::TrackId tracks, bool cells)
+Tree::Tree(std::uint64_t seed, int shield_count, int edge_count, timeline::TrackId tracks, bool cells,
+           int regions)
     : world(seed), broadcast(tracks) {
   for (int i = 0; i < 3; ++i) {
     fleet.origins.push_back(origins.emplace_back(world, fmt::format("origin-{}", i), broadcast).member());
@@ -35,9 +36,22 @@ Tree::Tree(std::uint64_t seed, int shield_count, int edge_count, timeline::Track
   for (Member& edge : fleet.edges) {
     if (cells) edge.peer = edge.address;
   }
+  if (regions > 1) deal_to_regions(regions);
   for (const Member& shield : fleet.shields) start(shields.emplace_back(add_host(shield, Role::kShield)));
   for (const Member& edge : fleet.edges) edges.emplace_back(add_host(edge, Role::kEdge), fleet);
+  for (const auto& [from, here] : region_of) {
+    for (const auto& [to, there] : region_of) {
+      if (here != there) world.link(*world.find_host(from), *world.find_host(to)).delay = 35ms;
+    }
+  }
   world.run_for(300ms);
+}
+
+void Tree::deal_to_regions(int regions) {
+  for (std::vector<Member>* tier : {&fleet.origins, &fleet.shields, &fleet.edges}) {
+    for (int nth = 0; Member & node : *tier)
+      region_of[node.name] = node.region = fmt::format("region-{}", nth++ % regions);
+  }
 }
 
 Tree::~Tree() = default;

@@ -39,8 +39,9 @@ class Tree {
     timeline::Position position = 0;
   };
 
-  Tree(std::uint64_t seed, int shield_count, int edge_count, timeline::TrackId tracks = 1,
-       bool cells = false);
+  // Each tier is dealt in turn to the regions, which are 70 ms apart there and back.
+  Tree(std::uint64_t seed, int shield_count, int edge_count, timeline::TrackId tracks = 1, bool cells = false,
+       int regions = 1);
   ~Tree();
 
   void restart(ShieldNode& node);
@@ -56,6 +57,7 @@ class Tree {
 
   int origin_fetches(const ObjectRef& ref);
 
+  std::map<std::string, std::string> region_of;  // By node. Empty with one region.
   sim::World world;
   Broadcast broadcast;
   Fleet fleet{.cluster_id = std::string(Parent::kCluster)};
@@ -68,6 +70,7 @@ class Tree {
 
   sim::Host& add_host(const Member& member, Role role);
 
+  void deal_to_regions(int regions);
   void start(ShieldNode& node);
 };
 

@@ -4,7 +4,6 @@
 #include <bit>
 
 #include "cache/fetch/hedged_fetch.h"
-#include "cache/fetch/link_warmer.h"
 
 namespace tidewave::cache {
 namespace {
@@ -16,9 +15,9 @@ constexpr Duration kBurstGap = 50ms;
 constexpr Duration kLookAgain = 10ms;
 constexpr Duration kBetweenGreetings = 250ms;
 
-const metrics::CounterDef kRequests{
-    "tidewave_cache_upstream_requests_total",
-    "Times this cache asked a parent for a segment, by tier: neighbour, shield or origin."};
+const metrics::CounterDef kRequests{"tidewave_cache_upstream_requests_total",
+                                    "Times this cache asked a parent for a segment, by tier: neighbour, "
+                                    "shield, other_region (between shields) or origin."};
 const metrics::CounterDef kHedges{"tidewave_cache_hedges_total",
                                   "Requests sent to a further parent because the last one was slow."};
 const metrics::CounterDef kRetries{"tidewave_cache_retries_total",
@@ -49,9 +48,15 @@ FetchContext::FetchContext(Scheduler& scheduler, Transport& transport, metrics::
     : scheduler(scheduler),
       transport(transport),
       budget(scheduler.now()),
+      health(scheduler, transport, metrics, links, stalls,
+             [this] {
+               const Instant now = this->scheduler.now();
+               return congested(now) || now < silence_excused_until;
+             }),
       requests{&metrics.counter(kRequests, {{"tier", "shield"}}),
                &metrics.counter(kRequests, {{"tier", "origin"}}),
-               &metrics.counter(kRequests, {{"tier", "neighbour"}})},
+               &metrics.counter(kRequests, {{"tier", "neighbour"}}),
+               &metrics.counter(kRequests, {{"tier", "other_region"}})},
       hedges(metrics.counter(kHedges)),
       retries(metrics.counter(kRetries)),
       rescues(metrics.counter(kRescues)),
@@ -83,6 +88,7 @@ void FetchContext::greet(const Address& shield) {
 void FetchContext::note_poll(const Address& shield, Instant sent) {
   const Instant now = scheduler.now();
   links.note_contact(now);
+  health.heard(shield);
   links.answered(shield, sent);
   links.transferred(shield, now - sent, now);
   const Duration time = stalls.running_since(sent);

@@ -13,12 +13,14 @@
 #include "cache/fetch/origin_tally.h"
 #include "cache/fetch/own_stalls.h"
 #include "cache/fetch/parent_links.h"
+#include "cache/fetch/shield_health.h"
 #include "cache/store/object_ref.h"
 
 namespace tidewave::cache {
 
 struct Source {
-  enum class Tier : std::uint8_t { kShield, kOrigin, kNeighbour };
+  // kOtherRegion: a shield, as those of other regions see it.
+  enum class Tier : std::uint8_t { kShield, kOrigin, kNeighbour, kOtherRegion };
   // What must be true of all the sources before it. Unreachable is asked only of the caches among them.
   // Spared: the links are congested, and one of those caches has a fetch to spare.
   // Empty-handed: each has had its time to give a byte, however full the links are.
@@ -78,6 +80,7 @@ struct FetchContext {
   HedgeBudget budget;
   OwnStalls stalls{scheduler};
   ParentLinks links;
+  ShieldHealth health;
   OriginTally origins;
   Duration origins_distance{};                    // For a shield: the round trip to the nearest.
   Instant told_congested_until = Instant::min();  // By a neighbour that fetches for this cache.
@@ -90,7 +93,7 @@ struct FetchContext {
   std::uint64_t bytes_from_shields = 0;
   Instant last_answered = Instant::min();  // When the newest piece that has been answered was asked for.
   std::list<HedgedFetch*> fetches;         // Those under way, the oldest first.
-  std::array<metrics::Counter*, 3> requests;
+  std::array<metrics::Counter*, 4> requests;
   metrics::Counter& hedges;
   metrics::Counter& retries;
   metrics::Counter& rescues;

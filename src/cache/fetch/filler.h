@@ -104,6 +104,8 @@ class Filler {
   // Cumulative.
   double lookups(Lookup kind) const { return lookups_[static_cast<std::size_t>(kind)]->Value(); }
   double requests_to(Source::Tier tier) const { return context_.requests_to(tier).Value(); }
+  ShieldHealth& shield_health() { return context_.health; }
+  const ShieldHealth& shield_health() const { return context_.health; }
   const Store& store() const { return store_; }
   const OriginTally& origin_tally() const { return context_.origins; }
 

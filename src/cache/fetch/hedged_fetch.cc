@@ -14,6 +14,7 @@ constexpr Duration kLongestSilence = 3s;
 // A cache begins some reply within kLongestHold, so it can be timed out sooner than an origin.
 constexpr Duration kLongestCacheSilence = kLongestHold + 1s;
 constexpr Duration kLongestTransfer = 30s;
+constexpr Duration kCheckAfter = ParentLinks::kQueueTarget;
 constexpr Duration kBudgetRetry = 20ms;
 // A fetch that is all of the demand lets those go first that begin this much later.
 constexpr Duration kLongestYield = 1s;
@@ -46,6 +47,7 @@ HedgedFetch::HedgedFetch(FetchContext& context, const ObjectRef& ref, Route rout
       assembly_(ref.located.object.size) {
   const Instant now = context_.scheduler.now();
   skip_to_origin(now);
+  pass_over_silent_shields(now);
   if (!route_.empty()) ask_next_source(now);
   set_timer(now);
 }
@@ -173,6 +175,7 @@ void HedgedFetch::send(Attempt& attempt) {
   request.sent = context_.scheduler.now();
   options.congested = context_.links.congested(request.sent);
   request.head_at.reset();
+  request.is_checked = false;
   request.progress.share_received = 0;
   request.call = context_.transport.send(
       attempt.source.address,
@@ -194,6 +197,7 @@ void HedgedFetch::on_progress(Attempt& attempt, std::size_t received) {
   if (received > 0) attempt.moved_at = request.moved_at = now;
   request.head_at = request.head_at.value_or(now);
   context_.links.heard(attempt.source.address, now);
+  context_.health.heard(attempt.source.address);
   if (attempt.source.tier != Tier::kShield) return;
   context_.links.answered(attempt.source.address, request.sent);
   context_.links.note_arrival(attempt.source.address, request.sent, now);
@@ -272,8 +276,9 @@ void HedgedFetch::win(const Attempt& attempt, const VerifiedBody& body) {
   context_.usual_time(ref_).add(context_.scheduler.now() - attempt.progress.began);
   for (const Attempt& other : attempts_) {
     if (&other == &attempt) break;
-    if (other.request && !other.request->head_at)
-      context_.links.overtaken(other.source.address, other.request->sent);
+    if (!other.request || other.request->head_at) continue;
+    context_.links.overtaken(other.source.address, other.request->sent);
+    context_.health.check(other.source.address);
   }
   const auto helped = [&](const Attempt& one) { return &one == &attempt || one.delivered > 0; };
   if (std::any_of(attempts_.begin() + 1, attempts_.end(), helped)) {
@@ -298,6 +303,9 @@ void HedgedFetch::advance() {
     if (attempt.request && attempt.request->range &&
         context_.stalls.running_since(attempt.request->progress.last_heard) > kCongestedPatience)
       context_.links.note_silence(attempt.source.address);
+    if (attempt.request && now >= context_.links.last_heard(attempt.source.address) + kCheckAfter &&
+        now >= attempt.request->sent + kCheckAfter && !std::exchange(attempt.request->is_checked, true))
+      context_.health.check(attempt.source.address);
     ask_again_if_lost(attempt, now);
     if (now < gone_at(attempt, now)) continue;
     // If a shield behind a full link counted as down, one shield after another would fetch from the origins
@@ -307,10 +315,11 @@ void HedgedFetch::advance() {
     attempt.unreachable = attempt.source.tier == Tier::kOrigin || !excused;
     give_up(attempt, {"no answer in time"});
   }
+  pass_over_silent_shields(now);
   const auto wants_piece = [&](const Attempt& attempt) { return next_piece_due(attempt, now) <= now; };
   if (std::ranges::any_of(attempts_, wants_piece)) context_.share_window();
   skip_to_origin(now);
-  skip_silent_shields(now);
+  turn_to_followed_shield(now);
   consider_next_source(now);
   if (!running()) return std::exchange(done_, {})(fail(last_error_));
   set_timer(now);
@@ -319,9 +328,10 @@ void HedgedFetch::advance() {
 // TCP's own retries grow too far apart to notice a repair, and by then the next shield may be the faulty one.
 void HedgedFetch::ask_again_if_lost(Attempt& attempt, Instant now) {
   if (attempt.source.tier != Tier::kShield || now - attempt.progress.began > kAsksAgainFor) return;
-  if (attempt.refused_at && now >= *attempt.refused_at + kOvertakenBy) {
+  const bool is_back = attempt.passed_over && !context_.health.is_silent(attempt.source.address);
+  if (is_back || (attempt.refused_at && now >= *attempt.refused_at + kOvertakenBy)) {
     attempt.refused_at.reset();
-    attempt.failed = attempt.unreachable = false;
+    attempt.failed = attempt.unreachable = attempt.passed_over = false;
   }
   // Where links queue, a request may only be waiting its turn, and another would lose its place.
   if (!attempt.request || attempt.request->head_at || context_.links.has_just_queued(now)) return;
@@ -348,6 +358,21 @@ void HedgedFetch::skip_to_origin(Instant now) {
     attempts_.push_back({.source = route_[attempts_.size()], .progress = {now, now}, .failed = true});
 }
 
+// They count as unreachable without a wait. Those at the end of the route are all that is left, and are
+// asked.
+void HedgedFetch::pass_over_silent_shields(Instant now) {
+  const auto is_silent = [this](std::size_t nth) { return context_.health.is_silent(route_[nth].address); };
+  std::size_t end = route_.size();
+  while (end > 0 && is_silent(end - 1)) --end;
+  for (std::size_t nth = 0; nth < end && nth <= attempts_.size(); ++nth) {
+    if (!is_silent(nth)) continue;
+    if (nth == attempts_.size()) attempts_.push_back({route_[nth], {now, now}});
+    if (attempts_[nth].failed) continue;
+    attempts_[nth].unreachable = attempts_[nth].passed_over = true;
+    give_up(attempts_[nth], {"the shield answers no health check"});
+  }
+}
+
 // One silent shield is routine, and then every edge goes to the same next one. More are a cut, and not a
 // queue.
 bool HedgedFetch::shields_are_silent(Instant now) const {
@@ -360,7 +385,7 @@ bool HedgedFetch::shields_are_silent(Instant now) const {
   return silent >= 2;
 }
 
-void HedgedFetch::skip_silent_shields(Instant now) {
+void HedgedFetch::turn_to_followed_shield(Instant now) {
   if (!context_.polled_shield || now < next_source_due(now).value_or(now) || !shields_are_silent(now)) return;
   const auto polled = std::ranges::find(route_, *context_.polled_shield, &Source::address);
   if (polled - route_.begin() < std::ssize(attempts_) && polled != route_.end()) return;

@@ -63,7 +63,8 @@ class HedgedFetch {
     Instant sent;      // Again after each "ask again".
     Instant moved_at;  // When bytes of the body last came, or else when it was first sent.
     std::optional<Instant> head_at;
-    bool held = false;  // The source has said that it has yet to get the object.
+    bool held = false;        // The source has said that it has yet to get the object.
+    bool is_checked = false;  // Its delay has led to a health check.
     Handle call;
   };
   // All that is asked of one source.
@@ -74,6 +75,7 @@ class HedgedFetch {
     std::size_t delivered = 0;
     bool failed = false;
     bool unreachable = false;
+    bool passed_over = false;  // It failed because its source is silent.
     std::optional<Instant> refused_at;
     Instant moved_at = Instant::min();  // When bytes of the object last came.
   };
@@ -93,7 +95,8 @@ class HedgedFetch {
   void advance();
   void ask_again_if_lost(Attempt& attempt, Instant now);
   void skip_to_origin(Instant now);
-  void skip_silent_shields(Instant now);
+  void pass_over_silent_shields(Instant now);
+  void turn_to_followed_shield(Instant now);
   void consider_next_source(Instant now);
   void set_timer(Instant now);
 

@@ -46,7 +46,9 @@ void Follower::reconfigure(const Fleet& fleet) {
     ahead.push_back(&cell_.candidates[i]);
   ahead_ = with_pollers(ahead, std::move(ahead_));
   is_relay_ = ahead_.size() < Cell::kRelays;
-  shields_ = with_pollers(Ranking(fleet.shields).order(hash_name(name_)), std::move(shields_));
+  shields_ = with_pollers(
+      Ranking(fleet.shields).order(hash_name(name_), self == fleet.edges.end() ? "" : self->region),
+      std::move(shields_));
   shield_choice_ = {};
 }
 

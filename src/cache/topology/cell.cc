@@ -12,17 +12,17 @@ std::size_t cells_for(std::size_t edges) {
   return (edges + Cell::kMostEdges - 1) / Cell::kMostEdges;
 }
 
-}  // namespace
-
-Cell Cell::of(const Fleet& fleet, std::string_view edge_name) {
+Cell cell_of(const Fleet& fleet, std::string_view region, std::string_view edge_name) {
   std::vector<const Member*> alone;
   std::map<std::string_view, std::vector<const Member*>> sites;
-  for (const Member& edge : fleet.edges) (edge.peer ? sites[edge.site] : alone).push_back(&edge);
+  for (const Member& edge : fleet.edges) {
+    if (edge.region == region) (edge.peer ? sites[edge.site] : alone).push_back(&edge);
+  }
   const auto place_in = [&](const std::vector<const Member*>& edges) -> std::size_t {
     return std::ranges::find(edges, edge_name, &Member::name) - edges.begin();
   };
 
-  Cell cell{.index = place_in(alone), .cells_in_fleet = alone.size()};
+  Cell cell{.index = place_in(alone), .cells_in_region = alone.size()};
   for (const auto& site : sites) {
     const std::vector<const Member*>& edges = site.second;
     const std::size_t cells = cells_for(edges.size());
@@ -35,14 +35,25 @@ Cell Cell::of(const Fleet& fleet, std::string_view edge_name) {
       }
       // Two edges stand in the same order whoever else is listed, so none follows one that follows it.
       std::ranges::sort(members, {}, [](const Member* edge) { return hash_name(edge->name); });
-      cell.index = cell.cells_in_fleet + cell_at(place);
+      cell.index = cell.cells_in_region + cell_at(place);
       cell.rank = place_in(members);
-      members.resize(std::min(members.size(), kCandidates));
+      members.resize(std::min(members.size(), Cell::kCandidates));
       for (const Member* edge : members) cell.candidates.push_back({edge->name, *edge->peer, edge->site});
     }
-    cell.cells_in_fleet += cells;
+    cell.cells_in_region += cells;
   }
   return cell;
+}
+
+}  // namespace
+
+Cell Cell::of(const Fleet& fleet, std::string_view edge_name) {
+  const auto edge = std::ranges::find(fleet.edges, edge_name, &Member::name);
+  return edge == fleet.edges.end() ? Cell() : cell_of(fleet, edge->region, edge_name);
+}
+
+std::size_t Cell::count_in(const Fleet& fleet, std::string_view region) {
+  return cell_of(fleet, region, "").cells_in_region;
 }
 
 }  // namespace tidewave::cache

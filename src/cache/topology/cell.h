@@ -22,13 +22,14 @@ struct Cell {
 
   // The cell of this edge. A node that is not listed gets an empty one.
   static Cell of(const Fleet& fleet, std::string_view edge_name);
+  static std::size_t count_in(const Fleet& fleet, std::string_view region);
 
   // The first edges in the order in which they become relays, each at its peer address.
   std::vector<Member> candidates;
   std::size_t rank = 0;  // This edge's place in that order.
 
-  std::size_t index = 0;  // Among all the cells of the fleet.
-  std::size_t cells_in_fleet = 1;
+  std::size_t index = 0;  // Among the cells of its region.
+  std::size_t cells_in_region = 1;
 };
 
 }  // namespace tidewave::cache

@@ -16,16 +16,34 @@ std::uint64_t score(std::uint64_t name_hash, std::uint64_t key) {
 }
 
 Ranking::Ranking(std::vector<Member> members) : members_(std::move(members)) {
-  for (const Member& member : members_) hashes_.push_back(hash_name(member.name));
+  for (const Member& member : members_) {
+    hashes_.push_back(hash_name(member.name));
+    regions_.push_back(std::ranges::find(members_, member.region, &Member::region) - members_.begin());
+  }
 }
 
 std::vector<const Member*> Ranking::order(std::uint64_t key) const {
-  std::vector<std::pair<std::uint64_t, const Member*>> scored;
-  scored.reserve(members_.size());
-  for (std::size_t i = 0; i < members_.size(); ++i) scored.emplace_back(score(hashes_[i], key), &members_[i]);
-  std::ranges::sort(scored, std::greater());
-  std::vector<const Member*> ordered(scored.size());
-  std::ranges::transform(scored, ordered.begin(), [](const auto& pair) { return pair.second; });
+  struct Ranked {
+    std::uint64_t score;
+    std::size_t member;
+    std::size_t rank_in_region = 0;
+  };
+  std::vector<Ranked> ranked;
+  ranked.reserve(members_.size());
+  for (std::size_t i = 0; i < members_.size(); ++i) ranked.push_back({score(hashes_[i], key), i});
+  std::ranges::sort(ranked, std::greater(), &Ranked::score);
+  std::vector<std::size_t> seen(members_.size());
+  for (Ranked& one : ranked) one.rank_in_region = seen[regions_[one.member]]++;
+  std::ranges::stable_sort(ranked, {}, &Ranked::rank_in_region);
+  std::vector<const Member*> ordered(ranked.size());
+  std::ranges::transform(ranked, ordered.begin(),
+                         [this](const Ranked& one) { return &members_[one.member]; });
+  return ordered;
+}
+
+std::vector<const Member*> Ranking::order(std::uint64_t key, std::string_view region) const {
+  std::vector<const Member*> ordered = order(key);
+  std::ranges::stable_partition(ordered, [&](const Member* member) { return member->region == region; });
   return ordered;
 }
 

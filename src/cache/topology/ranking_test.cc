@@ -33,6 +33,16 @@ RC_GTEST_PROP(Ranking, ALostShieldLeavesTheOthersInOrder, (std::uint64_t key)) {
   RC_ASSERT(names_in_order(members, key) == expected);
 }
 
+RC_GTEST_PROP(Ranking, TheKeepersAreTheBestOfTwoRegions, (std::uint64_t key)) {
+  std::vector<Member> members = shields(11);
+  for (std::size_t nth = 0; nth < members.size(); ++nth) members[nth].region = std::to_string(nth / 5);
+  const Ranking ranking(members);
+  const std::vector<const Member*> order = ranking.order(key);
+  RC_ASSERT(order[0]->region != order[1]->region);
+  for (const Member* keeper : {order[0], order[1]})
+    RC_ASSERT(ranking.order(key, keeper->region).front()->name == keeper->name);
+}
+
 TEST(Ranking, SharesKeysEvenly) {
   const Ranking ranking(shields(40));
   std::map<std::string, int> owned;
