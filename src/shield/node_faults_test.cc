@@ -258,7 +258,7 @@ TEST_P(ThirtySeedsOfThreeLossyRelays, LowerNobody) {
 INSTANTIATE_TEST_SUITE_P(Random, ThirtySeedsOfThreeLossyRelays, testing::Range(0, 300, 30));
 
 TEST(ALossyRelayWhoseNeighboursAreMostlyLossyToo, LowersNobody) {
-  const int lowered = count_seeds(50, 300, [](std::uint64_t seed) {
+  const int lowered = count_seeds(50, 3000, [](std::uint64_t seed) {
     Trial trial(seed, 4);
     play_with_three_lossy_relays(trial);
     return trial.lowered_after.has_value();
