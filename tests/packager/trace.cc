@@ -44,8 +44,8 @@ std::string trace(const Trial& trial, Interval when) {
   for (const auto& [id, event] : trial.events) {
     for (std::size_t track = 0; track < event.tracks.size(); ++track) {
       for (const Entry& entry : event.tracks[track].listing) {
-        lines.emplace(entry.added, fmt::format("    => event {} track {} number {} period {} family {}{}: {}",
-                                               id, track, entry.number, entry.period, entry.placement.family,
+        lines.emplace(entry.added, fmt::format("    => event {} track {} number {} period {} at {:.2f} family {}{}: {}",
+                                               id, track, entry.number, entry.period, to_seconds(entry.placement.start), entry.placement.family,
                                                entry.placement.doubted ? "?" : "", text_of(entry)));
       }
     }
@@ -79,7 +79,8 @@ std::string explain(Plan plan, const std::string& kind, Duration before) {
   Trial trial(broadcast);
   judge(trial);
   const Duration at = trial.findings.examples.at(kind).at;
-  return trace(trial, {at == kNever ? 0s : at - before, at + 1s});
+  // A loss is dated by the segment's arrival, and is decided later.
+  return trace(trial, {at == kNever ? 0s : at - before, at + (kind.starts_with("lost") ? 5s : 1s)});
 }
 
 }  // namespace tidewave::packager
