@@ -33,7 +33,8 @@ Evidence::Evidence(Trial& trial) {
 }
 
 // Several segments can have the same bytes. An entry is then the one that the next entry goes on from, or
-// else the last that the packager had listed, and that explains a discontinuity among gaps after it.
+// else the last that the packager had listed, that leaves a segment for each earlier entry with those bytes,
+// and that explains a discontinuity among gaps after it. One whose file had come goes first.
 void Evidence::identify(Listing& listing, Findings& findings) const {
   const Entry* next = nullptr;
   for (auto entry = listing.rbegin(); entry != listing.rend(); ++entry) {
@@ -43,6 +44,10 @@ void Evidence::identify(Listing& listing, Findings& findings) const {
       findings.add(kWrong, "no-segment", entry->added, "{} is no segment", entry->uri);
       continue;
     }
+    const auto listed_before =
+        candidates->second.size() == 1
+            ? 0
+            : std::ranges::count(std::next(entry), listing.rend(), entry->bytes, &Entry::bytes);
     const auto fit = [&](const Segment* segment) {
       const Request* playlist = first_playlist(*segment);
       const bool is_before = next == nullptr || segment->start < next->segment->start;
@@ -52,8 +57,12 @@ void Evidence::identify(Listing& listing, Findings& findings) const {
       const bool explains_break = next == nullptr || entry->number + 1 == next->number ||
                                   entry->period == next->period || segment->run != next->segment->run ||
                                   segment->piece != next->segment->piece;
+      const bool leaves_enough =
+          listed_before <= std::ranges::count_if(candidates->second, [&](const Segment* other) {
+            return other->start < segment->start;
+          });
       return std::tuple(leads_on, playlist != nullptr && playlist->came <= entry->added, is_before,
-                        explains_break, segment->start);
+                        leaves_enough, explains_break, came(segment->file) <= entry->added, segment->start);
     };
     entry->segment = std::ranges::max(candidates->second, {}, fit);
     next = &*entry;
