@@ -9,9 +9,10 @@ constexpr Duration kStoring = 3ms;
 
 class ReplyJudge {
  public:
-  ReplyJudge(const Plan& plan, const Evidence& evidence, Findings& findings, const Request& request,
+  ReplyJudge(const Broadcast& broadcast, const Evidence& evidence, Findings& findings, const Request& request,
              const Reply& reply)
-      : plan_(plan),
+      : broadcast_(broadcast),
+        plan_(broadcast.plan),
         evidence_(evidence),
         findings_(findings),
         request_(request),
@@ -67,6 +68,12 @@ class ReplyJudge {
     if ((says("another encoder") || says("another stream") || says("segments differ")) &&
         !plan_.has(kBackup) && findings_.broken_clause == 0)
       add(kUntrue, "rival");
+    const auto is_others_marker = [&](const Request& other) {
+      return other.upload->ended && other.upload->run != upload_.run && other.came <= reply_.at;
+    };
+    if (says("another run's end marker") && findings_.broken_clause == 0 &&
+        std::ranges::none_of(broadcast_.requests, is_others_marker))
+      add(kUntrue, "rival");
     if (says("an operator")) add(kUntrue, "operator");
     if (!says("too late")) return;
     const auto is_published = [&](const Segment* segment) { return evidence_.published(*segment) != kNever; };
@@ -77,6 +84,7 @@ class ReplyJudge {
     if (!meant.empty() && std::ranges::all_of(meant, is_published)) add(kUntrue, "too-late", meant.back());
   }
 
+  const Broadcast& broadcast_;
   const Plan& plan_;
   const Evidence& evidence_;
   Findings& findings_;
@@ -90,7 +98,7 @@ class ReplyJudge {
 void judge_replies(const Trial& trial, const Evidence& evidence, Findings& findings) {
   const Broadcast& broadcast = trial.broadcast;
   for (std::size_t index = 0; index < broadcast.requests.size(); ++index)
-    ReplyJudge(broadcast.plan, evidence, findings, broadcast.requests[index], trial.replies[index]).judge();
+    ReplyJudge(broadcast, evidence, findings, broadcast.requests[index], trial.replies[index]).judge();
 
   // What breaks the contract is listed rightly, or its sender is told.
   const int clause = findings.broken_clause;

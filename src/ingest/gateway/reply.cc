@@ -228,7 +228,7 @@ class Reading {
     const bool by_operator = walked_run_->bar == walker::Run::Bar::kOffAir;
     return breach(Kind::kEnded,
                   fmt::format("{} is left out, as {} has ended this event", path,
-                              by_operator ? "an operator" : "another encoder"),
+                              by_operator ? "an operator" : "another run's end marker"),
                   8, "restart the encoder, or use `tidewave allow`");
   }
 
