@@ -213,7 +213,8 @@ Run& begin_first_run(ChannelDraft& channel, const Arrival& arrival, const MediaP
   channel.walker().begin_run({.id = run.id,
                               .label = run.label,
                               .source = run.source,
-                              .predates_end = predates_end(channel, run, playlist)});
+                              .predates_end = predates_end(channel, run, playlist),
+                              .is_one_process = arrival.is_unique});
   return run;
 }
 

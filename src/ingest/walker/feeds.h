@@ -21,6 +21,11 @@ inline StreamClock next_due(const Feed& feed) {
   return feed.fed + feed.promised;
 }
 
+// Whether its next entry can still be expected.
+inline bool is_sending(const Context& context, const Feed& feed) {
+  return !feed.ended && !context.reached(next_due(feed) + kSilence);
+}
+
 // Whether it may give and get stand-ins, and be lowered. `feed` may be null.
 inline bool may_splice(const Feed* feed) {
   return feed == nullptr || (!feed->doubted && !feed->is_shifted);

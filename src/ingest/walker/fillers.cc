@@ -100,8 +100,10 @@ class Wait {
       return feed_->done && feed_->done->sequence + 1 == later_->sequence ? kLongAgo : listed + kPatience;
     if (feed_ == nullptr)
       return std::max(needed, has_lender ? kLongAgo : context_.air()->heard + kLongestAwaited) + kPatience;
-    // It lists segments whose files do not come, so their time is unknown.
-    if (!feed_->pending.empty()) return std::max(listed, feed_->pending.begin()->second.since) + kPatience;
+    // It lists segments whose files do not come, so their time is unknown until a later one's do.
+    if (!feed_->pending.empty())
+      return std::max(listed, feed_->pending.begin()->second.since + (has_lender ? 0s : feed_->promised)) +
+             kPatience;
     // The event may be ending.
     if (feed_->ended) return std::max(listed, has_lender ? kLongAgo : *feed_->ended + kEndHold) + kPatience;
     // A variant has nothing to gain from a gap, and its segment may only be long.
@@ -191,7 +193,10 @@ const Slot* twin_of(const Context& context, std::string_view path, const Period&
     const Feed* feed = context.feed(period.run, path);
     const Feed* its = context.feed(period.run, other);
     if (!is_sibling && feed != nullptr && its != nullptr && !agree(feed->promised, its->promised)) continue;
-    if (end_of(slot) > reach && (best == nullptr || is_sibling)) best = &slot;
+    // A sibling may have begun a run before the period's start.
+    const bool is_ahead =
+        end_of(slot) > reach || (is_sibling && slot.breaks && period.cause == Period::Cause::kStart);
+    if (is_ahead && (best == nullptr || is_sibling)) best = &slot;
   }
   return best;
 }
@@ -251,9 +256,7 @@ Hole fate_of_hole(const Context& context, const Spot& hole) {
     const std::optional<Mark> ready = first_ready(feed);
     const std::optional<Mark> newest = newest_mark(feed);
     if (ready && ready->start + kTolerance < end) return Hole::kWaits;
-    if (ready || feed.ended || !newest || newest->end() > middle ||
-        context.reached(next_due(feed) + kSilence))
-      continue;
+    if (ready || !newest || newest->end() > middle || !is_sending(context, feed)) continue;
     if (may_splice(&own) && may_splice(&feed) && share_ladder(context, hole.period.run, hole.path, path))
       return Hole::kWaits;
     fate = Hole::kFilled;

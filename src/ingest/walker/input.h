@@ -18,10 +18,13 @@ struct RunStart {
   // The run whose process this may still be, as after a pause. If that one is closed, so is this.
   RunId continues = 0;
   bool predates_end = false;  // It was already running when an operator last ended an event.
+  // Its sender gives each start a new number, so no restart can hide within it.
+  bool is_one_process = false;
 
   bool operator==(const RunStart&) const = default;
 
-  TIDEWAVE_TAGS(RunStart, (1, id), (2, label), (3, source), (4, continues), (5, predates_end));
+  TIDEWAVE_TAGS(RunStart, (1, id), (2, label), (3, source), (4, continues), (5, predates_end),
+                (6, is_one_process));
 };
 
 // What a playlist says of one segment.

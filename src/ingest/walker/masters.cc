@@ -80,6 +80,12 @@ timeline::Master available_part(const Program& program, const MasterPlaylist& pl
   return part;
 }
 
+StreamClock newest_entry_at(const Feeds& feeds) {
+  StreamClock newest = kLongAgo;
+  for (const auto& [path, feed] : feeds) newest = std::max(newest, feed.fed);
+  return newest;
+}
+
 bool is_opaque(const Feeds& feeds) {
   return std::ranges::none_of(feeds, [](const auto& each) { return each.second.kind.has_value(); });
 }
@@ -172,6 +178,19 @@ StreamClock left_master_at(const Context& context) {
   return master != nullptr && names_any(*master->playlist, feeds, since) ? kNever : since;
 }
 
+// Whether the feed has brought entries at two separate times since then. What a bad link has held up comes at
+// once.
+bool has_gone_on(const Context& context, std::string_view path, const Feed& feed, StreamClock since) {
+  const auto is_earlier = [&](StreamClock came) { return since <= came && came + kPatience < feed.fed; };
+  if (const Track* track = find(context.program.tracks, path)) {
+    const timeline::Track& slots = context.slots(*track);
+    for (Number number = slots.next - 1; slots.has(number) && slots.at(number).added >= since; --number) {
+      if (slots.at(number).kind == Slot::Kind::kSegment && is_earlier(slots.at(number).added)) return true;
+    }
+  }
+  return std::ranges::any_of(feed.pending, [&](const auto& each) { return is_earlier(each.second.since); });
+}
+
 }  // namespace
 
 void take_master(Context& context, const Label& label, MasterPlaylist playlist, bool vouched) {
@@ -249,12 +268,18 @@ Roles roles_of(const State& state, const Run& run) {
   return roles;
 }
 
-// Only a numbered run's master is known to be its own.
+// With no number, a master is a restart's own if the runs before it had stopped when it came.
 bool names_another_codec(const Context& context, RunId run) {
   if (!context.program.master_stale || run != context.program.air) return false;
   const Master* master = master_of(context.state, *context.air());
-  return master != nullptr && master->is_vouched && master->label.start &&
-         master->label == context.air()->start.label && changes_codec(context, *master->playlist);
+  if (master == nullptr || !master->is_vouched || master->label != context.air()->start.label) return false;
+  StreamClock stopped = kLongAgo;
+  for (const auto& [id, other] : context.state.runs) {
+    if (id != run && other.start.label == master->label)
+      stopped = std::max(stopped, newest_entry_at(context.state.feeds.at(id)));
+  }
+  return (master->label.start || (stopped != kLongAgo && stopped + kDoubt < master->came)) &&
+         changes_codec(context, *master->playlist);
 }
 
 bool awaits_master(const Context& context, const Run& run) {
@@ -294,12 +319,10 @@ bool renames_all(const State& state, RunId run) {
 bool has_left_its_master(const Context& context) {
   const StreamClock since = left_master_at(context);
   if (!context.reached(since + kMasterPatience)) return false;
-  // What a bad link has held up comes once, and does not go on.
   return std::ranges::any_of(context.state.feeds.at(context.program.air), [&](const auto& each) {
     const Feed& feed = each.second;
-    const bool has_gone_on =
-        feed.pending.empty() || feed.fed > feed.pending.begin()->second.since + kPatience;
-    return has_gone_on && context.now() < feed.supplied + feed.promised + kSilence;
+    return has_gone_on(context, each.first, feed, since) &&
+           context.now() < feed.supplied + feed.promised + kSilence;
   });
 }
 
@@ -329,7 +352,10 @@ void publish_master(Context& context) {
     if (!event->master) program.offered.reset();
     if (!program.offered) offer = made_master(*event);
   } else {
-    if (is_opaque(feeds) && names_another_codec(context, program.air)) return;
+    // Until the run goes on, it may be the first upload of a restart.
+    const bool may_be_next_runs =
+        newest_entry_at(feeds) + kDoubt < master->came && changes_codec(context, *master->playlist);
+    if (is_opaque(feeds) && (may_be_next_runs || names_another_codec(context, program.air))) return;
     offer = available_part(program, *master->playlist);
     const bool may_grow = !offer.variants.empty() && may_still_grow(*event, offer, *master);
     if (may_grow && event->master && !context.is_ending) return;

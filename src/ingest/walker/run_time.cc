@@ -79,7 +79,7 @@ class Placer {
       return by_clocks(mark, true, last.end() - half(), last.end(), 0s).value_or(*dated);
     const Period* period = period_of_tag(last, mark);
     Duration start = period == nullptr ? last.end() : period->start;
-    if (has_paused) start = start_of_resumption(last, mark).value_or(start);
+    if (has_paused && !run_.start.is_one_process) start = start_of_resumption(last, mark).value_or(start);
     if (start <= last.end() + half()) start = last.end();
     return by_clocks(mark, true, start - half(), start, 0s).value_or(start);
   }
@@ -131,7 +131,11 @@ class Placer {
     auto whole = first;
     for (; whole != stop && !whole->second.is_whole(); ++whole) before += whole->second.entry.duration;
     if (whole == stop) return;
-    const Mark mark = mark_of(whole->first, whole->second);
+    Mark mark = mark_of(whole->first, whole->second);
+    // In a backlog, the entries after it show how old it is.
+    Duration after{};
+    for (auto later = std::next(whole); later != stop; ++later)
+      mark.made = std::min(mark.made, later->second.made - (after += later->second.entry.duration));
     if (!run_.first) {
       first->second.start = 0s;
       run_.first = mark_of(first->first, first->second);
@@ -144,14 +148,22 @@ class Placer {
     const bool is_like_first = front.sequence == run_.first->sequence;
     const std::optional<Duration> by_number = is_like_first ? before : by_numbers(mark);
     const Duration numbered = by_number.value_or(arrived);
+    const Duration most_lag =
+        last || (is_like_first && (is_track() || run_.ended_at)) ? kMostLag : kLongestAwaited;
+    // It cannot have begun later than the others have come, as when all were held up.
+    const Duration edge = std::ranges::max(others(), {}, &Mark::end).end();
     const bool is_numbered =
         by_number && (last || !feed_.own_numbers) && numbered >= earliest &&
-        abs(lag(numbered, arrived)) <= (last || (is_like_first && is_track()) ? kMostLag : kLongestAwaited) &&
+        abs(lag(numbered, is_like_first ? std::min(arrived, edge + before) : arrived)) <= most_lag &&
         (is_like_first ? front.discontinuity_sequence == run_.first->discontinuity_sequence
                        : !is_after_a_later_tag(numbered, mark));
     Duration start = is_numbered ? numbered : arrived;
-    if (const std::optional<Duration> clocked =
-            by_clocks(mark, whole->second.entry.discontinuity, earliest, start, kMostLag)) {
+    const std::optional<Duration> clocked =
+        by_clocks(mark, whole->second.entry.discontinuity, earliest, start, kMostLag);
+    const bool is_plausible =
+        clocked && std::min(abs(*clocked - start), abs(*clocked - arrived)) <= kPatience;
+    if (!last && !is_plausible && awaits_timestamps(mark)) return;
+    if (clocked) {
       // Each rendition's dates may come from its own reading of the clock.
       if (!is_numbered || mark.timestamp || abs(*clocked - start) >= shortest() / 2) start = *clocked;
       feed_.doubted = false;
@@ -162,9 +174,23 @@ class Placer {
       feed_.doubted = is_numbered && !agree(start, before);
       start = before;
     } else {
+      // If it was only held up, its backlog is just behind it.
+      if (is_like_first && !is_numbered && !feed_.own_numbers &&
+          !context_.reached(whole->second.since + kDoubt))
+        return;
       feed_.doubted = !is_numbered || !is_level(start, arrived);
     }
     first->second.start = start - before;
+  }
+
+  // Whether another feed may yet bring the segment of the same time, as from an ad that none has shown so
+  // far.
+  bool awaits_timestamps(const Mark& mark) const {
+    return mark.timestamp && !mark.date && std::ranges::any_of(feeds(), [&](const auto& each) {
+             const Feed& other = each.second;
+             return other.done && other.done->timestamp && other.fed < mark.made + kPatience &&
+                    is_sending(context_, other);
+           });
   }
 
   // Whether its playlist counts a discontinuity that lies after this start.
@@ -210,7 +236,8 @@ class Placer {
     const std::optional<Duration> stamped =
         by_clock(by_timestamps_since_tag, mark, earliest, dated.value_or(expected), range);
     // At a tag they can only refine: an equal one elsewhere is another ad's.
-    const bool is_meant = stamped && (!is_tagged || abs(*stamped - dated.value_or(expected)) <= half());
+    const Duration error = std::max(half(), std::min(range, kPatience));
+    const bool is_meant = stamped && (!is_tagged || abs(*stamped - dated.value_or(expected)) <= error);
     return is_meant ? stamped : dated;
   }
 
@@ -315,7 +342,7 @@ class Placer {
       if (period == nullptr || period->run != run_.start.id || slot.added + kMostLag < context_.now()) break;
       const std::uint64_t its_count = counted;
       if (slot.breaks && period->cause == Period::Cause::kTag && counted > 0) --counted;
-      if (slot.kind != Slot::Kind::kSegment) continue;
+      if (slot.kind != Slot::Kind::kSegment && !slot.declared) continue;
       const bool is_counted = later.sequence > 0 && agree(end_of(slot), later.start);
       later = {
           is_counted ? later.sequence - 1 : kUnnumbered, slot.placement.start, slot.duration, {}, slot.date};

@@ -40,7 +40,7 @@ Duration closing_edge(const Context& context) {
     if (edge > variants + kTolerance && context.role(context.program.air, path).is_main)
       owed = std::max(owed, edge - variants + track.shortfall);
   }
-  return std::max(edge, variants + (owed + health.usual / 2) / health.usual * health.usual);
+  return std::max(edge, variants + (owed + health.usual / 2 + kTolerance) / health.usual * health.usual);
 }
 
 struct Choice {
@@ -84,8 +84,9 @@ class Chooser {
     if (Run* run = preferred()) {
       if (const auto start = continuation(*run)) return Choice{run, Cause::kTakeover, *start};
     }
-    if (has_more()) return std::nullopt;
-    if (auto restart = first_start([&](const Run& run) { return follows(run, *air_); })) return restart;
+    const auto restart = first_start([&](const Run& run) { return follows(run, *air_); });
+    if (has_more(!restart)) return std::nullopt;
+    if (restart) return restart;
     return context_.reached(health_.variants_silent) ? takeover() : std::nullopt;
   }
 
@@ -129,10 +130,10 @@ class Chooser {
   }
 
   // Whether the run on air has segments beyond the live edge, which wait behind a missing one.
-  bool has_more() const {
+  bool has_more(bool only_main) const {
     return std::ranges::any_of(feeds_of(*air_), [&](const auto& each) {
       const auto ready = first_ready(each.second, context_.live_edge());
-      return ready && is_main(*air_, each.first) && !awaits_next_event(context_) &&
+      return ready && (!only_main || is_main(*air_, each.first)) && !awaits_next_event(context_) &&
              !context_.reached(std::max(each.second.pending.at(ready->sequence).since,
                                         context_.program.periods.back().opened) +
                                2 * kPatience);
@@ -193,10 +194,12 @@ class Chooser {
     for (const auto& [path, feed] : feeds_of(run))
       half = std::max(half, is_main(run, path) ? feed.usual / 2 : 0s);
     const StreamClock last = listed_at();
+    // A source that is giving way has gone on meanwhile.
+    const StreamClock held = health_.variants_silent > context_.now() ? health_.supplied : last;
     const auto clearly_newer = first_made_after(run, last + half, true);
     return clearly_newer || !context_.reached(last + health_.target + kSilence)
                ? clearly_newer
-               : first_made_after(run, last + kNewer, true);
+               : first_made_after(run, std::max(last + kNewer, held - half), true);
   }
 
   std::optional<Duration> first_made_after(const Run& run, StreamClock time, bool only_main) const {

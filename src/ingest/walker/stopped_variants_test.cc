@@ -150,6 +150,14 @@ TEST_F(LateOrStopped, ABackupThatIsASegmentBehindAndLateWithTheMainChangesNothin
                      ContainsRegex("^[^|]*main.1:v:6 gap \\|( backup.1:v:[0-9.]+){10}$"));
 }
 
+// Until the takeover, this sends the same as the broadcast above.
+TEST_F(LateOrStopped, ABackupThatIsASegmentBehindTakesOverFromVideoThatHasStopped) {
+  play("main.1", 0, {{"a", "2*15"}, {"v", "2*4"}});
+  play("backup.1", 2.3, {{"a", "2*15"}, {"v", "2*15"}});
+  wait(8s + 2s + 800ms + 300ms);
+  EXPECT_THAT(listing("v"), ContainsRegex("main.1:v:6 (gap )?\\| backup.1"));
+}
+
 TEST_F(LateOrStopped, ABackupThatHasTakenOverSoKeepsTheAirAndLosesNothing) {
   for (const auto& [run, from] : {std::pair{"main.1", 0.0}, {"backup.1", 2.3}})
     play(run, from, {{"a", "2*15"}, {.name = "v", .lengths = "2*15", .held = {from + 9.9, from + 15}}});
@@ -184,6 +192,14 @@ TEST_F(LateOrStopped, ABackupThatLagsTakesOverAsSoonAsAnyOther) {
   wait(8s + 2s + 800ms + 300ms);
   EXPECT_KNOWN_ISSUE("video-late-or-stopped", listing("v"), ContainsRegex("main.1:v:6 (gap )?\\| backup.1"),
                      EndsWith("main.1:v:6"));
+}
+
+// Until the backup's next video is due, this sends the same as the broadcast above.
+TEST_F(LateOrStopped, ABackupThatLagsAndIsLateWithTheMainChangesNothing) {
+  for (const auto& [run, from] : {std::pair{"main.1", 0.0}, {"backup.1", 1.6}})
+    play(run, from, {{"a", "2*15"}, {.name = "v", .lengths = "2*15", .held = {from + 9.9, from + 15}}});
+  wait(30100ms);
+  EXPECT_THAT(listing("v"), ContainsRegex("^(main.1:v:[0-9]+ ?){15}$"));
 }
 
 INSTANTIATE_TEST_SUITE_P(, StoppedVariants,

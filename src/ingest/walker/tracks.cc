@@ -43,7 +43,11 @@ class Cursor {
     if (context_.is_giving_way && !period_->end &&
         (next == nullptr ? reach_ + half() : front_mark().middle()) > context_.live_edge())
       return false;
-    if (next != nullptr && next->is_whole() && needs_period(*next) && begin_tag(*next)) return true;
+    if (next != nullptr && next->is_whole() && needs_period(*next)) {
+      // An empty period is replaced, so the other tracks first list what they have for it.
+      if (!may_fill && context_.is_last_period_empty()) return false;
+      if (begin_tag(*next)) return true;
+    }
     if (next != nullptr && track_ != nullptr && !is_at_start_ && period_->end && is_before_own_tag() &&
         has_ladder_moved_on()) {
       pop_entry(*feed_, Fate::kPassed, true);
@@ -99,11 +103,22 @@ class Cursor {
   }
 
   bool is_old(const Mark& mark) const {
+    // Players add up lengths, so one that overlaps a gap would shift all that follows it. That is
+    // borne only for a segment that was long, and not late.
+    if (!is_at_start_ && context_.slots(*track_).newest().kind == Slot::Kind::kGap &&
+        mark.start + 2 * kTolerance < reach_ &&
+        is_listed_elsewhere(context_, *period_, mark.end(), mark.end() + mark.duration))
+      return true;
     if (!is_at_start_ || period_->cause == Cause::kTag) return mark.middle() < reach_;
-    // A run may have gone on air with a rendition that began after the others.
-    if (period_->cause == Cause::kStart && front()->is_whole() &&
-        twin_of(context_, path_, *period_, reach_) == nullptr)
-      return false;
+    // A run may have gone on air with a rendition that began after the others. More than one segment from
+    // before that would put the track out of step with it.
+    if (period_->cause == Cause::kStart) {
+      const Slot* twin = twin_of(context_, path_, *period_, reach_);
+      if (twin == nullptr ? front()->is_whole() && mark.end() + kTolerance >= reach_ &&
+                                !(is_second_tagged() && agree(mark.end(), reach_))
+                          : agree(twin->placement.start, mark.start))
+        return false;
+    }
     if (mark.start + kTolerance >= reach_) return false;
     // Players add up lengths, so one that lies across the start is taken if that leaves the track nearer to
     // the others.
@@ -141,9 +156,10 @@ class Cursor {
 
   // Whether the entry after the first has the tag for the last period, as when it has one segment more than
   // the others.
-  bool is_before_own_tag() const {
+  bool is_before_own_tag() const { return is_second_tagged() && !next_period()->end; }
+  bool is_second_tagged() const {
     const Pending* second = find(feed_->pending, feed_->pending.begin()->first + 1);
-    return second != nullptr && second->entry.discontinuity && !next_period()->end;
+    return second != nullptr && second->entry.discontinuity;
   }
 
   // Whether a tag at this time is the one with which the period begins, and not the next.
@@ -216,8 +232,9 @@ class Cursor {
 
   bool begin_tag(const Pending& pending) {
     Run& run = context_.state.runs.at(period_->run);
-    const Duration at =
-        feed_->doubted ? start_by_arrival(context_, run, *feed_, front_mark()) : front_mark().start;
+    // If in doubt, the later time is safe: the others enter the period at their own tags.
+    Duration at = front_mark().start;
+    if (feed_->doubted) at = std::max(at, start_by_arrival(context_, run, *feed_, front_mark()));
     if (!context_.begin_period(period_->run, Cause::kTag, at, at)) return false;
     context_.program.periods.back().packagers_sequence = pending.entry.discontinuity_sequence;
     return true;
@@ -321,25 +338,30 @@ const Period* period_for(const Context& context, RunId run, const Feed& feed, co
 }
 
 // Whether a playlist would join ahead of what fixes its number and period: its ladder has yet to come to its
-// time, or the others to a discontinuity that it has counted.
+// time, or the others have yet to show whether a discontinuity lies before it.
 bool must_wait(const Context& context, const std::string& path, const Period& period, const Mark& first) {
   std::optional<std::pair<std::uint64_t, Duration>> ladder_at;
   std::optional<std::uint64_t> counted;
+  bool others_go_on = false;
   for (const auto& [other, track] : context.program.tracks) {
     const Slot& newest = context.slots(track).newest();
     if (share_ladder(context, period.run, path, other))
       ladder_at = std::max(ladder_at,
                            std::optional(std::pair(newest.placement.discontinuity_sequence, end_of(newest))));
-    if (const Feed* feed = context.feed(period.run, other); feed != nullptr && feed->done)
-      counted = std::max(counted.value_or(0), feed->done->discontinuity_sequence);
+    const Feed* feed = context.feed(period.run, other);
+    if (feed == nullptr || !feed->done) continue;
+    counted = std::max(counted.value_or(0), feed->done->discontinuity_sequence);
+    others_go_on |= is_sending(context, *feed);
   }
   const StreamClock since = std::max(first.made, period.opened);
   if (ladder_at && *ladder_at < std::pair(period.id, first.start - kTolerance) &&
       !context.reached(since + kPatience))
     return true;
   const bool is_tagged = context.feed(period.run, path)->pending.at(first.sequence).entry.discontinuity;
-  return counted && *counted < first.discontinuity_sequence && !is_tagged && !period.end &&
-         context.live_edge() < first.middle() && !context.reached(since + kLongestAwaited);
+  const bool has_counted_more = counted && *counted < first.discontinuity_sequence && !is_tagged;
+  const bool is_ahead = others_go_on && context.live_edge() + kTolerance < first.start;
+  return (has_counted_more || is_ahead) && !period.end && context.live_edge() < first.middle() &&
+         !context.reached(since + kLongestAwaited);
 }
 
 // For a playlist of a run that is or was on air, and that is no track yet.
@@ -353,7 +375,9 @@ bool join(Context& context, RunId run, const std::string& path, Feed& feed, bool
   }
   if (!first) return false;
   while (feed.pending.begin()->first != first->sequence) {
-    if (!context.reached(feed.pending.at(first->sequence).since + kPatience)) return false;
+    // Once the next run has made it a track, it could no longer join in this one.
+    if (run == context.program.air && !context.reached(feed.pending.at(first->sequence).since + kPatience))
+      return false;
     pop_entry(feed, Fate::kPassed, true);
   }
   if (must_wait(context, path, *period, *first)) return false;
@@ -379,7 +403,12 @@ bool join(Context& context, RunId run, const std::string& path, Feed& feed, bool
 bool step_each(Context& context, bool may_fill) {
   Program& program = context.program;
   bool moved = false;
-  for (auto& [path, track] : program.tracks) moved |= Cursor(context, path, track).step(may_fill);
+  for (auto& [path, track] : program.tracks) {
+    const Period last = program.periods.back();
+    moved |= Cursor(context, path, track).step(may_fill);
+    // In a new period too, segments go before fillers.
+    if (may_fill && program.periods.back() != last) return true;
+  }
   std::vector<RunId> runs;
   for (const Period& period : program.periods) {
     if (std::ranges::count(runs, period.run) == 0) runs.push_back(period.run);

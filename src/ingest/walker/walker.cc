@@ -92,6 +92,10 @@ void Walker::begin_run(const RunStart& start) {
   Run run{.start = start, .heard = output_.now(), .steady_since = output_.now()};
   if (const Run* before = find(state_.runs, start.continues)) run.bar = before->bar;
   if (start.predates_end) run.bar = Run::Bar::kOffAir;
+  run.start.is_one_process |= std::ranges::any_of(state_.runs, [&](const auto& each) {
+    const RunStart& other = each.second.start;
+    return other.source == start.source && other.label.start && other.label.start < start.label.start;
+  });
   state_.runs[start.id] = std::move(run);
   state_.feeds[start.id];
 }
