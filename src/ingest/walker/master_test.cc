@@ -69,14 +69,11 @@ class NumberedPlaylists : public testing::Test {
   bool is_named = true;
 };
 
-TEST_F(NumberedPlaylists, AnUnnamedRestartWithASizeMoreKeepsPicturesOutOfTheSound) {
+TEST_F(NumberedPlaylists, AnUnnamedRestartWithASizeMoreKeepsVideoOutOfTheAudio) {
   is_named = false;
   run(1, 2);
   run(2, 3);
-  const auto& first = *rig.state().channel(rig.channel)->events.front();
-  ASSERT_THAT(rig.listed(first, 2), testing::StartsWith("a2-1-0"));
-  EXPECT_KNOWN_ISSUE("unreadable-media", rig.listed(first, 2), testing::Not(testing::HasSubstr("v2-2")),
-                     testing::StrEq("a2-1-0 a2-1-1 a2-1-2 a2-1-3 | v2-2-0 v2-2-1 v2-2-2 v2-2-3"));
+  expect_a_new_event(3);
 }
 
 TEST_F(NumberedPlaylists, ARestartWithASizeMoreBeginsANewEvent) {
