@@ -57,12 +57,49 @@ In a simulated broadcast of four renditions the walker took 4% of the processor 
 - **Every step makes progress.** Erratic packagers made a track open the same empty period for ever. Such a period can now only move forward.
 - **A playlist that no master names, after 7 s of silence, has been renamed.** On a bad link it was only held up, and the event ended. It must also go on.
 
+## The tail: renditions that are out of step
+
+106,628 numbered and pushed broadcasts from seed 7,000,001 had 38 wrong listings, 46 untrue replies and 88 lost segments. Tracing them gave these causes.
+Most had one root: an arrival time was believed though better evidence was at hand, or about to come. `OutOfStep.*` and the seeds in `packager_test.cc` test them.
+
+| Cause | Seed | Fix |
+|---|---|---|
+| A held tag was taken for a restart that reads its playlists back, so an ad was listed twice | `push/storm` 7001673 | No restart hides in a run of `push`, or of a source that has been seen to number its starts |
+| A joiner was listed in a period that the video's next segment showed to be over | `own_numbers` 7000132 | It waits until the others have reached its start, or stop |
+| A joiner's timestamps matched nothing yet, or were over half a segment from its arrival | `own_numbers` 7000450, 7000614 | It is placed once the others have shown that time |
+| A first playlist that was held for over 10 s passed for a late start | `push/stall` 7000085, `stall` 7002282 | It cannot have begun beyond what the others have brought, and its backlog dates it |
+| A backlog's oldest entry was dated by its own playlist | `outage` 7001629 | The later entries date it |
+| A joiner that was quicker than the video moved an ad's start forward | `joiners` 7001587 | A tag in doubt gets the later of its two times |
+| Variants began a restart with different numbers of segments from before its start | `outage` 1000223 | At most one is taken, and siblings take the same |
+| A tag replaced a period in which audio was about to list | `storm` 7001485 | Segments go first in a new period too |
+| Declared gaps were not counted when an undated variant came back | `all_at_once` 7001945 | They are |
+| A late segment overlapped a gap, and shifted all after it | `push/storm` 7001854 | It is refused |
+| One held playlist that no master named ended the event | `stall` 1000083 | It must come at two separate times |
+| A switch took a segment that was older than those held back for it | `all_at_once` 7001880 | It is compared with those |
+| A restart dropped segments that waited behind a lost one | `stall` 7000266, `outage` 7000629 | They are listed first |
+| "Another encoder" was blamed for the end marker of a later start (most untrue replies) | `bad_link` 1000292 | The reply says "another run's end marker" |
+
+**Tried, and taken back.** Refusing every segment that overlaps a gap lost 6 s of audio that was long but on time (`Crashes.TwoLanguagesThatEachHaveOneLongSegmentGoOn`). Only late ones are refused.
+
+**The oracle was wrong twice,** about which of two runs with the same bytes an entry was (`storm` 7001186 and 7003145).
+
+**A wrong guess: only a numbered run's master can be known to be its own.** So an opaque restart with one size more put video into the old audio track. But a master that comes
+after the last run's last playlist, and is followed by a restart, is that restart's. It is now held until a run goes on.
+
 ## What cannot be known
 
 **Unreadable media.** Take a variant with no timestamps or dates whose segment 0 comes 1.2 s after the others'. It lags by that, or began a segment later and is 0.8 s quicker. Both send the same requests
 at the same times, and `Joiners.AnUndatedVariantThatBeganLateIsToldFromOneThatLags` plays both. Likewise, opaque segments of another codec look like those of a restart that sends no master, and opaque
 audio looks like the only playlist of a radio channel. `Timestamps.*` shows each of these right once the bytes can be read.
+Waiting does not help with those two. The restart with the same codec must be published within 1 s, and the radio channel must be offered at some time. Whatever the wait, the master can come just after it.
 
 **Late video and dead video.** At the deadline both have sent nothing. Waiting longer spares the first and stalls the viewers of the second. Unlocked encoders share no clock, so a backup's lag cannot be measured either.
+`LateOrStopped.*` has a twin for each of the two known cases, which sends the same up to the decision and needs the opposite one.
 
-**A joiner inside an ad that no other playlist has shown yet.** If its own playlist does not count the discontinuity, its first segment is listed before that.
+**A silent rendition and a dead one.** Audio or subtitles that have sent nothing for their target duration and 2.5 s get gaps, or viewers would stall on a dead one. If a longer or differently cut segment then comes, its time is taken.
+It is refused with 409 if it is late or over half covered. Otherwise it is listed, and the playlist's lengths add up to that much more than the media.
+
+**A silent source at an end.** A source that is overdue when another's end marker falls due has sent what a dead one has, and for that the event must end. If it comes back, it gets 409 under clause 8.
+
+**Where a source that leaves the air will cut next.** Its last segments are still being made when the other source's are due. Each rendition therefore changes over at its own nearest cut, by its usual length.
+So it can leave out the old source's last segment where the video has one. The new source covers that time, and the reply says "standby", or is 409.

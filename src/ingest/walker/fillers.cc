@@ -112,7 +112,10 @@ class Wait {
     // While all of the run is overdue, it is the link that has failed, and this segment may wait behind it.
     const StreamClock due = std::max({needed, feed_->fed + length, context_.air()->steady_since}) + kPatience;
     const auto goes_on = [&](const auto& each) { return each.second.ended || next_due(each.second) >= due; };
-    return std::ranges::any_of(context_.state.feeds.at(period_.run), goes_on) ? due : kNever;
+    if (std::ranges::any_of(context_.state.feeds.at(period_.run), goes_on)) return due;
+    // If it was not due with the others', the encoder may as well have died before it.
+    const bool was_made = feed_->fed + spot_.duration <= needed + kTolerance;
+    return was_made ? kNever : std::max(due, needed + 2 * kLongestAwaited);
   }
 
   // Whether a run that has since gone on air has something for the track.

@@ -10,6 +10,7 @@
 #include "ingest/playlist/attributes.h"
 #include "ingest/walker/feeds.h"
 #include "ingest/walker/made_master.h"
+#include "ingest/walker/sources.h"
 #include "timeline/earlier_variants.h"
 
 namespace tidewave::ingest::walker {
@@ -84,6 +85,12 @@ StreamClock newest_entry_at(const Feeds& feeds) {
   StreamClock newest = kLongAgo;
   for (const auto& [path, feed] : feeds) newest = std::max(newest, feed.fed);
   return newest;
+}
+
+// Its segments must then wait no longer, or the next run would pass them.
+bool has_restarted(const State& state, const Run& run) {
+  return std::ranges::any_of(
+      state.runs, [&](const auto& each) { return each.first > run.start.id && follows(each.second, run); });
 }
 
 bool is_opaque(const Feeds& feeds) {
@@ -283,7 +290,7 @@ bool names_another_codec(const Context& context, RunId run) {
 }
 
 bool awaits_master(const Context& context, const Run& run) {
-  if (!run.start.label.start || context.now() >= run.heard + kDoubt ||
+  if (!run.start.label.start || context.now() >= run.heard + kDoubt || has_restarted(context.state, run) ||
       !is_opaque(context.state.feeds.at(run.start.id)))
     return false;
   const Master* master = master_of(context.state, run);
@@ -304,7 +311,10 @@ Admission admission_of(const Context& context, RunId run) {
   const StreamClock since =
       run == context.program.air && !context.is_ending ? left_master_at(context) : kNever;
   if (since > context.now()) return Admission::kNow;
-  if (!context.reached(since + kMasterPatience)) return Admission::kNotYet;
+  if (!context.reached(since + kMasterPatience))
+    return context.air()->start.label.start && has_restarted(context.state, *context.air())
+               ? Admission::kNow
+               : Admission::kNotYet;
   return has_left_its_master(context) ? Admission::kInNextEvent : Admission::kNow;
 }
 

@@ -21,7 +21,7 @@ TEST_F(OutOfStep, AHeldTagIsNoRestartIfTheSourceNumbersItsStarts) {
   play("main.1", 0, {{"v1", "2*2"}, {"v2", "2*2"}});
   play("main.2", 6, {{"v1", "2*3 |2"}, {.name = "v2", .lengths = "2*3 |2", .held = {13.9, 17}}});
   finish();
-  EXPECT_THAT(listing("v2"), EndsWith("main.2:v2:10 | main.2:v1:12"));
+  EXPECT_THAT(listing("v2"), EndsWith("main.2:v2:10 | main.2:v2:12"));
 }
 
 TEST_F(OutOfStep, AnEndByALaterStartIsNotBlamedOnAnotherEncoder) {
@@ -77,6 +77,14 @@ TEST_F(OutOfStep, AQuickJoinersTagDoesNotComeEarlyForTheOthers) {
         {.name = "a", .lengths = "1*4 |1*4", .from = 4, .first = 4}});
   finish();
   EXPECT_THAT(listing("v"), HasSubstr("main.1:v:6 main.1:v:7 | main.1:v:8 main.1:v:9"));
+}
+
+TEST_F(OutOfStep, SubtitlesWithNoClockThatJoinAtATagAddNoDiscontinuity) {
+  play("main.1", 0,
+       {{"v", "4*3 |4*3"}, {.name = "s", .lengths = "|2*6", .from = 12, .first = 60, .delay = 1.3}});
+  finish();
+  EXPECT_THAT(listing("v"), EndsWith("main.1:v:8 | main.1:v:12 main.1:v:16 main.1:v:20"));
+  EXPECT_EQ(entries("s").front().period, 1);
 }
 
 TEST_F(OutOfStep, TimestampsPlaceAVariantThatJoinsAtATag) {

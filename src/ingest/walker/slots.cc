@@ -27,6 +27,15 @@ bool is_sealed_audio(const Segment& segment) {
          std::ranges::any_of(segment.decoding.keys, seals);
 }
 
+// Whether the lender's next slot carries on an ad marker from its gap, which the track has listed itself.
+bool would_repeat_marker(const timeline::Track& own, const timeline::Track& lender) {
+  if (own.blocks.empty()) return false;
+  const auto& listed = own.newest().markers;
+  const auto& lent = lender.at(own.next).markers;
+  return listed && lent && lender.has(own.next - 1) && lender.at(own.next - 1).kind == Slot::Kind::kGap &&
+         std::ranges::find_first_of(*lent, *listed) != lent->end();
+}
+
 // What a new track takes from the one that it lines up with.
 struct Joining {
   std::int64_t number = 0;  // Negative for a time that its ladder has no number for.
@@ -256,7 +265,8 @@ std::optional<timeline::TrackId> lender_for(const Context& context, const Spot& 
   for (const auto& [path, track] : context.program.tracks) {
     if (!timeline::can_stand_in(*context.event(), own->id, track.id, number)) continue;
     const Slot& slot = context.slots(track).at(number);
-    if (slot.placement.doubted || !has_time_of(slot, spot) || !share_ladder(context, run, spot.path, path))
+    if (slot.placement.doubted || !has_time_of(slot, spot) || !share_ladder(context, run, spot.path, path) ||
+        would_repeat_marker(context.slots(*own), context.slots(track)))
       continue;
     const auto [low, high] = std::minmax(context.role(run, path).bandwidth, bandwidth);
     const std::tuple distance(high > bandwidth, high - low, track.id);

@@ -31,7 +31,9 @@ class Cursor {
   Cursor(Context& context, const std::string& path, const Period& period, const Mark& first)
       : context_(context), path_(path) {
     enter(period, first.start);
-    is_at_start_ = first.start < period.start + half();
+    // If only its arrival has placed it, a tag that is near the period's is the same one.
+    const bool may_be_its_tag = feed_->doubted && period.cause == Cause::kTag && front()->entry.discontinuity;
+    is_at_start_ = first.start < period.start + std::max(half(), may_be_its_tag ? kPatience : 0s);
   }
 
   bool step(bool may_fill) {
