@@ -11,7 +11,7 @@ FOLDERS ?=
 SCENARIOS = tests/end_to_end/scenarios.test.mjs
 END_TO_END ?= $(filter-out $(SCENARIOS),$(wildcard tests/end_to_end/*.test.mjs tests/known_issues/*.test.mjs))
 
-CXX_FILES = $(shell find src tools tests -name '*.cc' -o -name '*.h')
+CXX_FILES = $(shell find src tools tests -name '*.cc' -o -name '*.c' -o -name '*.h')
 JS_FILES = 'src/**/*.js' 'tools/**/*.js' 'tests/**/*.mjs'
 NODE_TEST = TIDEWAVE=$(abspath $(BUILD))/tidewave node --test --test-reporter=spec
 

@@ -118,6 +118,15 @@ std::set<Digest> Tree::listed_objects() const {
   return listed;
 }
 
+std::multimap<timeline::Position, Digest> Tree::log_ends() const {
+  std::multimap<timeline::Position, Digest> ends;
+  for (const auto& [name, process] : processes_) {
+    if (const auto* origin = dynamic_cast<const origin::Origin*>(process.node.get()))
+      ends.emplace(origin->state().position(), origin->state().chain());
+  }
+  return ends;
+}
+
 void Tree::start_origin(Host& host, Process& process) const {
   origin::Settings settings;
   settings.ingest.token.digest = Digest::of(kIngestToken);

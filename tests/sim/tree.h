@@ -12,6 +12,7 @@
 #include "base/node.h"
 #include "edge/settings.h"
 #include "sim/world/world.h"
+#include "timeline/entry.h"
 
 namespace tidewave::sim {
 
@@ -55,6 +56,8 @@ class Tree {
   bool has_ceiling() const;
   // The objects in the timeline of any running origin.
   std::set<Digest> listed_objects() const;
+  // Where each running origin's committed log ends, and its checksum there.
+  std::multimap<timeline::Position, Digest> log_ends() const;
   std::size_t shield_starts() const { return shield_starts_; }
 
   // Edges that spoil the segments which they send to their neighbours.
