@@ -181,6 +181,7 @@ class RunningEdge final : public Edge {
     const bool was_strained = decision_.strained;
     decision_ = controller_.decide(situation(), now);
     sessions_.allow(decision_.allowance, now);
+    shown_places_.add(decision_.allowance, sessions_.viewers());
     for (std::size_t index = 0; index < workers_.size(); ++index) {
       Worker& worker = *workers_[index];
       const auto apply = [&worker, rates = decision_.rates[index]] { worker.apply_rates(rates); };
@@ -323,6 +324,7 @@ class RunningEdge final : public Edge {
   EdgeStatus edge_status() const {
     EdgeStatus status{
         .decision = decision_,
+        .places = shown_places_.value(),
         .viewers = sessions_.viewers(),
         .max_viewers = configuration_->settings.max_viewers,
         .position = state_.position(),
@@ -360,6 +362,7 @@ class RunningEdge final : public Edge {
   Balancer balancer_;
   overload::Controller controller_;
   overload::Decision decision_;
+  SteadyPlaces shown_places_;
   OverloadActions actions_;
   Instant reported_at_;
   std::string last_guest_site_;

@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "overload/routing/places.h"
+#include "overload/tuning.h"
 
 namespace tidewave::edge {
 namespace {
@@ -61,6 +62,14 @@ std::vector<Problem> problems(const EdgeStatus& edge) {
 
 }  // namespace
 
+void SteadyPlaces::add(const overload::Allowance& allowance, std::size_t viewers) {
+  const bool is_extrapolated =
+      allowance.limit == overload::Limit::kProcessor && 4 * static_cast<double>(viewers) < allowance.places;
+  samples_ = is_extrapolated ? std::min<double>(samples_ + 1, 30s / overload::kTick) : 1;
+  places_ =
+      std::lerp(places_, std::min<double>(allowance.places, overload::kMostFree + viewers), 1 / samples_);
+}
+
 Result<> readiness(const EdgeStatus& edge) {
   if (edge.draining) return fail("an operator is draining this edge");
   return freshness(edge);
@@ -76,7 +85,7 @@ NodeStatus describe(const EdgeStatus& edge) {
                                 {"ceiling", edge.ceiling},
                                 {"position", edge.position}},
                     .problems = problems(edge)};
-  const double spare = edge.decision.allowance.places - static_cast<double>(edge.viewers);
+  const double spare = edge.places - static_cast<double>(edge.viewers);
   status.figures["spare"] = std::clamp<double>(spare, 0, overload::kMostFree);
   status.figures["failover_room"] =
       std::floor(std::clamp<double>(edge.decision.spare, 0, overload::kMostFree));

@@ -187,5 +187,11 @@ TEST_F(Status, ARestartOrAMissedSurveyCausesNoSpikeInARate) {
   EXPECT_EQ(record(having_refused(0), 130), 5);
 }
 
+TEST_F(Status, ADeadNodeStandsAboveTheWarningsOfThoseThatRun) {
+  report("origin-0")->status.problems.push_back({Severity::kWarning, "an upload was refused"});
+  report("edge-7") = fail("refused");
+  EXPECT_THAT(status().problems.at(0).nodes, ElementsAre("edge-7"));
+}
+
 }  // namespace
 }  // namespace tidewave::ops

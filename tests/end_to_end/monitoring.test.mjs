@@ -73,6 +73,10 @@ test("a live cluster shows in Prometheus and on the status page", async (t) => {
   await t.test("the page shows the tree, the viewer and the plots", async () => {
     await shows("#channels", /demo\s+1\s+6\s/);
     assert.equal(await page.locator("#tree .node").count(), 8);
+    const colours = await page.$$eval("#plots svg", (plots) =>
+      plots.map((plot) => [...plot.querySelectorAll("path")].map((line) => getComputedStyle(line).color)),
+    );
+    for (const ofOnePlot of colours) assert.deepEqual([...new Set(ofOnePlot)], ofOnePlot);
     for (const figure of [
       "edge_viewers",
       "edge_hit_ratio",

@@ -126,6 +126,9 @@ async function checkReportPage(t, file) {
   assert.deepEqual(await page.locator("#promises .mark").allTextContents(), Array(5).fill("✓ held"));
   assert.match(await page.locator("#steps").innerText(), /kill leading origin \(origin-\d\)/);
   assert.equal(await page.locator("figure .fault").count(), 10);
+  await writeFile(file, (await readFile(file, "utf8")).replace(/"refusals":[\d.]+/, '"refusals":500'));
+  await page.reload();
+  assert.match(await page.locator("#outcome.caveat").innerText(), /Refusals of newcomers: 500/);
 }
 
 /** @param {import("node:test").TestContext} t */

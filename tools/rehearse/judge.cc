@@ -267,9 +267,12 @@ std::vector<StepReport> step_reports(const Findings& findings) {
     if (const auto hit = findings.nodes_hit.find(reports.size());
         hit != findings.nodes_hit.end() && !hit->second.empty()) {
       const std::vector<std::string>& nodes = hit->second;
+      if (const auto node = findings.run.cluster.find(nodes.front()))
+        text = filled_in(std::move(text), **node);
       text += nodes.size() <= 3 ? fmt::format(" ({})", fmt::join(nodes, ", "))
                                 : fmt::format(" ({} nodes)", nodes.size());
     }
+    if (step.beyond_promises) text += "; beyond the promises, so stalls and delays are excused";
     const auto measured = [](const audience::Histogram& times, Duration figure) {
       return times.count() > 0 ? std::optional(figure) : std::nullopt;
     };
@@ -343,6 +346,9 @@ void conclude(const Findings& findings, Report& report) {
     why = fmt::format("nothing tested promise {}", untested->name);
   if (!why.empty() && !wrong_answer) {
     report.outcome = Outcome::kVoid;
+    for (Check& promise : report.promises) {
+      if (promise.state == State::kBroken) promise.state = State::kUnjudged;
+    }
     report.summary = fmt::format("No verdict: {}.", why);
     return;
   }
@@ -364,11 +370,12 @@ std::string setting(const Run& run, double peak_viewers) {
   const auto count = [&](config::Role role) { return run.cluster.with_role(role).size(); };
   const Scenario& scenario = run.scenario;
   std::string text = fmt::format(
-      "{}: {} origins, {} shields, {} edges; up to {:.0f} viewers{} of {} channels for {:.0f} s; {:g}% of "
+      "{}: {} origins, {} shields, {} edges; up to {:.0f} viewers{} of {} channel{} for {:.0f} s; {:g}% of "
       "the bytes",
       kSoftwareNames[static_cast<int>(run.software)], count(config::Role::kOrigin),
       count(config::Role::kShield), count(config::Role::kEdge), peak_viewers, scenario.tls ? " over TLS" : "",
-      scenario.side_channels + 1, to_seconds(scenario.length), 100 * scenario.byte_scale);
+      scenario.side_channels + 1, scenario.side_channels == 0 ? "" : "s", to_seconds(scenario.length),
+      100 * scenario.byte_scale);
   if (const std::size_t machines = run.hosts().size(); machines > 1) {
     text += fmt::format("; {} machines, {:g}% of the viewers beginning on another's edge", machines,
                         100 * scenario.across_machines);

@@ -241,5 +241,23 @@ TEST_F(Judge, TextCannotBreakOutOfThePage) {
   EXPECT_THAT(to_html(report()), testing::Not(HasSubstr("</script><b>")));
 }
 
+TEST_F(Judge, WithoutAVerdictNoPromiseIsCalledBroken) {
+  records_.packager->lateness = 6s;
+  at(35).stalls = 100;
+  EXPECT_EQ(report().promises[4].state, Check::State::kUnjudged);
+  EXPECT_THAT(report().promises[4].measured, HasSubstr("100"));
+}
+
+TEST_F(Judge, AStepIsDescribedAsItRan) {
+  Step& step = run_.scenario.steps[0];
+  step.text = "tidewave ceiling {site} 3M";
+  step.beyond_promises = true;
+  records_.runners[0].steps[0].nodes = {"edge-0"};
+  EXPECT_EQ(report().steps[0].text,
+            "tidewave ceiling site-0 3M (edge-0); beyond the promises, so stalls and delays are excused");
+  run_.scenario.side_channels = 0;
+  EXPECT_THAT(report().setting, HasSubstr("of 1 channel for"));
+}
+
 }  // namespace
 }  // namespace tidewave::rehearse

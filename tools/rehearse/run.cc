@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <boost/algorithm/string/replace.hpp>
 #include <thread>
 
 namespace tidewave::rehearse {
@@ -59,6 +60,13 @@ bool run_abandoned() {
 
 tl::unexpected<Error> interrupted() {
   return fail("interrupted");
+}
+
+std::string filled_in(std::string text, const config::NodeConfig& node) {
+  boost::replace_all(text, "{node}", node.name);
+  boost::replace_all(text, "{site}", node.site);
+  boost::replace_all(text, "{port}", std::to_string(node.port));
+  return text;
 }
 
 }  // namespace tidewave::rehearse

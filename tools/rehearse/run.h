@@ -44,4 +44,7 @@ bool run_abandoned();
 // What a part returns when it ends for that reason.
 tl::unexpected<Error> interrupted();
 
+// A step's argument or text, with "{node}", "{site}" and "{port}" replaced.
+std::string filled_in(std::string text, const config::NodeConfig& node);
+
 }  // namespace tidewave::rehearse

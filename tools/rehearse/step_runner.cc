@@ -1,7 +1,6 @@
 #include "rehearse/step_runner.h"
 
 #include <algorithm>
-#include <boost/algorithm/string/replace.hpp>
 #include <csignal>
 #include <random>
 #include <thread>
@@ -107,7 +106,8 @@ void StepRunner::begin() {
   if (!in_time || (nodes_.empty() && step_.on.kind != Kind::kNone)) return;
   const std::string which =
       nodes_.size() == 1 ? nodes_[0]->config().name : fmt::format("{} nodes", nodes_.size());
-  fmt::print("{:>5.0f} s  >> {}{}\n", to_seconds(run_.now()), step_.text,
+  fmt::print("{:>5.0f} s  >> {}{}\n", to_seconds(run_.now()),
+             nodes_.empty() ? step_.text : filled_in(step_.text, nodes_.front()->config()),
              nodes_.empty() ? "" : " (" + which + ")");
 }
 
@@ -345,14 +345,8 @@ Result<> StepRunner::spoil_links(LinkFault fault) {
 
 Result<> StepRunner::run_command() {
   std::vector<std::string> command{daemon_program()};
-  for (std::string argument : step_.arguments) {
-    if (!nodes_.empty()) {
-      boost::replace_all(argument, "{node}", nodes_.front()->config().name);
-      boost::replace_all(argument, "{site}", nodes_.front()->config().site);
-      boost::replace_all(argument, "{port}", std::to_string(nodes_.front()->config().port));
-    }
-    command.push_back(std::move(argument));
-  }
+  for (const std::string& argument : step_.arguments)
+    command.push_back(nodes_.empty() ? argument : filled_in(argument, nodes_.front()->config()));
   command.insert(command.end(), {"--config", run_.cluster.file});
   auto process = ops::Process::start({.command = command, .log = run_.results / "logs" / "commands.log"});
   if (!process) return fail(process.error());

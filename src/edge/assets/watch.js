@@ -7,13 +7,18 @@ const Hls = Reflect.get(window, "Hls");
 
 const video = /** @type {HTMLVideoElement} */ (document.getElementById("video"));
 const quality = /** @type {HTMLSelectElement} */ (document.getElementById("quality"));
+const goLive = /** @type {HTMLButtonElement} */ (document.getElementById("live"));
 const channel = location.pathname.split("/").pop() ?? "";
 
 let hasPlayed = false;
+/** The event that is being played. @type {string | undefined} */
+let event;
+let hasEventEnded = false;
+/** Stops the player, and any wait for the next event. */
+let stop = () => {};
 
 /** Why the master playlist was not given, by status. */
 const REFUSALS = new Map([
-  [403, "This channel needs a valid access token"],
   [404, `No channel named “${channel}” is on the air. Check the name, or wait: this page keeps trying`],
   [503, "The edge is full; trying again shortly"],
 ]);
@@ -77,28 +82,111 @@ function showFigures(player) {
   show("delay", delay ? `${delay.toFixed(1)} s` : "–");
 }
 
-/**
- * @param {import("hls.js").ErrorData} error
- * @returns {number} How many seconds to wait before starting again.
- */
-function explain(error) {
-  const status = error.response?.code ?? 0;
-  const isOffAir = status === 404 && hasPlayed;
-  const reason = isOffAir
-    ? `“${channel}” has gone off the air; this page keeps trying`
-    : REFUSALS.get(status);
-  show("state", reason ?? `Playback failed (${error.details}); trying again`);
-  for (const figure of ["rendition", "buffer", "delay"]) show(figure, "–");
-  quality.replaceChildren();
-  const reply = error.networkDetails;
-  return (reply instanceof XMLHttpRequest && Number(reply.getResponseHeader("Retry-After"))) || 3;
+/** @param {string} text A master playlist, or one of its URLs. */
+const eventIn = (text) => /\bs\/[^/]+\/(\d+)\//.exec(text)?.[1];
+
+/** @param {boolean} hasEnded */
+function noteEnd(hasEnded) {
+  const isNews = hasEnded !== hasEventEnded;
+  goLive.hidden = hasEventEnded = hasEnded;
+  if (isNews && !video.paused && hasPlayed) showPlaying();
 }
 
-function play() {
-  const player = new Hls();
+function showPlaying() {
+  show("state", hasEventEnded ? "The stream has ended; this is a recording" : "Playing");
+}
+
+/** @typedef {{status: number, text: string, retryAfter?: string | null}} Reply Has the status 0 if none came. */
+
+/** @returns {Promise<Reply>} */
+async function askForMaster() {
+  try {
+    const reply = await fetch(masterUrl(), { signal: AbortSignal.timeout(10_000) });
+    return { status: reply.status, text: await reply.text(), retryAfter: reply.headers.get("Retry-After") };
+  } catch {
+    return { status: 0, text: "" };
+  }
+}
+
+/** @param {Reply} reply */
+function explain({ status, text }) {
+  if (status === 0) return "Playback failed: the edge cannot be reached. Trying again";
+  if (status === 404 && hasPlayed) return `“${channel}” has gone off the air; this page keeps trying`;
+  if (status !== 403)
+    return REFUSALS.get(status) ?? "Playback failed: the stream could not be played. Trying again";
+  if (text.includes("needs an access token")) return "This channel needs a valid access token";
+  // Such as a blackout. What follows a colon is advice for engineers.
+  return text.split(":")[0].replace(/^./, (letter) => letter.toUpperCase()) || "This session has ended";
+}
+
+/** @param {Reply} reply */
+function failAndRetry(reply) {
+  // Only a picture that is there can have been paused by the viewer.
+  if (video.readyState > HTMLMediaElement.HAVE_NOTHING && hasPlayed && !video.error)
+    video.autoplay = !video.paused;
+  stop();
+  show("state", explain(reply));
+  for (const figure of ["rendition", "buffer", "delay"]) show(figure, "–");
+  quality.replaceChildren();
+  goLive.hidden = true;
+  setTimeout(play, 1000 * (Number(reply.retryAfter) || 3));
+}
+
+/** @type {ReturnType<typeof setTimeout> | undefined} */
+let nextLook;
+
+/** A whole audience reaches the end together, so each page asks at its own times. */
+function awaitNextEvent() {
+  const look = async () => {
+    const offered = eventIn((await askForMaster()).text);
+    if (!video.ended) return;
+    if (!offered || offered === event) return awaitNextEvent();
+    stop();
+    play();
+  };
+  clearTimeout(nextLook);
+  nextLook = setTimeout(look, 5000 * (1 + Math.random()));
+}
+
+/** A browser's own player tells no status, so the page asks for itself. */
+async function playNatively() {
+  const reply = await askForMaster();
+  if (reply.status !== 200) return failAndRetry(reply);
+  event = eventIn(reply.text);
+  stop = () => {
+    video.removeAttribute("src");
+    video.load();
+  };
+  video.onerror = async () => failAndRetry(await askForMaster());
+  video.ondurationchange = () => video.src && noteEnd(Number.isFinite(video.duration));
+  goLive.onclick = () => {
+    video.load();
+    resume();
+  };
+  video.src = masterUrl();
+  // With autoplay alone, Chromium often fails to start a live stream.
+  if (video.autoplay) resume();
+}
+
+/** A failure shows as an error event, or as a picture that stays paused. */
+function resume() {
+  video.play().catch(() => {});
+}
+
+function playWithHlsJs() {
+  const player = new Hls({ cmcd: {} });
   const meter = setInterval(() => showFigures(player), 500);
+  stop = () => {
+    clearInterval(meter);
+    player.destroy();
+  };
+  goLive.onclick = () => {
+    video.currentTime = player.liveSyncPosition ?? video.currentTime;
+    resume();
+  };
   quality.onchange = () => (player.nextLevel = Number(quality.value));
   player.on(Hls.Events.MANIFEST_PARSED, () => {
+    event = eventIn(player.levels[0].uri);
     const levels = player.levels.map((level, index) => new Option(describe(level), String(index)));
     quality.replaceChildren(new Option("Automatic", "-1"), ...levels);
   });
@@ -112,29 +200,36 @@ function play() {
   player.on(Hls.Events.LEVEL_UPDATED, (_, { details }) => {
     // hls.js never ends a stream while its buffer has a gap that is shorter than this setting.
     if (!details.live) player.config.maxBufferHole = 0;
+    noteEnd(!details.live);
   });
   player.on(Hls.Events.ERROR, (_, error) => {
     if (!error.fatal) return;
-    setTimeout(play, 1000 * explain(error));
-    clearInterval(meter);
-    // Only a picture that is there can have been paused by the viewer.
-    if (video.readyState > HTMLMediaElement.HAVE_NOTHING && hasPlayed) video.autoplay = !video.paused;
-    player.destroy();
+    const request = error.networkDetails instanceof XMLHttpRequest ? error.networkDetails : undefined;
+    failAndRetry({
+      status: error.type === Hls.ErrorTypes.NETWORK_ERROR ? (error.response?.code ?? 0) : 200,
+      text: typeof request?.response === "string" ? request.response : "",
+      retryAfter: request?.getResponseHeader("Retry-After"),
+    });
   });
   player.loadSource(masterUrl());
   player.attachMedia(video);
 }
 
+const play = Hls.isSupported() ? playWithHlsJs : playNatively;
+
 document.title = `${channel} · Tidewave`;
 show("channel", channel);
 video.onplaying = () => {
   hasPlayed = true;
-  show("state", "Playing");
+  showPlaying();
 };
 video.onloadeddata = () => video.autoplay || show("state", "Paused");
 video.onwaiting = () => show("state", "Buffering");
 video.onpause = () => show("state", "Paused");
 video.onplay = () => (video.autoplay = true);
-video.onended = () => show("state", "The stream has ended");
-if (Hls.isSupported()) play();
-else video.src = masterUrl();
+video.onended = () => {
+  goLive.hidden = true;
+  show("state", "The stream has ended. This page will play the next one");
+  awaitNextEvent();
+};
+play();

@@ -321,6 +321,7 @@ void Gateway::command(const Command& command, Node::CommandDone done) {
 }
 
 void Gateway::add_problems(NodeStatus& status) const {
+  parts_->monitor.follow(parts_->publisher.ledger());
   parts_->monitor.add_problems(status);
   if (is_overloaded()) {
     status.problems.push_back({Problem::Severity::kWarning,

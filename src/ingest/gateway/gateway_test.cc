@@ -343,6 +343,21 @@ TEST_F(GatewayTest, AChannelThatIsTakenDownStaysDownUntilItIsAllowed) {
   EXPECT_EQ(listed(0), "v3 v4");
 }
 
+TEST_F(GatewayTest, TheWarningAboutATakeDownEndsWithIt) {
+  const auto warns = [&] {
+    NodeStatus status;
+    gateways[0]->add_problems(status);
+    return std::ranges::any_of(status.problems,
+                               [](const Problem& one) { return one.text.ends_with(" down"); });
+  };
+  broadcast({v}, 0, 2);
+  EXPECT_TRUE(command({"take-down", {{"channel", "match"}}}));
+  EXPECT_EQ(v.push(2), 403);
+  EXPECT_TRUE(warns());
+  EXPECT_TRUE(command({"allow", {{"channel", "match"}}}));
+  EXPECT_FALSE(warns());
+}
+
 TEST_F(GatewayTest, AnOperatorSetsAndLiftsACeiling) {
   EXPECT_TRUE(command({"ceiling", {{"site", "north"}, {"bandwidth", "800000"}}}));
   EXPECT_EQ(state().ceilings().at("north").by_operator, 800'000);

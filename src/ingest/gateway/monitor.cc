@@ -152,6 +152,14 @@ void Monitor::report(const Notice& notice) {
   }
 }
 
+void Monitor::follow(const Ledger& ledger) {
+  std::erase_if(troubles_, [&](const auto& trouble) {
+    const auto& [channel, kind] = trouble.first;
+    const ChannelNote* note = find_note(ledger.notes().tables().channels, channel);
+    return kind == reply_to({Refusal::Reason::kTakenDown}).label && (note == nullptr || !note->taken_down);
+  });
+}
+
 void Monitor::add_problems(NodeStatus& status) const {
   for (const auto& [key, trouble] : troubles_) {
     if (!trouble.is_shown || scheduler_.now() > trouble.last + kTroubleMemory) continue;

@@ -145,7 +145,13 @@ const result = JSON.parse(byId("result").textContent ?? "");
 document.title = `${result.title}: ${result.outcome}`;
 byId("title").textContent = result.title;
 byId("setting").textContent = result.setting;
-fill(byId("outcome"), { class: result.outcome }, [result.summary]);
+// Refusing newcomers keeps the promises, but is nothing to show in green.
+const refused = result.figures.refusals ?? 0;
+const hasCaveat = refused > 0 || result.guards.some((guard) => guard.state === "broken");
+fill(byId("outcome"), { class: result.outcome === "held" && hasCaveat ? "caveat" : result.outcome }, [
+  result.summary,
+  refused > 0 ? ` Refusals of newcomers: ${whole.format(refused)}.` : "",
+]);
 byId("promises").append(...result.promises.map(checkRow));
 byId("guards").append(...result.guards.map(checkRow));
 byId("steps").append(...result.steps.map(stepRow));
