@@ -58,7 +58,7 @@ Result<> check_host(const Cluster& cluster, const std::optional<std::string>& ho
   Result<> outcome = check_machine_tls(cluster).and_then([&] { return check_node_keys(cluster, host); });
   std::set<Role> roles;
   std::set<std::pair<std::string, std::string>> certificates;
-  std::set<std::string> databases;
+  std::set<std::pair<std::string, std::string>> databases;
   for (const NodeConfig& node : cluster.nodes) {
     if (host && node.host != *host) continue;
     if (outcome && roles.insert(node.role).second) outcome = check_role(cluster, node.role);
@@ -68,7 +68,8 @@ Result<> check_host(const Cluster& cluster, const std::optional<std::string>& ho
     }
     if (!outcome || node.role != Role::kEdge) continue;
     edge::Configuration edge{.name = node.name, .settings = settings_of<edge::Settings>(cluster, node)};
-    if (databases.insert(edge.settings.country_database).second) outcome = read_ip_databases(cluster, edge);
+    if (databases.emplace(edge.settings.country_database, edge.settings.asn_database).second)
+      outcome = read_ip_databases(cluster, edge);
   }
   return outcome;
 }

@@ -96,7 +96,9 @@ Result<> read_ip_databases(const Cluster& cluster, edge::Configuration& edge) {
     return fail("{}: a channel has `countries`, so {} needs a `country_database`; set it under [edge]",
                 cluster.file.string(), edge.name);
   }
-  return read(edge.settings.country_database, IpDatabase::Field::kCountry, edge.country_of);
+  return read(edge.settings.country_database, IpDatabase::Field::kCountry, edge.country_of).and_then([&] {
+    return read(edge.settings.asn_database, IpDatabase::Field::kIsp, edge.isp_of);
+  });
 }
 
 }  // namespace tidewave::config

@@ -68,6 +68,7 @@ class RunningEdge final : public Edge {
     status.figures["redirected"] = redirected_newcomers(registry_);
     status.figures["moved"] = moved_viewers(registry_);
     clients_.add_most_shared(status);
+    experience_.add_figures(status);
     if (!state_.restrictions().blackouts.empty() && configuration_->settings.country_database.empty())
       status.problems.push_back(
           {Problem::Severity::kCritical, "cannot keep a blackout: it has no `country_database`"});
@@ -111,7 +112,7 @@ class RunningEdge final : public Edge {
     };
     workers_.push_back(
         std::make_unique<Worker>(home, registry_, configuration_,
-                                 Worker::Links{sessions_, clients_, balancer_, fetch, observe,
+                                 Worker::Links{sessions_, clients_, experience_, balancer_, fetch, observe,
                                                [this, index] { return ports_.read_totals(index); }}));
   }
 
@@ -359,6 +360,7 @@ class RunningEdge final : public Edge {
 
   overload::SessionTable sessions_;
   ClientTable clients_;
+  Experience experience_{registry_};
   Balancer balancer_;
   overload::Controller controller_;
   overload::Decision decision_;

@@ -47,6 +47,9 @@ struct Settings {
   // Tells viewers' countries, for `countries` and blackouts. Off, as such a database is licensed apart. Set
   // it before an event whose rights end at a border. See journal/territories.md.
   std::string country_database;
+  // Shows what viewers experience by ISP. Off for the same reason. Set it to tell one provider's trouble from
+  // yours. See journal/viewer-experience.md.
+  std::string asn_database;
 
   // The defaults for a machine or container with so many bytes.
   static Settings within(double memory) {
@@ -70,6 +73,7 @@ struct Settings {
     visit.text("country_database", country_database,
                "A file in the MaxMind DB format that gives an address's country, such as GeoLite2 Country. "
                "A reload reads it again.");
+    visit.text("asn_database", asn_database, "The same for an address's ISP, such as GeoLite2 ASN.");
     describe_ports(visit);
   }
 
@@ -172,8 +176,9 @@ struct Configuration {
   Keys keys;
   ChannelSettings channel_defaults;
   std::map<std::string, ChannelSettings, std::less<>> channels;
-  // From `country_database`. Empty for an address that is not known.
+  // From the two databases. Empty for an address that is not known.
   std::function<std::string_view(const IpAddress&)> country_of = [](const IpAddress&) { return ""; };
+  std::function<std::string_view(const IpAddress&)> isp_of = country_of;
 
   // For redirects: how this node is called, how many routers share the work, and where viewers can be sent.
   std::string host;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "config/cluster.h"
+#include "ops/experience.h"
 #include "ops/loss_room.h"
 #include "ops/survey.h"
 
@@ -47,6 +48,7 @@ struct FleetStatus {
   std::vector<FleetProblem> problems;  // Worst first.
   std::vector<NodeState> nodes;
   std::vector<LossRoom> losses;
+  std::vector<ViewerGroup> experience;
   std::vector<SharedSession> shared_sessions;  // The most shared first.
 
   bool critical() const { return !problems.empty() && problems[0].severity == Problem::Severity::kCritical; }

@@ -11,6 +11,7 @@ namespace tidewave::ops {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeState, name, role, host, site, state, figures)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SharedSession, channel, session, subject, addresses)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ViewerGroup, kind, name, figures)
 
 namespace {
 
@@ -166,6 +167,23 @@ std::string channels_text(const FleetStatus& status) {
   return table(rows);
 }
 
+std::string experience_text(const FleetStatus& status) {
+  constexpr int kOfEachKind = 3;
+  std::vector<Row> rows{
+      {"AUDIENCE", "GBIT/S", "MBIT/S EACH", "START-UP IN S", "REBUFFERING %", "REPORTED STALLS/MIN"}};
+  std::map<std::string, int> listed;
+  for (const ViewerGroup& group : status.experience) {
+    if (++listed[group.kind] > kOfEachKind) continue;
+    const auto in = [&](const std::string& name, double unit) {
+      return group.figures.contains(name) ? fmt::format("{:.2f}", group.figures.at(name) / unit) : "-";
+    };
+    rows.push_back({group.kind + ' ' + group.name, in("traffic", 1e9), in("bitrate", 1e6),
+                    in("startup_seconds", 1), in("rebuffering", 0.01),
+                    count(group.figures, "reported_stalls")});
+  }
+  return status.experience.empty() ? "" : table(rows);
+}
+
 std::string shared_sessions_text(const FleetStatus& status) {
   if (status.shared_sessions.empty()) return "";
   std::vector<Row> rows{{"SHARED SESSION", "ADDRESSES", "CHANNEL", "SUBJECT"}};
@@ -184,8 +202,9 @@ std::string list_briefly(const std::vector<std::string>& names) {
 }
 
 std::string status_text(const FleetStatus& status) {
-  return problems_text(status.problems) + tuning_text(status) + tiers_text(status) + sites_text(status) +
-         losses_text(status.losses) + channels_text(status) + shared_sessions_text(status);
+  return problems_text(status.problems) + tuning_text(status) + experience_text(status) + tiers_text(status) +
+         sites_text(status) + losses_text(status.losses) + channels_text(status) +
+         shared_sessions_text(status);
 }
 
 std::string status_json(const FleetStatus& status) {
@@ -204,6 +223,7 @@ std::string status_json(const FleetStatus& status) {
                             {"sites", status.sites},
                             {"channels", status.channels},
                             {"nodes", status.nodes},
+                            {"experience", status.experience},
                             {"shared_sessions", status.shared_sessions}};
   return json.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace);
 }

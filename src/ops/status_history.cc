@@ -36,6 +36,7 @@ double lowered_sites(const FleetStatus& status) {
 
 void StatusHistory::record(const FleetStatus& status, WallTime time, Duration elapsed) {
   Figures point{{"time", to_seconds(time.time_since_epoch())}, {"lowered_sites", lowered_sites(status)}};
+  if (!status.experience.empty()) point.merge(Figures(status.experience.front().figures));
   for (const auto& [role, tier] : status.tiers) {
     for (const char* name : {"viewers", "spare", "publish_delay_seconds", "pressure", "draining"}) {
       if (tier.contains(name)) point[role + "_" + name] = tier.at(name);

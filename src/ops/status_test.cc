@@ -193,5 +193,21 @@ TEST_F(Status, ADeadNodeStandsAboveTheWarningsOfThoseThatRun) {
   EXPECT_THAT(status().problems.at(0).nodes, ElementsAre("edge-7"));
 }
 
+TEST_F(Status, WeighsWhatViewersExperienceByHowMuchTheyWatch) {
+  report("edge-0")->status.figures = {{"viewing_bytes", 9e6}, {"viewing_played", 9}, {"viewing_followed", 9}};
+  report("edge-399")->status.figures = {{"viewing_bytes", 1e5},
+                                        {"viewing_played", 1},
+                                        {"viewing_followed", 0.5},
+                                        {"viewing_stalled", 0.5},
+                                        {"viewing_bytes@Net @ Home", 1e5}};
+  const std::vector<ViewerGroup> groups = status().experience;
+  ASSERT_EQ(groups.size(), 4);
+  EXPECT_EQ(
+      groups[0].figures,
+      (Figures{{"traffic", 72.8e6}, {"bitrate", 7.28e6}, {"rebuffering", 0.05}, {"reported_stalls", 0}}));
+  EXPECT_EQ(groups[2].figures.at("rebuffering"), 0.5);
+  EXPECT_THAT(status_text(status()), HasSubstr("ISP Net @ Home"));
+}
+
 }  // namespace
 }  // namespace tidewave::ops

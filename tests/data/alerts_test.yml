@@ -51,3 +51,20 @@ tests:
           - { labels: '{promise="4"}', value: 2 }
           - { labels: '{promise="5"}', value: 3 }
           - { labels: "{}", value: 4 }
+
+  - name: one ISP's viewers rebuffer and start slowly, and another's do not
+    interval: 5s
+    input_series:
+      - { series: 'tidewave_edge_viewer_followed_seconds_total{isp="bad"}', values: 0+5000x40 }
+      - { series: 'tidewave_edge_viewer_followed_seconds_total{isp="good"}', values: 0+5000x40 }
+      - { series: 'tidewave_edge_viewer_rebuffering_seconds_total{isp="bad"}', values: 0+500x40 }
+      - { series: 'tidewave_edge_viewer_rebuffering_seconds_total{isp="good"}', values: 0+5x40 }
+      - { series: 'tidewave_edge_viewer_startup_seconds_count{isp="bad"}', values: 0+50x40 }
+      - { series: 'tidewave_edge_viewer_startup_seconds_bucket{isp="bad",le="4"}', values: 0+25x40 }
+      - { series: 'tidewave_edge_viewer_startup_seconds_bucket{isp="bad",le="10"}', values: 0+50x40 }
+      - { series: 'tidewave_edge_viewer_startup_seconds_bucket{isp="bad",le="+Inf"}', values: 0+50x40 }
+    promql_expr_test:
+      - expr: 'count by (isp) (ALERTS{alertstate="firing",isp!=""})'
+        eval_time: 3m
+        exp_samples:
+          - { labels: '{isp="bad"}', value: 2 }

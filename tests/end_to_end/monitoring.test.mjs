@@ -73,6 +73,7 @@ test("a live cluster shows in Prometheus and on the status page", async (t) => {
   await t.test("the page shows the tree, the viewer and the plots", async () => {
     await shows("#channels", /demo\s+1\s+6\s/);
     assert.equal(await page.locator("#tree .node").count(), 8);
+    await shows("#experience", /channel demo\s+[\d.]+[kM]\s+[\d.]+[kM]\s/);
     const colours = await page.$$eval("#plots svg", (plots) =>
       plots.map((plot) => [...plot.querySelectorAll("path")].map((line) => getComputedStyle(line).color)),
     );

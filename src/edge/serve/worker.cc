@@ -21,6 +21,7 @@ Worker::Worker(Scheduler& loop, metrics::Registry& registry,
                std::shared_ptr<const Configuration> configuration, Links links)
     : context_(loop, links.sessions, registry, std::move(configuration)),
       access_(context_, links.clients, registry),
+      experience_(links.experience),
       redirector_(loop, links.balancer, registry, context_.configuration),
       steering_(loop, links.balancer.dispatcher(), redirector_),
       masters_(context_, access_, redirector_, steering_),
@@ -225,6 +226,8 @@ void Worker::tick() {
   retry_waiting();
   Observation observation{.waiting = context_.held() + context_.control.waiting()};
   access_.tick(now);
+  experience_.note(context_.deliveries, context_.configuration->isp_of, now);
+  context_.deliveries.clear();
   playlists_.tick(now, observation);
   objects_.tick(now, observation);
   observation.usage = context_.control.tick(read_totals_(), now);

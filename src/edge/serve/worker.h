@@ -25,6 +25,7 @@ class Worker final : public http::Handler {
   struct Links {
     overload::SessionTable& sessions;
     ClientTable& clients;
+    Experience& experience;
     Balancer& balancer;
     Fetch fetch;
     std::function<void(Observation)> observe;
@@ -61,6 +62,7 @@ class Worker final : public http::Handler {
   WorkerContext context_;
   FreezeWatch freezes_{context_.loop};
   AccessControl access_;
+  Experience& experience_;
   Redirector redirector_;
   Steering steering_;
   Instant refreshed_at_ = Instant::min();  // When the newest refresh began.

@@ -25,9 +25,20 @@ ClientTable::ClientId PendingRequest::client_id() const {
 void WorkerContext::answer(PendingRequest& pending, http::Response response) {
   note_wait(pending, std::nullopt);
   if (response.status >= 400) meters.error(response.status);
+  if (response.status < 300 && !pending.options.head_only) note_delivery(pending, response.body.size());
   if (!pending.cors_headers.empty()) replace_cors_headers(response, pending.cors_headers);
   if (configuration->settings.access_log) response.log_note = log_note(pending, response);
   pending.responder.send(std::move(response));
+}
+
+void WorkerContext::note_delivery(const PendingRequest& pending, std::size_t bytes) {
+  if (pending.join) {
+    deliveries.push_back({.session = pending.session, .at = pending.arrived - pending.queued});
+  } else if (pending.expiry && pending.grant && pending.object.number) {
+    deliveries.push_back({pending.session, pending.where.channel, pending.client, loop.now(),
+                          pending.object.number, pending.grant->advances ? pending.grant->duration : 0s,
+                          bytes, pending.options.client.starved});
+  }
 }
 
 void WorkerContext::hold(PendingRequest& pending, Wait reason) {

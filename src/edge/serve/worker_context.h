@@ -12,6 +12,7 @@
 #include "edge/auth/client_table.h"
 #include "edge/auth/session.h"
 #include "edge/auth/session_clock.h"
+#include "edge/experience.h"
 #include "edge/redirect/approach.h"
 #include "edge/serve/meters.h"
 #include "edge/serve/player.h"
@@ -97,10 +98,13 @@ class WorkerContext {
   ReadBarrier barrier;
   SessionClock session_clock;
   OverloadActions actions;
-  std::vector<ClientTable::Sighting> sightings;  // Since the last tick.
+  std::vector<ClientTable::Sighting> sightings;  // Both since the last tick.
+  std::vector<Experience::Delivery> deliveries;
   std::shared_ptr<const Configuration> configuration;
 
  private:
+  void note_delivery(const PendingRequest& pending, std::size_t bytes);
+
   std::vector<ParkedRequest> held_;
 };
 

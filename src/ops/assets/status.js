@@ -13,6 +13,8 @@ import { clockTime, drawPlot } from "./plot.js";
  * @property {Record<string, Figures>} sites
  * @property {Record<string, Figures>} channels
  * @property {NodeState[]} nodes
+ * @property {{kind: string, name: string, figures: Figures}[]} experience
+ * @property {{channel: string, session: string, subject: string, addresses: number}[]} shared_sessions
  */
 
 const POLL_MS = 2000;
@@ -24,9 +26,23 @@ const whole = (/** @type {number | undefined} */ value) =>
 const percent = (/** @type {number} */ share) => `${Number((share * 100).toFixed(1))}%`;
 const seconds = (/** @type {number} */ value) =>
   value < 1 ? `${Math.round(value * 1000)} ms` : `${compact(value)} s`;
+/** @param {number} value */
+function bitrate(value) {
+  const power = Math.min(4, Math.max(1, Math.floor(Math.log10(value) / 3)));
+  return value === 0 ? "0" : `${compact(value / 1000 ** power)}${" kMGT"[power]}`;
+}
+
+/** @type {import("./plot.js").Plot[]} */
+const EXPERIENCE = [
+  { title: "Traffic, bit/s", series: { traffic: "to viewers" }, format: bitrate, leastTop: 1e6 },
+  { title: "Bitrate, bit/s", series: { bitrate: "mean" }, format: bitrate, leastTop: 1e6 },
+  { title: "Start-up", series: { startup_seconds: "mean" }, format: seconds, leastTop: 1 },
+  { title: "Rebuffering", series: { rebuffering: "of the time" }, format: percent, leastTop: 0.01 },
+];
 
 /** @type {import("./plot.js").Plot[]} */
 const PLOTS = [
+  ...EXPERIENCE,
   {
     title: "Audience",
     series: { edge_viewers: "viewers", edge_spare: "spare" },
@@ -195,10 +211,35 @@ function channelSources(channel) {
     .join(", ");
 }
 
+const row = (/** @type {string} */ tag, /** @type {string[]} */ cells) =>
+  html("tr", {}, ...cells.map((text) => html(tag, {}, text)));
+
+/** Hides its card if there are no rows. @param {string} id @param {string[]} heading @param {string[][]} rows */
+function showTable(id, heading, rows) {
+  document.getElementById(id)?.parentElement?.toggleAttribute("hidden", rows.length === 0);
+  show(id, html("table", {}, row("th", heading), ...rows.map((cells) => row("td", cells))));
+}
+
+/** Of each kind the largest groups, and of all those that rebuffer most. @param {Status["experience"]} groups */
+function showExperience(groups) {
+  const kinds = [...new Set(groups.map(({ kind }) => kind))];
+  const largest = kinds.flatMap((kind) => groups.filter((group) => group.kind === kind).slice(0, 3));
+  const worst = groups
+    .filter(({ figures }) => figures.rebuffering > 0.01)
+    .sort((a, b) => b.figures.rebuffering - a.figures.rebuffering);
+  const rows = [...new Set([...largest, ...worst.slice(0, 5)])].map(({ kind, name, figures }) => [
+    `${kind} ${name}`,
+    ...EXPERIENCE.map(({ series, format }) => {
+      const value = figures[Object.keys(series)[0]];
+      return value === undefined ? "–" : format(value);
+    }),
+    whole(figures.reported_stalls),
+  ]);
+  showTable("experience", ["", ...EXPERIENCE.map(({ title }) => title), "Reported stalls a minute"], rows);
+}
+
 /** @param {Record<string, Figures>} channels */
 function showChannels(channels) {
-  const row = (/** @type {string} */ tag, /** @type {string[]} */ cells) =>
-    html("tr", {}, ...cells.map((text) => html(tag, {}, text)));
   const rows = Object.entries(channels)
     .sort(([, a], [, b]) => (a.ended ?? 1) - (b.ended ?? 1) || (b.viewers ?? 0) - (a.viewers ?? 0))
     .map(([name, channel]) =>
@@ -222,6 +263,14 @@ function showAll({ status, history }) {
   showFigures(status.tiers);
   showProblems(status.problems);
   show("plots", ...PLOTS.map((plot) => drawPlot(plot, history)));
+  showExperience(status.experience);
+  showTable(
+    "shared",
+    ["Session", "Addresses", "Channel", "Subject"],
+    status.shared_sessions
+      .slice(0, 10)
+      .map(({ session, addresses, channel, subject }) => [session, whole(addresses), channel, subject]),
+  );
   showTree(status);
   showChannels(status.channels);
 }
