@@ -1,5 +1,5 @@
-// An edge's segments: held in memory, and fetched from its cell's relays or the shields. An edge never
-// contacts an origin. Belongs to one loop.
+// An edge's segments: the live end comes from its cell's relays, old ones from their owners in the site, and
+// both else from the shields. An edge never contacts an origin. Belongs to one loop.
 #pragma once
 
 #include <functional>
@@ -7,6 +7,7 @@
 
 #include "cache/fetch/filler.h"
 #include "cache/replication/follower.h"
+#include "cache/site_pool.h"
 #include "cache/topology/handover.h"
 #include "cache/topology/ranking.h"
 
@@ -48,6 +49,7 @@ class SegmentCache {
   bool is_late_itself() const;
   bool shares_full_link() const;
   bool is_above_ceiling(const ObjectRef& ref) const;
+  Filler::Plan plan(const ObjectRef& ref);
   Route route(const ObjectRef& ref) const;
   Route route_to_shields(const ObjectRef& ref) const;
 
@@ -58,6 +60,7 @@ class SegmentCache {
   std::string region_;
   timeline::State state_;
   Ranking shields_;
+  SitePool pool_;
   Filler filler_;
   Readiness readiness_;
   Handover handover_;

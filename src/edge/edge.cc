@@ -21,6 +21,7 @@ const metrics::HistogramDef kPublishDelay{"tidewave_edge_publish_delay_seconds",
                                           "lists it. Compares two machines' wall clocks."};
 
 constexpr Duration kSteadyAfter = 2s;
+constexpr Duration kLateRewindsCountFor = 4s;  // Two rounds of segments.
 constexpr Duration kCutOffAfter = 500ms;
 constexpr Duration kLongestReload = 60s;
 constexpr Duration kReportPeriod = 250ms;
@@ -43,6 +44,8 @@ class RunningEdge final : public Edge {
         site_(loop_, ports_.neighbours.http),
         waiting_(ports_.loops.size()) {
     configure_redirects(fleet);
+    if (ports_.cache_disk != nullptr)
+      segments_.filler().use_disk(*ports_.cache_disk, configuration_->settings.disk.cache_disk.bytes);
     for (std::size_t index = 0; index < ports_.loops.size(); ++index) add_worker(index);
   }
 
@@ -110,10 +113,10 @@ class RunningEdge final : public Edge {
       run_on_first_loop(
           home, [this, index, observation = std::move(observation)] { on_observation(index, observation); });
     };
-    workers_.push_back(
-        std::make_unique<Worker>(home, registry_, configuration_,
-                                 Worker::Links{sessions_, clients_, experience_, balancer_, fetch, observe,
-                                               [this, index] { return ports_.read_totals(index); }}));
+    workers_.push_back(std::make_unique<Worker>(
+        home, registry_, configuration_,
+        Worker::Links{sessions_, clients_, experience_, balancer_, fetch, segments_.filler().pages(), observe,
+                      [this, index] { return ports_.read_totals(index); }}));
   }
 
   template <class Task>
@@ -191,11 +194,13 @@ class RunningEdge final : public Edge {
 
     const bool draining = draining_since_.has_value();
     std::vector<overload::Destination> refuges = evacuation_.update(freshness_);
+    if (segments_.filler().rewinds_are_late()) rewinds_late_until_ = now + kLateRewindsCountFor;
     const OverloadActions actions{.overloaded = decision_.excess > 0,
                                   .draining = draining,
                                   .steady = !draining && freshness_.fresh_for(kSteadyAfter, now) &&
                                             freshness_.is_within(kSteadyWithin, now),
-                                  .evacuating = !refuges.empty()};
+                                  .evacuating = !refuges.empty(),
+                                  .rewinds_are_late = now < rewinds_late_until_};
     balancer_.set_refuges(std::move(refuges));
     if (actions.evacuating && !actions_.evacuating)
       log::warn("sending viewers to other sites, as this one is cut off");
@@ -353,6 +358,7 @@ class RunningEdge final : public Edge {
   cache::SegmentCache segments_;
   cache::CellServer cell_;
   bool late_fills_ = false;
+  Instant rewinds_late_until_ = Instant::min();
   timeline::State state_;  // The newest.
   Freshness freshness_;
   WatchList watched_;

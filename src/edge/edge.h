@@ -29,6 +29,7 @@ struct Ports {
   };
   // Told why to close the viewers' ports, or with kNone to open them again.
   std::function<void(CloseReason)> set_ports_closed = [](CloseReason) {};
+  Disk* cache_disk = nullptr;  // Optional.
 };
 
 // Belongs to the first loop. Make it before the other loops run.

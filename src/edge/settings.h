@@ -12,6 +12,7 @@
 #include "base/fleet.h"
 #include "base/result.h"
 #include "base/settings.h"
+#include "cache/store/disk_settings.h"
 #include "overload/routing/directory.h"
 
 namespace tidewave::edge {
@@ -27,6 +28,7 @@ struct Settings {
   // journal/bug-stalls-under-overload.md.
   std::int64_t max_viewers = 0;
   ByteSize cache_memory{std::uint64_t{512} << 20};
+  cache::DiskSettings disk;
   // Gives hls.js and Shaka Player one fixed place to go when this edge fails or drains. The gain was not
   // measured. Off, as masters otherwise list backups in other sites by themselves. Set it in a fleet of one
   // site that has no shared name or floating addresses. See journal/site-loss.md.
@@ -67,6 +69,7 @@ struct Settings {
     visit.size("cache_memory", cache_memory, {std::uint64_t{1} << 20, std::uint64_t{1} << 40},
                "The most memory that cached segments take. Unless set, no more than half of the machine's or "
                "container's.");
+    disk.describe(visit);
     visit.text("backup_url", backup_url,
                "Another edge or site as viewers reach it, like \"https://b.example.net\". Master playlists "
                "then list it as their only backup, and content steering moves players there during a drain.");

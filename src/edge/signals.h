@@ -12,6 +12,7 @@
 #include "overload/signals.h"
 #include "overload/tuning.h"
 #include "timeline/state.h"
+#include "timeline/time_range.h"
 
 namespace tidewave::edge {
 
@@ -26,16 +27,18 @@ struct PlaylistId {
   std::string site;  // Empty: the player keeps its first init segment, and so is never lowered.
   bool for_chromium = false;
   bool for_gstreamer = false;
+  bool for_script = false;                   // Only if it rewinds.
+  std::optional<timeline::TimeRange> range;  // In place of the rewind window.
+  bool is_replay =
+      false;  // The range was over when the session began, so the ceilings of its time do not apply.
 
   manifest::View view(const timeline::State& state) const {
-    return {track, state.site(site), rewind, site.empty(), for_chromium, false, for_gstreamer};
+    manifest::View view{track, state.site(site), rewind,    site.empty(), for_chromium,
+                        false, for_gstreamer,    for_script};
+    if (is_replay) view.site.ceilings = {};
+    return view;
   }
-  bool operator==(const PlaylistId&) const = default;
-  bool operator<(const PlaylistId& other) const {
-    return std::tie(event, track, rewind, channel, site, for_chromium, for_gstreamer) <
-           std::tie(other.event, other.track, other.rewind, other.channel, other.site, other.for_chromium,
-                    other.for_gstreamer);
-  }
+  auto operator<=>(const PlaylistId&) const = default;
 };
 
 // From a worker, about its last tick.
@@ -54,8 +57,9 @@ struct Observation {
 struct OverloadActions {
   bool overloaded = false;  // Some viewers must move.
   bool draining = false;
-  bool steady = false;      // It could take over another edge's viewers.
-  bool evacuating = false;  // Its site is cut off, and requests that would wait go to another.
+  bool steady = false;            // It could take over another edge's viewers.
+  bool evacuating = false;        // Its site is cut off, and requests that would wait go to another.
+  bool rewinds_are_late = false;  // So it takes no newcomers who start over.
 
   bool operator==(const OverloadActions&) const = default;
 };

@@ -108,7 +108,7 @@ void set_gauges(const EdgeStatus& edge, metrics::Registry& registry) {
   set(kDraining, edge.draining);
   set(kPortClosed, edge.close_reason != CloseReason::kNone);
   for (std::size_t limit = 0; limit < edge.decision.use.size(); ++limit) {
-    if (static_cast<overload::Limit>(limit) == overload::Limit::kDraining) continue;
+    if (static_cast<overload::Limit>(limit) >= overload::Limit::kDraining) continue;
     registry.gauge(kPressure, {{"limit", std::string(overload::kLimitNames[limit])}})
         .Set(edge.decision.use[limit]);
   }

@@ -12,4 +12,9 @@ namespace tidewave::hls {
 // no time zone is taken as UTC.
 Result<WallTime> parse_date(std::string_view text);
 
+// A time as people give it, to the millisecond: such a date, or seconds since 1970. As it may come from a
+// URL,
+// ':' and '+' may be percent-encoded.
+Result<WallTime> parse_time(std::string_view text);
+
 }  // namespace tidewave::hls

@@ -15,8 +15,9 @@ void ChannelSettings::describe(SettingVisitor& visitor) {
                    "released. Fixed while the channel has any event.");
   visitor.duration("live_window", live_window, {1s, 1h}, "How much a live playlist lists.");
   visitor.duration("rewind_window", rewind_window, {0s, 6h},
-                   "How much a rewind playlist lists. Zero: the channel has none.");
-  visitor.duration("retention", retention, {1s, 24h},
+                   "How much a rewind playlist lists. Zero: the channel has none, and cannot be played by "
+                   "time. A live event takes a longer one with its next playlist.");
+  visitor.duration("retention", retention, {1s, 14 * 24h},
                    "The least time for which a published segment can be fetched. A live event takes a longer "
                    "one with its next playlist.");
   visitor.duration("hold_back", hold_back, {0s, 10min},

@@ -263,7 +263,8 @@ class MediaWriter {
 
 std::optional<PlaylistVersion> playlist_version(const Event& event, const View& view) {
   if (view.track >= event.tracks.size()) return std::nullopt;
-  return PlaylistVersion{next_listed(event, view), event.ended.has_value()};
+  return PlaylistVersion{next_listed(event, view), event.ended.has_value(),
+                         view.rewind ? event.oldest_number(view.track) : 0};
 }
 
 Number first_listed(const Event& event, const View& view) {

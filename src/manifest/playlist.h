@@ -54,6 +54,7 @@ struct View {
 struct PlaylistVersion {
   Number next = 0;  // One past the last number listed.
   bool ended = false;
+  Number oldest = 0;  // The first number that has not expired, if the playlist may reach back to it.
 
   auto operator<=>(const PlaylistVersion&) const = default;
 };

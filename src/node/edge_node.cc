@@ -7,6 +7,7 @@
 #include "edge/serve/route.h"
 #include "net/io/ack_filter.h"
 #include "net/io/host_tuning.h"
+#include "node/cache_disk.h"
 #include "node/public_calls.h"
 #include "node/site_tickets.h"
 #include "node/viewer_ports.h"
@@ -132,6 +133,8 @@ class EdgeService final : public Service, public Node {
         .read_vitals = [this] { return vitals_.read(); },
         .read_totals = [this](std::size_t loop) { return listeners_[loop].totals(); },
         .set_ports_closed = [this](edge::CloseReason close_reason) { set_ports_closed(close_reason); }};
+    cache_disk_ = open_cache_disk(host_, setup, configuration.settings.disk);
+    ports.cache_disk = cache_disk_.get();
     for (const Listeners& listeners : listeners_) ports.loops.push_back(&listeners.loop());
     edge_ =
         edge::Edge::start(std::move(ports), setup.cluster.fleet(), std::move(configuration), host_.metrics());
@@ -222,6 +225,7 @@ class EdgeService final : public Service, public Node {
   VitalsReader vitals_;
   std::shared_ptr<net::TlsServer> tls_;
   std::optional<TicketKeyFollower> ticket_keys_;
+  std::unique_ptr<Disk> cache_disk_;
   std::unique_ptr<edge::Edge> edge_;
   std::deque<Listeners> listeners_;
   std::vector<std::jthread> threads_;

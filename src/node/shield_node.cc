@@ -1,5 +1,6 @@
 // Wires a Shield to its process.
 #include "net/io/loop.h"
+#include "node/cache_disk.h"
 #include "node/cache_memory.h"
 #include "node/host.h"
 #include "node/site_tickets.h"
@@ -22,7 +23,10 @@ class ShieldService final : public Service {
   ShieldService(Host& host, const Setup& setup, const shield::Settings& settings)
       : shield_(host.loop(), host.transport(), host.metrics(), setup.cluster.fleet(), setup.self.name,
                 settings),
-        ticket_keys_(host.loop(), shield_) {}
+        ticket_keys_(host.loop(), shield_),
+        disk_(open_cache_disk(host, setup, settings.disk)) {
+    if (disk_) shield_.use_disk(*disk_, settings.disk.cache_disk.bytes);
+  }
 
   shield::Shield& node() override { return shield_; }
   http::Handler& handler() { return ticket_keys_; }
@@ -37,6 +41,7 @@ class ShieldService final : public Service {
  private:
   shield::Shield shield_;
   TicketKeySource ticket_keys_;
+  std::unique_ptr<Disk> disk_;
 };
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include "base/settings.h"
 #include "ingest/access/revocation_api.h"
 #include "ingest/settings.h"
+#include "timeline/page.h"
 
 namespace tidewave::origin {
 
@@ -13,6 +14,7 @@ struct Settings {
   ByteSize scrub_rate{std::uint64_t{512} << 20};
   ByteSize log_history{std::uint64_t{16} << 20};
   Duration release_within = kLongestHold;
+  timeline::SealRule sealing;  // Not for operators.
 
   // With a change of leader and the settling, it must fit into the 4 s from publication to listing.
   static constexpr Duration kLongestHold = 2s;

@@ -4,11 +4,13 @@
 #include <algorithm>
 
 #include "base/settings.h"
+#include "cache/store/disk_settings.h"
 
 namespace tidewave::shield {
 
 struct Settings {
   ByteSize cache_memory{std::uint64_t{4} << 30};
+  cache::DiskSettings disk;
 
   // The defaults for a process that may use `memory` bytes. A cache that outgrows them gets the shield
   // killed.
@@ -22,6 +24,7 @@ struct Settings {
                "The most memory that segments may take. Unless set, no more than half of the machine's or "
                "container's. If the shields together hold less than twice the window of all channels, "
                "rewinds cost extra origin fetches.");
+    disk.describe(visit);
   }
 };
 

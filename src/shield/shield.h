@@ -21,6 +21,8 @@ class Shield final : public http::Handler, public Node {
   Shield(Scheduler& scheduler, Transport& transport, metrics::Registry& metrics, const Fleet& fleet,
          std::string name, const Settings& settings);
 
+  // As Filler::use_disk().
+  void use_disk(Disk& disk, std::uint64_t limit) { filler_.use_disk(disk, limit); }
   void reconfigure(const Fleet& fleet, const Settings& settings);
 
   std::optional<http::Response> screen(const http::Request& head) override;

@@ -158,7 +158,7 @@ Event excerpt(const Event& event, TrackId track, Number first, Number next, cons
 
 bool may_be_archived(const Event& event, const ObjectName& name) {
   if (!event.archive) return false;
-  if (name.format == Format::kPage) return true;
+  if (name.format == Format::kPage) return name.number >= event.archive->front().index;
   if (name.track >= event.tracks.size()) return false;
   if (name.number)
     return event.oldest_number(name.track) <= *name.number &&

@@ -19,6 +19,7 @@ struct Options {
   bool pool = false;
   bool unnamed = false;
   bool abrupt = false;
+  bool archive = false;
   std::string expect;
 };
 
@@ -38,7 +39,7 @@ Totals play_all(const Options& options) {
       const tidewave::sim::Outcome outcome =
           options.pool ? tidewave::sim::play_pool(options.first + index, options.verbose)
                        : tidewave::sim::play_match(options.first + index, options.verbose,
-                                                   {!options.unnamed, options.abrupt});
+                                                   {!options.unnamed, options.abrupt, options.archive});
       const std::lock_guard lock(mutex);
       totals.sum.faults += outcome.faults;
       totals.sum.segments += outcome.segments;
@@ -79,6 +80,10 @@ int main(int argc, char** argv) try {
   // Tries the restarts that are hardest to tell from a pause. Off, as ingest does not pass every seed of it.
   // Give it to work on unnamed runs. See journal/eased-tests.md, C14.
   app.add_flag("--abrupt", options.abrupt, "A packager's restart takes no time");
+  // Tests sealing in every match. Off, as those take several times as long. Give it after changing the
+  // archive or the disk cache. See journal/archive.md.
+  app.add_flag("--archive", options.archive,
+               "Every match is long enough to be sealed. Otherwise one in 16 is");
   app.add_option("--expect", options.expect,
                  "For planted bugs: succeed at the first violation of this kind (a|b)");
   CLI11_PARSE(app, argc, argv);

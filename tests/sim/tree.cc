@@ -109,11 +109,17 @@ bool Tree::has_ceiling() const {
   });
 }
 
-std::set<Digest> Tree::listed_objects() const {
+std::set<Digest> Tree::listed_objects() {
   std::set<Digest> listed;
   for (const auto& [name, process] : processes_) {
-    if (const auto* origin = dynamic_cast<const origin::Origin*>(process.node.get()))
-      origin->state().for_each_object([&](const timeline::Object& object) { listed.insert(object.digest); });
+    const auto* origin = dynamic_cast<const origin::Origin*>(process.node.get());
+    if (origin == nullptr) continue;
+    origin->state().for_each_object([&](const timeline::Object& object) { listed.insert(object.digest); });
+    for (const auto& [channel_name, channel] : origin->state().channels()) {
+      for (const auto& event : channel->events) {
+        for (const timeline::PageRef& page : event->pages()) list_page(page, listed);
+      }
+    }
   }
   return listed;
 }
@@ -127,10 +133,23 @@ std::multimap<timeline::Position, Digest> Tree::log_ends() const {
   return ends;
 }
 
+void Tree::list_page(const timeline::PageRef& ref, std::set<Digest>& listed) {
+  const Digest& digest = ref.object.digest;
+  for (std::size_t origin = 0; origin < kOrigins && !pages_.contains(digest); ++origin) {
+    const std::string bytes = host(origin_name(origin)).disk().synced_image()["objects/" + digest.hex()];
+    if (Digest::of(bytes) == digest) pages_[digest] = timeline::decode_page(bytes, ref).value();
+  }
+  if (!pages_.contains(digest)) return;
+  pages_[digest].for_each_object([&](const timeline::Object& object) { listed.insert(object.digest); });
+  for (const timeline::PageRef& child : pages_[digest].pages) list_page(child, listed);
+}
+
 void Tree::start_origin(Host& host, Process& process) const {
   origin::Settings settings;
   settings.ingest.token.digest = Digest::of(kIngestToken);
   settings.ingest.defaults.delta = delta_;
+  if (archives_eagerly) settings.sealing = {.margin = 0s, .slots = 1, .pages = 1};
+  edit_origin(settings);
   // Often too little for an origin that was away, which then copies a snapshot.
   if (world_.chance(0.5)) settings.log_history.bytes = 1024;
   const auto index = std::ranges::find(origins_, host.name()) - origins_.begin();
@@ -144,6 +163,7 @@ void Tree::start_shield(Host& host, Process& process) {
   ++shield_starts_;
   auto shield =
       std::make_unique<shield::Shield>(host, host, process.metrics, fleet_, host.name(), shield::Settings{});
+  if (archives_eagerly) shield->use_disk(host.disk(), 1 << 20);
   host.serve(kPeerPort, *shield);
   process.node = std::move(shield);
 }
@@ -155,6 +175,7 @@ edge::Configuration Tree::configuration_of(const Host& host) const {
                                     .port = kViewerPort,
                                     .routers = pool_.routers};
   configuration.settings.max_viewers = static_cast<std::int64_t>(pool_.max_viewers);
+  edit_edge(configuration.settings);
   overload::Directory directory;
   for (const Member& edge : fleet_.edges) {
     if (edge.name == host.name()) configuration.site = edge.site;
@@ -181,6 +202,8 @@ void Tree::start_router(Host& host, Process& process) const {
 void Tree::start_edge(Host& host, Process& process) const {
   process.second_transport = std::make_unique<Anonymous>(host);
   edge::Ports ports{{&host}, host, {*process.second_transport, *process.second_transport}};
+  if (archives_eagerly || !configuration_of(host).settings.disk.cache_dir.empty())
+    ports.cache_disk = &host.disk();
   ports.set_ports_closed = [&host, &process](edge::CloseReason close_reason) {
     if (close_reason != edge::CloseReason::kNone) return host.close(kViewerPort);
     host.serve(kViewerPort, static_cast<edge::Edge&>(*process.node).worker(0));

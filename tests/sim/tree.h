@@ -11,8 +11,9 @@
 #include "base/metrics.h"
 #include "base/node.h"
 #include "edge/settings.h"
+#include "origin/settings.h"
 #include "sim/world/world.h"
-#include "timeline/entry.h"
+#include "timeline/page.h"
 
 namespace tidewave::sim {
 
@@ -54,14 +55,23 @@ class Tree {
   Result<> ready(const std::string& node) const;
   // Whether any running origin knows of a ceiling.
   bool has_ceiling() const;
-  // The objects in the timeline of any running origin.
-  std::set<Digest> listed_objects() const;
+  // The objects in the timeline of any running origin, and in its pages.
+  std::set<Digest> listed_objects();
+  std::size_t pages_seen() const { return pages_.size(); }
+  double metric(const std::string& node, std::string_view name) {
+    return processes_.at(node).metrics.total(name);
+  }
   // Where each running origin's committed log ends, and its checksum there.
   std::multimap<timeline::Position, Digest> log_ends() const;
   std::size_t shield_starts() const { return shield_starts_; }
 
   // Edges that spoil the segments which they send to their neighbours.
   std::set<std::string> corrupting;
+  // Origins seal each segment as soon as they can, and caches have disks.
+  bool archives_eagerly = false;
+  // For the nodes that start from now on.
+  std::function<void(origin::Settings&)> edit_origin = [](origin::Settings&) {};
+  std::function<void(edge::Settings&)> edit_edge = [](edge::Settings&) {};
 
  private:
   struct Process {
@@ -71,6 +81,7 @@ class Tree {
     std::unique_ptr<http::Handler> peer_port;
   };
 
+  void list_page(const timeline::PageRef& ref, std::set<Digest>& listed);
   void start_origin(Host& host, Process& process) const;
   void start_shield(Host& host, Process& process);
   void start_edge(Host& host, Process& process) const;
@@ -86,6 +97,7 @@ class Tree {
   std::vector<std::string> edges_;
   std::vector<std::string> routers_;
   std::map<std::string, Process> processes_;
+  std::map<Digest, timeline::Page> pages_;
   std::size_t shield_starts_ = 0;
 };
 

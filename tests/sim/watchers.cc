@@ -40,6 +40,25 @@ void Watchers::join() {
 void Watchers::tick(Watcher& watcher) {
   watcher.timer = host_.after(tree_.world().between(50ms, 450ms), [this, &watcher] { tick(watcher); });
   reload(watcher);
+  if (starts_over_ && tree_.world().chance(0.3)) look_back(watcher);
+}
+
+// The match is shorter than the rewind window, so that playlist must list all that was ever listed.
+void Watchers::look_back(Watcher& watcher) {
+  std::string path = playlists_[watcher.rendition];
+  path.insert(path.rfind('.'), "-rewind");
+  Judge::Progress floor = judge_.progress(watcher.rendition);
+  floor.first = 0;
+  get(watcher.edge, path, [this, &watcher, floor](std::optional<std::string_view> text) {
+    const auto& listed = judge_.listed(watcher.rendition);
+    if (!text || listed.empty()) return;
+    if (const auto playlist = hls::parse_media(*text);
+        playlist && playlist->media_sequence > listed.begin()->first)
+      judge_.violation("lost", fmt::format("{} rewinds only to {}", watcher.edge, playlist->media_sequence));
+    const auto chosen = static_cast<std::ptrdiff_t>(tree_.world().below(listed.size()));
+    watcher.asked.erase(std::next(listed.begin(), chosen)->second);
+    on_playlist(watcher, floor, *text);
+  });
 }
 
 void Watchers::reload(Watcher& watcher) {

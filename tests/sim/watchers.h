@@ -18,6 +18,8 @@ class Watchers {
 
   // Each fetches everything that was ever listed again.
   void rewind();
+  // From now on each also reloads its rewind playlist, and fetches old segments again at random.
+  void start_over() { starts_over_ = true; }
 
  private:
   struct Watcher {
@@ -32,6 +34,7 @@ class Watchers {
   void join();
   void tick(Watcher& watcher);
   void reload(Watcher& watcher);
+  void look_back(Watcher& watcher);
   void on_playlist(Watcher& watcher, const Judge::Progress& floor, std::string_view text);
   void fetch(Watcher& watcher, std::uint64_t number, const std::string& name);
   // Any answer but 200 from a healthy edge breaks a promise, once the session has begun.
@@ -44,6 +47,7 @@ class Watchers {
   std::list<Watcher> watchers_;
   std::list<Handle> calls_;
   Handle timer_;
+  bool starts_over_ = false;
 };
 
 }  // namespace tidewave::sim

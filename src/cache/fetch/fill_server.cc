@@ -8,6 +8,15 @@ const metrics::CounterDef kServedRequests{"tidewave_cache_served_requests_total"
 const metrics::CounterDef kBytes{"tidewave_cache_served_bytes_total",
                                  "Bytes of segments sent to other caches."};
 
+std::optional<ObjectRef> find_fill(const timeline::State& state, const ShieldFill& fill,
+                                   const timeline::PageSource& pages) {
+  if (auto ref = ObjectRef::find(state, fill.channel, fill.event, fill.name)) return ref;
+  const timeline::Event* event = state.event(fill.channel, fill.event);
+  const auto located = event != nullptr ? find_archived(*event, fill.name, pages).located : std::nullopt;
+  if (!located) return std::nullopt;
+  return ObjectRef{fill.channel, fill.event, fill.name, *located};
+}
+
 }  // namespace
 
 http::Response cut_off_response() {
@@ -18,6 +27,12 @@ FillServer::FillServer(Scheduler& scheduler, metrics::Registry& metrics, Filler&
     : scheduler_(scheduler),
       filler_(filler),
       owner_(std::move(owner)),
+      pages_(filler.pages(),
+             [&filler](const ObjectRef& ref, auto done) {
+               filler.get(ref,
+                          [done = std::move(done)](const Result<VerifiedBody>& body, Lookup) { done(body); },
+                          {.awaited = true, .insists = true});
+             }),
       requests_(metrics.counter(kServedRequests)),
       bytes_(metrics.counter(kBytes)) {}
 
@@ -40,18 +55,21 @@ void FillServer::serve(ShieldFill fill, http::Responder responder) {
     if (ahead_.empty()) owner_.hurry();
     ahead_.emplace(position, id);
   } else {
-    fetch(id);
+    look_up(id);
   }
   if (!expiry_timer_) expire_held();
 }
 
 void FillServer::on_advanced() {
   while (!ahead_.empty() && ahead_.begin()->first <= owner_.state().position())
-    fetch(ahead_.extract(ahead_.begin()).mapped());
+    look_up(ahead_.extract(ahead_.begin()).mapped());
 }
 
-std::optional<ObjectRef> FillServer::find(const ShieldFill& fill) const {
-  return ObjectRef::find(owner_.state(), fill.channel, fill.event, fill.name);
+std::optional<ObjectRef> FillServer::find(const ShieldFill& fill) {
+  std::optional<ObjectRef> ref;
+  const bool is_known = pages_.read_at_once(
+      [&](const timeline::PageSource& pages) { ref = find_fill(owner_.state(), fill, pages); });
+  return is_known ? ref : std::nullopt;
 }
 
 http::Response FillServer::with_body(const VerifiedBody& verified, std::optional<ByteRange> range) {
@@ -71,17 +89,34 @@ std::shared_ptr<FillServer::Request> FillServer::request_of(HeldId id) const {
   return held == held_.end() ? nullptr : held->second.request.get();
 }
 
-void FillServer::fetch(HeldId id) {
+void FillServer::look_up(HeldId id) {
+  const auto request = request_of(id);
+  if (!request) return;
+  const ShieldFill& fill = request->fill;
+  if (const auto ref = ObjectRef::find(owner_.state(), fill.channel, fill.event, fill.name))
+    return fetch(id, ref);
+  const auto ref = std::make_shared<std::optional<ObjectRef>>();
+  pages_.read(
+      fill.channel, fill.event,
+      [ref, fill, state = owner_.state()](const timeline::PageSource& pages) {
+        *ref = find_fill(state, fill, pages);
+      },
+      [this, id, ref](const Result<>& read) { read ? fetch(id, *ref) : refuse(id, read.error()); });
+}
+
+void FillServer::refuse(HeldId id, const Error& error) {
+  if (held_.contains(id))
+    answer(id, owner_.cut_off() ? cut_off_response() : http::text_response(503, error.message));
+}
+
+void FillServer::fetch(HeldId id, const std::optional<ObjectRef>& ref) {
   const auto request = request_of(id);
   if (!request) return;
   const FillOptions options = request->fill.options;
-  const auto ref = find(request->fill);
   if (!ref) return answer(id, http::text_response(404, "the timeline does not list this object"));
   const auto done = [this, id, options, ref = *ref](const Result<VerifiedBody>& body, Lookup) {
     if (!held_.contains(id)) return;
-    if (!body)
-      return answer(id,
-                    owner_.cut_off() ? cut_off_response() : http::text_response(503, body.error().message));
+    if (!body) return refuse(id, body.error());
     // What does not fit in memory goes whole, or each piece would cost a fetch.
     answer(id, with_body(*body, filler_.stored(ref) ? options.range : std::nullopt));
   };

@@ -41,17 +41,21 @@ class FillServer {
   };
   using HeldId = std::uint64_t;
 
-  std::optional<ObjectRef> find(const ShieldFill& fill) const;
+  // Without fetching a page.
+  std::optional<ObjectRef> find(const ShieldFill& fill);
   http::Response with_body(const VerifiedBody& verified, std::optional<ByteRange> range);
   // Null once it has been answered or abandoned.
   std::shared_ptr<Request> request_of(HeldId id) const;
-  void fetch(HeldId id);
+  void look_up(HeldId id);
+  void fetch(HeldId id, const std::optional<ObjectRef>& ref);
+  void refuse(HeldId id, const Error& error);
   void answer(HeldId id, http::Response response);
   void expire_held();
 
   Scheduler& scheduler_;
   Filler& filler_;
   Owner owner_;
+  PageReader pages_;
   metrics::Counter& requests_;
   metrics::Counter& bytes_;
 

@@ -20,6 +20,12 @@ constexpr Duration kInUseFor = 15s;
 constexpr Duration kLateCountsFor = 500ms;
 // Rewinds under way share the link with the live end, so they may add up to no more than this, plus one.
 constexpr std::uint64_t kRewindBytes = 8 << 20;
+// The limits on rewinds are granted again for each so much of the round trip, so that distance does not cap
+// their rate. This many times at most, as the bytes are held in memory.
+constexpr Duration kRewindRoundTrip = 10ms;
+constexpr std::size_t kMostRewindShares = 16;
+// A player that starts over has 2 s in which to get each segment.
+constexpr Duration kRewindIsLateAfter = 1s;
 
 const metrics::CounterDef kLookups{
     "tidewave_cache_requests_total",
@@ -39,6 +45,7 @@ Filler::Filler(Scheduler& scheduler, Transport& transport, metrics::Registry& me
     : context_(scheduler, transport, metrics),
       policy_(policy),
       planner_(std::move(planner)),
+      metrics_(metrics),
       store_(metrics, memory_limit),
       lookups_{&metrics.counter(kLookups, {{"result", "hit"}}),
                &metrics.counter(kLookups, {{"result", "miss"}}),
@@ -47,14 +54,21 @@ Filler::Filler(Scheduler& scheduler, Transport& transport, metrics::Registry& me
       failures_(metrics.counter(kFailures)),
       rewinds_refused_(metrics.counter(kRewindsRefused)),
       fill_time_(metrics.histogram(kFillTime)),
-      next_sweep_(scheduler.now() + kSweepInterval) {}
+      next_sweep_(scheduler.now() + kSweepInterval) {
+  pages_.size_by(memory_limit);
+}
+
+void Filler::set_memory_limit(std::uint64_t limit) {
+  store_.set_limit(limit);
+  pages_.size_by(limit);
+}
 
 void Filler::get(const ObjectRef& ref, std::function<void(Result<VerifiedBody>, Lookup)> done, Want want,
                  std::function<bool()> is_wanted) {
   auto held = stored(ref);
-  const Lookup lookup = held                              ? Lookup::kHit
-                        : fetches_.contains(ref.digest()) ? Lookup::kCollapsed
-                                                          : Lookup::kMiss;
+  const Lookup lookup = held || (disk_ && disk_->can_read(ref.digest())) ? Lookup::kHit
+                        : fetches_.contains(ref.digest())                ? Lookup::kCollapsed
+                                                                         : Lookup::kMiss;
   lookups_[static_cast<std::size_t>(lookup)]->Increment();
   if (held) return done(*std::move(held), lookup);
   auto tell = [lookup, done = std::move(done)](Result<VerifiedBody> body) { done(std::move(body), lookup); };
@@ -68,7 +82,7 @@ void Filler::prefetch(const ObjectRef& ref, Done done) {
 }
 
 std::optional<VerifiedBody> Filler::stored(const ObjectRef& ref) {
-  return store_.find(ref.digest(), {ref.live(), context_.scheduler.now()});
+  return store_.find(ref.digest(), {ref.live(), context_.scheduler.now(), Listing::of(ref)});
 }
 
 void Filler::reroute() {
@@ -115,6 +129,7 @@ void Filler::follow(const timeline::State& state) {
   if (now < next_sweep_) return;
   next_sweep_ = now + kSweepInterval;
   store_.sweep(state, now);
+  if (disk_) disk_->sweep(state);
   context_.origins.sweep(state);
 }
 
@@ -124,8 +139,7 @@ void Filler::drop_unlisted(const timeline::State& state) {
   std::vector<Digest> unlisted;
   for (const auto& [digest, fetch] : fetches_) {
     const ObjectRef& ref = fetch.ref;
-    if (state.position() > ref.located.position && !ObjectRef::find(state, ref.channel, ref.event, ref.name))
-      unlisted.push_back(digest);
+    if (state.position() > ref.located.position && !ref.is_listed_in(state)) unlisted.push_back(digest);
   }
   for (const Digest& digest : unlisted) {
     leave_rewind_place(fetches_.at(digest));
@@ -139,6 +153,16 @@ bool Filler::late() const {
   const Instant now = context_.scheduler.now();
   const Fetch* oldest = congested() ? oldest_live_fetch() : nullptr;
   return now < late_until_ || (oldest != nullptr && is_late(*oldest, now));
+}
+
+bool Filler::rewinds_are_late() const {
+  constexpr std::ptrdiff_t kTooMany = 4;
+  return std::ranges::count_if(
+             fetches_, [since = context_.scheduler.now() - kRewindIsLateAfter](const auto& one) {
+               const Fetch& fetch = one.second;
+               return !fetch.ref.live() && fetch.ref.name.format != timeline::Format::kPage &&
+                      fetch.began < since;
+             }) >= kTooMany;
 }
 
 std::optional<ProbeRequest> Filler::falls_behind() const {
@@ -274,15 +298,7 @@ void Filler::join(const ObjectRef& ref, Waiter waiter, Want want) {
     fetch.began = context_.scheduler.now();
     fetch.bytes_before = context_.bytes_from_shields;
     fetch.pause = policy_.pause;
-    fetch.queued = true;
-    fills_.Increment();
-    context_.budget.count_fetch();
-    if (const Instant rested = context_.origins.rests_until(ref.digest());
-        !ref.live() && fetch.began < rested) {
-      queue_after(rested - fetch.began, fetch);
-    } else if (!ref.live()) {
-      rewind_queue_.push_back(ref.digest());
-    }
+    disk_ && !ref.live() && disk_->can_read(ref.digest()) ? read_from_disk(fetch) : ask_parents(fetch);
   }
   if (ref.live()) {
     live_channels_[ref.channel] = context_.scheduler.now();
@@ -294,12 +310,54 @@ void Filler::join(const ObjectRef& ref, Waiter waiter, Want want) {
   start_queued_rewinds();
 }
 
+void Filler::read_from_disk(Fetch& fetch) {
+  fetch.reads_disk = true;
+  disk_->read(fetch.ref.digest(),
+              [this, digest = fetch.ref.digest()](const std::optional<VerifiedBody>& body) {
+                const auto found = fetches_.find(digest);
+                if (found == fetches_.end() || !found->second.reads_disk) return;
+                Fetch& waiting = found->second;
+                if (body) return on_success(waiting, *body, false);
+                waiting.reads_disk = false;
+                ask_parents(waiting);
+                waiting.ref.live() ? start_fetch(waiting) : start_queued_rewinds();
+              });
+}
+
+void Filler::ask_parents(Fetch& fetch) {
+  fetch.queued = true;
+  fills_.Increment();
+  context_.budget.count_fetch();
+  if (fetch.ref.live()) return;
+  const Instant now = context_.scheduler.now();
+  const Instant rested = context_.origins.rests_until(fetch.ref.digest());
+  now < rested ? queue_after(rested - now, fetch) : queue_rewind(fetch);
+}
+
+// A page is small, and a playlist waits for many.
+void Filler::queue_rewind(Fetch& fetch) {
+  if (planner_(fetch.ref).from_site) return start_fetch(fetch);
+  fetch.queued = true;
+  const bool is_page = fetch.ref.name.format == timeline::Format::kPage;
+  rewind_queue_.insert(is_page ? rewind_queue_.begin() : rewind_queue_.end(), fetch.ref.digest());
+}
+
+// On a full link, more would only wait in its queue, ahead of the live end.
+bool Filler::has_rewind_place() const {
+  const Duration round_trip =
+      std::max(context_.links.usual_round_trip().value_or(0s), context_.origins_distance);
+  const std::size_t shares =
+      context_.congested(context_.scheduler.now())
+          ? 1
+          : std::min<std::size_t>(1 + round_trip / kRewindRoundTrip, kMostRewindShares);
+  return rewinds_running_ < shares * policy_.rewind_places && rewind_bytes_running_ < shares * kRewindBytes;
+}
+
 void Filler::queue_after(Duration wait, Fetch& fetch) {
   fetch.queued = false;
   fetch.timer = context_.scheduler.after(wait, [this, &fetch] {
     if (fetch.ref.live()) return start_fetch(fetch);
-    fetch.queued = true;
-    rewind_queue_.push_back(fetch.ref.digest());
+    queue_rewind(fetch);
     start_queued_rewinds();
   });
 }
@@ -321,8 +379,7 @@ void Filler::start_fetch(Fetch& fetch) {
 }
 
 void Filler::start_queued_rewinds() {
-  while (!rewind_queue_.empty() && rewinds_running_ < policy_.rewind_places &&
-         rewind_bytes_running_ < kRewindBytes) {
+  while (!rewind_queue_.empty() && has_rewind_place()) {
     const auto found = fetches_.find(rewind_queue_.front());
     rewind_queue_.pop_front();
     if (found == fetches_.end() || !found->second.queued) continue;
@@ -342,8 +399,13 @@ void Filler::leave_rewind_place(Fetch& fetch) {
 
 void Filler::on_success(Fetch& fetch, const VerifiedBody& verified, bool spare) {
   const Instant now = context_.scheduler.now();
-  const VerifiedBody body = verified.for_sending();
-  store_.put(body, {fetch.ref.live(), now}, spare);
+  const VerifiedBody body = fetch.reads_disk ? verified : verified.for_sending();
+  const bool is_guest =
+      !fetch.reads_disk && fetch.ref.name.format != timeline::Format::kPage && !should_keep_(body.digest());
+  store_.put(body, {fetch.ref.live(), now, Listing::of(fetch.ref), is_guest}, spare);
+  // A key does not belong on the disk that has the segments which it opens.
+  if (disk_ && !spare && !is_guest && fetch.ref.name.format != timeline::Format::kKey)
+    disk_->put(body, Listing::of(fetch.ref));
   if (is_late(fetch, now)) late_until_ = now + kLateCountsFor;
   fill_time_.Observe(to_seconds(now - fetch.began));
   const std::vector<Waiter> waiters = std::move(fetch.waiters);

@@ -2,7 +2,8 @@
 // only in the route and the policy that they give it.
 //
 // Invariants: an object has at most one fetch, which belongs to the cache and not to a request. Every waiter
-// is answered exactly once, by that fetch. Rewinds queue for a few places, and live fetches never queue.
+// is answered exactly once, by that fetch. Rewinds queue for as many places as the path needs, and
+// live fetches never queue.
 // Belongs to one loop.
 #pragma once
 
@@ -15,6 +16,8 @@
 #include "cache/fetch/hedged_fetch.h"
 #include "cache/fetch/path_probe.h"
 #include "cache/replication/readiness.h"
+#include "cache/store/disk_cache.h"
+#include "cache/store/page_cache.h"
 #include "cache/store/store.h"
 
 namespace tidewave::cache {
@@ -29,7 +32,7 @@ struct FillPolicy {
   Duration pause{};
   // Waiters sit through failed hedged fetches for this long. If zero, they are refused during the pause too.
   Duration keep_trying{};
-  std::size_t rewind_places = 0;
+  std::size_t rewind_places = 0;  // With a parent that is near. A distant one gets more.
 };
 
 class Filler {
@@ -37,8 +40,9 @@ class Filler {
   using Done = std::function<void(Result<VerifiedBody>)>;
   struct Plan {
     Route route;
-    bool spare = false;  // As in Store::put.
-    bool last = false;   // Of the live objects, as the first plan for a fetch says, or demote().
+    bool spare = false;      // As in Store::put.
+    bool last = false;       // Of the live objects, as the first plan for a fetch says, or demote().
+    bool from_site = false;  // A rewind that its owner in the site will queue, so it takes no place here.
   };
   struct Want {
     bool awaited = true;   // A player is waiting, here or further down.
@@ -72,7 +76,15 @@ class Filler {
 
   // Call with each new state. It gives up on, and now and then frees, what the timeline no longer lists.
   void follow(const timeline::State& state);
-  void set_memory_limit(std::uint64_t limit) { store_.set_limit(limit); }
+  void set_memory_limit(std::uint64_t limit);
+  // `disk` must outlive this. Call it once, before any fetch.
+  void use_disk(Disk& disk, std::uint64_t limit) {
+    disk_ = std::make_unique<DiskCache>(context_.scheduler, disk, metrics_, limit);
+  }
+  // `should_keep` says of each fetched object whether this cache is the one to keep it once it is old.
+  void share_keeping(std::function<bool(const Digest&)> should_keep) {
+    should_keep_ = std::move(should_keep);
+  }
   void set_origins_distance(Duration round_trip) { context_.origins_distance = round_trip; }
   void set_shield_count(std::size_t count) { context_.links.set_shield_count(count); }
 
@@ -84,7 +96,9 @@ class Filler {
   bool polls_have_queued(Duration within, int shields) const;
   // Whether that holds up the live end for so long that lower renditions are needed.
   bool late() const;
-  // If it is about to be: how a neighbour can tell whether it would do better.
+  // Whether many rewinds take so long that more viewers of them would stall.
+  bool rewinds_are_late() const;
+  // If the live end is about to be late: how a neighbour can tell whether it would do better.
   std::optional<ProbeRequest> falls_behind() const;
   // The same, if a live fetch has taken long on a link that seems to lose packets, whose rate is no guide.
   std::optional<ProbeRequest> is_overdue() const;
@@ -107,6 +121,8 @@ class Filler {
   ShieldHealth& shield_health() { return context_.health; }
   const ShieldHealth& shield_health() const { return context_.health; }
   const Store& store() const { return store_; }
+  PageCache& pages() { return pages_; }
+  const ParentLinks& links() const { return context_.links; }
   const OriginTally& origin_tally() const { return context_.origins; }
 
  private:
@@ -125,12 +141,17 @@ class Filler {
     bool queued = false;      // It has yet to start, and is not waiting for its timer.
     bool is_stopped = false;  // By demote(). Only a player can start it again.
     bool has_rewind_place = false;
+    bool reads_disk = false;
     std::optional<Error> failure;  // Set while it is kept only to refuse requests.
     std::unique_ptr<HedgedFetch> running;
     Handle timer;
   };
 
   void join(const ObjectRef& ref, Waiter waiter, Want want);
+  void read_from_disk(Fetch& fetch);
+  void ask_parents(Fetch& fetch);
+  void queue_rewind(Fetch& fetch);
+  bool has_rewind_place() const;
   void queue_after(Duration wait, Fetch& fetch);
   void start_fetch(Fetch& fetch);
   void drop_unlisted(const timeline::State& state);
@@ -149,7 +170,11 @@ class Filler {
   FillPolicy policy_;
   Planner planner_;
   std::function<void()> fetched_ = [] {};
+  std::function<bool(const Digest&)> should_keep_ = [](const Digest&) { return true; };
+  metrics::Registry& metrics_;
   Store store_;
+  std::unique_ptr<DiskCache> disk_;
+  PageCache pages_;
   std::array<metrics::Counter*, 3> lookups_;
   metrics::Counter& fills_;
   metrics::Counter& failures_;

@@ -1,6 +1,7 @@
 #include "cache/store/object_ref.h"
 
 #include "base/text.h"
+#include "timeline/archive.h"
 
 namespace tidewave::cache {
 namespace {
@@ -16,6 +17,11 @@ std::optional<ObjectRef> ObjectRef::find(const timeline::State& state, std::stri
   const auto located = found != nullptr ? timeline::locate(*found, name) : std::nullopt;
   if (!located) return std::nullopt;
   return ObjectRef{std::string(channel), event, name, *located};
+}
+
+bool ObjectRef::is_listed_in(const timeline::State& state) const {
+  const timeline::Event* found = state.event(channel, event);
+  return found != nullptr && (timeline::locate(*found, name) || timeline::may_be_archived(*found, name));
 }
 
 std::string ShieldFill::target(const ObjectRef& ref, const FillOptions& options) {

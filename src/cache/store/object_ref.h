@@ -19,9 +19,11 @@ struct ObjectRef {
   timeline::ObjectName name;
   timeline::Located located;
 
-  // None if `state` does not list it.
+  // None if `state` does not list it, or has it only in a page.
   static std::optional<ObjectRef> find(const timeline::State& state, std::string_view channel,
                                        timeline::EventId event, const timeline::ObjectName& name);
+  // False once `state` has forgotten it.
+  bool is_listed_in(const timeline::State& state) const;
 
   const Digest& digest() const { return located.object.digest; }
   // Near enough to the newest segment for a playing viewer to need it. Anything else is a rewind.

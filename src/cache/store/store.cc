@@ -27,57 +27,68 @@ void Store::put(const VerifiedBody& body, Use use, bool spare) {
   if (find(body.digest(), use) || cost(body) > limit_) return;
   age_live_end(use.now);
   while (use.live && !live_.empty() && live_bytes_ + cost(body) > limit_ - limit_ / 8) evict_oldest(live_);
-  evict_from(old_, cost(body));
+  evict_old(cost(body));
   if (bytes_ + cost(body) > limit_) return;
 
-  const auto item = old_.insert(old_.end(), Item{.body = body, .spare = spare});
+  Items& items = use.is_guest ? guests_ : old_;
+  const auto item = items.insert(items.end(), {body, std::nullopt, spare, use.is_guest,
+                                               by_listing_.emplace(use.listing, body.digest())});
   index_.emplace(body.digest(), item);
   bytes_ += cost(body);
+  if (use.is_guest) guest_bytes_ += cost(body);
   bytes_gauge_.Set(static_cast<double>(bytes_));
   touch(item, use);
 }
 
 void Store::set_limit(std::uint64_t limit) {
   limit_ = limit;
-  evict_from(old_, 0);
-  evict_from(live_, 0);
+  evict_old(0);
+  while (bytes_ > limit_) evict_oldest(live_);
 }
 
 void Store::sweep(const timeline::State& state, Instant now) {
   age_live_end(now);
-  if (old_.empty()) return;
-  for (Item& item : old_) item.listed = false;
-  state.for_each_object([&](const timeline::Object& object) {
-    if (const auto found = index_.find(object.digest); found != index_.end()) found->second->listed = true;
-  });
-  for (auto next = old_.begin(); next != old_.end();) {
-    const auto item = next++;
-    if (!item->listed) erase(item);
+  for (const Digest& digest : unlisted(by_listing_, state)) {
+    if (const auto item = index_.at(digest); !item->live_until) erase(item);
   }
 }
 
 void Store::touch(Items::iterator item, Use use) {
-  if (use.live) {
-    if (!item->live_until) live_bytes_ += cost(item->body);
-    live_.splice(live_.end(), item->live_until ? live_ : old_, item);
-    item->live_until = use.now + kLiveFor;
-  } else if (!item->live_until) {
-    old_.splice(old_.end(), old_, item);
+  // The same bytes may be listed again.
+  if (use.listing.position > item->listed->first.position) {
+    by_listing_.erase(item->listed);
+    item->listed = by_listing_.emplace(use.listing, item->body.digest());
   }
+  if (use.live) {
+    move_to_end(item, use.now + kLiveFor);
+  } else if (!item->live_until) {
+    move_to_end(item, std::nullopt);
+  }
+}
+
+Store::Items& Store::list_of(const Item& item) {
+  return item.live_until ? live_ : item.is_guest ? guests_ : old_;
+}
+
+void Store::move_to_end(Items::iterator item, std::optional<Instant> live_until) {
+  Items& from = list_of(*item);
+  item->live_until = live_until;
+  Items& to = list_of(*item);
+  if (&from != &old_) (&from == &live_ ? live_bytes_ : guest_bytes_) -= cost(item->body);
+  if (&to != &old_) (&to == &live_ ? live_bytes_ : guest_bytes_) += cost(item->body);
+  to.splice(to.end(), from, item);
 }
 
 void Store::age_live_end(Instant now) {
   while (!live_.empty() && live_.front().live_until <= now) {
     const auto item = live_.begin();
-    item->live_until.reset();
-    live_bytes_ -= cost(item->body);
-    old_.splice(old_.end(), live_, item);
-    if (item->spare) erase(item);
+    item->spare ? erase(item) : move_to_end(item, std::nullopt);
   }
 }
 
-void Store::evict_from(Items& items, std::uint64_t room) {
-  while (!items.empty() && bytes_ + room > limit_) evict_oldest(items);
+void Store::evict_old(std::uint64_t room) {
+  while (bytes_ > live_bytes_ && bytes_ + room > limit_)
+    evict_oldest(old_.empty() || guest_bytes_ > limit_ / 16 ? guests_ : old_);
 }
 
 void Store::evict_oldest(Items& items) {
@@ -86,11 +97,13 @@ void Store::evict_oldest(Items& items) {
 }
 
 void Store::erase(Items::iterator item) {
+  Items& items = list_of(*item);
   bytes_ -= cost(item->body);
-  if (item->live_until) live_bytes_ -= cost(item->body);
+  if (&items != &old_) (&items == &live_ ? live_bytes_ : guest_bytes_) -= cost(item->body);
   bytes_gauge_.Set(static_cast<double>(bytes_));
   index_.erase(item->body.digest());
-  (item->live_until ? live_ : old_).erase(item);
+  by_listing_.erase(item->listed);
+  items.erase(item);
 }
 
 }  // namespace tidewave::cache

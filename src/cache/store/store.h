@@ -2,8 +2,9 @@
 //
 // Invariants: what is stored never costs more than the limit, and making room for a rewind never evicts the
 // live end. A body belongs to the live end for kLiveFor after its last live use. It leaves an eighth of the
-// limit to the rest, so that a rewind that has just been fetched stays for those who ask next. Belongs to one
-// loop.
+// limit to the rest, so that a rewind that has just been fetched stays for those who ask next. A guest is a
+// body that another edge of the site keeps. Beyond the live end, guests are evicted first, down to a
+// sixteenth of the limit. Belongs to one loop.
 #pragma once
 
 #include <cstdint>
@@ -14,7 +15,7 @@
 #include "base/digest.h"
 #include "base/metrics.h"
 #include "base/time.h"
-#include "timeline/state.h"
+#include "cache/store/listing.h"
 
 namespace tidewave::cache {
 
@@ -26,6 +27,8 @@ class Store {
   struct Use {
     bool live = false;
     Instant now;
+    Listing listing;
+    bool is_guest = false;  // Only put() reads it.
   };
 
   Store(metrics::Registry& metrics, std::uint64_t limit);
@@ -45,22 +48,28 @@ class Store {
     VerifiedBody body;
     std::optional<Instant> live_until;  // Set exactly while the item is in live_.
     bool spare = false;
-    bool listed = false;  // Scratch for sweep().
+    bool is_guest = false;
+    ByListing::iterator listed;
   };
   using Items = std::list<Item>;  // The next to be evicted comes first.
 
   void touch(Items::iterator item, Use use);
   void age_live_end(Instant now);
-  void evict_from(Items& items, std::uint64_t room);
+  Items& list_of(const Item& item);
+  void move_to_end(Items::iterator item, std::optional<Instant> live_until);
+  void evict_old(std::uint64_t room);
   void evict_oldest(Items& items);
   void erase(Items::iterator item);
 
   std::uint64_t limit_;
   std::uint64_t bytes_ = 0;
   std::uint64_t live_bytes_ = 0;
+  std::uint64_t guest_bytes_ = 0;
   Items live_;
+  Items guests_;
   Items old_;
   std::unordered_map<Digest, Items::iterator> index_;
+  ByListing by_listing_;
   metrics::Gauge& bytes_gauge_;
   metrics::Counter& evictions_;
 };

@@ -17,7 +17,9 @@ constexpr Store::Use kRewind{false, Instant(0s)};
 class StoreTest : public testing::Test {
  protected:
   Digest put(Store::Use use, bool spare = false) {
-    const VerifiedBody body = broadcast.body(broadcast.publish());
+    const ObjectRef ref = broadcast.publish();
+    const VerifiedBody body = broadcast.body(ref);
+    use.listing = Listing::of(ref);
     store.put(body, use, spare);
     return body.digest();
   }
@@ -39,6 +41,14 @@ TEST_F(StoreTest, RewindsEvictEachOtherButNeverTheLiveEnd) {
   EXPECT_FALSE(has(put(kRewind)));
   EXPECT_TRUE(has(live));
   EXPECT_TRUE(has(newer));
+}
+
+TEST_F(StoreTest, GuestsEvictEachOtherAndNotWhatThisEdgeKeepsForItsSite) {
+  const Digest own = put(kRewind);
+  const Digest first = put({.is_guest = true});
+  EXPECT_TRUE(has(put({.is_guest = true})));
+  EXPECT_FALSE(has(first));
+  EXPECT_TRUE(has(own));
 }
 
 TEST_F(StoreTest, TheLiveEndMovesOn) {

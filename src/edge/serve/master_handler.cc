@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "edge/serve/event_choice.h"
 #include "edge/serve/replies.h"
 #include "edge/serve/route.h"
 #include "manifest/playlist.h"
@@ -13,18 +14,6 @@ namespace tidewave::edge {
 namespace {
 
 constexpr std::uint64_t kLeastRetrySeconds = 2;
-
-// The event that newcomers join, if any. While a new one is not ready, they are not sent to the old one's
-// end.
-const timeline::Event* open_event(const timeline::State& state, const PlaylistId& where) {
-  const timeline::Channel* channel = state.channel(where.channel);
-  if (channel != nullptr && where.event == kLastEndedEvent) {
-    const auto ended = std::find_if(channel->events.rbegin(), channel->events.rend(),
-                                    [](const auto& event) { return event->ended && event->master; });
-    return ended == channel->events.rend() ? nullptr : ended->get();
-  }
-  return channel != nullptr && channel->newest().master ? &channel->newest() : nullptr;
-}
 
 bool has_init_segments(const timeline::Event& event) {
   return std::ranges::any_of(event.tracks, [](const auto& track) {
@@ -60,6 +49,8 @@ void MasterHandler::admit(PendingRequest& pending, const timeline::State& state,
   // HEAD gets no token, so it takes no place.
   if (!pending.options.head_only) {
     redirector_.note_arrival(*pending.join);
+    if (pending.where.rewind && context_.actions.rewinds_are_late)
+      return turn_away(pending, overload::Limit::kArchive, false, now);
     if (!access_.may_start(pending, now)) return turn_away(pending, overload::Limit::kViewers, false, now);
     const bool may_wait = context_.held() < overload::kCrowd;
     const overload::Verdict verdict =
@@ -69,11 +60,16 @@ void MasterHandler::admit(PendingRequest& pending, const timeline::State& state,
       return turn_away(pending, verdict.limit, may_wait && verdict.answer == overload::Verdict::kWait, now);
     context_.meters.admitted();
   }
-  gate_.pass(pending, state, event, now);
+  pending.where.range ? start(pending, &event) : gate_.pass(pending, state, event, now);
 }
 
 void MasterHandler::start(PendingRequest& pending, const timeline::Event* event) {
-  if (event == nullptr) return context_.answer(pending, error_reply(404, "this channel is not on the air"));
+  if (event == nullptr) {
+    return context_.answer(
+        pending, error_reply(404, pending.where.range ? "this channel has nothing to play from that time"
+                                                      : "this channel is not on the air"));
+  }
+  fit_range(*event, pending.where);
   context_.answer(pending,
                   private_reply(kPlaylistType, master_playlist(pending, *event), pending.options.gzip));
 }
@@ -106,13 +102,24 @@ std::string MasterHandler::master_playlist(const PendingRequest& pending,
                 .site = can_be_lowered ? configuration.site : "",
                 .expiry = context_.expiry_after(configuration.channel(channel).session_lifetime),
                 .is_chromium = pending.player == Player::kChromium,
-                .is_gstreamer = pending.player == Player::kGStreamer});
+                .is_gstreamer = pending.player == Player::kGStreamer,
+                .is_script = pending.player == Player::kScript && pending.where.rewind});
 
-  const Route session{.channel = channel, .token = token, .event = event.id, .rewind = pending.where.rewind};
+  const Route session{.channel = channel,
+                      .token = token,
+                      .event = event.id,
+                      .rewind = pending.where.rewind,
+                      .range = pending.where.range,
+                      .is_replay = pending.where.is_replay};
   // The others open every variant, or may begin with any of equal bandwidth.
   const bool follows_backups = pending.player == Player::kScript || pending.player == Player::kOther;
-  const manifest::Offer offer = steering_.offer(session, pending.session, *pending.join, follows_backups);
-  return manifest::write_master_playlist(*manifest::offered_master(event, pending.where.rewind), offer);
+  manifest::Offer offer = steering_.offer(session, pending.session, *pending.join, follows_backups);
+  // A replay cannot be lowered later, as it is listed whole at once.
+  const auto& ceilings = context_.barrier.newest().ceilings();
+  const auto ceiling = ceilings.find(configuration.site);
+  if (pending.where.is_replay && !pending.options.all_variants && ceiling != ceilings.end())
+    offer.max_bandwidth = ceiling->second.in_force();
+  return manifest::write_master_playlist(*master_for(event, pending.where), offer);
 }
 
 }  // namespace tidewave::edge

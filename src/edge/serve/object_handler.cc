@@ -26,9 +26,15 @@ std::string_view cache_status(cache::Lookup lookup) {
 
 void ObjectHandler::serve(PendingRequest& pending, Instant now) {
   const timeline::Event* event = context_.barrier.newest().event(pending.where.channel, pending.where.event);
-  const auto located = event == nullptr ? std::nullopt : timeline::locate(*event, pending.object);
-  if (!located) return serve_unknown(pending);
-  if (pending.put_off_until && now < *pending.put_off_until) return context_.hold(pending, Wait::kFill);
+  auto located = event == nullptr ? std::nullopt : timeline::locate(*event, pending.object);
+  const bool needs_pages = !located && event != nullptr && may_be_archived(*event, pending.object);
+  if ((located || needs_pages) && now < pending.put_off_until) return context_.hold(pending, Wait::kFill);
+  if (needs_pages) {
+    if (!pending.archived) return look_in_pages(pending);
+    event = &pending.archived->excerpt;
+    located = pending.archived->located;
+  }
+  if (!located) return serve_unknown(pending, event);
   if (!pending.grant) {
     pending.grant = charge(pending, *event, *located, now);
     const double bytes = pending.options.head_only ? 0 : located->object.size;
@@ -44,15 +50,36 @@ void ObjectHandler::serve(PendingRequest& pending, Instant now) {
   send(pending, ready->second.replies.reply(pending.options), *located, now);
 }
 
+void ObjectHandler::look_in_pages(PendingRequest& pending) {
+  const PlaylistId where = pending.where;
+  const auto found = std::make_shared<timeline::Archived>();
+  const auto attempt = [found, where, state = context_.barrier.newest(),
+                        name = pending.object](const timeline::PageSource& pages) {
+    *found = find_archived(*state.event(where.channel, where.event), name, pages);
+  };
+  pages_.read(where.channel, where.event, attempt,
+              [this, found, parked = ParkedRequest(std::move(pending))](const Result<>& read) {
+                const auto waiting = parked.get();
+                if (!waiting) return;
+                if (!read) return retry_later(*waiting, context_.loop.now());
+                waiting->archived = found;
+                serve(*waiting, context_.loop.now());
+              });
+}
+
+void ObjectHandler::retry_later(PendingRequest& pending, Instant now) {
+  pending.put_off_until = now + kRetryDelay;
+  if (now - pending.arrived < kLongestFillWait) return context_.hold(pending, Wait::kFill);
+  context_.answer(pending, error_reply(503, "no shield has given this segment", "Retry-After: 1\r\n"));
+}
+
 // Another edge may have listed it just now, unless a refresh that began after this request says
 // otherwise.
-void ObjectHandler::serve_unknown(PendingRequest& pending) {
+void ObjectHandler::serve_unknown(PendingRequest& pending, const timeline::Event* event) {
   if (context_.barrier.floor(0s, pending.arrived) == nullptr) {
     return context_.hold(pending, Wait::kBarrier);
   }
-  context_.answer(pending,
-                  absent_reply(context_.barrier.newest().event(pending.where.channel, pending.where.event),
-                               pending.object));
+  context_.answer(pending, absent_reply(event, pending.object));
 }
 
 overload::Grant ObjectHandler::charge(const PendingRequest& pending, const timeline::Event& event,
@@ -90,14 +117,7 @@ void ObjectHandler::on_fetched(const timeline::Located& located, const Result<Ve
   const std::vector<ParkedRequest> waiting = std::move(awaited_.extract(located.object.digest).mapped());
   if (!body) {
     for (const ParkedRequest& parked : waiting) {
-      const auto pending = parked.get();
-      if (!pending) continue;
-      pending->put_off_until = now + kRetryDelay;
-      if (now - pending->arrived < kLongestFillWait) {
-        context_.hold(*pending, Wait::kFill);
-      } else {
-        context_.answer(*pending, error_reply(503, "no shield has given this segment", "Retry-After: 1\r\n"));
-      }
+      if (const auto pending = parked.get()) retry_later(*pending, now);
     }
     return;
   }

@@ -18,7 +18,8 @@ using Fetch = std::function<void(const cache::ObjectRef&, cache::SegmentCache::D
 
 class ObjectHandler {
  public:
-  ObjectHandler(WorkerContext& context, Fetch fetch) : context_(context), fetch_(std::move(fetch)) {}
+  ObjectHandler(WorkerContext& context, Fetch fetch, cache::PageReader& pages)
+      : context_(context), fetch_(std::move(fetch)), pages_(pages) {}
 
   // Answers, holds or keeps the request.
   void serve(PendingRequest& pending, Instant now);
@@ -30,7 +31,9 @@ class ObjectHandler {
     Instant used_at;
   };
 
-  void serve_unknown(PendingRequest& pending);
+  void look_in_pages(PendingRequest& pending);
+  void retry_later(PendingRequest& pending, Instant now);
+  void serve_unknown(PendingRequest& pending, const timeline::Event* event);
   overload::Grant charge(const PendingRequest& pending, const timeline::Event& event,
                          const timeline::Located& located, Instant now);
   void await(PendingRequest& pending, const timeline::Located& located);
@@ -39,6 +42,7 @@ class ObjectHandler {
 
   WorkerContext& context_;
   Fetch fetch_;
+  cache::PageReader& pages_;
   boost::unordered_flat_map<Digest, Ready, std::hash<Digest>> ready_;
   std::map<Digest, std::vector<ParkedRequest>> awaited_;  // An entry for each fetch under way.
 };

@@ -7,7 +7,9 @@ Player player_of(const http::Request& request) {
   if (name.starts_with("GStreamer")) return Player::kGStreamer;
   // ffmpeg asks for Icecast metadata with every request, whatever name it was given.
   if (name.starts_with("Lavf/") || !request.header("Icy-MetaData").empty()) return Player::kFfmpeg;
-  if (!name.starts_with("Mozilla/")) return Player::kOther;
+  // Apple's own player names its session, also when it plays for Safari.
+  if (!name.starts_with("Mozilla/") || !request.header("X-Playback-Session-Id").empty())
+    return Player::kOther;
   // A media element asks for a range of everything, and no script does for a playlist.
   if (request.header("Range").empty()) return Player::kScript;
   return name.find("Chrome/") == std::string_view::npos ? Player::kOther : Player::kChromium;

@@ -35,14 +35,14 @@ void PlaylistHandler::serve(PendingRequest& pending, Instant now) {
   if (state == nullptr) return context_.hold(pending, Wait::kBarrier);
 
   const timeline::Event* event = settled_event(*state, id);
-  if (event != nullptr && id.track < event->tracks.size())
-    return serve_from(*event, id.view(*state), pending, now);
+  if (event != nullptr && id.track < event->tracks.size()) return serve_from(*state, *event, pending, now);
   if (version_of(context_.barrier.newest())) return context_.hold(pending, Wait::kBarrier);
   context_.answer(pending, error_reply(404, "there is no such playlist"));
 }
 
-void PlaylistHandler::serve_from(const timeline::Event& event, const manifest::View& view,
+void PlaylistHandler::serve_from(const timeline::State& state, const timeline::Event& event,
                                  PendingRequest& pending, Instant now) {
+  const manifest::View view = pending.where.view(state);
   const manifest::PlaylistVersion version = *manifest::playlist_version(event, view);
   Playlist& playlist = playlists_[pending.where];
   playlist.asked_at = now;
@@ -73,6 +73,8 @@ void PlaylistHandler::serve_from(const timeline::Event& event, const manifest::V
 
   ++playlist.requests;
   context_.note_activity(pending, event);
+  if (ArchivePlaylists::serves(event, pending.where))
+    return archive_.serve(state, pending, server_data_header(pending.where.site), now);
   context_.answer(pending, replies(playlist, event, view, pending).reply(pending.options));
 }
 
@@ -121,10 +123,14 @@ void PlaylistHandler::release(Instant now) {
 }
 
 void PlaylistHandler::tick(Instant now, Observation& observation) {
+  archive_.tick(now, observation);
   for (auto entry = playlists_.begin(); entry != playlists_.end();) {
     auto& [id, playlist] = *entry;
     observation.waiting += playlist.blocked.size();
-    if (playlist.requests != 0) observation.demand.push_back({id, std::exchange(playlist.requests, 0)});
+    if (playlist.requests != 0 && !id.is_replay) {
+      observation.demand.push_back({id, std::exchange(playlist.requests, 0)});
+      observation.demand.back().playlist.range.reset();  // All ranges have the same live end.
+    }
     const bool unwanted = playlist.blocked.empty() && now - playlist.asked_at > kUnwantedAfter;
     entry = unwanted ? playlists_.erase(entry) : std::next(entry);
   }

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "edge/serve/archive_playlists.h"
 #include "edge/serve/replies.h"
 #include "edge/serve/worker_context.h"
 
@@ -13,7 +14,8 @@ namespace tidewave::edge {
 
 class PlaylistHandler {
  public:
-  explicit PlaylistHandler(WorkerContext& context) : context_(context) {}
+  PlaylistHandler(WorkerContext& context, cache::PageReader& pages)
+      : context_(context), archive_(context, pages) {}
 
   // Answers, holds or keeps the request.
   void serve(PendingRequest& pending, Instant now);
@@ -34,7 +36,7 @@ class PlaylistHandler {
     std::uint32_t requests = 0;
   };
 
-  void serve_from(const timeline::Event& event, const manifest::View& view, PendingRequest& pending,
+  void serve_from(const timeline::State& state, const timeline::Event& event, PendingRequest& pending,
                   Instant now);
   void block(Playlist& playlist, PendingRequest& pending, Wait reason, Instant deadline);
   TextReplies& replies(Playlist& playlist, const timeline::Event& event, const manifest::View& view,
@@ -42,6 +44,7 @@ class PlaylistHandler {
   std::string server_data_header(std::string_view site) const;
 
   WorkerContext& context_;
+  ArchivePlaylists archive_;
   std::map<PlaylistId, Playlist> playlists_;
 };
 

@@ -31,6 +31,7 @@ struct RequestOptions {
   bool gzip = false;
   bool delta_update = false;                 // _HLS_skip
   std::optional<std::uint64_t> block_until;  // _HLS_msn
+  bool all_variants = false;                 // Of a replay, though the site is lowered.
   std::optional<ByteRange> range;            // None also for several ranges, or a malformed one.
   std::string if_range;
   std::string if_none_match;

@@ -11,6 +11,29 @@ constexpr std::string_view kLiveEnding = ".m3u8";
 constexpr std::string_view kRewindEnding = "-rewind.m3u8";
 constexpr std::string_view kSteeringFile = "steering.json";
 
+// What follows the track in a media playlist's name.
+std::string playlist_ending(const Route& route) {
+  if (!route.range) return std::string(route.rewind ? kRewindEnding : kLiveEnding);
+  return fmt::format("-{}-{}-{}{}", route.is_replay ? "replay" : "from",
+                     route.range->start.time_since_epoch() / 1ms, route.range->end.time_since_epoch() / 1ms,
+                     kLiveEnding);
+}
+
+bool parse_playlist_ending(const std::string_view ending, Route& route) {
+  constexpr std::uint64_t kLastMillisecond = Duration::max() / 1ms;
+  std::string_view rest = ending;
+  route.rewind = ending != kLiveEnding;
+  route.is_replay = take_prefix(rest, "-replay-");
+  if (route.is_replay || take_prefix(rest, "-from-")) {
+    const auto start = parse_number<std::uint64_t>(take_until(rest, '-'));
+    const auto end = parse_number<std::uint64_t>(take_until(rest, '.'));
+    if (!start || !end || *end <= *start || *end > kLastMillisecond) return false;
+    route.range = {WallTime(std::chrono::milliseconds(*start)), WallTime(std::chrono::milliseconds(*end))};
+    if (route.range->end - route.range->start > timeline::TimeRange::kLongest) return false;
+  }
+  return !route.rewind || playlist_ending(route) == ending;
+}
+
 Resource parse_event_file(std::string_view file, Route& route) {
   if (!file.ends_with(kLiveEnding)) {
     const auto object = timeline::ObjectName::parse(file);
@@ -18,10 +41,9 @@ Resource parse_event_file(std::string_view file, Route& route) {
     route.object = *object;
     return Resource::kObject;
   }
-  route.rewind = file.ends_with(kRewindEnding);
-  file.remove_suffix((route.rewind ? kRewindEnding : kLiveEnding).size());
-  const auto track = parse_number<timeline::TrackId>(file);
-  if (!track) return Resource::kUnknown;
+  const std::size_t ending = file.find_first_of("-.");
+  const auto track = parse_number<timeline::TrackId>(file.substr(0, ending));
+  if (!track || !parse_playlist_ending(file.substr(ending), route)) return Resource::kUnknown;
   route.track = *track;
   return Resource::kPlaylist;
 }
@@ -64,7 +86,7 @@ manifest::Pathway session_pathway(const Route& session, std::string_view base_ur
   const std::string channel_url =
       base_url.empty() ? "" : fmt::format("{}/live/{}/", base_url, session.channel);
   return {.before = fmt::format("{}s/{}/{}/", channel_url, session.token, session.event),
-          .after = std::string(session.rewind ? kRewindEnding : kLiveEnding)};
+          .after = playlist_ending(session)};
 }
 
 std::string steering_uri(std::string_view token) {

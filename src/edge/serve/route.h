@@ -6,6 +6,8 @@
 //   /live/<channel>/s/<token>/steering.json
 //   /live/<channel>/s/<token>/<event>/<track>.m3u8
 //   /live/<channel>/s/<token>/<event>/<track>-rewind.m3u8
+//   /live/<channel>/s/<token>/<event>/<track>-from-<ms>-<ms>.m3u8      after master.m3u8?start=
+//   /live/<channel>/s/<token>/<event>/<track>-replay-<ms>-<ms>.m3u8    the same, for a time that was over
 //   /live/<channel>/s/<token>/<event>/<object name>
 //   /watch/<channel>, /assets/<file>                       the watch page
 //   /site/standing                                         asked by the other edges of the site
@@ -17,6 +19,7 @@
 
 #include "manifest/playlist.h"
 #include "timeline/names.h"
+#include "timeline/time_range.h"
 
 namespace tidewave::edge {
 
@@ -45,6 +48,8 @@ struct Route {
   timeline::TrackId track = 0;  // Of a media playlist.
   bool rewind = false;
   timeline::ObjectName object;
+  std::optional<timeline::TimeRange> range;
+  bool is_replay = false;
 };
 
 // The views refer to `path`.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "edge/redirect/site_watch.h"
+#include "edge/serve/event_choice.h"
 #include "edge/serve/route.h"
 
 namespace tidewave::edge {
@@ -24,9 +25,15 @@ Worker::Worker(Scheduler& loop, metrics::Registry& registry,
       experience_(links.experience),
       redirector_(loop, links.balancer, registry, context_.configuration),
       steering_(loop, links.balancer.dispatcher(), redirector_),
+      pages_(links.pages,
+             [fetch = links.fetch](const cache::ObjectRef& ref, auto done) {
+               fetch(ref, [done = std::move(done)](const Result<VerifiedBody>& body, cache::Lookup) {
+                 done(body);
+               });
+             }),
       masters_(context_, access_, redirector_, steering_),
-      playlists_(context_),
-      objects_(context_, std::move(links.fetch)),
+      playlists_(context_, pages_),
+      objects_(context_, std::move(links.fetch), pages_),
       observe_(std::move(links.observe)),
       read_totals_(std::move(links.read_totals)),
       tick_timer_(loop.after(kTick, [this] { tick(); })) {}
@@ -45,6 +52,13 @@ void Worker::handle(const http::Request& request, http::Responder responder) {
   if (auto reply = reply_unless_reading(request)) return context_.answer(pending, *std::move(reply));
   if (const Result<> read = read_options(request, pending.options); !read) {
     return context_.answer(pending, error_reply(400, read.error().message));
+  }
+  if (route.resource == Resource::kMaster) {
+    const auto range = read_time_range(request);
+    if (!range) return context_.answer(pending, error_reply(400, range.error().message));
+    pending.options.all_variants = request.query("all_variants").has_value();
+    pending.where.range = *range;
+    pending.where.rewind |= range->has_value();
   }
   context_.meters.client_data(pending.options.client);
 
@@ -88,6 +102,9 @@ Result<> Worker::check_session(const Route& route, PendingRequest& pending) {
   pending.where.site = std::move(session->site);
   pending.where.for_chromium = session->is_chromium;
   pending.where.for_gstreamer = session->is_gstreamer;
+  pending.where.for_script = session->is_script && route.rewind;
+  pending.where.range = route.range;
+  pending.where.is_replay = route.is_replay;
   return {};
 }
 

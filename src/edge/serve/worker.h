@@ -28,6 +28,7 @@ class Worker final : public http::Handler {
     Experience& experience;
     Balancer& balancer;
     Fetch fetch;
+    cache::PageCache& pages;
     std::function<void(Observation)> observe;
     std::function<overload::LoopTotals()> read_totals;
   };
@@ -66,6 +67,7 @@ class Worker final : public http::Handler {
   Redirector redirector_;
   Steering steering_;
   Instant refreshed_at_ = Instant::min();  // When the newest refresh began.
+  cache::PageReader pages_;
   MasterHandler masters_;
   PlaylistHandler playlists_;
   ObjectHandler objects_;

@@ -21,6 +21,7 @@
 #include "edge/settings.h"
 #include "edge/signals.h"
 #include "overload/pacing/loop_control.h"
+#include "timeline/archive.h"
 
 namespace tidewave::edge {
 
@@ -44,6 +45,7 @@ struct PendingRequest {
   Duration queued{};                     // A newcomer's, before it arrived.
   std::optional<overload::Grant> grant;  // An object's, once it has been charged to its session.
   std::optional<Visit> visit;            // A playlist's, if it may be sent to another site.
+  std::shared_ptr<const timeline::Archived> archived;  // An old object's, once its pages have been read.
   std::optional<Instant> put_off_until;
   std::optional<Wait> waiting_for;
 

@@ -47,6 +47,9 @@ class FactTaker {
 
   Verdict operator()(const MediaPlaylist& playlist) {
     take_retention(playlist.policy.retention);
+    if (const timeline::Event* event = channel_.event();
+        event != nullptr && playlist.policy.rewind_window > event->policy.rewind_window)
+      channel_.emit(timeline::GrowWindow{playlist.policy.rewind_window});
     Verdict verdict = binder::take_playlist(channel_, arrival_, playlist);
     settled();
     return verdict;

@@ -18,7 +18,7 @@ void add_waiting_settings(const ingest::Ledger& ledger, const ingest::Settings& 
     const auto target = std::chrono::ceil<std::chrono::seconds>(wanted.target_duration).count();
     const std::pair<std::string_view, bool> changes[] = {
         {"`live_window`", wanted.live_window != policy.live_window},
-        {"`rewind_window`", wanted.rewind_window != policy.rewind_window},
+        {"`rewind_window`", wanted.rewind_window < policy.rewind_window},
         {"`retention`", wanted.retention < std::max(policy.retention, raised)},
         {"`hold_back`", wanted.hold_back != policy.hold_back},
         {"`target_duration`",

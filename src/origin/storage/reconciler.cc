@@ -48,11 +48,26 @@ Reconciler::Reconciler(const Context& context)
       replica_(context.replica),
       store_(context.store),
       repair_(scheduler_, store_, context.fetcher, context.registry),
+      pages_(scheduler_, store_, context.fetcher, replica_.peers()),
       missing_gauge_(context.registry.gauge(kMissing)),
       stored_gauge_(context.registry.gauge(kStored)),
       tick_(scheduler_.after(0s, [this] { tick(); })) {
   store_.on_damage = [this](const Digest& digest) { repair_.want(digest, store_.index().at(digest).size); };
   survey_now();
+}
+
+// A new page's contents follow from the state before it, so no origin has to read them back.
+void Reconciler::follow(const LogEntry& entry) {
+  expect(entry.uploaded);
+  const timeline::State before = std::exchange(before_, ledger_.state());
+  if (std::ranges::count(entry.uploaded, timeline::Format::kPage, &timeline::Object::format) == 0) return;
+  const timeline::Entry decoded = timeline::decode_entry(entry.record.entry).value_or(timeline::Entry());
+  for (const timeline::Change& change : decoded.changes) {
+    const auto* seal = std::get_if<timeline::Seal>(&change.what);
+    const timeline::Event* event = seal == nullptr ? nullptr : before.event(change.channel, seal->event);
+    if (event == nullptr) continue;
+    if (const auto page = make_page(*event, seal->page)) pages_.learn(seal->page.object.digest, *page);
+  }
 }
 
 void Reconciler::expect(std::span<const timeline::Object> objects) {
@@ -62,6 +77,7 @@ void Reconciler::expect(std::span<const timeline::Object> objects) {
 }
 
 void Reconciler::survey_now() {
+  before_ = ledger_.state();
   begin_survey();
   continue_survey(SIZE_MAX);
 }
@@ -72,7 +88,7 @@ std::size_t Reconciler::count_missing() const {
     return !store_.holds(digest) && !store_.about_to_hold(digest) && !repair_.is_missing(digest);
   };
   const std::size_t missing =
-      repair_.missing() + store_.unchecked() + std::ranges::count_if(awaited_, is_late);
+      repair_.missing() + store_.unchecked() + unread_pages_ + std::ranges::count_if(awaited_, is_late);
   missing_gauge_.Set(static_cast<double>(missing));
   return missing;
 }
@@ -92,12 +108,14 @@ void Reconciler::fetch_overdue() {
 }
 
 Duration Reconciler::survey_interval() const {
-  if (repair_.missing() > 0 || !store_.works()) return kSurveyInterval;
+  if (repair_.missing() > 0 || unread_pages_ > 0 || !store_.works()) return kSurveyInterval;
   return std::max(kSurveyInterval, kSurveyIntervalPerObject * std::ssize(store_.index()));
 }
 
 void Reconciler::tick() {
-  if (survey_.in_use.empty() && scheduler_.now() - survey_.begun >= survey_interval()) begin_survey();
+  const bool is_due =
+      scheduler_.now() - survey_.begun >= survey_interval() || pages_.has_read_since(survey_.begun);
+  if (survey_.in_use.empty() && is_due) begin_survey();
   const Instant began = scheduler_.now();
   continue_survey(kSurveyedPerStep);
   const Duration rest = std::clamp(kRestsPerStep * (scheduler_.now() - began), kStep, kReconcileTick);
@@ -113,45 +131,67 @@ void Reconciler::begin_survey() {
   survey_.channels_left = ledger_.channel_names();
 }
 
-void Reconciler::note_in_use(const timeline::Object& object) {
-  survey_.in_use[first_byte(object.digest)].push_back(object);
+void Reconciler::note_in_use(const timeline::Object& object, Repair::Urgency urgency) {
+  survey_.in_use[first_byte(object.digest)].push_back(object.digest);
+  if (store_.holds(object.digest) || awaited_.contains(object.digest)) return;
+  store_.writing(object.digest) ? expect({&object, 1}) : repair_.want(object.digest, object.size, urgency);
 }
 
-// Each channel is listed in one go, so an object that moves from its notes to its timeline is not missed. An
-// object comes into another channel only by an upload, which makes it too fresh to delete.
+// Each channel is listed in one go, so an object that moves from its notes to its timeline, or on into a
+// page, is not missed. An object comes into another channel only by an upload, which makes it too fresh to
+// delete.
+std::size_t Reconciler::list_channel(const std::string& name) {
+  std::size_t count = 0;
+  ledger_.for_each_object(name, [&](const timeline::Object& object) {
+    note_in_use(object, Repair::Urgency::kLive);
+    ++count;
+  });
+  if (const timeline::Channel* channel = ledger_.state().channel(name)) {
+    for (const auto& event : channel->events)
+      std::ranges::copy(event->pages(), std::back_inserter(survey_.pages_left));
+  }
+  return count;
+}
+
+std::size_t Reconciler::list_page(const timeline::PageRef& page) {
+  const PageIndex::Contents* contents = pages_.find(page);
+  if (contents == nullptr) {
+    ++survey_.unread_pages;
+    return 1;
+  }
+  for (const timeline::Object& object : contents->objects) note_in_use(object, Repair::Urgency::kArchived);
+  std::ranges::copy(contents->pages, std::back_inserter(survey_.pages_left));
+  return contents->objects.size();
+}
+
 void Reconciler::continue_survey(std::size_t budget) {
   std::size_t done = 0;
-  for (auto& left = survey_.channels_left; done < budget && !left.empty(); left.erase(left.begin())) {
-    ledger_.for_each_object(*left.begin(), [&](const timeline::Object& object) {
-      note_in_use(object);
-      ++done;
-    });
+  for (auto& left = survey_.channels_left; done < budget && !left.empty(); left.erase(left.begin()))
+    done += list_channel(*left.begin());
+  while (done < budget && !survey_.pages_left.empty()) {
+    const timeline::PageRef page = std::move(survey_.pages_left.back());
+    survey_.pages_left.pop_back();
+    done += list_page(page);
   }
   for (; done < budget && !survey_.in_use.empty(); survey_.in_use.pop_back()) {
-    std::vector<timeline::Object>& in_use = survey_.in_use.back();
-    std::ranges::sort(in_use, {}, &timeline::Object::digest);
     const auto slice = static_cast<std::uint8_t>(survey_.in_use.size() - 1);
-    find_missing(slice, in_use);
-    delete_unused(slice, in_use);
+    if (slice == UINT8_MAX) pages_.forget_unused(survey_.begun);
+    unread_pages_ = survey_.unread_pages;
+    repair_.forget(slice, survey_.begun);
+    std::vector<Digest>& in_use = survey_.in_use.back();
+    std::ranges::sort(in_use);
+    if (unread_pages_ == 0) delete_unused(slice, in_use);
     done += in_use.size();
   }
   stored_gauge_.Set(static_cast<double>(store_.bytes()));
 }
 
-void Reconciler::find_missing(std::uint8_t slice, std::span<const timeline::Object> in_use) {
-  for (const timeline::Object& object : in_use) {
-    if (store_.holds(object.digest) || awaited_.contains(object.digest)) continue;
-    store_.writing(object.digest) ? expect({&object, 1}) : repair_.want(object.digest, object.size);
-  }
-  repair_.forget(slice, survey_.begun);
-}
-
-void Reconciler::delete_unused(std::uint8_t slice, std::span<const timeline::Object> in_use) {
+void Reconciler::delete_unused(std::uint8_t slice, std::span<const Digest> in_use) {
   const ObjectStore::Index& index = store_.index();
   for (auto at = index.lower_bound(lowest_with(slice));
        at != index.end() && first_byte(at->first) == slice;) {
     const auto [digest, copy] = *at++;
-    if (std::ranges::binary_search(in_use, digest, {}, &timeline::Object::digest)) continue;
+    if (std::ranges::binary_search(in_use, digest)) continue;
     store_.discard(digest, survey_.deletable_before);
     if (copy.touched >= deletable_before_ && survey_.begun - copy.touched > kGrace) pass_barrier();
   }

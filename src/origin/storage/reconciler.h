@@ -2,7 +2,8 @@
 //
 // Bytes are stored before the fact that names them is committed, and no clock bounds how long a half-accepted
 // entry may wait. So a copy is deleted only if its last put was 15 s before a barrier: an empty
-// submission, whose commit shows that every earlier proposal has been settled.
+// submission, whose commit shows that every earlier proposal has been settled. Nothing is deleted
+// while a page of the archive is unread, as it may name anything.
 #pragma once
 
 #include <map>
@@ -10,6 +11,7 @@
 #include <span>
 
 #include "origin/consensus/replica.h"
+#include "origin/storage/page_index.h"
 #include "origin/storage/repair.h"
 
 namespace tidewave::origin {
@@ -28,8 +30,8 @@ class Reconciler {
   // Make it once the replica has joined: before that, the ledger does not say what is in use.
   explicit Reconciler(const Context& context);
 
-  // Call with the uploads of each entry that is committed.
-  void expect(std::span<const timeline::Object> objects);
+  // Call with each entry, once the ledger has applied it.
+  void follow(const LogEntry& entry);
   // Call once the ledger has jumped to a snapshot.
   void survey_now();
 
@@ -40,12 +42,15 @@ class Reconciler {
   std::size_t count_unobtainable() const;
 
  private:
-  // One comparison of the store with the ledger, in steps: by channel, then by a checksum's first byte.
+  // One comparison of the store with the ledger, in steps: by channel and page, then by a checksum's first
+  // byte.
   struct Survey {
     Instant begun;
-    Instant deletable_before;                           // As it was before the ledger was read.
-    std::vector<std::vector<timeline::Object>> in_use;  // The slices that are left.
-    std::set<std::string> channels_left;                // Whose objects are not in `in_use` yet.
+    Instant deletable_before;                   // As it was before the ledger was read.
+    std::vector<std::vector<Digest>> in_use;    // The slices that are left.
+    std::set<std::string> channels_left;        // Whose objects are not in `in_use` yet.
+    std::vector<timeline::PageRef> pages_left;  // The same. The newest is last.
+    std::size_t unread_pages = 0;
   };
 
   // A copy that is probably on its way.
@@ -58,10 +63,13 @@ class Reconciler {
   void tick();
   void fetch_overdue();
   void begin_survey();
-  void note_in_use(const timeline::Object& object);
+  void expect(std::span<const timeline::Object> objects);
+  // Each gives the number of objects.
+  std::size_t list_channel(const std::string& name);
+  std::size_t list_page(const timeline::PageRef& page);
+  void note_in_use(const timeline::Object& object, Repair::Urgency urgency);
   void continue_survey(std::size_t budget);
-  void find_missing(std::uint8_t slice, std::span<const timeline::Object> in_use);
-  void delete_unused(std::uint8_t slice, std::span<const timeline::Object> in_use);
+  void delete_unused(std::uint8_t slice, std::span<const Digest> in_use);
 
   void pass_barrier();
 
@@ -70,11 +78,14 @@ class Reconciler {
   Replica& replica_;
   ObjectStore& store_;
   Repair repair_;
+  PageIndex pages_;
   metrics::Gauge& missing_gauge_;
   metrics::Gauge& stored_gauge_;
 
   std::map<Digest, Awaited> awaited_;
+  timeline::State before_ = ledger_.state();  // As of the last entry that follow() was given.
   Survey survey_;
+  std::size_t unread_pages_ = 0;  // When a survey had last listed all that is in use.
   Instant deletable_before_ = Instant::min();
   bool barrier_under_way_ = false;
   Handle tick_;

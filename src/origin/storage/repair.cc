@@ -19,9 +19,10 @@ constexpr Duration kPauseForDisk = 2s;
 Repair::Repair(Scheduler& scheduler, ObjectStore& store, PeerFetcher& fetcher, metrics::Registry& registry)
     : scheduler_(scheduler), store_(store), fetcher_(fetcher), repaired_(registry.counter(kRepaired)) {}
 
-void Repair::want(const Digest& digest, std::uint64_t size) {
+void Repair::want(const Digest& digest, std::uint64_t size, Urgency urgency) {
   missing_[digest].wanted_at = scheduler_.now();
-  if (claimed_.insert(digest).second) queue_.emplace_back(digest, size);
+  if (claimed_.insert(digest).second)
+    queue_.emplace(urgency == Urgency::kLive ? queue_.begin() : queue_.end(), digest, size);
 }
 
 void Repair::forget(std::uint8_t first_byte, Instant wanted_before) {

@@ -15,10 +15,13 @@ namespace tidewave::origin {
 
 class Repair {
  public:
+  // The live window, and the pages that the state names, are fetched before the rest of the archive.
+  enum class Urgency : std::uint8_t { kLive, kArchived };
+
   Repair(Scheduler& scheduler, ObjectStore& store, PeerFetcher& fetcher, metrics::Registry& registry);
 
   // One that could not be had stays missing, and is tried again when it is next wanted.
-  void want(const Digest& digest, std::uint64_t size);
+  void want(const Digest& digest, std::uint64_t size, Urgency urgency = Urgency::kLive);
   // Forgets the missing objects whose checksums begin with this byte, and that were last wanted before then.
   void forget(std::uint8_t first_byte, Instant wanted_before);
   bool is_missing(const Digest& digest) const { return missing_.contains(digest); }

@@ -30,6 +30,7 @@ plant(segment_not_synced origin/storage/object_store.cc
   "disk_.sync(writes_.at(digest).lane, path_of(digest)," "disk_.remove(writes_.at(digest).lane, \"nothing\"," "one copy")
 plant(listed_object_deleted origin/storage/reconciler.cc "std::ranges::binary_search(in_use," "false && std::ranges::binary_search(in_use,"
   "one copy")
+plant(sealed_segment_deleted origin/storage/reconciler.cc "done += list_page(page)" "++done" "one copy")
 plant(vote_not_synced origin/storage/journal.cc
   "then(finish, [this, finish] { disk_.sync(kLane, kJournalPath, finish)" "then(finish, [finish] { finish({})"
   "lost|backwards|changed")

@@ -1,0 +1,123 @@
+#include "edge/serve/archive_playlists.h"
+
+#include <algorithm>
+
+namespace tidewave::edge {
+namespace {
+
+constexpr Duration kTextKeptFor = 10s;
+// Of one loop: about fifty playlists of four hours. Others are written for each request.
+constexpr std::size_t kMostTextKept = 32 << 20;
+
+}  // namespace
+
+void ArchivePlaylists::serve(const timeline::State& state, PendingRequest& pending, std::string headers,
+                             Instant now) {
+  const timeline::Event* event = state.event(pending.where.channel, pending.where.event);
+  const Key key{
+      pending.where, pending.options.delta_update,
+      manifest::playlist_version(*event, pending.where.view(state)).value_or(manifest::PlaylistVersion())};
+  auto text = find(key);
+  const bool is_new = text == texts_.end();
+  if (is_new) text = texts_.try_emplace(key).first;
+  text->second.asked_at = now;
+  if (const auto& replies = text->second.replies)
+    return context_.answer(pending, replies->reply(pending.options));
+
+  const bool gzip = pending.options.gzip;
+  text->second.waiting.emplace_back(std::move(pending));
+  if (!is_new) return;
+  const auto job = std::make_shared<Job>(Job{key, state, std::move(headers), gzip});
+  const auto attempt = [job, event](const timeline::PageSource& pages) {
+    job->excerpt = manifest::excerpt_for(*event, job->key.id.view(job->state), job->key.id.range, pages);
+  };
+  pages_.read(key.id.channel, key.id.event, attempt,
+              [this, job](const Result<>& read) { on_pages_read(job, read); });
+}
+
+ArchivePlaylists::Texts::iterator ArchivePlaylists::find(const Key& key) {
+  const auto later = texts_.upper_bound(key);
+  if (later == texts_.begin()) return texts_.end();
+  const auto& [known, text] = *std::prev(later);
+  const bool holds =
+      known.is_same_form(key) && (known.version == key.version || text.closed_from >= key.version.oldest);
+  return holds ? std::prev(later) : texts_.end();
+}
+
+void ArchivePlaylists::on_pages_read(const std::shared_ptr<Job>& job, const Result<>& read) {
+  if (!read)
+    return refuse(job->key,
+                  error_reply(503, "no shield has given this playlist's pages", "Retry-After: 1\r\n"));
+  if (!job->excerpt)
+    return refuse(job->key, error_reply(404, "this rendition has nothing left from that time"));
+  const auto& [event, view] = *job->excerpt;
+  const bool is_short = job->key.is_delta && !event.ended && !(view.bounds && view.bounds->is_closed);
+  if (is_short) return finish(job->key, job->write());
+  to_write_.push_back(job);
+  write_next();
+}
+
+ArchivePlaylists::Text ArchivePlaylists::Job::write() const {
+  if (!excerpt) return {};
+  const auto& [event, view] = *excerpt;
+  const Bytes bytes(manifest::write_media_playlist(event, view, key.is_delta));
+  Text text{.replies = std::make_shared<TextReplies>(kPlaylistType, bytes, headers), .size = bytes.size()};
+  if (gzip) text.replies->reply({.gzip = true});
+  if (view.bounds && view.bounds->is_closed) text.closed_from = view.bounds->first;
+  return text;
+}
+
+void ArchivePlaylists::write_next() {
+  for (; !is_writing_ && !to_write_.empty(); to_write_.pop_front()) {
+    const std::shared_ptr<const Job> job = to_write_.front();
+    if (std::ranges::all_of(texts_.at(job->key).waiting, &ParkedRequest::is_over)) {
+      texts_.erase(job->key);
+      continue;
+    }
+    is_writing_ = true;
+    context_.loop.offload(Scheduler::Lane::kLong, [this, job] {
+      return [this, job, text = job->write()] {
+        is_writing_ = false;
+        write_next();
+        finish(job->key, text);
+      };
+    });
+  }
+}
+
+void ArchivePlaylists::finish(const Key& key, Text written) {
+  const auto text = texts_.find(key);
+  const std::shared_ptr<TextReplies> replies = written.replies;
+  written.asked_at = context_.loop.now();
+  bytes_ += written.size;
+  const std::vector<ParkedRequest> waiting = std::exchange(text->second, std::move(written)).waiting;
+  for (auto older = texts_.lower_bound({key.id, key.is_delta}); older != text;)
+    older = older->second.replies ? forget(older) : std::next(older);
+  if (bytes_ > kMostTextKept) forget(text);
+  for (const ParkedRequest& parked : waiting) {
+    if (const auto pending = parked.get()) context_.answer(*pending, replies->reply(pending->options));
+  }
+}
+
+void ArchivePlaylists::refuse(const Key& key, const http::Response& response) {
+  const std::vector<ParkedRequest> waiting = std::move(texts_.extract(key).mapped().waiting);
+  for (const ParkedRequest& parked : waiting) {
+    if (const auto pending = parked.get()) context_.answer(*pending, response);
+  }
+}
+
+ArchivePlaylists::Texts::iterator ArchivePlaylists::forget(Texts::iterator text) {
+  bytes_ -= text->second.size;
+  return texts_.erase(text);
+}
+
+void ArchivePlaylists::tick(Instant now, Observation& observation) {
+  for (auto entry = texts_.begin(); entry != texts_.end();) {
+    Text& text = entry->second;
+    std::erase_if(text.waiting, std::mem_fn(&ParkedRequest::is_over));
+    observation.waiting += text.waiting.size();
+    entry = text.replies && now - text.asked_at > kTextKeptFor ? forget(entry) : std::next(entry);
+  }
+}
+
+}  // namespace tidewave::edge

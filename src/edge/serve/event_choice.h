@@ -1,0 +1,21 @@
+// Which event, and which part of it, a request for a master playlist leads to.
+#pragma once
+
+#include "base/http.h"
+#include "edge/signals.h"
+
+namespace tidewave::edge {
+
+// From `start` and `end` in the query. None if it has neither. Without `end`, the range's is WallTime::max().
+Result<std::optional<timeline::TimeRange>> read_time_range(const http::Request& request);
+
+// The event that newcomers join, if any.
+const timeline::Event* open_event(const timeline::State& state, const PlaylistId& where);
+
+// Narrows the range that a newcomer asked for to what its session will list of the open_event().
+void fit_range(const timeline::Event& event, PlaylistId& where);
+
+// The renditions for a session with those playlists.
+std::shared_ptr<const timeline::Master> master_for(const timeline::Event& event, const PlaylistId& where);
+
+}  // namespace tidewave::edge

@@ -1,0 +1,147 @@
+// Sealed events, as viewers and the origins' disks show them.
+#include "sim/archive/rig.h"
+
+namespace tidewave::sim {
+namespace {
+
+using testing::EndsWith;
+using testing::HasSubstr;
+using testing::Not;
+
+class Sealed : public ArchiveRig {
+ protected:
+  static std::string from(int second) { return fmt::format("master.m3u8?start={}", kKickOff + second); }
+  static std::string between(int start, int end) {
+    return fmt::format("{}&end={}", from(start), kKickOff + end);
+  }
+  std::string first_segment(const std::string& master) { return text(paths(join(master)).at(0)); }
+  http::Response master(const std::string& name) { return get("edge-0", "/live/match/" + name); }
+  std::size_t files_of(const std::string& origin) { return tree.host(origin).disk().image().size(); }
+};
+
+TEST_F(Sealed, SegmentsAndKeysOutliveTheLossOfEachOriginsDiskInTurn) {
+  tree.edit_origin = [](origin::Settings& settings) { settings.ingest.defaults.retention = 2h; };
+  rotates_keys = true;
+  start();
+  publish(290);
+  const std::string playlist = join("rewind.m3u8");
+  const std::string before = text(playlist);
+  // By then ingest has let go of its uploads, and only the pages name them.
+  for (const auto* tier : {&tree.shields(), &tree.edges()}) {
+    for (const std::string& cache : *tier) tree.kill(cache);
+  }
+  world.run_for(12min);
+  for (const std::string& origin : tree.origins()) {
+    tree.cut_power(origin);
+    tree.host(origin).disk().restore({});
+    tree.start(origin);
+    world.run_for(30s);
+  }
+  start();
+  ASSERT_FALSE(tree.listed_objects().empty());
+  EXPECT_GE(tree.pages_seen(), 3);
+  EXPECT_EQ(text(playlist), before);
+  const std::vector<std::string> segments = paths(playlist);
+  ASSERT_EQ(segments.size(), 290);
+  for (int number = 0; number < 290; ++number)
+    ASSERT_EQ(get("edge-1", segments[number]).body.view(), content(1, number));
+  const std::size_t key = before.find("URI=\"") + 5;
+  const std::string folder = playlist.substr(0, playlist.rfind('/') + 1);
+  EXPECT_EQ(text(folder + before.substr(key, before.find('"', key) - key)), fmt::format("{:16}", 0));
+  EXPECT_EQ(get("edge-1", folder + "1-7-0123456789abcdef.ts").status, 404);
+}
+
+TEST_F(Sealed, PagesAndTheirSegmentsLeaveTheDisksWhenTheyExpire) {
+  start();
+  publish(200, true);
+  EXPECT_GT(files_of("origin-1"), 400);
+  for (const auto* tier : {&tree.shields(), &tree.edges()}) {
+    for (const std::string& cache : *tier) tree.kill(cache);
+  }
+  world.run_for(13min);
+  EXPECT_LT(files_of("origin-1"), 5);
+}
+
+TEST_F(Sealed, AStartOverBeginsAtItsTimeAndEndsWhenASegmentReachesItsEnd) {
+  start();
+  publish(200);
+  const std::string playlist = join(between(21, 405));
+  EXPECT_THAT(text(playlist), AllOf(HasSubstr("#EXT-X-START:TIME-OFFSET=0\n"), Not(HasSubstr("ENDLIST"))));
+  EXPECT_EQ(text(paths(playlist).at(0)), content(1, 10));
+  publish(5);
+  EXPECT_THAT(text(playlist), EndsWith("#EXT-X-ENDLIST\n"));
+  EXPECT_EQ(text(paths(playlist).back()), content(1, 202));
+
+  EXPECT_EQ(first_segment("master.m3u8?start=2027-01-15T09%3A01:00%2B01:00"), content(1, 30));
+  EXPECT_EQ(first_segment("master.m3u8?start=0"), content(1, 0));
+  EXPECT_EQ(first_segment(from(412)), content(1, 202));
+}
+
+TEST_F(Sealed, WithoutDatesTheTimeIsThatOfPublication) {
+  has_dates = false;
+  start();
+  for (int round = 0; round < 10; ++round) publish(1);
+  const double then = to_seconds(client.wall_time().time_since_epoch());
+  for (int round = 0; round < 100; ++round) publish(1);
+  EXPECT_EQ(first_segment(fmt::format("master.m3u8?start={:.3f}", then - 1)), content(1, 10));
+}
+
+TEST_F(Sealed, ATimeThatMakesNoSenseIsExplained) {
+  start();
+  publish(5);
+  const std::tuple<std::string, int, std::string> cases[] = {
+      {"master.m3u8?start=noon", 400, "`start` must be a time like"},
+      {"master.m3u8?start=1800000000000", 400, "seconds since 1970"},
+      {"master.m3u8?end=1800000000", 400, "needs a `start`"},
+      {between(5, 5), 400, "later than `start`"},
+      {between(0, 90'000), 400, "at most 24 hours"},
+      {between(-50, -10), 404, "nothing to play from that time"},
+      {from(600), 404, "nothing to play from that time"}};
+  for (const auto& [name, status, cause] : cases) {
+    const http::Response reply = master(name);
+    EXPECT_EQ(reply.status, status) << name;
+    EXPECT_THAT(reply.body.view(), HasSubstr(cause));
+  }
+}
+
+TEST_F(Sealed, AShortTestDoesNotDisplaceTheMatch) {
+  start();
+  publish(4, true);
+  restart_packager(6);
+  publish(100, true);
+  restart_packager(10);
+  publish(4, true);
+  EXPECT_EQ(first_segment("previous.m3u8"), content(1, 10));
+  EXPECT_EQ(first_segment(between(-60, 600)), content(1, 10));
+  EXPECT_EQ(first_segment(from(-60)), content(1, 10));
+  EXPECT_EQ(first_segment(from(241)), content(1, 120));
+}
+
+TEST_F(Sealed, TheWindowGrowsDuringAnEventAndItsPlaylistsDoNotGoBack) {
+  tree.edit_origin = [](origin::Settings& settings) { settings.ingest.defaults.rewind_window = 0s; };
+  start();
+  publish(100);
+  EXPECT_EQ(master(from(0)).status, 404);
+  const std::string playlist = join("rewind.m3u8");
+  const std::string first = paths(playlist).at(0);
+  tree.edit_origin = [](origin::Settings& settings) { settings.ingest.defaults.rewind_window = 400s; };
+  for (const std::string& origin : tree.origins()) restart(origin);
+  publish(100);
+  EXPECT_EQ(paths(playlist).at(0), first);
+  EXPECT_EQ(first_segment(from(0)), content(1, 0));
+  publish(100);
+  EXPECT_EQ(paths(playlist).size(), 200);
+}
+
+TEST_F(Sealed, ADeltaSkipsAnAdBreakInTheFormThatItsPlayerReads) {
+  discontinuity_at = 3;
+  start();
+  publish(120);
+  const std::string skip = "#EXT-X-SKIP:SKIPPED-SEGMENTS=114\n";
+  EXPECT_THAT(text(join(from(0)) + "?_HLS_skip=YES"), HasSubstr("DISCONTINUITY-SEQUENCE:0\n" + skip));
+  EXPECT_THAT(text(join(from(0), "User-Agent: Mozilla/5.0\r\n") + "?_HLS_skip=YES"),
+              HasSubstr("DISCONTINUITY-SEQUENCE:1\n" + skip));
+}
+
+}  // namespace
+}  // namespace tidewave::sim
