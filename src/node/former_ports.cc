@@ -33,13 +33,20 @@ void FormerPorts::adopt(const config::Cluster& cluster) {
 Handle FormerPorts::send(const Address& to, Call call, Done done) {
   if (!former_.contains(to)) return transport_.send(to, std::move(call), std::move(done));
   auto attempt = std::make_unique<Attempt>();
-  attempt->call =
-      transport_.send(to, call, [this, &attempt = *attempt, to, call, done](Result<http::Response> reply) {
-        if (reply) former_.erase(to);
-        const auto former = former_.find(to);
-        if (former == former_.end()) return done(std::move(reply));
-        attempt.call = transport_.send(former->second, call, done);
-      });
+  Call first = call;
+  if (call.on_open) {
+    first.on_open = [this, to, on_open = call.on_open](Call::Writer writer) {
+      former_.erase(to);
+      on_open(std::move(writer));
+    };
+  }
+  attempt->call = transport_.send(to, std::move(first),
+                                  [this, &attempt = *attempt, to, call, done](Result<http::Response> reply) {
+                                    if (reply) former_.erase(to);
+                                    const auto former = former_.find(to);
+                                    if (former == former_.end()) return done(std::move(reply));
+                                    attempt.call = transport_.send(former->second, call, done);
+                                  });
   return attempt;
 }
 

@@ -28,7 +28,7 @@ class Peer final : public http::Handler, public Protocol::Carrier {
 
   void answer_all() {
     for (const http::Responder& responder : std::exchange(waiting_, {}))
-      responder.send(http::text_response(200, "yes"));
+      responder.is_stream() ? responder.push(Bytes("yes")) : responder.send(http::text_response(200, "yes"));
   }
 
   void wake() override {}

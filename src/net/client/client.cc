@@ -84,6 +84,7 @@ class ClientConnection::Exchanger : public std::enable_shared_from_this<Exchange
   }
 
   void send(Call call, Done done) {
+    if (call.on_message) call.headers += kStreamHeaders;
     const Call request = {call.method, std::move(call.target), std::move(call.headers), std::move(call.body)};
     keeper_ = std::make_shared<ReplyKeeper>(std::move(call), std::move(done), [this](std::string why) {
       fail({Kind::kBroken, std::move(why)});
@@ -175,16 +176,32 @@ class ClientConnection::Exchanger : public std::enable_shared_from_this<Exchange
       joined = std::move(unparsed_.append(input));
       input = joined;
     }
-    while (!input.empty()) {
+    while (!input.empty() && !closed_) {
+      if (alive && alive->is_streaming()) {
+        alive->on_stream(input);
+        continue;
+      }
       const Result<bool> advanced = parser_->advance(input, *reader_);
       if (closed_) return;
       if (!advanced) return fail({Kind::kBroken, advanced.error().message});
       if (!*advanced) break;
       if (!parser_->is_done()) continue;
       if (!parser_->is_interim()) return complete(input.empty() && parser_->keep_alive() && sent_all());
+      if (parser_->switches_protocol() && alive && alive->offers_stream()) alive->open_stream(writer());
       parser_.emplace(method_);
     }
     unparsed_ = input;
+  }
+
+  // The server has accepted, so it has read all of the request.
+  Call::Writer writer() {
+    return [weak = weak_from_this()](const Bytes& message) {
+      const auto self = weak.lock();
+      if (!self || self->closed_) return;
+      const bool was_idle = self->sent_all();
+      self->unsent_head_.append(length_prefix(message)).append(message.view());
+      if (was_idle) self->write();
+    };
   }
 
   void on_read_error(const ClientSocket::Transfer& got) {

@@ -75,6 +75,18 @@ void ReplyKeeper::report_progress(std::uint64_t size) {
   }
 }
 
+void ReplyKeeper::open_stream(Call::Writer writer) {
+  is_streaming_ = true;
+  call_.on_open(std::move(writer));
+}
+
+void ReplyKeeper::on_stream(std::string_view& input) {
+  const auto taken = messages_.take(input);
+  if (!taken) return abort_(taken.error().message);
+  if (const std::optional<Bytes>& message = *taken) return call_.on_message(*message);
+  if (call_.on_progress) call_.on_progress(messages_.pending());
+}
+
 void ReplyKeeper::on_complete() {
   response_.body = Bytes(std::move(body_));
   done_(std::move(response_));

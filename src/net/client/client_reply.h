@@ -4,6 +4,7 @@
 #include <boost/beast/http/basic_parser.hpp>
 
 #include "net/client/client.h"
+#include "net/http/message_stream.h"
 
 namespace tidewave::net {
 
@@ -17,6 +18,7 @@ class ReplyParser final : public boost::beast::http::basic_parser<false> {
 
   // A 1xx, which the reader is not told of. Another reply follows it.
   bool is_interim() const { return status_ / 100 == 1; }
+  bool switches_protocol() const { return status_ == 101; }
 
  private:
   using Text = boost::beast::string_view;
@@ -38,7 +40,7 @@ class ReplyParser final : public boost::beast::http::basic_parser<false> {
   std::string_view piece_;
 };
 
-// Keeps a whole reply for ClientConnection::Done.
+// Keeps a whole reply for ClientConnection::Done, or hands on a stream's messages.
 class ReplyKeeper final : public ReplyReader {
  public:
   // `abort` is asked to fail the exchange if the reply is too long.
@@ -49,6 +51,12 @@ class ReplyKeeper final : public ReplyReader {
   void on_complete() override;
   void on_failure(const ClientFailure& failure) override;
 
+  bool offers_stream() const { return call_.on_message != nullptr; }
+  bool is_streaming() const { return is_streaming_; }
+  void open_stream(Call::Writer writer);
+  // Removes up to one message from the front of `input`.
+  void on_stream(std::string_view& input);
+
  private:
   void report_progress(std::uint64_t size);
 
@@ -57,6 +65,8 @@ class ReplyKeeper final : public ReplyReader {
   std::function<void(std::string)> abort_;
   http::Response response_;
   std::string body_;
+  MessageReader messages_{call_.max_reply_size};
+  bool is_streaming_ = false;
 };
 
 }  // namespace tidewave::net

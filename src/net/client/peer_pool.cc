@@ -27,9 +27,11 @@ constexpr std::size_t kBytesWorthFinishing = 64 << 10;
 constexpr Duration kTimeWorthFinishing = 15s;
 constexpr std::ptrdiff_t kCallsWorthFinishing = 16;
 
+constexpr const char* kReplaced = "the node at this address has been replaced";
+
 }  // namespace
 
-// In running_ while it has a connection, and otherwise in waiting_.
+// In waiting_, then in running_ once it has a connection, and in streams_ if it becomes a stream.
 struct PeerPool::Job {
   Call call;
   Transport::Done done;  // Null once the caller has given up.
@@ -41,8 +43,11 @@ struct PeerPool::Job {
   std::size_t received = 0;
   bool resent = false;
   bool retired = false;  // Its connection.
+  bool is_stream = false;
 
-  bool worth_finishing() const { return call.body.size() + received <= kBytesWorthFinishing; }
+  bool worth_finishing() const {
+    return !call.on_message && call.body.size() + received <= kBytesWorthFinishing;
+  }
 };
 
 class PeerPool::Canceller final : public Pending {
@@ -85,6 +90,7 @@ void PeerPool::close_idle() {
 void PeerPool::retire_connections() {
   idle_.clear();
   for (const auto& job : running_) job->retired = true;
+  for (const auto& job : streams_) fail_soon(*job, {kReplaced});
   // A handshake under way may already have passed the check of its certificate.
   dials_.clear();
   dispatch();
@@ -114,6 +120,7 @@ void PeerPool::start(Job& job, Connection connection) {
   job.started = loop_.now();
   Call call = job.call;
   call.on_progress = std::bind_front(&PeerPool::on_progress, this, std::ref(job));
+  if (call.on_open) call.on_open = std::bind_front(&PeerPool::on_open, this, std::ref(job));
   job.connection->send(std::move(call), std::bind_front(&PeerPool::on_reply, this, std::ref(job)));
 }
 
@@ -127,7 +134,23 @@ void PeerPool::on_progress(Job& job, std::size_t received) {
   }
 }
 
+void PeerPool::on_open(Job& job, Call::Writer writer) {
+  streams_.splice(streams_.end(), running_, job.place);
+  job.is_stream = true;
+  job.timer.reset();
+  heard_at_ = loop_.now();
+  if (job.retired) fail_soon(job, {kReplaced});
+  if (idle_.empty() && running_.empty() && dials_.empty() && heard_at_ >= no_dial_before_) dial();
+  std::exchange(job.call.on_open, {})(std::move(writer));
+}
+
+// Each is failed by a timer of its own, because one caller may cancel another's call.
+void PeerPool::fail_soon(Job& job, Error error) {
+  job.timer = loop_.after(0us, [this, &job, error = fail(std::move(error))] { give_up(job)(error); });
+}
+
 void PeerPool::on_reply(Job& job, tl::expected<http::Response, ClientFailure> reply) {
+  if (job.is_stream) return give_up(job)(fail(Error{reply.error().message}));
   const bool stale = !reply && reply.error().kind == ClientFailure::Kind::kStale;
   if (stale && job.done && !std::exchange(job.resent, true)) {
     // The peer has probably restarted, so the other idle connections are no better.
@@ -161,7 +184,7 @@ Transport::Done PeerPool::give_up(Job& job) {
 }
 
 void PeerPool::remove(Job& job) {
-  (job.connection ? running_ : waiting_).erase(job.place);
+  (job.is_stream ? streams_ : job.connection ? running_ : waiting_).erase(job.place);
 }
 
 // A peer that is only slow or hung still acknowledges what it is sent.
@@ -219,11 +242,7 @@ void PeerPool::on_dialled(Dials::iterator dial, const tl::expected<void, ClientF
   }
   if (result.error().kind == ClientFailure::Kind::kBroken)
     no_dial_before_ = loop_.now() + kPauseAfterBadHandshake;
-  // Each is failed by a timer of its own, because one caller may cancel another's call.
-  for (const auto& job : waiting_) {
-    job->timer = loop_.after(
-        0us, [this, &job = *job, error = fail(Error{result.error().message})] { give_up(job)(error); });
-  }
+  for (const auto& job : waiting_) fail_soon(*job, {result.error().message});
 }
 
 }  // namespace tidewave::net

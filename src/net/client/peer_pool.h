@@ -6,6 +6,7 @@
 //   - One handshake is under way at a time, or two if the peer is answering or the first is stuck.
 //   - A small call that was given up is quietly finished, to save its connection.
 //   - A firewall may forget connections. So if all fall silent but a new one gets through, the idle ones go.
+//   - A stream keeps its connection for good, so the pool replaces its last one at once.
 // Belongs to one loop, which must outlive it.
 #pragma once
 
@@ -32,7 +33,7 @@ class PeerPool {
   // As Transport::send. The handle may outlive the pool.
   [[nodiscard]] Handle send(Call call, Transport::Done done);
   void close_idle();
-  // Uses none of the present connections for a further call.
+  // Uses none of the present connections for a further call, and ends the streams.
   void retire_connections();
 
  private:
@@ -54,6 +55,8 @@ class PeerPool {
   void dispatch();
   void start(Job& job, Connection connection);
   void on_progress(Job& job, std::size_t received);
+  void on_open(Job& job, Call::Writer writer);
+  void fail_soon(Job& job, Error error);
   void on_reply(Job& job, tl::expected<http::Response, ClientFailure> reply);
   Transport::Done give_up(Job& job);
   void remove(Job& job);
@@ -69,6 +72,7 @@ class PeerPool {
   const ClientOptions& options_;
   Jobs waiting_;
   Jobs running_;
+  Jobs streams_;
   std::vector<Idle> idle_;  // The last used comes last.
   Dials dials_;
   Instant heard_at_ = Instant::min();  // On any connection.

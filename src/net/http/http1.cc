@@ -1,9 +1,11 @@
-// HTTP/1.1: one request at a time. Pipelined ones wait in the connection's input.
+// HTTP/1.1: one request at a time. Pipelined ones wait in the connection's input. An upload may become a
+// stream of messages (message_stream.h), which is then the connection's last exchange.
 #include <fmt/compile.h>
 
 #include <boost/beast/http/status.hpp>
 #include <optional>
 
+#include "net/http/message_stream.h"
 #include "net/http/protocol.h"
 #include "net/http/request_parser.h"
 
@@ -18,11 +20,22 @@ class Http1 final : public Protocol {
 
   std::size_t receive(std::string_view input) override {
     if (upload_) return receive_body(input);
+    if (is_streaming()) return receive_message(input);
     return exchange_ || closing_ ? 0 : receive_head(input);
   }
 
   void reply(std::uint64_t ticket, http::Response response) override {
-    if (wants(ticket)) write(std::move(response));
+    if (wants(ticket)) is_streaming() ? end_stream() : write(std::move(response));
+  }
+  bool is_stream(std::uint64_t ticket) const override { return wants(ticket) && stream_; }
+  void push(std::uint64_t ticket, Bytes message) override {
+    if (!is_stream(ticket)) return Protocol::push(ticket, std::move(message));
+    if (!std::exchange(stream_->is_accepted, true))
+      output().push(Bytes(fmt::format("HTTP/1.1 101 Switching Protocols\r\n{}\r\n", kStreamHeaders)));
+    output().push(Bytes(length_prefix(message)));
+    output().push(std::move(message));
+    note_progress();
+    wake();
   }
   bool wants(std::uint64_t ticket) const override { return attached() && exchange_ && ticket == ticket_; }
   bool keep(std::uint64_t ticket, const std::shared_ptr<void>& state) override {
@@ -31,7 +44,10 @@ class Http1 final : public Protocol {
     return true;
   }
 
-  void wind_down() override { closing_ = true; }
+  void wind_down() override {
+    closing_ = true;
+    is_streaming() ? end_stream() : stream_.reset();
+  }
 
   Phase phase() const override {
     if (upload_) return Phase::kBody;
@@ -40,17 +56,21 @@ class Http1 final : public Protocol {
     return ticket_ == 0 ? Phase::kHead : Phase::kIdle;
   }
 
-  bool answer_outlasts_input() const override { return exchange_ && exchange_->method != http::Method::kGet; }
+  bool answer_outlasts_input() const override {
+    return exchange_ && exchange_->method != http::Method::kGet && !stream_;
+  }
   bool uploads() const override { return uploads_; }
 
   Footprint footprint() const override {
     return {(exchange_ ? exchange_->memory() + head_size_ : 0) +
+            (stream_ ? sizeof(Upload) + stream_->input.pending() : 0) +
             (upload_ ? sizeof(Upload) + upload_->head.size() + upload_->parser.body_memory() : 0)};
   }
 
  private:
   void release() override {
     exchange_.reset();
+    stream_.reset();
     if (const auto upload = std::move(upload_)) report_cut(*upload);
   }
 
@@ -64,6 +84,38 @@ class Http1 final : public Protocol {
     RequestParser parser;
     bool answered = false;
   };
+
+  struct MessageStream {
+    std::shared_ptr<Upload> offer;
+    MessageReader input;
+    bool is_accepted = false;
+  };
+
+  bool is_streaming() const { return stream_ && stream_->is_accepted; }
+
+  // The handler sees the head again with each message, so a caller that is no longer trusted is found out.
+  std::size_t receive_message(std::string_view input) {
+    const std::size_t offered = input.size();
+    const auto message = stream_->input.take(input);
+    if (!message) {
+      reply(ticket_, reply_to({413, message.error().message}));
+    } else if (const std::optional<Bytes>& body = *message) {
+      const std::shared_ptr<Upload> offer = stream_->offer;  // The handler may end the stream.
+      http::Request request = request_of(offer->parser);
+      begin_exchange(request);
+      const bool is_refused = service().handler.screen(request).has_value();
+      request.body = *body;
+      is_refused ? end_stream() : service().handler.handle(request, {shared_from_this(), ticket_});
+    }
+    return offered - input.size();
+  }
+
+  void end_stream() {
+    exchange_.reset();
+    stream_.reset();
+    closing_ = true;
+    wake();
+  }
 
   void report_cut(const Upload& upload) {
     if (!upload.answered && service().options.on_cut) service().options.on_cut(upload.parser.target());
@@ -94,7 +146,7 @@ class Http1 final : public Protocol {
 
   void begin_upload(std::string_view head) {
     note_progress();
-    upload_ = std::make_unique<Upload>(head, service().options.limits);
+    upload_ = std::make_shared<Upload>(head, service().options.limits);
     RequestParser& parser = upload_->parser;
     http::Request request = request_of(parser);
     std::optional<http::Response> refusal = service().handler.screen(request);
@@ -120,11 +172,11 @@ class Http1 final : public Protocol {
     const RequestParser::Taken taken = upload_->parser.read_body(input);
     if (taken && *taken > 0) note_progress();
     if (taken && !upload_->parser.is_done()) return *taken;
-    const std::unique_ptr<Upload> upload = std::move(upload_);
+    const std::shared_ptr<Upload> upload = std::move(upload_);
     if (upload->answered) {
       closing_ |= !taken;
     } else if (taken) {
-      deliver(upload->parser);
+      deliver(upload->parser, upload);
     } else {
       report_cut(*upload);
       refuse(taken.error(), method_named(upload->parser.method()));
@@ -139,9 +191,13 @@ class Http1 final : public Protocol {
     http10_ = parser.is_http10();
   }
 
-  void deliver(RequestParser& parser) {
+  void deliver(RequestParser& parser, const std::shared_ptr<Upload>& upload = nullptr) {
     http::Request request = request_of(parser);
     begin(parser, request);
+    if (upload && !closing_ && request.header("upgrade") == kStreamProtocol) {
+      stream_ = std::make_unique<MessageStream>(
+          MessageStream{upload, MessageReader(service().options.limits.body_size)});
+    }
     service().handler.handle(request, http::Responder(shared_from_this(), ticket_));
   }
 
@@ -154,6 +210,7 @@ class Http1 final : public Protocol {
   }
 
   void write(http::Response response) {
+    stream_.reset();
     const bool says_close = asks_to_close(response);
     closing_ |= says_close;
     const auto reason = boost::beast::http::obsolete_reason(boost::beast::http::status(response.status));
@@ -172,7 +229,8 @@ class Http1 final : public Protocol {
   }
 
   std::optional<Exchange> exchange_;  // The request that awaits its answer.
-  std::unique_ptr<Upload> upload_;
+  std::shared_ptr<Upload> upload_;
+  std::unique_ptr<MessageStream> stream_;  // Set if the exchange offers one.
   std::uint64_t ticket_ = 0;
   std::size_t head_size_ = 0;  // Of the latest request. The handler may keep any of it until it answers.
   bool closing_ = false;

@@ -6,8 +6,6 @@
 namespace tidewave::sim {
 namespace {
 
-constexpr std::size_t kBurst = 64 * 1024;
-constexpr std::size_t kBurstInPipe = 4 * 1024;
 // How long the kernel goes on sending what a closed socket had accepted.
 constexpr Duration kLinger = 10s;
 
@@ -46,10 +44,7 @@ Exchange::Exchange(Host& caller, const Address& to, Call call, Transport::Done d
 
 void Exchange::cross(Host& from, Host& to, std::function<void()> arrived, Duration retry) {
   World& world = caller_.world();
-  const Link& link = world.conditions(from, to);
-  if (!link.cut && from.powered_ && to.powered_ && (link.loss == 0 || !world.chance(link.loss))) {
-    return world.schedule(link.delay + world.between(0s, link.jitter), std::move(arrived));
-  }
+  if (const auto delay = world.send_packet(from, to)) return world.schedule(*delay, std::move(arrived));
   // Most abandoned calls never connected. A few arrive long after their caller gave up.
   if (world.elapsed() > gives_up_at_ || (!done_ && world.chance(0.5))) return;
   world.schedule(retry, [self = shared_from_this(), &from, &to, arrived = std::move(arrived),
@@ -57,16 +52,12 @@ void Exchange::cross(Host& from, Host& to, std::function<void()> arrived, Durati
 }
 
 void Exchange::send_request(std::size_t sent) {
-  World& world = caller_.world();
-  const double rate = world.conditions(caller_, *server_).request_bytes_per_second;
-  if (rate == 0 || sent == call_.body.size())
+  const Bottleneck link = Bottleneck::of_requests(caller_, *server_);
+  if (!link.is_narrow() || sent == call_.body.size())
     return cross(caller_, *server_, [self = shared_from_this()] { self->arrive(); });
   if (!done_ || caller_.process_ != callers_process_) return;
-  const std::size_t burst = std::min(kBurst, call_.body.size() - sent);
-  Duration& free_at = world.link(caller_, *server_).free_at;
-  free_at = std::max(free_at, world.elapsed()) + from_seconds(static_cast<double>(burst) / rate);
-  world.schedule(free_at - world.elapsed(),
-                 [self = shared_from_this(), sent, burst] { self->send_request(sent + burst); });
+  const std::size_t burst = std::min(link.burst, call_.body.size() - sent);
+  link.pass(burst, [self = shared_from_this(), sent, burst] { self->send_request(sent + burst); });
 }
 
 void Exchange::arrive() {
@@ -110,11 +101,11 @@ http::SocketCounters Exchange::socket_counters() const {
 
 void Exchange::reply(std::uint64_t /*ticket*/, http::Response response) {
   if (!done_ || broken_) return;
+  if (down_) return reset();
   response_ = std::move(response);
   if (call_.method == http::Method::kHead) response_.body = {};
   if (response_.body.size() > call_.max_reply_size) return fail_from_server("the reply is too large");
-  if (server_->egress_bytes_per_second > 0 || caller_.world().conditions(*server_, caller_).pipe)
-    return send_body(0);
+  if (Bottleneck::of_replies(*server_, caller_).is_narrow()) return send_body(0);
   server_->serving_.erase(arrival_);
   tell_caller([this] {
     if (call_.on_progress) call_.on_progress(0);
@@ -130,19 +121,56 @@ void Exchange::send_body(std::size_t sent) {
     return tell_caller([this] { finish(std::move(response_)); });
   }
   if (call_.on_progress) tell_caller([this, sent] { call_.on_progress(sent); });
-  World& world = caller_.world();
-  Pipe* pipe = world.conditions(*server_, caller_).pipe.get();
-  const std::size_t burst = std::min(pipe != nullptr ? kBurstInPipe : kBurst, response_.body.size() - sent);
-  const double rate = pipe != nullptr ? pipe->bytes_per_second : server_->egress_bytes_per_second;
-  Duration& free_at = pipe != nullptr ? pipe->free_at : server_->egress_free_at_;
-  free_at =
-      std::max(free_at, world.elapsed()) + from_seconds(rate > 0 ? static_cast<double>(burst) / rate : 0);
-  world.schedule(free_at - world.elapsed(),
-                 [self = shared_from_this(), sent, burst] { self->send_body(sent + burst); });
+  const Bottleneck link = Bottleneck::of_replies(*server_, caller_);
+  const std::size_t burst = std::min(link.burst, response_.body.size() - sent);
+  link.pass(burst, [self = shared_from_this(), sent, burst] { self->send_body(sent + burst); });
+}
+
+void Exchange::push(std::uint64_t ticket, Bytes message) {
+  if (!is_stream(ticket)) return ReplySink::push(ticket, std::move(message));
+  if (!done_ || broken_) return;
+  if (!down_) open_stream();
+  if (message.size() > call_.max_reply_size) return reset();
+  down_->send(message.size(), [weak = weak_from_this(), message](std::size_t arrived) {
+    const auto self = weak.lock();
+    if (!self) return;
+    self->run_at_caller([&call = self->call_, message, arrived] {
+      if (arrived == message.size()) return call.on_message(message);
+      if (call.on_progress) call.on_progress(arrived);
+    });
+  });
+}
+
+void Exchange::open_stream() {
+  up_ = std::make_shared<Flow>(caller_, *server_, Bottleneck::of_requests);
+  down_ = std::make_shared<Flow>(*server_, caller_, Bottleneck::of_replies);
+  down_->send(0, [weak = weak_from_this()](std::size_t) {
+    const auto self = weak.lock();
+    if (!self) return;
+    self->run_at_caller([self, weak] {
+      self->timeout_ = nullptr;
+      self->call_.on_open([weak](const Bytes& message) {
+        if (const auto alive = weak.lock(); alive && alive->done_) alive->write(message);
+      });
+    });
+  });
+}
+
+void Exchange::write(const Bytes& message) {
+  if (identity_) identity_ = caller_.identity;
+  up_->send(message.size(), [weak = weak_from_this(), message](std::size_t arrived) {
+    const auto self = weak.lock();
+    if (!self || arrived < message.size()) return;
+    self->server_->run(self->server_->process_, [self, message] {
+      self->call_.body = message;
+      if (!self->broken_) self->deliver();
+    });
+  });
 }
 
 void Exchange::reset() {
   broken_ = true;
+  if (down_) gives_up_at_ = caller_.world().elapsed() + kLinger;
   fail_from_server("connection reset");
 }
 
@@ -151,10 +179,13 @@ void Exchange::fail_from_server(const char* reason) {
 }
 
 void Exchange::tell_caller(std::function<void()> news) {
-  cross(*server_, caller_, [self = shared_from_this(), news = std::move(news)] {
-    self->caller_.run(self->callers_process_, [self, news] {
-      if (self->done_) news();
-    });
+  cross(*server_, caller_,
+        [self = shared_from_this(), news = std::move(news)] { self->run_at_caller(news); });
+}
+
+void Exchange::run_at_caller(std::function<void()> news) {
+  caller_.run(callers_process_, [self = shared_from_this(), news = std::move(news)] {
+    if (self->done_) news();
   });
 }
 

@@ -1,8 +1,9 @@
-// One call's way over the simulated network and back.
+// One call's way over the simulated network and back, and its messages if it becomes a stream.
 #pragma once
 
 #include <memory>
 
+#include "sim/world/flow.h"
 #include "sim/world/host.h"
 
 namespace tidewave::sim {
@@ -14,7 +15,9 @@ class Exchange : public http::ReplySink, public std::enable_shared_from_this<Exc
   Exchange(Host& caller, const Address& to, Call call, Transport::Done done);
 
   void reply(std::uint64_t ticket, http::Response response) override;
-  bool wants(std::uint64_t /*ticket*/) const override { return done_ != nullptr; }
+  bool wants(std::uint64_t /*ticket*/) const override { return done_ != nullptr && !(down_ && broken_); }
+  bool is_stream(std::uint64_t /*ticket*/) const override { return call_.on_message != nullptr; }
+  void push(std::uint64_t ticket, Bytes message) override;
   http::SocketCounters socket_counters() const override;
 
   // The server's process has died.
@@ -29,8 +32,11 @@ class Exchange : public http::ReplySink, public std::enable_shared_from_this<Exc
   void arrive();
   void deliver();
   void send_body(std::size_t sent);
+  void open_stream();
+  void write(const Bytes& message);
   void fail_from_server(const char* reason);
   void tell_caller(std::function<void()> news);
+  void run_at_caller(std::function<void()> news);
   void finish(Result<http::Response> result);
 
   Host& caller_;
@@ -47,6 +53,8 @@ class Exchange : public http::ReplySink, public std::enable_shared_from_this<Exc
   http::Response response_;
   std::uint64_t arrival_ = 0;
   bool broken_ = false;
+  std::shared_ptr<Flow> up_;  // Both are set once the server has accepted a stream.
+  std::shared_ptr<Flow> down_;
 };
 
 }  // namespace tidewave::sim

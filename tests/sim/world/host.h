@@ -41,6 +41,7 @@ class Host : public Scheduler, public Transport {
   // Readies the host for a new process. Its clock starts afresh.
   void start();
   bool running() const { return running_; }
+  bool powered() const { return powered_; }
 
   // While paused its clock runs on, and its callbacks wait.
   void pause() { paused_ = true; }
@@ -61,6 +62,7 @@ class Host : public Scheduler, public Transport {
   double egress_bytes_per_second = 0;  // Shared by the replies being sent. Zero: no limit.
 
  private:
+  friend struct Bottleneck;
   friend class Exchange;
 
   void run(std::uint64_t process, std::function<void()> task);

@@ -47,6 +47,13 @@ const Link& World::conditions(const Host& from, const Host& to) const {
   return found == links_.end() ? usual_link : found->second;
 }
 
+std::optional<Duration> World::send_packet(const Host& from, const Host& to) {
+  const Link& link = conditions(from, to);
+  if (link.cut != 0 || !from.powered() || !to.powered() || (link.loss > 0 && chance(link.loss)))
+    return std::nullopt;
+  return link.delay + between(0s, link.jitter);
+}
+
 void World::cut_both_ways(const Host& a, const Host& b) {
   link(a, b).cut++;
   link(b, a).cut++;

@@ -56,6 +56,8 @@ class World {
   // A link is a copy of `usual_link` until it is first asked for here.
   Link& link(const Host& from, const Host& to);
   const Link& conditions(const Host& from, const Host& to) const;
+  // How long a packet that leaves now takes. None if it is lost.
+  std::optional<Duration> send_packet(const Host& from, const Host& to);
   void cut_both_ways(const Host& a, const Host& b);
   // Makes every link usual again.
   void heal() { links_.clear(); }
