@@ -16,6 +16,7 @@ using testing::Optional;
 // Segments that the shields have fetched, if they could, and no edge has.
 std::vector<ObjectRef> publish_history(Tree& tree, timeline::Number count, std::size_t size) {
   for (Tree::EdgeNode& edge : tree.edges) edge.host.pause();
+  tree.world.run_for(1s);  // Until their streams have lapsed, or they would find the first entries there.
   for (timeline::Number number = 0; number < count + ObjectRef::kLiveSegments; ++number) {
     tree.broadcast.publish(0, size);
     tree.world.run_for(100ms);
