@@ -20,7 +20,7 @@ CellServer::CellServer(Scheduler& scheduler, metrics::Registry& metrics, const F
                     return follower_.age().value_or(Duration::max()) > kCutOffAge &&
                            follower_.uplink() != Uplink::kCongested && follower_.uplink() != Uplink::kLate;
                   }}),
-      probe_(scheduler, follower.transport(), [this] { return follower_.plain_poll(); }) {
+      probe_(scheduler, follower.transport(), [this] { return follower_.plain_probe(); }) {
   reconfigure(fleet);
 }
 
@@ -41,7 +41,7 @@ std::optional<http::Response> CellServer::screen(const http::Request& head) {
 
 void CellServer::handle(const http::Request& request, http::Responder responder) {
   if (auto refusal = screen(request)) return responder.send(*std::move(refusal));
-  if (request.path() == kRefreshPath) return responder.send(answer_refresh(request));
+  if (request.path() == kRefreshPath) return answer_refresh(request, responder);
   if (request.path() == kSnapshotPath)
     return follower_.feed().send_snapshot(scheduler_, std::move(responder));
   if (request.path() == kProbePath) return probe_.serve(request, std::move(responder));
@@ -49,19 +49,15 @@ void CellServer::handle(const http::Request& request, http::Responder responder)
   responder.send(http::text_response(404, "an edge serves refreshes, snapshots, probes and fills here"));
 }
 
-http::Response CellServer::answer_refresh(const http::Request& request) {
+void CellServer::answer_refresh(const http::Request& request, const http::Responder& responder) {
   auto query = read_query(request, cluster_id_);
-  if (!query) return http::text_response(400, query.error().message);
+  if (!query) return responder.send(http::text_response(400, query.error().message));
   segments_.hear_from(request.caller->name);
   overload::check_reports(query->reports, *request.caller, own_site_);
   for (overload::Report& report : query->reports) follower_.report(std::move(report));
-  const std::optional<Duration> age = follower_.age();
-  if (!age) return cut_off_response();
-  Reply reply{.update = follower_.feed().since(*query), .age = *age};
-  reply.uplink = follower_.uplink();
+  if (!follower_.age()) return responder.send(cut_off_response());
   overload::check_places(query->places, *request.caller, own_site_);
-  reply.places = follower_.answer_places(query->places);
-  return to_response(reply);
+  follower_.server().serve(*query, follower_.answer_places(query->places), responder);
 }
 
 }  // namespace tidewave::cache

@@ -22,7 +22,7 @@ class CellServer final : public http::Handler {
   void handle(const http::Request& request, http::Responder responder) override;
 
  private:
-  http::Response answer_refresh(const http::Request& request);
+  void answer_refresh(const http::Request& request, const http::Responder& responder);
 
   Scheduler& scheduler_;
   std::string cluster_id_;

@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "cache/tree.h"
-#include "support/known_issue.h"
 
 namespace tidewave::cache {
 namespace {
@@ -12,7 +11,7 @@ class CatchingUp : public testing::Test {
  protected:
   CatchingUp() {
     tree.shields[0].host.kill();
-    for (std::size_t i = 0; i < Feed::kMaxEntries + 10; ++i) tree.broadcast.publish();
+    for (std::size_t i = 0; i < Feed::kFewEntries + 10; ++i) tree.broadcast.publish();
   }
 
   bool is_ready_within(Duration limit, Duration between_entries) {
@@ -48,7 +47,7 @@ TEST_F(CatchingUp, ASnapshotMayTakeLongerThanTheParentKeepsEntries) {
 
 TEST_F(CatchingUp, ASnapshotMayTakeAsLongAsItMoves) {
   pad_timeline(4'000'000);
-  for (std::size_t i = 0; i < Feed::kMaxEntries; ++i) tree.broadcast.commit({});
+  for (std::size_t i = 0; i < Feed::kFewEntries; ++i) tree.broadcast.commit({});
   for (Parent& origin : tree.origins) origin.host.egress_bytes_per_second = 100'000;
   EXPECT_TRUE(is_ready_within(50s, 20ms));
   EXPECT_LE(snapshots(), 2);
@@ -80,7 +79,7 @@ TEST(AnEdgeOnANarrowLink, CatchesUpWithABusyTimeline) {
     commit();
     stale += entry >= 25 && edge.follower.age().value_or(1h) > kCutOffAge ? 1 : 0;
   }
-  EXPECT_KNOWN_ISSUE("backlog-fills-a-narrow-link", stale, /*wanted=*/0, /*today=*/testing::Le(65));
+  EXPECT_EQ(stale, 0);
 }
 
 TEST(Snapshots, AreLimitedAboveWhatTheSettingsAllow) {

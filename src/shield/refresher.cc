@@ -7,8 +7,7 @@
 namespace tidewave::shield {
 namespace {
 
-constexpr Duration kShortestInterval = 10ms;
-constexpr std::size_t kMaxOpenRounds = 256;
+constexpr std::size_t kMostUncommitted = 256;
 // More than can be under way when this shield is paused.
 constexpr std::size_t kRoundTripsKept = 32;
 constexpr std::size_t kMaxReports = 4096;
@@ -18,23 +17,15 @@ constexpr Duration kSuspectFor = 2s;
 
 }  // namespace
 
-std::optional<timeline::Position> Refresher::Round::floor() const {
-  if (accepted.size() < 2) return std::nullopt;
-  std::vector<timeline::Position> sorted = accepted;
-  std::ranges::sort(sorted);
-  return sorted[1];
-}
-
 Refresher::Refresher(Scheduler& scheduler, Transport& transport, metrics::Registry& metrics,
                      const Fleet& fleet, std::string shield_name, Advanced advanced)
     : scheduler_(scheduler),
       transport_(transport),
       name_(std::move(shield_name)),
       advanced_(std::move(advanced)),
-      replica_(scheduler, transport, metrics, std::bind_front(&Refresher::on_step, this)),
-      last_start_(scheduler.now()) {
+      replica_(scheduler, transport, metrics, std::bind_front(&Refresher::on_step, this)) {
   reconfigure(fleet);
-  timer_ = scheduler_.after(0us, [this] { start_round(); });
+  timer_ = scheduler_.after(0us, [this] { probe_origins(); });
 }
 
 void Refresher::reconfigure(const Fleet& fleet) {
@@ -42,30 +33,30 @@ void Refresher::reconfigure(const Fleet& fleet) {
   places_.reconfigure(fleet);
   origins_.resize(fleet.origins.size());
   for (std::size_t i = 0; i < origins_.size(); ++i) {
-    if (origins_[i].poller && origins_[i].poller->parent() == fleet.origins[i]) continue;
-    origins_[i] = {std::make_unique<cache::Poller>(scheduler_, transport_, fleet.origins[i])};
+    if (origins_[i].link && origins_[i].link->parent() == fleet.origins[i]) continue;
+    origins_[i] = {std::make_unique<cache::Subscription>(scheduler_, transport_, fleet.origins[i],
+                                                         std::bind_front(&Refresher::on_frame, this, i))};
   }
 }
 
 std::optional<Duration> Refresher::age() const {
-  if (!began_ || *began_ <= freezes_.last_thaw()) return std::nullopt;
-  return scheduler_.now() - *began_;
+  if (marked_at_ <= freezes_.last_thaw()) return std::nullopt;
+  return scheduler_.now() - marked_at_;
+}
+
+std::optional<cache::Mark> Refresher::mark() const {
+  return age() ? std::optional(cache::Mark{marked_at_}) : std::nullopt;
 }
 
 bool Refresher::cut_off() const {
   return age().value_or(Duration::max()) > cache::kCutOffAge;
 }
 
-void Refresher::hurry() {
-  const Duration wait = last_start_ + kShortestInterval - scheduler_.now();
-  if (wait <= 0us) return start_round();
-  timer_ = scheduler_.after(wait, [this] { start_round(); });
-}
-
 void Refresher::pass_on(overload::Report report) {
   if (reports_.size() >= kMaxReports) return;
   const std::string edge = report.edge;
   reports_[edge] = std::move(report);
+  hurry();
 }
 
 void Refresher::pass_on_ready(const std::string& site, const cache::Ready& ready) {
@@ -90,88 +81,97 @@ std::vector<std::string> Refresher::errors() const {
   std::vector<std::string> errors;
   for (const Origin& origin : origins_) {
     if (!origin.error.empty())
-      errors.push_back(fmt::format("{}: {}", origin.poller->parent().name, origin.error));
+      errors.push_back(fmt::format("{}: {}", origin.link->parent().name, origin.error));
   }
   if (lost_history_) errors.push_back("a majority of origins: " + lost_history_->message);
   return errors;
 }
 
-void Refresher::start_round() {
-  timer_ = scheduler_.after(cache::kRefreshInterval, [this] { start_round(); });
-  freezes_.last_thaw();  // So that a thaw is dated to within a round.
-  last_start_ = scheduler_.now();
-  note_laggards(last_start_);
-  const std::uint64_t round = ++rounds_started_;
-  open_rounds_[round] = {last_start_, state().position()};
-  if (open_rounds_.size() > kMaxOpenRounds) open_rounds_.erase(open_rounds_.begin());
+void Refresher::probe_origins() {
+  timer_ = scheduler_.after(cache::kMarkInterval, [this] { probe_origins(); });
+  freezes_.last_thaw();  // So that a thaw is dated before this probe.
+  const Instant now = scheduler_.now();
+  note_laggards(now);
 
   cache::Query query = replica_.query(cluster_id_, name_);
   for (auto& [edge, report] : std::exchange(reports_, {})) query.reports.push_back(std::move(report));
   query.ready = std::exchange(ready_, {});
-  query.places = places_.ask(last_start_);
-  const Call call = cache::to_call(query);
-  for (std::size_t i = 0; i < origins_.size(); ++i) {
-    origins_[i].poller->ask(call, std::bind_front(&Refresher::on_reply, this, i, round));
+  query.places = places_.ask(now);
+  for (Origin& origin : origins_) {
+    query.wants_backlog = replica_.takes_backlog_from(origin.link->parent().address);
+    origin.link->probe(query, origin.error.empty());
   }
 }
 
-void Refresher::on_reply(std::size_t index, std::uint64_t round, const Result<cache::Reply>& reply,
-                         Instant sent) {
+void Refresher::on_frame(std::size_t index, const Result<cache::Frame>& frame) {
   Origin& origin = origins_[index];
-  const Member& member = origin.poller->parent();
-  const Result<> absorbed = reply ? replica_.absorb(reply->update, member.address) : fail(reply.error());
+  const Member& member = origin.link->parent();
+  const Result<> absorbed =
+      frame ? replica_.absorb(frame->reply.update, member.address) : fail(frame.error());
   if (absorbed) {
-    places_.hear(reply->places, scheduler_.now());
+    places_.hear(frame->reply.places, frame->received);
     if (!std::exchange(origin.error, {}).empty())
       log::info("an origin answers again", {{"origin", member.name}});
-    round_trips_.push_back(scheduler_.now() - sent);
+    if (frame->is_first_echo) round_trips_.push_back(frame->round_trip);
     if (round_trips_.size() > kRoundTripsKept) round_trips_.pop_front();
-    origin.answered_round = std::max(origin.answered_round, sent);
-    if (const auto open = open_rounds_.find(round); open != open_rounds_.end()) {
-      open->second.accepted.push_back(reply->accepted);
+    if (frame->marked_at > origin.heard_up_to) {
+      origin.heard_up_to = frame->marked_at;
+      origin.uncommitted.push_back({frame->reply.accepted, frame->marked_at, frame->known});
+      if (origin.uncommitted.size() > kMostUncommitted) origin.uncommitted.pop_front();
     }
-  } else if (sent > origin.answered_round) {
+  } else {
+    if (frame) origin.link->hang_up();
+    origin.uncommitted.clear();
     origin.suspect_until = scheduler_.now() + kSuspectFor;
     if (std::exchange(origin.error, absorbed.error().message).empty()) {
       log::warn("an origin gives no refresh", {{"origin", member.name}, {"reason", origin.error}});
     }
   }
-  complete_rounds();
+  make_mark();
   if (!new_entries_.empty()) advanced_(std::exchange(new_entries_, {}));
 }
 
 void Refresher::on_step(const std::optional<Bytes>& entry, const timeline::State& state) {
+  server_.on_entries();
   if (entry) {
     feed_.append(*entry, state);
     new_entries_.push_back(*entry);
     return;
   }
   feed_.reset(state);
-  complete_rounds();
+  make_mark();
   advanced_({});
 }
 
-void Refresher::complete_rounds() {
-  for (auto round = open_rounds_.rbegin(); round != open_rounds_.rend(); ++round) {
-    const auto floor = round->second.floor();
-    if (!floor || *floor > state().position()) continue;
-    // This detects lost history even when the origins are too far behind for their chain to be compared.
-    if (const timeline::Position known = round->second.known; *floor < known) {
-      lost_history_ = replica_.refuse_fork(fmt::format("it ends at entry {}, before {}", *floor, known));
-    } else {
-      lost_history_.reset();
-      began_ = round->second.began;
-    }
-    open_rounds_.erase(open_rounds_.begin(), round.base());
+void Refresher::make_mark() {
+  std::vector<Accepted> newest;
+  for (Origin& origin : origins_) {
+    const auto is_reached = [this](const Accepted& one) { return one.position <= state().position(); };
+    const auto reached = std::find_if(origin.uncommitted.rbegin(), origin.uncommitted.rend(), is_reached);
+    if (reached != origin.uncommitted.rend()) origin.committed = *reached;
+    origin.uncommitted.erase(origin.uncommitted.begin(), reached.base());
+    newest.push_back(origin.committed);
+  }
+  if (newest.size() < 2) return;
+  std::ranges::stable_sort(newest, std::greater(), &Accepted::at);
+  const Accepted& second = newest[1];
+  if (second.at <= judged_up_to_) return;
+  judged_up_to_ = second.at;
+  // This detects lost history even when the origins are too far behind for their chain to be compared.
+  const timeline::Position floor = std::max(newest[0].position, second.position);
+  if (const timeline::Position known = std::min(newest[0].known, second.known); floor < known) {
+    lost_history_ = replica_.refuse_fork(fmt::format("it ends at entry {}, before {}", floor, known));
     return;
   }
+  lost_history_.reset();
+  server_.on_mark(marked_at_ = second.at);
 }
 
 void Refresher::note_laggards(Instant now) {
   Instant newest = Instant::min();
-  for (const Origin& origin : origins_) newest = std::max(newest, origin.answered_round);
+  for (const Origin& origin : origins_) newest = std::max(newest, origin.heard_up_to);
   for (Origin& origin : origins_) {
-    if (origin.answered_round + kLaggingBy < newest) origin.suspect_until = now + kSuspectFor;
+    if (origin.heard_up_to + kLaggingBy < newest) origin.suspect_until = now + kSuspectFor;
   }
 }
 

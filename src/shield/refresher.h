@@ -1,8 +1,8 @@
-// A shield's side of the refresh protocol: asks all three origins in rounds, and shares the result.
+// A shield's side of the refresh protocol: follows all three origins, and makes marks of what they say.
 //
-// An entry that was committed before a round began has been accepted by two origins. So it lies at or below
-// the higher accepted position of any two replies, and the median of three: the round's floor. The round is
-// complete once the floor is known to be committed, from its own replies or from later ones.
+// An entry that was committed before a time had by then been accepted by two origins. So it lies at or below
+// the higher position of any two that have said, since that time, what they have accepted. Once this shield
+// knows that position to be committed, the earlier of their two times is a mark.
 //
 // Invariant: the feed holds everything that was committed longer ago than age(). Starts at once. Belongs to
 // one loop.
@@ -17,9 +17,10 @@
 #include <vector>
 
 #include "base/freeze_watch.h"
-#include "cache/replication/feed.h"
-#include "cache/replication/poller.h"
+#include "cache/replication/feed_server.h"
 #include "cache/replication/replica.h"
+#include "cache/replication/subscription.h"
+#include "cache/replication/throttle.h"
 
 namespace tidewave::shield {
 
@@ -35,15 +36,16 @@ class Refresher {
 
   overload::PlacesTable& places() { return places_; }
   cache::Feed& feed() { return feed_; }
+  cache::FeedServer& server() { return server_; }
   const timeline::State& state() const { return feed_.state(); }
-  // How long ago the newest complete round began. None before the first, also after a freeze.
+  // Of the newest mark. None before the first, also after a freeze.
   std::optional<Duration> age() const;
   // Whether that is so long ago that this shield cannot do its job.
   bool cut_off() const;
 
-  // Starts the next round early, because somebody has seen further.
-  void hurry();
-  // Sends `report` to the origins with the next round, in place of an earlier one from the same edge.
+  // Probes the origins at once, because there is news. News that follows closely shares the next probe.
+  void hurry() { news_.trigger(); }
+  // Sends `report` to the origins at once, in place of an earlier one from the same edge.
   void pass_on(overload::Report report);
   // Likewise, unless another of the site's relays is further.
   void pass_on_ready(const std::string& site, const cache::Ready& ready);
@@ -56,24 +58,26 @@ class Refresher {
   std::vector<std::string> errors() const;
 
  private:
+  // An origin had accepted nothing beyond a position at a time.
+  struct Accepted {
+    timeline::Position position = 0;
+    Instant at = Instant::min();
+    timeline::Position known = 0;  // This shield's position, some time before.
+  };
   struct Origin {
-    std::unique_ptr<cache::Poller> poller;
-    Instant answered_round = Instant::min();  // When the newest round that it answered began.
+    std::unique_ptr<cache::Subscription> link;
+    Accepted committed;                // The newest whose position this shield has reached.
+    std::deque<Accepted> uncommitted;  // Later ones.
+    Instant heard_up_to = Instant::min();
     Instant suspect_until = Instant::min();
     std::string error;
   };
-  struct Round {
-    Instant began;
-    timeline::Position known = 0;              // This shield's position then. No floor can be lower.
-    std::vector<timeline::Position> accepted;  // One for each reply.
 
-    std::optional<timeline::Position> floor() const;
-  };
-
-  void start_round();
-  void on_reply(std::size_t index, std::uint64_t round, const Result<cache::Reply>& reply, Instant sent);
+  std::optional<cache::Mark> mark() const;
+  void probe_origins();
+  void on_frame(std::size_t index, const Result<cache::Frame>& frame);
   void on_step(const std::optional<Bytes>& entry, const timeline::State& state);
-  void complete_rounds();
+  void make_mark();
   void note_laggards(Instant now);
 
   Scheduler& scheduler_;
@@ -82,22 +86,22 @@ class Refresher {
   std::string name_;
   Advanced advanced_;
   cache::Feed feed_;
+  cache::FeedServer server_{scheduler_, feed_, [this] { return mark(); }};
   cache::Replica replica_;
   std::vector<Bytes> new_entries_;
 
   std::vector<Origin> origins_;
   std::deque<Duration> round_trips_;
-  std::map<std::uint64_t, Round> open_rounds_;
-  std::uint64_t rounds_started_ = 0;
-  Instant last_start_;
   FreezeWatch freezes_{scheduler_};
-  std::optional<Instant> began_;
+  Instant marked_at_ = Instant::min();
+  Instant judged_up_to_ = Instant::min();  // Later than that if history has been lost.
   std::optional<Error> lost_history_;
   std::map<std::string, overload::Report> reports_;  // By edge.
-  cache::ReadySites ready_;                          // For the next round.
+  cache::ReadySites ready_;                          // For the next probe.
   cache::ReadySites told_ready_;
   overload::PlacesTable places_;
   Handle timer_;
+  cache::Throttle news_{scheduler_, cache::kNewsInterval, [this] { probe_origins(); }};
 };
 
 }  // namespace tidewave::shield

@@ -20,11 +20,11 @@ constexpr Duration kPrefetchHorizon = 2s;
 constexpr Duration kSecondCopyDelay = cache::kRefreshInterval;
 constexpr Duration kSecondCopyPause = 10s;
 
-const metrics::CounterDef kRefreshes{"tidewave_shield_refreshes_served_total", "Polls by edges answered."};
+const metrics::CounterDef kRefreshes{"tidewave_shield_refreshes_served_total", "Probes by edges answered."};
 const metrics::CounterDef kUnauthorized{"tidewave_shield_unauthorized_total",
                                         "Requests refused for lack of an edge's or a shield's token."};
 const metrics::GaugeDef kRefreshAge{"tidewave_shield_refresh_age_seconds",
-                                    "How long ago the newest complete refresh began. Normally under 0.1."};
+                                    "The age of the newest freshness mark. Normally under 0.1."};
 
 }  // namespace
 
@@ -69,7 +69,7 @@ std::optional<http::Response> Shield::screen(const http::Request& head) {
 
 void Shield::handle(const http::Request& request, http::Responder responder) {
   if (auto refusal = screen(request)) return responder.send(*std::move(refusal));
-  if (request.path() == cache::kRefreshPath) return responder.send(answer_refresh(request));
+  if (request.path() == cache::kRefreshPath) return answer_refresh(request, responder);
   if (request.path() == cache::kSnapshotPath)
     return refresher_.feed().send_snapshot(scheduler_, std::move(responder));
   if (request.path() == cache::kGreetingPath) return responder.send({.status = 204});
@@ -78,21 +78,18 @@ void Shield::handle(const http::Request& request, http::Responder responder) {
   responder.send(http::text_response(404, "a shield serves refreshes, snapshots and fills"));
 }
 
-http::Response Shield::answer_refresh(const http::Request& request) {
+void Shield::answer_refresh(const http::Request& request, const http::Responder& responder) {
   auto query = cache::read_query(request, cluster_id_);
-  if (!query) return http::text_response(400, query.error().message);
+  if (!query) return responder.send(http::text_response(400, query.error().message));
   overload::check_reports(query->reports, *request.caller, sites_);
   for (overload::Report& report : query->reports) refresher_.pass_on(std::move(report));
   for (const auto& [site, ready] : query->ready) {
     if (request.caller->speaks_for(site) && sites_.edges_in(site) != 0) refresher_.pass_on_ready(site, ready);
   }
-  const std::optional<Duration> age = refresher_.age();
-  if (!age) return cache::cut_off_response();
+  if (!refresher_.age()) return responder.send(cache::cut_off_response());
   refreshes_.Increment();
   overload::check_places(query->places, *request.caller, sites_);
-  return cache::to_response({.update = refresher_.feed().since(*query),
-                             .age = *age,
-                             .places = refresher_.places().answer(query->places, scheduler_.now())});
+  refresher_.server().serve(*query, refresher_.places().answer(query->places, scheduler_.now()), responder);
 }
 
 bool Shield::has_spare_fetch(const Digest& digest) const {

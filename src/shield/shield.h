@@ -34,7 +34,7 @@ class Shield final : public http::Handler, public Node {
   void collect_metrics();
 
  private:
-  http::Response answer_refresh(const http::Request& request);
+  void answer_refresh(const http::Request& request, const http::Responder& responder);
   bool has_spare_fetch(const Digest& digest) const;
   void on_advanced(const std::vector<Bytes>& entries);
   bool is_mostly_lowered(const timeline::Event& event, timeline::TrackId track) const;

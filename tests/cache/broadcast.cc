@@ -13,6 +13,9 @@ Broadcast::Broadcast(timeline::TrackId tracks, std::string seed) : seed_(std::mo
 void Broadcast::commit(std::vector<timeline::Change> changes, Duration later) {
   Bytes entry(state().next_entry(state().clock() + later, {}, std::move(changes)));
   feed.append(entry, state().apply(entry.view()).value());
+  for (const std::weak_ptr<FeedServer>& server : servers) {
+    if (const auto alive = server.lock()) alive->on_entries();
+  }
 }
 
 ObjectRef Broadcast::publish(timeline::TrackId track, std::size_t size) {

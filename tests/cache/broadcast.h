@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "cache/replication/feed.h"
+#include "cache/replication/feed_server.h"
 #include "cache/store/object_ref.h"
 
 namespace tidewave::cache {
@@ -30,6 +30,7 @@ class Broadcast {
   VerifiedBody body(const ObjectRef& ref) const;
 
   Feed feed;
+  std::vector<std::weak_ptr<FeedServer>> servers;  // Told of each commit.
   std::map<Digest, Bytes> bodies;
 
  private:

@@ -8,7 +8,7 @@ Parent::Parent(sim::World& world, const std::string& name, Broadcast& broadcast)
 }
 
 void Parent::handle(const http::Request& request, http::Responder responder) {
-  if (request.path() == kRefreshPath) return responder.send(refresh(request));
+  if (request.path() == kRefreshPath) return answer_refresh(request, responder);
   if (request.path() == kSnapshotPath) {
     ++snapshots;
     if (snapshot_time == 0s) return broadcast->feed.send_snapshot(host, responder);
@@ -22,11 +22,18 @@ void Parent::handle(const http::Request& request, http::Responder responder) {
   host.world().schedule(read_time, host.in_process([responder, response] { responder.send(response); }));
 }
 
-http::Response Parent::refresh(const http::Request& request) {
+void Parent::answer_refresh(const http::Request& request, const http::Responder& responder) {
   const auto query = read_query(request, cluster_id);
-  if (!query) return http::text_response(400, query.error().message);
+  if (!query) return responder.send(http::text_response(400, query.error().message));
   queries.push_back(*query);
-  return to_response({broadcast->feed.since(*query), accepted.value_or(broadcast->state().position()), age});
+  if (std::exchange(served_, broadcast) != broadcast) {
+    server_ = std::make_shared<FeedServer>(host, broadcast->feed, [this]() -> std::optional<Mark> {
+      if (served_ != broadcast) return std::nullopt;
+      return Mark{host.now() - age, accepted.value_or(broadcast->state().position())};
+    });
+    broadcast->servers.push_back(server_);
+  }
+  server_->serve(*query, {}, responder);
 }
 
 }  // namespace tidewave::cache

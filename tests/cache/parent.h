@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cache/broadcast.h"
+#include "cache/replication/feed_server.h"
 #include "sim/world/world.h"
 
 namespace tidewave::cache {
@@ -36,7 +37,10 @@ class Parent : public http::Handler {
   int snapshots = 0;
 
  private:
-  http::Response refresh(const http::Request& request);
+  void answer_refresh(const http::Request& request, const http::Responder& responder);
+
+  std::shared_ptr<FeedServer> server_;
+  const Broadcast* served_ = nullptr;
 };
 
 }  // namespace tidewave::cache

@@ -76,6 +76,7 @@ std::optional<Duration> ParentLinks::usual_round_trip() const {
 
 void ParentLinks::note_delay(const Address& shield, Duration time, Instant now) {
   const std::optional<Duration> usual = round_trip(shield);
+  if (usual && time > *usual + kQueueTarget / 2) last_queued_ = now;
   if (!usual || time <= *usual + kQueueTarget) return;
   if (queued_[0].shield != shield) queued_[1] = queued_[0];
   queued_[0] = {shield, now + kQueueCountsFor};

@@ -57,8 +57,8 @@ class ParentLinks {
   void note_silence(const Address& shield);
   // Whether transfers from more than one shield are queueing, so that asking another will not help.
   bool congested(Instant now) const;
-  // Whether one that met a queue has moved within kLongestGap.
-  bool has_just_queued(Instant now) const { return now + kQueueCountsFor - kLongestGap < queued_[0].until; }
+  // Whether one that met a queue, even the short one that the window allows, has moved within kLongestGap.
+  bool has_just_queued(Instant now) const { return now < last_queued_ + kLongestGap; }
 
  private:
   struct Link {
@@ -78,6 +78,7 @@ class ParentLinks {
   Instant contact_began_ = Instant::min();
   Instant last_contact_ = Instant::min();
   Instant last_arrival_ = Instant::min();
+  Instant last_queued_ = Instant::min();
   Instant stood_still_ = Instant::min();
   std::array<Queued, 2> queued_;  // At the last two shields that had a queue, the latest first.
 };

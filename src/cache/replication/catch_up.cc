@@ -18,12 +18,9 @@ constexpr Duration kLongestDownload = 1h;
 }  // namespace
 
 void CatchUp::hear(const Update& update, const Address& sender) {
-  if (update.position > collected_ && update.position - collected_ <= update.entries.size()) {
-    entries_.insert(entries_.end(),
-                    update.entries.end() - static_cast<std::ptrdiff_t>(update.position - collected_),
-                    update.entries.end());
-    collected_ = update.position;
-  }
+  const std::span<const Bytes> fresh = update.after(collected_);
+  entries_.insert(entries_.end(), fresh.begin(), fresh.end());
+  collected_ += fresh.size();
   const Instant now = scheduler_.now();
   const auto moving = std::ranges::count_if(
       downloads_, [&](const auto& one) { return one.second.moved_at > now - kMovingFor; });
@@ -55,7 +52,7 @@ void CatchUp::await_bytes() {
 void CatchUp::on_response(const Address& parent, const Result<http::Response>& response) {
   const Result<Bytes> body = http::body_of(response);
   downloads_.erase(parent);
-  // The next download then waits its turn. At every poll, each would cost the parent a socket's worth.
+  // The next download then waits its turn. At every frame, each would cost the parent a socket's worth.
   if (!body) return log::warn("no snapshot of the timeline", {{"reason", body.error().message}});
   downloads_.clear();
   silence_.reset();

@@ -1,5 +1,5 @@
 // Gets a snapshot of the timeline for a cache that is too far behind for entries, however long
-// it takes. A parent keeps entries only for seconds, so those that follow the snapshot are
+// it takes. A parent keeps entries only for a time, so those that follow the snapshot are
 // collected meanwhile.
 //
 // Destroying it cancels all of that. Belongs to one loop.

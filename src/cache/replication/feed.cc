@@ -13,23 +13,54 @@ void Feed::reset(timeline::State state) {
 void Feed::append(Bytes encoded_entry, timeline::State after) {
   assert(after.position() == state_.position() + 1);
   state_ = std::move(after);
-  entry_bytes_ += encoded_entry.size();
-  entries_.push_back(std::move(encoded_entry));
-  while (entries_.size() > kMaxEntries || (entry_bytes_ > kMaxBytes && entries_.size() > 1)) {
-    entry_bytes_ -= entries_.front().size();
+  const std::uint64_t offset = std::exchange(appended_, appended_ + encoded_entry.size());
+  entries_.push_back({std::move(encoded_entry), state_.clock(), offset});
+  while ((entries_.size() > kFewEntries && state_.clock() - entries_.front().clock > kKeptFor) ||
+         (entries_.size() > 1 && bytes_after(kept_after()) + entries_.size() * sizeof(Kept) > kMaxBytes)) {
     entries_.pop_front();
   }
   if (snapshot_ && snapshot_->position < oldest_snapshot()) snapshot_.reset();
 }
 
-Update Feed::since(const Query& query) const {
+void Feed::Cursor::acknowledge(const Query& query) {
+  if (query.epoch != epoch_) *this = {};
+  known_ = query.known;
+  collected_ = query.collected;
+  wants_backlog_ = query.wants_backlog;
+  epoch_ = query.epoch;
+}
+
+std::uint64_t Feed::bytes_after(timeline::Position position) const {
+  return position >= state_.position() ? 0 : appended_ - entries_[position - kept_after()].offset;
+}
+
+Update Feed::next(Cursor& cursor) const {
   Update update{state_.position(), state_.chain()};
-  const timeline::Position kept_after = update.position - entries_.size();
-  if (query.known < kept_after) update.oldest_snapshot = oldest_snapshot();
-  const timeline::Position after = query.known < kept_after ? query.collected : query.known;
-  if (kept_after <= after && after < update.position)
-    update.entries.assign(entries_.begin() + static_cast<std::ptrdiff_t>(after - kept_after), entries_.end());
+  update.kept = cursor.known_ == 0 ? std::min(entries_.size(), kFewEntries) : entries_.size();
+  const bool needs_snapshot = cursor.known_ < update.position - update.kept;
+  if (needs_snapshot) update.oldest_snapshot = oldest_snapshot();
+  const timeline::Position acknowledged = needs_snapshot ? cursor.collected_ : cursor.known_;
+  timeline::Position& sent = cursor.sent_;
+  sent = std::min(std::max(sent, acknowledged), update.position);
+
+  const bool can_follow_on = sent >= kept_after() && (!needs_snapshot || cursor.collected_ != 0);
+  if (can_follow_on && (cursor.wants_backlog_ || cursor.keeps_up_ || bytes_after(sent) <= kFrameSize)) {
+    const std::uint64_t before = bytes_after(sent);
+    const std::uint64_t unacknowledged = bytes_after(std::max(acknowledged, kept_after())) - before;
+    const std::uint64_t room = std::min(kFrameSize, kWindow - std::min(kWindow, unacknowledged));
+    while (sent < update.position && before - bytes_after(sent) < room)
+      update.entries.push_back(entries_[sent++ - kept_after()].entry);
+    // A burst that takes several frames is no backlog, until it has filled the window.
+    cursor.keeps_up_ = sent == update.position || (cursor.keeps_up_ && room > 0);
+  }
+  update.unsent = update.position - sent;
   return update;
+}
+
+Update Feed::since(const Query& query) const {
+  Cursor cursor;
+  cursor.acknowledge(query);
+  return next(cursor);
 }
 
 void Feed::send_snapshot(Scheduler& scheduler, http::Responder responder) {

@@ -12,11 +12,15 @@ constexpr Duration kUsefulFor = 400ms;
 // How much longer a full link may keep a shield's replies. A relay that is stale for that reason is kept, as
 // its neighbours share the link, and would swamp it.
 constexpr Duration kQueueAllowance = 1s;
+// Each parent sends much the same marks. One that adds less than this is not worth waking every loop for.
+constexpr Duration kLeastNewsInMark = 5ms;
 
-const metrics::CounterDef kRefreshFailures{"tidewave_edge_refresh_failures_total",
-                                           "Polls of a shield or a neighbour that failed or were refused."};
+const metrics::CounterDef kRefreshFailures{
+    "tidewave_edge_refresh_failures_total",
+    "Probes of a shield or a neighbour that failed or were refused, and streams that ended."};
 const metrics::GaugeDef kRelay{
-    "tidewave_edge_relay", "1 while this edge polls the shields, and 0 while it follows its cell's relays."};
+    "tidewave_edge_relay",
+    "1 while this edge follows the shields, and 0 while it follows its cell's relays."};
 
 }  // namespace
 
@@ -29,6 +33,7 @@ Follower::Follower(Scheduler& scheduler, Transport& transport, metrics::Registry
       replica_(scheduler, transport, metrics,
                [this](const std::optional<Bytes>& entry, const timeline::State& state) {
                  entry ? feed_.append(*entry, state) : feed_.reset(state);
+                 server_.on_entries();
                }),
       failures_(metrics.counter(kRefreshFailures)),
       relay_gauge_(metrics.gauge(kRelay)) {
@@ -44,22 +49,25 @@ void Follower::reconfigure(const Fleet& fleet) {
   std::vector<const Member*> ahead;
   for (std::size_t i = 0; i < std::min(cell_.rank, cell_.candidates.size()); ++i)
     ahead.push_back(&cell_.candidates[i]);
-  ahead_ = with_pollers(ahead, std::move(ahead_));
+  ahead_ = with_links(ahead, false, std::move(ahead_));
   is_relay_ = ahead_.size() < Cell::kRelays;
-  shields_ = with_pollers(
-      Ranking(fleet.shields).order(hash_name(name_), self == fleet.edges.end() ? "" : self->region),
-      std::move(shields_));
+  const std::string region = self == fleet.edges.end() ? "" : self->region;
+  shields_ = with_links(Ranking(fleet.shields).order(hash_name(name_), region), true, std::move(shields_));
   shield_choice_ = {};
+  chosen_shields_.clear();
 }
 
 // Keeps what is known of those that stay.
-PolledParents Follower::with_pollers(const std::vector<const Member*>& members, PolledParents before) {
-  PolledParents parents;
+KnownParents Follower::with_links(const std::vector<const Member*>& members, bool are_shields,
+                                  KnownParents before) {
+  KnownParents parents;
   for (const Member* member : members) {
     const auto same = std::ranges::find_if(
-        before, [&](const auto& parent) { return parent && parent->poller.parent() == *member; });
+        before, [&](const auto& parent) { return parent && parent->link.parent() == *member; });
     parents.push_back(same != before.end() ? std::move(*same)
-                                           : std::make_unique<PolledParent>(scheduler_, transport_, *member));
+                                           : std::make_unique<KnownParent>(
+                                                 scheduler_, transport_, *member,
+                                                 std::bind_front(&Follower::on_frame, this, are_shields)));
   }
   return parents;
 }
@@ -67,6 +75,7 @@ PolledParents Follower::with_pollers(const std::vector<const Member*>& members, 
 void Follower::report(overload::Report report) {
   const std::string edge = report.edge;
   reports_[edge] = std::move(report);
+  hurry();
 }
 
 std::optional<Duration> Follower::age() const {
@@ -74,13 +83,17 @@ std::optional<Duration> Follower::age() const {
   return scheduler_.now() - newest_began_;
 }
 
-void Follower::lean_on(const std::optional<Member>& helper) {
-  helper_ = helper ? with_pollers({&*helper}, std::move(helper_)) : PolledParents();
+std::optional<Mark> Follower::mark() const {
+  return age() ? std::optional(Mark{.at = newest_began_, .uplink = uplink()}) : std::nullopt;
 }
 
-std::vector<const PolledParent*> Follower::working_relays() const {
+void Follower::lean_on(const std::optional<Member>& helper) {
+  helper_ = helper ? with_links({&*helper}, false, std::move(helper_)) : KnownParents();
+}
+
+std::vector<const KnownParent*> Follower::working_relays() const {
   const Instant now = scheduler_.now();
-  std::vector<const PolledParent*> relays;
+  std::vector<const KnownParent*> relays;
   for (const auto& helper : helper_) relays.push_back(helper.get());
   for (const auto& neighbour : ahead_) {
     if (neighbour->useful(now) && relays.size() < Cell::kRelays) relays.push_back(neighbour.get());
@@ -90,14 +103,14 @@ std::vector<const PolledParent*> Follower::working_relays() const {
 
 std::vector<const Member*> Follower::relays() const {
   std::vector<const Member*> relays;
-  for (const PolledParent* relay : working_relays()) relays.push_back(&relay->poller.parent());
+  for (const KnownParent* relay : working_relays()) relays.push_back(&relay->link.parent());
   return relays;
 }
 
 std::vector<const Member*> Follower::handed_over() const {
   std::vector<const Member*> edges;
   for (const auto& neighbour : ahead_) {
-    if (neighbour->uplink == Uplink::kStarved) edges.push_back(&neighbour->poller.parent());
+    if (neighbour->uplink == Uplink::kStarved) edges.push_back(&neighbour->link.parent());
   }
   return edges;
 }
@@ -112,17 +125,9 @@ Uplink Follower::uplink() const {
 
 std::pair<Uplink, Uplink> Follower::relays_uplinks() const {
   std::vector<Uplink> reported;
-  for (const PolledParent* relay : working_relays()) reported.push_back(relay->uplink);
+  for (const KnownParent* relay : working_relays()) reported.push_back(relay->uplink);
   if (reported.empty()) return {};
   return {std::ranges::min(reported), std::ranges::max(reported)};
-}
-
-// It carries no news, which the helper would pass back to this edge.
-Call Follower::poll_for_helper() const {
-  Query query = replica_.query(cluster_id_, name_);
-  query.places = places_query_;
-  query.places.heard.clear();
-  return to_call(query);
 }
 
 void Follower::tick() {
@@ -132,83 +137,112 @@ void Follower::tick() {
   const NeighbourChoice neighbours = NeighbourChoice::of(ahead_, now);
   is_relay_ = neighbours.is_relay();
   relay_gauge_.Set(is_relay_ ? 1 : 0);
-  std::vector<PolledParent*> shields = choose_shields(now);
+  choose_shields(now);
+  send_probes(neighbours);
+}
 
+void Follower::choose_shields(Instant now) {
+  chosen_shields_.clear();
+  if (!is_relay_) return shield_choice_.rest(shields_.size());
+  const bool served = std::ranges::any_of(ahead_, [&](const auto& one) { return one->useful(now); });
+  // When the origins are down every edge is stale, and the shields could not bear a search by all of them.
+  const std::size_t answering =
+      std::ranges::count_if(ahead_, [&](const auto& one) { return one->link.answering(now); });
+  chosen_shields_ = shield_choice_.choose(shields_, served, answering >= Cell::kRelays,
+                                          uplink_by_fills_() == Uplink::kClear ? now : now - kQueueAllowance);
+}
+
+void Follower::send_probes(const NeighbourChoice& neighbours) {
+  const Instant now = scheduler_.now();
   Query query = replica_.query(cluster_id_, name_);
-  for (const auto& [edge, report] : reports_) query.reports.push_back(report);
   if (auto news = places_.ask(now); news.wants_table) places_query_ = std::move(news);
+  // A helper gets no news, which it would pass back to this edge.
   query.places = places_query_;
-  const auto ask = [this](PolledParent* parent, const Call& call, bool is_shield) {
-    return parent->poller.ask(call, std::bind_front(&Follower::on_reply, this, std::ref(*parent), is_shield));
-  };
+  query.places.heard.clear();
+  for (const auto& helper : helper_) probe(*helper, query);
+
+  query.places = places_query_;
+  for (const auto& [edge, report] : reports_) query.reports.push_back(report);
   bool sent = false;
-  const Call to_neighbours = to_call(query);
-  for (const auto& helper : helper_) ask(helper.get(), poll_for_helper(), false);
-  for (PolledParent* neighbour : neighbours.retried) ask(neighbour, to_neighbours, false);
-  for (PolledParent* neighbour : neighbours.followed) sent |= ask(neighbour, to_neighbours, false);
+  for (KnownParent* neighbour : neighbours.retried) probe(*neighbour, query);
+  for (KnownParent* neighbour : neighbours.followed) sent |= probe(*neighbour, query);
 
   query.ready = ready_();
-  // The table of places is most of what polls cost the shields, so a cell takes one copy, from each in turn.
+  // The table of places is most of what probes cost the shields, so a cell takes one copy, from each in turn.
   // A helper is no such copy, as it may still look to this edge for one.
+  std::vector<KnownParent*> shields = chosen_shields_;
+  // The shield that sends a backlog seems slow for that very reason, and must also be told when to stop.
+  for (const auto& shield : shields_) {
+    const Subscription& link = shield->link;
+    const bool has_backlog =
+        link.was_asked_for_backlog() || replica_.takes_backlog_from(link.parent().address);
+    if (has_backlog && std::ranges::count(shields, shield.get()) == 0) shields.push_back(shield.get());
+  }
   bool wants_table = query.places.wants_table && !shields.empty() && relays().size() == helper_.size() &&
                      places_.take_turn_at_shield(now);
   if (wants_table)
     std::rotate(shields.begin(), shields.begin() + ++tables_asked_ % shields.size(), shields.end());
-  for (PolledParent* shield : shields) {
+  for (KnownParent* shield : shields) {
     query.places.wants_table = wants_table;
-    if (!ask(shield, to_call(query), true)) continue;
+    if (!probe(*shield, query)) continue;
     sent = true;
     wants_table &= !shield->useful(now);
   }
-  // On a full link most ticks send nothing, and the reports matter most.
+  // The reports matter most when probes cannot be sent.
   if (sent) {
     reports_.clear();
     places_query_ = {};
   }
 }
 
-std::vector<PolledParent*> Follower::choose_shields(Instant now) {
-  if (!is_relay_) {
-    shield_choice_.rest(shields_.size());
-    return {};
-  }
-  const bool served = std::ranges::any_of(ahead_, [&](const auto& one) { return one->useful(now); });
-  // When the origins are down every edge is stale, and the shields could not bear a search by all of them.
-  const std::size_t answering =
-      std::ranges::count_if(ahead_, [&](const auto& one) { return one->poller.answering(now); });
-  return shield_choice_.choose(shields_, served, answering >= Cell::kRelays,
-                               uplink_by_fills_() == Uplink::kClear ? now : now - kQueueAllowance);
+bool Follower::probe(KnownParent& parent, Query query) {
+  query.wants_backlog = replica_.takes_backlog_from(parent.link.parent().address);
+  const bool follow = query.wants_backlog || parent.useful(scheduler_.now());
+  return parent.link.probe(std::move(query), follow);
 }
 
-void Follower::on_reply(PolledParent& parent, bool is_shield, const Result<Reply>& reply, Instant sent) {
-  const Instant received = scheduler_.now();
-  const Member& member = parent.poller.parent();
-  const Result<> absorbed = reply ? replica_.absorb(reply->update, member.address) : fail(reply.error());
+void Follower::on_frame(bool is_shield, KnownParent& parent, const Result<Frame>& frame) {
+  const Member& member = parent.link.parent();
+  const bool was_source = replica_.takes_backlog_from(member.address);
+  const Result<> absorbed =
+      frame ? replica_.absorb(frame->reply.update, member.address) : fail(frame.error());
   if (!absorbed) {
+    if (frame) parent.link.hang_up();
     parent.useful_until = Instant::min();
     last_error_ = fmt::format("{}: {}", member.name, absorbed.error().message);
     failures_.Increment();
     return;
   }
-  if (is_shield) shield_answered_(member.address, sent);
-  parent.uplink = reply->uplink;
-  parent.slow = received - sent > kUsefulFor;
-  if (reply->age < kUsefulFor || (!is_shield && reply->uplink != Uplink::kSilent))
-    parent.useful_until = received + kUsefulFor;
-  if (reply->uplink == Uplink::kStarved) parent.useful_until = Instant::min();
+  if (!was_source && replica_.takes_backlog_from(member.address)) hurry();
+  judge(is_shield, parent, *frame);
+  places_.hear(frame->reply.places, frame->received);
+  take_mark(is_shield, member, *frame);
+}
 
-  places_.hear(reply->places, received);
-  const timeline::State* state = replica_.at(reply->update.position);
+void Follower::judge(bool is_shield, KnownParent& parent, const Frame& frame) {
+  const Reply& reply = frame.reply;
+  parent.uplink = reply.uplink;
+  if (is_shield) shield_answered_(parent.link.parent().address, frame.received - frame.round_trip);
+  parent.slow = frame.round_trip > kUsefulFor;
+  const bool is_fresh = reply.age < kUsefulFor || (!is_shield && reply.uplink != Uplink::kSilent);
+  // Only a new echo shows that the way up works too.
+  if (is_fresh && frame.is_first_echo) parent.useful_until = frame.received + kUsefulFor;
+  if (reply.uplink == Uplink::kStarved) parent.useful_until = Instant::min();
+}
+
+void Follower::take_mark(bool is_shield, const Member& parent, const Frame& frame) {
+  const timeline::State* state = replica_.at(frame.reply.update.position);
   if (state == nullptr) return;
-  // The age was taken at some time after the query left, so counting back from then errs on the safe side.
-  // It was also taken on another clock, whose error grows with it.
-  const Instant began = sent - allowing_for_slew(reply->age);
-  newest_began_ = std::max(newest_began_, began);
+  const Instant began = frame.marked_at;
+  if (began > newest_began_) server_.on_mark(newest_began_ = began);
   if (is_shield && began > newest_shield_began_) {
     newest_shield_began_ = began;
-    last_heard_ = member.name;
+    last_heard_ = parent.name;
   }
-  refreshed_({*state, began, received});
+  const bool is_news = state->position() > last_refresh_.state.position() ||
+                       began >= last_refresh_.began + kLeastNewsInMark || !frame.reply.places.empty() ||
+                       frame.received >= last_refresh_.received + kMarkInterval;
+  if (is_news) refreshed_(last_refresh_ = {*state, began, frame.received});
 }
 
 }  // namespace tidewave::cache

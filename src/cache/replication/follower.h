@@ -1,5 +1,5 @@
-// An edge's side of the refresh protocol: polls two parents, and looks for others when those fail it. A
-// cell's relays poll shields, and the other edges poll the relays.
+// An edge's side of the refresh protocol: follows two parents, and looks for others when those fail it. A
+// cell's relays follow shields, and the other edges follow the relays.
 //
 // Invariant: a Refresh's state holds everything that was committed before its `began`.
 // Refreshes are handed on as they arrive, so neither their positions nor their `began` always rise.
@@ -13,17 +13,18 @@
 #include <vector>
 
 #include "base/freeze_watch.h"
-#include "cache/replication/feed.h"
+#include "cache/replication/feed_server.h"
 #include "cache/replication/parent_choice.h"
 #include "cache/replication/replica.h"
+#include "cache/replication/throttle.h"
 
 namespace tidewave::cache {
 
 // Both instants are on this node's clock.
 struct Refresh {
   timeline::State state;
-  Instant began;     // The refresh began at this time or later.
-  Instant received;  // Read after the reply had come.
+  Instant began;     // The mark was made at this time or later.
+  Instant received;  // Read after the frame had come.
 };
 
 class Follower {
@@ -35,10 +36,10 @@ class Follower {
 
   void reconfigure(const Fleet& fleet);
 
-  // Sends `report` once to each parent of the next poll, in place of an earlier one from the same edge.
+  // Sends `report` to each parent at once, in place of an earlier one from the same edge.
   void report(overload::Report report);
 
-  // The fleet's free places, which ride on the polls and their replies.
+  // The fleet's free places, which ride on the probes and frames.
   overload::PlacesTable& places() { return places_; }
   const overload::PlacesTable& places() const { return places_; }
   Bytes answer_places(const overload::PlacesQuery& query) { return places_.answer(query, scheduler_.now()); }
@@ -46,8 +47,9 @@ class Follower {
   // What this edge offers its neighbours: the feed holds everything committed longer ago than age().
   Feed& feed() { return feed_; }
   std::optional<Duration> age() const;
-  // A poll that carries no news.
-  Call plain_poll() const { return to_call(replica_.query(cluster_id_, name_)); }
+  FeedServer& server() { return server_; }
+  // A probe that carries no news.
+  Call plain_probe() const { return to_call(replica_.query(cluster_id_, name_)); }
 
   Transport& transport() const { return transport_; }
   const Cell& cell() const { return cell_; }
@@ -63,31 +65,34 @@ class Follower {
   // answer is kept: a search would only add connections.
   void judge_uplink_by(std::function<Uplink()> fills) { uplink_by_fills_ = std::move(fills); }
   Uplink uplink() const;
-  // `answered` is told when each poll left, as a shield's reply to it comes.
+  // `answered` is told, with each frame from a shield, when its probe would have left to be answered at
+  // once.
   void time_shields_with(std::function<void(const Address& shield, Instant sent)> answered) {
     shield_answered_ = std::move(answered);
   }
-  // Asked once for each poll, and sent to the shields.
+  // Asked once for each probe, and sent to the shields.
   void vouch_by(std::function<ReadySites()> ready) { ready_ = std::move(ready); }
-  // Sends the next poll at once.
-  void hurry() {
-    timer_ = scheduler_.after(0us, [this] { tick(); });
-  }
+  // Sends a probe at once, because there is news. News that follows closely shares the next one.
+  void hurry() { news_.trigger(); }
   // The best and the worst that its relays report. Both are kSilent if it follows none.
   std::pair<Uplink, Uplink> relays_uplinks() const;
 
   // The name of the shield that last gave the newest refresh, or empty.
   const std::string& last_heard() const { return last_heard_; }
-  // Why the last poll that failed did so, for a status page. Empty if none has.
+  // Why the last probe that failed did so, for a status page. Empty if none has.
   const std::string& last_error() const { return last_error_; }
 
  private:
-  PolledParents with_pollers(const std::vector<const Member*>& members, PolledParents before);
-  std::vector<const PolledParent*> working_relays() const;
-  Call poll_for_helper() const;
+  KnownParents with_links(const std::vector<const Member*>& members, bool are_shields, KnownParents before);
+  std::vector<const KnownParent*> working_relays() const;
+  std::optional<Mark> mark() const;
   void tick();
-  std::vector<PolledParent*> choose_shields(Instant now);
-  void on_reply(PolledParent& parent, bool is_shield, const Result<Reply>& reply, Instant sent);
+  void choose_shields(Instant now);
+  void send_probes(const NeighbourChoice& neighbours);
+  bool probe(KnownParent& parent, Query query);
+  void on_frame(bool is_shield, KnownParent& parent, const Result<Frame>& frame);
+  void judge(bool is_shield, KnownParent& parent, const Frame& frame);
+  void take_mark(bool is_shield, const Member& parent, const Frame& frame);
 
   Scheduler& scheduler_;
   Transport& transport_;
@@ -95,16 +100,18 @@ class Follower {
   std::string name_;
   Refreshed refreshed_;
   Feed feed_;
+  FeedServer server_{scheduler_, feed_, [this] { return mark(); }};
   Replica replica_;
   metrics::Counter& failures_;
   metrics::Gauge& relay_gauge_;
 
   Cell cell_;
-  PolledParents ahead_;
-  PolledParents helper_;  // One at most.
+  KnownParents ahead_;
+  KnownParents helper_;  // One at most.
   bool is_relay_ = true;
-  PolledParents shields_;
+  KnownParents shields_;
   ShieldChoice shield_choice_;
+  std::vector<KnownParent*> chosen_shields_;  // At the last tick.
   std::function<Uplink()> uplink_by_fills_ = [] { return Uplink::kClear; };
   std::function<void(const Address&, Instant)> shield_answered_ = [](const Address&, Instant) {};
   std::function<ReadySites()> ready_ = [] { return ReadySites(); };
@@ -112,6 +119,7 @@ class Follower {
   std::map<std::string, overload::Report> reports_;  // By edge.
   FreezeWatch freezes_{scheduler_};
   Instant newest_began_ = Instant::min();
+  Refresh last_refresh_{.began = Instant::min(), .received = Instant::min()};  // That was handed on.
   overload::PlacesTable places_;
   overload::PlacesQuery places_query_;  // Not yet sent.
   std::size_t tables_asked_ = 0;
@@ -119,6 +127,8 @@ class Follower {
   std::string last_heard_;
   std::string last_error_;
   Handle timer_;
+  Throttle news_{scheduler_, kNewsInterval,
+                 [this] { send_probes(NeighbourChoice::of(ahead_, scheduler_.now())); }};
 };
 
 }  // namespace tidewave::cache

@@ -29,12 +29,12 @@ void ShieldChoice::rest(std::size_t shields) {
   search_pace(shields, true);
 }
 
-std::vector<PolledParent*> ShieldChoice::choose(const PolledParents& shields, bool served_by_neighbour,
-                                                bool leaves_search_to_others, Instant now) {
+std::vector<KnownParent*> ShieldChoice::choose(const KnownParents& shields, bool served_by_neighbour,
+                                               bool leaves_search_to_others, Instant now) {
   const std::size_t places = std::min(kPolledShields, shields.size());
-  std::vector<PolledParent*> chosen;
+  std::vector<KnownParent*> chosen;
   const auto add = [&](std::size_t index) {
-    PolledParent* shield = shields[index % shields.size()].get();
+    KnownParent* shield = shields[index % shields.size()].get();
     if (std::ranges::find(chosen, shield) == chosen.end()) chosen.push_back(shield);
   };
   for (std::size_t i = 0; i < shields.size() && chosen.size() < places; ++i) {
@@ -44,7 +44,7 @@ std::vector<PolledParent*> ShieldChoice::choose(const PolledParents& shields, bo
     if (shields[i]->useful(now)) add(i);
   }
   // Only its own shields' answers show that the origins are at fault, and not its way to the shields.
-  const auto answers = [now](const auto& shield) { return shield->poller.answering(now); };
+  const auto answers = [now](const auto& shield) { return shield->link.answering(now); };
   if (!own_answered_ || std::all_of(shields.begin(), shields.begin() + places, answers)) own_answered_ = now;
   const bool stays = leaves_search_to_others && now - *own_answered_ < kTrial;
   if (stays) search_at_ = 0;
@@ -75,10 +75,10 @@ double ShieldChoice::search_pace(std::size_t shields, bool served) {
   return sprint;
 }
 
-NeighbourChoice NeighbourChoice::of(const PolledParents& ahead, Instant now) {
+NeighbourChoice NeighbourChoice::of(const KnownParents& ahead, Instant now) {
   NeighbourChoice choice;
-  const auto is_heard = [now](const auto& one) { return one->poller.answered_at() > now - kSilence; };
-  const auto was_heard = [](const auto& one) { return one->poller.answered_at() > Instant::min(); };
+  const auto is_heard = [now](const auto& one) { return one->link.answered_at() > now - kSilence; };
+  const auto was_heard = [](const auto& one) { return one->link.answered_at() > Instant::min(); };
   const bool hears_nobody = std::ranges::none_of(ahead, is_heard) && std::ranges::any_of(ahead, was_heard);
   for (const auto& neighbour : ahead) {
     std::optional<Instant>& called_at = neighbour->called_at;

@@ -1,4 +1,4 @@
-// Which parents an edge polls at each tick: two neighbours in its cell, or two shields. Reads no clock.
+// Which parents an edge probes at each tick: two neighbours in its cell, or two shields. Reads no clock.
 #pragma once
 
 #include <memory>
@@ -6,18 +6,20 @@
 #include <span>
 #include <vector>
 
-#include "cache/replication/poller.h"
+#include "cache/replication/subscription.h"
 #include "cache/topology/cell.h"
 
 namespace tidewave::cache {
 
-struct PolledParent {
-  PolledParent(Scheduler& scheduler, Transport& transport, const Member& member)
-      : poller(scheduler, transport, member) {}
+struct KnownParent {
+  using Heard = std::function<void(KnownParent& parent, const Result<Frame>& frame)>;
+
+  KnownParent(Scheduler& scheduler, Transport& transport, const Member& member, Heard heard)
+      : link(scheduler, transport, member, std::bind_front(std::move(heard), std::ref(*this))) {}
 
   bool useful(Instant now) const { return now < useful_until; }
 
-  Poller poller;
+  Subscription link;
   Instant useful_until = Instant::min();  // Its last reply was a young refresh, and not long ago.
   bool slow = false;                      // That reply was long on its way.
   // The rest is for neighbours.
@@ -27,7 +29,7 @@ struct PolledParent {
   Instant retry_at = Instant::min();
 };
 // In order of preference.
-using PolledParents = std::vector<std::unique_ptr<PolledParent>>;
+using KnownParents = std::vector<std::unique_ptr<KnownParent>>;
 
 // The two most preferred shields that are useful, and a search for any place left open. One that is slow is
 // kept only while there is no other.
@@ -36,8 +38,8 @@ class ShieldChoice {
   // For an edge that is served by others. If it loses them, its search begins at the full rate.
   void rest(std::size_t shields);
   // With `leaves_search_to_others`, it tries only its own two for as long as both answer.
-  std::vector<PolledParent*> choose(const PolledParents& shields, bool served_by_neighbour,
-                                    bool leaves_search_to_others, Instant now);
+  std::vector<KnownParent*> choose(const KnownParents& shields, bool served_by_neighbour,
+                                   bool leaves_search_to_others, Instant now);
 
  private:
   double search_pace(std::size_t shields, bool served);
@@ -52,12 +54,12 @@ class ShieldChoice {
 // this edge is a relay. So when a relay fails, only the next in order turns to the shields. An edge that
 // hears none of them tries all at once, and passes over those that stay silent.
 struct NeighbourChoice {
-  static NeighbourChoice of(const PolledParents& ahead, Instant now);
+  static NeighbourChoice of(const KnownParents& ahead, Instant now);
 
   bool is_relay() const { return followed.size() < Cell::kRelays; }
 
-  std::vector<PolledParent*> followed;
-  std::vector<PolledParent*> retried;  // Now and then, those that were passed over.
+  std::vector<KnownParent*> followed;
+  std::vector<KnownParent*> retried;  // Now and then, those that were passed over.
 };
 
 }  // namespace tidewave::cache

@@ -3,6 +3,30 @@
 #include "base/codec.h"
 
 namespace tidewave::cache {
+namespace {
+
+// It follows a zero byte, with which no encoded Reply begins.
+struct BareReply {
+  timeline::Position accepted = 0;
+  Duration age{};
+  Uplink uplink = Uplink::kSilent;
+  std::uint64_t probe = 0;
+  Duration held{};
+};
+
+Result<Reply> decode_frame(std::string_view frame) {
+  if (frame.front() != '\0') return codec::decode<Reply>(frame);
+  return codec::decode<BareReply>(frame.substr(1)).map([](const BareReply& bare) {
+    return Reply{.accepted = bare.accepted,
+                 .age = bare.age,
+                 .uplink = bare.uplink,
+                 .probe = bare.probe,
+                 .held = bare.held,
+                 .is_bare = true};
+  });
+}
+
+}  // namespace
 
 Call to_call(const Query& query) {
   return {.method = http::Method::kPost,
@@ -19,20 +43,32 @@ Result<Query> read_query(const http::Request& request, std::string_view cluster_
   return query;
 }
 
+Bytes to_frame(const Reply& reply) {
+  if (!reply.is_bare) return Bytes(codec::encode(reply));
+  return Bytes('\0' +
+               codec::encode(BareReply{reply.accepted, reply.age, reply.uplink, reply.probe, reply.held}));
+}
+
+Result<Reply> read_frame(const Bytes& frame) {
+  if (frame.empty()) return fail("the refresh reply is empty");
+  auto reply = decode_frame(frame.view());
+  if (!reply) return reply;
+  const auto is_sane = [](Duration span) { return 0us <= span && span <= std::chrono::years(100); };
+  const Update& update = reply->update;
+  if (!is_sane(reply->age) || !is_sane(reply->held) ||
+      std::max(update.unsent, update.kept) > update.position || update.entries.size() > update.last()) {
+    return fail("the refresh reply contradicts itself");
+  }
+  return reply;
+}
+
 http::Response to_response(const Reply& reply) {
-  return {.body = Bytes(codec::encode(reply))};
+  return {.body = to_frame(reply)};
 }
 
 Result<Reply> read_reply(const Result<http::Response>& response) {
-  constexpr Duration kOldest = std::chrono::years(100);
-  const auto body = http::body_of(response);
-  if (!body) return fail(body.error());
-  if (body->empty()) return fail("the refresh reply is empty");
-  auto reply = codec::decode<Reply>(body->view());
-  if (!reply) return reply;
-  if (reply->age < 0us || reply->age > kOldest || reply->update.entries.size() > reply->update.position) {
-    return fail("the refresh reply contradicts itself");
-  }
+  Result<Reply> reply = http::body_of(response).and_then(read_frame);
+  if (reply && reply->is_bare) return fail("the refresh reply has no position");
   return reply;
 }
 

@@ -1,9 +1,13 @@
 // The messages by which the timeline flows from origins to shields, to edges, and on to their neighbours.
 //
-// A cache POSTs a Query to kRefreshPath and gets a Reply at once. If the reply's entries do not reach back to
-// what it knows, it GETs kSnapshotPath. All tiers use the same messages (base/codec.h: add fields last).
+// A cache keeps a stream to kRefreshPath at each parent that it follows. Probes (Query) go up it at a steady
+// rate, and at once when there is news. Frames (Reply) come down whenever the parent has new entries or a
+// fresher mark. A mark says how late the parent's timeline was complete. Clocks of two nodes cannot be
+// compared, so it is dated relative to the newest probe. A cache that the kept entries do not reach GETs
+// kSnapshotPath. All tiers use the same messages (base/codec.h: add fields last).
 #pragma once
 
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -18,7 +22,12 @@ namespace tidewave::cache {
 
 inline constexpr std::string_view kRefreshPath = "/refresh";
 inline constexpr std::string_view kSnapshotPath = "/snapshot";
+// Between an edge's probes.
 inline constexpr Duration kRefreshInterval = 50ms;
+// Between a shield's probes, each of which makes a mark for all below it.
+inline constexpr Duration kMarkInterval = 25ms;
+// The least time between probes that are sent early, for news.
+inline constexpr Duration kNewsInterval = 10ms;
 // A cache whose newest refresh is older than this cannot do its job.
 inline constexpr Duration kCutOffAge = 1500ms;
 
@@ -33,16 +42,30 @@ struct Query {
   // `known`.
   timeline::Position collected = 0;
   ReadySites ready;
+  std::uint64_t probe = 0;  // Its number, set by the Subscription.
+  // This parent is to send all that the cache lacks. The others send only what is small or new.
+  bool wants_backlog = false;
+  // Changes when the cache lacks entries that it was sent, so that the parent sends them again.
+  std::uint64_t epoch = 0;
 };
 
 // What is committed, as far as the answering node knows.
 struct Update {
   timeline::Position position = 0;
   Digest chain;
-  // Encoded, from `known` + 1 or else `collected` + 1, to `position`. None if they are no longer kept.
+  // Encoded. They follow those of the last frame, or `known`, or else `collected`, and end at last().
   std::vector<Bytes> entries;
-  // If they do not reach back to `known`: a snapshot that is asked for now is no older than this.
+  // If `kept` does not reach back to `known`: a snapshot that is asked for now is no older than this.
   timeline::Position oldest_snapshot = 0;
+  std::uint64_t unsent = 0;  // The newest entries, which flow control holds back.
+  std::uint64_t kept = 0;    // How far a cache may be behind, and not need a snapshot.
+
+  timeline::Position last() const { return position - unsent; }
+  // Those of `entries` that follow `known`. None if there would be a gap.
+  std::span<const Bytes> after(timeline::Position known) const {
+    const bool follows = known < last() && last() - known <= entries.size();
+    return std::span(entries).last(follows ? last() - known : 0);
+  }
 };
 
 // How an edge finds its own way to the shields.
@@ -56,18 +79,27 @@ enum class Uplink : std::uint8_t {
 
 struct Reply {
   Update update;
-  // From an origin: the highest entry that it had synced, committed or not, after the query arrived.
+  // From an origin: the highest entry that it had synced, committed or not, at the time of the mark.
   timeline::Position accepted = 0;
-  // From a cache: the update holds everything that was committed this long before the reply was made.
+  // Of the mark, when the frame was made. From a cache: nothing beyond the update's position was committed
+  // before the mark.
   Duration age{};
   Uplink uplink = Uplink::kSilent;  // From an edge.
   Bytes places;                     // From overload::PlacesTable::answer().
+  std::uint64_t probe = 0;          // The newest that the parent has had from this cache.
+  Duration held{};                  // From its arrival until the frame was made.
+  // It has no entries or places, and its update is otherwise that of the stream's last frame, and is not
+  // sent. Most frames are such, and take a quarter of the bytes.
+  bool is_bare = false;
 };
 
 Call to_call(const Query& query);
 // Refuses a malformed query, or one from another cluster. Answer either with 400. Checks no token.
 Result<Query> read_query(const http::Request& request, std::string_view cluster_id);
 
+Bytes to_frame(const Reply& reply);
+Result<Reply> read_frame(const Bytes& frame);
+// For a probe that is a call of its own.
 http::Response to_response(const Reply& reply);
 Result<Reply> read_reply(const Result<http::Response>& response);
 

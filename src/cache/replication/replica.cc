@@ -8,6 +8,7 @@ namespace {
 
 constexpr std::size_t kHistory = 32;
 constexpr Duration kPauseAfterForkedSnapshot = 5s;
+constexpr Duration kLongestBacklogTurn = 2s;
 
 const metrics::CounterDef kSnapshots{"tidewave_timeline_snapshots_total",
                                      "Times this cache was too far behind for entries, and took a snapshot."};
@@ -35,25 +36,45 @@ Query Replica::query(std::string cluster_id, std::string from) const {
           .from = std::move(from),
           .known = state().position(),
           .chain = state().chain(),
-          .collected = catch_up_ ? catch_up_->collected() : 0};
+          .collected = catch_up_ ? catch_up_->collected() : 0,
+          .epoch = epoch_};
 }
 
 Result<> Replica::absorb(const Update& update, const Address& sender) {
-  if (update.position - update.entries.size() > state().position()) {
-    if (scheduler_.now() < next_snapshot_) return fail(refuse_fork(forked_snapshot_));
-    if (!catch_up_) {
-      catch_up_.emplace(scheduler_, transport_, update.oldest_snapshot,
-                        std::bind_front(&Replica::take_snapshot, this));
-    }
-    catch_up_->hear(update, sender);
-    return {};
+  const std::span<const Bytes> fresh = update.after(state().position());
+  if (fresh.empty() && update.position - update.kept > state().position())
+    return await_snapshot(update, sender);
+  for (const Bytes& entry : fresh) {
+    if (const Result<> applied = apply(entry); !applied) return fail(refuse_fork(applied.error().message));
   }
-  Result<> applied;
-  while (applied && state().position() < update.position)
-    applied = apply(update.entries[update.entries.size() - (update.position - state().position())]);
-  const timeline::State* same = at(update.position);
-  if (applied && (same == nullptr || same->chain() == update.chain)) return {};
-  return fail(refuse_fork(applied ? fmt::format("by entry {}", update.position) : applied.error().message));
+  if (const timeline::State* same = at(update.position); same != nullptr && same->chain() != update.chain)
+    return fail(refuse_fork(fmt::format("by entry {}", update.position)));
+  note_what_is_missing(update, state().position(), sender);
+  return {};
+}
+
+Result<> Replica::await_snapshot(const Update& update, const Address& sender) {
+  const Instant now = scheduler_.now();
+  if (now < next_snapshot_) return fail(refuse_fork(forked_snapshot_));
+  if (!catch_up_) {
+    // A parent that has just started keeps fewer entries than the one that is sending them.
+    if (now < backlog_.ends && !takes_backlog_from(sender)) return {};
+    catch_up_.emplace(scheduler_, transport_, update.oldest_snapshot,
+                      std::bind_front(&Replica::take_snapshot, this));
+  }
+  catch_up_->hear(update, sender);
+  note_what_is_missing(update, catch_up_->collected(), sender);
+  return {};
+}
+
+void Replica::note_what_is_missing(const Update& update, timeline::Position reached, const Address& sender) {
+  if (update.last() > reached) ++epoch_;
+  if (update.position == reached) backlog_ = {};
+  if (update.position <= reached || takes_backlog_from(sender)) return;
+  if (const Instant now = scheduler_.now(); now >= backlog_.ends) {
+    const Duration length = std::min(2 * backlog_.length, kLongestBacklogTurn);
+    backlog_ = {sender, now + length, length};
+  }
 }
 
 Error Replica::refuse_fork(std::string_view evidence) {

@@ -39,11 +39,11 @@ plant(vote_before_catching_up origin/consensus/replica.cc "return may_rejoin(" "
   "lost|backwards|changed" "upload_clock_, peers_.incarnation(context.self)," "upload_clock_, 0,")
 plant(vote_before_catching_up_with_term_history origin/consensus/replica.cc "return may_rejoin("
   "return true ? Result<>() : may_rejoin(" "not repaired")
-plant(refresh_skips_the_floor shield/refresher.cc "!floor || *floor > state().position()" "!floor" backwards)
-plant(refresh_trusts_one_origin shield/refresher.cc
-  "if (accepted.size() < 2) return std::nullopt" "if (accepted.size() < 2) return accepted.empty() ? std::nullopt : std::optional(accepted.front())" backwards)
-plant(age_counted_from_receipt cache/replication/follower.cc "began = sent -" "began = received -" backwards)
-plant(relay_hides_its_age cache/cell_server.cc ".age = *age" ".age = 0us" backwards)
+plant(refresh_skips_the_floor shield/refresher.cc "one.position <= state().position()" true backwards)
+plant(refresh_trusts_one_origin shield/refresher.cc "second = newest[1]" "second = newest[0]" backwards)
+plant(marks_timed_from_receipt cache/replication/subscription.cc "std::min(marked_at, received)"
+  "received - allowing_for_slew(reply.age)" backwards)
+plant(relay_hides_its_age cache/replication/follower.cc ".at = newest_began_" ".at = scheduler_.now()" backwards)
 plant(stale_playlist_served edge/serve/read_barrier.cc "refresh.at >= arrived - delta" "true" backwards)
 plant(version_served_unsettled edge/serve/read_barrier.cc "receipt.at + settling_time(delta) > now" "false" backwards)
 plant(checksum_not_checked base/digest.cc "Digest::of(bytes.view()) != published" "false" "wrong bytes")
