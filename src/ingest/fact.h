@@ -221,6 +221,7 @@ struct Verdict {
     kUnnamedStandby,
     kEnded,
     kOutOfOrder,  // As kUndecided, but later uploads to its path may go first.
+    kOvertakes,   // As kUndecided, but it is answered at once, as its sender may be holding the file back.
   };
 
   Kind kind = Kind::kDone;

@@ -11,6 +11,8 @@ namespace tidewave::ingest {
 inline constexpr Duration kPatience = 2500ms;
 // For an upload that would be a better match for a name.
 inline constexpr Duration kDoubt = 500ms;
+// How far from its due time a live encoder's upload may be sent.
+inline constexpr Duration kOnTime = 250ms;
 // How far the origins may disagree about an upload's times. A restart takes longer.
 inline constexpr Duration kSlack = 50ms;
 // The kernel counts the age of a request in ticks of up to this.

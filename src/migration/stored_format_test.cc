@@ -130,7 +130,7 @@ TEST(TodaysFormat, HasThePinnedEnumValues) {
   using enum ingest::Verdict::Kind;
   EXPECT_TRUE(count_from_zero({kDone, kAwaitingBytes, kUndecided, kDiverged, kLate, kIncomplete, kTakenDown,
                                kOverLimit, kNoSuchEvent, kFailed, kPlaced, kStandby, kUnnamedStandby, kEnded,
-                               kOutOfOrder}));
+                               kOutOfOrder, kOvertakes}));
 }
 
 }  // namespace

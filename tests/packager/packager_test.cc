@@ -177,6 +177,22 @@ constexpr auto kFixedCases = std::to_array<FixedCase>({
     {Naming::kReusedNames, "read_back", 6, "a restart that reads back sends its key again"},
     {Naming::kReusedNames, "read_back", 5, "its first file comes after a long pause"},
     {Naming::kReusedNames, "read_back", 23, "it follows an end"},
+    {Naming::kNumbered, "hidden_proxy", 1000136, "a copy that lags keeps the pace of a restart"},
+    {Naming::kNumbered, "hidden_proxy", 1000376, "so does its backlog"},
+    {Naming::kNumbered, "outage", 7000446, "a first file comes seconds after its playlist"},
+    {Naming::kNumbered, "lapses", 9000072, "a rendition returns after one segment, ahead of the others"},
+    {Naming::kNumbered, "intruder", 1, "a second encoder's copies have the number that is due"},
+    {Naming::kNumbered, "intruder", 8, "its playlist overtakes a file whose name the run uses later"},
+    {Naming::kNumbered, "intruder", 11, "both encoders change origins"},
+    {Naming::kNumbered, "intruder", 32, "it has opened its connection early"},
+    {Naming::kNumbered, "ring", 80, "a ring closes on the names of an ad"},
+    {Naming::kNewNames, "proxy", 6, "a playlist is held up past two restarts"},
+    {Naming::kNewNames, "proxy", 20, "so is its file"},
+    {Naming::kNewNames, "proxy", 109, "it is the first of its rendition"},
+    {Naming::kNewNames, "hidden_proxy", 60, "a retry comes just before a restart"},
+    {Naming::kReusedNames, "storm", 60, "a restart sends the init segment that the last process lost"},
+    {Naming::kFixedNumber, "crashes", 157, "a restart begins with a rendition that was never listed"},
+    {Naming::kFixedNumber, "late_close", 28, "a dead process's kernel delivers a segment"},
 });
 
 TEST(BroadcastsThatWentWrong, HaveNoFinding) {

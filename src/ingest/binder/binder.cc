@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "ingest/binder/dates.h"
 #include "ingest/binder/entries.h"
@@ -32,27 +33,66 @@ bool is_better(const ChannelDraft& channel, const Match& later, const Match& ear
   // Only the later one has ever listed this rendition.
   if (earlier.fit.kind == Fit::Kind::kJoins && earlier.fit.is_young && later.fit.kind != Fit::Kind::kJoins)
     return true;
+  // Each of two live encoders keeps its own pace. Only a copy's lags.
+  const auto lone = lone_origin(channel, *later.run, *earlier.run);
+  const auto [nearer, further] = std::minmax(earlier.fit.drift, later.fit.drift);
+  if (!earlier.fit.is_young && (!lone || earlier.fit.kind == Fit::Kind::kExtends) && nearer < kOnTime &&
+      (later.fit.drift == nearer ? later : earlier).fit.distance == 0 && further > nearer + 2 * kSlack)
+    return later.fit.drift == nearer;
+  if (earlier.fit.has_diverged) return true;
   if (earlier.fit.kind == Fit::Kind::kCopy &&
       !(earlier.fit.is_young && later.run->status == Status::kRestart))
     return false;
-  if (const auto lone = lone_origin(channel, *later.run, *earlier.run); lone && !earlier.fit.is_young)
-    return origin == *lone;
+  if (lone && !earlier.fit.is_young) return origin == *lone;
   if (later.fit.distance != earlier.fit.distance) return later.fit.distance < earlier.fit.distance;
   if (later.fit.is_usual_origin != earlier.fit.is_usual_origin && later.fit.kind != Fit::Kind::kJoins &&
       !earlier.fit.is_young)
     return later.fit.is_usual_origin;
-  // A claim that came too soon for a restart does not get the playlist that comes just when the run's is due.
-  if (!later.run->is_young && earlier.fit.drift < kDoubt / 2 &&
-      later.fit.drift > earlier.fit.drift + 2 * kSlack)
-    return false;
   if (later.run->status == Status::kUnproved) return !later.run->is_stray;
   return later.run->status == Status::kRestart || later.fit.drift + kDoubt / 2 < earlier.fit.drift;
+}
+
+const Run& newest_start(const std::vector<const Run*>& runs) {
+  return **std::find_if(runs.rbegin(), runs.rend(),
+                        [](const Run* run) { return run->is_admitted() || run->status == Status::kRestart; });
+}
+
+// Where each start has new names, they tell whose playlist a proxy has held up across restarts.
+const Run* earlier_owner(const ChannelDraft& channel, const Run& newest, const Arrival& arrival,
+                         const MediaPlaylist& playlist) {
+  const auto is_contested = [&](const ListedSegment& segment) {
+    const NameNote& name = channel.name(arrival.label, segment.path);
+    return std::ranges::count(name.uses, newest.id, &Use::run) > 0 ||
+           std::ranges::any_of(name.files,
+                               [&](const File& file) { return !file.is_like(name.files.front()); });
+  };
+  if (newest.previous == 0 || !newest.is_start || newest.reuses_names ||
+      std::ranges::any_of(playlist.segments, is_contested))
+    return nullptr;
+  for (const ListedSegment& segment : playlist.segments | std::views::reverse) {
+    const NameNote& name = channel.name(arrival.label, segment.path);
+    const Run* next = &newest;
+    for (const Run* run = nullptr; (run = channel.run(next->previous)) != nullptr; next = run) {
+      if (arrival.times.sent > next->first_listed + kMostLag) break;
+      const bool came_in_its_life = arrival.via_proxy && !name.files.empty() &&
+                                    name.files.front().times.done > run->began &&
+                                    name.files.front().times.done <= run->made;
+      if (came_in_its_life || std::ranges::count(name.uses, run->id, &Use::run) > 0) return run;
+    }
+    // What lies before it may have been read back.
+    if (segment.discontinuity) break;
+  }
+  return nullptr;
 }
 
 // The run that the playlist belongs to, of those that were its sender's when it was sent.
 Match match_of(const ChannelDraft& channel, const std::vector<const Run*>& runs, const Run& current,
                const Arrival& arrival, const MediaPlaylist& playlist) {
   const UploadTime sent = arrival.times.sent;
+  if (const Run* owner = earlier_owner(channel, newest_start(runs), arrival, playlist)) {
+    const Fit fit = fit_of(channel, *owner, arrival, playlist);
+    if (fit.kind != Fit::Kind::kDiffers) return {owner, {Fit::Kind::kKnown}};
+  }
   Match best;
   for (const Run* run : runs) {
     if (sent < run->born || (run->id < current.id && !(run->is_admitted() && sent < run->replaced))) continue;
@@ -60,7 +100,12 @@ Match match_of(const ChannelDraft& channel, const std::vector<const Run*>& runs,
     if (match.fit.kind == Fit::Kind::kRepeats && sent < current.born) match.fit.kind = Fit::Kind::kKnown;
     const bool outlives_it = (run->status == Status::kRival || run->status == Status::kUnproved) &&
                              match.fit.kind == Fit::Kind::kJoins && match.fit.is_young;
-    if (!match.fit.is_claim() && !outlives_it &&
+    // A restart with new names is not the claim that retries of the old ones have made.
+    const bool is_renamed = run->status == Status::kUnproved && run->reuses_names &&
+                            match.fit.kind == Fit::Kind::kJoins &&
+                            channel.feed(run->previous, playlist.path) != nullptr &&
+                            channel.name(arrival.label, playlist.segments.front().path).uses.empty();
+    if (!match.fit.is_claim() && !outlives_it && !is_renamed &&
         (best.run == nullptr || is_better(channel, match, best, arrival.route.origin)))
       best = match;
   }
@@ -70,15 +115,8 @@ Match match_of(const ChannelDraft& channel, const std::vector<const Run*>& runs,
       (current.reuses_names && !arrival.via_proxy))
     return best;
   const Fit fit = fit_of(channel, *previous, arrival, playlist);
-  const auto lists_a_name_of = [&](const Run& run) {
-    return std::ranges::any_of(playlist.segments, [&](const ListedSegment& segment) {
-      return std::ranges::count(channel.name(arrival.label, segment.path).uses, run.id, &Use::run) > 0;
-    });
-  };
   const bool is_its = fit.kind == Fit::Kind::kCopy || fit.kind == Fit::Kind::kKnown ||
-                      (arrival.via_proxy && fit.kind == Fit::Kind::kExtends) ||
-                      (fit.kind != Fit::Kind::kDiffers && !current.reuses_names &&
-                       lists_a_name_of(*previous) && !lists_a_name_of(current));
+                      (arrival.via_proxy && fit.kind == Fit::Kind::kExtends);
   return is_its ? Match{previous, fit} : Match{};
 }
 
@@ -131,9 +169,17 @@ tl::expected<Run*, Verdict> run_for(ChannelDraft& channel, const std::vector<con
     return refuse(Kind::kOutOfOrder, "the uploads that were held up with it are still coming");
   if (match.run != nullptr) {
     // Another rendition may be about to show a restart.
-    if (match.fit.kind == Fit::Kind::kJoins && match.fit.is_young && !match.run->is_numbered() &&
-        channel.upload_time() < arrival.times.done + kDoubt)
-      return refuse(Kind::kUndecided, "it is not yet clear whether the encoder has restarted");
+    if (match.fit.kind == Fit::Kind::kJoins && match.fit.is_young) {
+      const std::string& newest = playlist.segments.back().path;
+      const auto is_free = [&](const File& file) {
+        return file.run == 0 && file.times.done > match.run->began;
+      };
+      if (match.fit.awaits_run && std::ranges::none_of(channel.name(arrival.label, newest).files, is_free))
+        return refuse(Kind::kOvertakes, fmt::format("waiting for {}", newest));
+      if (match.fit.awaits_run ||
+          (!match.run->is_numbered() && channel.upload_time() < arrival.times.done + kDoubt))
+        return refuse(Kind::kUndecided, "it is not yet clear whether the encoder has restarted");
+    }
     Run& run = channel.edit<Run>(run_key(match.run->id));
     const Run* previous = run.status == Status::kUnproved ? channel.run(run.previous) : nullptr;
     if (previous != nullptr)
@@ -143,9 +189,7 @@ tl::expected<Run*, Verdict> run_for(ChannelDraft& channel, const std::vector<con
   if (!has_room_for_run(channel))
     return refuse(Kind::kOverLimit, fmt::format("a channel has at most {} runs at a time", kMostRuns));
   if (current == nullptr) return &begin_first_run(channel, arrival, playlist);
-  const Run& previous = **std::find_if(runs.rbegin(), runs.rend(), [](const Run* run) {
-    return run->is_admitted() || run->status == Status::kRestart;
-  });
+  const Run& previous = newest_start(runs);
   if (arrival.times.sent < previous.first_listed) {
     return refuse(Kind::kLate,
                   fmt::format("{} is left out, as its encoder has started again since it sent this playlist",
@@ -197,6 +241,11 @@ bool add_file(ChannelDraft& channel, const Label& label, std::string_view path, 
   NameNote& name = channel.edit_name(name_key(label, path));
   make_room(channel, name);
   file.is_copy = is_copy(name, file);
+  // Copies that are sent together are one run's, whichever of them it has bound.
+  for (const File& other : name.files) {
+    if (file.is_copy && other.is_like(file) && std::chrono::abs(other.times.done - file.times.done) < kDoubt)
+      file.run = std::max(file.run, other.run);
+  }
   name.files.push_back(std::move(file));
   return true;
 }

@@ -165,6 +165,15 @@ void move_on(const ChannelDraft& channel, Run& run, Feed& feed, UploadTime sent,
       std::min(std::max({run.target, feed.usual, tag <= 2 * feed.usual ? tag : 0s}), kLongestAwaited);
 }
 
+// For a playlist that another origin has had. A retry's or a second encoder's comes later, and no copy of its
+// segment.
+bool is_sent_in_copies(const ChannelDraft& channel, const Feed& feed, const Arrival& arrival,
+                       const MediaPlaylist& playlist) {
+  return (playlist.next() == feed.next && arrival.times.sent < feed.made + kOnTime) ||
+         std::ranges::any_of(channel.name(arrival.label, playlist.segments.back().path).files,
+                             &File::is_copy);
+}
+
 walker::Segment segment_of(const ListedSegment& listed, const File& file, const Lookup& lookup) {
   const auto shared = [&](std::string_view path) -> const File& {
     return std::ranges::find(lookup.shared, path, &Lookup::Shared::path)->file;
@@ -246,12 +255,17 @@ void take_shared(ChannelDraft& channel, const Run& run, const Lookup::Shared& sh
   }
 }
 
+bool may_be_an_ad(const NameNote& name) {
+  return name.at_break && (name.files.empty() ||
+                           std::ranges::count(name.uses, name.files.back().checksum(), &Use::checksum) > 0);
+}
+
 // True if the entry is done with.
 bool bind(ChannelDraft& channel, const Place& place) {
   const Lookup lookup = look_up(channel, place);
   if (lookup.outcome == Lookup::Outcome::kInDoubt) channel.reached(place.entry.listed + kDoubt);
   const bool shows_ring = lookup.outcome == Lookup::Outcome::kNameAgain
-                              ? !channel.name(place.run.label, place.entry.segment.path).at_break
+                              ? !may_be_an_ad(channel.name(place.run.label, place.entry.segment.path))
                               : lookup.outcome == Lookup::Outcome::kTwoContents && place.entry.is_replay;
   if (shows_ring && !place.feed.is_ring)
     channel.edit<Feed>(feed_key(place.run.id, place.path)).is_ring = true;
@@ -300,7 +314,8 @@ bool enter(ChannelDraft& channel, Run& run, const Arrival& arrival, const MediaP
   }
   if (Progress& last = feed.origins.at(arrival.route.origin);
       playlist.next() > last.next && (playlist.next() == feed.next || last.sent != kLongAgo)) {
-    if (!playlist.ended && std::ranges::count(feed.origins, playlist.next(), &Progress::next) > 0)
+    if (!playlist.ended && std::ranges::count(feed.origins, playlist.next(), &Progress::next) > 0 &&
+        is_sent_in_copies(channel, feed, arrival, playlist))
       run.copied = run.made;
     last = {playlist.next(), arrival.times.sent};
   }

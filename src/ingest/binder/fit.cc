@@ -1,6 +1,7 @@
 #include "ingest/binder/fit.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "ingest/binder/lookup.h"
 #include "ingest/limits.h"
@@ -39,14 +40,14 @@ class Comparison {
     const bool is_abreast = playlist_.next() == feed_.next && !goes_back() && use_at(newest_) != nullptr;
     const bool shows_start =
         begins() && (kind != Kind::kDiffers || (is_sent_anew(playlist_.first) && !is_abreast));
-    const Duration expected = length_of(playlist_.next() - feed_.next, feed_.usual);
     return {.kind = kind,
             .is_young = is_young_,
             .is_start = kind != Kind::kResumes && (is_young_ || shows_start),
             .goes_back = goes_back() && feed_.origins.at(arrival_.route.origin).next > playlist_.next(),
             .is_usual_origin = is_usual_origin(),
-            .distance = std::abs(newest_ - feed_.next) + window_change(),
-            .drift = std::chrono::abs(arrival_.times.sent - feed_.made - expected)};
+            .distance = (extends() ? newest_ - feed_.next : feed_.next - playlist_.next()) + window_change(),
+            .drift = drift(),
+            .has_diverged = has_diverged(/*counts_rivals=*/true)};
   }
 
  private:
@@ -56,9 +57,10 @@ class Comparison {
     if (is_remade || contradicts()) return Kind::kDiffers;
     const bool may_be_new = arrival_.times.opened > run_.made;
     // A rendition that comes back while the others go on may do so at any number.
-    if (run_.made > feed_.made + feed_.usual + kSilence && silence_ < run_.target + kSilence)
-      return Kind::kJoins;
-    if (begins_afresh() && (may_be_new || (oldest_ > feed_.next && !run_.is_numbered()))) return Kind::kJumps;
+    const Duration missed = run_.made - feed_.made - feed_.usual;
+    const bool has_lapsed = missed > kSilence || (missed > -kOnTime && has_shrunk() && drift() < kOnTime);
+    if (has_lapsed && silence_ < run_.target + kSilence) return Kind::kJoins;
+    if (begins_afresh() && (may_be_new || drift() >= kOnTime)) return Kind::kJumps;
     // Under its own number an encoder may skip numbers, and pause for as long as it likes.
     if (run_.is_numbered()) return Kind::kExtends;
     if (is_too_far() || (may_be_new && may_count_from_the_clock())) return Kind::kJumps;
@@ -72,8 +74,34 @@ class Comparison {
     const Use* use = use_at(newest_);
     const File* copy = goes_back() || use == nullptr || use->checksum == 0 ? nullptr : upload_meant(newest_);
     if (copy != nullptr && silence_ <= kMostLag && (!may_be_new || is_recent(*copy))) return Kind::kCopy;
-    const bool repeats = begins() && (is_sent_anew(newest_) || may_be_new);
+    const bool repeats = begins() && drift() >= kOnTime && (is_sent_anew(newest_) || may_be_new);
     return repeats ? Kind::kRepeats : Kind::kKnown;
+  }
+
+  Duration drift() const {
+    const Duration expected = extends() && playlist_.first <= feed_.next
+                                  ? duration_from(playlist_, feed_.next)
+                                  : length_of(playlist_.next() - feed_.next, feed_.usual);
+    return std::chrono::abs(arrival_.times.sent - feed_.made - expected);
+  }
+
+  // A second encoder writes over the run's names. That says nothing against a playlist that is on time.
+  bool is_a_rivals(const File& file) const {
+    return file.run > run_.id && drift() < kOnTime && (extends() || file.times.done < feed_.made);
+  }
+
+  // Whether the route has brought only other content for the feed's newest segment.
+  bool has_diverged(bool counts_rivals) const {
+    const NameNote& name = channel_.name(run_.label, feed_.newest_path);
+    const Use* use = name.use_at(run_.id, track_, feed_.next - 1);
+    if (use == nullptr || use->checksum == 0) return false;
+    auto brought = name.files | std::views::filter([&](const File& file) {
+                     return file.route == arrival_.route && !is_left_over(run_, feed_, file) &&
+                            !precedes_feed(feed_, file) && file.times.sent < run_.replaced &&
+                            (counts_rivals || !is_a_rivals(file));
+                   });
+    return !brought.empty() &&
+           std::ranges::none_of(brought, [&](const File& file) { return is_bound_to(name, *use, file); });
   }
 
   bool is_usual_origin() const { return feed_.origins.at(arrival_.route.origin).sent != kLongAgo; }
@@ -82,9 +110,10 @@ class Comparison {
   // A window that is kept by time may lose an entry or two. After one entry, its size is unknown.
   bool has_shrunk() const {
     const Sequence window = playlist_.next() - oldest_;
-    return 2 * window <= feed_.window ||
-           (window == 1 && feed_.next == feed_.first + 1 && oldest_ > feed_.next &&
-            (!run_.is_numbered() || has_new_shared_file()));
+    if (window > 1 || feed_.next != feed_.first + 1) return 2 * window <= feed_.window;
+    // A process that starts a second later takes the next number from the clock.
+    if (feed_.first >= kClockNumbers) return oldest_ > feed_.next || drift() >= kOnTime;
+    return oldest_ > feed_.next && (!run_.is_numbered() || has_new_shared_file());
   }
 
   // Beyond growing by its new entries.
@@ -178,7 +207,7 @@ class Comparison {
   // A second encoder may have written over the run's older names, so those count only against a playlist
   // that a restart can have sent.
   bool contradicts() const {
-    if (has_diverged(channel_, run_, feed_, playlist_.path, arrival_.route)) return true;
+    if (has_diverged(/*counts_rivals=*/false)) return true;
     for (Sequence sequence = playlist_.first; sequence <= std::min(newest_, feed_.next - 1); ++sequence) {
       const bool may_be_remade = is_young_ || (sequence == feed_.first && newest_ + 1 < feed_.next);
       if (has_other_name(sequence) || (may_be_remade && is_rewritten(sequence))) return true;
@@ -210,15 +239,17 @@ class Comparison {
   bool has_later_date(Sequence sequence) const {
     const Use* use = use_at(sequence);
     return use != nullptr && use->date && playlist_.at(sequence).date > *use->date + kDoubt &&
-           (use->origin == arrival_.route.origin || goes_back() || is_young_);
+           (use->origin == arrival_.route.origin || goes_back() ||
+            (is_young_ && !(run_.is_numbered() && upload_meant(sequence) != nullptr)));
   }
 
   // The last that came the playlist's way before it.
   const File* upload_meant(Sequence sequence) const {
     const File* meant = nullptr;
     for (const File& file : name_at(sequence).files) {
-      if (file.route == arrival_.route && file.times.latest <= arrival_.times.latest + kTick &&
-          !is_left_over(run_, feed_, file) && (run_.is_numbered() || file.times.done > run_.began) &&
+      if (file.route == arrival_.route && !is_a_rivals(file) &&
+          file.times.latest <= arrival_.times.latest + kTick && !is_left_over(run_, feed_, file) &&
+          (run_.is_numbered() || file.times.done > run_.began) &&
           (meant == nullptr || file.times.sent >= meant->times.sent))
         meant = &file;
     }
@@ -274,8 +305,8 @@ Fit fit_of(const ChannelDraft& channel, const Run& run, const Arrival& arrival,
            const MediaPlaylist& playlist) {
   if (const Feed* feed = channel.feed(run.id, playlist.path))
     return Comparison(channel, run, *feed, arrival, playlist).fit();
-  const Duration age = duration_from(playlist, playlist.first) - longest_segment(playlist) / 2;
-  Fit fit{.is_young = arrival.times.sent - run.made >= age,
+  const Duration age = duration_from(playlist, playlist.first);
+  Fit fit{.is_young = arrival.times.sent - run.made >= age - longest_segment(playlist) / 2,
           .distance = std::numeric_limits<Sequence>::max(),
           .drift = kMostLag};
   // Renditions mostly share their numbers.
@@ -283,16 +314,18 @@ Fit fit_of(const ChannelDraft& channel, const Run& run, const Arrival& arrival,
     const Sequence ahead = playlist.next() - feed->next;
     fit.distance = std::min(fit.distance, ahead > 0 ? ahead - 1 : -ahead);
   }
+  if (arrival.times.opened <= run.made || !fit.is_young) return fit;
   const bool begins_behind =
       fit.distance > 0 && std::ranges::any_of(channel.name(run.label, playlist.segments.back().path).files,
                                               [&](const File& file) { return file.times.done > run.made; });
   // No rendition joins a run that has missed a whole segment, or begins behind one that is overdue.
-  const Duration silence = channel.on_stream_clock(arrival.times.sent) - channel.on_stream_clock(run.made);
-  if (!run.is_numbered() && arrival.times.opened > run.made && fit.is_young &&
-      silence >= run.target + (begins_behind ? kSilence : run.target + kSlack)) {
-    fit.kind = Fit::Kind::kJumps;
-    fit.is_start = true;
-  }
+  const StreamClock sent = channel.on_stream_clock(arrival.times.sent);
+  const StreamClock dead =
+      channel.on_stream_clock(run.made) + run.target + (begins_behind ? kSilence : run.target + kSlack);
+  fit.awaits_run =
+      sent >= run.fed + age - kSlack && channel.now() < (run.is_numbered() ? sent + kDoubt : dead);
+  fit.is_start = sent >= dead && !run.is_numbered();
+  if (fit.is_start) fit.kind = Fit::Kind::kJumps;
   return fit;
 }
 

@@ -27,6 +27,9 @@ struct Fit {
   // How far it is from the run's next playlist, in segments and in time.
   Sequence distance = 0;
   Duration drift{};
+  // A new process has had all the time to make this joiner, and the run may yet show that it is alive.
+  bool awaits_run = false;
+  bool has_diverged = false;  // Its route has brought only a rival's content for the run's newest segment.
 
   bool is_claim() const { return kind >= Kind::kRepeats; }
 };

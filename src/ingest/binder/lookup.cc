@@ -40,6 +40,11 @@ class Candidates {
   std::vector<const File*> files_;
 };
 
+// Whether it was sent after a restart, and not along with the entry's playlist.
+bool follows_run(const Run& run, const Entry& entry, const File& file) {
+  return file.times.sent >= std::max(run.replaced, entry.times.sent + kOnTime);
+}
+
 class SegmentLookup {
  public:
   SegmentLookup(const ChannelDraft& channel, const Place& place)
@@ -71,12 +76,17 @@ class SegmentLookup {
     // In a ring, a name that seems new may hold the file of a turn whose playlists were lost.
     if (was_listed_before() || (place_.feed.is_ring && (name_.uses.size() > 1 || is_stale(own))))
       return tl::unexpected(Outcome::kNameAgain);
-    if (own.empty()) return tl::unexpected(has_older_file() ? Outcome::kOlderProcess : Outcome::kMissing);
+    if (own.empty())
+      return tl::unexpected(has_older_file()   ? Outcome::kOlderProcess
+                            : has_later_file() ? Outcome::kLaterProcess
+                                               : Outcome::kMissing);
 
     if (!run_.via_proxy || run_.label.start) narrow(own);
     if (!own.agree()) return tl::unexpected(Outcome::kTwoContents);
     // A process that died before its first playlist may have left it.
-    if (is_in_doubt() && is_first() && own.newest().times.done <= run_.began)
+    const bool may_be_read_back = entry_.segment.discontinuity && entry_.was_newest && !run_.is_numbered();
+    const UploadTime began = may_be_read_back ? entry_.times.sent - entry_.segment.duration : run_.began;
+    if (is_in_doubt() && (is_first() || may_be_read_back) && own.newest().times.done <= began)
       return tl::unexpected(Outcome::kInDoubt);
     return &own.oldest();
   }
@@ -116,7 +126,7 @@ class SegmentLookup {
     if (file.is_copy && run_.status == Run::Status::kUnproved && !run_.differs && !run_.went_back &&
         is_another_runs(file))
       return false;
-    return run_.comes_from(file.route) && file.times.sent < run_.replaced &&
+    return run_.comes_from(file.route) && !follows_run(run_, entry_, file) &&
            !(is_first() ? is_older_than_its_media(file) : is_left_over(run_, place_.feed, file)) &&
            !may_be_the_next_runs(file) && !is_a_rivals(file);
   }
@@ -158,12 +168,28 @@ class SegmentLookup {
   // One that no run has taken, so that it may be this run's after all.
   bool has_older_file() const {
     const auto lacks_file = [&](const Use& use) { return use.run == run_.previous && use.checksum == 0; };
-    return is_first() && std::ranges::none_of(name_.uses, lacks_file) &&
+    return is_first() && !shows_dead_process() && std::ranges::none_of(name_.uses, lacks_file) &&
            std::ranges::any_of(name_.files, [&](const File& file) {
              return run_.comes_from(file.route) && file.times.sent > run_.after + kDoubt &&
                     is_older_than_its_media(file) &&
                     std::ranges::count(name_.uses, file.checksum(), &Use::checksum) == 0;
            });
+  }
+
+  // Whether another rendition has had a first segment from each of two processes.
+  bool shows_dead_process() const {
+    return std::ranges::any_of(channel_.all<Feed>(feed_key(run_.id, "")), [&](const auto& each) {
+      const Candidates sent(channel_.name(run_.label, each.second->newest_path),
+                            [&](const File& file) { return file.run == 0 || file.run == run_.id; });
+      return split_feed_key(each.first).second != place_.path && !sent.agree();
+    });
+  }
+
+  bool has_later_file() const {
+    return std::ranges::any_of(name_.files, [&](const File& file) {
+      return file.run == 0 && run_.comes_from(file.route) && !follows_run(run_, entry_, file) &&
+             may_be_the_next_runs(file);
+    });
   }
 
   bool is_stale(const Candidates& own) const {
@@ -205,7 +231,8 @@ class SharedLookup {
         name_(channel.name(run_.label, path)),
         listed_by_(is_before_tag_ && !entry_.was_newest ? segment.times.done
                                                         : std::max(entry_.times.latest, segment.times.sent)),
-        made_by_(entry_.was_newest || entry_.is_replay ? listed_by_ : segment.times.done) {}
+        made_by_(std::min(entry_.times.latest + (segment.route == entry_.route ? 0s : kSlack),
+                          entry_.was_newest || entry_.is_replay ? listed_by_ : segment.times.done)) {}
 
   tl::expected<Lookup::Shared, Outcome> find() const {
     const Use* use = name_.use_at(run_.id, 0, 0);
@@ -234,13 +261,9 @@ class SharedLookup {
     const Candidates own(name_, [&](const File& file) { return is_own(file); });
     if (own.empty()) return tl::unexpected(Outcome::kSharedMissing);
     if (run_.via_proxy && !run_.label.start && !own.agree()) return tl::unexpected(Outcome::kBehindProxy);
-    if (const File& late = own.oldest(); late.times.latest > sent_by) {
-      // It may be the next process's, until this one has gone on.
-      const Duration grace = run_.is_numbered() ? kPatience : run_.label.start ? kDoubt : kSlack;
-      if (late.times.sent > std::max(run_.made, listed_by_) + grace)
-        return tl::unexpected(Outcome::kSharedMissing);
-      sent_by = late.times.latest;
-    }
+    if ((own.oldest().run == 0 || own.oldest().times.latest > sent_by) && may_be_a_successors(own.oldest()))
+      return tl::unexpected(Outcome::kSharedMissing);
+    sent_by = std::max(sent_by, own.oldest().times.latest);
     Candidates in_time = own;
     in_time.prefer([&](const File& file) { return file.times.latest <= sent_by; });
     if (const Use* use = name_.use_at(run_.id, 0, 0); use != nullptr && !feed_.tag) {
@@ -276,6 +299,15 @@ class SharedLookup {
     return &fixed;
   }
 
+  // Whether it was sent after the segment's process was last known to be alive. What follows a discontinuity
+  // may be a restart's, that has read its playlist back.
+  bool may_be_a_successors(const File& file) const {
+    if (run_.is_numbered()) return file.times.sent > std::max(run_.made, listed_by_) + kPatience;
+    const UploadTime alive =
+        std::max({entry_.times.sent, segment_.times.sent, is_before_tag_ ? kLongAgo : feed_.made});
+    return file.times.sent > alive + (run_.label.start ? kDoubt : kSlack);
+  }
+
   // Whether another copy may have replaced the content while the playlist's own lags.
   bool is_ahead_of_copy(const Candidates& all, const File& fixed) const {
     const auto is_here = [&](const File& file) { return file.route == entry_.route && file.is_like(fixed); };
@@ -300,7 +332,7 @@ class SharedLookup {
   bool is_own(const File& file) const {
     if (!run_.comes_from(file.route)) return false;
     if (file.run != 0) return file.run == run_.id || ((run_.is_stray || feed_.goes_on) && file.run < run_.id);
-    if (file.times.sent >= run_.replaced) return false;
+    if (follows_run(run_, entry_, file)) return false;
     if (run_.is_numbered() || run_.is_stray) return true;
     if (is_a_dead_process(file)) return false;
     const auto is_anothers = [&](const Use& use) { return use.run < run_.id; };
@@ -323,7 +355,8 @@ class SharedLookup {
   bool is_a_dead_process(const File& file) const {
     return std::ranges::any_of(channel_.name(run_.label, entry_.segment.path).files, [&](const File& other) {
       return other.run == 0 && run_.comes_from(other.route) && !other.is_like(segment_) &&
-             other.times.sent + kSlack > file.times.sent && other.times.sent + kDoubt < run_.began;
+             other.times.sent + kSlack > file.times.sent &&
+             std::min(other.times.sent + kDoubt, other.times.done) < run_.began;
     });
   }
 
@@ -379,18 +412,6 @@ bool is_bound_to(const NameNote& name, const Use& use, const File& file) {
   return file.checksum() == use.checksum || std::ranges::any_of(name.files, [&](const File& other) {
            return other.checksum() == use.checksum && other.is_like(file);
          });
-}
-
-bool has_diverged(const ChannelDraft& channel, const Run& run, const Feed& feed, std::string_view path,
-                  Route route) {
-  const NameNote& name = channel.name(run.label, feed.newest_path);
-  const Use* use = name.use_at(run.id, short_checksum(path), feed.next - 1);
-  if (use == nullptr || use->checksum == 0) return false;
-  const Candidates brought(name, [&](const File& file) {
-    return file.route == route && !is_left_over(run, feed, file) && !precedes_feed(feed, file) &&
-           file.times.sent < run.replaced;
-  });
-  return !brought.empty() && !brought.any([&](const File& file) { return is_bound_to(name, *use, file); });
 }
 
 std::vector<std::string_view> shared_paths(const ListedSegment& segment) {

@@ -20,6 +20,7 @@ struct Lookup {
     kMissing,       // Its segment has not come.
     kInDoubt,       // A better upload may be on its way, until kDoubt after it was listed.
     kOlderProcess,  // Only a file from before its run has come.
+    kLaterProcess,  // Only a file that is so late that a restart can have made it.
     kNameAgain,     // The run has listed its name at another number.
     kTwoContents,
     kBehindProxy,     // Its name was the last run's too, whose requests a proxy may still hold.
@@ -47,9 +48,6 @@ bool precedes_feed(const Feed& feed, const File& file);
 // Whether the segment's upload is from before the run, or an earlier run has taken it.
 bool is_left_over(const Run& run, const Feed& feed, const File& file);
 bool is_bound_to(const NameNote& name, const Use& use, const File& file);
-// Whether the route has brought only other content for the feed's newest segment.
-bool has_diverged(const ChannelDraft& channel, const Run& run, const Feed& feed, std::string_view path,
-                  Route route);
 
 // Its init segment and its uploaded keys.
 std::vector<std::string_view> shared_paths(const ListedSegment& segment);

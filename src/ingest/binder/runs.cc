@@ -179,7 +179,9 @@ const Run* current_of(const std::vector<const Run*>& runs) {
 }
 
 std::optional<OriginIndex> lone_origin(const ChannelDraft& channel, const Run& claim, const Run& current) {
-  if (!current.comes_in_copies()) return std::nullopt;
+  // A rival's origin no longer counts as a copy, and the others may lag.
+  if (claim.status == Status::kRival ? current.copied + kMostLag < current.made : !current.comes_in_copies())
+    return std::nullopt;
   std::set<OriginIndex> origins;
   for (const auto& [key, feed] : channel.all<Feed>(feed_key(claim.id, ""))) {
     const NameNote& name = channel.name(claim.label, feed->newest_path);
@@ -252,7 +254,7 @@ void note_claim(const ChannelDraft& channel, Run& run, const Fit& fit, const Med
 }
 
 // Equal bytes are a retry, unless they follow an end marker at a URL with no number, or come at the pace of a
-// broadcast. A proxy may have held a retry up until then.
+// broadcast. A proxy may have held a retry up until then, and a copy that lags keeps that pace too.
 void weigh_proof(ChannelDraft& channel, Run& run, const Place& place, const File& file) {
   const NameNote& name = channel.name(run.label, place.entry.segment.path);
   const Use* before = name.use_at(run.previous, short_checksum(place.path), place.sequence);
@@ -260,12 +262,14 @@ void weigh_proof(ChannelDraft& channel, Run& run, const Place& place, const File
                      ? (before->checksum != 0 || (run.went_back && run.is_young && !run.label.start)) &&
                            !is_bound_to(name, *before, file)
                      : !run.reuses_names && channel.feed(run.previous, place.path) != nullptr;
-  if (!run.differs && run.via_proxy) return;
+  const Run* previous = channel.run(run.previous);
+  if (!run.differs && (run.via_proxy || (file.is_copy && previous != nullptr && previous->comes_in_copies())))
+    return;
   if (!run.differs && !(run.is_young && keeps_pace(channel, place, file)) &&
       (place.feed.ended || run.label.start || !has_ended(channel, run.previous)))
     return;
   run.status = run.is_stray ? Status::kRival : Status::kRestart;
-  if (!run.is_stray && channel.run(run.previous) != nullptr) {
+  if (!run.is_stray && previous != nullptr) {
     UploadTime& replaced = channel.edit<Run>(run_key(run.previous)).replaced;
     replaced = std::min(replaced, run.first_listed);
   }
@@ -287,7 +291,8 @@ void refute_claims(ChannelDraft& channel, Run& run, std::string_view path, const
     Run& rival = channel.edit<Run>(run_key(id));
     rival.status = Status::kRival;
     if (make_backup(channel, rival, run)) continue;
-    drop_entries(channel, id, kNever);
+    // Its newest entry stays to take its file, which the run must not get.
+    drop_entries(channel, id, arrival.times.sent - kDoubt);
   }
 }
 

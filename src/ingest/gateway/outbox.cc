@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "ingest/binder/runs.h"
 #include "ingest/gateway/base_url.h"
 #include "ingest/gateway/condense.h"
 #include "ingest/gateway/reply.h"
@@ -109,11 +110,17 @@ Outbox::Id Outbox::reserve(PendingUpload upload, const http::Responder& responde
   return id;
 }
 
-// Only in a derived run does it matter whether the sender was alive.
+// Whether the sender was alive does not matter while its URL's number vouches for it.
 void Outbox::watch_sender(Job& job) {
   const std::optional<Instant> until = job.upload.times.in_doubt_until;
   const auto look = [&job] { end_doubt(job.upload.times, job.sender); };
-  if (!until || job.upload.where.label.start) return look();
+  const auto is_numbered = [&, &where = job.upload.where] {
+    const Ledger& ledger = publisher_.ledger();
+    Draft draft{ledger.notes(), ledger.state().clock(), ledger.state()};
+    return where.label.start &&
+           binder::runs_of(ChannelDraft(draft, where.channel), where.label, {}).size() <= 1;
+  };
+  if (!until || is_numbered()) return look();
   job.doubt = scheduler_.after(*until - scheduler_.now(), look);
 }
 
@@ -300,6 +307,10 @@ void Outbox::submit(Id id) {
                         return confirm(id);
                       if (verdict->kind == Verdict::Kind::kOutOfOrder) {
                         release(id);
+                        verdict->kind = Verdict::Kind::kUndecided;
+                      }
+                      if (verdict->kind == Verdict::Kind::kOvertakes) {
+                        answer(jobs_.at(id), http::text_response(202, verdict->message));
                         verdict->kind = Verdict::Kind::kUndecided;
                       }
                       if (verdict->kind != Verdict::Kind::kPlaced) return conclude(id, *verdict);

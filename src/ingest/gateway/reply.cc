@@ -143,6 +143,12 @@ class Reading {
         return breach(Kind::kDiverged,
                       fmt::format("{} may be a dead process's, as names are used again behind a proxy", path),
                       3, number_the_starts() + ", or set `prompt_proxy`");
+      case Outcome::kLaterProcess:
+        return breach(Kind::kLate,
+                      fmt::format("{} came so long after its playlist that it may be a restart's, and waits "
+                                  "for the run to go on",
+                                  path),
+                      6, "send each segment before its playlist");
       case Outcome::kSharedMissing:
       case Outcome::kWrongKey:
         // It may be on its way. A run that has lacked it for long is told at once.
@@ -193,7 +199,7 @@ class Reading {
     const File* own = nullptr;
     std::set<OriginIndex> origins;
     for (const File& file : name.files) {
-      if (file.route == route_ && !binder::is_left_over(run_, feed_, file) &&
+      if (file.route == route_ && !is_a_second_encoders(file) && !binder::is_left_over(run_, feed_, file) &&
           file.times.latest <= times_.latest + kTick &&
           (own == nullptr || file.times.sent >= own->times.sent))
         own = &file;
@@ -205,6 +211,13 @@ class Reading {
       return false;
     if (own != nullptr && !binder::precedes_feed(feed_, *own)) return binder::is_bound_to(name, *use, *own);
     return name.reusable || origins.size() != 1 || use->origin == route_.origin || goes_on() || whole_.ended;
+  }
+
+  // Which has written over a name that the run's own playlist, on time, still lists.
+  bool is_a_second_encoders(const File& file) const {
+    const Run* taker = file.run > run_.id ? channel_.run(file.run) : nullptr;
+    return taker != nullptr && !taker->is_stray && whole_.next() == feed_.next &&
+           times_.sent < feed_.made + kOnTime;
   }
 
   // Whether this playlist was the first to list its newest entry.

@@ -1,0 +1,118 @@
+// Requests of two processes at one URL are never taken for one's, where anything tells them apart.
+#include <gmock/gmock.h>
+
+#include "support/ingest_rig.h"
+
+namespace tidewave::ingest {
+namespace {
+
+// The parameter is the URL's label.
+class Identity : public testing::TestWithParam<std::string>, public Rig {
+ protected:
+  // Gives the reply to the last copy of the playlist.
+  std::shared_ptr<Reply> push_copies(const Encoder& encoder, int number, OriginIndex copies) {
+    std::shared_ptr<Reply> reply;
+    for (OriginIndex origin = 0; origin < kOrigins; ++origin) {
+      if (origin < copies) reply = encoder.at(origin).start_push(number);
+      wait(10ms);
+    }
+    return reply;
+  }
+
+  const Encoder a{.rig = this, .content = "a", .window = 5, .label = GetParam()};
+  const Encoder b = a.holding("b");
+  const Encoder w{.rig = this, .name = "w", .window = 5, .label = GetParam()};
+};
+
+TEST_P(Identity, ASecondEncoderIsRefusedWheneverItStarts) {
+  for (const OriginIndex copies : {1, 3}) {
+    for (Duration offset = 200ms; offset < 6s; offset += 300ms) {
+      if (offset % 2s == 0s) continue;
+      channel = fmt::format("by{}at{}", copies, offset / 1ms);
+      const int behind = static_cast<int>(offset / 2s);
+      std::vector<std::shared_ptr<Reply>> first, second;
+      for (int number = 0; number < 8; ++number) {
+        if (number > behind) second.push_back(push_copies(b, number - behind - 1, copies));
+        wait(2s - offset % 2s - 30ms);
+        first.push_back(push_copies(a, number, copies));
+        wait(offset % 2s - 30ms);
+      }
+      EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 a5 a6 a7") << channel;
+      for (const auto& reply : first) EXPECT_EQ(await(reply).status, 200) << channel;
+      for (const auto& reply : second) EXPECT_EQ(await(reply).status, 409) << channel;
+    }
+  }
+}
+
+TEST_P(Identity, SoIsOneThatTakesTheNumberThatIsDueFromTheClock) {
+  Encoder first = a;
+  Encoder second = b;
+  first.first = 1'800'000'000;
+  second.first = first.first + 1;
+  std::shared_ptr<Reply> reply;
+  for (int index = 0; index < 3; ++index) {
+    wait(1s);
+    EXPECT_EQ(first.push(first.first + index), 200);
+    wait(1s);
+    reply = second.start_push(second.first + index);
+  }
+  EXPECT_EQ(await(reply).status, 409);
+  EXPECT_EQ(listed(0), "a1800000000 a1800000001 a1800000002");
+}
+
+// The segment is large, and its connection was open before, so nothing shows when its upload began.
+TEST_P(Identity, ASegmentIsNotListedWithAKeyThatWasSentAfterItsPlaylist) {
+  Encoder sealed = a;
+  sealed.head = "#EXT-X-KEY:METHOD=SAMPLE-AES,URI=\"k.key\"\n";
+  const auto connection = start_put("k.key", "own", 0, GetParam());
+  wait(2s);
+  sealed.list(0);
+  wait(20ms);
+  put("k.key", "next", 0, GetParam());
+  wait(20ms);
+  next_connection = connection;
+  start_put("v0.ts", "a0", 0, GetParam());
+  wait(1s);
+  EXPECT_EQ(listed(0), "");
+  EXPECT_EQ(sealed.push(1), 409);
+}
+
+INSTANTIATE_TEST_SUITE_P(, Identity, testing::Values("@main.1", "@main", ""));
+
+using IdentityWithNoNumber = Identity;
+
+// The first process dies before one rendition has sent anything.
+TEST_P(IdentityWithNoNumber, ARestartAfterOneSegmentKeepsAFirstSegmentThatItsPlaylistOvertakes) {
+  for (const Duration down : {100ms, 300ms, 700ms, 1500ms}) {
+    channel = fmt::format("down{}", down / 1ms);
+    put("master.m3u8",
+        "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nv.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2\nw.m3u8\n", 0,
+        GetParam());
+    broadcast({a, w}, 0, 3);
+    broadcast({b}, 0, 1);
+    wait(2s + down);
+    const Encoder c = a.holding("c");
+    const Encoder x = w.holding("x");
+    EXPECT_EQ(x.list(0), 202) << channel;
+    x.upload(0);
+    EXPECT_EQ(c.push(0), 200) << channel;
+    EXPECT_TRUE(broadcast({c, x}, 1, 3)) << channel;
+    EXPECT_EQ(listed(0), "a0 a1 a2 | b0 | c0 c1 c2");
+    EXPECT_EQ(listed(1), "w0 w1 w2 | b0 | x0 x1 x2");
+  }
+}
+
+TEST_P(IdentityWithNoNumber, APlaylistIsNotRefusedForAFileThatAnotherRenditionShowsToBeADeadProcesss) {
+  for (const Encoder& encoder : {a, w}) encoder.upload(0);
+  wait(2300ms);
+  const Encoder x = w.holding("x");
+  EXPECT_EQ(b.push(0), 200);
+  EXPECT_EQ(x.list(0), 202);
+  x.upload(0);
+  EXPECT_EQ(listed(1), "x0");
+}
+
+INSTANTIATE_TEST_SUITE_P(, IdentityWithNoNumber, testing::Values("@main", ""));
+
+}  // namespace
+}  // namespace tidewave::ingest
