@@ -31,3 +31,6 @@ sites, which may differ during a reload, or a search of the timeline. An empty s
 **Entries** are checked once a session, and web backends must make them, so they are ordinary JWTs. cpp-jwt writes and parses them,
 but its `verify` is not used: it parses the JSON before it checks the signature, compares signatures with `==`, and reads the system
 clock. An entry is not single-use, because that would need state shared between edges.
+
+**Optional fields.** Each new value in a session meant another edit of the hand-written format. Now only the id and the expiry are hex, and the other members of `Session` are
+encoded as between nodes, without those at their defaults. The figures above are of the fixed format. This one allocates as it decodes, and was not timed apart from whole requests.

@@ -27,8 +27,18 @@ test("a paid final", async (t) => {
         revoke_key_sha256 = "${createHash("sha256").update("backend").digest("hex")}"\n`,
       prepare: async ({ config, workspace }) => {
         await writeFile(workspace.path("cluster/countries.mmdb"), COUNTRIES);
+        await writeFile(
+          workspace.path("cluster/isps.mmdb"),
+          ipDatabase({ "127.1.0.0/16": { autonomous_system_organization: "Red Ibérica" } }),
+        );
         const text = await readFile(config, "utf8");
-        await writeFile(config, text.replace("[edge]\n", '[edge]\ncountry_database = "countries.mmdb"\n'));
+        await writeFile(
+          config,
+          text.replace(
+            "[edge]\n",
+            '[edge]\ncountry_database = "countries.mmdb"\nasn_database = "isps.mmdb"\n',
+          ),
+        );
       },
     }),
     openPage(t),
@@ -111,6 +121,21 @@ test("a paid final", async (t) => {
     assert.match(await cluster.command("status"), /final is blacked out in ES, FR/);
     await cluster.command("blackout", "final", "--lift");
     await until("its end", async () => (await statuses(viewer, SPAIN)) === "200", 2);
+  });
+
+  await t.test("shows what a large ISP's viewers experience", async () => {
+    const master = `${await masterFor()}&stay`;
+    // Ten viewers' worth, also if the edge counts them in two periods.
+    for (let segments = 0; segments < 120;) {
+      const [playlist] = urlsIn((await ask(master, { localAddress: SPAIN })).text, master);
+      for (const url of urlsIn((await ask(playlist, { localAddress: SPAIN })).text, playlist)) {
+        await ask(`${url}?CMCD=bs`, { localAddress: SPAIN });
+        segments++;
+      }
+    }
+    await until("its row", async () =>
+      /^ISP Red Ibérica( +[\d.]+){4} +[1-9]/m.test(await cluster.command("status")),
+    );
   });
 
   await t.test("keeps its territory when the database is spoilt or taken away", async () => {
