@@ -20,7 +20,8 @@ using timeline::Site;
 using timeline::Slot;
 using timeline::TrackId;
 
-inline constexpr std::string_view kStartAtFirstSegment = "#EXT-X-START:TIME-OFFSET=0";
+// Shaka Player takes an offset of zero for none.
+inline constexpr std::string_view kStartAtFirstSegment = "#EXT-X-START:TIME-OFFSET=0.001";
 
 // The numbers [first, next) of a playlist that does not slide.
 struct Bounds {

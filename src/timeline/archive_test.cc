@@ -162,7 +162,7 @@ TEST_F(LongEvent, ASegmentOrAClipReadsOnlyItsOwnPages) {
   EXPECT_EQ(archive.reads.size(), 2);
 
   const std::string clip = text_of(match.event(), archive, kRewind, between(161s, 166s));
-  EXPECT_THAT(clip, HasSubstr("#EXT-X-START:TIME-OFFSET=0\n#EXT-X-MEDIA-SEQUENCE:80\n"));
+  EXPECT_THAT(clip, HasSubstr("#EXT-X-START:TIME-OFFSET=0.001\n#EXT-X-MEDIA-SEQUENCE:80\n"));
   EXPECT_THAT(clip, EndsWith(ObjectName::of(2, 82, object_of("2/82")).text() + "\n#EXT-X-ENDLIST\n"));
   EXPECT_EQ(archive.reads.size(), 2);
 

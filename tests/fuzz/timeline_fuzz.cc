@@ -1,9 +1,10 @@
-// What a cache reads from its parents: entries, snapshots and object names. Any state that it accepts must
-// be safe to write playlists from, and must survive a snapshot.
+// What a cache reads from its parents: entries, snapshots, pages and object names. Any state that it accepts
+// must be safe to write playlists from, and must survive a snapshot.
 #include <cstdint>
+#include <list>
 
 #include "base/codec.h"
-#include "manifest/playlist.h"
+#include "manifest/excerpts.h"
 #include "timeline/expiry.h"
 #include "timeline/names.h"
 
@@ -24,6 +25,22 @@ State live_match() {
   return with(state, {{"m", SetMaster{{.variants = {{0, 1}, {1, 2}}}}}});
 }
 
+// The input stands for each page that it can.
+void use_pages(const State& state, std::string_view page_bytes) {
+  std::list<Page> pages;
+  const PageSource source = [&](const PageRef& ref) -> const Page* {
+    auto page = decode_page(page_bytes, ref);
+    return page ? &pages.emplace_back(*std::move(page)) : nullptr;
+  };
+  for (const auto& [name, channel] : state.channels()) {
+    const Event& event = channel->newest();
+    if (event.tracks.empty()) continue;
+    due_page(event, {});
+    find_archived(event, {0, 1}, source);
+    numbers_in(event, 0, {WallTime(), WallTime(5s)}, source);
+  }
+}
+
 void use(const State& state) {
   for (const auto& [name, channel] : state.channels()) {
     const Event& event = channel->newest();
@@ -34,6 +51,7 @@ void use(const State& state) {
         manifest::write_media_playlist(event, {track, state.site(site)}, true);
     }
   }
+  use_pages(state, "");
   state.for_each_object([](const Object&) {});
   due_expiry(state, 1h);
   if (!State::from_snapshot(state.snapshot())) __builtin_trap();
@@ -50,6 +68,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     locate(match.channel("m")->newest(), *name);
   }
   match.apply(input);
+  const PageRef leaf{.object = {.format = Format::kPage},
+                     .tracks = {{0, 2, 4s, WallTime(), WallTime(4s)}, {0, 1}}};
+  use_pages(with(match, {{"m", Seal{1, leaf}}}), input);
 
   // A fuzzer does not find checksums, so it gets the right ones for free.
   if (auto changes = codec::decode<std::vector<Change>>(input)) {

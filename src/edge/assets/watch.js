@@ -1,4 +1,5 @@
-// Plays the channel that the page's URL names. ?entry=<JWT> is passed on, and ?rewind asks for the long playlists.
+// Plays the channel that the page's URL names. ?entry, ?start and ?end are passed on, and ?rewind asks for the long
+// playlists.
 
 /** @typedef {import("hls.js").default} Player */
 
@@ -34,8 +35,11 @@ function show(id, text) {
 function masterUrl() {
   const query = new URLSearchParams(location.search);
   const url = new URL(`../live/${channel}/${query.has("rewind") ? "rewind" : "master"}.m3u8`, location.href);
-  const entry = query.get("entry");
-  if (entry) url.searchParams.set("entry", entry);
+  for (const name of ["entry", "start", "end"]) {
+    // In a time zone, a plus is no space.
+    const value = query.get(name)?.replace(" ", "+");
+    if (value) url.searchParams.set(name, value);
+  }
   return url.href;
 }
 

@@ -6,11 +6,20 @@
 namespace tidewave::origin {
 namespace {
 
+const metrics::CounterDef kPagesSealed{
+    "tidewave_origin_pages_sealed_total",
+    "Pages of the archive that this origin has sealed as leader: about one a minute for each channel."};
+
 constexpr Duration kArchiverTick = 250ms;
 constexpr std::size_t kChannelsPerTick = 16;
 constexpr std::size_t kPagesAtOnce = 16;
 
 }  // namespace
+
+Archiver::Archiver(const Context& context)
+    : context_(context), sealed_(context.registry.counter(kPagesSealed)) {
+  tick();
+}
 
 void Archiver::tick() {
   tick_ = context_.scheduler.after(kArchiverTick, [this] { tick(); });
@@ -44,7 +53,9 @@ void Archiver::store(const std::string& channel, const timeline::Event& event, t
 
   const auto decided = [this, channel](const Result<ingest::Verdict>& verdict) {
     sealing_.erase(channel);
-    if (verdict && verdict->kind == ingest::Verdict::Kind::kDone) seal_next(channel);
+    if (!verdict || verdict->kind != ingest::Verdict::Kind::kDone) return;
+    sealed_.Increment();
+    seal_next(channel);
   };
   auto stored = [this, channel, decided, seal = timeline::Seal{event.id, std::move(page)},
                  begun = context_.scheduler.now()](const Result<std::uint8_t>& holders) mutable {

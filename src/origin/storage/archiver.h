@@ -20,9 +20,10 @@ class Archiver {
     Replica& replica;
     Replicator& replicator;
     const timeline::SealRule& rule;
+    metrics::Registry& registry;
   };
 
-  explicit Archiver(const Context& context) : context_(context) { tick(); }
+  explicit Archiver(const Context& context);
 
  private:
   void tick();
@@ -30,6 +31,7 @@ class Archiver {
   void store(const std::string& channel, const timeline::Event& event, timeline::PageRef page);
 
   Context context_;
+  metrics::Counter& sealed_;
   std::string last_channel_;       // They take turns.
   std::set<std::string> sealing_;  // Channels with a page under way.
   Handle tick_;

@@ -66,7 +66,8 @@ TEST_F(Sealed, AStartOverBeginsAtItsTimeAndEndsWhenASegmentReachesItsEnd) {
   start();
   publish(200);
   const std::string playlist = join(between(21, 405));
-  EXPECT_THAT(text(playlist), AllOf(HasSubstr("#EXT-X-START:TIME-OFFSET=0\n"), Not(HasSubstr("ENDLIST"))));
+  EXPECT_THAT(text(playlist),
+              AllOf(HasSubstr("#EXT-X-START:TIME-OFFSET=0.001\n"), Not(HasSubstr("ENDLIST"))));
   EXPECT_EQ(text(paths(playlist).at(0)), content(1, 10));
   publish(5);
   EXPECT_THAT(text(playlist), EndsWith("#EXT-X-ENDLIST\n"));

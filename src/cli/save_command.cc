@@ -1,0 +1,93 @@
+// tidewave save: writes a range of a channel as plain HLS.
+#include <algorithm>
+
+#include "cli/commands.h"
+#include "config/cluster.h"
+#include "hls/date.h"
+#include "ops/progress.h"
+#include "ops/save.h"
+#include "timeline/names.h"
+
+namespace tidewave::cli {
+namespace {
+
+struct Arguments {
+  ops::SaveOptions options;
+  std::filesystem::path config;
+  std::string start;
+  std::string end;
+};
+
+WallTime time_of(std::string_view option, const std::string& text) {
+  const Result<WallTime> time = hls::parse_time(text);
+  if (!time) give_up({fmt::format("{} {}", option, time.error().message)});
+  return *time;
+}
+
+std::vector<std::string> edge_urls(const config::Cluster& cluster) {
+  std::vector<std::string> urls;
+  for (const config::NodeConfig* edge : cluster.with_role(Role::kEdge)) {
+    if (!edge->public_url.empty()) {
+      urls.push_back(edge->public_url);
+    } else if (edge->port != 0) {
+      urls.push_back("http://" + config::to_string(edge->address()));
+    }
+  }
+  return urls;
+}
+
+// A terminal gets a bar, and a log a line for each tenth.
+void show(const ops::SaveProgress& progress) {
+  constexpr std::size_t kWidth = 40;
+  const bool is_terminal = isatty(STDERR_FILENO) != 0;
+  const std::size_t steps = is_terminal ? 1000 : 10;
+  if (progress.saved * steps / progress.files == (progress.saved - 1) * steps / progress.files) return;
+  const std::string figures =
+      fmt::format("{} of {} files, {} MB", progress.saved, progress.files, progress.bytes / 1'000'000);
+  if (!is_terminal) return ops::warn("{}", figures);
+  fmt::print(stderr, "\r[{:{}}] {}{}", std::string(progress.saved * kWidth / progress.files, '#'), kWidth,
+             figures, progress.saved == progress.files ? "\n" : "");
+}
+
+void save(Arguments arguments) {
+  ops::SaveOptions& options = arguments.options;
+  if (!timeline::is_channel_name(options.channel))
+    give_up({"a channel's name is 1 to 64 letters, digits, '-', '_' and '.'"});
+  if (std::ranges::any_of(options.access_token, [](unsigned char c) { return c <= ' '; }))
+    give_up({"--entry takes one access token, as `tidewave entry` prints it"});
+  options.range = {time_of("--start", arguments.start), time_of("--end", arguments.end)};
+  if (options.servers.empty()) options.servers = edge_urls(check(config::load(arguments.config)));
+  options.on_progress = show;
+  const ops::SaveProgress saved = check(ops::save(options));
+  ops::say("Saved {:.0f} s of {} as {}", to_seconds(saved.length), options.channel,
+           (options.folder / "master.m3u8").string());
+  if (saved.has_keys) ops::warn("The .key files decrypt it. Serve them only to those who may watch.");
+}
+
+void add_save(CLI::App& app) {
+  const auto arguments = std::make_shared<Arguments>();
+  ops::SaveOptions& options = arguments->options;
+  CLI::App& command = *app.add_subcommand(
+      "save", "Write a range of a channel as plain HLS, for a web server or an object store");
+  command.add_option("channel", options.channel, "The channel")->required();
+  command.add_option("--start", arguments->start, "Like 2027-05-22T16:00:00Z, or seconds since 1970")
+      ->type_name("TIME")
+      ->required();
+  command.add_option("--end", arguments->end, "At most 24 hours later")->type_name("TIME")->required();
+  command.add_option("--out", options.folder, "Gets master.m3u8, and all that it leads to")
+      ->type_name("DIR")
+      ->required();
+  add_config_option(command, arguments->config);
+  command.add_option("--url", options.servers, "Edges or routers to ask, in place of --config")
+      ->type_name("URL,...")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  command.add_option("--entry", options.access_token, "An access token, for a paid channel")
+      ->type_name("JWT");
+  command.callback([arguments] { save(*arguments); });
+}
+
+const Registration kRegistration{Section::kChannels, add_save};
+
+}  // namespace
+}  // namespace tidewave::cli

@@ -1,0 +1,195 @@
+#include "ops/save.h"
+
+#include <fstream>
+#include <map>
+#include <regex>
+#include <set>
+#include <sstream>
+
+#include "base/text.h"
+#include "config/files.h"
+#include "hls/parse.h"
+#include "net/io/loop.h"
+#include "ops/edge_client.h"
+#include "timeline/names.h"
+
+namespace tidewave::ops {
+namespace {
+
+using timeline::ObjectName;
+
+constexpr std::size_t kFilesAtOnce = 8;
+
+// The line itself, or a tag's URI attribute. Empty if it has none.
+std::string_view uri_in(std::string_view line) {
+  if (!line.starts_with('#')) return line;
+  const std::size_t at = std::min(line.find(",URI=\""), line.find(":URI=\""));
+  if (at == std::string_view::npos) return {};
+  line.remove_prefix(at + 6);
+  return take_until(line, '"');
+}
+
+Result<> matches(std::string_view bytes, const ObjectName& name) {
+  if (Digest::of(bytes).prefix() == name.checksum_prefix) return {};
+  return fail("{} does not match its checksum", name.text());
+}
+
+bool is_saved(const std::filesystem::path& file, const ObjectName& name) {
+  std::ostringstream bytes;
+  std::ifstream in(file, std::ios::binary);
+  bytes << in.rdbuf();
+  return in && matches(bytes.view(), name);
+}
+
+Result<> write_segment(const std::filesystem::path& file, std::string_view bytes) {
+  std::ofstream out(file, std::ios::binary);
+  out << bytes;
+  out.close();
+  if (!out) return fail("{} cannot be written: {}", file.string(), std::generic_category().message(errno));
+  return {};
+}
+
+class Saver {
+ public:
+  Saver(net::Loop& loop, EdgeClient& edges, const SaveOptions& options)
+      : loop_(loop), edges_(edges), options_(options) {}
+
+  Result<SaveProgress> run() {
+    const auto seconds = [](WallTime time) {
+      return fmt::format("{:.3f}", to_seconds(time.time_since_epoch()));
+    };
+    std::string target = fmt::format("{}master.m3u8?start={}&end={}&all_variants=1", base(),
+                                     seconds(options_.range.start), seconds(options_.range.end));
+    if (!options_.access_token.empty()) target += "&entry=" + options_.access_token;
+    fetch(
+        target, [](std::string_view text) { return hls::parse_master(text).map([](const auto&) {}); },
+        [this](std::string_view text) { return take_master(text); });
+    wait();
+    progress_.files = files_.size();
+    fetch_files();
+    wait();
+    return outcome_.and_then([this] { return config::write_file(options_.folder / "master.m3u8", master_); })
+        .map([this] { return progress_; });
+  }
+
+ private:
+  std::string base() const { return fmt::format("/live/{}/", options_.channel); }
+
+  void fetch(const std::string& target, EdgeClient::Check check,
+             std::function<Result<>(std::string_view)> take) {
+    ++fetches_;
+    edges_.get(target, std::move(check), [this, take = std::move(take)](const Result<Bytes>& body) {
+      --fetches_;
+      if (outcome_) outcome_ = body.and_then([&](const Bytes& bytes) { return take(bytes.view()); });
+    });
+  }
+
+  void wait() {
+    while (!loop_.run_until([this] { return fetches_ == 0 || !outcome_; }, 1h)) {
+    }
+  }
+
+  // Without the session, and without the backups on other servers.
+  Result<> take_master(std::string_view text) {
+    static const std::regex pathway(",PATHWAY-ID=\"[^\"]*\"");
+    std::set<std::string> playlists;
+    std::string variant;
+    while (!text.empty()) {
+      const std::string_view line = take_until(text, '\n');
+      const std::string_view uri = uri_in(line);
+      if (line.starts_with("#EXT-X-STREAM-INF:")) {
+        variant = std::regex_replace(std::string(line), pathway, "") + '\n';
+        continue;
+      }
+      std::string lines = std::exchange(variant, {}).append(line);
+      if (uri.starts_with("s/")) {
+        if (uri.find("-replay-") == std::string_view::npos)
+          return fail("the channel has not reached --end yet");
+        playlists.emplace(uri);
+        lines.erase(lines.rfind(uri), uri.rfind('/') + 1);
+      } else if (line.starts_with("#EXT-X-CONTENT-STEERING:") || uri.ends_with(".m3u8")) {
+        continue;
+      }
+      master_ += lines + '\n';
+    }
+    for (const std::string& uri : playlists) fetch_playlist(base() + uri);
+    return {};
+  }
+
+  void fetch_playlist(const std::string& path) {
+    // One rendition may be a moment behind another.
+    const auto is_finished = [](std::string_view text) -> Result<> {
+      if (text.ends_with("#EXT-X-ENDLIST\n")) return {};
+      return fail("a rendition has not reached --end yet");
+    };
+    fetch(path, is_finished, [this, path](std::string_view text) { return take_playlist(path, text); });
+  }
+
+  Result<> take_playlist(const std::string& path, std::string_view text) {
+    const auto parsed = hls::parse_media(text);
+    if (!parsed) return fail(parsed.error());
+    Duration length{};
+    for (const hls::Segment& segment : parsed->segments) length += segment.duration;
+    progress_.length = std::max(progress_.length, length);
+
+    const std::size_t folder = path.rfind('/') + 1;
+    std::string plain;
+    while (!text.empty()) {
+      std::string_view line = take_until(text, '\n');
+      if (line.starts_with("#EXT-X-SERVER-CONTROL:")) line = "#EXT-X-PLAYLIST-TYPE:VOD";
+      if (const auto name = ObjectName::parse(uri_in(line))) {
+        files_.emplace(path.substr(0, folder) + name->text(), *name);
+        progress_.has_keys |= name->format == timeline::Format::kKey;
+      }
+      plain.append(line) += '\n';
+    }
+    return config::write_file(options_.folder / path.substr(folder), plain);
+  }
+
+  void fetch_files() {
+    while (outcome_ && !files_.empty() && fetches_ < kFilesAtOnce) {
+      const auto next = files_.extract(files_.begin());
+      const ObjectName name = next.mapped();
+      const std::filesystem::path file = options_.folder / name.text();
+      if (is_saved(file, name)) {
+        count(0);
+        continue;
+      }
+      fetch(
+          next.key(), [name](std::string_view bytes) { return matches(bytes, name); },
+          [this, file](std::string_view bytes) {
+            count(bytes.size());
+            fetch_files();
+            return write_segment(file, bytes);
+          });
+    }
+  }
+
+  void count(std::size_t bytes) {
+    ++progress_.saved;
+    progress_.bytes += bytes;
+    options_.on_progress(progress_);
+  }
+
+  net::Loop& loop_;
+  EdgeClient& edges_;
+  const SaveOptions& options_;
+  std::string master_;
+  std::map<std::string, ObjectName> files_;  // Yet to be fetched, by path.
+  std::size_t fetches_ = 0;
+  SaveProgress progress_;
+  Result<> outcome_;
+};
+
+}  // namespace
+
+Result<SaveProgress> save(const SaveOptions& options) {
+  if (std::error_code ignored; exists(options.folder / "master.m3u8", ignored))
+    return fail("{} already has a master.m3u8: choose another folder", options.folder.string());
+  net::Loop loop;
+  return EdgeClient::open(loop, options.servers).and_then([&](const std::unique_ptr<EdgeClient>& edges) {
+    return Saver(loop, *edges, options).run();
+  });
+}
+
+}  // namespace tidewave::ops

@@ -1,0 +1,132 @@
+// Real players start over, and replay a clip from the archive, after an edge, a shield and an origin have died.
+// Then the clip is saved, and played from its folder.
+import assert from "node:assert/strict";
+import { mkdir, readFile, readdir, rm, writeFile } from "node:fs/promises";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { Cluster } from "./support/cluster.mjs";
+import { each, openPlayers } from "./support/players.mjs";
+import { until } from "./support/process.mjs";
+import { FRAME_RATE, testCardCommand } from "./support/test-card.mjs";
+
+const PAST = 100; // Segments of 2 s. The first 32 are sealed.
+const TO_COME = 5;
+const AD_BREAK = 88;
+const KICK_OFF = Math.floor(Date.now() / 1000) - 2 * PAST;
+const date = (/** @type {number} */ second) => new Date((KICK_OFF + second) * 1000).toISOString();
+
+/**
+ * Encodes the test card at once, and gives a function that publishes one segment of each of its renditions.
+ * @param {Cluster} cluster
+ */
+async function encode(cluster) {
+  const folder = cluster.workspace.path("encoded");
+  await mkdir(folder);
+  const command = testCardCommand("fmp4", folder).filter((word) => word !== "-re");
+  command.splice(-1, 0, "-t", `${2 * (PAST + TO_COME)}`);
+  await cluster.workspace.start(command).finished();
+  const file = (/** @type {string} */ rendition, /** @type {number} */ number) => `${rendition}${number}.m4s`;
+  const packager = cluster.packager("match@main.1", {
+    listed: 5,
+    file,
+    tags: (rendition, number, isFirst) => [
+      ...(isFirst ? [`#EXT-X-MAP:URI="init_${rendition[1]}.mp4"`] : []),
+      ...(number === AD_BREAK ? ["#EXT-X-DISCONTINUITY"] : []),
+      `#EXT-X-PROGRAM-DATE-TIME:${date(2 * number)}`,
+    ],
+  });
+  for (const name of ["master.m3u8", ...[0, 1, 2, 3].map((nth) => `init_${nth}.mp4`)])
+    await packager.put(name, await readFile(`${folder}/${name}`));
+  return (/** @type {number} */ number) =>
+    Promise.all(
+      ["r0_", "r1_", "r2_", "r3_"].map(async (rendition) =>
+        packager.publish(rendition, number, await readFile(`${folder}/${file(rendition, number)}`)),
+      ),
+    );
+}
+
+test("the archive", async (t) => {
+  const cluster = await Cluster.start(t, {
+    edges: 3,
+    prepare: async ({ config }) => {
+      const text = await readFile(config, "utf8");
+      await writeFile(config, text.replace(/^\[(edge|shield)\]\n/gm, '$&cache_dir = "cache"\n'));
+    },
+  });
+  const [publish, open] = await Promise.all([encode(cluster), openPlayers(t, cluster.workspace, [])]);
+  for (let number = 0; number < PAST; number++) await publish(number);
+  const edge = cluster.node("edge-1");
+  const from = (/** @type {number} */ second) => `${cluster.masterUrl("match", edge)}?start=${date(second)}`;
+  const clip = `${from(20)}&end=${date(26)}`;
+  await until("a page", async () => (await cluster.metric("tidewave_origin_pages_sealed_total")) > 0);
+  await Promise.all(["edge-0", "shield-0", "origin-1"].map((name) => cluster.node(name).kill()));
+
+  /** @param {import("./support/players.mjs").Player} player @param {number} second */
+  const assertBeganAt = ({ name, pictures }, second) => {
+    const late = pictures[0].frame / FRAME_RATE - second;
+    assert.ok(late >= 0 && late < 2, `${name} began ${late} s late`);
+  };
+  /** @param {import("./support/players.mjs").Player} player @param {number} second */
+  const assertEndsAt = async (player, second) => {
+    await player.until("end", () => player.ended);
+    const early = second - Number(player.pictures.at(-1)?.frame) / FRAME_RATE;
+    assert.ok(early > 0 && early < 2, `${player.name} ended ${early} s early`);
+    assert.ok(player.pictures.every(({ frame }, index, all) => index === 0 || frame >= all[index - 1].frame));
+  };
+
+  await t.test("every player replays a clip", async () => {
+    const browsers = /** @type {const} */ (["hls.js", "Shaka", "Chromium"]).map((name) =>
+      open.browser(name, clip),
+    );
+    await each(
+      [...(await Promise.all(browsers)), open.ffmpeg(clip), open.gstreamer("playbin3", clip)],
+      async (player) => {
+        await assertEndsAt(player, 26);
+        assertBeganAt(player, 20);
+      },
+    );
+  });
+
+  await t.test(
+    "players start over, pass an ad break in delta updates, and stop at an end that was to come",
+    async () => {
+      const [start, end] = [2 * AD_BREAK - 2, 2 * (PAST + TO_COME - 1)];
+      const url = `${from(start)}&end=${date(end)}`;
+      const browsers = await Promise.all([open.browser("hls.js", url), open.browser("Shaka", url)]);
+      const players = [...browsers, open.ffmpeg(url, ["-live_start_index", "0"])];
+      await each(players, async (player) => {
+        await player.shows("start", () => true);
+        assertBeganAt(player, start);
+      });
+      await each(browsers, ({ page }) => page.evaluate(`document.querySelector("video").playbackRate = 3`));
+      for (let number = PAST; number < PAST + TO_COME; number++)
+        await Promise.all([publish(number), sleep(1000)]);
+      await each(players, (player) => assertEndsAt(player, end));
+    },
+  );
+
+  const out = cluster.workspace.path("saved");
+  const save = (end = 40) =>
+    cluster.command("save", "match", "--start", date(20), "--end", `${KICK_OFF + end}`, "--out", out);
+
+  await t.test("`save` writes plain HLS, and a second try mends what is wrong", async () => {
+    await assert.rejects(save(3600), /has not reached --end/);
+    assert.match(await save(), /Saved 20 s of match/);
+    await assert.rejects(save(), /already has a master.m3u8/);
+
+    await rm(`${out}/master.m3u8`);
+    for (const name of await readdir(out))
+      if (name.endsWith(".m4s")) await writeFile(`${out}/${name}`, "cut");
+    await edge.restart();
+    await save();
+    assert.ok((await edge.metric("tidewave_cache_disk_hits_total")) > 0, "the restart lost the disk cache");
+    await Promise.all(cluster.nodes.map((node) => node.kill()));
+    const player = open.ffmpeg(`${out}/master.m3u8`);
+    await player.until("end", () => player.ended);
+    assert.deepEqual(
+      player.pictures.map(({ frame }) => frame),
+      Array.from({ length: 20 * FRAME_RATE }, (_, nth) => 20 * FRAME_RATE + nth),
+    );
+  });
+});
