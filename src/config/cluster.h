@@ -14,6 +14,7 @@
 #include "base/fleet.h"
 #include "base/result.h"
 #include "config/public_key.h"
+#include "edge/cdn/cdn.h"
 #include "overload/routing/directory.h"
 
 namespace tidewave::config {
@@ -107,6 +108,7 @@ struct Cluster {
   std::map<std::string, Values> channels;
   std::vector<NodeConfig> nodes;
   std::map<std::string, overload::SiteSettings> sites;
+  edge::Cdns cdns;
 
   Fleet fleet() const;
   overload::Directory directory() const;

@@ -3,6 +3,7 @@
 
 #include <regex>
 
+#include "config/cdns.h"
 #include "config/cluster.h"
 #include "config/edit.h"
 #include "config/files.h"
@@ -119,6 +120,21 @@ TEST(Config, ALongFileKeepsItsOrderAndItsLineNumbersHoweverItsTablesAreWritten) 
     EXPECT_THAT(parse("c.toml", text + "tls_port = 12").error().message,
                 HasSubstr(fmt::format("c.toml:{}: e0 already has", std::ranges::count(text, '\n') + 1)));
   }
+}
+
+TEST(Config, ACdnNeedsARealKeyAndIsWrittenBackAsItWasRead) {
+  const auto with = [](std::string_view key, std::string_view rest) {
+    return parse("c.toml",
+                 fmt::format("{}[cdns.big]\nkey_sha256 = '{}'\n{}\n", sample(), Digest::of(key).hex(), rest));
+  };
+  EXPECT_THAT(with("", "").error().message, HasSubstr("empty key"));
+  EXPECT_THAT(with("key", "share = 0.5").error().message, HasSubstr("needs the `url`"));
+  EXPECT_THAT(with("key", "url = 'cdn'").error().message, HasSubstr("http or https URL"));
+  const std::string saved = cdns_to_toml(with("key", "url = 'https://cdn/'\nshare = 1").value());
+  const edge::Cdn cdn = parse("c.toml", sample() + saved).value().cdns.at("big");
+  EXPECT_EQ(cdn.url, "https://cdn");
+  EXPECT_EQ(cdn.share, 1);
+  EXPECT_TRUE(cdn.key.accepts("key"));
 }
 
 TEST(Config, AHeadingInsideATextIsNoNode) {

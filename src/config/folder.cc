@@ -35,6 +35,7 @@ std::string access_revision(const Cluster& cluster) {
   for (const NodeConfig& node : cluster.nodes) all += node.public_key.value_or(PublicKey()).hex();
   constexpr std::array kRules{"require_entry", "entry_",       "ingest_key",
                               "revoke_key",    "bind_session", "countries"};
+  for (const auto& [name, cdn] : cluster.cdns) all += cdn.key.hex();
   const auto add_rules = [&](std::string_view channel, const Values& values) {
     for (const auto& [name, value] : values) {
       const auto is_named = [&key = name](const char* rule) { return key.starts_with(rule); };

@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/url/authority_view.hpp>
 
+#include "config/cdns.h"
 #include "config/cluster.h"
 #include "config/files.h"
 #include "config/node_batches.h"
@@ -199,6 +200,7 @@ Result<Cluster> read_cluster(const std::filesystem::path& file, NodeBatches text
     if (const Result<> read = read_batch(batch, cluster, claims); !read) return fail(read.error());
   }
   read_sites(root, cluster);
+  read_cdns(root, cluster);
   root.finish();
   check_counts(root, cluster);
   if (!toml->outcome) return fail(toml->outcome.error());

@@ -3,6 +3,7 @@
 
 #include <sstream>
 
+#include "config/cdns.h"
 #include "config/cluster.h"
 #include "config/files.h"
 #include "config/sites.h"
@@ -87,7 +88,8 @@ Result<> save(const Cluster& cluster) {
       "# `tidewave reference settings` lists the settings. After an edit, run `tidewave reload`.\n\n";
   text += line("id", cluster.id) + line("mutual_tls", cluster.mutual_tls);
   text += line("admin_public_key", cluster.admin_key.hex());
-  text += settings_tables(cluster) + sites_to_toml(cluster) + token_table(cluster) + to_toml(cluster.revoked);
+  text += settings_tables(cluster) + sites_to_toml(cluster) + cdns_to_toml(cluster) + token_table(cluster) +
+          to_toml(cluster.revoked);
   for (const NodeConfig& node : cluster.nodes) text += to_toml(node);
   return write_file(cluster.file, text);
 }

@@ -10,13 +10,6 @@
 namespace tidewave::config {
 namespace {
 
-std::string read_url(TableReader& table, std::string_view key) {
-  std::string url = table.text(key, "");
-  if (url.ends_with('/')) url.pop_back();
-  if (const Result<> valid = edge::check_base_url(key, url); !valid) table.reject(key, valid.error().message);
-  return url;
-}
-
 std::optional<std::vector<std::string>> read_overflow(TableReader& table, const overload::Directory& known) {
   if (!table.has("overflow")) return std::nullopt;
   const toml::array* list = table.find("overflow")->as_array();
@@ -51,6 +44,13 @@ void check_routers_reach_sites(TableReader& root, const Cluster& cluster) {
 }
 
 }  // namespace
+
+std::string read_url(TableReader& table, std::string_view key) {
+  std::string url = table.text(key, "");
+  if (url.ends_with('/')) url.pop_back();
+  if (const Result<> valid = edge::check_base_url(key, url); !valid) table.reject(key, valid.error().message);
+  return url;
+}
 
 bool is_ip_address(std::string_view text) {
   return IpAddress::parse(text).has_value();

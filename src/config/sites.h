@@ -17,6 +17,8 @@ void read_public_names(TableReader& table, NodeConfig& node);
 std::string read_region(TableReader& table);
 std::string sites_to_toml(const Cluster& cluster);
 
+// An optional URL that a path can follow.
+std::string read_url(TableReader& table, std::string_view key);
 bool is_ip_address(std::string_view text);
 
 // The edges to which no router can send a viewer, as neither they nor their site have a public name. If

@@ -7,6 +7,7 @@
 #include "cache/cell_server.h"
 #include "cache/replication/follower.h"
 #include "cache/segment_cache.h"
+#include "edge/cdn/cdn_watch.h"
 #include "edge/redirect/evacuation.h"
 #include "edge/serve/worker.h"
 #include "edge/status.h"
@@ -200,7 +201,8 @@ class RunningEdge final : public Edge {
                                   .steady = !draining && freshness_.fresh_for(kSteadyAfter, now) &&
                                             freshness_.is_within(kSteadyWithin, now),
                                   .evacuating = !refuges.empty(),
-                                  .rewinds_are_late = now < rewinds_late_until_};
+                                  .rewinds_are_late = now < rewinds_late_until_,
+                                  .takes_cdn_viewers = !draining && has_room_for_playlists()};
     balancer_.set_refuges(std::move(refuges));
     if (actions.evacuating && !actions_.evacuating)
       log::warn("sending viewers to other sites, as this one is cut off");
@@ -224,7 +226,17 @@ class RunningEdge final : public Edge {
     balancer_.follow(follower_.places(), reachability_, loop_.random(), now);
     // Routers that are cut off with it must not take it for the last edge alive.
     if (!actions_.evacuating) balancer_.report(room(), follower_.places(), now);
+    if (balancer_.was_asked_about_cdns()) cdns_needed_at_ = now;
+    balancer_.set_cdn_health(
+        cdns_.update(*configuration_, now < std::max(asked_at_, cdns_needed_at_) + kLongestReload));
     consider_closing(now);
+  }
+
+  bool has_room_for_playlists() const {
+    using enum overload::Limit;
+    return std::ranges::all_of(std::array{kProcessor, kMemory, kDescriptors}, [&](overload::Limit limit) {
+      return decision_.use[static_cast<std::size_t>(limit)] < overload::kAdmissionShare;
+    });
   }
 
   // On one machine each edge has a port of its own, so a player that is refused knows of no other.
@@ -342,7 +354,8 @@ class RunningEdge final : public Edge {
         .draining = draining_since_.has_value(),
         .is_depended_on = is_depended_on(loop_.now()),
         .close_reason = close_reason_,
-        .evacuating = actions_.evacuating};
+        .evacuating = actions_.evacuating,
+        .failed_cdns = cdns_.failed()};
     if (const auto began = freshness_.newest_began()) status.refresh_age = loop_.now() - *began;
     for (const std::size_t waiting : waiting_) status.waiting += waiting;
     return status;
@@ -378,6 +391,8 @@ class RunningEdge final : public Edge {
   SiteWatch site_;
   Reachability reachability_{loop_, ports_.neighbours, balancer_.dispatcher()};
   Evacuation evacuation_{loop_, ports_.neighbours, balancer_.dispatcher()};
+  CdnWatch cdns_{loop_, ports_.neighbours};
+  Instant cdns_needed_at_ = Instant::min();
   std::optional<Instant> draining_since_;
   Instant asked_at_ = Instant::min();  // For a media playlist.
   CloseReason close_reason_ = CloseReason::kNone;

@@ -13,6 +13,7 @@
 #include "base/result.h"
 #include "base/settings.h"
 #include "cache/store/disk_settings.h"
+#include "edge/cdn/cdn.h"
 #include "overload/routing/directory.h"
 
 namespace tidewave::edge {
@@ -189,6 +190,7 @@ struct Configuration {
   std::uint16_t tls_port = 0;
   std::size_t routers = 0;
   std::shared_ptr<const overload::Directory> directory = std::make_shared<const overload::Directory>();
+  Cdns cdns;
 
   const ChannelSettings& channel(std::string_view channel_name) const {
     const auto found = channels.find(channel_name);

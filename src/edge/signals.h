@@ -31,6 +31,7 @@ struct PlaylistId {
   std::optional<timeline::TimeRange> range;  // In place of the rewind window.
   bool is_replay =
       false;  // The range was over when the session began, so the ceilings of its time do not apply.
+  std::string cdn_ticket;  // If its segments come from another CDN. See edge/cdn/overflow_urls.h.
 
   manifest::View view(const timeline::State& state) const {
     manifest::View view{track, state.site(site), rewind,    site.empty(), for_chromium,
@@ -57,9 +58,10 @@ struct Observation {
 struct OverloadActions {
   bool overloaded = false;  // Some viewers must move.
   bool draining = false;
-  bool steady = false;            // It could take over another edge's viewers.
-  bool evacuating = false;        // Its site is cut off, and requests that would wait go to another.
-  bool rewinds_are_late = false;  // So it takes no newcomers who start over.
+  bool steady = false;             // It could take over another edge's viewers.
+  bool evacuating = false;         // Its site is cut off, and requests that would wait go to another.
+  bool rewinds_are_late = false;   // So it takes no newcomers who start over.
+  bool takes_cdn_viewers = false;  // Whatever its link, it has room to serve more playlists.
 
   bool operator==(const OverloadActions&) const = default;
 };

@@ -44,6 +44,9 @@ std::vector<Problem> problems(const EdgeStatus& edge) {
   if (edge.close_reason == CloseReason::kCutOff)
     found.push_back({kCritical, "has closed its port, being cut off"});
   if (edge.evacuating) found.push_back({kCritical, "sends its viewers to other sites, being cut off"});
+  for (const std::string& cdn : edge.failed_cdns)
+    found.push_back(
+        {kWarning, fmt::format("gets no answer through the CDN {}, and sends it no viewers", cdn)});
   const std::string_view limit = to_string(edge.decision.tightest());
   if (edge.decision.strained) {
     found.push_back(

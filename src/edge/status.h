@@ -42,6 +42,7 @@ struct EdgeStatus {
   bool is_depended_on = false;  // By players that know no other address.
   CloseReason close_reason = CloseReason::kNone;
   bool evacuating = false;
+  std::vector<std::string> failed_cdns;
 };
 
 Result<> readiness(const EdgeStatus& edge);

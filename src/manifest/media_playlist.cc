@@ -118,9 +118,10 @@ bool replace_all(std::string_view lines, std::string_view in_force) {
 
 class MediaWriter {
  public:
-  MediaWriter(const Event& event, const View& view)
+  MediaWriter(const Event& event, const View& view, const SegmentUri& segment_uri)
       : event_(event),
         view_(view),
+        segment_uri_(segment_uri),
         next_(view.bounds ? view.bounds->next : next_listed(event, view)),
         policy_(listed_policy(event, view.track, next_)) {}
 
@@ -214,7 +215,9 @@ class MediaWriter {
     } else if (shown.marked) {
       line("#EXT-X-GAP");
     }
-    line("#EXTINF:{:.3f},\n{}", to_seconds(slot.listed_duration()), name.text());
+    const bool is_elsewhere = segment_uri_ && slot.kind == Slot::Kind::kSegment;
+    line("#EXTINF:{:.3f},\n{}", to_seconds(slot.listed_duration()),
+         is_elsewhere ? segment_uri_(slot, name) : name.text());
   }
 
   void date(WallTime when) {
@@ -251,6 +254,7 @@ class MediaWriter {
 
   const Event& event_;
   const View& view_;
+  const SegmentUri& segment_uri_;
   const Number next_;
   const Policy policy_;
   std::string text_;
@@ -282,8 +286,9 @@ const Slot& listed_slot(const Event& event, const View& view, Number number) {
   return event.tracks[lowered(event, view.site, view.track, number)]->at(number);
 }
 
-std::string write_media_playlist(const Event& event, const View& view, bool delta_update) {
-  return MediaWriter(event, view).write(delta_update);
+std::string write_media_playlist(const Event& event, const View& view, bool delta_update,
+                                 const SegmentUri& segment_uri) {
+  return MediaWriter(event, view, segment_uri).write(delta_update);
 }
 
 }  // namespace tidewave::manifest

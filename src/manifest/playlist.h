@@ -9,6 +9,7 @@
 
 #include "timeline/event.h"
 #include "timeline/gaps.h"
+#include "timeline/names.h"
 #include "timeline/site.h"
 
 namespace tidewave::manifest {
@@ -69,8 +70,12 @@ Number first_listed(const Event& event, const View& view);
 // The slot whose bytes the playlist lists at `number`, after lowering and stand-ins: a segment or a gap.
 const Slot& listed_slot(const Event& event, const View& view, Number number);
 
+// Where a segment is listed, if not beside its playlist. Keys, init segments and gaps always are.
+using SegmentUri = std::function<std::string(const Slot& slot, const timeline::ObjectName& name)>;
+
 // The track must exist. A delta update leaves out what a player with a recent copy already has.
-std::string write_media_playlist(const Event& event, const View& view, bool delta_update = false);
+std::string write_media_playlist(const Event& event, const View& view, bool delta_update = false,
+                                 const SegmentUri& segment_uri = {});
 
 // One way to reach the media playlists. Several make redundant variants.
 struct Pathway {

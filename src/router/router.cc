@@ -18,18 +18,26 @@ Router::Router(const std::vector<Scheduler*>& loops, Transport& shields, edge::P
       reachability_(loop_, edges, balancer_.dispatcher()),
       follower_(loop_, shields, registry, fleet, configuration.name,
                 [this](const cache::Refresh&) { follow_places(); }),
-      probe_(loop_, edges.http) {
+      probe_(loop_, edges.http),
+      cdns_(loop_, edges) {
   reachability_.reconfigure(configuration.keys.session);
   balancer_.reconfigure(configuration);
   probe_.reconfigure(fleet, configuration.keys.session);
-  const auto shared = std::make_shared<const edge::Configuration>(std::move(configuration));
+  const auto shared = configuration_ = std::make_shared<const edge::Configuration>(std::move(configuration));
   for (Scheduler* loop : loops)
     workers_.push_back(std::make_unique<Worker>(*loop, balancer_, registry, shared));
+  tick();
+}
+
+void Router::tick() {
+  timer_ = loop_.after(kTick, [this] { tick(); });
   guess_if_cut_off();
+  edge::CdnHealth health = cdns_.update(*configuration_, true);
+  has_cdn_ = std::ranges::any_of(health, &edge::CdnHealth::value_type::second);
+  balancer_.set_cdn_health(std::move(health));
 }
 
 void Router::guess_if_cut_off() {
-  timer_ = loop_.after(kTick, [this] { guess_if_cut_off(); });
   const overload::PlacesTable& places = follower_.places();
   // Early, so that the edges have answered before their figures expire.
   if (loop_.now() < places.heard_at() + places.lifetime() / 3) {
@@ -50,7 +58,7 @@ void Router::reconfigure(const Fleet& fleet, edge::Configuration configuration) 
   reachability_.reconfigure(configuration.keys.session);
   probe_.reconfigure(fleet, configuration.keys.session);
   balancer_.reconfigure(configuration);
-  const auto shared = std::make_shared<const edge::Configuration>(std::move(configuration));
+  const auto shared = configuration_ = std::make_shared<const edge::Configuration>(std::move(configuration));
   for (const auto& worker : workers_)
     worker->loop().post([&worker = *worker, shared] { worker.reconfigure(shared); });
 }
@@ -83,7 +91,9 @@ NodeStatus Router::status() const {
         {.text = fmt::format("cannot reach {}{}, where no viewer arrives either", urls.front(),
                              urls.size() > 1 ? fmt::format(" and {} more", urls.size() - 1) : "")});
   }
-  if (ready() && totals.free == 0) status.problems.push_back({.text = "refuses newcomers: no edge has room"});
+  if (ready() && totals.free == 0)
+    status.problems.push_back({.text = has_cdn_ ? "sends newcomers to a CDN: no edge has room"
+                                                : "refuses newcomers: no edge has room"});
   return status;
 }
 

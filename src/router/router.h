@@ -11,6 +11,7 @@
 
 #include "base/node.h"
 #include "cache/replication/follower.h"
+#include "edge/cdn/cdn_watch.h"
 #include "edge/redirect/balancer.h"
 #include "router/edge_probe.h"
 #include "router/worker.h"
@@ -37,6 +38,7 @@ class Router final : public Node {
 
  private:
   void follow_places();
+  void tick();
   void guess_if_cut_off();
 
   Scheduler& loop_;
@@ -45,8 +47,11 @@ class Router final : public Node {
   edge::Reachability reachability_;
   cache::Follower follower_;
   EdgeProbe probe_;
+  edge::CdnWatch cdns_;
+  std::shared_ptr<const edge::Configuration> configuration_;
   bool is_draining_ = false;
   bool is_guessing_ = false;
+  bool has_cdn_ = false;  // One that works.
   std::vector<std::unique_ptr<Worker>> workers_;
   Handle timer_;
 };

@@ -53,7 +53,8 @@ void Worker::handle(const http::Request& request, http::Responder responder) {
   if (auto reply = edge::reply_unless_reading(request)) return answer(exchange, *std::move(reply));
   if (route.resource != Resource::kUnknown && !route.token.empty())
     return answer(exchange, session_reply(request, route));
-  if (route.resource != Resource::kMaster) return answer(exchange, fixed_reply(request, route));
+  if (route.resource != Resource::kMaster || route.is_pull)
+    return answer(exchange, fixed_reply(request, route));
 
   Result<edge::Join> join = redirector_.read_join(request, route.channel);
   if (!join) return answer(exchange, edge::error_reply(403, join.error().message));
@@ -92,7 +93,10 @@ void Worker::place(Exchange exchange) {
   if (auto redirect = redirector_.send_elsewhere(exchange.join, now))
     return answer(exchange, *std::move(redirect));
   const std::optional<Instant> turn = exchange.join.turn_at;
-  if (!turn) return refuse(exchange);
+  if (!turn) {
+    auto overflow = redirector_.send_to_overflow(exchange.join);
+    return overflow ? answer(exchange, *std::move(overflow)) : refuse(exchange);
+  }
   if (!exchange.via_proxy) held_until = *turn;
   wait(*turn, std::move(exchange));
 }

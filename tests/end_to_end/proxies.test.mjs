@@ -1,22 +1,12 @@
 // Nodes behind nginx and HAProxy. Viewers come from 127.0.0.7, and the proxies from 127.0.0.2 and 127.0.0.3.
 import assert from "node:assert/strict";
-import { once } from "node:events";
 import { readFile, writeFile } from "node:fs/promises";
-import { createServer } from "node:net";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { Cluster } from "./support/cluster.mjs";
 import { RandomChannel, accessLog, ask, listed, urlsIn } from "./support/edge.mjs";
-import { until } from "./support/process.mjs";
-
-async function freePort() {
-  const server = createServer();
-  await once(server.listen(0, "127.0.0.1"), "listening");
-  const { port } = /** @type {import("node:net").AddressInfo} */ (server.address());
-  await once(server.close(), "close");
-  return port;
-}
+import { freePort, until } from "./support/process.mjs";
 
 /**
  * In front of a node, with connections to it that clients take turns on.

@@ -28,5 +28,6 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   dispatcher.update(table.live(), size, now);
   assert(dispatcher.place_newcomer({.constraints = {grant.hops}}, now).wait <= 1s);
   dispatcher.place_viewer({}, now);
+  assert(dispatcher.backups({.lot = size}, 2).size() <= 1);
   return 0;
 }

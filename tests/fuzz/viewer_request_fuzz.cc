@@ -6,6 +6,7 @@
 #include "base/text.h"
 #include "edge/auth/access_token.h"
 #include "edge/auth/session.h"
+#include "edge/cdn/overflow_urls.h"
 #include "edge/serve/replies.h"
 #include "edge/serve/route.h"
 
@@ -18,6 +19,9 @@ void check_tokens(const http::Request& request) {
   static const Signer signer(keys, SessionTokens::kPurpose);
   const Route route = parse_route(request.path());
   assert(!tokens.read(route.channel, route.token));
+  static const OverflowUrls overflow(keys);
+  assert(!overflow.check_pass(route, {}));
+  assert(!overflow.is_ticket(route.channel, request.query(OverflowUrls::kTicket).value_or("")));
   static const AccessTokens access(std::make_shared<Configuration>(Configuration{.keys = {.access = keys}}));
   assert(!access.check(access_token_of(request), route.channel, {}));
   const std::string text =

@@ -75,6 +75,10 @@ std::optional<Session> SessionTokens::read(std::string_view channel, std::string
 std::string without_secrets(std::string_view target) {
   std::string_view path = take_until(target, '?');
   std::string clean;
+  if (take_prefix(path, "/overflow/")) {
+    clean = fmt::format("/overflow/{}/-/", take_until(path, '/').substr(0, kHeadSize));
+    take_until(path, '/');  // The pass.
+  }
   // A part that is long enough to hold a token is cut to where no signature can have begun, so that a mangled
   // URL gives nothing away.
   while (!path.empty()) {

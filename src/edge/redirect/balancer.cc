@@ -112,6 +112,17 @@ void Balancer::forget(SessionId session) {
   moves_.erase(session);
 }
 
+void Balancer::set_cdn_health(CdnHealth health) {
+  const std::lock_guard lock(mutex_);
+  cdn_health_ = std::move(health);
+}
+
+CdnHealth Balancer::cdn_health() {
+  was_asked_about_cdns_ = true;
+  const std::lock_guard lock(mutex_);
+  return cdn_health_;
+}
+
 void Balancer::set_refuges(std::vector<overload::Destination> refuges) {
   const std::lock_guard lock(mutex_);
   refuges_ = std::move(refuges);

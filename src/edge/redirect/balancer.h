@@ -59,6 +59,11 @@ class Balancer {
   void set_refuges(std::vector<overload::Destination> refuges);
   std::optional<overload::Destination> refuge(const overload::Guest& guest);
 
+  void set_cdn_health(CdnHealth health);
+  CdnHealth cdn_health();
+  // Whether cdn_health() was called since this last was.
+  bool was_asked_about_cdns() { return was_asked_about_cdns_.exchange(false); }
+
  private:
   struct Move {
     overload::EdgeId to = 0;
@@ -87,6 +92,8 @@ class Balancer {
   boost::unordered_flat_map<SessionId, Move> moves_;
   Instant swept_at_;
   std::vector<overload::Destination> refuges_;
+  CdnHealth cdn_health_;
+  std::atomic<bool> was_asked_about_cdns_ = false;
 };
 
 }  // namespace tidewave::edge

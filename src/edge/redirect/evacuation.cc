@@ -28,12 +28,11 @@ void Evacuation::reconfigure(const Fleet& fleet, const Configuration& configurat
 void Evacuation::draw() {
   drawn_at_ = loop_.now();
   asked_.clear();
-  if (dispatcher_.totals().sites < 2) return;
   for (int i = 0; i < kBackupsAsked; ++i) {
     const std::uint64_t lot = loop_.random();
     auto drawn = dispatcher_.backups({.lot = lot, .constraints = {.secure = serves_https_}}, 1);
     if (drawn.empty()) drawn = dispatcher_.backups({.lot = lot}, 1);
-    if (drawn.empty()) return;
+    if (drawn.empty() || !dispatcher_.vacancy_of(drawn.front().site_name)) return;
     asked_.push_back({url_of(drawn.front()), drawn.front()});
   }
   const std::size_t first = loop_.random() % std::max<std::size_t>(1, neighbours_.size());

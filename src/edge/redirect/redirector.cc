@@ -107,6 +107,18 @@ std::string Redirector::base_url(const overload::Destination& to, const Approach
                      secure ? to.edge->tls_port : to.edge->port);
 }
 
+std::string Redirector::own_url(const Approach& approach) const {
+  if (approach.host.empty()) return {};
+  const std::string called = fmt::format("{}://{}", approach.secure ? "https" : "http", approach.host);
+  if (approach.direct)
+    return fmt::format("{}:{}", called, approach.secure ? configuration_->tls_port : configuration_->port);
+  const auto site = configuration_->directory->find(configuration_->site);
+  if (site == configuration_->directory->end()) return {};
+  const auto self = std::ranges::find(site->second.edges, configuration_->name, &overload::EdgeListing::name);
+  if (self != site->second.edges.end() && self->url.starts_with(called)) return self->url;
+  return site->second.settings.url.starts_with(called) ? site->second.settings.url : "";
+}
+
 Result<Join> Redirector::read_join(const http::Request& request, std::string_view channel) const {
   const auto grant = request.query(kGrant);
   Join join{.target = target_without(request, kGrant),
@@ -247,6 +259,14 @@ std::optional<http::Response> Redirector::evacuate(const Visit& visit, SessionId
   if (!to) return std::nullopt;
   evacuated_.Increment();
   return send_viewer(visit, *to);
+}
+
+std::optional<http::Response> Redirector::send_to_overflow(Join& join) {
+  if (std::ranges::none_of(balancer_.cdn_health(), &CdnHealth::value_type::second)) return std::nullopt;
+  const overload::Dispatcher& dispatcher = balancer_.dispatcher();
+  const auto to = dispatcher.host_of(dispatcher.site_for(join.client),
+                                     guest(loop_.random(), join.channel, join.approach));
+  return to ? std::optional(send_newcomer(join, *to)) : std::nullopt;
 }
 
 std::optional<http::Response> Redirector::send_home(const http::Request& request, std::string_view channel,

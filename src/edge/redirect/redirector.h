@@ -35,6 +35,8 @@ struct Join {
   std::optional<Instant> turn_at;  // Once it has been told to wait.
   bool has_turn = false;           // At that time, and not only another try.
   bool has_arrived = false;
+  bool suits_cdn = false;  // Its segments could come from another CDN.
+  std::string cdn;         // The one that it begins with, if any.
 };
 
 class Redirector {
@@ -62,6 +64,8 @@ class Redirector {
   // Both give the redirect to another site, if this one is cut off and has somewhere to send its viewers.
   std::optional<http::Response> evacuate(Join& join);
   std::optional<http::Response> evacuate(const Visit& visit, SessionId session);
+  // For a router that finds no room: the redirect to any edge, if that can have a CDN send the segments.
+  std::optional<http::Response> send_to_overflow(Join& join);
   // For a router: the redirect of any URL of a session to its site, or to another if that is down.
   std::optional<http::Response> send_home(const http::Request& request, std::string_view channel,
                                           const Session& session) const;
@@ -69,6 +73,8 @@ class Redirector {
   const Configuration& configuration() const { return *configuration_; }
   Approach approach_of(const http::Request& request) const;
   std::string base_url(const overload::Destination& to, const Approach& approach) const;
+  // The base URL by which the viewer has reached this edge. Empty if a proxy hides it.
+  std::string own_url(const Approach& approach) const;
   // The views refer to the arguments.
   overload::Guest guest(SessionId session, std::string_view channel, const Approach& approach) const;
 

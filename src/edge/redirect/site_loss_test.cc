@@ -107,6 +107,12 @@ TEST_F(SiteLoss, NoBackupIsDeadOrOutsideTheSitesOverflow) {
   EXPECT_THAT(get(kMaster).body.view(), Not(HasSubstr("PATHWAY")));
 }
 
+TEST_F(SiteLoss, ASessionThatBeginsWhileNoOtherSiteIsHeardStillHasBackups) {
+  cut_off("defg");
+  world.run_for(3s);
+  EXPECT_THAT(backups(), AnyOf("eg", "fg", "ge", "gf"));
+}
+
 TEST_F(SiteLoss, PlayersThatWouldOpenEveryVariantGetNoBackup) {
   EXPECT_EQ(backups({{"User-Agent", "Lavf/59"}}), "");
   EXPECT_EQ(backups({{"User-Agent", "GStreamer"}}), "");

@@ -1,9 +1,11 @@
-// A session's ways to other sites: the backups that its master lists, and Content Steering between them.
+// A session's other pathways: the backups and the CDN that its master lists, and Content Steering between
+// them.
 //
-// Nothing is kept for a session. Its steering URL names the site of each pathway, so any edge can answer, and
+// Nothing is kept for a session. Its steering URL says where each pathway leads, so any edge can answer, and
 // each answer sends the next question to a site that the player is not playing from. Belongs to one loop.
 #pragma once
 
+#include "edge/cdn/overflow_urls.h"
 #include "edge/redirect/redirector.h"
 #include "manifest/playlist.h"
 
@@ -20,8 +22,13 @@ class Steering {
     bool knows_the_fleet = false;  // If not, the sites that it misses may well be alive.
   };
 
-  Steering(Scheduler& loop, const overload::Dispatcher& dispatcher, const Redirector& redirector)
-      : loop_(loop), dispatcher_(dispatcher), redirector_(redirector) {}
+  Steering(Scheduler& loop, Balancer& balancer, const Redirector& redirector,
+           const OverflowUrls& overflow_urls)
+      : loop_(loop), balancer_(balancer), redirector_(redirector), overflow_urls_(overflow_urls) {}
+
+  // Both give the name of a CDN that works, or nothing. The first goes by the CDNs' `share`.
+  std::string cdn_by_share(SessionId id) const;
+  std::string any_cdn(SessionId id) const;
 
   // `follows_backups`: the player uses a redundant variant only once the first has failed.
   manifest::Offer offer(const Route& session, SessionId id, const Join& join, bool follows_backups) const;
@@ -30,17 +37,21 @@ class Steering {
  private:
   struct Way {
     std::string_view pathway;
-    std::string_view site;
-    overload::SiteHealth health = overload::SiteHealth::kFull;
+    std::string_view target;  // The site or CDN, as the steering URL names it. Empty for `backup_url`.
+    std::string_view site;    // That serves its playlists.
+    bool is_down = false;
+    bool is_wanted = false;  // The player should go there even if its own works.
   };
 
-  std::vector<Way> by_priority(const http::Request& request, std::string_view current, Self self) const;
+  std::vector<Way> site_ways(const http::Request& request, Self self) const;
+  void add_cdn_way(std::vector<Way>& ways, const http::Request& request, SessionId id) const;
   std::string next_server(const http::Request& request, const std::vector<Way>& ways,
                           std::string_view current, SessionId id, Self self) const;
 
   Scheduler& loop_;
-  const overload::Dispatcher& dispatcher_;
+  Balancer& balancer_;
   const Redirector& redirector_;
+  const OverflowUrls& overflow_urls_;
 };
 
 }  // namespace tidewave::edge

@@ -9,11 +9,17 @@
 #include "edge/serve/replies.h"
 #include "edge/serve/route.h"
 #include "manifest/playlist.h"
+#include "timeline/release.h"
 
 namespace tidewave::edge {
 namespace {
 
 constexpr std::uint64_t kLeastRetrySeconds = 2;
+
+// The others open every variant, or may begin with any of equal bandwidth.
+bool follows_backups(Player player) {
+  return player == Player::kScript || player == Player::kOther;
+}
 
 bool has_init_segments(const timeline::Event& event) {
   return std::ranges::any_of(event.tracks, [](const auto& track) {
@@ -26,7 +32,7 @@ bool has_init_segments(const timeline::Event& event) {
 }  // namespace
 
 void MasterHandler::serve(PendingRequest& pending, Instant now) {
-  if (!pending.waiting_for) context_.sessions.note_arrival(pending.queued, now);
+  if (!pending.waiting_for && !pending.is_pull) context_.sessions.note_arrival(pending.queued, now);
   const std::string& channel = pending.where.channel;
   const auto version_of = [&](const timeline::State& state) {
     const timeline::Event* event = open_event(state, pending.where);
@@ -45,9 +51,18 @@ void MasterHandler::serve(PendingRequest& pending, Instant now) {
 
 void MasterHandler::admit(PendingRequest& pending, const timeline::State& state, const timeline::Event& event,
                           Instant now) {
+  if (pending.is_pull) return start(pending, &event);
   pending.session = access_.session_id_for(pending);
-  // HEAD gets no token, so it takes no place.
-  if (!pending.options.head_only) {
+  Join& join = *pending.join;
+  join.suits_cdn = suits_cdn(pending, event, now);
+  // Only a player that follows steering can be taken back from a CDN, so no other is sent there by choice.
+  if (join.cdn.empty() && join.suits_cdn && context_.actions.takes_cdn_viewers &&
+      follows_backups(pending.player))
+    join.cdn = steering_.cdn_by_share(pending.session);
+  // HEAD gets no token, and a CDN's viewer no segments, so neither takes a place.
+  if (!join.cdn.empty()) {
+    context_.meters.sent_to_cdn();
+  } else if (!pending.options.head_only) {
     redirector_.note_arrival(*pending.join);
     if (pending.where.rewind && context_.actions.rewinds_are_late)
       return turn_away(pending, overload::Limit::kArchive, false, now);
@@ -61,6 +76,16 @@ void MasterHandler::admit(PendingRequest& pending, const timeline::State& state,
     context_.meters.admitted();
   }
   pending.where.range ? start(pending, &event) : gate_.pass(pending, state, event, now);
+}
+
+// The URLs of a CDN's segments expire.
+bool MasterHandler::suits_cdn(const PendingRequest& pending, const timeline::Event& event,
+                              Instant now) const {
+  if (context_.configuration->cdns.empty() || pending.where.rewind || pending.join->stays || event.ended)
+    return false;
+  const timeline::Slot* newest = timeline::newest_released(event, {});
+  return newest != nullptr &&
+         context_.session_clock.read(now) < newest->added + OverflowUrls::kPassLifetime / 2;
 }
 
 void MasterHandler::start(PendingRequest& pending, const timeline::Event* event) {
@@ -80,6 +105,10 @@ void MasterHandler::turn_away(PendingRequest& pending, overload::Limit limit, bo
   if (auto redirect = redirector_.send_elsewhere(*pending.join, now))
     return context_.answer(pending, *std::move(redirect));
   if (may_wait || pending.join->turn_at) return context_.hold(pending, Wait::kAdmission);
+  const bool lacks_bytes = limit == overload::Limit::kLink || limit == overload::Limit::kViewers;
+  if (lacks_bytes && pending.join->suits_cdn && context_.actions.takes_cdn_viewers)
+    pending.join->cdn = steering_.any_cdn(pending.session);
+  if (!pending.join->cdn.empty()) return context_.hold(pending, Wait::kAdmission);
   refuse(pending, limit);
 }
 
@@ -94,6 +123,15 @@ void MasterHandler::refuse(PendingRequest& pending, overload::Limit limit) {
 
 std::string MasterHandler::master_playlist(const PendingRequest& pending,
                                            const timeline::Event& event) const {
+  const auto master = master_for(event, pending.where);
+  Route session{.channel = pending.where.channel,
+                .event = event.id,
+                .rewind = pending.where.rewind,
+                .range = pending.where.range,
+                .is_replay = pending.where.is_replay,
+                .is_pull = pending.is_pull};
+  if (pending.is_pull)
+    return manifest::write_master_playlist(*master, {.pathways = {session_pathway(session)}});
   const Configuration& configuration = *context_.configuration;
   const std::string& channel = pending.where.channel;
   const bool can_be_lowered = !(keeps_its_init(pending.player) && has_init_segments(event));
@@ -105,21 +143,15 @@ std::string MasterHandler::master_playlist(const PendingRequest& pending,
                 .is_gstreamer = pending.player == Player::kGStreamer,
                 .is_script = pending.player == Player::kScript && pending.where.rewind});
 
-  const Route session{.channel = channel,
-                      .token = token,
-                      .event = event.id,
-                      .rewind = pending.where.rewind,
-                      .range = pending.where.range,
-                      .is_replay = pending.where.is_replay};
-  // The others open every variant, or may begin with any of equal bandwidth.
-  const bool follows_backups = pending.player == Player::kScript || pending.player == Player::kOther;
-  manifest::Offer offer = steering_.offer(session, pending.session, *pending.join, follows_backups);
+  session.token = token;
+  manifest::Offer offer =
+      steering_.offer(session, pending.session, *pending.join, follows_backups(pending.player));
   // A replay cannot be lowered later, as it is listed whole at once.
   const auto& ceilings = context_.barrier.newest().ceilings();
   const auto ceiling = ceilings.find(configuration.site);
   if (pending.where.is_replay && !pending.options.all_variants && ceiling != ceilings.end())
     offer.max_bandwidth = ceiling->second.in_force();
-  return manifest::write_master_playlist(*master_for(event, pending.where), offer);
+  return manifest::write_master_playlist(*master, offer);
 }
 
 }  // namespace tidewave::edge

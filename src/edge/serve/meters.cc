@@ -24,6 +24,9 @@ const metrics::CounterDef kAdmitted{"tidewave_edge_admitted_total",
 const metrics::CounterDef kRefused{
     "tidewave_edge_refused_total",
     "Newcomers refused at the master playlist, by the `limit` that was reached."};
+const metrics::CounterDef kCdn{
+    "tidewave_edge_cdn_total",
+    "By `what`: pull (a request of another CDN) or session (one that began with its segments there)."};
 const metrics::CounterDef kClientBuffers{
     "tidewave_edge_cmcd_reports_total",
     "Requests with CMCD, by the player's `buffer`: starved, under_2s, under_4s, ample or unknown."};
@@ -57,6 +60,7 @@ Meters::Meters(metrics::Registry& registry)
       waits_(tallies(registry, kWaits, "reason", kWaitNames)),
       admitted_(tallies(registry, kAdmitted, "ladder", names("full"))),
       refused_(tallies(registry, kRefused, "limit", overload::kLimitNames)),
+      cdn_(tallies(registry, kCdn, "what", names("pull", "session"))),
       client_buffers_(tallies(registry, kClientBuffers, "buffer", kBufferNames)),
       barrier_wait_(registry.histogram(kBarrierWait)) {}
 
@@ -79,7 +83,7 @@ void Meters::client_data(const ClientData& client) {
 
 void Meters::flush() {
   for (Tallies* family :
-       {&requests_, &errors_, &lookups_, &waits_, &admitted_, &refused_, &client_buffers_}) {
+       {&requests_, &errors_, &lookups_, &waits_, &admitted_, &refused_, &cdn_, &client_buffers_}) {
     for (Tally& tally : *family) {
       if (tally.count != 0) tally.shared->Increment(static_cast<double>(std::exchange(tally.count, 0)));
     }

@@ -26,6 +26,8 @@ class Meters {
   void wait_began(Wait wait) { ++waits_[static_cast<std::size_t>(wait)].count; }
   void barrier_wait_ended(Duration waited) { barrier_wait_.Observe(to_seconds(waited)); }
   void admitted() { ++admitted_[0].count; }
+  void pulled() { ++cdn_[0].count; }
+  void sent_to_cdn() { ++cdn_[1].count; }
   void refused(overload::Limit limit) { ++refused_[static_cast<std::size_t>(limit)].count; }
 
   void flush();
@@ -49,6 +51,7 @@ class Meters {
   Tallies waits_;
   Tallies admitted_;
   Tallies refused_;
+  Tallies cdn_;
   Tallies client_buffers_;
   metrics::Histogram& barrier_wait_;
 };

@@ -94,7 +94,9 @@ TextReplies& PlaylistHandler::replies(Playlist& playlist, const timeline::Event&
   const bool delta_update = pending.options.delta_update && !playlist.version.ended;
   std::optional<TextReplies>& made = playlist.replies[delta_update ? 1 : 0];
   if (!made) {
-    made.emplace(kPlaylistType, Bytes(manifest::write_media_playlist(event, view, delta_update)),
+    const PlaylistId& id = pending.where;
+    const auto segment_uri = context_.overflow_urls.segment_uris(id.channel, id.event, id.cdn_ticket);
+    made.emplace(kPlaylistType, Bytes(manifest::write_media_playlist(event, view, delta_update, segment_uri)),
                  server_data_header(pending.where.site));
   }
   return *made;

@@ -12,6 +12,7 @@ namespace tidewave::edge {
 namespace {
 
 constexpr std::string_view kGzipHeader = "Content-Encoding: gzip\r\n";
+constexpr std::string_view kNoCacheHeader = "Cache-Control: no-cache\r\n";
 constexpr std::string_view kNoStoreHeader = "Cache-Control: no-store\r\n";
 
 std::string gzipped(std::string_view text) {
@@ -70,9 +71,18 @@ http::Response private_reply(std::string_view content_type, std::string text, bo
           Bytes(gzip ? gzipped(text) : std::move(text))};
 }
 
+void let_cdn_cache(http::Response& response) {
+  if (response.status >= 400) return;
+  for (const std::string_view line : {kNoStoreHeader, kNoCacheHeader}) {
+    const std::size_t at = response.headers.view().find(line);
+    if (at == std::string_view::npos) continue;
+    response.headers =
+        Bytes(std::string(response.headers.view()).replace(at, line.size(), "Cache-Control: max-age=1\r\n"));
+  }
+}
+
 TextReplies::TextReplies(std::string_view content_type, Bytes text, std::string_view headers)
-    : headers_(
-          fmt::format("{}Cache-Control: no-cache\r\nVary: Accept-Encoding\r\n{}", kCorsHeaders, headers)),
+    : headers_(fmt::format("{}{}Vary: Accept-Encoding\r\n{}", kCorsHeaders, kNoCacheHeader, headers)),
       content_type_(content_type),
       plain_(prepare(std::move(text), "")) {}
 

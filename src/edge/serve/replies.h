@@ -31,6 +31,9 @@ http::Response absent_reply(const timeline::Event* event, const timeline::Object
 http::Response private_reply(std::string_view content_type, std::string text, bool gzip,
                              std::string_view headers = {});
 
+// Lets another CDN keep a playlist, or any other good reply that viewers may not keep, for a second.
+void let_cdn_cache(http::Response& response);
+
 // A text that a client must revalidate before each use, such as one version of a playlist. Ignores ranges.
 class TextReplies {
  public:

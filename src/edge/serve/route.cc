@@ -34,7 +34,11 @@ bool parse_playlist_ending(const std::string_view ending, Route& route) {
   return !route.rewind || playlist_ending(route) == ending;
 }
 
+// "<event>/<file>".
 Resource parse_event_file(std::string_view file, Route& route) {
+  const auto event = parse_number<timeline::EventId>(take_until(file, '/'));
+  if (!event) return Resource::kUnknown;
+  route.event = *event;
   if (!file.ends_with(kLiveEnding)) {
     const auto object = timeline::ObjectName::parse(file);
     if (!object) return Resource::kUnknown;
@@ -48,21 +52,37 @@ Resource parse_event_file(std::string_view file, Route& route) {
   return Resource::kPlaylist;
 }
 
+Resource parse_master(std::string_view file, Route& route) {
+  if (file == "previous.m3u8") route.event = kLastEndedEvent;
+  route.rewind = file == "rewind.m3u8" || route.event == kLastEndedEvent;
+  const bool is_master = route.rewind || file == "master.m3u8";
+  return is_master && timeline::is_channel_name(route.channel) ? Resource::kMaster : Resource::kUnknown;
+}
+
 Resource parse_live(std::string_view path, Route& route) {
   route.channel = take_until(path, '/');
-  if (!take_prefix(path, "s/")) {
-    if (path == "previous.m3u8") route.event = kLastEndedEvent;
-    route.rewind = path == "rewind.m3u8" || route.event == kLastEndedEvent;
-    const bool is_master = route.rewind || path == "master.m3u8";
-    return is_master && timeline::is_channel_name(route.channel) ? Resource::kMaster : Resource::kUnknown;
-  }
+  if (!take_prefix(path, "s/")) return parse_master(path, route);
   // From here on the token's signature vouches for the channel's name.
   route.token = take_until(path, '/');
-  if (path == kSteeringFile) return Resource::kSteering;
-  const auto event = parse_number<timeline::EventId>(take_until(path, '/'));
-  if (!event) return Resource::kUnknown;
-  route.event = *event;
-  return parse_event_file(path, route);
+  return path == kSteeringFile ? Resource::kSteering : parse_event_file(path, route);
+}
+
+Resource parse_pull(std::string_view path, Route& route) {
+  route.is_pull = true;
+  route.channel = take_until(path, '/');
+  if (!timeline::is_channel_name(route.channel)) return Resource::kUnknown;
+  return path.find('/') == std::string_view::npos ? parse_master(path, route) : parse_event_file(path, route);
+}
+
+Resource parse_overflow(std::string_view path, Route& route) {
+  route.is_pull = true;
+  if (path == kSiteHealthPath) return Resource::kSiteHealth;
+  if (!take_prefix(path, "/")) return Resource::kUnknown;
+  route.channel = take_until(path, '/');
+  route.pass = take_until(path, '/');
+  const bool is_segment =
+      timeline::is_channel_name(route.channel) && parse_event_file(path, route) == Resource::kObject;
+  return is_segment && !route.pass.empty() ? Resource::kObject : Resource::kUnknown;
 }
 
 }  // namespace
@@ -71,6 +91,10 @@ Route parse_route(std::string_view path) {
   Route route;
   if (take_prefix(path, "/live/")) {
     route.resource = parse_live(path, route);
+  } else if (take_prefix(path, "/cdn/")) {
+    route.resource = parse_pull(path, route);
+  } else if (take_prefix(path, kOverflowRoot)) {
+    route.resource = parse_overflow(path, route);
   } else if (take_prefix(path, "/watch/")) {
     if (timeline::is_channel_name(path)) route = {.resource = Resource::kWatchPage, .channel = path};
   } else if (take_prefix(path, "/assets/")) {
@@ -85,7 +109,8 @@ manifest::Pathway session_pathway(const Route& session, std::string_view base_ur
   if (base_url.ends_with('/')) base_url.remove_suffix(1);
   const std::string channel_url =
       base_url.empty() ? "" : fmt::format("{}/live/{}/", base_url, session.channel);
-  return {.before = fmt::format("{}s/{}/{}/", channel_url, session.token, session.event),
+  return {.before = session.is_pull ? fmt::format("{}/", session.event)
+                                    : fmt::format("{}s/{}/{}/", channel_url, session.token, session.event),
           .after = playlist_ending(session)};
 }
 

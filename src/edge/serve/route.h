@@ -9,8 +9,11 @@
 //   /live/<channel>/s/<token>/<event>/<track>-from-<ms>-<ms>.m3u8      after master.m3u8?start=
 //   /live/<channel>/s/<token>/<event>/<track>-replay-<ms>-<ms>.m3u8    the same, for a time that was over
 //   /live/<channel>/s/<token>/<event>/<object name>
+//   /cdn/<channel>/...                                     for another CDN: as /live/, without "s/<token>/"
+//   /overflow/<channel>/<pass>/<event>/<segment name>      for another CDN, as playlists list them
+//   /overflow/site/standing                                asked through that CDN
 //   /watch/<channel>, /assets/<file>                       the watch page
-//   /site/standing                                         asked by the other edges of the site
+//   /site/standing                                         asked by other edges, and by routers
 #pragma once
 
 #include <cstdint>
@@ -24,6 +27,7 @@
 namespace tidewave::edge {
 
 inline constexpr std::string_view kSiteHealthPath = "/site/standing";
+inline constexpr std::string_view kOverflowRoot = "/overflow";
 
 enum class Resource : std::uint8_t {
   kUnknown,
@@ -50,12 +54,15 @@ struct Route {
   timeline::ObjectName object;
   std::optional<timeline::TimeRange> range;
   bool is_replay = false;
+  bool is_pull = false;  // By another CDN, which must show its key.
+  std::string_view pass;
 };
 
 // The views refer to `path`.
 Route parse_route(std::string_view path);
 
 // How a master playlist reaches a session's media playlists: relatively, or on the server at `base_url`.
+// A pull has no session, and is always relative.
 manifest::Pathway session_pathway(const Route& session, std::string_view base_url = {});
 std::string steering_uri(std::string_view token);
 

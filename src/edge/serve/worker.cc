@@ -24,7 +24,7 @@ Worker::Worker(Scheduler& loop, metrics::Registry& registry,
       access_(context_, links.clients, registry),
       experience_(links.experience),
       redirector_(loop, links.balancer, registry, context_.configuration),
-      steering_(loop, links.balancer.dispatcher(), redirector_),
+      steering_(loop, links.balancer, redirector_, context_.overflow_urls),
       pages_(links.pages,
              [fetch = links.fetch](const cache::ObjectRef& ref, auto done) {
                fetch(ref, [done = std::move(done)](const Result<VerifiedBody>& body, cache::Lookup) {
@@ -60,6 +60,7 @@ void Worker::handle(const http::Request& request, http::Responder responder) {
     pending.where.range = *range;
     pending.where.rewind |= range->has_value();
   }
+  if (route.is_pull) return serve_pull(request, route, pending);
   context_.meters.client_data(pending.options.client);
 
   switch (route.resource) {
@@ -67,8 +68,10 @@ void Worker::handle(const http::Request& request, http::Responder responder) {
     case Resource::kPlaylist:
     case Resource::kObject:
     case Resource::kSteering: {
-      const Result<> allowed = route.resource == Resource::kMaster ? check_access(request, pending)
-                                                                   : check_session(route, pending);
+      const Result<> allowed =
+          route.resource == Resource::kMaster
+              ? check_access(request, pending)
+              : check_session(route, pending).and_then([&] { return check_ticket(request, pending); });
       if (!allowed) return context_.answer(pending, error_reply(403, allowed.error().message));
       if (route.resource == Resource::kPlaylist) {
         if (auto moved = redirector_.move(request, pending.session, context_.sessions, pending.arrived))
@@ -106,6 +109,38 @@ Result<> Worker::check_session(const Route& route, PendingRequest& pending) {
   pending.where.range = route.range;
   pending.where.is_replay = route.is_replay;
   return {};
+}
+
+Result<> Worker::check_ticket(const http::Request& request, PendingRequest& pending) const {
+  const auto ticket =
+      pending.resource == Resource::kPlaylist ? request.query(OverflowUrls::kTicket) : std::nullopt;
+  if (!ticket) return {};
+  if (!context_.overflow_urls.is_ticket(pending.where.channel, *ticket))
+    return fail("no master playlist has listed this URL");
+  pending.where.cdn_ticket = *ticket;
+  return {};
+}
+
+Result<> Worker::check_pull(const http::Request& request, const Route& route) const {
+  const auto has_its_key = [&](const auto& cdn) { return cdn.second.key.accepts(request); };
+  if (std::ranges::none_of(context_.configuration->cdns, has_its_key))
+    return fail("this needs the key of a [cdns.NAME] table, as `Authorization: Bearer KEY`");
+  if (route.pass.empty()) return {};
+  return context_.overflow_urls.check_pass(route, context_.session_clock.read(context_.loop.now()));
+}
+
+// A pull stands for many viewers, so it takes no place and is not rationed.
+void Worker::serve_pull(const http::Request& request, const Route& route, PendingRequest& pending) {
+  pending.is_pull = true;
+  pending.cors_headers.clear();  // All viewers share the reply.
+  if (const Result<> allowed = check_pull(request, route); !allowed)
+    return context_.answer(pending, error_reply(403, allowed.error().message));
+  if (route.resource == Resource::kUnknown || route.resource == Resource::kSiteHealth)
+    return context_.answer(pending, fixed_reply(request, route, pending.options));
+  context_.meters.pulled();
+  pending.responder.favour_connection();
+  pending.grant.emplace();
+  dispatch(pending, pending.arrived);
 }
 
 http::Response Worker::fixed_reply(const http::Request& request, const Route& route,
@@ -171,7 +206,7 @@ void Worker::charge_and_dispatch(PendingRequest& pending) {
 void Worker::dispatch(PendingRequest& pending, Instant now) {
   context_.barrier.distrust_until(freezes_.last_thaw());
   // It may have come before this edge knew the timeline.
-  if (pending.waiting_for) {
+  if (pending.waiting_for && !pending.is_pull) {
     if (const Result<> lasts = access_.check_timeline(pending); !lasts)
       return context_.answer(pending, error_reply(403, lasts.error().message));
   }
@@ -231,6 +266,7 @@ void Worker::apply_actions(const OverloadActions& actions) {
 
 void Worker::reconfigure(std::shared_ptr<const Configuration> configuration) {
   redirector_.reconfigure(configuration);
+  context_.overflow_urls = OverflowUrls(configuration->keys.session);
   context_.configuration = std::move(configuration);
   access_.reconfigure();
 }

@@ -50,6 +50,9 @@ class Worker final : public http::Handler {
   Result<> check_access(const http::Request& request, PendingRequest& pending);
   Result<> check_session(const Route& route, PendingRequest& pending);
   http::Response fixed_reply(const http::Request& request, const Route& route, const RequestOptions& options);
+  Result<> check_pull(const http::Request& request, const Route& route) const;
+  void serve_pull(const http::Request& request, const Route& route, PendingRequest& pending);
+  Result<> check_ticket(const http::Request& request, PendingRequest& pending) const;
   void steer(const http::Request& request, PendingRequest& pending);
   // Says whether the request was sent to another site.
   bool evacuate(PendingRequest& pending);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "edge/auth/networks.h"
+#include "edge/serve/replies.h"
 #include "edge/serve/web_origins.h"
 
 namespace tidewave::edge {
@@ -26,6 +27,7 @@ void WorkerContext::answer(PendingRequest& pending, http::Response response) {
   note_wait(pending, std::nullopt);
   if (response.status >= 400) meters.error(response.status);
   if (response.status < 300 && !pending.options.head_only) note_delivery(pending, response.body.size());
+  if (pending.is_pull) let_cdn_cache(response);
   if (!pending.cors_headers.empty()) replace_cors_headers(response, pending.cors_headers);
   if (configuration->settings.access_log) response.log_note = log_note(pending, response);
   pending.responder.send(std::move(response));
@@ -86,6 +88,7 @@ bool WorkerContext::may_have_passed(const Expiry& expiry, Instant now) const {
 }
 
 void WorkerContext::note_activity(const PendingRequest& pending, const timeline::Event& event) {
+  if (pending.is_pull) return;
   const bool is_segment = pending.resource == Resource::kObject;
   const timeline::Track& track = *event.tracks[is_segment ? pending.object.track : pending.where.track];
   const Duration linger =

@@ -12,6 +12,7 @@
 #include "edge/auth/client_table.h"
 #include "edge/auth/session.h"
 #include "edge/auth/session_clock.h"
+#include "edge/cdn/overflow_urls.h"
 #include "edge/experience.h"
 #include "edge/redirect/approach.h"
 #include "edge/serve/meters.h"
@@ -46,6 +47,7 @@ struct PendingRequest {
   std::optional<overload::Grant> grant;  // An object's, once it has been charged to its session.
   std::optional<Visit> visit;            // A playlist's, if it may be sent to another site.
   std::shared_ptr<const timeline::Archived> archived;  // An old object's, once its pages have been read.
+  bool is_pull = false;                                // It comes from another CDN, and has no session.
   std::optional<Instant> put_off_until;
   std::optional<Wait> waiting_for;
 
@@ -66,7 +68,8 @@ class WorkerContext {
         sessions(sessions),
         control(loop, sessions),
         meters(registry),
-        configuration(std::move(configuration)) {}
+        configuration(std::move(configuration)),
+        overflow_urls(this->configuration->keys.session) {}
 
   // May bring the connection's next request at once, so keep no reference into a container across it.
   void answer(PendingRequest& pending, http::Response response);
@@ -103,6 +106,7 @@ class WorkerContext {
   std::vector<ClientTable::Sighting> sightings;  // Both since the last tick.
   std::vector<Experience::Delivery> deliveries;
   std::shared_ptr<const Configuration> configuration;
+  OverflowUrls overflow_urls;
 
  private:
   void note_delivery(const PendingRequest& pending, std::size_t bytes);

@@ -199,13 +199,17 @@ void Dispatcher::update_site(Site& site, const SitePlaces& places) {
   site.for_newcomers = {.cursor = site.for_newcomers.cursor};
   site.for_the_patient = {};
   site.is_alive = true;
-  site.has_room = places.free > 0;
+  site.alive_at = updated_at_;
   site.spare = static_cast<double>(places.spare);
   site.hosts.clear();
   // The site's own name would lead a viewer back to the edge that it is at.
   const bool by_site_name = &site != own_site_ && !site.listing->settings.url.empty();
   std::size_t late = 0;
+  double vacant = 0;
+  double spare = 0;
   for (const EdgePlaces& edge : places.edges) {
+    vacant += edge.vacant;
+    spare += edge.spare;
     late += edge.condition == Condition::kLate ? 1 : 0;
     const auto target = std::ranges::lower_bound(site.named, edge.id, {}, &Target::id);
     const bool is_named = target != site.named.end() && target->id == edge.id;
@@ -221,6 +225,7 @@ void Dispatcher::update_site(Site& site, const SitePlaces& places) {
   // When half of a site is short, the rest is about to be, and moves would only add connections.
   const std::size_t short_of_room = std::ranges::count(places.edges, 0U, &EdgePlaces::spare);
   if (&site == own_site_) half_is_short_ = short_of_room > 1 && 2 * short_of_room >= places.edges.size();
+  site.vacancy = std::min(vacant, spare) / std::max(1.0, spare);
   site.late = 2 * late > places.edges.size();
   site.free = by_site_name ? static_cast<double>(places.free) : site.for_newcomers.total();
 }

@@ -50,8 +50,6 @@ struct Guest {
   std::size_t max_sites = 0;
 };
 
-enum class SiteHealth : std::uint8_t { kDown, kFull, kHasRoom };
-
 // Mixes two hashes, so that every node orders the candidates alike for one key.
 std::uint64_t rank(std::uint64_t key, std::uint64_t candidate);
 
@@ -90,8 +88,9 @@ class Dispatcher {
   // That edge of this one's site, if it is still alive.
   std::optional<Destination> find(EdgeId id, const Constraints& constraints) const;
 
-  // Live sites that could take over a session of this edge, drawn by their spare places. They are in other
-  // regions than this site and than each other, as far as the fleet allows.
+  // Sites that could take over a session of this edge, drawn by their spare places. They are in other
+  // regions than this site and than each other, as far as the fleet allows. One that seems down
+  // comes last, as this edge may only have missed its figures.
   std::vector<Destination> backups(const Guest& guest, std::size_t count) const;
   // The session's own site while that lives, and otherwise its first backup.
   std::optional<Destination> host_of(std::string_view home, const Guest& guest) const;
@@ -99,7 +98,11 @@ class Dispatcher {
   std::optional<Destination> entrance(std::string_view site, const Guest& guest) const;
   // How viewers are sent to that edge. None for this one.
   std::optional<Destination> way_to(std::string_view site, EdgeId id) const;
-  SiteHealth health_of(std::string_view site) const;
+  // By the sites' `networks`, which only a router reads. Empty if none has the address.
+  std::string site_for(const IpAddress& address) const;
+  // The share of its spare places that newcomers may have: 0 when only the reserve is left. None if it is
+  // down.
+  std::optional<double> vacancy_of(std::string_view site) const;
 
   // How many playing viewers the site's other edges could take over.
   std::size_t room_in_site() const;
@@ -159,7 +162,8 @@ class Dispatcher {
     std::optional<std::vector<Site*>> overflow;
 
     bool is_alive = false;
-    bool has_room = false;
+    Instant alive_at = Instant::min();
+    double vacancy = 0;
     double spare = 0;
     std::vector<Host> hosts;  // Its named edges that were alive when it last was.
     std::vector<Target> alive;

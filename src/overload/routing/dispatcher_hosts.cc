@@ -34,9 +34,12 @@ std::optional<Destination> Dispatcher::entrance(const Site& site, const Guest& g
 std::vector<Destination> Dispatcher::hosts_other_than(const Site* home, const Guest& guest,
                                                       std::size_t count) const {
   std::vector<const Site*> sites;
-  for (const Site* site : home != nullptr && home->overflow ? *home->overflow : live_sites_) {
-    if (site != home && site->is_alive) sites.push_back(site);
+  if (home != nullptr && home->overflow) {
+    sites.assign(home->overflow->begin(), home->overflow->end());
+  } else {
+    for (const auto& [name, site] : sites_) sites.push_back(&site);
   }
+  std::erase_if(sites, [&](const Site* site) { return site == home || site->alive_at == Instant::min(); });
   std::vector<std::string_view> regions;  // That the session already relies on.
   if (home != nullptr) regions.push_back(home->listing->settings.region);
 
@@ -52,14 +55,17 @@ std::vector<Destination> Dispatcher::hosts_other_than(const Site* home, const Gu
 
   std::vector<std::pair<const Site*, double>> drawn;
   drawn.reserve(sites.size());
-  for (const Site* site : sites) drawn.emplace_back(site, score(site->spare + 1, guest.lot, site->hash));
+  // Sites that are all full are drawn by their size.
+  for (const Site* site : sites)
+    drawn.emplace_back(
+        site, score(site->spare + static_cast<double>(site->listing->edges.size()), guest.lot, site->hash));
   std::vector<Destination> hosts;
   while (hosts.size() < count && !drawn.empty()) {
     const auto best = std::ranges::max_element(drawn, {}, [&](const auto& one) {
       const std::string& region = one.first->listing->settings.region;
       const bool is_abroad = home == nullptr || region != regions.front();
-      return std::tuple(is_abroad, rank_of(one.first) <= last_rank, std::ranges::count(regions, region) == 0,
-                        one.second);
+      return std::tuple(one.first->is_alive, is_abroad, rank_of(one.first) <= last_rank,
+                        std::ranges::count(regions, region) == 0, one.second);
     });
     if (auto host = entrance(*best->first, guest)) {
       hosts.push_back(*std::move(host));
@@ -96,11 +102,16 @@ std::optional<Destination> Dispatcher::host_of(std::string_view home, const Gues
   return hosts.empty() ? std::nullopt : std::optional(std::move(hosts.front()));
 }
 
-SiteHealth Dispatcher::health_of(std::string_view site) const {
+std::string Dispatcher::site_for(const IpAddress& address) const {
+  const std::lock_guard lock(mutex_);
+  Site* const* site = networks_.find(address);
+  return site == nullptr ? "" : std::string((*site)->name);
+}
+
+std::optional<double> Dispatcher::vacancy_of(std::string_view site) const {
   const std::lock_guard lock(mutex_);
   const Site* found = site_named(site);
-  if (found == nullptr || !found->is_alive) return SiteHealth::kDown;
-  return found->has_room ? SiteHealth::kHasRoom : SiteHealth::kFull;
+  return found != nullptr && found->is_alive ? std::optional(found->vacancy) : std::nullopt;
 }
 
 std::optional<Destination> Dispatcher::way_to(std::string_view site, EdgeId id) const {

@@ -151,7 +151,7 @@ export const SCRIPTS = {
 };
 
 class BrowserPlayer extends Player {
-  /** Where its latest MPEG-TS segment came from, such as "http://127.0.0.1:9000". */
+  /** Where its latest segment came from, such as "http://127.0.0.1:9000". */
   source = "";
 
   /**
@@ -162,7 +162,7 @@ class BrowserPlayer extends Player {
     super(name);
     this.page = page;
     page.on("response", (reply) => {
-      if (reply.url().endsWith(".ts")) this.source = new URL(reply.url()).origin;
+      if (/\/\d+-\d+-\w+\.\w+$/.test(reply.url())) this.source = new URL(reply.url()).origin;
     });
   }
 
