@@ -52,6 +52,8 @@ inline constexpr ToolCommand kRehearse{"rehearse",
                                        "promises held; 1: one broke; 2: no verdict"};
 inline constexpr ToolCommand kBench{"bench",
                                     "Measure stall-free viewers per edge core, also beside other servers"};
+inline constexpr ToolCommand kBenchFleet{
+    "bench-fleet", "Measure what many far sites and channels cost the origins, a shield and an edge"};
 
 // Runs tidewave-tools in place of this program.
 [[noreturn]] void run_tools(std::vector<std::string> arguments);

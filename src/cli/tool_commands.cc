@@ -1,4 +1,4 @@
-// tidewave rehearse and tidewave bench, whose code is a second program so that no node carries it.
+// The rehearsal and the benchmarks, whose code is a second program so that no node carries it.
 #include "cli/commands.h"
 #include "ops/process.h"
 
@@ -6,7 +6,7 @@ namespace tidewave::cli {
 namespace {
 
 void add_commands(CLI::App& app) {
-  for (const ToolCommand& tool : {kBench, kRehearse}) {
+  for (const ToolCommand& tool : {kBench, kBenchFleet, kRehearse}) {
     CLI::App& command = *app.add_subcommand(tool.name, tool.description)->prefix_command();
     command.set_help_flag();
     command.callback([&command] {

@@ -1,0 +1,40 @@
+// tidewave bench-fleet
+#include "cli/commands.h"
+#include "fleet/measure.h"
+
+namespace tidewave::cli {
+namespace {
+
+struct Arguments {
+  fleet::Size size;
+  int seconds = 20;
+};
+
+void add_bench_fleet(CLI::App& app) {
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command = *app.add_subcommand(kBenchFleet.name, kBenchFleet.description);
+  const auto add = [&](const std::string& name, int& value, const std::string& help, int least, int most) {
+    command.add_option(name, value, help)
+        ->check(CLI::Range(least, most).description(""))
+        ->type_name("N")
+        ->capture_default_str();
+  };
+  fleet::Size& size = arguments->size;
+  add("--sites", size.sites, "Far sites, which stand-ins play", 1, 3000);
+  add("--edges-per-site", size.edges_per_site, "Each reports its free capacity", 2, 30);
+  add("--shields", size.shields, "Two run, and stand-ins play the others", 3, 100);
+  add("--channels", size.channels, "Each has six renditions of tiny segments", 1, 1000);
+  add("--least-lag", size.least_lag_ms, "Milliseconds that the nearest far site needs to fetch a segment", 10,
+      2000);
+  add("--most-lag", size.most_lag_ms, "The same for the farthest", 10, 2000);
+  add("--seconds", arguments->seconds, "How long to measure", 2, 600);
+  command.callback([arguments] {
+    for (const auto& [name, value] : check(fleet::measure(arguments->size, 1s * arguments->seconds)))
+      fmt::print("fleet.{} {:.4g}\n", name, value);
+  });
+}
+
+const Registration kRegistration{Section::kRehearse, add_bench_fleet};
+
+}  // namespace
+}  // namespace tidewave::cli

@@ -1,0 +1,89 @@
+#include "fleet/layout.h"
+
+#include <algorithm>
+
+#include "cache/topology/cell.h"
+#include "cache/topology/ranking.h"
+#include "config/node_keys.h"
+#include "ops/init.h"
+
+namespace tidewave::fleet {
+namespace {
+
+constexpr std::size_t kFollowedShields = 2;
+
+std::string edge_name(const FarSite& site, std::size_t nth) {
+  return fmt::format("{}-{}", site.name, nth);
+}
+
+// Nobody calls it, but each node needs an address of its own. These are all on loopback.
+config::NodeConfig& list_node(config::Cluster& cluster, std::string name, Role role) {
+  const std::size_t nth = cluster.nodes.size();
+  return cluster.nodes.emplace_back(
+      config::NodeConfig{.name = std::move(name),
+                         .role = role,
+                         .host = fmt::format("127.{}.{}.{}", 1 + (nth >> 16), nth >> 8 & 255, nth & 255),
+                         .port = 1,
+                         .admin_port = 2});
+}
+
+FarSite list_site(config::Cluster& cluster, config::NodeKeys& keys, const Size& size, int number) {
+  const Duration spread = 1ms * (size.most_lag_ms - size.least_lag_ms);
+  FarSite site{fmt::format("far-{}", number), 1ms * size.least_lag_ms + spread * number / size.sites};
+  for (std::size_t nth = 0; std::cmp_less(nth, size.edges_per_site); ++nth) {
+    config::NodeConfig& edge = list_node(cluster, edge_name(site, nth), Role::kEdge);
+    edge.site = site.name;
+    edge.peer_port = 3;
+    if (nth < cache::Cell::kRelays) edge.public_key = keys.add();
+    site.edges.push_back(overload::edge_id(edge.name));
+  }
+  std::ranges::sort(site.edges);
+  return site;
+}
+
+}  // namespace
+
+Result<Layout> Layout::write(const std::filesystem::path& folder, const Size& size) {
+  ops::InitOptions options{.dir = folder, .shields = kRunningShields, .edges = 1};
+  options.settings[Role::kOrigin]["max_channels"] = size.channels;
+  auto cluster = ops::init(options);
+  if (!cluster) return fail(cluster.error());
+  auto keys = config::NodeKeys::read(*cluster);
+  if (!keys) return fail(keys.error());
+
+  Layout layout{.running = cluster->nodes};
+  for (int site = 0; site < size.sites; ++site)
+    layout.sites.push_back(list_site(*cluster, *keys, size, site));
+  layout.for_caches = *cluster;
+  layout.for_caches.file.replace_filename("caches.toml");
+  for (int shield = kRunningShields; shield < size.shields; ++shield)
+    list_node(*cluster, fmt::format("shield-{}", shield), Role::kShield).public_key = keys->add();
+  layout.whole = *std::move(cluster);
+  return keys->write(layout.whole)
+      .and_then([&] { return config::save(layout.whole); })
+      .and_then([&] { return config::save(layout.for_caches); })
+      .map([&] { return std::move(layout); });
+}
+
+std::vector<StandIn::Part> Layout::parts() const {
+  const Fleet fleet = whole.fleet();
+  const cache::Ranking ranking(fleet.shields);
+  const Member& loaded = fleet.shields.front();
+  std::vector<StandIn::Part> parts;
+  std::map<std::string, std::vector<const FarSite*>> sites_of;
+  for (const FarSite& site : sites) {
+    for (std::size_t nth = 0; nth < cache::Cell::kRelays; ++nth) {
+      const std::string relay = edge_name(site, nth);
+      const std::vector<const Member*> order = ranking.order(cache::hash_name(relay));
+      for (const Member* shield : std::span(order).first(kFollowedShields)) {
+        sites_of[shield->name].push_back(&site);
+        if (*shield == loaded) parts.push_back({relay, Role::kEdge, {loaded}, {&site}});
+      }
+    }
+  }
+  for (const Member& shield : std::span(fleet.shields).subspan(kRunningShields))
+    parts.push_back({shield.name, Role::kShield, fleet.origins, sites_of[shield.name]});
+  return parts;
+}
+
+}  // namespace tidewave::fleet

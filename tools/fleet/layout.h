@@ -1,0 +1,37 @@
+// A large fleet of which little runs: the origins, two shields and one edge. Stand-ins play the other
+// shields, and the relays that follow the first running one.
+#pragma once
+
+#include <filesystem>
+
+#include "config/cluster.h"
+#include "fleet/stand_ins.h"
+
+namespace tidewave::fleet {
+
+struct Size {
+  int sites = 1000;
+  int edges_per_site = 10;
+  int shields = 40;
+  int channels = 256;
+  // The sites' lags are spread evenly between these.
+  int least_lag_ms = 200;
+  int most_lag_ms = 600;
+};
+
+struct Layout {
+  static constexpr int kRunningShields = 2;
+
+  // Writes the configuration and the secrets into an empty folder.
+  static Result<Layout> write(const std::filesystem::path& folder, const Size& size);
+
+  // They point into `sites`.
+  std::vector<StandIn::Part> parts() const;
+
+  config::Cluster whole;       // As the origins know it.
+  config::Cluster for_caches;  // Without the stand-in shields, which serve no segments.
+  std::vector<config::NodeConfig> running;
+  std::vector<FarSite> sites;
+};
+
+}  // namespace tidewave::fleet

@@ -1,0 +1,103 @@
+#include "fleet/stand_ins.h"
+
+#include <algorithm>
+
+#include "net/io/loop.h"
+
+namespace tidewave::fleet {
+namespace {
+
+constexpr Duration kLongestLag = 10s;
+// A shield with so many sites always has news. Each site's two relays probe it 20 times a second, and more
+// when a segment comes.
+constexpr std::size_t kProbesPerWord = 3;
+// The rest follow overload::PlacesTable.
+constexpr std::size_t kProbesPerCallers = 15;
+constexpr std::size_t kFiguresPerWholeTable = 20;
+
+Duration figures_period(const Fleet& fleet) {
+  return std::max<Duration>(90ms, 50us * fleet.edges.size());
+}
+
+}  // namespace
+
+Handle NodeTransport::send(const Address& to, Call call, Done done) {
+  call.headers += credentials_.headers_for(to);
+  return transport_.send(to, std::move(call), std::move(done));
+}
+
+void Commits::hear(timeline::Position position, Instant now) {
+  if (heard_.empty() || position > heard_.back().second) heard_.emplace_back(now, position);
+  while (heard_.size() > 1 && heard_[1].first < now - kLongestLag) heard_.pop_front();
+}
+
+timeline::Position Commits::at(Instant time) const {
+  const auto later = std::ranges::upper_bound(heard_, time, {}, [](const auto& one) { return one.first; });
+  return later == heard_.begin() ? 0 : std::prev(later)->second;
+}
+
+StandIn::StandIn(net::Loop& loop, const Fleet& fleet, node::Credentials credentials, Commits& commits,
+                 Part part)
+    : scheduler_(loop),
+      fleet_(fleet),
+      transport_(loop, std::move(credentials)),
+      commits_(commits),
+      part_(std::move(part)),
+      figures_sent_(loop.random() % kFiguresPerWholeTable),
+      began_(loop.now()),
+      figures_due_(began_ + Duration(loop.random() % figures_period(fleet).count())) {
+  for (const Member& parent : part_.parents)
+    parents_.emplace_back(loop, transport_, parent, std::bind_front(&StandIn::hear, this));
+  timer_ = loop.after(Duration(loop.random() % cache::kRefreshInterval.count()), [this] { probe(); });
+}
+
+void StandIn::probe() {
+  const bool is_shield = part_.role == Role::kShield;
+  timer_ = scheduler_.after(is_shield ? cache::kNewsInterval : cache::kRefreshInterval, [this] { probe(); });
+  const Instant now = scheduler_.now();
+  cache::Query query{.cluster_id = fleet_.cluster_id,
+                     .from = part_.name,
+                     .known = known_,
+                     .chain = chain_,
+                     .places = places(now),
+                     .wants_backlog = true};
+  const std::size_t step = is_shield ? kProbesPerWord : 1;
+  for (std::size_t nth = probes_++ % step; nth < part_.sites.size(); nth += step)
+    query.ready[part_.sites[nth]->name].through = commits_.at(now - part_.sites[nth]->lag);
+  for (cache::Subscription& parent : parents_) parent.probe(query, true);
+}
+
+overload::PlacesQuery StandIn::places(Instant now) {
+  const bool is_shield = part_.role == Role::kShield;
+  overload::PlacesQuery query;
+  if (is_shield && probes_ % kProbesPerCallers == 0) {
+    for (const FarSite* site : part_.sites) query.callers.push_back(site->name);
+  }
+  if (now < figures_due_) return query;
+  figures_due_ += figures_period(fleet_);
+  const auto uptime = static_cast<std::uint32_t>((now - began_) / 1ms);
+  for (const FarSite* site : part_.sites) {
+    overload::SitePlaces& told = query.heard.emplace_back(overload::SitePlaces{site->name});
+    for (const overload::EdgeId id : site->edges)
+      told.edges.push_back(
+          {.id = id, .free = 200, .spare = 900, .vacant = 600, .run = 1, .uptime_ms = uptime});
+  }
+  // One of a site's four streams takes the table.
+  query.wants_table = is_shield || ++figures_sent_ % 4 == 0;
+  query.own_site_only = !is_shield && figures_sent_ % kFiguresPerWholeTable != 0;
+  if (!is_shield) query.site = part_.sites.front()->name;
+  return query;
+}
+
+void StandIn::hear(const Result<cache::Frame>& frame) {
+  failures_ += frame ? 0 : 1;
+  if (!frame) return;
+  const cache::Update& update = frame->reply.update;
+  for (const Bytes& entry : update.entries) bytes_ += entry.size();
+  if (update.position <= known_) return;
+  known_ = update.position;
+  chain_ = update.chain;
+  commits_.hear(known_, frame->received);
+}
+
+}  // namespace tidewave::fleet
