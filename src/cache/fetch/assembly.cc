@@ -18,9 +18,11 @@ void Assembly::release(ByteRange range) {
 }
 
 void Assembly::add(ByteRange range, Bytes bytes) {
+  const auto length = static_cast<std::uint32_t>(bytes.size());
   if (!pieces_.emplace(range.offset, std::move(bytes)).second) return;
   released_.erase(range);
-  received_ += range.length;
+  received_ += length;
+  if (length < range.length) released_.insert({range.offset + length, range.length - length});
 }
 
 Bytes Assembly::joined() const {

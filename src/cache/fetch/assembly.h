@@ -1,6 +1,6 @@
 // An object that is arriving in pieces, from one source or several. Does no I/O and reads no clock.
 //
-// Invariant: each byte is unclaimed, claimed or received. A range keeps its bounds once it has been claimed.
+// Invariant: each byte is unclaimed, claimed or received. A range keeps its start once it has been claimed.
 #pragma once
 
 #include <cstdint>
@@ -22,7 +22,7 @@ class Assembly {
   ByteRange claim(std::size_t length);
   // Nobody is fetching the range any more.
   void release(ByteRange range);
-  // `bytes` must be as long as the range. A second copy is ignored.
+  // If `bytes` are only the start of the range, the rest is released. A second copy is ignored.
   void add(ByteRange range, Bytes bytes);
 
   bool has(ByteRange range) const { return pieces_.contains(range.offset); }

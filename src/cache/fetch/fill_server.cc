@@ -44,7 +44,7 @@ void FillServer::serve(ShieldFill fill, http::Responder responder) {
   if (options.peek || later_piece) {
     const auto ref = find(fill);
     if (const auto body = ref ? filler_.stored(*ref) : std::nullopt)
-      return responder.send(with_body(*body, options.range));
+      return responder.send(with_body(*body, options.range, responder));
     if (options.peek) return responder.send(http::text_response(404, "the object is not in memory"));
   }
 
@@ -72,12 +72,15 @@ std::optional<ObjectRef> FillServer::find(const ShieldFill& fill) {
   return is_known ? ref : std::nullopt;
 }
 
-http::Response FillServer::with_body(const VerifiedBody& verified, std::optional<ByteRange> range) {
+http::Response FillServer::with_body(const VerifiedBody& verified, std::optional<ByteRange> range,
+                                     const http::Responder& to) {
   const Bytes& body = verified.bytes();
   if (range && (range->offset > body.size() || range->length > body.size() - range->offset))
     return http::text_response(416, "the object is shorter than that");
   http::Response response{.body = body};
-  if (range) response = {.status = kStatusPiece, .body = body.slice(range->offset, range->length)};
+  if (range)
+    response = {.status = kStatusPiece,
+                .body = body.slice(range->offset, window_.admit(to, range->length, scheduler_.now()))};
   if (owner_.has_spare_fetch(verified.digest()))
     response.headers = Bytes(fmt::format("{}: 1\r\n", kSpareFetchHeader));
   bytes_.Increment(static_cast<double>(response.body.size()));
@@ -115,10 +118,11 @@ void FillServer::fetch(HeldId id, const std::optional<ObjectRef>& ref) {
   const FillOptions options = request->fill.options;
   if (!ref) return answer(id, http::text_response(404, "the timeline does not list this object"));
   const auto done = [this, id, options, ref = *ref](const Result<VerifiedBody>& body, Lookup) {
-    if (!held_.contains(id)) return;
+    const auto asker = request_of(id);
+    if (!asker) return;
     if (!body) return refuse(id, body.error());
     // What does not fit in memory goes whole, or each piece would cost a fetch.
-    answer(id, with_body(*body, filler_.stored(ref) ? options.range : std::nullopt));
+    answer(id, with_body(*body, filler_.stored(ref) ? options.range : std::nullopt, asker->responder));
   };
   filler_.get(*ref, done, {!options.prefetch, !options.first_try},
               [this, id] { return request_of(id) != nullptr; });

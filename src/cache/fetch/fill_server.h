@@ -8,6 +8,7 @@
 
 #include "base/parked.h"
 #include "cache/fetch/filler.h"
+#include "cache/fetch/send_window.h"
 
 namespace tidewave::cache {
 
@@ -43,7 +44,8 @@ class FillServer {
 
   // Without fetching a page.
   std::optional<ObjectRef> find(const ShieldFill& fill);
-  http::Response with_body(const VerifiedBody& verified, std::optional<ByteRange> range);
+  http::Response with_body(const VerifiedBody& verified, std::optional<ByteRange> range,
+                           const http::Responder& to);
   // Null once it has been answered or abandoned.
   std::shared_ptr<Request> request_of(HeldId id) const;
   void look_up(HeldId id);
@@ -59,6 +61,7 @@ class FillServer {
   metrics::Counter& requests_;
   metrics::Counter& bytes_;
 
+  SendWindow window_;
   std::map<HeldId, Held> held_;  // The oldest first.
   HeldId last_held_ = 0;
   std::multimap<timeline::Position, HeldId> ahead_;  // Fills that name a position not reached yet.

@@ -171,7 +171,7 @@ void HedgedFetch::send(Attempt& attempt) {
   const std::uint32_t size = ref_.located.object.size;
   FillOptions options{
       .peek = attempt.source.peek, .prefetch = !urgency_.awaited, .first_try = !urgency_.insists};
-  if (request.range && request.range->length < size) options.range = request.range;
+  if (size > 0) options.range = request.range;
   request.sent = context_.scheduler.now();
   options.congested = context_.links.congested(request.sent);
   request.head_at.reset();
@@ -213,7 +213,7 @@ void HedgedFetch::on_response(Attempt& attempt, const Result<http::Response>& re
   spared_ |= response && !response->header(kSpareFetchHeader).empty();
   attempt.request->held = status == kStatusAskAgain;
   if (status == kStatusAskAgain && now - attempt.progress.began < kLongestTransfer) return send(attempt);
-  if (status == kStatusPiece && range && response->body.size() == range->length)
+  if (status == kStatusPiece && range && !response->body.empty() && response->body.size() <= range->length)
     return take_piece(attempt, response->body);
   const Result<Bytes> whole = http::body_of(response);
   if (whole) return take_whole(attempt, *whole);
@@ -238,7 +238,7 @@ void HedgedFetch::time_transfer(const Attempt& attempt, const http::Response& re
 void HedgedFetch::take_piece(Attempt& attempt, const Bytes& bytes) {
   const ByteRange range = *attempt.request->range;
   assembly_.add(range, bytes);
-  attempt.delivered += range.length;
+  attempt.delivered += bytes.size();
   attempt.moved_at = context_.scheduler.now();
   attempt.progress.share_received = share(attempt.delivered, ref_.located.object.size);
   attempt.request.reset();

@@ -40,11 +40,12 @@ struct ByteRange {
 };
 
 struct FillOptions {
-  std::optional<ByteRange> range;  // 206 carries these bytes. The parent may send all, with 200, instead.
-  bool peek = false;               // Answer at once, from memory or with 404.
-  bool prefetch = false;           // No player is waiting yet.
-  bool congested = false;          // The asker finds the shields' links full.
-  bool first_try = false;          // The asker has yet to try every way, so the origins' bound comes first.
+  // 206 carries these bytes, or the first of them. The parent may send the whole object, with 200, instead.
+  std::optional<ByteRange> range;
+  bool peek = false;       // Answer at once, from memory or with 404.
+  bool prefetch = false;   // No player is waiting yet.
+  bool congested = false;  // The asker finds the shields' links full.
+  bool first_try = false;  // The asker has yet to try every way, so the origins' bound comes first.
 };
 
 // A GET to a shield, or to an edge that stands in for one, names the object's place in the timeline. The
