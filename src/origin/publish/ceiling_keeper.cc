@@ -10,7 +10,6 @@ namespace {
 // How long a follower leaves a change to the leader.
 constexpr Duration kWaitToLower = 200ms;
 constexpr Duration kWaitToRaise = 3s;
-constexpr Duration kBetweenLooks = 10ms;
 
 }  // namespace
 
@@ -20,18 +19,7 @@ void CeilingKeeper::hear(std::span<const overload::Report> reports) {
   const auto is_urgent = [](const overload::Report& one) {
     return one.strained || one.is_short || one.is_delayed;
   };
-  if (std::ranges::any_of(reports, is_urgent)) hurry();
-}
-
-// Each look goes through all sites, and when links are full every query from every shield is urgent.
-void CeilingKeeper::hurry() {
-  is_hurried_ = static_cast<bool>(rest_);
-  if (is_hurried_) return;
-  submit_changes();
-  rest_ = scheduler_.after(kBetweenLooks, [this] {
-    rest_.reset();
-    if (is_hurried_) hurry();
-  });
+  if (std::ranges::any_of(reports, is_urgent)) urgent_look_.trigger();
 }
 
 void CeilingKeeper::tick() {

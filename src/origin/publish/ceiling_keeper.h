@@ -6,6 +6,7 @@
 #include <set>
 #include <span>
 
+#include "cache/replication/throttle.h"
 #include "origin/consensus/replica.h"
 #include "origin/consensus/shield_contact.h"
 #include "overload/lowering/governor.h"
@@ -28,7 +29,6 @@ class CeilingKeeper {
   };
 
   void tick();
-  void hurry();
   void submit_changes();
   overload::Ceilings left_undone(const overload::Ceilings& changes, const overload::Ceilings& in_force);
 
@@ -39,8 +39,8 @@ class CeilingKeeper {
   overload::Governor governor_;
   std::map<std::string, Wish> wishes_;  // By site.
   std::set<std::string> unanswered_;    // The sites whose change is being committed.
-  bool is_hurried_ = false;
-  Handle rest_;
+  // Each look goes through all sites, and when links are full every probe from every shield is urgent.
+  cache::Throttle urgent_look_{scheduler_, 10ms, [this] { submit_changes(); }};
   Handle tick_;
   Handle second_look_;
 };
