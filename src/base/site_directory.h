@@ -1,6 +1,7 @@
 // Which site each listed edge belongs to, for checking what nodes report about edges.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <map>
 #include <span>
@@ -40,8 +41,13 @@ class SiteDirectory {
     std::vector<std::string> edges;  // Those in cells first.
   };
 
+  struct NameHash : boost::hash<std::string_view> {
+    using is_transparent = void;
+  };
+
   std::map<std::string, Listing, std::less<>> edges_;
-  std::map<std::string, Site, std::less<>> sites_;
+  // Hashed, as an origin of a thousand sites looks one up 130,000 times a second.
+  boost::unordered_flat_map<std::string, Site, NameHash, std::equal_to<>> sites_;
 };
 
 }  // namespace tidewave

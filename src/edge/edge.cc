@@ -1,6 +1,7 @@
 #include "edge/edge.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "base/log.h"
@@ -153,11 +154,17 @@ class RunningEdge final : public Edge {
   void time_publishing(const timeline::State& next) {
     const timeline::Site site = next.site(configuration_->site);
     const timeline::Site site_before = state_.site(configuration_->site);
-    for (const auto& [name, channel] : next.channels()) {
+    std::set<std::string> awaiting;
+    const timeline::State::Channels& earlier = state_.channels();
+    for (std::size_t nth = 0; nth < next.channels().size(); ++nth) {
+      const auto& [name, channel] = *next.channels().nth(nth);
+      if (nth < earlier.size() && earlier.nth(nth)->second == channel && !awaiting_release_.contains(name))
+        continue;
       const timeline::Event& event = channel->newest();
       const timeline::Event* before = state_.event(name, event.id);
-      if (before == nullptr || (before == &event && site.released == site_before.released)) continue;
       const timeline::Slot* newest = timeline::newest_released(event, site);
+      if (newest != timeline::newest_released(event, {})) awaiting.insert(name);
+      if (before == nullptr) continue;
       const timeline::Slot* last = timeline::newest_released(*before, site_before);
       if (newest == nullptr || (last != nullptr && last->position == newest->position)) continue;
       const Duration travel =
@@ -165,6 +172,7 @@ class RunningEdge final : public Edge {
       last_publish_delay_ = travel + ReadBarrier::settling_time(event.policy.delta);
       publish_delay_.Observe(to_seconds(*last_publish_delay_));
     }
+    awaiting_release_ = std::move(awaiting);
   }
 
   void on_observation(std::size_t index, const Observation& observation) {
@@ -375,6 +383,7 @@ class RunningEdge final : public Edge {
   timeline::State state_;  // The newest.
   Freshness freshness_;
   WatchList watched_;
+  std::set<std::string> awaiting_release_;  // The channels with slots that this site has yet to be given.
   std::optional<Duration> last_publish_delay_;
 
   overload::SessionTable sessions_;

@@ -20,19 +20,18 @@ Number end_at(const Track& track, Position through) {
   return end;
 }
 
-// Of the slots that some site has yet to be given, rising.
-std::vector<Position> unreleased_positions(const State& state) {
+// Whether `matches` holds for the position of any slot that some site has yet to be given.
+bool any_unreleased(const State& state, const auto& matches) {
   const Site slowest = slowest_site(state);
-  std::vector<Position> positions;
   for (const auto& [name, channel] : state.channels()) {
     const Position through = released_through(channel->newest(), slowest);
     for (const auto& track : channel->newest().tracks) {
-      for (Number number = end_at(*track, through); number < track->next; ++number)
-        positions.push_back(track->at(number).position);
+      for (Number number = end_at(*track, through); number < track->next; ++number) {
+        if (matches(track->at(number).position)) return true;
+      }
     }
   }
-  std::ranges::sort(positions);
-  return positions;
+  return false;
 }
 
 // Each lag is a varint: 0 for no change, or else one more than the distance from `through`. Sites after the
@@ -102,7 +101,7 @@ WallTime published_at(const Event& event, const Slot& slot) {
 }
 
 bool has_unreleased(const State& state) {
-  return !unreleased_positions(state).empty();
+  return any_unreleased(state, [](Position /*slot*/) { return true; });
 }
 
 bool releases_any(const State& state, const Releases& before, const Release& change) {
@@ -114,15 +113,15 @@ bool releases_any(const State& state, const Releases& before, const Release& cha
     };
     if (std::ranges::any_of(one.sites, lacks_it)) return true;
   }
-  const std::vector<Position> unreleased = unreleased_positions(state);
-  const auto passes_a_slot = [&](Position from, Position to) {
-    const auto next = from == to ? unreleased.end() : std::ranges::upper_bound(unreleased, from);
-    return next != unreleased.end() && *next <= to;
-  };
+  std::vector<std::pair<Position, Position>> steps{{before.through, after->through}};
   for (SiteNumber site = 0; site < after->sites.size(); ++site) {
-    if (passes_a_slot(before.site(site).released, after->sites[site])) return true;
+    if (const Position from = before.site(site).released; from < after->sites[site])
+      steps.emplace_back(from, after->sites[site]);
   }
-  return passes_a_slot(before.through, after->through);
+  return any_unreleased(state, [&](Position slot) {
+    return std::ranges::any_of(steps,
+                               [slot](const auto& step) { return step.first < slot && slot <= step.second; });
+  });
 }
 
 std::string pack_lags(Position through, std::span<const Position> sites) {

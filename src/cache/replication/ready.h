@@ -32,6 +32,6 @@ struct Ready {
 };
 
 // By site, for the relay that is furthest.
-using ReadySites = std::map<std::string, Ready, std::less<>>;
+using ReadySites = boost::container::flat_map<std::string, Ready, std::less<>>;
 
 }  // namespace tidewave::cache
