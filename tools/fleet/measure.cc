@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "audience/histogram.h"
-#include "base/admin_messages.h"
+#include "base/text.h"
 #include "bench/machine.h"
 #include "config/folder.h"
 #include "config/secrets.h"
@@ -149,13 +149,17 @@ class Trial {
         });
   }
 
-  Result<std::string> find_leader() {
+  Result<double> count_campaigns() {
+    double total = 0;
     for (const config::NodeConfig* origin : layout_.whole.with_role(Role::kOrigin)) {
-      const Bytes text = get(admin_, {origin->host, origin->admin_port}, kStatusPath).value_or(Bytes());
-      auto report = decode_report(text.view());
-      if (report && report->status.figures["leader"] == 1) return origin->name;
+      const Result<Bytes> metrics = get(admin_, {origin->host, origin->admin_port}, "/metrics");
+      if (!metrics) return fail("{}: {}", origin->name, metrics.error().message);
+      for (std::string_view text = metrics->view(); !text.empty();) {
+        std::string_view line = take_until(text, '\n');
+        if (take_prefix(line, "tidewave_origin_campaigns_total ")) total += std::stod(std::string(line));
+      }
     }
-    return fail("no origin leads");
+    return total;
   }
 
   Result<> measure_nodes() {
@@ -165,7 +169,7 @@ class Trial {
       return all;
     };
     const StandIn& shield = stand_ins_.back();
-    const Result<std::string> leader = find_leader();
+    const Result<double> campaigns_before = count_campaigns();
     const auto before = read_all();
     const Instant began = loop_.now();
     const timeline::Position position = commits_.at(began);
@@ -173,17 +177,22 @@ class Trial {
     if (auto played = play(length_); !played) return played;
     const auto after = read_all();
     const double seconds = to_seconds(loop_.now() - began);
-    if (!leader || *leader != find_leader().value_or(""))
-      return fail("the origins did not keep their leader");
+    const Result<double> campaigns = campaigns_before.and_then([&](double) { return count_campaigns(); });
+    if (!campaigns) return fail(campaigns.error());
 
     const auto cores = [&](const std::string& name, Duration Usage::*part) {
       return to_seconds(after.at(name).*part - before.at(name).*part) / seconds;
     };
+    // The leader is the busiest.
+    const std::string leader = std::ranges::max(fleet_.origins, {}, [&](const Member& origin) {
+                                 return cores(origin.name, &Usage::loop);
+                               }).name;
     figures_ = {
+        {"campaigns", *campaigns - *campaigns_before},
         {"entries_per_second", static_cast<double>(commits_.at(loop_.now()) - position) / seconds},
         {"timeline_kilobytes_per_second", static_cast<double>(shield.bytes() - bytes) / 3 / 1000 / seconds},
-        {"leader_loop_percent", 100 * cores(*leader, &Usage::loop)},
-        {"leader_waits_for_core_percent", 100 * cores(*leader, &Usage::loop_waited)},
+        {"leader_loop_percent", 100 * cores(leader, &Usage::loop)},
+        {"leader_waits_for_core_percent", 100 * cores(leader, &Usage::loop_waited)},
         {"stand_ins_loop_percent", 100 * cores("stand-ins", &Usage::loop)},
         {"shield_cores", cores(fleet_.shields.front().name, &Usage::all)},
         {"idle_edge_cores", cores(fleet_.edges.front().name, &Usage::all)}};
