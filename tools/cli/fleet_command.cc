@@ -1,4 +1,6 @@
 // tidewave bench-fleet
+#include <cmath>
+
 #include "cli/commands.h"
 #include "fleet/measure.h"
 
@@ -30,7 +32,7 @@ void add_bench_fleet(CLI::App& app) {
   add("--seconds", arguments->seconds, "How long to measure", 2, 600);
   command.callback([arguments] {
     for (const auto& [name, value] : check(fleet::measure(arguments->size, 1s * arguments->seconds)))
-      fmt::print("fleet.{} {:.4g}\n", name, value);
+      fmt::print("fleet.{} {:g}\n", name, std::round(value * 1000) / 1000);
   });
 }
 
