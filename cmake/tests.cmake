@@ -90,9 +90,8 @@ tidewave_long_test(faults simulate --seeds 2000)
 tidewave_long_test(archive simulate --archive --seed 2000001 --seeds 300)
 tidewave_long_test(unnamed_runs simulate --unnamed --seed 1000001 --seeds 1000)
 tidewave_long_test(push ${CMAKE_COMMAND} -E env TIDEWAVE_SEEDS=2000 $<TARGET_FILE:push_test>)
-# The known seeds are the row changes-at-once of docs/known-issues.md.
 tidewave_long_test(ingest simulate_ingest "^(numbered|push)/(?!diverg|ring|replacement|intruder)"
-  --seed 1000001 --seeds 500 --forbid "^(wrong|untrue)" --known 1000083 1000136 1000223 1000292 1000376)
+  --seed 1000001 --seeds 500 --forbid "^(wrong|untrue)")
 tidewave_long_test(pool simulate --pool --seeds 500)
 tidewave_long_test(overload simulate_overload)
 

@@ -105,7 +105,27 @@ The wrong ones were mostly a takeover by stale media (12), a rendition in anothe
 mostly a refusal's words: "too late" of a published segment (27), or "another encoder" where there was only one (28).
 
 On fe0229b, from seed 1,000,001, 4 of 11,882 numbered broadcasts were wrong and 2 untrue, and 1 of 11,382 by `push` was wrong and none untrue.
-`make test-long` plays those, and demands that exactly their five seeds fail. The 100,000 were not run again.
+`make test-long` plays those, and now demands that none fails.
+
+[The causes in the walker](ingest-placement.md#the-tail-renditions-that-are-out-of-step) were then removed. Each row below has seeds that no fix had yet been made from. The first leaves out seven mild settings.
+
+| Version | First seed | Broadcasts | Wrong | Untrue | Segments lost |
+|---|---|---|---|---|---|
+| 5f69e63 | 7,000,001 | 106,628 | 38 | 46 | 88 of 6,999,259 |
+| With the walker's fixes, before the binder's of d2664d2 | 11,000,001 | 83,273 | 11 | 9 | 55 of 6,223,556 |
+
+**The aim of none was missed.** Four of the 11 and one of the 9 have been fixed since. `BroadcastsThatGoWrong.*` pins the wrong ones that are left:
+
+| Seed, numbered | Cause | Can a receiver tell? |
+|---|---|---|
+| `storm` 11001111 | In a source's first run, a held tag during a pause of all is taken for a restart that reads back | Not when it comes. Preferring the held tag was tried, and failed `Alignment.VariantsGoOnTogetherAfterAPauseThoughOneLacksAWholeProcess`. `Tidewave-Run: unique` settles it |
+| `joiners` 11000776 (also by `push`), `storm` 11000972 | Undated, unreadable audio or subtitles with cuts of their own | No. They share no clock, which breaks clause 7, though the oracle counts it as kept |
+| `storm` 11001037 | Held audio from just before an ad is placed on the ad's timestamps | Probably |
+| `outage` 11001245 | A dated variant is 4 s off after a backlog in any order. Not traced | Probably |
+| `takeovers` 11001663, `hidden_proxy` 7002808 | A stale takeover, and an untrue "too late". Not traced | Unknown |
+
+The other eight untrue replies are in `replays`. In the three that were traced, an ad is played again after a `retention` of 20 s has deleted it, and its new upload is late. "Waiting for" it is then true, and the oracle is wrong.
+The lost segments that were traced are of the [three kinds that cannot be known](ingest-placement.md#what-cannot-be-known), or a dead run's that came after its successor's.
 
 ## Real packagers and old repros
 

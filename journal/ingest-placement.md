@@ -101,5 +101,5 @@ It is refused with 409 if it is late or over half covered. Otherwise it is liste
 
 **A silent source at an end.** A source that is overdue when another's end marker falls due has sent what a dead one has, and for that the event must end. If it comes back, it gets 409 under clause 8.
 
-**Where a source that leaves the air will cut next.** Its last segments are still being made when the other source's are due. Each rendition therefore changes over at its own nearest cut, by its usual length.
+**Where a source that leaves the air will cut next.** Its last segments are still being made when the other source's are due. Each rendition therefore changes over at its own nearest cut, by its usual length, and so that its lengths add up to the others'.
 So it can leave out the old source's last segment where the video has one. The new source covers that time, and the reply says "standby", or is 409.

@@ -165,6 +165,7 @@ constexpr auto kFixedCases = std::to_array<FixedCase>({
     {Naming::kNumbered, "storm", 9000200, "a stand-in carries an ad marker that the track has listed"},
     {Naming::kNumbered, "bad_link", 9000124, "a run dies while its only playlist waits to be offered"},
     {Naming::kNumbered, "outage", 9000368, "or while it waits for its master"},
+    {Naming::kNumbered, "all_at_once", 11001014, "a variant returns with an ad marker of long ago"},
     {Naming::kNewNames, "outage", 9, "a playlist is retried through an outage"},
     {Naming::kNewNames, "proxy", 3, "a dead run's playlist comes late"},
     {Naming::kReusedNames, "crashes", 122, "a one-segment life's playlist overtakes its file"},
@@ -201,6 +202,23 @@ TEST(BroadcastsThatWentWrong, HaveNoFinding) {
     const Findings findings = findings_of(plan);
     EXPECT_EQ(findings.text(), "") << setting << ' ' << seed << ": " << what << '\n'
                                    << explain(plan, findings.examples.begin()->first);
+  }
+}
+
+TEST(BroadcastsThatGoWrong, HaveNoFinding) {
+  constexpr auto kOpenCases = std::to_array<FixedCase>({
+      {Naming::kNumbered, "storm", 11001111, "wrong:order"},
+      {Naming::kNumbered, "storm", 11001037, "wrong:period-a"},
+      {Naming::kNumbered, "storm", 11000972, "wrong:slip"},
+      {Naming::kNumbered, "joiners", 11000776, "wrong:period-s"},
+      {Naming::kNumbered, "outage", 11001245, "wrong:misaligned"},
+      {Naming::kNumbered, "takeovers", 11001663, "wrong:stale-takeover"},
+      {Naming::kNumbered, "hidden_proxy", 7002808, "untrue:too-late"},
+  });
+  for (const auto& [naming, setting, seed, kind] : kOpenCases) {
+    SCOPED_TRACE(seed);
+    const Findings findings = findings_of({seed, naming, setting_named(setting)});
+    EXPECT_KNOWN_ISSUE("changes-at-once", findings.examples.contains(std::string(kind)), false, true);
   }
 }
 

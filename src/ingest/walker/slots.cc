@@ -218,7 +218,8 @@ class SlotWriter {
     std::vector<timeline::Marker> markers = std::exchange(feed_->carried, {});
     for (Number number = slots().next - 1; !markers.empty() && slots().has(number); --number) {
       const Slot& slot = slots().at(number);
-      if (slot.added + kMostLag < context_.now()) break;
+      // They were passed after its last own segment, however long ago that was.
+      if (slot.kind == Slot::Kind::kSegment && slot.added + kMostLag < context_.now()) break;
       const Period* period = context_.period(slot.placement.discontinuity_sequence);
       const bool is_own =
           slot.kind == Slot::Kind::kSegment && period != nullptr && period->run == spot_.period.run;
