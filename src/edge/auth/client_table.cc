@@ -6,6 +6,7 @@
 namespace tidewave::edge {
 namespace {
 
+constexpr Duration kClientSweep = 1s;
 constexpr double kScreensInAHome = 4;
 // Longer than any newcomer is told to stay away.
 constexpr Duration kContendedFor = 2min;
@@ -14,24 +15,34 @@ constexpr std::size_t kMostSharedListed = 10;
 
 }  // namespace
 
+ClientTable::Playing& ClientTable::find_or_add(const Sighting& sighting, Instant now) {
+  const auto [found, is_new] = sessions_.try_emplace(sighting.session);
+  if (is_new) {
+    found->second = {sighting, now, now + sighting.linger};
+    ++clients_[sighting.client].starting;
+    ++all_starting_;
+  }
+  return found->second;
+}
+
+void ClientTable::note_admitted(const Sighting& newcomer, Instant now) {
+  const std::lock_guard lock(mutex_);
+  find_or_add(newcomer, now);
+}
+
 void ClientTable::note(std::span<const Sighting> sightings, Instant now) {
   const std::lock_guard lock(mutex_);
   for (const Sighting& sighting : sightings) {
-    const auto [found, is_new] = sessions_.try_emplace(sighting.session);
-    Playing& playing = found->second;
-    if (is_new) {
-      playing.first = sighting;
-      playing.began = now;
-      ++clients_[sighting.client].starting;
-    }
-    playing.leaves = now + sighting.linger;
+    Playing& playing = find_or_add(sighting, now);
+    playing.leaves = now + sighting.linger + kClientSweep;  // Never before its place is free.
     if (playing.subscribers.size() < kMostAddressesCounted) playing.subscribers.insert(sighting.subscriber);
     if (now - playing.began >= sighting.linger / 2 && !std::exchange(playing.has_played_on, true)) {
       Sessions& own = clients_[playing.first.client];
       own = {own.starting - 1, own.played_on + 1};
+      --all_starting_;
     }
   }
-  if (now - swept_at_ >= 1s) forget_those_gone(now);
+  if (now - swept_at_ >= kClientSweep) forget_those_gone(now);
 }
 
 void ClientTable::forget_those_gone(Instant now) {
@@ -41,6 +52,7 @@ void ClientTable::forget_those_gone(Instant now) {
     if (playing.leaves > now) return false;
     Sessions& own = clients_[playing.first.client];
     --(playing.has_played_on ? own.played_on : own.starting);
+    all_starting_ -= playing.has_played_on ? 0 : 1;
     if (own.starting + own.played_on == 0) clients_.erase(playing.first.client);
     return true;
   });
@@ -54,7 +66,9 @@ bool ClientTable::may_start(ClientId client, double vacant_places, Instant now) 
   // An edge's only client, such as a proxy or a load test, takes nobody's place.
   if (own == clients_.end() || (clients_.size() == 1 && other_newcomer_at_ < now - kContendedFor))
     return true;
-  return own->second.starting < std::max(kScreensInAHome, vacant_places + own->second.played_on);
+  const double starting = own->second.starting;
+  return starting < kScreensInAHome ||
+         starting < vacant_places * static_cast<double>(all_starting_) / starting + own->second.played_on;
 }
 
 void ClientTable::add_most_shared(NodeStatus& status) const {

@@ -1,8 +1,9 @@
 // Who is behind the sessions that play on an edge. A client is an account, or else a subscriber's address.
 //
 // A session takes a place with its first segment, so a client that keeps starting again could take them all.
-// Its new sessions therefore get at most as many places as are still vacant, and one more for each of its
-// sessions that has played on, as those of a crowd behind one NAT do. Safe on any thread.
+// Its new sessions therefore get as many places as are still vacant, divided by its share of all new
+// sessions, and one more for each of its sessions that has played on, as those of a crowd behind one NAT do.
+// Safe on any thread.
 #pragma once
 
 #include <boost/container/flat_set.hpp>
@@ -32,6 +33,8 @@ class ClientTable {
   // Call every tick.
   void note(std::span<const Sighting> sightings, Instant now);
   bool may_start(ClientId client, double vacant_places, Instant now);
+  // Counts the session at once, as a client can start hundreds within a tick.
+  void note_admitted(const Sighting& newcomer, Instant now);
   // The figure "shared:<id> <subject>" of its channel, for each of the sessions with the most addresses.
   void add_most_shared(NodeStatus& status) const;
 
@@ -49,11 +52,13 @@ class ClientTable {
     std::uint32_t played_on = 0;
   };
 
+  Playing& find_or_add(const Sighting& sighting, Instant now);
   void forget_those_gone(Instant now);
 
   mutable std::mutex mutex_;
   boost::unordered_flat_map<SessionId, Playing> sessions_;
   boost::unordered_flat_map<ClientId, Sessions> clients_;
+  std::size_t all_starting_ = 0;
   ClientId last_newcomer_ = 0;
   Instant last_newcomer_at_ = Instant::min();
   Instant other_newcomer_at_ = Instant::min();  // Of the latest that was another client than the last.

@@ -28,6 +28,17 @@ TEST_F(Clients, OneThatKeepsStartingAgainDoesNotShutOthersOut) {
   EXPECT_EQ(refused, 0);
 }
 
+TEST_F(Clients, NorDoesOneThatStartsHundredsWithinATick) {
+  reconfigure([](Configuration& configuration) { configuration.settings.max_viewers = 20; });
+  int refused = 0;
+  for (int turn = 0; turn < 30; ++turn) {
+    refused += start_from(fmt::format("192.0.2.{}", turn)).empty() ? 1 : 0;
+    world.run_for(9s);
+    for (int burst = 0; burst < 200; ++burst) start_from("198.51.100.1");
+  }
+  EXPECT_EQ(refused, 0);
+}
+
 TEST_F(Clients, ACrowdBehindOneAddressGetsEveryPlace) {
   reconfigure([](Configuration& configuration) { configuration.settings.max_viewers = 200; });  // 170 places.
   std::vector<std::pair<std::string, std::string>> viewers{{"192.0.2.1", start_from("192.0.2.1")}};

@@ -96,9 +96,15 @@ Result<> AccessControl::check_country(const PendingRequest& pending) {
 }
 
 bool AccessControl::may_start(const PendingRequest& newcomer, Instant now) {
-  const bool may = clients_.may_start(newcomer.client_id(), context_.sessions.vacant_places(), now);
+  const double vacant = context_.sessions.vacant_places();
+  // A full edge is admission's to answer for.
+  const bool may = clients_.may_start(newcomer.client_id(), vacant, now) || vacant == 0;
   if (!may && !newcomer.waiting_for) too_many_starts_.Increment();
   return may;
+}
+
+void AccessControl::note_admitted(const PendingRequest& newcomer, Instant now) {
+  clients_.note_admitted(newcomer.sighting(overload::kFirstRequest), now);
 }
 
 SessionId AccessControl::session_id_for(const PendingRequest& newcomer) const {

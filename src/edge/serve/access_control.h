@@ -20,6 +20,7 @@ class AccessControl {
 
   // False while the newcomer's client has its share of new sessions.
   bool may_start(const PendingRequest& newcomer, Instant now);
+  void note_admitted(const PendingRequest& newcomer, Instant now);
   SessionId session_id_for(const PendingRequest& newcomer) const;
   // Adds who the viewer is to `session`, and gives its token.
   std::string issue(const PendingRequest& newcomer, Session session) const;

@@ -74,6 +74,7 @@ void MasterHandler::admit(PendingRequest& pending, const timeline::State& state,
     if (verdict.answer != overload::Verdict::kAdmit)
       return turn_away(pending, verdict.limit, may_wait && verdict.answer == overload::Verdict::kWait, now);
     context_.meters.admitted();
+    access_.note_admitted(pending, now);
   }
   pending.where.range ? start(pending, &event) : gate_.pass(pending, state, event, now);
 }

@@ -23,6 +23,10 @@ ClientTable::ClientId PendingRequest::client_id() const {
   return account ? *account : subscriber_of(client);
 }
 
+ClientTable::Sighting PendingRequest::sighting(Duration linger) const {
+  return {session, client_id(), subscriber_of(client), linger, where.channel, subject};
+}
+
 void WorkerContext::answer(PendingRequest& pending, http::Response response) {
   note_wait(pending, std::nullopt);
   if (response.status >= 400) meters.error(response.status);
@@ -93,10 +97,7 @@ void WorkerContext::note_activity(const PendingRequest& pending, const timeline:
   const timeline::Track& track = *event.tracks[is_segment ? pending.object.track : pending.where.track];
   const Duration linger =
       std::max<Duration>(overload::kLinger, 3 * std::chrono::seconds(event.policy.target_duration));
-  if (is_segment) {
-    sightings.push_back({pending.session, pending.client_id(), subscriber_of(pending.client), linger,
-                         pending.where.channel, pending.subject});
-  }
+  if (is_segment) sightings.push_back(pending.sighting(linger));
   control.note({pending.session, overload::channel_mark(pending.where.channel),
                 static_cast<std::uint32_t>(track.next), linger, is_segment});
 }

@@ -56,6 +56,7 @@ struct PendingRequest {
   WallTime latest_end = WallTime::max();
 
   ClientTable::ClientId client_id() const;
+  ClientTable::Sighting sighting(Duration linger) const;
 };
 
 using ParkedRequest = http::Parked<PendingRequest>;
