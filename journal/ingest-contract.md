@@ -52,7 +52,7 @@ The aim was to be wrong no more often in any cell, and it was missed in these:
 - Copies that diverge: 1 became 7.
 - The same names, when a stalled encoder's successor loses its first requests: 0 became 5.
 
-They are the known issue `unnamed-crash-loops`. The aim of 7,000 lines was missed too: `src/ingest` has 12,100 without tests.
+They are the known issue `unnamed-crash-loops`, and [two have since been mended](ingest-identity.md) in part. The aim of 7,000 lines was missed too: `src/ingest` has 12,100 without tests.
 Timing rules remain in `binder/fit.cc` and `binder/lookup.cc`, for senders with no new number.
 
 ## Wrong guesses
@@ -73,6 +73,7 @@ In each pair, both sides send the same requests at the same times, and need diff
 | `restart-unseen` | A process retries segment 0 and its playlist at once. | A restart makes the same bytes, faster than real time. |
 | `held-by-a-proxy` | A run uploads `3.ts` and lists it. | Its upload is lost, and a proxy delivers the dead process's `3.ts` at that moment. |
 | `replacement-never-came` | It lists `init.mp4` after a discontinuity, unchanged. | It has replaced `init.mp4`, and that upload reached no origin. |
+| `replacement-never-came` | It lists `k.key` unchanged, or an ad again with no upload. | It has replaced that file, and the upload comes later than ingest waits. |
 | `pause-like-a-restart` | It makes two segments, stalls for three, and sends number 2 on a new connection. | It dies after two. The next process loses everything before its number 2. |
 | `late-first-playlist` | It uploads `0.ts`, and its playlist is a segment late. | It uploads `0.ts` and dies. The next loses its `0.ts`, and lists it on time. |
 
