@@ -70,17 +70,12 @@ TEST(AudiencePlan, AnEdgeIsExcusedOnlyWhenCutOffFromEveryShield) {
 }
 
 rehearse::Run run_in_regions(std::string_view step) {
-  rehearse::Run run = test_run(test_scenario(fmt::format(
+  return test_run(test_scenario(fmt::format(
       "[fleet]\nshields = 6\nedges = 12\nsites = 6\nregions = 3\n[[step]]\nat = \"1s\"\n{}", step)));
-  for (std::size_t index = 0; index < 9; ++index)
-    run.cluster.nodes[index].region = fmt::format("r{}", index % 3);
-  for (int site = 0; site < 6; ++site)
-    run.cluster.sites[fmt::format("site-{}", site)].region = fmt::format("r{}", site % 3);
-  return run;
 }
 
 TEST(StepNodes, ARegionThatIsCutOffKeepsItsInnerLinks) {
-  const rehearse::Run run = run_in_regions("do = \"drop\"\non = \"region r1\"\nwith = \"the rest\"");
+  const rehearse::Run run = run_in_regions("do = \"drop\"\non = \"region region-1\"\nwith = \"the rest\"");
   const std::vector<StepNodes> nodes = find_step_nodes(run).value();
   EXPECT_THAT(nodes[0].on, testing::ElementsAre(1, 4, 7, 11, 12, 17, 18));
   EXPECT_THAT(nodes[0].with, testing::AllOf(testing::SizeIs(14),

@@ -17,6 +17,11 @@ inline Run test_run(const Scenario& scenario, int hosts = 1) {
            .role = role,
            .host = fmt::format("host-{}", index * hosts / count),
            .site = edge ? fmt::format("site-{}", index * scenario.sites / count) : ""});
+      if (scenario.regions == 1) continue;
+      config::NodeConfig& node = run.cluster.nodes.back();
+      const int nth = edge ? index * scenario.sites / count : index;
+      (edge ? run.cluster.sites[node.site].region : node.region) =
+          fmt::format("region-{}", nth % scenario.regions);
     }
   };
   add(config::Role::kOrigin, 3);
