@@ -59,7 +59,7 @@ Result<IpDatabase> IpDatabase::read(const std::filesystem::path& file, Field fie
     return fail("{}: cannot be read as a MaxMind database: {}", file.string(), done.error().message);
   IpDatabase made;
   made.field_ = field;
-  made.database_.reset(new MMDB_s(opened), [](MMDB_s* database) {
+  made.database_ = std::shared_ptr<MMDB_s>(new MMDB_s(opened), [](MMDB_s* database) {
     MMDB_close(database);
     delete database;
   });
