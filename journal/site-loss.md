@@ -52,3 +52,12 @@ One strained host lowers all of that site's viewers, wherever they are.
 
 **Backups that seem down.** At first only live sites were offered. In a run whose machine was starved, 2 of 288 viewers never left their dead site, most likely as their
 edge had missed the other sites' figures when they joined. Sites that seem down now come last, and are no longer left out.
+
+## Without a quorum
+
+Every playlist used to hang, also those that could never change again. Serving them from an old timeline is safe for promise 3 only while nothing can expire from
+them, since a cut-off edge would otherwise list a range from a lower number than the others. Windows of ended events never lose an entry. A range is served while its first
+page or segment is younger than the retention, by a clock that is taken to have run on.
+
+The lease begins to be used only after 2.5 s. Sooner, a site that is merely cut off would give newcomers last night's event while another site had today's.
+Segments used to be served for ever by a stale edge. They now end with the lease too, or the time that `take-down` prints would be untrue.

@@ -2,7 +2,9 @@
 #include <cmath>
 
 #include "cli/commands.h"
+#include "ops/confirmation.h"
 #include "ops/orders.h"
+#include "ops/progress.h"
 
 namespace tidewave::cli {
 namespace {
@@ -19,9 +21,10 @@ void order_for_channel(const std::string& name, const Arguments& arguments) {
   const auto cluster = check(config::load(arguments.config));
   ops::Orders orders = check(ops::Orders::open(cluster));
   orders.warn_if_unknown(arguments.channel);
-  fmt::print(
-      "{}\n",
+  ops::say(
+      "{}",
       check(orders.order_an_origin({name, {{"channel", arguments.channel}, {"source", arguments.source}}})));
+  if (name == "take-down") ops::confirm_at_edges(orders, cluster, arguments.channel);
 }
 
 void add_channel_command(CLI::App& app, const std::string& name, const std::string& help) {

@@ -5,7 +5,9 @@
 #include "config/settings.h"
 #include "edge/settings.h"
 #include "ingest/access/restriction_orders.h"
+#include "ops/confirmation.h"
 #include "ops/orders.h"
+#include "ops/progress.h"
 
 namespace tidewave::cli {
 namespace {
@@ -24,7 +26,8 @@ void give_order(const config::Cluster& cluster, const Command& command) {
   check(ingest::restriction_fact(command));
   ops::Orders orders = check(ops::Orders::open(cluster));
   orders.warn_if_unknown(command.arguments.at("channel"));
-  fmt::print("{}\n", check(orders.order_an_origin(command)));
+  ops::say("{}", check(orders.order_an_origin(command)));
+  ops::confirm_at_edges(orders, cluster, command.arguments.at("channel"));
 }
 
 void revoke(const Arguments& arguments) {

@@ -103,6 +103,7 @@ struct ChannelSettings {
   // journal/bug-paid-channel-open.md.
   bool require_entry = false;
   Duration session_lifetime = 24h;
+  Duration lease = 30min;
   // Fewer edges fetch the channel. The saving was not measured. Off, as viewers are then sent past nearer
   // sites. Set it for a channel with a small, scattered audience. No journal entry covers it;
   // journal/redirects.md has how sites are chosen.
@@ -160,6 +161,10 @@ struct ChannelSettings {
                 "the edges' `country_database` does not know. Empty is everywhere.");
     visit.duration("session_lifetime", session_lifetime, {1s, 366 * 24h},
                    "How long a session works after its master playlist was served.");
+    visit.duration(
+        "lease", lease, {10s, 24h},
+        "How long an edge that gets no fresh timeline goes on serving segments, ended events and finished "
+        "ranges. For that long it may also miss a `take-down` or a revocation.");
     visit.number("max_sites", max_sites, {0, 10'000},
                  "Redirects keep the channel's viewers to this many sites while those have room, so that "
                  "fewer edges fetch it. 0 is no limit.");

@@ -40,6 +40,7 @@ void MasterHandler::serve(PendingRequest& pending, Instant now) {
   };
   const timeline::State* state =
       context_.barrier.pass(context_.delta(channel), pending.arrived, now, version_of);
+  if (state == nullptr) state = context_.under_lease(pending, now);
   if (const timeline::Event* event = state == nullptr ? nullptr : open_event(*state, pending.where)) {
     admit(pending, *state, *event, now);
   } else if (state == nullptr || open_event(context_.barrier.newest(), pending.where) != nullptr) {

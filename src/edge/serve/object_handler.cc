@@ -76,10 +76,12 @@ void ObjectHandler::retry_later(PendingRequest& pending, Instant now) {
 // Another edge may have listed it just now, unless a refresh that began after this request says
 // otherwise.
 void ObjectHandler::serve_unknown(PendingRequest& pending, const timeline::Event* event) {
-  if (context_.barrier.floor(0s, pending.arrived) == nullptr) {
+  http::Response reply = absent_reply(event, pending.object);
+  const bool is_gap = reply.status == 200;
+  if (!is_gap && context_.barrier.floor(0s, pending.arrived) == nullptr) {
     return context_.hold(pending, Wait::kBarrier);
   }
-  context_.answer(pending, absent_reply(event, pending.object));
+  context_.answer(pending, std::move(reply));
 }
 
 overload::Grant ObjectHandler::charge(const PendingRequest& pending, const timeline::Event& event,

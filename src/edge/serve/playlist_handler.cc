@@ -32,6 +32,7 @@ void PlaylistHandler::serve(PendingRequest& pending, Instant now) {
   const auto version_of = [&](const timeline::State& state) { return version_in(state, id); };
   const timeline::State* state =
       context_.barrier.pass(context_.delta(id.channel), pending.arrived, now, version_of);
+  if (state == nullptr) state = context_.under_lease(pending, now);
   if (state == nullptr) return context_.hold(pending, Wait::kBarrier);
 
   const timeline::Event* event = settled_event(*state, id);

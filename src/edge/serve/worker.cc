@@ -169,10 +169,10 @@ void Worker::send_fixed(PendingRequest& pending, http::Response response) {
 void Worker::steer(const http::Request& request, PendingRequest& pending) {
   const Instant now = pending.arrived;
   const OverloadActions& actions = context_.actions;
-  http::Response response =
-      steering_.manifest(request, pending.session,
-                         {.is_draining = actions.draining,
-                          .knows_the_fleet = actions.steady && now <= refreshed_at_ + kCurrentWithin});
+  http::Response response = steering_.manifest(
+      request, pending.session,
+      {.is_draining = actions.draining,
+       .knows_the_fleet = actions.steady && now <= context_.refreshed_at + kCurrentWithin});
   if (context_.control.charge_request(pending.responder, pending.session, now) ||
       context_.control.take_spare(0, now))
     return context_.answer(pending, std::move(response));
@@ -215,7 +215,8 @@ void Worker::dispatch(PendingRequest& pending, Instant now) {
       return playlists_.serve(pending, now);
     case Resource::kObject:
       // A playlist waits for a refresh anyway.
-      if (pending.expiry && context_.may_have_passed(*pending.expiry, pending.arrived))
+      if (context_.is_beyond_lease(pending.where.channel, now) ||
+          (pending.expiry && context_.may_have_passed(*pending.expiry, pending.arrived)))
         return context_.hold(pending, Wait::kBarrier);
       return objects_.serve(pending, now);
     default:
@@ -227,7 +228,7 @@ void Worker::refresh(const cache::Refresh& refresh) {
   const bool is_new = refresh.state.position() > context_.barrier.newest().position();
   if (is_new && !same_ceilings(refresh.state, context_.barrier.newest())) playlists_.forget_replies();
   context_.barrier.add(refresh.state, refresh.began, refresh.received);
-  refreshed_at_ = std::max(refreshed_at_, refresh.began);
+  context_.refreshed_at = std::max(context_.refreshed_at, refresh.began);
   context_.session_clock.hear(context_.barrier.newest(), refresh.began, refresh.received);
   if (is_new) {
     watch_for_settling();

@@ -69,7 +69,6 @@ class Worker final : public http::Handler {
   Experience& experience_;
   Redirector redirector_;
   Steering steering_;
-  Instant refreshed_at_ = Instant::min();  // When the newest refresh began.
   cache::PageReader pages_;
   MasterHandler masters_;
   PlaylistHandler playlists_;

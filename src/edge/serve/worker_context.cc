@@ -3,11 +3,15 @@
 #include <algorithm>
 
 #include "edge/auth/networks.h"
+#include "edge/serve/finished.h"
 #include "edge/serve/replies.h"
 #include "edge/serve/web_origins.h"
 
 namespace tidewave::edge {
 namespace {
+
+// By then an edge that is cut off has begun to send its viewers to fresher ones, if there are any.
+constexpr Duration kLeaseUsedAfter = 2500ms;
 
 // "<session> <subject>". A newcomer that is sent away has no session.
 Bytes log_note(const PendingRequest& pending, const http::Response& response) {
@@ -72,6 +76,23 @@ void WorkerContext::note_wait(PendingRequest& pending, std::optional<Wait> reaso
 Duration WorkerContext::delta(std::string_view channel) const {
   const timeline::Channel* known = barrier.newest().channel(channel);
   return known == nullptr ? 0s : known->newest().policy.delta;
+}
+
+bool WorkerContext::is_beyond_lease(std::string_view channel, Instant now) const {
+  return now > refreshed_at + kLeaseUsedAfter && now > refreshed_at + configuration->channel(channel).lease;
+}
+
+const timeline::State* WorkerContext::under_lease(const PendingRequest& pending, Instant now) const {
+  const std::string& channel = pending.where.channel;
+  if (now <= refreshed_at + kLeaseUsedAfter || actions.evacuating) return nullptr;
+  // The barrier also knows whether this machine's clock may have stood still.
+  if (barrier.floor(configuration->channel(channel).lease, now) == nullptr) return nullptr;
+  const timeline::State* state = barrier.settled(delta(channel), now);
+  if (state == nullptr) return nullptr;
+  const timeline::StreamClock known = barrier.newest().clock();
+  const timeline::StreamClock latest = known + allowing_for_slew(session_clock.if_it_ran_on(now) - known);
+  const auto check = pending.resource == Resource::kMaster ? is_finished_master : is_finished;
+  return check(*state, pending.where, latest) ? state : nullptr;
 }
 
 Expiry WorkerContext::expiry_after(Duration lifetime) const {

@@ -88,6 +88,12 @@ class WorkerContext {
   // The staleness bound. For an unknown channel it is zero, which is safe whatever the real one is.
   Duration delta(std::string_view channel) const;
 
+  // Whether this edge has been stale for too long to serve anything of the channel.
+  bool is_beyond_lease(std::string_view channel, Instant now) const;
+  // For a master or playlist that the barrier holds: the state to serve it from if it is finished, or else
+  // null.
+  const timeline::State* under_lease(const PendingRequest& pending, Instant now) const;
+
   Expiry expiry_after(Duration lifetime) const;
   // Fails if the session is over.
   Result<> check(const Expiry& expiry, Instant now) const;
@@ -102,6 +108,7 @@ class WorkerContext {
   overload::LoopControl control;
   Meters meters;
   ReadBarrier barrier;
+  Instant refreshed_at = Instant::min();  // When the newest refresh began.
   SessionClock session_clock;
   OverloadActions actions;
   std::vector<ClientTable::Sighting> sightings;  // Both since the last tick.

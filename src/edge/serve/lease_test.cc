@@ -1,0 +1,79 @@
+// What an edge serves while no fresh timeline comes.
+#include "edge/edge_fixture.h"
+
+namespace tidewave::edge {
+namespace {
+
+using testing::HasSubstr;
+
+// An event of 20 s that may be rewound, and begins at second 1,000,000,000.
+class Lease : public EdgeFixture {
+ protected:
+  static constexpr std::string_view kRange = "/live/match/master.m3u8?start=1000000002&end=1000000008";
+
+  Lease() {
+    timeline::OpenEvent open;
+    open.policy.rewind_window = open.policy.retention = 10min;
+    shield.commit({timeline::EndEvent{}});
+    shield.commit({open, timeline::AddTrack{0}});
+    for (timeline::Number number = 0; number < 10; ++number) {
+      const std::string bytes = StandInShield::content(0, number);
+      const timeline::Object object{Digest::of(bytes), static_cast<std::uint32_t>(bytes.size())};
+      shield.commit({timeline::AddSegment{0, number, object, 2s,
+                                          WallTime(1'000'000'000s + 2s * static_cast<int>(number))}});
+    }
+    timeline::Master master;
+    master.variants.push_back({0, 1'000'000});
+    shield.commit({timeline::SetMaster{master}});
+    world.run_for(1s);
+  }
+
+  void lose_quorum() {
+    shield.age = [this, since = world.elapsed()] { return world.elapsed() - since; };
+    world.run_for(1s);
+  }
+
+  bool is_held(std::string_view target) { return get(target).status == 0; }
+};
+
+TEST_F(Lease, AnEndedEventPlaysUntilTheLeaseEnds) {
+  reconfigure([](Configuration& configuration) { configuration.channel_defaults.lease = 1min; });
+  shield.commit({timeline::EndEvent{}});
+  world.run_for(1s);
+  lose_quorum();
+  const std::string playlist = join("/live/match/previous.m3u8");
+  EXPECT_THAT(get(playlist).body.view(), HasSubstr("#EXT-X-ENDLIST"));
+  const std::string segment = newest_segment(playlist);
+  world.run_for(50s);
+  EXPECT_EQ(get(segment).body.view(), StandInShield::content(0, 9));
+  world.run_for(10s);
+  for (const std::string_view target : {kMaster, std::string_view(playlist), std::string_view(segment)})
+    EXPECT_TRUE(is_held(target)) << target;
+}
+
+TEST_F(Lease, OfALiveEventOnlyAFinishedRangePlays) {
+  const std::string live = join();
+  const std::string growing = join("/live/match/master.m3u8?start=1000000002&end=1000000030");
+  const std::string finished = join(kRange);
+  const std::string before(get(finished).body.view());
+  lose_quorum();
+  EXPECT_EQ(get(finished).body.view(), before);
+  EXPECT_EQ(get(join(kRange)).body.view(), before);
+  for (const std::string_view target : {kMaster, std::string_view(live), std::string_view(growing)})
+    EXPECT_TRUE(is_held(target)) << target;
+}
+
+TEST_F(Lease, ARangeIsHeldOnceOtherEdgesMayListItShorter) {
+  reconfigure([](Configuration& configuration) { configuration.channel_defaults.lease = 1h; });
+  shield.clock = 9min;
+  shield.commit({timeline::SetCeiling{"south", 1}});
+  world.run_for(1s);
+  const std::string finished = join(kRange);
+  lose_quorum();
+  EXPECT_EQ(get(finished).status, 200);
+  world.run_for(1min);
+  EXPECT_TRUE(is_held(finished));
+}
+
+}  // namespace
+}  // namespace tidewave::edge

@@ -1,0 +1,52 @@
+#include "ops/confirmation.h"
+
+#include <fmt/chrono.h>
+
+#include <thread>
+
+#include "config/settings.h"
+#include "edge/settings.h"
+#include "ops/progress.h"
+#include "ops/survey.h"
+
+namespace tidewave::ops {
+namespace {
+
+constexpr Duration kTimeToConfirm = 2s;
+
+// An edge that is stopped takes a fresh timeline before it serves again.
+NodeList those_behind(Orders& orders, const NodeList& edges, double position) {
+  const auto reports = orders.reports(edges);
+  NodeList behind;
+  for (std::size_t i = 0; i < edges.size(); ++i) {
+    const bool is_safe = reports[i]
+                             ? position > 0 && figure(reports[i]->status.figures, "position") >= position
+                             : is_stopped(reports[i].error());
+    if (!is_safe) behind.push_back(edges[i]);
+  }
+  return behind;
+}
+
+}  // namespace
+
+void confirm_at_edges(Orders& orders, const config::Cluster& cluster, const std::string& channel) {
+  // An edge that lacks the order last had a fresh timeline before now.
+  const auto lease_end = std::chrono::system_clock::now() +
+                         config::settings_of_channel<edge::ChannelSettings>(cluster, channel).lease;
+  double position = 0;
+  for (const auto& report : orders.reports(cluster.with_role(config::Role::kOrigin))) {
+    if (report) position = std::max(position, figure(report->status.figures, "position"));
+  }
+  const auto deadline = std::chrono::steady_clock::now() + kTimeToConfirm;
+  NodeList behind = those_behind(orders, cluster.with_role(config::Role::kEdge), position);
+  while (!behind.empty() && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(100ms);
+    behind = those_behind(orders, behind, position);
+  }
+  if (behind.empty()) return say("Every running edge has confirmed it.");
+  say("Not confirmed by {}. An edge that is cut off may go on serving what it had of {} until its lease "
+      "ends, by {:%F %T} UTC.",
+      names_of(behind), channel, fmt::gmtime(std::chrono::system_clock::to_time_t(lease_end + 1s)));
+}
+
+}  // namespace tidewave::ops
