@@ -69,7 +69,8 @@ timeline::Release Releaser::due(const timeline::Releases& expected) {
   erase_if(sites_, [&](const auto& site) { return site.second.heard_at < now - kLongestSilence; });
   const timeline::Releases& committed = log_.state().released();
   const Position overdue = committed_by(now - settings_.release_within);
-  timeline::Release change{.through = replica_.leads() ? log_.position() : committed.through};
+  timeline::Release change{.through = replica_.leads() ? std::max(due_to_unheard_sites(), overdue)
+                                                       : committed.through};
   std::vector<Position> positions(committed.sites.size(), replica_.leads() ? change.through : 0);
   std::map<std::pair<std::string_view, Position>, std::vector<timeline::SiteNumber>> channels;
   for (const auto& [name, site] : sites_) {
@@ -92,6 +93,14 @@ timeline::Release Releaser::due(const timeline::Releases& expected) {
     change.channels.push_back({std::string(what.first), what.second, std::move(sites)});
   }
   return change;
+}
+
+// They share the entry of the first site that is ready. Between distant origins one of their own would hold
+// up the uploads behind it for a round trip, so it waits for about as long as a site needs.
+Position Releaser::due_to_unheard_sites() const {
+  Position through = committed_by(scheduler_.now() - 3 * replica_.least_commit_time());
+  for (const auto& [name, site] : sites_) through = std::max(through, site.ready.through);
+  return through;
 }
 
 void Releaser::submit(const timeline::Release& change) {

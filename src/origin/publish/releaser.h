@@ -41,6 +41,7 @@ class Releaser {
   Duration act_as_leader();
   Duration act_as_follower();
   timeline::Release due(const timeline::Releases& expected);
+  Position due_to_unheard_sites() const;
   void submit(const timeline::Release& change);
   Position committed_by(Instant time) const;
 
