@@ -54,6 +54,12 @@ void FeedServer::on_entries() {
   if (!streams_.empty()) pushes_.trigger();
 }
 
+void FeedServer::on_last_mark(const std::optional<Mark>& mark) {
+  if (!mark || last_mark_ || streams_.empty()) return;
+  last_mark_.emplace(feed_.state().position(), *mark);
+  pushes_.trigger();
+}
+
 void FeedServer::on_mark(Instant at) {
   if (at < pushed_mark_ + kLeastGain) return;
   has_fresher_mark_ = true;
@@ -63,6 +69,7 @@ void FeedServer::on_mark(Instant at) {
 
 void FeedServer::push_to_all() {
   pushes_.set_gap(std::max<Duration>(kShortestGap, kGapPerStream * std::ssize(streams_)));
+  const auto last_mark = std::exchange(last_mark_, std::nullopt);
   const std::optional<Mark> mark = mark_();
   if (!mark) return;
   const Instant now = scheduler_.now();
@@ -70,7 +77,10 @@ void FeedServer::push_to_all() {
   if (is_fresher) pushed_mark_ = mark->at;
   std::erase_if(streams_, [](const auto& subscriber) { return subscriber->responder.client_gone(); });
   for (const auto& subscriber : streams_) {
-    if (now < subscriber->probed_at + kLease) push(*subscriber, *mark, is_fresher);
+    if (now >= subscriber->probed_at + kLease) continue;
+    if (last_mark && subscriber->level_at == last_mark->first)
+      send(*subscriber, last_mark->second, {.is_bare = true});
+    push(*subscriber, *mark, is_fresher);
   }
 }
 
@@ -81,18 +91,21 @@ void FeedServer::push(Subscriber& subscriber, const Mark& mark, bool even_withou
     const bool is_bare = subscriber.level_at == update.position && update.unsent == 0 &&
                          update.entries.empty() && subscriber.places.empty();
     subscriber.level_at = update.unsent == 0 ? std::optional(update.position) : std::nullopt;
-    // Both spans end at one reading of the clock, so a pause here cannot move the mark.
-    const Instant now = scheduler_.now();
-    subscriber.is_echoed = true;
-    subscriber.responder.push(to_frame({.update = std::move(update),
-                                        .accepted = mark.accepted,
-                                        .age = now - mark.at,
-                                        .uplink = mark.uplink,
-                                        .places = std::exchange(subscriber.places, {}),
-                                        .probe = subscriber.probe,
-                                        .held = now - subscriber.probed_at,
-                                        .is_bare = is_bare}));
+    send(subscriber, mark,
+         {.update = std::move(update), .places = std::exchange(subscriber.places, {}), .is_bare = is_bare});
   } while (subscriber.responder.is_stream());
+}
+
+void FeedServer::send(Subscriber& subscriber, const Mark& mark, Reply frame) {
+  // Both spans end at one reading of the clock, so a pause here cannot move the mark.
+  const Instant now = scheduler_.now();
+  frame.age = now - mark.at;
+  frame.held = now - subscriber.probed_at;
+  frame.probe = subscriber.probe;
+  frame.accepted = mark.accepted;
+  frame.uplink = mark.uplink;
+  subscriber.is_echoed = true;
+  subscriber.responder.push(to_frame(frame));
 }
 
 }  // namespace tidewave::cache

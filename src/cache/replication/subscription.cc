@@ -112,8 +112,8 @@ void Subscription::deliver(Reply reply, Probe& probe) {
   const Duration round_trip = std::max<Duration>(0s, received - probe.sent - reply.held);
   const bool is_first_echo = !std::exchange(probe.is_echoed, true);
   if (is_first_echo) answered_at_ = received;
-  heard_(Frame{std::move(reply), std::min(marked_at, received), received, probe.known, round_trip,
-               is_first_echo});
+  heard_(Frame{std::move(reply), std::min(marked_at, received), received, later < 0s ? 0 : probe.known,
+               round_trip, is_first_echo});
 }
 
 }  // namespace tidewave::cache

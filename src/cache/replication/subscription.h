@@ -20,8 +20,8 @@ struct Frame {
   Reply reply;
   Instant marked_at;  // The parent's mark was made at this time or later.
   Instant received;
+  timeline::Position known = 0;  // This cache had at least this much before the mark was made.
   // The rest is about the probe that it echoes.
-  timeline::Position known = 0;
   Duration round_trip{};  // Without the time at the parent.
   bool is_first_echo = false;
 };

@@ -396,6 +396,7 @@ void Replica::advance() {
     if (!caught_up()) return;
     log::info("joined the other origins", {{"position", log_.position()}});
     paxos_.rejoin();
+    observed_accepted_ = accepted_position();  // An earlier run may have voted for all of that.
     observer_.joined();
   }
   if (election_.should_campaign()) {
@@ -404,6 +405,8 @@ void Replica::advance() {
     paxos_.campaign();
   }
   if (paxos_.may_propose()) propose();
+  if (accepted_position() > observed_accepted_)
+    observer_.accepting(std::exchange(observed_accepted_, accepted_position()));
 
   // A follower's vote is news only once it is stored.
   const Vote& vote = paxos_.mine().hard_state.vote;
