@@ -1,6 +1,6 @@
 # A cache that was behind filled its link with copies of the backlog
 
-**Open,** as `backlog-fills-a-narrow-link`. The fix below was made and then [undone](#why-it-was-undone), with its tests.
+**Fixed** by [streaming the timeline](streamed-timeline.md#the-backlog). The earlier fix below was made and then [undone](#why-it-was-undone).
 
 **Found by:** the last run of the old bugs' scripts. An edge restarted behind 16 Mbit/s, with a timeline of 20 MB and 160 KB of entries a second, as with 500 channels. Of twelve such runs at once, 7 were not ready after 40 s.
 In virtual time an edge on 8 Mbit/s that was only 256 KB behind was fresh for a quarter of the next 40 s.

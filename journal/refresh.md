@@ -1,5 +1,7 @@
 # How caches follow the timeline
 
+This is the design with polls, which [streams](streamed-timeline.md) have replaced. The search for a shield is still as described here.
+
 **The problem.** Playlists never go backwards only if a refresh holds everything committed before it began. 2,000 edges
 need 40 such replies a second each, for under 1% of a core, and a slow or dead shield must cost nothing.
 
