@@ -2,7 +2,7 @@
 import { availableParallelism } from "node:os";
 import { describe, test } from "node:test";
 
-import { PUBLISH, UPLOAD, WAIT, knownMiss, measuredMs } from "../end_to_end/support/guards.mjs";
+import { UPLOAD, WAIT, knownMiss, measuredMs } from "../end_to_end/support/guards.mjs";
 import { expectKnownIssue, playUntilShown } from "../end_to_end/support/known_issue.mjs";
 import { watchDisk } from "../end_to_end/support/lags.mjs";
 import { Workspace } from "../end_to_end/support/process.mjs";
@@ -38,7 +38,4 @@ describe("guards", { concurrency: availableParallelism() }, () => {
   // The guard of 1 s breaks only on busy cores. On idle ones the bug shows as too little of that second left.
   test("an upload that moves to another origin leaves a quarter of its second", async (t) =>
     expectKnownIssue(t, "packager-moves-late", ...(await measure(t, "origin-links", UPLOAD, 750))));
-
-  test("distant origins list a segment within 0.8 s while one of them fails", async (t) =>
-    expectKnownIssue(t, "far-origins-list-late", ...(await measure(t, "far-origins", PUBLISH, 800))));
 });

@@ -42,7 +42,6 @@ const KNOWN_MISSES = [
   { issue: "slow-when-full", guard: START_UP, atMost: { "share-greedy": 2700 } },
   { issue: "slow-start", guard: WAIT, atMost: { "home-links": 900 } },
   { issue: "slow-start", guard: PUBLISH, atMost: { "home-links": 1400 } },
-  { issue: "far-origins-list-late", guard: PUBLISH, atMost: { "far-origins": 1200 } },
   ...[UPLOAD, PUBLISH].map((guard) => ({
     issue: "packager-moves-late",
     guard,
