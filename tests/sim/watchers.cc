@@ -61,8 +61,12 @@ void Watchers::look_back(Watcher& watcher) {
   });
 }
 
+// Players also send directives that are long met, as when they switch rendition.
 void Watchers::reload(Watcher& watcher) {
-  get(watcher.edge, playlists_[watcher.rendition],
+  const std::uint64_t listed = judge_.progress(watcher.rendition).next;
+  const std::uint64_t back = tree_.world().below(4);
+  const std::string directive = back == 0 || back > listed ? "" : fmt::format("?_HLS_msn={}", listed - back);
+  get(watcher.edge, playlists_[watcher.rendition] + directive,
       [this, &watcher, floor = judge_.progress(watcher.rendition)](std::optional<std::string_view> text) {
         if (text) on_playlist(watcher, floor, *text);
       });

@@ -46,6 +46,22 @@ plant(marks_timed_from_receipt cache/replication/subscription.cc "std::min(marke
 plant(relay_hides_its_age cache/replication/follower.cc ".at = newest_began_" ".at = scheduler_.now()" backwards)
 plant(stale_playlist_served edge/serve/read_barrier.cc "refresh.at >= arrived - delta" "true" backwards)
 plant(version_served_unsettled edge/serve/read_barrier.cc "receipt.at + settling_time(delta) > now" "false" backwards)
+# With this arrival, any mark will do.
+set(barrier edge/serve/playlist_handler.cc "pending.arrived, now, version_of)")
+set(ancient "Instant() : pending.arrived, now, version_of)")
+set(settled "context_.barrier.settled(context_.delta(id.channel), now)")
+set(unmet "${settled} && pending.options.block_until >= version_of(*${settled}).value_or(manifest::PlaylistVersion()).next")
+plant(plain_request_skips_the_floor ${barrier} "!pending.options.block_until ? ${ancient}" backwards)
+plant(met_directive_skips_the_floor ${barrier} "pending.options.block_until && !(${unmet}) ? ${ancient}" backwards)
+plant(directive_that_waited_skips_the_floor ${barrier}
+  "${unmet} || pending.waiting_for == Wait::kNextSegment ? ${ancient}" backwards)
+plant(entry_pushed_before_commit origin/consensus/paxos.cc "quorum(peer_states_, agrees)" "agrees(mine())"
+  "lost|backwards|changed")
+plant(another_probe_counts cache/replication/subscription.cc "probes.front())" "probes.back())" backwards)
+plant(clock_is_cached edge/serve/worker.cc ".arrived = context_.loop.now()" ".arrived = std::max(refreshed_at_, Instant()) + 50ms"
+  backwards)
+plant(no_margin_for_clocks edge/serve/read_barrier.cc "receipt.at + settling_time(delta) > now" "receipt.at + delta > now"
+  backwards)
 plant(checksum_not_checked base/digest.cc "Digest::of(bytes.view()) != published" "false" "wrong bytes")
 
 # Likewise for overload control: with one rule taken out, the case that needs it must fail.
