@@ -47,6 +47,39 @@ of new entries, for which one copy takes 7.5 s.
 
 In the first two rows the entries were a seventh larger. The known issue's own test went from up to 65 stale samples of 75 to none.
 
+## A viewer who fails over
+
+A request waits if the old version's last mark is too old for it, while the new version has not settled. That lasts a fifth of δ, which is 60 ms, plus the time from that mark to the
+new version's arrival. These are the longest waits of a session that asks every millisecond, at six edges in turn, in virtual time.
+
+| | Longest wait in each of 24 seeds |
+|---|---|
+| Streams, with a mark every 25 ms | 71 to 98 ms |
+| And the last mark of each position: an origin notes when its accepted position rises, and each tier sends that mark ahead of the entry | 70 to 79 ms |
+
+The first six seeds showed 84 against 79, and the last marks were taken out as not worth their lines. The next run had a 98. With polls, real edges had taken up to 200 ms, and 8 of 3,000 viewers
+stalled as ten edges were paused in turn. One such rehearsal with streams, before the last marks, had no stall.
+
+With origins 70 ms apart, the leader was paused 30 times, each 70 ms later in a segment's period. The slowest of 554 segments took 886 ms from publication to viewer, against 1.3 s before. That is the work of streams
+and of the new releases together, and closes `far-origins-list-late`.
+
+## Weakened rules
+
+Ten of the model's twelve weakened rules are planted in the fault simulator. The other two need δ in the token, and parts. The simulated players had sent no `_HLS_msn`, and now send old ones.
+
+| Planted | Seeds until it was caught |
+|---|---|
+| Plain requests skip the floor | 2 |
+| A directive that is met skips it | 32 |
+| Only a directive that had to wait skips it | 61 |
+| No settling | Planted earlier |
+| One origin's word suffices | 109 |
+| Entries are pushed before a second origin has them | 7 |
+| Marks are timed from receipt | 32 |
+| Another probe than the echoed one counts. A stream cannot outlive its process, so this stands for an earlier process's probe | 2 |
+| A cached clock | 2 |
+| No margin for clocks | 7 |
+
 ## What went wrong
 
 - **Frames from before a thaw were dropped,** as their probe's time is unknown. But the parent had counted their entries as sent, and the edge never got them. The fault simulator
@@ -68,3 +101,17 @@ An idle cluster of 60 edges and 4 shields on three cores of a very busy machine,
 | Origin | 0.028, 0.019 | 0.044, 0.027 |
 
 The fault simulator takes 14% longer. A parent leaves 5 ms between pushes, or 25 µs for each stream if that is more, so it never sends over 40,000 pushed frames a second.
+
+## Not built: δ in the token, and waking by key
+
+The small kick-off takes 474 ms at p99 from publication to viewer, of which 360 are settling. With `delta` set to 75 ms, the failover test's longest wait was 29 to 37 ms, and 1.4% of requests waited, against 3.6% (six seeds).
+The rest of this section is reasoned only.
+
+- **Choosing δ.** Each loop notes the oldest mark of each of the last eight seconds, and takes the least of those, so that an outage does not count. δ is that, rounded up to 25 ms, between the channel's `delta`
+  and 600 ms. `delta` then leaves the event's policy for the edge's settings, with a default of 75 ms. A master must pass the barrier, and the start gate, with the δ that its token gets.
+- **Texts.** Sessions with different δ get different versions at one moment, so written playlists and blocked reloads are kept by playlist and δ. Otherwise two such sessions would have each version written again at every request.
+  The archive's texts drop older versions at once, and need the same care.
+- **The barrier** no longer knows the δ in use, so it keeps 720 ms of states, and searches them by bisection.
+- **Waking.** A held request waits for a mark of a known time, or for a known settling, or for the next step of admission. So two ordered queues serve all. Blocked reloads are looked at by playlist, when a state arrives.
+  Evacuation must wake them all.
+- **The margin is then most of a wait:** 15 ms of settling, and a sixth of each tier's time since its probe. An unslewed clock with a margin of 1% would end that, but the promises allow clocks that are 9% off.

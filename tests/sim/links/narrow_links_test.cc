@@ -30,7 +30,7 @@ class Match {
       : world(seed),
         tree(world, shape.shields, shape.edges, 300ms, shape.cells, {.sites = shape.sites}),
         seed_(seed) {
-    // Each starts at its own time, so that their polls are not in step.
+    // Each starts at its own time, so that their probes are not in step.
     for (const std::string& node : tree.nodes()) {
       tree.start(node);
       world.run_for(world.between(0ms, 50ms));
@@ -69,6 +69,20 @@ class Match {
         slowest_ = std::max(slowest_, world.elapsed() - uploaded_[player.next]);
     }
     return slowest_ / 1ms;
+  }
+
+  // One session asks for its playlist every millisecond, at the edges in turn, as if the last had just
+  // failed. Gives the longest that a reply took, in milliseconds.
+  std::int64_t longest_failover(Duration span) {
+    std::vector<Duration> waits;
+    for (std::int64_t nth = 0; nth < span / 1ms; ++nth) {
+      get(tree.edges()[nth % tree.edges().size()], players_.front().playlist,
+          [&, asked = world.elapsed()](std::string_view) { waits.push_back(world.elapsed() - asked); });
+      world.run_for(1ms);
+    }
+    world.run_for(1s);
+    EXPECT_EQ(std::ssize(waits), span / 1ms);
+    return std::ranges::max(waits) / 1ms;
   }
 
   World world;
@@ -195,6 +209,13 @@ TEST(SoundLinks, OfEightyMillisecondsGiveEverySegmentWithinASecond) {
   const std::int64_t slowest = match.play(10s);
   EXPECT_LT(slowest, 1000);
   EXPECT_FALSE(match.tree.has_ceiling());
+}
+
+// The barrier's margin for clocks takes 60 ms. Players whose edge has gone silent can have as little as 140
+// ms left.
+TEST(SoundLinks, HoldAViewerWhoFailsOverForOneMarkBeyondTheClockMargin) {
+  for (std::uint64_t seed = 0; seed < kSeeds; ++seed)
+    EXPECT_LE(Match(seed, {.edges = 6}).longest_failover(4s), 60 + 25) << seed;
 }
 
 // Long enough for the ceiling to be raised in vain.
