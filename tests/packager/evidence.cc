@@ -1,6 +1,17 @@
 #include "packager/evidence.h"
 
 namespace tidewave::packager {
+namespace {
+
+// Whether a playlist has the file just after a discontinuity, or between two. It then outlasts `retention`.
+bool shows_as_ad(const std::vector<const Segment*>& listed, const File* file) {
+  const auto at = std::ranges::find(listed, file, &Segment::file);
+  const auto breaks = std::mem_fn(&Segment::breaks);
+  return at != listed.end() && std::any_of(listed.begin(), at + 1, breaks) &&
+         std::any_of(at, listed.end(), breaks);
+}
+
+}  // namespace
 
 bool shows_another_run(const Listing& listing, const Run& run, std::uint64_t after, std::uint64_t before) {
   return std::ranges::any_of(listing, [&](const Entry& entry) {
@@ -30,6 +41,24 @@ Evidence::Evidence(Trial& trial) {
       }
     }
   }
+  for (const Segment* segment : trial.unheld) note_expiry(broadcast, *segment);
+}
+
+// For a segment whose bytes the timeline lacked. See "Which uploads are kept" in docs/reference/ingest.md.
+void Evidence::note_expiry(const Broadcast& broadcast, const Segment& segment) {
+  const Duration listed = first_playlist(segment)->came;
+  std::optional<Duration> played;
+  for (const Segment* other : by_bytes_.at(segment.file->bytes)) {
+    if (other->file == segment.file && published(*other) < listed)
+      played = std::max(played, std::optional(published(*other)));
+  }
+  if (!played || listed < *played + kShortRetention) return;
+  Duration again = kNever;
+  for (const Request& request : broadcast.requests) {
+    if (request.came < *played + kShortRetention && shows_as_ad(request.upload->listed, segment.file)) return;
+    if (request.came > *played && request.upload->file == segment.file) again = std::min(again, request.came);
+  }
+  came_again_[&segment] = again;
 }
 
 // Several segments can have the same bytes. An entry is then the one that the next entry goes on from, or
@@ -73,14 +102,18 @@ Duration Evidence::came(const File* file) const {
   return file == nullptr ? 0s : came_.contains(file) ? came_.at(file) : kNever;
 }
 
+Duration Evidence::came(const Segment& segment) const {
+  return came_again_.contains(&segment) ? came_again_.at(&segment) : came(segment.file);
+}
+
 const Request* Evidence::first_playlist(const Segment& segment) const {
   return first_playlists_.contains(&segment) ? first_playlists_.at(&segment) : nullptr;
 }
 
 Duration Evidence::came_whole(const Segment& segment) const {
   const Request* playlist = first_playlist(segment);
-  return std::max({playlist == nullptr ? kNever : playlist->came, came(segment.file), came(segment.init),
-                   came(segment.key)});
+  return std::max(
+      {playlist == nullptr ? kNever : playlist->came, came(segment), came(segment.init), came(segment.key)});
 }
 
 Duration Evidence::published(const Segment& segment) const {

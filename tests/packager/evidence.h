@@ -23,6 +23,8 @@ class Evidence {
 
   // Each of these is kNever if it did not happen.
   Duration came(const File* file) const;
+  // Its own file. If that expired after an ad's last play, only a later upload counts.
+  Duration came(const Segment& segment) const;
   // With its init segment, its key, and a playlist that lists it.
   Duration came_whole(const Segment& segment) const;
   Duration published(const Segment& segment) const;
@@ -36,11 +38,13 @@ class Evidence {
 
  private:
   void identify(Listing& listing, Findings& findings) const;
+  void note_expiry(const Broadcast& broadcast, const Segment& segment);
 
   std::unordered_map<std::string_view, std::vector<const Segment*>> by_bytes_;
   std::unordered_map<const File*, Duration> came_;
   std::unordered_map<const Segment*, const Request*> first_playlists_;
   std::unordered_map<const Segment*, Duration> published_;
+  std::unordered_map<const Segment*, Duration> came_again_;
 };
 
 }  // namespace tidewave::packager

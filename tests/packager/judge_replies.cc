@@ -54,8 +54,8 @@ class ReplyJudge {
     for (const Segment* segment : upload_.listed) {
       if (segment->gap || segment->run != upload_.run || evidence_.bytes_published(*segment) <= reply_.at)
         continue;
-      const Duration came = std::max(
-          {evidence_.came(segment->file), evidence_.came(segment->init), evidence_.came(segment->key)});
+      const Duration came =
+          std::max({evidence_.came(*segment), evidence_.came(segment->init), evidence_.came(segment->key)});
       if (reply_.status == 200 || came + kStoring < request_.came)
         add(kUntrue, std::to_string(reply_.status), segment);
     }

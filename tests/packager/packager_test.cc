@@ -166,6 +166,8 @@ constexpr auto kFixedCases = std::to_array<FixedCase>({
     {Naming::kNumbered, "bad_link", 9000124, "a run dies while its only playlist waits to be offered"},
     {Naming::kNumbered, "outage", 9000368, "or while it waits for its master"},
     {Naming::kNumbered, "all_at_once", 11001014, "a variant returns with an ad marker of long ago"},
+    {Naming::kNumbered, "replays", 11000336, "an ad has expired, and its new upload is late"},
+    {Naming::kNumbered, "replays", 11001271, "or never comes"},
     {Naming::kNewNames, "outage", 9, "a playlist is retried through an outage"},
     {Naming::kNewNames, "proxy", 3, "a dead run's playlist comes late"},
     {Naming::kReusedNames, "crashes", 122, "a one-segment life's playlist overtakes its file"},

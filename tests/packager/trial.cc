@@ -30,7 +30,7 @@ class Trial::Player {
     channel.operator_ends = plan_.has(kOperatorEnds);
     if (plan_.has(kExpiry)) {
       channel.live_window = 12s;
-      channel.rewind_window = channel.retention = 20s;
+      channel.rewind_window = channel.retention = kShortRetention;
     }
     if (plan_.has(kNoRetention)) std::tie(channel.retention, channel.rewind_window) = std::tuple(1s, 0s);
     rig_.reconfigure();
@@ -87,6 +87,17 @@ class Trial::Player {
     rig_.gateways[0]->command(command, [](const Result<std::string>&) {});
   }
 
+  void note_unheld(const Upload& playlist) {
+    for (const Segment* segment : playlist.listed) {
+      if (segment->gap || !listed_.insert(segment).second) continue;
+      const Digest digest = Digest::of(segment->file->bytes);
+      bool is_held = false;
+      rig_.state().for_each_object(
+          rig_.channel, [&](const timeline::Object& object) { is_held |= object.digest == digest; });
+      if (!is_held) trial_.unheld.insert(segment);
+    }
+  }
+
   void send(const Request& request) {
     for (; outage_ != broadcast_.outages.end() && outage_->to <= request.came; ++outage_) {
       wait_until(std::max(outage_->from + 2 * kStoring, now() + kStoring));
@@ -105,6 +116,7 @@ class Trial::Player {
       rig_.world.schedule(kRoundTrip, [connection] { connection->counters.peer_closed = true; });
     connection->on_reply = [this](std::uint64_t ticket, const http::Response& response) {
       trial_.replies[ticket] = {response.status, std::string(response.body.view()), now()};
+      if (plan_.has(kExpiry) && plan_.has(kReplays)) note_unheld(*broadcast_.requests[ticket].upload);
     };
     const std::string target =
         fmt::format("/ingest/{}{}/{}", rig_.channel, request.label, request.upload->path);
@@ -131,6 +143,7 @@ class Trial::Player {
                                            {"Tidewave-Run", plan_.naming == Naming::kPush ? "unique" : ""}};
   std::map<int, std::shared_ptr<Connection>> connections_;
   std::vector<Interval>::const_iterator outage_ = broadcast_.outages.begin();
+  std::set<const Segment*> listed_;
   Dice reloads_ = plan_.dice("reloads");
   Duration next_look_ = 3s;
   Duration busy_since_ = kNever;  // Since then, the next decision has always been due at once.

@@ -2,10 +2,14 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "packager/viewer.h"
 
 namespace tidewave::packager {
+
+// With kExpiry.
+inline constexpr Duration kShortRetention = 20s;
 
 struct Reply {
   int status = 0;
@@ -26,6 +30,8 @@ class Trial {
   SeenEvents events;
   std::vector<std::string> failures;  // Of decisions.
   std::size_t largest_record = 0;
+  // Segments whose bytes were not in the timeline at the first reply about them. Only if ads can expire.
+  std::set<const Segment*> unheld;
 
  private:
   class Player;
