@@ -168,6 +168,16 @@ constexpr auto kFixedCases = std::to_array<FixedCase>({
     {Naming::kNumbered, "all_at_once", 11001014, "a variant returns with an ad marker of long ago"},
     {Naming::kNumbered, "replays", 11000336, "an ad has expired, and its new upload is late"},
     {Naming::kNumbered, "replays", 11001271, "or never comes"},
+    {Naming::kNumbered, "joiners", 11000776, "subtitles have the video's numbers, but cuts of their own"},
+    {Naming::kNumbered, "storm", 11000972, "so has audio that has lost playlists"},
+    {Naming::kNumbered, "storm", 11001111, "a held tag comes while the first run pauses"},
+    {Naming::kNumbered, "storm", 11001037,
+     "held audio from before an ad has a timestamp that the ad reaches"},
+    {Naming::kNumbered, "outage", 11001245, "a dated run's backlog comes newest first, by several origins"},
+    {Naming::kNumbered, "takeovers", 11001663, "a dead run's held audio playlist looks newer than its video"},
+    {Naming::kNumbered, "hidden_proxy", 1000188, "a held joiner has a file, but not its newest"},
+    {Naming::kNumbered, "all_at_once", 7001880, "a switch holds back a segment that is shorter than usual"},
+    {Naming::kNumbered, "storm", 13000219, "a dated joiner's timestamp is also that of a later ad"},
     {Naming::kNewNames, "outage", 9, "a playlist is retried through an outage"},
     {Naming::kNewNames, "proxy", 3, "a dead run's playlist comes late"},
     {Naming::kReusedNames, "crashes", 122, "a one-segment life's playlist overtakes its file"},
@@ -209,12 +219,7 @@ TEST(BroadcastsThatWentWrong, HaveNoFinding) {
 
 TEST(BroadcastsThatGoWrong, HaveNoFinding) {
   constexpr auto kOpenCases = std::to_array<FixedCase>({
-      {Naming::kNumbered, "storm", 11001111, "wrong:order"},
-      {Naming::kNumbered, "storm", 11001037, "wrong:period-a"},
-      {Naming::kNumbered, "storm", 11000972, "wrong:slip"},
-      {Naming::kNumbered, "joiners", 11000776, "wrong:period-s"},
-      {Naming::kNumbered, "outage", 11001245, "wrong:misaligned"},
-      {Naming::kNumbered, "takeovers", 11001663, "wrong:stale-takeover"},
+      {Naming::kNumbered, "all_at_once", 13000045, "wrong:stale-takeover"},
       {Naming::kNumbered, "hidden_proxy", 7002808, "untrue:too-late"},
   });
   for (const auto& [naming, setting, seed, kind] : kOpenCases) {

@@ -174,7 +174,10 @@ tl::expected<Run*, Verdict> run_for(ChannelDraft& channel, const std::vector<con
       const auto is_free = [&](const File& file) {
         return file.run == 0 && file.times.done > match.run->began;
       };
-      if (match.fit.awaits_run && std::ranges::none_of(channel.name(arrival.label, newest).files, is_free))
+      const auto has_come = [&](const ListedSegment& segment) {
+        return std::ranges::any_of(channel.name(arrival.label, segment.path).files, is_free);
+      };
+      if (match.fit.awaits_run && std::ranges::none_of(playlist.segments, has_come))
         return refuse(Kind::kOvertakes, fmt::format("waiting for {}", newest));
       if (match.fit.awaits_run ||
           (!match.run->is_numbered() && channel.upload_time() < arrival.times.done + kDoubt))

@@ -308,9 +308,12 @@ bool enter(ChannelDraft& channel, Run& run, const Arrival& arrival, const MediaP
   const bool has_new = Listing(channel, run, feed, arrival, playlist).add_new_entries();
   const bool goes_on = playlist.next() > feed.next;
   if (goes_on) {
+    const UploadTime began = run.began;
     move_on(channel, run, feed, arrival.times.sent, playlist);
     const ListedSegment& newest = playlist.segments.back();
     if (newest.date) feed.end_date = *newest.date + correction + newest.duration;
+    // Clocks are compared by these two, so they must stay one moment.
+    if (newest.date && run.began + kDoubt < began) run.first_date = *feed.end_date - feed.listed;
   }
   if (Progress& last = feed.origins.at(arrival.route.origin);
       playlist.next() > last.next && (playlist.next() == feed.next || last.sent != kLongAgo)) {

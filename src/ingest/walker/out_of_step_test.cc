@@ -24,6 +24,21 @@ TEST_F(OutOfStep, AHeldTagIsNoRestartIfTheSourceNumbersItsStarts) {
   EXPECT_THAT(listing("v2"), EndsWith("main.2:v2:10 | main.2:v2:12"));
 }
 
+TEST_F(OutOfStep, AHeldTagIsNoRestartIfAnotherVariantGoesOnWithoutOne) {
+  play("main.1", 0,
+       {{.name = "v1", .lengths = "2*3 |2*3", .held = {11, 14}},
+        {.name = "v2", .lengths = "2*3 |2", .held = {7.9, 13}}});
+  finish();
+  EXPECT_THAT(listing("v1"), EndsWith("v1:4 | main.1:v1:6 main.1:v1:8 main.1:v1:10"));
+  EXPECT_EQ(entries("v2").back().period, 1);
+}
+
+TEST_F(OutOfStep, EqualNumbersDoNotPlaceAJoinerWhoseSegmentHasAnotherLength) {
+  play("main.1", 0, {{"v", "1*4 2*3 1.5 2*6"}, {.name = "a", .lengths = "2*4", .from = 14, .first = 7}});
+  finish();
+  EXPECT_NEAR(to_seconds(event().tracks.at(1)->newest().placement.start), 20, 0.1);
+}
+
 TEST_F(OutOfStep, AnEndByALaterStartIsNotBlamedOnAnotherEncoder) {
   const Encoder first{.rig = this, .label = "@main.1"};
   const Encoder second{.rig = this, .content = "w", .label = "@main.2"};
@@ -69,6 +84,14 @@ TEST_F(OutOfStep, AJoinerWaitsUntilTheOthersHaveShownWhichPeriodItIsIn) {
   finish();
   EXPECT_EQ(entries("a").front().period, 1);
   EXPECT_EQ(entries("a").size(), 10);
+}
+
+TEST_F(OutOfStep, AJoinerAndVideoThatHasLostItsTimeDoNotWaitForEachOther) {
+  play("main.1", 0,
+       {{.name = "v", .lengths = "2*10", .lost = {2, 3}},
+        {.name = "a", .lengths = "2*7", .from = 6, .first = 3}});
+  wait(15500ms);
+  EXPECT_THAT(listing("v"), EndsWith("main.1:v:8 main.1:v:10 main.1:v:12"));
 }
 
 TEST_F(OutOfStep, AQuickJoinersTagDoesNotComeEarlyForTheOthers) {

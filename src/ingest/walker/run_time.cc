@@ -57,7 +57,8 @@ class Placer {
   Duration half() const { return feed_.usual / 2; }
 
   // Where an entry begins that follows `last`. Timestamps keep rounded lengths from adding up to a drift.
-  Duration start_after(const Mark& last, Pending& pending) {
+  // None: it waits for another feed to show that.
+  std::optional<Duration> start_after(const Mark& last, Pending& pending) {
     const Mark mark = mark_of(last.sequence + 1, pending);
     const std::optional<Duration> stamped = by_timestamps(last, mark);
     pending.entry.discontinuity |= stamped && *stamped < 0s;
@@ -74,12 +75,16 @@ class Placer {
     return last.end() + (jump < pause + half() && std::ranges::any_of(others(), went_on) ? jump : 0s);
   }
 
-  Duration start_at_tag(const Mark& last, const Mark& mark, bool has_paused) {
+  std::optional<Duration> start_at_tag(const Mark& last, const Mark& mark, bool has_paused) {
     if (const auto dated = by_clock(by_dates, mark, last.end() - half(), last.end(), 0s))
       return by_clocks(mark, true, last.end() - half(), last.end(), 0s).value_or(*dated);
     const Period* period = period_of_tag(last, mark);
     Duration start = period == nullptr ? last.end() : period->start;
     if (has_paused && !run_.start.is_one_process) start = start_of_resumption(last, mark).value_or(start);
+    // It is that period's tag and was held up, or it is a restart's. The others' next entries will tell.
+    if (period != nullptr && start > period->start && start >= context_.live_edge() &&
+        !context_.reached(mark.made + kPatience))
+      return std::nullopt;
     if (start <= last.end() + half()) start = last.end();
     return by_clocks(mark, true, start - half(), start, 0s).value_or(start);
   }
@@ -96,7 +101,8 @@ class Placer {
     // Another feed may have gone on through several tags already, if it had a backlog.
     for (const Period& period : periods) {
       if (period.run == run_.start.id && period.cause == Period::Cause::kTag &&
-          period.start > last.middle() && abs(period.opened - mark.made) < half())
+          period.start > last.middle() && period.opened > mark.made - half() &&
+          period.opened < mark.made + std::max(half(), kPatience))
         return period.start;
     }
     const bool have_paused = std::ranges::all_of(feeds(), [&](const auto& each) {
@@ -253,17 +259,28 @@ class Placer {
       const Duration start = other.start + *distance;
       const Duration outside =
           std::max<Duration>({-*distance - kTolerance, *distance - other.duration + kTolerance, 0s});
-      // Only the newest segment's clock is known to run on past its end.
-      const bool runs_on = other.end() == edge && *distance > 0s;
-      const std::tuple rank(runs_on ? 0s : outside, abs(start - expected), start);
+      // A segment's clock runs on past its end if it is the newest, or else until its period ends.
+      const bool runs_on = *distance > 0s && (other.end() == edge || is_in_closed_period_of(other, start));
+      const bool fits_date = mark.date && other.date && agree(*mark.date - *other.date, *distance);
+      const std::tuple rank(runs_on || (fits_date && clock != by_dates) ? 0s : outside, abs(start - expected),
+                            start);
       if (outside <= range && start >= earliest && (!best || rank < *best)) best = rank;
     }
     return best ? std::optional(std::get<2>(*best)) : std::nullopt;
   }
 
+  bool is_in_closed_period_of(const Mark& other, Duration time) const {
+    return std::ranges::any_of(context_.program.periods, [&](const Period& period) {
+      const Period* next = context_.period(period.id + 1);
+      return next != nullptr && period.run == run_.start.id && next->run == period.run &&
+             period.start <= other.middle() && time + kTolerance < next->start;
+    });
+  }
+
   // From the nearest number among the segments of its own length, or from the number just before it in a feed
-  // of the same target duration.
-  std::optional<Duration> by_numbers(const Mark& mark) {
+  // of the same target duration. A feed that has another length at this number is cut otherwise, and says
+  // nothing.
+  std::optional<Duration> by_numbers(const Mark& mark) const {
     std::optional<std::tuple<Sequence, Duration, Duration>> best;
     const auto consider = [&](const Mark& other) {
       const Sequence ahead = mark.sequence - other.sequence;
@@ -273,15 +290,25 @@ class Placer {
       const std::tuple rank(std::abs(ahead), abs(other.duration - mark.duration), start);
       if (!best || rank < *best) best = rank;
     };
-    for (const Mark& other : others()) {
-      if (other.sequence != kUnnumbered && agree(other.duration, mark.duration)) consider(other);
-    }
+    const auto is_as_long = [&](const Mark& other) { return agree(other.duration, mark.duration); };
+    bool are_cut_alike = true;
     for (const auto& [path, other] : feeds()) {
-      const std::optional<Mark> newest =
-          &other == &feed_ || other.doubted ? std::nullopt : newest_mark(other);
+      if (&other == &feed_ || other.doubted) continue;
+      std::vector<Mark> marks;
+      add_marks(path, other, marks);
+      const auto same = std::ranges::find(marks, mark.sequence, &Mark::sequence);
+      if (same != marks.end() && !is_as_long(*same)) {
+        are_cut_alike = false;
+        continue;
+      }
+      for (const Mark& each : marks) {
+        if (each.sequence != kUnnumbered && is_as_long(each)) consider(each);
+      }
+      const std::optional<Mark> newest = newest_mark(other);
       if (newest && newest->sequence + 1 == mark.sequence && abs(other.promised - feed_.promised) < 500ms)
         consider(*newest);
     }
+    if (are_cut_alike && run_.first && is_as_long(*run_.first)) consider(*run_.first);
     return best ? std::optional(std::get<2>(*best)) : std::nullopt;
   }
 
@@ -321,19 +348,22 @@ class Placer {
     if (!others_.empty() || !run_.first) return others_;
     others_.push_back(*run_.first);
     for (const auto& [path, other] : feeds()) {
-      if (&other == &feed_ || other.doubted) continue;
-      for (const auto& [sequence, pending] : other.pending) {
-        if (pending.start) others_.push_back(mark_of(sequence, pending));
-      }
-      if (!other.done || !other.is_done_placed) continue;
-      others_.push_back(*other.done);
-      if (const Track* track = find(context_.program.tracks, path))
-        add_slots(context_.slots(*track), *other.done);
+      if (&other != &feed_ && !other.doubted) add_marks(path, other, others_);
     }
     return others_;
   }
 
-  void add_slots(const timeline::Track& slots, const Mark& done) {
+  void add_marks(std::string_view path, const Feed& feed, std::vector<Mark>& marks) const {
+    for (const auto& [sequence, pending] : feed.pending) {
+      if (pending.start) marks.push_back(mark_of(sequence, pending));
+    }
+    if (!feed.done || !feed.is_done_placed) return;
+    marks.push_back(*feed.done);
+    if (const Track* track = find(context_.program.tracks, path))
+      add_slots(context_.slots(*track), *feed.done, marks);
+  }
+
+  void add_slots(const timeline::Track& slots, const Mark& done, std::vector<Mark>& marks) const {
     Mark later{.sequence = done.sequence + 1, .start = done.end()};
     std::uint64_t counted = done.discontinuity_sequence;
     for (Number number = slots.next - 1; slots.has(number); --number) {
@@ -348,7 +378,7 @@ class Placer {
           is_counted ? later.sequence - 1 : kUnnumbered, slot.placement.start, slot.duration, {}, slot.date};
       if (slot.timing.is_known()) later.timestamp = slot.timing.start_time();
       later.discontinuity_sequence = its_count;
-      others_.push_back(later);
+      marks.push_back(later);
     }
   }
 

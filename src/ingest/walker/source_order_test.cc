@@ -56,6 +56,16 @@ TEST_F(SourceOrder, AMainInACrashLoopDoesNotTakeTheAirBack) {
   EXPECT_THAT(aired(), ElementsAre("backup.1"));
 }
 
+// The backup's segment of 11.4 s is newer than the last on air, but older than the one that is held back.
+TEST_F(SourceOrder, ASwitchTakesNoSegmentThatIsOlderThanThoseHeldBackForIt) {
+  play("main.1", 0, {{"v", "6 3.6 5.5 6*3"}});
+  play("backup.1", 1.4, {{"v", "6 4 6*3"}});
+  wait(11s);
+  ASSERT_TRUE(command({"switch", {{"channel", channel}, {"source", "backup"}}}));
+  finish();
+  EXPECT_THAT(listing("v"), testing::HasSubstr("| backup.1:v:11.4"));
+}
+
 TEST_F(SourceOrder, AnOperatorsChoiceHoldsUntilThatSourceFallsSilent) {
   play("main.1", 0, {{"v", "2*45"}});
   play("slate.1", 0.5, {{"v", "2*25"}});

@@ -36,11 +36,16 @@ Duration closing_edge(const Context& context) {
   if (health.variants_silent <= context.now() || health.has_ended || health.usual == 0s) return edge;
   const Duration variants = context.live_edge(true);
   Duration owed = edge - variants;
+  Duration length = health.usual;
   for (const auto& [path, track] : context.program.tracks) {
-    if (edge > variants + kTolerance && context.role(context.program.air, path).is_main)
-      owed = std::max(owed, edge - variants + track.shortfall);
+    if (edge <= variants + kTolerance || !context.role(context.program.air, path).is_main) continue;
+    owed = std::max(owed, edge - variants + track.shortfall);
+    // If that segment has been held back, its length is known.
+    const Feed* feed = context.feed(context.program.air, path);
+    const std::optional<Mark> held = feed == nullptr ? std::nullopt : first_ready(*feed, variants);
+    if (held && agree(held->start, variants)) length = std::max(held->duration, 3 * kTolerance);
   }
-  return std::max(edge, variants + (owed + health.usual / 2 + kTolerance) / health.usual * health.usual);
+  return std::max(edge, variants + (owed + length / 2 + kTolerance) / length * length);
 }
 
 struct Choice {
@@ -169,7 +174,11 @@ class Chooser {
 
   // Whether its variants have gone on since those on air were due. If they were late too, those get as long.
   bool has_outlived_variants(const Run& run) const {
-    if (health_of(state_, run).supplied + kSilence <= health_.variants_silent) return false;
+    const Health its = health_of(state_, run);
+    // What was held up may be all that is left of it.
+    if (its.supplied + kSilence <= health_.variants_silent ||
+        !first_made_after(run, context_.now() - its.target - kSilence, true))
+      return false;
     return run.was_overdue == 0s || health_.supplied > run.steady_since ||
            context_.reached(std::min(health_.variants_silent + run.was_overdue + kPatience,
                                      run.steady_since + kLongestAwaited));
@@ -202,13 +211,24 @@ class Chooser {
                : first_made_after(run, std::max(last + kNewer, held - half), true);
   }
 
+  // Its playlist may have been held up, and that of a rendition which still lacks its files may show that.
+  StreamClock made_by(const Run& run, Sequence sequence, const Pending& pending) const {
+    StreamClock made = pending.made;
+    for (const auto& [path, feed] : feeds_of(run)) {
+      const Pending* same = find(feed.pending, sequence);
+      if (same != nullptr && !same->start && agree(same->entry.duration, pending.entry.duration))
+        made = std::min(made, same->made);
+    }
+    return made;
+  }
+
   std::optional<Duration> first_made_after(const Run& run, StreamClock time, bool only_main) const {
     // A variant that lags must not bring back a time that another has shown to be old.
     Duration from = Duration::min();
     for (const auto& [path, feed] : feeds_of(run)) {
       if (feed.done && feed.is_done_placed && is_main(run, path)) from = std::max(from, feed.done->end());
       for (const auto& [sequence, pending] : feed.pending) {
-        if (pending.start && pending.made <= time && (!only_main || is_main(run, path)))
+        if (pending.start && made_by(run, sequence, pending) <= time && (!only_main || is_main(run, path)))
           from = std::max(from, *pending.start + pending.entry.duration);
       }
     }

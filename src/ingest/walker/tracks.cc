@@ -297,12 +297,18 @@ class Cursor {
   bool pass_hole(const Pending* missing) {
     const std::optional<Mark> later = feed_ == nullptr || period_->end ? std::nullopt : first_ready(*feed_);
     if (!later) return false;
-    const Spot hole{path_, *period_, reach_, later->start - reach_};
+    // A playlist that is to join within the hole is waiting for the tracks to come that far.
+    Duration end = later->start;
+    for (const auto& [path, feed] : context_.state.feeds.at(period_->run)) {
+      const auto first = context_.program.tracks.contains(path) ? std::nullopt : first_ready(feed);
+      if (first && first->start > std::max(reach_, context_.live_edge()) + kTolerance)
+        end = std::min(end, first->start);
+    }
+    const Spot hole{path_, *period_, reach_, end - reach_};
     const Hole fate = fate_of_hole(context_, hole);
     if (fate != Hole::kLeftOut)
       return fate == Hole::kFilled && fill(filler_at(context_, hole, missing), missing);
-    if (context_.begin_period(period_->run, Cause::kOutage, later->start,
-                              std::min(context_.live_edge(), later->start))) {
+    if (context_.begin_period(period_->run, Cause::kOutage, end, std::min(context_.live_edge(), end))) {
       context_.output.notify(Notice::Kind::kLeftOut,
                              fmt::format("before number {}", context_.slots(*track_).next));
       return true;

@@ -46,6 +46,20 @@ void pass_stragglers(const Program& program, const Run& run, Feed& feed) {
   }
 }
 
+// A tag may have been waiting for what another track has just listed. True if one has its place now.
+bool place_waiting_tags(const Context& context) {
+  if (context.program.periods.empty()) return false;
+  bool is_placed = false;
+  for (auto& [path, feed] : context.state.feeds.at(context.program.air)) {
+    const auto waiting = std::ranges::find_if(
+        feed.pending, [](const auto& each) { return each.second.entry.discontinuity && !each.second.start; });
+    if (waiting == feed.pending.end()) continue;
+    place_entries(context, *context.air(), feed);
+    is_placed |= waiting->second.start.has_value();
+  }
+  return is_placed;
+}
+
 // Passes the entries that can no longer be listed, or for which there is no room.
 void forget_entries(Context& context, const Run& run) {
   const Program& program = context.program;
@@ -196,7 +210,8 @@ bool Walker::advance() {
   while (!is_done && output_.may_step(state_.program.tracks.size())) {
     context.next_event_from.reset();
     context.is_giving_way = is_giving_way(context);
-    is_done = !step_tracks(context) && !go_on_in_next_event(context) && !change_air(context);
+    is_done = !step_tracks(context) && !go_on_in_next_event(context) && !change_air(context) &&
+              !place_waiting_tags(context);
   }
   publish_master(context);
   if (!is_done) return false;
