@@ -15,7 +15,7 @@ constexpr Duration kLateAfter = 2 * ParentLinks::kQueueTarget;
 constexpr Duration kSilentAfter = ParentLinks::kLongestGap;
 constexpr Duration kSilentOnFullLinksAfter = 3s;
 // TCP's own retries grow too far apart to notice a repair.
-constexpr Duration kRetryInterval = 1s;
+constexpr Duration kRecheckInterval = 1s;
 constexpr Duration kBetweenChecksOfAll = 5s;
 constexpr Duration kJudgeInterval = 50ms;
 
@@ -75,7 +75,7 @@ void ShieldHealth::check_next() {
 }
 
 void ShieldHealth::send_check(const Address& address, Shield& shield) {
-  const Duration timeout = shield.is_silent ? kRetryInterval : kSilentOnFullLinksAfter;
+  const Duration timeout = shield.is_silent ? kRecheckInterval : kSilentOnFullLinksAfter;
   shield.call = transport_.send(
       address,
       {.target = std::string(kGreetingPath), .timeout = timeout + links_.round_trip(address).value_or(0s)},

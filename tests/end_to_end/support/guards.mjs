@@ -14,8 +14,8 @@ export const NOT_UNDER_OVERLOAD = [ADMITTED, BITRATE, START_UP, WAIT];
 
 /**
  * Scenarios that miss a timed guard in some runs or in all, or come close to that, with the most that each may
- * measure, in ms. The machine's lag in that run is added, unless the figure includes it. See journal/expected-failures.md.
- * @type {{issue: string, guard: string, atMost: Record<string, number>, includesLag?: boolean}[]}
+ * measure, in ms. The machine's lag in that run is added. See journal/expected-failures.md.
+ * @type {{issue: string, guard: string, atMost: Record<string, number>}[]}
  */
 const KNOWN_MISSES = [
   {
@@ -56,9 +56,7 @@ const KNOWN_MISSES = [
 export function knownMiss(scenario, guard, lag) {
   if (lagToMiss(guard) === Infinity) return undefined;
   return KNOWN_MISSES.find(
-    (known) =>
-      known.guard === guard.name &&
-      measuredMs(guard) <= known.atMost[scenario] + (known.includesLag ? 0 : lag),
+    (known) => known.guard === guard.name && measuredMs(guard) <= known.atMost[scenario] + lag,
   )?.issue;
 }
 
