@@ -19,7 +19,7 @@ constexpr std::uint64_t kTicksBetweenVisits = 20;
 
 // The time that a neighbour gets to notice that it is a relay, and to hear from a shield.
 constexpr Duration kTrial = 400ms;
-constexpr Duration kRetryInterval = 800ms;
+constexpr Duration kBetweenRetrials = 800ms;
 constexpr Duration kSilence = 4 * kRefreshInterval;
 
 }  // namespace
@@ -94,7 +94,7 @@ NeighbourChoice NeighbourChoice::of(const KnownParents& ahead, Instant now) {
     if (neighbour->useful(now) || now < *neighbour->trial_until) {
       choice.followed.push_back(neighbour.get());
     } else if (now >= neighbour->retry_at) {
-      neighbour->retry_at = now + kRetryInterval;
+      neighbour->retry_at = now + kBetweenRetrials;
       choice.retried.push_back(neighbour.get());
     }
   }
