@@ -383,6 +383,7 @@ try {
   await Promise.all(channels.slice(0, size.long).map((channel) => channel.fill(WINDOW)));
   for (const channel of channels.slice(size.long)) await channel.fill(150);
   for (const channel of channels) channel.goLive();
+  await sleep(4000);
   await { nodes: measureNodes, site: measureSite, disk: measureDisk }[mode](channels);
 } finally {
   await Promise.all(cluster.nodes.map((node) => node.kill()));

@@ -1,0 +1,37 @@
+# Pooling a site's caches
+
+## The problem
+
+A cell carried about 550 viewers who start over, or 116 with shields 150 ms away, where the target needs 13,000 in a site. Every miss passed through one relay, which allowed 8 MiB in flight, and each edge could hold only a few percent of the
+window, so nearly every rewound byte crossed the uplink.
+
+## The design
+
+An old segment's owner is the site's edge that ranks first for its checksum. Others ask it, and it asks the shields itself: a cold site would otherwise pull tens of Gbit/s through one relay's loop. An edge asks only those that rank above it, so no
+two wait for each other. A fetch from an owner takes no place in the asker's queue, or two edges could fill their places waiting for each other's queues.
+
+The owner writes what it fetches to disk, live segments too, so a site that showed the match live is warm already. In memory, copies of other owners' segments go first, down to a sixteenth. Otherwise half of each edge's memory would be copies.
+
+The limits on rewinds in flight are granted once more for each 10 ms of round trip, up to 16 times, and only once while the link is full.
+
+The disk cache has one file for each segment, named by its checksum and its place in the timeline. It syncs nothing and keeps no index on disk: every read is checked anyway, and 256 listings rebuild the index.
+
+## What failed
+
+| Tried | Result |
+|---|---|
+| Ask the second owner, and then a shield, only after a failure | A silent owner cost 3.0 s: the asker waited 1.5 s for it, and then the second owner did |
+| Go to a shield once the owner has said nothing for 0.6 s | Under 1 s for that. But 8 of 60 simulated matches kept a viewer waiting for over 2 s. In five an edge was cut off from the shields, and as owner went on saying "ask again" |
+| A plain time limit: the second owner after 0.1 s, a shield after 0.4 s. Pages go through the relays | None of 70. A silent owner costs under 0.5 s, for the first fetch or two of each edge |
+
+The wrong guess was that an owner which answers will deliver. The hedge budget already keeps second copies that lose near a tenth, so the rule that protected the uplink was not needed.
+The last row's two changes were made together, and not measured apart.
+
+## Admission
+
+What start-over viewers cost an edge in processor time and link is measured with everybody's. What was not measured is the path that old segments come by. While four of an edge's fills of them are over a second old, it turns away those who want to start over,
+and nobody else. A player has 4 s in hand at that point. It reacts and does not predict, so a crowd that arrives within a second or two can still overfill the path. And it cannot lower those who are playing, as their entries are listed already.
+
+## Figures
+
+[The manual](../docs/replay.md#measured) has them. From disk an edge does about half of what nginx does on a core. It reads each segment into memory and hashes it before the first byte, as promise 1 asks, where nginx calls `sendfile`.
