@@ -20,10 +20,6 @@ std::optional<std::vector<std::string>> read_overflow(TableReader& table, const 
   return names;
 }
 
-bool is_loopback_host(std::string_view host) {
-  return host.starts_with("127.") || host == "::1" || host == "localhost";
-}
-
 bool is_on_one_machine(const Cluster& cluster) {
   NodeList nodes = cluster.all();
   std::erase_if(nodes, [](const NodeConfig* node) { return !faces_viewers(node->role); });
@@ -138,6 +134,10 @@ std::string sites_to_toml(const Cluster& cluster) {
 
 // An edge's own host name is given out only on one machine. Between machines, a viewer who was sent to it
 // would have no other address to try when that edge dies.
+bool is_loopback_host(std::string_view host) {
+  return host.starts_with("127.") || host == "::1" || host == "localhost";
+}
+
 overload::Directory Cluster::directory() const {
   const bool one_machine = is_on_one_machine(*this);
   overload::Directory directory;

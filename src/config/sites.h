@@ -9,6 +9,8 @@
 
 namespace tidewave::config {
 
+bool is_loopback_host(std::string_view host);
+
 // Call it after the nodes have been read.
 void read_sites(TableReader& root, Cluster& cluster);
 // `public_url` and `floating_address` of a [[node]] table.

@@ -209,6 +209,28 @@ TEST_F(Admission, TheWholeCoresTimeLimitsThePlaces) {
   EXPECT_EQ(admitted_with({}), 1);
 }
 
+TEST_F(Admission, TheLinksRateLimitsTheViewers) {
+  const double bits_each = 8.0 * static_cast<double>(get(newest_segment(join())).body.size() + 1000) / 2;
+  reconfigure([&](Configuration& configuration) {
+    configuration.settings.link_rate = fmt::format("{} Mbit/s", 100 * bits_each / 1e6);
+  });
+  world.run_for(2 * kTick);
+  // Headers take 6%, and each of three edges keeps room for half of another's viewers.
+  EXPECT_NEAR(viewers() + here().edge->status().figures.at("spare"), 94 * 0.95 / 1.5, 1);
+  reconfigure([&](Configuration& configuration) {
+    configuration.settings.link_rate = fmt::format("{} Mbit/s", 4 * bits_each / 1e6);
+  });
+  EXPECT_EQ(admitted_of(3), 1);
+  EXPECT_THAT(get(kMaster).body.view(), HasSubstr("(link)"));
+}
+
+TEST(LinkRate, NeedsANumberAndAUnit) {
+  EXPECT_EQ(parse_link_rate("10 Gbit/s"), 10e9);
+  EXPECT_EQ(parse_link_rate(" 2.5Mbit/s "), 2.5e6);
+  for (const char* bad : {"10", "Gbit/s", "10 GB/s", "-1 Gbit/s", "0 Mbit/s", "nan Gbit/s", "1e9 Gbit/s"})
+    EXPECT_THAT(Settings{.link_rate = bad}.check().error().message, HasSubstr("10 Gbit/s")) << bad;
+}
+
 TEST_F(Admission, ScarceMemoryRefuses) {
   here().vitals.memory = 0.9;
   world.run_for(100ms);

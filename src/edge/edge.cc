@@ -28,6 +28,8 @@ constexpr Duration kCutOffAfter = 500ms;
 constexpr Duration kLongestReload = 60s;
 constexpr Duration kReportPeriod = 250ms;
 constexpr Duration kUnvisitedAfter = 1s;
+// Of a link's bits, after the headers of Ethernet, IP, TCP and TLS in packets of 1,500 bytes.
+constexpr double kPayloadShare = 0.94;
 
 class RunningEdge final : public Edge {
  public:
@@ -284,6 +286,9 @@ class RunningEdge final : public Edge {
     return {.vitals = ports_.read_vitals(),
             .viewers = static_cast<double>(sessions_.viewers()),
             .max_viewers = most == 0 ? overload::kUnlimited : most,
+            .link_rate = kPayloadShare / 8 *
+                         parse_link_rate(configuration_->settings.link_rate).value_or(overload::kUnlimited),
+            .edges_in_site = static_cast<double>(site_.edges_in_site()),
             .room_in_site = static_cast<double>(balancer_.room_in_site()),
             .cannot_move = sessions_.share_that_cannot_move(),
             .newcomers_queue = sessions_.newcomers_queue(loop_.now()),
@@ -318,6 +323,11 @@ class RunningEdge final : public Edge {
     return sites;
   }
 
+  std::uint64_t fitting_ceiling(Instant now) const {
+    if (!decision_.bits_that_fit) return 0;
+    return watched_.ceiling_for(*decision_.bits_that_fit, ceiling().by_operator, state_, now);
+  }
+
   void report(Instant now) {
     reported_at_ = now;
     overload::Report report{
@@ -325,6 +335,7 @@ class RunningEdge final : public Edge {
         watched_.ladder(state_, now), site_.edges_in_site(), late_fills_,
         decision_.is_short,           decision_.is_delayed};
     report.guests_from = next_guest_sites();
+    report.ceiling = fitting_ceiling(now);
     follower_.report(std::move(report));
   }
 

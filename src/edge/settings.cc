@@ -3,13 +3,26 @@
 #include <boost/url/parse.hpp>
 
 #include "base/ip.h"
+#include "base/text.h"
 #include "edge/auth/jws.h"
 #include "edge/serve/web_origins.h"
 #include "timeline/restrictions.h"
 
 namespace tidewave::edge {
 
+std::optional<double> parse_link_rate(std::string_view text) {
+  text = trim(text);
+  for (const auto& [unit, bits] : {std::pair("kbit/s", 1e3), {"Mbit/s", 1e6}, {"Gbit/s", 1e9}}) {
+    if (!text.ends_with(unit)) continue;
+    const double rate = bits * parse_number<double>(trim(text.substr(0, text.rfind(unit)))).value_or(0);
+    if (rate >= 1e3 && rate <= 1e13) return rate;
+  }
+  return std::nullopt;
+}
+
 Result<> Settings::check() const {
+  if (!link_rate.empty() && !parse_link_rate(link_rate))
+    return fail(R"(link_rate must be from 1 kbit/s to 10000 Gbit/s, like "10 Gbit/s" or "500 Mbit/s")");
   if (const auto networks = parse_networks(trusted_proxies); !networks)
     return fail("trusted_proxies: {}", networks.error().message);
   if (const auto networks = parse_networks(proxy_protocol_from); !networks)

@@ -21,13 +21,17 @@ namespace tidewave::edge {
 // Succeeds if `text` is empty, or a URL that a path can follow. The error names `setting`.
 Result<> check_base_url(std::string_view setting, std::string_view text);
 
+// In bit/s, from a number and one of kbit/s, Mbit/s and Gbit/s.
+std::optional<double> parse_link_rate(std::string_view text);
+
 struct Settings {
   std::int64_t loops = 0;
-  // Keeps an edge from filling a link whose width it has not measured yet: in 1,000 simulated crowds none
-  // stalled with it, against 0.2 to 5.3% on such a link without (docs/sizing.md). Off, as only the operator
-  // knows the capacity. Set it where the link is the limit. See journal/admission.md and
-  // journal/bug-stalls-under-overload.md.
+  // Caps an edge below what its processor and link carry, as for a licence or a transit bill. It gains
+  // nothing else, so it is off. See journal/admission.md.
   std::int64_t max_viewers = 0;
+  // Lets an edge keep its reserve on a link without filling it first. Unless set it is the network card's
+  // speed, so set it in a virtual machine, or where the uplink is narrower. See journal/overload-redesign.md.
+  std::string link_rate;
   ByteSize cache_memory{std::uint64_t{512} << 20};
   cache::DiskSettings disk;
   // Gives hls.js and Shaka Player one fixed place to go when this edge fails or drains. The gain was not
@@ -67,6 +71,10 @@ struct Settings {
     visit.number("max_viewers", max_viewers, {0, 100'000'000},
                  "The edge's capacity. Newcomers get 85% of it, and the rest is kept for viewers who fail "
                  "over. 0 leaves the limit to the edge's measured pressure alone.");
+    visit.text(
+        "link_rate", link_rate,
+        "The speed of the link to the viewers, like \"10 Gbit/s\". Unless set, that of the machine's "
+        "physical network cards. Without either, the edge finds the limit when viewers first fill it.");
     visit.size("cache_memory", cache_memory, {std::uint64_t{1} << 20, std::uint64_t{1} << 40},
                "The most memory that cached segments take. Unless set, no more than half of the machine's or "
                "container's.");

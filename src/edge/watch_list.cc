@@ -108,6 +108,26 @@ std::vector<std::string> WatchList::guest_sites(std::string_view own) const {
   return {sites.begin(), sites.end()};
 }
 
+std::uint64_t WatchList::ceiling_for(double share, std::uint64_t by_operator, const timeline::State& state,
+                                     Instant now) const {
+  double unlowerable = 0;
+  for (const auto& [id, watch] : watches_) {
+    const timeline::Event* event = state.event(id.channel, id.event);
+    if (event == nullptr || !event->master || !id.site.empty()) continue;
+    const auto variant = std::ranges::find(event->master->variants, id.track, &timeline::Variant::track);
+    if (variant != event->master->variants.end())
+      unlowerable += watch.viewers_at(*event, now) * static_cast<double>(variant->bandwidth);
+  }
+  std::vector<overload::Rung> rungs = ladder(state, now);
+  if (share >= 1) return rungs.empty() ? 0 : rungs.back().bandwidth;
+  // Those who ask for more than the operator's ceiling already get the rung below it.
+  while (by_operator != 0 && rungs.size() > 1 && rungs.back().bandwidth > by_operator) {
+    std::next(rungs.rbegin())->viewers += rungs.back().viewers;
+    rungs.pop_back();
+  }
+  return overload::ceiling_for(rungs, unlowerable, share);
+}
+
 double WatchList::viewers_above(std::uint64_t ceiling, const timeline::State& state, Instant now) const {
   double viewers = 0;
   for (const auto& [id, watch] : watches_) {

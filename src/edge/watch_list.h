@@ -21,6 +21,9 @@ class WatchList {
   std::vector<overload::Rung> ladder(const timeline::State& state, Instant now) const;
   // The sites other than `own` whose sessions ask here, sorted.
   std::vector<std::string> guest_sites(std::string_view own) const;
+  // The highest ceiling that leaves `share` of the bits that all viewers get under the operator's, if any.
+  std::uint64_t ceiling_for(double share, std::uint64_t by_operator, const timeline::State& state,
+                            Instant now) const;
   // An estimate of the viewers whose playlists still list what is above the ceiling.
   double viewers_above(std::uint64_t ceiling, const timeline::State& state, Instant now) const;
 

@@ -74,15 +74,30 @@ struct Usage {
 
   double released_bytes = 0;   // Of all segments, to the link.
   double delivered_bytes = 0;  // Likewise, as acknowledged by the viewers.
-  double claimed_rate = 0;     // What those still under way would take of a wide link, in bytes a second.
-  double quickest_late = 0;    // The best rate at which a late segment arrived, in bytes a second.
   double paced_bytes = 0;      // Waiting for the link.
   Duration paced_for{};        // The longest that any of them has waited.
 
-  Votes in_loop;    // The request lay unread.
-  Votes on_link;    // The segment took longer than is usual for its connection.
-  Votes lossy;      // Its bytes had to be sent again, more than is usual for its connection.
-  Votes real_time;  // The segment took longer to deliver than to play.
+  Votes in_loop;  // The request lay unread.
+  Votes on_link;  // The segment took longer than is usual for its connection.
+  Votes lossy;    // Its bytes had to be sent again, more than is usual for its connection.
+};
+
+// What viewers take each second.
+struct Load {
+  double bytes = 0;
+  double requests = 0;
+
+  Load operator*(double viewers) const { return {viewers * bytes, viewers * requests}; }
+};
+
+// What the processor or the link says of itself.
+struct Supply {
+  double viewers = kUnlimited;  // How many it can serve at their present bitrates.
+  double bytes = kUnlimited;    // What it can send each second to those whom it has.
+  // What it owes them, over the rate at which it serves: the time by which their buffers have shrunk.
+  Duration lag{};
+  bool has_queue = false;
+  bool has_lagged_for_long = false;
 };
 
 // How fast one loop may send, in bytes a second.

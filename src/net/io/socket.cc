@@ -144,13 +144,21 @@ http::SocketCounters Socket::counters() const {
   const tcp_info info = tcp_info_of(descriptor_);
   constexpr int kEstablished = 1;  // <linux/tcp.h> has no names for the states.
   const bool is_idle = info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0;
+  const std::uint64_t backlog = is_idle ? 0 : undelivered();
+  // What this machine's own queue drops is counted as sent each time, but never as retransmitted. Whole
+  // packets are a bound on what is in flight.
+  const std::uint64_t sent_once =
+      info.tcpi_bytes_acked + std::uint64_t{info.tcpi_unacked} * info.tcpi_snd_mss;
+  const std::uint64_t sent_again =
+      info.tcpi_bytes_sent - std::min<std::uint64_t>(info.tcpi_bytes_sent, sent_once);
   return {.acknowledged = info.tcpi_bytes_acked,
-          .backlog = is_idle ? 0 : undelivered(),
+          .backlog = backlog,
           .sending = Duration(info.tcpi_busy_time),
           .held_by_receiver = Duration(info.tcpi_rwnd_limited),
           .input_age = std::chrono::milliseconds(info.tcpi_last_data_recv),
           .output_age = std::chrono::milliseconds(info.tcpi_last_data_sent),
-          .retransmitted = static_cast<std::uint32_t>(info.tcpi_bytes_retrans),
+          .retransmitted =
+              static_cast<std::uint32_t>(std::max<std::uint64_t>(info.tcpi_bytes_retrans, sent_again)),
           .peer_closed = info.tcpi_state != kEstablished,
           .round_trip = Duration(std::min(info.tcpi_min_rtt, info.tcpi_rtt))};
 }

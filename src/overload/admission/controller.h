@@ -1,15 +1,17 @@
 // Decides from what an edge measures how many viewers it has places for, and what to do about the rest.
 //
 // Each resource gives a number of places, and the least counts. For the processor and the link that is their
-// capacity over what one viewer costs, so it does not depend on who uses them at the moment: a rush of joins
-// or a greedy client makes a resource busier, but no smaller. Does no I/O and reads no clock.
+// capacity over what one viewer costs, less a reserve for the loss of one edge of the site. Playing viewers
+// are touched only when a resource lags and is too small for them. Does no I/O and reads no clock.
 #pragma once
 
 #include <array>
 #include <optional>
 #include <vector>
 
-#include "overload/admission/link_estimator.h"
+#include "overload/admission/link.h"
+#include "overload/admission/processor.h"
+#include "overload/admission/relief.h"
 #include "overload/admission/session_table.h"
 
 namespace tidewave::overload {
@@ -18,6 +20,8 @@ struct Situation {
   Vitals vitals;
   double viewers = 0;
   double max_viewers = kUnlimited;
+  double link_rate = kUnlimited;  // As declared, in bytes of segments a second.
+  double edges_in_site = 1;
   double room_in_site = 0;       // Places at other edges to which playing viewers can be moved.
   double cannot_move = 0;        // The share of the viewers whom no redirect can take there.
   bool newcomers_queue = false;  // See SessionTable.
@@ -28,11 +32,13 @@ struct Situation {
 struct Decision {
   std::array<double, kLimitNames.size()> use{};  // By Limit. From kAdmissionShare on, newcomers are kept out.
   Allowance allowance;
-  double spare = 0;          // Playing viewers that it could take over from other edges.
-  double excess = 0;         // Viewers that must move.
-  bool is_short = false;     // It cannot serve all of them for long.
-  bool is_delayed = false;   // Its last few deliveries were late.
-  bool strained = false;     // Moving is not enough: viewers will stall unless the site is lowered.
+  double spare = 0;         // Playing viewers that it could take over from other edges.
+  double excess = 0;        // Viewers that must move.
+  bool is_short = false;    // It cannot serve all of them for long.
+  bool is_delayed = false;  // Its last few deliveries were late.
+  bool strained = false;    // Moving is not enough: viewers will stall unless the site is lowered.
+  // If it has been short of late: the share of its viewers' unlowered bits that a ceiling should leave.
+  std::optional<double> bits_that_fit;
   std::vector<Rates> rates;  // By loop.
 
   Limit tightest() const;
@@ -42,100 +48,49 @@ struct Decision {
 
 class Controller {
  public:
-  explicit Controller(std::size_t loops) : loops_(loops) {}
+  explicit Controller(std::size_t loops) : loops_(loops), processor_(loops) {}
 
   void add(std::size_t loop, const Usage& usage, Instant now);
   // Call every tick.
   Decision decide(const Situation& situation, Instant now);
 
  private:
-  // Sums that fade. Work is in bytes, with kRequestBytes for each request.
+  // What a loop is asked for each second, smoothed over kLoadWindow.
   struct Loop {
-    double seconds = 0;
-    double busy = 0;        // Seconds, as is the next.
-    double connecting = 0;  // For newcomers, who get only spare time.
-    double work = 0;        // Done.
-    double asked = 0;       // Work that sessions asked for within their shares.
-    double asked_bytes = 0;
-    double excess = 0;                     // Work done beyond them.
-    double stopped = 0;                    // The share of the time in late ticks, over kTrendWindow.
-    double connecting_share = 0;           // Of the time awake, for anybody.
-    std::uint64_t ticks_without_rest = 0;  // Since one that was on time, and mostly idle.
-    Instant worked_at;                     // The latest that was not.
-    Usage last;
-    VoteWindow waits;
-    std::optional<Instant> players_at;
-    std::optional<Instant> excess_at;  // When it was last a notable part of the load.
-    std::optional<Instant> paused_at;
-
-    double rate(double sum) const { return seconds > 0 ? sum / seconds : 0; }
-    bool waits_for_link() const { return last.paced_for > 2 * kRecent; }
-    bool falls_behind() const { return last.paced_for >= kLongestSilence; }
-    double use(const Vitals& vitals) const;
-    double use_by_viewers(const Vitals& vitals) const;
+    Load asked;         // Within the sessions' shares.
+    double excess = 0;  // The work done beyond them.
+    double paced_bytes = 0;
   };
 
-  // What one viewer takes each second.
-  struct Cost {
-    double bytes = 0;
-    double requests = 0;
-
-    double work() const { return bytes + kRequestBytes * requests; }
-    bool is_mostly_bytes() const { return 2 * bytes > work(); }
-  };
-
-  // The latest stretch of time in which viewers were to be moved.
-  struct Moves {
-    Instant since;
-    double viewers = 0;  // At its start.
-    bool are_too_few = false;
-    double reloads = 0;  // Since then. Each was a chance to move somebody.
-  };
-
-  // How things stood when the latest shortage began.
-  struct Shortage {
-    std::optional<Instant> began;
-    double viewers = 0;
-    double room = 0;  // In the site.
-  };
-
-  Cost cost_of_viewer(double viewers, Instant now);
-  double processor_places(const Vitals& vitals, const Cost& cost) const;
-  double places_for_admission(const Situation& situation, const Cost& cost, Instant now);
-  double descriptor_places(const Situation& situation) const;
-  double trusted_load(const Situation& situation, const Cost& cost, Instant now);
-  std::optional<Limit> standing_queue(const Situation& situation, const Cost& cost, Instant now) const;
-  bool lowering_helps_processor(double viewers, const Cost& cost, Instant now) const;
-  void relieve(const Situation& situation, const Cost& cost, Decision& decision, Instant now);
-  void follow_moves(double viewers, double excess, Instant now);
-  double usable_room(const Situation& situation, Instant now) const;
-  void relieve_at_once(const Situation& situation, const Cost& cost, Decision& decision, Instant now) const;
-  Rates rates(const Loop& loop, const Vitals& vitals, bool has_queue, Instant now) const;
+  void measure_cost(const Situation& situation, Instant now);
+  Link::Demand link_demand(const Situation& situation, Instant now) const;
+  Supply link_supply() const;
+  void count_places(const Situation& situation, Decision& decision) const;
+  void limit_rush(const Situation& situation, const Supply& processor, Allowance& allowance,
+                  Instant now) const;
+  double spare(const Situation& situation, Instant now) const;
+  void relieve(const Situation& situation, const Supply& processor, Decision& decision, Instant now);
+  void share_out(const Situation& situation, Decision& decision, Instant now) const;
+  bool was_just_lowered(const Situation& situation, Instant now) const;
 
   std::vector<Loop> loops_;
-  LinkEstimator link_;
+  Processor processor_;
+  Link link_;
+  Relief relief_;
 
-  // Sums that fade with kTrendWindow.
-  double bytes_ = 0;
-  double requests_ = 0;
+  // Sums that fade, and give what one viewer costs.
+  Load taken_;
   double media_seconds_ = 0;
   double viewer_seconds_ = 0;
-  std::optional<Instant> decided_at_;
+  Load cost_;
+  Load full_cost_;  // Without the site's automatic ceiling.
 
-  double joins_ = 0;    // Fades with kFirstRequest.
-  double load_ = 0;     // What sessions ask of the link, in viewers.
-  double carried_ = 0;  // The most of late, likewise.
-  double bytes_before_lowering_ = 0;
-  double low_places_ = kUnlimited;
-  std::optional<Instant> busy_at_;
-  std::optional<Instant> mobbed_at_;
-  std::optional<Instant> unlowered_at_;
-  std::optional<Instant> delayed_at_;
-  std::optional<Instant> processor_queued_at_;
-  std::optional<Instant> link_queued_at_;
-  std::optional<Instant> short_since_;
-  std::optional<Moves> moves_;
-  Shortage shortage_;
+  std::optional<Instant> decided_at_;
+  Instant joined_at_ = Instant::min();
+  Instant short_at_ = Instant::min();
+  Instant unlowered_at_ = Instant::min();
+  Instant players_at_ = Instant::min();  // When some session last took no more than a player does.
+  Instant excess_at_ = Instant::min();   // When excess was last a notable part of the load.
 };
 
 }  // namespace tidewave::overload

@@ -16,6 +16,7 @@ class Control : public testing::Test {
     bool has_queue = false;
     double reloads = 0;  // In each tick.
     Duration tick = kTick;
+    Duration handshake{};  // There is one in each tick.
   };
 
   void run(Duration span, const Load& load) {
@@ -27,6 +28,8 @@ class Control : public testing::Test {
       usage.bytes = usage.needed_bytes = 5e5 * usage.media_seconds;
       (load.has_queue ? usage.in_loop.queued : usage.in_loop.clear) = usage.requests / 2;
       totals_.awake += from_seconds(load.use * to_seconds(load.tick));
+      totals_.connecting += load.handshake;
+      ++totals_.accepted;
       totals_.bytes_sent += usage.bytes;
       usage.totals = totals_;
       controller_.add(0, usage, now_);
@@ -159,6 +162,21 @@ TEST_F(Control, NoRoomIsLearntFromAPauseOrASmallAudience) {
   situation_.viewers = 100;
   run(5s, {.serves = 100, .tick = 120ms});
   EXPECT_GT(decision_.allowance.places, 100);
+}
+
+TEST_F(Control, TheReserveIsOneEdgesViewersAndTheirHandshakes) {
+  // Its capacity is 2,000 viewers, so a handshake of 1 ms costs as much as 2 s of playing.
+  const auto places = [&](double edges, Duration handshake) {
+    situation_ = {.viewers = 1000, .edges_in_site = edges};
+    run(60s,
+        {.serves = 1000, .use = 0.5 + to_seconds(handshake) / to_seconds(kTick), .handshake = handshake});
+    return decision_.allowance.places;
+  };
+  EXPECT_NEAR(places(1, 1ms), 1400, 10);
+  EXPECT_NEAR(places(30, 1ms), 1400, 10);
+  EXPECT_NEAR(places(5, 1ms), 1900 / 1.5, 10);
+  EXPECT_NEAR(places(3, 0ms), 1900 / 1.5, 10);
+  EXPECT_NEAR(places(2, 0ms), 1000, 10);
 }
 
 TEST_F(Control, AQuotaThatIsNearlySpentKeepsAReserve) {

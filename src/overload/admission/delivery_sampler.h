@@ -1,4 +1,4 @@
-// Follows some of the segments that a loop sends, through the kernel's counters for their sockets.
+// Follows some of the segments that a loop sends, through their connections' http::SocketCounters.
 //
 // Each is judged against its own connection's recent segments, so an audience on slow links is not a full
 // link. Only the time in which the socket had bytes under way counts, less the time in which the receiver
@@ -31,13 +31,10 @@ class DeliverySampler {
     double bytes = 0;
     double left = 0;
     double weight = 1;                   // How many times its own bytes it stands for.
-    std::optional<Duration> usual;       // For its connection.
-    std::optional<Duration> late_after;  // Until it has voted, as for the next.
-    std::optional<Duration> played_after;
-    std::optional<double> usual_loss;  // Of its connection, as a share of the bytes.
-    double lost = 0;                   // The share of it that has been counted as sent again.
-    bool is_late = false;
-    bool is_held_by_link = false;
+    std::optional<Duration> late_after;  // Until it has voted.
+    std::optional<double> usual_loss;    // Of its connection, as a share of the bytes.
+    double lost = 0;                     // The share of it that has been counted as sent again.
+    double owed = 0;                     // What is left, unless the receiver holds it back.
   };
 
   // Segments that advance a player are sampled apart from the rest, such as its audio, which is far quicker.
@@ -48,7 +45,6 @@ class DeliverySampler {
     double unsampled_bytes = 0;
   };
 
-  static double claim(const Sample& sample, Duration taken);
   // Says whether the sample is finished with.
   static bool follow(Sample& sample, Usage& usage, Instant now);
 

@@ -6,6 +6,17 @@
 #include "overload/tuning.h"
 
 namespace tidewave::overload {
+namespace {
+
+// A newcomer fills its buffer at once, which costs as much as playing for this long.
+constexpr Duration kJoinCost = 3s;
+// Bookings keep nobody out while less than this share of them is used.
+constexpr double kSeldomUsed = 0.25;
+// Retry-After is between 2 s and a quarter of this, and all of it while refusals exceed the rate below.
+constexpr Duration kLongestRetry = 60s;
+constexpr double kRetriesPerViewerSecond = 0.03;
+
+}  // namespace
 
 std::uint32_t channel_mark(std::string_view channel) {
   return static_cast<std::uint32_t>(std::hash<std::string_view>()(channel));
@@ -18,7 +29,7 @@ double SessionTable::places_taken() const {
 Verdict SessionTable::admit(SessionId newcomer, Duration waited, bool was_redirected, Instant now) {
   const std::lock_guard lock(mutex_);
   // Long enough for the bookings that are in its way to be used or to lapse.
-  const Verdict::Answer later = waited < kFirstRequest + kRecent ? Verdict::kWait : Verdict::kFull;
+  const Verdict::Answer later = waited < kLongestSilence ? Verdict::kWait : Verdict::kFull;
   if (static_cast<double>(viewers_.size()) >= allowance_.places) {
     const bool is_measured = allowance_.limit == Limit::kProcessor || allowance_.limit == Limit::kLink;
     const bool is_refusing_many = retries_booked_until_ > now + kRecent;
@@ -28,17 +39,11 @@ Verdict SessionTable::admit(SessionId newcomer, Duration waited, bool was_redire
   const bool is_booked_out = places_taken() >= allowance_.places;
   if (is_booked_out || places_taken() + joining >= allowance_.places_while_joining) {
     held_up_at_ = now;
-    // Bookings that are seldom used can make a newcomer wait, but not keep it out.
-    const bool only_unused_bookings = likely_to_play_ < kLateShare &&
-                                      static_cast<double>(viewers_.size()) < allowance_.places_while_joining;
-    if (later == Verdict::kWait || !only_unused_bookings)
+    // A rush can make a newcomer wait, but only a queue keeps it out. Nor do bookings that are seldom used.
+    const bool is_kept_out = (is_booked_out && likely_to_play_ >= kSeldomUsed) || allowance_.is_rush_unsafe;
+    if (later == Verdict::kWait || is_kept_out)
       return {later, is_booked_out ? allowance_.limit : allowance_.joining_limit};
   }
-  // Redirects come in bursts, sized by an estimate. Let in a few at a time, they show a narrow link in time.
-  const double at_once = kLateShare * std::max(kFewestVotes, static_cast<double>(viewers_.size()));
-  if (was_redirected && waited < kFirstRequest &&
-      likely_to_play_ * static_cast<double>(bookings_.size()) >= at_once)
-    return {Verdict::kWait, Limit::kLink};
   bookings_[newcomer] = {now, was_redirected};
   joins_ += likely_to_play_;
   return {};
@@ -60,8 +65,8 @@ Duration SessionTable::refuse(Instant now) {
   refused_at_ = now;
   const double rate = kRetriesPerViewerSecond * static_cast<double>(std::max(kCrowd, viewers_.size()));
   const Duration booked = std::max(retries_booked_until_, now) - now + from_seconds(1 / rate);
-  retries_booked_until_ = now + std::min(booked, kPatience / 2);
-  return std::clamp(from_seconds(to_seconds(kLongestRetry) * to_seconds(booked) / to_seconds(kPatience / 2)),
+  retries_booked_until_ = now + std::min(booked, kCooldown / 2);
+  return std::clamp(from_seconds(to_seconds(kLongestRetry) * to_seconds(booked) / to_seconds(kCooldown / 2)),
                     kLongestRetry / 4, kLongestRetry);
 }
 
@@ -131,8 +136,10 @@ void SessionTable::allow(const Allowance& allowance, Instant now) {
   // Unused bookings count against later ones only if they have been in somebody's way.
   const bool were_in_the_way = held_up_at_ > now - kFirstRequest && !allowance.has_queue;
   boost::unordered::erase_if(bookings_, [&](const auto& entry) {
-    const bool lapsed = now - entry.second.made >=
-                        (entry.second.has_playlist || allowance.has_queue ? kReaction : kFirstRequest);
+    const bool lapsed =
+        now - entry.second.made >=
+        (entry.second.has_playlist || allowance.has_queue || allowance.is_rush_unsafe ? kReaction
+                                                                                      : kFirstRequest);
     if (lapsed && were_in_the_way) learn(likely_to_play_, false);
     if (lapsed && entry.second.was_redirected && !allowance.has_queue) learn(redirected_that_play_, false);
     return lapsed;

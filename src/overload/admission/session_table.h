@@ -26,6 +26,7 @@ struct Allowance {
   double places_while_joining = kUnlimited;
   Limit joining_limit = Limit::kProcessor;
   double first_offer = kUnlimited;  // What free_places() offers before any newcomer has been admitted.
+  bool is_rush_unsafe = false;      // So that limit refuses newcomers, and does not only delay them.
   bool has_queue = false;           // So newcomers are slow to start through no fault of theirs.
 };
 

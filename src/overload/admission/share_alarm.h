@@ -5,7 +5,6 @@
 #pragma once
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 #include "overload/signals.h"
@@ -18,22 +17,22 @@ class ShareAlarm {
   explicit ShareAlarm(double share) : share_(share) {}
 
   void add(const Votes& votes, Instant now) {
-    const double keep = std::exp(-to_seconds(now - std::exchange(added_at_, now)) / to_seconds(kTrendWindow));
+    const double keep = fading(now - std::exchange(added_at_, now), kTrendWindow);
     count_ = count_ * keep + votes.count();
-    // A large edge can afford to wait for more.
-    const double needed = std::max(kFewestVotes / 5, count_ / kFewestViewers);
-    score_ =
-        std::clamp(score_ * keep + (votes.queued - share_ * votes.count()) / needed, 0.0, 1 + kLateShare);
-    if (score_ < kLateShare) began_ = now;
+    // So many such votes in a row raise it. A large edge can afford to wait for more.
+    const double needed = std::max(3.0, count_ / kFewestViewers);
+    const double evidence = (votes.queued - share_ * votes.count()) / (1 - share_) / needed;
+    score_ = std::clamp(score_ * keep + evidence, 0.0, 1 + kHysteresis);
+    if (score_ < kHysteresis) began_ = now;
   }
 
   bool is_on() const { return score_ >= 1 && count_ >= kFewestVotes; }
-  // The votes lean that way, though they may be too few to tell.
-  bool is_rising() const { return score_ >= 0.5 && count_ >= kFewestVotes / 2; }
-  // When they began to.
+  // When the votes began to lean that way.
   Instant began() const { return began_; }
 
  private:
+  static constexpr double kHysteresis = 0.25;
+
   double share_;
   double count_ = 0;  // Fades with kTrendWindow.
   double score_ = 0;

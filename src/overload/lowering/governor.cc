@@ -9,6 +9,9 @@
 namespace tidewave::overload {
 namespace {
 
+// A site is also lowered when one edge in this many is short of capacity, or has late fills.
+constexpr unsigned kQuorumOneIn = 3;
+
 // The watched bandwidths.
 using Ladder = std::set<std::uint64_t>;
 
@@ -80,12 +83,12 @@ bool Governor::is_strained(const Site& site, Instant now) {
 void Governor::observe(Site& site, std::uint64_t in_force, Instant now) {
   if (site.seen && in_force == site.ceiling) return;
   const bool raised = site.ceiling != 0 && (in_force == 0 || in_force > site.ceiling);
-  const bool raise_failed = !raised && site.before_raise != 0 && now - site.changed_at < kPatience;
+  const bool raise_failed = !raised && site.before_raise != 0 && now - site.changed_at < kCooldown;
   if (raise_failed) {
-    site.patience = std::min(2 * site.patience, 16 * kPatience);
+    site.backoff = std::min(2 * site.backoff, 16 * kCooldown);
     site.failed = site.ceiling;
   } else if (raised ? site.failed == site.ceiling : site.ceiling == 0) {
-    site.patience = kPatience;
+    site.backoff = kCooldown;
     site.failed.reset();
   }
   site.before_raise = raised ? site.ceiling : 0;
@@ -103,16 +106,32 @@ std::uint64_t Governor::wanted(const Site& site, Instant now) {
     }
   }
 
-  // Nothing tells a failed raise from a new loss of capacity, and there is no time for a second cut.
+  // The edges that have been short say what fits. Those whose fills are late cannot.
+  std::optional<std::uint64_t> fits;
+  for (const auto& [name, heard] : site.edges) {
+    const Report& report = heard.report;
+    if (ladder.size() < 2 || (report.ceiling == 0 && !report.strained)) continue;
+    const std::uint64_t said = std::max(*ladder.begin(), report.late_fills ? 0 : report.ceiling);
+    fits = std::min(said, fits.value_or(said));
+  }
+
   if (is_strained(site, now)) {
     if (ladder.size() < 2) return site.ceiling;
-    return site.ceiling == 0 ? *ladder.begin() : std::min(*ladder.begin(), site.ceiling);
+    const std::uint64_t cut = std::min(fits.value_or(*ladder.begin()), *std::next(ladder.rbegin()));
+    if (site.ceiling == 0 || cut < site.ceiling) return cut;
+    return now - site.changed_at < kSettling ? site.ceiling : std::min(site.ceiling, *ladder.begin());
   }
-  if (site.ceiling == 0 || site.silent_for >= kPatience) return 0;
+  if (site.ceiling == 0 || site.silent_for >= kCooldown) return 0;
   if (site.edges.empty()) return site.ceiling;
-  const std::uint64_t raised = raise(ladder, site.ceiling);
-  const bool has_failed = site.failed && (raised == 0 || (*site.failed != 0 && raised >= *site.failed));
-  const Duration needed = has_failed ? site.patience : site.before_raise != 0 ? kSettling : kPatience;
+  const auto has_failed = [&](std::uint64_t ceiling) {
+    const bool holds_now = site.failed && *site.failed != 0 && site.ceiling >= *site.failed;
+    return site.failed && !holds_now && (ceiling == 0 || (*site.failed != 0 && ceiling >= *site.failed));
+  };
+  if (fits && *fits <= site.ceiling) return site.ceiling;
+  const std::uint64_t raised = !fits ? raise(ladder, site.ceiling) : *fits < *ladder.rbegin() ? *fits : 0;
+  // A cut goes deeper than the loss only until the players' buffers are full again.
+  const Duration after_cut = fits ? kLongestSilence : kCooldown;
+  const Duration needed = has_failed(raised) ? site.backoff : site.before_raise != 0 ? kSettling : after_cut;
   return site.calm_for < needed ? site.ceiling : raised;
 }
 

@@ -1,7 +1,8 @@
 // Turns the edges' pressure reports into a bandwidth ceiling for each site.
 //
-// It lowers at once to the lowest rung, because a late or timid cut stalls viewers. It raises slowly, a rung
-// at a time. After a raise that brings the strain back, the next try at that rung waits twice as long.
+// It lowers at once, to the rung that the edges say fits, and to the lowest if they cannot say or that was
+// not enough. It raises slowly, a rung at a time. After a raise that brings the strain back, the next try at
+// that rung waits twice as long.
 //
 // Every origin feeds its own Governor, so each knows how long a site has been calm. Does no I/O and reads no
 // clock.
@@ -48,7 +49,7 @@ class Governor {
     std::uint64_t before_raise = 0;  // The ceiling before it, if the last change was a raise.
     Instant changed_at;
     std::optional<std::uint64_t> failed;  // The ceiling to which a raise last brought the strain back.
-    Duration patience = kPatience;        // The calm needed before that one is tried again.
+    Duration backoff = kCooldown;         // The calm needed before that one is tried again.
     bool seen = false;
   };
 

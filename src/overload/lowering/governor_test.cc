@@ -90,6 +90,47 @@ TEST(Governor, RaisesNoFurtherWhileAnEdgeIsShort) {
   EXPECT_EQ(governor.changes({{"north", 400}}, Instant(1h + 82s)), (Ceilings{{"north", 800}}));
 }
 
+// The edge says `cut` for 3 s, while it is strained, and from then on that `fits` does.
+std::vector<std::uint64_t> ceilings_when_told(std::uint64_t cut, std::uint64_t fits, Duration span) {
+  Governor governor;
+  Ceilings in_force;
+  std::vector<std::uint64_t> ceilings;
+  for (Duration at{}; at < span; at += 250ms) {
+    Report report{"edge", "north", at < 3s, {{400, 1}, {800, 1}, {1600, 1}, {3000, 1}}};
+    report.ceiling = at < 3s ? cut : fits;
+    governor.hear(report, Instant(1h + at));
+    for (const auto& [site, ceiling] : governor.changes(in_force, Instant(1h + at)))
+      ceilings.push_back(in_force[site] = ceiling);
+  }
+  return ceilings;
+}
+
+TEST(Governor, GoesStraightToTheRungThatTheEdgesSayFitsAndNoFurther) {
+  EXPECT_THAT(ceilings_when_told(1600, 1600, 5min), ElementsAre(1600));
+  EXPECT_THAT(ceilings_when_told(400, 1600, 5s), ElementsAre(400, 1600));
+  EXPECT_THAT(ceilings_when_told(400, 3000, 5s), ElementsAre(400, 0));
+}
+
+TEST(Governor, CutsToTheLowestRungIfWhatShouldFitDoesNotHelp) {
+  Governor governor;
+  Report report{"edge", "north", true, {{400, 1}, {800, 1}, {1600, 1}, {3000, 1}}};
+  report.ceiling = 1600;
+  for (Duration at{}; at <= kSettling; at += 250ms) {
+    governor.hear(report, Instant(1h + at));
+    EXPECT_EQ(governor.changes({{"north", 1600}}, Instant(1h + at)),
+              (at < kSettling ? Ceilings{} : Ceilings{{"north", 400}}));
+  }
+}
+
+TEST(CeilingFor, IsTheHighestRungThatSavesEnough) {
+  const std::vector<Rung> ladder{{400, 5}, {800, 10}, {1600, 15}, {3000, 25}, {5000, 30}, {8000, 15}};
+  EXPECT_EQ(ceiling_for(ladder, 0, 1), 8000);
+  EXPECT_EQ(ceiling_for(ladder, 0, 0.65), 3000);
+  EXPECT_EQ(ceiling_for(ladder, 0, 0.64), 1600);
+  EXPECT_EQ(ceiling_for(ladder, 0, -1), 400);
+  EXPECT_EQ(ceiling_for(ladder, 379'000, 0.65), 800);
+}
+
 // The ceilings that are set in a minute in which three origins take turns to lead, each for 5 s.
 std::vector<std::uint64_t> with_changing_leaders(const std::function<bool(std::size_t, Duration)>& hears) {
   std::array<Governor, 3> origins;

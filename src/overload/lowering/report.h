@@ -33,9 +33,14 @@ struct Report {
   bool is_delayed = false;  // Its last few deliveries were late.
   // Some of the other sites whose sessions play here. While one is down, this report stands for it too.
   std::vector<std::string> guests_from;
+  std::uint64_t ceiling = 0;  // The highest under which it could serve its viewers. Zero if it cannot say.
 
   bool operator==(const Report&) const = default;
 };
+
+// The highest rung that, as a ceiling, leaves no more than `share` of the bits: the ladder's, and so many
+// a second that no ceiling touches. If none does, the lowest.
+std::uint64_t ceiling_for(const std::vector<Rung>& ladder, double unlowerable, double share);
 
 // Merges the closest rungs until a report is small however many channels are watched. The lowest stays, and a
 // merged rung has the highest of its bandwidths, so that a ceiling at it lets all of them through.

@@ -29,10 +29,13 @@ Grant FairShare::charge(SessionId session, const Segment& segment, bool is_start
   if (grant.advances) {
     if (now <= std::exchange(account.advanced_at, now) + segment.duration + 2 * kTick)
       account.kept_up_with = std::max(account.kept_up_with, account.taken);
-    grant.keeps_up = segment.share_of_top <= kSlowdown * account.kept_up_with;
+    grant.keeps_up = segment.share_of_top <= account.kept_up_with;
     // No player is taken to hold more than the three segments that it begins with.
     account.buffer_end = std::clamp(account.buffer_end, now, now + 2 * segment.duration) + segment.duration;
     account.next = segment.number + 1;
+    // A viewer's first audio may come before its video, and would make it seem a listener.
+    account.began = std::min(account.began, now);
+    if (account.has_variant || now - account.began >= segment.duration) grant.media = segment.duration;
     account.taken = 0;
   }
   grant.is_needed = segment.number + 1 == account.next && (account.taken += segment.share_of_top) <= kShare;

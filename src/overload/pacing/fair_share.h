@@ -27,6 +27,7 @@ struct Grant {
   bool keeps_up = false;   // The session has been seen to fetch such segments in real time.
   Instant needed_by;       // When the player's buffer would run empty without it.
   Duration duration{};
+  Duration media{};  // The playing time that its bytes are to be counted against.
 };
 
 class FairShare {
@@ -38,12 +39,18 @@ class FairShare {
   void forget_idle(Instant now);
 
  private:
+  // A session's share is this many times the top rendition, enough to watch and replay at once. It may run
+  // this far ahead of that.
+  static constexpr double kShare = 2.25;
+  static constexpr Duration kShareBurst = 8s;
+
   struct Account {
     Instant charged_until;  // The allowance is used up to this time.
     Instant buffer_end;
     Duration burst = kShareBurst;  // More with long segments.
     Instant advanced_at = Instant::min();
     double kept_up_with = 0;  // The most that it has taken in real time, as a share of the top rendition.
+    Instant began = Instant::max();
     std::uint64_t next = 0;
     std::uint64_t next_alternative = 0;
     bool has_variant = false;  // If not, as for a listener, its alternatives stand for one.

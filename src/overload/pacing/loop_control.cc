@@ -9,6 +9,8 @@ namespace {
 
 // At least what a server adds to a reply's head.
 constexpr std::size_t kFraming = 128;
+// About what a playlist takes of the link, where it never waits.
+constexpr double kSmallReply = 1000;
 
 }  // namespace
 
@@ -35,6 +37,10 @@ bool LoopControl::charge_request(const http::Responder& responder, SessionId ses
   carry(responder, session, now);
   const bool is_within_share = shares_.charge(session, now);
   ++usage_.reloads;
+  pacer_.charge(kSmallReply);
+  usage_.delivered_bytes += kSmallReply;
+  usage_.released_bytes += kSmallReply;
+  if (is_within_share) usage_.needed_bytes += kSmallReply;
   usage_.requests += is_within_share ? 1 : 0;
   return is_within_share;
 }
@@ -79,7 +85,7 @@ bool LoopControl::sending(const http::Responder& responder, const http::Response
   const auto bytes = static_cast<double>(response.body.size());
   if (!grant.is_excess) usage_.bytes += bytes;
   if (grant.is_needed) usage_.needed_bytes += bytes;
-  if (grant.advances) usage_.media_seconds += to_seconds(grant.duration);
+  usage_.media_seconds += to_seconds(grant.media);
   if (grant.is_excess) pacer_.charge(bytes);
   if (grant.is_excess || pacer_.take(bytes, now)) {
     sampler_.sending(responder, bytes, grant, false, now - arrived, now);

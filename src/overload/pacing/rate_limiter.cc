@@ -6,6 +6,12 @@
 #include "overload/tuning.h"
 
 namespace tidewave::overload {
+namespace {
+
+// Waiting replies are let go this often.
+constexpr Duration kPaceStep = 2500us;
+
+}  // namespace
 
 void RateLimiter::set_rate(double bytes_per_second) {
   has_credit(loop_.now());

@@ -12,6 +12,7 @@ struct Outcome {
   Tally tally;
   double use = 0;  // Those who played at the end, as a share of the capacity.
   bool lowered = false;
+  Duration lowered_after{};  // From when the edges had been filled.
   int moved = 0;
   std::string failure;  // Empty if the case's demands were met.
 };

@@ -1,0 +1,169 @@
+#include "overload/admission/link.h"
+
+#include <utility>
+
+namespace tidewave::overload {
+namespace {
+
+// A link is congested when connections lose this much more of their bytes than they usually do.
+constexpr double kLossyShare = 0.04;
+// Shares of late deliveries. A link with a short queue may show only the first, and a slow provider does not
+// reach the second.
+constexpr double kSomeLate = 0.25;
+constexpr double kMostLate = 0.65;
+// Lengths of queue. A path that grows longer gives the first, but seldom the second.
+constexpr Duration kShortQueue = 150ms;
+constexpr Duration kLongQueue = 400ms;
+// Lateness without loss must last this long, as a passing delay does not.
+constexpr Duration kSecondLook = 700ms;
+// Two rates are level if each is at least this share of the other.
+constexpr double kLevel = 0.8;
+// After loss, the pace regains the capacity once segments have waited for this long.
+constexpr Duration kRecovery = 2s;
+// A probe offers the link this many times its measured capacity.
+constexpr double kProbeGain = 1.4;
+// A measurement is forgotten once it has limited nothing for this long.
+constexpr Duration kMemory = 60s;
+
+}  // namespace
+
+Link::Link() : some_late_(kSomeLate), most_late_(kMostLate), lossy_(kLossyShare) {}
+
+void Link::add(const Usage& usage, Instant now) {
+  meter_.add(usage);
+  some_late_.add(usage.on_link, now);
+  most_late_.add(usage.on_link, now);
+  lossy_.add(usage.lossy, now);
+  waiting_ += usage.paced_bytes;
+}
+
+void Link::update(double declared_rate, const Demand& demand, Instant now) {
+  now_ = now;
+  declared_ = declared_rate;
+  const double waiting = std::exchange(waiting_, 0);
+  if (!meter_.tick(now)) return;
+
+  // What it carried before the trouble began must not count.
+  const Instant began = std::min({most_late_.began(), lossy_.began(), now - kRecent});
+  recent_ = meter_.since(std::max(began, meter_.latest().began));
+  if (some_late_.is_on() || is_suspect()) late_at_ = now;
+  // Lateness that lasts and is not congestion comes from the viewers' own paths.
+  if (late_at_ != now || (now - some_late_.began() >= kRecovery && !was_congested_within(kRecovery)))
+    meter_.learn_usual(recent_.acknowledged, demand.present);
+  const double overdue =
+      meter_.overdue_bytes(std::max(recent_.acknowledged, std::min(demand.present, measured_)));
+  const auto time_for = [&](double bytes) {
+    return from_seconds(ratio(bytes, std::max(recent_.acknowledged, demand.present / 2)));
+  };
+  queue_ = time_for(overdue);
+  lag_ = time_for(overdue + waiting);
+  if (lag_ < kRecent) kept_up_at_ = now;
+
+  least_overdue_ = std::min(least_overdue_, overdue);
+  const Signs signs = read_signs(demand, time_for(overdue - least_overdue_));
+  if (signs.loss || signs.long_queue || signs.short_queue) {
+    measure(signs, demand);
+    congested_at_ = now;
+    if (signs.loss) lost_at_ = now;
+    least_overdue_ = overdue;
+    recovery_ = 0;
+    before_probe_ = kUnlimited;
+  }
+  // The highest of many samples is a little too high.
+  if (const DeliveryMeter::Window longer = meter_.latest(2); longer.began >= measured_from_)
+    measured_ = std::max(measured_, kFullShare * longer.acknowledged);
+  if (now > std::max(congested_at_, probed_at_) + kMemory) measured_ = kUnlimited;
+
+  pace_ = kFullShare * declared_;
+  if (is_narrower_than_declared()) {
+    // There is no call to try the limit while the segments that wait are already getting fewer.
+    usual_waiting_ = std::lerp(waiting, usual_waiting_, fading(kTick, kLoadWindow));
+    if (waiting == 0 && now < lost_at_ + kMemory) recovery_ = std::min(recovery_, 1.0);
+    // On a link that drops nothing, too high a pace does little harm.
+    if (waiting > to_seconds(2 * kTick) * measured_ && (recovery_ < 1 || waiting >= usual_waiting_))
+      recovery_ += to_seconds(kTick) / to_seconds(now < lost_at_ + kMemory ? kRecovery : kSecondLook);
+    // What was dropped comes again in a moment, and must find room. Otherwise only a long queue is drained.
+    const double queued = late_at_ == now ? overdue / measured_ : 0;
+    const double cut = signs.loss ? queued / to_seconds(kRecent)
+                                  : (queued - to_seconds(kLongQueue)) / to_seconds(kLongestSilence);
+    const double pace = gain(demand) * measured_ * std::clamp(1 - cut, 0.5, 1.0);
+    // Without loss the measurement may be that of a longer path, for which nobody must be starved. Only a
+    // small edge's link can hold a harmful queue and drop nothing.
+    const bool is_doubtful =
+        now >= lost_at_ + kMemory && now - meter_.latest().began <= kLoadWindow && pace > 0;
+    pace_ = std::min(pace_, is_doubtful ? std::max(pace, demand.unlowered) : pace);
+  }
+}
+
+double Link::sustained_rate() const {
+  if (!has_lagged_for_long() || !was_congested_within(kReaction)) return capacity();
+  return std::min(capacity(), meter_.since(now_ - kReaction).acknowledged);
+}
+
+// Without loss, a queue looks like a longer path. So the more harm a mistake would do, the more proof it
+// takes.
+Link::Signs Link::read_signs(const Demand& demand, Duration growth) const {
+  const double rate = recent_.acknowledged;
+  // A full link delivers at a level rate. When paths grow longer, the rate collapses and climbs back.
+  const double earlier = meter_.since(std::min(recent_.began, now_ - kSecondLook)).acknowledged;
+  const bool is_level =
+      std::min(rate, earlier) >= std::max(kLevel * std::max(rate, earlier), demand.present / 3);
+  // A capacity that carries everybody, or is much as it was, is safe to believe.
+  const bool lasts = now_ - some_late_.began() >= kLongestSilence;
+  const bool is_harmless =
+      rate >= std::min(demand.unlowered / (lasts ? 1 : kAdmissionShare), kAdmissionShare * measured_);
+  // Beside a queue, half of the loss is proof enough.
+  const bool has_some_loss = recent_.loss.queued > std::max(1.0, kLossyShare / 2 * recent_.loss.count()) &&
+                             meter_.since(now_ - kReaction).loss.count() >= kFewestVotes;
+  return {.loss = lossy_.is_on() ||
+                  (has_some_loss && queue_ >= kShortQueue && (is_harmless || most_late_.is_on())),
+          .long_queue = most_late_.is_on() && now_ - most_late_.began() >= kSecondLook &&
+                        growth >= kLongQueue && is_level,
+          .short_queue = some_late_.is_on() && growth >= kShortQueue && is_harmless};
+}
+
+void Link::measure(const Signs& signs, const Demand& demand) {
+  // A link that delivers next to nothing is down, and will come back as wide as it was.
+  const double shown = std::max(recent_.while_busy, demand.present / 3);
+  // Once the pace has been cut, a rate that follows it down shows only that.
+  const DeliveryMeter::Window last_tick = meter_.since(now_ - kTick);
+  const bool falls_behind =
+      recent_.acknowledged < kAdmissionShare * recent_.sent && recent_.acknowledged < pace_;
+  measured_from_ = recent_.began;
+  if (signs.long_queue || (signs.loss && falls_behind && queue_ >= kShortQueue)) {
+    measured_ = shown;
+    return;
+  }
+  // While its backlog drains, it may be idle.
+  if (measured_ != kUnlimited && recent_.sent < kFullShare * recent_.acknowledged) return;
+  // Bursts lose packets on a link that is idle in between. So weaker signs only stop the newcomers, and it
+  // takes lasting loss to lower the estimate further.
+  if (signs.short_queue || falls_behind || now_ - lossy_.began() >= kSecondLook)
+    measured_ = std::min(measured_, std::max(shown, demand.unlowered / kFullShare));
+  if (measured_ == kUnlimited) return;
+  measured_ =
+      std::lerp(measured_, shown, ratio(last_tick.loss.queued, 2 * std::max(1.0, last_tick.loss.count())));
+  measured_ = std::max(measured_, kFullShare * recent_.acknowledged);
+}
+
+// A link may have widened, and admission or a ceiling keeps the load too low to show it. So segments are now
+// and then held for a moment, and the burst that follows is timed.
+double Link::gain(const Demand& demand) {
+  const Duration window = now_ - meter_.latest(2).began;
+  const bool is_probing = congested_at_ < probed_at_ && now_ < probed_at_ + probe_hold_ + 2 * window;
+  if (is_probing) return now_ < probed_at_ + probe_hold_ ? 0 : kProbeGain;
+
+  const bool is_due =
+      now_ >= std::max(congested_at_, probed_at_) + kSettling || kFullShare * measured_ > before_probe_;
+  if (is_due && demand.wants_more && demand.present > 0 && demand.present < kFullShare * measured_ &&
+      !is_suspect()) {
+    probed_at_ = now_;
+    probe_hold_ = from_seconds(std::min(to_seconds(kLoadWindow),
+                                        to_seconds(window) * (kProbeGain * measured_ / demand.present - 1)));
+    before_probe_ = measured_;
+    return 0;
+  }
+  return 1 + (1 - kAdmissionShare) * std::pow(recovery_ - 1, 3);
+}
+
+}  // namespace tidewave::overload

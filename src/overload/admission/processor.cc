@@ -1,0 +1,151 @@
+#include "overload/admission/processor.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace tidewave::overload {
+
+void Processor::add(std::size_t index, const Usage& usage, Instant now) {
+  Loop& loop = loops_[index];
+  const LoopTotals before = std::exchange(loop.totals, usage.totals);
+  const double elapsed = to_seconds(usage.elapsed);
+  const double awake = to_seconds(usage.totals.awake - before.awake);
+  // A loop whose timer was late had no time to spare, even if it was stopped and so used none.
+  const bool was_held_up = usage.elapsed - kTick >= kQueueDelay;
+  const double busy = was_held_up ? elapsed : awake;
+  (2 * busy < elapsed ? loop.rested_at : loop.worked_at) = now;
+  // One pause says nothing about the load.
+  if (usage.elapsed > kRecent && now >= std::exchange(loop.paused_at, now) + kTrendWindow) return;
+  loop.waits.add(usage.in_loop, now);
+  // While the stops go on, so does the quota.
+  if (was_held_up && loop.waits.is_on() && now < capped_at_ + kCooldown) capped_at_ = now;
+
+  const double accepted = usage.totals.accepted - before.accepted;
+  const double connecting = std::min(busy, to_seconds(usage.totals.connecting - before.connecting));
+  const double for_newcomers =
+      was_held_up ? 0 : connecting * (1 - std::min(1.0, ratio(usage.reconnections, accepted)));
+  const double work =
+      work_of({usage.totals.bytes_sent - before.bytes_sent, usage.requests + usage.excess_requests});
+
+  const double keep = fading(usage.elapsed, kLoadWindow);
+  loop.seconds = keep * loop.seconds + elapsed;
+  loop.busy = keep * loop.busy + busy;
+  loop.connecting = keep * loop.connecting + for_newcomers;
+  loop.work = keep * loop.work + work;
+  loop.connecting_share = std::lerp(std::min(1.0, ratio(connecting, awake)), loop.connecting_share, keep);
+  loop.stopped = std::lerp(was_held_up ? 1.0 : 0.0, loop.stopped, fading(usage.elapsed, kTrendWindow));
+
+  const double kept = std::exp(-accepted / kFewestViewers);
+  handshakes_ = kept * handshakes_ + accepted;
+  handshake_seconds_ = kept * handshake_seconds_ + connecting;
+
+  const double serving = std::max(busy, use(loop) * elapsed) - for_newcomers;
+  loop.owed = std::max(0.0, loop.owed + work_of(cost_ * viewers_) / count() * serving - work);
+  // A loop that keeps resting owes nothing, whatever its viewers were expected to ask for.
+  if (now >= loop.worked_at + kRecent || (loop.waits.began() == now && busy < kFullShare * elapsed))
+    loop.owed = 0;
+  loop.behind_for = loop.owed > 0 ? loop.behind_for + serving : 0;
+}
+
+// A quota that cannot be read shows only as stops, which begin well before the loop is always stopped.
+// Interrupts count while the loop sleeps, as far as its cores are really that busy. Its own time holds the
+// rest.
+double Processor::use(const Loop& loop) const {
+  const double own = ratio(loop.busy, loop.seconds);
+  return std::max({own, std::min(own + (1 - own) * vitals_.interrupts, vitals_.cores_busy), vitals_.quota,
+                   std::min(1.0, 2 * loop.stopped)});
+}
+
+double Processor::work_rate(std::size_t index) const {
+  const Loop& loop = loops_[index];
+  return use(loop) > 0 ? ratio(loop.work, loop.seconds) / use(loop) : kUnlimited;
+}
+
+// Connections are spread evenly, so the loop with the least capacity speaks for all.
+double Processor::viewers_served(const Load& cost) const {
+  double least = kUnlimited;
+  for (const Loop& loop : loops_) {
+    const double served = ratio(loop.work, loop.seconds * work_of(cost));
+    const double by_viewers = use(loop) * (1 - std::min(kFullShare, ratio(loop.connecting, loop.busy)));
+    if (by_viewers > 0)
+      least = std::min(least, std::max(served, kFewestViewers * (1 - by_viewers)) / by_viewers);
+  }
+  return least * count();
+}
+
+void Processor::update(const Vitals& vitals, double viewers, const Load& cost, const Load& full_cost,
+                       bool newcomers_queue, Instant now) {
+  vitals_ = vitals;
+  viewers_ = viewers;
+  cost_ = cost;
+  full_cost_ = full_cost;
+  updated_at_ = now;
+  const double fewest = kFewestViewers * count();
+  const double measured = viewers_served(full_cost);
+  bool is_full = false;
+  bool any_queue = false;
+  for (const Loop& loop : loops_) {
+    // A rush of joins fills a loop for a moment, and says nothing of its limit unless the loop is stopped.
+    const bool is_rush = viewers < kAdmissionShare * measured && loop.stopped < 1 - kFullShare;
+    is_full |= (use(loop) >= kFullShare || has_queue(loop)) && !is_rush;
+    any_queue |= has_queue(loop);
+    if (newcomers_queue && use(loop) >= kAdmissionShare && loop.connecting_share > 0.25) mobbed_at_ = now;
+  }
+  // A small edge that only waits for its core, and keeps up, is not full.
+  if (any_queue || (is_full && viewers >= fewest)) full_at_ = now;
+  if (is_full) capped_at_ = now;
+  const double least =
+      any_queue || 2 * viewers > fewest ? 0 : fewest * (1 - std::max(vitals.quota, vitals.interrupts));
+
+  // Just below a quota that cannot be read the whole core seems free. So once the processor has been full,
+  // the estimate rises only slowly. A dip that left time to spare is soon forgotten, as a machine's speed
+  // varies.
+  if (now >= capped_at_ + kCooldown || viewers < fewest || steady_ == kUnlimited ||
+      (is_full && measured <= steady_)) {
+    steady_ = measured;
+  } else {
+    const double rise = std::min(measured - steady_, steady_ / 10 + fewest);
+    steady_ += rise * (1 - fading(kTick, is_full ? 2 * kCooldown : kTrendWindow));
+  }
+  steady_ = std::max(steady_, least);
+  // Sending a crowd away takes a reserve of its own.
+  capacity_ = (now < mobbed_at_ + kReaction ? kAdmissionShare : 1) * std::clamp(measured, least, steady_);
+}
+
+Supply Processor::supply() const {
+  const Load demand = cost_ * viewers_;
+  const double need = work_of(demand) / count();
+  Supply supply{.viewers = viewers_served(cost_)};
+  for (const Loop& loop : loops_) {
+    if (!has_queue(loop) || updated_at_ >= loop.worked_at + kRecent) continue;
+    supply.has_queue = true;
+    // A process that is stopped again and again, but catches up each time, is not behind.
+    const bool stutters =
+        updated_at_ < loop.paused_at + kTrendWindow && updated_at_ < loop.rested_at + kLongestSilence;
+    if (stutters || loop.behind_for < to_seconds(kRecent)) continue;
+    // The smoothed figure takes a second to show all of a sudden loss.
+    const double served = std::max(1 - kFullShare, 1 - ratio(loop.owed, need * loop.behind_for));
+    supply.viewers = std::min(supply.viewers, served * viewers_);
+    supply.lag = std::max(supply.lag, from_seconds(ratio(loop.owed, served * need)));
+  }
+  // Fewer bytes are no help if requests, or the idle loops, are what costs.
+  if (is_mostly_bytes(full_cost_) && viewers_ * full_cost_.bytes >= kFewestViewers * kRequestBytes)
+    supply.bytes = supply.viewers * work_of(cost_) - kRequestBytes * demand.requests;
+  return supply;
+}
+
+// A viewer who is moved to a loop with a queue may wait too long for its handshake. Nor is the time that
+// newcomers take spare: the server gives them a step of every round.
+double Processor::capacity_for_moves(Instant now) const {
+  if (is_mobbed(now) || now < full_at_ + kReaction) return 0;
+  double connecting = 0;
+  for (const Loop& loop : loops_) connecting = std::max(connecting, ratio(loop.connecting, loop.seconds));
+  return std::min(capacity_, (1 - connecting) * steady_);
+}
+
+Duration Processor::handshake_cost() const {
+  if (capacity_ == kUnlimited || handshakes_ < kFewestVotes) return {};
+  return from_seconds(handshake_seconds_ / handshakes_ * capacity_ / count());
+}
+
+}  // namespace tidewave::overload
