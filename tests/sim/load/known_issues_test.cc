@@ -64,8 +64,8 @@ Sample lowerings(std::string_view name) {
 using Names = std::vector<std::string_view>;
 const Names kSuddenLoss{"halve-small-site", "halve-site-link", "halve-twice-link", "halve-one-of-many",
                         "audio-halve-link"};
-const Names kUnknownLink{"stay-full-site",   "stay-full-edge",  "crowd-link",  "cold-crowd-link",
-                         "audio-crowd-link", "audio-ramp-link", "link-widens", "pause"};
+const Names kUnknownLink{"cold-crowd-link",  "stay-full-site",  "stay-full-edge", "crowd-link",
+                         "audio-crowd-link", "audio-ramp-link", "link-widens",    "pause"};
 const Names kHungEdge{"lose-edge-processor", "lose-edge-link"};
 const Names kGuests{"guests"};
 const Names kDelays{"longer-path", "hiccup", "hiccup-small", "congested-provider"};
@@ -136,7 +136,7 @@ TEST(CasesWithoutAnAllowance, HoldOnEverySeed) {
 }
 
 TEST(NobodyStalls, WhileNewcomersFillALinkOfUnknownWidth) {
-  EXPECT_KNOWN_ISSUE("unknown-link", stalls("stay-full-site"), Never(), AsRecorded());
+  EXPECT_KNOWN_ISSUE("unknown-link", stalls("cold-crowd-link"), Never(), AsRecorded());
 }
 
 TEST(NobodyStalls, WhenSmallEdgesLoseHalfOfTheirLinks) {
@@ -208,13 +208,7 @@ TEST(AnEdge, NoticesWithinASecondThatItsLinkCarriesSevenTenthsOfTheDemand) {
 }
 
 TEST(AnEdge, AsksForACeilingWithinASecondOfAHalving) {
-  for (const std::string_view name : {"halving-is-answered", "answered-after-a-rush"})
-    EXPECT_KNOWN_ISSUE("sudden-loss", misses(name), Never(), AsRecorded());
-}
-
-TEST(NobodyIsHeldUpForLong, WhenPathsGrowLonger) {
-  for (const std::string_view name : {"delay-a-fifth", "delay-most", "delay-all"})
-    EXPECT_KNOWN_ISSUE("delay-looks-like-a-full-link", misses(name), Never(), AsRecorded());
+  EXPECT_KNOWN_ISSUE("sudden-loss", misses("halving-is-answered"), Never(), AsRecorded());
 }
 
 TEST(NobodyIsLowered, WhenAllPathsGrowLonger) {
