@@ -58,7 +58,8 @@ plant(directive_that_waited_skips_the_floor ${barrier}
 plant(entry_pushed_before_commit origin/consensus/paxos.cc "quorum(peer_states_, agrees)" "agrees(mine())"
   "lost|backwards|changed")
 plant(another_probe_counts cache/replication/subscription.cc "probes.front())" "probes.back())" backwards)
-plant(clock_is_cached edge/serve/worker.cc ".arrived = context_.loop.now()" ".arrived = std::max(refreshed_at_, Instant()) + 50ms"
+plant(clock_is_cached edge/serve/worker.cc ".arrived = context_.loop.now()"
+  ".arrived = std::max(context_.refreshed_at, Instant()) + 50ms"
   backwards)
 plant(no_margin_for_clocks edge/serve/read_barrier.cc "receipt.at + settling_time(delta) > now" "receipt.at + delta > now"
   backwards)
