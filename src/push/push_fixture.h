@@ -5,6 +5,7 @@
 
 #include "push/receiver.h"
 #include "support/origin_trio.h"
+#include "timeline/page.h"
 
 namespace tidewave::push {
 
@@ -73,10 +74,8 @@ class PushRig {
   // A track's segments, each as "content[+init][+key]", with "|" for a discontinuity.
   std::string listed(timeline::TrackId id = 0, std::size_t origin = 0) {
     std::vector<std::string> words;
-    const timeline::Track& track = *event(origin).tracks.at(id);
-    for (timeline::Number number = track.first; number < track.next; ++number) {
-      const timeline::Slot& slot = track.at(number);
-      if (event(origin).breaks_before(id, number)) words.emplace_back("|");
+    for (const timeline::Slot& slot : slots(id, origin)) {
+      if (slot.breaks) words.emplace_back("|");
       words.push_back(slot.kind == timeline::Slot::Kind::kSegment ? contents_.at(slot.object.digest)
                                                                   : "lost");
       if (!slot.decoding) continue;
@@ -96,6 +95,20 @@ class PushRig {
   std::optional<Receiver> receiver;
 
  private:
+  // Those of the event's sealed pages, and then the rest.
+  std::vector<timeline::Slot> slots(timeline::TrackId id, std::size_t origin) {
+    std::vector<timeline::Slot> all;
+    const auto add = [&](const timeline::Track& track) {
+      for (timeline::Number number = track.first; number < track.next; ++number)
+        all.push_back(track.at(number));
+    };
+    const sim::MemoryDisk::Image files = trio.host(origin).disk().synced_image();
+    for (const timeline::PageRef& ref : event(origin).pages())
+      add(timeline::decode_page(files.at("objects/" + ref.object.digest.hex()), ref).value().tracks.at(id));
+    add(*event(origin).tracks.at(id));
+    return all;
+  }
+
   struct Sink : http::ReplySink {
     void reply(std::uint64_t /*ticket*/, http::Response response) override { status = response.status; }
     bool wants(std::uint64_t /*ticket*/) const override { return true; }
