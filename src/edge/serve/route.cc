@@ -41,7 +41,8 @@ Resource parse_event_file(std::string_view file, Route& route) {
   route.event = *event;
   if (!file.ends_with(kLiveEnding)) {
     const auto object = timeline::ObjectName::parse(file);
-    if (!object) return Resource::kUnknown;
+    // The archive's pages are only for caches.
+    if (!object || object->format == timeline::Format::kPage) return Resource::kUnknown;
     route.object = *object;
     return Resource::kObject;
   }

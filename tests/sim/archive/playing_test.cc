@@ -62,6 +62,17 @@ TEST_F(Sealed, PagesAndTheirSegmentsLeaveTheDisksWhenTheyExpire) {
   EXPECT_LT(files_of("origin-1"), 5);
 }
 
+TEST_F(Sealed, PagesAreNotServedToViewers) {
+  start();
+  publish(200);
+  const std::string playlist = join("master.m3u8");
+  const std::string folder = playlist.substr(0, playlist.rfind('/') + 1);
+  // One of these is the first page's name.
+  for (const Digest& digest : tree.listed_objects())
+    ASSERT_EQ(get("edge-0", fmt::format("{}0-0-{:016x}.page", folder, digest.prefix())).status, 404);
+  EXPECT_GT(tree.pages_seen(), 0);
+}
+
 TEST_F(Sealed, AStartOverBeginsAtItsTimeAndEndsWhenASegmentReachesItsEnd) {
   start();
   publish(200);
