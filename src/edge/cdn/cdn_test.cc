@@ -81,6 +81,26 @@ TEST_F(OtherCdn, PullsNeedTheKeyAndNoSessionOrPlaceAndMayBeCached) {
     EXPECT_EQ(get(unknown, with_key).status, 404) << unknown;
 }
 
+TEST_F(OtherCdn, APullOfATimeRangeListsOnlyThatRange) {
+  shield.commit({timeline::EndEvent{}});
+  shield.commit({timeline::OpenEvent{}, timeline::AddTrack{0}});
+  for (int number = 0; number < 10; ++number) {
+    shield.commit({timeline::AddSegment{0, static_cast<timeline::Number>(number),
+                                        timeline::Object{Digest::of(std::to_string(number)), 1}, 2s,
+                                        WallTime(1'000'000'000s + number * 2s)}});
+  }
+  timeline::Master master;
+  master.variants.push_back({0, 1'000'000});
+  shield.commit({timeline::SetMaster{master}});
+  world.run_for(1s);
+
+  const std::string range = "?start=1000000002&end=1000000008";
+  const std::vector<std::string> clip = uris(get(join(std::string(kMaster) + range)));
+  ASSERT_EQ(clip.size(), 3);
+  const std::string playlist = uris(get("/cdn/match/master.m3u8" + range, with_key)).at(0);
+  EXPECT_EQ(uris(get("/cdn/match/" + playlist, with_key)), clip);
+}
+
 TEST_F(OtherCdn, AFullEdgeGivesNewcomersItsSegmentsOnlyWhileItWorks) {
   fill_site();
   const std::string segment = uris(get(first_playlist({{"User-Agent", "Lavf/59"}}))).back();

@@ -47,6 +47,8 @@ void Worker::handle(const http::Request& request, http::Responder responder) {
                          .where = {route.event, route.track, route.rewind, std::string(route.channel)},
                          .object = route.object,
                          .client = request.client};
+  pending.where.range = route.range;
+  pending.where.is_replay = route.is_replay;
   pending.cors_headers = redirector_.cors_headers_for(request, route);
 
   if (auto reply = reply_unless_reading(request)) return context_.answer(pending, *std::move(reply));
@@ -106,8 +108,6 @@ Result<> Worker::check_session(const Route& route, PendingRequest& pending) {
   pending.where.for_chromium = session->is_chromium;
   pending.where.for_gstreamer = session->is_gstreamer;
   pending.where.for_script = session->is_script && route.rewind;
-  pending.where.range = route.range;
-  pending.where.is_replay = route.is_replay;
   return {};
 }
 
