@@ -3,6 +3,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <set>
+
 #include "config/files.h"
 #include "migration/migrate.h"
 #include "net/io/disk.h"
@@ -12,6 +14,7 @@
 #include "ops/supervisor.h"
 #include "ops/survey.h"
 #include "origin/storage/backup.h"
+#include "timeline/page.h"
 
 namespace tidewave::ops {
 namespace {
@@ -21,6 +24,7 @@ using config::Cluster;
 
 constexpr const char* kObjects = "objects";
 constexpr std::size_t kLargestJournalMib = 4096;
+constexpr std::size_t kLargestPageMib = 1024;
 
 // A shield or edge that ran on would keep the history that is being given up.
 Result<> none_runs(const Cluster& cluster) {
@@ -40,6 +44,33 @@ Result<origin::RestoredJournal> journal_from(const fs::path& backup, const origi
                                               scheduler.wall_time(), scheduler.random() | 1);
             });
       });
+}
+
+// In the timeline, and in those of its pages that the backup has.
+Result<std::set<Digest>> listed_objects(const fs::path& backup, const timeline::State& state) {
+  std::set<Digest> listed;
+  const auto list = [&](const timeline::Object& object) { listed.insert(object.digest); };
+  state.for_each_object(list);
+  std::vector<timeline::PageRef> unread;
+  for (const auto& [name, channel] : state.channels()) {
+    for (const auto& event : channel->events) std::ranges::copy(event->pages(), std::back_inserter(unread));
+  }
+  while (!unread.empty()) {
+    const timeline::PageRef ref = std::move(unread.back());
+    unread.pop_back();
+    const fs::path file = backup / kObjects / ref.object.digest.hex();
+    if (!fs::exists(file)) continue;
+    const auto bytes = config::read_file(file, kLargestPageMib);
+    if (!bytes) return fail(bytes.error());
+    const auto page = decode_page(*bytes, ref);
+    if (!page || Digest::of(*bytes) != ref.object.digest) {
+      return fail("{}, a page of the archive, is damaged; copy it from another origin's folder or backup",
+                  file.string());
+    }
+    page->for_each_object(list);
+    std::ranges::copy(page->pages, std::back_inserter(unread));
+  }
+  return listed;
 }
 
 // The other origins start empty, so nothing could fill a hole.
@@ -77,7 +108,9 @@ Result<> restore(const Cluster& cluster, const fs::path& backup) {
   net::Loop loop;
   const auto journal = journal_from(backup, {.cluster_id = cluster.id, .origin = local.front()->name}, loop);
   if (!journal) return fail("{} cannot be restored: {}", backup.string(), journal.error().message);
-  if (auto whole = has_objects(backup, journal->objects); !whole) return whole;
+  const auto listed = listed_objects(backup, journal->state);
+  if (!listed) return fail(listed.error());
+  if (auto whole = has_objects(backup, *listed); !whole) return whole;
   std::vector<std::unique_ptr<Disk>> locks;
   for (const auto* node : local) {
     const fs::path folder = cluster.resolve(node->data_dir);

@@ -1,6 +1,6 @@
 // `tidewave restore` takes a cluster back to a backup, and no session sees an entry change.
 import assert from "node:assert/strict";
-import { randomBytes } from "node:crypto";
+import { createHash, randomBytes } from "node:crypto";
 import { cp, readFile, readdir, rm, writeFile } from "node:fs/promises";
 import { test } from "node:test";
 
@@ -76,6 +76,31 @@ test("a restore changes nothing while a node runs, or if the backup is damaged o
   await writeFile(`${backup}/journal`, (await readFile(`${backup}/journal`)).fill(255, 100, 110));
   await assert.rejects(cluster.command("restore", backup), /journal is damaged/);
   assert.deepEqual(await state(), before);
+});
+
+test("a restore notices that a segment or page of the archive is missing or damaged", async (t) => {
+  const cluster = await Cluster.start(t, { shields: 1 });
+  const packager = cluster.packager("match");
+  await packager.putMaster({ low: 400_000 });
+  const segments = Array.from({ length: 140 }, () => randomBytes(100));
+  for (const [number, bytes] of segments.entries()) await packager.publish("low", number, bytes);
+  const sealed = () =>
+    Promise.all(cluster.origins.map((origin) => origin.metric("tidewave_origin_pages_sealed_total")));
+  await until("a page", async () => (await sealed()).some(Boolean));
+  const leader = cluster.origins[(await sealed()).findIndex(Boolean)];
+  await until("every copy", async () => (await leader.metric("tidewave_origin_copies_missing")) === 0);
+  await stop(cluster);
+  const backup = cluster.workspace.path("backup");
+  await cp(`${leader.entry.data_dir}`, backup, { recursive: true });
+  await cluster.command("restore", backup);
+
+  const names = segments.map((bytes) => createHash("sha256").update(bytes).digest("hex"));
+  await rm(`${backup}/objects/${names[0]}`);
+  await assert.rejects(cluster.command("restore", backup), new RegExp(`lacks 1 of .*${names[0]}`));
+  for (const name of await readdir(`${backup}/objects`)) {
+    if (!names.includes(name)) await writeFile(`${backup}/objects/${name}`, "");
+  }
+  await assert.rejects(cluster.command("restore", backup), /page of the archive, is damaged/);
 });
 
 test("a folder that was not emptied does not undo a restore", async (t) => {

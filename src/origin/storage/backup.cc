@@ -29,10 +29,7 @@ Result<RestoredJournal> restored_journal(std::string_view backup, const JournalH
   const LogEntry entry{.record = {.entry = codec::encode(renaming), .notes = ingest::encode_notes({})},
                        .leader = author};
   return log.append(Bytes(codec::encode(entry))).map([&](const LogEntry& /*appended*/) {
-    RestoredJournal restored{encode_journal(header, log.checkpoint({}))};
-    log.state().for_each_object(
-        [&](const timeline::Object& object) { restored.objects.insert(object.digest); });
-    return restored;
+    return RestoredJournal{encode_journal(header, log.checkpoint({})), log.state()};
   });
 }
 

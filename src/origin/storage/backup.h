@@ -1,15 +1,14 @@
 // Turns a backup's journal into the beginning of a new history.
 #pragma once
 
-#include <set>
-
 #include "origin/storage/journal_format.h"
+#include "timeline/state.h"
 
 namespace tidewave::origin {
 
 struct RestoredJournal {
   std::string bytes;
-  std::set<Digest> objects;  // That its timeline lists.
+  timeline::State state;
 };
 
 // The journal of the origin that `header` names, with one more entry. That renames the timeline's history, so
