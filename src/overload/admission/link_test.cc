@@ -88,7 +88,7 @@ TEST_F(ALink, ThatIsHalvedIsFoundNarrowWhateverWasDeclared) {
 
 TEST_F(ALink, ThatHasJustBeenHalvedIsNotCreditedWithWhatItCarriedBefore) {
   for (int nth = 0; nth < 8; ++nth) tick(kDemand, kDemand / 2, nth > 5);
-  for (int nth = 0; nth < 16; ++nth) {
+  for (int nth = 0; nth < 20; ++nth) {
     tick(kDemand / 4, kDemand / 2, true);
     ASSERT_LT(link.capacity(), 0.6 * kDemand) << nth;
   }
@@ -108,8 +108,8 @@ TEST_F(ALink, IsNotLeftIdleForClientsThatHaveDied) {
   for (int nth = 0; nth < 10; ++nth) tick(5 * kDemand, kDemand / 2, true);
   const double capacity = link.capacity();
   double sent = 0;
-  for (int nth = 0; nth < 30; ++nth) {
-    sent += link.pace() / 30;
+  for (int nth = 0; nth < 60; ++nth) {
+    sent += link.pace() / 60;
     tick(link.pace(), link.pace(), false);
   }
   EXPECT_GT(sent, 0.6 * capacity);
