@@ -30,7 +30,8 @@ Real players' longest freeze, in `tests/end_to_end/site-loss.test.mjs`, where 0.
 ## Choices
 
 **Two backups in the master, and no pathway clones.** A clone can change only the host, not the port or path, and a player that knows only redundant variants would get
-nothing from it. Three pathways make a master three times as long, once for each session.
+nothing from it. Three pathways make a master three times as long, once for each session. Drawing them takes 0.4 µs among 6 sites, 6 µs among 100 and 79 µs among 1,000,
+which is a thousandth of a core at the target's 11 joins a second and edge.
 
 **Steering starts at the session's own edge, and moves out by `RELOAD-URI`.** Shaka Player awaits the first answer before it plays, and after a failure asks again only in
 300 s. A `SERVER-URI` in another region would add a handshake across the world to each start. Steering from inside the site would be silent exactly when it is needed.
@@ -43,7 +44,7 @@ fresh never steers by what it knows.
 
 **Dead sites at any size.** The table of places travels more slowly as the fleet grows, so liveness now travels apart, as a list of the sites that have stopped calling.
 A first design had origins send a timestamp for each dead site. One origin that had lost a region's shields could then have had that region dropped everywhere. Now a node
-believes the list only while all its parents agree for 200 ms. In virtual time with 30,000 edges listed, a router and an edge drop a site within 1.6 s, plus the way.
+believes the list only while all its parents agree for 200 ms. With 30,000 edges listed and four running, a real router's last redirect to a frozen site came after 1.17, 1.18 and 1.24 s. With only those four listed it was 0.9 to 1.1 s.
 Under 3,600 edges nothing is sent, as figures expire within 1.5 s anyway.
 
 **Guests are lowered through their home's ceiling,** as [a ceiling of the host's would change their entries](bug-guests-not-lowered.md). A host names up to four of its
