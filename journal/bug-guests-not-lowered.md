@@ -2,7 +2,7 @@
 
 **Found by:** the review of 5c03064, by reading.
 
-**Open,** as `cannot-be-lowered`.
+**Fixed** for guests: [their hosts now set their home's ceiling](site-loss.md) while it is down. What is left is `too-many-guests`, and for the players at the end `cannot-be-lowered`.
 
 **How it shows.** When `backup_url` brings a dead site's viewers to another, a ceiling there misses them. With real programs, Shaka Player stayed at the top rendition under the backup's ceiling.
 
@@ -22,7 +22,12 @@ since a site lists a segment only once it has fetched it. A token with two sites
 and that is the attempt's whole purpose. Promise 3 is a session's, and a wrong answer is worse than a stall. `Serving.ASessionIsListedTheSameAtABackupInAnotherSite` now guards it.
 
 **So two promises are in the way.** A session's entries must be the same everywhere, so only a ceiling on its own site can lower it. Only the backup's edges know the need, and an edge may not affect another site.
-The least breach would let an edge lower a site of which no edge is alive. That was not built. An operator can set that ceiling with `tidewave ceiling`.
+The least breach would let an edge lower a site of which no edge is alive. That is what was built in the end:
+
+| 200 seeds from 1, with the later controller | Seeds with a stall, and stalls, before | With guests lowered 1.2 s after their site dies |
+|---|---|---|
+| The link is asked for 120% | 1, 1 | 0, and 0 in 1,000 more |
+| For 170% | 200, 164,152 | 76, 7,150 |
 
 **Found on the way.** Shaka Player bans a failed pathway by its host alone. With a backup on another port of the same host it bans both, and stops. The players' page says so.
 

@@ -67,7 +67,6 @@ const Names kSuddenLoss{"halve-small-site", "halve-site-link", "halve-twice-link
 const Names kUnknownLink{"cold-crowd-link",  "stay-full-site",  "stay-full-edge", "crowd-link",
                          "audio-crowd-link", "audio-ramp-link", "link-widens",    "pause"};
 const Names kHungEdge{"lose-edge-processor", "lose-edge-link"};
-const Names kGuests{"guests"};
 const Names kDelays{"longer-path", "hiccup", "hiccup-small", "congested-provider"};
 
 // Once one case has missed, the others need not be searched for a miss.
@@ -98,7 +97,7 @@ TEST(Rates, AllowForChanceAndNoMore) {
 
 TEST(EveryAllowance, HasAStrictForm) {
   std::set<std::string_view> strict;
-  for (const Names& names : {kSuddenLoss, kUnknownLink, kHungEdge, kGuests, kDelays})
+  for (const Names& names : {kSuddenLoss, kUnknownLink, kHungEdge, kDelays})
     strict.insert(names.begin(), names.end());
   for (const Case& one : cases())
     EXPECT_EQ(strict.contains(one.name), one.known_misses > 0 && one.known_misses < 1) << one.name;
@@ -114,10 +113,6 @@ TEST(NoAllowanceIsNeeded, ForALinkOfUnknownWidth) {
 
 TEST(NoAllowanceIsNeeded, ForAHungEdge) {
   EXPECT_KNOWN_ISSUE("hung-edge-in-full-site", misses_of_each(kHungEdge), Each(Never()), Each(AsRecorded()));
-}
-
-TEST(NoAllowanceIsNeeded, ForGuests) {
-  EXPECT_KNOWN_ISSUE("cannot-be-lowered", misses_of_each(kGuests), Each(Never()), Each(AsRecorded()));
 }
 
 TEST(NoAllowanceIsNeeded, ForDelays) {
@@ -156,7 +151,7 @@ TEST(NobodyStalls, WhenAnEdgeOfAFullSiteHangs) {
 }
 
 TEST(NobodyStalls, WhenABackupSiteGetsMoreViewersThanItCarries) {
-  EXPECT_KNOWN_ISSUE("cannot-be-lowered", stalls("too-many-guests"), Never(), AsRecorded());
+  EXPECT_KNOWN_ISSUE("too-many-guests", stalls("too-many-guests"), Never(), AsRecorded());
 }
 
 TEST(NobodyStalls, WhenTheirPlayersCannotBeLowered) {
