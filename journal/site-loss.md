@@ -5,16 +5,22 @@ and went on sending newcomers there for 8.8 s with 30,000 edges listed.
 
 ## Results
 
-`base/three-regions` with 2,000 viewers: 18 edges in six sites, regions 70 ms apart, 1% of the bytes, loopback. The busiest site or region is lost for 18 s during the jump.
+`base/three-regions` with 5,000 viewers: 18 edges in six sites, regions 70 ms apart, 1% of the bytes, loopback. The busiest site or region is lost for 18 s during the jump.
 
 | Lost | Its viewers | Of them stalled | 99% had a segment from elsewhere in | Others stalled |
 |---|---|---|---|---|
-| A site, killed | 147 | 0 | 2.3 s | 0 |
-| A site, cut off | 148 | 0 | 2.2 s | 0 |
-| A site, silent | 145 | 138 | 6.2 s | 0 |
-| A region, killed | 290 | 0 | 2.2 s | 0 |
-| A region, cut off | 298 | 0 | 2.3 s | 0 |
-| A region, silent | 296 | 268 | 6.3 s | 0 |
+| A site, killed | 370 | 0 | 2.3 s | 0 |
+| A site, cut off | 374 | 0 | 2.2 s | 0 |
+| A site, silent | 371 | 364 | 6.3 s | 0 |
+| A region, killed | 745 | 0 | 2.4 s | 0 |
+| A region, cut off | 735 | 0 | 2.2 s | 0 |
+| A region, silent | 744 | 716 | 6.4 s | 0 |
+
+One run each of `tests/long/site-loss.test.mjs`, on three cores of a busy machine. Every guard held, and no newcomer was turned away. Two such runs at once starved
+those cores, and then up to 7% of newcomers were refused for lack of processor time.
+
+**With full links the target's 60% of the bitrate is not yet met.** With each link capped at 1.25 times its use, and then a third of the fleet killed, nobody stalled in three runs.
+In the last, the bitrate fell to 11% for 3 s, and settled at 57%, although the links could have carried about 80%. A ceiling is one rung for a whole site, which wastes some of that.
 
 Up to 2 s of each time is the wait for the viewer's next request. A silent site costs two timeouts more, which is all that the reference player has buffered.
 Before edges kept to their own region's shields, a region that was cut off stalled 41 viewers, on segments that waited for its shields.
