@@ -33,6 +33,8 @@ have made the state grow with the archive again.
 **The origins' deletion** needs every page's contents. Each origin derives a new page's from the state before the seal, and reads the others once after a start. Until all are read it deletes nothing. A page that all three have lacked for
 five minutes counts as empty, or one lost file would fill the disks. With the walk through the pages taken out, the simulator finds a lost segment within 60 seeds.
 
+**Keepers prefetch pages,** as they do segments. At first they fetched them on demand, which made an old segment that a shield held depend on the origins again. One of 300 simulated matches showed it, with a viewer who waited for over 2 s.
+
 **Caches forget** by keeping their objects in order of event and position, so a sweep costs a step for each event.
 
 **Released folders** need no step of their own: they open unsealed, and the leader seals the backlog in pages of 256 slots.

@@ -3,6 +3,7 @@
 
 #include "cli/commands.h"
 #include "config/cluster.h"
+#include "edge/serve/event_choice.h"
 #include "hls/date.h"
 #include "ops/progress.h"
 #include "ops/save.h"
@@ -62,6 +63,14 @@ void save(Arguments arguments) {
   ops::say("Saved {:.0f} s of {} as {}", to_seconds(saved.length), options.channel,
            (options.folder / "master.m3u8").string());
   if (saved.has_keys) ops::warn("The .key files decrypt it. Serve them only to those who may watch.");
+  Duration left_out{};
+  for (const timeline::TimeRange& other : saved.left_out) {
+    ops::warn("Another event is left out. Save it to a folder of its own with --start {:.3f} --end {:.3f}",
+              to_seconds(other.start.time_since_epoch()), to_seconds(other.end.time_since_epoch()));
+    left_out += other.end - other.start;
+  }
+  if (left_out >= edge::kShortestProgram)
+    give_up({fmt::format("{:.0f} s of the range are not saved", to_seconds(left_out))});
 }
 
 void add_save(CLI::App& app) {

@@ -8,6 +8,8 @@
 
 #include "base/text.h"
 #include "config/files.h"
+#include "edge/serve/event_choice.h"
+#include "hls/date.h"
 #include "hls/parse.h"
 #include "net/io/loop.h"
 #include "ops/edge_client.h"
@@ -97,6 +99,11 @@ class Saver {
     while (!text.empty()) {
       const std::string_view line = take_until(text, '\n');
       const std::string_view uri = uri_in(line);
+      if (std::string_view times = line; take_prefix(times, edge::kOtherEvent)) {
+        const WallTime start = hls::parse_time(take_until(times, ' ')).value_or(options_.range.start);
+        progress_.left_out.push_back({start, hls::parse_time(times).value_or(options_.range.end)});
+        continue;
+      }
       if (line.starts_with("#EXT-X-STREAM-INF:")) {
         variant = std::regex_replace(std::string(line), pathway, "") + '\n';
         continue;

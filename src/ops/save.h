@@ -20,6 +20,7 @@ struct SaveProgress {
   std::uint64_t bytes = 0;  // Fetched by this try.
   Duration length{};        // Of the longest rendition.
   bool has_keys = false;
+  std::vector<timeline::TimeRange> left_out;  // The parts of the range that belong to other events.
 };
 
 struct SaveOptions {

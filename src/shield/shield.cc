@@ -122,6 +122,13 @@ void Shield::prefetch_new_segments(const timeline::Entry& entry) {
   if (filler_.congested()) no_second_copies_until_ = scheduler_.now() + kSecondCopyPause;
   const std::size_t copies = scheduler_.now() < no_second_copies_until_ ? 1 : cache::kKeepers;
   for (const timeline::Change& change : entry.changes) {
+    // Without its page, a keeper could not serve an old segment that it has.
+    if (const auto* seal = std::get_if<timeline::Seal>(&change.what);
+        seal != nullptr && routes_.rank(seal->page.object.digest).value_or(copies) < copies) {
+      timeline::PageRef page = seal->page;
+      page.sealed = entry.position;
+      filler_.prefetch({change.channel, seal->event, name_of(page), location_of(page)});
+    }
     const auto* added = std::get_if<timeline::AddSegment>(&change.what);
     const timeline::Channel* channel = state.channel(change.channel);
     if (added == nullptr || channel == nullptr) continue;

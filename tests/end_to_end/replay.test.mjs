@@ -130,3 +130,31 @@ test("the archive", async (t) => {
     );
   });
 });
+
+test("`save` names the other events in its range, and fails", async (t) => {
+  const cluster = await Cluster.start(t);
+  for (const [run, count] of [5, 3].entries()) {
+    const tags = (/** @type {string} */ _, /** @type {number} */ number) => [
+      `#EXT-X-PROGRAM-DATE-TIME:${date(200 * run + 30 * number)}`,
+    ];
+    const packager = cluster.packager(`match@main.${run + 1}`, { duration: 30, target: 30, tags });
+    await packager.putMaster({ video: 1000 });
+    for (let number = 0; number < count; number++)
+      await packager.publish("video", number, `${run}/${number}`);
+    await cluster.command("end", "match");
+  }
+  await sleep(1000);
+  await assert.rejects(
+    cluster.command(
+      "save",
+      "match",
+      "--start",
+      date(0),
+      "--end",
+      date(300),
+      "--out",
+      cluster.workspace.path("out"),
+    ),
+    new RegExp(`Saved 150 s[^]*--start ${KICK_OFF + 200}.000 --end ${KICK_OFF + 290}.000`),
+  );
+});

@@ -14,6 +14,9 @@ constexpr std::size_t kMostTextKept = 32 << 20;
 void ArchivePlaylists::serve(const timeline::State& state, PendingRequest& pending, std::string headers,
                              Instant now) {
   const timeline::Event* event = state.event(pending.where.channel, pending.where.event);
+  // Any session can make up such a name.
+  if (pending.where.range && event->policy.rewind_window == 0s)
+    return context_.answer(pending, error_reply(404, "this channel cannot be played by time"));
   const Key key{
       pending.where, pending.options.delta_update,
       manifest::playlist_version(*event, pending.where.view(state)).value_or(manifest::PlaylistVersion())};

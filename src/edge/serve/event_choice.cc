@@ -12,8 +12,6 @@ namespace {
 using timeline::Event;
 using timeline::TimeRange;
 
-// A shorter event is taken for a test of the encoder.
-constexpr Duration kShortestProgram = 1min;
 // The present is later than a live event's newest segment, and clocks differ.
 constexpr Duration kMostAheadOfLive = 1min;
 
@@ -74,8 +72,6 @@ Result<std::optional<TimeRange>> read_time_range(const http::Request& request) {
   if (!*start) return fail("`end` needs a `start`");
   const TimeRange range{start->value_or(WallTime()), end->value_or(WallTime::max())};
   if (range.end <= range.start) return fail("`end` must be later than `start`");
-  if (*end && range.end - range.start > TimeRange::kLongest)
-    return fail("`end` may be at most {} hours after `start`", TimeRange::kLongest / 1h);
   return range;
 }
 
@@ -86,6 +82,29 @@ const Event* open_event(const timeline::State& state, const PlaylistId& where) {
   if (where.range) return event_in(*channel, *where.range);
   if (where.event == kLastEndedEvent) return previous_event(*channel);
   return channel->newest().master ? &channel->newest() : nullptr;
+}
+
+Result<> check_range(const Event& event, const PlaylistId& where) {
+  if (!where.range || where.range->end == WallTime::max()) return {};
+  TimeRange times = times_of_all(event);
+  if (!event.ended) times.end = WallTime::max();
+  if (overlap(times, *where.range) <= TimeRange::kLongest) return {};
+  return fail("`end` may be at most {} hours after `start`", TimeRange::kLongest / 1h);
+}
+
+std::string other_events(const timeline::State& state, const Event& event, const PlaylistId& where) {
+  const timeline::Channel* channel = state.channel(where.channel);
+  if (channel == nullptr || !where.range || where.range->end == WallTime::max()) return {};
+  const TimeRange range = *where.range;
+  std::string lines;
+  for (const auto& other : channel->events) {
+    const TimeRange times = times_of_all(*other);
+    if (other->id == event.id || !other->master || overlap(times, range) <= 0s) continue;
+    lines += fmt::format("{}{:.3f} {:.3f}\n", kOtherEvent,
+                         to_seconds(std::max(times.start, range.start).time_since_epoch()),
+                         to_seconds(std::min(times.end, range.end).time_since_epoch()));
+  }
+  return lines;
 }
 
 void fit_range(const Event& event, PlaylistId& where) {

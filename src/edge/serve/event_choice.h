@@ -12,6 +12,15 @@ Result<std::optional<timeline::TimeRange>> read_time_range(const http::Request& 
 // The event that newcomers join, if any.
 const timeline::Event* open_event(const timeline::State& state, const PlaylistId& where);
 
+// Fails if the range that a newcomer asked for has more of the open_event() than a playlist may list.
+Result<> check_range(const timeline::Event& event, const PlaylistId& where);
+// A comment for the master for each other event in that range, if it has an end.
+std::string other_events(const timeline::State& state, const timeline::Event& event, const PlaylistId& where);
+// Begins such a comment. The event's part of the range follows, as two numbers of seconds since 1970.
+inline constexpr std::string_view kOtherEvent = "# Another event in this range: ";
+// A shorter event is taken for a test of the encoder.
+inline constexpr Duration kShortestProgram = 1min;
+
 // Narrows the range that a newcomer asked for to what its session will list of the open_event().
 void fit_range(const timeline::Event& event, PlaylistId& where);
 

@@ -96,9 +96,12 @@ void MasterHandler::start(PendingRequest& pending, const timeline::Event* event)
         pending, error_reply(404, pending.where.range ? "this channel has nothing to play from that time"
                                                       : "this channel is not on the air"));
   }
+  if (const Result<> fits = check_range(*event, pending.where); !fits)
+    return context_.answer(pending, error_reply(400, fits.error().message));
+  const std::string left_out = other_events(context_.barrier.newest(), *event, pending.where);
   fit_range(*event, pending.where);
-  context_.answer(pending,
-                  private_reply(kPlaylistType, master_playlist(pending, *event), pending.options.gzip));
+  context_.answer(pending, private_reply(kPlaylistType, master_playlist(pending, *event) + left_out,
+                                         pending.options.gzip));
 }
 
 void MasterHandler::turn_away(PendingRequest& pending, overload::Limit limit, bool may_wait, Instant now) {

@@ -73,6 +73,15 @@ TEST_F(Sealed, PagesAreNotServedToViewers) {
   EXPECT_GT(tree.pages_seen(), 0);
 }
 
+TEST_F(Sealed, ShieldsServeOldSegmentsWithoutTheOrigins) {
+  start();
+  publish(5);
+  const std::string first = paths(join("master.m3u8")).at(0);
+  publish(100);
+  for (const std::string& origin : tree.origins()) tree.kill(origin);
+  EXPECT_EQ(get("edge-1", first).body.view(), content(1, 0));
+}
+
 TEST_F(Sealed, AStartOverBeginsAtItsTimeAndEndsWhenASegmentReachesItsEnd) {
   start();
   publish(200);
@@ -86,6 +95,7 @@ TEST_F(Sealed, AStartOverBeginsAtItsTimeAndEndsWhenASegmentReachesItsEnd) {
 
   EXPECT_EQ(first_segment("master.m3u8?start=2027-01-15T09%3A01:00%2B01:00"), content(1, 30));
   EXPECT_EQ(first_segment("master.m3u8?start=0"), content(1, 0));
+  EXPECT_EQ(paths(join(fmt::format("master.m3u8?start=0&end={}", kKickOff + 20))).size(), 10);
   EXPECT_EQ(first_segment(from(412)), content(1, 202));
 }
 
@@ -136,6 +146,8 @@ TEST_F(Sealed, TheWindowGrowsDuringAnEventAndItsPlaylistsDoNotGoBack) {
   EXPECT_EQ(master(from(0)).status, 404);
   const std::string playlist = join("rewind.m3u8");
   const std::string first = paths(playlist).at(0);
+  const std::string range = fmt::format("-replay-{}000-{}000.m3u8", kKickOff, kKickOff + 60);
+  EXPECT_EQ(get("edge-0", playlist.substr(0, playlist.rfind('-')) + range).status, 404);
   tree.edit_origin = [](origin::Settings& settings) { settings.ingest.defaults.rewind_window = 400s; };
   for (const std::string& origin : tree.origins()) restart(origin);
   publish(100);
