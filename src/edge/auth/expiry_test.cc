@@ -22,6 +22,23 @@ TEST_F(Expiring, ASessionLastsAsLongOnEveryEdgeWhateverTheirWallClocksSay) {
   }
 }
 
+// Or a session would outlast its revocation, which goes by the lifetime in force.
+TEST_F(Expiring, ALowerLifetimeShortensOlderSessionsAndAHigherOneExtendsNone) {
+  const auto set_lifetime = [&](Duration lifetime) {
+    reconfigure([&](Configuration& changed) { changed.channels["match"].session_lifetime = lifetime; });
+  };
+  set_lifetime(1h);
+  const std::string longer = join();
+  set_lifetime(10s);
+  const std::string shorter = join();
+  set_lifetime(30s);
+  world.run_for(25s);
+  EXPECT_EQ(get(longer).status, 200);
+  EXPECT_EQ(get(shorter).status, 403);
+  world.run_for(7s);
+  EXPECT_EQ(get(longer).status, 403);
+}
+
 TEST_F(Expiring, TheClockStandsStillWhileTheOriginsAreOutOfReach) {
   reconfigure([](Configuration& changed) { changed.channels["match"].session_lifetime = 10s; });
   const std::string playlist = join();

@@ -39,8 +39,9 @@ struct Session {
   bool is_gstreamer = false;
   std::optional<std::chrono::milliseconds> delta;  // Its read barrier's staleness bound. None: the event's.
   std::optional<std::uint32_t> network;            // The one that it is bound to: see networks.h.
-  std::string access_token;  // The one that it began with, as its proof: see session_checker.h.
-  bool is_script = false;    // Its player runs in a web page.
+  std::string access_token;         // The one that it began with, as its proof: see session_checker.h.
+  bool is_script = false;           // Its player runs in a web page.
+  std::chrono::seconds lifetime{};  // The channel's `session_lifetime` when it began.
 
   bool operator==(const Session&) const = default;
 };

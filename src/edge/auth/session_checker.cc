@@ -41,6 +41,9 @@ Result<CheckedSession> SessionChecker::verify(std::string_view channel, std::str
   Session& session = checked.session;
   const std::string proof = std::exchange(session.access_token, {});
   const ChannelSettings& settings = configuration_->channel(channel);
+  // A revocation lasts for the lifetime in force, so a session that began under a longer one must not.
+  const auto lifetime = std::chrono::ceil<std::chrono::seconds>(settings.session_lifetime);
+  if (session.lifetime > lifetime) session.expiry.time -= session.lifetime - lifetime;
   if (settings.require_entry && !session.has_access)
     return fail("this channel needs an access token, and the session began without one");
 

@@ -114,6 +114,8 @@ SessionId AccessControl::session_id_for(const PendingRequest& newcomer) const {
 
 std::string AccessControl::issue(const PendingRequest& newcomer, Session session) const {
   const Join& join = *newcomer.join;
+  session.lifetime =
+      std::chrono::ceil<std::chrono::seconds>(context_.configuration->channel(join.channel).session_lifetime);
   session.has_access = join.claims.has_value();
   if (join.claims && join.claims->is_proof) {
     session.access_token = join.access_token;
