@@ -6,6 +6,7 @@
 #include "cache/gate.h"
 #include "cache/tree.h"
 #include "support/known_issue.h"
+#include "timeline/page.h"
 
 namespace tidewave::cache {
 namespace {
@@ -70,6 +71,17 @@ class ShieldThatLosesLargeReplies : public testing::Test {
     }
   }
 
+  void seal_large_segments() {
+    const timeline::Event& event = *tree.broadcast.state().event(Broadcast::kChannel, Broadcast::kEvent);
+    timeline::PageRef page{.tracks = {extent_of(*event.tracks[0], large.size())}};
+    const std::string bytes = encode_page(make_page(event, page).value());
+    page.object = {Digest::of(bytes), static_cast<std::uint32_t>(bytes.size()), timeline::Format::kPage,
+                   0b011};
+    tree.broadcast.bodies[page.object.digest] = Bytes(bytes);
+    small_.insert(page.object.digest);
+    tree.broadcast.commit({{std::string(Broadcast::kChannel), timeline::Seal{event.id, page}}});
+  }
+
   Tree tree{1, 3, 8, 2};
   std::vector<ObjectRef> large;
   bool is_repaired = false;
@@ -87,6 +99,15 @@ class ShieldThatLosesLargeReplies : public testing::Test {
 };
 
 TEST_F(ShieldThatLosesLargeReplies, KeepsToItsFetchesForAsLongAsThatLasts) {
+  for (Tree::EdgeNode& edge : tree.edges) {
+    publish_small_segments(15s);
+    for (const ObjectRef& ref : large) EXPECT_TRUE(is_served(tree, edge, ref, 1s));
+  }
+  for (const ObjectRef& ref : large) EXPECT_LE(tree.origin_fetches(ref), 4);
+}
+
+TEST_F(ShieldThatLosesLargeReplies, KeepsToThemOnceTheSegmentsAreSealed) {
+  seal_large_segments();
   for (Tree::EdgeNode& edge : tree.edges) {
     publish_small_segments(15s);
     for (const ObjectRef& ref : large) EXPECT_TRUE(is_served(tree, edge, ref, 1s));

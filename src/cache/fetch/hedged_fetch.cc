@@ -156,7 +156,7 @@ void HedgedFetch::ask_next_source(Instant now) {
   Attempt& attempt = attempts_.emplace_back(Attempt{source, {now, now}});
   source.tier == Tier::kShield ? context_.share_window() : ask(attempt, std::nullopt, now);
   context_.requests_to(source.tier).Increment();
-  if (source.tier == Tier::kOrigin) context_.origins.asked(ref_.digest(), now);
+  if (source.tier == Tier::kOrigin) context_.origins.asked(ref_.digest(), Listing::of(ref_), now);
   excused_ = false;
 }
 

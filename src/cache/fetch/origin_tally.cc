@@ -4,17 +4,19 @@
 
 namespace tidewave::cache {
 
-void OriginTally::asked(const Digest& digest, Instant now) {
+void OriginTally::asked(const Digest& digest, Listing listing, Instant now) {
   Count& count = counts_[digest];
-  ++count.ever;
+  if (count.ever++ == 0) count.listed = by_listing_.emplace(listing, digest);
   count.in_vain = still_in_vain(count) + 1;
   count.asked_at = now;
 }
 
 void OriginTally::delivered(const Digest& digest, Instant now) {
-  Count& count = counts_[digest];
-  count.in_vain = 0;
-  count.delivered_at = last_delivered_at_ = now;
+  last_delivered_at_ = now;
+  const auto found = counts_.find(digest);
+  if (found == counts_.end()) return;
+  found->second.in_vain = 0;
+  found->second.delivered_at = now;
 }
 
 void OriginTally::insist(const Digest& digest, Instant now) {
@@ -35,11 +37,8 @@ Instant OriginTally::rests_until(const Digest& digest) const {
 }
 
 void OriginTally::sweep(const timeline::State& state) {
-  if (counts_.empty()) return;
-  std::unordered_map<Digest, Count> listed;
-  state.for_each_object(
-      [&](const timeline::Object& object) { listed.insert(counts_.extract(object.digest)); });
-  counts_ = std::move(listed);
+  for (const Digest& digest : unlisted(by_listing_, state))
+    by_listing_.erase(counts_.extract(digest).mapped().listed);
 }
 
 OriginTally::Count OriginTally::count_of(const Digest& digest) const {

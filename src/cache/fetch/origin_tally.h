@@ -7,7 +7,7 @@
 
 #include "base/digest.h"
 #include "base/time.h"
-#include "timeline/state.h"
+#include "cache/store/listing.h"
 
 namespace tidewave::cache {
 
@@ -20,7 +20,7 @@ class OriginTally {
   // If another object comes this long after requests failed, their fault is over.
   static constexpr Duration kFaultOverAfter = 10s;
 
-  void asked(const Digest& digest, Instant now);
+  void asked(const Digest& digest, Listing listing, Instant now);
   void delivered(const Digest& digest, Instant now);
   // For an asker that has tried every other way.
   void insist(const Digest& digest, Instant now);
@@ -30,7 +30,7 @@ class OriginTally {
   // Until then an object that an origin has delivered is not to be asked for again.
   Instant rests_until(const Digest& digest) const;
 
-  // Forgets what `state` does not list.
+  // Forgets what `state` does not list, either itself or in its pages.
   void sweep(const timeline::State& state);
 
  private:
@@ -39,12 +39,14 @@ class OriginTally {
     std::size_t in_vain = 0;  // Since it last came, or somebody insisted.
     Instant asked_at;
     Instant delivered_at = Instant::min();
+    ByListing::iterator listed;
   };
 
   Count count_of(const Digest& digest) const;
   std::size_t still_in_vain(const Count& count) const;
 
   std::unordered_map<Digest, Count> counts_;
+  ByListing by_listing_;  // One for each count.
   Instant last_delivered_at_ = Instant::min();
 };
 
