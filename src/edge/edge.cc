@@ -212,7 +212,8 @@ class RunningEdge final : public Edge {
                                             freshness_.is_within(kSteadyWithin, now),
                                   .evacuating = !refuges.empty(),
                                   .rewinds_are_late = now < rewinds_late_until_,
-                                  .takes_cdn_viewers = !draining && has_room_for_playlists()};
+                                  .takes_cdn_viewers = !draining && has_room_for_playlists(),
+                                  .has_fresh_refuge = !refuges.empty() && evacuation_.has_answers()};
     balancer_.set_refuges(std::move(refuges));
     if (actions.evacuating && !actions_.evacuating)
       log::warn("sending viewers to other sites, as this one is cut off");

@@ -62,6 +62,7 @@ struct OverloadActions {
   bool evacuating = false;         // Its site is cut off, and requests that would wait go to another.
   bool rewinds_are_late = false;   // So it takes no newcomers who start over.
   bool takes_cdn_viewers = false;  // Whatever its link, it has room to serve more playlists.
+  bool has_fresh_refuge = false;   // It is evacuating to sites that have answered.
 
   bool operator==(const OverloadActions&) const = default;
 };

@@ -67,11 +67,15 @@ std::vector<overload::Destination> Evacuation::update(const Freshness& freshness
   return verdict(now - asking_since_.value_or(now));
 }
 
+bool Evacuation::has_answers() const {
+  return std::ranges::any_of(asked_,
+                             [](const Asked& one) { return one.backup && one.is_steady.has_value(); });
+}
+
 std::vector<overload::Destination> Evacuation::verdict(Duration waited) const {
   const auto is_well_here = [](const Asked& one) { return !one.backup && one.is_steady == true; };
   if (waited < kTimeToClose && std::ranges::any_of(asked_, is_well_here)) return {};
-  const auto has_answered = [](const Asked& one) { return one.backup && one.is_steady.has_value(); };
-  const bool is_isolated = waited >= kIsolatedAfter && std::ranges::none_of(asked_, has_answered);
+  const bool is_isolated = waited >= kIsolatedAfter && !has_answers();
   std::vector<overload::Destination> refuges;
   for (const Asked& asked : asked_) {
     if (asked.backup && (is_isolated || asked.is_steady == true)) refuges.push_back(*asked.backup);

@@ -24,6 +24,8 @@ class Evacuation {
 
   // Call every tick. Gives where viewers are to be sent, or nothing while they stay.
   std::vector<overload::Destination> update(const Freshness& freshness);
+  // Whether any backup answered when it was last asked.
+  bool has_answers() const;
 
  private:
   struct Asked {

@@ -183,6 +183,29 @@ TEST_F(SiteLoss, SoDoesOneThatReachesNoOtherSiteButOnlyToThoseThatWereAlive) {
   EXPECT_EQ(host_of(get(playlist).header("Location")), 'f');
 }
 
+TEST_F(SiteLoss, AnEndedEventIsNotSentToSitesThatMayBeDead) {
+  const std::string playlist = home_playlist();
+  const std::string segment = newest_segment(playlist);
+  shield.commit({timeline::EndEvent{}});
+  world.run_for(1s);
+  cut_off("efg", "abcd");
+  shield.age = [this, since = world.elapsed()] { return world.elapsed() - since; };
+  world.run_for(1s);
+  for (const std::string_view target : {std::string_view(playlist), std::string_view(segment), kMaster})
+    EXPECT_EQ(get(target).status, 200) << target;
+}
+
+TEST_F(SiteLoss, AnEndedEventGoesToAFreshSiteOrElsePlaysWhereItIs) {
+  const std::string playlist = home_playlist();
+  shield.commit({timeline::EndEvent{}});
+  world.run_for(1s);
+  cut_off("abc");
+  world.run_for(4s);
+  EXPECT_EQ(get(kMaster).status, 302);
+  EXPECT_EQ(get(playlist).status, 307);
+  EXPECT_EQ(get(playlist + "?stay").status, 200);
+}
+
 TEST_F(SiteLoss, NobodyIsSentAwayWhenEverySiteIsStaleOrOnlyOneEdgeIs) {
   const std::string playlist = home_playlist();
   cut_off("a");

@@ -82,10 +82,10 @@ void Worker::handle(const http::Request& request, http::Responder responder) {
       if (route.resource == Resource::kSteering) return steer(request, pending);
       if (route.resource == Resource::kPlaylist) pending.visit = redirector_.read_visit(request);
       // A segment that has not reached a site that is cut off never will.
-      if (route.resource == Resource::kObject && context_.actions.evacuating && !pending.where.for_chromium) {
+      if (route.resource == Resource::kObject && context_.actions.has_fresh_refuge &&
+          !pending.where.for_chromium)
         pending.visit = redirector_.read_visit(request);
-        if (evacuate(pending)) return;
-      }
+      if (context_.actions.has_fresh_refuge && evacuate(pending)) return;
       return charge_and_dispatch(pending);
     }
     default:
@@ -182,6 +182,9 @@ void Worker::steer(const http::Request& request, PendingRequest& pending) {
 
 bool Worker::evacuate(PendingRequest& pending) {
   if (!context_.actions.evacuating) return false;
+  // Sites that do not answer may be dead, so only those who would wait here are staked on them.
+  if (!context_.actions.has_fresh_refuge && context_.under_lease(pending, loop().now()) != nullptr)
+    return false;
   std::optional<http::Response> redirect;
   if (pending.join) redirect = redirector_.evacuate(*pending.join);
   if (pending.visit) redirect = redirector_.evacuate(*pending.visit, pending.session);

@@ -84,7 +84,7 @@ bool WorkerContext::is_beyond_lease(std::string_view channel, Instant now) const
 
 const timeline::State* WorkerContext::under_lease(const PendingRequest& pending, Instant now) const {
   const std::string& channel = pending.where.channel;
-  if (now <= refreshed_at + kLeaseUsedAfter || actions.evacuating) return nullptr;
+  if (now <= refreshed_at + kLeaseUsedAfter && !actions.evacuating) return nullptr;
   // The barrier also knows whether this machine's clock may have stood still.
   if (barrier.floor(configuration->channel(channel).lease, now) == nullptr) return nullptr;
   const timeline::State* state = barrier.settled(delta(channel), now);
