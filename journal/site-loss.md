@@ -30,7 +30,7 @@ Real players' longest freeze, in `tests/end_to_end/site-loss.test.mjs`, where 0.
 | | Killed | Silent | Cut off | Then the busier backup is killed |
 |---|---|---|---|---|
 | hls.js | 0.2 s | 0.2 s | 0.2 s | 0.2 s |
-| Shaka Player | 0.2 s | 7.3 s | 0.2 s | 0.2 s |
+| Shaka Player | 0.2 s | 7.3 and 9.3 s | 0.2 s | 0.2 s |
 | Chromium, GStreamer | | | 0.2 s | |
 
 ## Choices
