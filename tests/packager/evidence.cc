@@ -55,8 +55,9 @@ void Evidence::note_expiry(const Broadcast& broadcast, const Segment& segment) {
   if (!played || listed < *played + kShortRetention) return;
   Duration again = kNever;
   for (const Request& request : broadcast.requests) {
-    if (request.came < *played + kShortRetention && shows_as_ad(request.upload->listed, segment.file)) return;
-    if (request.came > *played && request.upload->file == segment.file) again = std::min(again, request.came);
+    const bool is_after = request.came >= *played + kShortRetention;
+    if (!is_after && shows_as_ad(request.upload->listed, segment.file)) return;
+    if (is_after && request.upload->file == segment.file) again = std::min(again, request.came);
   }
   came_again_[&segment] = again;
 }
