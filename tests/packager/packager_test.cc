@@ -178,6 +178,9 @@ constexpr auto kFixedCases = std::to_array<FixedCase>({
     {Naming::kNumbered, "hidden_proxy", 1000188, "a held joiner has a file, but not its newest"},
     {Naming::kNumbered, "all_at_once", 7001880, "a switch holds back a segment that is shorter than usual"},
     {Naming::kNumbered, "storm", 13000219, "a dated joiner's timestamp is also that of a later ad"},
+    {Naming::kNumbered, "replays", 11000462, "an ad that came in copies has expired"},
+    {Naming::kNumbered, "storm", 13001629, "an event begins at a tag, and audio joins from before it"},
+    {Naming::kNumbered, "joiners", 13001852, "subtitles are as long as one short segment of the audio"},
     {Naming::kNewNames, "outage", 9, "a playlist is retried through an outage"},
     {Naming::kNewNames, "proxy", 3, "a dead run's playlist comes late"},
     {Naming::kReusedNames, "crashes", 122, "a one-segment life's playlist overtakes its file"},
@@ -214,6 +217,15 @@ TEST(BroadcastsThatWentWrong, HaveNoFinding) {
     const Findings findings = findings_of(plan);
     EXPECT_EQ(findings.text(), "") << setting << ' ' << seed << ": " << what << '\n'
                                    << explain(plan, findings.examples.begin()->first);
+  }
+}
+
+// A first segment has the timestamp of a later ad, and the held tag of audio that is in doubt begins an ad.
+TEST(BroadcastsThatWentWrong, AreNotListedWronglyThoughAFlawIsLeft) {
+  for (const std::uint64_t seed : {13001840, 13001029}) {
+    EXPECT_THAT(findings_of({seed, Naming::kNumbered, setting_named("storm")}).examples,
+                testing::Each(testing::Key(testing::StartsWith("flaw:"))))
+        << seed;
   }
 }
 

@@ -102,6 +102,14 @@ TEST_F(OutOfStep, AQuickJoinersTagDoesNotComeEarlyForTheOthers) {
   EXPECT_THAT(listing("v"), HasSubstr("main.1:v:6 main.1:v:7 | main.1:v:8 main.1:v:9"));
 }
 
+TEST_F(OutOfStep, AHeldTagOfAudioThatIsInDoubtGivesTheVideoNoGap) {
+  play("main.1", 0,
+       {{.name = "v", .lengths = "2*3 |2*3", .held = {7.9, 11.3}},
+        {.name = "a", .lengths = "2*3 |2", .delay = 1.7, .held = {7.9, 11.2}}});
+  finish();
+  EXPECT_THAT(listing("v"), HasSubstr("main.1:v:4 | main.1:v:6"));
+}
+
 TEST_F(OutOfStep, SubtitlesWithNoClockThatJoinAtATagAddNoDiscontinuity) {
   play("main.1", 0,
        {{"v", "4*3 |4*3"}, {.name = "s", .lengths = "|2*6", .from = 12, .first = 60, .delay = 1.3}});

@@ -31,6 +31,10 @@ std::optional<Duration> by_dates(const Mark& from, const Mark& to) {
   return from.date && to.date ? std::optional<Duration>(*to.date - *from.date) : std::nullopt;
 }
 
+bool has_tag(const Entries::value_type& each) {
+  return each.second.entry.discontinuity;
+}
+
 class Placer {
  public:
   Placer(const Context& context, Run& run, Feed& feed) : context_(context), run_(run), feed_(feed) {}
@@ -85,18 +89,34 @@ class Placer {
     if (period != nullptr && start > period->start && start >= context_.live_edge() &&
         !context_.reached(mark.made + kPatience))
       return std::nullopt;
-    if (start <= last.end() + half()) start = last.end();
+    if (start <= last.end() + half() || is_guess(start, last)) start = last.end();
     return by_clocks(mark, true, start - half(), start, 0s).value_or(start);
+  }
+
+  // Whether the next tag's period begins then only because of when a feed came: no track has the time before
+  // it.
+  bool is_guess(Duration start, const Mark& last) const {
+    const std::vector<Period>& periods = context_.program.periods;
+    const auto next = std::ranges::find_if(periods, [&](const Period& period) {
+      return period.run == run_.start.id && period.start > last.middle();
+    });
+    if (next == periods.end() || next->start != start || next->cause != Period::Cause::kTag) return false;
+    return std::ranges::none_of(context_.program.tracks, [&](const auto& each) {
+      const timeline::Track& slots = context_.slots(each.second);
+      Number number = slots.next - 1;
+      while (slots.has(number) && slots.at(number).placement.discontinuity_sequence >= next->id) --number;
+      return slots.has(number) && slots.at(number).placement.discontinuity_sequence + 1 == next->id &&
+             end_of(slots.at(number)) > last.end() + kTolerance;
+    });
   }
 
   // Where the run goes on if all of its feeds have paused, as at a restart that reads its playlists back.
   // Each may have lacked other segments and tags before that, so their counts say nothing.
   std::optional<Duration> start_of_resumption(const Mark& last, const Mark& mark) const {
     const std::vector<Period>& periods = context_.program.periods;
-    const auto is_tagged = [](const auto& each) { return each.second.entry.discontinuity; };
     // An entry before the last tag is a dead process's, which only now is listed.
     if (periods.empty() || periods.back().run != run_.start.id ||
-        std::any_of(feed_.pending.upper_bound(mark.sequence), feed_.pending.end(), is_tagged))
+        std::any_of(feed_.pending.upper_bound(mark.sequence), feed_.pending.end(), has_tag))
       return std::nullopt;
     // Another feed may have gone on through several tags already, if it had a backlog.
     for (const Period& period : periods) {
@@ -164,8 +184,10 @@ class Placer {
         (is_like_first ? front.discontinuity_sequence == run_.first->discontinuity_sequence
                        : !is_after_a_later_tag(numbered, mark));
     Duration start = is_numbered ? numbered : arrived;
-    const std::optional<Duration> clocked =
-        by_clocks(mark, whole->second.entry.discontinuity, earliest, start, kMostLag);
+    // The others may have only what follows its next tag, with the same timestamps again.
+    const bool is_near_tag = whole->second.entry.discontinuity ||
+                             (is_numbered && is_level(start, arrived) && std::any_of(whole, stop, has_tag));
+    const std::optional<Duration> clocked = by_clocks(mark, is_near_tag, earliest, start, kMostLag);
     const bool is_plausible =
         clocked && std::min(abs(*clocked - start), abs(*clocked - arrived)) <= kPatience;
     if (!last && !is_plausible && awaits_timestamps(mark)) return;
@@ -277,9 +299,8 @@ class Placer {
     });
   }
 
-  // From the nearest number among the segments of its own length, or from the number just before it in a feed
-  // of the same target duration. A feed that has another length at this number is cut otherwise, and says
-  // nothing.
+  // From a feed whose nearest number has the same length, or from the number just before it in a feed of the
+  // same target duration. Any other feed is cut otherwise, so its numbers say nothing.
   std::optional<Duration> by_numbers(const Mark& mark) const {
     std::optional<std::tuple<Sequence, Duration, Duration>> best;
     const auto consider = [&](const Mark& other) {
@@ -296,17 +317,17 @@ class Placer {
       if (&other == &feed_ || other.doubted) continue;
       std::vector<Mark> marks;
       add_marks(path, other, marks);
-      const auto same = std::ranges::find(marks, mark.sequence, &Mark::sequence);
-      if (same != marks.end() && !is_as_long(*same)) {
-        are_cut_alike = false;
-        continue;
-      }
-      for (const Mark& each : marks) {
-        if (each.sequence != kUnnumbered && is_as_long(each)) consider(each);
-      }
+      std::erase_if(marks, [](const Mark& each) { return each.sequence == kUnnumbered; });
+      if (marks.empty()) continue;
+      const Mark nearest = std::ranges::min(
+          marks, {}, [&](const Mark& each) { return std::abs(each.sequence - mark.sequence); });
+      const bool has_same_target = abs(other.promised - feed_.promised) < 500ms;
+      const bool is_alike =
+          is_as_long(nearest) && (has_same_target || std::abs(nearest.sequence - mark.sequence) <= 1);
+      if (is_alike) consider(nearest);
+      are_cut_alike &= is_alike;
       const std::optional<Mark> newest = newest_mark(other);
-      if (newest && newest->sequence + 1 == mark.sequence && abs(other.promised - feed_.promised) < 500ms)
-        consider(*newest);
+      if (newest && newest->sequence + 1 == mark.sequence && has_same_target) consider(*newest);
     }
     if (are_cut_alike && run_.first && is_as_long(*run_.first)) consider(*run_.first);
     return best ? std::optional(std::get<2>(*best)) : std::nullopt;

@@ -236,7 +236,10 @@ class Cursor {
     Run& run = context_.state.runs.at(period_->run);
     // If in doubt, the later time is safe: the others enter the period at their own tags.
     Duration at = front_mark().start;
-    if (feed_->doubted) at = std::max(at, start_by_arrival(context_, run, *feed_, front_mark()));
+    Mark mark = front_mark();
+    // This one playlist may have been held up.
+    if (is_sequel()) mark.made = std::min(mark.made, feed_->done.value_or(mark).made + mark.duration);
+    if (feed_->doubted) at = std::max(at, start_by_arrival(context_, run, *feed_, mark));
     if (!context_.begin_period(period_->run, Cause::kTag, at, at)) return false;
     context_.program.periods.back().packagers_sequence = pending.entry.discontinuity_sequence;
     return true;
@@ -268,6 +271,8 @@ class Cursor {
     if (done && done->sequence + 1 == mark.sequence && agree(done->start, period_->start) &&
         done->discontinuity_sequence < mark.discontinuity_sequence && !period_->end)
       return true;
+    // A track that begins the period itself learns nothing from it.
+    if (is_sequel() && !period_->end && context_.is_last_period_empty()) return false;
     return !mark.timestamp && !mark.date &&
            (feed_->doubted || std::chrono::abs(mark.start - period_->start) < half());
   }
@@ -336,9 +341,21 @@ const Period* period_for(const Context& context, RunId run, const Feed& feed, co
   const Period* found = nullptr;
   for (const Period& period : context.program.periods) {
     if (period.run != run) continue;
-    const bool may_be_early = period.cause == Cause::kStart && !is_cut_like_first(context, period, mark);
+    // The run may have gone on air at a tag, if all before that was lost.
+    const auto is_tag_between = [&](const auto& each) {
+      return each.first > mark.sequence && each.second.entry.discontinuity && each.second.start &&
+             each.second.start <= period.start + kTolerance;
+    };
+    const bool may_be_early = period.cause == Cause::kStart &&
+                              std::ranges::none_of(feed.pending, is_tag_between) &&
+                              !is_cut_like_first(context, period, mark);
     const Duration at = period.cause != Cause::kTag || is_tagged ? mark.middle() : mark.start + kTolerance;
     if (at < period.start && !may_be_early) continue;
+    // If only its arrival has placed it, a tag just after it is the period's.
+    const Pending* second = find(feed.pending, mark.sequence + 1);
+    if (feed.doubted && period.cause == Cause::kTag && !period.end && !is_tagged && second != nullptr &&
+        second->entry.discontinuity && mark.end() < period.start + kPatience)
+      continue;
     const Period* next = context.period(period.id + 1);
     found = next == nullptr || next->cause == Cause::kTag || mark.middle() < period.end ? &period : nullptr;
   }
