@@ -32,6 +32,7 @@ struct PlaylistId {
   bool is_replay =
       false;  // The range was over when the session began, so the ceilings of its time do not apply.
   std::string cdn_ticket;  // If its segments come from another CDN. See edge/cdn/overflow_urls.h.
+  bool is_dash = false;  // An MPD, which has all tracks, or a segment that is asked for by its number alone.
 
   manifest::View view(const timeline::State& state) const {
     manifest::View view{track, state.site(site), rewind,    site.empty(), for_chromium,

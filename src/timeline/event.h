@@ -12,6 +12,7 @@
 
 #include "base/tags.h"
 #include "timeline/entry.h"
+#include "timeline/period_checkpoint.h"
 
 namespace tidewave::timeline {
 
@@ -144,6 +145,7 @@ struct Event {
   std::shared_ptr<const std::vector<PageRef>> archive;  // Oldest first. Null: it has no pages. See page.h.
   std::vector<EarlierWindow> earlier_windows;           // Oldest first.
   std::string channel;
+  std::shared_ptr<const PeriodCheckpoint> period_checkpoint;  // Null until fMP4 slots leave the state.
 
   std::span<const PageRef> pages() const {
     return archive ? std::span(*archive) : std::span<const PageRef>();
@@ -161,7 +163,7 @@ struct Event {
 
   TIDEWAVE_TAGS(Event, (1, id), (2, policy), (3, master), (4, tracks), (7, splices), (9, ended),
                 (10, last_published), (11, first_target_duration), (12, earlier_variants), (13, offered_at),
-                (14, releases), (20, channel), (30, archive), (31, earlier_windows));
+                (14, releases), (20, channel), (30, archive), (31, earlier_windows), (40, period_checkpoint));
 };
 
 struct Channel {

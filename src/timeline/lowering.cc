@@ -90,6 +90,13 @@ const Variant& lowered_variant(const Event& event, const Variant& variant, std::
   return source == variant.track || other == event.master->variants.end() ? variant : *other;
 }
 
+std::uint64_t variant_bandwidth(const Event& event, TrackId track, Position position) {
+  const auto later = std::ranges::upper_bound(*event.splices, position, {}, &SpliceStep::from);
+  if (later == event.splices->begin()) return 0;
+  const std::vector<Splices>& tracks = *std::prev(later)->tracks;
+  return track < tracks.size() ? tracks[track].bandwidth : 0;
+}
+
 TrackId lowering_source(const Event& event, const Site& site, TrackId track, Number number) {
   if (site.ceilings.empty() || !event.splices) return track;
   const Position position = event.tracks[track]->at(number).position;

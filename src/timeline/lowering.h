@@ -18,6 +18,9 @@ std::span<const CeilingStep> needed_from(std::span<const CeilingStep> steps, Pos
 // best that fits and can be spliced, or else the lowest that can be spliced. That may be the variant itself.
 const Variant& lowered_variant(const Event& event, const Variant& variant, std::uint64_t ceiling);
 
+// The BANDWIDTH that the master gave the track for a slot of that position. Zero: it was no variant.
+std::uint64_t variant_bandwidth(const Event& event, TrackId track, Position position);
+
 // Whose segment the site's ceiling asks for at a number of `track`. The track must have it.
 TrackId lowering_source(const Event& event, const Site& site, TrackId track, Number number);
 // Whose segment the site's playlist for `track` lists at a listed number, before stand-ins are followed.

@@ -9,11 +9,6 @@ namespace tidewave::timeline {
 namespace {
 
 // The site's playlists list no slot of a later position.
-Position released_through(const Event& event, const Site& site) {
-  if (!event.policy.awaits_release) return std::numeric_limits<Position>::max();
-  return std::max(site.released_on(event.channel), event.releases.empty() ? 0 : event.releases.back());
-}
-
 Number end_at(const Track& track, Position through) {
   Number end = track.next;
   while (end > track.first && track.at(end - 1).position > through) --end;
@@ -75,6 +70,11 @@ bool is_ahead(const ChannelRelease& one, const Releases& releases) {
 Site slowest_site(const State& state) {
   const Releases& releases = state.released();
   return {.released = releases.sites.empty() ? releases.through : std::ranges::min(releases.sites)};
+}
+
+Position released_through(const Event& event, const Site& site) {
+  if (!event.policy.awaits_release) return std::numeric_limits<Position>::max();
+  return std::max(site.released_on(event.channel), event.releases.empty() ? 0 : event.releases.back());
 }
 
 Number released_end(const Event& event, TrackId track, const Site& site) {

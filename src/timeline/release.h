@@ -17,6 +17,8 @@ namespace tidewave::timeline {
 // The site that is furthest behind, without its ceilings.
 Site slowest_site(const State& state);
 
+// The event's slots up to this position are released.
+Position released_through(const Event& event, const Site& site);
 // One past the track's last slot that is released.
 Number released_end(const Event& event, TrackId track, const Site& site);
 // Of any track. Null if there is none.

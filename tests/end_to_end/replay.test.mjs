@@ -79,6 +79,8 @@ test("the archive", async (t) => {
     const browsers = /** @type {const} */ (["hls.js", "Shaka", "Chromium"]).map((name) =>
       open.browser(name, clip),
     );
+    const mpd = clip.replace("master.m3u8", "manifest.mpd");
+    browsers.push(open.browser("dash.js", mpd), open.browser("Shaka", mpd));
     await each(
       [...(await Promise.all(browsers)), open.ffmpeg(clip), open.gstreamer("playbin3", clip)],
       async (player) => {

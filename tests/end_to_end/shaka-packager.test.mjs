@@ -1,15 +1,12 @@
 // Shaka Packager uploads one file at a time, stops at the first error, and writes no end marker.
 import assert from "node:assert/strict";
 import { mkdir, readFile, writeFile } from "node:fs/promises";
-import { join } from "node:path";
 import { test } from "node:test";
 
 import { Cluster } from "./support/cluster.mjs";
-import { FfmpegPlayer, makeClip, words } from "./support/media.mjs";
-import { ROOT } from "./support/process.mjs";
+import { FfmpegPlayer, SHAKA_PACKAGER, makeClip, words } from "./support/media.mjs";
 import { Session, download } from "./support/viewer.mjs";
 
-const PACKAGER = join(ROOT, `node_modules/shaka-packager/bin/packager-linux-${process.arch}`);
 const SECONDS = 12;
 const NAMES = ["lo", "hi", "en", "fr", "text"];
 const KEY = "0123456789abcdef0123456789abcdef";
@@ -25,7 +22,7 @@ function packagerCommand(clip, folder, extension) {
   const files = (/** @type {string} */ name, /** @type {string} */ type = extension) =>
     `playlist_name=${name}/index.m3u8,segment_template=${folder}/${name}/$Number$.${type}` +
     (type === "m4s" ? `,init_segment=${folder}/${name}/init.mp4` : "");
-  return words(`${PACKAGER} in=${clip},stream=0,${files("lo")} in=${clip},stream=1,${files("hi")}
+  return words(`${SHAKA_PACKAGER} in=${clip},stream=0,${files("lo")} in=${clip},stream=1,${files("hi")}
     in=${clip},stream=2,hls_group_id=sound,hls_name=English,${files("en")}
     in=${clip},stream=3,hls_group_id=sound,hls_name=French,${files("fr")}
     in=subtitles.vtt,stream=text,language=en,hls_group_id=text,hls_name=English,${files("text", "vtt")}

@@ -4,7 +4,7 @@
 #include <list>
 
 #include "base/codec.h"
-#include "manifest/excerpts.h"
+#include "manifest/mpd.h"
 #include "timeline/expiry.h"
 #include "timeline/names.h"
 
@@ -45,6 +45,8 @@ void use(const State& state) {
   for (const auto& [name, channel] : state.channels()) {
     const Event& event = channel->newest();
     if (event.master) manifest::write_master_playlist(*event.master, {{{}}, 1});
+    const manifest::Presentation live = manifest::live_presentation(state, event, "north");
+    if (!live.periods.empty()) manifest::write_mpd(event, live);
     for (auto track = static_cast<TrackId>(event.tracks.size()); track-- > 0;) {
       manifest::write_media_playlist(event, {track, state.site(""), true});
       for (const auto& [site, steps] : state.ceiling_steps())

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "manifest/mpd.h"
+
 namespace tidewave::edge {
 namespace {
 
@@ -32,7 +34,10 @@ void ArchivePlaylists::serve(const timeline::State& state, PendingRequest& pendi
   if (!is_new) return;
   const auto job = std::make_shared<Job>(Job{key, state, std::move(headers), gzip});
   const auto attempt = [job, event](const timeline::PageSource& pages) {
-    job->excerpt = manifest::excerpt_for(*event, job->key.id.view(job->state), job->key.id.range, pages);
+    const PlaylistId& id = job->key.id;
+    job->excerpt = id.is_dash && id.range
+                       ? manifest::replay_excerpt(*event, id.track, *id.range, pages)
+                       : manifest::excerpt_for(*event, id.view(job->state), id.range, pages);
   };
   pages_.read(key.id.channel, key.id.event, attempt,
               [this, job](const Result<>& read) { on_pages_read(job, read); });
@@ -63,8 +68,12 @@ void ArchivePlaylists::on_pages_read(const std::shared_ptr<Job>& job, const Resu
 ArchivePlaylists::Text ArchivePlaylists::Job::write() const {
   if (!excerpt) return {};
   const auto& [event, view] = *excerpt;
-  const Bytes bytes(manifest::write_media_playlist(event, view, key.is_delta));
-  Text text{.replies = std::make_shared<TextReplies>(kPlaylistType, bytes, headers), .size = bytes.size()};
+  const Bytes bytes(key.id.is_dash && key.id.range
+                        ? manifest::write_mpd(event, manifest::replay_presentation(event, *key.id.range))
+                        : manifest::write_media_playlist(event, view, key.is_delta));
+  Text text{
+      .replies = std::make_shared<TextReplies>(key.id.is_dash ? kMpdType : kPlaylistType, bytes, headers),
+      .size = bytes.size()};
   if (gzip) text.replies->reply({.gzip = true});
   if (view.bounds && view.bounds->is_closed) text.closed_from = view.bounds->first;
   return text;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "edge/serve/dash_handler.h"
 #include "edge/serve/event_choice.h"
 #include "edge/serve/replies.h"
 #include "edge/serve/route.h"
@@ -52,6 +53,9 @@ void MasterHandler::serve(PendingRequest& pending, Instant now) {
 
 void MasterHandler::admit(PendingRequest& pending, const timeline::State& state, const timeline::Event& event,
                           Instant now) {
+  if (const Result<> offered = pending.where.is_dash ? check_dash_newcomer(event, pending) : Result<>();
+      !offered)
+    return context_.answer(pending, error_reply(404, offered.error().message));
   if (pending.is_pull) return start(pending, &event);
   pending.session = access_.session_id_for(pending);
   Join& join = *pending.join;
@@ -83,7 +87,8 @@ void MasterHandler::admit(PendingRequest& pending, const timeline::State& state,
 // The URLs of a CDN's segments expire.
 bool MasterHandler::suits_cdn(const PendingRequest& pending, const timeline::Event& event,
                               Instant now) const {
-  if (context_.configuration->cdns.empty() || pending.where.rewind || pending.join->stays || event.ended)
+  if (context_.configuration->cdns.empty() || pending.where.rewind || pending.where.is_dash ||
+      pending.join->stays || event.ended)
     return false;
   const timeline::Slot* newest = timeline::newest_released(event, {});
   return newest != nullptr &&
@@ -100,8 +105,30 @@ void MasterHandler::start(PendingRequest& pending, const timeline::Event* event)
     return context_.answer(pending, error_reply(400, fits.error().message));
   const std::string left_out = other_events(context_.barrier.newest(), *event, pending.where);
   fit_range(*event, pending.where);
+  if (pending.where.is_dash) return start_dash(pending, *event);
   context_.answer(pending, private_reply(kPlaylistType, master_playlist(pending, *event) + left_out,
                                          pending.options.gzip));
+}
+
+// An MPD is reloaded from where it was found, so the token must be in its own URL.
+void MasterHandler::start_dash(PendingRequest& pending, const timeline::Event& event) {
+  if (pending.options.head_only) return context_.answer(pending, private_reply(kMpdType, "", false));
+  const Configuration& configuration = *context_.configuration;
+  const Duration lifetime = configuration.channel(pending.where.channel).session_lifetime;
+  const std::string token = access_.issue(
+      pending,
+      {.id = pending.session, .site = configuration.site, .expiry = context_.expiry_after(lifetime)});
+  const auto master = master_for(event, pending.where);
+  const std::string uri =
+      mpd_uri({.token = token,
+               .event = event.id,
+               .track = master->variants.empty() ? timeline::TrackId() : master->variants[0].track,
+               .range = pending.where.range,
+               .is_replay = pending.where.is_replay,
+               .is_dash = true});
+  pending.has_token = true;
+  context_.answer(
+      pending, {302, Bytes(fmt::format("Location: {}\r\nCache-Control: no-store\r\n{}", uri, kCorsHeaders))});
 }
 
 void MasterHandler::turn_away(PendingRequest& pending, overload::Limit limit, bool may_wait, Instant now) {

@@ -26,6 +26,7 @@ class MasterHandler {
   // `may_wait`: there will soon be room here.
   void turn_away(PendingRequest& pending, overload::Limit limit, bool may_wait, Instant now);
   void start(PendingRequest& pending, const timeline::Event* event);
+  void start_dash(PendingRequest& pending, const timeline::Event& event);
   bool suits_cdn(const PendingRequest& pending, const timeline::Event& event, Instant now) const;
   void refuse(PendingRequest& pending, overload::Limit limit);
   std::string master_playlist(const PendingRequest& pending, const timeline::Event& event) const;

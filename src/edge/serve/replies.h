@@ -19,6 +19,7 @@ inline constexpr std::string_view kCorsHeaders =
 // Follows them in the reply to a preflight.
 inline constexpr std::string_view kAnyHeader = "Access-Control-Allow-Headers: *, Authorization\r\n";
 inline constexpr std::string_view kPlaylistType = "application/vnd.apple.mpegurl";
+inline constexpr std::string_view kMpdType = "application/dash+xml";
 
 // `headers` are further whole lines, here and below.
 http::Response error_reply(int status, std::string_view message, std::string_view headers = {});

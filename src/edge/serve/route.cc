@@ -9,6 +9,8 @@ namespace {
 
 constexpr std::string_view kLiveEnding = ".m3u8";
 constexpr std::string_view kRewindEnding = "-rewind.m3u8";
+constexpr std::string_view kMpdFile = "manifest.mpd";
+constexpr std::string_view kMpdEnding = ".mpd";
 constexpr std::string_view kSteeringFile = "steering.json";
 
 // What follows the track in a media playlist's name.
@@ -16,7 +18,7 @@ std::string playlist_ending(const Route& route) {
   if (!route.range) return std::string(route.rewind ? kRewindEnding : kLiveEnding);
   return fmt::format("-{}-{}-{}{}", route.is_replay ? "replay" : "from",
                      route.range->start.time_since_epoch() / 1ms, route.range->end.time_since_epoch() / 1ms,
-                     kLiveEnding);
+                     route.is_dash ? kMpdEnding : kLiveEnding);
 }
 
 bool parse_playlist_ending(const std::string_view ending, Route& route) {
@@ -34,13 +36,25 @@ bool parse_playlist_ending(const std::string_view ending, Route& route) {
   return !route.rewind || playlist_ending(route) == ending;
 }
 
+// "<track>-<number>.m4s", as an MPD's template gives it.
+std::optional<timeline::ObjectName> parse_numbered(std::string_view file) {
+  const auto track = parse_number<timeline::TrackId>(take_until(file, '-'));
+  const auto number = parse_number<timeline::Number>(take_until(file, '.'));
+  if (!track || !number || file != "m4s") return std::nullopt;
+  return timeline::ObjectName{*track, number, 0, timeline::Format::kMp4};
+}
+
 // "<event>/<file>".
 Resource parse_event_file(std::string_view file, Route& route) {
   const auto event = parse_number<timeline::EventId>(take_until(file, '/'));
   if (!event) return Resource::kUnknown;
   route.event = *event;
-  if (!file.ends_with(kLiveEnding)) {
-    const auto object = timeline::ObjectName::parse(file);
+  route.is_dash = file.ends_with(kMpdEnding);
+  if (file == kMpdFile) return Resource::kPlaylist;
+  if (!file.ends_with(kLiveEnding) && !route.is_dash) {
+    auto object = timeline::ObjectName::parse(file);
+    route.is_dash = !object;
+    if (route.is_dash) object = parse_numbered(file);
     // The archive's pages are only for caches.
     if (!object || object->format == timeline::Format::kPage) return Resource::kUnknown;
     route.object = *object;
@@ -50,13 +64,14 @@ Resource parse_event_file(std::string_view file, Route& route) {
   const auto track = parse_number<timeline::TrackId>(file.substr(0, ending));
   if (!track || !parse_playlist_ending(file.substr(ending), route)) return Resource::kUnknown;
   route.track = *track;
-  return Resource::kPlaylist;
+  return route.is_dash && !route.is_replay ? Resource::kUnknown : Resource::kPlaylist;
 }
 
 Resource parse_master(std::string_view file, Route& route) {
   if (file == "previous.m3u8") route.event = kLastEndedEvent;
   route.rewind = file == "rewind.m3u8" || route.event == kLastEndedEvent;
-  const bool is_master = route.rewind || file == "master.m3u8";
+  route.is_dash = file == kMpdFile;
+  const bool is_master = route.rewind || route.is_dash || file == "master.m3u8";
   return is_master && timeline::is_channel_name(route.channel) ? Resource::kMaster : Resource::kUnknown;
 }
 
@@ -103,6 +118,9 @@ Route parse_route(std::string_view path) {
   } else if (path == kSiteHealthPath) {
     route.resource = Resource::kSiteHealth;
   }
+  // A number names the same bytes only within a session.
+  if (route.is_pull && route.is_dash && route.resource != Resource::kMaster)
+    route.resource = Resource::kUnknown;
   return route;
 }
 
@@ -113,6 +131,12 @@ manifest::Pathway session_pathway(const Route& session, std::string_view base_ur
   return {.before = session.is_pull ? fmt::format("{}/", session.event)
                                     : fmt::format("{}s/{}/{}/", channel_url, session.token, session.event),
           .after = playlist_ending(session)};
+}
+
+std::string mpd_uri(const Route& session) {
+  const manifest::Pathway path = session_pathway(session);
+  return session.range ? fmt::format("{}{}{}", path.before, session.track, path.after)
+                       : path.before + std::string(kMpdFile);
 }
 
 std::string steering_uri(std::string_view token) {

@@ -9,6 +9,10 @@
 //   /live/<channel>/s/<token>/<event>/<track>-from-<ms>-<ms>.m3u8      after master.m3u8?start=
 //   /live/<channel>/s/<token>/<event>/<track>-replay-<ms>-<ms>.m3u8    the same, for a time that was over
 //   /live/<channel>/s/<token>/<event>/<object name>
+//   /live/<channel>/manifest.mpd                           starts a DASH session, by a redirect to:
+//   /live/<channel>/s/<token>/<event>/manifest.mpd
+//   /live/<channel>/s/<token>/<event>/<track>-replay-<ms>-<ms>.mpd     that track's segments bound the range
+//   /live/<channel>/s/<token>/<event>/<track>-<number>.m4s
 //   /cdn/<channel>/...                                     for another CDN: as /live/, without "s/<token>/"
 //   /overflow/<channel>/<pass>/<event>/<segment name>      for another CDN, as playlists list them
 //   /overflow/site/standing                                asked through that CDN
@@ -56,6 +60,7 @@ struct Route {
   bool is_replay = false;
   bool is_pull = false;  // By another CDN, which must show its key.
   std::string_view pass;
+  bool is_dash = false;
 };
 
 // The views refer to `path`.
@@ -65,5 +70,7 @@ Route parse_route(std::string_view path);
 // A pull has no session, and is always relative.
 manifest::Pathway session_pathway(const Route& session, std::string_view base_url = {});
 std::string steering_uri(std::string_view token);
+// Relative to manifest.mpd.
+std::string mpd_uri(const Route& session);
 
 }  // namespace tidewave::edge

@@ -49,6 +49,7 @@ void Worker::handle(const http::Request& request, http::Responder responder) {
                          .client = request.client};
   pending.where.range = route.range;
   pending.where.is_replay = route.is_replay;
+  pending.where.is_dash = route.is_dash;
   pending.cors_headers = redirector_.cors_headers_for(request, route);
 
   if (auto reply = reply_unless_reading(request)) return context_.answer(pending, *std::move(reply));
@@ -94,7 +95,8 @@ void Worker::handle(const http::Request& request, http::Responder responder) {
 }
 
 Result<> Worker::check_access(const http::Request& request, PendingRequest& pending) {
-  pending.player = player_of(request);
+  // What sets players apart concerns only HLS.
+  if (!pending.where.is_dash) pending.player = player_of(request);
   return redirector_.read_join(request, pending.where.channel).and_then([&](Join join) {
     pending.join = std::make_shared<Join>(std::move(join));
     return access_.check_newcomer(*pending.join, pending);
@@ -215,13 +217,13 @@ void Worker::dispatch(PendingRequest& pending, Instant now) {
   }
   switch (pending.resource) {
     case Resource::kPlaylist:
-      return playlists_.serve(pending, now);
+      return pending.where.is_dash ? dash_.serve_mpd(pending, now) : playlists_.serve(pending, now);
     case Resource::kObject:
       // A playlist waits for a refresh anyway.
       if (context_.is_beyond_lease(pending.where.channel, now) ||
           (pending.expiry && context_.may_have_passed(*pending.expiry, pending.arrived)))
         return context_.hold(pending, Wait::kBarrier);
-      return objects_.serve(pending, now);
+      return pending.where.is_dash ? dash_.serve_segment(pending, now) : objects_.serve(pending, now);
     default:
       return masters_.serve(pending, now);
   }
@@ -286,6 +288,7 @@ void Worker::tick() {
   experience_.note(context_.deliveries, context_.configuration->isp_of, now);
   context_.deliveries.clear();
   playlists_.tick(now, observation);
+  dash_.tick(now, observation);
   objects_.tick(now, observation);
   observation.usage = context_.control.tick(read_totals_(), now);
   context_.meters.flush();

@@ -10,6 +10,7 @@
 
 #include "base/freeze_watch.h"
 #include "edge/serve/access_control.h"
+#include "edge/serve/dash_handler.h"
 #include "edge/serve/master_handler.h"
 #include "edge/serve/object_handler.h"
 #include "edge/serve/playlist_handler.h"
@@ -73,6 +74,7 @@ class Worker final : public http::Handler {
   MasterHandler masters_;
   PlaylistHandler playlists_;
   ObjectHandler objects_;
+  DashHandler dash_{context_, pages_, objects_};
   WatchPage watch_page_;
   std::function<void(Observation)> observe_;
   std::function<overload::LoopTotals()> read_totals_;

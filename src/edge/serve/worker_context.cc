@@ -15,8 +15,8 @@ constexpr Duration kLeaseUsedAfter = 2500ms;
 
 // "<session> <subject>". A newcomer that is sent away has no session.
 Bytes log_note(const PendingRequest& pending, const http::Response& response) {
-  const bool has_session =
-      pending.session != 0 && (pending.resource != Resource::kMaster || response.status == 200);
+  const bool has_session = pending.session != 0 && (pending.resource != Resource::kMaster ||
+                                                    response.status == 200 || pending.has_token);
   return Bytes(
       fmt::format("{} {}", has_session ? fmt::format("{:016x}", pending.session) : "", pending.subject));
 }
@@ -34,7 +34,8 @@ ClientTable::Sighting PendingRequest::sighting(Duration linger) const {
 void WorkerContext::answer(PendingRequest& pending, http::Response response) {
   note_wait(pending, std::nullopt);
   if (response.status >= 400) meters.error(response.status);
-  if (response.status < 300 && !pending.options.head_only) note_delivery(pending, response.body.size());
+  if ((response.status < 300 || pending.has_token) && !pending.options.head_only)
+    note_delivery(pending, response.body.size());
   if (pending.is_pull) let_cdn_cache(response);
   if (!pending.cors_headers.empty()) replace_cors_headers(response, pending.cors_headers);
   if (configuration->settings.access_log) response.log_note = log_note(pending, response);

@@ -44,6 +44,7 @@ struct PendingRequest {
   Player player = Player::kOther;        // A newcomer's.
   std::shared_ptr<Join> join;            // A newcomer's.
   Duration queued{};                     // A newcomer's, before it arrived.
+  bool has_token = false;                // A newcomer's redirect leads into its session.
   std::optional<overload::Grant> grant;  // An object's, once it has been charged to its session.
   std::optional<Visit> visit;            // A playlist's, if it may be sent to another site.
   std::shared_ptr<const timeline::Archived> archived;  // An old object's, once its pages have been read.

@@ -5,6 +5,7 @@ import { join } from "node:path";
 
 import { ROOT, until } from "./process.mjs";
 
+export const SHAKA_PACKAGER = join(ROOT, `node_modules/shaka-packager/bin/packager-linux-${process.arch}`);
 export const FFMPEG = ["ffmpeg", "-nostdin", "-loglevel", "warning"];
 
 /** @param {string} text */

@@ -1,4 +1,4 @@
-// Six real players behind one interface. Each has its default settings and no recovery code, and watches a test card.
+// Seven real players behind one interface. Each has its default settings and no recovery code, and watches a test card.
 import assert from "node:assert/strict";
 import { writeFile } from "node:fs/promises";
 import { join } from "node:path";
@@ -117,7 +117,7 @@ function startInPage({ library, url, bars, settings }) {
     hls.loadSource(url);
     hls.attachMedia(video);
   } else if (library === "Shaka") {
-    const shaka = new page.shaka.Player();
+    const shaka = (page.player = new page.shaka.Player());
     shaka.configure(settings);
     const report = (/** @type {any} */ error) => {
       if (error.severity === page.shaka.util.Error.Severity.CRITICAL)
@@ -136,6 +136,11 @@ function startInPage({ library, url, bars, settings }) {
       .attach(video)
       .then(() => shaka.load(url))
       .catch(report);
+  } else if (library === "dash.js") {
+    const dash = (page.player = page.dashjs.MediaPlayer().create());
+    dash.on("error", (/** @type {any} */ { error }) => page.onFailure(`${error.code} ${error.message}`));
+    dash.setProtectionData(settings);
+    dash.initialize(video, url, true);
   } else {
     video.crossOrigin = "anonymous";
     video.src = url;
@@ -147,6 +152,7 @@ function startInPage({ library, url, bars, settings }) {
 export const SCRIPTS = {
   "hls.js": "hls.js/dist/hls.min.js",
   Shaka: "shaka-player/dist/shaka-player.compiled.js",
+  "dash.js": "dashjs/dist/modern/umd/dash.all.min.js",
   Chromium: "",
 };
 
@@ -279,7 +285,7 @@ export async function openPlayers(test, workspace, prefix) {
   const newPage = await openBrowser(test, { executablePath, args: ["--disable-features=AsyncDns"] });
   const start = (/** @type {string[]} */ command) => workspace.start([...prefix, ...command]);
   return {
-    /** @param {keyof typeof SCRIPTS} library @param {string} url @param {object} [settings] For Shaka. */
+    /** @param {keyof typeof SCRIPTS} library @param {string} url @param {object} [settings] Shaka's, or dash.js's keys. */
     browser: async (library, url, settings = {}) =>
       new BrowserPlayer(`${library} on ${url}`, await newPage()).play(library, url, settings),
     /** @param {"playbin" | "playbin3"} element @param {string} url */

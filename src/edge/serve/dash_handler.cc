@@ -1,0 +1,126 @@
+#include "edge/serve/dash_handler.h"
+
+#include "edge/serve/event_choice.h"
+#include "manifest/mpd.h"
+
+namespace tidewave::edge {
+namespace {
+
+constexpr Duration kMpdKeptFor = 10s;
+// Shaka Player waits 10 s for a reply.
+constexpr Duration kFirstPeriodTimeout = 8s;
+
+const timeline::Event* offered_event(const timeline::State& state, const PlaylistId& id) {
+  const timeline::Event* event = state.event(id.channel, id.event);
+  return event != nullptr && event->master && id.track < event->tracks.size() ? event : nullptr;
+}
+
+std::optional<manifest::PlaylistVersion> mpd_version(const timeline::State& state, const PlaylistId& id) {
+  const timeline::Event* event = offered_event(state, id);
+  if (event == nullptr) return std::nullopt;
+  if (id.range) return manifest::playlist_version(*event, id.view(state));
+  return manifest::live_presentation(state, *event, id.site).version();
+}
+
+// Gives the name its checksum. A number means only the track's own segment, and so never changes its bytes.
+bool complete_name(const timeline::Track& track, timeline::ObjectName& name) {
+  const timeline::Number number = name.number.value_or(0);
+  if (!track.has(number)) return false;
+  const timeline::Slot& slot = track.at(number);
+  if (slot.kind != timeline::Slot::Kind::kSegment || slot.object.format != name.format) return false;
+  name.checksum_prefix = slot.object.digest.prefix();
+  return true;
+}
+
+}  // namespace
+
+Result<> check_dash_newcomer(const timeline::Event& event, const PendingRequest& newcomer) {
+  // Without a token, a number's URL would be used again when the origins begin afresh.
+  if (newcomer.is_pull) return fail("DASH is not offered to another CDN: pull master.m3u8");
+  PlaylistId where = newcomer.where;
+  fit_range(event, where);
+  if (where.range && !where.is_replay)
+    return fail("DASH plays only a time that is over: give an `end` in the past, or use master.m3u8");
+  return manifest::check_dash(event);
+}
+
+void DashHandler::serve_mpd(PendingRequest& pending, Instant now) {
+  const PlaylistId& id = pending.where;
+  const auto version_of = [&](const timeline::State& state) { return mpd_version(state, id); };
+  const timeline::State* state =
+      context_.barrier.pass(context_.delta(id.channel), pending.arrived, now, version_of);
+  if (state == nullptr) state = context_.under_lease(pending, now);
+  if (state == nullptr) return context_.hold(pending, Wait::kBarrier);
+
+  const timeline::Event* event = offered_event(*state, id);
+  if (event == nullptr) {
+    if (offered_event(context_.barrier.newest(), id) != nullptr)
+      return context_.hold(pending, Wait::kBarrier);
+    return context_.answer(pending, error_reply(404, "there is no such MPD"));
+  }
+  context_.note_activity(pending, *event);
+  pending.options.delta_update = false;
+  id.range ? replays_.serve(*state, pending, "", now) : serve_live(*state, *event, pending, now);
+}
+
+void DashHandler::serve_live(const timeline::State& state, const timeline::Event& event,
+                             PendingRequest& pending, Instant now) {
+  Mpd& mpd = mpds_[pending.where];
+  mpd.asked_at = now;
+  if (std::exchange(mpd.position, state.position()) != state.position()) {
+    const manifest::Presentation presentation = manifest::live_presentation(state, event, pending.where.site);
+    if (std::exchange(mpd.version, presentation.version()) != presentation.version()) mpd.replies.reset();
+    if (!mpd.replies && !presentation.periods.empty())
+      mpd.replies.emplace(kMpdType, Bytes(manifest::write_mpd(event, presentation)), "");
+  }
+  if (mpd.replies) return context_.answer(pending, mpd.replies->reply(pending.options));
+  if (!event.ended && now < pending.arrived + kFirstPeriodTimeout)
+    return context_.hold(pending, Wait::kNextSegment);
+  context_.answer(pending,
+                  error_reply(503, "this channel has no audio and video with the same timestamps to list",
+                              "Retry-After: 2\r\n"));
+}
+
+void DashHandler::serve_segment(PendingRequest& pending, Instant now) {
+  PlaylistId& where = pending.where;
+  where.track = pending.object.track;
+  if (const timeline::Event* event = offered_event(context_.barrier.newest(), where)) {
+    const timeline::Track& track = *event->tracks[where.track];
+    const timeline::Number number = pending.object.number.value_or(0);
+    if (may_be_archived(*event, pending.object)) return serve_archived(pending);
+    // From here on it is a request like any other.
+    where.is_dash = !complete_name(track, pending.object);
+    // An MPD does not tell which tracks are played, but a segment comes as often as a playlist's reload.
+    if (!where.is_dash && track.next - number <= cache::ObjectRef::kLiveSegments) ++played_[where];
+  }
+  objects_.serve(pending, now);
+}
+
+void DashHandler::serve_archived(PendingRequest& pending) {
+  const PlaylistId where = pending.where;
+  const auto name = std::make_shared<timeline::ObjectName>(pending.object);
+  const auto attempt = [name, where, state = context_.barrier.newest()](const timeline::PageSource& pages) {
+    const timeline::Archived found = find_archived(*state.event(where.channel, where.event), *name, pages);
+    complete_name(*found.excerpt.tracks[where.track], *name);
+  };
+  pages_.read(where.channel, where.event, attempt,
+              [this, name, parked = ParkedRequest(std::move(pending))](const Result<>& read) {
+                const auto waiting = parked.get();
+                if (!waiting) return;
+                if (!read) {
+                  return context_.answer(*waiting, error_reply(503, "no shield has given this segment's page",
+                                                               "Retry-After: 1\r\n"));
+                }
+                waiting->object = *name;
+                waiting->where.is_dash = false;
+                objects_.serve(*waiting, context_.loop.now());
+              });
+}
+
+void DashHandler::tick(Instant now, Observation& observation) {
+  replays_.tick(now, observation);
+  for (const auto& [id, requests] : std::exchange(played_, {})) observation.demand.push_back({id, requests});
+  std::erase_if(mpds_, [&](const auto& mpd) { return now - mpd.second.asked_at > kMpdKeptFor; });
+}
+
+}  // namespace tidewave::edge

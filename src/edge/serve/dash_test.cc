@@ -1,0 +1,121 @@
+#include "edge/edge_fixture.h"
+
+namespace tidewave::edge {
+namespace {
+
+using testing::HasSubstr;
+
+class Dash : public EdgeFixture {
+ protected:
+  static constexpr std::string_view kMpd = "/live/match/manifest.mpd";
+
+  void begin_fmp4() {
+    shield.commit({timeline::EndEvent{}});
+    shield.commit({timeline::OpenEvent{}, timeline::AddTrack{0}, timeline::AddTrack{1}});
+    add_round();
+    shield.commit({timeline::SetMaster{{.variants = {{0, 1'000'000}, {1, 2'000'000}}}}});
+    world.run_for(1s);
+  }
+
+  void add_round() {
+    for (timeline::TrackId track = 0; track < 2; ++track) {
+      const std::string bytes = StandInShield::content(track, next_);
+      shield.commit({timeline::AddSegment{
+          .track = track,
+          .number = next_,
+          .object = {Digest::of(bytes), static_cast<std::uint32_t>(bytes.size()), timeline::Format::kMp4},
+          .duration = 2s,
+          .date = WallTime(next_ * 2s),
+          .decoding = {.init = timeline::Object{.format = timeline::Format::kInit},
+                       .streams = {{.codec = "avc1"}}},
+          .timing = {static_cast<std::int64_t>(2 * next_), 2, 1}}});
+    }
+    ++next_;
+  }
+
+  std::string join_dash(std::string_view target = kMpd) {
+    return beside(kMpd, get(target).header("Location"));
+  }
+
+ private:
+  timeline::Number next_ = 0;
+};
+
+TEST_F(Dash, ASessionPlaysOnAnyEdgeAndANumberGivesItsOwnBytesUnderACeiling) {
+  begin_fmp4();
+  const std::string mpd = join_dash();
+  shield.commit({timeline::SetCeiling{"north", 1}});
+  add_round();
+  current = 1;
+  // This edge has yet to hear of it.
+  EXPECT_EQ(get(beside(mpd, "1-1.m4s")).body.view(), StandInShield::content(1, 1));
+  world.run_for(1s);
+  const http::Response reply = get(mpd);
+  EXPECT_EQ(reply.header("Content-Type"), "application/dash+xml");
+  EXPECT_THAT(reply.body.view(), HasSubstr("</Period>\n<Period"));
+  EXPECT_EQ(get(beside(mpd, "1-2.m4s")).status, 404);
+  EXPECT_EQ(get(beside(mpd, "7-0.m4s")).status, 404);
+  std::string forged = mpd;
+  forged.insert(forged.find("/s/") + 3, "0");
+  EXPECT_EQ(get(forged).status, 403);
+  EXPECT_EQ(get(beside(forged, "1-1.m4s")).status, 403);
+}
+
+TEST_F(Dash, AStaleEdgeHoldsTheMpdUntilItIsFresh) {
+  begin_fmp4();
+  const std::string mpd = join_dash();
+  add_round();
+  world.run_for(1s);
+  EXPECT_THAT(get(mpd).body.view(), HasSubstr(" r=\"1\""));
+  shield.age = [] { return 1min; };
+  world.run_for(1s);
+  current = 1;
+  const auto held = ask(mpd);
+  add_round();
+  world.run_for(1s);
+  EXPECT_FALSE(held->response);
+  shield.age = [] { return 0s; };
+  world.run_for(3s);
+  EXPECT_THAT(held->response.value_or(http::Response()).body.view(), HasSubstr(" r=\"2\""));
+}
+
+TEST_F(Dash, TheEdgePrefetchesTheTrackThatIsPlayed) {
+  begin_fmp4();
+  const std::string mpd = join_dash();
+  get(beside(mpd, "1-0.m4s"));
+  world.run_for(1s);
+  add_round();
+  world.run_for(1s);
+  EXPECT_EQ(get(beside(mpd, "1-1.m4s")).header("Cache-Status"), "tidewave; hit");
+  EXPECT_THAT(get(beside(mpd, "0-1.m4s")).header("Cache-Status"), HasSubstr("miss"));
+}
+
+TEST_F(Dash, ViewersTakePlacesAndPassTheAccessChecks) {
+  begin_fmp4();
+  reconfigure([](Configuration& configuration) { configuration.settings.max_viewers = 100; });
+  int admitted = 0;
+  for (int newcomer = 0; newcomer < 200; ++newcomer) {
+    const http::Response reply = get(fmt::format("{}?stay=1", kMpd));
+    if (reply.status == 302)
+      admitted += get(beside(beside(kMpd, reply.header("Location")), "0-0.m4s")).status == 200 ? 1 : 0;
+  }
+  world.run_for(200ms);
+  EXPECT_EQ(admitted, 85);
+  EXPECT_EQ(here().edge->status().figures.at("viewers"), 85);
+  reconfigure([](Configuration& configuration) { configuration.channels["match"].require_entry = true; });
+  EXPECT_EQ(get(kMpd).status, 403);
+}
+
+TEST_F(Dash, SaysWhatIsNotOffered) {
+  EXPECT_THAT(get(kMpd).body.view(), HasSubstr("its segments are not fMP4"));
+  begin_fmp4();
+  for (int round = 0; round < 4; ++round) add_round();
+  world.run_for(1s);
+  EXPECT_THAT(get("/live/match/manifest.mpd?start=4").body.view(), HasSubstr("give an `end` in the past"));
+  EXPECT_THAT(get(join_dash("/live/match/manifest.mpd?start=4&end=8")).body.view(),
+              HasSubstr("Duration=\"PT4.0"));
+  EXPECT_EQ(get(kMpd, {}, http::Method::kHead).header("Location"), "");
+}
+
+}  // namespace
+}  // namespace tidewave::edge

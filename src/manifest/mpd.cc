@@ -1,0 +1,209 @@
+#include "manifest/mpd.h"
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include "manifest/mpd_elements.h"
+
+namespace tidewave::manifest {
+namespace {
+
+std::string xml_duration(Duration time) {
+  return fmt::format("PT{}.{:06}S", time / 1s, time % 1s / 1us);
+}
+
+std::string xml_date(WallTime time) {
+  const Duration since = time.time_since_epoch();
+  return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(static_cast<std::time_t>(since / 1s)), since % 1s / 1ms);
+}
+
+// One track within a period.
+struct Rendition {
+  TrackId track = 0;
+  Number first = 0;
+  Number last = 0;
+  std::uint64_t bandwidth = 0;
+  const timeline::Decoding* decoding = nullptr;
+
+  const media::Stream& stream() const { return decoding->streams.front(); }
+};
+
+// Renditions between which a player switches by itself.
+struct AdaptationSet {
+  std::uint32_t id = 0;
+  std::string_view codec_family;
+  std::string language;
+  std::string protection;
+  std::string descriptors;
+  std::vector<Rendition> renditions;
+
+  auto traits() const { return std::tie(codec_family, language, protection, descriptors); }
+};
+
+AdaptationSet set_for(const Master& master, const Rendition& rendition) {
+  const media::Stream& stream = rendition.stream();
+  AdaptationSet set{.codec_family = stream.codec_family(),
+                    .protection = content_protection(rendition.decoding->keys)};
+  if (stream.kind == media::Kind::kAudio) set.language = stream.language;
+  const auto named = std::ranges::find(master.alternatives, rendition.track, &timeline::Alternative::track);
+  if (stream.kind == media::Kind::kAudio && named != master.alternatives.end()) {
+    if (!named->language.empty()) set.language = named->language;
+    set.descriptors =
+        fmt::format("<Label>{}</Label>\n<Role schemeIdUri=\"urn:mpeg:dash:role:2011\" value=\"{}\"/>\n",
+                    xml_text(named->name), named->is_default ? "main" : "alternate");
+  }
+  // Players follow a set from one period to the next by its id.
+  set.id =
+      Digest::of(fmt::format("{} {} {}", set.codec_family, set.language, set.descriptors)).prefix() >> 34;
+  return set;
+}
+
+std::vector<AdaptationSet> adaptation_sets(const Event& event, const timeline::Period& period) {
+  std::vector<AdaptationSet> sets;
+  const timeline::Interval& oldest = period.intervals.front();
+  for (std::size_t index = 0; index < oldest.members.size(); ++index) {
+    const auto& [track, first, described] = oldest.members[index];
+    const Rendition rendition{track, first, period.intervals.back().members[index].last,
+                              (*oldest.end.representations)[track].bandwidth,
+                              event.tracks[track]->at(described).decoding.get()};
+    AdaptationSet own = set_for(*event.master, rendition);
+    auto set = std::ranges::find(sets, own.traits(), &AdaptationSet::traits);
+    if (set == sets.end()) {
+      while (std::ranges::count(sets, own.id, &AdaptationSet::id) > 0) ++own.id;
+      set = sets.insert(sets.end(), std::move(own));
+    }
+    set->renditions.push_back(rendition);
+  }
+  return sets;
+}
+
+class MpdWriter {
+ public:
+  MpdWriter(const Event& event, const Presentation& presentation)
+      : event_(event), presentation_(presentation) {}
+
+  std::string write() {
+    const WallTime end = presentation_.periods.back().intervals.back().end_time();
+    head(end);
+    for (const timeline::Period& each : presentation_.periods) period(each);
+    // Players take their clock from the newest segment, so no clock of an encoder, edge or viewer matters.
+    if (!presentation_.is_replay)
+      line(R"(<UTCTiming schemeIdUri="urn:mpeg:dash:utc:direct:2014" value="{}"/>)", xml_date(end));
+    line("</MPD>");
+    return std::move(text_);
+  }
+
+ private:
+  template <class... Args>
+  void line(fmt::format_string<Args...> format, Args&&... args) {
+    fmt::format_to(std::back_inserter(text_), format, std::forward<Args>(args)...);
+    text_ += '\n';
+  }
+
+  void head(WallTime end) {
+    const timeline::Policy& policy = event_.policy;
+    const std::string target = xml_duration(std::chrono::seconds(policy.target_duration));
+    line(R"(<?xml version="1.0" encoding="UTF-8"?>)");
+    line(R"(<MPD xmlns="urn:mpeg:dash:schema:mpd:2011" xmlns:cenc="urn:mpeg:cenc:2013")");
+    line(R"( xmlns:mspr="urn:microsoft:playready" xmlns:scte35="http://www.scte.org/schemas/35/2016")");
+    line(R"( profiles="urn:mpeg:dash:profile:isoff-live:2011" minBufferTime="{}")", target);
+    line(R"( availabilityStartTime="1970-01-01T00:00:00Z" publishTime="{}")",
+         xml_date(presentation_.is_finished ? end + 1s : end));
+    if (presentation_.is_finished) {
+      line(R"( mediaPresentationDuration="{}")", xml_duration(end.time_since_epoch()));
+    } else {
+      line(R"( minimumUpdatePeriod="{}")", xml_duration(policy.target_duration * 500ms));
+    }
+    // An event that has ended stays dynamic, since a static MPD must begin at zero.
+    if (presentation_.is_replay) return line(R"( type="static">)");
+    line(R"( type="dynamic" timeShiftBufferDepth="{}" suggestedPresentationDelay="{}">)",
+         xml_duration(policy.listed_span(false)), xml_duration(policy.effective_hold_back()));
+  }
+
+  void period(const timeline::Period& period) {
+    const WallTime start = period.start.presentation_time;
+    const bool is_open = !presentation_.is_finished && &period == &presentation_.periods.back();
+    line(R"(<Period id="{}" start="{}"{}>)", start.time_since_epoch() / 1ms,
+         xml_duration(start.time_since_epoch()),
+         is_open
+             ? ""
+             : fmt::format(R"( duration="{}")", xml_duration(period.intervals.back().end_time() - start)));
+    text_ += event_streams(event_, period);
+    for (const AdaptationSet& set : adaptation_sets(event_, period)) {
+      const Rendition& any = set.renditions.front();
+      const auto is_level = [&](const Rendition& each) {
+        return newest(each).placement.family == newest(any).placement.family;
+      };
+      line(
+          R"(<AdaptationSet id="{0}" contentType="{1}" mimeType="{1}/mp4"{2} segmentAlignment="{3}" startWithSAP="1">)",
+          set.id, any.stream().kind == media::Kind::kVideo ? "video" : "audio",
+          set.language.empty() ? "" : fmt::format(R"( lang="{}")", xml_text(set.language)),
+          std::ranges::all_of(set.renditions, is_level));
+      text_ += set.protection + set.descriptors;
+      // All state the highest one's codec. After a lowering, Shaka Player follows the codec that it last
+      // played, and would stay on the low variant.
+      const Rendition& top = *std::ranges::max_element(set.renditions, {}, &Rendition::bandwidth);
+      for (const Rendition& rendition : set.renditions)
+        representation(rendition, top.stream().codec, period.start.media_time);
+      line("</AdaptationSet>");
+    }
+    line("</Period>");
+  }
+
+  const Slot& newest(const Rendition& rendition) const {
+    return event_.tracks[rendition.track]->at(rendition.last);
+  }
+
+  void representation(const Rendition& rendition, std::string_view codec, Duration media_time) {
+    const media::Stream& stream = rendition.stream();
+    const auto stated = [](std::string_view name, std::uint32_t value) {
+      return value == 0 ? "" : fmt::format(R"( {}="{}")", name, value);
+    };
+    line(R"(<Representation id="{}" bandwidth="{}" codecs="{}"{}{}{}>)", rendition.track, rendition.bandwidth,
+         xml_text(codec), stated("width", stream.width), stated("height", stream.height),
+         stated("audioSamplingRate", stream.sample_rate));
+    if (stream.channels != 0) {
+      line(R"(<AudioChannelConfiguration schemeIdUri="{}" value="{}"/>)",
+           "urn:mpeg:dash:23003:3:audio_channel_configuration:2011", stream.channels);
+    }
+    const std::uint32_t timescale = newest(rendition).timing.timescale;
+    const std::int64_t offset = media::rescale(media_time.count(), Duration::period::den, timescale);
+    const timeline::Object init = rendition.decoding->init.value_or(timeline::Object());
+    line(R"(<SegmentTemplate timescale="{}" presentationTimeOffset="{}" startNumber="{}" initialization="{}")"
+         R"( media="{}-$Number$.m4s"><SegmentTimeline>)",
+         timescale, std::max<std::int64_t>(offset, 0), rendition.first,
+         timeline::ObjectName::of(rendition.track, {}, init).text(), rendition.track);
+    segments(rendition);
+    line("</SegmentTimeline></SegmentTemplate></Representation>");
+  }
+
+  // DASH has no negative times. What an edit list puts before zero is not played.
+  void segments(const Rendition& rendition) {
+    const timeline::Track& track = *event_.tracks[rendition.track];
+    std::int64_t end = -1;
+    for (Number number = rendition.first; number <= rendition.last;) {
+      const media::Timing& timing = track.at(number++).timing;
+      const std::int64_t start = std::max<std::int64_t>(timing.start, 0);
+      const std::int64_t length = std::max<std::int64_t>(timing.start + timing.length - start, 1);
+      const std::string time = start == end ? "" : fmt::format(R"( t="{}")", start);
+      int repeats = 0;
+      for (end = start + length; number <= rendition.last; ++number, ++repeats, end += length) {
+        const media::Timing& next = track.at(number).timing;
+        if (next.start != end || std::int64_t{next.length} != length) break;
+      }
+      line(R"(<S{} d="{}"{}/>)", time, length, repeats == 0 ? "" : fmt::format(R"( r="{}")", repeats));
+    }
+  }
+
+  const Event& event_;
+  const Presentation& presentation_;
+  std::string text_;
+};
+
+}  // namespace
+
+std::string write_mpd(const Event& event, const Presentation& presentation) {
+  return MpdWriter(event, presentation).write();
+}
+
+}  // namespace tidewave::manifest

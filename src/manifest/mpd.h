@@ -1,0 +1,35 @@
+// Writes DASH manifests. Each is a pure function of the timeline, so all edges give the same text.
+#pragma once
+
+#include "manifest/excerpts.h"
+#include "timeline/periods.h"
+
+namespace tidewave::manifest {
+
+// Fails, and says why, unless newcomers can play the event as DASH. It must have a master.
+Result<> check_dash(const Event& event);
+
+// What one MPD lists. It points into the slots of its event.
+struct Presentation {
+  std::vector<timeline::Period> periods;
+  bool is_finished = false;
+  bool is_replay = false;
+
+  // It never falls as the timeline grows.
+  PlaylistVersion version() const;
+};
+
+// The live window, for a session that began at that site.
+Presentation live_presentation(const timeline::State& state, const Event& event, std::string_view site);
+
+// The part of the event that a replay of the range needs. timeline/archive.h explains PageSource.
+// None if it has nothing that DASH can list.
+std::optional<Excerpt> replay_excerpt(const Event& event, TrackId track, const timeline::TimeRange& range,
+                                      const timeline::PageSource& pages);
+// A range that is over. Its time begins at zero, and it is not lowered.
+Presentation replay_presentation(const Event& excerpt, const timeline::TimeRange& range);
+
+// The presentation must have a period.
+std::string write_mpd(const Event& event, const Presentation& presentation);
+
+}  // namespace tidewave::manifest

@@ -1,0 +1,177 @@
+#include "manifest/mpd_elements.h"
+
+#include <fmt/format.h>
+
+#include <boost/algorithm/string/case_conv.hpp>
+#include <boost/locale/encoding_utf.hpp>
+#include <cmath>
+
+#include "base/text.h"
+#include "hls/attributes.h"
+#include "hls/date.h"
+
+namespace tidewave::manifest {
+namespace {
+
+constexpr std::string_view kPlayReadyScheme = "urn:uuid:9a04f079-9840-4286-ab92-e65be0885f95";
+constexpr std::string_view kClearKeyScheme = "urn:uuid:e2719d58-a985-b3c9-781a-b030af78d30e";
+constexpr std::uint32_t kScteTimescale = 90'000;
+
+// The base64 of a data URI. Empty for any other.
+std::string_view inline_data(std::string_view uri) {
+  const std::string_view head = take_until(uri, ',');
+  return head.starts_with("data:") && head.ends_with(";base64") ? uri : "";
+}
+
+std::string protection_element(std::string_view scheme, std::string_view child, std::string_view data) {
+  const std::string content = data.empty() ? "" : fmt::format("<{0}>{1}</{0}>", child, xml_text(data));
+  return fmt::format("<ContentProtection schemeIdUri=\"{}\">{}</ContentProtection>\n", xml_text(scheme),
+                     content);
+}
+
+std::string default_kid(const std::vector<timeline::Key>& keys) {
+  const auto key = std::ranges::find_if(keys, [](const timeline::Key& each) { return each.id.size() == 32; });
+  if (key == keys.end() || !from_hex(key->id)) return {};
+  const std::string id = boost::algorithm::to_lower_copy(key->id);
+  return fmt::format(" cenc:default_KID=\"{}-{}-{}-{}-{}\"", id.substr(0, 8), id.substr(8, 4),
+                     id.substr(12, 4), id.substr(16, 4), id.substr(20));
+}
+
+// One ad marker.
+struct Cue {
+  std::string section;          // Its splice_info_section. Empty: the tag has none.
+  bool leaves_network = false;  // Only without a section.
+  Duration offset{};            // From the start of its segment.
+  std::string_view seconds;     // Its duration, as written.
+};
+
+void add_date_range(const hls::Attributes& range, const timeline::Slot& slot, std::vector<Cue>& cues) {
+  const auto offset_of = [&](std::string_view name) -> std::optional<Duration> {
+    const Result<WallTime> date = hls::parse_date(range.find(name).value_or(""));
+    return date && slot.date ? std::optional(*date - *slot.date) : std::nullopt;
+  };
+  const auto add = [&](std::string_view name, Duration offset, std::string_view seconds) {
+    const std::string_view hex = range.find(name).value_or("");
+    if (const auto section = hex.size() > 2 ? from_hex(hex.substr(2)) : std::nullopt)
+      cues.push_back({*section, false, offset, seconds});
+  };
+  // The tag that ends a break may repeat how it began.
+  if (range.find("SCTE35-IN")) return add("SCTE35-IN", offset_of("END-DATE").value_or(0s), "");
+  const std::string_view seconds =
+      range.find("DURATION").value_or(range.find("PLANNED-DURATION").value_or(""));
+  for (const std::string_view name : {"SCTE35-OUT", "SCTE35-CMD"})
+    add(name, offset_of("START-DATE").value_or(0s), seconds);
+}
+
+std::vector<Cue> cues_of(const timeline::Slot& slot) {
+  std::vector<Cue> cues;
+  std::vector<Cue> plain;
+  for (const timeline::Marker& marker : *slot.markers) {
+    std::string_view value = marker.line;
+    const std::string_view tag = take_until(value, ':');
+    const hls::Attributes attributes = hls::Attributes::parse(value).value_or(hls::Attributes());
+    if (tag == "#EXT-X-DATERANGE") {
+      add_date_range(attributes, slot, cues);
+    } else if (tag == "#EXT-X-CUE-OUT" || tag == "#EXT-X-CUE-IN") {
+      plain.push_back({"", tag == "#EXT-X-CUE-OUT", 0s, attributes.find("DURATION").value_or(value)});
+    } else if (tag.ends_with("-SCTE35")) {
+      const std::string section = from_base64(attributes.find("CUE").value_or(value)).value_or("");
+      if (!section.empty() && std::ranges::count(cues, section, &Cue::section) == 0)
+        cues.push_back({section, false, 0s, attributes.find("DURATION").value_or("")});
+    }
+  }
+  // Packagers write one cue in several styles.
+  return cues.empty() ? plain : cues;
+}
+
+std::int64_t scte_ticks(Duration time) {
+  return media::rescale(std::max<Duration>(time, 0s).count(), Duration::period::den, kScteTimescale);
+}
+
+std::string event_element(const Cue& cue, const timeline::Slot& slot, Duration segment_start) {
+  const double seconds = parse_number<double>(cue.seconds).value_or(0);
+  const std::int64_t ticks = seconds > 0 && seconds < 1e6 ? std::llround(seconds * kScteTimescale) : 0;
+  const auto id =
+      static_cast<std::uint32_t>(Digest::of(fmt::format("{} {} {} {}", slot.position, slot.timing.start,
+                                                        cue.leaves_network, cue.section))
+                                     .prefix());
+  const std::string content =
+      cue.section.empty()
+          ? fmt::format(
+                "<scte35:SpliceInfoSection><scte35:SpliceInsert spliceEventId=\"{}\" "
+                "outOfNetworkIndicator=\"{}\" "
+                "spliceImmediateFlag=\"true\"><scte35:Program/>{}</scte35:SpliceInsert></"
+                "scte35:SpliceInfoSection>",
+                id, cue.leaves_network,
+                ticks == 0 ? ""
+                           : fmt::format(R"(<scte35:BreakDuration autoReturn="true" duration="{}"/>)", ticks))
+          : fmt::format("<scte35:Signal><scte35:Binary>{}</scte35:Binary></scte35:Signal>",
+                        to_base64(cue.section));
+  return fmt::format("<Event id=\"{}\" presentationTime=\"{}\"{}>{}</Event>\n", id,
+                     scte_ticks(segment_start + cue.offset),
+                     ticks == 0 ? "" : fmt::format(" duration=\"{}\"", ticks), content);
+}
+
+// Renditions carry the same markers, so one is enough.
+const timeline::Slot* marked_slot(const timeline::Event& event, const timeline::Interval& interval) {
+  if (interval.lead->markers) return interval.lead;
+  for (const auto& member : interval.members) {
+    const timeline::Slot& slot = event.tracks[member.track]->at(member.last);
+    if (slot.markers && slot.placement.is_level_with(interval.lead->placement)) return &slot;
+  }
+  return nullptr;
+}
+
+std::string event_stream(std::string_view scheme, std::string_view events) {
+  if (events.empty()) return {};
+  return fmt::format("<EventStream schemeIdUri=\"urn:scte:scte35:{}\" timescale=\"{}\">\n{}</EventStream>\n",
+                     scheme, kScteTimescale, events);
+}
+
+}  // namespace
+
+std::string xml_text(std::string_view text) {
+  std::string escaped;
+  for (const char32_t code : boost::locale::conv::utf_to_utf<char32_t>(std::string(text))) {
+    if (code < ' ' || code == 0xFFFE || code == 0xFFFF) continue;
+    constexpr std::u32string_view kMarkup = U"&<>\"";
+    constexpr std::array kEntities{"&amp;", "&lt;", "&gt;", "&quot;"};
+    const std::size_t at = kMarkup.find(code);
+    escaped += at < kMarkup.size() ? kEntities[at] : boost::locale::conv::utf_to_utf<char>(&code, &code + 1);
+  }
+  return escaped;
+}
+
+std::string content_protection(const std::vector<timeline::Key>& keys) {
+  if (keys.empty()) return {};
+  std::string text =
+      fmt::format("<ContentProtection schemeIdUri=\"urn:mpeg:dash:mp4protection:2011\" value=\"{}\"{}/>\n",
+                  keys.front().method == "SAMPLE-AES" ? "cbcs" : "cenc", default_kid(keys));
+  for (const timeline::Key& key : keys) {
+    if (key.format.starts_with("urn:uuid:")) {
+      text += protection_element(key.format, "cenc:pssh", inline_data(key.uri));
+    } else if (key.format == "com.microsoft.playready") {
+      text += protection_element(kPlayReadyScheme, "mspr:pro", inline_data(key.uri));
+    } else if (key.format.empty() || key.format == "identity") {
+      text += fmt::format("<ContentProtection schemeIdUri=\"{}\" value=\"ClearKey1.0\"/>\n", kClearKeyScheme);
+    }
+  }
+  return text;
+}
+
+std::string event_streams(const timeline::Event& event, const timeline::Period& period) {
+  std::multimap<Duration, std::pair<bool, std::string>> by_time;
+  for (const timeline::Interval& interval : period.intervals) {
+    const timeline::Slot* slot = marked_slot(event, interval);
+    if (slot == nullptr) continue;
+    const Duration start = interval.start - period.start.presentation_time;
+    for (const Cue& cue : cues_of(*slot))
+      by_time.emplace(start + cue.offset, std::pair(cue.section.empty(), event_element(cue, *slot, start)));
+  }
+  std::string binary;
+  std::string plain;
+  for (const auto& [time, element] : by_time) (element.first ? plain : binary) += element.second;
+  return event_stream("2014:xml+bin", binary) + event_stream("2013:xml", plain);
+}
+
+}  // namespace tidewave::manifest

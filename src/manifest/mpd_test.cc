@@ -1,0 +1,283 @@
+#include <gmock/gmock.h>
+
+#include "manifest/mpd_elements.h"
+#include "manifest/mpd_fixture.h"
+#include "timeline/random_broadcast_fixture.h"
+
+namespace tidewave::timeline {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Not;
+
+// Of each period: "<start>-<end> <tracks>", in seconds.
+std::vector<std::string> outline(const manifest::Presentation& presentation) {
+  std::vector<std::string> lines;
+  for (const Period& period : presentation.periods) {
+    lines.push_back(fmt::format("{}-{} ", period.start.presentation_time.time_since_epoch() / 1s,
+                                period.intervals.back().end_time().time_since_epoch() / 1s));
+    for (const auto& member : period.intervals.back().members) lines.back() += std::to_string(member.track);
+  }
+  return lines;
+}
+
+void lose(Fmp4Broadcast& match, const std::set<TrackId>& lost) {
+  match.clock += 2s;
+  for (TrackId track = 0; track < Fmp4Broadcast::kTracks; ++track)
+    lost.contains(track) ? match.commit({match.next_gap(track)}) : match.commit({match.next_segment(track)});
+}
+
+TEST(Mpd, ListsTheSegmentsOwnTimestampsAndTheLanguages) {
+  Fmp4Broadcast match;
+  match.publish(3);
+  const std::string text = match.mpd();
+  EXPECT_THAT(text, HasSubstr(R"(<Period id="1000000" start="PT1000.000000S">)"));
+  EXPECT_THAT(text, HasSubstr(R"(id="2" bandwidth="3000000" codecs="avc1.64001f" width="640" height="360")"));
+  EXPECT_THAT(text, HasSubstr("\"2-$Number$.m4s\"><SegmentTimeline>\n<S t=\"0\" d=\"180000\" r=\"3\"/>\n</"));
+  EXPECT_THAT(text, HasSubstr("<S t=\"0\" d=\"96256\" r=\"2\"/>\n<S d=\"95232\"/>\n</"));
+  EXPECT_THAT(text, testing::ContainsRegex("lang=\"en\"[^<]*<Label>English</Label>\n<Role[^<]*\"main\""));
+  EXPECT_THAT(text, HasSubstr("<Label>Français</Label>"));
+  EXPECT_THAT(text, HasSubstr(R"(direct:2014" value="1970-01-01T00:16:48.000Z")"));
+  match.commit({EndEvent{}});
+  EXPECT_THAT(match.mpd(),
+              AllOf(HasSubstr("Duration=\"PT1008.000000S\""), Not(HasSubstr("minimumUpdatePeriod"))));
+}
+
+TEST(Mpd, ARestartBeginsAPeriodAndOnlyALongOutageLeavesAGap) {
+  Fmp4Broadcast match;
+  for (const Duration outage : {4s, 10s}) {
+    match.restart();
+    match.clock += outage;
+    match.publish(2);
+  }
+  EXPECT_THAT(outline(match.live()), ElementsAre("1000-1002 01234", "1002-1006 01234", "1020-1024 01234"));
+}
+
+TEST(Mpd, LoweringBeginsAPeriodAtItsSiteAloneWhoseStartOutlastsItsSlots) {
+  Fmp4Broadcast match({.rewind_window = 0s, .retention = 60s});
+  match.commit({SetCeiling{"north", 2'000'000}});
+  match.publish(2);
+  match.commit({SetCeiling{"north", 0}});
+  match.publish();
+  EXPECT_THAT(outline(match.live()), ElementsAre("1000-1002 01234", "1002-1006 0134", "1006-1008 01234"));
+  for (int round = 0; round < 296; ++round) {
+    match.publish();
+    match.seal();
+    match.expire();
+  }
+  ASSERT_TRUE(match.state.ceiling_steps().empty());
+  EXPECT_THAT(outline(match.live()), ElementsAre("1006-1600 01234"));
+  EXPECT_THAT(outline(match.live("south")), ElementsAre("1000-1600 01234"));
+  EXPECT_THAT(match.mpd(), HasSubstr(R"(presentationTimeOffset="540000" startNumber="285")"));
+}
+
+TEST(Mpd, ALostSegmentCostsItsRenditionAPeriodAndTimeWithoutAudioIsLeftOut) {
+  Fmp4Broadcast match;
+  lose(match, {0, Fmp4Broadcast::kFrench});
+  match.publish();
+  lose(match, {Fmp4Broadcast::kEnglish, Fmp4Broadcast::kFrench});
+  match.publish();
+  EXPECT_THAT(outline(match.live()),
+              ElementsAre("1000-1002 01234", "1002-1004 123", "1004-1006 01234", "1006-1008 01234"));
+}
+
+TEST(Mpd, ATrackThatHasStoppedIsWaitedForOnlyOnce) {
+  Fmp4Broadcast match;
+  std::vector<std::string> newest;
+  for (int round = 0; round < 5; ++round) {
+    match.clock += 2s;
+    for (TrackId track = 1; track < Fmp4Broadcast::kTracks; ++track)
+      match.commit({match.next_segment(track)});
+    newest.push_back(outline(match.live()).back());
+  }
+  EXPECT_THAT(newest, ElementsAre("1000-1002 01234", "1000-1002 01234", "1000-1002 01234", "1002-1010 1234",
+                                  "1002-1012 1234"));
+}
+
+TEST(Mpd, ALanguageThatAlwaysComesLastInEachBurstIsTakenIn) {
+  Fmp4Broadcast match;
+  // Video is a segment ahead, and French misses the first three bursts.
+  for (Number end = 5; end <= 25; end += 5) {
+    match.clock += 5s;
+    for (TrackId track = 0; track < Fmp4Broadcast::kTracks - (end <= 15 ? 1 : 0); ++track) {
+      while (match.event().tracks[track]->next < end + (track < Fmp4Broadcast::kEnglish ? 1 : 0))
+        match.commit({match.next_segment(track)});
+    }
+  }
+  EXPECT_THAT(outline(match.live()), ElementsAre("1002-1040 0123", "1040-1050 01234"));
+}
+
+TEST(Mpd, AReplayBeginsAtZeroAndIsTheSameOnceSealed) {
+  Fmp4Broadcast match;
+  match.commit({SetCeiling{"north", 1}});
+  match.publish(69);
+  match.restart();
+  match.clock += 1min;
+  match.publish(200);
+  const auto replay = [&] {
+    const TimeRange range{WallTime(131s), WallTime(150s)};
+    const auto part = manifest::replay_excerpt(match.event(), 0, range, match.archive.source());
+    if (!part) return std::string();
+    const manifest::Presentation presentation = manifest::replay_presentation(part->event, range);
+    EXPECT_THAT(outline(presentation), ElementsAre("0-10 01234", "10-20 01234"));
+    return manifest::write_mpd(part->event, presentation);
+  };
+  const std::string text = replay();
+  EXPECT_THAT(text, AllOf(HasSubstr("static"), HasSubstr(R"(Offset="11700000" startNumber="65")")));
+  match.seal();
+  ASSERT_GT(match.event().tracks[0]->first, 100);
+  EXPECT_EQ(replay(), text);
+}
+
+TEST(Mpd, SaysWhyAChannelCannotBeDash) {
+  const auto reason = [](const std::function<void(AddSegment&)>& change) {
+    Fmp4Broadcast match;
+    match.publish(1, change);
+    const Result<> checked = manifest::check_dash(match.event());
+    return checked ? "" : checked.error().message;
+  };
+  EXPECT_EQ(reason({}), "");
+  EXPECT_THAT(reason([](AddSegment& each) { each.object.format = Format::kTs; }), HasSubstr("not fMP4"));
+  EXPECT_THAT(reason([](AddSegment& each) { each.decoding.streams.emplace_back(); }), HasSubstr("apart"));
+  EXPECT_THAT(reason([](AddSegment& each) { each.decoding.keys = {{.method = "AES-128"}}; }),
+              HasSubstr("AES-128"));
+  EXPECT_THAT(reason([](AddSegment& each) { each.timing = {}; }), HasSubstr("timestamps"));
+}
+
+TEST(Mpd, NamesEachKeySystemAndNoKey) {
+  const auto key = [](std::string format, std::string uri, std::string id = "") {
+    return Key{
+        .method = "SAMPLE-AES-CTR", .uri = std::move(uri), .format = std::move(format), .id = std::move(id)};
+  };
+  const std::string text = manifest::content_protection(
+      {key("identity", "data:text/plain;base64,SECRET"),
+       key("com.apple.streamingkeydelivery", "skd://SECRET"),
+       key("urn:uuid:edef8ba9", "data:text/plain;base64,PSSH", "00112233445566778899AABBCCDDEEFF"),
+       key("com.microsoft.playready", "data:text/plain;charset=UTF-16;base64,<PRO")});
+  EXPECT_THAT(text, HasSubstr(R"(value="cenc" cenc:default_KID="00112233-4455-6677-8899-aabbccddeeff")"));
+  EXPECT_THAT(text, HasSubstr(R"("urn:uuid:edef8ba9"><cenc:pssh>PSSH</cenc:pssh>)"));
+  EXPECT_THAT(text,
+              AllOf(HasSubstr("<mspr:pro>&lt;PRO<"), HasSubstr("ClearKey1.0"), Not(HasSubstr("SECRET"))));
+}
+
+TEST(Mpd, AdMarkersOfEachStyleBecomeOneEvent) {
+  Fmp4Broadcast match;
+  const auto mark = [&](const std::vector<Marker>& markers) {
+    match.publish(1, [&](AddSegment& each) { each.markers = markers; });
+  };
+  mark(
+      {{R"(#EXT-X-DATERANGE:ID="7",START-DATE="1970-01-01T00:00:03Z",PLANNED-DURATION=30,SCTE35-OUT=0xFC3020)"},
+       {"#EXT-OATCLS-SCTE35:/DAg"},
+       {"#EXT-X-CUE-OUT:30"}});
+  mark({{"#EXT-X-CUE-OUT-CONT:2/30"}});
+  mark({{"#EXT-X-CUE-IN"}});
+  mark({{R"(#EXT-X-SCTE35:CUE="/DAh")"}});
+  mark({{"#EXT-X-CUE-OUT:DURATION=4"}});
+  const std::string text = match.mpd();
+  std::vector<std::string> events;
+  for (std::string_view rest = text; !rest.empty();) {
+    if (const std::string_view line = take_until(rest, '\n'); line.starts_with("<Event "))
+      events.emplace_back(line);
+  }
+  using testing::ContainsRegex;
+  EXPECT_THAT(events, ElementsAre(ContainsRegex(R"(Time="270000" duration="2700000">.*>/DAg<)"),
+                                  ContainsRegex(R"(Time="720000">.*>/DAh<)"),
+                                  ContainsRegex(R"(Time="540000">.*Indicator="false")"),
+                                  ContainsRegex(R"(Time="900000" duration="360000">.*Indicator="true")")));
+}
+
+TEST(Mpd, UsersTextStaysText) {
+  Fmp4Broadcast match;
+  Master master = *match.event().master;
+  master.alternatives[0].name = "</Label>&\xFF\x01é";
+  master.alternatives[0].language = "\"><x";
+  match.commit({SetMaster{master}});
+  EXPECT_THAT(match.mpd(), AllOf(HasSubstr("<Label>&lt;/Label&gt;&amp;é</Label>"),
+                                 HasSubstr(R"( lang="&quot;&gt;&lt;x" )")));
+}
+
+// A player that holds each MPD to all that earlier ones said.
+class MpdHistory {
+ public:
+  void see(const Event& event, const manifest::Presentation& presentation) {
+    RC_ASSERT(presentation.version() >= version_);
+    for (const Period& period : presentation.periods) {
+      for (const Interval& interval : period.intervals) {
+        const bool is_new = interval.end_time() > WallTime(Duration(version_.next));
+        if (is_new) periods_[interval.start] = period.start;
+        RC_ASSERT(periods_[interval.start] == period.start);
+      }
+      for (std::size_t nth = 0; nth < period.intervals[0].members.size(); ++nth) {
+        const Interval::Member& oldest = period.intervals[0].members[nth];
+        for (Number number = oldest.first; number <= period.intervals.back().members[nth].last; ++number)
+          RC_ASSERT(event.tracks[oldest.track]->at(number).kind == Slot::Kind::kSegment);
+      }
+    }
+    version_ = presentation.version();
+  }
+
+ private:
+  manifest::PlaylistVersion version_;
+  std::map<WallTime, PeriodStart> periods_;
+};
+
+Broadcast::What random_change(const Fmp4Broadcast& match, TrackId track) {
+  if (one_in(40)) return SetCeiling{"north", one_of(0UL, 1UL, 2'000'000UL)};
+  if (one_in(8)) return Release{match.state.position() - one_of(0UL, 3UL)};
+  if (!one_in(25)) return match.next_segment(track);
+  AddStandIn missing = match.next_gap(track);
+  const Track& lowest = *match.event().tracks[0];
+  if (track == 2 && lowest.has(missing.number) && lowest.at(missing.number).kind == Slot::Kind::kSegment)
+    missing.source = 0;
+  return missing;
+}
+
+// With no retention, the oldest segments may expire while an MPD waits for a track.
+void assert_same_mpd(const Fmp4Broadcast& trimmed, const Fmp4Broadcast& whole, std::string_view site) {
+  manifest::Presentation expected = whole.live(site);
+  const auto& checkpoint = trimmed.event().period_checkpoint;
+  if (checkpoint && whole.event().policy.retention == 0s) {
+    const auto has_expired = [&](const Interval& each) {
+      return each.end_time() <= checkpoint->end.presentation_time;
+    };
+    for (Period& period : expected.periods) std::erase_if(period.intervals, has_expired);
+    std::erase_if(expected.periods, [](const Period& period) { return period.intervals.empty(); });
+  }
+  RC_ASSERT(outline(trimmed.live(site)) == outline(expected));
+  if (!expected.periods.empty()) RC_ASSERT(trimmed.mpd(site) == manifest::write_mpd(whole.event(), expected));
+}
+
+RC_GTEST_PROP(Mpd, NeverChangesWhatItListedAndIsTheSameWithoutOldSlots, (bool seals, bool awaits_release)) {
+  const Policy policy{
+      .live_window = 8s, .rewind_window = 0s, .retention = one_of(0s, 50s), .awaits_release = awaits_release};
+  Fmp4Broadcast whole(policy);
+  Fmp4Broadcast trimmed(policy);
+  trimmed.archive.rule = {.margin = 10s, .slots = 4};
+  MpdHistory history;
+  TrackId paused = Fmp4Broadcast::kTracks;
+  for (Number end = 2; end < 60; ++end) {
+    trimmed.clock = whole.clock += one_in(30) ? 12s : 2s;
+    if (one_in(20)) whole.restart();
+    if (one_in(6)) paused = one_of(0, 2, 4, 5, 5, 5);
+    for (TrackId nth = 0, first = one_of(0, 2, 3); nth < Fmp4Broadcast::kTracks; ++nth) {
+      const TrackId track = (first + nth) % Fmp4Broadcast::kTracks;
+      while (track != paused && whole.event().tracks[track]->next < end) {
+        const Broadcast::What change = random_change(whole, track);
+        for (Fmp4Broadcast* each : {&whole, &trimmed}) each->commit({change});
+        history.see(trimmed.event(), trimmed.live());
+      }
+    }
+    const auto seal = seals ? trimmed.archive.next_seal(trimmed.state, trimmed.event()) : std::nullopt;
+    seal ? trimmed.commit({*seal}) : trimmed.expire();
+    whole.commit({});
+    if (one_in(20)) trimmed.state = State::from_snapshot(trimmed.state.snapshot()).value();
+    for (const char* site : {"north", "south"}) {
+      assert_same_mpd(trimmed, whole, site);
+    }
+  }
+  RC_CLASSIFY(trimmed.event().period_checkpoint != nullptr);
+}
+
+}  // namespace
+}  // namespace tidewave::timeline

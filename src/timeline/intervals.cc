@@ -1,0 +1,256 @@
+#include "timeline/intervals.h"
+
+#include <limits>
+
+#include "timeline/lowering.h"
+
+namespace tidewave::timeline {
+namespace {
+
+// Audio is cut a frame or two from its video, and players bridge so small a gap.
+constexpr Duration kCutTolerance = 100ms;
+constexpr Duration kBeforeAnyMedia = Duration::min() / 2;
+constexpr Position kUndecided = std::numeric_limits<Position>::max();
+
+// A discontinuity sequence, and a media time within it.
+using MediaPoint = std::pair<std::uint64_t, Duration>;
+
+bool is_dash_segment(const Slot& slot) {
+  return slot.kind == Slot::Kind::kSegment && dash_obstacle(slot).empty();
+}
+
+bool holds_kind(const Slot& slot, media::Kind kind) {
+  return slot.decoding && has_kind(slot.decoding->streams, kind);
+}
+
+// A gap has no timestamps, so it is measured from `near`.
+MediaPoint media_end(const Slot& slot, const IntervalEnd& near) {
+  const Duration end = slot.timing.is_known()
+                           ? slot.timing.start_time() + slot.timing.duration()
+                           : near.media_time + (slot.placement.start - near.placement_time) + slot.duration;
+  return {slot.placement.discontinuity_sequence, end};
+}
+
+// The first slot from `from` on that lasts until that media time, or else the track's next.
+Number first_reaching(const Track& track, Number from, const IntervalEnd& near, Duration media_time) {
+  const MediaPoint point{near.discontinuity_sequence, media_time};
+  while (from < track.next && media_end(track.at(from), near) < point) ++from;
+  return from;
+}
+
+Number first_reaching(const Track& track, Number from, const IntervalEnd& end) {
+  return first_reaching(track, from, end, end.media_time - kCutTolerance);
+}
+
+// The IV is left out: it may change with each segment, and no MPD states it.
+std::uint64_t decoding_checksum(const Decoding& decoding) {
+  std::uint64_t sum = decoding.init.value_or(Object()).digest.prefix();
+  for (const Key& key : decoding.keys) sum += Digest::of(key.method + key.format + key.id + key.uri).prefix();
+  return sum | 1;
+}
+
+// No master states that of audio. It is near constant, so one segment tells, with a tenth to spare.
+std::uint64_t measured_bandwidth(const Slot& slot) {
+  const double bits_per_second = 8.8 * slot.object.size / to_seconds(slot.timing.duration());
+  return (static_cast<std::uint64_t>(bits_per_second) / 1000 + 1) * 1000;
+}
+
+}  // namespace
+
+std::string_view dash_obstacle(const Slot& slot) {
+  if (slot.object.format != Format::kMp4 || !slot.decoding || !slot.decoding->init) return "are not fMP4";
+  const Decoding& decoding = *slot.decoding;
+  if (std::ranges::any_of(decoding.keys, &Key::encrypts_whole_segments))
+    return "are encrypted whole, as with AES-128, and DASH players need cbcs or cenc";
+  const Duration duration = slot.timing.duration();
+  if (decoding.streams.empty() || duration <= 0s || duration > 2 * kLongestTarget)
+    return "have no codec and timestamps that Tidewave can read";
+  if (decoding.streams.size() > 1) return "hold several streams, and DASH players need audio and video apart";
+  return {};
+}
+
+IntervalReader::IntervalReader(const Event& event) : event_(event) {
+  for (TrackId id = 0; std::size_t{id} < event.tracks.size(); ++id) {
+    const Track& track = *event.tracks[id];
+    if (track.first < track.next && track.newest().object.format == Format::kMp4 &&
+        !holds_kind(track.newest(), media::Kind::kSubtitles))
+      cursors_.push_back({id, &track, track.first, track.first});
+  }
+  if (!event.period_checkpoint) {
+    end_ = {.media_time = kBeforeAnyMedia, .decided = event.offered_at};
+    note_kinds();
+    return;
+  }
+  end_ = event.period_checkpoint->end;
+  for (Cursor& cursor : cursors_) cursor.reached = first_reaching(*cursor.track, cursor.reached, end_);
+}
+
+// Of the tracks that had begun when the first interval could.
+void IntervalReader::note_kinds() {
+  std::vector<std::pair<Position, const Slot*>> begun;
+  Position earliest = kUndecided;
+  for (const Cursor& cursor : cursors_) {
+    const Track& track = *cursor.track;
+    Number number = track.first;
+    while (number < track.next && !is_dash_segment(track.at(number))) ++number;
+    if (number == track.next) continue;
+    begun.emplace_back(track.at(track.first).position, &track.at(number));
+    earliest = std::min(earliest, track.at(number).position);
+  }
+  for (const auto& [position, slot] : begun) {
+    if (position > std::max(earliest, event_.offered_at)) continue;
+    end_.has_video |= holds_kind(*slot, media::Kind::kVideo);
+    end_.has_audio |= holds_kind(*slot, media::Kind::kAudio);
+  }
+}
+
+const Slot* IntervalReader::find_lead() {
+  const auto can_lead = [&](const Slot& slot) {
+    if (!is_dash_segment(slot) || slot.timing.duration() <= 2 * kCutTolerance) return false;
+    const MediaPoint middle{slot.placement.discontinuity_sequence,
+                            slot.timing.start_time() + slot.timing.duration() / 2};
+    if (middle <= MediaPoint(end_.discontinuity_sequence, end_.media_time)) return false;
+    return !end_.has_video || (holds_kind(slot, media::Kind::kVideo) &&
+                               variant_bandwidth(event_, slot.source, slot.position) != 0);
+  };
+  const Slot* lead = nullptr;
+  for (Cursor& cursor : cursors_) {
+    const Track& track = *cursor.track;
+    while (cursor.candidate < track.next && !can_lead(track.at(cursor.candidate))) ++cursor.candidate;
+    if (cursor.candidate == track.next) continue;
+    const Slot& slot = track.at(cursor.candidate);
+    if (lead == nullptr || slot.position < lead->position) lead = &slot;
+  }
+  return lead;
+}
+
+// When the tracks that had reached the interval's start by `opened` had all reached its end. So one that has
+// stopped is waited for only once.
+Position IntervalReader::completed_at(const Slot& lead, const IntervalEnd& end, Position opened) const {
+  Position decided = opened;
+  for (const Cursor& cursor : cursors_) {
+    const Track& track = *cursor.track;
+    if (cursor.reached == track.next || track.at(cursor.reached).position > opened) continue;
+    const Number last = first_reaching(track, cursor.reached, end);
+    decided = std::max(decided, last < track.next ? track.at(last).position : kUndecided);
+  }
+  // By then ingest has given a live track a gap. The first target duration counts, as a rise must change
+  // nothing that was decided.
+  const std::uint32_t target =
+      event_.first_target_duration != 0 ? event_.first_target_duration : event_.policy.target_duration;
+  const StreamClock deadline = lead.added + 3 * std::chrono::seconds(target);
+  for (const Cursor& cursor : cursors_) {
+    const Track& track = *cursor.track;
+    for (Number later = cursor.reached; later < track.next && track.at(later).position < decided; ++later) {
+      if (track.at(later).added >= deadline) decided = track.at(later).position;
+    }
+  }
+  if (event_.ended && !event_.releases.empty()) decided = std::min(decided, event_.releases.back());
+  return std::max(decided, opened);
+}
+
+std::optional<Interval::Member> IntervalReader::member_of(const Cursor& cursor,
+                                                          const Interval& interval) const {
+  const Track& track = *cursor.track;
+  const IntervalEnd& end = interval.end;
+  const Duration start = interval.lead->timing.start_time();
+  const Duration slack = interval.lead->timing.duration() / 2;
+  const Number first = first_reaching(track, cursor.reached, end, start + kCutTolerance);
+  const auto is_usable = [&](Number number) {
+    if (number == track.next) return false;
+    const Slot& slot = track.at(number);
+    return slot.position <= end.decided && is_dash_segment(slot) &&
+           slot.placement.discontinuity_sequence == end.discontinuity_sequence &&
+           slot.decoding->init == track.at(first).decoding->init;
+  };
+  if (!is_usable(first) || track.at(first).timing.start_time() >= start + slack) return std::nullopt;
+  const Number wanted = first_reaching(track, first, end);
+  Number last = first;
+  while (last < wanted && is_usable(last + 1)) ++last;
+  if (media_end(track.at(last), end).second <= end.media_time - slack) return std::nullopt;
+  const bool is_offered = holds_kind(track.at(last), media::Kind::kAudio) ||
+                          variant_bandwidth(event_, cursor.id, track.at(last).position) != 0;
+  return is_offered ? std::optional(Interval::Member{cursor.id, first, last}) : std::nullopt;
+}
+
+// Gives an interval that is not left out its presentation time and its representations.
+void IntervalReader::place(Interval& interval) const {
+  const Slot& lead = *interval.lead;
+  IntervalEnd& end = interval.end;
+  const Duration jump = lead.timing.start_time() - end_.media_time;
+  const bool follows = end_.representations && end_.discontinuity_sequence == end.discontinuity_sequence &&
+                       jump <= kCutTolerance;
+  if (!end_.presentation_time) {
+    interval.start =
+        std::clamp(lead.published - lead.timing.duration(), WallTime(), WallTime(24h * 365 * 1000));
+  } else if (follows) {
+    interval.start = *end_.presentation_time + jump;
+  } else {
+    // Players freeze at a gap between periods, so none is left until they have run dry anyway.
+    end.lag = std::max<Duration>(0s, end.lag + (lead.added - end_.added) - lead.timing.duration());
+    const bool catches_up = end.lag > std::max(event_.policy.hold_back, 3 * lead.timing.duration());
+    interval.start = *end_.presentation_time + (catches_up ? std::exchange(end.lag, 0s) : 0s);
+  }
+  end.presentation_time = interval.start + lead.timing.duration();
+  end.added = lead.added;
+
+  std::vector<Representation> before = follows ? *end_.representations : std::vector<Representation>();
+  std::vector<Representation> now(interval.members.back().track + 1);
+  before.resize(now.size());
+  for (const auto& [id, first, last] : interval.members) {
+    const Track& track = *event_.tracks[id];
+    const Slot& slot = track.at(last);
+    const std::uint64_t decoding = decoding_checksum(*slot.decoding);
+    // A timeline's numbers are consecutive, so a slot that was passed over ends it.
+    const Number reached = std::ranges::find(cursors_, id, &Cursor::id)->reached;
+    if (decoding == before[id].decoding && first <= reached + 1 && is_dash_segment(track.at(reached))) {
+      now[id] = before[id];
+      interval.continued |= std::uint64_t{1} << id;
+    } else {
+      now[id] = {decoding, holds_kind(slot, media::Kind::kVideo)
+                               ? variant_bandwidth(event_, id, slot.position)
+                               : measured_bandwidth(slot)};
+    }
+  }
+  end.representations = std::make_shared<std::vector<Representation>>(std::move(now));
+}
+
+std::optional<Interval> IntervalReader::next() {
+  const Slot* lead = event_.master ? find_lead() : nullptr;
+  if (lead == nullptr) return std::nullopt;
+  Interval interval{.lead = lead, .end = end_};
+  IntervalEnd& end = interval.end;
+  end.discontinuity_sequence = lead->placement.discontinuity_sequence;
+  end.media_time = lead->timing.start_time() + lead->timing.duration();
+  end.placement_time = lead->placement.start + lead->duration;
+  end.representations = nullptr;
+  end.decided = std::max(end.decided, lead->position);
+  // A track that catches up while others are waited for is waited for too.
+  for (Position before = 0; before != end.decided;) {
+    before = std::exchange(end.decided, completed_at(*lead, end, end.decided));
+    if (end.decided == kUndecided) return std::nullopt;
+  }
+
+  for (const Cursor& cursor : cursors_) {
+    if (const auto member = member_of(cursor, interval)) interval.members.push_back(*member);
+  }
+  const auto lacks = [&](media::Kind kind) {
+    return std::ranges::none_of(interval.members, [&](const Interval::Member& member) {
+      return holds_kind(event_.tracks[member.track]->at(member.last), kind);
+    });
+  };
+  if ((end.has_video && lacks(media::Kind::kVideo)) || (end.has_audio && lacks(media::Kind::kAudio)))
+    interval.members.clear();
+  if (!interval.members.empty()) place(interval);
+
+  end_ = end;
+  for (Cursor& cursor : cursors_) cursor.reached = first_reaching(*cursor.track, cursor.reached, end_);
+  return interval;
+}
+
+bool IntervalReader::needs_more_than(const Event& trimmed) const {
+  return std::ranges::any_of(
+      cursors_, [&](const Cursor& cursor) { return cursor.reached < trimmed.tracks[cursor.id]->first; });
+}
+
+}  // namespace tidewave::timeline

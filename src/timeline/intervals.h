@@ -1,0 +1,61 @@
+// Reads an event across its tracks, as DASH needs it: a segment's worth of time at once, on one time axis.
+//
+// Whether a track is in an interval is decided at a position of the log, and never changes. So all nodes
+// agree, whenever they look.
+#pragma once
+
+#include "timeline/event.h"
+
+namespace tidewave::timeline {
+
+// Why DASH cannot list a segment, to end the sentence "Its segments ...". Empty if it can.
+std::string_view dash_obstacle(const Slot& slot);
+
+// The time that one video segment covers, or one audio segment in an event without video.
+struct Interval {
+  // A track's numbers [first, last], which overlap the interval.
+  struct Member {
+    TrackId track = 0;
+    Number first = 0;
+    Number last = 0;
+  };
+
+  const Slot* lead = nullptr;   // That segment: the first that was published for this time.
+  std::vector<Member> members;  // None: audio or video is missing, so the interval is left out.
+  WallTime start{};             // In presentation time.
+  std::uint64_t continued = 0;  // Bit i: track i goes on unchanged from the interval before.
+  IntervalEnd end;
+
+  WallTime end_time() const { return start + lead->timing.duration(); }
+};
+
+class IntervalReader {
+ public:
+  // From the event's checkpoint, or else from its first slots.
+  explicit IntervalReader(const Event& event);
+
+  // None until later entries decide it.
+  std::optional<Interval> next();
+  // Whether the next interval depends on a slot that `trimmed`, a later form of the event, lacks.
+  bool needs_more_than(const Event& trimmed) const;
+
+ private:
+  struct Cursor {
+    TrackId id = 0;
+    const Track* track = nullptr;
+    Number reached = 0;    // Its first slot that lasts until end_.
+    Number candidate = 0;  // No earlier slot can lead an interval.
+  };
+
+  void note_kinds();
+  const Slot* find_lead();
+  Position completed_at(const Slot& lead, const IntervalEnd& end, Position opened) const;
+  std::optional<Interval::Member> member_of(const Cursor& cursor, const Interval& interval) const;
+  void place(Interval& interval) const;
+
+  const Event& event_;
+  std::vector<Cursor> cursors_;
+  IntervalEnd end_;
+};
+
+}  // namespace tidewave::timeline

@@ -1,0 +1,81 @@
+#include "timeline/periods.h"
+
+#include "timeline/lowering.h"
+#include "timeline/release.h"
+
+namespace tidewave::timeline {
+namespace {
+
+// A variant is left out where HLS lists a lower one's segment in its place, so caches fetch the same for
+// both.
+std::uint64_t tracks_under_ceiling(const Event& event, const Site& site, const Interval& interval) {
+  std::uint64_t tracks = 0;
+  for (const Interval::Member& member : interval.members) {
+    const TrackId source = lowering_source(event, site, member.track, member.last);
+    const bool has_source = std::ranges::count(interval.members, source, &Interval::Member::track) > 0;
+    tracks |= std::uint64_t{1} << (has_source ? source : member.track);
+  }
+  return tracks;
+}
+
+// The period that is open after the interval.
+PeriodStart period_after(const PeriodStart& open, const Event& event, const Site& site,
+                         const Interval& interval) {
+  const std::uint64_t tracks = tracks_under_ceiling(event, site, interval);
+  const bool goes_on = tracks == open.tracks && (tracks & interval.continued) == tracks;
+  return goes_on ? open : PeriodStart{interval.start, interval.lead->timing.start_time(), tracks};
+}
+
+PeriodStart period_at_checkpoint(const Event& event, std::string_view site) {
+  if (!event.period_checkpoint) return {};
+  const auto& sites = event.period_checkpoint->sites;
+  const auto own = sites.find(site);
+  return own == sites.end() ? event.period_checkpoint->period : own->second;
+}
+
+}  // namespace
+
+std::vector<Period> periods_of(const Event& event, const Site& site, std::string_view site_name) {
+  std::vector<Period> periods;
+  const Position released = released_through(event, site);
+  PeriodStart open = period_at_checkpoint(event, site_name);
+  IntervalReader reader(event);
+  for (auto interval = reader.next(); interval && interval->end.decided <= released;
+       interval = reader.next()) {
+    open = period_after(open, event, site, *interval);
+    if (open.tracks == 0) continue;
+    if (periods.empty() || periods.back().start != open) periods.push_back({open});
+    std::erase_if(interval->members,
+                  [&](const Interval::Member& member) { return (open.tracks >> member.track & 1) == 0; });
+    periods.back().intervals.push_back(*std::move(interval));
+  }
+  return periods;
+}
+
+std::shared_ptr<const PeriodCheckpoint> checkpoint_for(const Event& trimmed, const Event& event,
+                                                       const State::CeilingSteps& ceilings) {
+  std::vector<Interval> passed;
+  for (IntervalReader reader(event); reader.needs_more_than(trimmed);) {
+    std::optional<Interval> interval = reader.next();
+    if (!interval) break;
+    passed.push_back(*std::move(interval));
+  }
+  if (passed.empty()) return event.period_checkpoint;
+
+  const auto period_of = [&](std::string_view name) {
+    const auto steps = ceilings.find(name);
+    Site site;
+    if (steps != ceilings.end()) site.ceilings = *steps->second;
+    PeriodStart open = period_at_checkpoint(event, name);
+    for (const Interval& interval : passed) open = period_after(open, event, site, interval);
+    return open;
+  };
+  auto next = std::make_shared<PeriodCheckpoint>(PeriodCheckpoint{passed.back().end, period_of("")});
+  if (event.period_checkpoint) next->sites = event.period_checkpoint->sites;
+  for (const auto& [name, steps] : ceilings) next->sites.try_emplace(name);
+  for (auto& [name, period] : next->sites) period = period_of(name);
+  std::erase_if(next->sites, [&](const auto& site) { return site.second == next->period; });
+  return next;
+}
+
+}  // namespace tidewave::timeline

@@ -1,0 +1,25 @@
+// An event's DASH periods, as one site lists them. See journal/dash.md.
+//
+// A period is a run of intervals (intervals.h) with the same tracks, init segments and keys. So one begins at
+// each discontinuity and each lowering, and where a rendition is lost or comes back. Its start must never
+// change, though its first slots leave the state within minutes. The event's checkpoint remembers it.
+#pragma once
+
+#include "timeline/intervals.h"
+#include "timeline/state.h"
+
+namespace tidewave::timeline {
+
+struct Period {
+  PeriodStart start;
+  std::vector<Interval> intervals;  // Never empty. Their members are the period's tracks, in order.
+};
+
+// From the checkpoint to the last interval that is released to the site.
+std::vector<Period> periods_of(const Event& event, const Site& site, std::string_view site_name);
+
+// The checkpoint for `trimmed`, which is `event` without some of its oldest slots.
+std::shared_ptr<const PeriodCheckpoint> checkpoint_for(const Event& trimmed, const Event& event,
+                                                       const State::CeilingSteps& ceilings);
+
+}  // namespace tidewave::timeline
