@@ -8,16 +8,19 @@ The [manual](../README.md#manual) describes the present.
 - [A clock for uploads, and replies that are proved](ingest-clock-and-replies.md)
 - [The old and the new ingest engine, under one generator](ingest-comparison.md)
 - [Ingest by contract](ingest-contract.md)
+- [Two processes at one URL](ingest-identity.md)
 - [Placing segments by media time](ingest-placement.md)
 - [Ingest by runs and rows](ingest-runs.md)
 - [Making one stream from what packagers send](ingest.md)
 - [Lining renditions up](lining-up.md)
 - [Reading the media](media-reader.md)
+- [What a backlog did to `tidewave push`](push-backlogs.md)
 - [`tidewave push`](push.md)
 - [The random packager](random-packager.md)
 
 ## Origins and storage
 
+- [Splitting the live window from the archive](archive.md)
 - [One channel must not delay another](channel-isolation.md)
 - [How the origins agree](origin-agreement.md)
 - [An origin that may have forgotten](origin-catching-up.md)
@@ -35,9 +38,11 @@ The [manual](../README.md#manual) describes the present.
 - [Changing the text of playlists in a running cluster](playlist-format.md)
 - [What players make of our playlists, and what packagers send](playlist-text.md)
 - [How caches follow the timeline](refresh.md)
+- [Releasing segments to a thousand sites](releases.md)
 - [Keeping each site's ceilings and release outside the events](sites-outside-events.md)
 - [Listing one variant's segments in another's playlist](splicing.md)
 - [Stale-while-revalidate, and the choice of δ](stale-while-revalidate.md)
+- [Streaming the timeline](streamed-timeline.md)
 - [One timeline for all channels, holding decisions](timeline.md)
 
 ## Caches
@@ -48,18 +53,24 @@ The [manual](../README.md#manual) describes the present.
 - [When a fetch is slow](hedging.md)
 - [The hot segment](hot-segment.md)
 - [When a shield may ask the origins again](origin-bound-retries.md)
+- [Regions, and shields that go silent](regions.md)
 - [Which shield gets a segment](shield-hashing.md)
+- [Bounding what a shield has in flight](shield-send-window.md)
+- [Pooling a site's caches](site-pool.md)
 
 ## Overload
 
 - [Admission by measured pressure](admission.md)
+- [Another CDN, as a front and as overflow](another-cdn.md)
 - [A mass change of channel](channel-change.md)
 - [One controller](controller.md)
 - [A crowd at a busy edge](crowd.md)
 - [Lowering viewers when a link is full](lowering.md)
+- [Overload control, redesigned](overload-redesign.md)
 - [Fewer packets, timers and acknowledgements](paced-writes.md)
 - [A pacer that cannot do harm](pacer.md)
 - [One pool of places: redirects and routers](redirects.md)
+- [A lost site's viewers go elsewhere](site-loss.md)
 
 ## Serving and security
 
@@ -69,7 +80,9 @@ The [manual](../README.md#manual) describes the present.
 - [The HTTP server, and what an edge core is spent on](http-server.md)
 - [Pacing and ordering replies on HTTP/2](http2-streams.md)
 - [A credential for each node](node-credentials.md)
+- [Revoking sessions and accounts](revocation.md)
 - [Session tokens and entries](session-tokens.md)
+- [Territories](territories.md)
 - [TLS ticket keys](ticket-keys.md)
 - [Who encrypts a viewer's bytes](tls-records.md)
 
@@ -77,6 +90,7 @@ The [manual](../README.md#manual) describes the present.
 
 - [Changing a running cluster](changing-a-running-cluster.md)
 - [Status of 2,043 nodes in two seconds](fleet-status.md)
+- [What viewers experience](viewer-experience.md)
 
 ## Testing and measuring
 
@@ -90,6 +104,7 @@ The [manual](../README.md#manual) describes the present.
 - [Loopback figures at 919eca0](loopback-figures.md)
 - [A check from the outside](outside-check.md)
 - [Measuring the edge on a realistic path](realistic-path.md)
+- [Charging the edge for its receive queue](receive-queue.md)
 - [How a rehearsal is built, and how it does its faults](rehearsal.md)
 - [What the scenarios gave](scenario-results.md)
 - [Deterministic simulation](simulation.md)

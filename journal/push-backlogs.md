@@ -20,3 +20,6 @@ exists for restarts that read their playlist back, and a run with a vouched numb
 **The trade in the third row.** With the stand-in, viewers of the second rendition rode out an outage of up to 6 s, like everybody else. Now they stall
 after 4 s, if it began within the few milliseconds between two uploads. In return the recording lacks nothing. A fault may cost time, but should not cost a
 segment that cannot be made again.
+
+That change had a cost that went unseen at first: an encoder that died between two renditions had its last stand-in wait for 30 s. The wait is now
+shorter where the segment was not yet due. It also brought out one more wrong seed of an unnumbered crash loop.
