@@ -48,7 +48,7 @@ A slot that lies wholly beyond the end closes the range without being in it. Had
 
 A range that is over when its session begins ignores ceilings. Otherwise next week's replay, and `tidewave save`, would show the minutes in which that site's link was full.
 
-`EXT-X-START:TIME-OFFSET=0` worked in hls.js, and Shaka Player began 20 s late, at the live edge: it tests the offset for truth. It is now 0.001.
+`EXT-X-START:TIME-OFFSET=0` worked in hls.js, and Shaka Player began 20 s late, at the live edge: it tests the offset for truth. It is now 0.001. And it is the master's last tag, as ffmpeg 9 refuses a master that has it before a variant.
 
 ## Delta updates
 

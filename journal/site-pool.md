@@ -27,6 +27,9 @@ The disk cache has one file for each segment, named by its checksum and its plac
 The wrong guess was that an owner which answers will deliver. The hedge budget already keeps second copies that lose near a tenth, so the rule that protected the uplink was not needed.
 The last row's two changes were made together, and not measured apart.
 
+Recorded runs then showed old segments that hung for 5 to 12 s. A relay that has handed over is routed around at every refresh, but it stays an owner, so those fetches began again every 10 ms and never reached a hedge.
+A fetch now begins again only if its new route lacks that source.
+
 ## Admission
 
 What start-over viewers cost an edge in processor time and link is measured with everybody's. What was not measured is the path that old segments come by. While four of an edge's fills of them are over a second old, it turns away those who want to start over,
@@ -34,4 +37,7 @@ and nobody else. A player has 4 s in hand at that point. It reacts and does not 
 
 ## Figures
 
-[The manual](../docs/replay.md#measured) has them. From disk an edge does about half of what nginx does on a core. It reads each segment into memory and hashes it before the first byte, as promise 1 asks, where nginx calls `sendfile`.
+[The manual](../docs/replay.md#measured) has them. The goal of 13,000 viewers in a site is not shown: its 30 edges and the client had three shared cores. With 3,000 they used two, and nobody stalled once all had arrived, nor when an edge died, but
+133 stalls hit them and 1,549 the live viewers while they arrived. With 13,000 the cores were full and everybody stalled, though hits within the site reached 99.8%. It needs a run on about eight cores, which must also tell whether the stalls at arrival were the machine's.
+
+From disk an edge does about half of what nginx does on a core. It reads each segment into memory and hashes it before the first byte, as promise 1 asks, where nginx calls `sendfile`.

@@ -49,14 +49,17 @@ std::string write_master_playlist(const Master& master, const Offer& offer) {
   std::string text = "#EXTM3U\n";
   if (master.lines.empty() || !master.lines.front().starts_with("#EXT-X-VERSION:"))
     text += "#EXT-X-VERSION:6\n";
-  for (const std::string& line : master.lines) text += line + '\n';
+  // ffmpeg 9 takes a playlist for a media playlist from this tag on.
+  std::string start;
+  for (const std::string& line : master.lines)
+    (line.starts_with("#EXT-X-START:") ? start : text) += line + '\n';
   if (!offer.steering_uri.empty()) {
     text += fmt::format("#EXT-X-CONTENT-STEERING:SERVER-URI=\"{}\",PATHWAY-ID=\"{}\"\n", offer.steering_uri,
                         offer.pathways.front().id);
   }
   for (std::size_t index = 0; index < offer.pathways.size(); ++index)
     text += pathway_lines(master, offer, index);
-  return text;
+  return text + start;
 }
 
 }  // namespace tidewave::manifest

@@ -99,7 +99,9 @@ void Filler::reroute_from_neighbours() {
 
 void Filler::reroute_from(const Address& source) {
   for (auto& [digest, fetch] : fetches_) {
-    if (fetch.running && fetch.running->waits_for(source)) start_fetch(fetch);
+    if (!fetch.running || !fetch.running->waits_for(source)) continue;
+    // An old segment's route keeps its owner, and beginning again would only put off the hedge.
+    if (std::ranges::count(planner_(fetch.ref).route, source, &Source::address) == 0) start_fetch(fetch);
   }
 }
 

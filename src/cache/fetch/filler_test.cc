@@ -60,6 +60,17 @@ TEST_F(FillerTest, AHerdCostsOneFetch) {
   EXPECT_EQ(filler->lookups(Lookup::kCollapsed), 999);
 }
 
+// A relay that has handed over still owns its share of the old segments.
+TEST_F(FillerTest, AFetchIsNotBegunAgainOnARouteThatStillHasTheSilentSource) {
+  first.read_time = 1h;
+  ask(broadcast.publish());
+  for (int refresh = 0; refresh < 50; ++refresh) {
+    filler->reroute_from(first.member().address);
+    world.run_for(10ms);
+  }
+  EXPECT_EQ(served, 1);
+}
+
 TEST_F(FillerTest, ACeilingStopsAPrefetchUntilAPlayerAsks) {
   first.read_time = 20ms;
   const ObjectRef unwanted = broadcast.publish();

@@ -55,6 +55,8 @@ std::optional<ShieldFill> ShieldFill::parse(const http::Request& request) {
 }
 
 std::string OriginFill::target(const ObjectRef& ref) {
+  if (ref.name.format == timeline::Format::kPage)
+    return fmt::format("{}{}?rewind=1&page=1", kOriginPrefix, ref.digest().hex());
   return fmt::format("{}{}{}", kOriginPrefix, ref.digest().hex(), ref.live() ? "" : "?rewind=1");
 }
 

@@ -78,6 +78,7 @@ TEST_F(Sealed, ShieldsServeOldSegmentsWithoutTheOrigins) {
   publish(5);
   const std::string first = paths(join("master.m3u8")).at(0);
   publish(100);
+  EXPECT_EQ(total(tree.origins(), "tidewave_origin_segment_fetches_total"), 2 * 105);
   for (const std::string& origin : tree.origins()) tree.kill(origin);
   EXPECT_EQ(get("edge-1", first).body.view(), content(1, 0));
 }
@@ -96,6 +97,7 @@ TEST_F(Sealed, AStartOverBeginsAtItsTimeAndEndsWhenASegmentReachesItsEnd) {
   EXPECT_EQ(first_segment("master.m3u8?start=2027-01-15T09%3A01:00%2B01:00"), content(1, 30));
   EXPECT_EQ(first_segment("master.m3u8?start=0"), content(1, 0));
   EXPECT_EQ(paths(join(fmt::format("master.m3u8?start=0&end={}", kKickOff + 20))).size(), 10);
+  EXPECT_THAT(master(from(0)).body.view(), EndsWith("#EXT-X-START:TIME-OFFSET=0.001\n"));
   EXPECT_EQ(first_segment(from(412)), content(1, 202));
 }
 
