@@ -100,7 +100,8 @@ TEST(Mpd, ALanguageThatAlwaysComesLastInEachBurstIsTakenIn) {
   // Video is a segment ahead, and French misses the first three bursts.
   for (Number end = 5; end <= 25; end += 5) {
     match.clock += 5s;
-    for (TrackId track = 0; track < Fmp4Broadcast::kTracks - (end <= 15 ? 1 : 0); ++track) {
+    const TrackId sent = end <= 15 ? Fmp4Broadcast::kFrench : Fmp4Broadcast::kTracks;
+    for (TrackId track = 0; track < sent; ++track) {
       while (match.event().tracks[track]->next < end + (track < Fmp4Broadcast::kEnglish ? 1 : 0))
         match.commit({match.next_segment(track)});
     }
