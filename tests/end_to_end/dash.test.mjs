@@ -33,6 +33,14 @@ function untilListed(url, wanted) {
   });
 }
 
+/** @param {Awaited<ReturnType<typeof startBoth>>} players @param {number} time */
+const playUntil = (players, time) =>
+  each(players, ({ name, page }) =>
+    until(`${name} to reach ${time}`, () =>
+      page.evaluate(`document.querySelector("video").currentTime > ${time}`),
+    ),
+  );
+
 /**
  * Puts a test card on the air, and both players in front of it.
  * @param {TestContext} t
@@ -62,6 +70,34 @@ async function watchCard(t, cluster, players, channel, base) {
     }
   }
   return { uplink, encode, encoder, both, playOn };
+}
+
+/**
+ * Puts video and two languages on the channel "paid".
+ * @param {Cluster} cluster
+ * @param {number} run
+ */
+function encrypt(cluster, run) {
+  const input = `udp://127.0.0.1:${new URL(cluster.edges[0].url).port}`;
+  const folder = cluster.ingestUrl(`paid@main.${run}`);
+  const streams = ["video", "en", "fr"].map(
+    (name, index) =>
+      `in=${input},stream=${index},playlist_name=${name}.m3u8,init_segment=${folder}/${name}.mp4,` +
+      `segment_template=${folder}/${name}-$Number$.m4s${index > 0 ? `,hls_name=<${name}>&,language=${name}` : ""}`,
+  );
+  const packager = cluster.workspace.start([
+    SHAKA_PACKAGER,
+    ...streams,
+    ...words(`--segment_duration 2 --hls_playlist_type LIVE --hls_master_playlist_output ${folder}/master.m3u8
+          --enable_raw_key_encryption --keys key_id=${KEY_ID}:key=${KEY} --protection_scheme cbcs --clear_lead 0`),
+  ]);
+  const encoder = cluster.workspace.start([
+    ...FFMPEG,
+    ...words(`-re -f lavfi -i testsrc=size=128x72:rate=${FRAME_RATE} -re -f lavfi -i sine -map 0 -map 1 -map 1
+          -c:v libx264 -pix_fmt yuv420p -preset superfast -threads 1 -g ${2 * FRAME_RATE} -sc_threshold 0
+          -c:a aac -aac_coder fast -b:a 32k -f mpegts -muxrate 1M ${input}?pkt_size=1316`),
+  ]);
+  return [packager, encoder];
 }
 
 test("DASH", { concurrency: true }, async (t) => {
@@ -123,34 +159,12 @@ test("DASH", { concurrency: true }, async (t) => {
         const end = Number(duration.exec(await untilListed(mpdUrl(edge, "restart"), duration))?.[1]);
         const latecomers = await startBoth(players, mpdUrl(edge, "restart"));
         await each(latecomers, (player) => player.shows("start", () => true));
-        await each(both, ({ name, page }) =>
-          until(`${name} to reach the end`, () =>
-            page.evaluate(`document.querySelector("video").currentTime > ${end - 0.5}`),
-          ),
-        );
+        await playUntil(both, end - 0.5);
       },
     ),
 
-    t.test("they decrypt Shaka Packager's cbcs with ClearKey, and offer its languages", async () => {
-      const input = `udp://127.0.0.1:${new URL(edge).port}`;
-      const folder = cluster.ingestUrl("paid@main.1");
-      const streams = ["video", "en", "fr"].map(
-        (name, index) =>
-          `in=${input},stream=${index},playlist_name=${name}.m3u8,init_segment=${folder}/${name}.mp4,` +
-          `segment_template=${folder}/${name}-$Number$.m4s${index > 0 ? `,hls_name=<${name}>&,language=${name}` : ""}`,
-      );
-      cluster.workspace.start([
-        SHAKA_PACKAGER,
-        ...streams,
-        ...words(`--segment_duration 2 --hls_playlist_type LIVE --hls_master_playlist_output ${folder}/master.m3u8
-          --enable_raw_key_encryption --keys key_id=${KEY_ID}:key=${KEY} --protection_scheme cbcs --clear_lead 0`),
-      ]);
-      cluster.workspace.start([
-        ...FFMPEG,
-        ...words(`-re -f lavfi -i testsrc=size=128x72:rate=${FRAME_RATE} -re -f lavfi -i sine -map 0 -map 1 -map 1
-          -c:v libx264 -pix_fmt yuv420p -preset superfast -threads 1 -g ${2 * FRAME_RATE} -sc_threshold 0
-          -c:a aac -aac_coder fast -b:a 32k -f mpegts -muxrate 1M ${input}?pkt_size=1316`),
-      ]);
+    t.test("they decrypt cbcs with ClearKey through a restart, and offer the languages", async () => {
+      const firstRun = encrypt(cluster, 1);
       const url = mpdUrl(edge, "paid");
       assert.match(await untilListed(url, / r="[2-9]"/), /mp4protection:2011" value="cbcs"/);
 
@@ -162,7 +176,7 @@ test("DASH", { concurrency: true }, async (t) => {
         players.browser("Shaka", url, { drm: { clearKeys: { [KEY_ID]: KEY } } }),
       ]);
       await each([dashJs, shaka], (player) =>
-        player.until("play 8 s", () => player.pictures.length > 8 * FRAME_RATE),
+        player.until("start", () => player.pictures.length > FRAME_RATE),
       );
       const offered = await Promise.all([
         dashJs.page.evaluate(
@@ -171,6 +185,15 @@ test("DASH", { concurrency: true }, async (t) => {
         shaka.page.evaluate(`player.getAudioTracks().map((each) => each.language + each.label).sort()`),
       ]);
       for (const names of offered) assert.deepEqual(names, ["en<en>&", "fr<fr>&"]);
+
+      await each(firstRun, (child) => child.stop("SIGKILL"));
+      encrypt(cluster, 2);
+      const later = /<\/Period>\s*<Period id="(\d+)" start="[^"]*">/;
+      const start = Number(later.exec(await untilListed(url, later))?.[1]) / 1000;
+      await playUntil([dashJs, shaka], start + 3);
+      await each([dashJs, shaka], (player) =>
+        player.until("play 8 s", () => player.pictures.length > 8 * FRAME_RATE),
+      );
     }),
   ]);
 });
