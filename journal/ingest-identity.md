@@ -1,7 +1,7 @@
 # Two processes at one URL
 
 [Real clusters](outside-check.md) and [the comparison with 0.2.0](ingest-comparison.md) showed that the [binder](ingest-contract.md) mixed the requests of two processes where it could have told them apart.
-**Second encoders are now mostly kept out. Crash loops with no number are no better than before, and still wrong more often than in 0.2.0.**
+**Second encoders are now mostly kept out. Crash loops with no number are a little better, but those that read their playlists back are still wrong more often than in 0.2.0.**
 
 ## Causes that were removed
 
@@ -45,8 +45,54 @@ In each of the 21 seeds in which CI finds a replaced file listed wrongly, a repl
 | Leave out a dead process's piece that only its successor lists. | `new_names/storm` was wrong in 9 of 200, and not 5. |
 | Begin a run at every discontinuity that is a segment late. | It was wrong in 7, and an ad break lost a segment. |
 
+## Refusing what is in doubt
+
+More rules for guessing had stopped paying, and 0.2.0 lost 60 times as many segments. So the next step asked for evidence, and refused without it.
+
+| Cause | Now |
+|---|---|
+| One process's rendition joined another's run. | Refused, unless the run was alive while it was made. |
+| Renditions read back different dead processes' segments. | A discontinuity after a missed segment begins a run, and every other rendition's tag goes to that run. The earlier try lacked the second half. |
+| A restart that read back got its forerunner's unlisted file. | Its own is preferred. After a silence the old one is refused. |
+| Only a held playlist showed a dead process. | Its time is kept, and what was sent before it is refused. |
+| A playlist on a closed connection got a later process's init segment. | One from its own lifetime is preferred. |
+| A rival took over while other renditions went on, or became a backup by changing origins. | It must outlive the whole run, and its files count among its origins. |
+| 200 went to a playlist that had overtaken another content, and 202 to one whose file was there but disputed. | 202 and 409. |
+| A first segment of 0.4 s, as from Shaka Packager, made the next playlist a restart. | A whole segment must have been missed. |
+
+The fixes were made from the seeds above. These are 200 of each setting from 21,000,001, before and after. Two changes of the walker came in between.
+
+| Broadcasts | Wrong | Untrue | Segments lost |
+|---|---|---|---|
+| 3,529 crash loops with no number, contract kept | 20, 16 | 21, 9 | 89, 68 |
+| Of those, the 400 of `read_back` | 7, 3 | 0, 0 | 12, 5 |
+| 671 in which a fault broke the contract | 17, 15 | 18, 13 | 29, 32 |
+| Of those, 67 with the same names in a stall | 4, 2 | 2, 1 | 1, 2 |
+| 200 with a copy that diverges | 1, 0 | 76, 26 | 7, 7 |
+| 200 with a second encoder | 13, 13 | 32, 14 | 204, 180 |
+
+**The wrong guess was that the traced seeds stood for the rest.** On them a draft took the first row from 34 wrong to 12.
+On the fresh ones `new_names/storm` even rose from 4 to 6.
+
+| Tried | Result |
+|---|---|
+| Begin a run at a tag that is only 250 ms late. | No fewer wrong, and more needless discontinuities. |
+| Let such a run inherit no init segment. | 7 wrong and not 11 in broken `storm`, but a late ad that returns to its old one is refused. |
+| Take a rival's repeated first playlist for its own. | Copies that diverge were listed. |
+| Refuse an init segment that came while the first segment was being uploaded. | It stopped most wrong init segments of a second encoder, by refusing the first encoder's segments. A wider form listed wrong keys. Neither is in. |
+
 ## What is left
 
-- Restarts that read their playlists back can leave a tag in only some renditions, which then get different periods. The times of the uploads would tell, so this is no limit.
-- A dead process's init segment, or its rendition's first playlist, goes to its successor after a lost start. Most of the traced cases are `restart-unseen`. Those on closed connections are not.
-- A rival that repeats its playlists or changes origins can still be given one of the run's.
+Each finding of those seeds was shrunk by `--explain` to the features that it needs. Only four were traced, all read back. In three a dead process's entry in some renditions put the restart's in another
+period or event. In one, which is new, some renditions began a run at the tag and others did not. A receiver could tell all four.
+
+| It needs | Wrong, contract kept and broken | Untrue |
+|---|---|---|
+| Playlists that are read back | 15, 6 | 2, 4 |
+| A second encoder | 0, 13 | 0, 14 |
+| A copy that diverges | 0, 0 | 0, 26 |
+| A proxy | 1, 1 | 3, 12 |
+| A backup | 0, 1 | 2, 0 |
+| Only crashes and a faulty network | 0, 8 | 2, 7 |
+
+One case has a twin: of two encoders with the same numbers and pace, either may be the quicker (`Identity.NoReceiverCanTellEncodersThatAreInStep`). The rest have no proof, though some will be `restart-unseen`.

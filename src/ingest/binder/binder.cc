@@ -28,6 +28,7 @@ struct Match {
 // Whether the playlist is rather the later run's. With equal numbers, a restart has taken the earlier run's
 // place, and runs that are both alive take turns.
 bool is_better(const ChannelDraft& channel, const Match& later, const Match& earlier, OriginIndex origin) {
+  if (later.run->begins_at_tag && earlier.fit.has_new_tag) return true;
   if (later.run->is_admitted()) return earlier.fit.is_young || later.fit.drift < earlier.fit.drift;
   if (later.run->status == Status::kUnproved && !later.run->differs) return false;
   // Only the later one has ever listed this rendition.
@@ -50,11 +51,6 @@ bool is_better(const ChannelDraft& channel, const Match& later, const Match& ear
     return later.fit.is_usual_origin;
   if (later.run->status == Status::kUnproved) return !later.run->is_stray;
   return later.run->status == Status::kRestart || later.fit.drift + kDoubt / 2 < earlier.fit.drift;
-}
-
-const Run& newest_start(const std::vector<const Run*>& runs) {
-  return **std::find_if(runs.rbegin(), runs.rend(),
-                        [](const Run* run) { return run->is_admitted() || run->status == Status::kRestart; });
 }
 
 // Where each start has new names, they tell whose playlist a proxy has held up across restarts.
@@ -89,7 +85,7 @@ const Run* earlier_owner(const ChannelDraft& channel, const Run& newest, const A
 Match match_of(const ChannelDraft& channel, const std::vector<const Run*>& runs, const Run& current,
                const Arrival& arrival, const MediaPlaylist& playlist) {
   const UploadTime sent = arrival.times.sent;
-  if (const Run* owner = earlier_owner(channel, newest_start(runs), arrival, playlist)) {
+  if (const Run* owner = earlier_owner(channel, *newest_start(runs), arrival, playlist)) {
     const Fit fit = fit_of(channel, *owner, arrival, playlist);
     if (fit.kind != Fit::Kind::kDiffers) return {owner, {Fit::Kind::kKnown}};
   }
@@ -157,6 +153,16 @@ bool awaits_backlog(const ChannelDraft& channel, const Run* current, const Match
   return channel.now() < came + kDoubt + std::clamp<Duration>(ahead, 0s, kMostLag) / kReplaySpeed;
 }
 
+// A rendition joins only a run that was alive beside it. Its next playlist lists these segments again.
+Verdict untied(const ChannelDraft& channel, const Fit& fit, const Arrival& arrival,
+               const MediaPlaylist& playlist) {
+  if (fit.is_young && channel.upload_time() < arrival.times.done + kPatience)
+    return {Kind::kOutOfOrder, "it is not yet clear whether the encoder has restarted"};
+  return {Kind::kLate, fmt::format("{} may be from another start than the other renditions (ingest contract, "
+                                   "clause 2): number each start, as in {}, or use `tidewave push`",
+                                   playlist.path, named_url(channel.channel_name(), arrival.label.source))};
+}
+
 tl::expected<Run*, Verdict> run_for(ChannelDraft& channel, const std::vector<const Run*>& runs,
                                     const Arrival& arrival, const MediaPlaylist& playlist) {
   const auto refuse = [](Kind kind, std::string why) {
@@ -183,6 +189,8 @@ tl::expected<Run*, Verdict> run_for(ChannelDraft& channel, const std::vector<con
           (!match.run->is_numbered() && channel.upload_time() < arrival.times.done + kDoubt))
         return refuse(Kind::kUndecided, "it is not yet clear whether the encoder has restarted");
     }
+    if (match.fit.is_untied && match.run->is_admitted())
+      return tl::unexpected(untied(channel, match.fit, arrival, playlist));
     Run& run = channel.edit<Run>(run_key(match.run->id));
     const Run* previous = run.status == Status::kUnproved ? channel.run(run.previous) : nullptr;
     if (previous != nullptr)
@@ -192,7 +200,7 @@ tl::expected<Run*, Verdict> run_for(ChannelDraft& channel, const std::vector<con
   if (!has_room_for_run(channel))
     return refuse(Kind::kOverLimit, fmt::format("a channel has at most {} runs at a time", kMostRuns));
   if (current == nullptr) return &begin_first_run(channel, arrival, playlist);
-  const Run& previous = newest_start(runs);
+  const Run& previous = *newest_start(runs);
   if (arrival.times.sent < previous.first_listed) {
     return refuse(Kind::kLate,
                   fmt::format("{} is left out, as its encoder has started again since it sent this playlist",
@@ -246,7 +254,9 @@ bool add_file(ChannelDraft& channel, const Label& label, std::string_view path, 
   file.is_copy = is_copy(name, file);
   // Copies that are sent together are one run's, whichever of them it has bound.
   for (const File& other : name.files) {
-    if (file.is_copy && other.is_like(file) && std::chrono::abs(other.times.done - file.times.done) < kDoubt)
+    if (file.is_copy && other.is_like(file) &&
+        (std::chrono::abs(other.times.done - file.times.done) < kDoubt ||
+         file.times.latest < other.times.done + kSlack))
       file.run = std::max(file.run, other.run);
   }
   name.files.push_back(std::move(file));
@@ -275,6 +285,20 @@ void put_off_end(ChannelDraft& channel, const Arrival& arrival) {
     if (feed->ended && run.is_admitted() && !is_own && arrival.times.sent > run.made + kSlack) ended = &run;
   }
   if (ended != nullptr) channel.walker().note_upload(ended->source);
+}
+
+// Such a playlist may be all that shows a dead process, whose files its successor must not get.
+void note_if_held(ChannelDraft& channel, const Arrival& arrival) {
+  constexpr std::size_t kMostHeld = 16;
+  if (arrival.is_unique || arrival.times.sent != arrival.times.latest ||
+      channel.upload_time() <= arrival.times.sent + kDoubt)
+    return;
+  std::set<UploadTime>& held = channel.edit<LabelNote>(text_of(arrival.label)).held_playlists;
+  const auto near = held.lower_bound(arrival.times.sent - kDoubt);
+  if (near != held.end() && *near >= arrival.times.sent && *near < arrival.times.sent + kDoubt) return;
+  if (near != held.end() && *near < arrival.times.sent) held.erase(near);
+  held.insert(arrival.times.sent);
+  if (held.size() > kMostHeld) held.erase(held.begin());
 }
 
 RunId on_air(const ChannelDraft& channel) {
@@ -318,6 +342,7 @@ Verdict take_playlist(ChannelDraft& channel, const Arrival& arrival, const Media
     adopt_route(channel, arrival, playlist);
     runs = runs_of(channel, arrival.label, arrival.route);
   }
+  note_if_held(channel, arrival);
   const auto found = run_for(channel, runs, arrival, playlist);
   if (!found) return found.error();
   Run& run = **found;

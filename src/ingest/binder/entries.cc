@@ -174,6 +174,31 @@ bool is_sent_in_copies(const ChannelDraft& channel, const Feed& feed, const Arri
                              &File::is_copy);
 }
 
+// For one of a run's first playlists: whether all but its newest entry are from before this process.
+bool has_read_back(const ChannelDraft& channel, const Run& run, const Arrival& arrival,
+                   const MediaPlaylist& playlist) {
+  const ListedSegment& newest = playlist.segments.back();
+  const auto is_recent = [&](const File& file) {
+    return file.times.done + newest.duration + kSlack > arrival.times.sent;
+  };
+  return !run.is_numbered() && arrival.times.sent < run.first_listed + kDoubt &&
+         playlist.segments.size() > 1 && newest.discontinuity &&
+         std::ranges::none_of(channel.name(run.label, playlist.at(playlist.next() - 2).path).files,
+                              is_recent);
+}
+
+// Whether a rendition begins just as another has a discontinuity. A restart that reads its playlists back has
+// found none for it, so its numbers are behind.
+bool joins_at_tag(const ChannelDraft& channel, const Run& run, const Arrival& arrival,
+                  const MediaPlaylist& playlist) {
+  return !run.is_numbered() && playlist.segments.back().discontinuity &&
+         std::ranges::any_of(channel.all<Feed>(feed_key(run.id, "")), [&](const auto& each) {
+           const Feed& other = *each.second;
+           return split_feed_key(each.first).second != playlist.path && other.tag == other.next - 1 &&
+                  std::chrono::abs(other.made - arrival.times.sent) < kOnTime;
+         });
+}
+
 walker::Segment segment_of(const ListedSegment& listed, const File& file, const Lookup& lookup) {
   const auto shared = [&](std::string_view path) -> const File& {
     return std::ranges::find(lookup.shared, path, &Lookup::Shared::path)->file;
@@ -222,7 +247,8 @@ void take_segment(ChannelDraft& channel, const Place& place, const File& file) {
     use.bound = channel.upload_time();
     keep_for_retention(channel, name, file.object.digest);
     auto& label = channel.edit<LabelNote>(text_of(run.label));
-    label = {label.master_sent, label.active};
+    label = {
+        .master_sent = label.master_sent, .active = label.active, .held_playlists = label.held_playlists};
     if (run.status == Run::Status::kUnproved) weigh_proof(channel, run, place, file);
     if (place.feed.first_upload == kLongAgo && !place.entry.is_replay) {
       const Duration later = place.entry.was_newest ? 0s : place.entry.segment.duration;
@@ -302,6 +328,7 @@ bool enter(ChannelDraft& channel, Run& run, const Arrival& arrival, const MediaP
       while (feed.floor > std::max(before->next, playlist.first) && !playlist.at(feed.floor).discontinuity)
         --feed.floor;
     }
+    if (before == nullptr && has_read_back(channel, run, arrival, playlist)) feed.floor = playlist.next() - 1;
   }
   feed.first = std::min(feed.first, playlist.first);
   const Duration correction = run.date_offsets.at(arrival.route.origin).value_or(0s);
@@ -337,7 +364,7 @@ bool enter(ChannelDraft& channel, Run& run, const Arrival& arrival, const MediaP
   listing.entries.erase(listing.entries.begin(), listing.entries.begin() + hidden);
   listing.first += hidden;
   listing.ended &= is_current;
-  listing.own_numbers = feed.goes_on;
+  listing.own_numbers = feed.goes_on || (is_new && joins_at_tag(channel, run, arrival, playlist));
   listing.came = channel.on_stream_clock(arrival.times.latest);
   for (walker::Entry& entry : listing.entries) {
     if (entry.date) *entry.date += correction;

@@ -42,18 +42,19 @@ class Comparison {
         begins() && (kind != Kind::kDiffers || (is_sent_anew(playlist_.first) && !is_abreast));
     return {.kind = kind,
             .is_young = is_young_,
-            .is_start = kind != Kind::kResumes && (is_young_ || shows_start),
+            .is_start = kind != Kind::kResumes && kind != Kind::kBreaks && (is_young_ || shows_start),
             .goes_back = goes_back() && feed_.origins.at(arrival_.route.origin).next > playlist_.next(),
             .is_usual_origin = is_usual_origin(),
             .distance = (extends() ? newest_ - feed_.next : feed_.next - playlist_.next()) + window_change(),
             .drift = drift(),
+            .has_new_tag = newest_tag().has_value(),
             .has_diverged = has_diverged(/*counts_rivals=*/true)};
   }
 
  private:
   Kind kind_if_ahead() const {
-    const bool is_remade =
-        oldest_ <= feed_.first && is_rewritten(feed_.first) && is_rewritten(feed_.next - 1);
+    const bool is_remade = (is_young_ || drift() >= kOnTime) && oldest_ <= feed_.first &&
+                           is_rewritten(feed_.first) && is_rewritten(feed_.next - 1);
     if (is_remade || contradicts()) return Kind::kDiffers;
     const bool may_be_new = arrival_.times.opened > run_.made;
     // A rendition that comes back while the others go on may do so at any number.
@@ -64,8 +65,9 @@ class Comparison {
     // Under its own number an encoder may skip numbers, and pause for as long as it likes.
     if (run_.is_numbered()) return Kind::kExtends;
     if (is_too_far() || (may_be_new && may_count_from_the_clock())) return Kind::kJumps;
-    return !run_.label.start && is_young_ && may_be_new && follows_long_pause() ? Kind::kResumes
-                                                                                : Kind::kExtends;
+    if (!may_be_new) return Kind::kExtends;
+    if (!run_.label.start && is_young_ && follows_long_pause()) return Kind::kResumes;
+    return breaks_after_silence() ? Kind::kBreaks : Kind::kExtends;
   }
 
   Kind kind_if_level() const {
@@ -153,11 +155,32 @@ class Comparison {
     return last.sent != kLongAgo && last.next > newest_ && last.sent < arrival_.times.sent;
   }
 
+  // Of the new entries, the last that follows a discontinuity.
+  std::optional<Sequence> newest_tag() const {
+    for (Sequence sequence = newest_; sequence >= std::max(feed_.next, playlist_.first); --sequence) {
+      if (playlist_.at(sequence).discontinuity) return sequence;
+    }
+    return std::nullopt;
+  }
+
+  // Each rendition may then list other dead processes' segments before the tag, so only a new run lines them
+  // up.
+  bool breaks_after_silence() const {
+    const std::optional<Sequence> tag = newest_tag();
+    if (!tag) return false;
+    Sequence own = std::max(feed_.next, playlist_.first);
+    Duration explained = duration_from(playlist_, *tag);
+    for (; !playlist_.at(own).discontinuity; ++own) explained += playlist_.at(own).duration;
+    return silence_ >= explained + feed_.usual;
+  }
+
   bool follows_long_pause() const {
     const std::optional<WallTime> date =
         playlist_.first <= feed_.next ? playlist_.at(feed_.next).date : std::nullopt;
     const bool dates_go_on = date && feed_.end_date && std::chrono::abs(*date - *feed_.end_date) <= kSlack;
-    return feed_.first < kClockNumbers && !dates_go_on && pause() >= age();
+    // However short the run has been, a pause has missed a whole segment.
+    return feed_.first < kClockNumbers && !dates_go_on &&
+           pause() >= std::max(age(), 2 * longest_segment(playlist_));
   }
 
   bool is_recent(const File& file) const { return file.times.done > arrival_.times.sent - feed_.usual / 2; }
@@ -314,16 +337,21 @@ Fit fit_of(const ChannelDraft& channel, const Run& run, const Arrival& arrival,
     const Sequence ahead = playlist.next() - feed->next;
     fit.distance = std::min(fit.distance, ahead > 0 ? ahead - 1 : -ahead);
   }
+  fit.has_new_tag = playlist.segments.back().discontinuity;
+  fit.is_untied = !run.is_numbered() && arrival.times.latest < run.began;
   if (arrival.times.opened <= run.made || !fit.is_young) return fit;
   const bool begins_behind =
       fit.distance > 0 && std::ranges::any_of(channel.name(run.label, playlist.segments.back().path).files,
                                               [&](const File& file) { return file.times.done > run.made; });
   // No rendition joins a run that has missed a whole segment, or begins behind one that is overdue.
   const StreamClock sent = channel.on_stream_clock(arrival.times.sent);
+  // The run may so far have had only a short first segment.
+  const Duration target = std::max(run.target, std::min(longest_segment(playlist), kLongestAwaited));
   const StreamClock dead =
-      channel.on_stream_clock(run.made) + run.target + (begins_behind ? kSilence : run.target + kSlack);
-  fit.awaits_run =
-      sent >= run.fed + age - kSlack && channel.now() < (run.is_numbered() ? sent + kDoubt : dead);
+      channel.on_stream_clock(run.made) + target + (begins_behind ? kSilence : target + kSlack);
+  const bool follows_run = sent >= run.fed + age - kSlack;
+  fit.is_untied = follows_run && !run.is_numbered();
+  fit.awaits_run = follows_run && channel.now() < (run.is_numbered() ? sent + kDoubt : dead);
   fit.is_start = sent >= dead && !run.is_numbered();
   if (fit.is_start) fit.kind = Fit::Kind::kJumps;
   return fit;

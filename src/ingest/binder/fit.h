@@ -14,6 +14,7 @@ struct Fit {
     // The rest claim another run.
     kRepeats,  // It lists the run's beginning again, as a retry does too.
     kResumes,  // It goes on after a pause in which a new process could have counted as far.
+    kBreaks,   // It goes on at a discontinuity, after a silence in which a process may have lived unseen.
     kJumps,    // The run cannot have reached its numbers.
     kDiffers,  // It has another name, content or date at one of the run's numbers.
   };
@@ -29,6 +30,8 @@ struct Fit {
   Duration drift{};
   // A new process has had all the time to make this joiner, and the run may yet show that it is alive.
   bool awaits_run = false;
+  bool is_untied = false;     // Nothing shows that the run's process was alive while this joiner was made.
+  bool has_new_tag = false;   // It brings a discontinuity.
   bool has_diverged = false;  // Its route has brought only a rival's content for the run's newest segment.
 
   bool is_claim() const { return kind >= Kind::kRepeats; }

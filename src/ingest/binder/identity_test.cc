@@ -77,6 +77,24 @@ TEST_P(Identity, ASegmentIsNotListedWithAKeyThatWasSentAfterItsPlaylist) {
   EXPECT_EQ(sealed.push(1), 409);
 }
 
+// Two encoders with the same numbers, in step. In one history the first is the quicker with number 3, and in
+// the other the second. The origins get the same requests, so they list the wrong one in either.
+TEST_P(Identity, NoReceiverCanTellEncodersThatAreInStep) {
+  std::vector<std::string> listings;
+  for (const bool first_is_quicker : {true, false}) {
+    channel = first_is_quicker ? "first" : "second";
+    broadcast({a}, 0, 3);
+    const Encoder first = a.holding(first_is_quicker ? "x" : "y");
+    const Encoder second = b.holding(first_is_quicker ? "y" : "x");
+    wait(1980ms);
+    (first_is_quicker ? first : second).start_push(3);
+    wait(40ms);
+    EXPECT_EQ((first_is_quicker ? second : first).push(3), 409);
+    listings.push_back(listed(0));
+  }
+  EXPECT_THAT(listings, testing::Each("a0 a1 a2 x3"));
+}
+
 INSTANTIATE_TEST_SUITE_P(, Identity, testing::Values("@main.1", "@main", ""));
 
 using IdentityWithNoNumber = Identity;
@@ -110,6 +128,51 @@ TEST_P(IdentityWithNoNumber, APlaylistIsNotRefusedForAFileThatAnotherRenditionSh
   EXPECT_EQ(x.list(0), 202);
   x.upload(0);
   EXPECT_EQ(listed(1), "x0");
+}
+
+// As from Shaka Packager, when it joins its input in the middle of a segment.
+TEST_P(IdentityWithNoNumber, AShortFirstSegmentDoesNotMakeJitterARestart) {
+  std::string playlist = "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MAP:URI=\"init.mp4\"\n";
+  put("init.mp4", "x", 0, GetParam());
+  for (int number = 0; number < 3; ++number) {
+    wait(number == 0 ? 400ms : 2500ms);
+    put(fmt::format("{}.m4s", number), fmt::format("a{}", number), 0, GetParam());
+    playlist += fmt::format("#EXTINF:{},\n{}.m4s\n", number == 0 ? 0.4 : 2, number);
+    EXPECT_EQ(put("v.m3u8", playlist, 0, GetParam()), 200) << number;
+  }
+  EXPECT_EQ(listed(0), "a0 a1 a2");
+}
+
+TEST_P(IdentityWithNoNumber, NorDoesItMakeTheOtherRenditionsFirstSegmentOne) {
+  put("master.m3u8",
+      "#EXTM3U\n#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"a\",NAME=\"en\",URI=\"en.m3u8\"\n#EXT-X-STREAM-INF:"
+      "BANDWIDTH=1,AUDIO=\"a\"\nv.m3u8\n",
+      0, GetParam());
+  std::string playlist = "#EXTM3U\n#EXT-X-TARGETDURATION:2\n";
+  for (int number = 0; number < 4; ++number) {
+    wait(400ms);
+    put(fmt::format("{}.aac", number), fmt::format("en{}", number), 0, GetParam());
+    playlist += fmt::format("#EXTINF:{},\n{}.aac\n", number == 0 ? 0.4 : 2, number);
+    start_put("en.m3u8", playlist, 0, GetParam());
+    wait(1600ms);
+    a.start_push(number);
+  }
+  wait(400ms);
+  EXPECT_EQ(listed(0), "en0 en1 en2 en3");
+  EXPECT_EQ(listed(1), "a0 a1 a2 a3");
+}
+
+// Each of two processes gets only one rendition's first playlist through.
+TEST_P(IdentityWithNoNumber, ARenditionThatNothingTiesToTheRunIsRefused) {
+  put("master.m3u8",
+      "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nv.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2\nw.m3u8\n", 0,
+      GetParam());
+  broadcast({a}, 0, 1);
+  wait(2400ms);
+  const http::Response reply = await(w.start_push(0));
+  EXPECT_EQ(reply.status, 409);
+  EXPECT_THAT(std::string(reply.body.view()), testing::HasSubstr("number each start"));
+  EXPECT_EQ(event().tracks.size(), 1U);
 }
 
 INSTANTIATE_TEST_SUITE_P(, IdentityWithNoNumber, testing::Values("@main", ""));

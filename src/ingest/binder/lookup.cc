@@ -5,6 +5,7 @@
 #include "ingest/binder/key_trial.h"
 #include "ingest/ledger/keeping.h"
 #include "ingest/limits.h"
+#include "ingest/paths.h"
 
 namespace tidewave::ingest::binder {
 namespace {
@@ -43,6 +44,15 @@ class Candidates {
 // Whether it was sent after a restart, and not along with the entry's playlist.
 bool follows_run(const Run& run, const Entry& entry, const File& file) {
   return file.times.sent >= std::max(run.replaced, entry.times.sent + kOnTime);
+}
+
+// Whether a playlist has been sent since, and before the run's media began. Its process is dead.
+bool precedes_earlier_playlist(const ChannelDraft& channel, const Run& run, const File& file) {
+  const auto* label = channel.find<LabelNote>(text_of(run.label));
+  // A run that was first heard with a full window may be older than it seems.
+  if (label == nullptr || run.first_listed - run.began > run.target * 5 / 2) return false;
+  const auto next = label->held_playlists.upper_bound(file.times.sent);
+  return next != label->held_playlists.end() && *next < run.began;
 }
 
 class SegmentLookup {
@@ -84,9 +94,8 @@ class SegmentLookup {
     if (!run_.via_proxy || run_.label.start) narrow(own);
     if (!own.agree()) return tl::unexpected(Outcome::kTwoContents);
     // A process that died before its first playlist may have left it.
-    const bool may_be_read_back = entry_.segment.discontinuity && entry_.was_newest && !run_.is_numbered();
-    const UploadTime began = may_be_read_back ? entry_.times.sent - entry_.segment.duration : run_.began;
-    if (is_in_doubt() && (is_first() || may_be_read_back) && own.newest().times.done <= began)
+    if (is_in_doubt() &&
+        (precedes_restart(own.newest()) || (is_first() && own.newest().times.done <= run_.began)))
       return tl::unexpected(Outcome::kInDoubt);
     return &own.oldest();
   }
@@ -110,6 +119,7 @@ class SegmentLookup {
   void narrow(Candidates& own) const {
     if (own.agree()) return;
     own.prefer([&](const File& file) { return file.times.done > run_.began; });
+    own.prefer([&](const File& file) { return !precedes_restart(file); });
     own.prefer([&](const File& file) { return !precedes_feed(place_.feed, file); });
     own.prefer([&](const File& file) { return file.times.latest <= entry_.times.latest + kTick; });
     own.prefer([&](const File& file) { return !is_another_runs(file); });
@@ -126,9 +136,25 @@ class SegmentLookup {
     if (file.is_copy && run_.status == Run::Status::kUnproved && !run_.differs && !run_.went_back &&
         is_another_runs(file))
       return false;
+    if (is_a_forerunners(file)) return false;
     return run_.comes_from(file.route) && !follows_run(run_, entry_, file) &&
            !(is_first() ? is_older_than_its_media(file) : is_left_over(run_, place_.feed, file)) &&
            !may_be_the_next_runs(file) && !is_a_rivals(file);
+  }
+
+  // Whether it came before the entry's media began, where that may be a restart's that read its playlist
+  // back.
+  bool precedes_restart(const File& file) const {
+    const bool begins_run = run_.begins_at_tag && place_.sequence == place_.feed.floor;
+    return entry_.segment.discontinuity && entry_.was_newest && !run_.is_numbered() &&
+           file.times.done <= (begins_run ? run_.first_listed : entry_.times.sent) - entry_.segment.duration;
+  }
+
+  // After a silence such a file is refused. A rendition's first playlist may be later than the run's, though.
+  bool is_a_forerunners(const File& file) const {
+    return entry_.follows_silence && !entry_.is_replay && file.run == 0 && precedes_restart(file) &&
+           (place_.feed.first_upload != kLongAgo ||
+            file.times.done <= run_.first_listed - entry_.segment.duration);
   }
 
   // An upload may be opened as its media begin. And a packager may have held its playlist back until the
@@ -142,8 +168,8 @@ class SegmentLookup {
     const bool has_outlived_sender =
         file.times.sent < file.times.latest && entry_.times.sent > file.times.latest + kSlack;
     return !run_.is_numbered() && !was_awaited &&
-           (has_outlived_sender || file.times.done <= run_.began + kSlack ||
-            file.times.sent + place_.feed.usual / 2 < run_.began);
+           (has_outlived_sender || precedes_earlier_playlist(channel_, run_, file) ||
+            file.times.done <= run_.began + kSlack || file.times.sent + place_.feed.usual / 2 < run_.began);
   }
 
   bool is_another_runs(const File& file) const {
@@ -168,6 +194,8 @@ class SegmentLookup {
   // One that no run has taken, so that it may be this run's after all.
   bool has_older_file() const {
     const auto lacks_file = [&](const Use& use) { return use.run == run_.previous && use.checksum == 0; };
+    if (std::ranges::any_of(name_.files, [&](const File& file) { return is_a_forerunners(file); }))
+      return true;
     return is_first() && !shows_dead_process() && std::ranges::none_of(name_.uses, lacks_file) &&
            std::ranges::any_of(name_.files, [&](const File& file) {
              return run_.comes_from(file.route) && file.times.sent > run_.after + kDoubt &&
@@ -258,8 +286,11 @@ class SharedLookup {
   }
 
   Choice choose(UploadTime sent_by) const {
-    const Candidates own(name_, [&](const File& file) { return is_own(file); });
+    Candidates own(name_, [&](const File& file) { return is_own(file); });
     if (own.empty()) return tl::unexpected(Outcome::kSharedMissing);
+    // A playlist on a closed connection may be far older than its arrival.
+    if (entry_.times.sent < entry_.times.latest && !feed_.tag)
+      own.prefer([&](const File& file) { return file.run != 0 || !may_be_a_successors(file); });
     if (run_.via_proxy && !run_.label.start && !own.agree()) return tl::unexpected(Outcome::kBehindProxy);
     if ((own.oldest().run == 0 || own.oldest().times.latest > sent_by) && may_be_a_successors(own.oldest()))
       return tl::unexpected(Outcome::kSharedMissing);
@@ -331,10 +362,11 @@ class SharedLookup {
 
   bool is_own(const File& file) const {
     if (!run_.comes_from(file.route)) return false;
-    if (file.run != 0) return file.run == run_.id || ((run_.is_stray || feed_.goes_on) && file.run < run_.id);
+    const bool may_be_older = run_.is_stray || run_.begins_at_tag;
+    if (file.run != 0) return file.run == run_.id || ((may_be_older || feed_.goes_on) && file.run < run_.id);
     if (follows_run(run_, entry_, file)) return false;
-    if (run_.is_numbered() || run_.is_stray) return true;
-    if (is_a_dead_process(file)) return false;
+    if (run_.is_numbered() || may_be_older) return true;
+    if (is_a_dead_process(file) || precedes_earlier_playlist(channel_, run_, file)) return false;
     const auto is_anothers = [&](const Use& use) { return use.run < run_.id; };
     // Behind a proxy the previous run may seem to have lived on.
     if (run_.via_proxy && !run_.reuses_names && std::ranges::none_of(name_.uses, is_anothers)) return true;

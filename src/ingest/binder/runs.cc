@@ -77,8 +77,9 @@ bool keeps_pace(const ChannelDraft& channel, const Place& place, const File& sec
                               });
 }
 
-// Only the renditions that both have count, as the others may be the claim's too.
+// Against a restart only the renditions that both have count, as the others may be the claim's too.
 UploadTime last_contested(const ChannelDraft& channel, const Run& current, const Run& rival) {
+  if (rival.status == Status::kRival) return current.made;
   UploadTime last = current.first_listed;
   for (const auto& [key, feed] : channel.all<Feed>(feed_key(current.id, ""))) {
     if (channel.feed(rival.id, split_feed_key(key).second) != nullptr) last = std::max(last, feed->made);
@@ -89,11 +90,12 @@ UploadTime last_contested(const ChannelDraft& channel, const Run& current, const
 bool is_due(ChannelDraft& channel, const Run& run, const Run& current) {
   const UploadTime contested = last_contested(channel, current, run);
   const bool is_over = has_ended(channel, current.id);
+  const bool took_no_time = !run.is_young || (!is_over && run.began < run.after + kSlack);
   const bool may_have_diverged =
-      run.reuses_names && (!run.is_young || current.is_numbered()) && lone_origin(channel, run, current);
+      run.reuses_names && (took_no_time || current.is_numbered()) && lone_origin(channel, run, current);
   // That is a little sooner than a backup would take over.
   if (run.status == Status::kRestart && !may_have_diverged)
-    return is_over ||
+    return is_over || run.begins_at_tag ||
            channel.reached(channel.on_stream_clock(contested) + current.target + kSilence - kSlack);
   // A copy that has diverged and lags must not undo the end of its process.
   const bool may_lag = run.is_stray && is_over;
@@ -133,6 +135,9 @@ std::set<OriginIndex> origins_of(const ChannelDraft& channel, const Run& run) {
   for (const auto& [key, feed] : channel.all<Feed>(feed_key(run.id, ""))) {
     for (const OriginIndex origin : kEveryOrigin) {
       if (feed->origins.at(origin).sent + kMostLag > run.made) origins.insert(origin);
+    }
+    for (const File& file : channel.name(run.label, feed->newest_path).files) {
+      if (file.run == run.id) origins.insert(file.route.origin);
     }
   }
   return origins;
@@ -175,6 +180,13 @@ std::vector<const Run*> runs_of(const ChannelDraft& channel, const Label& label,
 
 const Run* current_of(const std::vector<const Run*>& runs) {
   const auto found = std::find_if(runs.rbegin(), runs.rend(), std::mem_fn(&Run::is_admitted));
+  return found == runs.rend() ? nullptr : *found;
+}
+
+const Run* newest_start(const std::vector<const Run*>& runs) {
+  const auto found = std::find_if(runs.rbegin(), runs.rend(), [](const Run* run) {
+    return run->is_admitted() || run->status == Status::kRestart;
+  });
   return found == runs.rend() ? nullptr : *found;
 }
 
@@ -236,7 +248,7 @@ Run& begin_claim(ChannelDraft& channel, const Run& previous, const Fit& fit, con
   run.born = std::min(std::max(previous.made + 1us, std::min(run.began, arrival.times.opened)), run.made);
   run.is_young = fit.is_young;
   run.is_start = false;
-  run.is_stray = fit.kind != Fit::Kind::kResumes;
+  run.is_stray = fit.kind != Fit::Kind::kResumes && fit.kind != Fit::Kind::kBreaks;
   note_claim(channel, run, fit, playlist);
   return run;
 }
@@ -244,6 +256,7 @@ Run& begin_claim(ChannelDraft& channel, const Run& previous, const Fit& fit, con
 void note_claim(const ChannelDraft& channel, Run& run, const Fit& fit, const MediaPlaylist& playlist) {
   run.differs |= fit.kind > Fit::Kind::kRepeats;
   run.went_back |= fit.goes_back;
+  run.begins_at_tag |= fit.kind == Fit::Kind::kBreaks;
   if (!fit.is_claim() || !fit.is_start) return;
   run.is_start = true;
   run.is_stray = false;

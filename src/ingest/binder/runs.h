@@ -13,6 +13,8 @@ namespace tidewave::ingest::binder {
 std::vector<const Run*> runs_of(const ChannelDraft& channel, const Label& label, Route route);
 // The newest of them that is admitted, or null.
 const Run* current_of(const std::vector<const Run*>& runs);
+// The same, or a later restart that is proved.
+const Run* newest_start(const std::vector<const Run*>& runs);
 
 // The one origin that has shown the claim, if the current run comes in copies. It may then be a copy that has
 // diverged.

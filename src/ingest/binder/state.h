@@ -188,6 +188,8 @@ struct Run {
   bool is_start = true;       // False: it may be a process that has sent before, as after a pause.
   bool is_stray = false;      // It was first heard in mid-stream, beside the previous run.
   bool reuses_names = false;  // Of an earlier run.
+  // It began at a discontinuity after a silence: a restart that read its playlists back, or a late ad.
+  bool begins_at_tag = false;
   bool via_proxy = false;
   bool has_segments = false;
   bool has_replayed = false;
@@ -217,7 +219,7 @@ struct Run {
                 (14, target), (15, differs), (16, is_young), (17, is_start), (18, is_stray),
                 (19, reuses_names), (20, via_proxy), (21, has_segments), (22, has_replayed), (23, rules),
                 (24, master), (25, date_offsets), (26, first_date), (27, went_back), (28, copied),
-                (29, foreign_origins));
+                (29, foreign_origins), (30, begins_at_tag));
 };
 
 // What has come under one label.
@@ -228,11 +230,13 @@ struct LabelNote {
   std::uint32_t unclaimed = 0;
   StreamClock unclaimed_since{};
   std::string unclaimed_path;  // The first of them.
+  // When the last few playlists that were held up had been sent. No run may ever hear of them.
+  std::set<UploadTime> held_playlists;
 
   bool operator==(const LabelNote&) const = default;
 
   TIDEWAVE_TAGS(LabelNote, (1, master_sent), (2, active), (3, unclaimed), (4, unclaimed_since),
-                (5, unclaimed_path));
+                (5, unclaimed_path), (6, held_playlists));
 };
 
 }  // namespace tidewave::ingest

@@ -100,11 +100,13 @@ class Reading {
     const ListedSegment& segment = whole_.at(sequence);
     if (segment.gap || (feed_.goes_on && sequence < feed_.floor && was_listed_before(sequence))) return {};
     const Fate its = fate(sequence);
-    if (its == Fate::kListed) return is_this_senders(sequence) ? Verdict{} : unproved(segment.path);
+    if (its == Fate::kListed) return read_listed(sequence);
     if (its == Fate::kEnded) return ended(segment.path);
     const Use* use = use_at(sequence);
-    if (sequence < feed_.floor && (use == nullptr || use->checksum == 0))
-      return {Kind::kAwaitingBytes, fmt::format("{} is from before this run went on air", segment.path)};
+    if (sequence < feed_.floor && (use == nullptr || use->checksum == 0)) {
+      return {whole_.next() > feed_.floor ? Kind::kAwaitingBytes : Kind::kLate,
+              fmt::format("{} is from before this run went on air", segment.path)};
+    }
 
     const Entry* waiting = find_note(feed_.waiting, sequence);
     const Entry entry = waiting != nullptr ? *waiting : Entry{segment, route_, times_, came_};
@@ -123,6 +125,15 @@ class Reading {
     if (now_ < std::clamp(run_.fed, came_, came_ + kLongestAwaited) + kReplyBy)
       return {Kind::kUndecided, fmt::format("{} is not yet published", segment.path)};
     return {Kind::kLate, fmt::format("{} is not yet published: it waits for its turn", segment.path)};
+  }
+
+  Verdict read_listed(Sequence sequence) const {
+    const std::string& path = whole_.at(sequence).path;
+    if (is_this_senders(sequence)) return {};
+    if (!has_other_content(sequence)) return unproved(path);
+    return breach(Kind::kDiverged,
+                  fmt::format("{} is published with another content than this origin was sent", path), 1,
+                  "send identical copies, and give each encoder a source name of its own");
   }
 
   Verdict read_unbound(const Entry& entry, const Lookup& lookup, Fate its) const {
@@ -179,6 +190,18 @@ class Reading {
                     fmt::format("{} is older than its media, so it may be a dead process's", path), 3,
                     number_the_starts());
     }
+    const auto is_disputed = [&](const File& file) {
+      const Run* taker = channel_.run(file.run);
+      return run_.comes_from(file.route) &&
+             (file.times.done + entry.segment.duration / 2 > entry.times.sent ||
+              (!run_.is_admitted() &&
+               (taker == nullptr ? run_.via_proxy : taker->status == Run::Status::kRival)));
+    };
+    if (std::ranges::any_of(channel_.name(run_.label, path).files, is_disputed)) {
+      if (now_ < entry.listed + kDoubt) return {Kind::kUndecided};
+      return breach(Kind::kLate, fmt::format("{} has come, but may be another process's", path), 2,
+                    number_the_starts() + ", or use `tidewave push`");
+    }
     const StreamClock supplied = walked_feed_ == nullptr ? kLongAgo : walked_feed_->supplied;
     // Files that come under other paths than those listed show sooner than files that are lost.
     const auto* label = channel_.find<LabelNote>(text_of(run_.label));
@@ -191,20 +214,43 @@ class Reading {
                   "list each file by the path that it is uploaded to (ffmpeg: -hls_base_url)");
   }
 
+  // The last that came the playlist's way before it.
+  const File* upload_meant(const NameNote& name) const {
+    const File* meant = nullptr;
+    for (const File& file : name.files) {
+      if (file.route == route_ && !is_a_second_encoders(file) && !binder::is_left_over(run_, feed_, file) &&
+          file.times.latest <= times_.latest + kTick &&
+          (meant == nullptr || file.times.sent >= meant->times.sent))
+        meant = &file;
+    }
+    return meant;
+  }
+
+  // Only among copies does the way show whose an older entry's upload is.
+  bool has_other_content(Sequence sequence) const {
+    const NameNote& name = channel_.name(run_.label, whole_.at(sequence).path);
+    const Use* use = use_at(sequence);
+    const File* own = upload_meant(name);
+    return use != nullptr && own != nullptr && own->times.done + feed_.usual / 2 > use->bound &&
+           !binder::is_bound_to(name, *use, *own) &&
+           (sequence + 1 == whole_.next() || run_.comes_in_copies());
+  }
+
   // A copy or a second encoder may have sent other bytes than those that are published, or none.
   bool is_this_senders(Sequence sequence) const {
     const NameNote& name = channel_.name(run_.label, whole_.at(sequence).path);
     const Use* use = use_at(sequence);
     if (use == nullptr) return name.files.empty() && (sequence < playlist_.first || goes_on());
-    const File* own = nullptr;
+    const File* own = upload_meant(name);
     std::set<OriginIndex> origins;
+    bool is_fresh = name.reusable || whole_.ended || times_.sent <= use->bound + kOnTime;
     for (const File& file : name.files) {
-      if (file.route == route_ && !is_a_second_encoders(file) && !binder::is_left_over(run_, feed_, file) &&
-          file.times.latest <= times_.latest + kTick &&
-          (own == nullptr || file.times.sent >= own->times.sent))
-        own = &file;
-      if (binder::is_bound_to(name, *use, file)) origins.insert(file.route.origin);
+      if (!binder::is_bound_to(name, *use, file)) continue;
+      origins.insert(file.route.origin);
+      is_fresh |= times_.sent <= file.times.done + kOnTime;
     }
+    // A retry looks just like a playlist that has overtaken another content.
+    if (!is_fresh && sequence + 1 == whole_.next()) return false;
     const Progress& reached = feed_.origins.at(route_.origin);
     if (own != nullptr && sequence + 1 == whole_.next() && sequence + 1 < reached.next &&
         name.files.back().times.done < reached.sent && reached.sent < times_.sent)
@@ -303,11 +349,12 @@ Verdict reply_to(const Ledger& ledger, const Fact& fact, const MediaPlaylist& wh
     if (!run->differs && (may_be_new || (lookup.segment && before != nullptr && before->checksum != 0)))
       run = channel.run(run->previous);
   }
-  if (run == nullptr) run = binder::current_of(binder::runs_of(channel, fact.sender.label, Route::of(fact)));
+  if (run == nullptr)
+    run = binder::newest_start(binder::runs_of(channel, fact.sender.label, Route::of(fact)));
   const Feed* feed = run == nullptr ? nullptr : channel.feed(run->id, whole.path);
   if (feed == nullptr) return {Kind::kAwaitingBytes, "nothing shows yet which run this playlist belongs to"};
   Verdict verdict = Reading(channel, fact, whole, *run, *feed, placed.clock, placed.clock + waited).read();
-  if (!may_be_new || weight(verdict) > weight(unproved(newest))) return verdict;
+  if (!may_be_new) return verdict;
   return waited < kDoubt && !whole.ended ? Verdict{Kind::kUndecided}
          : verdict.kind == Kind::kDone   ? unproved(newest)
                                          : verdict;
