@@ -35,4 +35,4 @@ Between sites it is up to 2 s. A site that redirects nobody asks for the others'
 Letting them age would drop the other sites between polls, and refuse those newcomers. Asking in every period is left to try, and would cost a calm edge over three times the bytes of tables.
 
 After SIGTERM an edge closes its port at once, but goes on reporting free places while it finishes its replies. So a router sent newcomers there for 1.9 to 2.0 s, in 5 of 5 runs, as with 5c03064. The last check of the promises found it.
-Reporting no places once it stops is left to try. `tests/known_issues/stopping-edge.test.mjs` shows it in about half of its runs.
+`stopping-edge.test.mjs` showed it in about half of its runs. Since the timeline is streamed and routers probe edges, four runs took 198 to 267 ms.

@@ -1,11 +1,11 @@
 // An edge that is told to stop closes its port at once, and exits when its replies are done.
+import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { Cluster } from "../end_to_end/support/cluster.mjs";
-import { RandomChannel, ask, listed } from "../end_to_end/support/edge.mjs";
-import { expectKnownIssue, playUntilShown } from "../end_to_end/support/known_issue.mjs";
-import { until } from "../end_to_end/support/process.mjs";
+import { Cluster } from "./support/cluster.mjs";
+import { RandomChannel, ask, listed } from "./support/edge.mjs";
+import { until } from "./support/process.mjs";
 
 /**
  * How long after SIGTERM a router last sent a newcomer to the edge, in ms.
@@ -37,14 +37,6 @@ async function lastRedirect(t) {
 }
 
 test("newcomers are not sent to the closed port of a stopping edge", async (t) => {
-  const shows = (/** @type {number} */ ms) => ms >= 1300;
-  expectKnownIssue(
-    t,
-    "dead-edge-counts-too-long",
-    await playUntilShown(t, lastRedirect, { shows, atMost: 4 }),
-    {
-      wanted: (runs) => !runs.some(shows),
-      today: (runs) => Math.max(...runs) < 4500,
-    },
-  );
+  const ms = await lastRedirect(t);
+  assert.ok(ms < 1000, `the last came after ${ms} ms`);
 });
