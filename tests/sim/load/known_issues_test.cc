@@ -197,6 +197,10 @@ TEST(AnEdge, AsksForACeilingWithinASecondOfAHalving) {
   EXPECT_KNOWN_ISSUE("sudden-loss", misses("halving-is-answered"), Never(), AsRecorded());
 }
 
+TEST(NobodyIsHeldUpForLong, WhenSomePathsGrowFarLonger) {
+  EXPECT_KNOWN_ISSUE("delay-looks-like-a-full-link", misses("delay-a-fifth"), Never(), AsRecorded());
+}
+
 TEST(NobodyIsLowered, WhenAllPathsGrowLonger) {
   EXPECT_KNOWN_ISSUE("delay-looks-like-a-full-link", misses("longer-path"), Never(), AsRecorded());
 }
