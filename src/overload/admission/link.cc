@@ -72,6 +72,10 @@ void Link::update(double declared_rate, const Demand& demand, Instant now) {
   // The highest of many samples is a little too high.
   if (const DeliveryMeter::Window longer = meter_.latest(2); longer.began >= measured_from_)
     measured_ = std::max(measured_, kFullShare * longer.acknowledged);
+  // A small edge's window may still hold the lull before a burst.
+  if (signs.short_queue && !signs.loss)
+    measured_ = std::max(measured_,
+                         kFullShare * meter_.since(std::max(recent_.began, now - kSecondLook)).acknowledged);
   if (now > std::max(congested_at_, probed_at_) + kMemory) measured_ = kUnlimited;
 
   pace_ = kFullShare * declared_;
@@ -134,8 +138,9 @@ void Link::measure(const Signs& signs, const Demand& demand) {
     measured_ = shown;
     return;
   }
-  // While its backlog drains, it may be idle.
-  if (measured_ != kUnlimited && recent_.sent < kFullShare * recent_.acknowledged) return;
+  // While its backlog drains, or it carries no more than a pace that is cut to half, it may be idle.
+  const bool follows_cut = pace_ <= measured_ / 2 && kFullShare * last_tick.acknowledged <= pace_;
+  if (measured_ != kUnlimited && (recent_.sent < kFullShare * recent_.acknowledged || follows_cut)) return;
   // Bursts lose packets on a link that is idle in between. So weaker signs only stop the newcomers, and it
   // takes lasting loss to lower the estimate further.
   if (signs.short_queue || falls_behind || now_ - lossy_.began() >= kSecondLook)

@@ -68,7 +68,6 @@ TEST_F(ALink, ThatIsDeclaredIsNeverGivenMore) {
 TEST_F(ALink, ThatCarriesAllThatThePacerGivesItIsNotTakenForNarrow) {
   // A greedy client's burst stays in its connections, and the pacer waits for that to drain.
   for (int nth = 0; nth < 6; ++nth) tick(4 * kDemand, 1.1 * kDemand, true);
-  drops = false;
   double least_pace = kUnlimited;
   for (int nth = 0; nth < 30; ++nth) {
     const double rate = std::min(kDemand, link.pace());
@@ -142,6 +141,8 @@ TEST_F(ALink, IsNotTakenForNarrowWhenAllPathsGrowLonger) {
 
 TEST_F(ALink, ThatABurstFillsIsAsWideAsItThenCarried) {
   drops = false;
+  deliveries = 1;
+  for (int nth = 0; nth < 20; ++nth) tick(kDemand, kDemand, false);
   for (int nth = 0; nth < 8; ++nth) tick(kDemand / 2, kDemand / 2, true);
   for (int nth = 0; nth < 20; ++nth) tick(4 * kDemand, 2 * kDemand, true);
   EXPECT_GT(link.capacity(), 1.7 * kDemand);
