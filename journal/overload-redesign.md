@@ -4,7 +4,7 @@
 360 viewers, since it trusted its link with only 60 viewers' load more than it had carried. Any overload held the site at its lowest rendition for 20 s. [The controller](controller.md) had to be both quick and certain about a link
 whose speed it guessed, and had grown a rule for each case in which it was not.
 
-Options were compared in `simulate_overload` on seeds from 500001 and 600001, 20 to 200 a case. The usual seeds, from 1, then showed more faults, which were traced and mended. So the results come from a fourth block.
+Options were compared in `simulate_overload` on seeds from 500001 and 600001, 20 to 200 a case. The usual seeds, from 1, then showed more faults, which were traced and mended. So the results come from a fourth block, from 10001.
 
 ## The design
 
@@ -61,3 +61,39 @@ A loop that serves in turns is never idle, and a paced one is.
 
 **A hung edge stalled viewers through moves,** and not mainly through handshakes as we had thought. Edges that were 93% full offered each other room up to 95%, and a small edge was credited with 200 places whatever it measured.
 With room only up to 85%, and that floor only under 100 viewers, stalls fell from 18 runs of 100 to 3 of 80 on processors, and from 6 of 100 to none of 80 on links.
+
+## Results
+
+Runs of 200, with newcomers still given 70%. Those of 0.2.0 are scaled from its record, of 200 to 1,000 runs.
+
+| Case | 0.2.0 | Now |
+|---|---|---|
+| 360 viewers come to a fresh, idle edge: refused | Not played | 0 |
+| A crowd on a declared link: stalled | No such setting | 0 |
+| Four small edges stay full, on unknown links: stalled | 11 | 3 |
+| One of seven edges hangs, with processors as the limit: stalled | 17 | 6 |
+| Guests who cannot be lowered: stalled | 14 | 0 |
+| 30% have a slow provider: lowered | 143 | 5 |
+| Half have: the others stalled | 25 | 0 |
+| All paths grow longer: lowered | 42 | 7 |
+| **Worse:** an unknown link that is 80% full is halved: stalled | 0.2 | 2 |
+| **Worse:** the same, with 20 to 60 viewers an edge | 5, with 21 viewers | 12, with 19 viewers |
+| **Worse:** a crowd on an empty edge with an unknown link: too few play, or one stalls | 2 | 11 |
+
+The three that are worse have not been traced. **Two aims were missed.**
+
+- *A ceiling 0.4 s after a link is halved.* The median is 0.9 s, of which the model's report takes 0.15 s. Where the link's queue is under 50 ms the edge asks within 0.3 to 0.6 s. A deeper queue drops nothing at first, and looks like a passing delay.
+- *65% of the bits.* A halved link that was 70% full delivers 66% over the run, and one that was 80% full 60%, against 46%. The latter carries 62% of the demand, and the ladder offers 39% or 64%, so a ceiling for the whole site can do little better.
+
+On real processes, at the scenarios' small sizes on a very busy machine, halved links kept 59% of the bits and halved processors 63%, with no stall in one run each.
+
+## What 85% would cost
+
+Runs with a stall when a single edge, filled to its share, loses half of its capacity. The last two columns are from just before the last few changes.
+
+| Share | 70% | 80% | 85% |
+|---|---|---|---|
+| A declared link | 0 of 200 | 0 of 140 | 13 of 140 |
+| A processor | 0 of 40 | 0 of 40 | 10 of 60 |
+
+So the model allows 80%. Its processor's cost is linear, and a real one's falls as it fills, so a real core may stand more. That has not been measured, and the share has not been raised yet.

@@ -86,9 +86,9 @@ TEST(Rates, AreRecordedForEveryCase) {
 TEST(Rates, AllowForChanceAndNoMore) {
   EXPECT_FALSE(is_worse_than_recorded("calm", {.seeds = 40, .missed = 1}));
   EXPECT_TRUE(is_worse_than_recorded("calm", {.seeds = 40, .missed = 5}));
-  EXPECT_FALSE(is_worse_than_recorded("longer-path", {.seeds = 200, .missed = 55}));
-  EXPECT_TRUE(is_worse_than_recorded("longer-path", {.seeds = 200, .missed = 75}));
-  EXPECT_TRUE(is_worse_than_recorded("longer-path", {.seeds = 200, .missed = 40, .stalled = 7}));
+  EXPECT_FALSE(is_worse_than_recorded("longer-path", {.seeds = 200, .missed = 12}));
+  EXPECT_TRUE(is_worse_than_recorded("longer-path", {.seeds = 200, .missed = 30}));
+  EXPECT_TRUE(is_worse_than_recorded("longer-path", {.seeds = 200, .missed = 7, .stalled = 7}));
   EXPECT_FALSE(
       is_worse_than_recorded("hang-two-edges", {.seeds = 20, .missed = 20, .stalled = 20, .stalls = 1000}));
   EXPECT_TRUE(
