@@ -63,6 +63,8 @@ what the specification means by it, and ExoPlayer adds the skipped ones itself. 
 
 - An origin still has an index entry for each file, in one folder, and lists and checks them all at a start.
 - Each retained event keeps its last live window and up to 230 references in the state: 35 to 100 KB, by the structs' sizes. Thousands of events would add up.
+- ffmpeg 9 stops with "Invalid data" when an fMP4 start-over reaches live. It plays the live and rewind playlists of the same event. `EXT-X-START` is not the cause, which was not found.
+- A range that lies wholly in an encoder's downtime gets a master, whose playlists are then 404.
 - A delta update joins all the pages of its range, for their date ranges.
 - I-frame playlists. Passing the packager's through would need a second kind of feed in ingest, with byte ranges into files that it binds elsewhere, and its playlist can come after the segment has been listed. It looks simpler
   to have `media::read` note the length of each segment's first key frame, and write `EXT-X-I-FRAMES-ONLY` from the slots. That would also serve ffmpeg, which sends none. Thumbnails would be one more kind of track.
