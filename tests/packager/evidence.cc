@@ -57,7 +57,9 @@ void Evidence::note_expiry(const Broadcast& broadcast, const Segment& segment) {
   for (const Request& request : broadcast.requests) {
     const bool is_after = request.came >= *played + kShortRetention;
     if (!is_after && shows_as_ad(request.upload->listed, segment.file)) return;
-    if (is_after && request.upload->file == segment.file) again = std::min(again, request.came);
+    // A copy of the last upload expires with it, but not one that is itself younger than the retention.
+    const bool is_new = is_after || request.came > listed - kShortRetention;
+    if (is_new && request.upload->file == segment.file) again = std::min(again, request.came);
   }
   came_again_[&segment] = again;
 }
