@@ -86,7 +86,38 @@ Most had one root: an arrival time was believed though better evidence was at ha
 **A wrong guess: only a numbered run's master can be known to be its own.** So an opaque restart with one size more put video into the old audio track. But a master that comes
 after the last run's last playlist, and is followed by a restart, is that restart's. It is now held until a run goes on.
 
+### A second pass
+
+Three of the seeds that were left had been called undecidable. That was a wrong guess: writing their twins showed that each had evidence which was not being used.
+Each row has a test that failed before its fix. Seeds from 13,000,001 were found by sweeps made along the way.
+
+| Cause | Seed, numbered | Fix |
+|---|---|---|
+| Numbers were taken from a feed that is cut otherwise, as one of its segments happened to be as long | `joiners` 11000776, 13001852, `storm` 11000972 | Its nearest number must be as long. From further off, its target duration must agree too |
+| A segment from before an ad matched the ad's timestamps | `storm` 11001037, 13000219, 13001840 | The earlier period's clock counts as much. Dates, or else its own next tag and its arrival, choose |
+| In a first run, a held tag passed for a restart | `storm` 11001111 | It waits up to 2.5 s for another rendition's next entry, which has a tag only after a restart |
+| A dead run's held playlist took the air | `takeovers` 11001663 | Its siblings' playlists date it, and a silent run does not replace one that still sends |
+| Held video was listed behind a gap, though a backup had gone on from before that gap | `takeovers` 1000048 | It is refused. Starting the backup later was tried first, and lost video where the main's had stopped |
+| The held tag of a doubted feed began its period late, and the video got a gap | `storm` 13001029 | The entry before dates it, and no time is skipped that no track has |
+| A joiner's segment from before a tag was listed after it | `storm` 13001629, `joiners` 13001852 | Its own next tag shows the period |
+| A joiner and a hole waited 10 s for each other, and a restart then dropped all that had come | `stall` 13000474 | The hole ends where the joiner begins |
+| A switch guessed the length of a segment that had come, and left out 4 s of audio | `all_at_once` 7001880 | It reads that length |
+| A backlog that came newest first gave one origin a false clock offset | `outage` 11001245 | A run's first date moves with its beginning |
+| "Waiting for" a joiner's newest file, while an older one had come and was not published | `hidden_proxy` 1000188 | The reply waits |
+
+The oracle counted an ad's upload after a `retention` of 20 s had deleted it. It now drops an upload only if its retention is over, the timeline lacks its bytes, and no playlist showed it as an ad.
+
+**Not built:** letting audio leave a source exactly where its video does. Audio is published before its video exists, so at a switch it is often ahead. If it then also followed the video to its end,
+that lead would add up from switch to switch. This was only reasoned.
+
 ## What cannot be known
+
+`PlacementTwins.*` has twins for a late tag, a joiner at a tag, and the last three cases here.
+
+**A late tag in a silent run.** One variant has gone past a tag and fallen silent, and then another's tag comes. It is the same ad's, held up, or that of a restart which reads its playlists back. Only the first variant's next entry differs, and that
+can come after any wait. Dates, a second number in the URL, or `tidewave push` settle it.
+
+**A joiner with no clock at a tag.** Half a second of audio that comes 1 s after an ad began is the programme's last and 1 s late, or the ad's and prompt. Its next entry would tell, but may be a whole target duration away.
 
 **Unreadable media.** Take a variant with no timestamps or dates whose segment 0 comes 1.2 s after the others'. It lags by that, or began a segment later and is 0.8 s quicker. Both send the same requests
 at the same times, and `Joiners.AnUndatedVariantThatBeganLateIsToldFromOneThatLags` plays both. Likewise, opaque segments of another codec look like those of a restart that sends no master, and opaque

@@ -181,6 +181,7 @@ constexpr auto kFixedCases = std::to_array<FixedCase>({
     {Naming::kNumbered, "replays", 11000462, "an ad that came in copies has expired"},
     {Naming::kNumbered, "storm", 13001629, "an event begins at a tag, and audio joins from before it"},
     {Naming::kNumbered, "joiners", 13001852, "subtitles are as long as one short segment of the audio"},
+    {Naming::kNumbered, "takeovers", 1000048, "held video comes for a time that the backup has taken"},
     {Naming::kNewNames, "outage", 9, "a playlist is retried through an outage"},
     {Naming::kNewNames, "proxy", 3, "a dead run's playlist comes late"},
     {Naming::kReusedNames, "crashes", 122, "a one-segment life's playlist overtakes its file"},

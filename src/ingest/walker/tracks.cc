@@ -104,6 +104,15 @@ class Cursor {
     }
   }
 
+  // Another source has gone on from where this video broke off. What comes after that break would show twice.
+  bool is_replaced_by_takeover() const {
+    const Period* next = next_period();
+    return next != nullptr && next->cause == Cause::kTakeover && front()->segment &&
+           front()->since > next->opened && !is_at_start_ &&
+           context_.slots(*track_).newest().kind == Slot::Kind::kGap &&
+           context_.role(period_->run, path_).is_main;
+  }
+
   bool is_old(const Mark& mark) const {
     // Players add up lengths, so one that overlaps a gap would shift all that follows it. That is
     // borne only for a segment that was long, and not late.
@@ -111,6 +120,7 @@ class Cursor {
         mark.start + 2 * kTolerance < reach_ &&
         is_listed_elsewhere(context_, *period_, mark.end(), mark.end() + mark.duration))
       return true;
+    if (is_replaced_by_takeover()) return true;
     if (!is_at_start_ || period_->cause == Cause::kTag) return mark.middle() < reach_;
     // A run may have gone on air with a rendition that began after the others. More than one segment from
     // before that would put the track out of step with it.
