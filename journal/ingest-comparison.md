@@ -113,19 +113,22 @@ On fe0229b, from seed 1,000,001, 4 of 11,882 numbered broadcasts were wrong and 
 |---|---|---|---|---|---|
 | 5f69e63 | 7,000,001 | 106,628 | 38 | 46 | 88 of 6,999,259 |
 | With the walker's fixes, before the binder's of d2664d2 | 11,000,001 | 83,273 | 11 | 9 | 55 of 6,223,556 |
+| With about half of [the second pass](ingest-placement.md#a-second-pass) | 13,000,701 | 72,071 | 7 | 1 | 34 of 5,311,235 |
+| b92aec1, which has all of it but the last fix for takeovers | 19,000,001 | 15,187 | 0 | 1 | 8 of 1,150,873 |
 
-**The aim of none was missed.** Four of the 11 and one of the 9 have been fixed since. `BroadcastsThatGoWrong.*` pins the wrong ones that are left:
+**The aim of none in 100,000 was missed.** The last sweep is too small to show a lower rate, and each larger one has found new cases. Of the 7 wrong broadcasts, 5 are fixed, and the untrue one was the oracle's mistake.
+These are known to be left:
 
 | Seed, numbered | Cause | Can a receiver tell? |
 |---|---|---|
-| `storm` 11001111 | In a source's first run, a held tag during a pause of all is taken for a restart that reads back | Not when it comes. Preferring the held tag was tried, and failed `Alignment.VariantsGoOnTogetherAfterAPauseThoughOneLacksAWholeProcess`. `Tidewave-Run: unique` settles it |
-| `joiners` 11000776 (also by `push`), `storm` 11000972 | Undated, unreadable audio or subtitles with cuts of their own | No. They share no clock, which breaks clause 7, though the oracle counts it as kept |
-| `storm` 11001037 | Held audio from just before an ad is placed on the ad's timestamps | Probably |
-| `outage` 11001245 | A dated variant is 4 s off after a backlog in any order. Not traced | Probably |
-| `takeovers` 11001663, `hidden_proxy` 7002808 | A stale takeover, and an untrue "too late". Not traced | Unknown |
+| `joiners` 13002136 (also by `push`) | Undated, unreadable audio joins just before a tag | [No](ingest-placement.md#what-cannot-be-known) |
+| `all_at_once` 13000045 (also by `push`) | At a switch the old video goes on for two uneven segments, to make up its shortfall, so 4 s are repeated | Probably |
+| `hidden_proxy` 7002808 | A lagging copy's playlist gets "too late" for a published segment | Probably |
+| `proxy` 9000828 | A held first playlist is called a second encoder's | Probably |
+| `proxy` 19000126 | An untrue 202. Not traced | Unknown |
 
-The other eight untrue replies are in `replays`. In the three that were traced, an ad is played again after a `retention` of 20 s has deleted it, and its new upload is late. "Waiting for" it is then true, and the oracle is wrong.
-The lost segments that were traced are of the [three kinds that cannot be known](ingest-placement.md#what-cannot-be-known), or a dead run's that came after its successor's.
+Most lost segments that were traced are of the [kinds that cannot be known](ingest-placement.md#what-cannot-be-known). Two are not explained: `hidden_proxy` 13001220 at an end, and `all_at_once` 13001717 at a switch during declared gaps.
+The oracle checks each 200 and 202 against every segment that the playlist lists, so a lost segment whose reply promised publishing would count as untrue. In the last two sweeps none did.
 
 ## Real packagers and old repros
 

@@ -253,6 +253,8 @@ TEST(BroadcastsThatWentWrong, AreNotListedWronglyThoughAFlawIsLeft) {
 TEST(BroadcastsThatGoWrong, HaveNoFinding) {
   constexpr auto kOpenCases = std::to_array<FixedCase>({
       {Naming::kNumbered, "all_at_once", 13000045, "wrong:stale-takeover"},
+      {Naming::kNumbered, "proxy", 9000828, "untrue:rival"},
+      {Naming::kNumbered, "proxy", 19000126, "untrue:202"},
       {Naming::kNumbered, "hidden_proxy", 7002808, "untrue:too-late"},
   });
   for (const auto& [naming, setting, seed, kind] : kOpenCases) {
