@@ -33,6 +33,7 @@ The [manual](../README.md#manual) describes the present.
 ## The timeline and playlists
 
 - [What a blocking reload gets when the stream pauses](blocking-reload-timeout.md)
+- [DASH from an HLS timeline](dash.md)
 - [The home edge](home-edge.md)
 - [Testing with real players](players.md)
 - [Changing the text of playlists in a running cluster](playlist-format.md)
