@@ -10,7 +10,7 @@ import { fileURLToPath } from "node:url";
 import * as answers from "../outside/answers.mjs";
 import { CHECKS, judge, report } from "../outside/judge.mjs";
 import { readRecord } from "../outside/record.mjs";
-import { shaOf, specimen, uriOf } from "../outside/specimen.mjs";
+import { datedPlaylist, shaOf, specimen, uriOf } from "../outside/specimen.mjs";
 import { play } from "../outside/viewers.mjs";
 
 /** @import { Get, Run } from "../outside/types.js" */
@@ -65,6 +65,9 @@ const gets = (run, who, what) => run.get.filter((get) => get.who === who && get.
 
 /** @param {Run} run @param {string} check */
 const findings = (run, check) => judge(run).results.find(({ name }) => name === check)?.findings.length;
+
+/** Replaces the text of the range of time. @param {string} text */
+const clip = (text) => (/** @type {Run} */ run) => run.text.push({ id: "clip", text });
 
 /** Edits one version of rendition 0's playlist. @param {Run} run @param {number} slot @param {string | RegExp} from @param {string} to */
 const edit = (run, slot, from, to) => (run.text[slot].text = run.text[slot].text.replace(from, to));
@@ -317,6 +320,16 @@ const SPOILS = [
   ["reserveIsKept", "too many at one instant", rush],
   ["ordersHold", "an edge that goes on", (run) => run.bar[0].defiant.push("edge-0")],
   ["ordersHold", "an upload that is published", (run) => (run.bar[0].taken = 1)],
+  ["revocationsHold", "a revoked session that plays on", (run) => (run.revocation[0].status = 200)],
+  ["revocationsHold", "another session that is refused", (run) => (run.revocation[1].status = 403)],
+  ["rangesAreExact", "an error", (run) => (run.range[1].status = 404)],
+  ["rangesAreExact", "an early start", clip(datedPlaylist(0, 3, true))],
+  ["rangesAreExact", "a late start", clip(datedPlaylist(2, 3, true))],
+  ["rangesAreExact", "an early end", clip(datedPlaylist(1, 2, true))],
+  ["rangesAreExact", "a late end", clip(datedPlaylist(1, 4, true))],
+  ["rangesAreExact", "no end marker", clip(datedPlaylist(1, 3, false))],
+  ["rangesAreExact", "a range that stops growing", clip(datedPlaylist(1, 2, false))],
+  ["rangesAreExact", "another segment", clip(datedPlaylist(1, 3, true).replace(uriOf(0, 2), uriOf(1, 2)))],
   ["formsAgree", "a delta that differs", (run) => (run.form[0].differs = "it skips too much")],
   ["readyInTime", "a slow return", (run) => (run.comeback[0].end += 4000)],
   ["readyInTime", "a node that stays away", (run) => (run.comeback[0].ready = false)],

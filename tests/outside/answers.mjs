@@ -1,7 +1,7 @@
 // Checks for wrong answers and losses. No fault and no slow machine excuses these.
 import { MOST_HOPS } from "./client.mjs";
 import { eventOf, groupBy, nameOf, overlaps, replyOf } from "./history.mjs";
-import { checksumIn } from "./playlist.mjs";
+import { checksumIn, parseMedia } from "./playlist.mjs";
 import { BANDWIDTHS, SEGMENT_MS } from "./stage.mjs";
 
 /** @typedef {(history: import("./history.mjs").History, expect: import("./types.js").Expect) => void} Check */
@@ -394,6 +394,38 @@ export function ordersHold({ run }, expect) {
 export function formsAgree({ run }, expect) {
   for (const { t, path, differs } of run.form)
     expect(!differs, t, () => `In another form of ${path}, ${differs}`);
+}
+
+/** A range of time lists what the live playlist did, from the segment that has its start to the one that reaches its end. @type {Check} */
+export function rangesAreExact({ run }, expect) {
+  const texts = new Map(run.text.map(({ id, text }) => [id, text]));
+  const known = new Map();
+  let liveEnd = 0;
+  for (const { t, edge, from, to = Infinity, status, body } of run.range) {
+    /** @param {boolean} holds @param {string} text */
+    const demand = (holds, text) =>
+      expect(holds, t, () => `At ${edge}, the range from ${from} to ${to} ${text}`);
+    demand(status === 200, `got ${status}`);
+    if (status !== 200) continue;
+    const { first, entries, ended } = parseMedia(`${texts.get(body)}`);
+    for (const entry of entries) {
+      const text = JSON.stringify(entry);
+      if (!known.has(entry.number)) known.set(entry.number, text);
+      demand(known.get(entry.number) === text, `has ${text} for ${known.get(entry.number)}`);
+    }
+    const times = entries.map(({ date, duration }) => ({
+      t: Date.parse(date),
+      end: Date.parse(date) + duration,
+    }));
+    const [head, tail] = [times[0], times[times.length - 1]];
+    if (from === undefined) {
+      liveEnd = tail?.end ?? liveEnd;
+      continue;
+    }
+    demand(head?.end > from && (head.t <= from || first === 0), `begins at ${head?.t}`);
+    demand(tail?.end >= Math.min(to, liveEnd), `stops at ${tail?.end}, and live at ${liveEnd}`);
+    demand(tail?.t < to && ended === tail.end >= to, `${ended ? "ends" : "has no end"} at ${tail?.end}`);
+  }
 }
 
 /** An origin says that it is repaired only when its files are whole. @type {Check} */

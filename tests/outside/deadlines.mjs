@@ -117,6 +117,19 @@ export function ordersSucceed(history, expect) {
     if (history.covered(t, end)) expect(done, t, () => `${order} failed`);
 }
 
+/** A revoked session gets 403 in 2 s on every live edge, and no other does, 2 s after its own revocation was lifted. @type {Check} */
+export function revocationsHold(history, expect) {
+  for (const { t, end, edge, revoked, status } of history.run.revocation) {
+    if (!status || !history.covered(t - 2000, end) || !history.live(edge, t - 2000, end)) continue;
+    expect(
+      (status === 403) === revoked,
+      t,
+      () => `${edge} gave ${status} to a session that was ${revoked ? "" : "not "}revoked`,
+      late(t, t + 1000, t + 2000),
+    );
+  }
+}
+
 /** A final end shows in 4 s, and one that uploads follow within 3 s never does. @type {Check} */
 export function endsShow(history, expect) {
   const { run, made, playlists } = history;

@@ -52,6 +52,8 @@ export function emptyRun() {
     ...clients,
     ...cluster,
     bar: [],
+    revocation: [],
+    range: [],
     form: [],
     comeback: [],
     coldLook: [],

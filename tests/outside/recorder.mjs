@@ -2,7 +2,7 @@
 import fs from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
-import { keepBarring, keepLookingCold } from "./asides.mjs";
+import { keepBarring, keepLookingCold, keepPlayingByTime, keepRevoking } from "./asides.mjs";
 import { authorityIn, describe, LocalCluster } from "./cluster.mjs";
 import { empty, hasFile, mountSmall } from "./disks.mjs";
 import { Faults, keepLowering } from "./faults.mjs";
@@ -145,6 +145,8 @@ export async function recordLocal(options) {
         relentless && keepComparingForms(stage, random.fork("forms")),
         options.orders && keepLowering(stage, cluster, random.fork("ceilings")),
         harsh && keepBarring(stage, cluster, random.fork("bars")),
+        harsh && keepRevoking(stage, cluster, random.fork("revocations")),
+        harsh && keepPlayingByTime(stage, random.fork("ranges")),
         harsh && keepLookingCold(stage, random.fork("idle")),
       ]);
     await perform(stage, random, options, { cluster, faults, prelude });

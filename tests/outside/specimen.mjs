@@ -24,6 +24,14 @@ function playlist(rendition, last, ended) {
   return head + entries.join("") + (ended ? "#EXT-X-ENDLIST\n" : "");
 }
 
+/** Of another channel, whose slot n has the date 2n seconds. @param {number} first @param {number} last @param {boolean} ended */
+export function datedPlaylist(first, last, ended) {
+  let text = `#EXTM3U\n#EXT-X-MEDIA-SEQUENCE:${first}\n`;
+  for (let slot = first; slot <= last; slot++)
+    text += `#EXT-X-PROGRAM-DATE-TIME:${new Date(slot * 2000).toISOString()}\n#EXTINF:2,\n${uriOf(0, slot)}\n`;
+  return text + (ended ? "#EXT-X-ENDLIST\n" : "");
+}
+
 /** Slot n is cut at 2n seconds, and listed half a second later. The last one ends the event. */
 export function specimen() {
   const run = emptyRun();
@@ -73,6 +81,14 @@ export function specimen() {
   run.repair.push({ t: 45_000, end: 46_000, node: origin, lacked: 0, whole: true });
   run.rot.push({ t: 47_000, end: 50_000, node: origin, unnoticed: 0 });
   run.bar.push({ t: 5000, end: 9500, order: "end", done: true, defiant: [], taken: 0 });
+  run.revocation.push({ t: 5000, end: 7005, edge, revoked: true, status: 403 });
+  run.revocation.push({ t: 5000, end: 7005, edge, revoked: false, status: 200 });
+  run.text.push(
+    { id: "live", text: datedPlaylist(0, 6, false) },
+    { id: "clip", text: datedPlaylist(1, 3, true) },
+  );
+  run.range.push({ t: 15_000, edge, status: 200, body: "live" });
+  run.range.push({ t: 15_100, edge, from: 2500, to: 7000, status: 200, body: "clip" });
   run.form.push({ t: 5000, path: "/live/match/1/0.m3u8", differs: "" });
   run.comeback.push({ t: 50_000, end: 50_200, node: edge, ready: true });
   run.coldLook.push({ t: 5000, end: 5500, edge, came: true });

@@ -131,6 +131,10 @@ export interface Events {
   ceiling: Span & { bandwidth: number; done: boolean };
   /** An `end` or `take-down`, the edges that still gave a live playlist 4 s after it, and how many segments were sent and published meanwhile. */
   bar: Span & { order: string; done: boolean; defiant: string[]; taken: number };
+  /** From the success of a `revoke` to an edge's reply to a request sent 2 s later, in that session or another. */
+  revocation: Span & { edge: string; revoked: boolean; status: number };
+  /** A reply to a session that plays by time, or with no `from` to a live one beside it. They are asked one at a time. `body` is a text's id. */
+  range: { t: number; edge: string; from?: number; to?: number; status: number; body: string };
   /** How a range, a compressed playlist or a delta differed from the plain reply, if it did. */
   form: { t: number; path: string; differs: string };
   /** From the end of a shield's, edge's or router's fault until it was ready, or the wait was given up. */
