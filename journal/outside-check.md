@@ -1133,3 +1133,84 @@ Each listed frame was decoded and matched with the source's.
 | `tidewave restore` (3177de6) | It went back to the backup and ended the sessions. It refused running nodes and an empty folder, but **took a backup with no segment files without a word** |
 | gzip, names in the query, and 400 damaged segments | No crash. A cut gzip file got 413, which is fixed |
 | HTTP/2 on loopback (before the new engine) | Streams ended in the order of their priorities, and SIGTERM failed none of 506 requests. Pacing on a narrow link was not tried |
+
+## The check of streams, regions, the archive and access (7d03331e)
+
+By a tester who wrote none of the code. The first runs were on 7d03331e, with a load of 70 to 175 on 32 cores. The later ones were on 9f11a240 and 3e355f3b, after the fixes, with a load of 40 to 70.
+(+n) are misses near a lag, which are void.
+
+`tests/outside` (O) gained `revocationsHold` and `rangesAreExact`. Their channels first started with the others, and made `originFetches` miss in every run but one, since it counts fetches against the recorded segments alone. They now start after the first fault.
+
+The second recorder (R) gained clients that play by time, disk caches that are damaged every 20 s, and whole regions that are killed, emptied, paused or cut off. In five runs a TCP relay put three regions 70 ms apart.
+Four of its runs and two of O's lasted 280 to 440 s, so that disks were lost across seals.
+
+| Broken of judged | First: R 6 runs with 1,233 faults, O 14 with 542 | Later: R 3 with 847, O 2 with 167 |
+|---|---|---|
+| P1 | R 0 of 58,179; O 18 of 1,935,932, all false alarms | R 0 of 48,006; O 0 of 190,190 |
+| P2 | R 0 of 199,595; O 0 of 973,965 | R 0 of 152,785; O 0 of 95,415 |
+| P4 | R 0 of 16,758; O 0 of 10,888 | R 0 of 11,916; O 0 of 1,121 |
+| P5 | R 0 of 37,751; O 0 of 24,941 | R 0 of 21,949; O 0 of 2,487 |
+| P7, an old segment in 4 s | **R 8 of 15,859** (+10) | R 0 of 18,523 |
+| P8 | R 0 of 38,654 (+159); O 0 of 66,209 (+1,045) | **R 2 of 22,751,** unnamed restarts; O 0 of 6,256 |
+| P9, P10 | R 0 of 153; O 0 of 111 | R 0 of 153; O 0 of 20 |
+| P11 | R 0 of 10,555; O 0 of 24,205 | R 0 of 7,516; O 0 of 2,592 |
+| P12 | R 0 of 57,951; **O 6 of 78,843** | **R 2 of 33,189,** unnamed restarts; O 0 of 7,938 |
+| P13 | R 0 of 109,386; **O 32 of 1,318,191** | R 0 of 73,598; O 0 of 126,518 |
+| P15 | O 0 of 887 (+3) | O 0 of 87 |
+| P16 | R 0 of 26; O 0 of 164 (+3) | R 0 of 30; O 0 of 27 |
+| P19 | R 0 of 128,993; O 0 of 727,485 | R 0 of 95,697; O 0 of 72,605 |
+| P20 | R 0 of 1,456,449; O 0 of 202,430 | R 0 of 1,239,753; O 0 of 19,574 |
+| P21 | R 0 of 3,499 (+4); O 0 of 72,176 (+453) | R 0 of 2,681; O 0 of 7,224 |
+| P22 | **R 14 of 210,706** (+12); O 0 of 182,453 (+5,567) | R 0 of 169,015; O 0 of 8,619 |
+| P24 | R 0 of 1,371; O 0 of 813 | R 0 of 1,082; O 0 of 81 |
+| P25 | R 0 of 537 (+4); O 0 of 5,327 (+905) | R 0 of 359; O 0 of 203 |
+| P26 | R 0 of 22,108; O 0 of 11,172 | R 0 of 15,577; O 0 of 440 |
+| P27, P28 | R 0 of 15,406; O 0 of 8,621 and of 5,439 | R 0 of 12,240; O 0 of 261 and of 224 |
+| P29 | R 0 of 113,445; O 0 of 1,949 | R 0 of 88,452; O 0 of 212 |
+| P30 | R 0 of 5,596; **O 3 of 3,949** (+1) | R 0 of 3,903; **O 1 of 113** |
+| P34 | Missed in most runs, which had up to 972 lags | Met in both: at worst 272, 147 and 861 ms |
+| P35 | R 0 of 14,869; O 0 of 12,550 | R 0 of 8,490; O 0 of 1,167 |
+| P40 | O 0 of 195 | O 0 of 30 |
+| P53, from 0.2.0 | Not judged | O 0 of 1 |
+| P54 | R 0 of 1,416; O 0 of 182 | R 0 of 654; O 0 of 20 |
+| A revocation holds in 2 s | O 0 of 928 | O 0 of 376 |
+| A range lists what live did | R 0 of 211,843, of which 18,105 were old enough to be sealed; O 0 of 35,564 | R 0 of 190,079, and 11,072; O 0 of 10,050 |
+| A range never goes backwards or changes | R 0 of 168,316 | R 0 of 150,421 |
+| A range's playlists are given | **R 22 of 8,196** | **R 40 of 7,230** |
+| Its files are given | R 0 of 10,798 | R 0 of 9,501 |
+| A master has backups in both other regions | Not judged: R wrongly asked that of `?stay` too | R 0 of 233 |
+
+Five more short runs on 3e355f3b broke nothing, though one of them judged too little for a verdict.
+
+- P1: O's player fetches declared gaps, and the judge takes their empty 200 for wrong bytes. That is still so.
+- O's P12 and P13 are all from one run, just after the machine had stood still for 5 s. A backup's segment was listed after the main's of half a slot later, and a playlist whose file came 11 s after it got 412. We did not trace them further.
+- P30: a router, and an edge, that were cut off from all nodes sent viewers to a silent edge.
+- The ranges that we read lay wholly in an encoder's downtime. Their master is 200 and their playlists are 404.
+
+**Not judged:** P3, P6, P14, P17, P18, P23, P31 to P33, P36 to P39, P42, P45 to P49, P51, P52 and P55 to P58. There was no power cut, and no run lasted P7's ten minutes.
+
+### What it found
+
+| Fault | State |
+|---|---|
+| An old segment hung for 5 s or more on a sound edge, which asked its neighbours 400 times a second meanwhile. 0.2.0 had no miss in 4,149 on that seed | Fixed in 9f11a240 |
+| A revoked viewer played again after `session_lifetime` had been lowered | Fixed in 822d1c06 |
+| With two regions dead, the third redirected ended events to them, in place of using its lease | Fixed in fef3ac77 |
+| With no `rewind_window`, a session could play the past by renaming its playlist | Fixed in fcec5c63 |
+| The same by DASH's segment numbers | abbacd09 came too late to be checked here |
+| `save` left out a second event without a word, and `start=0` was refused with an `end` | Fixed in fcec5c63 |
+| ffmpeg 9 opened no range and nothing that was saved | Fixed in 9f11a240. It still prints an error |
+| With 80,000 retained files, an origin needed 36 s to be repaired after a kill, and with 72,000 an empty one 38 s, on busy cores. The guarantees say 30 s for one channel | Open |
+
+For the first, we guessed that the budget for hedges ran out, and pausing owners and shields by hand showed nothing. Reading the edge's counters before and after each slow request showed the cause in one run.
+
+### By hand
+
+| Tried | Result |
+|---|---|
+| 40,001 segments in each of two renditions, while the leader was killed or emptied in turn, and then all nodes died | One rendition was read back by ranges. All were listed rightly, and 2,007 that were fetched were whole |
+| ffmpeg in fMP4, killed once. Then each origin lost its disk in turn, and `save` ran | All 241 s were there |
+| Revocation by `sub`, `sid` and id, across restarts, `take-down` and a lost disk; bound sessions; countries and blackouts | All held. A cut-off edge stopped at the end of its lease |
+| 20 viewers of a paid channel at edges with 6 places, and a CDN that then died | 14 overflowed. Altered URLs and pulls with no key got 403, and steering led back |
+| DASH under 59 faults, ceilings and encoder restarts | None of 1,243 MPDs went backwards or changed a segment. 167 segments had their listed times |
+| Four newcomers a second at a link of 150 Mbit/s with `link_rate`, which was then halved | 61 were admitted, and then lowered. No stall in 3,437 segments |

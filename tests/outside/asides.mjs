@@ -11,6 +11,8 @@ import { Stage } from "./stage.mjs";
 
 const SHOWN_MS = 4000;
 const REVOKED_MS = 2000;
+/** Until the first fault, `originFetches` allows only as many fetches as there are recorded segments. */
+const AFTER_FIRST_FAULT_MS = 14_000;
 const BY_TIME = "replayed";
 
 /**
@@ -105,7 +107,8 @@ export function keepBarring(stage, cluster, random) {
 }
 
 /** Revokes one of two sessions, asks every edge for both 2 s later, and lifts it. Then the other. @param {Stage} stage @param {LocalCluster} cluster @param {Random} random */
-export function keepRevoking(stage, cluster, random) {
+export async function keepRevoking(stage, cluster, random) {
+  await stage.rest(AFTER_FIRST_FAULT_MS);
   const channel = "revoked";
   return withChannel(stage, random, channel, async (aside) => {
     const client = new Client(aside, "probe", channel);
@@ -172,7 +175,8 @@ async function joinRanges(edge, random, longest) {
 }
 
 /** Reloads ranges of time beside the live playlist, on any edge, until they may begin to expire. @param {Stage} stage @param {Random} random */
-export function keepPlayingByTime(stage, random) {
+export async function keepPlayingByTime(stage, random) {
+  await stage.rest(AFTER_FIRST_FAULT_MS);
   return withChannel(stage, random, BY_TIME, async (aside) => {
     const until = now() + stage.setup.retention;
     const edges = aside.all("edge");
