@@ -32,13 +32,6 @@ bool complete_name(const timeline::Track& track, timeline::ObjectName& name) {
   return true;
 }
 
-// Unlike a checksum, a number can be guessed. One that has left the window is served for one window more.
-bool is_open_to_viewers(const timeline::Event& event, const timeline::ObjectName& name) {
-  if (event.policy.rewind_window > 0s) return true;
-  const timeline::Number first = manifest::first_listed(event, {.track = name.track});
-  return name.number >= first - std::min(first, event.tracks[name.track]->next - first);
-}
-
 }  // namespace
 
 Result<> check_dash_newcomer(const timeline::Event& event, const PendingRequest& newcomer) {
@@ -91,8 +84,7 @@ void DashHandler::serve_live(const timeline::State& state, const timeline::Event
 void DashHandler::serve_segment(PendingRequest& pending, Instant now) {
   PlaylistId& where = pending.where;
   where.track = pending.object.track;
-  const timeline::Event* event = offered_event(context_.barrier.newest(), where);
-  if (event != nullptr && is_open_to_viewers(*event, pending.object)) {
+  if (const timeline::Event* event = offered_event(context_.barrier.newest(), where)) {
     const timeline::Track& track = *event->tracks[where.track];
     const timeline::Number number = pending.object.number.value_or(0);
     if (may_be_archived(*event, pending.object)) return serve_archived(pending);

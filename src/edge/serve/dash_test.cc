@@ -9,9 +9,9 @@ class Dash : public EdgeFixture {
  protected:
   static constexpr std::string_view kMpd = "/live/match/manifest.mpd";
 
-  void begin_fmp4(const timeline::Policy& policy = {}) {
+  void begin_fmp4() {
     shield.commit({timeline::EndEvent{}});
-    shield.commit({timeline::OpenEvent{policy}, timeline::AddTrack{0}, timeline::AddTrack{1}});
+    shield.commit({timeline::OpenEvent{}, timeline::AddTrack{0}, timeline::AddTrack{1}});
     add_round();
     shield.commit({timeline::SetMaster{{.variants = {{0, 1'000'000}, {1, 2'000'000}}}}});
     world.run_for(1s);
@@ -59,15 +59,6 @@ TEST_F(Dash, ASessionPlaysOnAnyEdgeAndANumberGivesItsOwnBytesUnderACeiling) {
   forged.insert(forged.find("/s/") + 3, "0");
   EXPECT_EQ(get(forged).status, 403);
   EXPECT_EQ(get(beside(forged, "1-1.m4s")).status, 403);
-}
-
-TEST_F(Dash, WithNoRewindWindowANumberOpensOnlyWhatWasListedLately) {
-  begin_fmp4({.live_window = 10s, .rewind_window = 0s});
-  for (int round = 1; round < 30; ++round) add_round();
-  world.run_for(1s);
-  const std::string mpd = join_dash();
-  EXPECT_EQ(get(beside(mpd, "1-20.m4s")).body.view(), StandInShield::content(1, 20));
-  EXPECT_EQ(get(beside(mpd, "1-10.m4s")).status, 404);
 }
 
 TEST_F(Dash, AStaleEdgeHoldsTheMpdUntilItIsFresh) {
