@@ -39,8 +39,10 @@ void confirm_at_edges(Orders& orders, const config::Cluster& cluster, const std:
   }
   const auto deadline = std::chrono::steady_clock::now() + kTimeToConfirm;
   NodeList behind = those_behind(orders, cluster.with_role(config::Role::kEdge), position);
-  while (!behind.empty() && std::chrono::steady_clock::now() < deadline) {
+  // A hung edge can make one round outlast the deadline, and the others' answers are then out of date.
+  for (bool is_last = false; !behind.empty() && !is_last;) {
     std::this_thread::sleep_for(100ms);
+    is_last = std::chrono::steady_clock::now() >= deadline;
     behind = those_behind(orders, behind, position);
   }
   if (behind.empty()) return say("Every running edge has confirmed it.");
