@@ -44,9 +44,11 @@ std::string trace(const Trial& trial, Interval when) {
   for (const auto& [id, event] : trial.events) {
     for (std::size_t track = 0; track < event.tracks.size(); ++track) {
       for (const Entry& entry : event.tracks[track].listing) {
-        lines.emplace(entry.added, fmt::format("    => event {} track {} number {} period {} at {:.2f} family {}{}: {}",
-                                               id, track, entry.number, entry.period, to_seconds(entry.placement.start), entry.placement.family,
-                                               entry.placement.doubted ? "?" : "", text_of(entry)));
+        lines.emplace(
+            entry.added,
+            fmt::format("    => event {} track {} number {} period {} at {:.2f} family {}{}: {}", id, track,
+                        entry.number, entry.period, to_seconds(entry.placement.start), entry.placement.family,
+                        entry.placement.doubted ? "?" : "", text_of(entry)));
       }
     }
     if (const auto ended = event.ended) lines.emplace(*ended, fmt::format("    => event {} ends", id));

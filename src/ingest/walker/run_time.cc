@@ -72,7 +72,7 @@ class Placer {
     if (!step) return pause > kMostLag ? start_after_pause(last, mark) : last.end();
     const Duration jump = *step - last.duration;
     if (jump <= half()) return stamped && abs(jump) < last.duration / 2 ? last.start + *stamped : last.end();
-    if (const auto shared = by_clocks(mark, false, last.end() - half(), last.end(), 0s)) return *shared;
+    if (const auto shared = by_clocks(mark, false, last.end() - half(), last.end(), 0s)) return shared;
     // Run time skips only what other feeds have had while this one was silent. Else it is the clock that has
     // jumped.
     const auto went_on = [&](const Mark& other) { return other.end() > last.end() + half(); };
