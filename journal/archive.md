@@ -68,3 +68,8 @@ what the specification means by it, and ExoPlayer adds the skipped ones itself. 
 - A delta update joins all the pages of its range, for their date ranges.
 - I-frame playlists. Passing the packager's through would need a second kind of feed in ingest, with byte ranges into files that it binds elsewhere, and its playlist can come after the segment has been listed. It looks simpler
   to have `media::read` note the length of each segment's first key frame, and write `EXT-X-I-FRAMES-ONLY` from the slots. That would also serve ffmpeg, which sends none. Thumbnails would be one more kind of track.
+
+## Restoring a backup with holes
+
+`tidewave restore` first took any folder with a sound journal, and said nothing of missing segments. Refusing such a backup was no better: one lost file would
+have kept an operator from all the rest. It now refuses, counts what is missing, pages included, and goes ahead with `--allow-missing`.

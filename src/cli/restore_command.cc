@@ -7,6 +7,9 @@ namespace {
 struct Arguments {
   std::filesystem::path config;
   std::filesystem::path backup;
+  // Saves what is left of the only backup. Off, as what it lacks is then lost for good. See
+  // journal/archive.md.
+  bool allow_missing = false;
 };
 
 void add_restore(CLI::App& app) {
@@ -17,8 +20,11 @@ void add_restore(CLI::App& app) {
   command.add_option("backup", arguments->backup, "A copy of any one origin's data folder")
       ->required()
       ->type_name("DIR");
-  command.callback(
-      [arguments] { check(ops::restore(check(config::load(arguments->config)), arguments->backup)); });
+  command.add_flag("--allow-missing", arguments->allow_missing,
+                   "Restore it even if it lacks segments that it lists");
+  command.callback([arguments] {
+    check(ops::restore(check(config::load(arguments->config)), arguments->backup, arguments->allow_missing));
+  });
 }
 
 const Registration kRegistration{Section::kChange, add_restore};

@@ -96,7 +96,7 @@ void set_aside(const fs::path& folder, const std::string& subfolder) {
 
 }  // namespace
 
-Result<> restore(const Cluster& cluster, const fs::path& backup) {
+Result<> restore(const Cluster& cluster, const fs::path& backup, bool allow_missing) {
   const auto host = none_runs(cluster).and_then([&] { return local_host(cluster); });
   if (!host) return fail(host.error());
   NodeList local;
@@ -108,9 +108,10 @@ Result<> restore(const Cluster& cluster, const fs::path& backup) {
   net::Loop loop;
   const auto journal = journal_from(backup, {.cluster_id = cluster.id, .origin = local.front()->name}, loop);
   if (!journal) return fail("{} cannot be restored: {}", backup.string(), journal.error().message);
-  const auto listed = listed_objects(backup, journal->state);
-  if (!listed) return fail(listed.error());
-  if (auto whole = has_objects(backup, *listed); !whole) return whole;
+  const Result<> whole =
+      listed_objects(backup, journal->state).and_then(std::bind_front(has_objects, backup));
+  if (!whole && !allow_missing)
+    return fail("{}, or restore the rest with --allow-missing", whole.error().message);
   std::vector<std::unique_ptr<Disk>> locks;
   for (const auto* node : local) {
     const fs::path folder = cluster.resolve(node->data_dir);

@@ -7,7 +7,7 @@ namespace tidewave::ops {
 
 // `backup` is a copy of any origin's folder. The machine's first origin gets it, and its others are emptied,
 // to be filled by that one. What they held is moved to a subfolder. Fails, and changes nothing, while a node
-// runs.
-Result<> restore(const config::Cluster& cluster, const std::filesystem::path& backup);
+// runs, or unless `allow_missing` if the backup lacks a file that it lists.
+Result<> restore(const config::Cluster& cluster, const std::filesystem::path& backup, bool allow_missing);
 
 }  // namespace tidewave::ops

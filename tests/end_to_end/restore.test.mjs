@@ -103,6 +103,18 @@ test("a restore notices that a segment or page of the archive is missing or dama
   await assert.rejects(cluster.command("restore", backup), /page of the archive, is damaged/);
 });
 
+test("--allow-missing restores what is left of a backup", async (t) => {
+  const { cluster, backup, sessions } = await withBackup(t);
+  const [lost, kept] = await segmentsOf(sessions[0].playlist);
+  await stop(cluster);
+  await rm(`${backup}/objects/${createHash("sha256").update(lost).digest("hex")}`);
+  await assert.rejects(cluster.command("restore", backup), /lacks 1 of .* --allow-missing/);
+  await cluster.command("restore", backup, "--allow-missing");
+  await start(cluster);
+  const [playlist] = await listed(cluster.masterUrl("match"));
+  assert.deepEqual(await download((await listed(playlist))[1]), kept);
+});
+
 test("a folder that was not emptied does not undo a restore", async (t) => {
   const { cluster, folders, backup, sessions } = await withBackup(t);
   await stop(cluster);
