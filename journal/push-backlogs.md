@@ -23,3 +23,6 @@ segment that cannot be made again.
 
 That change had a cost that went unseen at first: an encoder that died between two renditions had its last stand-in wait for 30 s. The wait is now
 shorter where the segment was not yet due. It also brought out one more wrong seed of an unnumbered crash loop.
+
+The new order at first made playlists wait for the master too. A master that was still being sent again after an outage then held up two renditions until they were
+given up, in 1 of 2,000 seeds. It no longer counts.

@@ -125,7 +125,7 @@ void Spool::drop_front(Queue& queue) {
 }
 
 // An origin gives up on a rendition that lags. So files go side by side, but a media playlist never overtakes
-// what the encoder had finished before it.
+// what other renditions had finished before it.
 void Spool::send_due(std::size_t origin) {
   std::vector<Queue*> waiting;  // Of the oldest run that has anything left.
   Instant oldest = Instant::max();
@@ -134,6 +134,7 @@ void Spool::send_due(std::size_t origin) {
     if (index == queue.end()) continue;
     if (!waiting.empty() && waiting.front()->run != queue.run) break;
     waiting.push_back(&queue);
+    if (queue.at(index).upload.kind == Kind::kMaster) continue;
     // A playlist has had its turn once it is sent, as its reply may wait for the others.
     const bool is_sent =
         queue.at(index).upload.kind != Kind::kSegment && queue.cursors[origin].calls.contains(index);
