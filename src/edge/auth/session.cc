@@ -75,14 +75,12 @@ std::optional<Session> SessionTokens::read(std::string_view channel, std::string
 std::string without_secrets(std::string_view target) {
   std::string_view path = take_until(target, '?');
   std::string clean;
-  if (take_prefix(path, "/overflow/")) {
-    clean = fmt::format("/overflow/{}/-/", take_until(path, '/').substr(0, kHeadSize));
-    take_until(path, '/');  // The pass.
-  }
+  const bool has_pass = path.starts_with("/overflow/");
   // A part that is long enough to hold a token is cut to where no signature can have begun, so that a mangled
   // URL gives nothing away.
-  while (!path.empty()) {
+  for (int index = 0; !path.empty(); ++index) {
     std::string_view part = take_until(path, '/');
+    if (has_pass && index == 3 && !part.empty()) part = "-";
     if (part.size() >= kHeadSize + Signer::kSignatureSize) part = part.substr(0, kHeadSize);
     clean.append(part).append(path.empty() ? "" : "/");
   }
