@@ -124,7 +124,6 @@ These are known to be left:
 | `joiners` 13002136 (also by `push`) | Undated, unreadable audio joins just before a tag | [No](ingest-placement.md#what-cannot-be-known) |
 | `all_at_once` 13000045 (also by `push`) | At a switch the old video goes on for two uneven segments, to make up its shortfall, so 4 s are repeated | Probably |
 | `hidden_proxy` 7002808 | A lagging copy's playlist gets "too late" for a published segment | Probably |
-| `proxy` 9000828 | A held first playlist is called a second encoder's | Probably |
 | `proxy` 19000126 | An untrue 202. Not traced | Unknown |
 
 Most lost segments that were traced are of the [kinds that cannot be known](ingest-placement.md#what-cannot-be-known). Two are not explained: `hidden_proxy` 13001220 at an end, and `all_at_once` 13001717 at a switch during declared gaps.

@@ -1,7 +1,7 @@
 # Two processes at one URL
 
 [Real clusters](outside-check.md) and [the comparison with 0.2.0](ingest-comparison.md) showed that the [binder](ingest-contract.md) mixed the requests of two processes where it could have told them apart.
-**Second encoders are now mostly kept out. Crash loops with no number are a little better, but those that read their playlists back are still wrong more often than in 0.2.0.**
+**Second encoders are now mostly kept out, and playlists that are read back are no longer the main cause of wrong listings. Crash loops with no number still go wrong when the network fails too.**
 
 ## Causes that were removed
 
@@ -81,18 +81,58 @@ On the fresh ones `new_names/storm` even rose from 4 to 6.
 | Take a rival's repeated first playlist for its own. | Copies that diverge were listed. |
 | Refuse an init segment that came while the first segment was being uploaded. | It stopped most wrong init segments of a second encoder, by refusing the first encoder's segments. A wider form listed wrong keys. Neither is in. |
 
+## Cutting off what is read back
+
+Of the wrong listings that were left, 21 needed playlists that are read back, and 10 a second encoder's init segment. The first kind had one cause: the restart's playlist still listed dead processes' entries,
+other ones in each rendition, and every rule about age, numbers and joining measured from those.
+
+| Cause | Now |
+|---|---|
+| Dead processes' entries | `binder/read_back.cc` cuts the playlist at the tag before any other rule sees it. The run's renditions begin together there, whatever their numbers. Four finer rules went. |
+| A quick restart passed for an ad | A sender that began with a tag marks its starts. Its next tag with no ad marker needs only 250 ms of silence. |
+| Two init segments during the first segment | Both are in doubt for one segment. A second encoder shows by then and takes its own. If none shows, the older is a dead process's. |
+| 202 for a file that had come and was left out | One check, for all the reasons for a 202, makes that 409. |
+| 200 for a playlist that only another copy's late upload made look fresh | Only its own copy counts, and its latest possible time of sending. |
+| "These segments differ", behind a proxy | An origin cannot know that, so the reply names both causes. |
+
+Seeds from 24,000,001, 200 of each setting, before and after. The fixes came from three other blocks. The settings are those above, with `read_back` and `storm` under a fixed number too.
+One fix of the walker and one of the oracle came in between.
+
+| Broadcasts | Wrong | Untrue | Segments lost |
+|---|---|---|---|
+| 3,793 crash loops, contract kept | 34, 10 | 27, 17 | 119, 100 |
+| Of those, the 600 of `read_back` | 11, 0 | 4, 0 | 16, 3 |
+| 807 in which a fault broke the contract | 41, 27 | 10, 9 | 63, 59 |
+| 200 with the same names behind a proxy | 1, 2 | 8, 1 | 3,650, 3,650 |
+| 200 with a copy that diverges | 3, 3 | 11, 6 | 33, 33 |
+| 200 with a second encoder | 13, 7 | 15, 5 | 134, 96 |
+
+Blocks differ a lot: before the change, the first row had 16 to 34 wrong.
+
+| Tried | Result |
+|---|---|
+| Refuse both init segments outright. | With a second encoder 902 segments were lost and not 180, and a restart after a failed start was refused for good. |
+| Refuse only while the second encoder is remembered. | Half a minute after it stopped, its init segment was listed after all. |
+| Begin a run at any late tag of a sender that marks its starts. | Retried ads were listed twice, in 2 of 200 `storm` broadcasts. Hence the ad marker. |
+| Leave a number's first run uncut. | `fixed_number/read_back` was wrong in 8 of 200, and not 1. |
+| Answer 409 for a dead process's unlisted file too. | 33 of 200 broadcasts on a healthy network got a needless refusal. |
+| Make a backup only of a rival that keeps to its origin for two segments. | A healthy backup got one more 409. |
+
+Holding a crash loop back until one process has lived was not built. Several of the traced cases had a single restart and a retried request, which it would not have mended.
+
 ## What is left
 
-Each finding of those seeds was shrunk by `--explain` to the features that it needs. Only four were traced, all read back. In three a dead process's entry in some renditions put the restart's in another
-period or event. In one, which is new, some renditions began a run at the tag and others did not. A receiver could tell all four.
+Two causes have twins in `binder/identity_test.cc`. Of two encoders with the same numbers and pace, either may be the quicker. And a playlist that overtakes its copy's first odd file looks like that of a copy that lags.
+These were traced, and a receiver could tell them:
 
-| It needs | Wrong, contract kept and broken | Untrue |
-|---|---|---|
-| Playlists that are read back | 15, 6 | 2, 4 |
-| A second encoder | 0, 13 | 0, 14 |
-| A copy that diverges | 0, 0 | 0, 26 |
-| A proxy | 1, 1 | 3, 12 |
-| A backup | 0, 1 | 2, 0 |
-| Only crashes and a faulty network | 0, 8 | 2, 7 |
+| Seed | Cause |
+|---|---|
+| `new_names/bad_link` 23000049 | A dead process's held playlist makes its run look alive, so its successor's rendition joins it. |
+| `reused_names/bad_link` 23000165, `frozen` 21000195 | A playlist that was sent before the run's media began is answered as the run's, with 200. |
+| `reused_names/frozen` 23000150 | A backlog in any order is called a second encoder's. |
+| `reused_names/stall` 21000014, `outage` 21000082 | In a backlog, an entry gets a file that was sent 9 s or more from its playlist. |
+| `reused_names/storm` 23000089 | A restart with the same bytes is missed, and only its subtitles differ. |
+| `reused_names/intruder` 23000019, 21000094 | With two encoders that change origins, files and playlists are paired by their routes. |
+| `reused_names/intruder` 21000069 | A second encoder that counts from the clock uses the run's names before the run does. |
 
-One case has a twin: of two encoders with the same numbers and pace, either may be the quicker (`Identity.NoReceiverCanTellEncodersThatAreInStep`). The rest have no proof, though some will be `restart-unseen`.
+Not every finding was traced. Many of those with a lost start will be `restart-unseen` or `replacement-never-came`.

@@ -182,6 +182,7 @@ constexpr auto kFixedCases = std::to_array<FixedCase>({
     {Naming::kNumbered, "storm", 13001629, "an event begins at a tag, and audio joins from before it"},
     {Naming::kNumbered, "joiners", 13001852, "subtitles are as long as one short segment of the audio"},
     {Naming::kNumbered, "takeovers", 1000048, "held video comes for a time that the backup has taken"},
+    {Naming::kNumbered, "proxy", 9000828, "a held playlist is blamed on another encoder"},
     {Naming::kNewNames, "outage", 9, "a playlist is retried through an outage"},
     {Naming::kNewNames, "proxy", 3, "a dead run's playlist comes late"},
     {Naming::kReusedNames, "crashes", 122, "a one-segment life's playlist overtakes its file"},
@@ -230,6 +231,14 @@ constexpr auto kFixedCases = std::to_array<FixedCase>({
     {Naming::kReusedNames, "intruder", 12000093, "a second encoder changes origins"},
     {Naming::kReusedNames, "intruder", 12000037, "it repeats its first playlist"},
     {Naming::kReusedNames, "intruder", 12000045, "its copies put the run's file in doubt"},
+    {Naming::kNewNames, "read_back", 21000141, "a restart that reads back is only 0.4 s late"},
+    {Naming::kReusedNames, "read_back", 21000013, "its playlist overtakes a key of the last run's name"},
+    {Naming::kNewNames, "storm", 21000080, "it brings a rendition that the last run never listed"},
+    {Naming::kNewNames, "storm", 21000186, "its renditions have read back different numbers"},
+    {Naming::kNewNames, "storm", 21000123, "they list dead processes' segments that never came"},
+    {Naming::kNewNames, "takeovers", 21000121, "a playlist lists a file that has come and is left out"},
+    {Naming::kNewNames, "proxy", 21000040, "a playlist that a proxy has held is blamed on another encoder"},
+    {Naming::kReusedNames, "divergence", 21000053, "a diverged copy's playlist comes on a closed connection"},
 });
 
 TEST(BroadcastsThatWentWrong, HaveNoFinding) {
@@ -253,7 +262,6 @@ TEST(BroadcastsThatWentWrong, AreNotListedWronglyThoughAFlawIsLeft) {
 TEST(BroadcastsThatGoWrong, HaveNoFinding) {
   constexpr auto kOpenCases = std::to_array<FixedCase>({
       {Naming::kNumbered, "all_at_once", 13000045, "wrong:stale-takeover"},
-      {Naming::kNumbered, "proxy", 9000828, "untrue:rival"},
       {Naming::kNumbered, "proxy", 19000126, "untrue:202"},
       {Naming::kNumbered, "hidden_proxy", 7002808, "untrue:too-late"},
   });

@@ -7,6 +7,7 @@
 
 #include "ingest/binder/dates.h"
 #include "ingest/binder/entries.h"
+#include "ingest/binder/read_back.h"
 #include "ingest/binder/runs.h"
 #include "ingest/limits.h"
 #include "ingest/paths.h"
@@ -28,7 +29,6 @@ struct Match {
 // Whether the playlist is rather the later run's. With equal numbers, a restart has taken the earlier run's
 // place, and runs that are both alive take turns.
 bool is_better(const ChannelDraft& channel, const Match& later, const Match& earlier, OriginIndex origin) {
-  if (later.run->begins_at_tag && earlier.fit.has_new_tag) return true;
   if (later.run->is_admitted()) return earlier.fit.is_young || later.fit.drift < earlier.fit.drift;
   if (later.run->status == Status::kUnproved && !later.run->differs) return false;
   // Only the later one has ever listed this rendition.
@@ -191,6 +191,10 @@ tl::expected<Run*, Verdict> run_for(ChannelDraft& channel, const std::vector<con
     }
     if (match.fit.is_untied && match.run->is_admitted())
       return tl::unexpected(untied(channel, match.fit, arrival, playlist));
+    if (match.fit.kind == Fit::Kind::kJoins && precedes_start_tag(channel, *match.run, playlist))
+      return refuse(Kind::kLate,
+                    fmt::format("{} is left out, as the other renditions have gone on behind a discontinuity",
+                                playlist.segments.back().path));
     Run& run = channel.edit<Run>(run_key(match.run->id));
     const Run* previous = run.status == Status::kUnproved ? channel.run(run.previous) : nullptr;
     if (previous != nullptr)
@@ -301,6 +305,32 @@ void note_if_held(ChannelDraft& channel, const Arrival& arrival) {
   if (held.size() > kMostHeld) held.erase(held.begin());
 }
 
+Verdict place(ChannelDraft& channel, const std::vector<const Run*>& runs, const Arrival& arrival,
+              const MediaPlaylist& playlist) {
+  const auto found = run_for(channel, runs, arrival, playlist);
+  if (!found) return found.error();
+  Run& run = **found;
+  if (run.label.source.empty() && run.addresses.empty()) run.addresses = {arrival.route.address};
+  if (!has_room_for_feed(channel, run, playlist.path)) {
+    return {Kind::kOverLimit, fmt::format("a channel has at most {} media playlists, with those that have "
+                                          "left its live event: `tidewave end` frees those",
+                                          timeline::kMaxTracks)};
+  }
+  if (!compare_clocks(channel, run, arrival, playlist) &&
+      channel.upload_time() < arrival.times.done + kPatience)
+    return {Kind::kUndecided, "this copy's dates cannot yet be compared with the others'"};
+  if (enter(channel, run, arrival, playlist)) refute_claims(channel, run, playlist.path, arrival);
+  if (run.status == Status::kUnproved && run.went_back && !playlist.ended) put_off_end(channel, arrival);
+  // It may as well be the previous run's last playlist.
+  const Feed* before = channel.feed(run.previous, playlist.path);
+  if (playlist.ended && run.status == Status::kUnproved && !run.differs && before != nullptr &&
+      before->next == playlist.next())
+    enter(channel, channel.edit<Run>(run_key(run.previous)), arrival, playlist);
+  if (const Run* current = current_of(runs_of(channel, arrival.label, arrival.route)))
+    note_route(channel, *current, run, arrival.route, playlist.path);
+  return {.kind = Kind::kPlaced, .run = run.id, .clock = channel.now()};
+}
+
 RunId on_air(const ChannelDraft& channel) {
   const auto* program = channel.find<walker::Program>("");
   return program == nullptr || channel.event() == nullptr ? 0 : program->air;
@@ -343,28 +373,14 @@ Verdict take_playlist(ChannelDraft& channel, const Arrival& arrival, const Media
     runs = runs_of(channel, arrival.label, arrival.route);
   }
   note_if_held(channel, arrival);
-  const auto found = run_for(channel, runs, arrival, playlist);
-  if (!found) return found.error();
-  Run& run = **found;
-  if (run.label.source.empty() && run.addresses.empty()) run.addresses = {arrival.route.address};
-  if (!has_room_for_feed(channel, run, playlist.path)) {
-    return {Kind::kOverLimit, fmt::format("a channel has at most {} media playlists, with those that have "
-                                          "left its live event: `tidewave end` frees those",
-                                          timeline::kMaxTracks)};
-  }
-  if (!compare_clocks(channel, run, arrival, playlist) &&
-      channel.upload_time() < arrival.times.done + kPatience)
-    return {Kind::kUndecided, "this copy's dates cannot yet be compared with the others'"};
-  if (enter(channel, run, arrival, playlist)) refute_claims(channel, run, playlist.path, arrival);
-  if (run.status == Status::kUnproved && run.went_back && !playlist.ended) put_off_end(channel, arrival);
-  // It may as well be the previous run's last playlist.
-  const Feed* before = channel.feed(run.previous, playlist.path);
-  if (playlist.ended && run.status == Status::kUnproved && !run.differs && before != nullptr &&
-      before->next == playlist.next())
-    enter(channel, channel.edit<Run>(run_key(run.previous)), arrival, playlist);
-  if (const Run* current = current_of(runs_of(channel, arrival.label, arrival.route)))
-    note_route(channel, *current, run, arrival.route, playlist.path);
-  return {.kind = Kind::kPlaced, .run = run.id, .clock = channel.now()};
+  const std::optional<Sequence> tag = start_tag(channel, runs, arrival, playlist);
+  if (!tag) return place(channel, runs, arrival, playlist);
+  MediaPlaylist own = playlist;
+  drop_before(own, *tag);
+  own.dropped = 0;
+  Arrival at_tag = arrival;
+  at_tag.begins_at_tag = true;
+  return place(channel, runs, at_tag, own);
 }
 
 void take_master(ChannelDraft& channel, const Arrival& arrival, const MasterPlaylist& master) {

@@ -16,6 +16,7 @@ struct Arrival {
   Stamp stamp;
   bool via_proxy = false;  // These two are as in Sender.
   bool is_unique = false;
+  bool begins_at_tag = false;  // Its playlist has been cut there: see read_back.h.
 };
 
 // False if it is there already.

@@ -4,6 +4,7 @@
 
 #include "ingest/binder/fit.h"
 #include "ingest/binder/lookup.h"
+#include "ingest/binder/read_back.h"
 #include "ingest/binder/runs.h"
 #include "ingest/ledger/keeping.h"
 #include "ingest/limits.h"
@@ -69,8 +70,6 @@ class Listing {
                                ? !run_.is_numbered() && !run_.is_stray
                                : segment.discontinuity && arrival_.times.opened > feed_.made &&
                                      arrival_.times.sent > feed_.made + segment.duration + kSlack;
-    entry.follows_silence = segment.discontinuity && sequence > feed_.first &&
-                            arrival_.times.sent > feed_.made + segment.duration + feed_.usual;
     if (!segment.gap) {
       NameNote& name = channel_.edit_name(name_key(run_.label, segment.path));
       feed_.is_replaying = is_replay(name, sequence);
@@ -87,7 +86,7 @@ class Listing {
   }
 
   void begin_piece(Sequence sequence) {
-    if (sequence == feed_.first) return;
+    if (sequence == feed_.first && !run_.begins_at_tag) return;
     note_break(channel_, run_, feed_, playlist_, sequence);
     feed_.tag = sequence;
     feed_.is_replaying = true;
@@ -174,19 +173,6 @@ bool is_sent_in_copies(const ChannelDraft& channel, const Feed& feed, const Arri
                              &File::is_copy);
 }
 
-// For one of a run's first playlists: whether all but its newest entry are from before this process.
-bool has_read_back(const ChannelDraft& channel, const Run& run, const Arrival& arrival,
-                   const MediaPlaylist& playlist) {
-  const ListedSegment& newest = playlist.segments.back();
-  const auto is_recent = [&](const File& file) {
-    return file.times.done + newest.duration + kSlack > arrival.times.sent;
-  };
-  return !run.is_numbered() && arrival.times.sent < run.first_listed + kDoubt &&
-         playlist.segments.size() > 1 && newest.discontinuity &&
-         std::ranges::none_of(channel.name(run.label, playlist.at(playlist.next() - 2).path).files,
-                              is_recent);
-}
-
 // Whether a rendition begins just as another has a discontinuity. A restart that reads its playlists back has
 // found none for it, so its numbers are behind.
 bool joins_at_tag(const ChannelDraft& channel, const Run& run, const Arrival& arrival,
@@ -271,6 +257,10 @@ void take_shared(ChannelDraft& channel, const Run& run, const Lookup::Shared& sh
   const Use* known = channel.name(run.label, shared.path).use_at(run.id, 0, 0);
   if (known != nullptr && known->checksum == shared.file.checksum()) return;
   NameNote& name = channel.edit_name(name_key(run.label, shared.path));
+  // It has sent anew what the last run had, so it is no late ad, and inherits nothing more.
+  if (run.begins_at_tag && run.marks_starts && shared.file.run == 0 &&
+      name.use_at(run.previous, 0, 0) != nullptr)
+    channel.edit<Run>(run_key(run.id)).is_start = true;
   Use& use = use_at(channel, name, run.id, 0, 0);
   use.checksum = shared.file.checksum();
   use.bound = shared.sent_by;
@@ -289,7 +279,8 @@ bool may_be_an_ad(const NameNote& name) {
 // True if the entry is done with.
 bool bind(ChannelDraft& channel, const Place& place) {
   const Lookup lookup = look_up(channel, place);
-  if (lookup.outcome == Lookup::Outcome::kInDoubt) channel.reached(place.entry.listed + kDoubt);
+  if (lookup.outcome == Lookup::Outcome::kInDoubt && channel.reached(place.entry.listed + kDoubt))
+    channel.reached(rival_due(place.entry));
   const bool shows_ring = lookup.outcome == Lookup::Outcome::kNameAgain
                               ? !may_be_an_ad(channel.name(place.run.label, place.entry.segment.path))
                               : lookup.outcome == Lookup::Outcome::kTwoContents && place.entry.is_replay;
@@ -316,19 +307,24 @@ bool bind(ChannelDraft& channel, const Place& place) {
 
 bool enter(ChannelDraft& channel, Run& run, const Arrival& arrival, const MediaPlaylist& playlist) {
   const bool is_new = channel.feed(run.id, playlist.path) == nullptr;
+  const bool begins_run = is_new && begins_with_run(channel, run, arrival, playlist);
   Feed& feed = channel.edit<Feed>(feed_key(run.id, playlist.path));
   if (is_new) {
     feed.first = feed.unbroken_from = feed.next = playlist.first;
     feed.usual = longest_segment(playlist);
     const Feed* before = channel.feed(run.previous, playlist.path);
-    feed.goes_on = before != nullptr && playlist.next() == before->next + 1 &&
+    feed.goes_on = before != nullptr && !arrival.begins_at_tag && playlist.next() == before->next + 1 &&
                    arrival.times.sent < before->made + before->usual + kSilence;
     if (before != nullptr && (feed.goes_on || !run.is_start)) {
       feed.floor = playlist.next() - 1;
       while (feed.floor > std::max(before->next, playlist.first) && !playlist.at(feed.floor).discontinuity)
         --feed.floor;
     }
-    if (before == nullptr && has_read_back(channel, run, arrival, playlist)) feed.floor = playlist.next() - 1;
+    // Nothing before the tag is its own, so nothing there has been missed.
+    if (arrival.begins_at_tag) {
+      feed.floor = playlist.first;
+      feed.unbroken_from = 0;
+    }
   }
   feed.first = std::min(feed.first, playlist.first);
   const Duration correction = run.date_offsets.at(arrival.route.origin).value_or(0s);
@@ -364,7 +360,9 @@ bool enter(ChannelDraft& channel, Run& run, const Arrival& arrival, const MediaP
   listing.entries.erase(listing.entries.begin(), listing.entries.begin() + hidden);
   listing.first += hidden;
   listing.ended &= is_current;
-  listing.own_numbers = feed.goes_on || (is_new && joins_at_tag(channel, run, arrival, playlist));
+  listing.begins_run = begins_run;
+  listing.own_numbers =
+      feed.goes_on || run.begins_at_tag || (is_new && joins_at_tag(channel, run, arrival, playlist));
   listing.came = channel.on_stream_clock(arrival.times.latest);
   for (walker::Entry& entry : listing.entries) {
     if (entry.date) *entry.date += correction;
@@ -408,6 +406,9 @@ void list_waiting(ChannelDraft& channel, const Run& run, const std::string& path
     walker::Listing listing = walker::listing_of(stretch);
     listing.ended = feed.ended && stretch.next() == feed.next;
     listing.rules = run.rules;
+    listing.begins_run =
+        run.begins_at_tag && stretch.first == feed.first && stretch.segments.front().discontinuity;
+    listing.own_numbers = run.begins_at_tag;
     listing.came = channel.on_stream_clock(feed.waiting.at(stretch.next() - 1).times.latest);
     channel.walker().add_listing(run.id, path, listing);
   }

@@ -47,12 +47,12 @@ class Comparison {
             .is_usual_origin = is_usual_origin(),
             .distance = (extends() ? newest_ - feed_.next : feed_.next - playlist_.next()) + window_change(),
             .drift = drift(),
-            .has_new_tag = newest_tag().has_value(),
             .has_diverged = has_diverged(/*counts_rivals=*/true)};
   }
 
  private:
   Kind kind_if_ahead() const {
+    if (arrival_.begins_at_tag && oldest_ >= feed_.next) return Kind::kBreaks;
     const bool is_remade = (is_young_ || drift() >= kOnTime) && oldest_ <= feed_.first &&
                            is_rewritten(feed_.first) && is_rewritten(feed_.next - 1);
     if (is_remade || contradicts()) return Kind::kDiffers;
@@ -67,7 +67,7 @@ class Comparison {
     if (is_too_far() || (may_be_new && may_count_from_the_clock())) return Kind::kJumps;
     if (!may_be_new) return Kind::kExtends;
     if (!run_.label.start && is_young_ && follows_long_pause()) return Kind::kResumes;
-    return breaks_after_silence() ? Kind::kBreaks : Kind::kExtends;
+    return Kind::kExtends;
   }
 
   Kind kind_if_level() const {
@@ -89,7 +89,9 @@ class Comparison {
 
   // A second encoder writes over the run's names. That says nothing against a playlist that is on time.
   bool is_a_rivals(const File& file) const {
-    return file.run > run_.id && drift() < kOnTime && (extends() || file.times.done < feed_.made);
+    return drift() < kOnTime && (extends() || file.times.done < feed_.made) &&
+           (file.run > run_.id ||
+            (file.run == 0 && extends() && run_.copied == kLongAgo && run_.has_had_rival));
   }
 
   // Whether the route has brought only other content for the feed's newest segment.
@@ -153,25 +155,6 @@ class Comparison {
   bool goes_back() const {
     const Progress& last = feed_.origins.at(arrival_.route.origin);
     return last.sent != kLongAgo && last.next > newest_ && last.sent < arrival_.times.sent;
-  }
-
-  // Of the new entries, the last that follows a discontinuity.
-  std::optional<Sequence> newest_tag() const {
-    for (Sequence sequence = newest_; sequence >= std::max(feed_.next, playlist_.first); --sequence) {
-      if (playlist_.at(sequence).discontinuity) return sequence;
-    }
-    return std::nullopt;
-  }
-
-  // Each rendition may then list other dead processes' segments before the tag, so only a new run lines them
-  // up.
-  bool breaks_after_silence() const {
-    const std::optional<Sequence> tag = newest_tag();
-    if (!tag) return false;
-    Sequence own = std::max(feed_.next, playlist_.first);
-    Duration explained = duration_from(playlist_, *tag);
-    for (; !playlist_.at(own).discontinuity; ++own) explained += playlist_.at(own).duration;
-    return silence_ >= explained + feed_.usual;
   }
 
   bool follows_long_pause() const {
@@ -337,7 +320,6 @@ Fit fit_of(const ChannelDraft& channel, const Run& run, const Arrival& arrival,
     const Sequence ahead = playlist.next() - feed->next;
     fit.distance = std::min(fit.distance, ahead > 0 ? ahead - 1 : -ahead);
   }
-  fit.has_new_tag = playlist.segments.back().discontinuity;
   fit.is_untied = !run.is_numbered() && arrival.times.latest < run.began;
   if (arrival.times.opened <= run.made || !fit.is_young) return fit;
   const bool begins_behind =

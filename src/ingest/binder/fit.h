@@ -31,7 +31,6 @@ struct Fit {
   // A new process has had all the time to make this joiner, and the run may yet show that it is alive.
   bool awaits_run = false;
   bool is_untied = false;     // Nothing shows that the run's process was alive while this joiner was made.
-  bool has_new_tag = false;   // It brings a discontinuity.
   bool has_diverged = false;  // Its route has brought only a rival's content for the run's newest segment.
 
   bool is_claim() const { return kind >= Kind::kRepeats; }

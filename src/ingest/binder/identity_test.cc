@@ -60,6 +60,30 @@ TEST_P(Identity, SoIsOneThatTakesTheNumberThatIsDueFromTheClock) {
   EXPECT_EQ(listed(0), "a1800000000 a1800000001 a1800000002");
 }
 
+// Shaka Packager and ffmpeg's dash muxer upload their init segments as they start.
+TEST_P(Identity, ASecondEncoderThatStartsWithinTheFirstSegmentDoesNotLendItsInitSegment) {
+  Encoder first = a;
+  Encoder second = b;
+  first.head = second.head = "#EXT-X-MAP:URI=\"init.mp4\"\n";
+  for (const Duration offset : {400ms, 900ms, 1700ms}) {
+    channel = fmt::format("at{}", offset / 1ms);
+    start_put("init.mp4", "first", 0, GetParam());
+    wait(offset);
+    start_put("init.mp4", "second", 0, GetParam());
+    for (int number = 0; number < 4; ++number) {
+      wait(2s - offset);
+      first.start_push(number);
+      wait(offset);
+      second.start_push(number);
+    }
+    ASSERT_EQ(listed(0), "a0 a1 a2 a3") << channel;
+    for (Number number = 0; number < 4; ++number) {
+      const auto init = event().tracks[0]->at(number).decoding->init.value_or(timeline::Object{});
+      EXPECT_EQ(init.digest, Digest::of("first")) << channel;
+    }
+  }
+}
+
 // The segment is large, and its connection was open before, so nothing shows when its upload began.
 TEST_P(Identity, ASegmentIsNotListedWithAKeyThatWasSentAfterItsPlaylist) {
   Encoder sealed = a;
@@ -93,6 +117,22 @@ TEST_P(Identity, NoReceiverCanTellEncodersThatAreInStep) {
     listings.push_back(listed(0));
   }
   EXPECT_THAT(listings, testing::Each("a0 a1 a2 x3"));
+}
+
+// A copy that lags uploads number 0, and lists it. In its twin that playlist is lost, the copy diverges, and
+// its next playlist has the same text and overtakes its file. The reply is due before they differ.
+TEST_P(Identity, NoReceiverCanTellThatAPlaylistHasOvertakenACopyThatDiverges) {
+  for (const bool diverges : {false, true}) {
+    channel = diverges ? "diverges" : "lags";
+    for (int number = 0; number < 2; ++number) {
+      wait(2s);
+      push_copies(a, number, 2);
+    }
+    EXPECT_EQ(a.at(2).push(0), 200);
+    if (diverges) b.at(2).upload(0);
+    wait(1s);
+    EXPECT_EQ(listed(0), "a0 a1");
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(, Identity, testing::Values("@main.1", "@main", ""));

@@ -136,7 +136,6 @@ class SegmentLookup {
     if (file.is_copy && run_.status == Run::Status::kUnproved && !run_.differs && !run_.went_back &&
         is_another_runs(file))
       return false;
-    if (is_a_forerunners(file)) return false;
     return run_.comes_from(file.route) && !follows_run(run_, entry_, file) &&
            !(is_first() ? is_older_than_its_media(file) : is_left_over(run_, place_.feed, file)) &&
            !may_be_the_next_runs(file) && !is_a_rivals(file);
@@ -145,16 +144,8 @@ class SegmentLookup {
   // Whether it came before the entry's media began, where that may be a restart's that read its playlist
   // back.
   bool precedes_restart(const File& file) const {
-    const bool begins_run = run_.begins_at_tag && place_.sequence == place_.feed.floor;
     return entry_.segment.discontinuity && entry_.was_newest && !run_.is_numbered() &&
-           file.times.done <= (begins_run ? run_.first_listed : entry_.times.sent) - entry_.segment.duration;
-  }
-
-  // After a silence such a file is refused. A rendition's first playlist may be later than the run's, though.
-  bool is_a_forerunners(const File& file) const {
-    return entry_.follows_silence && !entry_.is_replay && file.run == 0 && precedes_restart(file) &&
-           (place_.feed.first_upload != kLongAgo ||
-            file.times.done <= run_.first_listed - entry_.segment.duration);
+           file.times.done <= entry_.times.sent - entry_.segment.duration;
   }
 
   // An upload may be opened as its media begin. And a packager may have held its playlist back until the
@@ -194,8 +185,6 @@ class SegmentLookup {
   // One that no run has taken, so that it may be this run's after all.
   bool has_older_file() const {
     const auto lacks_file = [&](const Use& use) { return use.run == run_.previous && use.checksum == 0; };
-    if (std::ranges::any_of(name_.files, [&](const File& file) { return is_a_forerunners(file); }))
-      return true;
     return is_first() && !shows_dead_process() && std::ranges::none_of(name_.uses, lacks_file) &&
            std::ranges::any_of(name_.files, [&](const File& file) {
              return run_.comes_from(file.route) && file.times.sent > run_.after + kDoubt &&
@@ -254,7 +243,7 @@ class SharedLookup {
         segment_(segment),
         path_(path),
         feed_(place.feed),
-        is_at_tag_(place.feed.tag == place.sequence),
+        is_at_tag_(place.feed.tag == place.sequence && place.sequence > place.feed.first),
         is_before_tag_(place.feed.tag > place.sequence),
         name_(channel.name(run_.label, path)),
         listed_by_(is_before_tag_ && !entry_.was_newest ? segment.times.done
@@ -327,7 +316,21 @@ class SharedLookup {
                                                 (other.times.latest > fixed.times.latest && !run_.is_stray);
     });
     if (is_replaced || is_ahead_of_copy(in_time, fixed)) return tl::unexpected(Outcome::kSharedReplaced);
+    if (is_contested(own, fixed)) {
+      if (channel_.now() < rival_due(entry_)) return tl::unexpected(Outcome::kInDoubt);
+      if (run_.has_had_rival) return tl::unexpected(Outcome::kSharedReplaced);
+    }
     return &fixed;
+  }
+
+  // Whether one init segment came as the run's media began, and another while its first segment was made.
+  // Either the first is a dead process's, or the other is a second encoder's, which takes it with its own
+  // first segment.
+  bool is_contested(const Candidates& own, const File& fixed) const {
+    return path_ == entry_.segment.init_path && run_.is_start && !feed_.tag && fixed.run == 0 &&
+           fixed.times.sent > run_.began + kOnTime && own.any([&](const File& other) {
+             return !other.is_like(fixed) && std::chrono::abs(other.times.sent - run_.began) < kOnTime;
+           });
   }
 
   // Whether it was sent after the segment's process was last known to be alive. What follows a discontinuity
@@ -362,7 +365,7 @@ class SharedLookup {
 
   bool is_own(const File& file) const {
     if (!run_.comes_from(file.route)) return false;
-    const bool may_be_older = run_.is_stray || run_.begins_at_tag;
+    const bool may_be_older = run_.is_stray || (run_.begins_at_tag && !run_.is_start);
     if (file.run != 0) return file.run == run_.id || ((may_be_older || feed_.goes_on) && file.run < run_.id);
     if (follows_run(run_, entry_, file)) return false;
     if (run_.is_numbered() || may_be_older) return true;
@@ -379,7 +382,10 @@ class SharedLookup {
     if (file.times.sent > std::min(run_.after, run_.began)) return true;
     // A second encoder sends it while the first goes on.
     const Use* use = name_.use_at(run_.previous, 0, 0);
-    return use != nullptr && file.times.sent > std::min(use->bound, run_.began - feed_.usual / 2) &&
+    if (use == nullptr)
+      return run_.previous != 0 && file.times.sent + kOnTime > run_.began &&
+             !file.is_like(name_.files.front());
+    return file.times.sent > std::min(use->bound, run_.began - feed_.usual / 2) &&
            !is_bound_to(name_, *use, file);
   }
 
@@ -403,7 +409,7 @@ class SharedLookup {
   const File& segment_;
   const std::string_view path_;
   const Feed& feed_;
-  const bool is_at_tag_;  // The feed's newest discontinuity.
+  const bool is_at_tag_;  // The feed's newest discontinuity, unless it begins there.
   const bool is_before_tag_;
   const NameNote& name_;
   const UploadTime listed_by_;  // What was sent after this is not for the segment.
@@ -418,7 +424,8 @@ Lookup look_up(const ChannelDraft& channel, const Place& place) {
   const Run& run = place.run;
   const bool has_just_restarted =
       run.reuses_names && place.entry.times.sent < run.after + run.target + kMostLag;
-  if (run.via_proxy && (has_just_restarted || (place.entry.follows_silence && !run.label.start)))
+  if (run.via_proxy &&
+      (has_just_restarted || (run.begins_at_tag && place.sequence == place.feed.first && !run.label.start)))
     return {Outcome::kBehindProxy, **segment};
   Lookup lookup{.segment = **segment};
   for (const std::string_view path : shared_paths(place.entry.segment)) {
@@ -427,6 +434,10 @@ Lookup look_up(const ChannelDraft& channel, const Place& place) {
     lookup.shared.push_back(std::move(*shared));
   }
   return lookup;
+}
+
+StreamClock rival_due(const Entry& entry) {
+  return entry.listed + std::min(entry.segment.duration, kLongestAwaited) + kOnTime;
 }
 
 bool precedes_feed(const Feed& feed, const File& file) {

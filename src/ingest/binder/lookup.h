@@ -18,7 +18,7 @@ struct Lookup {
   enum class Outcome : std::uint8_t {
     kFound,
     kMissing,       // Its segment has not come.
-    kInDoubt,       // A better upload may be on its way, until kDoubt after it was listed.
+    kInDoubt,       // A better upload may be on its way, until kDoubt after it was listed, or rival_due().
     kOlderProcess,  // Only a file from before its run has come.
     kLaterProcess,  // Only a file that is so late that a restart can have made it.
     kNameAgain,     // The run has listed its name at another number.
@@ -48,6 +48,9 @@ bool precedes_feed(const Feed& feed, const File& file);
 // Whether the segment's upload is from before the run, or an earlier run has taken it.
 bool is_left_over(const Run& run, const Feed& feed, const File& file);
 bool is_bound_to(const NameNote& name, const Use& use, const File& file);
+
+// When a second encoder that has started during this entry must have listed a segment of its own.
+StreamClock rival_due(const Entry& entry);
 
 // Its init segment and its uploaded keys.
 std::vector<std::string_view> shared_paths(const ListedSegment& segment);

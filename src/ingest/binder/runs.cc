@@ -20,6 +20,10 @@ Run& add_run(ChannelDraft& channel, const Arrival& arrival, const MediaPlaylist&
                                            .began = sent - duration_from(playlist, playlist.first),
                                            .first_listed = sent,
                                            .made = sent,
+                                           .begins_at_tag = arrival.begins_at_tag,
+                                           .marks_starts = playlist.first <= 1 &&
+                                                           playlist.segments.front().discontinuity &&
+                                                           !arrival.begins_at_tag,
                                            .via_proxy = arrival.via_proxy};
 }
 
@@ -212,6 +216,7 @@ std::optional<OriginIndex> lone_origin(const ChannelDraft& channel, const Run& c
 
 Run& begin_first_run(ChannelDraft& channel, const Arrival& arrival, const MediaPlaylist& playlist) {
   Run& run = add_run(channel, arrival, playlist);
+  run.marks_starts |= arrival.begins_at_tag;
   if (!run.label.start) run.born = std::min(run.began - longest_segment(playlist) / 2, arrival.times.opened);
   if (run.source.empty()) {
     const bool is_taken = std::ranges::any_of(
@@ -245,6 +250,7 @@ Run& begin_claim(ChannelDraft& channel, const Run& previous, const Fit& fit, con
   run.status = Status::kUnproved;
   run.previous = previous.id;
   run.after = previous.made;
+  run.marks_starts |= previous.marks_starts && arrival.begins_at_tag;
   run.born = std::min(std::max(previous.made + 1us, std::min(run.began, arrival.times.opened)), run.made);
   run.is_young = fit.is_young;
   run.is_start = false;
@@ -304,6 +310,7 @@ void refute_claims(ChannelDraft& channel, Run& run, std::string_view path, const
     Run& rival = channel.edit<Run>(run_key(id));
     rival.status = Status::kRival;
     if (make_backup(channel, rival, run)) continue;
+    run.has_had_rival = true;
     // Its newest entry stays to take its file, which the run must not get.
     drop_entries(channel, id, arrival.times.sent - kDoubt);
   }

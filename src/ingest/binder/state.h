@@ -100,15 +100,14 @@ struct Entry {
   Route route;
   Times times;
   StreamClock listed{};
-  bool was_newest = false;       // In that playlist.
-  bool may_be_restart = false;   // It may be the first segment of a process that has had a forerunner.
-  bool follows_silence = false;  // At a discontinuity, so long that a dead process may have made it.
-  bool is_replay = false;        // Of an ad, a slate or empty subtitles, so an old upload may serve.
+  bool was_newest = false;      // In that playlist.
+  bool may_be_restart = false;  // It may be the first segment of a process that has had a forerunner.
+  bool is_replay = false;       // Of an ad, a slate or empty subtitles, so an old upload may serve.
 
   bool operator==(const Entry&) const = default;
 
   TIDEWAVE_TAGS(Entry, (1, segment), (2, route), (3, times), (4, listed), (5, was_newest), (6, is_replay),
-                (7, may_be_restart), (8, follows_silence));
+                (7, may_be_restart));
 };
 
 // The last playlist of a feed that one origin has received.
@@ -188,11 +187,14 @@ struct Run {
   bool is_start = true;       // False: it may be a process that has sent before, as after a pause.
   bool is_stray = false;      // It was first heard in mid-stream, beside the previous run.
   bool reuses_names = false;  // Of an earlier run.
-  // It began at a discontinuity after a silence: a restart that read its playlists back, or a late ad.
+  // It began at a discontinuity after a silence: a restart that read its playlists back, or a late ad unless
+  // `is_start`.
   bool begins_at_tag = false;
+  bool marks_starts = false;  // Its sender begins with a discontinuity, as with ffmpeg's append_list.
   bool via_proxy = false;
   bool has_segments = false;
   bool has_replayed = false;
+  bool has_had_rival = false;
 
   // What is added to the dates that come to each origin (dates.h), and the run's first.
   std::array<std::optional<Duration>, kOrigins> date_offsets;
@@ -219,7 +221,7 @@ struct Run {
                 (14, target), (15, differs), (16, is_young), (17, is_start), (18, is_stray),
                 (19, reuses_names), (20, via_proxy), (21, has_segments), (22, has_replayed), (23, rules),
                 (24, master), (25, date_offsets), (26, first_date), (27, went_back), (28, copied),
-                (29, foreign_origins), (30, begins_at_tag));
+                (29, foreign_origins), (30, begins_at_tag), (31, marks_starts), (32, has_had_rival));
 };
 
 // What has come under one label.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "ingest/binder/read_back.h"
 #include "ingest/limits.h"
 
 namespace tidewave::ingest {
@@ -18,31 +19,11 @@ bool is_settled(const NameNote& name, Sequence sequence) {
   return std::ranges::any_of(name.uses, is_its);
 }
 
-void drop_before(MediaPlaylist& playlist, Sequence first) {
-  if (first == playlist.first) return;
-  for (Sequence dropped = playlist.first; dropped < first; ++dropped) {
-    const ListedSegment& segment = playlist.at(dropped);
-    playlist.earlier = (segment.discontinuity ? 0s : playlist.earlier) + segment.duration;
-  }
-
-  // A packager may put a new date range anywhere in its playlist.
-  const auto kept = playlist.segments.begin() + (first - playlist.first);
-  std::vector<timeline::Marker> ranges;
-  for (auto dropped = playlist.segments.begin(); dropped != kept; ++dropped) {
-    std::ranges::copy_if(dropped->markers, std::back_inserter(ranges), [&](const timeline::Marker& marker) {
-      return marker.until && (!kept->date || *marker.until >= *kept->date);
-    });
-  }
-  kept->markers.insert(kept->markers.begin(), ranges.begin(), ranges.end());
-  playlist.segments.erase(playlist.segments.begin(), kept);
-  playlist.dropped += first - std::exchange(playlist.first, first);
-}
-
 }  // namespace
 
 void drop_oldest(MediaPlaylist& playlist) {
   if (playlist.segments.size() <= kMostAwaited) return;
-  drop_before(playlist, playlist.next() - static_cast<Sequence>(kMostAwaited));
+  binder::drop_before(playlist, playlist.next() - static_cast<Sequence>(kMostAwaited));
   playlist.segments.shrink_to_fit();
 }
 
@@ -53,7 +34,7 @@ void drop_settled(MediaPlaylist& playlist, const Fact& fact, const Notes& notes)
     const NameNote* name = notes.name(fact.channel, fact.sender.label, playlist.at(first - 1).path);
     if (name == nullptr ? ++missing > kMostMissing : is_settled(*name, first - 1)) break;
   }
-  drop_before(playlist, first);
+  binder::drop_before(playlist, first);
 }
 
 void correct_sequence(MediaPlaylist& playlist, const Fact& fact, const Notes& notes) {

@@ -59,7 +59,10 @@ class Reading {
     Sequence sequence = whole_.next();
     for (; sequence > whole_.first && verdict.kind != Kind::kUndecided; age += whole_.at(sequence).duration) {
       if (sequence <= playlist_.first && (are_listed_before(sequence) || age > kFileMemory)) break;
-      weigh(read(--sequence));
+      const Verdict one = read(--sequence);
+      weigh(one.kind == Kind::kAwaitingBytes && may_mean_unpublished(sequence)
+                ? disputed(whole_.at(sequence).path)
+                : one);
     }
     if (are_listed_before(sequence)) return verdict;
     if (playlist_.segments.size() == kMostAwaited && playlist_.dropped > 0) {
@@ -80,11 +83,35 @@ class Reading {
                                    : walker::fate_of(*program_, *walked_run_, *walked_feed_, sequence);
   }
 
-  // By the run before.
-  bool was_listed_before(Sequence sequence) const {
-    const auto* run = channel_.find<walker::Run>(run_key(run_.previous));
-    const auto* feed = channel_.find<walker::Feed>(feed_key(run_.previous, whole_.path));
+  bool was_listed_by(RunId id, Sequence sequence) const {
+    const auto* run = channel_.find<walker::Run>(run_key(id));
+    const auto* feed = channel_.find<walker::Feed>(feed_key(id, whole_.path));
     return feed != nullptr && walker::fate_of(*program_, *run, *feed, sequence) == Fate::kListed;
+  }
+
+  // 202 says that whatever has come is published. So it is no answer if the entry may mean an upload that is
+  // not.
+  bool may_mean_unpublished(Sequence sequence) const {
+    if (sequence + 1 < whole_.next() && fate(sequence) == Fate::kListed) return false;
+    const auto may_be_own = [&](const File& file) {
+      if (run_.via_proxy) return true;
+      if (sequence < feed_.floor) return !run_.begins_at_tag || file.times.done + kOnTime > run_.began;
+      return file.times.done > run_.began && !binder::is_left_over(run_, feed_, file);
+    };
+    const NameNote& name = channel_.name(run_.label, whole_.at(sequence).path);
+    return std::ranges::any_of(name.files, [&](const File& file) {
+      const auto has_published = [&](const Use& use) {
+        return binder::is_bound_to(name, use, file) &&
+               (channel_.run(use.run) == nullptr || was_listed_by(use.run, use.sequence));
+      };
+      return run_.comes_from(file.route) && may_be_own(file) &&
+             std::ranges::none_of(name.uses, has_published);
+    });
+  }
+
+  Verdict disputed(std::string_view path) const {
+    return breach(Kind::kLate, fmt::format("{} has come, but may be another process's", path), 2,
+                  number_the_starts() + ", or use `tidewave push`");
   }
 
   // This outlasts the names.
@@ -98,7 +125,8 @@ class Reading {
 
   Verdict read(Sequence sequence) const {
     const ListedSegment& segment = whole_.at(sequence);
-    if (segment.gap || (feed_.goes_on && sequence < feed_.floor && was_listed_before(sequence))) return {};
+    if (segment.gap || (feed_.goes_on && sequence < feed_.floor && was_listed_by(run_.previous, sequence)))
+      return {};
     const Fate its = fate(sequence);
     if (its == Fate::kListed) return read_listed(sequence);
     if (its == Fate::kEnded) return ended(segment.path);
@@ -199,8 +227,7 @@ class Reading {
     };
     if (std::ranges::any_of(channel_.name(run_.label, path).files, is_disputed)) {
       if (now_ < entry.listed + kDoubt) return {Kind::kUndecided};
-      return breach(Kind::kLate, fmt::format("{} has come, but may be another process's", path), 2,
-                    number_the_starts() + ", or use `tidewave push`");
+      return disputed(path);
     }
     const StreamClock supplied = walked_feed_ == nullptr ? kLongAgo : walked_feed_->supplied;
     // Files that come under other paths than those listed show sooner than files that are lost.
@@ -243,12 +270,14 @@ class Reading {
     if (use == nullptr) return name.files.empty() && (sequence < playlist_.first || goes_on());
     const File* own = upload_meant(name);
     std::set<OriginIndex> origins;
-    bool is_fresh = name.reusable || whole_.ended || times_.sent <= use->bound + kOnTime;
+    UploadTime due = use->bound;
     for (const File& file : name.files) {
       if (!binder::is_bound_to(name, *use, file)) continue;
       origins.insert(file.route.origin);
-      is_fresh |= times_.sent <= file.times.done + kOnTime;
+      // Another copy's late upload says nothing of this one.
+      if (&file == own || run_.copied == kLongAgo) due = std::max(due, file.times.done);
     }
+    const bool is_fresh = name.reusable || whole_.ended || times_.latest <= due + kOnTime;
     // A retry looks just like a playlist that has overtaken another content.
     if (!is_fresh && sequence + 1 == whole_.next()) return false;
     const Progress& reached = feed_.origins.at(route_.origin);
@@ -328,6 +357,13 @@ Verdict reply_to(const Ledger& ledger, const Fact& fact, const MediaPlaylist& wh
   const std::string& newest = whole.segments.back().path;
   const Run* run = channel.run(placed.run);
   if (run != nullptr && !run->is_admitted() && (run->is_stray || run->status == Run::Status::kRival)) {
+    if (run->via_proxy) {
+      return breach(
+          Kind::kDiverged,
+          fmt::format("{} does not fit the run on air: it is a second encoder's, or a proxy has held it up",
+                      newest),
+          2, "number each start, and give each encoder a source name of its own");
+    }
     return breach(
         Kind::kDiverged,
         fmt::format("{} is refused, as these segments differ from those of the encoder that already "

@@ -76,6 +76,7 @@ Listing listing_of(const MediaPlaylist& playlist) {
 
 void take_listing(const Context& context, Feed& feed, const Listing& listing) {
   feed.own_numbers |= listing.own_numbers;
+  feed.begins_run |= listing.begins_run;
   const std::optional<Sequence> newest = newest_sequence(feed);
   const Sequence last = listing.next() - 1;
   const bool is_current = listing.entries.empty() || last >= newest;

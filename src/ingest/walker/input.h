@@ -62,6 +62,7 @@ struct Listing {
   bool ended = false;
   Rules rules;
   bool own_numbers = false;  // They say nothing of its place, as it goes on from the run before.
+  bool begins_run = false;   // Its first entry is as early as the run's first, whatever their numbers.
   timeline::StreamClock came =
       timeline::StreamClock::max();  // When it reached an origin, if that was before now.
 

@@ -171,7 +171,8 @@ class Placer {
     const Duration earliest = last ? last->end() + before - kTolerance : Duration::min();
     // Renditions that begin together have the same first number, however they are cut.
     const Mark front = mark_of(first->first, first->second);
-    const bool is_like_first = front.sequence == run_.first->sequence;
+    const bool begins_run = feed_.begins_run && !feed_.done && first == feed_.pending.begin();
+    const bool is_like_first = begins_run || front.sequence == run_.first->sequence;
     const std::optional<Duration> by_number = is_like_first ? before : by_numbers(mark);
     const Duration numbered = by_number.value_or(arrived);
     const Duration most_lag =
@@ -179,9 +180,9 @@ class Placer {
     // It cannot have begun later than the others have come, as when all were held up.
     const Duration edge = std::ranges::max(others(), {}, &Mark::end).end();
     const bool is_numbered =
-        by_number && (last || !feed_.own_numbers) && numbered >= earliest &&
+        by_number && (last || begins_run || !feed_.own_numbers) && numbered >= earliest &&
         abs(lag(numbered, is_like_first ? std::min(arrived, edge + before) : arrived)) <= most_lag &&
-        (is_like_first ? front.discontinuity_sequence == run_.first->discontinuity_sequence
+        (is_like_first ? begins_run || front.discontinuity_sequence == run_.first->discontinuity_sequence
                        : !is_after_a_later_tag(numbered, mark));
     Duration start = is_numbered ? numbered : arrived;
     // The others may have only what follows its next tag, with the same timestamps again.
