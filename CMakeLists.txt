@@ -39,6 +39,7 @@ if(TIDEWAVE_FUZZ)
 endif()
 
 include(cmake/dependencies.cmake)
+include(cmake/embed.cmake)
 include(cmake/bpf.cmake)
 include(cmake/folders.cmake)
 

@@ -1,7 +1,8 @@
 # Builds files into a library, behind the function assets() that `header` declares in `namespace`. A file in a
 # folder's assets/ is named "<folder>/<file>", one in a package or the build by its file name, any other by its path.
 function(tidewave_embed target namespace header)
-  set(blobs "")
+  set(files "")
+  set(declarations "")
   set(entries "")
   foreach(path IN LISTS ARGN)
     cmake_path(RELATIVE_PATH path BASE_DIRECTORY ${PROJECT_SOURCE_DIR} OUTPUT_VARIABLE name)
@@ -10,22 +11,21 @@ function(tidewave_embed target namespace header)
       cmake_path(GET path FILENAME name)
     endif()
     string(MAKE_C_IDENTIFIER "asset_${name}" symbol)
-    string(APPEND blobs
-      "asm(R\"(.pushsection .rodata\n${symbol}: .incbin \"${path}\"\n${symbol}_end:\n.popsection)\");\n"
-      "extern \"C\" const char ${symbol}[], ${symbol}_end[];\n")
+    list(APPEND files ${symbol} ${path})
+    string(APPEND declarations "extern \"C\" const char ${symbol}[], ${symbol}_end[];\n")
     string(APPEND entries "{\"${name}\", {${symbol}, ${symbol}_end}},\n")
   endforeach()
 
   set(source ${PROJECT_BINARY_DIR}/${target}_assets.cc)
   file(CONFIGURE OUTPUT ${source} @ONLY CONTENT [[
 #include "@header@"
-@blobs@
+@declarations@
 const std::map<std::string_view, std::string_view>& @namespace@::assets() {
   static const std::map<std::string_view, std::string_view> all{@entries@};
   return all;
 }
 ]])
-  set_source_files_properties(${source} PROPERTIES OBJECT_DEPENDS "${ARGN}")
+  tidewave_embed(${target} ${target}_assets ${files})
   target_sources(${target} PRIVATE ${source})
 endfunction()
 
@@ -35,9 +35,9 @@ if(NOT EXISTS ${player})
     WORKING_DIRECTORY ${PROJECT_SOURCE_DIR} COMMAND_ERROR_IS_FATAL ANY)
 endif()
 file(GLOB files CONFIGURE_DEPENDS src/*/assets/*)
-tidewave_embed(tidewave_base tidewave base/assets.h ${files} ${player})
+tidewave_assets(tidewave_base tidewave base/assets.h ${files} ${player})
 
 file(GLOB files CONFIGURE_DEPENDS tools/*/assets/*)
 file(GLOB_RECURSE data CONFIGURE_DEPENDS scenarios/* bench/*)
-tidewave_embed(tidewave_rehearse tidewave::rehearse rehearse/assets.h ${files} ${data} ${PROJECT_BINARY_DIR}/shim.so)
+tidewave_assets(tidewave_rehearse tidewave::rehearse rehearse/assets.h ${files} ${data} ${PROJECT_BINARY_DIR}/shim.so)
 add_dependencies(tidewave_rehearse shim)

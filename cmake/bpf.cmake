@@ -11,16 +11,11 @@ function(tidewave_bpf target source)
   set(wrapper ${PROJECT_BINARY_DIR}/${name}_bpf.cc)
   file(CONFIGURE OUTPUT ${wrapper} @ONLY CONTENT [[
 #include <string_view>
-asm(R"(.pushsection .rodata
-.balign 8
-bpf_@name@: .incbin "@object@"
-bpf_@name@_end:
-.popsection)");
 extern "C" const char bpf_@name@[], bpf_@name@_end[];
 namespace tidewave {
 std::string_view @name@_bpf() { return {bpf_@name@, bpf_@name@_end}; }
 }
 ]])
-  set_source_files_properties(${wrapper} PROPERTIES OBJECT_DEPENDS ${object} SKIP_UNITY_BUILD_INCLUSION ON)
+  tidewave_embed(${target} ${name}_bpf bpf_${name} ${object})
   target_sources(${target} PRIVATE ${wrapper})
 endfunction()
