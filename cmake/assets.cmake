@@ -1,6 +1,6 @@
 # Builds files into a library, behind the function assets() that `header` declares in `namespace`. A file in a
 # folder's assets/ is named "<folder>/<file>", one in a package or the build by its file name, any other by its path.
-function(tidewave_embed target namespace header)
+function(tidewave_assets target namespace header)
   set(files "")
   set(declarations "")
   set(entries "")
