@@ -81,7 +81,7 @@ void MasterHandler::admit(PendingRequest& pending, const timeline::State& state,
     context_.meters.admitted();
     access_.note_admitted(pending, now);
   }
-  pending.where.range ? start(pending, &event) : gate_.pass(pending, state, event, now);
+  pending.where.range ? start_in_range(pending, state, event) : gate_.pass(pending, state, event, now);
 }
 
 // The URLs of a CDN's segments expire.
@@ -93,6 +93,33 @@ bool MasterHandler::suits_cdn(const PendingRequest& pending, const timeline::Eve
   const timeline::Slot* newest = timeline::newest_released(event, {});
   return newest != nullptr &&
          context_.session_clock.read(now) < newest->added + OverflowUrls::kPassLifetime / 2;
+}
+
+// Only the slots tell whether the range lies wholly in an encoder's downtime, and they may be in a page.
+void MasterHandler::start_in_range(PendingRequest& pending, const timeline::State& state,
+                                   const timeline::Event& event) {
+  const timeline::TimeRange range = pending.where.range.value_or(timeline::TimeRange());
+  if (range.end == WallTime::max()) return start(pending, &event);
+  struct Search {
+    timeline::State state;  // Keeps the event alive.
+    ParkedRequest request;
+    bool has_media = false;
+  };
+  const std::string channel = pending.where.channel;
+  const auto search = std::make_shared<Search>(Search{state, ParkedRequest(std::move(pending))});
+  const auto attempt = [search, &event, range](const timeline::PageSource& pages) {
+    search->has_media = std::ranges::any_of(event.master->variants, [&](const timeline::Variant& variant) {
+      const bool is_to_come = !event.ended && range.end > times_of(event, variant.track).value_or(range).end;
+      return is_to_come || numbers_in(event, variant.track, range, pages);
+    });
+  };
+  pages_.read(channel, event.id, attempt, [this, search, &event](const Result<>& read) {
+    const auto waiting = search->request.get();
+    if (!waiting) return;
+    if (read) return start(*waiting, search->has_media ? &event : nullptr);
+    context_.answer(*waiting,
+                    error_reply(503, "no shield has given that time's pages", "Retry-After: 1\r\n"));
+  });
 }
 
 void MasterHandler::start(PendingRequest& pending, const timeline::Event* event) {

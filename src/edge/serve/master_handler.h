@@ -1,6 +1,7 @@
 // Admits newcomers: the one place where a viewer can be refused, and only if no other edge has room.
 #pragma once
 
+#include "cache/store/page_cache.h"
 #include "edge/redirect/redirector.h"
 #include "edge/redirect/steering.h"
 #include "edge/serve/access_control.h"
@@ -12,8 +13,8 @@ namespace tidewave::edge {
 class MasterHandler {
  public:
   MasterHandler(WorkerContext& context, AccessControl& access, Redirector& redirector,
-                const Steering& steering)
-      : context_(context), access_(access), redirector_(redirector), steering_(steering) {}
+                const Steering& steering, cache::PageReader& pages)
+      : context_(context), access_(access), redirector_(redirector), steering_(steering), pages_(pages) {}
 
   // Answers or holds the request.
   void serve(PendingRequest& pending, Instant now);
@@ -25,6 +26,7 @@ class MasterHandler {
              Instant now);
   // `may_wait`: there will soon be room here.
   void turn_away(PendingRequest& pending, overload::Limit limit, bool may_wait, Instant now);
+  void start_in_range(PendingRequest& pending, const timeline::State& state, const timeline::Event& event);
   void start(PendingRequest& pending, const timeline::Event* event);
   void start_dash(PendingRequest& pending, const timeline::Event& event);
   bool suits_cdn(const PendingRequest& pending, const timeline::Event& event, Instant now) const;
@@ -35,6 +37,7 @@ class MasterHandler {
   AccessControl& access_;
   Redirector& redirector_;
   const Steering& steering_;
+  cache::PageReader& pages_;
   StartGate gate_{context_, std::bind_front(&MasterHandler::start, this)};
 };
 

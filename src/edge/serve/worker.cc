@@ -31,7 +31,7 @@ Worker::Worker(Scheduler& loop, metrics::Registry& registry,
                  done(body);
                });
              }),
-      masters_(context_, access_, redirector_, steering_),
+      masters_(context_, access_, redirector_, steering_, pages_),
       playlists_(context_, pages_),
       objects_(context_, std::move(links.fetch), pages_),
       observe_(std::move(links.observe)),

@@ -128,6 +128,18 @@ TEST_F(Sealed, ATimeThatMakesNoSenseIsExplained) {
   }
 }
 
+TEST_F(Sealed, ARangeInAnEncodersDowntimeGetsNoMaster) {
+  start();
+  publish(10);
+  restart_packager(10);
+  // First from the live window, and then from a page.
+  for (const int more : {5, 200}) {
+    publish(more);
+    EXPECT_THAT(master(between(24, 36)).body.view(), HasSubstr("nothing to play from that time"));
+    EXPECT_EQ(first_segment(between(24, 42)), content(1, 20));
+  }
+}
+
 TEST_F(Sealed, AShortTestDoesNotDisplaceTheMatch) {
   start();
   publish(4, true);
