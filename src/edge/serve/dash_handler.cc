@@ -50,12 +50,12 @@ void DashHandler::serve_mpd(PendingRequest& pending, Instant now) {
   const timeline::State* state =
       context_.barrier.pass(context_.delta(id.channel), pending.arrived, now, version_of);
   if (state == nullptr) state = context_.under_lease(pending, now);
-  if (state == nullptr) return context_.hold(pending, Wait::kBarrier);
+  if (state == nullptr) return context_.hold_at_barrier(pending, context_.delta(id.channel));
 
   const timeline::Event* event = offered_event(*state, id);
   if (event == nullptr) {
     if (offered_event(context_.barrier.newest(), id) != nullptr)
-      return context_.hold(pending, Wait::kBarrier);
+      return context_.hold_at_barrier(pending, context_.delta(id.channel));
     return context_.answer(pending, error_reply(404, "there is no such MPD"));
   }
   context_.note_activity(pending, *event);
@@ -69,13 +69,17 @@ void DashHandler::serve_live(const timeline::State& state, const timeline::Event
   mpd.asked_at = now;
   if (std::exchange(mpd.position, state.position()) != state.position()) {
     const manifest::Presentation presentation = manifest::live_presentation(state, event, pending.where.site);
-    if (std::exchange(mpd.version, presentation.version()) != presentation.version()) mpd.replies.reset();
+    if (std::exchange(mpd.version, presentation.version()) != presentation.version()) {
+      mpd.replies.reset();
+      context_.held.wake(&mpd);
+    }
     if (!mpd.replies && !presentation.periods.empty())
       mpd.replies.emplace(kMpdType, Bytes(manifest::write_mpd(event, presentation)), "");
   }
   if (mpd.replies) return context_.answer(pending, mpd.replies->reply(pending.options));
-  if (!event.ended && now < pending.arrived + kFirstPeriodTimeout)
-    return context_.hold(pending, Wait::kNextSegment);
+  const Instant deadline = pending.arrived + kFirstPeriodTimeout;
+  if (!event.ended && now < deadline)
+    return context_.hold(pending, Wait::kNextSegment, {.key = &mpd, .deadline = deadline});
   context_.answer(pending,
                   error_reply(503, "this channel has no audio and video with the same timestamps to list",
                               "Retry-After: 2\r\n"));
@@ -115,6 +119,14 @@ void DashHandler::serve_archived(PendingRequest& pending) {
                 waiting->where.is_dash = false;
                 objects_.serve(*waiting, context_.loop.now());
               });
+}
+
+void DashHandler::on_settled(Instant now) {
+  for (const auto& [id, mpd] : mpds_) {
+    if (!context_.held.has(&mpd)) continue;
+    const timeline::State* servable = context_.barrier.settled(context_.delta(id.channel), now);
+    if (servable != nullptr && mpd_version(*servable, id) != mpd.version) context_.held.wake(&mpd);
+  }
 }
 
 void DashHandler::tick(Instant now, Observation& observation) {

@@ -19,6 +19,8 @@ class DashHandler {
   // Both answer, hold or keep the request.
   void serve_mpd(PendingRequest& pending, Instant now);
   void serve_segment(PendingRequest& pending, Instant now);
+  // Wakes the requests for MPDs that had nothing to list, and have changed.
+  void on_settled(Instant now);
   // Reports which tracks were played, and forgets the MPDs that nobody wants.
   void tick(Instant now, Observation& observation);
 

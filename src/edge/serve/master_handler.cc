@@ -45,7 +45,7 @@ void MasterHandler::serve(PendingRequest& pending, Instant now) {
   if (const timeline::Event* event = state == nullptr ? nullptr : open_event(*state, pending.where)) {
     admit(pending, *state, *event, now);
   } else if (state == nullptr || open_event(context_.barrier.newest(), pending.where) != nullptr) {
-    context_.hold(pending, Wait::kBarrier);
+    context_.hold_at_barrier(pending, context_.delta(channel));
   } else {
     start(pending, nullptr);
   }
@@ -72,7 +72,7 @@ void MasterHandler::admit(PendingRequest& pending, const timeline::State& state,
     if (pending.where.rewind && context_.actions.rewinds_are_late)
       return turn_away(pending, overload::Limit::kArchive, false, now);
     if (!access_.may_start(pending, now)) return turn_away(pending, overload::Limit::kViewers, false, now);
-    const bool may_wait = context_.held() < overload::kCrowd;
+    const bool may_wait = context_.held_for_admission() < overload::kCrowd;
     const overload::Verdict verdict =
         context_.sessions.admit(pending.session, pending.queued + (now - pending.arrived),
                                 may_wait && !pending.join->grant.hops.empty(), now);
@@ -160,14 +160,14 @@ void MasterHandler::start_dash(PendingRequest& pending, const timeline::Event& e
 
 void MasterHandler::turn_away(PendingRequest& pending, overload::Limit limit, bool may_wait, Instant now) {
   // A short wait is better than a second redirect.
-  if (may_wait && !pending.join->grant.hops.empty()) return context_.hold(pending, Wait::kAdmission);
+  if (may_wait && !pending.join->grant.hops.empty()) return context_.hold_for_admission(pending);
   if (auto redirect = redirector_.send_elsewhere(*pending.join, now))
     return context_.answer(pending, *std::move(redirect));
-  if (may_wait || pending.join->turn_at) return context_.hold(pending, Wait::kAdmission);
+  if (may_wait || pending.join->turn_at) return context_.hold_for_admission(pending);
   const bool lacks_bytes = limit == overload::Limit::kLink || limit == overload::Limit::kViewers;
   if (lacks_bytes && pending.join->suits_cdn && context_.actions.takes_cdn_viewers)
     pending.join->cdn = steering_.any_cdn(pending.session);
-  if (!pending.join->cdn.empty()) return context_.hold(pending, Wait::kAdmission);
+  if (!pending.join->cdn.empty()) return context_.hold_for_admission(pending);
   refuse(pending, limit);
 }
 

@@ -18,8 +18,7 @@ class MasterHandler {
 
   // Answers or holds the request.
   void serve(PendingRequest& pending, Instant now);
-  // Answers the admitted newcomers that can start by now.
-  void release(Instant now) { gate_.release(now); }
+  void on_settled(Instant now) { gate_.on_settled(now); }
 
  private:
   void admit(PendingRequest& pending, const timeline::State& state, const timeline::Event& event,

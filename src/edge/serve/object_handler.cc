@@ -28,7 +28,8 @@ void ObjectHandler::serve(PendingRequest& pending, Instant now) {
   const timeline::Event* event = context_.barrier.newest().event(pending.where.channel, pending.where.event);
   auto located = event == nullptr ? std::nullopt : timeline::locate(*event, pending.object);
   const bool needs_pages = !located && event != nullptr && may_be_archived(*event, pending.object);
-  if ((located || needs_pages) && now < pending.put_off_until) return context_.hold(pending, Wait::kFill);
+  if ((located || needs_pages) && now < pending.put_off_until)
+    return context_.hold(pending, Wait::kFill, {.deadline = *pending.put_off_until});
   if (needs_pages) {
     if (!pending.archived) return look_in_pages(pending);
     event = &pending.archived->excerpt;
@@ -69,7 +70,8 @@ void ObjectHandler::look_in_pages(PendingRequest& pending) {
 
 void ObjectHandler::retry_later(PendingRequest& pending, Instant now) {
   pending.put_off_until = now + kRetryDelay;
-  if (now - pending.arrived < kLongestFillWait) return context_.hold(pending, Wait::kFill);
+  if (now - pending.arrived < kLongestFillWait)
+    return context_.hold(pending, Wait::kFill, {.deadline = *pending.put_off_until});
   context_.answer(pending, error_reply(503, "no shield has given this segment", "Retry-After: 1\r\n"));
 }
 
@@ -79,7 +81,7 @@ void ObjectHandler::serve_unknown(PendingRequest& pending, const timeline::Event
   http::Response reply = absent_reply(event, pending.object);
   const bool is_gap = reply.status == 200;
   if (!is_gap && context_.barrier.floor(0s, pending.arrived) == nullptr) {
-    return context_.hold(pending, Wait::kBarrier);
+    return context_.hold_at_barrier(pending, 0s);
   }
   context_.answer(pending, std::move(reply));
 }

@@ -33,11 +33,12 @@ void PlaylistHandler::serve(PendingRequest& pending, Instant now) {
   const timeline::State* state =
       context_.barrier.pass(context_.delta(id.channel), pending.arrived, now, version_of);
   if (state == nullptr) state = context_.under_lease(pending, now);
-  if (state == nullptr) return context_.hold(pending, Wait::kBarrier);
+  if (state == nullptr) return context_.hold_at_barrier(pending, context_.delta(id.channel));
 
   const timeline::Event* event = settled_event(*state, id);
   if (event != nullptr && id.track < event->tracks.size()) return serve_from(*state, *event, pending, now);
-  if (version_of(context_.barrier.newest())) return context_.hold(pending, Wait::kBarrier);
+  if (version_of(context_.barrier.newest()))
+    return context_.hold_at_barrier(pending, context_.delta(id.channel));
   context_.answer(pending, error_reply(404, "there is no such playlist"));
 }
 
@@ -47,11 +48,7 @@ void PlaylistHandler::serve_from(const timeline::State& state, const timeline::E
   const manifest::PlaylistVersion version = *manifest::playlist_version(event, view);
   Playlist& playlist = playlists_[pending.where];
   playlist.asked_at = now;
-  if (playlist.version != version) {
-    playlist.version = version;
-    playlist.replies = {};
-    playlist.unblock_at = now;
-  }
+  set_version(playlist, version);
 
   // Chromium gives up if it switches at its start to a playlist that ends sooner than the one it began with.
   const bool is_new_to_chromium = pending.where.for_chromium && pending.options.if_none_match.empty();
@@ -65,7 +62,8 @@ void PlaylistHandler::serve_from(const timeline::State& state, const timeline::E
     const Duration usual =
         kLongestBlockInTargetDurations * std::chrono::seconds(event.policy.target_duration);
     const Instant deadline = pending.arrived + std::min(usual, kLongestBlock);
-    if (now < deadline) return block(playlist, pending, Wait::kNextSegment, deadline);
+    if (now < deadline)
+      return context_.hold(pending, Wait::kNextSegment, {.key = &playlist, .deadline = deadline});
     if (!is_new_to_chromium) {
       context_.note_activity(pending, event);
       return context_.answer(pending, error_reply(503, "the stream has paused before that segment"));
@@ -79,15 +77,10 @@ void PlaylistHandler::serve_from(const timeline::State& state, const timeline::E
   context_.answer(pending, replies(playlist, event, view, pending).reply(pending.options));
 }
 
-// Until the playlist changes, or at the latest until `deadline`.
-void PlaylistHandler::block(Playlist& playlist, PendingRequest& pending, Wait reason, Instant deadline) {
-  playlist.unblock_at = playlist.blocked.empty() ? deadline : std::min(playlist.unblock_at, deadline);
-  context_.note_wait(pending, reason);
-  if (playlist.blocked.size() == playlist.blocked.capacity()) {
-    std::erase_if(playlist.blocked, std::mem_fn(&ParkedRequest::is_over));
-    playlist.blocked.reserve(2 * playlist.blocked.size());
-  }
-  playlist.blocked.emplace_back(std::move(pending));
+void PlaylistHandler::set_version(Playlist& playlist, const manifest::PlaylistVersion& version) {
+  if (std::exchange(playlist.version, version) == version) return;
+  playlist.replies = {};
+  context_.held.wake(&playlist);
 }
 
 TextReplies& PlaylistHandler::replies(Playlist& playlist, const timeline::Event& event,
@@ -115,13 +108,11 @@ std::string PlaylistHandler::server_data_header(std::string_view site) const {
                      under_duress ? ";du" : "");
 }
 
-void PlaylistHandler::release(Instant now) {
+void PlaylistHandler::on_settled(Instant now) {
   for (auto& [id, playlist] : playlists_) {
-    if (playlist.blocked.empty()) continue;
+    if (!context_.held.has(&playlist)) continue;
     const timeline::State* servable = context_.barrier.settled(context_.delta(id.channel), now);
-    const bool changed = servable != nullptr && version_in(*servable, id) != playlist.version;
-    if (!changed && !context_.actions.evacuating && now < playlist.unblock_at) continue;
-    for (ParkedRequest& parked : std::exchange(playlist.blocked, {})) context_.hold(std::move(parked));
+    if (servable != nullptr && version_in(*servable, id) != playlist.version) context_.held.wake(&playlist);
   }
 }
 
@@ -129,12 +120,11 @@ void PlaylistHandler::tick(Instant now, Observation& observation) {
   archive_.tick(now, observation);
   for (auto entry = playlists_.begin(); entry != playlists_.end();) {
     auto& [id, playlist] = *entry;
-    observation.waiting += playlist.blocked.size();
     if (playlist.requests != 0 && !id.is_replay) {
       observation.demand.push_back({id, std::exchange(playlist.requests, 0)});
       observation.demand.back().playlist.range.reset();  // All ranges have the same live end.
     }
-    const bool unwanted = playlist.blocked.empty() && now - playlist.asked_at > kUnwantedAfter;
+    const bool unwanted = now - playlist.asked_at > kUnwantedAfter && !context_.held.has(&playlist);
     entry = unwanted ? playlists_.erase(entry) : std::next(entry);
   }
 }

@@ -4,7 +4,6 @@
 #include <array>
 #include <map>
 #include <optional>
-#include <vector>
 
 #include "edge/serve/archive_playlists.h"
 #include "edge/serve/replies.h"
@@ -19,8 +18,8 @@ class PlaylistHandler {
 
   // Answers, holds or keeps the request.
   void serve(PendingRequest& pending, Instant now);
-  // Hands the blocking reloads that can now be answered back to the context.
-  void release(Instant now);
+  // Wakes the blocking reloads of the playlists that have changed.
+  void on_settled(Instant now);
   // Reports what was asked for, and forgets the playlists that nobody wants.
   void tick(Instant now, Observation& observation);
   // Call when anything in the replies' heads may have changed.
@@ -30,15 +29,13 @@ class PlaylistHandler {
   struct Playlist {
     manifest::PlaylistVersion version;
     std::array<std::optional<TextReplies>, 2> replies;  // Whole, and as a delta update.
-    std::vector<ParkedRequest> blocked;
-    Instant unblock_at;
     Instant asked_at;
     std::uint32_t requests = 0;
   };
 
   void serve_from(const timeline::State& state, const timeline::Event& event, PendingRequest& pending,
                   Instant now);
-  void block(Playlist& playlist, PendingRequest& pending, Wait reason, Instant deadline);
+  void set_version(Playlist& playlist, const manifest::PlaylistVersion& version);
   TextReplies& replies(Playlist& playlist, const timeline::Event& event, const manifest::View& view,
                        const PendingRequest& pending) const;
   std::string server_data_header(std::string_view site) const;

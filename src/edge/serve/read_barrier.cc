@@ -59,12 +59,15 @@ const timeline::State* ReadBarrier::settled(Duration delta, Instant now) const {
   return highest;
 }
 
+std::optional<Instant> ReadBarrier::next_settling(Duration delta, Instant now) const {
+  const auto unsettled = std::ranges::upper_bound(receipts_, now - settling_time(delta), {}, &Stamped::at);
+  return unsettled == receipts_.end() ? std::nullopt : std::optional(unsettled->at + settling_time(delta));
+}
+
 std::optional<Instant> ReadBarrier::next_settling(Instant now) const {
   std::optional<Instant> next;
   for (const Duration delta : deltas_) {
-    const auto unsettled = std::ranges::upper_bound(receipts_, now - settling_time(delta), {}, &Stamped::at);
-    if (unsettled == receipts_.end()) continue;
-    next = std::min(next.value_or(Instant::max()), unsettled->at + settling_time(delta));
+    if (const auto due = next_settling(delta, now)) next = std::min(next.value_or(*due), *due);
   }
   return next;
 }

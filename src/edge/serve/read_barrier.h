@@ -9,6 +9,7 @@
 // Belongs to one loop. Does no I/O and reads no clock.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <optional>
 #include <set>
@@ -47,7 +48,13 @@ class ReadBarrier {
   const timeline::State* settled(Duration delta, Instant now) const;
   // The highest state received, settled or not. Empty before the first refresh.
   const timeline::State& newest() const { return newest_; }
-  // When settled() will next change for some channel.
+  // When the newest refresh that floor() knows of began, and how late that must be for a request.
+  Instant newest_mark() const { return floors_.empty() ? Instant::min() : floors_.back().at; }
+  Instant mark_needed(Duration delta, Instant arrived) const {
+    return std::max(arrived - delta, thaw_ + 1us);
+  }
+  // When settled() will next change: for that delta, or for some channel's.
+  std::optional<Instant> next_settling(Duration delta, Instant now) const;
   std::optional<Instant> next_settling(Instant now) const;
 
   static constexpr Duration settling_time(Duration delta) { return allowing_for_slew(delta); }

@@ -20,13 +20,14 @@ bool has_gap_for(Player player, const timeline::Event& event, const timeline::Si
 
 // Players hang or give up if they start at a gap. Chromium starts each playlist three entries from its own
 // end, so its sound is out of step for good if they are uneven, or go on between its first two requests.
-Duration StartGate::longest_hold(const timeline::State& state, const timeline::Event& event,
-                                 const Group& group) const {
+Duration StartGate::longest_hold(const timeline::State& state, const Group& group) const {
+  const timeline::Event* event = state.event(group.channel, group.event);
+  if (event == nullptr) return 0s;
   const timeline::Site site = state.site(context_.configuration->site);
-  if (has_gap_for(group.player, event, site)) return kLongestGap;
+  if (has_gap_for(group.player, *event, site)) return kLongestGap;
   if (group.player != Player::kChromium) return 0s;
-  const bool is_stale = group.stale_end && manifest::end_beside_sound(event, site) == group.stale_end;
-  if (!is_stale && !manifest::is_uneven(event, site)) return 0s;
+  const bool is_stale = group.stale_end && manifest::end_beside_sound(*event, site) == group.stale_end;
+  if (!is_stale && !manifest::is_uneven(*event, site)) return 0s;
   return group.met_gap ? kLongestGap : kLongestUneven;
 }
 
@@ -38,30 +39,33 @@ void StartGate::pass(PendingRequest& pending, const timeline::State& state, cons
   Group group{pending.where.channel, event.id, pending.player, has_gap_for(pending.player, event, site)};
   if (group.player == Player::kChromium && !manifest::is_uneven(event, site))
     group.stale_end = manifest::end_beside_sound(event, site);
-  if (longest_hold(state, event, group) == 0s) return start_(pending, &event);
-  context_.note_wait(pending, Wait::kNextSegment);
-  waiting_[group].push_back({now, ParkedRequest(std::move(pending))});
+  start_or_hold(pending, state, group, now, now);
 }
 
-void StartGate::release(Instant now) {
-  // An answer may bring the next request at once.
-  std::vector<std::pair<Group, ParkedRequest>> due;
-  const auto state_of = [&](const Group& group) -> const timeline::State& {
-    const timeline::State* settled = context_.barrier.settled(context_.delta(group.channel), now);
-    const timeline::Event* event = settled == nullptr ? nullptr : settled->event(group.channel, group.event);
-    return event != nullptr && event->master ? *settled : context_.barrier.newest();
+void StartGate::start_or_hold(PendingRequest& pending, const timeline::State& state, const Group& group,
+                              Instant since, Instant now) {
+  const Duration longest = longest_hold(state, group);
+  if (now >= since + longest) return start_(pending, state.event(group.channel, group.event));
+  pending.resume = [this, group, since](PendingRequest& woken) {
+    const Instant later = context_.loop.now();
+    start_or_hold(woken, state_of(group, later), group, since, later);
   };
-  const auto event_of = [&](const Group& group) { return state_of(group).event(group.channel, group.event); };
-  for (auto& [group, newcomers] : waiting_) {
-    const timeline::Event* event = event_of(group);
-    const Duration longest = event == nullptr ? 0s : longest_hold(state_of(group), *event, group);
-    for (; !newcomers.empty() && now >= newcomers.front().since + longest; newcomers.pop_front())
-      due.emplace_back(group, std::move(newcomers.front().request));
+  Duration& hold = holds_[group];
+  if (std::exchange(hold, longest) != longest) context_.held.wake(&hold);
+  context_.hold(pending, Wait::kNextSegment, {.key = &hold, .deadline = since + longest});
+}
+
+const timeline::State& StartGate::state_of(const Group& group, Instant now) const {
+  const timeline::State* settled = context_.barrier.settled(context_.delta(group.channel), now);
+  const timeline::Event* event = settled == nullptr ? nullptr : settled->event(group.channel, group.event);
+  return event != nullptr && event->master ? *settled : context_.barrier.newest();
+}
+
+void StartGate::on_settled(Instant now) {
+  for (const auto& [group, hold] : holds_) {
+    if (longest_hold(state_of(group, now), group) != hold) context_.held.wake(&hold);
   }
-  std::erase_if(waiting_, [](const auto& each) { return each.second.empty(); });
-  for (const auto& [group, request] : due) {
-    if (const auto pending = request.get()) start_(*pending, event_of(group));
-  }
+  std::erase_if(holds_, [&](const auto& each) { return !context_.held.has(&each.second); });
 }
 
 }  // namespace tidewave::edge

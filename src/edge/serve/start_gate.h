@@ -1,8 +1,6 @@
 // Holds an admitted newcomer's master for a few seconds, while its player could not start at the live end.
-// Such requests are no load, and so do not count among those that wait.
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <map>
 
@@ -19,13 +17,10 @@ class StartGate {
 
   // Starts it now or later.
   void pass(PendingRequest& pending, const timeline::State& state, const timeline::Event& event, Instant now);
-  void release(Instant now);
+  // Wakes the newcomers for whom things have changed.
+  void on_settled(Instant now);
 
  private:
-  struct Waiting {
-    Instant since;
-    ParkedRequest request;
-  };
   struct Group {
     std::string channel;
     timeline::EventId event = 0;
@@ -37,11 +32,15 @@ class StartGate {
   };
 
   // How long a newcomer may be held as things stand. Zero: it can start.
-  Duration longest_hold(const timeline::State& state, const timeline::Event& event, const Group& group) const;
+  Duration longest_hold(const timeline::State& state, const Group& group) const;
+  // The state that the group's playlists would now come from.
+  const timeline::State& state_of(const Group& group, Instant now) const;
+  void start_or_hold(PendingRequest& pending, const timeline::State& state, const Group& group, Instant since,
+                     Instant now);
 
   WorkerContext& context_;
   Start start_;
-  std::map<Group, std::deque<Waiting>> waiting_;
+  std::map<Group, Duration> holds_;  // The longest_hold() of each group that waits.
 };
 
 }  // namespace tidewave::edge

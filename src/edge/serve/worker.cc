@@ -20,7 +20,8 @@ bool same_ceilings(const timeline::State& a, const timeline::State& b) {
 
 Worker::Worker(Scheduler& loop, metrics::Registry& registry,
                std::shared_ptr<const Configuration> configuration, Links links)
-    : context_(loop, links.sessions, registry, std::move(configuration)),
+    : context_(loop, links.sessions, registry, std::move(configuration),
+               std::bind_front(&Worker::retry, this)),
       access_(context_, links.clients, registry),
       experience_(links.experience),
       redirector_(loop, links.balancer, registry, context_.configuration),
@@ -222,7 +223,7 @@ void Worker::dispatch(PendingRequest& pending, Instant now) {
       // A playlist waits for a refresh anyway.
       if (context_.is_beyond_lease(pending.where.channel, now) ||
           (pending.expiry && context_.may_have_passed(*pending.expiry, pending.arrived)))
-        return context_.hold(pending, Wait::kBarrier);
+        return context_.hold(pending, Wait::kBarrier, {.mark = context_.barrier.newest_mark() + 1us});
       return pending.where.is_dash ? dash_.serve_segment(pending, now) : objects_.serve(pending, now);
     default:
       return masters_.serve(pending, now);
@@ -235,34 +236,23 @@ void Worker::refresh(const cache::Refresh& refresh) {
   context_.barrier.add(refresh.state, refresh.began, refresh.received);
   context_.refreshed_at = std::max(context_.refreshed_at, refresh.began);
   context_.session_clock.hear(context_.barrier.newest(), refresh.began, refresh.received);
-  if (is_new) {
-    watch_for_settling();
-  } else if (context_.held() != 0) {
-    retry_waiting();
-  }
+  context_.held.wake_for_mark(context_.barrier.newest_mark());
+  is_new ? on_settled() : context_.held.retry_woken();
 }
 
-void Worker::watch_for_settling() {
+void Worker::on_settled() {
   const Instant now = context_.loop.now();
-  if (const auto due = context_.barrier.next_settling(now)) {
-    settling_timer_ = context_.loop.after(*due - now, [this] { watch_for_settling(); });
-  }
-  retry_waiting();
+  if (const auto due = context_.barrier.next_settling(now))
+    settling_timer_ = context_.loop.after(*due - now, [this] { on_settled(); });
+  playlists_.on_settled(now);
+  dash_.on_settled(now);
+  masters_.on_settled(now);
+  context_.held.retry_woken();
 }
 
-void Worker::retry_waiting() {
-  const Instant now = context_.loop.now();
-  playlists_.release(now);
-  masters_.release(now);
-  std::vector<ParkedRequest> newcomers;
-  for (ParkedRequest& parked : context_.take_held()) {
-    const auto pending = parked.get();
-    if (!pending || evacuate(*pending)) continue;
-    pending->resource == Resource::kMaster ? newcomers.push_back(std::move(parked)) : dispatch(*pending, now);
-  }
-  for (const ParkedRequest& parked : newcomers) {
-    if (const auto pending = parked.get()) dispatch(*pending, now);
-  }
+void Worker::retry(PendingRequest& pending) {
+  if (const auto resume = std::exchange(pending.resume, nullptr)) return resume(pending);
+  if (!evacuate(pending)) dispatch(pending, loop().now());
 }
 
 void Worker::apply_actions(const OverloadActions& actions) {
@@ -275,6 +265,8 @@ void Worker::reconfigure(std::shared_ptr<const Configuration> configuration) {
   context_.overflow_urls = OverflowUrls(configuration->keys.session);
   context_.configuration = std::move(configuration);
   access_.reconfigure();
+  context_.wake_for_admission();
+  context_.held.wake_all();
 }
 
 void Worker::tick() {
@@ -282,8 +274,12 @@ void Worker::tick() {
   tick_timer_ = context_.loop.after(kTick, [this] { tick(); });
 
   context_.barrier.distrust_until(freezes_.last_thaw());
-  retry_waiting();
-  Observation observation{.waiting = context_.held() + context_.control.waiting()};
+  context_.wake_for_admission();
+  // Which sites can take a viewer changes from tick to tick.
+  if (context_.actions.evacuating) context_.held.wake_all();
+  context_.held.retry_woken();
+  context_.held.tick(now);
+  Observation observation{.waiting = context_.held.size() + context_.control.waiting()};
   access_.tick(now);
   experience_.note(context_.deliveries, context_.configuration->isp_of, now);
   context_.deliveries.clear();

@@ -60,8 +60,9 @@ class Worker final : public http::Handler {
   void charge_and_dispatch(PendingRequest& pending);
   void send_fixed(PendingRequest& pending, http::Response response);
   void dispatch(PendingRequest& pending, Instant now);
-  void watch_for_settling();
-  void retry_waiting();
+  // A state has come, or has settled for some channel.
+  void on_settled();
+  void retry(PendingRequest& pending);
   void tick();
 
   WorkerContext context_;

@@ -52,9 +52,34 @@ void WorkerContext::note_delivery(const PendingRequest& pending, std::size_t byt
   }
 }
 
-void WorkerContext::hold(PendingRequest& pending, Wait reason) {
+void WorkerContext::hold(PendingRequest& pending, Wait reason, const Wake& wake) {
   note_wait(pending, reason);
-  held_.emplace_back(std::move(pending));
+  held.add(ParkedRequest(std::move(pending)), wake);
+}
+
+void WorkerContext::hold_at_barrier(PendingRequest& pending, Duration delta) {
+  const Instant now = loop.now();
+  // The lease may come to cover it, also later, through entries that come without a fresh mark.
+  const Instant lease_begins = refreshed_at + kLeaseUsedAfter + 1us;
+  Wake wake{.deadline = lease_begins > now ? lease_begins : now + kLeaseUsedAfter};
+  if (barrier.floor(delta, pending.arrived) == nullptr) {
+    wake.mark = barrier.mark_needed(delta, pending.arrived);
+  } else if (const auto settling = barrier.next_settling(delta, now)) {
+    wake.deadline = *settling;
+  } else {
+    wake.deadline = now;  // It has settled since the caller read the clock.
+  }
+  hold(pending, Wait::kBarrier, wake);
+}
+
+void WorkerContext::hold_for_admission(PendingRequest& pending) {
+  ++held_for_admission_;
+  hold(pending, Wait::kAdmission, {.key = &held_for_admission_});
+}
+
+void WorkerContext::wake_for_admission() {
+  held_for_admission_ = 0;
+  held.wake(&held_for_admission_);
 }
 
 void WorkerContext::await_spare(PendingRequest& pending, double bytes,

@@ -7,84 +7,45 @@
 #include <utility>
 #include <vector>
 
-#include "base/parked.h"
 #include "base/ports.h"
-#include "edge/auth/client_table.h"
-#include "edge/auth/session.h"
 #include "edge/auth/session_clock.h"
 #include "edge/cdn/overflow_urls.h"
 #include "edge/experience.h"
-#include "edge/redirect/approach.h"
+#include "edge/serve/held_requests.h"
 #include "edge/serve/meters.h"
-#include "edge/serve/player.h"
 #include "edge/serve/read_barrier.h"
-#include "edge/serve/request_options.h"
 #include "edge/settings.h"
 #include "edge/signals.h"
 #include "overload/pacing/loop_control.h"
-#include "timeline/archive.h"
 
 namespace tidewave::edge {
-
-struct Join;
-
-// A viewer's request that has passed its checks. It owns all that is needed to answer it later.
-struct PendingRequest {
-  http::Responder responder;
-  Instant arrived;
-  Resource resource = Resource::kUnknown;
-  PlaylistId where;  // For an object, the channel and event. For a master, the channel and kind.
-  timeline::ObjectName object;
-  SessionId session = 0;
-  std::optional<Expiry> expiry;  // None for a newcomer.
-  RequestOptions options;
-  std::string subject;       // The "sub" of the viewer's access token.
-  std::string cors_headers;  // In place of the usual ones, on a channel with web_origins.
-
-  Player player = Player::kOther;        // A newcomer's.
-  std::shared_ptr<Join> join;            // A newcomer's.
-  Duration queued{};                     // A newcomer's, before it arrived.
-  bool has_token = false;                // A newcomer's redirect leads into its session.
-  std::optional<overload::Grant> grant;  // An object's, once it has been charged to its session.
-  std::optional<Visit> visit;            // A playlist's, if it may be sent to another site.
-  std::shared_ptr<const timeline::Archived> archived;  // An old object's, once its pages have been read.
-  bool is_pull = false;                                // It comes from another CDN, and has no session.
-  std::optional<Instant> put_off_until;
-  std::optional<Wait> waiting_for;
-
-  IpAddress client;
-  std::optional<timeline::RevocationKey> account;  // These two are as in CheckedSession.
-  WallTime latest_end = WallTime::max();
-
-  ClientTable::ClientId client_id() const;
-  ClientTable::Sighting sighting(Duration linger) const;
-};
-
-using ParkedRequest = http::Parked<PendingRequest>;
 
 class WorkerContext {
  public:
   WorkerContext(Scheduler& loop, overload::SessionTable& sessions, metrics::Registry& registry,
-                std::shared_ptr<const Configuration> configuration)
+                std::shared_ptr<const Configuration> configuration, HeldRequests::Retry retry)
       : loop(loop),
         sessions(sessions),
         control(loop, sessions),
         meters(registry),
+        held(loop, std::move(retry)),
         configuration(std::move(configuration)),
         overflow_urls(this->configuration->keys.session) {}
 
   // May bring the connection's next request at once, so keep no reference into a container across it.
   void answer(PendingRequest& pending, http::Response response);
-  // Takes the request, to be tried again when the timeline has moved or time has passed.
-  void hold(PendingRequest& pending, Wait reason);
-  // The same, for one that is already parked and has its reason noted.
-  void hold(ParkedRequest parked) { held_.push_back(std::move(parked)); }
+  // These take the request, to be tried again at `wake`,
+  void hold(PendingRequest& pending, Wait reason, const Wake& wake);
+  // when the mark that it lacks has come, or else the next state has settled,
+  void hold_at_barrier(PendingRequest& pending, Duration delta);
+  // or at admission's next step.
+  void hold_for_admission(PendingRequest& pending);
+  void wake_for_admission();
+  std::size_t held_for_admission() const { return held_for_admission_; }
   // Takes a request that is beyond its session's share, until there is capacity to spare for `bytes`.
   void await_spare(PendingRequest& pending, double bytes, std::function<void(PendingRequest&)> serve);
   // For a handler that keeps the request itself.
   void note_wait(PendingRequest& pending, std::optional<Wait> reason);
-  std::vector<ParkedRequest> take_held() { return std::exchange(held_, {}); }
-  std::size_t held() const { return held_.size(); }
 
   // The staleness bound. For an unknown channel it is zero, which is safe whatever the real one is.
   Duration delta(std::string_view channel) const;
@@ -108,6 +69,7 @@ class WorkerContext {
   overload::SessionTable& sessions;
   overload::LoopControl control;
   Meters meters;
+  HeldRequests held;
   ReadBarrier barrier;
   Instant refreshed_at = Instant::min();  // When the newest refresh began.
   SessionClock session_clock;
@@ -120,7 +82,7 @@ class WorkerContext {
  private:
   void note_delivery(const PendingRequest& pending, std::size_t bytes);
 
-  std::vector<ParkedRequest> held_;
+  std::size_t held_for_admission_ = 0;
 };
 
 }  // namespace tidewave::edge

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/parked.h"
+#include "edge/auth/client_table.h"
+#include "edge/auth/session.h"
+#include "edge/redirect/approach.h"
+#include "edge/serve/meters.h"
+#include "edge/serve/player.h"
+#include "edge/serve/request_options.h"
+#include "edge/signals.h"
+#include "overload/pacing/loop_control.h"
+#include "timeline/archive.h"
+
+namespace tidewave::edge {
+
+struct Join;
+
+// A viewer's request that has passed its checks. It owns all that is needed to answer it later.
+struct PendingRequest {
+  http::Responder responder;
+  Instant arrived;
+  Resource resource = Resource::kUnknown;
+  PlaylistId where;  // For an object, the channel and event. For a master, the channel and kind.
+  timeline::ObjectName object;
+  SessionId session = 0;
+  std::optional<Expiry> expiry;  // None for a newcomer.
+  RequestOptions options;
+  std::string subject;       // The "sub" of the viewer's access token.
+  std::string cors_headers;  // In place of the usual ones, on a channel with web_origins.
+
+  Player player = Player::kOther;        // A newcomer's.
+  std::shared_ptr<Join> join;            // A newcomer's.
+  Duration queued{};                     // A newcomer's, before it arrived.
+  bool has_token = false;                // A newcomer's redirect leads into its session.
+  std::optional<overload::Grant> grant;  // An object's, once it has been charged to its session.
+  std::optional<Visit> visit;            // A playlist's, if it may be sent to another site.
+  std::shared_ptr<const timeline::Archived> archived;  // An old object's, once its pages have been read.
+  bool is_pull = false;                                // It comes from another CDN, and has no session.
+  std::optional<Instant> put_off_until;
+  std::optional<Wait> waiting_for;
+  // Where it goes on when it is next woken, if not from the start.
+  std::function<void(PendingRequest&)> resume;
+
+  IpAddress client;
+  std::optional<timeline::RevocationKey> account;  // These two are as in CheckedSession.
+  WallTime latest_end = WallTime::max();
+
+  ClientTable::ClientId client_id() const;
+  ClientTable::Sighting sighting(Duration linger) const;
+};
+
+using ParkedRequest = http::Parked<PendingRequest>;
+
+}  // namespace tidewave::edge
