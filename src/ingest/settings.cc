@@ -22,6 +22,11 @@ void ChannelSettings::describe(SettingVisitor& visitor) {
                    "one with its next playlist.");
   visitor.duration("hold_back", hold_back, {0s, 10min},
                    "How far behind live players are asked to stay. Never less than three target durations.");
+  visitor.flag("low_latency", low_latency,
+               "Publish chunked CMAF in parts while it is being uploaded, for Low-Latency HLS.");
+  visitor.duration("part_target", part_target, {100ms, 5s},
+                   "With `low_latency`, the longest that a part may be. Set it a tenth above the encoder's "
+                   "chunk duration.");
   visitor.duration("target_duration", target_duration, {0s, 60s},
                    "The EXT-X-TARGETDURATION that viewers get. Zero: that of the packager's first playlist.");
   visitor.flag("operator_ends", operator_ends,

@@ -22,6 +22,12 @@ struct ChannelSettings {
   // delay, and only hls.js and Shaka Player follow it. Set it where delay matters less than stalls. No
   // journal entry covers it; journal/players.md has what players do near the live edge.
   Duration hold_back{};
+  // Cuts chunked CMAF into parts, for Low-Latency HLS, whose players are some 5 s nearer to live. Off, as
+  // they have one second to spare where others have four, and make four times the requests. Turn it on where
+  // delay matters more than stalls. See journal/parts.md.
+  bool low_latency = false;
+  // Fits chunks of 0.5 s, which whole frames make up to 0.52 s long.
+  Duration part_target = 550ms;
   // Keeps ExoPlayer from giving up when the first segments are shorter than the rest, as with ffmpeg's
   // -hls_init_time, and keeps entries within the tag. The gain was not measured. Off, as the packager's first
   // playlist is usually right. Set it to the longest segment if it is not. See journal/playlist-text.md and

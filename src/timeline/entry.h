@@ -47,6 +47,7 @@ struct Policy {
   Duration retention = 600s;      // The least time for which a segment stays after it was published.
   Duration hold_back{};  // How far behind live players should stay. Never less than three target durations.
   bool awaits_release = false;  // As release.h says.
+  Duration part_target{};       // The PART-TARGET of Low-Latency HLS. Zero: the event has no parts.
 
   // How much a playlist lists: never less than players need in order to start.
   Duration listed_span(bool rewind) const;
@@ -55,7 +56,7 @@ struct Policy {
   bool operator==(const Policy&) const = default;
 
   TIDEWAVE_TAGS(Policy, (1, delta), (2, target_duration), (3, live_window), (4, rewind_window),
-                (5, retention), (6, hold_back), (8, awaits_release));
+                (5, retention), (6, hold_back), (8, awaits_release), (9, part_target));
 };
 
 // Begins a new event, whose id is this entry's position. The channel's last event, if any, must have ended.
@@ -123,6 +124,34 @@ struct AddSegment {
   TIDEWAVE_TAGS(AddSegment, (1, track), (2, number), (3, object), (4, duration), (5, date), (6, decoding),
                 (7, markers), (8, placement), (9, timing));
   static constexpr codec::Tag kAlternativeTag = 4;
+};
+
+// One or more whole CMAF chunks of a segment. See parts.h.
+struct Part {
+  Object object;
+  // Of the segment's bytes up to this part's end. So a segment can close at any part without being read.
+  Digest running_digest;
+  Duration duration{};
+  bool independent = false;  // It begins with a sync sample.
+  Position position = 0;     // Of the entry that added it, which sets this and the next.
+  WallTime published{};
+
+  bool operator==(const Part&) const = default;
+
+  TIDEWAVE_TAGS(Part, (1, object), (2, running_digest), (3, duration), (4, independent), (5, position),
+                (6, published));
+};
+
+// Publishes the next part of a track's next segment.
+struct AddPart {
+  TrackId track = 0;
+  Number number = 0;
+  std::uint32_t index = 0;
+  Part part;
+  std::optional<WallTime> date;  // The segment's. Only its first part gives it.
+
+  TIDEWAVE_TAGS(AddPart, (1, track), (2, number), (3, index), (4, part), (5, date));
+  static constexpr codec::Tag kAlternativeTag = 40;
 };
 
 // Fills a track's next number when its own bytes never came.
@@ -276,7 +305,7 @@ struct Change {
   // Changes apply to this channel's newest event, unless they name another. The last three have no channel.
   std::string channel;
   std::variant<OpenEvent, AddTrack, SetMaster, AddSegment, AddStandIn, EndEvent, Trim, Seal, ForgetPages,
-               GrowWindow, ForgetEvent, TakeDown, Restrict, SetCeiling, Release, ForgetCeilings>
+               GrowWindow, ForgetEvent, TakeDown, Restrict, AddPart, SetCeiling, Release, ForgetCeilings>
       what;
 
   TIDEWAVE_TAGS(Change, (1, channel), (2, what));

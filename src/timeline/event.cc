@@ -54,6 +54,9 @@ void Track::for_each_object(const std::function<void(const Object&)>& visit) con
     if (slot.own_decoding) slot.own_decoding->for_each_object(visit);
     visited = slot.decoding.get();
   }
+  for (const auto& segment : parts) {
+    for (const Part& part : segment->parts) visit(part.object);
+  }
 }
 
 Number Event::frontier() const {

@@ -67,6 +67,19 @@ struct DateRange {
 };
 using DateRanges = std::vector<DateRange>;
 
+// The parts that one segment has so far. See parts.h.
+struct SegmentParts {
+  Number number = 0;
+  std::optional<WallTime> date;  // As Slot::date will be.
+  std::vector<Part> parts;       // Never empty.
+
+  Duration duration() const;
+  // Their bytes in a row.
+  Object joined() const;
+
+  TIDEWAVE_TAGS(SegmentParts, (1, number), (2, date), (3, parts));
+};
+
 // The slots of numbers [first, next). Older ones are in the event's pages. They are kept in shared blocks, so
 // that adding one copies little.
 struct Track {
@@ -80,6 +93,7 @@ struct Track {
   std::shared_ptr<const DateRanges> date_ranges;  // Null: none.
   Number raised_from =
       0;  // Playlists that list this number show the target duration as it is after its rise.
+  std::vector<std::shared_ptr<const SegmentParts>> parts;  // Of its newest segments, oldest first.
 
   bool has(Number number) const { return first <= number && number < next; }
   const Slot& at(Number number) const {
@@ -87,11 +101,11 @@ struct Track {
   }
   // It must have had a slot.
   const Slot& newest() const { return blocks.back()->back(); }
-  // Segments, init segments and keys, perhaps more than once.
+  // Segments, parts, init segments and keys, perhaps more than once.
   void for_each_object(const std::function<void(const Object&)>& visit) const;
 
   TIDEWAVE_TAGS(Track, (1, first), (2, next), (3, first_of_blocks), (4, blocks), (5, date_ranges),
-                (6, raised_from));
+                (6, raised_from), (7, parts));
 };
 
 // What one track may be lowered to.

@@ -7,6 +7,7 @@
 
 #include "base/text.h"
 #include "timeline/gaps.h"
+#include "timeline/parts.h"
 
 namespace tidewave::timeline {
 namespace {
@@ -55,6 +56,26 @@ std::optional<Located> locate_shared(const Track& track, const ObjectName& name)
   return std::nullopt;
 }
 
+std::optional<Located> locate_segment(const Event& event, const ObjectName& name, Number number) {
+  const Track& track = *event.tracks[name.track];
+  if (!track.has(number)) return std::nullopt;
+  const Slot& slot = track.at(number);
+  const Shown shown = shown_at(event, name.track, number, Repeats::kAlways);
+  const bool is_stored = slot.kind != Slot::Kind::kStandIn && !shown.marked && !shown.filler;
+  if (!is_stored || ObjectName::of(name.track, number, shown.object) != name) return std::nullopt;
+  return Located{shown.object, slot.position, track.next - 1 - number};
+}
+
+std::optional<Located> locate_part(const Track& track, const ObjectName& name, Number number) {
+  const SegmentParts* segment = parts_of(track, number);
+  if (segment == nullptr) return std::nullopt;
+  for (const Part& part : segment->parts) {
+    if (ObjectName::of(name.track, number, part.object) == name)
+      return Located{part.object, part.position, track.next - std::min(track.next, number + 1), true};
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 ObjectName ObjectName::of(TrackId track, std::optional<Number> number, const Object& object) {
@@ -85,12 +106,8 @@ std::optional<Located> locate(const Event& event, const ObjectName& name) {
   if (name.track >= event.tracks.size()) return std::nullopt;
   const Track& track = *event.tracks[name.track];
   if (!name.number) return locate_shared(track, name);
-  if (!track.has(*name.number)) return std::nullopt;
-  const Slot& slot = track.at(*name.number);
-  const Shown shown = shown_at(event, name.track, *name.number, Repeats::kAlways);
-  const bool is_stored = slot.kind != Slot::Kind::kStandIn && !shown.marked && !shown.filler;
-  if (!is_stored || ObjectName::of(name.track, name.number, shown.object) != name) return std::nullopt;
-  return Located{shown.object, slot.position, track.next - 1 - *name.number};
+  const std::optional<Located> segment = locate_segment(event, name, *name.number);
+  return segment ? segment : locate_part(track, name, *name.number);
 }
 
 std::string_view content_type(Format format) {

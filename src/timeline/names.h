@@ -1,7 +1,8 @@
 // The names by which playlists refer to stored objects, and the way back from a name to the object.
 //
-// A name is "<track>-<number>-<16 hex digits of the checksum>.<extension>" for a segment, and the same with
-// "x" for the number for an init segment or a key, which many numbers share. It is relative to its event.
+// A name is "<track>-<number>-<16 hex digits of the checksum>.<extension>" for a segment or a part, and the
+// same with "x" for the number for an init segment or a key, which many numbers share. It is relative to its
+// event.
 #pragma once
 
 #include <optional>
@@ -31,6 +32,7 @@ struct Located {
   Position position = 0;  // A node that has reached this position knows the object.
   // How many later numbers its track has. An init segment or key counts its last use.
   Number behind_live = 0;
+  bool is_part = false;  // And not also a whole segment.
 };
 
 std::optional<Located> locate(const Event& event, const ObjectName& name);

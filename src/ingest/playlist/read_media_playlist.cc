@@ -278,7 +278,8 @@ timeline::Policy policy_of(const ChannelSettings& settings, Duration packagers_t
       .rewind_window = settings.rewind_window,
       .retention = settings.retention,
       .hold_back = settings.hold_back,
-      .awaits_release = settings.awaits_release};
+      .awaits_release = settings.awaits_release,
+      .part_target = settings.low_latency ? settings.part_target : 0s};
 }
 
 }  // namespace

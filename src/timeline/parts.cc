@@ -1,0 +1,64 @@
+#include "timeline/parts.h"
+
+#include <algorithm>
+
+namespace tidewave::timeline {
+
+Duration SegmentParts::duration() const {
+  Duration sum{};
+  for (const Part& part : parts) sum += part.duration;
+  return sum;
+}
+
+Object SegmentParts::joined() const {
+  Object whole{.digest = parts.back().running_digest, .format = parts.back().object.format};
+  for (const Part& part : parts) whole.size += part.object.size;
+  return whole;
+}
+
+const SegmentParts* parts_of(const Track& track, Number number) {
+  const auto found = std::ranges::find(track.parts, number, &SegmentParts::number);
+  return found == track.parts.end() ? nullptr : found->get();
+}
+
+Result<> add_part(Track& track, const AddPart& change, Position position, WallTime published) {
+  const SegmentParts* open = open_segment(track);
+  if (change.number != track.next || change.index != (open == nullptr ? 0 : open->parts.size()))
+    return fail("part {}.{} is not the next of track {}", change.number, change.index, change.track);
+  if (track.blocks.empty() || track.newest().kind != Slot::Kind::kSegment)
+    return fail("track {} has no segment for a part to follow", change.track);
+  if (change.index >= kMaxParts || change.part.duration < 0s || change.part.duration > kLongestTarget)
+    return fail("part {}.{} of track {} is beyond the limits", change.number, change.index, change.track);
+  auto grown = std::make_shared<SegmentParts>(open ? *open : SegmentParts{change.number, change.date});
+  Part& part = grown->parts.emplace_back(change.part);
+  part.position = position;
+  part.published = published;
+  if (open != nullptr) track.parts.pop_back();
+  track.parts.push_back(std::move(grown));
+  return {};
+}
+
+bool agrees_with_parts(const Track& track, const Slot& slot) {
+  const SegmentParts* open = open_segment(track);
+  if (open == nullptr) return true;
+  const auto decoding = [](const Slot& of) { return of.decoding ? *of.decoding : Decoding{}; };
+  const Object joined = open->joined();
+  return slot.kind == Slot::Kind::kSegment && slot.object == joined && slot.object.size == joined.size &&
+         slot.date == open->date && !slot.breaks && decoding(slot) == decoding(track.newest());
+}
+
+void forget_old_parts(Track& track, const Policy& policy) {
+  if (track.parts.empty()) return;
+  Duration left = kPartsKeptForTargets * std::chrono::seconds(policy.target_duration);
+  Number kept = track.next;
+  while (kept > track.first && left > 0s) left -= track.at(--kept).span();
+  std::erase_if(track.parts, [&](const auto& segment) { return segment->number < kept; });
+}
+
+bool has_well_formed_parts(const Track& track) {
+  return std::ranges::all_of(track.parts, [&](const auto& segment) {
+    return segment && !segment->parts.empty() && segment->number <= track.next && !track.blocks.empty();
+  });
+}
+
+}  // namespace tidewave::timeline

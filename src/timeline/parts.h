@@ -1,0 +1,36 @@
+// The parts of Low-Latency HLS: pieces of a segment that are published while it is still being uploaded.
+//
+// A track's *open* segment is the one at Track::next that has parts and no slot yet. These rules hold, so
+// that nothing which a playlist has said of it changes when it closes:
+// - It continues the slot before it, which is the track's own segment: no discontinuity, and the same
+// Decoding.
+// - It closes as a Slot::Kind::kSegment with the date of its first part, whose bytes are exactly its parts.
+// Any segment may have no parts at all, as the first of each encoder does. Parts await no release.
+//
+// A part's bytes go by ObjectName::of(track, number, part.object), like a segment's.
+#pragma once
+
+#include "base/result.h"
+#include "timeline/event.h"
+
+namespace tidewave::timeline {
+
+inline constexpr std::size_t kMaxParts = 128;  // Of one segment.
+// A segment's parts are forgotten once so many target durations follow it. Playlists list them for three, and
+// players may fetch them for three more.
+inline constexpr int kPartsKeptForTargets = 8;
+
+// Null if the segment has no parts, or they are forgotten.
+const SegmentParts* parts_of(const Track& track, Number number);
+inline const SegmentParts* open_segment(const Track& track) {
+  return parts_of(track, track.next);
+}
+
+// For edit.cc.
+Result<> add_part(Track& track, const AddPart& change, Position position, WallTime published);
+// Whether the slot may be the track's next, by the rules above.
+bool agrees_with_parts(const Track& track, const Slot& slot);
+void forget_old_parts(Track& track, const Policy& policy);
+bool has_well_formed_parts(const Track& track);
+
+}  // namespace tidewave::timeline
