@@ -30,6 +30,8 @@ constexpr Duration kReportPeriod = 250ms;
 constexpr Duration kUnvisitedAfter = 1s;
 // Of a link's bits, after the headers of Ethernet, IP, TCP and TLS in packets of 1,500 bytes.
 constexpr double kPayloadShare = 0.94;
+// A fuller edge gives newcomers ordinary playlists, as low-latency players all want each part at once.
+constexpr double kLowLatencyShare = 0.6;
 
 class RunningEdge final : public Edge {
  public:
@@ -213,7 +215,8 @@ class RunningEdge final : public Edge {
                                   .evacuating = !refuges.empty(),
                                   .rewinds_are_late = now < rewinds_late_until_,
                                   .takes_cdn_viewers = !draining && has_room_for_playlists(),
-                                  .has_fresh_refuge = !refuges.empty() && evacuation_.has_answers()};
+                                  .has_fresh_refuge = !refuges.empty() && evacuation_.has_answers(),
+                                  .is_too_full_for_low_latency = decision_.level() > kLowLatencyShare};
     balancer_.set_refuges(std::move(refuges));
     if (actions.evacuating && !actions_.evacuating)
       log::warn("sending viewers to other sites, as this one is cut off");

@@ -39,6 +39,8 @@ void StandInShield::handle(const http::Request& request, http::Responder respond
   if (const auto fill = cache::ShieldFill::parse(request)) {
     ++fills;
     if (!gives_segments) return responder.send(http::text_response(503, "not now"));
+    if (const auto other = other_objects.find(fill->name.checksum_prefix); other != other_objects.end())
+      return responder.send({200, {}, Bytes(other->second)});
     return responder.send({200, {}, Bytes(content(fill->name.track, fill->name.number.value_or(0)))});
   }
   const cache::Query query = cache::read_query(request, "").value();

@@ -36,7 +36,8 @@ class StandInShield : public http::Handler {
   WallTime wall_time;
   std::function<Duration()> age = [] { return 0s; };
   std::function<Instant()> now = [] { return Instant(); };
-  overload::PlacesTable places;  // Tells of no edge until it is given the fleet.
+  overload::PlacesTable places;                        // Tells of no edge until it is given the fleet.
+  std::map<std::uint64_t, std::string> other_objects;  // Than content() gives, by their checksums' prefixes.
   int fills = 0;
   bool gives_segments = true;
   std::vector<overload::Report> reports;

@@ -65,7 +65,8 @@ void Experience::note_segment(const Delivery& delivery, const IspOf& isp_of) {
   if (delivery.duration > 0s) {
     if (!viewing.number) {
       if (viewing.began) viewing.runs_dry = delivery.at;
-    } else if (delivery.number != *viewing.number + 1) {
+    } else if (delivery.number != *viewing.number + 1 &&
+               delivery.number != viewing.number) {  // Parts share one.
       viewing.began = viewing.runs_dry = std::nullopt;
     } else if (const auto began = std::exchange(viewing.began, std::nullopt)) {
       startup = delivery.at - *began;

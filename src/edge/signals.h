@@ -33,10 +33,12 @@ struct PlaylistId {
       false;  // The range was over when the session began, so the ceilings of its time do not apply.
   std::string cdn_ticket;  // If its segments come from another CDN. See edge/cdn/overflow_urls.h.
   bool is_dash = false;  // An MPD, which has all tracks, or a segment that is asked for by its number alone.
+  bool is_low_latency = false;
 
   manifest::View view(const timeline::State& state) const {
     manifest::View view{track, state.site(site), rewind,    site.empty(), for_chromium,
                         false, for_gstreamer,    for_script};
+    view.low_latency = is_low_latency;
     if (is_replay) view.site.ceilings = {};
     return view;
   }
@@ -64,6 +66,7 @@ struct OverloadActions {
   bool rewinds_are_late = false;   // So it takes no newcomers who start over.
   bool takes_cdn_viewers = false;  // Whatever its link, it has room to serve more playlists.
   bool has_fresh_refuge = false;   // It is evacuating to sites that have answered.
+  bool is_too_full_for_low_latency = false;
 
   bool operator==(const OverloadActions&) const = default;
 };

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "cache/segment_cache.h"
+#include "manifest/low_latency.h"
 #include "timeline/release.h"
 
 namespace tidewave::edge {
@@ -30,21 +31,41 @@ void add_objects(const timeline::State& state, const PlaylistId& id, const timel
   }
 }
 
+// Those after position `seen`, which it moves on. One entry may bring a part and close its segment.
+void add_parts(const timeline::State& state, const PlaylistId& id, timeline::Number end,
+               timeline::Position& seen, std::vector<cache::ObjectRef>& objects) {
+  const timeline::Event& event = *state.event(id.channel, id.event);
+  const manifest::View view = id.view(state);
+  const timeline::Position before = seen;
+  for (timeline::Number number = std::max<timeline::Number>(end, 1) - 1; number <= end; ++number) {
+    for (const timeline::Part& part : manifest::listed_parts(event, view, number)) {
+      if (part.position <= before) continue;
+      seen = std::max(seen, part.position);
+      const timeline::TrackId source = manifest::parts_source(event, view, number).value_or(id.track);
+      const auto name = timeline::ObjectName::of(source, number, part.object);
+      if (auto found = cache::ObjectRef::find(state, id.channel, id.event, name))
+        objects.push_back(std::move(*found));
+    }
+  }
+}
+
 }  // namespace
 
 double WatchList::Watch::requests_at(Instant now) const {
   return requests == 0 ? 0 : requests * std::exp(-to_seconds(now - asked_at) / to_seconds(kFadeTime));
 }
 
-// A player reloads once in a target duration.
+// A player reloads once in a target duration, or once for each part.
 double WatchList::Watch::viewers_at(const timeline::Event& event, Instant now) const {
-  return requests_at(now) * event.policy.target_duration / to_seconds(kFadeTime);
+  const double period = is_low_latency ? to_seconds(event.policy.part_target) : event.policy.target_duration;
+  return requests_at(now) * period / to_seconds(kFadeTime);
 }
 
 bool WatchList::note(const Observation::Demand& demand, Instant now) {
   Watch& watch = watches_[demand.playlist];
   watch.requests = watch.requests_at(now) + demand.requests;
   watch.asked_at = now;
+  watch.is_low_latency = demand.playlist.is_low_latency;
   return !watch.next;
 }
 
@@ -64,6 +85,7 @@ std::vector<cache::ObjectRef> WatchList::news(const timeline::State& state, Inst
       continue;
     }
     const timeline::Number end = version->next;
+    if (id.is_low_latency) add_parts(state, id, end, watch.parts_seen, objects);
     if (ceilings_changed && watch.next) watch.next = std::min(*watch.next, watch.released);
     watch.released = timeline::released_end(*event, id.track, view.site);
     if (watch.next != end) {

@@ -33,6 +33,8 @@ class WatchList {
     double requests = 0;  // As of `asked_at`. Each fades with age.
     std::optional<timeline::Number> next;
     timeline::Number released = 0;  // A ceiling may yet change what is listed from here on.
+    bool is_low_latency = false;
+    timeline::Position parts_seen = 0;
 
     double requests_at(Instant now) const;
     double viewers_at(const timeline::Event& event, Instant now) const;

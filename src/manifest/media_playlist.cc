@@ -6,11 +6,14 @@
 
 #include "base/text.h"
 #include "manifest/attributes.h"
+#include "manifest/low_latency.h"
 #include "manifest/playlist.h"
 #include "timeline/date_ranges.h"
+#include "timeline/edit.h"
 #include "timeline/gaps.h"
 #include "timeline/lowering.h"
 #include "timeline/names.h"
+#include "timeline/parts.h"
 #include "timeline/release.h"
 
 namespace tidewave::manifest {
@@ -23,6 +26,8 @@ using timeline::Policy;
 using timeline::Shown;
 using timeline::Stretch;
 using timeline::Track;
+
+constexpr int kPartsListedForTargets = 3;
 
 // The least that the HLS specification allows for CAN-SKIP-UNTIL.
 Duration skip_boundary(const Policy& policy) {
@@ -38,8 +43,14 @@ Policy listed_policy(const Event& event, TrackId track, Number next) {
   return policy;
 }
 
+TrackId listed_source(const Event& event, const View& view, Number number) {
+  return view.low_latency ? low_latency_source(event, view, number)
+                          : lowered(event, view.site, view.track, number);
+}
+
 // A lowered number is listed once both tracks have it, for only then is it known whether they can be spliced.
 Number next_listed(const Event& event, const View& view) {
+  if (view.low_latency) return low_latency_end(event, view);
   const Track& own = *event.tracks[view.track];
   const Number released = view.ahead ? own.next : released_end(event, view.track, view.site);
   const Number own_end = listable_end(event, view.track, released);
@@ -123,7 +134,11 @@ class MediaWriter {
         view_(view),
         segment_uri_(segment_uri),
         next_(view.bounds ? view.bounds->next : next_listed(event, view)),
-        policy_(listed_policy(event, view.track, next_)) {}
+        policy_(listed_policy(event, view.track, next_)),
+        parts_from_(view.low_latency ? start_of_span(event, view, next_,
+                                                     kPartsListedForTargets *
+                                                         std::chrono::seconds(policy_.target_duration))
+                                     : next_) {}
 
   std::string write(bool delta_update) {
     const Number first = first_listed(event_, view_);
@@ -136,6 +151,7 @@ class MediaWriter {
       for (const std::string_view range : leading_date_ranges(event_, view_.track, listed)) line("{}", range);
     }
     for (Number number = shown; number < next_; ++number) entry(number);
+    if (view_.low_latency) live_edge();
     if (event_.ended && !is_closed) {
       for (const std::string_view range : trailing_date_ranges(*event_.tracks[view_.track], next_))
         line("{}", range);
@@ -169,7 +185,7 @@ class MediaWriter {
     const Number recent = std::max(first, start_of_span(event_, view_, next_, skip_boundary(policy_)));
     if (view_.rewind) return recent;
     for (Number number = first; number < recent; ++number) {
-      if (event_.breaks_before(view_.track, number)) return number;
+      if (breaks_before(number) != 0) return number;
     }
     return recent;
   }
@@ -185,26 +201,70 @@ class MediaWriter {
   void head(Number first, Number shown) {
     line("#EXTM3U\n#EXT-X-VERSION:{}\n#EXT-X-TARGETDURATION:{}", shown > first ? 9 : 6,
          policy_.target_duration);
-    line("#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,CAN-SKIP-UNTIL={:.1f},HOLD-BACK={:.1f}",
-         to_seconds(skip_boundary(policy_)), to_seconds(policy_.effective_hold_back()));
+    line("#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,CAN-SKIP-UNTIL={:.1f},HOLD-BACK={:.1f}{}",
+         to_seconds(skip_boundary(policy_)), to_seconds(policy_.effective_hold_back()),
+         view_.low_latency ? fmt::format(",PART-HOLD-BACK={:.3f}", to_seconds(part_hold_back(policy_))) : "");
+    if (view_.low_latency) line("#EXT-X-PART-INF:PART-TARGET={:.3f}", to_seconds(policy_.part_target));
     if (view_.bounds) line("{}", kStartAtFirstSegment);
     line("#EXT-X-MEDIA-SEQUENCE:{}", first);
     line("#EXT-X-DISCONTINUITY-SEQUENCE:{}",
-         event_.discontinuities_before(view_.track, view_.misses_skipped_breaks ? shown : first));
+         discontinuities_before(view_.misses_skipped_breaks ? shown : first));
+  }
+
+  // A discontinuity cannot be put before parts that are listed. So if only the playlist's own track has one
+  // at a number that is lowered, it stands before the next.
+  std::uint64_t discontinuities_before(Number number) const {
+    return view_.low_latency && event_.tracks[view_.track]->has(number - 1)
+               ? listed_slot(event_, view_, number - 1).placement.discontinuity_sequence
+               : event_.discontinuities_before(view_.track, number);
+  }
+
+  std::uint64_t breaks_before(Number number) const {
+    if (view_.low_latency) return discontinuities_before(number + 1) - discontinuities_before(number);
+    return event_.breaks_before(view_.track, number) ? 1 : 0;
+  }
+
+  // The checksum is for those who check what they get. Players ignore it.
+  void parts(Number number) {
+    for (std::size_t index = 0; const timeline::Part& part : listed_parts(event_, view_, number)) {
+      line(R"(#EXT-X-PART:DURATION={:.5f},URI="{}"{},X-CHECKSUM="{:016x}")", to_seconds(part.duration),
+           name_of_part(event_, view_, number, index++).text(), part.independent ? ",INDEPENDENT=YES" : "",
+           part.object.digest.prefix());
+    }
+  }
+
+  // What follows the last whole segment. ExoPlayer and Shaka Player decode a hinted part with the init
+  // segment that stands before its hint, and ExoPlayer ignores a hint of TYPE=MAP.
+  void live_edge() {
+    const std::optional<TrackId> source = parts_source(event_, view_, next_);
+    const Track* track = source ? event_.tracks[*source].get() : nullptr;
+    const Slot* before = track != nullptr && track->has(next_ - 1) ? &track->at(next_ - 1) : nullptr;
+    if (before != nullptr && before->kind == Slot::Kind::kSegment && !track->parts.empty()) {
+      const timeline::SegmentParts* open = parts_of(*track, next_);
+      if (open != nullptr && before->placement.discontinuity_sequence > discontinuities_before(next_))
+        line("#EXT-X-DISCONTINUITY");
+      if (open != nullptr || !event_.ended) decoding(*before);
+      if (open != nullptr && open->date) date(listed_date_after(before, *open->date));
+      parts(next_);
+      const PartName hinted = name_of_part(event_, view_, next_, open == nullptr ? 0 : open->parts.size());
+      if (!event_.ended) line("#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"{}\"", hinted.text());
+    }
+    text_ += rendition_reports(event_, view_);
   }
 
   void entry(Number number) {
     const Slot& listed = listed_slot(event_, view_, number);
     const std::optional<Slot> gap = gap_for(listed);
     const Slot& slot = gap ? *gap : listed;
-    if (event_.breaks_before(view_.track, number)) line("#EXT-X-DISCONTINUITY");
+    for (std::uint64_t left = breaks_before(number); left > 0; --left) line("#EXT-X-DISCONTINUITY");
     decoding(slot);
     if (slot.date) date(slot.listed_date());
+    if (number >= parts_from_) parts(number);
     const Slot& marked = event_.tracks[view_.track]->at(number);
     if (marked.markers) {
       for (const Marker& marker : *marked.markers) line("{}", marker.line);
     }
-    const TrackId source = lowered(event_, view_.site, view_.track, number);
+    const TrackId source = listed_source(event_, view_, number);
     const Shown shown = gap ? shown_as_gap(*gap) : shown_at(event_, source, number, view_.repeats());
     ObjectName name = ObjectName::of(slot.source, number, shown.object);
     const auto repeated =
@@ -257,6 +317,7 @@ class MediaWriter {
   const SegmentUri& segment_uri_;
   const Number next_;
   const Policy policy_;
+  const Number parts_from_;
   std::string text_;
   std::string skipped_keys_;  // Until the first entry has stated its own.
   std::string init_in_force_;
@@ -267,8 +328,9 @@ class MediaWriter {
 
 std::optional<PlaylistVersion> playlist_version(const Event& event, const View& view) {
   if (view.track >= event.tracks.size()) return std::nullopt;
-  return PlaylistVersion{next_listed(event, view), event.ended.has_value(),
-                         view.rewind ? event.oldest_number(view.track) : 0};
+  const Number next = next_listed(event, view);
+  return PlaylistVersion{next, view.low_latency ? listed_parts(event, view, next).size() : 0,
+                         event.ended.has_value(), view.rewind ? event.oldest_number(view.track) : 0};
 }
 
 Number first_listed(const Event& event, const View& view) {
@@ -283,7 +345,7 @@ Number first_listed(const Event& event, const View& view) {
 }
 
 const Slot& listed_slot(const Event& event, const View& view, Number number) {
-  return event.tracks[lowered(event, view.site, view.track, number)]->at(number);
+  return event.tracks[listed_source(event, view, number)]->at(number);
 }
 
 std::string write_media_playlist(const Event& event, const View& view, bool delta_update,

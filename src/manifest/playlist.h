@@ -45,6 +45,7 @@ struct View {
   // The player does not count the discontinuities that a delta update skips. Only for those that rewind.
   bool misses_skipped_breaks = false;
   std::optional<Bounds> bounds;  // In place of a window. See excerpts.h.
+  bool low_latency = false;      // See low_latency.h. Only with the live window.
 
   timeline::Repeats repeats() const {
     if (skips_gaps) return timeline::Repeats::kIfChromiumCan;
@@ -52,9 +53,11 @@ struct View {
   }
 };
 
-// How far a playlist has come. It never falls as the timeline grows, and equal versions have equal text.
+// How far a playlist has come. It never falls as the timeline grows, and equal versions have equal text, but
+// for their rendition reports.
 struct PlaylistVersion {
-  Number next = 0;  // One past the last number listed.
+  Number next = 0;        // One past the last number listed.
+  std::size_t parts = 0;  // Listed of that next segment.
   bool ended = false;
   Number oldest = 0;  // The first number that has not expired, if the playlist may reach back to it.
 

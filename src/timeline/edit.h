@@ -16,6 +16,9 @@ struct Stamp {
 // `data` is fit only to be thrown away.
 Result<> apply_change(State::Data& data, const Stamp& stamp, const Change& change);
 
+// The Slot::listed_date() that a slot with this date gets after `last`, which may be null.
+WallTime listed_date_after(const Slot* last, WallTime date);
+
 // Whether readers can rely on the shape of data that did not come from apply_change().
 bool well_formed(const State::Data& data);
 bool well_formed(const Track& track, std::size_t track_count);

@@ -34,9 +34,19 @@ TrackId best_source(const SpliceStep& step, TrackId track, std::uint64_t ceiling
   return best;
 }
 
+TrackId source_at(const Event& event, TrackId track, Position slot, std::uint64_t ceiling) {
+  const auto later = std::ranges::upper_bound(*event.splices, slot, {}, &SpliceStep::from);
+  return later == event.splices->begin() ? track : best_source(*std::prev(later), track, ceiling);
+}
+
+std::uint64_t ceiling_before(const Site& site, Position slot) {
+  const auto step = std::ranges::lower_bound(site.ceilings, slot, {}, &CeilingStep::decided);
+  return step == site.ceilings.begin() ? 0 : std::prev(step)->bandwidth;
+}
+
 std::uint64_t ceiling_at(const Event& event, const Site& site, Position slot) {
   auto step = std::ranges::lower_bound(site.ceilings, slot, {}, &CeilingStep::decided);
-  std::uint64_t ceiling = step == site.ceilings.begin() ? 0 : std::prev(step)->bandwidth;
+  std::uint64_t ceiling = ceiling_before(site, slot);
   const auto own_release = std::ranges::lower_bound(event.releases, slot);
   // A later step counts if it came before the slot could be listed. But a raise begins with the next round,
   // so that the links are tried before that is released.
@@ -100,19 +110,24 @@ std::uint64_t variant_bandwidth(const Event& event, TrackId track, Position posi
 TrackId lowering_source(const Event& event, const Site& site, TrackId track, Number number) {
   if (site.ceilings.empty() || !event.splices) return track;
   const Position position = event.tracks[track]->at(number).position;
-  const auto later = std::ranges::upper_bound(*event.splices, position, {}, &SpliceStep::from);
-  if (later == event.splices->begin()) return track;
-  return best_source(*std::prev(later), track, ceiling_at(event, site, position));
+  return source_at(event, track, position, ceiling_at(event, site, position));
+}
+
+TrackId lowering_source_after(const Event& event, const Site& site, TrackId track, Number number) {
+  if (site.ceilings.empty() || !event.splices || !event.tracks[track]->has(number)) return track;
+  const Position position = event.tracks[track]->at(number).position;
+  return source_at(event, track, position, ceiling_before(site, position));
+}
+
+bool can_replace(const Slot& own, const Slot& lower) {
+  return lower.kind != Slot::Kind::kGap && own.placement.is_level_with(lower.placement) &&
+         can_splice(own, lower);
 }
 
 TrackId lowered(const Event& event, const Site& site, TrackId track, Number number) {
   const TrackId source = lowering_source(event, site, track, number);
   if (source == track || !event.tracks[source]->has(number)) return track;
-  const Slot& own = event.tracks[track]->at(number);
-  const Slot& lower = event.tracks[source]->at(number);
-  const bool fits = lower.kind != Slot::Kind::kGap && own.placement.is_level_with(lower.placement) &&
-                    can_splice(own, lower);
-  return fits ? source : track;
+  return can_replace(event.tracks[track]->at(number), event.tracks[source]->at(number)) ? source : track;
 }
 
 std::uint64_t lowering_sources(const Event& event, TrackId track) {

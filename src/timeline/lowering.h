@@ -23,6 +23,11 @@ std::uint64_t variant_bandwidth(const Event& event, TrackId track, Position posi
 
 // Whose segment the site's ceiling asks for at a number of `track`. The track must have it.
 TrackId lowering_source(const Event& event, const Site& site, TrackId track, Number number);
+// The same for the number after this one, as things stood when this one was added. So it is final before any
+// part of that segment is. If the track lacks the number, it is the track itself.
+TrackId lowering_source_after(const Event& event, const Site& site, TrackId track, Number number);
+// Whether `lower` can be listed in place of `own`, which has the same number.
+bool can_replace(const Slot& own, const Slot& lower);
 // Whose segment the site's playlist for `track` lists at a listed number, before stand-ins are followed.
 TrackId lowered(const Event& event, const Site& site, TrackId track, Number number);
 // Bit i: some slot of `track` may be lowered to track i.

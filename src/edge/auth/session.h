@@ -42,6 +42,7 @@ struct Session {
   std::string access_token;         // The one that it began with, as its proof: see session_checker.h.
   bool is_script = false;           // Its player runs in a web page.
   std::chrono::seconds lifetime{};  // The channel's `session_lifetime` when it began.
+  bool is_low_latency = false;
 
   bool operator==(const Session&) const = default;
 };

@@ -9,7 +9,7 @@
 #include "edge/serve/event_choice.h"
 #include "edge/serve/replies.h"
 #include "edge/serve/route.h"
-#include "manifest/playlist.h"
+#include "manifest/low_latency.h"
 #include "timeline/release.h"
 
 namespace tidewave::edge {
@@ -28,6 +28,22 @@ bool has_init_segments(const timeline::Event& event) {
     const auto& decoding = track->at(track->next - 1).decoding;
     return decoding && decoding->init;
   });
+}
+
+Result<> check_offer(const timeline::Event& event, const PendingRequest& newcomer) {
+  if (newcomer.where.is_dash) return check_dash_newcomer(event, newcomer);
+  return newcomer.where.is_low_latency ? manifest::check_low_latency(event) : Result<>();
+}
+
+// Why a newcomer who asked for low latency gets ordinary playlists. Empty if it does not.
+std::string_view why_ordinary(const timeline::Event& event, const PendingRequest& newcomer,
+                              const OverloadActions& actions) {
+  if (newcomer.is_pull || !newcomer.join->cdn.empty()) return "parts are not offered through another CDN";
+  if (newcomer.where.range || event.ended) return "this is not live";
+  if (keeps_its_init(newcomer.player) || newcomer.player == Player::kChromium)
+    return "this player ignores parts";
+  if (!manifest::brings_parts(event)) return "the encoder is not uploading chunked CMAF";
+  return actions.is_too_full_for_low_latency ? "this edge is too full" : "";
 }
 
 }  // namespace
@@ -53,8 +69,7 @@ void MasterHandler::serve(PendingRequest& pending, Instant now) {
 
 void MasterHandler::admit(PendingRequest& pending, const timeline::State& state, const timeline::Event& event,
                           Instant now) {
-  if (const Result<> offered = pending.where.is_dash ? check_dash_newcomer(event, pending) : Result<>();
-      !offered)
+  if (const Result<> offered = check_offer(event, pending); !offered)
     return context_.answer(pending, error_reply(404, offered.error().message));
   if (pending.is_pull) return start(pending, &event);
   pending.session = access_.session_id_for(pending);
@@ -90,6 +105,7 @@ bool MasterHandler::suits_cdn(const PendingRequest& pending, const timeline::Eve
   if (context_.configuration->cdns.empty() || pending.where.rewind || pending.where.is_dash ||
       pending.join->stays || event.ended)
     return false;
+  if (pending.where.is_low_latency && why_ordinary(event, pending, context_.actions).empty()) return false;
   const timeline::Slot* newest = timeline::newest_released(event, {});
   return newest != nullptr &&
          context_.session_clock.read(now) < newest->added + OverflowUrls::kPassLifetime / 2;
@@ -130,10 +146,19 @@ void MasterHandler::start(PendingRequest& pending, const timeline::Event* event)
   }
   if (const Result<> fits = check_range(*event, pending.where); !fits)
     return context_.answer(pending, error_reply(400, fits.error().message));
-  const std::string left_out = other_events(context_.barrier.newest(), *event, pending.where);
+  std::string comments = other_events(context_.barrier.newest(), *event, pending.where);
   fit_range(*event, pending.where);
+  if (pending.where.is_low_latency) {
+    const std::string_view reason = why_ordinary(*event, pending, context_.actions);
+    pending.where.is_low_latency = reason.empty();
+    if (reason.empty()) {
+      pending.join->suits_cdn = false;
+    } else {
+      comments += fmt::format("# Without low latency, as {}\n", reason);
+    }
+  }
   if (pending.where.is_dash) return start_dash(pending, *event);
-  context_.answer(pending, private_reply(kPlaylistType, master_playlist(pending, *event) + left_out,
+  context_.answer(pending, private_reply(kPlaylistType, master_playlist(pending, *event) + comments,
                                          pending.options.gzip));
 }
 
@@ -200,7 +225,8 @@ std::string MasterHandler::master_playlist(const PendingRequest& pending,
                 .expiry = context_.expiry_after(configuration.channel(channel).session_lifetime),
                 .is_chromium = pending.player == Player::kChromium,
                 .is_gstreamer = pending.player == Player::kGStreamer,
-                .is_script = pending.player == Player::kScript && pending.where.rewind});
+                .is_script = pending.player == Player::kScript && pending.where.rewind,
+                .is_low_latency = pending.where.is_low_latency});
 
   session.token = token;
   manifest::Offer offer =

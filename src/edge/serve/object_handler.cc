@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "timeline/parts.h"
+
 namespace tidewave::edge {
 namespace {
 
@@ -20,6 +22,32 @@ bool near_live(const timeline::Located& located) {
 std::string_view cache_status(cache::Lookup lookup) {
   if (lookup == cache::Lookup::kHit) return "hit";
   return lookup == cache::Lookup::kMiss ? "fwd=uri-miss" : "fwd=uri-miss; collapsed";
+}
+
+// A segment's size, beside the largest of its number.
+double share_of_top(const timeline::Event& event, timeline::Number number, std::uint32_t size) {
+  std::uint32_t top_size = std::max<std::uint32_t>(1, size);
+  for (const auto& track : event.tracks) {
+    if (track->has(number)) top_size = std::max(top_size, track->at(number).object.size);
+  }
+  return static_cast<double>(size) / top_size;
+}
+
+// To a session's share, a part is a short segment. A whole segment is numbered as its last possible part.
+overload::Segment as_charged(const timeline::Event& event, timeline::TrackId id, timeline::Number number,
+                             const timeline::Located& located) {
+  const timeline::Track& track = *event.tracks[id];
+  const std::uint64_t first = number * timeline::kMaxParts;
+  if (!located.is_part) {
+    return {first + timeline::kMaxParts - 1, track.at(number).duration,
+            share_of_top(event, number, located.object.size)};
+  }
+  const std::vector<timeline::Part>& parts = parts_of(track, number)->parts;
+  const auto part = std::ranges::find(parts, located.object, &timeline::Part::object);
+  // Other renditions may not have closed the newest segment yet.
+  const timeline::Number whole = std::max(track.first + 2, track.next) - 2;
+  return {first + (part - parts.begin()), part->duration,
+          track.has(whole) ? share_of_top(event, whole, track.at(whole).object.size) : 1};
 }
 
 }  // namespace
@@ -91,17 +119,12 @@ overload::Grant ObjectHandler::charge(const PendingRequest& pending, const timel
   const std::optional<timeline::Number> number = pending.object.number;
   if (!number)
     return {.is_excess = !context_.control.charge_request(pending.responder, pending.session, now)};
-  std::uint32_t top_size = std::max<std::uint32_t>(1, located.object.size);
-  for (const auto& track : event.tracks) {
-    if (track->has(*number)) top_size = std::max(top_size, track->at(*number).object.size);
-  }
   // A packager may list an audio track as a variant too.
   const timeline::TrackId own = pending.object.track;
-  const bool is_alternative =
+  overload::Segment segment = as_charged(event, own, *number, located);
+  segment.is_live = near_live(located);
+  segment.is_alternative =
       event.master && std::ranges::count(event.master->alternatives, own, &timeline::Alternative::track) > 0;
-  const overload::Segment segment{*number, event.tracks[own]->at(*number).duration,
-                                  static_cast<double>(located.object.size) / top_size, near_live(located),
-                                  is_alternative};
   return context_.control.charge_segment(pending.responder, pending.session, segment, now);
 }
 

@@ -27,6 +27,7 @@ struct PendingRequest {
   Resource resource = Resource::kUnknown;
   PlaylistId where;  // For an object, the channel and event. For a master, the channel and kind.
   timeline::ObjectName object;
+  std::optional<std::uint32_t> part;  // As in Route, until its object is known.
   SessionId session = 0;
   std::optional<Expiry> expiry;  // None for a newcomer.
   RequestOptions options;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "manifest/live_end.h"
+#include "manifest/low_latency.h"
 
 namespace tidewave::edge {
 namespace {
@@ -25,20 +26,39 @@ std::optional<manifest::PlaylistVersion> version_in(const timeline::State& state
   return event == nullptr ? std::nullopt : manifest::playlist_version(*event, id.view(state));
 }
 
+Instant end_of_blocking(const PendingRequest& pending, const timeline::Event& event) {
+  const Duration usual = kLongestBlockInTargetDurations * std::chrono::seconds(event.policy.target_duration);
+  return pending.arrived + std::min(usual, kLongestBlock);
+}
+
+// Whether a reload's directives ask for more than the playlist has. Fails if they ask for too much more.
+Result<bool> must_block(const timeline::Event& event, const manifest::View& view,
+                        const manifest::PlaylistVersion& version, const RequestOptions& options) {
+  if (!options.block_until || version.ended) return false;
+  const timeline::Number number = *options.block_until;
+  if (number > version.next + (version.parts == 0 ? 1 : 2))
+    return fail("_HLS_msn is more than two beyond the last segment");
+  if (!view.low_latency || !options.block_until_part) return number >= version.next;
+
+  const std::uint64_t index = *options.block_until_part;
+  const std::uint64_t advance_part_limit = 3s / std::clamp<Duration>(event.policy.part_target, 1ms, 1s);
+  if (number >= version.next && index >= (number == version.next ? version.parts : 0) + advance_part_limit)
+    return fail("_HLS_part is more than {} beyond the last part", advance_part_limit);
+  return !manifest::reaches_part(event, view, number, index);
+}
+
 }  // namespace
 
 void PlaylistHandler::serve(PendingRequest& pending, Instant now) {
   const PlaylistId& id = pending.where;
   const auto version_of = [&](const timeline::State& state) { return version_in(state, id); };
-  const timeline::State* state =
-      context_.barrier.pass(context_.delta(id.channel), pending.arrived, now, version_of);
+  const timeline::State* state = context_.barrier.pass(context_.delta(id), pending.arrived, now, version_of);
   if (state == nullptr) state = context_.under_lease(pending, now);
-  if (state == nullptr) return context_.hold_at_barrier(pending, context_.delta(id.channel));
+  if (state == nullptr) return context_.hold_at_barrier(pending, context_.delta(id));
 
   const timeline::Event* event = settled_event(*state, id);
   if (event != nullptr && id.track < event->tracks.size()) return serve_from(*state, *event, pending, now);
-  if (version_of(context_.barrier.newest()))
-    return context_.hold_at_barrier(pending, context_.delta(id.channel));
+  if (version_of(context_.barrier.newest())) return context_.hold_at_barrier(pending, context_.delta(id));
   context_.answer(pending, error_reply(404, "there is no such playlist"));
 }
 
@@ -55,13 +75,10 @@ void PlaylistHandler::serve_from(const timeline::State& state, const timeline::E
   if (is_new_to_chromium && !pending.options.block_until && manifest::is_behind(event, view))
     pending.options.block_until = version.next;
 
-  if (const auto wanted = pending.options.block_until; wanted && *wanted >= version.next && !version.ended) {
-    if (*wanted > version.next + 1) {
-      return context_.answer(pending, error_reply(400, "_HLS_msn is more than two beyond the last segment"));
-    }
-    const Duration usual =
-        kLongestBlockInTargetDurations * std::chrono::seconds(event.policy.target_duration);
-    const Instant deadline = pending.arrived + std::min(usual, kLongestBlock);
+  const Result<bool> blocks = must_block(event, view, version, pending.options);
+  if (!blocks) return context_.answer(pending, error_reply(400, blocks.error().message));
+  if (*blocks) {
+    const Instant deadline = end_of_blocking(pending, event);
     if (now < deadline)
       return context_.hold(pending, Wait::kNextSegment, {.key = &playlist, .deadline = deadline});
     if (!is_new_to_chromium) {
@@ -74,7 +91,41 @@ void PlaylistHandler::serve_from(const timeline::State& state, const timeline::E
   context_.note_activity(pending, event);
   if (ArchivePlaylists::serves(event, pending.where))
     return archive_.serve(state, pending, server_data_header(pending.where.site), now);
+  if (view.low_latency && std::exchange(playlist.position, state.position()) != state.position()) {
+    const std::string reports = manifest::rendition_reports(event, view);
+    if (std::exchange(playlist.reports, reports) != reports) playlist.replies = {};
+  }
   context_.answer(pending, replies(playlist, event, view, pending).reply(pending.options));
+}
+
+bool PlaylistHandler::find_part(PendingRequest& pending, Instant now) {
+  const timeline::State& state = context_.barrier.newest();
+  const PlaylistId& id = pending.where;
+  const timeline::Number number = pending.object.number.value_or(0);
+  const timeline::Event* event = settled_event(state, id);
+  const auto version = id.is_low_latency ? version_in(state, id) : std::nullopt;
+  const manifest::FoundPart found =
+      version ? manifest::find_part(*event, id.view(state), number, pending.part.value_or(0))
+              : manifest::FoundPart();
+  if (found.object) {
+    pending.object = *found.object;
+    pending.part.reset();
+    return true;
+  }
+
+  const bool is_next = found.may_come && version && number <= version->next + 1;
+  if (is_next && now < end_of_blocking(pending, *event)) {
+    Playlist& playlist = playlists_[id];
+    set_version(playlist, *version);
+    context_.hold(pending, Wait::kNextSegment,
+                  {.key = &playlist, .deadline = end_of_blocking(pending, *event)});
+  } else if (context_.barrier.floor(0s, pending.arrived) == nullptr) {
+    context_.hold_at_barrier(pending, 0s);  // Another edge may have listed it.
+  } else {
+    context_.answer(pending, is_next ? error_reply(503, "the stream has paused before that part")
+                                     : error_reply(404, "there is no such part"));
+  }
+  return false;
 }
 
 void PlaylistHandler::set_version(Playlist& playlist, const manifest::PlaylistVersion& version) {
@@ -111,7 +162,7 @@ std::string PlaylistHandler::server_data_header(std::string_view site) const {
 void PlaylistHandler::on_settled(Instant now) {
   for (auto& [id, playlist] : playlists_) {
     if (!context_.held.has(&playlist)) continue;
-    const timeline::State* servable = context_.barrier.settled(context_.delta(id.channel), now);
+    const timeline::State* servable = context_.barrier.settled(context_.delta(id), now);
     if (servable != nullptr && version_in(*servable, id) != playlist.version) context_.held.wake(&playlist);
   }
 }

@@ -1,4 +1,5 @@
-// Serves media playlists: writes each version once, and holds blocking reloads until their segment is listed.
+// Serves media playlists: writes each version once, and holds blocking reloads until their segment or part is
+// listed.
 #pragma once
 
 #include <array>
@@ -18,7 +19,9 @@ class PlaylistHandler {
 
   // Answers, holds or keeps the request.
   void serve(PendingRequest& pending, Instant now);
-  // Wakes the blocking reloads of the playlists that have changed.
+  // Makes a request for a part one for its object. False: it has answered or held the request instead.
+  bool find_part(PendingRequest& pending, Instant now);
+  // Wakes what waits for the playlists that have changed.
   void on_settled(Instant now);
   // Reports what was asked for, and forgets the playlists that nobody wants.
   void tick(Instant now, Observation& observation);
@@ -29,6 +32,8 @@ class PlaylistHandler {
   struct Playlist {
     manifest::PlaylistVersion version;
     std::array<std::optional<TextReplies>, 2> replies;  // Whole, and as a delta update.
+    std::string reports;  // The rendition reports in those, as of this position.
+    timeline::Position position = 0;
     Instant asked_at;
     std::uint32_t requests = 0;
   };

@@ -72,8 +72,11 @@ Result<> read_query(const http::Request& request, RequestOptions& options) {
   if (const auto number = request.query("_HLS_msn")) {
     options.block_until = parse_number<std::uint64_t>(*number);
     if (!options.block_until) return fail("_HLS_msn must be a media sequence number");
-  } else if (request.query("_HLS_part")) {
-    return fail("_HLS_part needs _HLS_msn");
+  }
+  if (const auto index = request.query("_HLS_part")) {
+    if (!options.block_until) return fail("_HLS_part needs _HLS_msn");
+    options.block_until_part = parse_number<std::uint64_t>(*index);
+    if (!options.block_until_part) return fail("_HLS_part must be a part's index");
   }
   const auto skip = request.query("_HLS_skip");
   options.delta_update = skip == "YES" || skip == "v2";

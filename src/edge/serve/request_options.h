@@ -29,10 +29,11 @@ struct ClientData {
 struct RequestOptions {
   bool head_only = false;
   bool gzip = false;
-  bool delta_update = false;                 // _HLS_skip
-  std::optional<std::uint64_t> block_until;  // _HLS_msn
-  bool all_variants = false;                 // Of a replay, though the site is lowered.
-  std::optional<ByteRange> range;            // None also for several ranges, or a malformed one.
+  bool delta_update = false;                      // _HLS_skip
+  std::optional<std::uint64_t> block_until;       // _HLS_msn
+  std::optional<std::uint64_t> block_until_part;  // _HLS_part
+  bool all_variants = false;                      // Of a replay, though the site is lowered.
+  std::optional<ByteRange> range;                 // None also for several ranges, or a malformed one.
   std::string if_range;
   std::string if_none_match;
   ClientData client;

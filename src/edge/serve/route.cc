@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/text.h"
+#include "manifest/low_latency.h"
 
 namespace tidewave::edge {
 namespace {
@@ -51,6 +52,12 @@ Resource parse_event_file(std::string_view file, Route& route) {
   route.event = *event;
   route.is_dash = file.ends_with(kMpdEnding);
   if (file == kMpdFile) return Resource::kPlaylist;
+  if (const auto part = manifest::PartName::parse(file)) {
+    route.track = part->track;
+    route.object = {part->track, part->number};
+    route.part = part->index;
+    return Resource::kObject;
+  }
   if (!file.ends_with(kLiveEnding) && !route.is_dash) {
     auto object = timeline::ObjectName::parse(file);
     route.is_dash = !object;
@@ -71,7 +78,8 @@ Resource parse_master(std::string_view file, Route& route) {
   if (file == "previous.m3u8") route.event = kLastEndedEvent;
   route.rewind = file == "rewind.m3u8" || route.event == kLastEndedEvent;
   route.is_dash = file == kMpdFile;
-  const bool is_master = route.rewind || route.is_dash || file == "master.m3u8";
+  route.is_low_latency = file == "low-latency.m3u8";
+  const bool is_master = route.rewind || route.is_dash || route.is_low_latency || file == "master.m3u8";
   return is_master && timeline::is_channel_name(route.channel) ? Resource::kMaster : Resource::kUnknown;
 }
 
@@ -119,7 +127,7 @@ Route parse_route(std::string_view path) {
     route.resource = Resource::kSiteHealth;
   }
   // A number names the same bytes only within a session.
-  if (route.is_pull && route.is_dash && route.resource != Resource::kMaster)
+  if (route.is_pull && (route.is_dash || route.part) && route.resource != Resource::kMaster)
     route.resource = Resource::kUnknown;
   return route;
 }

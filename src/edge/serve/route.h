@@ -3,12 +3,14 @@
 //   /live/<channel>/master.m3u8                            starts a session
 //   /live/<channel>/rewind.m3u8                            the same, with the long playlists
 //   /live/<channel>/previous.m3u8                          the same, for the last event that has ended
+//   /live/<channel>/low-latency.m3u8                       the same, with parts in its playlists
 //   /live/<channel>/s/<token>/steering.json
 //   /live/<channel>/s/<token>/<event>/<track>.m3u8
 //   /live/<channel>/s/<token>/<event>/<track>-rewind.m3u8
 //   /live/<channel>/s/<token>/<event>/<track>-from-<ms>-<ms>.m3u8      after master.m3u8?start=
 //   /live/<channel>/s/<token>/<event>/<track>-replay-<ms>-<ms>.m3u8    the same, for a time that was over
 //   /live/<channel>/s/<token>/<event>/<object name>
+//   /live/<channel>/s/<token>/<event>/<part name>          see manifest/low_latency.h
 //   /live/<channel>/manifest.mpd                           starts a DASH session, by a redirect to:
 //   /live/<channel>/s/<token>/<event>/manifest.mpd
 //   /live/<channel>/s/<token>/<event>/<track>-replay-<ms>-<ms>.mpd     that track's segments bound the range
@@ -61,6 +63,8 @@ struct Route {
   bool is_pull = false;  // By another CDN, which must show its key.
   std::string_view pass;
   bool is_dash = false;
+  bool is_low_latency = false;        // Of a master.
+  std::optional<std::uint32_t> part;  // With `track` and the object's number.
 };
 
 // The views refer to `path`.

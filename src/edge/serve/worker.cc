@@ -47,10 +47,12 @@ void Worker::handle(const http::Request& request, http::Responder responder) {
                          .resource = route.resource,
                          .where = {route.event, route.track, route.rewind, std::string(route.channel)},
                          .object = route.object,
+                         .part = route.part,
                          .client = request.client};
   pending.where.range = route.range;
   pending.where.is_replay = route.is_replay;
   pending.where.is_dash = route.is_dash;
+  pending.where.is_low_latency = route.is_low_latency;
   pending.cors_headers = redirector_.cors_headers_for(request, route);
 
   if (auto reply = reply_unless_reading(request)) return context_.answer(pending, *std::move(reply));
@@ -111,6 +113,7 @@ Result<> Worker::check_session(const Route& route, PendingRequest& pending) {
   pending.where.for_chromium = session->is_chromium;
   pending.where.for_gstreamer = session->is_gstreamer;
   pending.where.for_script = session->is_script && route.rewind;
+  pending.where.is_low_latency = session->is_low_latency && !route.rewind && !route.is_dash;
   return {};
 }
 
@@ -224,6 +227,7 @@ void Worker::dispatch(PendingRequest& pending, Instant now) {
       if (context_.is_beyond_lease(pending.where.channel, now) ||
           (pending.expiry && context_.may_have_passed(*pending.expiry, pending.arrived)))
         return context_.hold(pending, Wait::kBarrier, {.mark = context_.barrier.newest_mark() + 1us});
+      if (pending.part && !playlists_.find_part(pending, now)) return;
       return pending.where.is_dash ? dash_.serve_segment(pending, now) : objects_.serve(pending, now);
     default:
       return masters_.serve(pending, now);

@@ -49,6 +49,8 @@ class WorkerContext {
 
   // The staleness bound. For an unknown channel it is zero, which is safe whatever the real one is.
   Duration delta(std::string_view channel) const;
+  // Parts cannot wait to settle. A blocking reload's mark comes while it waits for its part anyway.
+  Duration delta(const PlaylistId& id) const { return id.is_low_latency ? 0s : delta(id.channel); }
 
   // Whether this edge has been stale for too long to serve anything of the channel.
   bool is_beyond_lease(std::string_view channel, Instant now) const;

@@ -1,0 +1,155 @@
+// Random broadcasts with parts, ceilings, gaps and restarts, read as low-latency players read them.
+#include "manifest/low_latency.h"
+
+#include "timeline/parts.h"
+#include "timeline/random_broadcast_fixture.h"
+
+namespace tidewave::timeline {
+namespace {
+
+class BroadcastWithParts : public Broadcast {
+ public:
+  BroadcastWithParts()
+      : Broadcast({.live_window = one_of(6s, 30s),
+                   .rewind_window = 0s,
+                   .retention = 0s,
+                   .awaits_release = true,
+                   .part_target = 550ms}) {
+    for (TrackId track = 0; track < 3; ++track) close(track);
+  }
+
+  // The tracks stay within a segment or two of each other.
+  void step() {
+    auto track = one_of<TrackId, TrackId, TrackId>(0, 1, 2);
+    for (TrackId other = 0; other < 3; ++other) {
+      if (event().tracks[other]->next + 1 < event().tracks[track]->next) track = other;
+    }
+    clock += 100ms;
+    if (one_in(15)) return commit({SetCeiling{"north", one_of(0UL, 1UL, 2'000'000UL)}});
+    if (one_in(20)) return expire();
+    const Track& slots = *event().tracks[track];
+    const SegmentParts* open = open_segment(slots);
+    if (open == nullptr && one_in(12)) {
+      AddStandIn gap{
+          .track = track, .number = slots.next, .duration = 2s, .placement = slots.newest().placement};
+      AddStandIn stand_in = gap;
+      stand_in.source = (track + 1) % 3;
+      return commit({one_in(2) && attempt({stand_in}) ? stand_in : gap});
+    }
+    if (slots.newest().kind != Slot::Kind::kSegment || one_in(open == nullptr ? 5 : 2)) return close(track);
+    const Object object = object_of(std::to_string(state.position()), Format::kMp4);
+    commit({AddPart{track,
+                    slots.next,
+                    static_cast<std::uint32_t>(open == nullptr ? 0 : open->parts.size()),
+                    {object, Digest::of(object.digest.view()), 500ms, open == nullptr},
+                    date_of(slots.next)}});
+  }
+
+ private:
+  static constexpr Duration kLength = 2'005'333us;  // As of AAC, so that dates are rounded.
+  static WallTime date_of(Number number) { return WallTime(1h + number * kLength); }
+
+  void close(TrackId track) {
+    const Track& slots = *event().tracks[track];
+    AddSegment segment = next_segment(track, kLength);
+    segment.object.format = Format::kMp4;
+    segment.date = date_of(slots.next);
+    segment.placement.discontinuity_sequence = slots.newest().placement.discontinuity_sequence;
+    segment.placement.closing = one_in(20);
+    if (const SegmentParts* open = open_segment(slots)) {
+      segment.object = open->joined();
+    } else if (segment.placement.discontinuity_sequence < discontinuity_sequence || one_in(8)) {
+      discontinuity_sequence = std::max(discontinuity_sequence, ++segment.placement.discontinuity_sequence);
+    }
+    segment.decoding = {
+        object_of(fmt::format("{}/{}", track, segment.placement.discontinuity_sequence), Format::kInit)};
+    commit({segment});
+  }
+};
+
+// Remembers all that one session was told.
+class LowLatencyReader {
+ public:
+  void read(const State& state) {
+    const Event& event = state.channel("match")->newest();
+    const View view{.track = 2, .site = state.site("north"), .low_latency = true};
+    const std::string text = write_media_playlist(event, view);
+    Place place{first_listed(event, view), 0};
+    RC_ASSERT(place.first >= std::exchange(first_, place.first));
+    std::uint64_t discontinuity = 0;
+    std::string_view init;
+    std::string_view date;
+    for (std::string_view rest = text; !rest.empty();) {
+      std::string_view line = take_until(rest, '\n');
+      const auto all_of = [&] { return fmt::format("{} {} {} {}", line, discontinuity, init, date); };
+      if (take_prefix(line, "#EXT-X-DISCONTINUITY-SEQUENCE:")) {
+        discontinuity = parse_number<std::uint64_t>(line).value_or(0);
+      } else if (line == "#EXT-X-DISCONTINUITY") {
+        ++discontinuity;
+      } else if (line.starts_with("#EXT-X-MAP:")) {
+        init = line;
+      } else if (line.starts_with("#EXT-X-PROGRAM-DATE-TIME:")) {
+        date = line;
+      } else if (line.starts_with("#EXT-X-PRELOAD-HINT:")) {
+        stays(fmt::format("init of {}", uri_in(line)), init);
+        RC_ASSERT(find(event, view, uri_in(line)).may_come);
+        hinted_.emplace(uri_in(line));
+      } else if (line.starts_with("#EXT-X-PART:")) {
+        stays(fmt::format("part {}.{}", place.first, place.second++), all_of());
+        stays(fmt::format("init of {}", uri_in(line)), init);
+        const ObjectName object = find(event, view, uri_in(line)).object.value_or(ObjectName());
+        RC_ASSERT(locate(event, object).has_value());
+        RC_ASSERT(line.ends_with(fmt::format("\"{:016x}\"", object.checksum_prefix)));
+        stays(fmt::format("source of {}", place.first), std::to_string(object.track));
+        hinted_.erase(std::string(uri_in(line)));
+      } else if (!line.starts_with('#')) {
+        stays(fmt::format("segment {}", place.first), all_of());
+        stays(fmt::format("source of {}", place.first), take_until(line, '-'));
+        place = {place.first + 1, 0};
+        date = {};
+      }
+    }
+    RC_ASSERT(place >= std::exchange(end_, place));
+    // A hint never gives bytes that were not listed under it.
+    std::erase_if(hinted_, [&](const std::string& uri) {
+      const manifest::FoundPart found = find(event, view, uri);
+      RC_ASSERT(!found.object);
+      return !found.may_come;
+    });
+    RC_ASSERT(hinted_.size() <= 1U);
+  }
+
+ private:
+  using Place = std::pair<Number, std::size_t>;
+
+  static std::string_view uri_in(std::string_view line) {
+    take_until(line, '"');
+    return take_until(line, '"');
+  }
+  static manifest::FoundPart find(const Event& event, const View& view, std::string_view uri) {
+    const auto name = manifest::PartName::parse(uri).value_or(manifest::PartName());
+    return find_part(event, view, name.number, name.index);
+  }
+  void stays(const std::string& what, std::string_view now) {
+    const std::string& was = told_.try_emplace(what, now).first->second;
+    if (was != now) RC_FAIL(fmt::format("{} was {} and is {}", what, was, now));
+  }
+
+  std::map<std::string, std::string> told_;
+  std::set<std::string> hinted_;  // And not listed since.
+  Number first_ = 0;
+  Place end_;
+};
+
+RC_GTEST_PROP(LowLatencyPlaylist, NeverGoesBackwardsOrChangesWhatItListedOrHinted, ()) {
+  BroadcastWithParts match;
+  LowLatencyReader reader;
+  for (int step = 0; step < 400; ++step) {
+    match.step();
+    reader.read(match.state);
+  }
+  if (const auto ended = match.attempt({EndEvent{}})) reader.read(*ended);
+}
+
+}  // namespace
+}  // namespace tidewave::timeline
