@@ -183,6 +183,11 @@ constexpr auto kFixedCases = std::to_array<FixedCase>({
     {Naming::kNumbered, "joiners", 13001852, "subtitles are as long as one short segment of the audio"},
     {Naming::kNumbered, "takeovers", 1000048, "held video comes for a time that the backup has taken"},
     {Naming::kNumbered, "proxy", 9000828, "a held playlist is blamed on another encoder"},
+    {Naming::kNumbered, "all_at_once", 13000045, "at a switch, the video makes up a shortfall by a repeat"},
+    {Naming::kPush, "all_at_once", 13000045, "so it does when it is pushed"},
+    {Naming::kNumbered, "all_at_once", 13001717, "a switch goes by a slow variant, and by doubted subtitles"},
+    {Naming::kNumbered, "proxy", 19000126, "a held first playlist makes a run seem younger than its files"},
+    {Naming::kNumbered, "hidden_proxy", 7002808, "retries of two segments seem to keep a restart's pace"},
     {Naming::kNewNames, "outage", 9, "a playlist is retried through an outage"},
     {Naming::kNewNames, "proxy", 3, "a dead run's playlist comes late"},
     {Naming::kReusedNames, "crashes", 122, "a one-segment life's playlist overtakes its file"},
@@ -259,17 +264,9 @@ TEST(BroadcastsThatWentWrong, AreNotListedWronglyThoughAFlawIsLeft) {
   }
 }
 
-TEST(BroadcastsThatGoWrong, HaveNoFinding) {
-  constexpr auto kOpenCases = std::to_array<FixedCase>({
-      {Naming::kNumbered, "all_at_once", 13000045, "wrong:stale-takeover"},
-      {Naming::kNumbered, "proxy", 19000126, "untrue:202"},
-      {Naming::kNumbered, "hidden_proxy", 7002808, "untrue:too-late"},
-  });
-  for (const auto& [naming, setting, seed, kind] : kOpenCases) {
-    SCOPED_TRACE(seed);
-    const Findings findings = findings_of({seed, naming, setting_named(setting)});
-    EXPECT_KNOWN_ISSUE("changes-at-once", findings.examples.contains(std::string(kind)), false, true);
-  }
+TEST(BroadcastsThatWentWrong, LoseNothingThatWaitsBehindHolesAtAnEnd) {
+  EXPECT_THAT(findings_of({13001220, Naming::kNumbered, setting_named("hidden_proxy")}).examples,
+              testing::Each(testing::Key("flaw:slow")));
 }
 
 class Erratic : public testing::TestWithParam<Numbers> {};

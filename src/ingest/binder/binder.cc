@@ -178,7 +178,7 @@ tl::expected<Run*, Verdict> run_for(ChannelDraft& channel, const std::vector<con
     if (match.fit.kind == Fit::Kind::kJoins && match.fit.is_young) {
       const std::string& newest = playlist.segments.back().path;
       const auto is_free = [&](const File& file) {
-        return file.run == 0 && file.times.done > match.run->began;
+        return file.run == 0 && (match.run->is_numbered() || file.times.done > match.run->began);
       };
       const auto has_come = [&](const ListedSegment& segment) {
         return std::ranges::any_of(channel.name(arrival.label, segment.path).files, is_free);
@@ -342,8 +342,8 @@ bool take_file(ChannelDraft& channel, const Arrival& arrival, const Uploaded& up
   const File file = file_of(channel, arrival, uploaded);
   if (!add_file(channel, arrival.label, uploaded.path, file)) return false;
   const NameNote& name = channel.name(arrival.label, uploaded.path);
-  if (!name.files.back().is_copy && (name.uses.empty() || name.uses.back().checksum != 0))
-    put_off_end(channel, arrival);
+  const bool is_awaited = name.uses.empty() ? name.shared : name.uses.back().checksum == 0;
+  if (!name.files.back().is_copy && !is_awaited) put_off_end(channel, arrival);
   const bool is_claimed = std::ranges::any_of(
       name.files, [&](const File& other) { return other.is_like(file) && other.run != 0; });
   if (is_claimed) return true;

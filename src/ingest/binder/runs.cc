@@ -75,10 +75,11 @@ bool has_ended(const ChannelDraft& channel, RunId run) {
 bool keeps_pace(const ChannelDraft& channel, const Place& place, const File& second) {
   const Entry* first = find_note(place.feed.waiting, place.sequence - 1);
   if (first == nullptr || place.feed.first_upload == kLongAgo) return false;
-  return std::ranges::none_of(channel.name(place.run.label, first->segment.path).files,
-                              [&](const File& file) {
-                                return file.times.done + place.entry.segment.duration / 2 > second.times.done;
-                              });
+  const NameNote& name = channel.name(place.run.label, first->segment.path);
+  const Use* use = name.use_at(place.run.id, short_checksum(place.path), place.sequence - 1);
+  return use != nullptr && use->checksum != 0 && std::ranges::none_of(name.files, [&](const File& file) {
+           return file.times.done + place.entry.segment.duration / 2 > second.times.done;
+         });
 }
 
 // Against a restart only the renditions that both have count, as the others may be the claim's too.

@@ -144,7 +144,10 @@ class Reading {
         return read_unbound(entry, lookup, its);
     }
     if (its == Fate::kStandingBy) return standby(segment.path);
+    // All that this run has sent may be retries of the one before, which has published them.
+    const bool may_be_published = !run_.differs && was_listed_by(run_.previous, sequence);
     if (its == Fate::kPassed) {
+      if (may_be_published) return unproved(segment.path);
       return breach(Kind::kLate,
                     fmt::format("{} came too late: viewers have gone on without it", segment.path), 6,
                     "send each segment before its playlist, and both on time");
@@ -152,6 +155,7 @@ class Reading {
     // It waits on only while its run goes on sending. Otherwise what it waits for may be behind this reply.
     if (now_ < std::clamp(run_.fed, came_, came_ + kLongestAwaited) + kReplyBy)
       return {Kind::kUndecided, fmt::format("{} is not yet published", segment.path)};
+    if (may_be_published) return unproved(segment.path);
     return {Kind::kLate, fmt::format("{} is not yet published: it waits for its turn", segment.path)};
   }
 
@@ -308,7 +312,8 @@ class Reading {
       return {Kind::kUnnamedStandby, "standby: another encoder is on air, and this one stands by"};
     const Kind kind = run_.label.source.empty() ? Kind::kUnnamedStandby : Kind::kStandby;
     if (!is_on_air) return {kind, fmt::format("standby: {} is on air", program_->air_source)};
-    if (program_->wanted) return {kind, fmt::format("standby: {} is going on air", *program_->wanted)};
+    if (program_->wanted && program_->wanted != run_.source)
+      return {kind, fmt::format("standby: {} is going on air", *program_->wanted)};
     return {kind, fmt::format("standby: {} is from before this source went on air", path)};
   }
 

@@ -124,6 +124,7 @@ void finish_event(Context& context, std::string reason) {
     for (std::size_t steps = 0; steps < kMostSteps && step_tracks(context);)
       steps += context.program.tracks.size();
     publish_master(context);
+    publish_last_master(context);
     context.is_ending = false;
     context.air()->ended_at = context.live_edge();
     context.output.emit(end_marker(context));
@@ -145,6 +146,7 @@ bool go_on_in_next_event(Context& context) {
   };
   if (std::ranges::any_of(program.tracks, is_behind) && !context.reached(first->opened + kPatience))
     return false;
+  publish_last_master(context);
   context.output.emit(timeline::EndEvent{});
   context.output.notify(Notice::Kind::kEnded,
                         "as the encoder on air has other playlists, containers or codecs");

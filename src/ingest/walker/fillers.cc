@@ -249,7 +249,8 @@ Hole fate_of_hole(const Context& context, const Spot& hole) {
   const Duration end = hole.start + hole.duration;
   const Duration middle = hole.start + std::min(hole.duration, usual_length(context, hole.path, &own)) / 2;
   if (!context.reached(since + kPatience)) return Hole::kWaits;
-  if (context.reached(since + kMostLag)) return Hole::kLeftOut;
+  // An end waits for no upload, but the other tracks still list what they have.
+  if (!context.is_ending && context.reached(since + kMostLag)) return Hole::kLeftOut;
   const Feeds& feeds = context.state.feeds.at(hole.period.run);
   const auto is_main = [&](const auto& each) { return context.role(hole.period.run, each.first).is_main; };
   const bool awaits_variants =

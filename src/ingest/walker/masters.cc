@@ -378,4 +378,14 @@ void publish_master(Context& context) {
     context.output.emit(timeline::SetMaster{std::move(offer)});
 }
 
+void publish_last_master(Context& context) {
+  if (context.event()->master) return;
+  const Master* master = master_of(context.state, context.state.runs.at(context.program.periods.front().run));
+  timeline::Master offer;
+  if (master != nullptr && !names_other_video(context, *master->playlist))
+    offer = available_part(context.program, *master->playlist);
+  if (offer.variants.empty()) offer = make_master(*context.event());
+  if (!offer.variants.empty()) context.output.emit(timeline::SetMaster{std::move(offer)});
+}
+
 }  // namespace tidewave::ingest::walker

@@ -34,5 +34,7 @@ bool awaits_next_event(const Context& context);
 
 // Sets the event's master if that is due.
 void publish_master(Context& context);
+// For an event that ends now. If it has no master, nobody could ever play it, so it offers whatever has come.
+void publish_last_master(Context& context);
 
 }  // namespace tidewave::ingest::walker

@@ -48,6 +48,30 @@ Duration closing_edge(const Context& context) {
   return std::max(edge, variants + (owed + length / 2 + kTolerance) / length * length);
 }
 
+// Whether the feed's newest entry came about its own length after the one before.
+bool keeps_real_time(const Feed& feed) {
+  const auto newest = feed.pending.rbegin();
+  if (feed.pending.size() == 1 && !feed.done) return true;
+  const StreamClock before =
+      feed.pending.size() > 1 ? std::next(newest)->second.since : feed.done.value_or(Mark{}).made;
+  const Duration late = newest->second.since - before - newest->second.entry.duration;
+  return -kOnTime <= late && late <= kSilence;
+}
+
+// When a pending entry was made. Arrivals say nothing of that while a backlog is being sent, so an overdue
+// entry is then dated by those before it.
+StreamClock made_at(const Feed& feed, const Mark& mark) {
+  if (keeps_real_time(feed)) return mark.made;
+  StreamClock due = mark.made;
+  const auto follow = [&](const Mark& earlier) {
+    const Duration apart = std::max(mark.start - earlier.start, clock_distance(earlier, mark).value_or(0s));
+    due = std::min(due, earlier.made - earlier.duration + apart + mark.duration);
+  };
+  if (feed.done && feed.is_done_placed) follow(*feed.done);
+  if (const auto& [sequence, oldest] = *feed.pending.begin(); oldest.start) follow(mark_of(sequence, oldest));
+  return due + kSilence < mark.made ? due : mark.made;
+}
+
 struct Choice {
   Run* run = nullptr;
   Cause cause = Cause::kStart;
@@ -108,6 +132,19 @@ class Chooser {
       if (feed.done && is_main(*air_, path)) last = std::max(last, feed.done->made);
     }
     return last;
+  }
+
+  // When the live edge came in the promptest variant that `run` has too. Its own segments are dated by their
+  // promptest variant, so a slower one here would have it skip a time that was never listed.
+  StreamClock edge_made_at(const Run& run) const {
+    StreamClock first = listed_at();
+    for (const auto& [path, feed] : feeds_of(*air_)) {
+      const Feed* its = context_.feed(run.start.id, path);
+      if (feed.done && is_main(*air_, path) && agree(feed.done->end(), context_.live_edge(true)) &&
+          its != nullptr && first_ready(*its))
+        first = std::min(first, feed.done->made);
+    }
+    return first;
   }
 
   // The operator's choice, then `sources`, then the rest.
@@ -205,15 +242,15 @@ class Chooser {
     const StreamClock last = listed_at();
     // A source that is giving way has gone on meanwhile.
     const StreamClock held = health_.variants_silent > context_.now() ? health_.supplied : last;
-    const auto clearly_newer = first_made_after(run, last + half, true);
+    const auto clearly_newer = first_made_after(run, edge_made_at(run) + half, true);
     return clearly_newer || !context_.reached(last + health_.target + kSilence)
                ? clearly_newer
                : first_made_after(run, std::max(last + kNewer, held - half), true);
   }
 
   // Its playlist may have been held up, and that of a rendition which still lacks its files may show that.
-  StreamClock made_by(const Run& run, Sequence sequence, const Pending& pending) const {
-    StreamClock made = pending.made;
+  StreamClock made_by(const Run& run, const Feed& own, Sequence sequence, const Pending& pending) const {
+    StreamClock made = made_at(own, mark_of(sequence, pending));
     for (const auto& [path, feed] : feeds_of(run)) {
       const Pending* same = find(feed.pending, sequence);
       if (same != nullptr && !same->start && agree(same->entry.duration, pending.entry.duration))
@@ -228,7 +265,8 @@ class Chooser {
     for (const auto& [path, feed] : feeds_of(run)) {
       if (feed.done && feed.is_done_placed && is_main(run, path)) from = std::max(from, feed.done->end());
       for (const auto& [sequence, pending] : feed.pending) {
-        if (pending.start && made_by(run, sequence, pending) <= time && (!only_main || is_main(run, path)))
+        if (pending.start && made_by(run, feed, sequence, pending) <= time &&
+            (!only_main || is_main(run, path)))
           from = std::max(from, *pending.start + pending.entry.duration);
       }
     }

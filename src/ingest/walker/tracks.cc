@@ -133,8 +133,9 @@ class Cursor {
     }
     if (mark.start + kTolerance >= reach_) return false;
     // Players add up lengths, so one that lies across the start is taken if that leaves the track nearer to
-    // the others.
-    return mark.end() <= reach_ + kTolerance || mark.middle() + shortfall_ < reach_;
+    // the others. If only its arrival has placed it, it may not lie across the start at all.
+    const Duration owed = feed_->doubted ? std::max<Duration>(shortfall_, 0s) : shortfall_;
+    return mark.end() <= reach_ + kTolerance || mark.middle() + owed < reach_;
   }
 
   // The entry for the track's next slot, if the feed has listed it. A pause of all renditions leaves no hole.
@@ -162,8 +163,10 @@ class Cursor {
       return mark.start + kTolerance < next->start || mark.end() <= next->start + half() ||
              is_before_own_tag();
     const Duration end = period_->end.value_or(0s);
-    return mark.end() <= end + kTolerance ||
-           (mark.start + kTolerance < end && mark.middle() < end + shortfall_);
+    // The next source's video takes up at that end, so more of this one's would show a time twice.
+    const bool is_continued = next->cause == Cause::kTakeover && context_.role(period_->run, path_).is_main;
+    const Duration owed = is_continued ? std::min<Duration>(shortfall_, 0s) : shortfall_;
+    return mark.end() <= end + kTolerance || (mark.start + kTolerance < end && mark.middle() < end + owed);
   }
 
   // Whether the entry after the first has the tag for the last period, as when it has one segment more than
