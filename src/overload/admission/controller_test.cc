@@ -68,6 +68,26 @@ TEST_F(Control, MovesHaveFailedOnceThoseWhoAskedHaveStayed) {
   EXPECT_TRUE(decision_.strained);
 }
 
+TEST_F(Control, MovesThatHaveWorkedHaveNotFailedWhileTheRestDoNotReload) {
+  overload_until_viewers_must_move();
+  situation_.viewers = 300;
+  run(2 * kLongestSilence, {240, 1, true});
+  EXPECT_FALSE(decision_.strained);
+  run(kLoadWindow, {.serves = 240, .has_queue = true, .reloads = 6});
+  EXPECT_TRUE(decision_.strained);
+}
+
+// Its quota then goes on fills and refreshes.
+TEST_F(Control, ALoopThatIsStoppedWhileNobodyAsksIsNotBehind) {
+  overload_until_viewers_must_move();
+  situation_ = {.viewers = 200};
+  run(300ms, {.tick = 100ms});
+  for (int tick = 0; tick < 10; ++tick) {
+    run(kTick, {.tick = 100ms});
+    ASSERT_FALSE(decision_.is_short) << tick;
+  }
+}
+
 TEST_F(Control, TheSitesRoomIsRememberedForAMomentOnceManyHaveMoved) {
   overload_until_viewers_must_move();
   situation_ = {.viewers = 250};

@@ -40,11 +40,17 @@ void Processor::add(std::size_t index, const Usage& usage, Instant now) {
   handshake_seconds_ = kept * handshake_seconds_ + connecting;
 
   const double serving = std::max(busy, use(loop) * elapsed) - for_newcomers;
-  loop.owed = std::max(0.0, loop.owed + work_of(cost_ * viewers_) / count() * serving - work);
-  // A loop that keeps resting owes nothing, whatever its viewers were expected to ask for.
-  if (now >= loop.worked_at + kRecent || (loop.waits.began() == now && busy < kFullShare * elapsed))
-    loop.owed = 0;
-  loop.behind_for = loop.owed > 0 ? loop.behind_for + serving : 0;
+  // The debt is only inferred from the mean demand, and viewers can ask in bursts. So it goes as soon as the
+  // loop finds nothing to do for them, or has time to spare and keeps nobody waiting.
+  const double played = ratio(work, work_of(cost_ * viewers_) / count());
+  const bool has_caught_up =
+      work == 0 || now >= loop.worked_at + kRecent ||
+      (busy < kFullShare * elapsed && usage.in_loop.queued <= kQueuedShare * usage.in_loop.count());
+  Backlog& backlog = loop.backlog;
+  const double slowly = fading(usage.elapsed, kTrendWindow);
+  backlog = {backlog.owed + serving - played, slowly * backlog.seconds + serving,
+             slowly * backlog.work + work};
+  if (has_caught_up || backlog.owed <= 0) backlog = {};
 }
 
 // A quota that cannot be read shows only as stops, which begin well before the loop is always stopped.
@@ -116,18 +122,21 @@ Supply Processor::supply() const {
   const Load demand = cost_ * viewers_;
   const double need = work_of(demand) / count();
   Supply supply{.viewers = viewers_served(cost_)};
+  double while_behind = kUnlimited;
   for (const Loop& loop : loops_) {
     if (!has_queue(loop) || updated_at_ >= loop.worked_at + kRecent) continue;
     supply.has_queue = true;
     // A process that is stopped again and again, but catches up each time, is not behind.
     const bool stutters =
         updated_at_ < loop.paused_at + kTrendWindow && updated_at_ < loop.rested_at + kLongestSilence;
-    if (stutters || loop.behind_for < to_seconds(kRecent)) continue;
-    // The smoothed figure takes a second to show all of a sudden loss.
-    const double served = std::max(1 - kFullShare, 1 - ratio(loop.owed, need * loop.behind_for));
-    supply.viewers = std::min(supply.viewers, served * viewers_);
-    supply.lag = std::max(supply.lag, from_seconds(ratio(loop.owed, served * need)));
+    const Backlog& backlog = loop.backlog;
+    if (stutters || backlog.seconds < to_seconds(kRecent)) continue;
+    // The smoothed figure takes a second to show all of a sudden loss, and swings with bursts of requests.
+    const double served = std::max(1 - kFullShare, ratio(backlog.work, need * backlog.seconds));
+    while_behind = std::min(while_behind, served * viewers_);
+    supply.lag = std::max(supply.lag, from_seconds(backlog.owed / served));
   }
+  if (while_behind != kUnlimited) supply.viewers = while_behind;
   // Fewer bytes are no help if requests, or the idle loops, are what costs.
   if (is_mostly_bytes(full_cost_) && viewers_ * full_cost_.bytes >= kFewestViewers * kRequestBytes)
     supply.bytes = supply.viewers * work_of(cost_) - kRequestBytes * demand.requests;

@@ -47,6 +47,13 @@ class Processor {
   static constexpr double kQueuedShare = 0.4;
   static constexpr double kBusyShare = 0.75;
 
+  // Since a loop last kept up with its viewers.
+  struct Backlog {
+    double owed = 0;     // Seconds of media, to each viewer. So those who leave take their part with them.
+    double seconds = 0;  // Spent on viewers.
+    double work = 0;
+  };
+
   struct Loop {
     // Sums that fade with kLoadWindow. All but the last are seconds.
     double seconds = 0;
@@ -56,8 +63,7 @@ class Processor {
 
     double stopped = 0;           // The share of the time in late ticks, over kTrendWindow.
     double connecting_share = 0;  // Of the time awake, for anybody.
-    double owed = 0;              // Work that its viewers needed, and it has not done.
-    double behind_for = 0;        // The busy seconds over which that has built up.
+    Backlog backlog;
     ShareAlarm waits{kQueuedShare};
     LoopTotals totals;
     Instant paused_at = Instant::min();

@@ -32,15 +32,17 @@ class Relief {
     Instant since;
     double viewers = 0;  // At its start.
     bool has_failed = false;
-    double reloads = 0;
+    double chances = 0;  // Reloads that should have been redirected.
   };
 
-  void follow_moves(double viewers, double to_move, Instant now);
+  void follow_moves(double viewers, Instant now);
   double usable_room(const Audience& audience, Instant now) const;
 
+  double to_move_ = 0;
   std::optional<Instant> short_since_;
   std::optional<Attempt> attempt_;
-  Audience at_onset_;  // Of the latest shortage, and of those that follow it closely.
+  Instant worked_at_ = Instant::min();  // When moves last took viewers away.
+  Audience at_onset_;                   // Of the latest shortage, and of those that follow it closely.
   Instant onset_expires_;
 };
 

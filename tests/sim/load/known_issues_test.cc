@@ -126,7 +126,7 @@ TEST(CasesWithoutAnAllowance, HoldOnEverySeed) {
   const Names names{"delay-most-plays-on",  "narrow-site-link",    "ramp-link",
                     "halve-edge-link",      "halve-for-good-link", "halve-some-lowerable",
                     "cold-crowd-processor", "slow-readers",        "calm",
-                    "halving-is-noticed"};
+                    "halving-is-noticed",   "halve-edge-quota"};
   EXPECT_KNOWN_ISSUE("rare-overload-misses", misses_of_each(names), Each(Never()), Each(AsRecorded()));
 }
 

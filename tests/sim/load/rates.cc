@@ -57,6 +57,7 @@ const std::map<std::string_view, Counts> kRecorded{
     {"slow-first-viewers", {600, 0, 0, 0, 0}},
     {"halve-edge-link", {600, 1, 1, 0, 1}},
     {"halve-edge-processor", {600, 0, 0, 0, 0}},
+    {"halve-edge-quota", {2000, 1, 0, 1, 0}},
     {"halving-is-noticed", {600, 2, 0, 0, 0}},
     {"mild-loss-is-noticed", {200, 4, 0, 0, 0}},
     {"halving-is-answered", {200, 22, 0, 0, 0}},
