@@ -69,6 +69,7 @@ format: needs-lint node_modules/.complete
 
 docs: all
 	for page in settings metrics commands; do $(BUILD)/tidewave reference $$page > docs/reference/$$page.md; done
+	$(BUILD)/tidewave reference openapi > docs/reference/openapi.json
 
 package: needs-package all
 	cd $(BUILD) && cpack

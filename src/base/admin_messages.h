@@ -11,6 +11,9 @@ namespace tidewave {
 
 inline constexpr const char* kStatusPath = "/status";
 inline constexpr const char* kCommandPath = "/command";
+// An origin gives these parts of its timeline, encoded. See ops/stored.h.
+inline constexpr const char* kMembershipPath = "/membership";
+inline constexpr const char* kStoredSettingsPath = "/stored-settings";
 
 // Gives the reports of all nodes on the machine that answer within this time.
 inline constexpr const char* kMachineStatusPath = "/machine-status";

@@ -47,6 +47,7 @@ struct Member {
   std::optional<Address> peer;    // Where its neighbours call an edge. None if it belongs to no cell.
   std::uint32_t max_viewers = 0;  // An edge's setting, which bounds the room that it may claim. 0: none.
   std::string region;             // An edge has that of its site. Empty if none is set.
+  std::optional<std::uint32_t> joined_cell;  // Set for an edge that joined by itself: its cell in its site.
 
   bool operator==(const Member&) const = default;
 };

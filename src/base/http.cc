@@ -9,8 +9,8 @@
 namespace tidewave::http {
 
 std::string_view to_string(Method method) {
-  static constexpr std::array kNames = {"GET",     "HEAD",  "PUT",      "POST", "DELETE",
-                                        "OPTIONS", "MKCOL", "PROPFIND", "OTHER"};
+  static constexpr std::array kNames = {"GET",     "HEAD",  "PUT",      "POST",  "DELETE",
+                                        "OPTIONS", "MKCOL", "PROPFIND", "PATCH", "OTHER"};
   return kNames.at(static_cast<std::size_t>(method));
 }
 

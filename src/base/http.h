@@ -16,7 +16,18 @@
 
 namespace tidewave::http {
 
-enum class Method : std::uint8_t { kGet, kHead, kPut, kPost, kDelete, kOptions, kMkcol, kPropfind, kOther };
+enum class Method : std::uint8_t {
+  kGet,
+  kHead,
+  kPut,
+  kPost,
+  kDelete,
+  kOptions,
+  kMkcol,
+  kPropfind,
+  kPatch,
+  kOther
+};
 
 std::string_view to_string(Method method);
 

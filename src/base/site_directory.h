@@ -18,6 +18,7 @@ class SiteDirectory {
  public:
   // A relay forwards the reports of its cell's edges. They are fewer than this many places from it in the
   // site's list, however the site is split into cells, so nodes whose lists differ a little still agree.
+  // Edges that joined by themselves have fixed cells of at most this size.
   static constexpr std::size_t kReach = 36;
 
   SiteDirectory() = default;
@@ -35,10 +36,13 @@ class SiteDirectory {
  private:
   struct Listing {
     std::string site;
-    std::size_t place = 0;  // In Site::edges.
+    // Those that it may speak for, in Site::edges.
+    std::size_t first = 0;
+    std::size_t end = 0;
   };
   struct Site {
-    std::vector<std::string> edges;  // Those in cells first.
+    std::vector<std::string>
+        edges;  // Those of the file, with those in cells first. Then joined ones, by cell.
   };
 
   struct NameHash : boost::hash<std::string_view> {

@@ -7,16 +7,49 @@ namespace {
 struct Arguments {
   std::filesystem::path config;
   std::string name;
+  node::JoinOptions join;
 };
+
+CLI::Option* add_join_options(CLI::App& command, node::JoinOptions& options) {
+  CLI::Option* join =
+      command
+          .add_option("--join", options.urls,
+                      "In place of --config and --name: join by way of this shield, or any of several")
+          ->type_name("URL")
+          ->delimiter(',')
+          ->allow_extra_args(false);
+  const auto add = [&](const char* name, auto& value, const char* type, const char* help) {
+    return command.add_option(name, value, help)->type_name(type)->needs(join);
+  };
+  join->needs(add("--token-file", options.token_file, "FILE", "Holds what `tidewave invite` printed"));
+  add("--dir", options.dir, "DIR",
+      "Where the edge keeps its key and the files that it is sent. By default a new folder in this one");
+  add("--host", options.host, "IP",
+      "Where others call this edge. By default the address that the shield sees");
+  add("--base-port", options.base_port, "N",
+      "The first of five: for viewers, admin, peers, control and HTTPS")
+      ->check(CLI::Range(1, 65531).description(""))
+      ->capture_default_str();
+  add("--viewer-port", options.viewer_port, "N", "In place of the first, such as 80");
+  add("--viewer-tls-port", options.viewer_tls_port, "N", "In place of the last, such as 443");
+  add("--max-viewers", options.max_viewers, "N", "This edge's `max_viewers`")
+      ->check(CLI::Range(0, 100'000'000).description(""));
+  return join;
+}
 
 void add_role(CLI::App& app, config::Role role, const std::string& help) {
   const auto arguments = std::make_shared<Arguments>();
   CLI::App& command = *app.add_subcommand(std::string(to_string(role)), help);
   add_config_option(command, arguments->config);
-  command.add_option("--name", arguments->name, "The node's name in the configuration")
-      ->required()
-      ->type_name("NAME");
-  command.callback([arguments, role] { check(node::run(role, arguments->config, arguments->name)); });
+  CLI::Option* name = command.add_option("--name", arguments->name, "The node's name in the configuration")
+                          ->required(role != config::Role::kEdge)
+                          ->type_name("NAME");
+  if (role == config::Role::kEdge) name->excludes(add_join_options(command, arguments->join));
+  command.callback([arguments, role] {
+    if (!arguments->join.urls.empty()) return check(node::run_joined_edge(arguments->join));
+    if (arguments->name.empty()) throw CLI::RequiredError("--name");
+    check(node::run(role, arguments->config, arguments->name));
+  });
 }
 
 void add_roles(CLI::App& app) {

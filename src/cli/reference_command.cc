@@ -3,6 +3,7 @@
 #include "base/metrics.h"
 #include "cli/commands.h"
 #include "config/schema.h"
+#include "config/stored_settings.h"
 
 namespace tidewave::cli {
 namespace {
@@ -51,13 +52,15 @@ std::string commands_page(const CLI::App& app) {
 
 void add_reference(CLI::App& app) {
   const auto page = std::make_shared<std::string>();
-  CLI::App& command =
-      *app.add_subcommand("reference", "Print the reference of settings, metrics or commands");
+  CLI::App& command = *app.add_subcommand(
+      "reference",
+      "Print the reference of settings, metrics or commands, or the origins' OpenAPI description");
   command.add_option("page", *page, "Which one")
       ->required()
-      ->check(CLI::IsMember({"settings", "metrics", "commands"}))
+      ->check(CLI::IsMember({"settings", "metrics", "commands", "openapi"}))
       ->type_name("");
   command.callback([page, &app] {
+    if (*page == "openapi") return fmt::print("{}", config::openapi_text());
     fmt::print("{}", *page == "settings"  ? settings_page()
                      : *page == "metrics" ? metrics_page()
                                           : commands_page(app));

@@ -8,6 +8,7 @@
 #include "ops/confirmation.h"
 #include "ops/orders.h"
 #include "ops/progress.h"
+#include "ops/stored.h"
 
 namespace tidewave::cli {
 namespace {
@@ -31,7 +32,7 @@ void give_order(const config::Cluster& cluster, const Command& command) {
 }
 
 void revoke(const Arguments& arguments) {
-  const auto cluster = check(config::load(arguments.config));
+  const auto cluster = ops::with_stored_settings(check(config::load(arguments.config)));
   const auto settings = config::settings_of_channel<edge::ChannelSettings>(cluster, arguments.channel);
   if (!arguments.subject.empty() && !arguments.lift && !settings.require_entry)
     give_up({fmt::format("{} has no `require_entry`, so its sessions have no subjects", arguments.channel)});

@@ -4,8 +4,10 @@
 
 #include "cli/commands.h"
 #include "net/io/signals.h"
+#include "ops/orders.h"
 #include "ops/status_format.h"
 #include "ops/status_page.h"
+#include "ops/stored.h"
 
 namespace tidewave::cli {
 namespace {
@@ -15,6 +17,7 @@ struct Arguments {
   double timeout_seconds = 0;  // By the size of the fleet.
   bool json = false;
   bool fail_if_critical = false;
+  std::string joined_in;
   Address listen{"127.0.0.1", 8800};
 };
 
@@ -37,8 +40,14 @@ void serve_page(const Arguments& arguments) {
 }
 
 void print_targets(const Arguments& arguments) {
-  const auto cluster = check(config::load(arguments.config));
-  nlohmann::json groups;
+  auto cluster = check(config::load(arguments.config));
+  if (!arguments.joined_in.empty()) {
+    check(ops::select_nodes(cluster, {arguments.joined_in}));
+    cluster = ops::as_running(cluster);
+    std::erase_if(cluster.nodes,
+                  [&](const auto& node) { return !node.joined_cell || node.site != arguments.joined_in; });
+  }
+  auto groups = nlohmann::json::array();
   for (const config::NodeConfig& node : cluster.nodes) {
     const std::map<std::string, std::string_view> labels{
         {"instance", node.name},
@@ -81,6 +90,10 @@ void add_status(CLI::App& app) {
 
   CLI::App& targets = *app.add_subcommand("targets", "List the nodes for Prometheus's file_sd_configs");
   add_config_option(targets, arguments->config);
+  targets
+      .add_option("--joined", arguments->joined_in,
+                  "List this site's joined edges instead. Their certificates name SITE.joined.invalid")
+      ->type_name("SITE");
   targets.callback([arguments] { print_targets(*arguments); });
 }
 

@@ -34,7 +34,7 @@ Result<> check_role(const Cluster& cluster, Role role) {
 Result<> check_node_keys(const Cluster& cluster, const std::optional<std::string>& host) {
   return NodeKeys::read(cluster).and_then([&](const NodeKeys& keys) -> Result<> {
     for (const NodeConfig& node : cluster.nodes) {
-      if (host && node.host != *host) continue;
+      if (node.joined_cell || (host && node.host != *host)) continue;
       if (const auto secret = keys.secret_of(cluster, node); !secret) return fail(secret.error());
     }
     return {};
@@ -60,7 +60,7 @@ Result<> check_host(const Cluster& cluster, const std::optional<std::string>& ho
   std::set<std::pair<std::string, std::string>> certificates;
   std::set<std::pair<std::string, std::string>> databases;
   for (const NodeConfig& node : cluster.nodes) {
-    if (host && node.host != *host) continue;
+    if (node.joined_cell || (host && node.host != *host)) continue;
     if (outcome && roles.insert(node.role).second) outcome = check_role(cluster, node.role);
     const auto https = settings_of<HttpsSettings>(cluster, node);
     if (outcome && node.tls_port != 0 && certificates.emplace(https.certificate, https.key).second) {

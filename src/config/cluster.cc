@@ -45,6 +45,7 @@ Fleet Cluster::fleet() const {
       if (node->drained) continue;
       Member& member = all.emplace_back(Member{node->name, node->address(), node->site});
       member.region = region_of(*node);
+      member.joined_cell = node->joined_cell;
       if (role == Role::kEdge && node->peer_port != 0) member.peer = Address{node->host, node->peer_port};
       if (role == Role::kEdge) member.max_viewers = settings_of<edge::Settings>(*this, *node).max_viewers;
     }

@@ -61,6 +61,9 @@ struct NodeConfig {
   // machines. See journal/redirects.md.
   std::string floating_address;  // Edges and routers. Another machine takes it over when this node fails.
 
+  // Set for an edge that joined by itself, and so is not in the file: its cell. See config/joined_edges.h.
+  std::optional<std::uint32_t> joined_cell;
+
   // Where this node is called in its role: by other nodes, or by viewers if it is an edge.
   Address address() const;
   // The port on which it takes those calls.

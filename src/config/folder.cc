@@ -7,7 +7,10 @@
 #include "base/program.h"
 #include "base/text.h"
 #include "config/files.h"
+#include "config/joined_edges.h"
 #include "config/secrets.h"
+#include "config/settings.h"
+#include "origin/settings.h"
 
 namespace tidewave::config {
 
@@ -31,8 +34,13 @@ std::string keys_revision(const Cluster& cluster, Role role) {
 }
 
 std::string access_revision(const Cluster& cluster) {
-  std::string all = cluster.admin_key.hex() + token_table(cluster) + to_toml(cluster.revoked);
-  for (const NodeConfig& node : cluster.nodes) all += node.public_key.value_or(PublicKey()).hex();
+  Revoked revoked = cluster.revoked;
+  std::erase_if(revoked, [](const auto& one) { return one.second.starts_with(kInvitationHolder); });
+  std::string all = cluster.admin_key.hex() + token_table(cluster) + to_toml(revoked);
+  for (const NodeConfig& node : cluster.nodes) {
+    if (!node.joined_cell) all += node.public_key.value_or(PublicKey()).hex();
+    if (node.role == Role::kOrigin) all += settings_of<origin::Settings>(cluster, node).api_key_sha256;
+  }
   constexpr std::array kRules{"require_entry", "entry_",       "ingest_key",
                               "revoke_key",    "bind_session", "countries"};
   for (const auto& [name, cdn] : cluster.cdns) all += cdn.key.hex();

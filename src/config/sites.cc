@@ -22,7 +22,8 @@ std::optional<std::vector<std::string>> read_overflow(TableReader& table, const 
 
 bool is_on_one_machine(const Cluster& cluster) {
   NodeList nodes = cluster.all();
-  std::erase_if(nodes, [](const NodeConfig* node) { return !faces_viewers(node->role); });
+  std::erase_if(nodes,
+                [](const NodeConfig* node) { return !faces_viewers(node->role) || node->joined_cell; });
   return std::ranges::all_of(nodes, is_loopback_host, &NodeConfig::host) ||
          std::ranges::all_of(nodes, [&](const NodeConfig* node) { return node->host == nodes[0]->host; });
 }

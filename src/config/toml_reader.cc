@@ -36,15 +36,6 @@ std::size_t edit_distance(std::string_view a, std::string_view b) {
   return row.back();
 }
 
-std::string cure_for_unknown(std::string_view key, const std::vector<std::string>& known) {
-  const auto distance = [&](const std::string& name) { return edit_distance(key.substr(0, 64), name); };
-  const auto nearest = std::ranges::min_element(known, {}, distance);
-  if (nearest != known.end() && distance(*nearest) <= 1 + key.size() / 3) {
-    return fmt::format("did you mean `{}`?", *nearest);
-  }
-  return "remove it, or see `tidewave reference settings` for where it belongs";
-}
-
 // The parser recurses once for each part of a dotted key, and has no limit of its own for that.
 bool has_overlong_line(std::string_view text) {
   constexpr std::size_t kMostDots = 2000;
@@ -54,6 +45,15 @@ bool has_overlong_line(std::string_view text) {
 }
 
 }  // namespace
+
+std::string cure_for_unknown(std::string_view key, const std::vector<std::string>& known) {
+  const auto distance = [&](const std::string& name) { return edit_distance(key.substr(0, 64), name); };
+  const auto nearest = std::ranges::min_element(known, {}, distance);
+  if (nearest != known.end() && distance(*nearest) <= 1 + key.size() / 3) {
+    return fmt::format("did you mean `{}`?", *nearest);
+  }
+  return "remove it, or see `tidewave reference settings` for where it belongs";
+}
 
 Result<TomlFile> TomlFile::read(const std::filesystem::path& path) {
   return read_file(path).and_then([&](std::string text) { return parse(path, std::move(text)); });

@@ -70,6 +70,9 @@ class TableReader {
   std::vector<std::string> known_;
 };
 
+// What to do about a key that is none of `known`.
+std::string cure_for_unknown(std::string_view key, const std::vector<std::string>& known);
+
 // The tables [origin], [shield], [edge] and [channels], which cluster.toml and a hosts file share.
 void read_settings_tables(TableReader& root, Cluster& cluster);
 

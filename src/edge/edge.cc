@@ -57,15 +57,16 @@ class RunningEdge final : public Edge {
 
   http::Handler& worker(std::size_t loop) override { return *workers_.at(loop); }
   http::Handler& peer_handler() override { return cell_; }
+  const timeline::State& state() const override { return state_; }
 
   void reconfigure(const Fleet& fleet, Configuration configuration) override {
-    configuration_ = std::make_shared<const Configuration>(std::move(configuration));
+    configuration_ = std::make_shared<const Configuration>(configuration.with(state_.stored_settings()));
     follower_.reconfigure(fleet);
     segments_.reconfigure(fleet, configuration_->settings.cache_memory.bytes);
     cell_.reconfigure(fleet);
     configure_redirects(fleet);
     balancer_.follow(follower_.places(), reachability_, loop_.random(), loop_.now());
-    tell_workers([configuration = configuration_](Worker& worker) { worker.reconfigure(configuration); });
+    reconfigure_workers();
   }
 
   Result<> ready() const override { return readiness(edge_status()); }
@@ -138,12 +139,21 @@ class RunningEdge final : public Edge {
     message(*workers_.front());
   }
 
+  void reconfigure_workers() {
+    tell_workers([configuration = configuration_](Worker& worker) { worker.reconfigure(configuration); });
+  }
+
   void on_refresh(const cache::Refresh& refresh) {
     freshness_.add(refresh.began, refresh.received);
     const bool is_new = refresh.state.position() > state_.position();
     if (is_new) {
       time_publishing(refresh.state);
       state_ = refresh.state;
+    }
+    // Before the workers get the timeline, so that none serves a paid channel by older rules.
+    if (state_.stored_settings().version != configuration_->stored_version) {
+      configuration_ = std::make_shared<const Configuration>(configuration_->with(state_.stored_settings()));
+      reconfigure_workers();
     }
     segments_.follow(state_);
     cell_.on_refresh();

@@ -15,6 +15,7 @@
 #include "edge/settings.h"
 #include "edge/signals.h"
 #include "overload/admission/controller.h"
+#include "timeline/state.h"
 
 namespace tidewave::edge {
 
@@ -43,6 +44,8 @@ class Edge : public Node {
   // For the port on which the edges of its site call it, on the first loop.
   virtual http::Handler& peer_handler() = 0;
   virtual void reconfigure(const Fleet& fleet, Configuration configuration) = 0;
+  // The newest that it has.
+  virtual const timeline::State& state() const = 0;
   // Brings the gauges up to date.
   virtual void collect_metrics() = 0;
 };

@@ -43,6 +43,13 @@ Result<> ChannelSettings::check() const {
   return check_web_origins(web_origins);
 }
 
+Configuration Configuration::with(const timeline::StoredSettings& stored) const {
+  Configuration merged = *this;
+  if (channels_with) merged.channels = channels_with(stored);
+  merged.stored_version = stored.version;
+  return merged;
+}
+
 Result<> check_base_url(std::string_view setting, std::string_view text) {
   if (text.empty()) return {};
   const auto url = boost::urls::parse_absolute_uri(text);

@@ -15,6 +15,7 @@
 #include "cache/store/disk_settings.h"
 #include "edge/cdn/cdn.h"
 #include "overload/routing/directory.h"
+#include "timeline/stored_settings.h"
 
 namespace tidewave::edge {
 
@@ -142,6 +143,7 @@ struct ChannelSettings {
   std::vector<std::string> countries;
 
   Result<> check() const;
+  bool operator==(const ChannelSettings&) const = default;
   bool binds_sessions() const { return bind_session == "network"; }
   bool takes_shared_keys() const { return entry_public_keys.empty() || entry_shared_keys_too; }
 
@@ -183,6 +185,8 @@ struct ChannelSettings {
 struct Keys {
   std::vector<std::string> session;
   std::vector<std::string> access;
+
+  bool operator==(const Keys&) const = default;
 };
 
 // All that an edge or a router is configured with, apart from the fleet. A router has no site.
@@ -192,7 +196,12 @@ struct Configuration {
   Settings settings;
   Keys keys;
   ChannelSettings channel_defaults;
-  std::map<std::string, ChannelSettings, std::less<>> channels;
+  using Channels = std::map<std::string, ChannelSettings, std::less<>>;
+  Channels channels;
+  // Gives `channels` as they are with the settings that the origins store. Optional.
+  std::function<Channels(const timeline::StoredSettings&)> channels_with;
+  std::uint64_t stored_version = 0;  // Of those that `channels` has.
+  bool expects_stored = false;       // The origins take settings over HTTP.
   // From the two databases. Empty for an address that is not known.
   std::function<std::string_view(const IpAddress&)> country_of = [](const IpAddress&) { return ""; };
   std::function<std::string_view(const IpAddress&)> isp_of = country_of;
@@ -204,6 +213,8 @@ struct Configuration {
   std::size_t routers = 0;
   std::shared_ptr<const overload::Directory> directory = std::make_shared<const overload::Directory>();
   Cdns cdns;
+
+  Configuration with(const timeline::StoredSettings& stored) const;
 
   const ChannelSettings& channel(std::string_view channel_name) const {
     const auto found = channels.find(channel_name);

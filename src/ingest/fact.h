@@ -196,7 +196,8 @@ struct OrderMark {
 struct Fact {
   std::string channel;  // Empty for a ceiling or a release.
   std::variant<Uploaded, MediaPlaylist, MasterPlaylist, Order, timeline::SetCeiling, Switch,
-               timeline::Release, timeline::Seal, timeline::Restrict>
+               timeline::Release, timeline::Seal, timeline::Restrict, timeline::StoreSettings,
+               timeline::ChangeMembership>
       what;
   Stamp stamp;  // Those two need none.
   Sender sender;

@@ -1,5 +1,6 @@
 #include "node/admin_routes.h"
 
+#include "base/codec.h"
 #include "base/fleet.h"
 #include "base/log.h"
 
@@ -9,6 +10,16 @@ namespace {
 http::Response document(std::string_view type, std::string body) {
   return {.headers = Bytes(fmt::format("Content-Type: {}\r\nCache-Control: no-store\r\n", type)),
           .body = Bytes(std::move(body))};
+}
+
+// The holder of a token may read this port, and gets the files only by joining.
+std::string without_files(timeline::Membership membership) {
+  for (auto& [id, invitation] : membership.invitations) {
+    auto shown = std::make_shared<timeline::Invitation>(*invitation);
+    shown->files = Bytes(Digest::of(invitation->files.view()).hex());
+    invitation = std::move(shown);
+  }
+  return codec::encode(membership);
 }
 
 }  // namespace
@@ -24,6 +35,16 @@ void AdminRoutes::handle(const http::Request& request, http::Responder responder
 }
 
 void AdminRoutes::read(std::string_view path, const http::Responder& responder) {
+  if (const timeline::State* state = node_.origins_state();
+      state != nullptr && (path == kMembershipPath || path == kStoredSettingsPath)) {
+    return loop_.offload(Scheduler::Lane::kLong, [state = *state, is_membership = path == kMembershipPath,
+                                                  responder = responder]() mutable {
+      const http::Response reply =
+          document("application/octet-stream", is_membership ? without_files(*state.membership())
+                                                             : codec::encode(state.stored_settings()));
+      return [reply, responder = std::move(responder)] { responder.send(reply); };
+    });
+  }
   if (path != kMachineStatusPath) return responder.send(read_own(path));
   node_.survey_machine(
       [responder](const std::string& json) { responder.send(document("application/json", json)); });

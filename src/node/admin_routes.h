@@ -7,6 +7,8 @@
 #include "base/admin_messages.h"
 #include "base/http.h"
 #include "base/node.h"
+#include "base/ports.h"
+#include "timeline/state.h"
 
 namespace tidewave::node {
 
@@ -17,6 +19,8 @@ class Administered {
   virtual Result<> ready() = 0;
   virtual std::string metrics_text() = 0;
   virtual NodeReport report() = 0;
+  // Null for any other role.
+  virtual const timeline::State* origins_state() = 0;
   virtual void survey_machine(std::function<void(const std::string& json)> done) = 0;
   virtual bool is_signed(std::string_view encoded_order, std::string_view token) const = 0;
   // As OrderGate::admit.
@@ -26,7 +30,7 @@ class Administered {
 
 class AdminRoutes final : public http::Handler {
  public:
-  explicit AdminRoutes(Administered& node) : node_(node) {}
+  AdminRoutes(Scheduler& loop, Administered& node) : loop_(loop), node_(node) {}
 
   void handle(const http::Request& request, http::Responder responder) override;
 
@@ -35,6 +39,7 @@ class AdminRoutes final : public http::Handler {
   http::Response read_own(std::string_view path);
   void command(const http::Request& request, const http::Responder& responder);
 
+  Scheduler& loop_;
   Administered& node_;
 };
 

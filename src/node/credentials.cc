@@ -40,12 +40,21 @@ std::string message_for(const config::PublicKey& receiver) {
 
 Result<Credentials> Credentials::read(const config::Cluster& cluster, const NodeConfig& self,
                                       const Credentials& earlier) {
+  return read_node_secret(cluster, self).map([&](std::string secret) {
+    return make(cluster, self, std::move(secret), earlier);
+  });
+}
+
+Credentials Credentials::for_fleet(const config::Cluster& cluster, const NodeConfig& self) const {
+  return make(cluster, self, secret_, *this);
+}
+
+Credentials Credentials::make(const config::Cluster& cluster, const NodeConfig& self, std::string secret,
+                              const Credentials& earlier) {
   Credentials made;
   made.name_ = self.name;
   made.key_ = self.public_key;
-  auto secret = read_node_secret(cluster, self);
-  if (!secret) return fail(secret.error());
-  made.secret_ = std::move(*secret);
+  made.secret_ = std::move(secret);
   for (const NodeConfig& node : cluster.nodes) {
     if (calls(node, self)) made.add_peer(node, earlier);
     if (!calls(self, node)) continue;
@@ -69,13 +78,18 @@ void Credentials::add_receiver(const Address& address, const NodeConfig& node, c
   const auto known = earlier.receivers_.find(address);
   const bool same =
       known != earlier.receivers_.end() && known->second.key == node.public_key && earlier.key_ == key_;
-  receivers_.emplace(address, same ? known->second : Receiver{node.public_key});
+  receivers_.emplace(address, same ? known->second : Receiver{node.public_key, node.joined_cell.has_value()});
+}
+
+bool Credentials::is_joined_edge(const Address& address) const {
+  const auto found = receivers_.find(address);
+  return found != receivers_.end() && found->second.has_joined;
 }
 
 std::string Credentials::headers_for(const Address& to) {
   const auto found = receivers_.find(to);
   if (found == receivers_.end()) return "";
-  auto& [key, header] = found->second;
+  auto& [key, has_joined, header] = found->second;
   if (header.empty() && key && key_)
     header = fmt::format("{}: {} {}\r\n{}: {}\r\n", kHeader, name_, config::sign(message_for(*key), secret_),
                          kVersionHeader, protocol_version());

@@ -20,7 +20,10 @@ class Credentials {
   // Takes over the tokens of `earlier` that still hold, so that a reload costs no signatures.
   static Result<Credentials> read(const config::Cluster& cluster, const config::NodeConfig& self,
                                   const Credentials& earlier);
+  // With the same key, for another list of nodes.
+  Credentials for_fleet(const config::Cluster& cluster, const config::NodeConfig& self) const;
 
+  bool is_joined_edge(const Address& address) const;
   // The header lines for a call to `to`.
   std::string headers_for(const Address& to);
   // Null unless a listed node that may call this one made the request.
@@ -41,9 +44,12 @@ class Credentials {
   };
   struct Receiver {
     std::optional<config::PublicKey> key;
+    bool has_joined = false;
     std::string header;  // Once it has been made.
   };
 
+  static Credentials make(const config::Cluster& cluster, const config::NodeConfig& self, std::string secret,
+                          const Credentials& earlier);
   void add_peer(const config::NodeConfig& node, const Credentials& earlier);
   void add_receiver(const Address& address, const config::NodeConfig& node, const Credentials& earlier);
 

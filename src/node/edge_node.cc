@@ -124,6 +124,7 @@ class EdgeService final : public Service, public Node {
   }
 
   Result<> start(const Setup& setup, edge::Configuration configuration) {
+    configuration_ = configuration;
     listeners_.emplace_back(host_.loop(), host_.metrics());
     for (net::Loop& loop : other_loops_) listeners_.emplace_back(loop, host_.metrics());
 
@@ -173,11 +174,17 @@ class EdgeService final : public Service, public Node {
   Result<> reload(const Setup& setup) override {
     auto configuration = reread_configuration(setup, tls_.get());
     if (!configuration) return fail(configuration.error());
-    const Fleet fleet = setup.cluster.fleet();
-    if (ticket_keys_) ticket_keys_->reconfigure(fleet);
-    edge_->reconfigure(fleet, std::move(*configuration));
+    configuration_ = *std::move(configuration);
+    reconfigure(setup.cluster.fleet());
     return {};
   }
+
+  void change_fleet(const Setup& setup) override {
+    configuration_.directory = std::make_shared<const overload::Directory>(setup.cluster.directory());
+    reconfigure(setup.cluster.fleet());
+  }
+
+  const timeline::State& state() override { return edge_->state(); }
 
   void collect_metrics() override {
     listeners_.front().publish_metrics();
@@ -191,6 +198,11 @@ class EdgeService final : public Service, public Node {
   }
 
  private:
+  void reconfigure(const Fleet& fleet) {
+    if (ticket_keys_) ticket_keys_->reconfigure(fleet);
+    edge_->reconfigure(fleet, configuration_);
+  }
+
   // With TLS once that has been loaded.
   Result<> listen(const Setup& setup, std::uint16_t port) {
     if (port == 0) return {};
@@ -220,6 +232,7 @@ class EdgeService final : public Service, public Node {
   }
 
   Host& host_;
+  edge::Configuration configuration_;
   std::deque<net::Loop> other_loops_;
   PublicCalls neighbours_;
   VitalsReader vitals_;

@@ -11,15 +11,19 @@
 #include "base/ports.h"
 #include "config/host_settings.h"
 #include "config/settings.h"
+#include "node/join/options.h"
 
 namespace tidewave::net {
 class Loop;
 }
 
+namespace tidewave::timeline {
+class State;
+}
+
 namespace tidewave::node {
 
-// The configuration, as one node sees it. Valid only during the call that receives it, so that no node keeps
-// a large fleet's file in memory.
+// The configuration, as one node sees it. Valid only during the call that receives it.
 struct Setup {
   const config::Cluster& cluster;
   const config::NodeConfig& self;
@@ -39,6 +43,8 @@ class Host {
 
   virtual net::Loop& loop() = 0;
   virtual metrics::Registry& metrics() = 0;
+  // The one in force, with the edges that have joined. Empty until the role has started.
+  virtual const config::Cluster& cluster() const = 0;
   // Calls other nodes with this node's credential, under mutual TLS if the cluster uses it.
   virtual Transport& transport() = 0;
   // Opens the port on which other nodes call this origin or shield, likewise. The handler must refuse a
@@ -56,6 +62,10 @@ class Service {
   virtual Node& node() = 0;
   // Takes a new configuration: all of it, or on failure none. The node's name and ports are unchanged.
   virtual Result<> reload(const Setup& setup) = 0;
+  // Edges have joined or left, and all else is as it was. Reads no file.
+  virtual void change_fleet(const Setup& setup) = 0;
+  // The newest timeline that it has.
+  virtual const timeline::State& state() = 0;
   // Brings metrics up to date, just before they are read.
   virtual void collect_metrics() {}
   // On SIGINT or SIGTERM. The process ends when `done` is called, or on a second signal.
@@ -72,5 +82,7 @@ Started start_router(Host& host, const Setup& setup);
 
 // Runs one node until it is told to stop.
 Result<> run(config::Role role, const std::filesystem::path& file, std::string_view name);
+// Likewise an edge that joins by itself. It also ends, with an error, when the cluster no longer takes it.
+Result<> run_joined_edge(const JoinOptions& options);
 
 }  // namespace tidewave::node

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "config/folder.h"
+#include "config/joined_edges.h"
 #include "config/machine_tls.h"
 #include "node/vitals.h"
 
@@ -39,6 +40,9 @@ Result<std::unique_ptr<Links>> Links::open(net::Loop& loop, const Setup& setup) 
   links->transport_ =
       std::make_unique<net::PooledTransport>(loop, "", net::ClientOptions{.tls = links->tls_client_.get()});
   links->calls_.emplace(*links->transport_).adopt(setup.cluster);
+  links->to_joined_.emplace(loop, "",
+                            net::ClientOptions{.tls = links->tls_client_.get(),
+                                               .tls_name = config::joined_certificate_name(setup.self.site)});
   return links;
 }
 
@@ -47,6 +51,7 @@ Handle Links::send(const Address& to, Call call, Done done) {
   if (call.max_reply_size > Call().max_reply_size)
     call.max_reply_size = std::min(call.max_reply_size, Allotment::read().largest_snapshot());
   call.headers += credentials_.headers_for(to);
+  if (credentials_.is_joined_edge(to)) return to_joined_->send(to, std::move(call), std::move(done));
   return calls_->send(to, std::move(call), std::move(done));
 }
 
@@ -65,16 +70,28 @@ Result<> Links::reload(const Setup& setup, const std::function<Result<>()>& relo
     if (auto renewed = tls_server_->reload((*tls)->server); !renewed) return renewed;
     *tls_client_ = *(*tls)->client;
   }
-  for (const Address& address : credentials_.vacated_since(earlier)) transport_->retire_connections(address);
-  calls_->adopt(setup.cluster);
+  return adopt(setup.cluster, earlier);
+}
+
+void Links::change_fleet(const Setup& setup) {
+  const Credentials earlier = std::exchange(credentials_, credentials_.for_fleet(setup.cluster, setup.self));
+  if (const auto adopted = adopt(setup.cluster, earlier); !adopted)
+    log::error("cannot reopen the control port", {{"reason", adopted.error().message}});
+}
+
+Result<> Links::adopt(const config::Cluster& cluster, const Credentials& earlier) {
+  for (const Address& address : credentials_.vacated_since(earlier)) {
+    transport_->retire_connections(address);
+    to_joined_->retire_connections(address);
+  }
+  calls_->adopt(cluster);
   // A new node calls before the others have been told of it.
   std::erase_if(refused_, [&](const auto& refusal) {
     return credentials_.knows(refusal.first) && !earlier.knows(refusal.first);
   });
 
   // Reading the control port takes only a certificate, so its clients must show theirs again.
-  if (std::exchange(revoked_, setup.cluster.revoked) == setup.cluster.revoked || control_server_ == nullptr)
-    return {};
+  if (std::exchange(revoked_, cluster.revoked) == cluster.revoked || control_server_ == nullptr) return {};
   control_server_->close_port(net::Unanswered::kFinish);
   return control_server_->reopen_port();
 }

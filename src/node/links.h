@@ -28,6 +28,8 @@ class Links final : public Transport, private http::Handler {
   // Takes the machine's certificate and the new list of nodes, that on open connections too, unless it or
   // `reload_role` fails.
   Result<> reload(const Setup& setup, const std::function<Result<>()>& reload_role);
+  // As Service::change_fleet().
+  void change_fleet(const Setup& setup);
   void add_problems(NodeStatus& status);
 
  private:
@@ -41,6 +43,7 @@ class Links final : public Transport, private http::Handler {
   };
 
   Links(net::Loop& loop, const Setup& setup, Credentials credentials);
+  Result<> adopt(const config::Cluster& cluster, const Credentials& earlier);
   // None without mutual TLS.
   Result<std::optional<Tls>> read_tls(const config::Cluster& cluster);
   Result<> serve(std::string_view setting, http::Handler& handler, net::ServerOptions options);
@@ -62,6 +65,8 @@ class Links final : public Transport, private http::Handler {
   std::shared_ptr<net::TlsClient> tls_client_;
   std::unique_ptr<net::PooledTransport> transport_;
   std::optional<FormerPorts> calls_;  // Through `transport_`.
+  // To the joined edges of this edge's site, whose certificates name that and not their hosts.
+  std::optional<net::PooledTransport> to_joined_;
   http::Handler* peer_handler_ = nullptr;
   std::optional<net::LocalNames> local_names_;
   std::vector<std::unique_ptr<net::Server>> servers_;

@@ -3,6 +3,7 @@
 
 #include "base/object_size.h"
 #include "base/text.h"
+#include "config/stored_settings.h"
 #include "edge/settings.h"
 #include "ingest/gateway/monitor.h"
 #include "migration/migrate.h"
@@ -11,8 +12,10 @@
 #include "net/io/memory_budget.h"
 #include "net/tls/tls.h"
 #include "node/cache_memory.h"
+#include "node/channel_api.h"
 #include "node/heap.h"
 #include "node/host.h"
+#include "node/join/servers.h"
 #include "node/vitals.h"
 #include "origin/origin.h"
 
@@ -44,13 +47,17 @@ Result<origin::Settings> read_settings(const Setup& setup) {
   const auto max_buffered = max_buffered_of(setup.cluster, setup.self, Allotment::read().memory);
   if (!max_buffered) return fail(max_buffered.error());
   auto settings = setup.settings<origin::Settings>();
-  ingest::Settings& ingest = settings.ingest;
-  ingest.defaults = config::channel_defaults<ingest::ChannelSettings>(setup.cluster);
-  ingest.channels =
-      config::channel_settings<ingest::ChannelSettings, decltype(ingest.channels)>(setup.cluster);
-  settings.revocation = read_revocation_rules(setup.cluster);
-  ingest.max_buffered = *max_buffered;
-  ingest.token = setup.cluster.ingest_token;
+  settings.ingest.max_buffered = *max_buffered;
+  settings.ingest.token = setup.cluster.ingest_token;
+  settings.take_stored = [file = channel_tables(setup.cluster)](const timeline::StoredSettings& stored,
+                                                                origin::Settings& all) {
+    const config::Cluster tables = channel_tables(file, stored);
+    all.ingest.defaults = config::channel_defaults<ingest::ChannelSettings>(tables);
+    all.ingest.channels =
+        config::channel_settings<ingest::ChannelSettings, decltype(all.ingest.channels)>(tables);
+    all.revocation = read_revocation_rules(tables);
+  };
+  settings.take_stored({}, settings);
   return settings;
 }
 
@@ -79,7 +86,7 @@ class OriginService final : public Service, public Node {
   Result<> start(const Setup& setup) {
     limit_arriving_uploads(setup);
     return open_folder(setup)
-        .and_then([&] { return host_.serve_peers(origin_->peer_handler()); })
+        .and_then([&] { return host_.serve_peers(joins_.emplace(host_.loop(), host_.cluster(), *origin_)); })
         .and_then([&] { return serve_packagers(setup.listen_address(setup.self.port), nullptr); })
         .and_then([&] { return serve_packagers_over_tls(setup); });
   }
@@ -100,10 +107,13 @@ class OriginService final : public Service, public Node {
     const Result<> certificate = tls_ ? tls_->reload(ingest_tls_options(setup)) : Result<>();
     return certificate.and_then([&] { return read_settings(setup); })
         .and_then([&](const origin::Settings& settings) {
-          return origin_->reconfigure(setup.cluster.fleet(), settings);
+          return origin_->reconfigure(setup.cluster.fleet(), settings).map([&] { keep(settings); });
         })
         .map([&] { limit_arriving_uploads(setup); });
   }
+
+  void change_fleet(const Setup& setup) override { origin_->reconfigure(setup.cluster.fleet(), settings_); }
+  const timeline::State& state() override { return origin_->state(); }
 
   void collect_metrics() override {
     double stalled = 0;
@@ -121,6 +131,11 @@ class OriginService final : public Service, public Node {
   }
 
  private:
+  void keep(const origin::Settings& settings) {
+    settings_ = settings;
+    channel_api_->set_key(TokenCheck::from_hex(settings.api_key_sha256));
+  }
+
   Result<> migrate(const origin::JournalHeader& header) {
     const auto result = std::make_shared<std::optional<Result<>>>();
     migration::migrate_folder(*disk_, header, [result](Result<> done) { *result = std::move(done); });
@@ -143,6 +158,8 @@ class OriginService final : public Service, public Node {
         std::ranges::find(fleet.origins, setup.self.name, &Member::name) - fleet.origins.begin();
     origin_ = origin::Origin::start({host_.loop(), host_.transport(), *disk_, host_.metrics()}, fleet, index,
                                     *settings);
+    channel_api_.emplace(host_.loop(), host_.cluster(), *origin_);
+    keep(*settings);
     host_.loop().run_until([&] { return origin_->opened().has_value(); }, 10min);
     const Result<> opened = origin_->opened().value_or(fail("the data folder was not read to its end"));
     return opened ? opened : fail("{}: {}", folder.string(), opened.error().message);
@@ -161,7 +178,7 @@ class OriginService final : public Service, public Node {
       // An encoder that stops is not being refused.
       if (reason != net::kCutShort) ports_monitor_.note_unreadable(reason);
     };
-    auto server = net::Server::listen(host_.loop(), origin_->ingest_handler(), std::move(options));
+    auto server = net::Server::listen(host_.loop(), *channel_api_, std::move(options));
     if (!server) return fail(server.error());
     servers_.push_back(std::move(*server));
     return {};
@@ -187,6 +204,9 @@ class OriginService final : public Service, public Node {
   ingest::Monitor ports_monitor_{host_.loop(), host_.metrics()};
   std::unique_ptr<Disk> disk_;
   std::unique_ptr<origin::Origin> origin_;
+  origin::Settings settings_;
+  std::optional<ChannelApi> channel_api_;
+  std::optional<OriginJoins> joins_;
   std::vector<metrics::Labels>
       sources_;  // Packagers choose the names, so only the present ones have a series.
   std::shared_ptr<net::TlsServer> tls_;

@@ -25,6 +25,7 @@ class RouterService final : public Service {
   }
 
   Result<> start(Host& host, const Setup& setup, edge::Configuration configuration) {
+    configuration_ = configuration;
     router_ = std::make_unique<router::Router>(std::vector<Scheduler*>(loops_.begin(), loops_.end()),
                                                host.transport(), to_edges_.network(), setup.cluster.fleet(),
                                                std::move(configuration), host.metrics());
@@ -44,9 +45,16 @@ class RouterService final : public Service {
 
   Result<> reload(const Setup& setup) override {
     return reread_configuration(setup, tls_.get()).map([&](edge::Configuration configuration) {
-      router_->reconfigure(setup.cluster.fleet(), std::move(configuration));
+      router_->reconfigure(setup.cluster.fleet(), configuration_ = std::move(configuration));
     });
   }
+
+  void change_fleet(const Setup& setup) override {
+    configuration_.directory = std::make_shared<const overload::Directory>(setup.cluster.directory());
+    router_->reconfigure(setup.cluster.fleet(), configuration_);
+  }
+
+  const timeline::State& state() override { return router_->state(); }
 
  private:
   // With TLS once that has been loaded.
@@ -61,6 +69,7 @@ class RouterService final : public Service {
     return {};
   }
 
+  edge::Configuration configuration_;
   std::deque<net::Loop> other_loops_;
   std::vector<net::Loop*> loops_;
   PublicCalls to_edges_;

@@ -1,8 +1,10 @@
 // Wires a Shield to its process.
+#include "config/files.h"
 #include "net/io/loop.h"
 #include "node/cache_disk.h"
 #include "node/cache_memory.h"
 #include "node/host.h"
+#include "node/join/servers.h"
 #include "node/site_tickets.h"
 #include "node/vitals.h"
 #include "shield/shield.h"
@@ -21,26 +23,40 @@ Result<shield::Settings> read_shield_settings(const Setup& setup) {
 class ShieldService final : public Service {
  public:
   ShieldService(Host& host, const Setup& setup, const shield::Settings& settings)
-      : shield_(host.loop(), host.transport(), host.metrics(), setup.cluster.fleet(), setup.self.name,
+      : settings_(settings),
+        shield_(host.loop(), host.transport(), host.metrics(), setup.cluster.fleet(), setup.self.name,
                 settings),
         ticket_keys_(host.loop(), shield_),
+        joins_(host.loop(), host.transport(), host.cluster(), shield_, ticket_keys_),
         disk_(open_cache_disk(host, setup, settings.disk)) {
     if (disk_) shield_.use_disk(*disk_, settings.disk.cache_disk.bytes);
   }
 
   shield::Shield& node() override { return shield_; }
-  http::Handler& handler() { return ticket_keys_; }
+  http::Handler& handler() { return joins_; }
 
   Result<> reload(const Setup& setup) override {
-    return read_shield_settings(setup).map(
-        [&](const shield::Settings& settings) { shield_.reconfigure(setup.cluster.fleet(), settings); });
+    auto text = config::read_file(setup.cluster.file);
+    if (!text) return fail(text.error());
+    if (config::revision_of(*text) != setup.cluster.revision)
+      return fail("{}: it changed while it was being read; try again", setup.cluster.file.string());
+    return read_shield_settings(setup).map([&](const shield::Settings& settings) {
+      settings_ = settings;
+      joins_.set_file(*std::move(text));
+      change_fleet(setup);
+    });
   }
+
+  void change_fleet(const Setup& setup) override { shield_.reconfigure(setup.cluster.fleet(), settings_); }
+  const timeline::State& state() override { return shield_.state(); }
 
   void collect_metrics() override { shield_.collect_metrics(); }
 
  private:
+  shield::Settings settings_;
   shield::Shield shield_;
   TicketKeySource ticket_keys_;
+  ShieldJoins joins_;
   std::unique_ptr<Disk> disk_;
 };
 
@@ -50,6 +66,7 @@ Started start_shield(Host& host, const Setup& setup) {
   const auto settings = read_shield_settings(setup);
   if (!settings) return fail(settings.error());
   auto service = std::make_unique<ShieldService>(host, setup, *settings);
+  if (const Result<> read = service->reload(setup); !read) return fail(read.error());
   if (const Result<> serving = host.serve_peers(service->handler()); !serving) return fail(serving.error());
   return service;
 }

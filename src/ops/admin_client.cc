@@ -7,6 +7,7 @@
 #include "base/admin_messages.h"
 #include "base/text.h"
 #include "config/host_settings.h"
+#include "config/joined_edges.h"
 #include "config/machine_tls.h"
 #include "config/settings.h"
 #include "net/client/client.h"
@@ -26,7 +27,7 @@ using Clock = std::chrono::steady_clock;
 struct Question {
   std::string node;
   Address address;
-  const net::TlsClient* tls = nullptr;
+  net::ClientOptions options;
   Call call;
   Result<std::string>* reply = nullptr;
   // For an order. `call` first fetches the node's report, from which this makes the order's own.
@@ -77,8 +78,7 @@ class Worker {
     unanswered_.insert(question.node);
     auto& connection = connections_[question.node];
     if (!connection || !connection->usable()) {
-      connection = std::make_unique<net::ClientConnection>(loop_, question.address,
-                                                           net::ClientOptions{.tls = question.tls});
+      connection = std::make_unique<net::ClientConnection>(loop_, question.address, question.options);
     }
     Call sent = call;
     sent.max_reply_size = kLargestReply;
@@ -136,7 +136,8 @@ class Client final : public AdminClient {
       const NodeConfig& node = *nodes[i];
       Question question{node.name,
                         admin_address(cluster_, node),
-                        node.control_port != 0 ? tls_.get() : nullptr,
+                        {.tls = node.control_port != 0 ? tls_.get() : nullptr,
+                         .tls_name = node.joined_cell ? config::joined_certificate_name(node.site) : ""},
                         {.target = path},
                         &replies[i]};
       if (order_for) question.order_for = std::bind_front(order_for, std::cref(node));

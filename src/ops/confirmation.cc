@@ -30,15 +30,19 @@ NodeList those_behind(Orders& orders, const NodeList& edges, double position) {
 }  // namespace
 
 void confirm_at_edges(Orders& orders, const config::Cluster& cluster, const std::string& channel) {
-  // An edge that lacks the order last had a fresh timeline before now.
-  const auto lease_end = std::chrono::system_clock::now() +
-                         config::settings_of_channel<edge::ChannelSettings>(cluster, channel).lease;
+  const auto ordered_at = std::chrono::system_clock::now();
   double position = 0;
-  for (const auto& report : orders.reports(cluster.with_role(config::Role::kOrigin))) {
-    if (report) position = std::max(position, figure(report->status.figures, "position"));
-  }
+  const NodeList origins =
+      orders.those_that(cluster.with_role(config::Role::kOrigin), [&](const NodeReport& report) {
+        position = std::max(position, figure(report.status.figures, "position"));
+        return true;
+      });
+  const config::Cluster running = orders.as_running(origins);
+  // An edge that lacks the order last had a fresh timeline before it was given.
+  const auto lease_end =
+      ordered_at + config::settings_of_channel<edge::ChannelSettings>(running, channel).lease;
   const auto deadline = std::chrono::steady_clock::now() + kTimeToConfirm;
-  NodeList behind = those_behind(orders, cluster.with_role(config::Role::kEdge), position);
+  NodeList behind = those_behind(orders, running.with_role(config::Role::kEdge), position);
   // A hung edge can make one round outlast the deadline, and the others' answers are then out of date.
   for (bool is_last = false; !behind.empty() && !is_last;) {
     std::this_thread::sleep_for(100ms);

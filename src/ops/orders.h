@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <functional>
+#include <list>
 #include <memory>
 #include <string>
 #include <vector>
@@ -10,6 +11,7 @@
 #include "base/admin_messages.h"
 #include "ops/admin_client.h"
 #include "ops/spare.h"
+#include "timeline/membership.h"
 
 namespace tidewave::ops {
 
@@ -36,10 +38,17 @@ class Orders {
   // Orders are taken for a name that no channel has yet, so a typing mistake must not look like success.
   void warn_if_unknown(const std::string& channel);
 
+  // Both as those origins tell it. See ops/stored.h.
+  Result<timeline::Membership> membership(const NodeList& origins);
+  config::Cluster as_running(const NodeList& origins);
+  // They stay valid for as long as this does.
+  NodeList joined_edges(const timeline::Membership& membership);
+
+  // With all the listed edges, it also reloads the joined ones.
   // Origins first and edges last. Nodes that are stopped are left out: they read the files when they start.
   // Fails, once the rest have reloaded, if any but `excused` is silent, and at once if a new port waits for a
   // restart.
-  Result<> reload(const NodeList& nodes, const NodeList& excused = {});
+  Result<> reload(NodeList nodes, const NodeList& excused = {});
   // Call before a change that ends in a reload, as an edit by hand may make nodes refuse that. On one machine
   // it reloads those that run on another file than this. On many, the operator gives the reload.
   Result<> try_reload(const NodeList& excused = {});
@@ -85,6 +94,7 @@ class Orders {
 
   const config::Cluster& cluster_;
   std::unique_ptr<AdminClient> client_;
+  std::list<config::NodeConfig> joined_;
   std::chrono::steady_clock::time_point rested_at_;  // After the last restart.
 };
 

@@ -36,13 +36,6 @@ Result<> write_credential(const Result<net::Credential>& made, const fs::path& c
   });
 }
 
-Result<net::Credential> read_authority(const Cluster& cluster) {
-  const auto certificate = config::read_file(secret_path(cluster, secret::kAuthority));
-  const auto key = config::read_file(secret_path(cluster, secret::kAuthorityKey));
-  if (!certificate || !key) return fail(certificate ? key.error() : certificate.error());
-  return net::Credential{*certificate, *key};
-}
-
 bool is_revoked(const Cluster& cluster, const fs::path& certificate, const std::vector<std::string>& hosts) {
   const auto for_these = [&](const auto& revoked) { return std::ranges::count(hosts, revoked.second) > 0; };
   return std::ranges::any_of(cluster.revoked, for_these) &&
@@ -220,6 +213,13 @@ Result<> write_secrets(const Cluster& cluster, const Secrets& secrets) {
 }
 
 }  // namespace
+
+Result<net::Credential> read_authority(const Cluster& cluster) {
+  const auto certificate = config::read_file(secret_path(cluster, secret::kAuthority));
+  const auto key = config::read_file(secret_path(cluster, secret::kAuthorityKey));
+  if (!certificate || !key) return fail(certificate ? key.error() : certificate.error());
+  return net::Credential{*certificate, *key};
+}
 
 Result<> create_secrets(Cluster& cluster) {
   return write_secrets(cluster, make_secrets(cluster));

@@ -7,6 +7,7 @@
 
 #include "config/edit.h"
 #include "config/folder.h"
+#include "net/tls/certificates.h"
 
 namespace tidewave::ops {
 
@@ -17,6 +18,8 @@ Result<> create_secrets(config::Cluster& cluster);
 // Replaces all of them, the authority too, and deletes the certificates that the old authority signed.
 // Returns what must change in cluster.toml, and does nothing if that cannot take the change.
 Result<config::ClusterChanges> replace_secrets(const config::Cluster& cluster);
+
+Result<net::Credential> read_authority(const config::Cluster& cluster);
 
 // Brings hosts/ up to date with the saved cluster and the operator's keys. Certificates stay until revoked.
 Result<> write_host_folders(const config::Cluster& cluster);

@@ -47,7 +47,11 @@ Result<> all_are_up_to_date(const Cluster& cluster) {
   if (auto same = config::check_operator_tokens(cluster); !same) return same;
   auto orders = Orders::open(cluster);
   if (!orders) return fail(orders.error());
-  const NodeList running = orders->running(cluster.all());
+  NodeList running = orders->running(cluster.all());
+  const std::size_t silent = cluster.nodes.size() - running.size();
+  const auto membership = orders->membership(only(running, Role::kOrigin));
+  if (!membership) return fail(membership.error());
+  std::ranges::copy(orders->running(orders->joined_edges(*membership)), std::back_inserter(running));
   const NodeList old =
       orders->those_that(running, [](const NodeReport& report) { return report.keys_revision.empty(); });
   if (!old.empty()) return fail("{} must be upgraded first: run `tidewave restart`", names_of(old));
@@ -61,10 +65,8 @@ Result<> all_are_up_to_date(const Cluster& cluster) {
     return fail("{} must take the last change first: {}run `tidewave reload`", names_of(behind),
                 spans_machines(cluster) ? "run `tidewave export`, copy hosts/ out, and " : "");
   }
-  if (running.size() < cluster.nodes.size() && spans_machines(cluster)) {
-    say("{} nodes do not answer. Copy their folders before they start again.",
-        cluster.nodes.size() - running.size());
-  }
+  if (silent > 0 && spans_machines(cluster))
+    say("{} nodes do not answer. Copy their folders before they start again.", silent);
   return {};
 }
 

@@ -120,9 +120,12 @@ std::string sites_text(const FleetStatus& status) {
     return 1 - site.at("ready") / site.at("nodes") + figure(site, "pressure");
   };
   std::vector<Row> rows{{"SITE", "READY", "VIEWERS", "SPARE", "HIGHEST PRESSURE"}};
+  const bool some_joined = status.tiers.at("edge").contains("joined");
+  if (some_joined) rows.back().emplace_back("JOINED");
   for (const auto& [name, site] : highest_first(status.sites, trouble)) {
     rows.push_back(
         {name, ready(site), count(site, "viewers"), count(site, "spare"), percent(figure(site, "pressure"))});
+    if (some_joined) rows.back().push_back(count(site, "joined"));
   }
   return table(rows);
 }

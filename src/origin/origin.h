@@ -41,6 +41,10 @@ class Origin : public Node {
   virtual Result<> reconfigure(Fleet fleet, Settings settings) = 0;
   // What it knows to be committed.
   virtual const timeline::State& state() const = 0;
+  // Once `done` has a verdict, state() has the fact's effect, and all that was committed before this call.
+  // That also holds with no fact.
+  using Decided = std::function<void(Result<ingest::Verdict>)>;
+  virtual void commit(const std::optional<ingest::Fact>& fact, Decided done) = 0;
 
   // None until the data folder has been read. After a failure the origin leaves it untouched, and never gets
   // ready.

@@ -15,6 +15,11 @@ struct Settings {
   ByteSize log_history{std::uint64_t{16} << 20};
   Duration release_within = kLongestHold;
   timeline::SealRule sealing;  // Not for operators.
+  // Lets a backend change channels' settings over HTTP, with no file copied or reloaded. Off, as it needs a
+  // key to be made and handed out. Set it where a scheduler makes channels. See journal/channel-api.md.
+  std::string api_key_sha256;
+  // Sets the channels of `ingest` and `revocation` as they are with the stored settings. Optional.
+  std::function<void(const timeline::StoredSettings&, Settings&)> take_stored;
 
   // With a change of leader and the settling, it must fit into the 4 s from publication to listing.
   static constexpr Duration kLongestHold = 2s;
@@ -27,8 +32,17 @@ struct Settings {
     return all;
   }
 
+  Result<> check() const {
+    const auto key = TokenCheck::from_hex(api_key_sha256);
+    if (api_key_sha256.empty() || (key && !key->accepts("") && !key->accepts("\n"))) return {};
+    return fail("`api_key_sha256` must be the SHA-256, in hex, of a key that is not empty");
+  }
+
   void describe(SettingVisitor& visit) {
     ingest.describe(visit);
+    visit.text("api_key_sha256", api_key_sha256,
+               "The SHA-256, in hex, of the key for `/channels`, which reads and changes channels' settings. "
+               "While one key replaces another, give both, with a space between them.");
     visit.size("scrub_rate", scrub_rate, {1 << 20, std::uint64_t{8} << 30},
                "The most that the scrub reads in a second. It checks every stored object once in 15 s, or "
                "as often as this allows.");

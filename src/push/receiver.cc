@@ -49,8 +49,8 @@ tl::expected<ingest::Location, http::Response> Receiver::locate(const http::Requ
   if (Digest::of(where->channel) != Digest::of(secret_))
     return tl::unexpected(refuse(403, "its path does not begin with {url}"));
   const std::string_view coding = head.header("Content-Encoding");
-  if (head.method == Method::kOther || (!coding.empty() && coding != "identity") ||
-      !head.header("Content-Range").empty())
+  if (head.method == Method::kPatch || head.method == Method::kOther ||
+      (!coding.empty() && coding != "identity") || !head.header("Content-Range").empty())
     return tl::unexpected(refuse(400, "upload whole files with PUT or POST, and no Content-Encoding"));
   return std::move(*where);
 }

@@ -17,7 +17,7 @@ Router::Router(const std::vector<Scheduler*>& loops, Transport& shields, edge::P
       registry_(registry),
       reachability_(loop_, edges, balancer_.dispatcher()),
       follower_(loop_, shields, registry, fleet, configuration.name,
-                [this](const cache::Refresh&) { follow_places(); }),
+                [this](const cache::Refresh&) { on_refresh(); }),
       probe_(loop_, edges.http),
       cdns_(loop_, edges) {
   reachability_.reconfigure(configuration.keys.session);
@@ -49,16 +49,22 @@ void Router::guess_if_cut_off() {
   balancer_.dispatcher().update(probe_.guess(places), loop_.random(), loop_.now());
 }
 
-void Router::follow_places() {
+void Router::on_refresh() {
+  if (state().stored_settings().version != configuration_->stored_version) configure_workers(*configuration_);
   balancer_.follow(follower_.places(), reachability_, loop_.random(), loop_.now());
 }
 
-void Router::reconfigure(const Fleet& fleet, edge::Configuration configuration) {
+void Router::reconfigure(const Fleet& fleet, const edge::Configuration& configuration) {
   follower_.reconfigure(fleet);
   reachability_.reconfigure(configuration.keys.session);
   probe_.reconfigure(fleet, configuration.keys.session);
   balancer_.reconfigure(configuration);
-  const auto shared = configuration_ = std::make_shared<const edge::Configuration>(std::move(configuration));
+  configure_workers(configuration);
+}
+
+void Router::configure_workers(const edge::Configuration& configuration) {
+  const auto shared = configuration_ =
+      std::make_shared<const edge::Configuration>(configuration.with(state().stored_settings()));
   for (const auto& worker : workers_)
     worker->loop().post([&worker = *worker, shared] { worker.reconfigure(shared); });
 }

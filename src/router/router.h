@@ -27,7 +27,8 @@ class Router final : public Node {
 
   // For the servers of that loop.
   http::Handler& worker(std::size_t loop) { return *workers_.at(loop); }
-  void reconfigure(const Fleet& fleet, edge::Configuration configuration);
+  void reconfigure(const Fleet& fleet, const edge::Configuration& configuration);
+  const timeline::State& state() { return follower_.feed().state(); }
   // Brings the gauges up to date.
   void collect_metrics();
 
@@ -37,7 +38,8 @@ class Router final : public Node {
   void command(const Command& command, CommandDone done) override;
 
  private:
-  void follow_places();
+  void on_refresh();
+  void configure_workers(const edge::Configuration& configuration);
   void tick();
   void guess_if_cut_off();
 

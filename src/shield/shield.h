@@ -30,6 +30,7 @@ class Shield final : public http::Handler, public Node {
 
   Result<> ready() const override;
   NodeStatus status() const override;
+  const timeline::State& state() const { return refresher_.state(); }
   // Brings the gauges up to date.
   void collect_metrics();
 

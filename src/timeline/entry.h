@@ -19,8 +19,10 @@
 #include "timeline/decoding.h"
 #include "timeline/marker.h"
 #include "timeline/master.h"
+#include "timeline/membership.h"
 #include "timeline/object.h"
 #include "timeline/restrictions.h"
+#include "timeline/stored_settings.h"
 
 namespace tidewave::timeline {
 
@@ -302,10 +304,11 @@ struct ForgetCeilings {
 };
 
 struct Change {
-  // Changes apply to this channel's newest event, unless they name another. The last three have no channel.
+  // Changes apply to this channel's newest event, unless they name another. The last four have no channel.
   std::string channel;
   std::variant<OpenEvent, AddTrack, SetMaster, AddSegment, AddStandIn, EndEvent, Trim, Seal, ForgetPages,
-               GrowWindow, ForgetEvent, TakeDown, Restrict, AddPart, SetCeiling, Release, ForgetCeilings>
+               GrowWindow, ForgetEvent, TakeDown, Restrict, AddPart, StoreSettings, ChangeMembership,
+               SetCeiling, Release, ForgetCeilings>
       what;
 
   TIDEWAVE_TAGS(Change, (1, channel), (2, what));

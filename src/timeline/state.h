@@ -45,9 +45,12 @@ class State {
     std::shared_ptr<const CeilingSteps> ceiling_steps = std::make_shared<CeilingSteps>();
     std::shared_ptr<const Releases> released = std::make_shared<Releases>();
     std::shared_ptr<const Restrictions> restrictions = std::make_shared<Restrictions>();
+    std::shared_ptr<const Membership> membership = std::make_shared<Membership>();
+    std::shared_ptr<const StoredSettings> stored_settings = std::make_shared<StoredSettings>();
 
     TIDEWAVE_TAGS(Data, (1, position), (2, chain), (3, clock), (4, channels), (5, ceilings), (6, history),
-                  (7, ceiling_steps), (9, released), (20, restrictions));
+                  (7, ceiling_steps), (9, released), (20, restrictions), (50, membership),
+                  (51, stored_settings));
   };
 
   State();
@@ -63,6 +66,9 @@ class State {
   const CeilingSteps& ceiling_steps() const { return *data_->ceiling_steps; }
   const Releases& released() const { return *data_->released; }
   const Restrictions& restrictions() const { return *data_->restrictions; }
+  // The pointer changes only when the value may have.
+  const std::shared_ptr<const Membership>& membership() const { return data_->membership; }
+  const StoredSettings& stored_settings() const { return *data_->stored_settings; }
   // A site with no name is never held or lowered.
   Site site(std::string_view name) const;
 

@@ -55,6 +55,7 @@ test("the references are current; `make docs` rewrites them", async (t) => {
   for (const page of ["settings", "metrics", "commands"]) {
     assert.equal(read(`docs/reference/${page}.md`), await operator.run(`tidewave reference ${page}`));
   }
+  assert.equal(read("docs/reference/openapi.json"), await operator.run("tidewave reference openapi"));
 });
 
 test("every link leads to a file, and to a heading in it", () => {

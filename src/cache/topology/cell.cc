@@ -15,14 +15,25 @@ std::size_t cells_for(std::size_t edges) {
 Cell cell_of(const Fleet& fleet, std::string_view region, std::string_view edge_name) {
   std::vector<const Member*> alone;
   std::map<std::string_view, std::vector<const Member*>> sites;
+  std::map<std::pair<std::string_view, std::uint32_t>, std::vector<const Member*>> joined;
   for (const Member& edge : fleet.edges) {
-    if (edge.region == region) (edge.peer ? sites[edge.site] : alone).push_back(&edge);
+    if (edge.region != region) continue;
+    if (edge.peer && edge.joined_cell)
+      joined[{edge.site, *edge.joined_cell}].push_back(&edge);
+    else
+      (edge.peer ? sites[edge.site] : alone).push_back(&edge);
   }
   const auto place_in = [&](const std::vector<const Member*>& edges) -> std::size_t {
     return std::ranges::find(edges, edge_name, &Member::name) - edges.begin();
   };
 
   Cell cell{.index = place_in(alone), .cells_in_region = alone.size()};
+  const auto settle_in = [&](std::size_t index, std::vector<const Member*> members) {
+    cell.index = index;
+    cell.rank = place_in(members);
+    members.resize(std::min(members.size(), Cell::kCandidates));
+    for (const Member* edge : members) cell.candidates.push_back({edge->name, *edge->peer, edge->site});
+  };
   for (const auto& site : sites) {
     const std::vector<const Member*>& edges = site.second;
     const std::size_t cells = cells_for(edges.size());
@@ -35,12 +46,14 @@ Cell cell_of(const Fleet& fleet, std::string_view region, std::string_view edge_
       }
       // Two edges stand in the same order whoever else is listed, so none follows one that follows it.
       std::ranges::sort(members, {}, [](const Member* edge) { return hash_name(edge->name); });
-      cell.index = cell.cells_in_region + cell_at(place);
-      cell.rank = place_in(members);
-      members.resize(std::min(members.size(), Cell::kCandidates));
-      for (const Member* edge : members) cell.candidates.push_back({edge->name, *edge->peer, edge->site});
+      settle_in(cell.cells_in_region + cell_at(place), members);
     }
     cell.cells_in_region += cells;
+  }
+  // These stand in the order in which they joined, so a newcomer displaces no relay.
+  for (const auto& [id, members] : joined) {
+    if (place_in(members) < members.size()) settle_in(cell.cells_in_region, members);
+    ++cell.cells_in_region;
   }
   return cell;
 }

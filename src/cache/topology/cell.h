@@ -2,6 +2,7 @@
 // relays: they alone contact the shields, and the others follow and fill from them.
 //
 // An edge with no peer address is a cell by itself. Lists that disagree only give a cell more relays.
+// Edges that joined by themselves are in the cells that the origins gave them, apart from those of the file.
 #pragma once
 
 #include <cstddef>

@@ -16,6 +16,23 @@ std::optional<timeline::RevocationKey> account_of(std::string_view channel, std:
   return subject.empty() ? std::nullopt : std::optional(timeline::subject_key(channel, subject));
 }
 
+void SessionChecker::reconfigure(const std::shared_ptr<const Configuration>& configuration) {
+  if (configuration->keys != configuration_->keys) {
+    *this = SessionChecker(configuration);
+    return;
+  }
+  const auto before = std::exchange(configuration_, configuration);
+  access_tokens_ = AccessTokens(configuration);
+  if (before->channels == configuration->channels &&
+      before->channel_defaults == configuration->channel_defaults)
+    return;
+  const auto has_new_rules = [&](const auto& known) {
+    return before->channel(known.second->channel) != configuration->channel(known.second->channel);
+  };
+  erase_if(recent_, has_new_rules);
+  erase_if(older_, has_new_rules);
+}
+
 Result<CheckedSession> SessionChecker::check(std::string_view channel, std::string_view token) {
   if (!SessionTokens::has_encrypted_part(token)) return verify(channel, token);
   if (const auto known = recent_.find(token); known != recent_.end() && known->second->channel == channel)

@@ -25,6 +25,11 @@ class SessionChecker {
   explicit SessionChecker(const std::shared_ptr<const Configuration>& configuration)
       : configuration_(configuration), tokens_(configuration->keys.session), access_tokens_(configuration) {}
 
+  // Keeps what it has verified, unless the keys or that channel's settings change. Every edge that joins
+  // brings a new configuration, and a full edge would need seconds to verify its sessions again.
+  void reconfigure(const std::shared_ptr<const Configuration>& configuration);
+  std::size_t remembered() const { return recent_.size() + older_.size(); }
+
   // Looks at no time.
   Result<CheckedSession> check(std::string_view channel, std::string_view token);
   // Forgets the tokens that have not come for a while.

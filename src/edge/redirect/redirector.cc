@@ -128,17 +128,21 @@ Result<Join> Redirector::read_join(const http::Request& request, std::string_vie
             .grant = grant ? grants_.read(channel, *grant, loop_.wall_time()) : Grant{},
             .stays = has_flag(request, "stay"),
             .read_at = loop_.now()};
-  if (!configuration_->channel(channel).require_entry) return join;
-  const bool is_in_url = has_flag(request, "entry");
-  join.access_token =
-      is_in_url || join.grant.access_token.empty() ? access_token_of(request) : join.grant.access_token;
-  Result<AccessClaims> claims = access_tokens_.check(join.access_token, channel, loop_.wall_time());
+  join.token_is_in_url = has_flag(request, "entry");
+  join.access_token = join.token_is_in_url || join.grant.access_token.empty() ? access_token_of(request)
+                                                                              : join.grant.access_token;
+  return check_entry(join).map([&] { return std::move(join); });
+}
+
+Result<> Redirector::check_entry(Join& join) const {
+  if (!configuration_->channel(join.channel).require_entry) return {};
+  Result<AccessClaims> claims = access_tokens_.check(join.access_token, join.channel, loop_.wall_time());
   if (!claims) return fail("this channel needs an access token, and {}", claims.error().message);
   join.grant.has_access = true;
-  join.grant.access_token = is_in_url ? "" : join.access_token;
+  join.grant.access_token = join.token_is_in_url ? "" : join.access_token;
   join.grant.expires = std::min(join.grant.expires, claims->expires);
   join.claims = *std::move(claims);
-  return join;
+  return {};
 }
 
 void Redirector::note_arrival(Join& join) {

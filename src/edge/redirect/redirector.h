@@ -30,6 +30,7 @@ struct Join {
   Grant grant;                         // What it brought, and what this node has checked.
   std::optional<AccessClaims> claims;  // On a paid channel, with the token that has them.
   std::string access_token;
+  bool token_is_in_url = false;
   bool stays = false;
   Instant read_at;
   std::optional<Instant> turn_at;  // Once it has been told to wait.
@@ -48,6 +49,8 @@ class Redirector {
 
   // Fails if the channel is paid, and the request has neither an access token nor a grant that carries one.
   Result<Join> read_join(const http::Request& request, std::string_view channel) const;
+  // The part of that which depends on the channel's settings.
+  Result<> check_entry(Join& join) const;
   // Call when it asks for a place. Counts it once, if a redirect brought it.
   void note_arrival(Join& join);
   // Gives the redirect if another edge has room. If that needs a short wait, sets `join.turn_at`: call again

@@ -27,7 +27,7 @@ class AccessControl {
 
   void tick(Instant now);
   // After the context has the new configuration.
-  void reconfigure() { checker_ = SessionChecker(context_.configuration); }
+  void reconfigure() { checker_.reconfigure(context_.configuration); }
 
  private:
   Result<> check_country(const PendingRequest& pending);

@@ -53,6 +53,7 @@ void Worker::handle(const http::Request& request, http::Responder responder) {
   pending.where.is_replay = route.is_replay;
   pending.where.is_dash = route.is_dash;
   pending.where.is_low_latency = route.is_low_latency;
+  pending.stored_version = context_.configuration->stored_version;
   pending.cors_headers = redirector_.cors_headers_for(request, route);
 
   if (auto reply = reply_unless_reading(request)) return context_.answer(pending, *std::move(reply));
@@ -78,7 +79,7 @@ void Worker::handle(const http::Request& request, http::Responder responder) {
           route.resource == Resource::kMaster
               ? check_access(request, pending)
               : check_session(route, pending).and_then([&] { return check_ticket(request, pending); });
-      if (!allowed) return context_.answer(pending, error_reply(403, allowed.error().message));
+      if (!allowed) return context_.answer(pending, refusal(allowed.error()));
       if (route.resource == Resource::kPlaylist) {
         if (auto moved = redirector_.move(request, pending.session, context_.sessions, pending.arrived))
           return context_.answer(pending, *std::move(moved));
@@ -109,12 +110,34 @@ Result<> Worker::check_access(const http::Request& request, PendingRequest& pend
 Result<> Worker::check_session(const Route& route, PendingRequest& pending) {
   Result<Session> session = access_.check_session(route.token, pending);
   if (!session) return fail(session.error());
+  if (context_.barrier.newest().position() == 0) pending.early_token = route.token;
   pending.where.site = std::move(session->site);
   pending.where.for_chromium = session->is_chromium;
   pending.where.for_gstreamer = session->is_gstreamer;
   pending.where.for_script = session->is_script && route.rewind;
   pending.where.is_low_latency = session->is_low_latency && !route.rewind && !route.is_dash;
   return {};
+}
+
+Result<> Worker::check_again(PendingRequest& pending) {
+  const std::uint64_t version = context_.configuration->stored_version;
+  if (std::exchange(pending.stored_version, version) != version) {
+    if (pending.join) {
+      return redirector_.check_entry(*pending.join).and_then([&] {
+        return access_.check_newcomer(*pending.join, pending);
+      });
+    }
+    if (!pending.early_token.empty())
+      return access_.check_session(pending.early_token, pending).map([](const Session&) {});
+  }
+  return access_.check_timeline(pending);
+}
+
+// A player gives up after a 403, which settings that have yet to come might not bear out.
+http::Response Worker::refusal(const Error& error) const {
+  if (!context_.configuration->expects_stored || context_.barrier.newest().position() > 0)
+    return error_reply(403, error.message);
+  return error_reply(503, "this edge does not have the channels' settings yet", "Retry-After: 1\r\n");
 }
 
 Result<> Worker::check_ticket(const http::Request& request, PendingRequest& pending) const {
@@ -216,7 +239,7 @@ void Worker::dispatch(PendingRequest& pending, Instant now) {
   context_.barrier.distrust_until(freezes_.last_thaw());
   // It may have come before this edge knew the timeline.
   if (pending.waiting_for && !pending.is_pull) {
-    if (const Result<> lasts = access_.check_timeline(pending); !lasts)
+    if (const Result<> lasts = check_again(pending); !lasts)
       return context_.answer(pending, error_reply(403, lasts.error().message));
   }
   switch (pending.resource) {

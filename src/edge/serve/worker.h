@@ -53,6 +53,9 @@ class Worker final : public http::Handler {
   http::Response fixed_reply(const http::Request& request, const Route& route, const RequestOptions& options);
   Result<> check_pull(const http::Request& request, const Route& route) const;
   void serve_pull(const http::Request& request, const Route& route, PendingRequest& pending);
+  // For a request that has waited.
+  Result<> check_again(PendingRequest& pending);
+  http::Response refusal(const Error& error) const;
   Result<> check_ticket(const http::Request& request, PendingRequest& pending) const;
   void steer(const http::Request& request, PendingRequest& pending);
   // Says whether the request was sent to another site.

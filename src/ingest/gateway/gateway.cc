@@ -149,7 +149,7 @@ class Gateway::Parts {
       return refuse(Reason::kUnauthorized,
                     "present this channel's ingest key, as a bearer token or a password");
     }
-    if (head.method == Method::kOther) {
+    if (head.method == Method::kPatch || head.method == Method::kOther) {
       return refuse(Reason::kBadRequest, "ingest takes PUT, POST, DELETE, and GET of a playlist");
     }
     if (const auto coding = head.header("Content-Encoding");

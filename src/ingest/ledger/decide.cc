@@ -103,6 +103,14 @@ class FactTaker {
     return {Kind::kFailed, "a restriction is no upload"};
   }
 
+  Verdict operator()(const timeline::StoreSettings& /*settings*/) {
+    return {Kind::kFailed, "settings are no upload"};
+  }
+
+  Verdict operator()(const timeline::ChangeMembership& /*change*/) {
+    return {Kind::kFailed, "a change of membership has no channel"};
+  }
+
  private:
   Verdict settled() {
     note_.active = channel_.now();
@@ -198,6 +206,10 @@ Verdict take_fact(Draft& draft, const Fact& fact) {
     return add_change(draft, {"", *release});
   if (const auto* restriction = std::get_if<timeline::Restrict>(&fact.what))
     return add_change(draft, {fact.channel, *restriction});
+  if (const auto* settings = std::get_if<timeline::StoreSettings>(&fact.what))
+    return add_change(draft, {fact.channel, *settings});
+  if (const auto* change = std::get_if<timeline::ChangeMembership>(&fact.what))
+    return add_change(draft, {"", *change});
   if (const auto* seal = std::get_if<timeline::Seal>(&fact.what))
     return add_change(draft, {fact.channel, *seal});
   if (!timeline::is_channel_name(fact.channel) || fact.stamp.origin >= kOrigins) {

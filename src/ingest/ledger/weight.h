@@ -6,6 +6,8 @@
 #include <ranges>
 #include <variant>
 
+#include "base/bytes.h"
+
 namespace tidewave::ingest {
 
 template <class T>
@@ -19,6 +21,8 @@ std::size_t weigh(const T& value) {
       for (const auto& element : value) weight += weigh(element);
       return weight;
     }
+  } else if constexpr (std::is_same_v<T, Bytes>) {
+    return kField + value.size();
   } else if constexpr (requires { *value; }) {
     return kField + (value ? weigh(*value) : 0);
   } else if constexpr (requires { value.valueless_by_exception(); }) {

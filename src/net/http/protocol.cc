@@ -27,7 +27,7 @@ void Protocol::detach() {
 
 http::Method Protocol::method_named(std::string_view name) {
   using enum http::Method;
-  for (const http::Method method : {kGet, kHead, kPut, kPost, kDelete, kOptions, kMkcol, kPropfind}) {
+  for (const http::Method method : {kGet, kHead, kPut, kPost, kDelete, kOptions, kMkcol, kPropfind, kPatch}) {
     if (name == http::to_string(method)) return method;
   }
   return kOther;

@@ -96,6 +96,25 @@ const Dispatcher::Target* Dispatcher::WeightedEdges::pick(const Constraints& con
   return nullptr;
 }
 
+void Dispatcher::Site::take_over(const Site& before) {
+  Site next = before;
+  next.name = name;
+  next.listing = listing;
+  next.named = std::move(named);
+  next.overflow = std::move(overflow);
+  next.is_alive = false;
+  next.free = next.vacant = 0;
+  next.alive.clear();
+  next.for_newcomers = {.cursor = before.for_newcomers.cursor};
+  next.for_the_patient = {.cursor = before.for_the_patient.cursor};
+  next.hosts.clear();
+  for (const Host& host : before.hosts) {
+    const auto same = std::ranges::lower_bound(next.named, host.target.id, {}, &Target::id);
+    if (same != next.named.end() && same->id == host.target.id) next.hosts.push_back({*same, host.spare});
+  }
+  *this = std::move(next);
+}
+
 void Dispatcher::reconfigure(std::shared_ptr<const Directory> directory, const Self& self) {
   std::map<std::string, Site, std::less<>> sites;
   NetworkTable<Site*> networks;
@@ -119,6 +138,9 @@ void Dispatcher::reconfigure(std::shared_ptr<const Directory> directory, const S
   }
 
   const std::lock_guard lock(mutex_);
+  for (auto& [name, site] : sites) {
+    if (const Site* before = site_named(name)) site.take_over(*before);
+  }
   std::swap(directory_, directory);
   std::swap(sites_, sites);
   std::swap(networks_, networks);

@@ -180,6 +180,9 @@ class Dispatcher {
     double boost = 1;                     // Redirects for each one that is followed.
     std::optional<Instant> queued_since;  // While newcomers have to wait for their turn.
     Instant queued_at = Instant::min();
+
+    // What was learnt of it under the last directory. Edges join in a crowd, when its queue must not be lost.
+    void take_over(const Site& before);
   };
 
   const Site* site_named(std::string_view name) const;

@@ -80,6 +80,15 @@ TEST_F(Dispatching, DealsASitesNewcomersByFreePlacesAndNoneToTheFullOrDead) {
   EXPECT_NEAR(sent["b0"], 120, 3);
 }
 
+TEST_F(Dispatching, AnEdgeThatJoinsDoesNotGetThePlacesOfOthersDealtAgain) {
+  start({"router"});
+  tell({{"a0", 100}});
+  ASSERT_GT(send(1000)["a0"], 0);
+  directory_["b"].edges.push_back({"b3", "https://e"});
+  start({"router"});
+  EXPECT_EQ(send(1000)["a0"], 0);
+}
+
 // A crowd is let in over a second. Site b has 60% of the places and half of the edges, so it is drawn 55% of
 // the time, except by newcomers who have missed twice.
 TEST_F(Dispatching, NineTenthsOfTheFreePlacesAreDealtWithinASecond) {

@@ -164,6 +164,13 @@ bool PlacesTable::is_down(const std::string& site, Instant now) const {
          (silent_.contains(site) || std::ranges::none_of(found->second.edges, counts));
 }
 
+bool PlacesTable::is_heard(std::string_view site, EdgeId edge, Instant now) const {
+  const auto found = sites_.find(site);
+  if (found == sites_.end()) return false;
+  const auto entry = found->second.edges.find(edge);
+  return entry != found->second.edges.end() && entry->second.measured_at + lifetime() > now;
+}
+
 Bytes PlacesTable::answer(const PlacesQuery& query, Instant now) {
   merge(query.heard, true, now);
   if (std::exchange(answered_at_, now) + kSlack < now) answering_since_ = now;

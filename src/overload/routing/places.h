@@ -98,6 +98,8 @@ class PlacesTable {
   std::pair<Instant, std::uint64_t> revision() const { return {heard_at_, silent_.revision()}; }
   // At an origin: whether no edge of the site is heard, though this table has been listening.
   bool is_down(const std::string& site, Instant now) const;
+  // Whether the edge has reported within lifetime().
+  bool is_heard(std::string_view site, EdgeId edge, Instant now) const;
   // For how long an edge's figures count.
   Duration lifetime() const;
 

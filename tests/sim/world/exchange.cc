@@ -80,6 +80,7 @@ void Exchange::deliver() {
     headers.push_back({name, trim(value)});
   }
   http::Request request{call_.method, call_.target, headers};
+  request.client = caller_.address;
   if (identity_) request.caller = &*identity_;
   if (!call_.body.empty()) {
     if (auto refusal = handler->second->screen(request)) return reply(0, std::move(*refusal));

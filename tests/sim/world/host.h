@@ -57,6 +57,7 @@ class Host : public Scheduler, public Transport {
 
   std::string token;                   // Presented as a bearer token, unless empty.
   std::optional<Caller> identity;      // Who its calls are from, if it is a listed node.
+  IpAddress address;                   // Where they are from.
   double clock_rate = 1;               // Set it before the process reads the clock.
   Duration wall_offset{};              // Change it to make the calendar jump.
   double egress_bytes_per_second = 0;  // Shared by the replies being sent. Zero: no limit.

@@ -1,0 +1,76 @@
+// Channels' settings that reach an edge in the timeline.
+#include "edge/auth/session_checker.h"
+#include "edge/edge_fixture.h"
+
+namespace tidewave::edge {
+namespace {
+
+using StoredSettingsAtEdge = EdgeFixture;
+
+// Here any stored settings make a channel a paid one.
+Configuration::Channels paid_if_stored(const timeline::StoredSettings& stored) {
+  Configuration::Channels channels;
+  for (const auto& [name, channel] : stored.channels) channels[name].require_entry = true;
+  return channels;
+}
+
+TEST_F(StoredSettingsAtEdge, ApplyWithTheirEntryAndOutlastAReload) {
+  reconfigure([](Configuration& configuration) { configuration.channels_with = paid_if_stored; });
+  const std::string playlist = join();
+  shield.commit({timeline::StoreSettings{Bytes("{}")}});
+  ASSERT_TRUE(world.run_until([&] { return here().edge->state().stored_settings().version != 0; }, 1s));
+  world.run_for(1us);  // The other loop gets the entry.
+  EXPECT_EQ(get(playlist).status, 403);
+  EXPECT_EQ(get(kMaster).status, 403);
+  reconfigure([](Configuration&) {});
+  EXPECT_EQ(get(kMaster).status, 403);
+  shield.commit({timeline::StoreSettings{{}, here().edge->state().stored_settings().version}});
+  world.run_for(200ms);
+  EXPECT_EQ(get(playlist).status, 200);
+}
+
+TEST_F(StoredSettingsAtEdge, HoldForRequestsThatWaitedForTheFirstTimeline) {
+  const std::string playlist = join();
+  const std::vector targets{std::string(kMaster), playlist, newest_segment(playlist)};
+  shield.commit({timeline::StoreSettings{Bytes("{}")}});
+  add_edge({"d", {"d", 80}, "north"}, "c");
+  current = edges.size() - 1;
+  here().configuration.channels_with = paid_if_stored;
+  here().edge->reconfigure(fleet, here().configuration);
+  std::vector<std::shared_ptr<Answer>> answers;
+  answers.reserve(targets.size());
+  for (const std::string& target : targets) answers.push_back(ask(target));
+  world.run_for(5s);
+  for (std::size_t nth = 0; nth < targets.size(); ++nth)
+    EXPECT_EQ(answers[nth]->response.value().status, 403) << targets[nth];
+}
+
+TEST_F(StoredSettingsAtEdge, AreAwaitedBeforeAViewerIsRefusedForGood) {
+  add_edge({"d", {"d", 80}, "north"}, "c");
+  current = edges.size() - 1;
+  shield_host.pause();
+  reconfigure([](Configuration& all) { all.channel_defaults.require_entry = all.expects_stored = true; });
+  EXPECT_EQ(get(kMaster).status, 503);
+  shield_host.resume();
+  world.run_for(3s);
+  EXPECT_EQ(get(kMaster).status, 403);
+}
+
+TEST(SessionChecker, VerifiesAgainOnlyTheSessionsWhoseRulesHaveChanged) {
+  Configuration configuration{.keys = {{"session key"}, {"entry key"}}};
+  SessionChecker checker(std::make_shared<Configuration>(configuration));
+  const auto remembered_afterwards = [&] {
+    checker.reconfigure(std::make_shared<Configuration>(configuration));
+    return checker.remembered();
+  };
+  for (const char* channel : {"match", "other"})
+    ASSERT_TRUE(checker.check(channel, checker.tokens().write(channel, {.id = 1, .subject = "fan"})));
+  EXPECT_EQ(remembered_afterwards(), 2);
+  configuration.channels["other"].require_entry = true;
+  EXPECT_EQ(remembered_afterwards(), 1);
+  configuration.keys.access = {"another key"};
+  EXPECT_EQ(remembered_afterwards(), 0);
+}
+
+}  // namespace
+}  // namespace tidewave::edge

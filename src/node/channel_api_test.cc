@@ -1,0 +1,152 @@
+// A backend's requests for channels' settings, through three origins in a simulated world.
+#include "node/channel_api.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+#include "config/schema.h"
+#include "support/origin_trio.h"
+
+namespace tidewave::node {
+namespace {
+
+using nlohmann::json;
+using origin::Trio;
+using testing::HasSubstr;
+using enum http::Method;
+
+class ChannelApiTest : public testing::Test {
+ protected:
+  void SetUp() override { start_all(); }
+
+  void start_all() {
+    ASSERT_TRUE(trio.form());
+    for (std::size_t at = 0; at < origin::kOrigins; ++at) {
+      apis[at].emplace(trio.host(at), cluster, trio.origin(at)).set_key(TokenCheck::of({"key"}));
+      trio.host(at).serve(Trio::kIngestPort, *apis[at]);
+    }
+  }
+
+  http::Response ask(std::size_t at, http::Method method, std::string body = "", std::string headers = "",
+                     std::string target = "/channels/final") {
+    return trio.call(at, Trio::kIngestPort, "key",
+                     {method, std::move(target), std::move(headers), Bytes(std::move(body))});
+  }
+
+  json read(std::size_t at, const char* part = "stored") {
+    return json::parse(ask(at, kGet).body.view()).at(part);
+  }
+
+  Trio trio;
+  config::Cluster cluster{.settings = {{Role::kEdge, {}}},
+                          .channel_defaults = {{"live_window", "20s"}, {"retention", "1h"}},
+                          .channels = {{"final", {{"require_entry", true}}}},
+                          .nodes = {{.name = "edge-0"}}};
+  std::array<std::optional<ChannelApi>, origin::kOrigins> apis;
+};
+
+TEST_F(ChannelApiTest, EveryOriginReadsWhatAnyHasConfirmed) {
+  // Origin 2 hears of everything late.
+  for (const std::size_t from : {0, 1}) trio.world.link(trio.host(from), trio.host(2)).delay = 150ms;
+  trio.world.run_for(2s);
+  ASSERT_EQ(ask(0, kPut, "\xef\xbb\xbf{\"retention\": \"4h\", \"sources\": [\"main\"]}\r\n").status, 200);
+  EXPECT_EQ(read(2), json::parse(R"({"retention": "4h", "sources": ["main"]})"));
+  ASSERT_EQ(ask(1, kPatch, R"({"sources": null, "max_sites": 2})").status, 200);
+  EXPECT_EQ(json::parse(ask(2, kGet, "", "", "/channels").body.view()),
+            json::parse(R"({"final": {"retention": "4h", "max_sites": 2}})"));
+  ASSERT_EQ(ask(2, kDelete).status, 200);
+  EXPECT_EQ(read(0), json::object());
+}
+
+TEST_F(ChannelApiTest, TheChannelsTableWinsOverWhatIsStoredAndThatOverTheDefaults) {
+  ASSERT_EQ(ask(0, kPut, R"({"retention": "4h", "require_entry": true})").status, 200);
+  EXPECT_EQ(read(0, "effective")["retention"], "4h");
+  EXPECT_EQ(read(0, "effective")["live_window"], "20s");
+  const http::Response refusal = ask(0, kPatch, R"({"require_entry": false})");
+  EXPECT_EQ(refusal.status, 409);
+  EXPECT_THAT(refusal.body.view(), HasSubstr("[channels.final] in cluster.toml sets `require_entry`"));
+
+  cluster.channels["final"]["retention"] = "2h";
+  EXPECT_EQ(ask(0, kPatch, R"({"priority": true})").status, 200);
+  EXPECT_EQ(read(0, "effective")["retention"], "2h");
+  EXPECT_EQ(read(0)["retention"], "4h");
+}
+
+TEST_F(ChannelApiTest, ABadRequestNamesItsCauseAndChangesNothing) {
+  cluster.channels.clear();
+  ASSERT_EQ(ask(0, kPut, R"({"priority": true})").status, 200);
+  for (const auto& [body, cause] : std::vector<std::pair<std::string, std::string>>{
+           {"", "must be a JSON object"},
+           {"[]", "must be a JSON object"},
+           {R"({"retension": "1h"})", "did you mean `retention`?"},
+           {R"({"retention": 3600})", "`retention` must be a time"},
+           {R"({"retention": "9999h"})", "`retention` must be a time"},
+           {R"({"priority": "yes"})", "`priority` must be true or false"},
+           {R"({"max_sites": 1.5})", "`max_sites` must be"},
+           {R"({"max_sites": 18446744073709551615})", "`max_sites` must be"},
+           {R"({"sources": ["a", "a"]})", "twice"},
+           {R"({"sources":)" + std::string(3000, '[') + std::string(3000, ']') + "}", "`sources` must be"},
+           {R"({"countries": ["PT"]})", "needs a `country_database`"},
+           {R"({"entry_audience": "tv"})", "everybody is admitted"},
+           {fmt::format(R"({{"ingest_key_sha256": "{}"}})", Digest::of("").hex()), "an empty key"}}) {
+    const http::Response reply = ask(0, kPut, body);
+    EXPECT_EQ(reply.status, 400) << cause;
+    EXPECT_THAT(json::parse(reply.body.view()).value("error", ""), HasSubstr(cause));
+  }
+  EXPECT_EQ(ask(0, kPost, "{}").status, 405);
+  EXPECT_EQ(ask(0, kDelete, "", "", "/channels").status, 405);
+  EXPECT_EQ(ask(0, kPut, "{}", "", "/channels/a/b").status, 404);
+  EXPECT_EQ(ask(0, kPut, "bytes", "", "/ingest/final/0.ts").status, 401);
+  for (const char* key : {"", "ingest"})
+    EXPECT_EQ(trio.call(0, Trio::kIngestPort, key, {kDelete, "/channels/final"}).status, 401);
+  EXPECT_EQ(read(1), json::parse(R"({"priority": true})"));
+}
+
+TEST_F(ChannelApiTest, ChangesAtThreeOriginsAtOnceLoseNothing) {
+  const auto race = [&](const std::string& value, const std::string& headers) {
+    std::multiset<int> statuses;
+    std::vector<Handle> calls;
+    for (const char* setting : {"retention", "rewind_window", "lease"}) {
+      const Call call{kPatch, "/channels/final", headers + bearer_header("key"),
+                      Bytes(json{{setting, value}}.dump())};
+      calls.push_back(trio.client.send({trio.host(calls.size()).name(), Trio::kIngestPort}, call,
+                                       [&](const auto& reply) { statuses.insert(reply.value().status); }));
+    }
+    trio.world.run_for(2s);
+    return statuses;
+  };
+  EXPECT_THAT(race("2h", ""), testing::ElementsAre(200, 200, 200));
+  EXPECT_EQ(read(0), json::parse(R"({"retention": "2h", "rewind_window": "2h", "lease": "2h"})"));
+  EXPECT_THAT(race("3h", fmt::format("If-Match: {}\r\n", ask(0, kGet).header("ETag"))),
+              testing::ElementsAre(200, 412, 412));
+  const json stored = read(0);
+  EXPECT_EQ(std::count(stored.begin(), stored.end(), "3h"), 1);
+}
+
+TEST_F(ChannelApiTest, ConfirmsOnlyWhatTwoOriginsHaveStored) {
+  trio.host(2).cut_power();
+  ASSERT_EQ(ask(0, kPut, R"({"retention": "4h"})").status, 200);
+  trio.host(1).cut_power();
+  EXPECT_EQ(ask(0, kPatch, R"({"priority": true})").status, 503);
+  EXPECT_EQ(ask(0, kGet).status, 503);
+  trio.host(0).cut_power();
+  start_all();
+  EXPECT_EQ(read(2), json::parse(R"({"retention": "4h"})"));
+}
+
+TEST_F(ChannelApiTest, TheDescriptionHasEverySettingWithAnExampleThatIsTaken) {
+  cluster.channels.clear();
+  const json description =
+      json::parse(trio.call(0, Trio::kIngestPort, "", {kGet, "/openapi.json"}).body.view());
+  json examples;
+  for (const auto& [name, property] : description["components"]["schemas"]["Settings"]["properties"].items())
+    examples[name] = property["example"];
+  EXPECT_EQ(examples.size(), list_settings(config::channel_schema()).size());
+  ASSERT_EQ(ask(0, kPut, examples.dump()).status, 200);
+  EXPECT_EQ(read(0, "effective"), examples);
+}
+
+}  // namespace
+}  // namespace tidewave::node

@@ -1,0 +1,66 @@
+#include "node/join/client.h"
+
+#include "base/codec.h"
+#include "base/text.h"
+
+namespace tidewave::node {
+namespace {
+
+// One shield may lag behind a new token, or have a wrong clock.
+constexpr int kRefusalsThatCount = 3;
+constexpr Duration kLongestJoinPause = 1s;
+// A shield may have to pass over two origins that hang.
+constexpr Duration kJoinTimeout = 12s;
+
+}  // namespace
+
+void JoinClient::ask(std::vector<Address> shields, const SignedJoin& join, Duration limit, Done done) {
+  shields_ = std::move(shields);
+  body_ = Bytes(codec::encode(join));
+  deadline_ = loop_.now() + limit;
+  refusals_ = 0;
+  waiting_.push_back(std::move(done));
+  send();
+}
+
+void JoinClient::send() {
+  const Address& shield = shields_[turn_ % shields_.size()];
+  next_ = transport_.send(
+      shield, {.method = http::Method::kPost, .target = kJoinPath, .body = body_, .timeout = kJoinTimeout},
+      std::bind_front(&JoinClient::on_reply, this, shield));
+}
+
+void JoinClient::on_reply(const Address& shield, const Result<http::Response>& reply) {
+  const auto welcome =
+      http::body_of(reply).and_then([](const Bytes& body) { return codec::decode<Welcome>(body.view()); });
+  if (welcome) {
+    was_welcomed_ = true;
+    return finish(*welcome);
+  }
+  JoinFailure failure{welcome.error().message};
+  const auto says = [&](std::string_view words) { return failure.message.find(words) != std::string::npos; };
+  if (reply && (reply->status == 400 || reply->status == 403 || reply->status == 409)) {
+    failure = {std::string(trim(reply->body.view().substr(0, 300))), true};
+  } else if (reply && reply->status / 100 == 4) {
+    failure = {fmt::format("this is not the `port` of a shield ({})", failure.message), !was_welcomed_};
+  } else if (!reply && says("alert certificate revoked")) {
+    failure = {"the token has been revoked, or has expired", true};
+  } else if (!reply && says("certificate")) {
+    failure = {fmt::format("the token's authority does not vouch for this shield ({})", failure.message),
+               !was_welcomed_};
+  }
+  failure.message = fmt::format("{}: {}", config::to_string(shield), failure.message);
+  refusals_ += failure.is_refusal ? 1 : 0;
+  failure.is_refusal = refusals_ >= kRefusalsThatCount;
+  ++turn_;
+  if (failure.is_refusal || loop_.now() >= deadline_) return finish(tl::unexpected(failure));
+  if (!was_welcomed_ && refusals_ == 0) on_wait(failure.message);
+  const Duration pause = kLongestJoinPause / 2 + Duration(loop_.random() % (kLongestJoinPause / 2).count());
+  next_ = loop_.after(pause, [this] { send(); });
+}
+
+void JoinClient::finish(const tl::expected<Welcome, JoinFailure>& outcome) {
+  for (const Done& done : std::exchange(waiting_, {})) done(outcome);
+}
+
+}  // namespace tidewave::node

@@ -1,0 +1,45 @@
+// The edge's part in a join: asks one shield after another. Belongs to one loop.
+#pragma once
+
+#include "base/ports.h"
+#include "node/join/request.h"
+
+namespace tidewave::node {
+
+struct JoinFailure {
+  std::string message;
+  bool is_refusal = false;  // The cluster does not take this edge. Otherwise nothing is known.
+};
+
+class JoinClient {
+ public:
+  using Done = std::function<void(const tl::expected<Welcome, JoinFailure>&)>;
+
+  JoinClient(Scheduler& loop, Transport& transport) : loop_(loop), transport_(transport) {}
+
+  // Begins no attempt after `limit`. It takes the place of any request under way, whose `done` then gets the
+  // same answer.
+  void ask(std::vector<Address> shields, const SignedJoin& join, Duration limit, Done done);
+  bool is_asking() const { return !waiting_.empty(); }
+
+  // Told why the first welcome has not come yet.
+  std::function<void(const std::string&)> on_wait = [](const std::string&) {};
+
+ private:
+  void send();
+  void on_reply(const Address& shield, const Result<http::Response>& reply);
+  void finish(const tl::expected<Welcome, JoinFailure>& outcome);
+
+  Scheduler& loop_;
+  Transport& transport_;
+  std::vector<Address> shields_;
+  std::uint32_t turn_ = loop_.random();  // Stays with a shield that answers.
+  Bytes body_;
+  Instant deadline_;
+  int refusals_ = 0;
+  bool was_welcomed_ = false;
+  std::vector<Done> waiting_;
+  Handle next_;  // The call, or the wait before it.
+};
+
+}  // namespace tidewave::node

@@ -1,0 +1,225 @@
+#include "node/join/joined_folder.h"
+
+#include <fmt/format.h>
+
+#include <boost/url/parse.hpp>
+
+#include "base/program.h"
+#include "base/text.h"
+#include "config/files.h"
+#include "config/folder.h"
+#include "config/machine_tls.h"
+#include "config/sites.h"
+#include "net/io/loop.h"
+#include "net/io/socket.h"
+
+namespace tidewave::node {
+namespace {
+
+constexpr std::string_view kOwnKeyFile = "joined.key";
+constexpr Duration kFirstJoinLimit = 60s;
+// Within the time for which `tidewave reload` waits.
+constexpr Duration kSyncLimit = 4s;
+constexpr Duration kSyncWhenShutOut = 3s;
+constexpr Duration kSyncPeriod = 30s;  // And up to as much again.
+
+timeline::EdgePorts ports_from(const JoinOptions& options, const config::JoinToken& token) {
+  const auto nth = [&](int offset, bool is_needed = true) {
+    return static_cast<std::uint16_t>(is_needed ? options.base_port + offset : 0);
+  };
+  return {.port = options.viewer_port != 0 ? options.viewer_port : nth(0),
+          .tls_port = options.viewer_tls_port != 0 ? options.viewer_tls_port : nth(4, token.https),
+          .peer_port = nth(2),
+          .admin_port = nth(1),
+          .control_port = nth(3, !token.authority.empty())};
+}
+
+}  // namespace
+
+JoinedFolder::JoinedFolder(net::Loop& loop, JoinOptions options, config::JoinToken token,
+                           const config::Cluster& cluster)
+    : loop_(loop),
+      options_(std::move(options)),
+      token_(std::move(token)),
+      cluster_(cluster),
+      request_{token_.invitation, options_.host, ports_from(options_, token_), "", options_.max_viewers},
+      period_(kSyncPeriod + Duration(loop.random() % kSyncPeriod.count())) {
+  if (options_.dir.empty())
+    options_.dir = fmt::format("tidewave-edge-{}{}{}", options_.host, options_.host.empty() ? "" : "-",
+                               request_.ports.port);
+  options_.dir = std::filesystem::absolute(options_.dir);
+}
+
+Result<std::unique_ptr<JoinedFolder>> JoinedFolder::join(net::Loop& loop, const JoinOptions& options,
+                                                         const config::Cluster& cluster) {
+  const auto text = config::read_file(options.token_file, 1);
+  if (!text) return fail(text.error());
+  auto token = config::JoinToken::parse(*text);
+  if (!token) return fail("{}: {}", options.token_file.string(), token.error().message);
+  if (!options.host.empty() && !config::is_ip_address(options.host))
+    return fail("--host must be an IP address");
+  if (options.viewer_tls_port != 0 && !token->https)
+    return fail("--viewer-tls-port needs a token of a site that serves HTTPS");
+
+  std::unique_ptr<JoinedFolder> folder(new JoinedFolder(loop, options, *std::move(token), cluster));
+  const auto opened = folder->read_urls()
+                          .and_then([&] { return folder->check_ports(); })
+                          .and_then([&] { return folder->open_folder(); })
+                          .and_then([&] { return folder->open_transport(); });
+  if (!opened) return fail(opened.error());
+  tl::expected<bool, JoinFailure> outcome = tl::unexpected(JoinFailure{"no shield answered"});
+  folder->ask(kFirstJoinLimit, [&](const auto& synced) { outcome = synced; });
+  loop.run_until([&] { return !folder->client_->is_asking(); }, 2 * kFirstJoinLimit);
+  if (!outcome) return fail("cannot join: {}", outcome.error().message);
+  return folder;
+}
+
+Result<> JoinedFolder::read_urls() {
+  const std::string scheme = token_.authority.empty() ? "http" : "https";
+  for (const std::string& text : options_.urls) {
+    const auto url = boost::urls::parse_absolute_uri(text);
+    if (!url || url->scheme() != scheme || url->encoded_host().empty() || url->port_number() == 0)
+      return fail(
+          "--join needs a shield's host and `port`, like {}://shield1.example.net:9000, and not \"{}\"",
+          scheme, text);
+    given_shields_.push_back({url->host_address(), url->port_number()});
+  }
+  return {};
+}
+
+// A second process at one address would take the first one's membership, and only then fail.
+Result<> JoinedFolder::check_ports() const {
+  const std::string ip = config::is_loopback_host(options_.host) ? options_.host : "0.0.0.0";
+  for (const std::uint16_t port : request_.ports.all()) {
+    if (const auto probe = net::Socket::listen({ip, port}, false); !probe)
+      return fail("{}; --base-port chooses other ports", probe.error().message);
+  }
+  return {};
+}
+
+Result<> JoinedFolder::open_folder() {
+  const std::filesystem::path key_file = options_.dir / kOwnKeyFile;
+  std::error_code error;
+  if (!exists(key_file, error)) {
+    if (exists(file(), error) || exists(options_.dir / "secrets", error))
+      return fail("{} has a cluster's files, which would be overwritten; choose another --dir",
+                  options_.dir.string());
+    if (auto made = write_file(key_file, config::make_secret() + "\n", config::Access::kOwner); !made)
+      return made;
+  }
+  return config::read_file(key_file).map([this](const std::string& text) {
+    secret_ = trim(text);
+    request_.key = config::PublicKey::of(secret_).hex();
+  });
+}
+
+Result<> JoinedFolder::open_transport() {
+  namespace secret = config::secret;
+  config::JoinToken::Files files;
+  files.emplace(secret::kNodeKeys, fmt::format("{} {}\n", secret_, request_.key));
+  if (!token_.authority.empty()) {
+    files.emplace(secret::kAuthority, token_.authority);
+    files.emplace(secret::kMachineCertificate, token_.certificate);
+    files.emplace(secret::kMachineKey, token_.certificate_key);
+  }
+  if (auto written = write_secrets(files); !written) return written;
+  if (!token_.authority.empty()) {
+    net::TlsFiles paths = config::machine_tls_files({.file = file()});
+    paths.is_revoked = [this](const std::string& serial) { return cluster_.revoked.contains(serial); };
+    auto tls = net::TlsClient::load(paths);
+    if (!tls) return fail(tls.error());
+    tls_ = *std::move(tls);
+  }
+  client_.emplace(loop_, transport_.emplace(loop_, "", net::ClientOptions{.tls = tls_.get()}));
+  client_->on_wait = [](const std::string& why) {
+    fmt::print(stderr, "tidewave: cannot join yet: {}\n", why);
+  };
+  return {};
+}
+
+void JoinedFolder::sync(Synced done) {
+  ask(kSyncLimit, std::move(done));
+}
+
+bool JoinedFolder::is_due(bool is_served) const {
+  return !client_->is_asking() && loop_.now() - asked_at_ >= (is_served ? period_ : kSyncWhenShutOut);
+}
+
+void JoinedFolder::ask(Duration limit, Synced done) {
+  std::vector<Address> shields;
+  for (const config::NodeConfig* shield : cluster_.with_role(Role::kShield)) {
+    if (!shield->drained) shields.push_back(shield->address());
+  }
+  // A shield's certificate may have been revoked since, and is checked only in a handshake.
+  if (std::exchange(revocations_, cluster_.revoked.size()) != cluster_.revoked.size()) {
+    for (const Address& shield : shields) transport_->retire_connections(shield);
+  }
+  SignedJoin join = sign_join(request_, token_.secret, secret_);
+  join.revision = revision_;
+  client_->ask(
+      shields.empty() ? given_shields_ : shields, join, limit,
+      [this, done = std::move(done)](const tl::expected<Welcome, JoinFailure>& answer) {
+        asked_at_ = loop_.now();
+        done(answer.and_then([this](const Welcome& welcome) {
+          return write(welcome).map_error([](const Error& error) { return JoinFailure{error.message}; });
+        }));
+      });
+}
+
+Result<bool> JoinedFolder::write(const Welcome& welcome) {
+  const std::string_view text = welcome.cluster_toml.view();
+  if (!revision_.empty() && text.empty() &&
+      welcome.invitation.files.view() == welcome_.invitation.files.view())
+    return false;
+  const auto files = token_.decrypt(welcome.invitation.files.view());
+  if (!files) return fail(files.error());
+  auto written = write_secrets(*files);
+  if (written) written = config::write_file(options_.dir / config::kHostFile, welcome.edge.host + "\n");
+  if (written && !text.empty()) written = config::write_file(file(), text);
+  if (!written) return fail(written.error());
+  if (!text.empty()) revision_ = config::revision_of(text);
+  welcome_ = {welcome.invitation, welcome.edge};
+  request_.host = welcome.edge.host;
+  return true;
+}
+
+Result<> JoinedFolder::write_secrets(const config::JoinToken::Files& files) const {
+  for (const auto& [name, content] : files) {
+    auto written = write_file(options_.dir / "secrets" / name, content, config::Access::kOwner);
+    if (!written) return written;
+  }
+  return {};
+}
+
+std::shared_ptr<const timeline::Membership> JoinedFolder::own_membership() const {
+  auto membership = std::make_shared<timeline::Membership>();
+  membership->apply({welcome_.invitation});
+  membership->apply({welcome_.edge});
+  return membership;
+}
+
+bool JoinedFolder::is_listed_in(const timeline::Membership& membership) const {
+  const timeline::JoinedEdge* listed = membership.edge(welcome_.invitation.site, name());
+  return listed != nullptr && listed->key == request_.key && listed->invitation == token_.invitation &&
+         listed->ports == request_.ports;
+}
+
+bool JoinedFolder::is_revoked_in(const timeline::Membership& membership) const {
+  return membership.revoked->contains(token_.invitation);
+}
+
+std::vector<std::string> JoinedFolder::command() const {
+  std::vector<std::string> command{daemon_program(),
+                                   "edge",
+                                   fmt::format("--join={}", fmt::join(options_.urls, ",")),
+                                   "--token-file=" + options_.token_file.string(),
+                                   "--dir=" + options_.dir.string(),
+                                   fmt::format("--base-port={}", options_.base_port),
+                                   fmt::format("--viewer-port={}", options_.viewer_port),
+                                   fmt::format("--viewer-tls-port={}", options_.viewer_tls_port),
+                                   fmt::format("--max-viewers={}", options_.max_viewers)};
+  if (!options_.host.empty()) command.push_back("--host=" + options_.host);
+  return command;
+}
+
+}  // namespace tidewave::node

@@ -1,0 +1,66 @@
+// The folder of an edge that joins by itself. It gets what `tidewave export` would have written for a listed
+// host, so the rest of the process runs as any edge does. Only the edge's key in it is worth keeping.
+// Belongs to the first loop.
+#pragma once
+
+#include "config/join_token.h"
+#include "net/client/transport.h"
+#include "node/join/client.h"
+#include "node/join/options.h"
+
+namespace tidewave::node {
+
+class JoinedFolder {
+ public:
+  // On success, whether any file has changed.
+  using Synced = std::function<void(const tl::expected<bool, JoinFailure>&)>;
+
+  // Joins, and runs the loop until then. `cluster` is the one in force, and may be empty at first.
+  static Result<std::unique_ptr<JoinedFolder>> join(net::Loop& loop, const JoinOptions& options,
+                                                    const config::Cluster& cluster);
+
+  // Brings the files up to date, and joins again if the lease has expired.
+  void sync(Synced done);
+  // Whether it is time for that. It is soon if the edge seems to be shut out.
+  bool is_due(bool is_served) const;
+
+  std::filesystem::path file() const { return options_.dir / "cluster.toml"; }
+  const std::string& name() const { return welcome_.edge.name; }
+  const std::string& admin_key() const { return token_.admin_key; }
+  // One that has only this edge, for until the timeline has come.
+  std::shared_ptr<const timeline::Membership> own_membership() const;
+  bool is_listed_in(const timeline::Membership& membership) const;
+  bool is_revoked_in(const timeline::Membership& membership) const;
+  // What starts this edge again.
+  std::vector<std::string> command() const;
+
+ private:
+  JoinedFolder(net::Loop& loop, JoinOptions options, config::JoinToken token, const config::Cluster& cluster);
+
+  Result<> read_urls();
+  Result<> check_ports() const;
+  Result<> open_folder();
+  Result<> open_transport();
+  void ask(Duration limit, Synced done);
+  Result<bool> write(const Welcome& welcome);
+  Result<> write_secrets(const config::JoinToken::Files& files) const;
+
+  net::Loop& loop_;
+  JoinOptions options_;
+  config::JoinToken token_;
+  const config::Cluster& cluster_;
+  std::vector<Address> given_shields_;
+  std::string secret_;  // The edge's own.
+  JoinRequest request_;
+  Welcome welcome_;  // The last, without the file.
+  std::string revision_;
+  std::size_t revocations_ = 0;  // How many `cluster_` had when it last asked.
+  Instant asked_at_;
+  Duration period_{};
+
+  std::shared_ptr<net::TlsClient> tls_;
+  std::optional<net::PooledTransport> transport_;
+  std::optional<JoinClient> client_;
+};
+
+}  // namespace tidewave::node

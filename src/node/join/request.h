@@ -1,0 +1,49 @@
+// How an edge asks to join, and the rules by which it may.
+//
+// It POSTs a SignedJoin to any shield, which passes it on to an origin. Asking again changes nothing, and the
+// shield answers that by itself. So it is also how a member gets a changed cluster.toml, or new keys.
+#pragma once
+
+#include "config/cluster.h"
+#include "timeline/membership.h"
+
+namespace tidewave::node {
+
+inline constexpr const char* kJoinPath = "/join";
+inline constexpr std::size_t kLargestJoin = 4 << 10;
+
+// These travel between nodes (base/codec.h: add fields last).
+struct JoinRequest {
+  std::string invitation;
+  std::string host;  // An IP address. Empty: the one from which the request comes.
+  timeline::EdgePorts ports;
+  std::string key;  // The edge's own public key.
+  std::uint32_t max_viewers = 0;
+};
+
+struct SignedJoin {
+  std::string request;  // Encoded.
+  std::string by_token;
+  std::string by_edge;
+  std::string revision;  // Of the cluster.toml that the edge has, if any.
+  std::string source;    // The address from which it came, which the shield fills in.
+};
+
+struct Welcome {
+  timeline::Invitation invitation;
+  timeline::JoinedEdge edge;
+  Bytes cluster_toml;  // Empty if the edge has it.
+};
+
+SignedJoin sign_join(const JoinRequest& request, std::string_view token_secret, std::string_view edge_secret);
+
+struct Approval {
+  Welcome welcome;
+  bool is_member = false;  // Otherwise the origins have yet to commit it.
+};
+
+// A refusal is a reply whose text names the cause.
+tl::expected<Approval, http::Response> review(const SignedJoin& join, const timeline::Membership& membership,
+                                              const config::Cluster& cluster, WallTime now);
+
+}  // namespace tidewave::node

@@ -1,0 +1,85 @@
+#include "node/join/servers.h"
+
+#include "base/codec.h"
+#include "base/log.h"
+
+namespace tidewave::node {
+namespace {
+
+constexpr std::size_t kMostForwardedJoins = 256;
+
+}  // namespace
+
+std::optional<http::Response> ShieldJoins::screen(const http::Request& head) {
+  return head.path() == kJoinPath ? std::nullopt : others_.screen(head);
+}
+
+std::size_t ShieldJoins::largest_body(const http::Request& head) const {
+  return head.path() == kJoinPath ? kLargestJoin : others_.largest_body(head);
+}
+
+void ShieldJoins::handle(const http::Request& request, http::Responder responder) {
+  if (request.path() != kJoinPath) return others_.handle(request, std::move(responder));
+  auto join = codec::decode<SignedJoin>(request.body.view());
+  if (!join) return responder.send(http::text_response(400, join.error().message));
+  join->source = request.client.text();
+  // What it knows of tokens may be out of date.
+  if (const auto ready = shield_.ready(); !ready)
+    return responder.send(http::text_response(503, ready.error().message));
+  auto approval = review(*join, *shield_.state().membership(), cluster_, loop_.wall_time());
+  if (!approval) return responder.send(approval.error());
+  if (approval->is_member) return responder.send(welcome(std::move(approval->welcome), *join));
+  if (forwarded_.size() >= kMostForwardedJoins)
+    return responder.send(http::text_response(503, "many edges are joining at once"));
+  ask_origin(forwarded_.insert(forwarded_.end(), {*std::move(join), std::move(responder), working_origin_}));
+}
+
+void ShieldJoins::ask_origin(std::list<Forwarded>::iterator forwarded) {
+  const auto answered = [this, forwarded](const Result<http::Response>& reply) {
+    if (reply && reply->status / 100 != 5 && reply->status != 401) {
+      working_origin_ = forwarded->origin;
+      auto given = http::body_of(reply).and_then(
+          [](const Bytes& body) { return codec::decode<Welcome>(body.view()); });
+      forwarded->responder.send(given ? welcome(*std::move(given), forwarded->join)
+                                      : http::Response{.status = reply->status, .body = reply->body});
+    } else if (++forwarded->attempts < ingest::kOrigins) {
+      forwarded->origin = (forwarded->origin + 1) % ingest::kOrigins;
+      return ask_origin(forwarded);
+    } else {
+      forwarded->responder.send(
+          http::text_response(503, "no origin could commit it: " + http::body_of(reply).error().message));
+    }
+    forwarded_.erase(forwarded);
+  };
+  forwarded->call = transport_.send(
+      cluster_.with_role(Role::kOrigin).at(forwarded->origin)->address(),
+      {.method = http::Method::kPost, .target = kJoinPath, .body = Bytes(codec::encode(forwarded->join))},
+      answered);
+}
+
+http::Response ShieldJoins::welcome(Welcome welcome, const SignedJoin& join) const {
+  if (join.revision != cluster_.revision) welcome.cluster_toml = file_;
+  return {.body = Bytes(codec::encode(welcome))};
+}
+
+void OriginJoins::handle(const http::Request& request, http::Responder responder) {
+  if (request.path() != kJoinPath) return origin_.peer_handler().handle(request, std::move(responder));
+  if (auto refusal = screen(request)) return responder.send(*std::move(refusal));
+  if (const auto ready = origin_.ready(); !ready)
+    return responder.send(http::text_response(503, ready.error().message));
+  const auto join = codec::decode<SignedJoin>(request.body.view());
+  if (!join) return responder.send(http::text_response(400, join.error().message));
+  const auto approval = review(*join, *origin_.state().membership(), cluster_, loop_.wall_time());
+  if (!approval) return responder.send(approval.error());
+
+  const auto decided = [responder, welcome = approval->welcome](const Result<ingest::Verdict>& verdict) {
+    if (!verdict) return responder.send(http::text_response(503, verdict.error().message));
+    if (verdict->kind != ingest::Verdict::Kind::kDone)
+      return responder.send(http::text_response(409, verdict->message));
+    log::info("an edge has joined", {{"edge", welcome.edge.name}, {"invitation", welcome.invitation.id}});
+    responder.send({.body = Bytes(codec::encode(welcome))});
+  };
+  origin_.commit(ingest::Fact{.what = timeline::ChangeMembership{approval->welcome.edge}}, decided);
+}
+
+}  // namespace tidewave::node

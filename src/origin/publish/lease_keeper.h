@@ -1,0 +1,48 @@
+// Ends the membership of joined edges that have fallen silent.
+//
+// An edge renews its lease by the reports of free places that it sends anyway, so renewing costs no message
+// and no entry. Each origin counts silence in memory, and only while it could have heard the edge: leases
+// pause while it has no quorum or misses shields, and begin afresh when it restarts.
+#pragma once
+
+#include <map>
+
+#include "origin/consensus/replica.h"
+#include "overload/routing/places.h"
+
+namespace tidewave::origin {
+
+class LeaseKeeper {
+ public:
+  LeaseKeeper(Scheduler& scheduler, const CommittedLog& log, Replica& replica, const ShieldContact& shields,
+              const overload::PlacesTable& places)
+      : scheduler_(scheduler), log_(log), replica_(replica), shields_(shields), places_(places) {
+    tick();
+  }
+
+ private:
+  struct Lease {
+    overload::EdgeId id = 0;
+    Duration length{};
+    Duration silence{};
+  };
+  struct Site {
+    std::shared_ptr<const timeline::Membership::Edges> edges;
+    std::vector<Lease> leases;  // One for each of them.
+  };
+
+  void tick();
+  void follow(const timeline::Membership& membership);
+  void submit(timeline::ChangeMembership change);
+
+  Scheduler& scheduler_;
+  const CommittedLog& log_;
+  Replica& replica_;
+  const ShieldContact& shields_;
+  const overload::PlacesTable& places_;
+  std::map<std::string, Site> sites_;
+  bool is_submitting_ = false;
+  Handle tick_;
+};
+
+}  // namespace tidewave::origin

@@ -1,0 +1,150 @@
+// A fleet that grows, and whose channels change, with no file copied: joined edges and the origins' API.
+import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
+import { readFile, writeFile } from "node:fs/promises";
+import { test } from "node:test";
+
+import { HlsJs, openPage } from "./support/browser.mjs";
+import { ask, listed } from "./support/edge.mjs";
+import { Fleet, nodesIn } from "./support/fleet.mjs";
+import { Workspace, until } from "./support/process.mjs";
+import { testCardCommand } from "./support/test-card.mjs";
+
+const KEY_CHECKSUM = createHash("sha256").update("backend").digest("hex");
+
+test("edges join a fleet under mutual TLS", async (t) => {
+  const workspace = await Workspace.open(t);
+  const fleet = new Fleet(workspace);
+  const { operator, net } = fleet;
+  await fleet.init();
+  await fleet.run(`add router --host ${net}.10`);
+  const edit = async (/** @type {string} */ from, /** @type {string} */ to) =>
+    writeFile(fleet.config, (await readFile(fleet.config, "utf8")).replace(from, `${from}${to}\n`));
+  await edit("[origin]\n", `api_key_sha256 = "${KEY_CHECKSUM}"`);
+  await fleet.run("export");
+  const [page] = await Promise.all([openPage(t), fleet.start()]);
+
+  const urls = Object.fromEntries(
+    (await nodesIn(fleet.config)).map(({ name, host, port }) => [name, `http://${host}:${port}`]),
+  );
+  const { port } = await fleet.node("edge-0");
+  const ingestToken = (await readFile(operator.path("fleet/secrets/ingest.token"), "utf8")).trim();
+  workspace.start(
+    testCardCommand("ts", `${urls["origin-0"].replace("//", `//a:${ingestToken}@`)}/ingest/final`),
+  );
+
+  const shield = urls["shield-0"].replace("http", "https");
+  const joinLine = (/** @type {number} */ host, token = "north.token") =>
+    `tidewave edge --join ${shield} --token-file ${token} --host ${net}.${host} --base-port ${port}`;
+  const nameOf = (/** @type {number} */ host) => `north-${net}.${host}-${port}`.replaceAll(".", "-");
+  const masterAt = (/** @type {number} */ host) => `http://${net}.${host}:${port}/live/final/master.m3u8`;
+  const joined = async () =>
+    (await fleet.status()).nodes
+      .filter(({ figures }) => figures.joined)
+      .map(({ name, state }) => `${name} ${state}`)
+      .sort()
+      .join();
+  const areReady = (/** @type {number[]} */ ...hosts) =>
+    until(
+      `edges ${hosts} alone`,
+      async () => (await joined()) === hosts.map((host) => `${nameOf(host)} ready`).join(),
+    );
+
+  const invited = await operator.run(
+    `tidewave invite --config ${fleet.config} --site north --max-edges 3 --networks 127.0.0.0/8 --lease 5s > north.token`,
+  );
+  const edges = [21, 22, 23].map((host) => operator.start(joinLine(host)));
+  await areReady(21, 22, 23);
+
+  await t.test("form a cell, show in status, and keep to the token's limit", async () => {
+    await until("two relays of three", async () => {
+      const metrics = await Promise.all(
+        [21, 22, 23].map((host) => ask(`http://${net}.${host}:${Number(port) + 1}/metrics`)),
+      );
+      return metrics.filter(({ text }) => /^tidewave_edge_relay 1/m.test(text)).length === 2;
+    });
+    assert.match(await fleet.run("status"), /JOINED\n[^]*^north +5 of 5 .* 3$/m);
+    assert.deepEqual(
+      (await fleet.status()).problems.filter(({ severity }) => severity === "critical"),
+      [],
+    );
+    assert.match(await fleet.run("invite --list"), /site north, 3 of 3 edges/);
+    assert.equal(JSON.parse(await fleet.run("targets --joined north")).length, 3);
+    assert.match(await operator.run(joinLine(21), 1), /already in use/);
+    assert.match(await operator.run(`${joinLine(24)} --dir fleet`, 1), /would be overwritten/);
+    assert.match(await operator.run(joinLine(24, "hosts.toml"), 1), /this is no join token/);
+    assert.match(await operator.run(joinLine(24), 1), /limit of edges, 3,/);
+  });
+
+  await t.test("get a player from the router, and keep it while origins fail", async () => {
+    await fleet.run("drain edge-0 edge-1 south");
+    const entrance = `${urls["router-0"]}/live/final/master.m3u8`;
+    await until("the channel", async () => (await ask(masterAt(21))).status === 200);
+    await until("a redirect", async () => /\.2[123]:/.test(`${(await ask(entrance)).headers.location}`));
+    await fleet.running.get("origin-2")?.stop();
+    const firstSegment = page.waitForRequest(/\.ts/);
+    const player = await HlsJs.play(page, entrance);
+    const serving = Number(/\.(2[123]):/.exec((await firstSegment).url())?.[1] ?? assert.fail());
+
+    // Another leaves by its lease, and its place is taken, with only two origins.
+    const leaving = serving === 23 ? 22 : 23;
+    await edges[leaving - 21].stop();
+    await areReady(...[21, 22, 23].filter((host) => host !== leaving));
+    edges[leaving - 21] = operator.start(joinLine(leaving));
+    await areReady(21, 22, 23);
+    fleet.startNode(await fleet.node("origin-2"));
+    await fleet.run("undrain edge");
+    await fleet.ready();
+    await fleet.running.get("origin-1")?.stop();
+    await player.playFor(3);
+    await page.close();
+  });
+
+  await t.test(
+    "take new keys and a new cluster.toml, and get the newcomers of a full neighbour",
+    async () => {
+      await edit('name = "edge-0"\n', "max_viewers = 2");
+      await fleet.apply("export");
+      for (const step of ["", "", " --retire"]) await fleet.apply(`rotate session${step}`);
+      const [playlist] = await listed(`${urls["edge-1"]}/live/final/master.m3u8?stay`);
+      await listed(playlist.replace(`${net}.7`, `${net}.22`));
+      await until("a redirect", async () =>
+        /\.2[123]:/.test(`${(await ask(`${urls["edge-0"]}/live/final/master.m3u8`)).headers.location}`),
+      );
+    },
+  );
+
+  await t.test("obey settings that a backend stores at an origin, also after a restart", async () => {
+    const reply = await fetch(`${urls["origin-2"]}/channels/final`, {
+      method: "PATCH",
+      headers: { Authorization: "Bearer backend" },
+      body: JSON.stringify({ require_entry: true, entry_audience: "tv", revoke_key_sha256: KEY_CHECKSUM }),
+    });
+    assert.equal(reply.status, 200, await reply.text());
+    await fleet.run(`restart ${nameOf(21)}`);
+    const masters = [masterAt(21), `${urls["edge-2"]}/live/final/master.m3u8`];
+    for (const url of [...masters, `${urls["router-0"]}/live/final/master.m3u8`])
+      assert.equal((await ask(url)).status, 403);
+    const entry = (await fleet.run("entry final --subject fan")).trim();
+    for (const url of masters) await listed(`${url}?stay&entry=${entry}`);
+    const revocation = {
+      method: "POST",
+      headers: { Authorization: "Bearer backend" },
+      body: '{"subjects": ["fan"]}',
+    };
+    assert.equal((await fetch(`${urls["origin-0"]}/revocations/final`, revocation)).status, 200);
+  });
+
+  await t.test("are evicted when their token is revoked, even one that misses the news", async () => {
+    edges[2].process.kill("SIGSTOP");
+    await fleet.run(`invite --revoke ${/Invitation (\w+)/.exec(invited)?.[1]}`);
+    await areReady();
+    await edges[0].ended;
+    assert.match(await operator.run(joinLine(21), 1), /has been revoked/);
+    edges[2].process.kill("SIGCONT");
+    for (const edge of edges) {
+      assert.equal(await edge.ended, 1);
+      assert.match(edge.output, /no longer a member: .*token has been revoked/);
+    }
+  });
+});
