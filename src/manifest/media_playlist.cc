@@ -27,8 +27,6 @@ using timeline::Shown;
 using timeline::Stretch;
 using timeline::Track;
 
-constexpr int kPartsListedForTargets = 3;
-
 // The least that the HLS specification allows for CAN-SKIP-UNTIL.
 Duration skip_boundary(const Policy& policy) {
   return 6 * std::chrono::seconds(policy.target_duration);
@@ -69,6 +67,20 @@ Number start_of_span(const Event& event, const View& view, Number next, Duration
   const Number oldest = event.tracks[view.track]->first;
   while (next > oldest && span > Duration::zero()) span -= listed_slot(event, view, --next).span();
   return next;
+}
+
+// The first number whose parts are listed. A playlist that is held back may be far behind the track that it
+// is lowered to, which must still know the parts before these, as they give these their names.
+Number start_of_parts(const Event& event, const View& view, Number next) {
+  const auto target = std::chrono::seconds(event.policy.target_duration);
+  const Number first = start_of_span(event, view, next, 3 * target);
+  for (Number number = next; number > first; --number) {
+    const TrackId source = listed_source(event, view, number - 1);
+    if (number <= start_of_span(event, {source}, event.tracks[source]->next,
+                                (timeline::kPartsKeptForTargets - 2) * target))
+      return number;
+  }
+  return first;
 }
 
 // A higher target duration may ask for a longer playlist, but what has slid out does not come back.
@@ -135,10 +147,7 @@ class MediaWriter {
         segment_uri_(segment_uri),
         next_(view.bounds ? view.bounds->next : next_listed(event, view)),
         policy_(listed_policy(event, view.track, next_)),
-        parts_from_(view.low_latency ? start_of_span(event, view, next_,
-                                                     kPartsListedForTargets *
-                                                         std::chrono::seconds(policy_.target_duration))
-                                     : next_) {}
+        parts_from_(view.low_latency ? start_of_parts(event, view, next_) : next_) {}
 
   std::string write(bool delta_update) {
     const Number first = first_listed(event_, view_);
