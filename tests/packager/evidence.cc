@@ -11,6 +11,15 @@ bool shows_as_ad(const std::vector<const Segment*>& listed, const File* file) {
          std::any_of(at, listed.end(), breaks);
 }
 
+// By the entries that have been identified so far.
+bool has_run_in_period(const SeenEvent& event, const Run& run, std::uint64_t period) {
+  return std::ranges::any_of(event.tracks, [&](const SeenTrack& track) {
+    return std::ranges::any_of(track.listing, [&](const Entry& entry) {
+      return entry.period == period && entry.segment != nullptr && entry.segment->run == &run;
+    });
+  });
+}
+
 }  // namespace
 
 bool shows_another_run(const Listing& listing, const Run& run, std::uint64_t after, std::uint64_t before) {
@@ -34,8 +43,8 @@ Evidence::Evidence(Trial& trial) {
   }
   for (auto& [id, event] : trial.events) {
     for (SeenTrack& track : event.tracks) {
-      identify(track.listing, trial.findings);
-      identify(track.lowered, trial.findings);
+      identify(event, track.listing, trial.findings);
+      identify(event, track.lowered, trial.findings);
       for (const Entry& entry : track.listing) {
         if (entry.is_own) published_.try_emplace(entry.segment, entry.added);
       }
@@ -66,8 +75,9 @@ void Evidence::note_expiry(const Broadcast& broadcast, const Segment& segment) {
 
 // Several segments can have the same bytes. An entry is then the one that the next entry goes on from, or
 // else the last that the packager had listed, that leaves a segment for each earlier entry with those bytes,
-// and that explains a discontinuity among gaps after it. One whose file had come goes first.
-void Evidence::identify(Listing& listing, Findings& findings) const {
+// and that explains a discontinuity among gaps after it. One whose file had come goes first, and then one of
+// the run that another track has in that period.
+void Evidence::identify(const SeenEvent& event, Listing& listing, Findings& findings) const {
   const Entry* next = nullptr;
   for (auto entry = listing.rbegin(); entry != listing.rend(); ++entry) {
     if (entry->bytes.empty()) continue;
@@ -94,7 +104,8 @@ void Evidence::identify(Listing& listing, Findings& findings) const {
             return other->start < segment->start;
           });
       return std::tuple(leads_on, playlist != nullptr && playlist->came <= entry->added, is_before,
-                        leaves_enough, explains_break, came(segment->file) <= entry->added, segment->start);
+                        leaves_enough, explains_break, came(segment->file) <= entry->added,
+                        has_run_in_period(event, *segment->run, entry->period), segment->start);
     };
     entry->segment = std::ranges::max(candidates->second, {}, fit);
     next = &*entry;

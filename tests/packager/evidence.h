@@ -37,7 +37,7 @@ class Evidence {
   static Tracks tracks_of(const SeenEvent& event);
 
  private:
-  void identify(Listing& listing, Findings& findings) const;
+  void identify(const SeenEvent& event, Listing& listing, Findings& findings) const;
   void note_expiry(const Broadcast& broadcast, const Segment& segment);
 
   std::unordered_map<std::string_view, std::vector<const Segment*>> by_bytes_;
