@@ -188,6 +188,7 @@ constexpr auto kFixedCases = std::to_array<FixedCase>({
     {Naming::kNumbered, "all_at_once", 13001717, "a switch goes by a slow variant, and by doubted subtitles"},
     {Naming::kNumbered, "proxy", 19000126, "a held first playlist makes a run seem younger than its files"},
     {Naming::kNumbered, "hidden_proxy", 7002808, "retries of two segments seem to keep a restart's pace"},
+    {Naming::kReusedNames, "storm", 24000143, "a late segment has the bytes of a later run's"},
     {Naming::kNewNames, "outage", 9, "a playlist is retried through an outage"},
     {Naming::kNewNames, "proxy", 3, "a dead run's playlist comes late"},
     {Naming::kReusedNames, "crashes", 122, "a one-segment life's playlist overtakes its file"},
@@ -264,9 +265,13 @@ TEST(BroadcastsThatWentWrong, AreNotListedWronglyThoughAFlawIsLeft) {
   }
 }
 
-TEST(BroadcastsThatWentWrong, LoseNothingThatWaitsBehindHolesAtAnEnd) {
-  EXPECT_THAT(findings_of({13001220, Naming::kNumbered, setting_named("hidden_proxy")}).examples,
-              testing::Each(testing::Key("flaw:slow")));
+// Segments wait behind holes at an end, and audio with no clock joins just before a tag.
+TEST(BroadcastsThatWentWrong, AreListedWholeAndRightThoughSlowly) {
+  for (const auto& [setting, seed] : {std::pair{"hidden_proxy", 13001220U}, {"joiners", 13002136U}}) {
+    EXPECT_THAT(findings_of({seed, Naming::kNumbered, setting_named(setting)}).examples,
+                testing::Each(testing::Key("flaw:slow")))
+        << seed;
+  }
 }
 
 class Erratic : public testing::TestWithParam<Numbers> {};

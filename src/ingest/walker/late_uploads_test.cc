@@ -75,6 +75,25 @@ TEST_F(LaggingCopy, IsNotToldThatPublishedSegmentsCameTooLate) {
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 | b0 b1 b2 b3 b4");
 }
 
+class LateJoiner : public testing::Test, public ScriptedRuns {};
+
+// Its first segment, of half a second, comes at 9 s. An ad has begun at 8 s.
+TEST_F(LateJoiner, WithNoClockWaitsUntilItsNextEntryShowsWhichSideOfATagItIsOn) {
+  has_dates = false;
+  const auto first_period = [&](double from, const std::string& lengths) {
+    play("main.1", 0,
+         {{"v", "2*4 |2*4"},
+          {.name = "a", .lengths = lengths, .from = from, .first = 50, .delay = 8.5 - from, .target = 6}});
+    finish();
+    return entries("a").at(0).period;
+  };
+  EXPECT_EQ(first_period(8.5, "0.5 6"), 1);
+  channel = "before";
+  EXPECT_EQ(first_period(7.5, "0.5 |6"), 0);
+  EXPECT_EQ(entries("a").back().period, entries("v").back().period);
+  EXPECT_THAT(refusals, testing::IsEmpty());
+}
+
 class ShortEvents : public testing::Test, public ScriptedRuns {
  protected:
   // How many variants the channel's first event offers, once it is over.

@@ -348,6 +348,13 @@ class Cursor {
   bool is_at_start_ = false;  // It has no slot in this period yet.
 };
 
+// Whether only its arrival puts a joiner's first entry just after the last discontinuity. It is from before
+// that if its next entry has a tag.
+bool may_precede_tag(const Period& period, const Feed& feed, const Mark& mark) {
+  return feed.doubted && period.cause == Cause::kTag && !period.end &&
+         !feed.pending.at(mark.sequence).entry.discontinuity && mark.end() < period.start + kPatience;
+}
+
 // The period that has the entry's time, if one is still kept.
 const Period* period_for(const Context& context, RunId run, const Feed& feed, const Mark& mark) {
   const bool is_tagged = feed.pending.at(mark.sequence).entry.discontinuity;
@@ -364,11 +371,8 @@ const Period* period_for(const Context& context, RunId run, const Feed& feed, co
                               !is_cut_like_first(context, period, mark);
     const Duration at = period.cause != Cause::kTag || is_tagged ? mark.middle() : mark.start + kTolerance;
     if (at < period.start && !may_be_early) continue;
-    // If only its arrival has placed it, a tag just after it is the period's.
     const Pending* second = find(feed.pending, mark.sequence + 1);
-    if (feed.doubted && period.cause == Cause::kTag && !period.end && !is_tagged && second != nullptr &&
-        second->entry.discontinuity && mark.end() < period.start + kPatience)
-      continue;
+    if (may_precede_tag(period, feed, mark) && second != nullptr && second->entry.discontinuity) continue;
     const Period* next = context.period(period.id + 1);
     found = next == nullptr || next->cause == Cause::kTag || mark.middle() < period.end ? &period : nullptr;
   }
@@ -419,6 +423,8 @@ bool join(Context& context, RunId run, const std::string& path, Feed& feed, bool
     pop_entry(feed, Fate::kPassed, true);
   }
   if (must_wait(context, path, *period, *first)) return false;
+  if (may_precede_tag(*period, feed, *first) && feed.pending.size() == 1 && is_sending(context, feed))
+    return false;
   if (is_outside_ladder(context, {path, *period, first->start, first->duration})) {
     pop_entry(feed, Fate::kPassed, true);
     return true;
