@@ -65,14 +65,14 @@ TEST_F(PlacementTwins, ABackupThatIsSilentAtAnEndMayBeDeadOrHeldUp) {
   EXPECT_KNOWN_ISSUE("late-or-gone", backup.push(3), 200, 409);
 }
 
-// Its first segment, of half a second, comes at 9 s. An ad has begun at 8 s.
+// Its only segment, of half a second, comes at 9 s. An ad has begun at 8 s.
 TEST_F(PlacementTwins, AudioWithNoClockMayJoinJustBeforeOrJustAfterATag) {
   has_dates = false;
   const auto first_period = [&](double from) {
     play("main.1", 0,
          {{"v", "2*4 |2*3"},
           {.name = "a", .lengths = "0.5", .from = from, .first = 50, .delay = 8.5 - from, .target = 6}});
-    finish();
+    wait(17s);
     return entries("a").at(0).period;
   };
   EXPECT_EQ(first_period(8.5), 1);
