@@ -117,16 +117,9 @@ On fe0229b, from seed 1,000,001, 4 of 11,882 numbered broadcasts were wrong and 
 | b92aec1, which has all of it but the last fix for takeovers | 19,000,001 | 15,187 | 0 | 1 | 8 of 1,150,873 |
 
 **The aim of none in 100,000 was missed.** The last sweep is too small to show a lower rate, and each larger one has found new cases. Of the 7 wrong broadcasts, 5 are fixed, and the untrue one was the oracle's mistake.
-These are known to be left:
+The four wrong or untrue seeds that were left, and two unexplained losses, [were fixed later](ingest-numbered-runs.md).
 
-| Seed, numbered | Cause | Can a receiver tell? |
-|---|---|---|
-| `joiners` 13002136 (also by `push`) | Undated, unreadable audio joins just before a tag | [No](ingest-placement.md#what-cannot-be-known) |
-| `all_at_once` 13000045 (also by `push`) | At a switch the old video goes on for two uneven segments, to make up its shortfall, so 4 s are repeated | Probably |
-| `hidden_proxy` 7002808 | A lagging copy's playlist gets "too late" for a published segment | Probably |
-| `proxy` 19000126 | An untrue 202. Not traced | Unknown |
-
-Most lost segments that were traced are of the [kinds that cannot be known](ingest-placement.md#what-cannot-be-known). Two are not explained: `hidden_proxy` 13001220 at an end, and `all_at_once` 13001717 at a switch during declared gaps.
+Most lost segments that were traced are of the [kinds that cannot be known](ingest-placement.md#what-cannot-be-known).
 The oracle checks each 200 and 202 against every segment that the playlist lists, so a lost segment whose reply promised publishing would count as untrue. In the last two sweeps none did.
 
 ## Real packagers and old repros

@@ -117,7 +117,7 @@ that lead would add up from switch to switch. This was only reasoned.
 **A late tag in a silent run.** One variant has gone past a tag and fallen silent, and then another's tag comes. It is the same ad's, held up, or that of a restart which reads its playlists back. Only the first variant's next entry differs, and that
 can come after any wait. Dates, a second number in the URL, or `tidewave push` settle it.
 
-**A joiner with no clock at a tag.** Half a second of audio that comes 1 s after an ad began is the programme's last and 1 s late, or the ad's and prompt. Its next entry would tell, but may be a whole target duration away.
+**A joiner with no clock at a tag.** Half a second of audio that comes 1 s after an ad began is the programme's last and 1 s late, or the ad's and prompt. Its next entry tells, so [it waits for that](ingest-numbered-runs.md#the-seeds). Only one that never sends another is still a guess.
 
 **Unreadable media.** Take a variant with no timestamps or dates whose segment 0 comes 1.2 s after the others'. It lags by that, or began a segment later and is 0.8 s quicker. Both send the same requests
 at the same times, and `Joiners.AnUndatedVariantThatBeganLateIsToldFromOneThatLags` plays both. Likewise, opaque segments of another codec look like those of a restart that sends no master, and opaque

@@ -870,7 +870,7 @@ By a tester who wrote none of the code. Two small fixes came after it, for what 
 | Row | Seed | Cause |
 |---|---|---|
 | P7, P22 | 901002 | Spent requests. Fixed |
-| P11 | 901112 | An event of one segment ended and was replaced while its master waited for a rendition that never came, so no client had a URL for its two acknowledged segments. Seen once. The check did not ask for `previous.m3u8`, and nothing shows that bytes left a disk. No test |
+| P11 | 901112 | An event of one segment ended and was replaced while its master waited for a rendition that never came, so no client had a URL for its two acknowledged segments. Seen once. The check did not ask for `previous.m3u8`, and nothing shows that bytes left a disk. [Fixed later](ingest-numbered-runs.md#an-event-that-was-never-offered) |
 | P13 | 901006 | `unnamed-init-goes-back` |
 | P22 | 901006 | **Not explained,** as before: one master got no byte for 2 s from an edge that answered others. No test |
 | P25 | 901116 | A stall of 7 ms. Not traced |
@@ -1183,7 +1183,7 @@ Four of its runs and two of O's lasted 280 to 440 s, so that disks were lost acr
 Five more short runs on 3e355f3b broke nothing, though one of them judged too little for a verdict.
 
 - P1: O's player fetches declared gaps, and the judge takes their empty 200 for wrong bytes. That is still so.
-- O's P12 and P13 are all from one run, just after the machine had stood still for 5 s. A backup's segment was listed after the main's of half a slot later, and a playlist whose file came 11 s after it got 412. We did not trace them further.
+- O's P12 and P13 are all from one run, just after the machine had stood still for 5 s. A backup's segment was listed after the main's of half a slot later, and a playlist whose file came 11 s after it got 412. The first was [traced and fixed later](ingest-numbered-runs.md#a-backup-that-is-catching-up).
 - P30: a router, and an edge, that were cut off from all nodes sent viewers to a silent edge.
 - The ranges that we read lay wholly in an encoder's downtime. Their master is 200 and their playlists are 404.
 
