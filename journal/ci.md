@@ -60,3 +60,10 @@ the same five cores at equal priority, two of 46 broke promise 5. They stay rese
 
 From a fresh clone with an empty compiler cache, on 32 idle cores, it took 905 s and not the 12 minutes that were calculated. The builds took 350 s and `make test` 555 s:
 71 for unit tests, 283 end to end and 192 for scenarios. Lint, ASan and TSan ran beside those and ended sooner. The builds had grown meanwhile, to about 68 core-minutes each for release and ASan.
+
+## The compiler cache gave old pages
+
+On a machine whose cache came from an earlier commit, seven tests of the watch page, the status page and the references failed. They passed everywhere else.
+Pages, scenarios and BPF programs were built in by `.incbin` in a generated source file. That file stays the same when a page changes, and ccache's depend mode never looks into it, so the program got the earlier commit's pages.
+Ninja did run the compiler again, which had made me sure that the dependency was right. Now the assembler is run directly (`cmake/embed.cmake`).
+A hash of each file in the source would also do, but needs a new configuration at each edit.

@@ -18,3 +18,16 @@ the device's counter to know when there is room.
 brings them back later, as after a failover. Nobody can then be refused, and an edge that lowers them fails the bitrate guard.
 
 **Checked so far:** 150 viewers on one path core, with 161 acknowledgements a tick and none late. The manual's figures are still from the earlier path.
+
+## The first climbs
+
+`--measure capacity` on an idle 32-core EPYC, with steps of 5% and 4 s, alternately, before any work on speed.
+
+| | Most viewers, three runs | The core when it ended | A playlist's p99 |
+|---|---|---|---|
+| 0.2.0 | 959, 1,110, 1,064 | 60 to 70%, refusing | 117 to 143 ms |
+| 726a3c79 | 1,029, 1,048, 1,093 | 60 to 63%, refusing | 65 to 76 ms |
+| nginx 1.31 with BBR | 1,107 in its one whole climb | 98%, behind | 34 ms |
+
+My time limit cut nginx's five other climbs short. Three of them had passed 1,239, 1,329 and 1,364, so the one whole ratio, 0.93, flatters us: it is nearer 0.75.
+nginx's core swings by 20 points between steps at the same load, so one bad step can end its climb early.
