@@ -71,6 +71,7 @@ struct Sender {
   std::optional<std::uint32_t> max_channels;  // Its origin's setting. None likewise.
   bool via_proxy = false;                     // So its times are only those of its arrival.
   bool is_unique = false;                     // It vouches that no other process uses its label.
+  std::optional<UploadTime> handled;          // When its origin got to it, which is late if that was frozen.
 };
 
 // A segment, an init segment or a key is on two disks. Only a playlist can tell which it is.

@@ -94,8 +94,9 @@ Match match_of(const ChannelDraft& channel, const std::vector<const Run*>& runs,
     if (sent < run->born || (run->id < current.id && !(run->is_admitted() && sent < run->replaced))) continue;
     Match match{run, fit_of(channel, *run, arrival, playlist)};
     if (match.fit.kind == Fit::Kind::kRepeats && sent < current.born) match.fit.kind = Fit::Kind::kKnown;
-    const bool outlives_it = (run->status == Status::kRival || run->status == Status::kUnproved) &&
-                             match.fit.kind == Fit::Kind::kJoins && match.fit.is_young;
+    const bool outlives_it =
+        (run->status == Status::kRival || run->status == Status::kUnproved || run->replaced < sent) &&
+        match.fit.kind == Fit::Kind::kJoins && match.fit.is_young;
     // A restart with new names is not the claim that retries of the old ones have made.
     const bool is_renamed = run->status == Status::kUnproved && run->reuses_names &&
                             match.fit.kind == Fit::Kind::kJoins &&
@@ -136,21 +137,39 @@ void note_route(ChannelDraft& channel, const Run& current, const Run& run, Route
   if (std::erase(routes, route) == 0 && routes.size() < kMostRoutes) routes.push_back(route);
 }
 
+void note_restart_sign(ChannelDraft& channel, const Label& label, UploadTime sent) {
+  auto& sign = channel.edit<LabelNote>(text_of(label)).restart_sign;
+  sign = std::max(sign.value_or(sent), sent);
+}
+
 // What was held up comes in any order. A playlist that is not plainly its run's next one lets the files and
-// the playlists that were sent before it go first.
-bool awaits_backlog(const ChannelDraft& channel, const Run* current, const Match& match,
-                    const Arrival& arrival, const MediaPlaylist& playlist) {
+// the playlists that were sent before it go first, and the rest of the backlog waits behind it.
+bool awaits_backlog(ChannelDraft& channel, const Match& match, const Arrival& arrival) {
   constexpr int kReplaySpeed = 16;
+  const Times& times = arrival.times;
+  const Run* run = match.run;
   const bool is_plain =
-      match.run == nullptr
-          ? current == nullptr && arrival.label.start
-          : match.run->is_numbered() || (!match.fit.is_young && match.fit.kind != Fit::Kind::kJoins);
-  const StreamClock came = channel.on_stream_clock(arrival.times.done);
-  const Duration held = channel.upload_time() - arrival.times.latest - (channel.now() - came);
-  if (is_plain || held <= kDoubt) return false;
-  const Duration ahead =
-      current == nullptr ? duration_from(playlist, playlist.first) : arrival.times.sent - current->made;
-  return channel.now() < came + kDoubt + std::clamp<Duration>(ahead, 0s, kMostLag) / kReplaySpeed;
+      run != nullptr && !match.fit.is_young &&
+      (run->is_numbered() || (run->first_listed <= times.sent && times.latest <= run->made) ||
+       (match.fit.kind != Fit::Kind::kJoins && times.sent == times.latest));
+  const StreamClock came = channel.on_stream_clock(arrival.handled);
+  const bool was_held = channel.upload_time() - times.latest - (channel.now() - came) > kDoubt;
+  if ((is_plain && !was_held) || arrival.is_unique) return false;
+  std::optional<Backlog>& backlog = channel.edit<LabelNote>(text_of(arrival.label)).backlog;
+  const auto turn = [&]() -> StreamClock {
+    if (!backlog) return kLongAgo;
+    return std::min(backlog->came, came + kDoubt) + kDoubt +
+           std::clamp<Duration>(times.latest - backlog->sent, 0s, kMostLag) / kReplaySpeed;
+  };
+  if (is_plain) return channel.now() < turn();
+  if (!was_held) {
+    // What came late in an outage may be the first of its backlog to be decided on.
+    const bool came_in_outage = came > 0s && came == channel.on_stream_clock(kLongAgo);
+    return channel.now() < std::max(turn(), came_in_outage ? came + kOnTime : kLongAgo);
+  }
+  if (!backlog || came >= turn()) backlog = Backlog{came, times.latest};
+  backlog->sent = std::min(backlog->sent, times.latest);
+  return channel.now() < std::max(turn(), came + kDoubt);
 }
 
 // A rendition joins only a run that was alive beside it. Its next playlist lists these segments again.
@@ -171,7 +190,7 @@ tl::expected<Run*, Verdict> run_for(ChannelDraft& channel, const std::vector<con
   const Run* current = current_of(runs);
   if (current != nullptr && arrival.is_unique) return &channel.edit<Run>(run_key(current->id));
   const Match match = current == nullptr ? Match{} : match_of(channel, runs, *current, arrival, playlist);
-  if (awaits_backlog(channel, current, match, arrival, playlist))
+  if (awaits_backlog(channel, match, arrival))
     return refuse(Kind::kOutOfOrder, "the uploads that were held up with it are still coming");
   if (match.run != nullptr) {
     // Another rendition may be about to show a restart.
@@ -210,7 +229,12 @@ tl::expected<Run*, Verdict> run_for(ChannelDraft& channel, const std::vector<con
                   fmt::format("{} is left out, as its encoder has started again since it sent this playlist",
                               playlist.segments.back().path));
   }
-  return &begin_claim(channel, previous, fit_of(channel, previous, arrival, playlist), arrival, playlist);
+  const Fit fit = fit_of(channel, previous, arrival, playlist);
+  // That is too late for a retry to the origin that has answered it.
+  if (fit.is_young && fit.is_usual_origin &&
+      channel.on_stream_clock(arrival.times.sent) > previous.fed + 2 * previous.target)
+    note_restart_sign(channel, arrival.label, arrival.times.sent);
+  return &begin_claim(channel, previous, fit, arrival, playlist);
 }
 
 // The oldest goes, but a content's first and last uploads stay longer, and those that a run has taken
@@ -305,6 +329,19 @@ void note_if_held(ChannelDraft& channel, const Arrival& arrival) {
   if (held.size() > kMostHeld) held.erase(held.begin());
 }
 
+// Only a content of the sender's newest run counts, as that run itself writes over those of the last.
+void note_if_rewritten(ChannelDraft& channel, const Arrival& arrival, const NameNote& name,
+                       const File& file) {
+  for (const File& other : name.files) {
+    if (other.route.address != file.route.address || other.is_like(file)) continue;
+    const Run* run = newest_start(runs_of(channel, arrival.label, arrival.route));
+    const auto [older, newer] =
+        std::ranges::minmax(other, file, {}, [](const File& each) { return each.times.sent; });
+    if (run == nullptr || (older.run != 0 ? older.run >= run->id : older.times.sent + kSlack > run->began))
+      note_restart_sign(channel, arrival.label, newer.times.sent);
+  }
+}
+
 Verdict place(ChannelDraft& channel, const std::vector<const Run*>& runs, const Arrival& arrival,
               const MediaPlaylist& playlist) {
   const auto found = run_for(channel, runs, arrival, playlist);
@@ -344,6 +381,7 @@ bool take_file(ChannelDraft& channel, const Arrival& arrival, const Uploaded& up
   const NameNote& name = channel.name(arrival.label, uploaded.path);
   const bool is_awaited = name.uses.empty() ? name.shared : name.uses.back().checksum == 0;
   if (!name.files.back().is_copy && !is_awaited) put_off_end(channel, arrival);
+  note_if_rewritten(channel, arrival, name, file);
   const bool is_claimed = std::ranges::any_of(
       name.files, [&](const File& other) { return other.is_like(file) && other.run != 0; });
   if (is_claimed) return true;
@@ -360,6 +398,7 @@ Verdict take_playlist(ChannelDraft& channel, const Arrival& arrival, const Media
   if (!has_room_for_run(channel)) forget_stale(channel);
   std::vector<const Run*> runs = runs_of(channel, arrival.label, arrival.route);
   if (playlist.segments.empty()) {
+    if (!playlist.ended) note_restart_sign(channel, arrival.label, arrival.times.sent);
     const Run* run = current_of(runs);
     if (playlist.ended && run != nullptr && run->first_listed <= arrival.times.sent &&
         channel.feed(run->id, playlist.path) != nullptr) {

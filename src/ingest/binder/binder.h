@@ -14,8 +14,9 @@ struct Arrival {
   Route route;
   Times times;
   Stamp stamp;
-  bool via_proxy = false;  // These two are as in Sender.
+  bool via_proxy = false;  // These three are as in Sender.
   bool is_unique = false;
+  UploadTime handled{};
   bool begins_at_tag = false;  // Its playlist has been cut there: see read_back.h.
 };
 

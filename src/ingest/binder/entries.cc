@@ -139,9 +139,10 @@ class Listing {
 };
 
 // For a playlist that has a newer entry than its feed.
-void move_on(const ChannelDraft& channel, Run& run, Feed& feed, UploadTime sent,
+void move_on(const ChannelDraft& channel, Run& run, Feed& feed, const Times& times,
              const MediaPlaylist& playlist) {
   const ListedSegment& newest = playlist.segments.back();
+  const UploadTime sent = times.sent;
   if (playlist.first > feed.next) feed.unbroken_from = playlist.first;
   const Duration added = duration_from(playlist, std::max(feed.next, playlist.first));
   const bool follows = feed.paced != kLongAgo && playlist.first <= feed.next;
@@ -156,7 +157,7 @@ void move_on(const ChannelDraft& channel, Run& run, Feed& feed, UploadTime sent,
   feed.ended = false;
 
   // A first playlist that was held up makes the run seem younger than it is.
-  if (feed.listed <= kMostLag) run.began = std::min(run.began, sent - feed.listed);
+  if (feed.listed <= kMostLag) run.began = std::min(run.began, times.latest - feed.listed);
   run.made = std::max(run.made, sent);
   run.fed = channel.now();
   const Duration tag = std::chrono::seconds(playlist.policy.target_duration);
@@ -233,8 +234,9 @@ void take_segment(ChannelDraft& channel, const Place& place, const File& file) {
     use.bound = channel.upload_time();
     keep_for_retention(channel, name, file.object.digest);
     auto& label = channel.edit<LabelNote>(text_of(run.label));
-    label = {
-        .master_sent = label.master_sent, .active = label.active, .held_playlists = label.held_playlists};
+    label.unclaimed = 0;
+    label.unclaimed_since = {};
+    label.unclaimed_path.clear();
     if (run.status == Run::Status::kUnproved) weigh_proof(channel, run, place, file);
     if (place.feed.first_upload == kLongAgo && !place.entry.is_replay) {
       const Duration later = place.entry.was_newest ? 0s : place.entry.segment.duration;
@@ -332,7 +334,7 @@ bool enter(ChannelDraft& channel, Run& run, const Arrival& arrival, const MediaP
   const bool goes_on = playlist.next() > feed.next;
   if (goes_on) {
     const UploadTime began = run.began;
-    move_on(channel, run, feed, arrival.times.sent, playlist);
+    move_on(channel, run, feed, arrival.times, playlist);
     const ListedSegment& newest = playlist.segments.back();
     if (newest.date) feed.end_date = *newest.date + correction + newest.duration;
     // Clocks are compared by these two, so they must stay one moment.

@@ -66,7 +66,9 @@ class Comparison {
     if (run_.is_numbered()) return Kind::kExtends;
     if (is_too_far() || (may_be_new && may_count_from_the_clock())) return Kind::kJumps;
     if (!may_be_new) return Kind::kExtends;
-    if (!run_.label.start && is_young_ && follows_long_pause()) return Kind::kResumes;
+    if ((!run_.label.start || has_restart_sign(channel_, run_.label, run_.made)) && is_young_ &&
+        follows_long_pause())
+      return Kind::kResumes;
     return Kind::kExtends;
   }
 
@@ -101,7 +103,8 @@ class Comparison {
     if (use == nullptr || use->checksum == 0) return false;
     auto brought = name.files | std::views::filter([&](const File& file) {
                      return file.route == arrival_.route && !is_left_over(run_, feed_, file) &&
-                            !precedes_feed(feed_, file) && file.times.sent < run_.replaced &&
+                            !precedes_feed(feed_, file) &&
+                            file.times.sent < std::min(run_.replaced, arrival_.times.latest + kOnTime) &&
                             (counts_rivals || !is_a_rivals(file));
                    });
     return !brought.empty() &&
@@ -198,7 +201,8 @@ class Comparison {
   // lacks the time that they were down or slow, and it has none if it has had to find another origin.
   Duration pause() const {
     const UploadTime alive = last_retry();
-    if (newest_ != feed_.next || has_new_shared_file()) return arrival_.times.sent - alive;
+    if (newest_ != feed_.next || has_new_shared_file() || has_restart_sign(channel_, run_.label, run_.made))
+      return arrival_.times.sent - alive;
     if (!is_usual_origin()) return {};
     const StreamClock from = std::max(run_.fed, channel_.on_stream_clock(alive));
     UploadTime to = arrival_.times.sent;

@@ -94,8 +94,7 @@ class SegmentLookup {
     if (!run_.via_proxy || run_.label.start) narrow(own);
     if (!own.agree()) return tl::unexpected(Outcome::kTwoContents);
     // A process that died before its first playlist may have left it.
-    if (is_in_doubt() &&
-        (precedes_restart(own.newest()) || (is_first() && own.newest().times.done <= run_.began)))
+    if (is_in_doubt() && (precedes_restart(own.newest()) || (is_first() && precedes_media(own.newest()))))
       return tl::unexpected(Outcome::kInDoubt);
     return &own.oldest();
   }
@@ -137,7 +136,8 @@ class SegmentLookup {
         is_another_runs(file))
       return false;
     return run_.comes_from(file.route) && !follows_run(run_, entry_, file) &&
-           !(is_first() ? is_older_than_its_media(file) : is_left_over(run_, place_.feed, file)) &&
+           !(is_first() ? is_older_than_its_media(file)
+                        : is_left_over(run_, place_.feed, file) || precedes_run(file)) &&
            !may_be_the_next_runs(file) && !is_a_rivals(file);
   }
 
@@ -148,19 +148,47 @@ class SegmentLookup {
            file.times.done <= entry_.times.sent - entry_.segment.duration;
   }
 
-  // An upload may be opened as its media begin. And a packager may have held its playlist back until the
-  // origins had taken the file.
+  bool precedes_media(const File& file) const {
+    return file.times.done <= run_.began || (!run_.is_numbered() && file.times.latest + kOnTime < run_.began);
+  }
+
+  // For any segment but the first: whether its upload began before the run's media, or is on a connection
+  // that was last alive before the restart. It says nothing that its last byte came later.
+  bool precedes_run(const File& file) const {
+    const UploadTime sent =
+        run_.is_start && file.times.sent < run_.after ? file.times.sent : file.times.latest;
+    return !run_.is_numbered() && sent + kOnTime < run_.began && !was_awaited(file);
+  }
+
+  // Whether the packager may have held its playlist back until slow origins had taken the file. One that has
+  // had to retry the file may have gone on to another origin.
+  bool was_awaited(const File& file) const {
+    const bool is_retry = std::ranges::any_of(name_.files, [&](const File& other) {
+      return other.run == 0 && other.is_like(file) && other.times.sent > run_.after &&
+             other.times.done + kDoubt < file.times.sent;
+    });
+    const bool was_slow =
+        is_retry ? file.came > channel_.on_stream_clock(run_.began) + kSlack &&
+                       file.came > channel_.on_stream_clock(file.times.done) + kSlack
+                 : file.route == entry_.route &&
+                       file.came > channel_.on_stream_clock(std::max(file.times.done, run_.began)) + kDoubt;
+    return was_slow && file.times.sent > run_.after &&
+           file.came <= channel_.on_stream_clock(entry_.times.sent) + kSlack;
+  }
+
+  // An upload may be opened as its media begin.
   bool is_older_than_its_media(const File& file) const {
-    const bool was_awaited =
-        file.route == entry_.route && file.times.sent > run_.after &&
-        file.came > channel_.on_stream_clock(std::max(file.times.done, run_.began)) + kDoubt &&
-        file.came <= channel_.on_stream_clock(entry_.times.sent) + kSlack;
     // The kernel of a dead process delivers what that had written. Its playlist then comes the same way.
     const bool has_outlived_sender =
         file.times.sent < file.times.latest && entry_.times.sent > file.times.latest + kSlack;
-    return !run_.is_numbered() && !was_awaited &&
-           (has_outlived_sender || precedes_earlier_playlist(channel_, run_, file) ||
-            file.times.done <= run_.began + kSlack || file.times.sent + place_.feed.usual / 2 < run_.began);
+    // A copy that was held up is as old as the others.
+    const bool was_done_before = std::ranges::any_of(name_.files, [&](const File& copy) {
+      return copy.is_like(file) && std::chrono::abs(copy.times.latest - file.times.latest) < kSlack &&
+             copy.times.done <= run_.began + kSlack;
+    });
+    return !run_.is_numbered() && !was_awaited(file) &&
+           (has_outlived_sender || precedes_earlier_playlist(channel_, run_, file) || was_done_before ||
+            file.times.sent + place_.feed.usual / 2 < run_.began);
   }
 
   bool is_another_runs(const File& file) const {
@@ -173,7 +201,8 @@ class SegmentLookup {
   bool may_be_the_next_runs(const File& file) const {
     const Duration making =
         std::clamp<Sequence>(place_.sequence - place_.feed.first + 1, 1, kMostAwaited) * place_.feed.usual;
-    return (!run_.is_numbered() || (!run_.has_segments && file.times.sent > entry_.times.sent + kPatience)) &&
+    const bool may_reuse_number = !run_.has_segments || has_restart_sign(channel_, run_.label, run_.made);
+    return (!run_.is_numbered() || (may_reuse_number && file.times.sent > entry_.times.sent + kPatience)) &&
            file.times.done - run_.made >= making &&
            file.times.sent - run_.made > making - place_.feed.usual + kSlack;
   }
@@ -297,11 +326,15 @@ class SharedLookup {
       in_time.prefer([&](const File& file) { return file.run != run_.previous; });
     }
     const File& fixed = in_time.newest();
-    if (entry_.may_be_restart && is_old(fixed)) {
+    if (may_be_restart() && (is_old(fixed) || is_early(fixed))) {
       // A new process's own may have been overtaken.
       Candidates later = own;
-      later.prefer(
-          [&](const File& file) { return file.times.latest <= std::max(sent_by, listed_by_ + kDoubt); });
+      const bool was_open_for_long = fixed.times.latest + entry_.segment.duration / 2 < run_.began;
+      later.prefer([&](const File& file) {
+        if (is_old(fixed)) return file.times.latest <= std::max(sent_by, listed_by_ + kDoubt);
+        return file.times.latest <= sent_by ||
+               file.times.done <= listed_by_ + (was_open_for_long ? kOnTime : kSlack);
+      });
       if (later.newest().times.latest > sent_by) return &later.newest();
       if (channel_.now() < entry_.listed + kDoubt) return tl::unexpected(Outcome::kInDoubt);
     }
@@ -358,6 +391,16 @@ class SharedLookup {
     return !all.any(came_first) || (run_.is_numbered() && (all.any(was_replaced) || !entry_.was_newest));
   }
 
+  // A later entry must not fix what the first is still in doubt about.
+  bool may_be_restart() const {
+    const Entry* first = find_note(feed_.waiting, feed_.first);
+    return entry_.may_be_restart ||
+           (first != nullptr && first->may_be_restart && name_.use_at(run_.id, 0, 0) == nullptr &&
+            channel_.now() < first->listed + kDoubt);
+  }
+
+  bool is_early(const File& file) const { return file.times.latest + kOnTime < run_.began; }
+
   bool is_old(const File& file) const {
     return file.run != 0 ? file.run != run_.id || is_at_tag_
                          : file.times.done + entry_.segment.duration * 3 / 2 < made_by_;
@@ -365,11 +408,13 @@ class SharedLookup {
 
   bool is_own(const File& file) const {
     if (!run_.comes_from(file.route)) return false;
-    const bool may_be_older = run_.is_stray || (run_.begins_at_tag && !run_.is_start);
+    const bool may_be_older = run_.is_stray || (run_.begins_at_tag && !run_.is_start && !has_started_anew());
     if (file.run != 0) return file.run == run_.id || ((may_be_older || feed_.goes_on) && file.run < run_.id);
     if (follows_run(run_, entry_, file)) return false;
     if (run_.is_numbered() || may_be_older) return true;
-    if (is_a_dead_process(file) || precedes_earlier_playlist(channel_, run_, file)) return false;
+    if (is_a_dead_process(file) || came_with_a_replaced_file(file) ||
+        precedes_earlier_playlist(channel_, run_, file))
+      return false;
     const auto is_anothers = [&](const Use& use) { return use.run < run_.id; };
     // Behind a proxy the previous run may seem to have lived on.
     if (run_.via_proxy && !run_.reuses_names && std::ranges::none_of(name_.uses, is_anothers)) return true;
@@ -377,8 +422,12 @@ class SharedLookup {
     const Sequence unseen = feed_.first < Sequence{kMostAwaited} ? std::max<Sequence>(feed_.first - 1, 0) : 0;
     const UploadTime began = std::min({run_.began - unseen * feed_.usual * 5 / 4, run_.born,
                                        segment_.times.done - entry_.segment.duration});
-    if (path_ == entry_.segment.init_path && file.times.done + entry_.segment.duration / 2 < began)
-      return false;
+    // Its upload is opened earlier only by a packager that finishes it with the first segment.
+    const bool was_held =
+        run_.previous != 0 && file.times.done > run_.first_listed + entry_.segment.duration / 2;
+    const UploadTime init_began =
+        was_held ? file.times.latest : std::max(file.times.latest, file.times.done - entry_.segment.duration);
+    if (path_ == entry_.segment.init_path && init_began + entry_.segment.duration / 2 < began) return false;
     if (file.times.sent > std::min(run_.after, run_.began)) return true;
     // A second encoder sends it while the first goes on.
     const Use* use = name_.use_at(run_.previous, 0, 0);
@@ -389,13 +438,48 @@ class SharedLookup {
            !is_bound_to(name_, *use, file);
   }
 
-  // Whether a process has made a segment of this name since, and before the run began.
-  bool is_a_dead_process(const File& file) const {
-    return std::ranges::any_of(channel_.name(run_.label, entry_.segment.path).files, [&](const File& other) {
-      return other.run == 0 && run_.comes_from(other.route) && !other.is_like(segment_) &&
-             other.times.sent + kSlack > file.times.sent &&
-             std::min(other.times.sent + kDoubt, other.times.done) < run_.began;
+  // Whether a sender that marks its starts has sent any file anew at this tag. It then inherits none.
+  bool has_started_anew() const {
+    return run_.marks_starts && name_.use_at(run_.id, 0, 0) == nullptr &&
+           has_restart_sign(channel_, run_.label, run_.after);
+  }
+
+  // A start sends its renditions' files together. So this one is a dead process's if one that was sent along
+  // with it, before the run's media, has been replaced by the time of the run's first segment.
+  bool came_with_a_replaced_file(const File& file) const {
+    if (!is_early(file)) return false;
+    const auto is_key = [](const File& each) { return each.sample.size() == kCipherBlock; };
+    const auto shows_restart = [&](std::string_view path) {
+      const Candidates all(channel_.name(run_.label, path), [&](const File& other) {
+        return run_.comes_from(other.route) && is_key(other) == is_key(file) &&
+               other.times.latest + kOnTime > file.times.latest &&
+               other.times.latest < run_.first_listed + kOnTime;
+      });
+      const auto came_along = [&](const File& other) {
+        return other.times.latest < file.times.latest + kOnTime;
+      };
+      return path != path_ && all.any(came_along) &&
+             !all.any([&](const File& other) { return came_along(other) && other.is_like(all.newest()); });
+    };
+    return std::ranges::any_of(channel_.all<Feed>(feed_key(run_.id, "")), [&](const auto& each) {
+      const Feed& feed = *each.second;
+      return std::ranges::any_of(feed.shared, shows_restart) ||
+             (!feed.waiting.empty() &&
+              std::ranges::any_of(shared_paths(feed.waiting.begin()->second.segment), shows_restart));
     });
+  }
+
+  // Whether a process has made a segment of a name that waits, since the file and before the run began.
+  bool is_a_dead_process(const File& file) const {
+    const auto was_made_since = [&](const Entry& entry) {
+      return std::ranges::any_of(channel_.name(run_.label, entry.segment.path).files, [&](const File& other) {
+        return other.run == 0 && run_.comes_from(other.route) && !other.is_like(segment_) &&
+               other.times.sent + kSlack > file.times.sent &&
+               std::min(other.times.sent + kDoubt, other.times.done) < run_.began;
+      });
+    };
+    const Entry* first = find_note(feed_.waiting, feed_.first);
+    return was_made_since(entry_) || (first != nullptr && was_made_since(*first));
   }
 
   bool is_a_later_runs(const File& file) const {
@@ -422,10 +506,8 @@ Lookup look_up(const ChannelDraft& channel, const Place& place) {
   const Choice segment = SegmentLookup(channel, place).find();
   if (!segment) return {segment.error()};
   const Run& run = place.run;
-  const bool has_just_restarted =
-      run.reuses_names && place.entry.times.sent < run.after + run.target + kMostLag;
-  if (run.via_proxy &&
-      (has_just_restarted || (run.begins_at_tag && place.sequence == place.feed.first && !run.label.start)))
+  if (may_be_held_by_proxy(run, place.entry) ||
+      (run.via_proxy && run.begins_at_tag && place.sequence == place.feed.first && !run.label.start))
     return {Outcome::kBehindProxy, **segment};
   Lookup lookup{.segment = **segment};
   for (const std::string_view path : shared_paths(place.entry.segment)) {
@@ -438,6 +520,15 @@ Lookup look_up(const ChannelDraft& channel, const Place& place) {
 
 StreamClock rival_due(const Entry& entry) {
   return entry.listed + std::min(entry.segment.duration, kLongestAwaited) + kOnTime;
+}
+
+bool may_be_held_by_proxy(const Run& run, const Entry& entry) {
+  return run.via_proxy && run.reuses_names && entry.times.sent < run.after + run.target + kMostLag;
+}
+
+bool has_restart_sign(const ChannelDraft& channel, const Label& label, UploadTime after) {
+  const auto* note = channel.find<LabelNote>(text_of(label));
+  return note != nullptr && note->restart_sign > after + kSlack;
 }
 
 bool precedes_feed(const Feed& feed, const File& file) {

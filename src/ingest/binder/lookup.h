@@ -43,6 +43,10 @@ struct Lookup {
 
 Lookup look_up(const ChannelDraft& channel, const Place& place);
 
+// Whether the entry came while a proxy could still hold the last run's requests, which have the same names.
+bool may_be_held_by_proxy(const Run& run, const Entry& entry);
+// Whether anything that was sent after that time suggests a restart.
+bool has_restart_sign(const ChannelDraft& channel, const Label& label, UploadTime after);
 // Whether it was sent before the feed's first segment. One process sends its segments in order.
 bool precedes_feed(const Feed& feed, const File& file);
 // Whether the segment's upload is from before the run, or an earlier run has taken it.

@@ -224,6 +224,16 @@ struct Run {
                 (29, foreign_origins), (30, begins_at_tag), (31, marks_starts), (32, has_had_rival));
 };
 
+// Playlists that were held up, and come together.
+struct Backlog {
+  StreamClock came{};  // The first of them.
+  UploadTime sent{};   // The oldest.
+
+  bool operator==(const Backlog&) const = default;
+
+  TIDEWAVE_TAGS(Backlog, (1, came), (2, sent));
+};
+
 // What has come under one label.
 struct LabelNote {
   UploadTime master_sent = kLongAgo;
@@ -234,11 +244,15 @@ struct LabelNote {
   std::string unclaimed_path;  // The first of them.
   // When the last few playlists that were held up had been sent. No run may ever hear of them.
   std::set<UploadTime> held_playlists;
+  std::optional<Backlog> backlog;  // The last of such playlists.
+  // When the last sign of a restart was sent: another content under a name, or a playlist that is empty or
+  // begins again.
+  std::optional<UploadTime> restart_sign;
 
   bool operator==(const LabelNote&) const = default;
 
   TIDEWAVE_TAGS(LabelNote, (1, master_sent), (2, active), (3, unclaimed), (4, unclaimed_since),
-                (5, unclaimed_path), (6, held_playlists));
+                (5, unclaimed_path), (6, held_playlists), (7, backlog), (8, restart_sign));
 };
 
 }  // namespace tidewave::ingest

@@ -353,6 +353,7 @@ bool Outbox::date(Job& job) const {
   if (!done) return false;
   const auto at = [&](Instant instant) { return publisher_.upload_time(instant).value_or(*done); };
   times = {at(upload.times.opened), at(upload.times.sent), at(upload.times.latest), *done};
+  upload.fact.sender.handled = at(job.received);
   job.dated_sent = upload.times.sent;
   return true;
 }

@@ -146,6 +146,9 @@ class Reading {
     if (its == Fate::kStandingBy) return standby(segment.path);
     // All that this run has sent may be retries of the one before, which has published them.
     const bool may_be_published = !run_.differs && was_listed_by(run_.previous, sequence);
+    // It may as well be the last run's playlist, whose segment was published in time.
+    if (its == Fate::kPassed && binder::may_be_held_by_proxy(run_, entry))
+      return read_unbound(entry, {Outcome::kBehindProxy}, its);
     if (its == Fate::kPassed) {
       if (may_be_published) return unproved(segment.path);
       return breach(Kind::kLate,

@@ -27,8 +27,13 @@ Arrival arrival_of(const ChannelDraft& channel, const Fact& fact) {
   Times times = fact.sender.times.value_or(Times{now, now, now, now});
   for (UploadTime* time : {&times.opened, &times.sent, &times.latest, &times.done})
     *time = std::clamp(*time, kLongAgo, now + kSlack);
-  return {fact.sender.label, Route::of(fact),       times,
-          fact.stamp,        fact.sender.via_proxy, fact.sender.is_unique};
+  return {fact.sender.label,
+          Route::of(fact),
+          times,
+          fact.stamp,
+          fact.sender.via_proxy,
+          fact.sender.is_unique,
+          std::clamp(fact.sender.handled.value_or(times.done), kLongAgo, now)};
 }
 
 // Applies one fact to its channel, and settles the channel.

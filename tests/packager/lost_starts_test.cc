@@ -1,0 +1,52 @@
+// Crash loops in which a fault lost a start or held it up. journal/ingest-lost-starts.md has their causes.
+#include <gmock/gmock.h>
+
+#include "packager/oracle.h"
+
+namespace tidewave::packager {
+namespace {
+
+void expect_right(Naming naming, std::string_view setting, std::initializer_list<std::uint64_t> seeds) {
+  for (const std::uint64_t seed : seeds) {
+    const Findings findings = findings_of({seed, naming, setting_named(setting)});
+    EXPECT_FALSE(findings.has(kWrong) || findings.has(kUntrue)) << setting << ' ' << seed << '\n'
+                                                                << findings.text();
+  }
+}
+
+TEST(LostStarts, ABacklogIsTakenInTheOrderOfItsSending) {
+  expect_right(Naming::kNewNames, "stall", {24000113, 24000191});
+  expect_right(Naming::kReusedNames, "stall", {24000148, 24000191});
+  expect_right(Naming::kReusedNames, "outage", {21000082, 24000004, 24000135});
+  expect_right(Naming::kFixedNumber, "outage", {34});
+}
+
+TEST(LostStarts, ASegmentIsNoYoungerForHavingBeenHeldUp) {
+  expect_right(Naming::kReusedNames, "stall", {100, 21000014, 24000195});
+  expect_right(Naming::kReusedNames, "takeovers", {94});
+  expect_right(Naming::kReusedNames, "late_close", {24000089});
+}
+
+TEST(LostStarts, ARunGetsNoBenefitOfTheDoubtAfterASignOfARestart) {
+  expect_right(Naming::kReusedNames, "stall", {21});
+  expect_right(Naming::kReusedNames, "frozen", {24000097});
+  expect_right(Naming::kReusedNames, "storm", {69});
+  expect_right(Naming::kFixedNumber, "outage", {11});
+  expect_right(Naming::kFixedNumber, "stall", {21});
+}
+
+TEST(LostStarts, AnInitSegmentOrKeyFromBeforeTheMediaIsInDoubt) {
+  expect_right(Naming::kReusedNames, "bad_link", {24000076, 24000109});
+  expect_right(Naming::kReusedNames, "stall", {24000076});
+  expect_right(Naming::kReusedNames, "late_close", {57, 95, 24000125});
+  expect_right(Naming::kReusedNames, "outage", {24000146});
+  expect_right(Naming::kReusedNames, "takeovers", {24000149});
+  expect_right(Naming::kReusedNames, "storm", {22});
+}
+
+TEST(LostStarts, BehindAProxyAPlaylistThatMayBeTheLastRunsIsNotCalledLate) {
+  expect_right(Naming::kReusedNames, "proxy", {42, 24000059});
+}
+
+}  // namespace
+}  // namespace tidewave::packager
