@@ -36,6 +36,15 @@ struct Header {
   std::string_view value;
 };
 
+// Sees a request's body while it arrives. It is destroyed once the request has been handled, or was cut
+// short.
+class BodyWatcher {
+ public:
+  virtual ~BodyWatcher() = default;
+  // Its last bytes may come only with the request.
+  virtual void on_body(std::string_view so_far) = 0;
+};
+
 // The views are valid only during the call that receives the request.
 struct Request {
   Method method = Method::kGet;
@@ -47,6 +56,7 @@ struct Request {
   bool secure = false;             // It came over TLS.
   bool via_proxy = false;  // The connection is a trusted HTTP proxy's, and may carry many clients' requests.
   bool is_http10 = false;
+  BodyWatcher* watcher = nullptr;  // What Handler::watch_body() gave for it.
 
   bool is_from(Role role) const { return caller != nullptr && caller->role == role; }
   std::string_view path() const { return target.substr(0, target.find('?')); }
@@ -151,6 +161,8 @@ class Handler {
   virtual std::optional<Response> screen(const Request& /*head*/) { return std::nullopt; }
   // May lower the port's limit for an HTTP/1.1 request that has passed, as a chunked head states no size.
   virtual std::size_t largest_body(const Request& /*head*/) const { return SIZE_MAX; }
+  // May watch the body of an HTTP/1.1 request that has passed, and is chunked.
+  virtual std::unique_ptr<BodyWatcher> watch_body(const Request& /*head*/) { return nullptr; }
   virtual void handle(const Request& request, Responder responder) = 0;
   // A connection that was given a state has closed.
   virtual void on_closed(ConnectionState& /*state*/) {}

@@ -47,6 +47,8 @@ class Scheduler {
   virtual void offload(Lane lane, Work work) = 0;
 };
 
+class GrowingBody;
+
 // A request to another node.
 struct Call {
   http::Method method = http::Method::kGet;
@@ -67,6 +69,8 @@ struct Call {
   using Writer = std::function<void(const Bytes& message)>;  // Does nothing once the stream has ended.
   std::function<void(Writer)> on_open;
   std::function<void(const Bytes& message)> on_message;
+
+  std::shared_ptr<GrowingBody> growing_body;  // Optional, in place of `body`.
 };
 
 // Calls run side by side, each on a connection of its own, so they may overtake each other. The transport

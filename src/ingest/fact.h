@@ -83,6 +83,20 @@ struct Uploaded {
   media::Reading reading;
 };
 
+struct UploadedPart {
+  timeline::Object object;
+  Digest running_digest;  // As in timeline::Part.
+  std::vector<media::Samples> samples;
+  bool independent = false;
+};
+
+// The start of an upload is on two disks, as parts. See parts/part_outbox.h.
+struct UploadedParts {
+  std::string path;
+  std::vector<UploadedPart> parts;
+  bool is_complete = false;
+};
+
 struct ListedKey {
   std::string attributes;  // As in timeline::Key.
   std::string path;        // Empty: a key server has it.
@@ -198,7 +212,7 @@ struct Fact {
   std::string channel;  // Empty for a ceiling or a release.
   std::variant<Uploaded, MediaPlaylist, MasterPlaylist, Order, timeline::SetCeiling, Switch,
                timeline::Release, timeline::Seal, timeline::Restrict, timeline::StoreSettings,
-               timeline::ChangeMembership>
+               timeline::ChangeMembership, UploadedParts>
       what;
   Stamp stamp;  // Those two need none.
   Sender sender;

@@ -15,6 +15,8 @@ namespace tidewave::push {
 // Files are kept in case they are listed again. Beyond this, those that were used longest ago go.
 inline constexpr std::size_t kFolderBytes = std::size_t{256} << 20;
 
+class StreamedUpload;
+
 // One upload under a name, from its request's head on.
 struct Version {
   bool is_open() const { return !body && !is_cut; }
@@ -23,6 +25,7 @@ struct Version {
   std::optional<Bytes> body;
   bool is_cut = false;
   std::map<std::string, std::string> listed_as;  // Its URI, by the playlists that have it as a segment.
+  std::shared_ptr<StreamedUpload> streamed;      // Until it is spooled.
 };
 using VersionPtr = std::shared_ptr<Version>;
 

@@ -6,6 +6,7 @@
 #include "hls/variables.h"
 #include "ingest/gateway/webdav.h"
 #include "ingest/limits.h"
+#include "media/chunks.h"
 
 namespace tidewave::push {
 namespace {
@@ -26,6 +27,31 @@ bool is_playlist(std::string_view path) {
 }
 
 }  // namespace
+
+// Passes a segment on while it arrives. It begins with the first whole CMAF chunk, by when the playlist that
+// lists the segment before has come.
+class Receiver::Forwarder final : public http::BodyWatcher {
+ public:
+  Forwarder(Receiver& receiver, const VersionPtr& version) : receiver_(receiver), version_(version) {}
+
+  void on_body(std::string_view so_far) override {
+    const VersionPtr version = version_.lock();
+    has_chunk_ = has_chunk_ || chunks_.next_end(so_far);
+    if (!has_chunk_ || !version || !version->is_open()) return;
+    for (auto& [path, rendition] : receiver_.renditions_) {
+      if (!version->streamed) version->streamed = rendition.stream(version->path);
+    }
+    if (version->streamed) version->streamed->send(so_far, false);
+  }
+
+  bool is_of(const VersionPtr& version) const { return version_.lock() == version; }
+
+ private:
+  Receiver& receiver_;
+  std::weak_ptr<Version> version_;
+  media::ChunkScanner chunks_;
+  bool has_chunk_ = false;
+};
 
 Receiver::Receiver(Scheduler& scheduler, Spool& spool, std::string_view source, std::string secret)
     : scheduler_(scheduler),
@@ -65,11 +91,18 @@ std::optional<http::Response> Receiver::screen(const http::Request& head) {
   return std::nullopt;
 }
 
+std::unique_ptr<http::BodyWatcher> Receiver::watch_body(const http::Request& head) {
+  const auto where = ingest::Location::of_target(head.path());
+  if (!where || !is_upload(head) || open_.count(where->path) != 1) return nullptr;
+  return std::make_unique<Forwarder>(*this, open_.find(where->path)->second);
+}
+
 void Receiver::on_cut(std::string_view target) {
   const auto where = ingest::Location::of_target(target);
   const VersionPtr version = where ? take_open(where->path) : nullptr;
   if (!version) return;
   version->is_cut = true;
+  version->streamed.reset();
   advance();
 }
 
@@ -83,6 +116,12 @@ void Receiver::handle(const http::Request& request, http::Responder responder) {
   if (is_playlist(where->path)) return responder.send(take_playlist(*where, request.body));
   // One with no body was not screened.
   const VersionPtr version = take_open(where->path);
+  if (version && version->streamed) {
+    // A second upload to its name may have ended first.
+    const bool is_same =
+        request.watcher != nullptr && static_cast<Forwarder*>(request.watcher)->is_of(version);
+    is_same ? version->streamed->send(request.body.view(), true) : version->streamed.reset();
+  }
   folder_.complete(version ? version : folder_.open(where->path), request.body);
   responder.send({});
   advance();

@@ -17,11 +17,14 @@ class Receiver final : public http::Handler {
   void finish(bool may_end);
 
   std::optional<http::Response> screen(const http::Request& head) override;
+  std::unique_ptr<http::BodyWatcher> watch_body(const http::Request& head) override;
   void handle(const http::Request& request, http::Responder responder) override;
   // The connection of an upload that was screened has closed before its end.
   void on_cut(std::string_view target);
 
  private:
+  class Forwarder;
+
   tl::expected<ingest::Location, http::Response> locate(const http::Request& head);
   http::Response refuse(int status, std::string_view reason);
   VersionPtr take_open(const std::string& path);

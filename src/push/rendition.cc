@@ -5,6 +5,7 @@
 #include <boost/url/rfc/unreserved_chars.hpp>
 
 #include "base/text.h"
+#include "ingest/parts/name_series.h"
 
 namespace tidewave::push {
 namespace {
@@ -83,6 +84,15 @@ void Rendition::add(Playlist playlist) {
   has_ended_ = parsed.ended;
   held_.push_back({std::move(playlist), scheduler_.now(), std::move(segments)});
   advance();
+}
+
+std::shared_ptr<StreamedUpload> Rendition::stream(const std::string& path) {
+  if (!held_.empty() || last_streamed_ == next_ ||
+      !ingest::is_of_series(last_paths_[0], last_paths_[1], path))
+    return nullptr;
+  auto upload = spool_.stream(target_, std::string(ingest::folder_of(target_)) + new_name("", next_, path));
+  if (upload) last_streamed_ = next_;
+  return upload;
 }
 
 // The order matters: keys that stand before the EXT-X-MAP apply to the init segment too.
@@ -208,6 +218,8 @@ void Rendition::spool_segment(const hls::Segment& entry, const NewSegment& segme
   break_left_ = entry.discontinuity ? kLongestBreak : break_left_ - entry.duration;
   last_segment_ = upload.file.body;
   if (last_segment_.empty()) return;
+  last_paths_ = {last_paths_[1], segment.file.version->path};
+  upload.streamed = std::move(segment.file.version->streamed);
   folder_.note_use(segment.file.version,
                    break_left_ > 0s ? Folder::Reuse::kLikely : Folder::Reuse::kUnlikely);
   spool_.add(target_, std::move(upload));

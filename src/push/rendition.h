@@ -26,6 +26,8 @@ class Rendition {
   // Whether the playlist gives an old number to a new upload, as after a restart.
   bool begins_again(const Playlist& playlist) const;
   void add(Playlist playlist);
+  // Begins to send an upload that is still open, if its name marks it as the next segment. Null otherwise.
+  std::shared_ptr<StreamedUpload> stream(const std::string& path);
   // Call when an upload has begun, ended or been cut.
   void advance();
   // No more uploads will come. An end marker that is still held back is dropped unless `may_end`.
@@ -81,6 +83,8 @@ class Rendition {
   std::map<std::string, File, std::less<>>
       shared_files_;  // The last segment's init segment and keys, by URI.
   std::uint64_t shared_count_ = 0;
+  std::array<std::string, 2> last_paths_;  // Of the last two segments' uploads, the newer second.
+  std::optional<std::uint64_t> last_streamed_;
   Bytes last_segment_;
   Bytes last_playlist_;
   Duration break_left_{};

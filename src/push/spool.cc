@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "ingest/paths.h"
 
 namespace tidewave::push {
 namespace {
@@ -52,6 +53,29 @@ void Spool::add(const std::string& playlist, Upload upload) {
   bytes_ += upload.file.body.size();
   queue.items.push_back({std::move(upload), scheduler_.now()});
   advance();
+}
+
+std::shared_ptr<StreamedUpload> Spool::stream(const std::string& playlist, const std::string& path) {
+  constexpr std::size_t kSegmentAndPlaylist = 2;
+  const auto queue = queues_.find({run_, playlist});
+  if (cutting_parts_.empty() || queue == queues_.end()) return nullptr;
+  auto upload = std::make_shared<StreamedUpload>(scheduler_, run_, path);
+  Call call = call_for(run_, {path});
+  call.timeout += timeline::kLongestTarget;
+  for (const std::size_t origin : cutting_parts_) {
+    if (queue->second.cursors[origin].next + kSegmentAndPlaylist >= queue->second.end())
+      upload->open(origin, *origins_[origin].transport, origins_[origin].address, call);
+  }
+  return upload;
+}
+
+Call Spool::call_for(std::uint64_t run, const File& file) const {
+  return {.method = http::Method::kPut,
+          .target = fmt::format("/ingest/{}.{}/{}", stream_, run, file.path),
+          .headers = "Tidewave-Run: unique\r\n",
+          .body = file.body,
+          .timeout = kTimeout + from_seconds(static_cast<double>(file.body.size()) / kSlowestRate),
+          .max_reply_size = 64 << 10};
 }
 
 bool Spool::is_drained() const {
@@ -163,18 +187,15 @@ void Spool::send(Queue& queue, std::size_t origin) {
   const auto lacking =
       std::ranges::find_if(upload.needs, [&](const File& file) { return !cursor.has.contains(file.path); });
   const File& file = lacking == upload.needs.end() ? upload.file : *lacking;
-  Call call{.method = http::Method::kPut,
-            .target = fmt::format("/ingest/{}.{}/{}", stream_, queue.run, file.path),
-            .headers = "Tidewave-Run: unique\r\n",
-            .body = file.body,
-            .timeout = kTimeout + from_seconds(static_cast<double>(file.body.size()) / kSlowestRate),
-            .max_reply_size = 64 << 10};
-  cursor.calls[index] = origins_[origin].transport->send(
-      origins_[origin].address, std::move(call),
-      [this, &queue, origin, index, path = file.path](const Result<http::Response>& reply) {
-        // A copy, as the reply ends the call that owns this function.
-        on_reply(queue, origin, index, std::string(path), reply);
-      });
+  Call call = call_for(queue.run, file);
+  const auto done = [this, &queue, origin, index, path = file.path](const Result<http::Response>& reply) {
+    // A copy, as the reply ends the call that owns this function.
+    on_reply(queue, origin, index, std::string(path), reply);
+  };
+  Handle& sent = cursor.calls[index];
+  if (upload.streamed && upload.streamed->is_of(queue.run, file.path))
+    sent = upload.streamed->take_over(origin, call.timeout, done);
+  if (!sent) sent = origins_[origin].transport->send(origins_[origin].address, std::move(call), done);
   if (upload.kind == Kind::kMediaPlaylist) pause(cursor, kPlaylistWait, index + 1);
 }
 
@@ -192,6 +213,11 @@ void Spool::on_reply(Queue& queue, std::size_t origin, std::size_t index, const 
 
   Item& item = queue.at(index);
   const bool is_accepted = reply->status / 100 == 2;
+  if (!reply->header(ingest::kPartsHeader).empty()) {
+    cutting_parts_.insert(origin);
+  } else {
+    cutting_parts_.erase(origin);
+  }
   if (!is_accepted) {
     report_rarely(std::to_string(reply->status),
                   fmt::format("{} refused {}: {}", name, path, reason_of(reply)));

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "base/ports.h"
+#include "push/streamed_upload.h"
 
 namespace tidewave::push {
 
@@ -35,6 +36,7 @@ struct Upload {
   Kind kind = Kind::kSegment;
   File file;
   std::vector<File> needs;  // Init segments and keys. An origin that may lack them gets them first.
+  std::shared_ptr<StreamedUpload> streamed;  // Optional. It has had all of the file.
 };
 
 class Spool {
@@ -45,6 +47,9 @@ class Spool {
   // Later uploads belong to a new run. Its number is the time in milliseconds, and above the last one's.
   std::uint64_t begin_run();
   void add(const std::string& playlist, Upload upload);
+  // Begins to send a segment that the playlist is expected to list next, to the origins that cut this channel
+  // into parts and have no backlog. Null if there is none.
+  std::shared_ptr<StreamedUpload> stream(const std::string& playlist, const std::string& path);
 
   // Whether nothing is left that is worth waiting for.
   bool is_drained() const;
@@ -85,6 +90,7 @@ class Spool {
   void advance();
   void trim();
   void drop_front(Queue& queue);
+  Call call_for(std::uint64_t run, const File& file) const;
   void send_due(std::size_t origin);
   void send(Queue& queue, std::size_t origin);
   void on_reply(Queue& queue, std::size_t origin, std::size_t index, const std::string& path,
@@ -101,7 +107,8 @@ class Spool {
   std::map<std::pair<std::uint64_t, std::string>, Queue> queues_;  // By run and playlist.
   std::size_t bytes_ = 0;
   std::size_t lost_segments_ = 0;
-  std::set<std::size_t> failing_;  // Origins.
+  std::set<std::size_t> failing_;        // Origins.
+  std::set<std::size_t> cutting_parts_;  // Likewise, by their last replies.
   std::map<std::string, Instant> reported_;
   Handle expiry_;
 };

@@ -117,7 +117,6 @@ bool Shield::is_mostly_lowered(const timeline::Event& event, timeline::TrackId t
 }
 
 void Shield::prefetch_new_segments(const timeline::Entry& entry) {
-  const timeline::State& state = refresher_.state();
   // The second copies can be half of what the shields send, and no viewer needs them.
   if (filler_.congested()) no_second_copies_until_ = scheduler_.now() + kSecondCopyPause;
   const std::size_t copies = scheduler_.now() < no_second_copies_until_ ? 1 : cache::kKeepers;
@@ -129,24 +128,28 @@ void Shield::prefetch_new_segments(const timeline::Entry& entry) {
       page.sealed = entry.position;
       filler_.prefetch({change.channel, seal->event, name_of(page), location_of(page)});
     }
-    const auto* added = std::get_if<timeline::AddSegment>(&change.what);
-    const timeline::Channel* channel = state.channel(change.channel);
-    if (added == nullptr || channel == nullptr) continue;
-    const std::size_t rank = routes_.rank(added->object.digest).value_or(copies);
-    if (rank >= copies) continue;
-    const auto name = timeline::ObjectName::of(added->track, added->number, added->object);
-    const auto ref = cache::ObjectRef::find(state, change.channel, channel->newest().id, name);
-    if (!ref || (rank > 0 && is_mostly_lowered(channel->newest(), added->track))) continue;
-    // In a spread, others wait for the second copy.
-    if (rank == 0 || cache::Spread::of(cells_, shields_, added->object.size).width > 1) {
-      filler_.prefetch(*ref);
-      continue;
-    }
-    second_copies_[ref->digest()] = scheduler_.after(kSecondCopyDelay, [this, ref = *ref] {
-      filler_.prefetch(ref);
-      second_copies_.erase(ref.digest());
-    });
+    if (const auto* added = std::get_if<timeline::AddSegment>(&change.what))
+      prefetch(change.channel, added->track, added->number, added->object, copies);
+    if (const auto* added = std::get_if<timeline::AddPart>(&change.what))
+      prefetch(change.channel, added->track, added->number, added->part.object, copies);
   }
+}
+
+void Shield::prefetch(const std::string& channel_name, timeline::TrackId track, timeline::Number number,
+                      const timeline::Object& object, std::size_t copies) {
+  const timeline::State& state = refresher_.state();
+  const timeline::Channel* channel = state.channel(channel_name);
+  const std::size_t rank = routes_.rank(object.digest).value_or(copies);
+  if (channel == nullptr || rank >= copies) return;
+  const auto name = timeline::ObjectName::of(track, number, object);
+  const auto ref = cache::ObjectRef::find(state, channel_name, channel->newest().id, name);
+  if (!ref || (rank > 0 && is_mostly_lowered(channel->newest(), track))) return;
+  // In a spread, others wait for the second copy.
+  if (rank == 0 || cache::Spread::of(cells_, shields_, object.size).width > 1) return filler_.prefetch(*ref);
+  second_copies_[ref->digest()] = scheduler_.after(kSecondCopyDelay, [this, ref = *ref] {
+    filler_.prefetch(ref);
+    second_copies_.erase(ref.digest());
+  });
 }
 
 Result<> Shield::ready() const {

@@ -39,6 +39,9 @@ class Shield final : public http::Handler, public Node {
   bool has_spare_fetch(const Digest& digest) const;
   void on_advanced(const std::vector<Bytes>& entries);
   bool is_mostly_lowered(const timeline::Event& event, timeline::TrackId track) const;
+  // If this shield is among the object's first `copies` keepers.
+  void prefetch(const std::string& channel_name, timeline::TrackId track, timeline::Number number,
+                const timeline::Object& object, std::size_t copies);
   void prefetch_new_segments(const timeline::Entry& entry);
 
   Scheduler& scheduler_;

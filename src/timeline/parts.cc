@@ -21,6 +21,25 @@ const SegmentParts* parts_of(const Track& track, Number number) {
   return found == track.parts.end() ? nullptr : found->get();
 }
 
+AddSegment closing_of(const Track& track, TrackId id) {
+  const SegmentParts& open = *track.parts.back();
+  const Slot& last = track.newest();
+  AddSegment change{id,
+                    open.number,
+                    open.joined(),
+                    open.duration(),
+                    open.date,
+                    last.decoding ? *last.decoding : Decoding{}};
+  change.object.signature = last.object.signature;
+  change.placement = last.placement;
+  change.placement.start += last.duration;
+  const std::int64_t ticks =
+      media::rescale(change.duration.count(), Duration::period::den, last.timing.timescale);
+  change.timing = {static_cast<std::int64_t>(last.timing.start + std::uint64_t{last.timing.length}),
+                   static_cast<std::uint32_t>(ticks), last.timing.timescale};
+  return change;
+}
+
 Result<> add_part(Track& track, const AddPart& change, Position position, WallTime published) {
   const SegmentParts* open = open_segment(track);
   if (change.number != track.next || change.index != (open == nullptr ? 0 : open->parts.size()))
@@ -50,8 +69,10 @@ bool agrees_with_parts(const Track& track, const Slot& slot) {
 void forget_old_parts(Track& track, const Policy& policy) {
   if (track.parts.empty()) return;
   Duration left = kPartsKeptForTargets * std::chrono::seconds(policy.target_duration);
+  const StreamClock long_ago = track.newest().added - left;
   Number kept = track.next;
-  while (kept > track.first && left > 0s) left -= track.at(--kept).span();
+  while (kept > track.first && (left > 0s || track.at(kept - 1).added > long_ago))
+    left -= track.at(--kept).span();
   std::erase_if(track.parts, [&](const auto& segment) { return segment->number < kept; });
 }
 

@@ -16,8 +16,8 @@
 namespace tidewave::timeline {
 
 inline constexpr std::size_t kMaxParts = 128;  // Of one segment.
-// A segment's parts are forgotten once so many target durations follow it. Playlists list them for three, and
-// players may fetch them for three more.
+// A segment's parts are forgotten once so many target durations follow it, and have passed. Playlists list
+// them for three, and players may fetch them for three more.
 inline constexpr int kPartsKeptForTargets = 8;
 
 // Null if the segment has no parts, or they are forgotten.
@@ -25,6 +25,10 @@ const SegmentParts* parts_of(const Track& track, Number number);
 inline const SegmentParts* open_segment(const Track& track) {
   return parts_of(track, track.next);
 }
+
+// Closes the track's open segment with the parts that it has, as the end of its event does. No origin holds
+// such a segment whole at first.
+AddSegment closing_of(const Track& track, TrackId id);
 
 // For edit.cc.
 Result<> add_part(Track& track, const AddPart& change, Position position, WallTime published);

@@ -102,6 +102,16 @@ Result<> Tree::ready(const std::string& node) const {
   return process == processes_.end() ? fail("it is not running") : process->second.node->ready();
 }
 
+timeline::State Tree::newest_state() const {
+  const timeline::State* newest = nullptr;
+  for (const auto& [name, process] : processes_) {
+    const auto* origin = dynamic_cast<const origin::Origin*>(process.node.get());
+    if (origin != nullptr && (newest == nullptr || origin->state().position() > newest->position()))
+      newest = &origin->state();
+  }
+  return newest == nullptr ? timeline::State() : *newest;
+}
+
 bool Tree::has_ceiling() const {
   return std::ranges::any_of(processes_, [](const auto& named) {
     const auto* origin = dynamic_cast<const origin::Origin*>(named.second.node.get());

@@ -14,6 +14,7 @@
 #include "origin/settings.h"
 #include "sim/world/world.h"
 #include "timeline/page.h"
+#include "timeline/state.h"
 
 namespace tidewave::sim {
 
@@ -53,6 +54,9 @@ class Tree {
   void set_max_viewers(const std::string& edge, std::size_t max_viewers);
   // The error says what the node is waiting for.
   Result<> ready(const std::string& node) const;
+  NodeStatus status(const std::string& node) const { return processes_.at(node).node->status(); }
+  // Of the running origin that is furthest.
+  timeline::State newest_state() const;
   // Whether any running origin knows of a ceiling.
   bool has_ceiling() const;
   // The objects in the timeline of any running origin, and in its pages.

@@ -3,6 +3,7 @@
 namespace tidewave::ingest {
 
 void LocalPublisher::store(std::string_view /*channel*/, VerifiedBody body,
+                           const std::vector<Digest>& /*parts*/,
                            std::function<void(Result<std::uint8_t>)> done) {
   world_.schedule(store_time, [this, body = std::move(body), done = std::move(done)] {
     if (down) return done(fail("only one origin answers"));

@@ -20,7 +20,7 @@ class LocalPublisher : public Publisher {
  public:
   LocalPublisher(sim::World& world, sim::Host& host) : world_(world), host_(host) {}
 
-  void store(std::string_view channel, VerifiedBody body,
+  void store(std::string_view channel, VerifiedBody body, const std::vector<Digest>& parts,
              std::function<void(Result<std::uint8_t>)> done) override;
 
   void submit(Fact fact, std::function<void(Result<Verdict>)> done) override;

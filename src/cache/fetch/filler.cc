@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "cache/fetch/join_parts.h"
+#include "timeline/parts.h"
 
 namespace tidewave::cache {
 namespace {
@@ -126,6 +128,7 @@ void Filler::give_up_unless_asked(Fetch& fetch) {
 }
 
 void Filler::follow(const timeline::State& state) {
+  state_ = state;
   if (policy_.keep_trying > 0s) drop_unlisted(state);
   const Instant now = context_.scheduler.now();
   if (now < next_sweep_) return;
@@ -276,6 +279,7 @@ void Filler::hear_of_congestion() {
   context_.told_congested_until = context_.scheduler.now() + kLateCountsFor;
 }
 
+// NOLINTNEXTLINE(misc-no-recursion): a part has no parts.
 void Filler::join(const ObjectRef& ref, Waiter waiter, Want want) {
   const auto refuse = [&](const Error& error) {
     if (waiter.done) waiter.done(fail(error));
@@ -300,7 +304,16 @@ void Filler::join(const ObjectRef& ref, Waiter waiter, Want want) {
     fetch.began = context_.scheduler.now();
     fetch.bytes_before = context_.bytes_from_shields;
     fetch.pause = policy_.pause;
-    disk_ && !ref.live() && disk_->can_read(ref.digest()) ? read_from_disk(fetch) : ask_parents(fetch);
+    if (disk_ && !ref.live() && disk_->can_read(ref.digest())) {
+      read_from_disk(fetch);
+    } else {
+      fetch.parts = parts_to_join(ref);
+      fetch.parts.empty() ? ask_parents(fetch) : fetch_parts(fetch);
+    }
+  } else {
+    for (const ObjectRef& part : fetch.parts) {
+      if (fetches_.contains(part.digest())) join(part, {}, fetch.want);
+    }
   }
   if (ref.live()) {
     live_channels_[ref.channel] = context_.scheduler.now();
@@ -310,6 +323,51 @@ void Filler::join(const ObjectRef& ref, Waiter waiter, Want want) {
   }
   if (fetch.running) fetch.running->set_urgency(urgency_of(fetch));
   start_queued_rewinds();
+}
+
+// None, if the segment is better fetched whole: the parents keep parts only while they are live.
+std::vector<ObjectRef> Filler::parts_to_join(const ObjectRef& ref) {
+  const timeline::Event* event = state_.event(ref.channel, ref.event);
+  if (event == nullptr || !ref.name.number || ref.name.track >= event->tracks.size()) return {};
+  const timeline::Track& track = *event->tracks[ref.name.track];
+  const timeline::SegmentParts* segment = parts_of(track, *ref.name.number);
+  if (segment == nullptr || segment->parts.size() < 2 || !track.has(segment->number) ||
+      segment->joined().digest != ref.digest())
+    return {};
+  std::vector<ObjectRef> parts;
+  for (const timeline::Part& part : segment->parts) {
+    parts.push_back({ref.channel,
+                     ref.event,
+                     timeline::ObjectName::of(ref.name.track, segment->number, part.object),
+                     {part.object, part.position, ref.located.behind_live, true}});
+  }
+  const bool is_recent =
+      state_.clock() - track.at(segment->number).added + segment->duration() < Store::kLiveFor * 3 / 4;
+  const auto is_here = [this](const ObjectRef& part) { return stored(part).has_value(); };
+  return is_recent || std::ranges::all_of(parts, is_here) ? parts : std::vector<ObjectRef>();
+}
+
+void Filler::fetch_parts(Fetch& fetch) {
+  join_parts(
+      fetch.ref.digest(), fetch.parts.size(),
+      [&](std::size_t index, Done got) {
+        auto held = stored(fetch.parts[index]);
+        held ? got(*std::move(held)) : join(fetch.parts[index], {std::move(got)}, fetch.want);
+      },
+      [this, digest = fetch.ref.digest()](const Result<VerifiedBody>& body) {
+        context_.scheduler.post([this, digest, body] { on_joined(digest, body); });
+      });
+}
+
+void Filler::on_joined(const Digest& digest, const Result<VerifiedBody>& body) {
+  const auto found = fetches_.find(digest);
+  if (found == fetches_.end() || found->second.parts.empty()) return;
+  if (body) return on_success(found->second, *body, planner_(found->second.ref).spare);
+  // Each part has had all of its tries, unless the timeline has forgotten them meanwhile.
+  Fetch failed = std::move(fetches_.extract(found).mapped());
+  const bool may_come_whole = failed.ref.is_listed_in(state_) && parts_to_join(failed.ref).empty();
+  for (Waiter& waiter : failed.waiters)
+    may_come_whole ? join(failed.ref, std::move(waiter), failed.want) : waiter.done(body);
 }
 
 void Filler::read_from_disk(Fetch& fetch) {
@@ -401,6 +459,7 @@ void Filler::leave_rewind_place(Fetch& fetch) {
 
 void Filler::on_success(Fetch& fetch, const VerifiedBody& verified, bool spare) {
   const Instant now = context_.scheduler.now();
+  spare |= fetch.ref.located.is_part;
   const VerifiedBody body = fetch.reads_disk ? verified : verified.for_sending();
   const bool is_guest =
       !fetch.reads_disk && fetch.ref.name.format != timeline::Format::kPage && !should_keep_(body.digest());

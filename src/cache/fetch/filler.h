@@ -4,6 +4,7 @@
 // Invariants: an object has at most one fetch, which belongs to the cache and not to a request. Every waiter
 // is answered exactly once, by that fetch. Rewinds queue for as many places as the path needs, and
 // live fetches never queue.
+// A segment that has just had parts is made of those.
 // Belongs to one loop.
 #pragma once
 
@@ -142,12 +143,16 @@ class Filler {
     bool is_stopped = false;  // By demote(). Only a player can start it again.
     bool has_rewind_place = false;
     bool reads_disk = false;
+    std::vector<ObjectRef> parts;  // If it waits for these, and asks no parent itself.
     std::optional<Error> failure;  // Set while it is kept only to refuse requests.
     std::unique_ptr<HedgedFetch> running;
     Handle timer;
   };
 
   void join(const ObjectRef& ref, Waiter waiter, Want want);
+  std::vector<ObjectRef> parts_to_join(const ObjectRef& ref);
+  void fetch_parts(Fetch& fetch);
+  void on_joined(const Digest& digest, const Result<VerifiedBody>& body);
   void read_from_disk(Fetch& fetch);
   void ask_parents(Fetch& fetch);
   void queue_rewind(Fetch& fetch);
@@ -181,6 +186,7 @@ class Filler {
   metrics::Counter& rewinds_refused_;
   metrics::Histogram& fill_time_;
 
+  timeline::State state_;
   std::map<Digest, Fetch> fetches_;
   std::deque<Digest> rewind_queue_;  // May name fetches that have since left it.
   std::size_t rewinds_running_ = 0;

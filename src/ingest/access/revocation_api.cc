@@ -83,6 +83,10 @@ std::optional<http::Response> RevocationApi::screen(const http::Request& head) {
   return std::nullopt;
 }
 
+std::unique_ptr<http::BodyWatcher> RevocationApi::watch_body(const http::Request& head) {
+  return channel_to_revoke_in(head) ? nullptr : others_.watch_body(head);
+}
+
 std::size_t RevocationApi::largest_body(const http::Request& head) const {
   return channel_to_revoke_in(head) ? kLargestRevocationBody : others_.largest_body(head);
 }

@@ -145,13 +145,14 @@ struct Feed {
   bool goes_on = false;                // From the previous run's, as only other renditions have restarted.
   bool is_ring = false;                // It has listed a name again that was no replay.
   std::set<std::string> shared;        // The shared files in force.
+  std::string previous_path;           // `newest_path` before that, in a low-latency channel.
 
   bool operator==(const Feed&) const = default;
 
   TIDEWAVE_TAGS(Feed, (1, waiting), (2, first), (3, floor), (4, unbroken_from), (5, next), (6, tag),
                 (7, origins), (8, rival_routes), (9, made), (10, window), (11, usual), (12, listed),
                 (13, newest_path), (14, end_date), (15, is_replaying), (16, ended), (17, first_upload),
-                (18, shared), (19, is_ring), (20, goes_on), (21, paced));
+                (18, shared), (19, is_ring), (20, goes_on), (21, paced), (40, previous_path));
 };
 
 struct Run {

@@ -14,6 +14,8 @@
 #include "ingest/ledger/notes.h"
 #include "ingest/ledger/source_status.h"
 #include "ingest/limits.h"
+#include "ingest/parts/part_outbox.h"
+#include "ingest/parts/take_parts.h"
 #include "ingest/playlist/read_playlist.h"
 #include "timeline/names.h"
 
@@ -125,6 +127,7 @@ class Gateway::Parts {
         monitor(scheduler, metrics),
         left_out_report(metrics),
         outbox_(scheduler, publisher, monitor),
+        part_outbox_(scheduler, publisher),
         reads_(scheduler),
         stamp_{origin, scheduler.random()} {}
 
@@ -190,6 +193,7 @@ class Gateway::Parts {
         *where, {.channel = where->channel, .stamp = next_stamp(), .sender = sender}, {}, size, times};
     upload.digest = body->digest();
     upload.has_priority = settings.of(where->channel).priority;
+    upload.is_low_latency = settings.of(where->channel).low_latency;
     if (outbox_.join(upload, responder)) return;
     if (!is_playlist(where->path)) upload.body = *body;
     const Outbox::Id id = outbox_.reserve(std::move(upload), responder);
@@ -201,8 +205,22 @@ class Gateway::Parts {
     const timeline::Object object{
         .digest = body->digest(), .size = static_cast<std::uint32_t>(size), .signature = reading.signature};
     const bool is_locked = segments_.is_locked(where->channel, size, reading);
-    outbox_.send(id, Uploaded{where->path, object, is_locked, sample_of(bytes.view()), std::move(reading)},
-                 size);
+    const Uploaded file{where->path, object, is_locked, sample_of(bytes.view()), std::move(reading)};
+    if (!may_have_parts(*where)) return outbox_.send(id, file, size);
+    part_outbox_.complete(fact_for_parts(*where), request.watcher, bytes.view(),
+                          [this, id, file, size](std::vector<Digest> parts) {
+                            outbox_.send(id, file, size, std::move(parts));
+                          });
+  }
+
+  // An upload that comes with its digest is checked against that before any of it is published.
+  std::unique_ptr<http::BodyWatcher> watch(const http::Request& head) {
+    const auto where = Location::of_target(head.target);
+    const auto has = [&](const char* name) { return !head.header(name).empty(); };
+    if (!where || !may_have_parts(*where) || (head.method != Method::kPut && head.method != Method::kPost) ||
+        is_gzipped(head) || has("Content-Digest") || has("Repr-Digest") || has("Trailer"))
+      return nullptr;
+    return part_outbox_.watch(fact_for_parts(*where));
   }
 
   Outbox& outbox() { return outbox_; }
@@ -219,6 +237,17 @@ class Gateway::Parts {
   LeftOutReport left_out_report;
 
  private:
+  bool may_have_parts(const Location& where) const {
+    return where.label.start && settings.of(where.channel).low_latency && !is_playlist(where.path);
+  }
+
+  Fact fact_for_parts(const Location& where) const {
+    return {where.channel,
+            UploadedParts{where.path},
+            stamp_,
+            {.label = where.label, .max_channels = static_cast<std::uint32_t>(settings.max_channels)}};
+  }
+
   // The last quarter of the buffer is for the channels with priority, if there are any.
   bool has_room(const std::string& channel, std::size_t size) const {
     const std::size_t all = settings.max_buffered.bytes;
@@ -273,6 +302,7 @@ class Gateway::Parts {
   }
 
   Outbox outbox_;
+  PartOutbox part_outbox_;
   ReadQueue reads_;
   Echoes echoes_;
   SegmentReader segments_;
@@ -292,6 +322,10 @@ std::optional<http::Response> Gateway::screen(const http::Request& head) {
 
 std::size_t Gateway::largest_body(const http::Request& head) const {
   return parts_->largest_upload(Location::of_target(head.target).value_or(Location{}).path);
+}
+
+std::unique_ptr<http::BodyWatcher> Gateway::watch_body(const http::Request& head) {
+  return parts_->watch(head);
 }
 
 void Gateway::handle(const http::Request& request, http::Responder responder) {
@@ -330,6 +364,7 @@ void Gateway::add_problems(NodeStatus& status) const {
   }
   parts_->left_out_report.add_problems(status, parts_->scheduler.now());
   const Ledger& ledger = parts_->publisher.ledger();
+  std::ranges::move(missing_parts(ledger), std::back_inserter(status.problems));
   std::ranges::move(unclaimed_uploads(ledger), std::back_inserter(status.problems));
   for (const auto& [name, channel] : ledger.state().channels()) {
     const walker::Program* program = find_note(ledger.notes().tables().programs, name + '/');

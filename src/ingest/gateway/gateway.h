@@ -27,6 +27,7 @@ class Gateway : public http::Handler {
 
   std::optional<http::Response> screen(const http::Request& head) override;
   std::size_t largest_body(const http::Request& head) const override;
+  std::unique_ptr<http::BodyWatcher> watch_body(const http::Request& head) override;
   void handle(const http::Request& request, http::Responder responder) override;
 
   // "end", "take-down" and "allow" take `channel`, and "switch" `source` too. "ceiling" takes `site`, and

@@ -26,7 +26,8 @@ const metrics::HistogramDef kReplyTime{"tidewave_origin_upload_seconds",
 const metrics::CounterDef kStreamChanges{"tidewave_origin_stream_changes_total",
                                          "What this origin decided about packagers' streams, by `kind`: "
                                          "began, restarted, switched, ended; stood_in, gap and "
-                                         "left_out for segments that never came; failed."};
+                                         "left_out for segments that never came; torn for those that closed "
+                                         "with only some of their parts; failed."};
 
 constexpr Duration kTroubleMemory = 30s;
 
@@ -59,7 +60,7 @@ struct Wording {
 };
 
 // In the order of Notice::Kind.
-constexpr std::array<Wording, 8> kWordings = {{
+constexpr std::array<Wording, 9> kWordings = {{
     {"began", "an event began", false},
     {"restarted", "the packager restarted", false},
     {"ended", "the event ended", false},
@@ -68,6 +69,7 @@ constexpr std::array<Wording, 8> kWordings = {{
     {"left_out", "a segment never came in any rendition, and is left out", true},
     {"failed", "the timeline refused a change", true},
     {"switched", "another source went on air", false},
+    {"torn", "a segment was closed with only some of its parts", true},
 }};
 
 const Reply& reply_to(const Refusal& refusal) {

@@ -137,8 +137,9 @@ bool Outbox::await_proof(Job& job, std::function<void()> then) {
   return false;
 }
 
-void Outbox::send(Id id, decltype(Fact::what) what, std::size_t size) {
+void Outbox::send(Id id, decltype(Fact::what) what, std::size_t size, std::vector<Digest> parts) {
   Job& job = jobs_.at(id);
+  job.upload.parts = std::move(parts);
   job.upload.fact.what = std::move(what);
   job.obstacle = "an earlier upload is still being stored";
   set_size(job.upload, size);
@@ -383,7 +384,7 @@ Duration Outbox::pause_after_reading(const Fact& fact) {
 }
 
 void Outbox::store(Id id, VerifiedBody body) {
-  publisher_.store(jobs_.at(id).upload.where.channel, std::move(body),
+  publisher_.store(jobs_.at(id).upload.where.channel, std::move(body), jobs_.at(id).upload.parts,
                    [this, id, called = scheduler_.now()](Result<std::uint8_t> holders) {
                      if (!holders) return retry(id, holders.error().message);
                      Job& job = jobs_.at(id);
@@ -438,7 +439,9 @@ void Outbox::answer_by(Id id, Duration wait) {
   });
 }
 
-void Outbox::answer(Job& job, const http::Response& response) {
+void Outbox::answer(Job& job, http::Response response) {
+  if (job.upload.is_low_latency)
+    response.headers = Bytes(fmt::format("{}{}: 1\r\n", response.headers.view(), kPartsHeader));
   for (const http::Responder& responder : std::exchange(job.responders, {})) {
     monitor_.note_answered(scheduler_.now() - job.received);
     responder.send(response);

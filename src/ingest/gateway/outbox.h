@@ -26,6 +26,8 @@ struct PendingUpload {
   LocalTimes times;
   Digest digest;  // Of the request's body.
   bool has_priority = false;
+  bool is_low_latency = false;  // Its reply says so, for `tidewave push`.
+  std::vector<Digest> parts;    // As for Publisher::store().
 };
 
 class Outbox {
@@ -42,7 +44,7 @@ class Outbox {
   // Gives an upload its place in line, in the order of the stamps. One of the next two calls must follow.
   Id reserve(PendingUpload upload, const http::Responder& responder);
   // `size` is the memory that the upload holds from now on.
-  void send(Id id, decltype(Fact::what) what, std::size_t size);
+  void send(Id id, decltype(Fact::what) what, std::size_t size, std::vector<Digest> parts = {});
   // Ends it with no fact: refused, or with nothing to publish.
   void dismiss(Id id, const std::optional<Refusal>& refusal);
 
@@ -106,7 +108,7 @@ class Outbox {
   void release(Id id);
   void retry(Id id, std::string obstacle);
   void answer_by(Id id, Duration wait);
-  void answer(Job& job, const http::Response& response);
+  void answer(Job& job, http::Response response);
   bool worth_keeping(Id id, const Job& job) const;
   void finish(Id id);
 

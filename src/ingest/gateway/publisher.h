@@ -21,8 +21,9 @@ class Publisher {
 
   virtual ~Publisher() = default;
 
-  // Succeeds once two origins have synced the bytes. Gives timeline::Object::holders.
-  virtual void store(std::string_view channel, VerifiedBody body,
+  // Succeeds once two origins have synced the bytes. Gives timeline::Object::holders. `parts`, if any, are
+  // stored objects that make up the body, so that it need not be sent.
+  virtual void store(std::string_view channel, VerifiedBody body, const std::vector<Digest>& parts,
                      std::function<void(Result<std::uint8_t>)> done) = 0;
   // Succeeds once the fact has been decided on, and the verdict holds.
   virtual void submit(Fact fact, std::function<void(Result<Verdict>)> done) = 0;

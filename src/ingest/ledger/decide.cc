@@ -12,6 +12,7 @@
 #include "ingest/ledger/settle.h"
 #include "ingest/ledger/turn.h"
 #include "ingest/limits.h"
+#include "ingest/parts/take_parts.h"
 #include "timeline/expiry.h"
 #include "timeline/names.h"
 
@@ -48,6 +49,12 @@ class FactTaker {
     }
     note_.uploads_counted += binder::take_file(channel_, arrival_, uploaded) ? 1 : 0;
     return settled();
+  }
+
+  Verdict operator()(const UploadedParts& upload) {
+    const Kind verdict = take_parts(channel_, arrival_.label, upload);
+    settled();
+    return {verdict};
   }
 
   Verdict operator()(const MediaPlaylist& playlist) {

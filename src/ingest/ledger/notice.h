@@ -7,7 +7,17 @@ namespace tidewave::ingest {
 
 // Something that an operator should know, and that no reply can carry.
 struct Notice {
-  enum class Kind : std::uint8_t { kBegan, kRestarted, kEnded, kStoodIn, kGap, kLeftOut, kFailed, kSwitched };
+  enum class Kind : std::uint8_t {
+    kBegan,
+    kRestarted,
+    kEnded,
+    kStoodIn,
+    kGap,
+    kLeftOut,
+    kFailed,
+    kSwitched,
+    kTorn
+  };
 
   Kind kind = Kind::kBegan;
   std::string channel;

@@ -251,6 +251,10 @@ void list_entry(Context& context, const Spot& spot, Feed& feed) {
   pop_entry(feed, Fate::kListed, false);
 }
 
+void list_segment(Context& context, const Spot& spot, Pending& pending) {
+  SlotWriter(context, spot).add_segment(pending);
+}
+
 void list_filler(Context& context, const Spot& spot) {
   SlotWriter(context, spot).add_filler(nullptr);
 }

@@ -6,6 +6,7 @@
 
 #include "ingest/walker/feeds.h"
 #include "ingest/walker/masters.h"
+#include "ingest/walker/open_segments.h"
 #include "ingest/walker/run_time.h"
 
 namespace tidewave::ingest::walker {
@@ -390,6 +391,7 @@ bool change_air(Context& context) {
         program.air_source == run.start.source ? Notice::Kind::kRestarted : Notice::Kind::kSwitched,
         fmt::format("source {}", run.start.source));
   }
+  close_open_segments(context);
   const Duration end = program.periods.empty()          ? 0s
                        : choice->cause == Cause::kStart ? context.live_edge()
                        : run.rules.locked_encoders      ? context.live_edge(true)

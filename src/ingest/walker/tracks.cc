@@ -8,6 +8,7 @@
 #include "ingest/walker/feeds.h"
 #include "ingest/walker/fillers.h"
 #include "ingest/walker/masters.h"
+#include "ingest/walker/open_segments.h"
 #include "ingest/walker/run_time.h"
 #include "ingest/walker/slots.h"
 
@@ -259,6 +260,8 @@ class Cursor {
   }
 
   bool list(const Pending& pending) {
+    if (awaits_last_parts(context_, path_)) return false;
+    if (close_torn_segment(context_, spot_of(pending))) return true;
     if (pending.segment && !fits_event(*pending.segment)) {
       if (!is_at_start_ && track_ != nullptr && next_period() == nullptr)
         return context_.begin_period(period_->run, Cause::kTag, reach_, reach_);
@@ -304,6 +307,7 @@ class Cursor {
   }
 
   bool fill(const Spot& spot, const Pending* missing) {
+    if (close_torn_segment(context_, spot)) return true;
     leave_last_period(spot);
     list_filler(context_, spot);
     if (missing == nullptr) return true;
@@ -326,6 +330,7 @@ class Cursor {
     const Hole fate = fate_of_hole(context_, hole);
     if (fate != Hole::kLeftOut)
       return fate == Hole::kFilled && fill(filler_at(context_, hole, missing), missing);
+    if (close_open_segments(context_)) return true;
     if (context_.begin_period(period_->run, Cause::kOutage, end, std::min(context_.live_edge(), end))) {
       context_.output.notify(Notice::Kind::kLeftOut,
                              fmt::format("before number {}", context_.slots(*track_).next));
@@ -449,7 +454,7 @@ bool step_each(Context& context, bool may_fill) {
   bool moved = false;
   for (auto& [path, track] : program.tracks) {
     const Period last = program.periods.back();
-    moved |= Cursor(context, path, track).step(may_fill);
+    moved |= close_whole_segment(context, path) || Cursor(context, path, track).step(may_fill);
     // In a new period too, segments go before fillers.
     if (may_fill && program.periods.back() != last) return true;
   }

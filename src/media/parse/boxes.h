@@ -45,5 +45,7 @@ inline std::size_t time_size(std::string_view content) {
 void read_movie(std::string_view movie, Reading& reading);
 // From the content of a `traf`. It adds to the samples of the fragments before.
 void read_track_fragment(std::string_view fragment, std::vector<Samples>& all);
+// From the same. False too if only the init segment could tell.
+bool begins_with_sync_sample(std::string_view fragment);
 
 }  // namespace tidewave::media

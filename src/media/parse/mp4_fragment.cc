@@ -75,4 +75,17 @@ void read_track_fragment(std::string_view fragment, std::vector<Samples>& all) {
   if (samples.count > 0) (known == all.end() ? all.emplace_back() : *known) = samples;
 }
 
+bool begins_with_sync_sample(std::string_view fragment) {
+  const auto is_sync = [](std::string_view box, std::size_t sample_flags) {
+    return box.size() >= sample_flags + 4 && (number_at(box, sample_flags, 4) & 0x10000) == 0;
+  };
+  const std::string_view run = box_at(fragment, {"trun"});
+  const std::uint64_t in_run = number_at(run, 1, 3);
+  if ((in_run & 4) != 0) return is_sync(run, 8 + size_of_fields(in_run & 1));
+  if ((in_run & 0x400) != 0) return is_sync(run, 8 + size_of_fields(in_run & 0x301));
+  const std::string_view header = box_at(fragment, {"tfhd"});
+  const std::uint64_t flags = number_at(header, 1, 3);
+  return (flags & 0x20) != 0 && is_sync(header, 8 + 8 * (flags & 1) + size_of_fields(flags & 0x1A));
+}
+
 }  // namespace tidewave::media

@@ -3,6 +3,7 @@
 #include <cassert>
 #include <utility>
 
+#include "base/growing_body.h"
 #include "net/client/client_reply.h"
 #include "net/client/client_socket.h"
 #include "net/io/loop.h"
@@ -31,13 +32,15 @@ std::string host_line(const Address& to) {
   return fmt::format("Host: {}:{}\r\n", is_ipv6 ? "[" + to.host + "]" : to.host, to.port);
 }
 
-std::string write_head(const ClientRequest& request, std::string_view host_line) {
+std::string write_head(const ClientRequest& request, std::string_view host_line, bool is_chunked) {
   std::string head;
   head.reserve(request.target.size() + host_line.size() + request.headers.size() + 64);
   head.append(to_string(request.method)).append(" ").append(request.target).append(" HTTP/1.1\r\n");
   head.append(host_line).append(request.headers);
-  if (!request.body.empty() || request.method == http::Method::kPut ||
-      request.method == http::Method::kPost) {
+  if (is_chunked) {
+    head += "Transfer-Encoding: chunked\r\n";
+  } else if (!request.body.empty() || request.method == http::Method::kPut ||
+             request.method == http::Method::kPost) {
     head += fmt::format("Content-Length: {}\r\n", request.body.size());
   }
   return std::move(head.append("\r\n"));
@@ -76,7 +79,7 @@ class ClientConnection::Exchanger : public std::enable_shared_from_this<Exchange
     parser_.emplace(method_);
     reply_begun_ = false;
     pace_ = request.read_bytes_per_second;
-    unsent_head_ = write_head(request, host_line_);
+    unsent_head_ = write_head(request, host_line_, growing_ != nullptr);
     unsent_body_ = request.body;
     // Under TLS each would be a record and a packet of its own, and wake the server twice.
     if (unsent_body_.size() <= kSmallBody) unsent_head_ += std::exchange(unsent_body_, {}).view();
@@ -86,10 +89,17 @@ class ClientConnection::Exchanger : public std::enable_shared_from_this<Exchange
   void send(Call call, Done done) {
     if (call.on_message) call.headers += kStreamHeaders;
     const Call request = {call.method, std::move(call.target), std::move(call.headers), std::move(call.body)};
+    growing_ = std::move(call.growing_body);
     keeper_ = std::make_shared<ReplyKeeper>(std::move(call), std::move(done), [this](std::string why) {
       fail({Kind::kBroken, std::move(why)});
     });
     send({request.method, request.target, request.headers, request.body}, *keeper_);
+    if (!growing_) return;
+    pieces_sent_ = 0;
+    growing_->on_change = [weak = weak_from_this()] {
+      if (const auto self = weak.lock()) self->write_chunks();
+    };
+    write_chunks();
   }
 
   void abandon() {
@@ -107,6 +117,20 @@ class ClientConnection::Exchanger : public std::enable_shared_from_this<Exchange
 
  private:
   bool sent_all() const { return unsent_head_.empty() && unsent_body_.empty(); }
+
+  void write_chunks() {
+    if (closed_ || !growing_) return;
+    const bool was_idle = sent_all();
+    for (; pieces_sent_ < growing_->pieces().size(); ++pieces_sent_) {
+      const Bytes& piece = growing_->pieces()[pieces_sent_];
+      unsent_head_ += fmt::format("{:x}\r\n{}\r\n", piece.size(), piece.view());
+    }
+    if (growing_->is_finished()) {
+      unsent_head_ += "0\r\n\r\n";
+      growing_.reset();
+    }
+    if (was_idle) write();
+  }
 
   // An error is left for the reading side to find, as the server may have answered before it closed.
   void write() {
@@ -186,7 +210,8 @@ class ClientConnection::Exchanger : public std::enable_shared_from_this<Exchange
       if (!advanced) return fail({Kind::kBroken, advanced.error().message});
       if (!*advanced) break;
       if (!parser_->is_done()) continue;
-      if (!parser_->is_interim()) return complete(input.empty() && parser_->keep_alive() && sent_all());
+      if (!parser_->is_interim())
+        return complete(input.empty() && parser_->keep_alive() && sent_all() && !growing_);
       if (parser_->switches_protocol() && alive && alive->offers_stream()) alive->open_stream(writer());
       parser_.emplace(method_);
     }
@@ -247,6 +272,8 @@ class ClientConnection::Exchanger : public std::enable_shared_from_this<Exchange
   bool reply_begun_ = false;
   std::string unsent_head_;
   Bytes unsent_body_;
+  std::shared_ptr<GrowingBody> growing_;  // Until it has finished.
+  std::size_t pieces_sent_ = 0;
   std::optional<ReplyParser> parser_;
   std::string unparsed_;
   std::size_t pace_ = 0;

@@ -46,7 +46,7 @@ struct PeerPool::Job {
   bool is_stream = false;
 
   bool worth_finishing() const {
-    return !call.on_message && call.body.size() + received <= kBytesWorthFinishing;
+    return !call.on_message && !call.growing_body && call.body.size() + received <= kBytesWorthFinishing;
   }
 };
 

@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "base/growing_body.h"
 #include "net/http/server.h"
 #include "net/io/socket.h"
 #include "net/tls/certificates.h"
@@ -78,6 +79,45 @@ class TransportTest : public testing::Test {
   std::unique_ptr<Server> server;
   PooledTransport transport{loop, "secret"};
 };
+
+TEST(GrowingBody, IsSeenByTheServerBeforeItEnds) {
+  struct Echo : http::Handler {
+    struct Watcher : http::BodyWatcher {
+      explicit Watcher(std::string& into) : seen(into) {}
+      void on_body(std::string_view so_far) override { seen = so_far; }
+      std::string& seen;
+    };
+    std::unique_ptr<http::BodyWatcher> watch_body(const http::Request& /*head*/) override {
+      return std::make_unique<Watcher>(seen);
+    }
+    void handle(const http::Request& request, http::Responder responder) override {
+      responder.send({.body = Bytes(fmt::format("{} #{}", request.body.view(), ++requests_on(responder)))});
+    }
+    std::string seen;
+  } handler;
+  Loop loop;
+  const auto server =
+      Server::listen(loop, handler, {.address = {"127.0.0.1", 0}, .limits = {.body_size = 16 << 20}}).value();
+  PooledTransport transport(loop, "");
+  for (int request = 1; request <= 2; ++request) {
+    const auto body = std::make_shared<GrowingBody>();
+    std::optional<Result<Bytes>> reply;
+    const Handle call =
+        transport.send({"127.0.0.1", server->port()},
+                       {.method = http::Method::kPut, .target = "/", .timeout = 60s, .growing_body = body},
+                       [&](const Result<http::Response>& response) { reply = http::body_of(response); });
+    std::string sent;
+    for (const std::string& piece : {std::string("first"), std::string(), std::string(8 << 20, 'x')}) {
+      body->add(Bytes(piece));
+      sent += piece;
+      ASSERT_TRUE(loop.run_until([&] { return handler.seen == sent; }, 60s));
+    }
+    EXPECT_FALSE(reply);
+    body->finish();
+    ASSERT_TRUE(loop.run_until([&] { return reply.has_value(); }, 60s));
+    EXPECT_TRUE(reply.value_or(Bytes()).value().view() == fmt::format("{} #{}", sent, request));
+  }
+}
 
 TEST_F(TransportTest, PresentsItsTokenAndReusesTheConnection) {
   EXPECT_EQ(get(), "Bearer secret #1");

@@ -82,6 +82,7 @@ class Http1 final : public Protocol {
 
     std::string head;
     RequestParser parser;
+    std::unique_ptr<http::BodyWatcher> watcher;
     bool answered = false;
   };
 
@@ -153,6 +154,7 @@ class Http1 final : public Protocol {
     if (!refusal) {
       uploads_ = true;
       parser.limit_body(service().handler.largest_body(request));
+      if (parser.chunked()) upload_->watcher = service().handler.watch_body(request);
       if (parser.expects_continue()) output().push(Bytes(nullptr, "HTTP/1.1 100 Continue\r\n\r\n"));
       return;
     }
@@ -171,7 +173,10 @@ class Http1 final : public Protocol {
   std::size_t receive_body(std::string_view input) {
     const RequestParser::Taken taken = upload_->parser.read_body(input);
     if (taken && *taken > 0) note_progress();
-    if (taken && !upload_->parser.is_done()) return *taken;
+    if (taken && !upload_->parser.is_done()) {
+      if (upload_->watcher && *taken > 0) upload_->watcher->on_body(upload_->parser.body());
+      return *taken;
+    }
     const std::shared_ptr<Upload> upload = std::move(upload_);
     if (upload->answered) {
       closing_ |= !taken;
@@ -193,6 +198,7 @@ class Http1 final : public Protocol {
 
   void deliver(RequestParser& parser, const std::shared_ptr<Upload>& upload = nullptr) {
     http::Request request = request_of(parser);
+    if (upload) request.watcher = upload->watcher.get();
     begin(parser, request);
     if (upload && !closing_ && request.header("upgrade") == kStreamProtocol) {
       stream_ = std::make_unique<MessageStream>(

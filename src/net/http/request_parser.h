@@ -29,10 +29,12 @@ class RequestParser final : private boost::beast::http::basic_parser<true> {
   std::string_view method() const { return method_; }
   std::string_view target() const { return target_; }
   std::span<const http::Header> headers() const { return {headers_.data(), headers_.size()}; }
+  std::string_view body() const { return body_; }
   std::string take_body() { return std::move(body_); }
   std::size_t body_memory() const { return body_.capacity(); }
   bool expects_continue() const { return expects_continue_; }
   bool is_http10() const { return http10_; }
+  using basic_parser::chunked;
   using basic_parser::is_done;
   // HTTP/1.0 has no chunks, so a proxy on the way may have seen another end of the body (RFC 9112,
   // section 6.1).

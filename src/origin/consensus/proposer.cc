@@ -36,6 +36,9 @@ std::optional<Bytes> Proposer::next_entry(std::span<const Backlog> backlogs, con
       if (auto fact = codec::decode<ingest::Fact>(submission.fact->view())) {
         if (const auto* file = std::get_if<ingest::Uploaded>(&fact->what))
           entry.uploaded.push_back(file->object);
+        if (const auto* upload = std::get_if<ingest::UploadedParts>(&fact->what)) {
+          for (const ingest::UploadedPart& part : upload->parts) entry.uploaded.push_back(part.object);
+        }
         if (const auto* seal = std::get_if<timeline::Seal>(&fact->what))
           entry.uploaded.push_back(seal->page.object);
         facts.push_back(std::move(*fact));

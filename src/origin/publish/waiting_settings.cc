@@ -21,6 +21,8 @@ void add_waiting_settings(const ingest::Ledger& ledger, const ingest::Settings& 
         {"`rewind_window`", wanted.rewind_window < policy.rewind_window},
         {"`retention`", wanted.retention < std::max(policy.retention, raised)},
         {"`hold_back`", wanted.hold_back != policy.hold_back},
+        {"`low_latency`", wanted.low_latency != (policy.part_target > 0s)},
+        {"`part_target`", policy.part_target > 0s && wanted.part_target != policy.part_target},
         {"`target_duration`",
          target != 0 && target != policy.target_duration && target != event.first_target_duration},
         {"`delta` (once its earlier events have expired)", wanted.delta != policy.delta}};

@@ -8,12 +8,15 @@ namespace tidewave::origin {
 // The last object has the rest of the body, so it needs no size.
 Call copy_request(std::span<const ObjectCopy> copies) {
   Call call{.method = http::Method::kPut, .target = std::string(kCopyPath), .body = copies.back().bytes};
+  const auto name_of = [](const ObjectCopy& copy) {
+    return (copy.lists_parts ? "p" : "") + copy.digest.hex();
+  };
   std::string body;
   for (const ObjectCopy& copy : copies.first(copies.size() - 1)) {
-    call.target += fmt::format("{}-{},", copy.digest.hex(), copy.bytes.size());
+    call.target += fmt::format("{}-{},", name_of(copy), copy.bytes.size());
     body += copy.bytes.view();
   }
-  call.target += copies.back().digest.hex();
+  call.target += name_of(copies.back());
   if (!body.empty()) call.body = Bytes(std::move(body.append(call.body.view())));
   return call;
 }
@@ -24,12 +27,13 @@ Result<std::vector<ObjectCopy>> read_copy_request(const http::Request& request) 
   std::size_t taken = 0;
   do {
     std::string_view item = take_until(list, ',');
+    const bool lists_parts = take_prefix(item, "p");
     const auto digest = Digest::from_hex(take_until(item, '-'));
     const std::size_t left = request.body.size() - taken;
     const auto size = list.empty() ? left : parse_number<std::size_t>(item);
     if (!digest || !size || *size > left || copies.size() == kBatchObjects)
       return fail("name up to {} objects, each by its SHA-256 in hex and its size", kBatchObjects);
-    copies.push_back({*digest, request.body.slice(taken, *size)});
+    copies.push_back({*digest, request.body.slice(taken, *size), lists_parts});
     taken += *size;
   } while (!list.empty());
   return copies;

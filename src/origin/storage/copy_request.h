@@ -12,7 +12,8 @@ namespace tidewave::origin {
 
 struct ObjectCopy {
   Digest digest;
-  Bytes bytes;  // Unchecked.
+  Bytes bytes;               // Unchecked.
+  bool lists_parts = false;  // The bytes are the checksums of stored objects that make it up.
 };
 
 // The body of a 200 has one of these for each object. Any other status is about all of them.

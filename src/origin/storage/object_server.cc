@@ -1,6 +1,8 @@
 #include "origin/storage/object_server.h"
 
 #include "base/codec.h"
+#include "cache/fetch/join_parts.h"
+#include "timeline/parts.h"
 
 namespace tidewave::origin {
 namespace {
@@ -85,9 +87,23 @@ void ObjectServer::take_copy(const ObjectCopy& copy, const std::function<void(Re
   const Found put = [this, done, stored](const std::optional<VerifiedBody>& body) {
     body ? store_.put(*body, Disk::Lane::kPublish, stored) : done(kCopyNeedsBytes);
   };
+  if (copy.lists_parts) return join_stored(copy, put);
   if (copy.bytes.empty()) return store_.get(copy.digest, Disk::Lane::kPublish, put);
   store_.verify(copy.bytes, copy.digest, [put, done](const std::optional<VerifiedBody>& body) {
     body ? put(body) : done(fail("the bytes do not match their checksum"));
+  });
+}
+
+void ObjectServer::join_stored(const ObjectCopy& copy, const Found& found) {
+  const auto parts = codec::decode<std::vector<Digest>>(copy.bytes.view());
+  if (!parts || parts->empty() || parts->size() > timeline::kMaxParts) return found(std::nullopt);
+  const auto get_part = [&](std::size_t index, const cache::GotBody& got) {
+    store_.get((*parts)[index], Disk::Lane::kPublish, [got](const std::optional<VerifiedBody>& body) {
+      body ? got(*body) : got(fail("the part is not here"));
+    });
+  };
+  cache::join_parts(copy.digest, parts->size(), get_part, [found](const Result<VerifiedBody>& body) {
+    found(body ? std::optional(*body) : std::nullopt);
   });
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/codec.h"
 #include "origin/consensus/messages.h"
 #include "origin/storage/copy_request.h"
 
@@ -23,11 +24,14 @@ Duration time_allowed(std::size_t size) {
 
 }  // namespace
 
-void Replicator::replicate(VerifiedBody body, bool has_priority, Done done) {
+void Replicator::replicate(VerifiedBody body, bool has_priority, Done done,
+                           const std::vector<Digest>& parts) {
   const Duration allowed = time_allowed(body.bytes().size());
   const auto upload = std::make_shared<Upload>(
       Upload{++uploads_, std::move(body), has_priority, scheduler_.now() + allowed, std::move(done)});
-  upload->may_hold.fill(store_.holds(upload->body.digest()) || store_.writing(upload->body.digest()));
+  if (!parts.empty()) upload->list_of_parts = Bytes(codec::encode(parts));
+  upload->may_hold.fill(!parts.empty() || store_.holds(upload->body.digest()) ||
+                        store_.writing(upload->body.digest()));
   unfinished_[upload->number] = upload;
   upload->timeout =
       scheduler_.after(allowed, [this, weak = std::weak_ptr(upload)] { time_out(weak.lock()); });
@@ -85,7 +89,7 @@ void Replicator::send(std::size_t peer, Queue& queue) {
     if (left <= 0s) continue;  // Repair makes this copy.
     time_left = std::max(time_left, left);
     size += bytes.size();
-    copies.push_back({upload->body.digest(), bytes});
+    copies.push_back({upload->body.digest(), bytes, upload->may_hold[peer] && !bytes.empty()});
     transfer.uploads.push_back(upload);
   }
   if (copies.empty()) return;

@@ -23,8 +23,8 @@ class Replicator {
       : scheduler_(scheduler), transport_(transport), fleet_(fleet), self_(self), store_(store) {}
 
   // Calls back once, later, within a few seconds. The third copy goes on after that. One with priority never
-  // waits for the others' calls.
-  void replicate(VerifiedBody body, bool has_priority, Done done);
+  // waits for the others' calls. A peer that has the body's `parts` makes it of those.
+  void replicate(VerifiedBody body, bool has_priority, Done done, const std::vector<Digest>& parts = {});
   // Drops the calls to `peer`, and makes those anew that an upload still waits for.
   void resend(std::size_t peer);
 
@@ -41,8 +41,9 @@ class Replicator {
     std::array<std::string, kOrigins> troubles;
     std::array<Handle, kOrigins> retries;
     Handle timeout;
+    Bytes list_of_parts;  // Empty if it has none.
 
-    Bytes bytes_for(std::size_t peer) const { return may_hold[peer] ? Bytes() : body.bytes(); }
+    Bytes bytes_for(std::size_t peer) const { return may_hold[peer] ? list_of_parts : body.bytes(); }
   };
   using Shared = std::shared_ptr<Upload>;
   struct Transfer {

@@ -1,5 +1,6 @@
 #include "sim/world/exchange.h"
 
+#include "base/growing_body.h"
 #include "base/text.h"
 #include "sim/world/world.h"
 
@@ -63,6 +64,7 @@ void Exchange::send_request(std::size_t sent) {
 void Exchange::arrive() {
   if (!server_->handlers_.contains(port_)) return fail_from_server("connection refused");
   arrived_at_ = caller_.world().elapsed();
+  servers_process_ = server_->process_;
   arrival_ = ++server_->arrivals_;
   server_->serving_[arrival_] = weak_from_this();
   if (arrival_ % 1024 == 0)
@@ -79,15 +81,56 @@ void Exchange::deliver() {
     const std::string_view name = take_until(value, ':');
     headers.push_back({name, trim(value)});
   }
+  if (call_.growing_body) headers.push_back({"Transfer-Encoding", "chunked"});
   http::Request request{call_.method, call_.target, headers};
   request.client = caller_.address;
   if (identity_) request.caller = &*identity_;
-  if (!call_.body.empty()) {
+  if ((!call_.body.empty() || call_.growing_body) && !chunks_) {
     if (auto refusal = handler->second->screen(request)) return reply(0, std::move(*refusal));
   }
+  if (call_.growing_body && !chunks_) {
+    watcher_ = handler->second->watch_body(request);
+    return open_chunks();
+  }
+  const std::unique_ptr<http::BodyWatcher> watched = std::move(watcher_);
+  request.watcher = watched.get();
   request.body = call_.body;
   if (const auto& watcher = caller_.world().on_request) watcher(caller_, *server_, request);
   handler->second->handle(request, http::Responder(shared_from_this(), 0));
+}
+
+void Exchange::open_chunks() {
+  chunks_ = std::make_shared<Flow>(caller_, *server_, Bottleneck::of_requests);
+  call_.growing_body->on_change = [weak = weak_from_this()] {
+    if (const auto self = weak.lock()) self->send_chunks();
+  };
+  send_chunks();
+}
+
+void Exchange::send_chunks() {
+  if (!done_ || caller_.process_ != callers_process_) return;
+  // An empty one is the last.
+  const auto send = [this](const Bytes& chunk) {
+    chunks_->send(chunk.size(), [weak = weak_from_this(), chunk](std::size_t arrived) {
+      if (const auto self = weak.lock(); self && arrived == chunk.size())
+        self->server_->run(self->servers_process_, [self, chunk] { self->take_chunk(chunk); });
+    });
+  };
+  const GrowingBody& body = *call_.growing_body;
+  while (chunks_sent_ < body.pieces().size()) send(body.pieces()[chunks_sent_++]);
+  if (body.is_finished()) send({});
+}
+
+void Exchange::take_chunk(const Bytes& chunk) {
+  if (broken_) return;
+  arrived_at_ = caller_.world().elapsed();
+  chunks_taken_ += chunk.view();
+  if (chunk.empty()) {
+    call_.body = Bytes(std::move(chunks_taken_));
+    deliver();
+  } else if (watcher_) {
+    watcher_->on_body(chunks_taken_);
+  }
 }
 
 // Each call has a connection of its own. One that arrives after its caller gave up had connected at once.

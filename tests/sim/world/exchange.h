@@ -31,6 +31,9 @@ class Exchange : public http::ReplySink, public std::enable_shared_from_this<Exc
   void send_request(std::size_t sent);
   void arrive();
   void deliver();
+  void open_chunks();
+  void send_chunks();
+  void take_chunk(const Bytes& chunk);
   void send_body(std::size_t sent);
   void open_stream();
   void write(const Bytes& message);
@@ -55,6 +58,12 @@ class Exchange : public http::ReplySink, public std::enable_shared_from_this<Exc
   bool broken_ = false;
   std::shared_ptr<Flow> up_;  // Both are set once the server has accepted a stream.
   std::shared_ptr<Flow> down_;
+  // For a body that grows, once its head has arrived.
+  std::uint64_t servers_process_ = 0;
+  std::shared_ptr<Flow> chunks_;
+  std::size_t chunks_sent_ = 0;
+  std::string chunks_taken_;
+  std::unique_ptr<http::BodyWatcher> watcher_;
 };
 
 }  // namespace tidewave::sim

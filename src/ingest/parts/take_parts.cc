@@ -1,0 +1,108 @@
+#include "ingest/parts/take_parts.h"
+
+#include <fmt/format.h>
+
+#include "ingest/parts/name_series.h"
+#include "ingest/paths.h"
+#include "ingest/walker/open_segments.h"
+
+namespace tidewave::ingest {
+namespace {
+
+const media::Reading* init_reading(const ChannelDraft& channel, const Label& label, const Feed& feed,
+                                   const timeline::Slot& slot) {
+  for (const std::string& path : feed.shared) {
+    for (const File& file : channel.name(label, path).files) {
+      if (slot.decoding && slot.decoding->init && file.object.digest == slot.decoding->init->digest)
+        return &file.reading;
+    }
+  }
+  return nullptr;
+}
+
+walker::Parts timed(const UploadedParts& upload, const media::Reading& init) {
+  walker::Parts timed;
+  for (const UploadedPart& part : upload.parts) {
+    const media::Description read = media::describe({.samples = part.samples}, &init);
+    const bool is_first = timed.parts.empty();
+    if (is_first) timed.timestamp = read.timing.start_time();
+    timed.parts.push_back({part.object, part.running_digest,
+                           std::min(read.timing.duration(), timeline::kLongestTarget),
+                           part.independent || is_first || !has_kind(read.streams, media::Kind::kVideo)});
+  }
+  return timed;
+}
+
+// Whether it has had the time to get parts since its last discontinuity, and has none.
+bool lacks_parts(const timeline::Track& track) {
+  constexpr Number kSegments = 4;
+  if (!track.has(track.next - kSegments) || track.newest().object.format == timeline::Format::kVtt)
+    return false;
+  for (Number number = track.next - kSegments; number < track.next; ++number) {
+    if (track.at(number).breaks || track.at(number).kind != timeline::Slot::Kind::kSegment) return false;
+  }
+  return track.parts.empty() || track.parts.back()->number < track.next - kSegments;
+}
+
+std::string why_no_parts(const timeline::Event& event, const Run& run, const timeline::Slot& newest) {
+  if (!run.is_numbered()) {
+    return fmt::format(
+        "each start of its encoder needs a number of its own: use `tidewave push`, or send to {}",
+        named_url(event.channel, run.label.source));
+  }
+  if (!walker::may_precede_parts(newest)) return "only fMP4 that is not encrypted can be cut";
+  const Duration target = event.policy.part_target;
+  return fmt::format(
+      "its segments must come in CMAF chunks of {} to {} ms (see `part_target`), and their names may differ "
+      "only "
+      "in a number",
+      walker::shortest_part(target) / 1ms, target / 1ms);
+}
+
+}  // namespace
+
+Verdict::Kind take_parts(ChannelDraft& channel, const Label& label, const UploadedParts& upload) {
+  const timeline::Event* event = channel.event();
+  if (event == nullptr) return Verdict::Kind::kStandby;
+  if (event->policy.part_target == 0s || upload.parts.empty()) return Verdict::Kind::kLate;
+  walker::Context context(channel.walker_state(), channel);
+  std::vector<std::pair<std::string, const media::Reading*>> candidates;
+  for (const auto& [path, track] : context.program.tracks) {
+    const timeline::Slot& newest = context.slots(track).newest();
+    const Run* run = channel.run(context.period(newest.placement.discontinuity_sequence)->run);
+    const Feed* feed =
+        run != nullptr && run->label == label && run->is_numbered() ? channel.feed(run->id, path) : nullptr;
+    if (feed != nullptr && is_of_series(feed->previous_path, feed->newest_path, upload.path))
+      candidates.emplace_back(path, init_reading(channel, label, *feed, newest));
+  }
+  if (candidates.size() != 1 || candidates.front().second == nullptr) return Verdict::Kind::kStandby;
+  const auto& [path, init] = candidates.front();
+  walker::Parts parts = timed(upload, *init);
+  // An origin that has acknowledged the whole segment owes its parts no longer.
+  parts.may_open =
+      upload.is_complete || std::ranges::all_of(channel.name(label, upload.path).files, &File::run);
+  return walker::add_parts(context, path, parts);
+}
+
+std::vector<Problem> missing_parts(const Ledger& ledger) {
+  std::vector<Problem> problems;
+  for (const auto& [name, channel] : ledger.state().channels()) {
+    const timeline::Event& event = channel->newest();
+    if (event.policy.part_target == 0s || event.ended) continue;
+    const walker::Program* program = find_note(ledger.notes().tables().programs, name + '/');
+    const Run* run = program == nullptr
+                         ? nullptr
+                         : find_note(ledger.notes().tables().runs, name + '/' + run_key(program->air));
+    if (run == nullptr) continue;
+    const auto lacking = std::ranges::find_if(
+        program->tracks, [&](const auto& each) { return lacks_parts(*event.tracks.at(each.second.id)); });
+    if (lacking == program->tracks.end()) continue;
+    problems.push_back(
+        {Problem::Severity::kWarning,
+         fmt::format("{}: `low_latency` is set, but {} gets no parts: {}", name, lacking->first,
+                     why_no_parts(event, *run, event.tracks[lacking->second.id]->newest()))});
+  }
+  return problems;
+}
+
+}  // namespace tidewave::ingest

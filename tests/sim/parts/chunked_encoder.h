@@ -1,0 +1,73 @@
+// One start of an encoder of chunked CMAF, with two variants and their audio. Destroying it kills it.
+#pragma once
+
+#include <list>
+
+#include "base/growing_body.h"
+#include "sim/tree.h"
+
+namespace tidewave::sim {
+
+inline constexpr std::size_t kChunkedRenditions = 3;
+inline constexpr int kChunksInSegment = 4;
+inline constexpr Duration kChunkLength = 500ms;
+
+// Where a chunk is from.
+struct MadeChunk {
+  std::string run;
+  std::size_t rendition = 0;
+  int serial = 0;  // Within its run.
+  Duration made{};
+};
+using MadeChunks = std::map<Digest, MadeChunk>;
+
+class ChunkedEncoder {
+ public:
+  enum class Way : std::uint8_t {
+    kCopies,    // To every destination, once, as ffmpeg does.
+    kRetrying,  // To one. What fails goes to the next, whole.
+    kLosing,    // To one. A segment that fails is lost, and later ones go to the next.
+  };
+  struct Options {
+    std::string run;
+    std::string base_path;
+    std::vector<Address> destinations;
+    Way way = Way::kCopies;
+    int chunks_together = 1;  // More make longer chunks.
+    std::function<std::string(int number)> tags = [](int) { return ""; };
+  };
+
+  ChunkedEncoder(Host& host, MadeChunks& made, Options options);
+
+  // Breaks the connection of the rendition's open segment, which is then lost.
+  void cut(std::size_t rendition) { renditions_[rendition].call->reset(); }
+  // The open segments are the last.
+  void finish() { last_number_ = renditions_[0].serial / kChunksInSegment; }
+
+ private:
+  struct Rendition {
+    int serial = 0;
+    std::list<Handle>::iterator call;
+    Handle timer;
+  };
+  struct Segment;
+
+  std::vector<Address> destinations() const;
+  void make_chunk(std::size_t index);
+  void begin_segment(std::size_t index);
+  void conclude(const std::shared_ptr<Segment>& segment);
+  void list(std::size_t index, int number, bool is_last);
+  void put(
+      const std::string& path, const Bytes& body, const std::function<void()>& then = [] {});
+
+  Host& host_;
+  MadeChunks& made_;
+  Options options_;
+  std::array<Rendition, kChunkedRenditions> renditions_;
+  std::array<std::shared_ptr<Segment>, kChunkedRenditions> open_;
+  std::list<Handle> calls_;
+  std::size_t current_ = 0;  // Of the destinations.
+  std::optional<int> last_number_;
+};
+
+}  // namespace tidewave::sim

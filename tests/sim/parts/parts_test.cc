@@ -1,0 +1,210 @@
+#include <gmock/gmock.h>
+
+#include "sim/parts/parts_rig.h"
+#include "support/seeds.h"
+
+namespace tidewave::sim {
+namespace {
+
+using testing::HasSubstr;
+using Way = ChunkedEncoder::Way;
+
+// The first two segments of a run show how its files are named.
+constexpr std::string_view kFiveSegments = "0-3 4-7 8-11* 12-15* 16-19*";
+
+void finish(PartsRig& rig, ChunkedEncoder& encoder, Duration after) {
+  rig.world.run_for(after);
+  encoder.finish();
+  rig.check_in_the_end();
+}
+
+void expect_listed(const PartsRig& rig, std::string_view expected) {
+  for (std::size_t rendition = 0; rendition < kChunkedRenditions; ++rendition)
+    EXPECT_EQ(rig.listed(rendition), expected) << "rendition " << rendition;
+}
+
+std::string problems(PartsRig& rig) {
+  std::string all;
+  for (const Problem& problem : rig.tree.status(origin_name(0)).problems) all += problem.text;
+  return all;
+}
+
+TEST(Parts, ReachClientsWhileTheirSegmentIsUploaded) {
+  for (const bool through_push : {false, true}) {
+    PartsRig rig;
+    finish(rig, *rig.start(through_push ? rig.pushed() : rig.direct()), 9s);
+    expect_listed(rig, kFiveSegments);
+    EXPECT_LT(std::ranges::max(rig.publishing_delays), 50ms);
+    EXPECT_LT(std::ranges::max(rig.part_delays), 50ms);
+  }
+}
+
+TEST(Parts, CrossEachLinkOnce) {
+  for (const bool through_push : {false, true}) {
+    PartsRig rig;
+    finish(rig, *rig.start(through_push ? rig.pushed() : rig.direct(Way::kRetrying)), 39s);
+    ASSERT_EQ(rig.joined.size(), 18 * kChunkedRenditions);
+    for (const std::string& segment : rig.joined) EXPECT_FALSE(rig.filled.contains(segment)) << segment;
+    for (const auto& [digest, count] : rig.origin_fetches) EXPECT_EQ(count, 1);
+    // Parts, the first two segments, and the init segments.
+    EXPECT_LE(rig.origin_fetches.size(), (18 * kChunksInSegment + 2 + 1) * kChunkedRenditions);
+    const std::size_t uploaded = rig.bytes_put.at({"encoders", through_push ? "push" : origin_name(0)});
+    for (const auto& [link, bytes] : rig.bytes_put)
+      EXPECT_LT(bytes, uploaded * 105 / 100) << link.first << " to " << link.second;
+  }
+}
+
+TEST(Parts, AreNotMadeOrStreamedWithoutTheSetting) {
+  PartsRig rig;
+  rig.low_latency = false;
+  for (const std::string& origin : rig.tree.origins()) {
+    rig.tree.kill(origin);
+    rig.tree.start(origin);
+  }
+  rig.world.run_for(3s);
+  finish(rig, *rig.start(rig.pushed()), 9s);
+  expect_listed(rig, "0-3 4-7 8-11 12-15 16-19");
+  EXPECT_EQ(rig.streamed_by_push, 0);
+}
+
+TEST(Parts, OfAnEncoderThatDiesBecomeAShortSegment) {
+  for (const bool through_push : {false, true}) {
+    PartsRig rig;
+    auto encoder = rig.start(through_push ? rig.pushed() : rig.direct());
+    rig.world.run_for(7300ms);
+    encoder = rig.start(through_push ? rig.pushed() : rig.direct());
+    finish(rig, *encoder, 5s);
+    expect_listed(rig, "0-3 4-7 8-11* 12-13* | 0-3 4-7 8-11*");
+  }
+}
+
+TEST(Parts, OfOneVariantStandInForAnotherThatHasNone) {
+  PartsRig rig;
+  auto encoder = rig.start(rig.direct());
+  rig.world.run_for(6530ms);
+  encoder = rig.start(rig.direct());
+  finish(rig, *encoder, 3s);
+  EXPECT_EQ(rig.listed(0), "0-3 4-7 8-11* 12-12* | 0-3 4-7");
+  EXPECT_EQ(rig.listed(1), "0-3 4-7 8-11* stand-in | 0-3 4-7");
+}
+
+TEST(Parts, ComeOnlyFromTheSourceOnAir) {
+  PartsRig rig;
+  auto main = rig.start(rig.direct());
+  rig.world.run_for(700ms);
+  const auto backup = rig.start(rig.direct(Way::kCopies, "backup"));
+  rig.world.run_for(7100ms);
+  main.reset();
+  finish(rig, *backup, 4s);
+  expect_listed(rig, "0-3 4-7 8-11* 12-14* | 12-15 16-19* 20-23*");
+}
+
+TEST(Parts, GoOnAtAnotherOriginWhenTheirsDies) {
+  for (const Way way : {Way::kCopies, Way::kRetrying}) {
+    PartsRig rig;
+    const auto encoder = rig.start(rig.direct(way));
+    rig.world.run_for(7300ms);
+    rig.tree.kill(origin_name(0));
+    finish(rig, *encoder, 2s);
+    expect_listed(rig, kFiveSegments);
+  }
+}
+
+TEST(Parts, OfALostSegmentKeepItsPlace) {
+  for (const std::size_t rendition : {0, 2}) {
+    PartsRig rig;
+    const auto encoder = rig.start(rig.direct(Way::kLosing));
+    rig.world.run_for(6800ms);
+    encoder->cut(rendition);
+    finish(rig, *encoder, 6s);
+    EXPECT_THAT(rig.listed(rendition),
+                testing::MatchesRegex(R"(0-3 4-7 8-11\* 12-12\* 16-19\*? 20-23\* 24-27\*)"));
+    EXPECT_EQ(rig.chunks_lost(), 3);
+  }
+}
+
+TEST(Parts, LoseNothingToAnUplinkThatStalls) {
+  PartsRig rig;
+  const auto encoder = rig.start(rig.pushed());
+  rig.world.run_for(7300ms);
+  for (const std::string& origin : rig.tree.origins())
+    rig.world.cut_both_ways(rig.tree.host("push"), rig.tree.host(origin));
+  rig.world.run_for(20s);
+  rig.world.heal();
+  finish(rig, *encoder, 20s);
+  EXPECT_EQ(rig.chunks_lost(), 0) << rig.listed(0);
+  EXPECT_THAT(rig.listed(0), testing::EndsWith("*"));
+}
+
+TEST(Parts, PutOffADiscontinuityThatIsToldAfterThem) {
+  PartsRig rig;
+  ChunkedEncoder::Options options = rig.direct();
+  options.tags = [](int number) { return number == 3 ? "#EXT-X-DISCONTINUITY\n#EXT-X-CUE-OUT:30\n" : ""; };
+  finish(rig, *rig.start(options), 11s);
+  expect_listed(rig, "0-3 4-7 8-11* 12-15* | 16-19 20-23*");
+  EXPECT_NE(rig.event().tracks[0]->at(3).markers, nullptr);
+}
+
+TEST(Parts, ThatAreMissingShowInTheStatus) {
+  const auto problems_of = [](const std::function<void(ChunkedEncoder::Options&)>& edit) {
+    PartsRig rig;
+    ChunkedEncoder::Options options = rig.direct();
+    edit(options);
+    const auto encoder = rig.start(options);
+    rig.world.run_for(11s);
+    std::string shown = problems(rig);
+    finish(rig, *encoder, 0s);
+    EXPECT_EQ(rig.chunks_lost(), 0);
+    return shown;
+  };
+  EXPECT_EQ(problems_of([](auto&) {}), "");
+  EXPECT_THAT(problems_of([](auto& options) { options.base_path = "/ingest/match"; }),
+              HasSubstr("use `tidewave push`"));
+  EXPECT_THAT(problems_of([](auto& options) { options.chunks_together = 2; }),
+              HasSubstr("chunks of 467 to 550 ms"));
+}
+
+// An origin and a shield each have a fault, and the encoder may be killed, all at random times.
+TEST(Parts, KeepThePromisesUnderFaults) {
+  for (const std::uint64_t seed : seeds(30)) {
+    PartsRig rig(seed, seed % 5 == 0 ? 20ms : 200us);
+    World& world = rig.world;
+    const std::size_t way = world.below(4);
+    const auto options = [&] { return way == 3 ? rig.pushed() : rig.direct(static_cast<Way>(way)); };
+    auto encoder = rig.start(options());
+    std::string story = fmt::format("seed {}, way {}", seed, way);
+    const auto inflict = [&](std::span<const Fault> faults, const std::vector<std::string>& tier) {
+      const Fault& fault = faults[world.below(faults.size())];
+      const std::size_t victim = world.below(tier.size());
+      const Duration at = world.between(5s, 12s);
+      const Duration lasts = world.between(0s, 8s);
+      story += fmt::format(", {} {} at {} ms for {}", tier[victim], fault.name, at / 1ms, lasts / 1ms);
+      world.schedule(at, [&rig, &fault, &tier, victim, lasts] {
+        if (fault.harm >= Fault::Harm::kDisk) rig.judge.health.disturb(disk_name(victim));
+        rig.world.schedule(lasts, fault.begin(rig.stage, tier[victim]));
+      });
+    };
+    for (const std::string& origin : rig.tree.origins())
+      rig.stage.backups[origin] = rig.tree.host(origin).disk().image();
+    inflict(origin_faults(), rig.tree.origins());
+    inflict(shield_faults(), rig.tree.shields());
+    const bool restarts = world.chance(0.5);
+    if (const Duration at = world.between(5s, 16s); restarts) {
+      story += fmt::format(", a restart at {} ms", at / 1ms);
+      world.schedule(at, [&] { encoder = rig.start(options()); });
+    }
+    SCOPED_TRACE(story);
+    world.run_for(36s);
+    finish(rig, *encoder, 0s);
+    if (!restarts && static_cast<Way>(way) != Way::kLosing) {
+      EXPECT_EQ(rig.chunks_lost(), 0) << rig.listed(0) << '\n' << rig.listed(1) << '\n' << rig.listed(2);
+    }
+    for (std::size_t rendition = 0; rendition < kChunkedRenditions; ++rendition)
+      EXPECT_THAT(rig.listed(rendition), testing::EndsWith("*"));
+    const std::size_t cold_returns = rig.tree.shield_starts() - rig.tree.shields().size();
+    for (const auto& [digest, count] : rig.origin_fetches) EXPECT_LE(count, 4 + cold_returns);
+  }
+}
+
+}  // namespace
+}  // namespace tidewave::sim
