@@ -4,6 +4,7 @@
 // alternatives, are numbered from 1 in their order, which is enough between nodes of one version. Readers
 // skip fields that they do not know, and leave missing ones at their defaults. A variant is a message with
 // one field. A container, an optional or a pointer is a message that holds each element as field 1.
+// A stored struct's empty strings are left out, so none may have another default.
 #pragma once
 
 #include <algorithm>
@@ -200,6 +201,13 @@ std::string write_message(const T& value) {
     write_field(out, 2, value.second);
   } else if constexpr (Container<T>) {
     for (const auto& element : value) write_field(out, 1, element);
+  } else if constexpr (Tagged<T>) {
+    detail::for_each_field(value, [&](Tag tag, const auto& field) {
+      if constexpr (std::is_same_v<decltype(field), const std::string&>) {
+        if (field.empty()) return;
+      }
+      write_field(out, tag, field);
+    });
   } else {
     detail::for_each_field(value, [&](Tag tag, const auto& field) { write_field(out, tag, field); });
   }
