@@ -21,6 +21,9 @@ and no session waits for a rendition that is not yet in the master.
 Two smaller faults showed in the traces. A source that an operator had put on air was told for ever that it "is going on air". And a key that came just after the end marker passed for
 a restart's first file, which put the end off by a segment.
 
+Two seeds of restarts that read their playlists back were also the walker's fault. A tag looked for its period only within half a segment of its arrival, though video opens
+that period soon after long subtitles begin (`new_names/storm` 24000116). And a period that they had missed was taken for their own, though it was far shorter than their segment (`fixed_number/storm` 24000188).
+
 ## A backup that is catching up
 
 On an overloaded machine a backup's segment was listed after the main's of 1 s later. The record shows that it was made before the main's last, and that its playlist got through 12 s late.
@@ -50,7 +53,7 @@ Nine settings of numbered runs, 2,000 seeds each from 13,000,001. Four of the se
 | After | 0 | 0 | 14 | 63 |
 
 The 14 are audio or subtitles, in 8 broadcasts with a backup. The first in each got "standby" or 409. The five settings with network faults have 40 of the flawed broadcasts.
-All settings that keep the contract, numbered and pushed, were also played on 300 seeds from 1,000,001, and no count rose.
+All settings that keep the contract, numbered and pushed, were also played on 300 seeds from 1,000,001, and no count rose. In 4,500 broadcasts with joiners, only `storm` 13002293 has a new finding: an event of nothing but subtitles has no master.
 
 **Tried, and taken back.** In `storm` 33 a variant joins at a restart, and gets another number than its ladder. Counting from its own start, and not the period's, did not mend that.
 

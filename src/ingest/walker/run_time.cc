@@ -84,12 +84,24 @@ class Placer {
       return by_clocks(mark, true, last.end() - half(), last.end(), 0s).value_or(*dated);
     const Period* period = period_of_tag(last, mark);
     Duration start = period == nullptr ? last.end() : period->start;
-    if (has_paused && !run_.start.is_one_process) start = start_of_resumption(last, mark).value_or(start);
+    // Every rendition is cut at a tag, so an entry is not of a period that it far outlasts.
+    const bool outlasts_it = std::ranges::any_of(context_.program.periods, [&](const Period& each) {
+      return each.run == run_.start.id && agree(each.start, start) && each.end &&
+             start + mark.duration / 2 > each.end;
+    });
+    if ((has_paused || outlasts_it) && !run_.start.is_one_process)
+      start = start_of_resumption(last, mark).value_or(start);
     // It is that period's tag and was held up, or it is a restart's. The others' next entries will tell.
     if (period != nullptr && start > period->start && start >= context_.live_edge() &&
         !context_.reached(mark.made + kPatience))
       return std::nullopt;
-    if (start <= last.end() + half() || is_guess(start, last)) start = last.end();
+    // It may have missed a whole period that was shorter than half of its own segments.
+    const auto is_missed = [&](const Period& each) {
+      return each.run == run_.start.id && each.start > last.middle() && each.end == start;
+    };
+    const bool is_near =
+        start <= last.end() + half() && std::ranges::none_of(context_.program.periods, is_missed);
+    if (is_near || is_guess(start, last)) start = last.end();
     return by_clocks(mark, true, start - half(), start, 0s).value_or(start);
   }
 
@@ -118,10 +130,11 @@ class Placer {
     if (periods.empty() || periods.back().run != run_.start.id ||
         std::any_of(feed_.pending.upper_bound(mark.sequence), feed_.pending.end(), has_tag))
       return std::nullopt;
-    // Another feed may have gone on through several tags already, if it had a backlog.
+    // Another feed may have gone on through several tags already, if it had a backlog. One with shorter
+    // segments opens the period while this one is still being made.
     for (const Period& period : periods) {
       if (period.run == run_.start.id && period.cause == Period::Cause::kTag &&
-          period.start > last.middle() && period.opened > mark.made - half() &&
+          period.start > last.middle() && period.opened > mark.made - std::max(half(), mark.duration) &&
           period.opened < mark.made + std::max(half(), kPatience))
         return period.start;
     }
