@@ -57,4 +57,4 @@ All settings that keep the contract, numbered and pushed, were also played on 30
 
 **Tried, and taken back.** In `storm` 33 a variant joins at a restart, and gets another number than its ladder. Counting from its own start, and not the period's, did not mend that.
 
-**The oracle was wrong once** (`reused_names/storm` 24000143). Of two runs' segments with the same bytes, it took the later. It now first takes the one whose run has the period.
+**The oracle was wrong twice** (`reused_names/storm` 24000143 and 24000092). Of two runs' segments with the same bytes, it took the later. It now first takes the one whose run has the period, and for a stand-in the one that was lent.

@@ -20,6 +20,19 @@ bool has_run_in_period(const SeenEvent& event, const Run& run, std::uint64_t per
   });
 }
 
+// A stand-in is the segment that another track lists with its number, period and bytes.
+void identify_stand_ins(const SeenEvent& event, Listing& listing) {
+  for (Entry& entry : listing) {
+    if (entry.is_own || entry.segment == nullptr) continue;
+    for (const SeenTrack& track : event.tracks) {
+      const auto lent = std::ranges::find(track.listing, entry.number, &Entry::number);
+      if (lent != track.listing.end() && lent->is_own && lent->period == entry.period &&
+          lent->bytes == entry.bytes)
+        entry.segment = lent->segment;
+    }
+  }
+}
+
 }  // namespace
 
 bool shows_another_run(const Listing& listing, const Run& run, std::uint64_t after, std::uint64_t before) {
@@ -49,6 +62,7 @@ Evidence::Evidence(Trial& trial) {
         if (entry.is_own) published_.try_emplace(entry.segment, entry.added);
       }
     }
+    for (SeenTrack& track : event.tracks) identify_stand_ins(event, track.listing);
   }
   for (const Segment* segment : trial.unheld) note_expiry(broadcast, *segment);
 }
