@@ -9,6 +9,7 @@
 #include "ingest/binder/entries.h"
 #include "ingest/binder/read_back.h"
 #include "ingest/binder/runs.h"
+#include "ingest/binder/ties.h"
 #include "ingest/limits.h"
 #include "ingest/paths.h"
 
@@ -102,14 +103,20 @@ Match match_of(const ChannelDraft& channel, const std::vector<const Run*>& runs,
                             match.fit.kind == Fit::Kind::kJoins &&
                             channel.feed(run->previous, playlist.path) != nullptr &&
                             channel.name(arrival.label, playlist.segments.front().path).uses.empty();
-    if (!match.fit.is_claim() && !outlives_it && !is_renamed &&
+    // A playlist on a closed connection seems older than it is.
+    const bool follows_its_end = run->id < current.id && match.fit.kind == Fit::Kind::kExtends &&
+                                 channel.feed(run->id, playlist.path)->ended;
+    if (!match.fit.is_claim() && !outlives_it && !is_renamed && !follows_its_end &&
         (best.run == nullptr || is_better(channel, match, best, arrival.route.origin)))
       best = match;
   }
   // A proxy may have held it up across a restart.
   const Run* previous = channel.run(current.previous);
   if (best.run != nullptr || previous == nullptr || sent > current.first_listed + kMostLag ||
-      (current.reuses_names && !arrival.via_proxy))
+      (current.reuses_names
+           ? !arrival.via_proxy
+           : std::ranges::count(channel.name(arrival.label, playlist.segments.back().path).uses, current.id,
+                                &Use::run) > 0))
     return best;
   const Fit fit = fit_of(channel, *previous, arrival, playlist);
   const bool is_its = fit.kind == Fit::Kind::kCopy || fit.kind == Fit::Kind::kKnown ||
@@ -202,7 +209,9 @@ tl::expected<Run*, Verdict> run_for(ChannelDraft& channel, const std::vector<con
       const auto has_come = [&](const ListedSegment& segment) {
         return std::ranges::any_of(channel.name(arrival.label, segment.path).files, is_free);
       };
-      if (match.fit.awaits_run && std::ranges::none_of(playlist.segments, has_come))
+      const bool must_wait = match.fit.awaits_run ||
+                             (match.fit.is_untied && channel.upload_time() < arrival.times.done + kDoubt);
+      if (must_wait && std::ranges::none_of(playlist.segments, has_come))
         return refuse(Kind::kOvertakes, fmt::format("waiting for {}", newest));
       if (match.fit.awaits_run ||
           (!match.run->is_numbered() && channel.upload_time() < arrival.times.done + kDoubt))
@@ -224,11 +233,16 @@ tl::expected<Run*, Verdict> run_for(ChannelDraft& channel, const std::vector<con
     return refuse(Kind::kOverLimit, fmt::format("a channel has at most {} runs at a time", kMostRuns));
   if (current == nullptr) return &begin_first_run(channel, arrival, playlist);
   const Run& previous = *newest_start(runs);
-  if (arrival.times.sent < previous.first_listed) {
+  const Run& last = *runs.back();
+  const bool precedes_claim =
+      last.is_young && (last.differs || last.went_back) && arrival.times.latest < last.began;
+  if (arrival.times.sent < previous.first_listed || precedes_claim) {
     return refuse(Kind::kLate,
                   fmt::format("{} is left out, as its encoder has started again since it sent this playlist",
                               playlist.segments.back().path));
   }
+  if (is_from_before(channel, previous, arrival, playlist))
+    return tl::unexpected(untied(channel, {}, arrival, playlist));
   const Fit fit = fit_of(channel, previous, arrival, playlist);
   // That is too late for a retry to the origin that has answered it.
   if (fit.is_young && fit.is_usual_origin &&

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "ingest/binder/lookup.h"
+#include "ingest/binder/ties.h"
 #include "ingest/limits.h"
 
 namespace tidewave::ingest::binder {
@@ -309,12 +310,8 @@ class Comparison {
   const bool is_young_;
 };
 
-}  // namespace
-
-Fit fit_of(const ChannelDraft& channel, const Run& run, const Arrival& arrival,
-           const MediaPlaylist& playlist) {
-  if (const Feed* feed = channel.feed(run.id, playlist.path))
-    return Comparison(channel, run, *feed, arrival, playlist).fit();
+Fit fit_of_unlisted(const ChannelDraft& channel, const Run& run, const Arrival& arrival,
+                    const MediaPlaylist& playlist) {
   const Duration age = duration_from(playlist, playlist.first);
   Fit fit{.is_young = arrival.times.sent - run.made >= age - longest_segment(playlist) / 2,
           .distance = std::numeric_limits<Sequence>::max(),
@@ -324,22 +321,17 @@ Fit fit_of(const ChannelDraft& channel, const Run& run, const Arrival& arrival,
     const Sequence ahead = playlist.next() - feed->next;
     fit.distance = std::min(fit.distance, ahead > 0 ? ahead - 1 : -ahead);
   }
-  fit.is_untied = !run.is_numbered() && arrival.times.latest < run.began;
-  if (arrival.times.opened <= run.made || !fit.is_young) return fit;
-  const bool begins_behind =
-      fit.distance > 0 && std::ranges::any_of(channel.name(run.label, playlist.segments.back().path).files,
-                                              [&](const File& file) { return file.times.done > run.made; });
-  // No rendition joins a run that has missed a whole segment, or begins behind one that is overdue.
-  const StreamClock sent = channel.on_stream_clock(arrival.times.sent);
-  // The run may so far have had only a short first segment.
-  const Duration target = std::max(run.target, std::min(longest_segment(playlist), kLongestAwaited));
-  const StreamClock dead =
-      channel.on_stream_clock(run.made) + target + (begins_behind ? kSilence : target + kSlack);
-  const bool follows_run = sent >= run.fed + age - kSlack;
-  fit.is_untied = follows_run && !run.is_numbered();
-  fit.awaits_run = follows_run && channel.now() < (run.is_numbered() ? sent + kDoubt : dead);
-  fit.is_start = sent >= dead && !run.is_numbered();
-  if (fit.is_start) fit.kind = Fit::Kind::kJumps;
+  return fit;
+}
+
+}  // namespace
+
+Fit fit_of(const ChannelDraft& channel, const Run& run, const Arrival& arrival,
+           const MediaPlaylist& playlist) {
+  const Feed* feed = channel.feed(run.id, playlist.path);
+  Fit fit = feed == nullptr ? fit_of_unlisted(channel, run, arrival, playlist)
+                            : Comparison(channel, run, *feed, arrival, playlist).fit();
+  tie_to_run(channel, run, arrival, playlist, fit);
   return fit;
 }
 

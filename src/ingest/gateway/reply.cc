@@ -92,11 +92,19 @@ class Reading {
   // 202 says that whatever has come is published. So it is no answer if the entry may mean an upload that is
   // not.
   bool may_mean_unpublished(Sequence sequence) const {
-    if (sequence + 1 < whole_.next() && fate(sequence) == Fate::kListed) return false;
+    if (sequence + 1 < whole_.next() && fate(sequence) == Fate::kListed && use_at(sequence) != nullptr)
+      return false;
     const auto may_be_own = [&](const File& file) {
-      if (run_.via_proxy) return true;
+      if (run_.via_proxy ||
+          (!run_.differs && !run_.went_back && !run_.is_admitted() && file.run == run_.previous))
+        return true;
       if (sequence < feed_.floor) return !run_.begins_at_tag || file.times.done + kOnTime > run_.began;
-      return file.times.done > run_.began && !binder::is_left_over(run_, feed_, file);
+      // Only a sender that uses its names again can have left a dead process's file under this one.
+      if (use_at(sequence) == nullptr || (run_.previous != 0 && !run_.reuses_names && !run_.begins_at_tag))
+        return true;
+      return file.times.done > run_.began &&
+             (file.run == 0 ? file.times.done >= feed_.first_upload || run_.previous == 0
+                            : file.run >= run_.id);
     };
     const NameNote& name = channel_.name(run_.label, whole_.at(sequence).path);
     return std::ranges::any_of(name.files, [&](const File& file) {
@@ -372,6 +380,14 @@ Verdict reply_to(const Ledger& ledger, const Fact& fact, const MediaPlaylist& wh
                       newest),
           2, "number each start, and give each encoder a source name of its own");
     }
+    // Only a run that still sends this rendition shows that there are two encoders.
+    const Feed* contested = channel.feed(run->previous, whole.path);
+    if (contested != nullptr && contested->made + 2 * contested->usual < run->first_listed) {
+      return breach(
+          Kind::kDiverged,
+          fmt::format("{} does not fit the run on air: it is a second encoder's, or another start's", newest),
+          2, "number each start, and give each encoder a source name of its own");
+    }
     return breach(
         Kind::kDiverged,
         fmt::format("{} is refused, as these segments differ from those of the encoder that already "
@@ -396,7 +412,14 @@ Verdict reply_to(const Ledger& ledger, const Fact& fact, const MediaPlaylist& wh
   if (run == nullptr)
     run = binder::newest_start(binder::runs_of(channel, fact.sender.label, Route::of(fact)));
   const Feed* feed = run == nullptr ? nullptr : channel.feed(run->id, whole.path);
-  if (feed == nullptr) return {Kind::kAwaitingBytes, "nothing shows yet which run this playlist belongs to"};
+  if (feed == nullptr) {
+    constexpr std::string_view kNoRun = "nothing shows yet which run this playlist belongs to";
+    const auto has_come = [&](const ListedSegment& segment) {
+      return !channel.name(fact.sender.label, segment.path).files.empty();
+    };
+    if (std::ranges::none_of(whole.segments, has_come)) return {Kind::kAwaitingBytes, std::string(kNoRun)};
+    return breach(Kind::kLate, kNoRun, 2, "number each start, or use `tidewave push`");
+  }
   Verdict verdict = Reading(channel, fact, whole, *run, *feed, placed.clock, placed.clock + waited).read();
   if (!may_be_new) return verdict;
   return waited < kDoubt && !whole.ended ? Verdict{Kind::kUndecided}

@@ -1,0 +1,80 @@
+#include "ingest/binder/ties.h"
+
+#include <algorithm>
+
+#include "ingest/limits.h"
+#include "ingest/paths.h"
+
+namespace tidewave::ingest::binder {
+namespace {
+
+// Whether the sender's newest master names the playlist beside one of the run's. A restart sends that one
+// too.
+bool has_sibling_in(const ChannelDraft& channel, const Run& run, std::string_view path) {
+  const auto* note = channel.find<walker::Master>(text_of(run.label));
+  // The first may still be on its way.
+  if (note == nullptr)
+    return channel.all<Feed>(feed_key(run.id, "")).size() > 1 &&
+           run.made < run.first_listed + kMasterPatience;
+  const MasterPlaylist& master = note->next ? *note->next : *note->playlist;
+  const auto names = [&](const auto& test) {
+    return std::ranges::any_of(master.variants, test, &ListedRendition::path) ||
+           std::ranges::any_of(master.alternatives, test, &ListedRendition::path);
+  };
+  return names([&](std::string_view each) { return each == path; }) &&
+         names([&](std::string_view each) { return each != path && channel.feed(run.id, each) != nullptr; });
+}
+
+// Whether the one entry that the run has listed has another length here, though no other file may have come.
+bool has_other_cuts(const ChannelDraft& channel, const Run& run, const MediaPlaylist& playlist) {
+  const Feed* feed = channel.feed(run.id, playlist.path);
+  if (feed == nullptr || playlist.first != feed->first || feed->next != feed->first + 1) return false;
+  return std::chrono::abs(playlist.segments.front().duration - feed->listed) > kOnTime;
+}
+
+}  // namespace
+
+void tie_to_run(const ChannelDraft& channel, const Run& run, const Arrival& arrival,
+                const MediaPlaylist& playlist, Fit& fit) {
+  const bool joins = fit.kind == Fit::Kind::kJoins;
+  const ListedSegment& newest = playlist.segments.back();
+  const auto has_come_since = [&](UploadTime time) {
+    return std::ranges::any_of(channel.name(run.label, newest.path).files,
+                               [&](const File& file) { return file.times.done > time; });
+  };
+  const Duration making = joins && !has_come_since(run.began) ? newest.duration / 2 : 0s;
+  fit.is_untied = !run.is_numbered() &&
+                  (arrival.times.latest - making < run.began || has_other_cuts(channel, run, playlist));
+  if (!joins || arrival.times.opened <= run.made || !fit.is_young) return;
+  const bool begins_behind = fit.distance > 0 && has_come_since(run.made);
+  // No rendition joins a run that has missed a whole segment, or begins behind one that is overdue.
+  const StreamClock sent = channel.on_stream_clock(arrival.times.sent);
+  const StreamClock made = channel.on_stream_clock(run.made);
+  // The run may so far have had only a short first segment.
+  const Duration target = std::max(run.target, std::min(longest_segment(playlist), kLongestAwaited));
+  const StreamClock dead = made + target + (begins_behind ? kSilence : target + kSlack);
+  // Its sender may have been waiting for the run's admission. A playlist that was held up is no sign of life.
+  const StreamClock admitted = channel.on_stream_clock(run.after) + run.target + kSilence;
+  const Duration waited = std::max<Duration>(std::min(admitted, run.fed) - made, 0s);
+  const Duration silence = run.is_numbered() ? sent - run.fed : arrival.times.sent - run.made - waited;
+  const bool follows_run = silence >= duration_from(playlist, playlist.first) - kSlack;
+  fit.is_untied = follows_run && !run.is_numbered();
+  fit.awaits_run = follows_run && channel.now() < (run.is_numbered() ? sent + kDoubt : dead);
+  // A late rendition of a run that is held up looks the same, so one of the run's own gets to decide first.
+  const Duration deferred = has_sibling_in(channel, run, playlist.path) ? kMasterPatience : 0s;
+  fit.is_start = sent >= dead + deferred && !run.is_numbered();
+  if (fit.is_start) fit.kind = Fit::Kind::kJumps;
+}
+
+bool is_from_before(const ChannelDraft& channel, const Run& run, const Arrival& arrival,
+                    const MediaPlaylist& playlist) {
+  const ListedSegment& newest = playlist.segments.back();
+  const NameNote& name = channel.name(run.label, newest.path);
+  const bool has_new_names =
+      (run.previous != 0 || arrival.via_proxy) && run.is_start && !run.reuses_names && !run.begins_at_tag;
+  const UploadTime since = std::min(run.made + newest.duration / 2, arrival.times.sent - newest.duration);
+  return has_new_names && name.uses.empty() && !name.files.empty() &&
+         std::ranges::all_of(name.files, [&](const File& file) { return file.times.done < since; });
+}
+
+}  // namespace tidewave::ingest::binder

@@ -1,0 +1,19 @@
+// A playlist may fit a run's numbers and still be another start's. So it needs a *tie* to the run: evidence
+// that the run's process was alive while its media was made. That matters most for a rendition that joins or
+// returns, as it has no entries to compare.
+#pragma once
+
+#include "ingest/binder/fit.h"
+
+namespace tidewave::ingest::binder {
+
+// Sets the fit's `is_untied` and `awaits_run`, or makes it a claim if the run is dead.
+void tie_to_run(const ChannelDraft& channel, const Run& run, const Arrival& arrival,
+                const MediaPlaylist& playlist, Fit& fit);
+
+// Whether the playlist has been held up, as its newest file came too early for a successor of the run. That
+// shows only where each start has new names.
+bool is_from_before(const ChannelDraft& channel, const Run& run, const Arrival& arrival,
+                    const MediaPlaylist& playlist);
+
+}  // namespace tidewave::ingest::binder

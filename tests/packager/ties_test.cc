@@ -1,0 +1,61 @@
+// Crash loops in which a playlist was given to another start's run. journal/ingest-ties.md has their causes.
+#include <gmock/gmock.h>
+
+#include "packager/oracle.h"
+
+namespace tidewave::packager {
+namespace {
+
+using Seeds = std::initializer_list<std::pair<std::string_view, std::uint64_t>>;
+
+// Those of the broadcasts that have a wrong listing or an untrue reply.
+std::string wrong_answers(Naming naming, Seeds seeds) {
+  std::string text;
+  for (const auto& [setting, seed] : seeds) {
+    const Findings findings = findings_of({seed, naming, setting_named(setting)});
+    if (findings.has(kWrong) || findings.has(kUntrue))
+      text += fmt::format("{} {}:\n{}", setting, seed, findings.text());
+  }
+  return text;
+}
+
+TEST(Ties, APlaylistThatWasHeldUpIsNoSignOfLife) {
+  EXPECT_EQ(wrong_answers(Naming::kNewNames, {{"bad_link", 23000049}, {"late_close", 24000013}}), "");
+  EXPECT_EQ(wrong_answers(Naming::kReusedNames, {{"stall", 53}, {"storm", 24000140}}), "");
+}
+
+TEST(Ties, ALateRenditionDoesNotBeginARunOfItsOwn) {
+  EXPECT_EQ(
+      wrong_answers(
+          Naming::kNewNames,
+          {{"bad_link", 24000165}, {"proxy", 24000102}, {"hidden_proxy", 24000148}, {"storm", 24000175}}),
+      "");
+}
+
+TEST(Ties, ARenditionThatReturnsNeedsOneToo) {
+  EXPECT_EQ(wrong_answers(Naming::kFixedNumber, {{"origin_restart", 24000164}, {"storm", 24000131}}), "");
+}
+
+TEST(Ties, APlaylistFromBeforeARunIsNeitherThatRunsNorItsSuccessors) {
+  EXPECT_EQ(wrong_answers(
+                Naming::kReusedNames,
+                {{"bad_link", 23000165}, {"frozen", 21000195}, {"outage", 24000085}, {"frozen", 25000050}}),
+            "");
+  EXPECT_EQ(wrong_answers(Naming::kNewNames, {{"proxy", 24000119}, {"hidden_proxy", 24000052}}), "");
+}
+
+TEST(Ties, ARunsPlaylistIsNotGivenToItsForerunner) {
+  EXPECT_EQ(wrong_answers(Naming::kReusedNames, {{"bad_link", 24000189}}), "");
+  EXPECT_EQ(wrong_answers(Naming::kNewNames, {{"proxy", 24000011}}), "");
+}
+
+TEST(Ties, NoReplyAwaitsAFileThatHasCome) {
+  EXPECT_EQ(wrong_answers(Naming::kNewNames,
+                          {{"proxy", 24000020}, {"hidden_proxy", 24000186}, {"storm", 24000002}}),
+            "");
+  for (const Naming naming : {Naming::kReusedNames, Naming::kFixedNumber})
+    EXPECT_EQ(wrong_answers(naming, {{"takeovers", 24000125}}), "");
+}
+
+}  // namespace
+}  // namespace tidewave::packager
