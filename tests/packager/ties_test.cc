@@ -49,6 +49,14 @@ TEST(Ties, ARunsPlaylistIsNotGivenToItsForerunner) {
   EXPECT_EQ(wrong_answers(Naming::kNewNames, {{"proxy", 24000011}}), "");
 }
 
+TEST(Ties, ANumberVouchesForNothingAfterASignOfARestart) {
+  EXPECT_EQ(wrong_answers(Naming::kFixedNumber, {{"origin_restart", 24000156},
+                                                 {"origin_restart", 24000200},
+                                                 {"late_close", 24000146},
+                                                 {"takeovers", 24000124}}),
+            "");
+}
+
 TEST(Ties, NoReplyAwaitsAFileThatHasCome) {
   EXPECT_EQ(wrong_answers(Naming::kNewNames,
                           {{"proxy", 24000020}, {"hidden_proxy", 24000186}, {"storm", 24000002}}),

@@ -483,6 +483,7 @@ void note_refused(ChannelDraft& channel, const Arrival& arrival, const MasterPla
 }
 
 void advance(ChannelDraft& channel) {
+  doubt_numbers(channel);
   for (const auto& [key, feed] : channel.all<Feed>()) {
     if (feed->waiting.empty()) continue;
     const auto [run, path] = split_feed_key(key);

@@ -335,6 +335,18 @@ void adopt_route(ChannelDraft& channel, const Arrival& arrival, const MediaPlayl
   if (owner == nullptr) adopt_address(channel, arrival, playlist);
 }
 
+void doubt_numbers(ChannelDraft& channel) {
+  for (const auto& [key, run] : channel.all<Run>()) {
+    if (!run->label.start || run->previous != 0) continue;
+    const auto has_gone_on = [](const auto& each) { return each.second->next > each.second->first + 1; };
+    const auto* walked = channel.find<walker::Run>(key);
+    const bool is_in_doubt = has_restart_sign(channel, run->label, run->first_listed) && walked != nullptr &&
+                             !walked->start.is_one_process &&
+                             std::ranges::none_of(channel.all<Feed>(feed_key(run->id, "")), has_gone_on);
+    if (is_in_doubt != run->reuses_names) channel.edit<Run>(key).reuses_names = is_in_doubt;
+  }
+}
+
 std::vector<RunId> admit_due(ChannelDraft& channel) {
   std::vector<RunId> admitted;
   for (const auto& [key, claim] : channel.all<Run>()) {

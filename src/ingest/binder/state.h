@@ -187,7 +187,7 @@ struct Run {
   bool is_young = false;      // It can have started after the previous run's last segment.
   bool is_start = true;       // False: it may be a process that has sent before, as after a pause.
   bool is_stray = false;      // It was first heard in mid-stream, beside the previous run.
-  bool reuses_names = false;  // Of an earlier run.
+  bool reuses_names = false;  // Of an earlier run. For a number's first run, see doubt_numbers().
   // It began at a discontinuity after a silence: a restart that read its playlists back, or a late ad unless
   // `is_start`.
   bool begins_at_tag = false;
@@ -207,7 +207,7 @@ struct Run {
 
   bool is_admitted() const { return status == Status::kAdmitted; }
   // Whether the URL's number vouches that all of its uploads are this run's.
-  bool is_numbered() const { return label.start && previous == 0; }
+  bool is_numbered() const { return label.start && previous == 0 && !reuses_names; }
   bool comes_in_copies() const { return copied + 2 * target >= made; }
   bool comes_from(Route route) const {
     // A migrated run may have no address until its next playlist, and a migrated file none at all.
