@@ -53,8 +53,18 @@ TEST(Ties, ANumberVouchesForNothingAfterASignOfARestart) {
   EXPECT_EQ(wrong_answers(Naming::kFixedNumber, {{"origin_restart", 24000156},
                                                  {"origin_restart", 24000200},
                                                  {"late_close", 24000146},
-                                                 {"takeovers", 24000124}}),
+                                                 {"takeovers", 24000124},
+                                                 {"takeovers", 24000029}}),
             "");
+}
+
+TEST(Ties, NorIsAFileFromLongBeforeItsRunTakenOnTrust) {
+  EXPECT_EQ(wrong_answers(Naming::kFixedNumber, {{"outage", 24000124}}), "");
+  EXPECT_EQ(findings_of({24000143, Naming::kFixedNumber, setting_named("late_close")}).lost, 0);
+}
+
+TEST(Ties, ARestartWithTheSameBytesShowsAfterALifeOfOneSegment) {
+  EXPECT_EQ(wrong_answers(Naming::kReusedNames, {{"storm", 23000089}}), "");
 }
 
 TEST(Ties, NoReplyAwaitsAFileThatHasCome) {

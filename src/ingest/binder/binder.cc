@@ -31,7 +31,12 @@ struct Match {
 // place, and runs that are both alive take turns.
 bool is_better(const ChannelDraft& channel, const Match& later, const Match& earlier, OriginIndex origin) {
   if (later.run->is_admitted()) return earlier.fit.is_young || later.fit.drift < earlier.fit.drift;
-  if (later.run->status == Status::kUnproved && !later.run->differs) return false;
+  // Equal bytes are a retry, unless they go on in real time where the run had only one segment (clause 3).
+  if (later.run->status == Status::kUnproved && !later.run->differs) {
+    return !earlier.run->is_numbered() && earlier.run->made < earlier.run->first_listed + kDoubt &&
+           later.run->is_young && later.run->has_segments && !later.run->via_proxy && earlier.fit.is_young &&
+           later.fit.kind == Fit::Kind::kExtends && later.fit.drift < kOnTime;
+  }
   // Only the later one has ever listed this rendition.
   if (earlier.fit.kind == Fit::Kind::kJoins && earlier.fit.is_young && later.fit.kind != Fit::Kind::kJoins)
     return true;

@@ -260,7 +260,7 @@ class Comparison {
     for (const File& file : name_at(sequence).files) {
       if (file.route == arrival_.route && !is_a_rivals(file) &&
           file.times.latest <= arrival_.times.latest + kTick && !is_left_over(run_, feed_, file) &&
-          (run_.is_numbered() || file.times.done > run_.began) &&
+          ((run_.is_numbered() && !precedes_feed(feed_, file)) || file.times.done > run_.began) &&
           (meant == nullptr || file.times.sent >= meant->times.sent))
         meant = &file;
     }

@@ -149,7 +149,8 @@ class SegmentLookup {
   }
 
   bool precedes_media(const File& file) const {
-    return file.times.done <= run_.began || (!run_.is_numbered() && file.times.latest + kOnTime < run_.began);
+    return file.times.done <= run_.began ||
+           file.times.latest + (run_.is_numbered() ? place_.feed.usual : kOnTime) < run_.began;
   }
 
   // For any segment but the first: whether its upload began before the run's media, or is on a connection

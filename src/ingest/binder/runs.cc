@@ -340,8 +340,13 @@ void doubt_numbers(ChannelDraft& channel) {
     if (!run->label.start || run->previous != 0) continue;
     const auto has_gone_on = [](const auto& each) { return each.second->next > each.second->first + 1; };
     const auto* walked = channel.find<walker::Run>(key);
-    const bool is_in_doubt = has_restart_sign(channel, run->label, run->first_listed) && walked != nullptr &&
-                             !walked->start.is_one_process &&
+    // A playlist that only comes again is too weak a sign against a number.
+    UploadTime since = run->first_listed;
+    for (const Run* claim : runs_of(channel, run->label, {})) {
+      if (claim->status == Status::kUnproved && !claim->differs) since = std::max(since, claim->first_listed);
+    }
+    const bool is_in_doubt = (run->reuses_names || has_restart_sign(channel, run->label, since)) &&
+                             walked != nullptr && !walked->start.is_one_process &&
                              std::ranges::none_of(channel.all<Feed>(feed_key(run->id, "")), has_gone_on);
     if (is_in_doubt != run->reuses_names) channel.edit<Run>(key).reuses_names = is_in_doubt;
   }

@@ -45,6 +45,16 @@ void tie_to_run(const ChannelDraft& channel, const Run& run, const Arrival& arri
   const Duration making = joins && !has_come_since(run.began) ? newest.duration / 2 : 0s;
   fit.is_untied = !run.is_numbered() &&
                   (arrival.times.latest - making < run.began || has_other_cuts(channel, run, playlist));
+  // A restart that the other renditions have hidden, by equal bytes, is past mending once they have gone on.
+  const Feed* feed = channel.feed(run.id, playlist.path);
+  if (fit.kind == Fit::Kind::kDiffers && !fit.is_young && !run.is_numbered() &&
+      playlist.first == feed->first && feed->next == feed->first + 1 && run.made > feed->made + feed->usual) {
+    fit.kind = Fit::Kind::kKnown;
+    fit.is_untied = true;
+  }
+  // A beginning that was sent again before the run went on must not part its rendition from the others.
+  if (fit.kind == Fit::Kind::kRepeats && !fit.is_young && !has_come_since(run.made - kDoubt))
+    fit.kind = Fit::Kind::kKnown;
   if (!joins || arrival.times.opened <= run.made || !fit.is_young) return;
   const bool begins_behind = fit.distance > 0 && has_come_since(run.made);
   // No rendition joins a run that has missed a whole segment, or begins behind one that is overdue.

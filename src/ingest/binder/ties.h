@@ -7,7 +7,7 @@
 
 namespace tidewave::ingest::binder {
 
-// Sets the fit's `is_untied` and `awaits_run`, or makes it a claim if the run is dead.
+// Sets the fit's `is_untied` and `awaits_run`, and may make or unmake a claim.
 void tie_to_run(const ChannelDraft& channel, const Run& run, const Arrival& arrival,
                 const MediaPlaylist& playlist, Fit& fit);
 

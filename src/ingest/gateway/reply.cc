@@ -300,6 +300,10 @@ class Reading {
         name.files.back().times.done < reached.sent && reached.sent < times_.sent)
       return false;
     if (own != nullptr && !binder::precedes_feed(feed_, *own)) return binder::is_bound_to(name, *use, *own);
+    // In a backlog the file was bound late, so that says nothing.
+    if (!run_.is_numbered() && sequence + 1 == feed_.next && !whole_.ended &&
+        times_.sent > feed_.made + feed_.usual)
+      return false;
     return name.reusable || origins.size() != 1 || use->origin == route_.origin || goes_on() || whole_.ended;
   }
 
