@@ -108,7 +108,8 @@ Link::Demand Controller::link_demand(const Situation& situation, Instant now) co
   const double places_used = present / (share_for_newcomers(situation.edges_in_site) * link_.capacity());
   const bool is_growing = now < joined_at_ + kLongestSilence;
   return {present, situation.viewers * full_cost_.bytes,
-          situation.lowered || places_used >= (is_growing ? kAdmissionShare : 1 - 1 / situation.viewers)};
+          situation.lowered || places_used >= (is_growing ? kAdmissionShare : 1 - 1 / situation.viewers),
+          was_just_lowered(situation, now)};
 }
 
 // Pacing hides a full link's congestion for seconds at a time. Later than that, a queue means only that the

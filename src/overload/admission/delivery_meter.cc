@@ -25,14 +25,23 @@ bool DeliveryMeter::tick(Instant now) {
   return now - marks_.front().at >= kRecent;
 }
 
-DeliveryMeter::Window DeliveryMeter::from(const Mark& mark) const {
-  const double seconds = to_seconds(totals_.at - mark.at);
-  const Duration idle = std::max(totals_.idle - mark.idle - kTick, Duration());
-  return {mark.at,
-          ratio(totals_.sent - mark.sent, seconds),
-          ratio(totals_.acknowledged - mark.acknowledged, seconds),
-          ratio(totals_.acknowledged - mark.acknowledged, seconds - to_seconds(idle)),
-          {totals_.loss.queued - mark.loss.queued, totals_.loss.clear - mark.loss.clear}};
+DeliveryMeter::Window DeliveryMeter::between(const Mark& first, const Mark& last) {
+  const double seconds = to_seconds(last.at - first.at);
+  const Duration idle = std::max(last.idle - first.idle - kTick, Duration());
+  return {first.at,
+          ratio(last.sent - first.sent, seconds),
+          ratio(last.acknowledged - first.acknowledged, seconds),
+          ratio(last.acknowledged - first.acknowledged, seconds - to_seconds(idle)),
+          {last.loss.queued - first.loss.queued, last.loss.clear - first.loss.clear}};
+}
+
+double DeliveryMeter::highest_rate(Instant moment, Duration length) const {
+  const Window newest = since(std::max(moment, totals_.at - length));
+  double highest = newest.while_busy;
+  auto first = std::ranges::lower_bound(marks_, newest.began, {}, &Mark::at);
+  for (auto last = std::prev(marks_.end()); first != marks_.begin() && (--first)->at >= moment;)
+    highest = std::max(highest, between(*first, *--last).while_busy);
+  return highest;
 }
 
 DeliveryMeter::Window DeliveryMeter::latest(double length) const {
@@ -49,8 +58,8 @@ DeliveryMeter::Window DeliveryMeter::since(Instant moment) const {
 }
 
 // Each sample is taken as a share of the demand, so that quiet times weigh as much as busy ones.
-void DeliveryMeter::learn_usual(double rate, double demand) {
-  const double keep = fading(kTick, kTrendWindow);
+void DeliveryMeter::learn_usual(double rate, double demand, Duration window) {
+  const double keep = fading(kTick, window);
   usual_backlog_ = keep * usual_backlog_ + ratio(totals_.sent - totals_.acknowledged, demand);
   usual_rate_ = keep * usual_rate_ + ratio(rate, demand);
 }

@@ -25,11 +25,13 @@ class DeliveryMeter {
   // One of length 1 covers kRecent, and more on an edge that has few deliveries in that time.
   Window latest(double length = 1) const;
   Window since(Instant moment) const;
+  // While busy, in any window of that length since then, or over all of that time if it is shorter.
+  double highest_rate(Instant moment, Duration length) const;
 
   // Nothing is under way.
   bool is_idle() const { return totals_.sent - totals_.acknowledged < 1; }
-  // Takes the present backlog for a sample of what the viewers' own paths hold.
-  void learn_usual(double rate, double demand);
+  // Takes the present backlog for a sample of what the viewers' own paths hold. Samples fade over `window`.
+  void learn_usual(double rate, double demand, Duration window);
   // The unacknowledged bytes, less what those paths hold at this rate.
   double overdue_bytes(double rate) const;
 
@@ -44,7 +46,8 @@ class DeliveryMeter {
     Votes loss;
   };
 
-  Window from(const Mark& mark) const;
+  Window from(const Mark& mark) const { return between(mark, totals_); }
+  static Window between(const Mark& first, const Mark& last);
 
   Mark totals_;
   std::deque<Mark> marks_;    // One for each tick.

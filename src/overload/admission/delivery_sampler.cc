@@ -13,6 +13,8 @@ namespace {
 constexpr double kSlowdown = 1.3;
 // A newcomer fetches so many at once, which say little of what is usual.
 constexpr double kFirstSegments = 3;
+// After a pause, a connection needs about so many to reach its full speed.
+constexpr int kRoundTripsToStart = 4;
 
 Duration time_on_link(const http::SocketCounters& counters) {
   return counters.sending - counters.held_by_receiver;
@@ -56,6 +58,7 @@ void DeliverySampler::sending(const http::Responder& responder, double bytes, co
       // A new connection is judged by real time, unless its viewer's own link was always too slow for that.
       if (const auto usual = usual_time(connection, counters, bytes)) {
         sample.late_after = from_seconds(kSlowdown * to_seconds(*usual + kQueueDelay));
+        sample.at_full_speed = std::max<Duration>(0s, *usual - kRoundTripsToStart * counters.round_trip);
       } else if (grant.keeps_up) {
         sample.late_after = grant.duration;
       }
@@ -103,8 +106,10 @@ bool DeliverySampler::follow(Sample& sample, Usage& usage, Instant now) {
   // What this machine's own queue has dropped is otherwise sent again only after a timeout.
   if (left > 0 && arrived == 0 && taken >= kTick && 2 * taken > now - sample.began)
     sample.responder.retry_output();
-  if (sample.late_after && (taken > *sample.late_after || left == 0))
-    usage.on_link.cast(taken > *std::exchange(sample.late_after, std::nullopt));
+  // It is late as soon as the rest cannot arrive in time at the usual speed.
+  const Duration at_best = taken + from_seconds(to_seconds(sample.at_full_speed) * left / sample.bytes);
+  if (sample.late_after && (at_best > *sample.late_after || left == 0))
+    usage.on_link.cast(at_best > *std::exchange(sample.late_after, std::nullopt));
   if (sample.usual_loss) {  // One vote in all, divided as its bytes were lost and not.
     const double resent =
         static_cast<std::int32_t>(counters.retransmitted - sample.at_start.retransmitted) / sample.bytes;

@@ -47,9 +47,10 @@ void Link::update(double declared_rate, const Demand& demand, Instant now) {
   const Instant began = std::min({most_late_.began(), lossy_.began(), now - kRecent});
   recent_ = meter_.since(std::max(began, meter_.latest().began));
   if (some_late_.is_on() || is_suspect()) late_at_ = now;
-  // Lateness that lasts and is not congestion comes from the viewers' own paths.
+  // Lateness that lasts and is not congestion comes from the viewers' own paths. Otherwise what is usual
+  // changes slowly, or a queue that grows slowly would become part of it.
   if (late_at_ != now || (now - some_late_.began() >= kRecovery && !was_congested_within(kRecovery)))
-    meter_.learn_usual(recent_.acknowledged, demand.present);
+    meter_.learn_usual(recent_.acknowledged, demand.present, late_at_ == now ? kTrendWindow : kCooldown);
   const double overdue =
       meter_.overdue_bytes(std::max(recent_.acknowledged, std::min(demand.present, measured_)));
   const auto time_for = [&](double bytes) {
@@ -86,16 +87,19 @@ void Link::update(double declared_rate, const Demand& demand, Instant now) {
     // On a link that drops nothing, too high a pace does little harm.
     if (waiting > to_seconds(2 * kTick) * measured_ && (recovery_ < 1 || waiting >= usual_waiting_))
       recovery_ += to_seconds(kTick) / to_seconds(now < lost_at_ + kMemory ? kRecovery : kSecondLook);
-    // What was dropped comes again in a moment, and must find room. Otherwise only a long queue is drained.
-    const double queued = late_at_ == now ? overdue / measured_ : 0;
+    // What was dropped comes again in a moment, and must find room. Otherwise a short queue is left, as a
+    // longer one slows the highest renditions most.
+    const double queued =
+        late_at_ == now && (is_suspect() || was_congested_within(kReaction)) ? overdue / measured_ : 0;
     const double cut = signs.loss ? queued / to_seconds(kRecent)
-                                  : (queued - to_seconds(kLongQueue)) / to_seconds(kLongestSilence);
-    const double pace = gain(demand) * measured_ * std::clamp(1 - cut, 0.5, 1.0);
+                                  : (queued - to_seconds(kShortQueue)) / to_seconds(kLoadWindow);
+    const double pace = gain(demand) * measured_;
     // Without loss the measurement may be that of a longer path, for which nobody must be starved. Only a
     // small edge's link can hold a harmful queue and drop nothing.
     const bool is_doubtful =
         now >= lost_at_ + kMemory && now - meter_.latest().began <= kLoadWindow && pace > 0;
-    pace_ = std::min(pace_, is_doubtful ? std::max(pace, demand.unlowered) : pace);
+    pace_ = std::min(pace_,
+                     is_doubtful ? std::max(pace, demand.unlowered) : pace * std::clamp(1 - cut, 0.5, 1.0));
   }
 }
 
@@ -111,7 +115,12 @@ Link::Signs Link::read_signs(const Demand& demand, Duration growth) const {
   // A full link delivers at a level rate. When paths grow longer, the rate collapses and climbs back.
   const double earlier = meter_.since(std::min(recent_.began, now_ - kSecondLook)).acknowledged;
   const bool is_level =
-      std::min(rate, earlier) >= std::max(kLevel * std::max(rate, earlier), demand.present / 3);
+      std::min(rate, earlier) >= std::max(kLevel * std::max(rate, earlier), demand.present / 3) &&
+      rate >= kLevel * meter_.since(now_ - kShortQueue).acknowledged;
+  // Where other edges have shown that the site is short, it takes no second look.
+  const bool is_long =
+      (most_late_.is_on() && now_ - most_late_.began() >= kSecondLook && growth >= kLongQueue) ||
+      (demand.site_is_short && some_late_.is_on() && growth >= kRecent && rate < demand.present);
   // A capacity that carries everybody, or is much as it was, is safe to believe.
   const bool lasts = now_ - some_late_.began() >= kLongestSilence;
   const bool is_harmless =
@@ -121,34 +130,37 @@ Link::Signs Link::read_signs(const Demand& demand, Duration growth) const {
                              meter_.since(now_ - kReaction).loss.count() >= kFewestVotes;
   return {.loss = lossy_.is_on() ||
                   (has_some_loss && queue_ >= kShortQueue && (is_harmless || most_late_.is_on())),
-          .long_queue = most_late_.is_on() && now_ - most_late_.began() >= kSecondLook &&
-                        growth >= kLongQueue && is_level,
+          .long_queue = is_long && is_level,
           .short_queue = some_late_.is_on() && growth >= kShortQueue && is_harmless};
 }
 
+// As in BBR, the capacity is the highest recent rate, so a rate that follows the pace down does not count.
 void Link::measure(const Signs& signs, const Demand& demand) {
-  // A link that delivers next to nothing is down, and will come back as wide as it was.
-  const double shown = std::max(recent_.while_busy, demand.present / 3);
-  // Once the pace has been cut, a rate that follows it down shows only that.
-  const DeliveryMeter::Window last_tick = meter_.since(now_ - kTick);
   const bool falls_behind =
       recent_.acknowledged < kAdmissionShare * recent_.sent && recent_.acknowledged < pace_;
-  measured_from_ = recent_.began;
-  if (signs.long_queue || (signs.loss && falls_behind && queue_ >= kShortQueue)) {
-    measured_ = shown;
-    return;
+  const bool has_narrowed = signs.long_queue || (signs.loss && falls_behind && queue_ >= kShortQueue &&
+                                                 kAdmissionShare * recent_.acknowledged < demand.present);
+  if (has_narrowed) {
+    measured_from_ = recent_.began;
+  } else if (!was_congested_within(kRecovery)) {
+    measured_from_ = std::min(recent_.began, lossy_.began());
   }
-  // While its backlog drains, or it carries no more than a pace that is cut to half, it may be idle.
-  const bool follows_cut = pace_ <= measured_ / 2 && kFullShare * last_tick.acknowledged <= pace_;
-  if (measured_ != kUnlimited && (recent_.sent < kFullShare * recent_.acknowledged || follows_cut)) return;
-  // Bursts lose packets on a link that is idle in between. So weaker signs only stop the newcomers, and it
-  // takes lasting loss to lower the estimate further.
-  if (signs.short_queue || falls_behind || now_ - lossy_.began() >= kSecondLook)
-    measured_ = std::min(measured_, std::max(shown, demand.unlowered / kFullShare));
-  if (measured_ == kUnlimited) return;
-  measured_ =
-      std::lerp(measured_, shown, ratio(last_tick.loss.queued, 2 * std::max(1.0, last_tick.loss.count())));
-  measured_ = std::max(measured_, kFullShare * recent_.acknowledged);
+  // Nor does the pause before a probe.
+  measured_from_ = std::max(measured_from_, std::min(now_, probed_at_ + probe_hold_));
+  if (now_ - measured_from_ < kRecent) return;
+
+  // Bursts lose packets on a link that is idle in between. So without a lag, signs only stop the newcomers.
+  const bool is_short = has_narrowed || (signs.loss && !falls_behind && lag_ >= kRecent);
+  if (!is_short && !falls_behind && now_ - lossy_.began() < kSecondLook && queue_ < 2 * kTick) return;
+  // A link that delivers next to nothing is down, and will come back as wide as it was.
+  const double least = is_short ? demand.present / 3 : std::min(measured_, demand.unlowered / kFullShare);
+  // The first acknowledgements may be of what left before the link narrowed.
+  const double shown =
+      is_short
+          ? meter_.highest_rate(std::clamp(now_ - kLoadWindow, measured_from_, measured_from_ + kShortQueue),
+                                kLoadWindow)
+          : meter_.highest_rate(measured_from_, now_ - meter_.latest().began);
+  measured_ = std::max(least, std::min(measured_, shown));
 }
 
 // A link may have widened, and admission or a ceiling keeps the load too low to show it. So segments are now
@@ -158,10 +170,10 @@ double Link::gain(const Demand& demand) {
   const bool is_probing = congested_at_ < probed_at_ && now_ < probed_at_ + probe_hold_ + 2 * window;
   if (is_probing) return now_ < probed_at_ + probe_hold_ ? 0 : kProbeGain;
 
-  const bool is_due =
-      now_ >= std::max(congested_at_, probed_at_) + kSettling || kFullShare * measured_ > before_probe_;
+  const bool is_due = now_ >= std::max(congested_at_ + kRecovery, probed_at_ + kSettling) ||
+                      kFullShare * measured_ > before_probe_;
   if (is_due && demand.wants_more && demand.present > 0 && demand.present < kFullShare * measured_ &&
-      !is_suspect()) {
+      !has_late_deliveries() && !demand.site_is_short && lag_ < kShortQueue) {
     probed_at_ = now_;
     probe_hold_ = from_seconds(std::min(to_seconds(kLoadWindow),
                                         to_seconds(window) * (kProbeGain * measured_ / demand.present - 1)));

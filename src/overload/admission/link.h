@@ -21,6 +21,7 @@ class Link {
     double present = 0;
     double unlowered = 0;
     bool wants_more = false;  // The measured capacity keeps newcomers out, or the site lowered, or soon will.
+    bool site_is_short = false;  // It has just been lowered.
   };
 
   Link();

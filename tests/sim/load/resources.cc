@@ -189,7 +189,8 @@ http::SocketCounters Socket::socket_counters() const {
           .sending = sending,
           .held_by_receiver = from_seconds(held * to_seconds(sending)),
           .input_age = world_.elapsed() - input_at,
-          .retransmitted = retransmitted_};
+          .retransmitted = retransmitted_,
+          .round_trip = path_.round_trip};
 }
 
 }  // namespace tidewave::sim::load

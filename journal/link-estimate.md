@@ -1,0 +1,47 @@
+# Estimating a narrowed link
+
+**The problem.** [The redesign](overload-redesign.md) stalled more than 0.2.0 when small edges lost half of their links, and in a slow ramp and a cold crowd on a link of unknown speed.
+
+Options were compared in `simulate_overload`, on seeds from 800001. Printing each stalled viewer's last requests, beside the model's true queue, showed four causes.
+
+| Cause | Change | Runs with a stall |
+|---|---|---|
+| | *Seven small edges halved, of 300. Each change by itself* | *27* |
+| A delivery of 1 s counted as late only after 1.35 s, so a small edge needed 2 s to see a queue | It is late as soon as its rest cannot arrive in time at the usual speed | 17, and the ceiling came after 0.6 s, not 1.0 |
+| Nearly all who stalled had the top rendition, and had never waited for the pacer. A queue of 0.3 s was tolerated, which shares the link by connection, and they need twice the mean | Drain from 0.15 s of overdue bytes, not 0.4 s | 16. Twice as fast too, 8 |
+| An edge took its second look even after its site had been lowered | It then believes a queue at once | 18 |
+| | *All three* | *2* |
+| What is usual was learnt over 4 s, so a queue that grew slowly became usual | Over 20 s | A slow ramp, of 100: from 3 to 0 (tried with 30 s) |
+
+**The estimate itself was the fifth.** Six rules each moved it a little. In the runs in which hundreds stalled, it stayed at 1.5 to 2 times the truth for seconds, while the acknowledged rate showed the truth all along.
+It is now BBR's rule: the highest rate since the congestion began. A link that is halved twice stalled 646 viewers in 11 runs of 300 before that, and 4 in 3 runs of 200 after.
+
+| Tried and dropped | Result |
+|---|---|
+| Cutting the estimate by up to 15% at each new loss, as CUBIC does | Losses are reported up to 0.8 s late, so it followed the pace down to 0.67 of the truth: 350 stalls in 2 runs of 300 |
+| The highest rate of only the last 1 s | 345 stalls in 6 runs of 200, against 4 in 3 |
+| Windows that grow when deliveries are few | Pacing makes them few, so the window never filled, and its mean followed the pace down |
+| Draining harder on large edges that lose no packets too | All paths 300 ms longer: segments were held for over 1.5 s in 3 runs of 120, against none |
+| Regaining the pace twice as fast when the lag is over 1 s | 3 runs of 600 with a stall, against 4 |
+| Stronger probes (1.7), or probing on after each success | A link that widens refused somebody as often |
+| Asking for a ceiling from a lag of 0.12 s, not 0.25 s | It came 0.02 to 0.06 s sooner |
+
+**Not built:** the round trip's growth as the signal. A viewer's own link queues too, and for a connection whose window is full, a queue at the edge only takes the place of that one.
+
+## Why a ceiling takes longer than 0.4 s
+
+Small edges now get theirs after 0.5 s, since seven witnesses are quicker than one. A single large edge needs 0.85 s. The report is not the cause: it leaves at once, and takes 0.15 s in the model.
+A link that was 80% full and is halved fills a queue of 100 ms in 0.17 s. A lone loss is repeated, and so seen, 0.2 s later. Measuring the new rate takes 0.25 s. That is 0.77 s with the report.
+Before the first loss, it cannot be told from a passing delay, and believing those [lowered 185 sites of 200](controller.md#a-second-look).
+
+## Results
+
+On seeds from 10001, two of which were traced for the last change. The other columns are from the earlier records.
+
+| Runs with a stall | 0.2.0 | The redesign | Now |
+|---|---|---|---|
+| Seven small edges halved | 2.7% | 6% | 2 of 600 |
+| One large edge halved | 0.1% | 1% | 2 of 600 |
+| The same, with separate audio | 1% | | 0 of 600 |
+
+In both runs of the second row the link was halved during a probe, whose pause had already cost the viewers half a second.
