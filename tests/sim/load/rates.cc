@@ -36,7 +36,7 @@ const std::map<std::string_view, Counts> kRecorded{
     {"halve-site-link", {1000, 1, 1, 1000, 1}},
     {"halve-site-processor", {600, 0, 0, 600, 0}},
     {"narrow-site-link", {1000, 3, 3, 911, 3}},
-    {"halve-small-site", {1000, 27, 27, 1000, 107}},
+    {"halve-small-site", {600, 2, 2, 600, 3}},
     {"halve-tiny-site", {200, 200, 200, 0, 2244}},
     {"halve-uneven-site", {1000, 0, 0, 1000, 0}},
     {"link-returns", {600, 0, 0, 600, 0}},
