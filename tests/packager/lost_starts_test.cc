@@ -17,13 +17,14 @@ void expect_right(Naming naming, std::string_view setting, std::initializer_list
 TEST(LostStarts, ABacklogIsTakenInTheOrderOfItsSending) {
   expect_right(Naming::kNewNames, "stall", {24000113, 24000191});
   expect_right(Naming::kReusedNames, "stall", {24000148, 24000191});
-  expect_right(Naming::kReusedNames, "outage", {21000082, 24000004, 24000135});
+  expect_right(Naming::kReusedNames, "outage", {21000082, 24000004, 24000016, 24000135});
   expect_right(Naming::kFixedNumber, "outage", {34});
 }
 
 TEST(LostStarts, ASegmentIsNoYoungerForHavingBeenHeldUp) {
   expect_right(Naming::kReusedNames, "stall", {100, 21000014, 24000195});
   expect_right(Naming::kReusedNames, "takeovers", {94});
+  expect_right(Naming::kReusedNames, "bad_link", {24000085});
   expect_right(Naming::kReusedNames, "late_close", {24000089});
 }
 
@@ -31,8 +32,10 @@ TEST(LostStarts, ARunGetsNoBenefitOfTheDoubtAfterASignOfARestart) {
   expect_right(Naming::kReusedNames, "stall", {21});
   expect_right(Naming::kReusedNames, "frozen", {24000097});
   expect_right(Naming::kReusedNames, "storm", {69});
+  expect_right(Naming::kReusedNames, "late_close", {24000025});
   expect_right(Naming::kFixedNumber, "outage", {11});
   expect_right(Naming::kFixedNumber, "stall", {21});
+  expect_right(Naming::kFixedNumber, "bad_link", {24000079});
 }
 
 TEST(LostStarts, AnInitSegmentOrKeyFromBeforeTheMediaIsInDoubt) {
@@ -44,8 +47,8 @@ TEST(LostStarts, AnInitSegmentOrKeyFromBeforeTheMediaIsInDoubt) {
   expect_right(Naming::kReusedNames, "storm", {22});
 }
 
-TEST(LostStarts, BehindAProxyAPlaylistThatMayBeTheLastRunsIsNotCalledLate) {
-  expect_right(Naming::kReusedNames, "proxy", {42, 24000059});
+TEST(LostStarts, BehindAProxyWhatMayBeTheLastRunsIsRefusedAsSuch) {
+  expect_right(Naming::kReusedNames, "proxy", {42, 62, 24000059});
 }
 
 }  // namespace

@@ -55,6 +55,19 @@ bool precedes_earlier_playlist(const ChannelDraft& channel, const Run& run, cons
   return next != label->held_playlists.end() && *next < run.began;
 }
 
+// Whether it may be a dead run's copy that a proxy has held up. That passes for a second encoder, or a
+// backup.
+bool is_held_copy(const ChannelDraft& channel, const Place& place, const File& segment) {
+  const Run& run = place.run;
+  return run.via_proxy &&
+         std::ranges::any_of(channel.name(run.label, place.entry.segment.path).uses, [&](const Use& use) {
+           const Run* owner = channel.run(use.run);
+           return owner != nullptr && owner->replaced < run.first_listed &&
+                  place.entry.times.sent < owner->made + kMostLag && use.sequence == place.sequence &&
+                  use.checksum == segment.checksum();
+         });
+}
+
 class SegmentLookup {
  public:
   SegmentLookup(const ChannelDraft& channel, const Place& place)
@@ -187,9 +200,10 @@ class SegmentLookup {
       return copy.is_like(file) && std::chrono::abs(copy.times.latest - file.times.latest) < kSlack &&
              copy.times.done <= run_.began + kSlack;
     });
+    const bool came_with_last_run = file.times.latest < std::min(run_.after + kOnTime, run_.began - kOnTime);
     return !run_.is_numbered() && !was_awaited(file) &&
-           (has_outlived_sender || precedes_earlier_playlist(channel_, run_, file) || was_done_before ||
-            file.times.sent + place_.feed.usual / 2 < run_.began);
+           (has_outlived_sender || came_with_last_run || precedes_earlier_playlist(channel_, run_, file) ||
+            was_done_before || file.times.sent + place_.feed.usual / 2 < run_.began);
   }
 
   bool is_another_runs(const File& file) const {
@@ -370,7 +384,10 @@ class SharedLookup {
   // Whether it was sent after the segment's process was last known to be alive. What follows a discontinuity
   // may be a restart's, that has read its playlist back.
   bool may_be_a_successors(const File& file) const {
-    if (run_.is_numbered()) return file.times.sent > std::max(run_.made, listed_by_) + kPatience;
+    if (run_.is_numbered()) {
+      const bool may_reuse_number = has_restart_sign(channel_, run_.label, run_.made);
+      return file.times.sent > std::max(run_.made, listed_by_) + (may_reuse_number ? kDoubt : kPatience);
+    }
     const UploadTime alive =
         std::max({entry_.times.sent, segment_.times.sent, is_before_tag_ ? kLongAgo : feed_.made});
     return file.times.sent > alive + (run_.label.start ? kDoubt : kSlack);
@@ -507,7 +524,7 @@ Lookup look_up(const ChannelDraft& channel, const Place& place) {
   const Choice segment = SegmentLookup(channel, place).find();
   if (!segment) return {segment.error()};
   const Run& run = place.run;
-  if (may_be_held_by_proxy(run, place.entry) ||
+  if (is_held_copy(channel, place, **segment) || may_be_held_by_proxy(run, place.entry) ||
       (run.via_proxy && run.begins_at_tag && place.sequence == place.feed.first && !run.label.start))
     return {Outcome::kBehindProxy, **segment};
   Lookup lookup{.segment = **segment};

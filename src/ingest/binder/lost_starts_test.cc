@@ -87,5 +87,20 @@ TEST_F(LostStart, NoReceiverCanTellARetryOfAllRenditionsFromARestartUnderTheSame
   EXPECT_EQ(listed(1), "w0");
 }
 
+// One process retries a first segment within the 2.5 s that the contract allows. Its twin dies before that
+// upload, and its successor has the same number.
+TEST_F(LostStart, NoReceiverCanTellALateFirstSegmentFromARestartsUnderTheSameNumber) {
+  for (const char* content : {"own", "next"}) {
+    channel = content;
+    EXPECT_EQ(a.as("@main.1").list(0), 202);
+    wait(2400ms);
+    a.as("@main.1").holding(content).upload(0);
+    wait(10ms);
+  }
+  EXPECT_KNOWN_ISSUE("restart-unseen", listed(0), /*wanted=*/"", /*today=*/"next0");
+  channel = "own";
+  EXPECT_EQ(listed(0), "own0");
+}
+
 }  // namespace
 }  // namespace tidewave::ingest

@@ -65,7 +65,7 @@ void tie_to_run(const ChannelDraft& channel, const Run& run, const Arrival& arri
   const StreamClock dead = made + target + (begins_behind ? kSilence : target + kSlack);
   // Its sender may have been waiting for the run's admission. A playlist that was held up is no sign of life.
   const StreamClock admitted = channel.on_stream_clock(run.after) + run.target + kSilence;
-  const Duration waited = std::max<Duration>(std::min(admitted, run.fed) - made, 0s);
+  const Duration waited = std::max<Duration>(std::min({admitted, run.fed, sent}) - made, 0s);
   const Duration silence = run.is_numbered() ? sent - run.fed : arrival.times.sent - run.made - waited;
   const bool follows_run = silence >= duration_from(playlist, playlist.first) - kSlack;
   fit.is_untied = follows_run && !run.is_numbered();

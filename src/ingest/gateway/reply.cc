@@ -159,6 +159,10 @@ class Reading {
       return read_unbound(entry, {Outcome::kBehindProxy}, its);
     if (its == Fate::kPassed) {
       if (may_be_published) return unproved(segment.path);
+      // It may be a restart's playlist, whose own segment is on its way.
+      if (!run_.is_numbered() && times_.opened > run_.made &&
+          binder::has_restart_sign(channel_, run_.label, run_.made))
+        return disputed(segment.path);
       return breach(Kind::kLate,
                     fmt::format("{} came too late: viewers have gone on without it", segment.path), 6,
                     "send each segment before its playlist, and both on time");
