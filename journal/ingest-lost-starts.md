@@ -1,0 +1,75 @@
+# Starts that a fault has lost
+
+In a crash loop with no new number, the network can lose or hold up a start's first requests. That breaks [the contract](ingest-contract.md) through no fault of the encoder.
+Of 807 such broadcasts, [27 were listed wrongly and 9 had an untrue reply](ingest-identity.md#cutting-off-what-is-read-back).
+**The wrong guess was that most of them had innocent twins. Once traced, all but three could be told.** Other seeds still go wrong, [more rarely](#what-is-left).
+
+## Causes
+
+| | Cause | Now |
+|---|---|---|
+| Order | A backlog was put in order only if the network had held it, and only from the last playlist of a known run. A frozen origin's, a first run's and a numbered run's were taken as they came. | A fact says when its origin got to it. One doubtful playlist opens a backlog, and all that were held with it go in the order of their sending. |
+| Age | A segment counted as recent because its last byte came late. | The beginning of its upload counts, for every entry. A copy is as old as the others. |
+| Sign | Pauses, numbers and discontinuities kept the benefit of the doubt after a restart had shown in another rendition. | A label keeps the time of its last *sign of a restart*: another content under one of the run's names, or a playlist that is empty or begins again. That ends the benefit until the run goes on. |
+| Early | An init segment or key from before the run's media was taken at once. | It waits 0.5 s for a better one. It is refused if another rendition's that came with it has been replaced, and so is an init segment that was begun long before. |
+| Wording | "Too late" was said of a name that two processes had used. | The reply says that it may be another's, with the remedy. |
+| Slow origins | The time that an origin took over a first segment was excused only if the playlist came the same way. | It is also excused for a packager that has had to retry the file, which then changes origins. |
+
+## Each finding
+
+Seeds of three digits with a plus are from 24,000,000. The naming is `reused_names` unless one is given. "Fixed" means listed rightly, or refused with a clause and a remedy. `tests/packager/lost_starts_test.cc` replays them by cause.
+
+| Seeds | Fate |
+|---|---|
+| `outage` 42, 21000082, +004, +135; `stall` +148, +191; `new_names/stall` +113, +191; `fixed_number/outage` 34 | Fixed: order |
+| `stall` 100, 21000014, +195; `takeovers` 94; `late_close` +089; `bad_link` +085 | Fixed: age |
+| `stall` 21; `frozen` +097; `storm` 56, 69; `fixed_number/outage` 11; `fixed_number/stall` 21; `fixed_number/bad_link` +079 | Fixed: sign |
+| `bad_link` +076, +109; `stall` +076; `late_close` 57, 95, +125; `outage` +146; `takeovers` +149; `storm` 22 | Fixed: early |
+| `proxy` 42, +059; `late_close` +025 | Fixed: wording |
+| `proxy` 62 | Fixed: behind a proxy, a dead run's bytes are not listed again for 30 s |
+| `simulate --unnamed --seed 1000298` | Fixed: slow origins |
+| `frozen` +161 and `outage` +012, with new names too; `outage` +105; `stall` +007; `proxy` +102, +119; `fixed_number/outage` 22 | Fixed with the ties of playlists to runs (`binder/ties.h`) |
+| `storm` +116, in all three namings; `fixed_number/storm` +188 | Fixed in the walker: long subtitles went to the last restart's period |
+| `storm` +143, with a fixed number too | The listing was right. The oracle mistook one of two segments with equal bytes. |
+| `storm` +129, with a fixed number too; `fixed_number/storm` +194 | Proved, `replacement-never-came`: a restart read its playlists back, and its key or init segment reached no origin. One process that keeps that file at a discontinuity sends the same. |
+| `fixed_number/storm` 22 | Proved, `restart-unseen`: only init segments and a key came of the first process, and the next lost an init segment. |
+| `fixed_number/storm` 6 | Proved, `restart-unseen`: the same bytes under the same number, as from a retry. |
+| `fixed_number/frozen` +200 | Proved, `restart-unseen`: the successor's first segment came within the 2.5 s that clause 6 gives the run's own. |
+
+`binder/lost_starts_test.cc` has the twins that were missing.
+
+## Results
+
+Each cell is before and after. The ties, and the fixes of the walker and the oracle, came in between.
+
+| Broadcasts | Wrong | Untrue | Segments lost |
+|---|---|---|---|
+| The 807, and 32 with new names behind a hidden proxy | 27, 3 | 9, 0 | 64, 48 |
+| The same, after the first commit alone (13120d9) | 27, 17 | 9, 4 | 64, 41 |
+| 200 with the same names behind a proxy | 2, 0 | 1, 0 | 3,650, 3,636 |
+| Fresh, contract broken | 7, 3 | 2, 0 | 15, 11 |
+| Fresh, contract kept | 2, 0 | 3, 0 | 24, 12 |
+| Fresh, numbered or pushed | 0, 0 | 0, 0 | 0, 0 |
+
+The fresh seeds are 100 from 29,000,001 in seven settings: 1,400 broadcasts with no number, and as many with one. They ran before the walker's fix.
+
+## What failed
+
+| Tried | Result |
+|---|---|
+| Order the backlog, and nothing else. | Replayed quickly, a dead process seemed alive, and its successor's renditions joined it. The ties mend that. |
+| Let any other content under a name be a sign. | A restart gives one with each segment, so its own next pause became a start. |
+| Hold every doubtful playlist for 250 ms after an outage. | Those of a packager that was catching up came out in any order. |
+| Hold a lagging rendition's playlists, though the run was alive when they were sent. | The wait cost it a segment. |
+| Prefer any init segment that comes within 0.5 s to an early one. | A process that started slowly got its successor's. |
+| Let a dead process's key condemn an init segment. | A quick restart was refused, or waited for its next segment. |
+
+## What is left
+
+A receiver could tell these.
+
+| Seeds | Cause |
+|---|---|
+| `reused_names/stall` 29000021 | The restart lost all of its first playlists, and its second went on where a stall had left the dead run's. |
+| `storm` 29000074, with new and reused names | Renditions of two short lives are listed side by side. Not traced further. |
+| `fixed_number` in settings that the 807 lack, such as `outage` +044, +122, `stall` +085, +139 and `takeovers` +012 | A number's first run is trusted with files of any age, until a sign of a restart has come. In that block, 14 of 293 were wrong, where 44 had been. Some of those are `restart-unseen`. |
