@@ -77,7 +77,15 @@ std::optional<TrackId> parts_source(const Event& event, const View& view, Number
 std::span<const timeline::Part> listed_parts(const Event& event, const View& view, Number number) {
   const std::optional<TrackId> source = parts_source(event, view, number);
   const timeline::SegmentParts* segment = source ? parts_of(*event.tracks[*source], number) : nullptr;
-  return segment == nullptr ? std::span<const timeline::Part>() : segment->parts;
+  if (!source || segment == nullptr) return {};
+  // A part that seems to end its segment waits for the close. A hint beyond it would be untrue if a ceiling
+  // began there, and Shaka Player takes that 404 for a broken rendition.
+  const timeline::Track& track = *event.tracks[*source];
+  const bool is_open = number >= std::min(track.next, event.tracks[view.track]->next) && !event.ended;
+  const bool waits =
+      is_open && !view.ahead && track.has(number - 1) &&
+      std::chrono::abs(segment->duration() - track.at(number - 1).duration) < event.policy.part_target / 2;
+  return std::span(segment->parts).first(segment->parts.size() - (waits ? 1 : 0));
 }
 
 std::optional<PartName> PartName::parse(const std::string_view text) {

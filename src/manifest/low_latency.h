@@ -36,7 +36,7 @@ struct PartName {
   std::string text() const;
 };
 
-// Nobody knows that a part is its segment's last when the next is hinted. So a segment's first part is named
+// A part may prove to be its segment's last after the next was hinted. So a segment's first part is named
 // as one past the last of the segment before, unless it needs another init segment.
 PartName name_of_part(const Event& event, const View& view, Number number, std::size_t index);
 

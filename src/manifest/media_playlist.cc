@@ -255,7 +255,7 @@ class MediaWriter {
       if (open != nullptr || !event_.ended) decoding(*before);
       if (open != nullptr && open->date) date(listed_date_after(before, *open->date));
       parts(next_);
-      const PartName hinted = name_of_part(event_, view_, next_, open == nullptr ? 0 : open->parts.size());
+      const PartName hinted = name_of_part(event_, view_, next_, listed_parts(event_, view_, next_).size());
       if (!event_.ended) line("#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"{}\"", hinted.text());
     }
     text_ += rendition_reports(event_, view_);

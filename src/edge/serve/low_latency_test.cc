@@ -40,6 +40,7 @@ class LowLatency : public EdgeFixture {
   }
 
   void close_segment() {
+    shield.clock += 2s;
     for (timeline::TrackId track = 0; track < 2; ++track) {
       const std::string bytes =
           index_ == 0 ? StandInShield::content(track, number_) : std::exchange(open_[track], "");
@@ -127,6 +128,18 @@ TEST_F(LowLatency, ACeilingBeginsWithTheNextSegmentWhoseInitSegmentStandsBeforeT
                   "MAP:URI=\"0-x-[0-9a-f]+.mp4\"\n#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"p1-2.0.m4s\""));
   add_part();
   EXPECT_EQ(text(beside(playlist, "p1-2.0.m4s")), part(0, 2, 0));
+}
+
+TEST_F(LowLatency, ACeilingMakesNoHintUntrueWhileSegmentsKeepTheirLength) {
+  begin();
+  const std::string playlist = join(kLowLatency);
+  for (int index = 1; index < 4; ++index) add_part();
+  shield.commit({timeline::SetCeiling{"north", 1'000'000}});
+  EXPECT_THAT(text(playlist), HasSubstr("TYPE=PART,URI=\"p1-1.3.m4s\""));
+  const auto hinted = ask(beside(playlist, "p1-1.3.m4s"));
+  close_segment();
+  EXPECT_EQ(body(hinted), part(1, 1, 3));
+  EXPECT_THAT(text(playlist), HasSubstr("TYPE=PART,URI=\"p1-2.0.m4s\""));
 }
 
 TEST_F(LowLatency, AnEdgeThatLagsNeitherGoesBackNorDeniesAPart) {
