@@ -7,7 +7,10 @@ namespace tidewave::ops {
 
 inline constexpr std::string_view kDemoChannel = "demo";
 
-// What pushes six live renditions, as `tidewave push` does.
+// A cluster on this machine, in which that channel has low latency.
+Result<config::Cluster> init_demo(const std::filesystem::path& dir);
+
+// What pushes six live renditions of chunked CMAF, as `tidewave push` does.
 Result<Pusher::Options> demo_push(const config::Cluster& cluster);
 
 }  // namespace tidewave::ops

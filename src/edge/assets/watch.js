@@ -1,5 +1,5 @@
-// Plays the channel that the page's URL names. ?entry, ?start and ?end are passed on, and ?rewind asks for the long
-// playlists.
+// Plays the channel that the page's URL names. ?entry, ?start and ?end are passed on. ?rewind asks for the long
+// playlists, and ?low-latency for parts.
 
 /** @typedef {import("hls.js").default} Player */
 
@@ -34,7 +34,8 @@ function show(id, text) {
 
 function masterUrl() {
   const query = new URLSearchParams(location.search);
-  const url = new URL(`../live/${channel}/${query.has("rewind") ? "rewind" : "master"}.m3u8`, location.href);
+  const kind = ["rewind", "low-latency"].find((name) => query.has(name)) ?? "master";
+  const url = new URL(`../live/${channel}/${kind}.m3u8`, location.href);
   for (const name of ["entry", "start", "end"]) {
     // In a time zone, a plus is no space.
     const value = query.get(name)?.replace(" ", "+");
@@ -58,7 +59,8 @@ function describePlaying(player, fragment) {
   const asked = player.levels[fragment.level];
   const track = fragment.relurl?.split("-")[0];
   const given = player.levels.find((level) => /\/(\d+)[^/]*$/.exec(level.uri)?.[1] === track);
-  if (given === asked) return describe(asked);
+  // A segment has no name until its last part has come.
+  if (given === asked || !track) return describe(asked);
   return given ? `${describe(given)} (lowered)` : "Lowered";
 }
 
@@ -66,12 +68,13 @@ function describePlaying(player, fragment) {
 let clockOffset = 0;
 
 /**
- * How many seconds ago the playlist's newest segment ended. Its `age` only counts from when this page first got it.
+ * How many seconds ago the playlist's newest segment or part ended. Its `age` only counts from when this page first got it.
  * @param {import("hls.js").LevelDetails} playlist
  */
 function silenceOf(playlist) {
-  const end = playlist.fragments.at(-1)?.endProgramDateTime;
-  const dated = end ? (Date.now() + clockOffset - end) / 1000 : 0;
+  const last = playlist.fragments.at(-1);
+  const end = last?.endProgramDateTime;
+  const dated = end ? (Date.now() + clockOffset - end) / 1000 - (playlist.edge - last.end) : 0;
   // An event ends after a day without uploads, so dates that are older than that are not the time of day.
   return Math.max(playlist.age, dated < 86_400 ? dated : 0);
 }
@@ -83,7 +86,7 @@ function showFigures(player) {
   const playlist = player.latestLevelDetails;
   const delay =
     playlist?.live && video.currentTime > 0 && playlist.edge + silenceOf(playlist) - video.currentTime;
-  show("delay", delay ? `${delay.toFixed(1)} s` : "–");
+  show("delay", delay ? `${delay.toFixed(1)} s${playlist.partTarget ? ", low latency" : ""}` : "–");
 }
 
 /** @param {string} text A master playlist, or one of its URLs. */
