@@ -67,6 +67,10 @@ std::size_t ChannelApi::largest_body(const http::Request& head) const {
   return channel_named_in(head) ? timeline::StoredSettings::kLargestJson : others_.largest_body(head);
 }
 
+std::unique_ptr<http::BodyWatcher> ChannelApi::watch_body(const http::Request& head) {
+  return channel_named_in(head) ? nullptr : others_.watch_body(head);
+}
+
 void ChannelApi::handle(const http::Request& request, http::Responder responder) {
   if (request.path() == kOpenApiPath && only_reads(request.method)) {
     static const http::Response kDescription = json_response(200, config::openapi_text());

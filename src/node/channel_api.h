@@ -24,6 +24,7 @@ class ChannelApi final : public http::Handler {
 
   std::optional<http::Response> screen(const http::Request& head) override;
   std::size_t largest_body(const http::Request& head) const override;
+  std::unique_ptr<http::BodyWatcher> watch_body(const http::Request& head) override;
   void handle(const http::Request& request, http::Responder responder) override;
   void on_closed(http::ConnectionState& state) override { others_.on_closed(state); }
 

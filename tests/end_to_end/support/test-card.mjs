@@ -6,21 +6,34 @@ import { FFMPEG, words } from "./media.mjs";
 export const BARS = 16;
 export const FRAME_RATE = 10;
 export const [LOWEST, MIDDLE, TOP, SOUND] = [0, 1, 2, 3];
-const FRAME_NUMBERS = 2 ** (BARS - 2);
+export const FRAME_NUMBERS = 2 ** (BARS - 2);
 const LADDER = [
   { size: "64x36", rate: "100k" },
   { size: "128x72", rate: "300k" },
   { size: "256x144", rate: "900k" },
 ];
 
-const FORMATS = {
-  ts: ["-map", "0:a", "-map", "0:a", "-var_stream_map", "v:0,a:0 v:1,a:1 v:2,a:2"],
-  fmp4: [
-    // With a separate sound track at 48 kHz, Chromium may jump back to its start on any server: see docs/players.md.
-    ...words("-ar 44100"),
-    ...words("-hls_segment_type fmp4 -hls_segment_options movflags=+frag_discont -var_stream_map"),
-    "v:0,agroup:a v:1,agroup:a v:2,agroup:a a:0,agroup:a,default:yes",
-  ],
+/** @param {string} folder @param {string[]} options */
+const hls = (folder, ...options) => [
+  ...words("-f hls -hls_time 2 -hls_flags program_date_time -master_pl_name master.m3u8"),
+  ...options,
+  `${folder}/r%v_.m3u8`,
+];
+
+/** ffmpeg's output, by format. @satisfies {Record<string, (folder: string) => string[]>} */
+export const FORMATS = {
+  ts: (folder) => hls(folder, "-map", "0:a", "-map", "0:a", "-var_stream_map", "v:0,a:0 v:1,a:1 v:2,a:2"),
+  fmp4: (folder) =>
+    hls(
+      folder,
+      // With a separate sound track at 48 kHz, Chromium may jump back to its start on any server: see docs/players.md.
+      ...words("-ar 44100"),
+      ...words("-hls_segment_type fmp4 -hls_segment_options movflags=+frag_discont -var_stream_map"),
+      "v:0,agroup:a v:1,agroup:a v:2,agroup:a a:0,agroup:a,default:yes",
+    ),
+  chunked: (folder) =>
+    words(`-f dash -streaming 1 -ldash 1 -seg_duration 2 -frag_type duration -frag_duration 0.5 -use_timeline 0
+        -window_size 6 -hls_playlist 1 ${folder}/live.mpd`),
 };
 
 /** @typedef {{frame: number, rendition: number}} Picture */
@@ -65,10 +78,8 @@ export function testCardCommand(format, folder, firstFrame = 0, offset = 0) {
     ...videos.flatMap(({ output }) => output),
     ...words(`-map 0:a -c:v libx264 -pix_fmt yuv420p -preset ultrafast -tune zerolatency -threads 1
         -x264-params nal-hrd=cbr -g ${2 * FRAME_RATE} -sc_threshold 0 -flags +global_header
-        -c:a aac -aac_coder fast -b:a 32k -f hls -hls_time 2 -hls_flags program_date_time
-        -output_ts_offset ${offset} -master_pl_name master.m3u8 -method PUT -http_persistent 1`),
-    ...FORMATS[format],
-    `${folder}/r%v_.m3u8`,
+        -c:a aac -aac_coder fast -b:a 32k -output_ts_offset ${offset} -method PUT -http_persistent 1`),
+    ...FORMATS[format](folder),
   ];
 }
 
