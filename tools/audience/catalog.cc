@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/digest.h"
-#include "hls/parse.h"
+#include "base/text.h"
 
 namespace tidewave::audience {
 namespace {
@@ -16,7 +16,7 @@ constexpr Duration kOldestRewind = kWindow - 15s;
 
 bool same_segment(const Entry& a, const Entry& b) {
   return &a == &b || (a.uri == b.uri && a.number == b.number && a.duration == b.duration &&
-                      a.discontinuity_number == b.discontinuity_number);
+                      a.discontinuity_number == b.discontinuity_number && a.checksum == b.checksum);
 }
 
 }  // namespace
@@ -33,6 +33,13 @@ Result<> check_order(const MediaPlaylist& earlier, const MediaPlaylist& later) {
     if (!same_segment(*earlier.at(number), *later.at(number))) {
       return fail("entry {} changed: it was {} and is {}", number, earlier.at(number)->uri,
                   later.at(number)->uri);
+    }
+  }
+  for (const auto& [number, parts] : earlier.parts) {
+    const bool has_slid_out = number < later.next() && later.parts.upper_bound(number) == later.parts.begin();
+    for (std::size_t index = 0; index < parts.size() && !has_slid_out; ++index) {
+      if (index >= later.parts_in(number) || !same_segment(*parts[index], *later.parts.at(number)[index]))
+        return fail("part {} of entry {} changed or went away", index, number);
     }
   }
   return {};
@@ -60,9 +67,43 @@ Result<std::shared_ptr<const MediaPlaylist>> Catalog::read(std::string_view text
         {std::string(segment.uri), segment.number, segment.discontinuity_number, segment.duration, published},
         playlist->entries.empty() ? nullptr : playlist->entries.back().get()));
   }
+  if (const Result<> read = read_parts(*parsed, *playlist, now); !read) return fail(read.error());
   forget_before(now - kOldestRewind);
   if (recent_.size() == kPlaylistsKept) recent_.pop_back();
   return recent_.emplace_front(std::move(playlist));
+}
+
+Result<> Catalog::read_parts(const hls::MediaPlaylist& parsed, MediaPlaylist& playlist, Duration now) {
+  for (const hls::Tag& tag : parsed.other_tags) {
+    const bool is_part = tag.name == "EXT-X-PART";
+    if (!is_part && tag.name != "EXT-X-SERVER-CONTROL") continue;
+    const auto attributes = hls::Attributes::parse(tag.value);
+    if (!attributes) return fail("an {} is unreadable: {}", tag.name, attributes.error().message);
+    const auto text = [&](std::string_view name) { return std::string(attributes->find(name).value_or("")); };
+    const auto seconds = [&](std::string_view name) {
+      return from_seconds(parse_number<double>(text(name)).value_or(0));
+    };
+    if (!is_part) playlist.part_hold_back = seconds("PART-HOLD-BACK");
+    if (!is_part || playlist.entries.empty()) continue;
+
+    const std::uint64_t number = playlist.first + tag.before;
+    const Entry& beside = *playlist.entries[std::min(tag.before, playlist.entries.size() - 1)];
+    std::shared_ptr<Entry>& part = parts_[{number, std::string(tag.value)}];
+    if (!part) {
+      part = std::make_shared<Entry>(Entry{text("URI"),
+                                           number,
+                                           beside.discontinuity_number,
+                                           seconds("DURATION"),
+                                           now,
+                                           beside.lineage,
+                                           {},
+                                           playlist.parts_in(number),
+                                           text("X-CHECKSUM")});
+    }
+    playlist.parts[number].push_back(part);
+  }
+  parts_.erase(parts_.begin(), parts_.lower_bound({playlist.first, ""}));
+  return {};
 }
 
 std::shared_ptr<Entry> Catalog::intern(Entry entry, const Entry* previous) {
@@ -85,9 +126,12 @@ Result<> Catalog::accept(Entry& entry, const Label& label) {
   if (entry.label == label) return {};
   if (entry.label.size != 0) return fail("its bytes changed");
   if (label.channel != channel_) return fail("it is of another channel");
+  if (label.first_part != entry.part.value_or(0) || (entry.part && label.parts != 1))
+    return fail("it is {} parts from part {} on", label.parts, label.first_part);
   if (urls_hold_checksums_) {
     const std::string checksum = Digest::of(make_segment(label)).hex().substr(0, kChecksumDigits);
-    if (entry.uri.find(checksum) == std::string::npos) return fail("its checksum begins {}", checksum);
+    if ((entry.part ? entry.checksum : entry.uri).find(checksum) == std::string::npos)
+      return fail("its checksum begins {}", checksum);
   } else if (label.rendition != rendition_) {
     return fail("it is of rendition {}, not {}", label.rendition, rendition_);
   }

@@ -11,13 +11,16 @@
 
 #include "audience/synthetic.h"
 #include "base/result.h"
+#include "hls/parse.h"
 
 namespace tidewave::audience {
 
 // How long a published segment must stay fetchable.
 inline constexpr Duration kWindow = 600s;
+// And a part: three target durations in playlists, and three more.
+inline constexpr Duration kPartWindow = 12s;
 
-// A listed segment.
+// A listed segment or part.
 struct Entry {
   std::string uri;
   std::uint64_t number = 0;
@@ -27,6 +30,9 @@ struct Entry {
   Duration published{};       // An estimate, from where it stood in the first playlist that listed it.
   std::uint64_t lineage = 0;  // Shared by entries that followed each other, and so belong to one event.
   Label label;                // Of size 0 until its bytes have been accepted.
+
+  std::optional<std::uint32_t> part;  // Its index.
+  std::string checksum;               // A part's, as listed.
 };
 
 // One version of a media playlist.
@@ -35,7 +41,12 @@ struct MediaPlaylist {
   std::uint64_t first = 0;
   std::vector<std::shared_ptr<Entry>> entries;
   bool ended = false;
+  Duration part_hold_back{};                                           // Zero: it is not low-latency.
+  std::map<std::uint64_t, std::vector<std::shared_ptr<Entry>>> parts;  // By segment.
 
+  std::size_t parts_in(std::uint64_t number) const {
+    return parts.contains(number) ? parts.at(number).size() : 0;
+  }
   std::uint64_t next() const { return first + entries.size(); }
   const std::shared_ptr<Entry>& at(std::uint64_t number) const { return entries.at(number - first); }
 };
@@ -59,6 +70,7 @@ class Catalog {
 
  private:
   std::shared_ptr<Entry> intern(Entry entry, const Entry* previous);
+  Result<> read_parts(const hls::MediaPlaylist& parsed, MediaPlaylist& playlist, Duration now);
   void forget_before(Duration time);
 
   std::uint64_t channel_;
@@ -68,6 +80,7 @@ class Catalog {
   std::deque<std::shared_ptr<const MediaPlaylist>> recent_;  // Newest first.
   std::deque<std::shared_ptr<Entry>> history_;               // Oldest first.
   std::unordered_map<std::string, std::shared_ptr<Entry>> by_uri_;
+  std::map<std::pair<std::uint64_t, std::string>, std::shared_ptr<Entry>> parts_;  // By number and tag.
   std::uint64_t lineages_ = 0;
   // The packager's number less the playlist's, by lineage and discontinuity: only a discontinuity changes it.
   std::map<std::pair<std::uint64_t, std::uint64_t>, std::uint64_t> number_offsets_;

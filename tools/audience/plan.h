@@ -117,6 +117,8 @@ struct Plan {
   double resumers = 0;
   // The share of viewers who never ask again after a 503 for the master playlist, like every stock player.
   double quitters = 0;
+  // The share of the match's viewers who ask for low latency. Rewinders and slow readers never do.
+  double low_latency = 0;
 };
 
 }  // namespace tidewave::audience

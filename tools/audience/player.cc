@@ -41,6 +41,9 @@ Player::Player(SharedState& shared, Link& link, const Viewer& viewer, Duration n
       entrance_(shared.entrance(viewer.edge)) {
   session_.move_to(entrance_);
   round_.fill(viewer.edge);
+  const bool keeps_to_live = habit_ != Habit::kRewinder && habit_ != Habit::kSlowReader;
+  if (viewer.channel == 0 && keeps_to_live && nth_lot(lot_, 3) < shared.plan.low_latency)
+    session_.want_low_latency();
   arrive(now);
 }
 
@@ -82,7 +85,7 @@ void Player::ask_what_is_due(Duration now) {
   } else if (now >= segment_due() && !reload_first) {
     const double pace =
         habit_ == Habit::kSlowReader ? std::max(1.0, kSlowBytesPerSecond * shared_.plan.byte_scale) : 0;
-    session_.ask_for_segment(now, session_.playlist()->at(state_.next), static_cast<std::size_t>(pace));
+    session_.ask_for_segment(now, next_entry(), static_cast<std::size_t>(pace));
   } else if (now >= state_.reload_at) {
     if (habit_ == Habit::kHopper && session_.playlist() && state_.failures_in_a_row == 0) {
       hop();
@@ -111,12 +114,44 @@ void Player::hop() {
   session_.move_to(next);
 }
 
+// Null if it is not listed yet.
+std::shared_ptr<Entry> Player::next_entry() const {
+  const MediaPlaylist& playlist = *session_.playlist();
+  if (state_.next_part < playlist.parts_in(state_.next))
+    return playlist.parts.at(state_.next)[state_.next_part];
+  return state_.next < playlist.next() ? playlist.at(state_.next) : nullptr;
+}
+
+void Player::start_at_part_hold_back(Duration now) {
+  const MediaPlaylist& playlist = *session_.playlist();
+  ++shared_.tally.at(now).low_latency_starts;
+  state_.next = playlist.next();
+  state_.next_part = playlist.parts_in(state_.next);
+  state_.unplayed = -playlist.part_hold_back;
+  while (state_.unplayed < 0s && state_.next > playlist.first) {
+    if (state_.next_part == 0) state_.next_part = std::max<std::size_t>(1, playlist.parts_in(--state_.next));
+    --state_.next_part;
+    state_.unplayed += next_entry()->duration;
+  }
+}
+
+// Only a segment's end shows which part was its last.
+void Player::pass_last_part() {
+  const MediaPlaylist& playlist = *session_.playlist();
+  if (state_.next_part == 0 || state_.next >= playlist.next() ||
+      state_.next_part != playlist.parts_in(state_.next))
+    return;
+  ++state_.next;
+  state_.next_part = 0;
+}
+
 // When the next segment is both listed and has room in the buffer.
 Duration Player::segment_due() const {
-  if (!state_.positioned || state_.next >= session_.playlist()->next()) return kNever;
+  const std::shared_ptr<Entry> entry = state_.positioned ? next_entry() : nullptr;
+  if (!entry) return kNever;
   if (!state_.playing) return state_.listed_at;
   // A segment that is too long for the buffer is fetched when one of the usual length is left.
-  const Duration length = std::min(session_.playlist()->at(state_.next)->duration, kBuffer - kReload);
+  const Duration length = std::min(entry->duration, kBuffer - kReload);
   return std::max(state_.listed_at, state_.buffer_end + length - kBuffer);
 }
 
@@ -137,7 +172,7 @@ void Player::stall(Duration time, std::string_view why) {
     ++shared_.tally.at(time).silent_site_stalls;
   } else {
     const std::string& failure = session_.last_failure();
-    session_.report(&Figures::stalls, time,
+    session_.report(session_.has_low_latency() ? &Figures::low_latency_stalls : &Figures::stalls, time,
                     fmt::format("{} (last failure: {})", why, failure.empty() ? "none" : failure));
   }
 }
@@ -197,12 +232,15 @@ void Player::on_refused(Duration now) {
 }
 
 void Player::on_listed(Duration now) {
-  shared_.tally.at(now).playlist_wait.add(now - session_.asked_at());
+  if (!session_.has_low_latency()) shared_.tally.at(now).playlist_wait.add(now - session_.asked_at());
   const MediaPlaylist& playlist = *session_.playlist();
   const std::uint64_t known = std::exchange(state_.known, playlist.next());
   const Duration pause = playlist.next() > known ? kReload : kReloadIfUnchanged;
   state_.reload_at = session_.asked_at() + (habit_ == Habit::kHopper ? kHop : pause);
+  if (session_.has_low_latency()) state_.reload_at = now;
   if (state_.next >= known) state_.listed_at = now;
+  state_.awaited_part = state_.playing;
+  pass_last_part();
 
   if (state_.positioned && state_.next >= playlist.first) return;
   if (state_.positioned) {
@@ -212,6 +250,7 @@ void Player::on_listed(Duration now) {
   }
   state_.positioned = true;
   state_.next = playlist.next() - std::min(playlist.entries.size(), kSegmentsBehindLive);
+  if (session_.has_low_latency()) start_at_part_hold_back(now);
   state_.listed_at = now;
 }
 
@@ -222,10 +261,16 @@ void Player::on_fetched(Duration now) {
   }
   if (habit_ != Habit::kSlowReader) record_segment(now);
   if (shared_.loss_at(session_.edge(), now) == nullptr) record_recovery(now);
-  state_.buffer_end = std::max(state_.buffer_end, now) + session_.entry().duration;
+  state_.buffer_end =
+      std::max(state_.buffer_end, now) + session_.entry().duration - std::exchange(state_.unplayed, 0s);
   state_.playing = true;
   state_.stalled = false;
+  if (session_.entry().part) {
+    ++state_.next_part;
+    return pass_last_part();
+  }
   ++state_.next;
+  state_.next_part = 0;
   state_.rewind_owed = habit_ == Habit::kRewinder || shared_.in_surge(Surge::Kind::kRewind, lot_, now);
 }
 
@@ -236,6 +281,11 @@ void Player::record_segment(Duration now) {
   const Period wait{segment_due(), now};
   const bool edge_stopped = state_.edge_lost_at >= wait.from || shared_.is_out(session_.edge(), wait);
   (edge_stopped ? figures.stopped_edge_wait : figures.segment_wait).add(now - wait.from);
+  if (const Entry& entry = session_.entry(); entry.part && state_.awaited_part && !edge_stopped) {
+    const Duration due =
+        entry.label.sent - shared_.plan.start - (kPartsInSegment - 1 - *entry.part) * kPartLength;
+    figures.part_delay.add(std::max<Duration>(0s, now - due));
+  }
 
   const std::size_t received = session_.entry().label.rendition;
   figures.substitutes += received != session_.rendition() ? 1 : 0;

@@ -5,6 +5,9 @@
 // edge and keeps the path. Once two edges have failed in a row it goes to its master's next backup site, or
 // if it has no master yet, asks again where it began. A skipped segment is a stall. It follows redirects.
 // Once admitted it never gives up, so that a run also shows the recovery.
+//
+// With a low-latency playlist it acts like hls.js: it starts PART-HOLD-BACK behind the end, fetches each part
+// that is listed, and then asks for a blocking reload.
 #pragma once
 
 #include <array>
@@ -52,6 +55,9 @@ class Player final : public Client {
     Duration buffer_end{};  // When playback will run out.
     Duration edge_lost_at = Duration::min();
     std::uint64_t next = 0;      // The number to fetch, once `positioned`.
+    std::size_t next_part = 0;   // And which of its parts, if they are listed.
+    Duration unplayed{};         // How much of its first fetch lies before the place where it starts.
+    bool awaited_part = false;   // It has reloaded since it began to play.
     std::uint64_t known = 0;     // MediaPlaylist::next() at the last reload.
     std::size_t arrived_at = 0;  // The edge that it asked first.
     int errors_in_a_row = 0;
@@ -72,6 +78,9 @@ class Player final : public Client {
   void arrive(Duration now);
   void ask_what_is_due(Duration now);
   void hop();
+  std::shared_ptr<Entry> next_entry() const;
+  void start_at_part_hold_back(Duration now);
+  void pass_last_part();
   Duration segment_due() const;
   void watch_buffer(Duration now);
   void stall(Duration time, std::string_view why);

@@ -433,5 +433,67 @@ TEST_F(Play, AMasterThatFailsCountsAgainstStartUpAndThenAgainstAdmission) {
   }
 }
 
+class PlayParts : public Play {
+ protected:
+  // Parts are counted across segments. Part 39 ends number 9, and so is sent at time 0.
+  static std::string part(std::uint64_t count) {
+    Label part = label(1, count / 4);
+    part.first_part = count % 4;
+    part.parts = 1;
+    return make_segment(part);
+  }
+
+  static std::string playlist_to(std::uint64_t last) {
+    std::string text = "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-SERVER-CONTROL:PART-HOLD-BACK=1.8\n";
+    for (std::uint64_t count = 0; count <= last; ++count) {
+      text += fmt::format("#EXT-X-PART:DURATION=0.5,URI=\"1-{}\",X-CHECKSUM=\"{}\"\n", count,
+                          Digest::of(part(count)).hex());
+      if (count % 4 == 3) text += fmt::format("#EXTINF:2,\nwhole-{}\n", count / 4);
+    }
+    return text;
+  }
+
+  // Each part is listed 50 ms after it was sent, but part 45 comes `pause` later still.
+  Figures watch_parts(Duration pause, const Fault& fault = {}) {
+    return watch(6s, [&](Exchange& it) {
+      if (it.is_segment()) it.body = part(it.number);
+      if (it.is_playlist()) {
+        std::int64_t number = 9;
+        std::int64_t index = 3;
+        sscanf(it.target.c_str(), "%*[^?]?_HLS_msn=%ld&_HLS_part=%ld", &number, &index);
+        it.number = 4 * number + index;
+        now_ = std::max<Duration>(now_,
+                                  (4 * number + index - 39) * 500ms + 50ms + (it.number == 45 ? pause : 0s));
+        it.body = playlist_to(it.number);
+      }
+      if (fault) fault(it);
+    });
+  }
+};
+
+TEST_F(PlayParts, FollowsEachPartAndHasTheHoldBackLessOnePartToSpare) {
+  const Figures seen = watch_parts(1250ms);
+  EXPECT_EQ(first_violation(), "none");
+  EXPECT_EQ(log_[2].number, 36);
+  EXPECT_EQ(seen.parts, 15);
+  EXPECT_EQ(seen.part_delay.max(), 1320ms);
+  const Figures stalled = watch_parts(1350ms);
+  EXPECT_EQ(stalled.low_latency_stalls, 1);
+  EXPECT_EQ(stalled.stalls, 0);
+}
+
+TEST_F(PlayParts, SeesAWrongPartALostOneAndOneThatIsWithdrawn) {
+  const auto at_42 = [&](Exchange::For what, const Fault& fault) {
+    return watch_parts(0s, [&](Exchange& it) {
+      if (it.what == what && it.number == 42) fault(it);
+    });
+  };
+  EXPECT_GT(at_42(Exchange::For::kSegment, [](Exchange& it) { it.body = part(41); }).wrong_segments, 0);
+  EXPECT_GT(at_42(Exchange::For::kSegment, [](Exchange& it) { it.body = part(46); }).wrong_segments, 0);
+  EXPECT_GT(at_42(Exchange::For::kSegment, [](Exchange& it) { it.status = 404; }).lost_segments, 0);
+  EXPECT_GT(at_42(Exchange::For::kPlaylist, [](Exchange& it) { it.body = playlist_to(40); }).bad_playlists,
+            0);
+}
+
 }  // namespace
 }  // namespace tidewave::audience

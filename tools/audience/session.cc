@@ -28,6 +28,15 @@ std::string resolve(std::string_view base, std::string_view uri) {
   return std::move(path.append(folder).append(uri));
 }
 
+std::string without_directives(std::string_view target) {
+  std::string kept(take_until(target, '?'));
+  for (char separator = '?'; !target.empty();) {
+    const std::string_view parameter = take_until(target, '&');
+    if (!parameter.starts_with("_HLS_")) kept.append(1, std::exchange(separator, '&')).append(parameter);
+  }
+  return kept;
+}
+
 bool fits(std::uint64_t bandwidth, const Rung& rung) {
   return static_cast<double>(bandwidth) <= static_cast<double>(rung.bits_per_second) * kBandwidthSlack;
 }
@@ -45,6 +54,11 @@ void Session::ask_for_master(Duration now) {
 void Session::ask_for_playlist(Duration now) {
   edge_ = reloads_at_.value_or(edge_);
   playlist_target_ = playlist_path_;
+  if (has_low_latency()) {
+    playlist_target_ +=
+        fmt::format("{}_HLS_msn={}&_HLS_part={}", playlist_path_.find('?') == std::string::npos ? '?' : '&',
+                    playlist_->next(), playlist_->parts_in(playlist_->next()));
+  }
   ask(now, Asked::kPlaylist, 0);
 }
 
@@ -74,8 +88,9 @@ std::string Session::target() const {
 
 std::string Session::master_path() const {
   const Channel& channel = shared_.plan.channels[channel_];
-  return channel.master_path.empty() ? fmt::format("/live/{}/master.m3u8", channel.name)
-                                     : channel.master_path;
+  return channel.master_path.empty()
+             ? fmt::format("/live/{}/{}.m3u8", channel.name, wants_low_latency_ ? "low-latency" : "master")
+             : channel.master_path;
 }
 
 void Session::on_head(Duration now, int status, std::string_view headers) {
@@ -141,7 +156,8 @@ Outcome Session::follow_redirect(Duration now, Asked what) {
     }
     edge_ = *edge;
   }
-  if (what == Asked::kPlaylist && following_ != Following::kAsksOldUrl) playlist_path_ = next;
+  if (what == Asked::kPlaylist && following_ != Following::kAsksOldUrl)
+    playlist_path_ = without_directives(next);
   progressed_ = now;
   ++shared_.tally.at(now).requests;
   link_.get(edge_, next, 0);
@@ -153,7 +169,8 @@ Outcome Session::judge_status(Duration now, Asked what) {
       fmt::format("status {} for a {}", status_, what == Asked::kSegment ? "segment" : "playlist");
   if (what == Asked::kMaster && status_ == 503) return Outcome::kRefused;
   ++shared_.tally.at(now).errors;
-  if (what == Asked::kSegment && (status_ == 404 || status_ == 410) && now - entry_->published < kWindow) {
+  if (what == Asked::kSegment && (status_ == 404 || status_ == 410) &&
+      now - entry_->published < (entry_->part ? kPartWindow : kWindow)) {
     report(&Figures::lost_segments, now,
            fmt::format("{}: {} after {} s", entry_->uri, status_, (now - entry_->published) / 1s));
   }
@@ -207,6 +224,7 @@ Result<> Session::take_segment(Duration now) {
   if (Result<> accepted = catalog_->accept(*entry_, *label); !accepted) return accepted;
   Figures& figures = shared_.tally.at(now);
   ++figures.segments;
+  figures.parts += entry_->part ? 1 : 0;
   figures.bytes += label->size;
   return {};
 }

@@ -46,6 +46,9 @@ class Session {
   Session(SharedState& shared, Link& link, std::size_t channel, std::size_t wanted, std::size_t edge,
           Following following = Following::kKeepsNewUrl);
 
+  // From now on. Its reloads of a low-latency playlist then block until the next part.
+  void want_low_latency() { wants_low_latency_ = true; }
+
   // Each requires that no request is in progress.
   void ask_for_master(Duration now);
   void ask_for_playlist(Duration now);
@@ -84,6 +87,7 @@ class Session {
   bool admitted() const { return catalog_ != nullptr; }
   // The furthest playlist so far, if any: one that goes backwards is reported and not followed.
   const MediaPlaylist* playlist() const { return playlist_.get(); }
+  bool has_low_latency() const { return playlist_ && playlist_->part_hold_back > 0s; }
   // Of the last segment fetched.
   const Entry& entry() const { return *entry_; }
   Catalog& catalog() const { return *catalog_; }
@@ -115,6 +119,7 @@ class Session {
   std::size_t wanted_;
   std::size_t edge_;
   Following following_;
+  bool wants_low_latency_ = false;
 
   std::string location_;         // Of the last reply.
   std::string master_target_;    // Where its last redirect pointed, if it has had one.

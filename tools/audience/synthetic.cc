@@ -35,6 +35,23 @@ std::string_view pattern_at(std::uint64_t position) {
   return std::string_view(pattern).substr(position % kPatternSize);
 }
 
+// The label is of one part, or of a segment that has none.
+std::string chunk_head_of(const Label& label) {
+  if (label.parts == 0) return {};
+  return chunk_head(
+      static_cast<std::int64_t>(label.number * kPartsInSegment + label.first_part) * kPartLength, kPartLength,
+      label.first_part == 0, label.size - kChunkHeadSize);
+}
+
+void append_piece(const Label& label, std::string& bytes) {
+  const std::size_t end = bytes.size() + label.size;
+  const Head head{label, hash_of(label)};
+  bytes.append(chunk_head_of(label)).append(reinterpret_cast<const char*>(&head), sizeof head);
+  assert(bytes.size() <= end);
+  for (const std::size_t begin = bytes.size(); bytes.size() < end;)
+    bytes += pattern_at(head.hash % kPatternSize + bytes.size() - begin).substr(0, end - bytes.size());
+}
+
 }  // namespace
 
 std::uint64_t channel_id(std::string_view name) {
@@ -42,37 +59,61 @@ std::uint64_t channel_id(std::string_view name) {
 }
 
 std::string make_segment(const Label& label) {
-  assert(label.size >= kLabelSize);
-  const Head head{label, hash_of(label)};
-  std::string segment(reinterpret_cast<const char*>(&head), sizeof head);
+  std::string segment;
   segment.reserve(label.size);
-  while (segment.size() < label.size) {
-    segment += pattern_at(head.hash % kPatternSize + segment.size()).substr(0, label.size - segment.size());
-  }
+  Label piece = label;
+  piece.parts = std::min(label.parts, 1U);
+  piece.size /= std::max(label.parts, 1U);
+  for (; segment.size() < label.size; ++piece.first_part) append_piece(piece, segment);
   return segment;
 }
 
+std::size_t SegmentCheck::head_size() const {
+  return kLabelSize + (fed_ >= 8 && std::string_view(&head_[4], 4) == "moof" ? kChunkHeadSize : 0);
+}
+
+void SegmentCheck::read_head() {
+  std::array<char, kLabelSize> bytes{};
+  std::copy_n(&head_[fed_ - kLabelSize], kLabelSize, bytes.begin());
+  const auto [label, hash] = std::bit_cast<Head>(bytes);
+  wrong_ = hash != hash_of(label) || label.size < fed_ ||
+           chunk_head_of(label) != std::string_view(head_.data(), fed_ - kLabelSize);
+  size_ = label.size;
+  pattern_position_ = hash % kPatternSize;
+  if (!label_) {
+    label_ = label;
+    return;
+  }
+  Label before = label;
+  before.size = label_->size;
+  before.first_part = label_->first_part;
+  before.parts = label.first_part - label_->first_part;
+  wrong_ |= label.parts == 0 || before != label_;
+  label_->size += label.size;
+  ++label_->parts;
+}
+
 void SegmentCheck::feed(std::string_view piece) {
-  if (fed_ < kLabelSize) {
-    const std::size_t taken = piece.copy(head_.data() + fed_, kLabelSize - fed_);
+  while (!piece.empty() && !wrong_) {
+    std::size_t taken = 0;
+    if (size_ == 0) {
+      taken = piece.copy(&head_[fed_], head_size() - fed_);
+    } else {
+      const std::string_view expected =
+          pattern_at(pattern_position_).substr(0, std::min(piece.size(), size_ - fed_));
+      wrong_ = !piece.starts_with(expected);
+      taken = expected.size();
+      pattern_position_ += taken;
+    }
     fed_ += taken;
     piece.remove_prefix(taken);
-  }
-  const std::uint64_t start = std::bit_cast<Head>(head_).hash % kPatternSize;
-  while (!piece.empty() && !wrong_) {
-    const std::string_view expected = pattern_at(start + fed_).substr(0, piece.size());
-    wrong_ = !piece.starts_with(expected);
-    fed_ += expected.size();
-    piece.remove_prefix(expected.size());
+    if (size_ == 0 && fed_ == head_size()) read_head();
+    if (fed_ == size_) fed_ = size_ = 0;
   }
 }
 
 std::optional<Label> SegmentCheck::finish() const {
-  const auto head = std::bit_cast<Head>(head_);
-  if (wrong_ || fed_ < kLabelSize || fed_ != head.label.size || head.hash != hash_of(head.label)) {
-    return std::nullopt;
-  }
-  return head.label;
+  return wrong_ || fed_ != 0 ? std::nullopt : label_;
 }
 
 }  // namespace tidewave::audience

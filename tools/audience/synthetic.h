@@ -2,6 +2,8 @@
 //
 // A segment is a label, protected by a hash, followed by a stretch of one fixed pseudo-random pattern. The
 // hash chooses where the stretch begins, so that a piece of one segment does not pass for a piece of another.
+// For low latency, each part is such a segment inside a CMAF chunk, and a whole segment is its parts in a
+// row.
 #pragma once
 
 #include <array>
@@ -10,6 +12,7 @@
 #include <string>
 #include <string_view>
 
+#include "audience/cmaf.h"
 #include "base/time.h"
 
 namespace tidewave::audience {
@@ -20,11 +23,16 @@ struct Label {
   std::uint64_t number = 0;     // The packager's count. Never reused on a channel, even after a restart.
   std::uint64_t size = 0;       // Of the whole segment; at least kLabelSize.
   WallTime sent{};              // When the packager began to upload it. Equal in all copies of a segment.
+  // Which of the segment's parts these bytes are, all of one size. With none, they are not CMAF.
+  std::uint32_t first_part = 0;
+  std::uint32_t parts = 0;
 
   bool operator==(const Label&) const = default;
 };
 
-inline constexpr std::size_t kLabelSize = 48;
+inline constexpr std::size_t kLabelSize = 56;
+inline constexpr std::uint32_t kPartsInSegment = 4;
+inline constexpr Duration kPartLength = 500ms;
 
 std::uint64_t channel_id(std::string_view name);
 
@@ -38,8 +46,14 @@ class SegmentCheck {
   std::optional<Label> finish() const;
 
  private:
-  std::array<char, kLabelSize> head_{};
+  // Of the part that is being fed, or else of the segment.
+  std::size_t head_size() const;
+  void read_head();
+  std::array<char, kChunkHeadSize + kLabelSize> head_{};
   std::uint64_t fed_ = 0;
+  std::uint64_t size_ = 0;  // Zero until its head has been read.
+  std::uint64_t pattern_position_ = 0;
+  std::optional<Label> label_;  // Of all that has been begun.
   bool wrong_ = false;
 };
 

@@ -42,6 +42,9 @@ const FigureNames<std::uint64_t>& count_names() {
                                                 {"received_kbit", &Figures::received_kbit},
                                                 {"ends", &Figures::ends},
                                                 {"unprobed", &Figures::unprobed},
+                                                {"low_latency_starts", &Figures::low_latency_starts},
+                                                {"parts", &Figures::parts},
+                                                {"low_latency_stalls", &Figures::low_latency_stalls},
                                                 {"wrong_segments", &Figures::wrong_segments},
                                                 {"lost_segments", &Figures::lost_segments},
                                                 {"bad_playlists", &Figures::bad_playlists},
@@ -52,15 +55,12 @@ const FigureNames<std::uint64_t>& count_names() {
 }
 
 const FigureNames<Histogram>& histogram_names() {
-  static const FigureNames<Histogram> names{{"lateness", &Figures::lateness},
-                                            {"start_up", &Figures::start_up},
-                                            {"segment_wait", &Figures::segment_wait},
-                                            {"stopped_edge_wait", &Figures::stopped_edge_wait},
-                                            {"playlist_wait", &Figures::playlist_wait},
-                                            {"admitted_at", &Figures::admitted_at},
-                                            {"refused_at", &Figures::refused_at},
-                                            {"retry_after", &Figures::retry_after},
-                                            {"recovery", &Figures::recovery}};
+  static const FigureNames<Histogram> names{
+      {"lateness", &Figures::lateness},           {"start_up", &Figures::start_up},
+      {"segment_wait", &Figures::segment_wait},   {"stopped_edge_wait", &Figures::stopped_edge_wait},
+      {"playlist_wait", &Figures::playlist_wait}, {"part_delay", &Figures::part_delay},
+      {"admitted_at", &Figures::admitted_at},     {"refused_at", &Figures::refused_at},
+      {"retry_after", &Figures::retry_after},     {"recovery", &Figures::recovery}};
   return names;
 }
 

@@ -38,13 +38,16 @@ struct Figures {
   std::uint64_t received_kbit = 0;  // Likewise, the rate of the rendition that came.
   std::uint64_t ends = 0;           // Viewers who played to an end marker.
   std::uint64_t unprobed = 0;       // Segments that a probe did not time, as its edge was not live.
+  std::uint64_t low_latency_starts = 0;  // Viewers who began to play parts.
+  std::uint64_t parts = 0;               // Those of `segments` that were only parts.
 
   // Violations.
-  std::uint64_t wrong_segments = 0;  // Promise 1: bytes, channel, rendition or number.
-  std::uint64_t lost_segments = 0;   // Promise 2: 404 or 410 for a segment listed in the last 10 minutes.
-  std::uint64_t bad_playlists = 0;   // Promise 3: backwards, changed, end marker gone, or unreadable.
-  std::uint64_t dark_edges = 0;      // Promise 4: probes that a live edge never gave a segment.
-  std::uint64_t stalls = 0;          // Promise 5: an empty buffer, a skipped segment, or no start.
+  std::uint64_t wrong_segments = 0;      // Promise 1: bytes, channel, rendition or number.
+  std::uint64_t lost_segments = 0;       // Promise 2: 404 or 410 for a segment listed in the last 10 minutes.
+  std::uint64_t bad_playlists = 0;       // Promise 3: backwards, changed, end marker gone, or unreadable.
+  std::uint64_t dark_edges = 0;          // Promise 4: probes that a live edge never gave a segment.
+  std::uint64_t stalls = 0;              // Promise 5: an empty buffer, a skipped segment, or no start.
+  std::uint64_t low_latency_stalls = 0;  // Likewise, of players that have about a second to spare.
 
   // The audience's own health.
   std::uint64_t local_failures = 0;  // It had no descriptor or port for a connection.
@@ -55,9 +58,11 @@ struct Figures {
   Histogram stopped_edge_wait;  // The same for viewers whose edge stopped, who are not in segment_wait.
   Histogram recovery;           // From the loss of a viewer's site to its next segment from a working one.
   Histogram playlist_wait;      // From a reload's request to its reply.
-  Histogram retry_after;        // What refusals asked for.
-  Histogram admitted_at;        // How far into the second each admission came.
-  Histogram refused_at;         // Likewise, each refusal.
+  Histogram
+      part_delay;  // From when a part was due at the packager to its last byte, for a player that waited.
+  Histogram retry_after;  // What refusals asked for.
+  Histogram admitted_at;  // How far into the second each admission came.
+  Histogram refused_at;   // Likewise, each refusal.
 
   void merge(const Figures& other);
 };

@@ -27,6 +27,20 @@ RC_GTEST_PROP(Synthetic, OnlyTheExactBytesPass, (std::uint64_t number)) {
   RC_ASSERT(!check_in_pieces(bytes, step));
 }
 
+RC_GTEST_PROP(Synthetic, OnlyWholePartsInOrderPass, (std::uint32_t number)) {
+  const auto size = *rc::gen::inRange<std::uint64_t>(kChunkHeadSize + kLabelSize, 100'000);
+  const auto step = *rc::gen::inRange<std::size_t>(1, 70'000);
+  const Label whole{1, 2, number, 4 * size, {}, 0, 4};
+  const Label third{1, 2, number, size, {}, 2, 1};
+  std::string bytes = make_segment(whole);
+  RC_ASSERT(check_in_pieces(bytes, step) == whole);
+  RC_ASSERT(check_in_pieces(bytes.substr(2 * size, size), step) == third);
+  RC_ASSERT(!check_in_pieces(bytes.substr(0, size) + bytes.substr(2 * size), step));
+  RC_ASSERT(!check_in_pieces(bytes.substr(0, bytes.size() - 1), step));
+  bytes[*rc::gen::inRange<std::size_t>(0, bytes.size())] ^= 1;
+  RC_ASSERT(!check_in_pieces(bytes, step));
+}
+
 TEST(Synthetic, ASpliceOfTwoSegmentsFails) {
   const std::string first = make_segment({1, 2, 3, 1000});
   const std::string second = make_segment({1, 2, 4, 1000});

@@ -167,7 +167,8 @@ audience::Plan audience_plan(const Run& run, const std::vector<StepNodes>& nodes
                       .channels = channels(run),
                       .urls_hold_checksums = run.software == Software::kTidewave,
                       .resumers = scenario.resumers,
-                      .quitters = scenario.quitters};
+                      .quitters = scenario.quitters,
+                      .low_latency = scenario.low_latency};
   // For TCP, TLS and the first request. Loopback has no such delay, and several machines have their own.
   if (scenario.regions > 1 && hosts.size() == 1) plan.time_to_backup = 3 * scenario.region_round_trip;
   if (scenario.tls) plan.tls_authority = config::secret_path(run.cluster, config::secret::kAuthority);

@@ -123,6 +123,14 @@ void add_audience(const Findings& findings, std::map<std::string, double>& all) 
     all["retry_after_least_s"] = std::round(to_seconds(total.retry_after.quantile(0)));
     all["retry_after_most_s"] = to_seconds(total.retry_after.max());
   }
+  if (findings.run.scenario.low_latency > 0) {
+    all.insert({{"low_latency_viewers", total.low_latency_starts},
+                {"low_latency_stalls", total.low_latency_stalls},
+                {"parts_verified", total.parts},
+                {"part_delay_p50_ms", to_milliseconds(total.part_delay.quantile(0.5))},
+                {"part_delay_p99_ms", to_milliseconds(total.part_delay.quantile(0.99))},
+                {"part_delay_max_ms", to_milliseconds(total.part_delay.max())}});
+  }
   all.insert({{"peak_viewers", peak},
               {"playing_at_end_percent", 100 * ratio(last.viewers, last.demand)},
               {"segments_in_last_seconds", last.segments},

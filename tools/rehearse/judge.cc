@@ -225,6 +225,13 @@ std::vector<Check> guards(const Findings& findings, const std::vector<StepReport
       {"Publish to listed and fetched", held_if(delay.quantile(0.99) < kPublishDelayP99, delay.count()),
        fmt::format("median {}, p99 {}", text_of(delay.quantile(0.5)), text_of(delay.quantile(0.99))),
        "p99 under 1 s"});
+  if (const audience::Figures& judged = findings.judged; findings.run.scenario.low_latency > 0) {
+    all.push_back(
+        {"Low-latency viewers", held_if(judged.low_latency_stalls == 0, judged.parts),
+         fmt::format("{} stalls among {} viewers; the slowest part took {}", judged.low_latency_stalls,
+                     findings.total.low_latency_starts, text_of(judged.part_delay.max())),
+         "0 stalls", examples(findings, "low_latency_stalls")});
+  }
   all.push_back(publishing(findings));
   all.push_back(origin_fetches(findings));
   if (const auto repair = findings.longest_repair; repair && findings.run.software == Software::kTidewave) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "audience/synthetic.h"
+#include "base/growing_body.h"
 #include "base/text.h"
 
 namespace tidewave::rehearse {
@@ -27,12 +28,18 @@ std::string master_playlist(const std::vector<audience::Rung>& ladder) {
   return text;
 }
 
-std::string media_playlist(std::size_t rendition, std::uint64_t newest) {
+std::string init_name(std::size_t rendition) {
+  return fmt::format("r{}.mp4", rendition);
+}
+
+std::string media_playlist(std::size_t rendition, std::uint64_t newest, bool is_chunked) {
   const std::uint64_t first = newest + 1 - std::min(newest + 1, kListed);
   std::string text =
-      fmt::format("#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:{}\n", first);
+      fmt::format("#EXTM3U\n#EXT-X-VERSION:{}\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:{}\n",
+                  is_chunked ? 6 : 3, first);
+  if (is_chunked) text += fmt::format("#EXT-X-MAP:URI=\"{}\"\n", init_name(rendition));
   for (std::uint64_t number = first; number <= newest; ++number) {
-    text += fmt::format("#EXTINF:2.000,\n{}\n", Programme::segment_name(rendition, number));
+    text += fmt::format("#EXTINF:2.000,\n{}\n", Programme::segment_name(rendition, number, is_chunked));
   }
   return text;
 }
@@ -48,36 +55,53 @@ std::string Programme::segment(std::size_t channel, std::size_t rendition, std::
                                int variation) const {
   const double bytes = ladder[rendition].bits_per_second / 8.0 * to_seconds(kSegmentLength) *
                        (channel == 0 ? byte_scale : side_byte_scale);
+  const std::uint32_t parts = is_chunked(channel) ? audience::kPartsInSegment : 0;
+  const std::uint64_t size =
+      parts == 0
+          ? std::max<std::uint64_t>(bytes, audience::kLabelSize)
+          : parts * std::max<std::uint64_t>(bytes / parts, audience::kChunkHeadSize + audience::kLabelSize);
   return audience::make_segment({.channel = audience::channel_id(channels[channel]),
                                  .rendition = rendition,
                                  .number = number,
-                                 .size = std::max<std::uint64_t>(bytes, audience::kLabelSize),
-                                 .sent = start + due(channel, number) + Duration(variation)});
+                                 .size = size,
+                                 .sent = start + due(channel, number) + Duration(variation),
+                                 .parts = parts});
 }
 
-std::string Programme::segment_name(std::size_t rendition, std::uint64_t number) {
-  return fmt::format("r{}_{}.ts", rendition, number);
+std::string Programme::segment_name(std::size_t rendition, std::uint64_t number, bool is_chunked) {
+  return fmt::format("r{}_{}.{}", rendition, number, is_chunked ? "m4s" : "ts");
 }
 
-// Uploads one rendition in order: the master if this origin has not had it, a segment, then its playlist.
+// Uploads one rendition in order: the master and any init segment if this origin has not had them, a segment,
+// then its playlist.
 class Packager::Uploader {
  public:
   Uploader(Packager& packager, std::uint32_t channel, std::uint32_t rendition, std::size_t origin)
       : packager_(packager), options_(packager.options_), origin_(origin), upload_{channel, rendition} {}
 
-  void add_segment() {
-    if (due_++ == upload_.number) send_master();
+  // The next piece is due: a part, or else a whole segment.
+  void add_piece() {
+    const bool is_idle = pieces_due_++ == upload_.number * pieces_in_segment();
+    is_idle ? send_master() : feed_body();
   }
 
  private:
   using Next = void (Uploader::*)();
+
+  bool is_chunked() const { return options_.programme.is_chunked(upload_.channel); }
+  std::uint64_t pieces_in_segment() const { return is_chunked() ? audience::kPartsInSegment : 1; }
 
   void send_master() {
     const auto rounds = std::min<std::size_t>(failures_ / options_.origins.size(), 8);
     const Duration timeout = options_.send_to_all ? kLongestTimeout : kFirstTimeout * (1 << rounds);
     leave_origin_at_ = packager_.scheduler_.now() + std::min(timeout, kLongestTimeout);
     if (master_sent_) return send_segment();
-    put("master.m3u8", master_playlist(options_.programme.ladder), &Uploader::send_segment);
+    put("master.m3u8", master_playlist(options_.programme.ladder),
+        is_chunked() ? &Uploader::send_init : &Uploader::send_segment);
+  }
+
+  void send_init() {
+    put(init_name(upload_.rendition), audience::cmaf_init(upload_.rendition), &Uploader::send_segment);
   }
 
   void send_segment() {
@@ -88,13 +112,27 @@ class Packager::Uploader {
       bytes = options_.programme.segment(upload_.channel, upload_.rendition, upload_.number, variation++);
       upload_.digest = Digest::of(bytes);
     } while (options_.suits && !options_.suits(upload_));
-    put(Programme::segment_name(upload_.rendition, upload_.number), std::move(bytes),
-        &Uploader::send_playlist);
+    const std::string name = Programme::segment_name(upload_.rendition, upload_.number, is_chunked());
+    if (!is_chunked()) return put(name, std::move(bytes), &Uploader::send_playlist);
+    segment_ = Bytes(std::move(bytes));
+    body_ = std::make_shared<GrowingBody>();
+    feed_body();
+    put(name, {}, &Uploader::send_playlist, body_);
+  }
+
+  void feed_body() {
+    const std::size_t part_size = segment_.size() / audience::kPartsInSegment;
+    while (body_ && !body_->is_finished()) {
+      const std::size_t index = body_->pieces().size();
+      if (upload_.number * audience::kPartsInSegment + index >= pieces_due_) return;
+      body_->add(segment_.slice(index * part_size, part_size));
+      if (index + 1 == audience::kPartsInSegment) body_->finish();
+    }
   }
 
   void send_playlist() {
-    put(fmt::format("r{}.m3u8", upload_.rendition), media_playlist(upload_.rendition, upload_.number),
-        &Uploader::succeed);
+    put(fmt::format("r{}.m3u8", upload_.rendition),
+        media_playlist(upload_.rendition, upload_.number, is_chunked()), &Uploader::succeed);
   }
 
   void succeed() {
@@ -110,7 +148,7 @@ class Packager::Uploader {
 
   void next_segment() {
     failures_ = 0;
-    if (++upload_.number < due_) send_master();
+    if (++upload_.number * pieces_in_segment() < pieces_due_) send_master();
   }
 
   void retry(std::string_view why) {
@@ -124,12 +162,14 @@ class Packager::Uploader {
     pending_ = packager_.scheduler_.after(round_over ? kRestBetweenRounds : 0ms, [this] { send_master(); });
   }
 
-  void put(const std::string& name, std::string body, Next next) {
+  void put(const std::string& name, std::string body, Next next, std::shared_ptr<GrowingBody> growing = {}) {
     const Duration left = std::max<Duration>(leave_origin_at_ - packager_.scheduler_.now(), 1ms);
+    const char* folder = is_chunked() ? "@main.1/" : "/";  // Only a numbered run gets parts.
     Call call{.method = http::Method::kPut,
-              .target = options_.path + options_.programme.channels[upload_.channel] + "/" + name,
+              .target = options_.path + options_.programme.channels[upload_.channel] + folder + name,
               .body = Bytes(std::move(body)),
               .timeout = options_.replicate ? kReplicaTimeout : left};
+    call.growing_body = std::move(growing);
     pending_ =
         packager_.transport_.send(options_.origins[origin_], std::move(call), [this, next](auto reply) {
           if (!reply) return retry(reply.error().message);
@@ -143,7 +183,9 @@ class Packager::Uploader {
   const Options& options_;
   std::size_t origin_;
   Acknowledgement upload_;  // The segment in progress, or the next.
-  std::uint64_t due_ = 0;
+  std::uint64_t pieces_due_ = 0;
+  Bytes segment_;  // These two are of a chunked upload.
+  std::shared_ptr<GrowingBody> body_;
   std::size_t failures_ = 0;
   Instant leave_origin_at_;
   bool master_sent_ = false;
@@ -153,6 +195,7 @@ class Packager::Uploader {
 struct Packager::Channel {
   std::uint32_t index = 0;
   std::uint64_t next_number = 0;
+  std::uint32_t next_part = 0;
   std::list<Uploader> uploaders;
   Handle timer;
 };
@@ -180,16 +223,23 @@ Packager::~Packager() = default;
 void Packager::schedule(Channel& channel) {
   Duration due = options_.programme.due(channel.index, channel.next_number);
   const auto stop = options_.stops.find(options_.programme.channels[channel.index]);
-  if (due >= (stop == options_.stops.end() ? options_.until : stop->second)) return;
+  if (stop != options_.stops.end() && due >= stop->second) return;
+  const std::uint32_t parts_to_follow =
+      options_.programme.is_chunked(channel.index) ? audience::kPartsInSegment - 1 - channel.next_part : 0;
+  due -= parts_to_follow * audience::kPartLength;
+  if (due >= options_.until) return;
   for (const audience::Period& silence : options_.silences) {
     if (silence.holds(due)) due = silence.until;
   }
   due = std::max(due, elapsed());
-  channel.timer = scheduler_.after(due - elapsed(), [this, &channel, due] {
+  channel.timer = scheduler_.after(due - elapsed(), [this, &channel, due, parts_to_follow] {
     lateness_ = std::max(lateness_, elapsed() - due);
-    ++channel.next_number;
-    segments_due_ += options_.programme.ladder.size();
-    for (Uploader& uploader : channel.uploaders) uploader.add_segment();
+    channel.next_part = parts_to_follow == 0 ? 0 : channel.next_part + 1;
+    if (parts_to_follow == 0) {
+      ++channel.next_number;
+      segments_due_ += options_.programme.ladder.size();
+    }
+    for (Uploader& uploader : channel.uploaders) uploader.add_piece();
     schedule(channel);
   });
 }

@@ -26,13 +26,16 @@ struct Programme {
   std::vector<audience::Rung> ladder = audience::standard_ladder();
   double byte_scale = 0.01;
   double side_byte_scale = 0.01;  // For every channel but the first.
+  bool low_latency = false;       // The first channel is chunked CMAF, and each part is sent when it is due.
+
+  bool is_chunked(std::size_t channel) const { return low_latency && channel == 0; }
 
   // Since the start. The channels take turns, evenly over a segment's length.
   Duration due(std::size_t channel, std::uint64_t number) const;
   // Each `variation` has another checksum.
   std::string segment(std::size_t channel, std::size_t rendition, std::uint64_t number,
                       int variation = 0) const;
-  static std::string segment_name(std::size_t rendition, std::uint64_t number);
+  static std::string segment_name(std::size_t rendition, std::uint64_t number, bool is_chunked = false);
 };
 
 struct Acknowledgement {
@@ -54,7 +57,7 @@ class Packager {
     // Send each origin a copy of the stream, at its own pace, and count the first reply. With neither of
     // these, upload to one origin, and move to the next when it fails.
     bool send_to_all = false;
-    Duration until = Duration::max();        // No segment is due at or after this.
+    Duration until = Duration::max();        // No segment or part is due at or after this.
     std::map<std::string, Duration> stops;   // The same for single channels.
     std::vector<audience::Period> silences;  // Segments that fall due in one wait for its end.
     // Optional. Each segment is varied until this accepts it, which can make a chosen shield its owner.

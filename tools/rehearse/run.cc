@@ -19,7 +19,8 @@ Programme Run::programme() const {
   return {.start = start,
           .channels = scenario.channels(),
           .byte_scale = scenario.byte_scale,
-          .side_byte_scale = std::min(scenario.byte_scale, kMaxSideByteScale)};
+          .side_byte_scale = std::min(scenario.byte_scale, kMaxSideByteScale),
+          .low_latency = scenario.low_latency > 0};
 }
 
 std::vector<std::string> Run::hosts() const {

@@ -146,7 +146,8 @@ struct Scenario {
   double across_machines = 0.05;
   double resumers = 0;
   double quitters = 0;
-  std::string arrive_at;  // An edge or a site, at which the whole audience asks first.
+  double low_latency = 0;  // Of the match's viewers. With any, the match is chunked CMAF.
+  std::string arrive_at;   // An edge or a site, at which the whole audience asks first.
 
   // Bounds on the report's figures, by name.
   std::map<std::string, double> at_least;

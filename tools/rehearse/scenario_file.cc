@@ -85,6 +85,8 @@ void read_audience(TableReader table, Scenario& scenario) {
   scenario.resumers = table.real("resumers", kShareRange, scenario.resumers);
   scenario.small_viewers = table.number("small_viewers", {0, 10'000}, scenario.small_viewers);
   scenario.quitters = table.real("quitters", kShareRange, scenario.quitters);
+  scenario.low_latency = table.real("low_latency", kShareRange, scenario.low_latency);
+  if (scenario.low_latency > 0) scenario.match_settings["low_latency"] = scenario.send_to_all = true;
   scenario.arrive_at = table.text("arrive_at", scenario.arrive_at);
   read_habits(table, scenario.habits);
   table.finish();

@@ -108,7 +108,10 @@ void Sweeper::check(Worker& worker, const Acknowledgement& segment, std::int64_t
   const bool is_last_guess = naming.number_offset || guess >= std::min(naming.end, kMostGuesses);
   const timeline::ObjectName object{.track = naming.tracks[segment.rendition],
                                     .number = sent_as + offset,
-                                    .checksum_prefix = segment.digest.prefix()};
+                                    .checksum_prefix = segment.digest.prefix(),
+                                    .format = run_.programme().is_chunked(segment.channel)
+                                                  ? timeline::Format::kMp4
+                                                  : timeline::Format::kTs};
   const std::string name = run_.software == Software::kTidewave
                                ? object.text()
                                : Programme::segment_name(segment.rendition, segment.number);
