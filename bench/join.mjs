@@ -70,11 +70,21 @@ test("join", async (t) => {
     const before = (await figures(origins[0])).position;
     const began = performance.now();
     const hosts = Array.from({ length: count }, (_, nth) => `127.9.${nth >> 7}.${1 + (nth & 127)}`);
+    // The origins and shields would have machines of their own.
     const edges = hosts.map((host) =>
-      workspace.start([TIDEWAVE, "edge", "--join", shields[0].url, "--token-file=token", `--host=${host}`]),
+      workspace.start([
+        "nice",
+        "-19",
+        TIDEWAVE,
+        "edge",
+        "--join",
+        shields[0].url,
+        "--token-file=token",
+        `--host=${host}`,
+      ]),
     );
     /** @param {string} what @param {() => Promise<unknown>} check */
-    const timeOf = (what, check) => until(what, check, 180).then(() => performance.now() - began);
+    const timeOf = (what, check) => until(what, check, 60).then(() => performance.now() - began);
     const admitted = await timeOf(
       "the origins",
       async () => (await figures(origins[0])).joined_edges_max === count,

@@ -86,11 +86,11 @@ test("edges join a fleet under mutual TLS", async (t) => {
     const player = await HlsJs.play(page, entrance);
     const serving = Number(/\.(2[123]):/.exec((await firstSegment).url())?.[1] ?? assert.fail());
 
-    // Another leaves by its lease, and its place is taken, with only two origins.
+    // Another leaves by its lease, and joins again when it wakes, with only two origins.
     const leaving = serving === 23 ? 22 : 23;
-    await edges[leaving - 21].stop();
+    edges[leaving - 21].process.kill("SIGSTOP");
     await areReady(...[21, 22, 23].filter((host) => host !== leaving));
-    edges[leaving - 21] = operator.start(joinLine(leaving));
+    edges[leaving - 21].process.kill("SIGCONT");
     await areReady(21, 22, 23);
     fleet.startNode(await fleet.node("origin-2"));
     await fleet.run("undrain edge");
