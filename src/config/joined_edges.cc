@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/replace.hpp>
-#include <unordered_map>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "config/host_settings.h"
 #include "config/sites.h"
@@ -17,13 +17,22 @@ std::string dashed(std::string_view host) {
   return text;
 }
 
-bool clashes(const NodeConfig& listed, const timeline::JoinedEdge& edge) {
-  const auto takes = [&](const std::string& host, std::uint16_t port) {
-    return host == edge.host && port != 0 && std::ranges::count(edge.ports.all(), port) > 0;
-  };
-  const auto takes_own = [&](const PortField& field) { return takes(listed.host, listed.*field.member); };
-  return listed.name == edge.name || std::ranges::any_of(kPortFields, takes_own) ||
-         (listed.advertise && takes(listed.advertise->host, listed.advertise->port));
+// What two nodes cannot share: a host's port, or with port 0 a name.
+using NameOrPort = std::pair<std::string_view, std::uint16_t>;
+
+template <class Visit>
+void for_each_claim(const NodeConfig& node, const Visit& visit) {
+  visit(NameOrPort(node.name, 0));
+  if (node.advertise) visit(NameOrPort(node.advertise->host, node.advertise->port));
+  for (const PortField& field : kPortFields) {
+    if (node.*field.member != 0) visit(NameOrPort(node.host, node.*field.member));
+  }
+}
+
+bool shares_a_claim(const NodeConfig& node, const boost::unordered_flat_set<NameOrPort>& claims) {
+  bool shares = false;
+  for_each_claim(node, [&](const NameOrPort& claim) { shares |= claims.contains(claim); });
+  return shares;
 }
 
 NodeConfig joined_node(const timeline::Invitation& invitation, const timeline::JoinedEdge& edge) {
@@ -61,28 +70,27 @@ void set_joined_edges(Cluster& cluster, const timeline::Membership& membership) 
   }
   if (membership.sites.empty()) return;
   cluster.nodes.reserve(cluster.nodes.size() + membership.count_edges());
-  std::unordered_multimap<std::string_view, const NodeConfig*> listed;  // By name, and by host.
-  for (const NodeConfig& node : cluster.nodes) {
-    listed.insert({{node.name, &node}, {node.host, &node}});
-    if (node.advertise) listed.emplace(node.advertise->host, &node);
-  }
-  const auto has_rival = [&](const timeline::JoinedEdge& edge, std::string_view key) {
-    const auto [first, last] = listed.equal_range(key);
-    return std::any_of(first, last, [&](const auto& one) { return clashes(*one.second, edge); });
-  };
+  boost::unordered_flat_set<NameOrPort> listed(cluster.nodes.size() * std::size(kPortFields));
+  for (const NodeConfig& node : cluster.nodes)
+    for_each_claim(node, [&](const NameOrPort& claim) { listed.insert(claim); });
   const std::string admin_key = cluster.admin_key.hex();
   for (const auto& [site, edges] : membership.sites) {
     for (const timeline::JoinedEdge& edge : *edges) {
       const timeline::Invitation& invitation = *membership.invitation(edge.invitation);
-      if (invitation.admin_key == admin_key && !has_rival(edge, edge.name) && !has_rival(edge, edge.host))
-        cluster.nodes.push_back(joined_node(invitation, edge));
+      NodeConfig node = joined_node(invitation, edge);
+      if (invitation.admin_key == admin_key && !shares_a_claim(node, listed))
+        cluster.nodes.push_back(std::move(node));
     }
   }
 }
 
 const NodeConfig* listed_rival(const Cluster& cluster, const timeline::JoinedEdge& edge) {
-  const auto found = std::ranges::find_if(
-      cluster.nodes, [&](const NodeConfig& node) { return !node.joined_cell && clashes(node, edge); });
+  const NodeConfig joined = joined_node({}, edge);
+  boost::unordered_flat_set<NameOrPort> claims;
+  for_each_claim(joined, [&](const NameOrPort& claim) { claims.insert(claim); });
+  const auto found = std::ranges::find_if(cluster.nodes, [&](const NodeConfig& node) {
+    return !node.joined_cell && shares_a_claim(node, claims);
+  });
   return found == cluster.nodes.end() ? nullptr : &*found;
 }
 

@@ -112,14 +112,14 @@ class Joining : public testing::Test {
     ASSERT_TRUE(outcome) << outcome.error().message;
   }
 
-  void invite(const std::string& id, std::uint32_t max_edges = 100, Duration expires = 1h) {
+  void invite(const std::string& id, std::uint32_t max_edges = 300, Duration expires = 1h) {
     order({timeline::Invitation{.id = id,
                                 .site = "pier",
                                 .key = config::PublicKey::of("token").hex(),
                                 .admin_key = cluster.admin_key.hex(),
                                 .expires = trio.client.wall_time() + expires,
                                 .max_edges = max_edges,
-                                .networks = "10.0.0.0/24",
+                                .networks = "10.1.0.0/16,10.0.0.0/24",
                                 .lease = kLease,
                                 .files = Bytes("keys")}});
   }
@@ -193,6 +193,25 @@ TEST_F(Joining, AnEdgeGetsItsFilesAndServesWithTheLeaderAndAShieldDead) {
   EXPECT_EQ(one.answer->value().invitation.files.view(), "keys");
   EXPECT_TRUE(trio.world.run_until([&] { return one.edge->ready().has_value(); }, 1min));
   EXPECT_LT(trio.world.elapsed() - began, 30s);
+}
+
+TEST_F(Joining, ThreeHundredAtOnceServeWithinAMinuteAndFormCells) {
+  for (int nth = 0; nth < 300; ++nth) ask(machine(fmt::format("10.1.{}.{}", nth / 100, nth % 100)));
+  const Duration began = trio.world.elapsed();
+  for (bool has_settled = false; !has_settled;) {
+    ASSERT_LT(trio.world.elapsed() - began, 1min);
+    trio.world.run_for(100ms);
+    double relays = 0;
+    has_settled = true;
+    for (Newcomer& one : newcomers) {
+      if (one.answer && !one.edge) start_edge(one);
+      has_settled &= one.edge && one.edge->ready();
+      relays += one.metrics.total("tidewave_edge_relay");
+    }
+    has_settled &= relays == 2 * 9;
+  }
+  RecordProperty("virtual_ms", static_cast<int>((trio.world.elapsed() - began) / 1ms));
+  EXPECT_EQ(members().size(), 300);
 }
 
 TEST_F(Joining, RenewingAddsNothingToTheLogAndOnlyTheSilentLeave) {
@@ -285,7 +304,7 @@ TEST_F(Joining, EdgesThatRaceForTheLastPlacesDoNotPassTheLimit) {
 TEST_F(Joining, ARefusalNamesItsCauseAndCostsTheLogNothing) {
   const timeline::Position position = trio.origin(0).state().position();
   Newcomer& outside = machine("10.0.1.1");
-  EXPECT_THAT(join(outside), HasSubstr("is for edges in 10.0.0.0/24, and not for 10.0.1.1"));
+  EXPECT_THAT(join(outside), HasSubstr("in 10.1.0.0/16,10.0.0.0/24, and not for 10.0.1.1"));
   EXPECT_TRUE(outside.answer->error().is_refusal);
   outside.request.host = "10.0.0.9";
   EXPECT_THAT(join(outside), HasSubstr("not for 10.0.1.1"));
