@@ -33,6 +33,20 @@ TEST_F(LostStart, TheTimeThatOriginsTookOverAFirstSegmentDoesNotMakeItADeadProce
   EXPECT_EQ(listed(0), "a0 a1 a2 | b0");
 }
 
+TEST_F(LostStart, ARenditionThatHasKeptRetryingItsFirstSegmentJoinsItsRun) {
+  put("master.m3u8",
+      "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nv.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2\nw.m3u8\n");
+  const Encoder w{.rig = this, .name = "w"};
+  broadcast({a}, 0, 1);
+  w.upload(0);
+  for (const OriginIndex origin : {1, 2}) {
+    wait(1250ms);
+    w.at(origin).upload(0);
+  }
+  EXPECT_EQ(w.at(2).list(0), 200);
+  EXPECT_EQ(event().tracks.size(), 2U);
+}
+
 // One process pauses, and replaces only v's init segment at a discontinuity. Its twin restarts, reads its
 // playlists back and replaces both, but the network loses w's.
 TEST_F(LostStart, NoReceiverCanTellALostInitSegmentFromOneThatWasKept) {

@@ -32,6 +32,24 @@ bool has_other_cuts(const ChannelDraft& channel, const Run& run, const MediaPlay
   return std::chrono::abs(playlist.segments.front().duration - feed->listed) > kOnTime;
 }
 
+// Until when the run's process kept sending the segment again, each time sooner than a restart could make it.
+UploadTime retried_until(const ChannelDraft& channel, const Run& run, const ListedSegment& segment) {
+  const std::vector<File>& files = channel.name(run.label, segment.path).files;
+  const auto own = std::ranges::find_if(files, [&](const File& file) {
+    return file.run == 0 && file.times.sent > run.began && file.times.sent < run.made + kOnTime;
+  });
+  std::set<UploadTime> retries;
+  for (const File& file : files) {
+    if (own != files.end() && file.is_like(*own) && file.times.sent > run.made)
+      retries.insert(file.times.sent);
+  }
+  UploadTime alive = run.made;
+  for (const UploadTime sent : retries) {
+    if (sent + kOnTime < alive + segment.duration) alive = sent;
+  }
+  return alive;
+}
+
 }  // namespace
 
 void tie_to_run(const ChannelDraft& channel, const Run& run, const Arrival& arrival,
@@ -66,7 +84,10 @@ void tie_to_run(const ChannelDraft& channel, const Run& run, const Arrival& arri
   // Its sender may have been waiting for the run's admission. A playlist that was held up is no sign of life.
   const StreamClock admitted = channel.on_stream_clock(run.after) + run.target + kSilence;
   const Duration waited = std::max<Duration>(std::min({admitted, run.fed, sent}) - made, 0s);
-  const Duration silence = run.is_numbered() ? sent - run.fed : arrival.times.sent - run.made - waited;
+  const Duration silence =
+      run.is_numbered()
+          ? sent - run.fed
+          : arrival.times.sent - std::max(run.made + waited, retried_until(channel, run, newest));
   const bool follows_run = silence >= duration_from(playlist, playlist.first) - kSlack;
   fit.is_untied = follows_run && !run.is_numbered();
   fit.awaits_run = follows_run && channel.now() < (run.is_numbered() ? sent + kDoubt : dead);
