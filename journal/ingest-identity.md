@@ -130,9 +130,8 @@ These were traced, and a receiver could tell them:
 | `new_names/bad_link` 23000049 | A dead process's held playlist makes its run look alive, so its successor's rendition joins it. |
 | `reused_names/bad_link` 23000165, `frozen` 21000195 | A playlist that was sent before the run's media began is answered as the run's, with 200. |
 | `reused_names/frozen` 23000150 | A backlog in any order is called a second encoder's. |
-| `reused_names/stall` 21000014, `outage` 21000082 | In a backlog, an entry gets a file that was sent 9 s or more from its playlist. |
 | `reused_names/storm` 23000089 | A restart with the same bytes is missed, and only its subtitles differ. |
 | `reused_names/intruder` 23000019, 21000094 | With two encoders that change origins, files and playlists are paired by their routes. |
 | `reused_names/intruder` 21000069 | A second encoder that counts from the clock uses the run's names before the run does. |
 
-Not every finding was traced. Many of those with a lost start will be `restart-unseen` or `replacement-never-came`.
+Not every finding was traced. Those with a lost start [have been since](ingest-lost-starts.md).

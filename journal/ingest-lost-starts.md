@@ -13,7 +13,7 @@ Of 807 such broadcasts, [27 were listed wrongly and 9 had an untrue reply](inges
 | Sign | Pauses, numbers and discontinuities kept the benefit of the doubt after a restart had shown in another rendition. | A label keeps the time of its last *sign of a restart*: another content under one of the run's names, or a playlist that is empty or begins again. That ends the benefit until the run goes on. |
 | Early | An init segment or key from before the run's media was taken at once. | It waits 0.5 s for a better one. It is refused if another rendition's that came with it has been replaced, and so is an init segment that was begun long before. |
 | Wording | "Too late" was said of a name that two processes had used. | The reply says that it may be another's, with the remedy. |
-| Slow origins | The time that an origin took over a first segment was excused only if the playlist came the same way. | It is also excused for a packager that has had to retry the file, which then changes origins. |
+| Slow origins | The time that an origin took over a first segment was excused only if the playlist came the same way. | It is also excused for a packager that has had to retry the file, which then changes origins. And such retries show that a rendition which joins late is the run's. |
 
 ## Each finding
 
@@ -28,7 +28,7 @@ Seeds of three digits with a plus are from 24,000,000. The naming is `reused_nam
 | `proxy` 42, +059; `late_close` +025 | Fixed: wording |
 | `proxy` 62 | Fixed: behind a proxy, a dead run's bytes are not listed again for 30 s |
 | `simulate --unnamed --seed 1000298` | Fixed: slow origins |
-| `frozen` +161 and `outage` +012, with new names too; `outage` +105; `stall` +007; `proxy` +102, +119; `fixed_number/outage` 22 | Fixed with the ties of playlists to runs (`binder/ties.h`) |
+| `frozen` +161 and `outage` +012, with new names too; `outage` +105; `stall` +007; `proxy` +102, +119; `fixed_number/outage` 22 | Fixed with the ties of playlists to runs, in `binder/ties.h` |
 | `storm` +116, in all three namings; `fixed_number/storm` +188 | Fixed in the walker: long subtitles went to the last restart's period |
 | `storm` +143, with a fixed number too | The listing was right. The oracle mistook one of two segments with equal bytes. |
 | `storm` +129, with a fixed number too; `fixed_number/storm` +194 | Proved, `replacement-never-came`: a restart read its playlists back, and its key or init segment reached no origin. One process that keeps that file at a discontinuity sends the same. |
@@ -71,5 +71,8 @@ A receiver could tell these.
 | Seeds | Cause |
 |---|---|
 | `reused_names/stall` 29000021 | The restart lost all of its first playlists, and its second went on where a stall had left the dead run's. |
+| `fixed_number/late_close` +143 | A dead process's playlist, sent 7 s before the number's first run began, gets 200. The listing is right. |
 | `storm` 29000074, with new and reused names | Renditions of two short lives are listed side by side. Not traced further. |
 | `fixed_number` in settings that the 807 lack, such as `outage` +044, +122, `stall` +085, +139 and `takeovers` +012 | A number's first run is trusted with files of any age, until a sign of a restart has come. In that block, 14 of 293 were wrong, where 44 had been. Some of those are `restart-unseen`. |
+
+While a playlist is held in doubt, replies to other renditions that should take 0.5 s were seen to take 1.3 s. The likely cause is that `Outbox::note_wait` counts the hold as time that the cluster lost.
