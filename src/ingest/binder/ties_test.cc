@@ -45,5 +45,18 @@ TEST(Ties, ANumberThatIsUsedTwiceLooksLikeARetry) {
                      /*today=*/"v0 beside next0");
 }
 
+// One process has sent its first playlist since long before it got through. Or that was a dead process's
+// under the same number, whose segment never came.
+TEST(Ties, ADeadProcesssPlaylistUnderTheSameNumberLooksLikeAFirstAttempt) {
+  Rig rig;
+  const Encoder v{.rig = &rig, .label = "@main.1"};
+  rig.wait(10s);
+  broadcast({v}, 0, 1);
+  rig.wait(1s);
+  rig.next_age = 10s;
+  EXPECT_KNOWN_ISSUE("restart-unseen", v.list(0), /*wanted=*/409, /*today=*/200);
+  EXPECT_EQ(rig.listed(0), "v0");
+}
+
 }  // namespace
 }  // namespace tidewave::ingest
