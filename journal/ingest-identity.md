@@ -127,11 +127,9 @@ These were traced, and a receiver could tell them:
 
 | Seed | Cause |
 |---|---|
-| `new_names/bad_link` 23000049 | A dead process's held playlist makes its run look alive, so its successor's rendition joins it. |
-| `reused_names/bad_link` 23000165, `frozen` 21000195 | A playlist that was sent before the run's media began is answered as the run's, with 200. |
 | `reused_names/frozen` 23000150 | A backlog in any order is called a second encoder's. |
-| `reused_names/storm` 23000089 | A restart with the same bytes is missed, and only its subtitles differ. |
 | `reused_names/intruder` 23000019, 21000094 | With two encoders that change origins, files and playlists are paired by their routes. |
 | `reused_names/intruder` 21000069 | A second encoder that counts from the clock uses the run's names before the run does. |
 
 Not every finding was traced. Those with a lost start [have been since](ingest-lost-starts.md).
+Those of crash loops that kept the contract have [an entry of their own](ingest-ties.md).
