@@ -5,6 +5,7 @@
 #include <cmath>
 #include <future>
 #include <numbers>
+#include <ranges>
 #include <thread>
 
 #include "audience/client_driver.h"
@@ -94,10 +95,17 @@ class Ticker final : public audience::Client {
       if (record_targets_) playlist_target_ = session_.target();
       return;
     }
-    const auto& entries = session_.playlist()->entries;
-    session_.ask_for_segment(now,
-                             entries.rbegin()[shared_.random() % std::min(kHotSegments, entries.size())]);
+    session_.ask_for_segment(now, next_segment());
     if (record_targets_) sample_.targets.insert(sample_.targets.end(), {playlist_target_, session_.target()});
+  }
+
+  // In order, as a player does. One that is new, or ticks faster than the stream, takes any of the newest.
+  std::shared_ptr<audience::Entry> next_segment() {
+    const auto hot = session_.playlist()->entries | std::views::reverse | std::views::take(kHotSegments);
+    auto next = std::ranges::find_if(hot, [&](const auto& entry) { return entry->number == last_ + 1; });
+    if (next == hot.end()) next = hot.begin() + static_cast<std::ptrdiff_t>(shared_.random() % hot.size());
+    last_ = (*next)->number;
+    return *next;
   }
 
   audience::SharedState& shared_;
@@ -106,6 +114,7 @@ class Ticker final : public audience::Client {
   bool record_targets_;
   std::string playlist_target_;
   Sample& sample_;
+  std::uint64_t last_ = 0;  // The number of the segment that it last asked for.
   bool listed_ = false;
   // It has yet to get a playlist. Until it asks for one, an edge with many connections may close this one.
   bool is_new_ = false;
