@@ -65,6 +65,7 @@ class Listeners {
       totals.connecting += stats.connecting;
       totals.accepted += static_cast<double>(stats.accepted);
       totals.bytes_sent += static_cast<double>(stats.bytes_sent);
+      totals.ready += port.server->count_ready();
     }
     return totals;
   }

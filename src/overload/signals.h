@@ -38,6 +38,7 @@ struct LoopTotals {
   Duration connecting{};  // The part of that which went on new connections.
   double accepted = 0;
   double bytes_sent = 0;
+  std::size_t ready = 0;  // Connections that now wait for their turn.
 };
 
 // Sampled deliveries that met a queue, and that did not. Each session has one vote for each segment.
@@ -105,6 +106,10 @@ struct Rates {
   double segments = kUnlimited;
   double excess = kUnlimited;  // Each request counts as kRequestBytes more.
   bool link_is_idle = false;   // The next segment need not wait for the time that the last was given.
+  // While the processor is behind, segments wait by deadline. They go at this rate of work, and besides
+  // whenever fewer than so many connections are ready, so the loop is never idle.
+  double work = kUnlimited;
+  std::size_t least_ready = 0;
 };
 
 }  // namespace tidewave::overload

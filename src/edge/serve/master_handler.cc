@@ -88,11 +88,11 @@ void MasterHandler::admit(PendingRequest& pending, const timeline::State& state,
       return turn_away(pending, overload::Limit::kArchive, false, now);
     if (!access_.may_start(pending, now)) return turn_away(pending, overload::Limit::kViewers, false, now);
     const bool may_wait = context_.held_for_admission() < overload::kCrowd;
-    const overload::Verdict verdict =
-        context_.sessions.admit(pending.session, pending.queued + (now - pending.arrived),
-                                may_wait && !pending.join->grant.hops.empty(), now);
+    const overload::Verdict verdict = context_.sessions.admit(
+        pending.session, may_wait ? pending.queued + (now - pending.arrived) : Duration::max(),
+        may_wait && !pending.join->grant.hops.empty(), now);
     if (verdict.answer != overload::Verdict::kAdmit)
-      return turn_away(pending, verdict.limit, may_wait && verdict.answer == overload::Verdict::kWait, now);
+      return turn_away(pending, verdict.limit, verdict.answer == overload::Verdict::kWait, now);
     context_.meters.admitted();
     access_.note_admitted(pending, now);
   }

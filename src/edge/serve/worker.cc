@@ -21,7 +21,7 @@ bool same_ceilings(const timeline::State& a, const timeline::State& b) {
 Worker::Worker(Scheduler& loop, metrics::Registry& registry,
                std::shared_ptr<const Configuration> configuration, Links links)
     : context_(loop, links.sessions, registry, std::move(configuration),
-               std::bind_front(&Worker::retry, this)),
+               std::bind_front(&Worker::retry, this), [this] { return read_totals_().ready; }),
       access_(context_, links.clients, registry),
       experience_(links.experience),
       redirector_(loop, links.balancer, registry, context_.configuration),

@@ -23,10 +23,11 @@ namespace tidewave::edge {
 class WorkerContext {
  public:
   WorkerContext(Scheduler& loop, overload::SessionTable& sessions, metrics::Registry& registry,
-                std::shared_ptr<const Configuration> configuration, HeldRequests::Retry retry)
+                std::shared_ptr<const Configuration> configuration, HeldRequests::Retry retry,
+                std::function<std::size_t()> count_ready)
       : loop(loop),
         sessions(sessions),
-        control(loop, sessions),
+        control(loop, sessions, std::move(count_ready)),
         meters(registry),
         held(loop, std::move(retry)),
         configuration(std::move(configuration)),

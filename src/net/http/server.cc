@@ -75,6 +75,7 @@ class EpollServer final : public Server, private Connection::Owner {
 
   std::uint16_t port() const override { return service_.options.address.port; }
   const ServerStats& stats() const override { return service_.stats; }
+  std::size_t count_ready() const override { return ready_.size(); }
 
   void close_port(Unanswered unanswered) override {
     if (listener_.is_open()) watch(EPOLL_CTL_DEL, listener_, nullptr);

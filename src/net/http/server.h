@@ -109,6 +109,8 @@ class Server {
 
   virtual std::uint16_t port() const = 0;
   virtual const ServerStats& stats() const = 0;
+  // Counts the connections that wait for their turn.
+  virtual std::size_t count_ready() const = 0;
 
   // Stops listening and closes idle connections. A reply that is being sent is always finished.
   virtual void close_port(Unanswered unanswered) = 0;

@@ -84,7 +84,7 @@ Decision Controller::decide(const Situation& situation, Instant now) {
   limit_rush(situation, processor, decision.allowance, now);
   decision.spare = decision.allowance.places == 0 ? 0 : spare(situation, now);
   relieve(situation, processor, decision, now);
-  share_out(situation, decision, now);
+  share_out(situation, processor, decision, now);
   return decision;
 }
 
@@ -209,7 +209,8 @@ void Controller::relieve(const Situation& situation, const Supply& processor, De
   if (shortfall > 0) short_at_ = now;
   // An estimate that no load has tested for long may be stale. The origins then raise the ceiling by trial.
   const bool is_tested = now < short_at_ + kCooldown || link_.was_congested_within(kCooldown) ||
-                         demand >= kAdmissionShare * link_.capacity();
+                         demand >= kAdmissionShare * link_.capacity() ||
+                         viewers >= kFullShare * processor.viewers;
   if (demand > 0 && is_tested) decision.bits_that_fit = ratio(bytes_that_fit, viewers * full_cost_.bytes);
   // A small edge has too few deliveries to be sure in time. But its site is, if others say the same.
   const bool piles_up =
@@ -225,7 +226,8 @@ void Controller::relieve(const Situation& situation, const Supply& processor, De
   decision.excess = std::max({0.0, viewers - situation.max_viewers, can_move ? plan.to_move : 0});
 }
 
-void Controller::share_out(const Situation& situation, Decision& decision, Instant now) const {
+void Controller::share_out(const Situation& situation, const Supply& processor, Decision& decision,
+                           Instant now) const {
   const auto need = [](const Loop& loop) {
     return 1 + loop.asked.bytes * to_seconds(kLoadWindow) + loop.paced_bytes;
   };
@@ -242,6 +244,12 @@ void Controller::share_out(const Situation& situation, Decision& decision, Insta
     Rates& rates = decision.rates.emplace_back(link_.pace() * need(loop) / all_needs);
     rates.link_is_idle = link_.is_narrower_than_declared() && link_.is_idle();
     if (now >= players_at_ + kLinger) continue;
+    // Served in turns, the highest renditions would fall behind first, and playlists would wait too.
+    if (processor.has_queue && is_mostly_bytes(full_cost_)) {
+      const Load most = cost_ * (processor.viewers / loops);
+      rates.work = kMostShare * work_of(most);
+      rates.least_ready = 1 + static_cast<std::size_t>(most.requests * to_seconds(kQueueDelay) / 2);
+    }
     // Excess gets what the players leave. It grows by steps, because the link's capacity may be unknown.
     const double on_processor = kFullShare * processor_.work_rate(index) - work_of(loop.asked);
     const double on_link = (kAdmissionShare * link_.capacity() - all_bytes) / loops;

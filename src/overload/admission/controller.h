@@ -70,7 +70,7 @@ class Controller {
                   Instant now) const;
   double spare(const Situation& situation, Instant now) const;
   void relieve(const Situation& situation, const Supply& processor, Decision& decision, Instant now);
-  void share_out(const Situation& situation, Decision& decision, Instant now) const;
+  void share_out(const Situation& situation, const Supply& processor, Decision& decision, Instant now) const;
   bool was_just_lowered(const Situation& situation, Instant now) const;
 
   std::vector<Loop> loops_;

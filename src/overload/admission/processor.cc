@@ -106,8 +106,11 @@ void Processor::update(const Vitals& vitals, double viewers, const Load& cost, c
   // Just below a quota that cannot be read the whole core seems free. So once the processor has been full,
   // the estimate rises only slowly. A dip that left time to spare is soon forgotten, as a machine's speed
   // varies.
-  if (now >= capped_at_ + kCooldown || viewers < fewest || steady_ == kUnlimited ||
-      (is_full && measured <= steady_)) {
+  const bool is_free = now >= capped_at_ + kCooldown;
+  if (is_free && 2 * viewers > std::max(measured, steady_)) {
+    // Otherwise newcomers would get in at each peak of the figure, and be refused at each dip.
+    steady_ = std::lerp(measured, steady_, fading(kTick, kTrendWindow / 2));
+  } else if (is_free || viewers < fewest || steady_ == kUnlimited || (is_full && measured <= steady_)) {
     steady_ = measured;
   } else {
     const double rise = std::min(measured - steady_, steady_ / 10 + fewest);
@@ -115,7 +118,8 @@ void Processor::update(const Vitals& vitals, double viewers, const Load& cost, c
   }
   steady_ = std::max(steady_, least);
   // Sending a crowd away takes a reserve of its own.
-  capacity_ = (now < mobbed_at_ + kReaction ? kAdmissionShare : 1) * std::clamp(measured, least, steady_);
+  capacity_ = (now < mobbed_at_ + kReaction ? kAdmissionShare : 1) *
+              (is_free ? steady_ : std::clamp(measured, least, steady_));
 }
 
 Supply Processor::supply() const {

@@ -49,7 +49,7 @@ std::uint32_t channel_mark(std::string_view channel);
 
 class SessionTable {
  public:
-  // `waited` is the time since the newcomer's request reached this machine.
+  // `waited` is the time since the newcomer's request reached this machine, or the most if it cannot be held.
   Verdict admit(SessionId newcomer, Duration waited, bool was_redirected, Instant now);
   // Call once for each newcomer, with the time for which its request lay unread.
   void note_arrival(Duration queued, Instant now);

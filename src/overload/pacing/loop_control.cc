@@ -14,6 +14,15 @@ constexpr double kSmallReply = 1000;
 
 }  // namespace
 
+LoopControl::LoopControl(Scheduler& loop, SessionTable& sessions, std::function<std::size_t()> count_ready)
+    : sessions_(sessions),
+      turns_(
+          loop,
+          [this, count = std::move(count_ready)] { return least_ready_ - std::min(least_ready_, count()); }),
+      pacer_(loop),
+      spare_(loop),
+      ticked_at_(loop.now()) {}
+
 // A player that restarts gets its own place back. Only one that has had the connection to itself is believed,
 // and only once, since a proxy's connection brings one viewer after another.
 bool LoopControl::charge_master(const http::Responder& responder, Instant now) {
@@ -87,24 +96,43 @@ bool LoopControl::sending(const http::Responder& responder, const http::Response
   if (grant.is_needed) usage_.needed_bytes += bytes;
   usage_.media_seconds += to_seconds(grant.media);
   if (grant.is_excess) pacer_.charge(bytes);
-  if (grant.is_excess || pacer_.take(bytes, now)) {
+  const bool has_turn = grant.is_excess || turns_.take(bytes + kRequestBytes, now);
+  if (grant.is_excess || (has_turn && pacer_.take(bytes, now))) {
     sampler_.sending(responder, bytes, grant, false, now - arrived, now);
     return false;
   }
 
   responder.limit_output(0);
-  const auto is_wanted = [responder] { return !Connection::of(responder).is_closed; };
-  const auto release = [this, responder, bytes, grant, arrived] {
-    responder.limit_output(std::nullopt);
-    const Instant released = pacer_.now();
-    sampler_.sending(responder, bytes, grant, true, released - arrived, released);
-  };
+  Reply reply{responder, bytes, response.headers.size() + kFraming, grant, arrived};
+  if (has_turn) {
+    hold_for_link(reply);
+    return true;
+  }
+  hold(turns_, reply, bytes + kRequestBytes, [this, reply, now]() mutable {
+    reply.arrived += turns_.now() - now;  // It counts as having lain unread meanwhile.
+    pacer_.take(reply.bytes, turns_.now()) ? let_go(reply) : hold_for_link(reply);
+  });
+  return false;
+}
+
+void LoopControl::hold(RateLimiter& limiter, const Reply& reply, double cost, std::function<void()> release) {
+  const auto is_wanted = [responder = reply.responder] { return !Connection::of(responder).is_closed; };
   // Players give up on a silent connection, so a reply that waits sends its head, and then a few bytes.
-  const auto remind = [responder, size = response.headers.size() + kFraming]() mutable {
+  const auto remind = [responder = reply.responder, size = reply.head_size]() mutable {
     responder.limit_output(std::exchange(size, kFraming / 4));
   };
-  pacer_.wait(grant.needed_by, {bytes, now, is_wanted, release, remind, grant.is_needed});
-  return true;
+  limiter.wait(reply.grant.needed_by,
+               {cost, limiter.now(), is_wanted, std::move(release), remind, reply.grant.is_needed});
+}
+
+void LoopControl::hold_for_link(const Reply& reply) {
+  hold(pacer_, reply, reply.bytes, [this, reply] { let_go(reply); });
+}
+
+void LoopControl::let_go(const Reply& reply) {
+  reply.responder.limit_output(std::nullopt);
+  const Instant now = pacer_.now();
+  sampler_.sending(reply.responder, reply.bytes, reply.grant, true, now - reply.arrived, now);
 }
 
 void LoopControl::flush_activity(Instant now) {
@@ -127,6 +155,8 @@ void LoopControl::vacate(const Connection& connection, Instant now) {
 void LoopControl::apply(const Rates& rates) {
   pacer_.set_rate(rates.segments);
   if (rates.link_is_idle) pacer_.forgive();
+  turns_.set_rate(rates.work);
+  least_ready_ = rates.least_ready;
   spare_.set_rate(rates.excess);
 }
 
@@ -135,6 +165,7 @@ Usage LoopControl::tick(const LoopTotals& totals, Instant now) {
   shares_.forget_idle(now);
   // By then the viewer is about to stall, and the fault may lie with the estimate of the link.
   usage_.paced_for = pacer_.tick(kLinger, now);
+  turns_.tick(kLinger, now);
   spare_.tick(Duration::max(), now);
   usage_.paced_bytes = pacer_.waiting_bytes();
   sampler_.tick(usage_, now);

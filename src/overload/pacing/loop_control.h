@@ -1,7 +1,8 @@
 // Overload control on one of an edge's loops: measures what it serves, and keeps to the controller's rates.
 //
-// What a session takes beyond its share is answered only as capacity is spare. On a full link, segments wait
-// in order of need, and playlists pass them. Belongs to its loop, and takes no lock but once a tick.
+// What a session takes beyond its share is answered only as capacity is spare. On a full link or processor,
+// segments wait in order of need, and playlists pass them. Belongs to its loop, and takes no lock but once a
+// tick.
 #pragma once
 
 #include <functional>
@@ -14,8 +15,8 @@ namespace tidewave::overload {
 
 class LoopControl {
  public:
-  LoopControl(Scheduler& loop, SessionTable& sessions)
-      : sessions_(sessions), pacer_(loop), spare_(loop), ticked_at_(loop.now()) {}
+  // `count_ready` gives the connections that wait for their turn on the loop.
+  LoopControl(Scheduler& loop, SessionTable& sessions, std::function<std::size_t()> count_ready);
 
   // Call one of these three for each request. The first two say whether it is within a share.
   bool charge_master(const http::Responder& responder, Instant now);
@@ -36,9 +37,21 @@ class LoopControl {
 
   void apply(const Rates& rates);
   Usage tick(const LoopTotals& totals, Instant now);
-  std::size_t waiting() const { return pacer_.waiting() + spare_.waiting(); }
+  std::size_t waiting() const { return turns_.waiting() + pacer_.waiting() + spare_.waiting(); }
 
  private:
+  struct Reply {
+    http::Responder responder;
+    double bytes = 0;
+    std::size_t head_size = 0;
+    Grant grant;
+    Instant arrived;
+  };
+
+  // Holds the reply back, until the limiter calls `release`.
+  static void hold(RateLimiter& limiter, const Reply& reply, double cost, std::function<void()> release);
+  void hold_for_link(const Reply& reply);
+  void let_go(const Reply& reply);
   Connection& carry(const http::Responder& responder, SessionId session, Instant now);
   void vacate(const Connection& connection, Instant now);
   void count_excess(double bytes);
@@ -47,7 +60,9 @@ class LoopControl {
   SessionTable& sessions_;
   FairShare shares_;
   DeliverySampler sampler_;
-  RateLimiter pacer_;
+  std::size_t least_ready_ = 0;
+  RateLimiter turns_;  // Of the processor.
+  RateLimiter pacer_;  // Of the link.
   RateLimiter spare_;
   std::vector<SessionActivity> activities_;
   Usage usage_;

@@ -50,7 +50,8 @@ class Pacing : public testing::Test {
   sim::World world_;
   sim::Host& host_ = world_.add_host("edge");
   SessionTable sessions_;
-  LoopControl control_{host_, sessions_};
+  std::size_t ready_ = 0;
+  LoopControl control_{host_, sessions_, [this] { return ready_; }};
   const http::Response segment_{.body = Bytes(std::string(kSize, 'x'))};
   std::vector<std::shared_ptr<Viewer>> viewers_;
 };
@@ -73,6 +74,28 @@ TEST_F(Pacing, AViewerWithLessBufferPassesThoseWhoHaveWaited) {
   send(1, 3s);
   run(2s);
   EXPECT_LT(viewers_.back()->released_at, viewers_[20]->released_at);
+}
+
+TEST_F(Pacing, OnAFullProcessorIsByDeadlineAndNeverLeavesTheLoopIdle) {
+  control_.apply({.work = 1, .least_ready = 2});
+  ready_ = 2;
+  send(100);
+  send(1, 3s);
+  run(1s + kTick);
+  ASSERT_GE(control_.waiting(), 100);
+  ready_ = 1;
+  run(300ms);
+  EXPECT_EQ(control_.waiting(), 0);
+  EXPECT_LT(viewers_.back()->released_at, viewers_[2]->released_at);
+  for (const auto& viewer : viewers_) EXPECT_LT(viewer->longest_silence, 1100ms);
+}
+
+TEST_F(Pacing, OnAProcessorThatOthersKeepBusyGoesOnAtItsRate) {
+  control_.apply({.work = 100 * (kSize + kRequestBytes), .least_ready = 2});
+  ready_ = 1000;
+  send(200);
+  run(1s);
+  EXPECT_NEAR(control_.waiting(), 100, 3);
 }
 
 TEST_F(Pacing, LetsEverythingGoWhenTheLinkIsNoLongerTight) {

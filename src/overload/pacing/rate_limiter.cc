@@ -50,6 +50,10 @@ void RateLimiter::release(Queue::iterator place) {
 void RateLimiter::pump() {
   timer_ = nullptr;
   const Instant now = loop_.now();
+  for (std::size_t left = free_turns_ ? std::min(queue_.size(), free_turns_()) : 0; left > 0; --left) {
+    release(queue_.begin());
+    forgive();
+  }
   for (std::size_t left = queue_.size(); left > 0 && has_credit(now); --left) release(queue_.begin());
   if (!queue_.empty() && !timer_) timer_ = loop_.after(kPaceStep, [this] { pump(); });
 }

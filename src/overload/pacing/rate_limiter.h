@@ -22,7 +22,9 @@ class RateLimiter {
     Instant reminded_at = since;
   };
 
-  explicit RateLimiter(Scheduler& loop) : loop_(loop) {}
+  // `free_turns`, if given, says how many waiters may go now whatever the rate.
+  explicit RateLimiter(Scheduler& loop, std::function<std::size_t()> free_turns = {})
+      : loop_(loop), free_turns_(std::move(free_turns)) {}
 
   void set_rate(double bytes_per_second);
   // Says whether the reply may go now. If not, call wait().
@@ -48,6 +50,7 @@ class RateLimiter {
   void pump();
 
   Scheduler& loop_;
+  std::function<std::size_t()> free_turns_;
   double rate_ = kUnlimited;
   double credit_ = 0;  // A reply goes whole, so this can be negative.
   Instant credited_at_;
