@@ -93,6 +93,7 @@ void MasterHandler::admit(PendingRequest& pending, const timeline::State& state,
         may_wait && !pending.join->grant.hops.empty(), now);
     if (verdict.answer != overload::Verdict::kAdmit)
       return turn_away(pending, verdict.limit, verdict.answer == overload::Verdict::kWait, now);
+    context_.control.note_booking(pending.responder, pending.session);
     context_.meters.admitted();
     access_.note_admitted(pending, now);
   }

@@ -164,9 +164,7 @@ void Controller::limit_rush(const Situation& situation, const Supply& processor,
   allowance.joining_limit = on_link < on_processor ? Limit::kLink : Limit::kProcessor;
   allowance.first_offer = kFewestViewers * static_cast<double>(loops_.size());
   allowance.has_queue = processor.has_queue || link_is_behind;
-  allowance.is_rush_unsafe = on_link == 0 || link_.has_late_deliveries() ||
-                             (link_.queue() >= kRecent && !processor.has_queue) ||
-                             processor.lag >= kQueueDelay;
+  allowance.is_rush_unsafe = on_link == 0 || link_.has_late_deliveries() || processor.lag >= kQueueDelay;
 }
 
 // Just after a cut the site as a whole is short, whatever this edge has noticed or has heard of the others.

@@ -49,6 +49,12 @@ Verdict SessionTable::admit(SessionId newcomer, Duration waited, bool was_redire
   return {};
 }
 
+void SessionTable::doubt(SessionId newcomer) {
+  const std::lock_guard lock(mutex_);
+  if (const auto booking = bookings_.find(newcomer); booking != bookings_.end())
+    booking->second.is_doubted = true;
+}
+
 void SessionTable::note_arrival(Duration queued, Instant now) {
   const std::lock_guard lock(mutex_);
   queued_in_a_row_ = queued >= kRecent ? queued_in_a_row_ + 1 : 0;
@@ -136,10 +142,9 @@ void SessionTable::allow(const Allowance& allowance, Instant now) {
   // Unused bookings count against later ones only if they have been in somebody's way.
   const bool were_in_the_way = held_up_at_ > now - kFirstRequest && !allowance.has_queue;
   boost::unordered::erase_if(bookings_, [&](const auto& entry) {
-    const bool lapsed =
-        now - entry.second.made >=
-        (entry.second.has_playlist || allowance.has_queue || allowance.is_rush_unsafe ? kReaction
-                                                                                      : kFirstRequest);
+    const bool may_be_slow = !entry.second.is_doubted || entry.second.has_playlist || allowance.has_queue ||
+                             allowance.is_rush_unsafe;
+    const bool lapsed = now - entry.second.made >= (may_be_slow ? kReaction : kFirstRequest);
     if (lapsed && were_in_the_way) learn(likely_to_play_, false);
     if (lapsed && entry.second.was_redirected && !allowance.has_queue) learn(redirected_that_play_, false);
     return lapsed;

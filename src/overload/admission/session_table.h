@@ -51,6 +51,8 @@ class SessionTable {
  public:
   // `waited` is the time since the newcomer's request reached this machine, or the most if it cannot be held.
   Verdict admit(SessionId newcomer, Duration waited, bool was_redirected, Instant now);
+  // The connection that got this booking has closed, or has asked for another. It then lapses sooner.
+  void doubt(SessionId newcomer);
   // Call once for each newcomer, with the time for which its request lay unread.
   void note_arrival(Duration queued, Instant now);
   // Whether all of the latest newcomers had to queue for long.
@@ -96,6 +98,7 @@ class SessionTable {
     Instant made;
     bool was_redirected = false;
     bool has_playlist = false;
+    bool is_doubted = false;
   };
 
   double places_taken() const;

@@ -5,7 +5,6 @@
 #include <set>
 
 #include "overload/tuning.h"
-#include "support/known_issue.h"
 
 namespace tidewave::overload {
 namespace {
@@ -37,8 +36,8 @@ std::size_t viewers_after_a_crowd(Duration pause) {
 
 TEST(SessionTable, SlowNewcomersDoNotOverfillAnEdge) {
   EXPECT_EQ(viewers_after_a_crowd(600ms), kPlaces);
-  EXPECT_KNOWN_ISSUE("bookings-lapse", viewers_after_a_crowd(900ms), /*wanted=*/testing::Le(kPlaces),
-                     /*today=*/testing::Le(40));
+  EXPECT_EQ(viewers_after_a_crowd(900ms), kPlaces);
+  EXPECT_EQ(viewers_after_a_crowd(2900ms), kPlaces);
 }
 
 }  // namespace

@@ -32,6 +32,11 @@ bool LoopControl::charge_master(const http::Responder& responder, Instant now) {
   return !std::exchange(connection.awaits_playing, true);
 }
 
+void LoopControl::note_booking(const http::Responder& responder, SessionId session) {
+  const SessionId earlier = std::exchange(Connection::of(responder).booked, session);
+  if (earlier != 0) sessions_.doubt(earlier);  // HTTP/2 can ask for many at once.
+}
+
 Connection& LoopControl::carry(const http::Responder& responder, SessionId session, Instant now) {
   Connection& connection = Connection::of(responder);
   if (connection.session == session) return connection;
@@ -58,6 +63,7 @@ Grant LoopControl::charge_segment(const http::Responder& responder, SessionId se
                                   Instant now) {
   Connection& connection = carry(responder, session, now);
   connection.is_alone = now - connection.session_since >= segment.duration / 2;
+  connection.booked = 0;
   const bool is_starting = std::exchange(connection.awaits_playing, false);
   const Grant grant = shares_.charge(session, segment, is_starting, now);
   usage_.joins += is_starting ? 1 : 0;
@@ -146,7 +152,8 @@ void LoopControl::on_closed(http::ConnectionState& state, Instant now) {
   vacate(connection, now);
 }
 
-void LoopControl::vacate(const Connection& connection, Instant now) {
+void LoopControl::vacate(Connection& connection, Instant now) {
+  if (connection.booked != 0) sessions_.doubt(std::exchange(connection.booked, 0));
   if (!connection.is_alone || connection.is_shared) return;
   flush_activity(now);
   sessions_.leave(connection.session);

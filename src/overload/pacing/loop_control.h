@@ -24,6 +24,9 @@ class LoopControl {
   Grant charge_segment(const http::Responder& responder, SessionId session, const Segment& segment,
                        Instant now);
 
+  // Call when its master has been given a place.
+  void note_booking(const http::Responder& responder, SessionId session);
+
   // For a request beyond a share: says whether it may be answered now. If not, call await_spare().
   bool take_spare(double bytes, Instant now);
   void await_spare(const http::Responder& responder, double bytes, std::function<void()> answer, Instant now);
@@ -53,7 +56,7 @@ class LoopControl {
   void hold_for_link(const Reply& reply);
   void let_go(const Reply& reply);
   Connection& carry(const http::Responder& responder, SessionId session, Instant now);
-  void vacate(const Connection& connection, Instant now);
+  void vacate(Connection& connection, Instant now);
   void count_excess(double bytes);
   void flush_activity(Instant now);
 

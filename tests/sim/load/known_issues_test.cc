@@ -174,7 +174,7 @@ TEST(NobodyIsLowered, BecauseSomeHaveASlowProvider) {
 }
 
 TEST(NobodyIsRefused, WhoComesInASuddenCrowdThatFits) {
-  EXPECT_KNOWN_ISSUE("crowd-refused-with-room", misses("sudden-crowd"), Never(), AsRecorded());
+  EXPECT_THAT(sample("sudden-crowd", &Counts::missed, kSeeds), Never());
 }
 
 TEST(NobodyIsRefused, FarBelowAQuotaThatCannotBeRead) {

@@ -73,7 +73,7 @@ const std::map<std::string_view, Counts> kRecorded{
     {"reconnect-in-crowd", {200, 200, 200, 0, 5507}},
     {"hang-under-newcomers", {200, 116, 116, 0, 991}},
     {"hang-two-edges", {200, 200, 200, 0, 9311}},
-    {"sudden-crowd", {200, 125, 0, 0, 0}},
+    {"sudden-crowd", {200, 0, 0, 0, 0}},
     {"stayers-link", {600, 0, 0, 600, 0}},
     {"stayers-processor", {600, 0, 0, 600, 0}},
     {"link-widens", {1000, 80, 0, 3, 0}},
