@@ -43,11 +43,6 @@ bool brings_parts(const Event& event) {
   return std::ranges::any_of(event.tracks, has_parts) || std::ranges::all_of(event.tracks, has_just_begun);
 }
 
-// The specification asks for three parts. The rest lets players outlast a change of leader.
-Duration part_hold_back(const timeline::Policy& policy) {
-  return 3 * policy.part_target + 150ms;
-}
-
 Number low_latency_end(const Event& event, const View& view) {
   const timeline::Track& own = *event.tracks[view.track];
   const Number gaps_held_from = listable_end(event, view.track);

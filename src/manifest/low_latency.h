@@ -13,8 +13,6 @@ Result<> check_low_latency(const Event& event);
 // Whether any have come lately, or it is too early to tell.
 bool brings_parts(const Event& event);
 
-Duration part_hold_back(const timeline::Policy& policy);
-
 // One past the last whole segment listed.
 Number low_latency_end(const Event& event, const View& view);
 // Whose segment is listed at a number below that, before stand-ins are followed.

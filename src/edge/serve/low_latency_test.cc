@@ -78,7 +78,7 @@ class LowLatency : public EdgeFixture {
 TEST_F(LowLatency, ListsPartsAHintAndTheOtherRenditionsOnlyForItsOwnSessions) {
   begin();
   EXPECT_THAT(text(join(kLowLatency)),
-              AllOf(HasSubstr(",PART-HOLD-BACK=1.800\n#EXT-X-PART-INF:PART-TARGET=0.550\n"),
+              AllOf(HasSubstr(",PART-HOLD-BACK=1.650\n#EXT-X-PART-INF:PART-TARGET=0.550\n"),
                     HasSubstr("#EXT-X-PART:DURATION=0.50000,URI=\"p1-1.0.m4s\",INDEPENDENT=YES"),
                     testing::EndsWith("#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"p1-1.1.m4s\"\n"
                                       "#EXT-X-RENDITION-REPORT:URI=\"0.m3u8\",LAST-MSN=1,LAST-PART=0\n")));
