@@ -75,6 +75,8 @@ Number start_of_parts(const Event& event, const View& view, Number next) {
   const auto target = std::chrono::seconds(event.policy.target_duration);
   const Number first = start_of_span(event, view, next, 3 * target);
   for (Number number = next; number > first; --number) {
+    // After the last part listed, hls.js loads no whole segment.
+    if (listed_parts(event, view, number - 1).empty()) return number;
     const TrackId source = listed_source(event, view, number - 1);
     if (number <= start_of_span(event, {source}, event.tracks[source]->next,
                                 (timeline::kPartsKeptForTargets - 2) * target))
@@ -248,7 +250,7 @@ class MediaWriter {
     const std::optional<TrackId> source = parts_source(event_, view_, next_);
     const Track* track = source ? event_.tracks[*source].get() : nullptr;
     const Slot* before = track != nullptr && track->has(next_ - 1) ? &track->at(next_ - 1) : nullptr;
-    if (before != nullptr && before->kind == Slot::Kind::kSegment && !track->parts.empty()) {
+    if (before != nullptr && (parts_of(*track, next_ - 1) != nullptr || parts_of(*track, next_) != nullptr)) {
       const timeline::SegmentParts* open = parts_of(*track, next_);
       if (open != nullptr && before->placement.discontinuity_sequence > discontinuities_before(next_))
         line("#EXT-X-DISCONTINUITY");

@@ -261,6 +261,7 @@ void Player::on_fetched(Duration now) {
   }
   if (habit_ != Habit::kSlowReader) record_segment(now);
   if (shared_.loss_at(session_.edge(), now) == nullptr) record_recovery(now);
+  if (!session_.entry().part) state_.unplayed += state_.next_part * kPartLength;
   state_.buffer_end =
       std::max(state_.buffer_end, now) + session_.entry().duration - std::exchange(state_.unplayed, 0s);
   state_.playing = true;

@@ -54,11 +54,11 @@ class Player final : public Client {
     Duration listed_at{};   // When `next` was first listed.
     Duration buffer_end{};  // When playback will run out.
     Duration edge_lost_at = Duration::min();
-    std::uint64_t next = 0;      // The number to fetch, once `positioned`.
-    std::size_t next_part = 0;   // And which of its parts, if they are listed.
-    Duration unplayed{};         // How much of its first fetch lies before the place where it starts.
-    bool awaited_part = false;   // It has reloaded since it began to play.
-    std::uint64_t known = 0;     // MediaPlaylist::next() at the last reload.
+    std::uint64_t next = 0;     // The number to fetch, once `positioned`.
+    std::size_t next_part = 0;  // And which of its parts, if they are listed.
+    Duration unplayed{};        // How much of what it is fetching lies before its start, or was had as parts.
+    bool awaited_part = false;  // It has reloaded since it began to play.
+    std::uint64_t known = 0;    // MediaPlaylist::next() at the last reload.
     std::size_t arrived_at = 0;  // The edge that it asked first.
     int errors_in_a_row = 0;
     int failures_in_a_row = 0;

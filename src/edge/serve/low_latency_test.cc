@@ -142,6 +142,18 @@ TEST_F(LowLatency, ACeilingMakesNoHintUntrueWhileSegmentsKeepTheirLength) {
   EXPECT_THAT(text(playlist), HasSubstr("TYPE=PART,URI=\"p1-2.0.m4s\""));
 }
 
+TEST_F(LowLatency, ASegmentWithoutPartsEndsThoseBeforeItAndTheHints) {
+  begin();
+  const std::string playlist = join(kLowLatency);
+  close_segment();
+  close_segment();
+  EXPECT_THAT(text(playlist), AllOf(Not(HasSubstr("#EXT-X-PART:")), Not(HasSubstr("HINT"))));
+  EXPECT_EQ(text(beside(playlist, "p1-1.0.m4s")), part(1, 1, 0));
+  add_part();
+  EXPECT_THAT(text(playlist),
+              AllOf(Not(HasSubstr("p1-1.")), HasSubstr("p1-3.0.m4s"), HasSubstr("p1-3.1.m4s")));
+}
+
 TEST_F(LowLatency, AnEdgeThatLagsNeitherGoesBackNorDeniesAPart) {
   begin();
   const std::string playlist = join(kLowLatency);
