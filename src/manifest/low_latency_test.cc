@@ -110,10 +110,20 @@ class LowLatencyReader {
       }
     }
     RC_ASSERT(place >= std::exchange(end_, place));
-    // A hint never gives bytes that were not listed under it.
+    // A hint never gives bytes that were not listed under it, unless a segment without parts came at once
+    // after their own.
     std::erase_if(hinted_, [&](const std::string& uri) {
       const manifest::FoundPart found = find(event, view, uri);
-      RC_ASSERT(!found.object);
+      if (found.object) {
+        const Number number = found.object->number.value_or(0);
+        Number without_parts = number + 1;
+        while (without_parts < place.first && !listed_parts(event, view, without_parts).empty())
+          ++without_parts;
+        RC_ASSERT(without_parts < place.first);
+        RC_ASSERT(told_.at(fmt::format("source of {}", number)) == std::to_string(found.object->track));
+        RC_ASSERT(told_.at(fmt::format("segment {}", number)).find(told_.at("init of " + uri)) !=
+                  std::string::npos);
+      }
       return !found.may_come;
     });
     RC_ASSERT(hinted_.size() <= 1U);
