@@ -93,13 +93,12 @@ test("join", async (t) => {
       "the router",
       async () => (await figures(routers[0])).edges_heard_max > count,
     );
-    let served = 0;
-    for (const host of hosts) {
-      served = await timeOf(host, async () => {
-        const [playlist] = await listed(`http://${host}:9000/live/match/master.m3u8?stay`);
-        return (await ask((await listed(playlist))[0])).body.equals(channel.segments[0]);
-      });
-    }
+    /** @param {string} host */
+    const serves = async (host) => {
+      const [playlist] = await listed(`http://${host}:9000/live/match/master.m3u8?stay`);
+      return (await ask((await listed(playlist))[0])).body.equals(channel.segments[0]);
+    };
+    const served = Math.max(...(await Promise.all(hosts.map((host) => timeOf(host, () => serves(host))))));
     const entries = (await figures(origins[0])).position - before;
     console.log(
       `${count} edges: all admitted after ${admitted.toFixed(0)} ms, known to the router after ${routed.toFixed(0)},`,

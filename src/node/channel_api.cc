@@ -79,6 +79,8 @@ void ChannelApi::handle(const http::Request& request, http::Responder responder)
   const auto channel = channel_named_in(request);
   if (!channel) return others_.handle(request, std::move(responder));
   if (auto refusal = screen(request)) return responder.send(*std::move(refusal));
+  if (request.body.size() > largest_body(request))
+    return responder.send(json_error(413, fmt::format("a body may have {} bytes", largest_body(request))));
   if (waiting_.size() >= kMostWaitingRequests) {
     return responder.send(json_error(
         429, fmt::format("{} requests are waiting already", kMostWaitingRequests), "Retry-After: 1\r\n"));

@@ -95,6 +95,7 @@ TEST_F(ChannelApiTest, ABadRequestNamesItsCauseAndChangesNothing) {
     EXPECT_EQ(reply.status, 400) << cause;
     EXPECT_THAT(json::parse(reply.body.view()).value("error", ""), HasSubstr(cause));
   }
+  EXPECT_EQ(ask(0, kPut, "{}" + std::string(9000, ' ')).status, 413);
   EXPECT_EQ(ask(0, kPost, "{}").status, 405);
   EXPECT_EQ(ask(0, kDelete, "", "", "/channels").status, 405);
   EXPECT_EQ(ask(0, kPut, "{}", "", "/channels/a/b").status, 404);

@@ -98,6 +98,7 @@ Result<> complete(const Cluster& cluster, Invitation& wish) {
   if (!networks) return fail(networks.error());
   if (const auto valid = parse_networks(*networks); !valid)
     return fail("--networks: {}", valid.error().message);
+  if (parse_networks(*networks)->empty()) return fail("--networks names no network");
   wish.networks = *networks;
   if (std::ranges::any_of(edges, &NodeConfig::tls_port)) {
     const auto files = shared_https_files(cluster);

@@ -11,7 +11,7 @@ Result<> StoredSettings::apply(const std::string& channel, const StoreSettings& 
   const auto known = channels.find(channel);
   if (change.replaces != (known == channels.end() ? 0 : known->second.version))
     return fail("another request changed the settings of {} meanwhile", channel);
-  if (change.json.size() == 0) {
+  if (change.json.empty()) {
     channels.erase(channel);
   } else if (known == channels.end() && channels.size() >= kMostChannels) {
     return fail("at most {} channels can have stored settings; delete some", kMostChannels);

@@ -68,6 +68,7 @@ test("edges join a fleet under mutual TLS", async (t) => {
       (await fleet.status()).problems.filter(({ severity }) => severity === "critical"),
       [],
     );
+    assert.match(await fleet.run("invite --site north --networks ,", 1), /names no network/);
     assert.match(await fleet.run("invite --list"), /site north, 3 of 3 edges/);
     assert.equal(JSON.parse(await fleet.run("targets --joined north")).length, 3);
     assert.match(await operator.run(joinLine(21), 1), /already in use/);

@@ -39,7 +39,7 @@ void JoinClient::on_reply(const Address& shield, const Result<http::Response>& r
   }
   JoinFailure failure{welcome.error().message};
   const auto says = [&](std::string_view words) { return failure.message.find(words) != std::string::npos; };
-  if (reply && (reply->status == 400 || reply->status == 403 || reply->status == 409)) {
+  if (reply && (reply->status == 403 || reply->status == 409)) {
     failure = {std::string(trim(reply->body.view().substr(0, 300))), true};
   } else if (reply && reply->status / 100 == 4) {
     failure = {fmt::format("this is not the `port` of a shield ({})", failure.message), !was_welcomed_};

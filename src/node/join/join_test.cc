@@ -243,7 +243,7 @@ TEST_F(Joining, LeasesPauseWithoutAQuorumAndJoinsWaitForOne) {
   trio.world.run_for(2s);
   Newcomer& late = machine("10.0.0.3");
   ask(late);
-  trio.world.run_for(4 * kLease);
+  trio.world.run_for(4 * kLease + kLease / 2);
   EXPECT_FALSE(late.answer);
 
   start_origin(1);
@@ -316,6 +316,8 @@ TEST_F(Joining, ARefusalNamesItsCauseAndCostsTheLogNothing) {
     inside.request.host = host;
     EXPECT_THAT(join(inside), HasSubstr(cause));
   }
+  inside.request.host = std::string(5000, '1');
+  EXPECT_THAT(join(inside), HasSubstr("413"));
   inside.request.host = "";
   inside.request.ports.peer_port = 80;
   EXPECT_THAT(join(inside), HasSubstr("has one twice"));
@@ -338,10 +340,12 @@ TEST_F(Joining, AnExpiredTokenKeepsItsEdgesAndTakesNoMore) {
   EXPECT_TRUE(trio.origin(0).state().membership()->revoked->contains("brief"));
 }
 
-TEST_F(Joining, OneOriginsWrongClockDestroysNoToken) {
+TEST_F(Joining, OneOriginsWrongClockNeitherStopsAJoinNorDestroysAToken) {
+  invite("second");
   for (std::size_t at = 0; at < origin::kOrigins; ++at) {
     trio.host(at).wall_offset += 48h;
     trio.keep_publishing(0, 3s);
+    EXPECT_EQ(join(machine(fmt::format("10.1.0.{}", at), "second")), "welcome");
     trio.host(at).wall_offset -= 48h;
     trio.keep_publishing(0, 1s);
   }

@@ -51,9 +51,9 @@ tl::expected<Approval, http::Response> review(const SignedJoin& join, const time
 
   const auto source = IpAddress::parse(join.source);
   const auto host = request->host.empty() ? source : IpAddress::parse(request->host);
-  if (!source || !host) return refuse_join(400, "the host must be an IP address");
+  if (!source || !host) return refuse_join(403, "the host must be an IP address");
   if (!has_right_ports(request->ports, invitation->https, cluster.mutual_tls))
-    return refuse_join(400, "the edge lacks a port, or has one twice");
+    return refuse_join(403, "the edge lacks a port, or has one twice");
   timeline::JoinedEdge edge{config::joined_edge_name(invitation->site, host->text(), request->ports.port),
                             invitation->id,
                             host->text(),

@@ -20,6 +20,7 @@ std::size_t ShieldJoins::largest_body(const http::Request& head) const {
 
 void ShieldJoins::handle(const http::Request& request, http::Responder responder) {
   if (request.path() != kJoinPath) return others_.handle(request, std::move(responder));
+  if (request.body.size() > kLargestJoin) return responder.send(http::text_response(413, "this is no join"));
   auto join = codec::decode<SignedJoin>(request.body.view());
   if (!join) return responder.send(http::text_response(400, join.error().message));
   join->source = request.client.text();
@@ -36,7 +37,9 @@ void ShieldJoins::handle(const http::Request& request, http::Responder responder
 
 void ShieldJoins::ask_origin(std::list<Forwarded>::iterator forwarded) {
   const auto answered = [this, forwarded](const Result<http::Response>& reply) {
-    if (reply && reply->status / 100 != 5 && reply->status != 401) {
+    // This shield has approved it, so an origin that forbids it may lag, or have a wrong clock.
+    const bool is_last = forwarded->attempts + 1 == ingest::kOrigins;
+    if (reply && (reply->status == 200 || reply->status == 409 || (reply->status == 403 && is_last))) {
       working_origin_ = forwarded->origin;
       auto given = http::body_of(reply).and_then(
           [](const Bytes& body) { return codec::decode<Welcome>(body.view()); });
