@@ -35,9 +35,11 @@ Times are from starting the processes, and each figure is one run.
 | 100 | 2 | 4.3 s | 6.5 s | 8.4 s |
 | 100 | 7 | 2.5 s | 2.8 s | 5.0 s, asked in turn |
 | 300 | 7 | 8.2, 7.5 s | 11.1, 10.5 s | 66, 46 s, asked in turn |
+| 300 | 7 | 6.6, 9.5 s | 8.8, 12.1 s | 11.7, 15.3 s |
+| 500 | 7 | 17.6 s | 23.6 s | 29.2 s |
 | 300 | 2 | Within 60 s | Not in a further 60 s | |
 
-"Asked in turn" is an earlier form of the benchmark, which visited one edge after another, so it is only an upper bound. It was not run again at 300. A run of 500 was cut short by the time limit of the whole series.
+"Asked in turn" is an earlier form of the benchmark, which visited one edge after another, so it is only an upper bound.
 In virtual time, where every edge has a processor, 300 are ready and in nine cells after 0.4 s. Renewals add no entry: a test holds the log's position through three leases.
 
 At first 100 edges on two cores took 17 s to be known to the router. I guessed that they parsed the stored settings too often. The profile showed that a new cache replayed 2,000 changes, and copied all settings for each.
