@@ -236,6 +236,28 @@ constexpr auto kFixedCases = std::to_array<FixedCase>({
     {Naming::kReusedNames, "divergence", 12000071, "a diverged copy outlasts its process"},
     {Naming::kReusedNames, "divergence", 12000017, "its playlist overtakes its file"},
     {Naming::kReusedNames, "divergence", 12000015, "it lists an older segment that differs"},
+    {Naming::kReusedNames, "intruder", 23000019,
+     "a second encoder takes the first's init segment, which came its way"},
+    {Naming::kReusedNames, "intruder", 24000034,
+     "its first playlist overtakes its file, and leaves its init segment"},
+    {Naming::kReusedNames, "intruder", 24000141, "its file makes the first's next playlist a restart"},
+    {Naming::kReusedNames, "intruder", 21000094, "it passes for a backup, though both change origins"},
+    {Naming::kReusedNames, "intruder", 24000092, "its file then stands for the first's"},
+    {Naming::kReusedNames, "intruder", 24000150, "and so does its key"},
+    {Naming::kReusedNames, "intruder", 21000069,
+     "it is ahead, and repeats a playlist that the first has yet to send"},
+    {Naming::kReusedNames, "intruder", 24000158, "so it does in copies"},
+    {Naming::kReusedNames, "intruder", 24000022, "it repeats one just after the first has sent it"},
+    {Naming::kReusedNames, "divergence", 24000070, "a diverged copy's open connection passes for a restart"},
+    {Naming::kReusedNames, "divergence", 24000103, "so does a sound copy's, which repeats its playlist"},
+    {Naming::kReusedNames, "divergence", 24000092, "a restart's rendition joins a diverged copy"},
+    {Naming::kReusedNames, "divergence", 24000039, "a copy that lags goes back, ahead of its file"},
+    {Naming::kReusedNames, "divergence", 24000048, "it repeats a number"},
+    {Naming::kReusedNames, "divergence", 24000187, "it ends below the run's numbers"},
+    {Naming::kReusedNames, "divergence", 24000096, "it has written over an older entry"},
+    {Naming::kReusedNames, "frozen", 23000150, "a backlog is called a second encoder's"},
+    {Naming::kReusedNames, "stall", 24000024, "a dead process's file makes a playlist a second encoder's"},
+    {Naming::kReusedNames, "divergence", 31000106, "a diverged copy's file makes a sound copy the rival"},
     {Naming::kReusedNames, "intruder", 12000093, "a second encoder changes origins"},
     {Naming::kReusedNames, "intruder", 12000037, "it repeats its first playlist"},
     {Naming::kReusedNames, "intruder", 12000045, "its copies put the run's file in doubt"},
@@ -256,6 +278,18 @@ TEST(BroadcastsThatWentWrong, HaveNoFinding) {
     EXPECT_EQ(findings.text(), "") << setting << ' ' << seed << ": " << what << '\n'
                                    << explain(plan, findings.examples.begin()->first);
   }
+}
+
+// Its first segment waits until the second encoder has taken the other init segment.
+TEST(BroadcastsThatWentWrong, KeepTheirKeyFromASecondEncoder) {
+  EXPECT_THAT(findings_of({24000173, Naming::kReusedNames, setting_named("intruder")}).examples,
+              testing::ElementsAre(testing::Key("flaw:slow")));
+}
+
+// The restart begins with a rendition that the copy lacks.
+TEST(BroadcastsThatWentWrong, GoOnAirAfterADivergedCopy) {
+  EXPECT_THAT(findings_of({24000149, Naming::kReusedNames, setting_named("divergence")}).examples,
+              testing::Each(testing::Key(testing::StartsWith("flaw:"))));
 }
 
 // A first segment has the timestamp of a later ad, and the held tag of audio that is in doubt begins an ad.

@@ -40,12 +40,23 @@ bool is_better(const ChannelDraft& channel, const Match& later, const Match& ear
   // Only the later one has ever listed this rendition.
   if (earlier.fit.kind == Fit::Kind::kJoins && earlier.fit.is_young && later.fit.kind != Fit::Kind::kJoins)
     return true;
+  // A fact that is decided on again stays the rival's.
+  if (later.run->status == Status::kRival && later.fit.drift == 0s && later.fit.distance == 0 &&
+      later.fit.kind == Fit::Kind::kCopy && earlier.fit.kind == Fit::Kind::kExtends)
+    return true;
+  if (later.run->status == Status::kRival && later.fit.repeats_date != earlier.fit.repeats_date)
+    return later.fit.repeats_date;
   // Each of two live encoders keeps its own pace. Only a copy's lags.
   const auto lone = lone_origin(channel, *later.run, *earlier.run);
   const auto [nearer, further] = std::minmax(earlier.fit.drift, later.fit.drift);
   if (!earlier.fit.is_young && (!lone || earlier.fit.kind == Fit::Kind::kExtends) && nearer < kOnTime &&
       (later.fit.drift == nearer ? later : earlier).fit.distance == 0 && further > nearer + 2 * kSlack)
     return later.fit.drift == nearer;
+  // So does a rival that is ahead, and repeats a playlist that the run has yet to send.
+  if (later.run->status == Status::kRival && !lone && later.fit.kind != Fit::Kind::kExtends &&
+      later.fit.distance <= 1 && later.fit.off_turn < kOnTime &&
+      earlier.fit.off_turn > later.fit.off_turn + 2 * kSlack)
+    return true;
   if (earlier.fit.has_diverged) return true;
   if (earlier.fit.kind == Fit::Kind::kCopy &&
       !(earlier.fit.is_young && later.run->status == Status::kRestart))
@@ -99,9 +110,13 @@ Match match_of(const ChannelDraft& channel, const std::vector<const Run*>& runs,
   for (const Run* run : runs) {
     if (sent < run->born || (run->id < current.id && !(run->is_admitted() && sent < run->replaced))) continue;
     Match match{run, fit_of(channel, *run, arrival, playlist)};
-    if (match.fit.kind == Fit::Kind::kRepeats && sent < current.born) match.fit.kind = Fit::Kind::kKnown;
+    const bool is_ahead = run->status == Status::kRival && best.fit.kind == Fit::Kind::kExtends;
+    if (match.fit.kind == Fit::Kind::kRepeats && (sent < current.born || is_ahead))
+      match.fit.kind = Fit::Kind::kKnown;
     const bool outlives_it =
-        (run->status == Status::kRival || run->status == Status::kUnproved || run->replaced < sent) &&
+        (run->status == Status::kRival || run->status == Status::kUnproved || run->replaced < sent ||
+         (run->status == Status::kRestart && run->began < run->after &&
+          lone_origin(channel, *run, current))) &&
         match.fit.kind == Fit::Kind::kJoins && match.fit.is_young;
     // A restart with new names is not the claim that retries of the old ones have made.
     const bool is_renamed = run->status == Status::kUnproved && run->reuses_names &&
@@ -139,19 +154,35 @@ bool has_room_for_feed(ChannelDraft& channel, const Run& run, std::string_view p
          (!run.is_admitted() || walker::has_room_for(channel.walker_state(), run.id, path));
 }
 
+OddCopies& odd_copies(ChannelDraft& channel, const Run& run, std::string_view path) {
+  std::optional<OddCopies>& copies = channel.edit<Feed>(feed_key(run.id, path)).odd_copies;
+  return copies ? *copies : copies.emplace();
+}
+
 // Keeps what a rival uploads from the current run's entries.
 void note_route(ChannelDraft& channel, const Run& current, const Run& run, Route route,
                 std::string_view path) {
   const Feed* feed = channel.feed(current.id, path);
   const bool is_rival = !run.is_admitted() && run.differs && lone_origin(channel, run, current);
-  if (feed == nullptr || is_rival == (std::ranges::count(feed->rival_routes, route) > 0)) return;
-  std::vector<Route>& routes = channel.edit<Feed>(feed_key(current.id, path)).rival_routes;
+  if (feed == nullptr || is_rival == (std::ranges::count(feed->rival_routes(), route) > 0)) return;
+  std::vector<Route>& routes = odd_copies(channel, current, path).rival_routes;
   if (std::erase(routes, route) == 0 && routes.size() < kMostRoutes) routes.push_back(route);
 }
 
 void note_restart_sign(ChannelDraft& channel, const Label& label, UploadTime sent) {
   auto& sign = channel.edit<LabelNote>(text_of(label)).restart_sign;
   sign = std::max(sign.value_or(sent), sent);
+}
+
+void note_lag(ChannelDraft& channel, const Run& current, const Arrival& arrival,
+              const MediaPlaylist& playlist) {
+  const Feed* feed = channel.feed(current.id, playlist.path);
+  if (feed == nullptr || arrival.is_unique || playlist.next() > feed->next ||
+      (playlist.next() == feed->next && arrival.times.sent < feed->made + kOnTime) ||
+      arrival.times.sent < current.first_listed)
+    return;
+  Progress& last = odd_copies(channel, current, playlist.path).lagging.at(arrival.route.origin);
+  if (playlist.next() > last.next) last = {playlist.next(), arrival.times.latest};
 }
 
 // What was held up comes in any order. A playlist that is not plainly its run's next one lets the files and
@@ -248,7 +279,10 @@ tl::expected<Run*, Verdict> run_for(ChannelDraft& channel, const std::vector<con
   }
   if (is_from_before(channel, previous, arrival, playlist))
     return tl::unexpected(untied(channel, {}, arrival, playlist));
-  const Fit fit = fit_of(channel, previous, arrival, playlist);
+  Fit fit = fit_of(channel, previous, arrival, playlist);
+  // It has outlived a diverged copy, which lacks this rendition.
+  if (fit.kind == Fit::Kind::kJoins && fit.is_young && !previous.is_admitted())
+    fit = fit_of(channel, *current, arrival, playlist);
   // That is too late for a retry to the origin that has answered it.
   if (fit.is_young && fit.is_usual_origin &&
       channel.on_stream_clock(arrival.times.sent) > previous.fed + 2 * previous.target)
@@ -382,8 +416,10 @@ Verdict place(ChannelDraft& channel, const std::vector<const Run*>& runs, const 
   if (playlist.ended && run.status == Status::kUnproved && !run.differs && before != nullptr &&
       before->next == playlist.next())
     enter(channel, channel.edit<Run>(run_key(run.previous)), arrival, playlist);
-  if (const Run* current = current_of(runs_of(channel, arrival.label, arrival.route)))
+  if (const Run* current = current_of(runs_of(channel, arrival.label, arrival.route))) {
     note_route(channel, *current, run, arrival.route, playlist.path);
+    note_lag(channel, *current, arrival, playlist);
+  }
   return {.kind = Kind::kPlaced, .run = run.id, .clock = channel.now()};
 }
 

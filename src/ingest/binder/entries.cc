@@ -153,7 +153,7 @@ void move_on(const ChannelDraft& channel, Run& run, Feed& feed, const Times& tim
   feed.made = std::max(feed.made, sent);
   feed.window = playlist.dropped + std::ssize(playlist.segments);
   feed.usual = longest_segment(playlist);
-  if (playlist.policy.part_target > 0s) feed.previous_path = feed.newest_path;
+  if (playlist.policy.part_target > 0s || run.has_had_rival) feed.previous_path = feed.newest_path;
   feed.newest_path = newest.gap ? "" : newest.path;
   feed.ended = false;
 
@@ -168,9 +168,10 @@ void move_on(const ChannelDraft& channel, Run& run, Feed& feed, const Times& tim
 
 // For a playlist that another origin has had. A retry's or a second encoder's comes later, and no copy of its
 // segment.
-bool is_sent_in_copies(const ChannelDraft& channel, const Feed& feed, const Arrival& arrival,
+bool is_sent_in_copies(const ChannelDraft& channel, const Run& run, const Feed& feed, const Arrival& arrival,
                        const MediaPlaylist& playlist) {
-  return (playlist.next() == feed.next && arrival.times.sent < feed.made + kOnTime) ||
+  const bool may_be_a_rivals = run.has_had_rival && run.copied == kLongAgo;
+  return (!may_be_a_rivals && playlist.next() == feed.next && arrival.times.sent < feed.made + kOnTime) ||
          std::ranges::any_of(channel.name(arrival.label, playlist.segments.back().path).files,
                              &File::is_copy);
 }
@@ -289,6 +290,8 @@ bool bind(ChannelDraft& channel, const Place& place) {
                               : lookup.outcome == Lookup::Outcome::kTwoContents && place.entry.is_replay;
   if (shows_ring && !place.feed.is_ring)
     channel.edit<Feed>(feed_key(place.run.id, place.path)).is_ring = true;
+  if (lookup.outcome == Lookup::Outcome::kTwoEncoders && !place.entry.is_contested)
+    channel.edit<Feed>(feed_key(place.run.id, place.path)).waiting.at(place.sequence).is_contested = true;
   if (!lookup.segment) return false;
   take_segment(channel, place, *lookup.segment);
   const Run& run = *channel.run(place.run.id);
@@ -344,7 +347,7 @@ bool enter(ChannelDraft& channel, Run& run, const Arrival& arrival, const MediaP
   if (Progress& last = feed.origins.at(arrival.route.origin);
       playlist.next() > last.next && (playlist.next() == feed.next || last.sent != kLongAgo)) {
     if (!playlist.ended && std::ranges::count(feed.origins, playlist.next(), &Progress::next) > 0 &&
-        is_sent_in_copies(channel, feed, arrival, playlist))
+        is_sent_in_copies(channel, run, feed, arrival, playlist))
       run.copied = run.made;
     last = {playlist.next(), arrival.times.sent};
   }

@@ -5,6 +5,7 @@
 
 #include "ingest/binder/lookup.h"
 #include "ingest/binder/ties.h"
+#include "ingest/binder/turns.h"
 #include "ingest/limits.h"
 
 namespace tidewave::ingest::binder {
@@ -12,11 +13,6 @@ namespace {
 
 // Numbers from here on are taken from a clock, so no restart repeats them.
 constexpr Sequence kClockNumbers = 1'000'000'000;
-
-Duration length_of(Sequence segments, Duration each) {
-  constexpr Sequence kFarthest = Sequence{1} << 24;
-  return std::clamp(segments, -kFarthest, kFarthest) * std::min<Duration>(each, 1min);
-}
 
 class Comparison {
   using Kind = Fit::Kind;
@@ -33,7 +29,7 @@ class Comparison {
         oldest_(playlist.first - playlist.dropped),
         newest_(playlist.next() - 1),
         silence_(arrival.times.sent - run.made),
-        is_young_(silence_ >= age() - longest_segment(playlist) / 2) {}
+        is_young_(silence_ >= age() - longest_segment(playlist) / 2 && !is_a_copys_connection()) {}
 
   Fit fit() const {
     const Kind kind = extends() ? kind_if_ahead() : kind_if_level();
@@ -43,11 +39,14 @@ class Comparison {
         begins() && (kind != Kind::kDiffers || (is_sent_anew(playlist_.first) && !is_abreast));
     return {.kind = kind,
             .is_young = is_young_,
-            .is_start = kind != Kind::kResumes && kind != Kind::kBreaks && (is_young_ || shows_start),
+            .is_start = kind != Kind::kResumes && kind != Kind::kBreaks && (is_young_ || shows_start) &&
+                        !is_a_copys_connection(),
             .goes_back = goes_back() && feed_.origins.at(arrival_.route.origin).next > playlist_.next(),
             .is_usual_origin = is_usual_origin(),
+            .repeats_date = repeats_date(std::min(newest_, feed_.next - 1)),
             .distance = (extends() ? newest_ - feed_.next : feed_.next - playlist_.next()) + window_change(),
             .drift = drift(),
+            .off_turn = off_turn(arrival_.times.sent - feed_.made, feed_.usual),
             .has_diverged = has_diverged(/*counts_rivals=*/true)};
   }
 
@@ -56,13 +55,13 @@ class Comparison {
     if (arrival_.begins_at_tag && oldest_ >= feed_.next) return Kind::kBreaks;
     const bool is_remade = (is_young_ || drift() >= kOnTime) && oldest_ <= feed_.first &&
                            is_rewritten(feed_.first) && is_rewritten(feed_.next - 1);
-    if (is_remade || contradicts()) return Kind::kDiffers;
+    if (is_remade || contradicts() || follows_a_rivals_file()) return Kind::kDiffers;
     const bool may_be_new = arrival_.times.opened > run_.made;
     // A rendition that comes back while the others go on may do so at any number.
     const Duration missed = run_.made - feed_.made - feed_.usual;
     const bool has_lapsed = missed > kSilence || (missed > -kOnTime && has_shrunk() && drift() < kOnTime);
     if (has_lapsed && silence_ < run_.target + kSilence) return Kind::kJoins;
-    if (begins_afresh() && (may_be_new || drift() >= kOnTime)) return Kind::kJumps;
+    if (begins_afresh() && (may_be_new || drift() >= kOnTime || dates_overlap())) return Kind::kJumps;
     // Under its own number an encoder may skip numbers, and pause for as long as it likes.
     if (run_.is_numbered()) return Kind::kExtends;
     if (is_too_far() || (may_be_new && may_count_from_the_clock())) return Kind::kJumps;
@@ -74,13 +73,16 @@ class Comparison {
   }
 
   Kind kind_if_level() const {
-    if (contradicts()) return Kind::kDiffers;
+    if (contradicts() || has_other_init_in_turn()) return Kind::kDiffers;
     const bool may_be_new = is_young_ && arrival_.times.opened > run_.made && !has_come_late();
     const Use* use = use_at(newest_);
     const File* copy = goes_back() || use == nullptr || use->checksum == 0 ? nullptr : upload_meant(newest_);
     if (copy != nullptr && silence_ <= kMostLag && (!may_be_new || is_recent(*copy))) return Kind::kCopy;
     const bool repeats = begins() && drift() >= kOnTime && (is_sent_anew(newest_) || may_be_new);
-    return repeats ? Kind::kRepeats : Kind::kKnown;
+    const auto is_new_here = [&](const File& file) { return file.route == arrival_.route && is_new(file); };
+    const bool is_a_sound_copy =
+        is_a_copys_connection() && std::ranges::none_of(name_at(newest_).files, is_new_here);
+    return repeats && !is_a_sound_copy ? Kind::kRepeats : Kind::kKnown;
   }
 
   Duration drift() const {
@@ -93,8 +95,8 @@ class Comparison {
   // A second encoder writes over the run's names. That says nothing against a playlist that is on time.
   bool is_a_rivals(const File& file) const {
     return drift() < kOnTime && (extends() || file.times.done < feed_.made) &&
-           (file.run > run_.id ||
-            (file.run == 0 && extends() && run_.copied == kLongAgo && run_.has_had_rival));
+           (file.run > run_.id || (file.run == 0 && extends() && run_.copied == kLongAgo &&
+                                   (run_.has_had_rival || (!is_young_ && !is_sent_at(file, feed_.made)))));
   }
 
   // Whether the route has brought only other content for the feed's newest segment.
@@ -112,15 +114,27 @@ class Comparison {
            std::ranges::none_of(brought, [&](const File& file) { return is_bound_to(name, *use, file); });
   }
 
+  // It was open while the run went on in copies, so it is no restart's.
+  bool is_a_copys_connection() const {
+    return run_.copied != kLongAgo && arrival_.times.opened + kOnTime < std::min(run_.made, feed_.paced);
+  }
+
   bool is_usual_origin() const { return feed_.origins.at(arrival_.route.origin).sent != kLongAgo; }
   bool extends() const { return newest_ >= feed_.next; }
+
+  // Whether its new entry is dated before the run's last has ended.
+  bool dates_overlap() const {
+    const std::optional<WallTime> date = playlist_.segments.back().date;
+    return extends() && date && feed_.end_date &&
+           *date + run_.date_offsets.at(arrival_.route.origin).value_or(0s) + kSlack < *feed_.end_date;
+  }
 
   // A window that is kept by time may lose an entry or two. After one entry, its size is unknown.
   bool has_shrunk() const {
     const Sequence window = playlist_.next() - oldest_;
     if (window > 1 || feed_.next != feed_.first + 1) return 2 * window <= feed_.window;
     // A process that starts a second later takes the next number from the clock.
-    if (feed_.first >= kClockNumbers) return oldest_ > feed_.next || drift() >= kOnTime;
+    if (feed_.first >= kClockNumbers) return oldest_ > feed_.next || drift() >= kOnTime || dates_overlap();
     return oldest_ > feed_.next && (!run_.is_numbered() || has_new_shared_file());
   }
 
@@ -218,14 +232,15 @@ class Comparison {
   // A second encoder may have written over the run's older names, so those count only against a playlist
   // that a restart can have sent.
   bool contradicts() const {
-    if (has_diverged(/*counts_rivals=*/false)) return true;
+    if (has_diverged(/*counts_rivals=*/false) || has_a_rivals_date(std::min(newest_, feed_.next - 1)))
+      return true;
     for (Sequence sequence = playlist_.first; sequence <= std::min(newest_, feed_.next - 1); ++sequence) {
       const bool may_be_remade = is_young_ || (sequence == feed_.first && newest_ + 1 < feed_.next);
       if (has_other_name(sequence) || (may_be_remade && is_rewritten(sequence))) return true;
       if ((may_be_remade || sequence == newest_ || !(extends() || is_usual_origin())) &&
           has_other_content(sequence))
         return true;
-      if (may_be_remade && has_later_date(sequence)) return true;
+      if ((may_be_remade && has_later_date(sequence)) || has_other_content_in_turn(sequence)) return true;
     }
     return false;
   }
@@ -234,6 +249,11 @@ class Comparison {
     const ListedSegment& segment = playlist_.at(sequence);
     if (segment.gap) return false;
     if (sequence == feed_.next - 1) return !feed_.newest_path.empty() && segment.path != feed_.newest_path;
+    const NameNote& name = name_at(sequence);
+    const auto is_a_later_runs = [&](const Use& use) { return use.run > run_.id; };
+    if (!extends() && sequence >= std::max(feed_.unbroken_from, feed_.floor) && !name.files.empty() &&
+        std::ranges::all_of(name.uses, is_a_later_runs))
+      return true;
     // Its playlist may have been overtaken, or the run may have listed it as a gap.
     const bool is_near = length_of(feed_.next - sequence, feed_.usual) <= kMostLag;
     if (extends() || sequence != newest_ || (sequence < feed_.unbroken_from && is_near)) return false;
@@ -244,6 +264,53 @@ class Comparison {
     const Use* use = use_at(sequence);
     const File* meant = use == nullptr || use->checksum == 0 ? nullptr : upload_meant(sequence);
     return meant != nullptr && !is_bound_to(name_at(sequence), *use, *meant);
+  }
+
+  // Whether the playlist is out of the run's turn, and only other content was sent in its own (turns.h).
+  bool has_other_content_in_turn(Sequence sequence) const {
+    const Use* use = use_at(sequence);
+    if (use == nullptr || use->checksum == 0 || run_.copied != kLongAgo || drift() < kOnTime) return false;
+    const UploadTime turn = arrival_.times.sent - duration_from(playlist_, sequence + 1);
+    const NameNote& name = name_at(sequence);
+    auto sent =
+        name.files | std::views::filter([&](const File& file) {
+          return run_.comes_from(file.route) && file.times.done > use->bound && is_sent_at(file, turn);
+        });
+    return !extends() && !sent.empty() &&
+           std::ranges::none_of(sent, [&](const File& file) { return is_bound_to(name, *use, file); });
+  }
+
+  // The same for a first playlist that has overtaken its file: a second init segment came as its media began.
+  bool has_other_init_in_turn() const {
+    const std::vector<File>& files = channel_.name(run_.label, playlist_.segments.back().init_path).files;
+    const auto runs =
+        std::ranges::find_if(files, [&](const File& file) { return is_sent_at(file, run_.began); });
+    return newest_ == feed_.first && feed_.next == newest_ + 1 && drift() >= kOnTime && runs != files.end() &&
+           std::ranges::any_of(files, [&](const File& file) {
+             return file.run == 0 && !file.is_like(*runs) && is_sent_at(file, arrival_.times.sent - age());
+           });
+  }
+
+  bool repeats_date(Sequence sequence) const {
+    const Use* use = use_at(sequence);
+    return use != nullptr && use->date && use->date == playlist_.at(sequence).date;
+  }
+
+  bool has_a_rivals_date(Sequence sequence) const {
+    return run_.has_had_rival && run_.copied == kLongAgo && use_at(sequence) != nullptr &&
+           !repeats_date(sequence) && std::ranges::any_of(name_at(sequence).uses, [&](const Use& use) {
+             return use.run > run_.id && use.date && use.date == playlist_.at(sequence).date;
+           });
+  }
+
+  // Of two encoders in step, only the media may tell which has just uploaded the next segment.
+  bool follows_a_rivals_file() const {
+    const std::vector<File>& files = name_at(newest_).files;
+    return !playlist_.segments.back().discontinuity && !repeats_date(feed_.next - 1) && !files.empty() &&
+           std::ranges::all_of(files, [&](const File& file) {
+             return file.run == 0 &&
+                    continues_rival(run_, channel_.name(run_.label, feed_.newest_path), file);
+           });
   }
 
   // Each copy may have a clock of its own.
@@ -333,6 +400,11 @@ Fit fit_of(const ChannelDraft& channel, const Run& run, const Arrival& arrival,
                             : Comparison(channel, run, *feed, arrival, playlist).fit();
   tie_to_run(channel, run, arrival, playlist, fit);
   return fit;
+}
+
+Duration length_of(Sequence segments, Duration each) {
+  constexpr Sequence kFarthest = Sequence{1} << 24;
+  return std::clamp(segments, -kFarthest, kFarthest) * std::min<Duration>(each, 1min);
 }
 
 Duration duration_from(const MediaPlaylist& playlist, Sequence from) {

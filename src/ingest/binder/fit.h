@@ -2,6 +2,7 @@
 #pragma once
 
 #include "ingest/binder/binder.h"
+#include "ingest/limits.h"
 
 namespace tidewave::ingest::binder {
 
@@ -25,9 +26,11 @@ struct Fit {
   bool is_start = false;         // A claim shows the beginning of its process, or is young.
   bool goes_back = false;        // Its origin has had a higher number.
   bool is_usual_origin = false;  // Its origin has had that playlist from the run.
+  bool repeats_date = false;     // It dates an entry exactly as the run has.
   // How far it is from the run's next playlist, in segments and in time.
   Sequence distance = 0;
   Duration drift{};
+  Duration off_turn = kMostLag;  // From the nearest of the run's turns (turns.h), whatever its number.
   // A new process has had all the time to make this joiner, and the run may yet show that it is alive.
   bool awaits_run = false;
   bool is_untied = false;     // Nothing shows that the run's process was alive while this joiner was made.
@@ -39,6 +42,8 @@ struct Fit {
 Fit fit_of(const ChannelDraft& channel, const Run& run, const Arrival& arrival,
            const MediaPlaylist& playlist);
 
+// Bounded, so that no number overflows a time.
+Duration length_of(Sequence segments, Duration each);
 // The length of its segments from that one on.
 Duration duration_from(const MediaPlaylist& playlist, Sequence from);
 Duration longest_segment(const MediaPlaylist& playlist);

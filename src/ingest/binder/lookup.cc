@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "ingest/binder/key_trial.h"
+#include "ingest/binder/turns.h"
 #include "ingest/ledger/keeping.h"
 #include "ingest/limits.h"
 #include "ingest/paths.h"
@@ -104,6 +105,9 @@ class SegmentLookup {
                             : has_later_file() ? Outcome::kLaterProcess
                                                : Outcome::kMissing);
 
+    const auto is_mistaken = [&](const File& file) { return Turns(channel_, place_).is_mistaken(file); };
+    if (entry_.is_contested || (run_.is_admitted() && std::ranges::any_of(name_.files, is_mistaken)))
+      return tl::unexpected(Outcome::kTwoEncoders);
     if (!run_.via_proxy || run_.label.start) narrow(own);
     if (!own.agree()) return tl::unexpected(Outcome::kTwoContents);
     // A process that died before its first playlist may have left it.
@@ -223,7 +227,11 @@ class SegmentLookup {
   }
 
   bool is_a_rivals(const File& file) const {
-    return file.route != entry_.route && std::ranges::count(place_.feed.rival_routes, file.route) > 0;
+    if (place_.sequence + 1 == place_.feed.next && !entry_.segment.discontinuity && run_.has_had_rival &&
+        continues_rival(run_, channel_.name(run_.label, place_.feed.previous_path), file))
+      return true;
+    return (file.route != entry_.route && std::ranges::count(place_.feed.rival_routes(), file.route) > 0) ||
+           (place_.feed.rival_routes().empty() && Turns(channel_, place_).is_others_segment(file));
   }
 
   // One that no run has taken, so that it may be this run's after all.
@@ -287,6 +295,7 @@ class SharedLookup {
         segment_(segment),
         path_(path),
         feed_(place.feed),
+        turns_(channel, place),
         is_at_tag_(place.feed.tag == place.sequence && place.sequence > place.feed.first),
         is_before_tag_(place.feed.tag > place.sequence),
         name_(channel.name(run_.label, path)),
@@ -337,6 +346,7 @@ class SharedLookup {
       });
     }
     if (run_.is_stray) {
+      in_time.prefer([&](const File& file) { return turns_.is_own_shared_file(file); });
       in_time.prefer([&](const File& file) { return file.route == entry_.route; });
       in_time.prefer([&](const File& file) { return file.run != run_.previous; });
     }
@@ -429,6 +439,7 @@ class SharedLookup {
     const bool may_be_older = run_.is_stray || (run_.begins_at_tag && !run_.is_start && !has_started_anew());
     if (file.run != 0) return file.run == run_.id || ((may_be_older || feed_.goes_on) && file.run < run_.id);
     if (follows_run(run_, entry_, file)) return false;
+    if (path_ != entry_.segment.init_path && turns_.is_others_key(file)) return false;
     if (run_.is_numbered() || may_be_older) return true;
     if (is_a_dead_process(file) || came_with_a_replaced_file(file) ||
         precedes_earlier_playlist(channel_, run_, file))
@@ -511,6 +522,7 @@ class SharedLookup {
   const File& segment_;
   const std::string_view path_;
   const Feed& feed_;
+  const Turns turns_;
   const bool is_at_tag_;  // The feed's newest discontinuity, unless it begins there.
   const bool is_before_tag_;
   const NameNote& name_;

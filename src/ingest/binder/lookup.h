@@ -23,6 +23,7 @@ struct Lookup {
     kLaterProcess,  // Only a file that is so late that a restart can have made it.
     kNameAgain,     // The run has listed its name at another number.
     kTwoContents,
+    kTwoEncoders,     // Both write it in the same turn (turns.h).
     kBehindProxy,     // Its name was the last run's too, whose requests a proxy may still hold.
     kSharedMissing,   // The run has no such init segment or key.
     kSharedReplaced,  // It has had two contents.

@@ -98,10 +98,13 @@ bool is_due(ChannelDraft& channel, const Run& run, const Run& current) {
   const bool took_no_time = !run.is_young || (!is_over && run.began < run.after + kSlack);
   const bool may_have_diverged =
       run.reuses_names && (took_no_time || current.is_numbered()) && lone_origin(channel, run, current);
+  // An outage excuses the run's silence for no longer than it has lasted.
+  const Duration outages = current.fed - (current.made - (channel.upload_time() - channel.now()));
+  const StreamClock silent_from =
+      std::min(channel.on_stream_clock(contested), current.fed + std::max<Duration>(outages, 0s));
   // That is a little sooner than a backup would take over.
   if (run.status == Status::kRestart && !may_have_diverged)
-    return is_over || run.begins_at_tag ||
-           channel.reached(channel.on_stream_clock(contested) + current.target + kSilence - kSlack);
+    return is_over || run.begins_at_tag || channel.reached(silent_from + current.target + kSilence - kSlack);
   // A copy that has diverged and lags must not undo the end of its process.
   const bool may_lag = run.is_stray && is_over;
   return run.made > contested + (may_lag ? kMostLag : current.target + kSilence);
@@ -148,11 +151,26 @@ std::set<OriginIndex> origins_of(const ChannelDraft& channel, const Run& run) {
   return origins;
 }
 
+// Whether that origin has had a copy under one of the rival's names. Empty subtitles are alike everywhere.
+bool has_sent_copies(const ChannelDraft& channel, const Run& rival, OriginIndex origin) {
+  const auto is_copy = [&](const File& file) { return file.is_copy && file.route.origin == origin; };
+  for (const auto& [key, feed] : channel.all<Feed>(feed_key(rival.id, ""))) {
+    for (const auto& [sequence, entry] : feed->waiting) {
+      if (entry.segment.format != timeline::Format::kVtt &&
+          std::ranges::any_of(channel.name(rival.label, entry.segment.path).files, is_copy))
+        return true;
+    }
+  }
+  return false;
+}
+
 // Where the URL names no source, a rival that has an origin to itself is a backup. False if it has not.
 bool make_backup(ChannelDraft& channel, Run& rival, const Run& current) {
   const std::set<OriginIndex> own = origins_of(channel, rival);
-  if (!rival.label.source.empty() || own.size() != 1 || origins_of(channel, current).contains(*own.begin()))
+  if (!rival.label.source.empty() || current.has_had_rival || own.size() != 1 ||
+      origins_of(channel, current).contains(*own.begin()))
     return false;
+  if (current.copied != kLongAgo && has_sent_copies(channel, rival, *own.begin())) return false;
   const Route route{*own.begin(), *rival.addresses.begin()};
   for (const Run* other : runs_of(channel, rival.label, route))
     channel.edit<Run>(run_key(other->id)).foreign_origins.insert(route.origin);
@@ -161,6 +179,21 @@ bool make_backup(ChannelDraft& channel, Run& rival, const Run& current) {
   rival.source = fmt::format("unnamed+{}", rival.id);
   rival.previous = 0;
   rival.after = kLongAgo;
+  return true;
+}
+
+// An encoder has used the other's origin, so origins do not tell the two apart. The one that stands by is
+// forgotten, and its next playlist makes it a rival. False if both have been on air.
+bool unmake_backup(ChannelDraft& channel, const Run& one, const Run& other) {
+  const bool keeps_one = walker::is_in_use(channel.walker_state(), one.id);
+  if (keeps_one == walker::is_in_use(channel.walker_state(), other.id)) return false;
+  const std::string source = (keeps_one ? other : one).source;
+  Run& kept = channel.edit<Run>(run_key((keeps_one ? one : other).id));
+  kept.foreign_origins.clear();
+  kept.has_had_rival = true;
+  for (const auto& [key, run] : channel.all<Run>()) {
+    if (run->source == source) erase_run(channel, run->id);
+  }
   return true;
 }
 
@@ -323,10 +356,19 @@ void adopt_route(ChannelDraft& channel, const Arrival& arrival, const MediaPlayl
     if (run->label != arrival.label || !run->foreign_origins.contains(arrival.route.origin) ||
         !run->addresses.contains(arrival.route.address) || !run->is_admitted() || run->replaced != kNever)
       continue;
-    // An encoder may move to the origin of one that has died.
-    if ((owner != nullptr && owner->made + owner->target + kSilence > run->made) ||
-        fit_of(channel, *run, arrival, playlist).kind != Fit::Kind::kExtends)
+    const Fit fit = fit_of(channel, *run, arrival, playlist);
+    if (owner != nullptr && owner->made + owner->target + kSilence > run->made) {
+      const Fit owners = fit_of(channel, *owner, arrival, playlist);
+      // An encoder on a busy machine is out of turn too.
+      const bool may_be_owners = owners.kind == Fit::Kind::kExtends && owners.distance == 0 &&
+                                 (owners.repeats_date || !fit.repeats_date);
+      if (!may_be_owners && fit.distance == 0 && fit.drift < kOnTime && owners.kind != Fit::Kind::kJoins &&
+          owners.drift >= fit.drift + kOnTime && unmake_backup(channel, *run, *owner))
+        return;
       continue;
+    }
+    // An encoder may move to the origin of one that has died.
+    if (fit.kind != Fit::Kind::kExtends) continue;
     for (const Run* other : runs_of(channel, arrival.label, arrival.route))
       channel.edit<Run>(run_key(other->id)).foreign_origins.insert(arrival.route.origin);
     channel.edit<Run>(key).foreign_origins.erase(arrival.route.origin);

@@ -6,6 +6,7 @@
 
 #include <map>
 #include <set>
+#include <span>
 
 #include "base/tags.h"
 #include "ingest/fact.h"
@@ -103,11 +104,12 @@ struct Entry {
   bool was_newest = false;      // In that playlist.
   bool may_be_restart = false;  // It may be the first segment of a process that has had a forerunner.
   bool is_replay = false;       // Of an ad, a slate or empty subtitles, so an old upload may serve.
+  bool is_contested = false;    // A second encoder may have taken its upload, and left its own.
 
   bool operator==(const Entry&) const = default;
 
   TIDEWAVE_TAGS(Entry, (1, segment), (2, route), (3, times), (4, listed), (5, was_newest), (6, is_replay),
-                (7, may_be_restart));
+                (7, may_be_restart), (8, is_contested));
 };
 
 // The last playlist of a feed that one origin has received.
@@ -120,6 +122,16 @@ struct Progress {
   TIDEWAVE_TAGS(Progress, (1, next), (2, sent));
 };
 
+// The ways by which a feed's playlists have come late, or as a rival's. Most feeds have none.
+struct OddCopies {
+  std::vector<Route> rival_routes;         // Their last playlist of this name was a rival run's.
+  std::array<Progress, kOrigins> lagging;  // The furthest of the late ones.
+
+  bool operator==(const OddCopies&) const = default;
+
+  TIDEWAVE_TAGS(OddCopies, (1, rival_routes), (2, lagging));
+};
+
 struct Feed {
   std::map<Sequence, Entry> waiting;
   Sequence first = 0;          // Of its first playlist.
@@ -128,7 +140,7 @@ struct Feed {
   Sequence next = 0;
   std::optional<Sequence> tag;  // The newest entry that follows a discontinuity.
   std::array<Progress, kOrigins> origins;
-  std::vector<Route> rival_routes;  // Their last playlist of this name was a rival run's.
+  std::optional<OddCopies> odd_copies;
 
   // Of the playlist that last raised `next`.
   UploadTime made = kLongAgo;   // When it was sent.
@@ -145,12 +157,15 @@ struct Feed {
   bool goes_on = false;                // From the previous run's, as only other renditions have restarted.
   bool is_ring = false;                // It has listed a name again that was no replay.
   std::set<std::string> shared;        // The shared files in force.
-  std::string previous_path;           // `newest_path` before that, in a low-latency channel.
+  std::string previous_path;           // `newest_path` before that, with low latency or a rival.
 
+  std::span<const Route> rival_routes() const {
+    return odd_copies ? odd_copies->rival_routes : std::span<const Route>();
+  }
   bool operator==(const Feed&) const = default;
 
   TIDEWAVE_TAGS(Feed, (1, waiting), (2, first), (3, floor), (4, unbroken_from), (5, next), (6, tag),
-                (7, origins), (8, rival_routes), (9, made), (10, window), (11, usual), (12, listed),
+                (7, origins), (8, odd_copies), (9, made), (10, window), (11, usual), (12, listed),
                 (13, newest_path), (14, end_date), (15, is_replaying), (16, ended), (17, first_upload),
                 (18, shared), (19, is_ring), (20, goes_on), (21, paced), (40, previous_path));
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "ingest/binder/runs.h"
+#include "ingest/binder/turns.h"
 #include "ingest/limits.h"
 #include "ingest/paths.h"
 
@@ -31,6 +32,15 @@ Verdict unproved(std::string_view path) {
           fmt::format("{} is published, but nothing shows that this sender uploaded it", path)};
 }
 
+Verdict misfit(std::string_view path) {
+  return breach(
+      Kind::kDiverged,
+      fmt::format(
+          "{} does not fit the run on air: it is a second encoder's or another start's, or was held up",
+          path),
+      2, "number each start, and give each encoder a source name of its own");
+}
+
 // One playlist, as the ledger has it.
 class Reading {
  public:
@@ -41,6 +51,7 @@ class Reading {
         whole_(whole),
         route_(Route::of(fact)),
         times_(fact.sender.times.value_or(Times{})),
+        is_unique_(fact.sender.is_unique),
         run_(run),
         feed_(feed),
         program_(channel.find<walker::Program>("")),
@@ -58,7 +69,11 @@ class Reading {
     Duration age{};
     Sequence sequence = whole_.next();
     for (; sequence > whole_.first && verdict.kind != Kind::kUndecided; age += whole_.at(sequence).duration) {
-      if (sequence <= playlist_.first && (are_listed_before(sequence) || age > kFileMemory)) break;
+      // A copy that lags may have written over what its origin has listed before.
+      const bool may_have_diverged = lags() && age < kMostLag;
+      if (sequence <= playlist_.first && !may_have_diverged &&
+          (are_listed_before(sequence) || age > kFileMemory))
+        break;
       const Verdict one = read(--sequence);
       weigh(one.kind == Kind::kAwaitingBytes && may_mean_unpublished(sequence)
                 ? disputed(whole_.at(sequence).path)
@@ -192,6 +207,9 @@ class Reading {
                       kRename);
       case Outcome::kTwoContents:
         return breach(Kind::kDiverged, fmt::format("{} has had two contents in this run", path), 4, kRename);
+      case Outcome::kTwoEncoders:
+        return breach(Kind::kDiverged, fmt::format("{} is written by two encoders at the same time", path), 1,
+                      "stop one of the two, or give each a source name of its own");
       case Outcome::kSharedReplaced:
         return breach(
             Kind::kDiverged,
@@ -239,6 +257,10 @@ class Reading {
     }
     const auto is_disputed = [&](const File& file) {
       const Run* taker = channel_.run(file.run);
+      // It may have gone to its backup's origin.
+      if (file.run == 0 && run_.foreign_origins.contains(file.route.origin) &&
+          binder::is_sent_at(file, entry.times.sent))
+        return true;
       return run_.comes_from(file.route) &&
              (file.times.done + entry.segment.duration / 2 > entry.times.sent ||
               (!run_.is_admitted() &&
@@ -260,12 +282,14 @@ class Reading {
                   "list each file by the path that it is uploaded to (ffmpeg: -hls_base_url)");
   }
 
+  bool lags() const { return !is_unique_ && run_.copied != kLongAgo && whole_.next() < feed_.next; }
+
   // The last that came the playlist's way before it.
   const File* upload_meant(const NameNote& name) const {
     const File* meant = nullptr;
     for (const File& file : name.files) {
       if (file.route == route_ && !is_a_second_encoders(file) && !binder::is_left_over(run_, feed_, file) &&
-          file.times.latest <= times_.latest + kTick &&
+          (file.times.latest <= times_.latest + kTick || (lags() && file.run == 0 && file.came < came_)) &&
           (meant == nullptr || file.times.sent >= meant->times.sent))
         meant = &file;
     }
@@ -279,7 +303,7 @@ class Reading {
     const File* own = upload_meant(name);
     return use != nullptr && own != nullptr && own->times.done + feed_.usual / 2 > use->bound &&
            !binder::is_bound_to(name, *use, *own) &&
-           (sequence + 1 == whole_.next() || run_.comes_in_copies());
+           (sequence + 1 == whole_.next() || run_.copied != kLongAgo);
   }
 
   // A copy or a second encoder may have sent other bytes than those that are published, or none.
@@ -298,7 +322,7 @@ class Reading {
     }
     const bool is_fresh = name.reusable || whole_.ended || times_.latest <= due + kOnTime;
     // A retry looks just like a playlist that has overtaken another content.
-    if (!is_fresh && sequence + 1 == whole_.next()) return false;
+    if ((!is_fresh || is_out_of_step()) && sequence + 1 == whole_.next()) return false;
     const Progress& reached = feed_.origins.at(route_.origin);
     if (own != nullptr && sequence + 1 == whole_.next() && sequence + 1 < reached.next &&
         name.files.back().times.done < reached.sent && reached.sent < times_.sent)
@@ -309,6 +333,18 @@ class Reading {
         times_.sent > feed_.made + feed_.usual)
       return false;
     return name.reusable || origins.size() != 1 || use->origin == route_.origin || goes_on() || whole_.ended;
+  }
+
+  // A second encoder can send the run's playlist word for word, and so can a copy that has gone back in its
+  // numbers, ahead of its file. So only the first of each counts.
+  bool is_out_of_step() const {
+    if (is_unique_) return false;
+    const bool is_level = whole_.next() == feed_.next;
+    if (is_level && !whole_.ended && whole_.dropped + std::ssize(whole_.segments) < feed_.window) return true;
+    if (run_.copied == kLongAgo)
+      return run_.has_had_rival && is_level && !whole_.ended && times_.sent > feed_.made;
+    const Progress last = feed_.odd_copies ? feed_.odd_copies->lagging.at(route_.origin) : Progress{};
+    return whole_.ended ? !is_level : last.next >= whole_.next() && last.sent < times_.latest;
   }
 
   // Which has written over a name that the run's own playlist, on time, still lists.
@@ -362,6 +398,7 @@ class Reading {
   const MediaPlaylist& whole_;
   const Route route_;
   const Times times_;
+  const bool is_unique_;
   const Run& run_;
   const Feed& feed_;
   // Null until the run is admitted.
@@ -380,22 +417,16 @@ Verdict reply_to(const Ledger& ledger, const Fact& fact, const MediaPlaylist& wh
   const ChannelDraft channel(draft, fact.channel);
   const std::string& newest = whole.segments.back().path;
   const Run* run = channel.run(placed.run);
-  if (run != nullptr && !run->is_admitted() && (run->is_stray || run->status == Run::Status::kRival)) {
-    if (run->via_proxy) {
-      return breach(
-          Kind::kDiverged,
-          fmt::format("{} does not fit the run on air: it is a second encoder's, or a proxy has held it up",
-                      newest),
-          2, "number each start, and give each encoder a source name of its own");
-    }
+  if (run != nullptr && !run->is_admitted() &&
+      ((run->is_stray && run->differs) || run->status == Run::Status::kRival)) {
+    // After a restart, the content that differs may be a dead process's.
+    const Run* previous = channel.run(run->previous);
+    if (run->via_proxy || !run->differs || (run->is_stray && previous != nullptr && previous->previous != 0))
+      return misfit(newest);
     // Only a run that still sends this rendition shows that there are two encoders.
     const Feed* contested = channel.feed(run->previous, whole.path);
-    if (contested != nullptr && contested->made + 2 * contested->usual < run->first_listed) {
-      return breach(
-          Kind::kDiverged,
-          fmt::format("{} does not fit the run on air: it is a second encoder's, or another start's", newest),
-          2, "number each start, and give each encoder a source name of its own");
-    }
+    if (contested != nullptr && contested->made + 2 * contested->usual < run->first_listed)
+      return misfit(newest);
     return breach(
         Kind::kDiverged,
         fmt::format("{} is refused, as these segments differ from those of the encoder that already "
@@ -417,8 +448,11 @@ Verdict reply_to(const Ledger& ledger, const Fact& fact, const MediaPlaylist& wh
     if (!run->differs && (may_be_new || (lookup.segment && before != nullptr && before->checksum != 0)))
       run = channel.run(run->previous);
   }
-  if (run == nullptr)
+  if (run == nullptr) {
     run = binder::newest_start(binder::runs_of(channel, fact.sender.label, Route::of(fact)));
+    // Its own may have been a backup that has turned out to be a rival.
+    if (run != nullptr && run->has_had_rival) return misfit(newest);
+  }
   const Feed* feed = run == nullptr ? nullptr : channel.feed(run->id, whole.path);
   if (feed == nullptr) {
     constexpr std::string_view kNoRun = "nothing shows yet which run this playlist belongs to";
