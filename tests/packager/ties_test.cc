@@ -75,5 +75,54 @@ TEST(Ties, NoReplyAwaitsAFileThatHasCome) {
     EXPECT_EQ(wrong_answers(naming, {{"takeovers", 24000125}}), "");
 }
 
+TEST(Ties, ARunBeginsAtATagThoughItsFirstRenditionHadNothingToReadBack) {
+  for (const Naming naming : {Naming::kNewNames, Naming::kReusedNames, Naming::kFixedNumber})
+    EXPECT_EQ(wrong_answers(naming, {{"read_back", 25000041}, {"storm", 29000074}}), "");
+}
+
+TEST(Ties, ADeadProcesssPlaylistFromAProxyDoesNotSplitItsSuccessor) {
+  EXPECT_EQ(wrong_answers(Naming::kNewNames, {{"hidden_proxy", 25000027},
+                                              {"hidden_proxy", 25000034},
+                                              {"hidden_proxy", 25000143},
+                                              {"proxy", 26000031}}),
+            "");
+}
+
+TEST(Ties, AJoinerMayOvertakeItsFileWhereADeadProcessLeftOne) {
+  EXPECT_EQ(findings_of({24000142, Naming::kReusedNames, setting_named("read_back")}).text(), "");
+}
+
+TEST(Ties, LongSubtitlesStayInTheirVideosPeriod) {
+  for (const Naming naming : {Naming::kReusedNames, Naming::kFixedNumber})
+    EXPECT_EQ(wrong_answers(naming, {{"storm", 25000110}, {"storm", 26000158}}), "");
+}
+
+TEST(Ties, NoFileFromBeforeAPauseIsListedBehindIt) {
+  EXPECT_EQ(wrong_answers(Naming::kReusedNames, {{"stall", 26000019}, {"stall", 29000021}}), "");
+  EXPECT_EQ(wrong_answers(Naming::kFixedNumber, {{"storm", 26000023}}), "");
+}
+
+TEST(Ties, ALateRenditionDoesNotGetItsSuccessorsInitSegment) {
+  EXPECT_EQ(wrong_answers(Naming::kReusedNames, {{"bad_link", 25000124}}), "");
+}
+
+TEST(Ties, ANumberDoesNotTieItsNextStartsRenditions) {
+  EXPECT_EQ(wrong_answers(Naming::kFixedNumber, {{"frozen", 26000150}}), "");
+}
+
+TEST(Ties, APlaylistFromBeforeItsNumbersRunIsNotConfirmed) {
+  EXPECT_EQ(wrong_answers(Naming::kFixedNumber,
+                          {{"origin_restart", 25000159}, {"takeovers", 25000198}, {"late_close", 24000143}}),
+            "");
+}
+
+TEST(Ties, SegmentsAreSaidToDifferOnlyIfTheyWereCompared) {
+  EXPECT_EQ(wrong_answers(Naming::kReusedNames, {{"stall", 26000160}, {"outage", 26000123}}), "");
+}
+
+TEST(Ties, ARouteDoesNotChooseBetweenARestartsSegmentAndTheDeadProcesss) {
+  EXPECT_FALSE(findings_of({24000044, Naming::kReusedNames, setting_named("hidden_proxy")}).has(kWrong));
+}
+
 }  // namespace
 }  // namespace tidewave::packager

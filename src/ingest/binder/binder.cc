@@ -75,9 +75,7 @@ const Run* earlier_owner(const ChannelDraft& channel, const Run& newest, const A
                          const MediaPlaylist& playlist) {
   const auto is_contested = [&](const ListedSegment& segment) {
     const NameNote& name = channel.name(arrival.label, segment.path);
-    return std::ranges::count(name.uses, newest.id, &Use::run) > 0 ||
-           std::ranges::any_of(name.files,
-                               [&](const File& file) { return !file.is_like(name.files.front()); });
+    return std::ranges::count(name.uses, newest.id, &Use::run) > 0 || has_two_contents(name);
   };
   if (newest.previous == 0 || !newest.is_start || newest.reuses_names ||
       std::ranges::any_of(playlist.segments, is_contested))
@@ -104,7 +102,9 @@ Match match_of(const ChannelDraft& channel, const std::vector<const Run*>& runs,
   const UploadTime sent = arrival.times.sent;
   if (const Run* owner = earlier_owner(channel, *newest_start(runs), arrival, playlist)) {
     const Fit fit = fit_of(channel, *owner, arrival, playlist);
-    if (fit.kind != Fit::Kind::kDiffers) return {owner, {Fit::Kind::kKnown}};
+    // No rendition joins a run that has been replaced.
+    const bool joins = channel.feed(owner->id, playlist.path) == nullptr;
+    if (fit.kind != Fit::Kind::kDiffers) return {owner, {.kind = Fit::Kind::kKnown, .is_untied = joins}};
   }
   Match best;
   for (const Run* run : runs) {
@@ -218,7 +218,9 @@ bool awaits_backlog(ChannelDraft& channel, const Match& match, const Arrival& ar
 // A rendition joins only a run that was alive beside it. Its next playlist lists these segments again.
 Verdict untied(const ChannelDraft& channel, const Fit& fit, const Arrival& arrival,
                const MediaPlaylist& playlist) {
-  if (fit.is_young && channel.upload_time() < arrival.times.done + kPatience)
+  // It may have overtaken the file that ties it.
+  if ((fit.is_young || fit.kind == Fit::Kind::kJoins) &&
+      channel.upload_time() < arrival.times.done + (fit.is_young ? kPatience : kDoubt))
     return {Kind::kOutOfOrder, "it is not yet clear whether the encoder has restarted"};
   return {Kind::kLate, fmt::format("{} may be from another start than the other renditions (ingest contract, "
                                    "clause 2): number each start, as in {}, or use `tidewave push`",
@@ -278,7 +280,7 @@ tl::expected<Run*, Verdict> run_for(ChannelDraft& channel, const std::vector<con
                               playlist.segments.back().path));
   }
   if (is_from_before(channel, previous, arrival, playlist))
-    return tl::unexpected(untied(channel, {}, arrival, playlist));
+    return tl::unexpected(untied(channel, {Fit::Kind::kKnown}, arrival, playlist));
   Fit fit = fit_of(channel, previous, arrival, playlist);
   // It has outlived a diverged copy, which lacks this rendition.
   if (fit.kind == Fit::Kind::kJoins && fit.is_young && !previous.is_admitted())

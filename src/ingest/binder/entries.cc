@@ -314,6 +314,7 @@ bool bind(ChannelDraft& channel, const Place& place) {
 bool enter(ChannelDraft& channel, Run& run, const Arrival& arrival, const MediaPlaylist& playlist) {
   const bool is_new = channel.feed(run.id, playlist.path) == nullptr;
   const bool begins_run = is_new && begins_with_run(channel, run, arrival, playlist);
+  run.begins_at_tag |= begins_run;
   Feed& feed = channel.edit<Feed>(feed_key(run.id, playlist.path));
   if (is_new) {
     feed.first = feed.unbroken_from = feed.next = playlist.first;

@@ -58,7 +58,7 @@ class Comparison {
     if (is_remade || contradicts() || follows_a_rivals_file()) return Kind::kDiffers;
     const bool may_be_new = arrival_.times.opened > run_.made;
     // A rendition that comes back while the others go on may do so at any number.
-    const Duration missed = run_.made - feed_.made - feed_.usual;
+    const Duration missed = others_reached() - feed_.made - feed_.usual;
     const bool has_lapsed = missed > kSilence || (missed > -kOnTime && has_shrunk() && drift() < kOnTime);
     if (has_lapsed && silence_ < run_.target + kSilence) return Kind::kJoins;
     if (begins_afresh() && (may_be_new || drift() >= kOnTime || dates_overlap())) return Kind::kJumps;
@@ -83,6 +83,15 @@ class Comparison {
     const bool is_a_sound_copy =
         is_a_copys_connection() && std::ranges::none_of(name_at(newest_).files, is_new_here);
     return repeats && !is_a_sound_copy ? Kind::kRepeats : Kind::kKnown;
+  }
+
+  // How far the run has got. With no number, a playlist that seems held up may be a dead process's.
+  UploadTime others_reached() const {
+    if (run_.is_numbered()) return run_.made;
+    UploadTime reached = run_.made - kMostLag;
+    for (const auto& [key, feed] : channel_.all<Feed>(feed_key(run_.id, "")))
+      reached = std::max(reached, feed->paced);
+    return reached;
   }
 
   Duration drift() const {
@@ -216,7 +225,9 @@ class Comparison {
   // lacks the time that they were down or slow, and it has none if it has had to find another origin.
   Duration pause() const {
     const UploadTime alive = last_retry();
-    if (newest_ != feed_.next || has_new_shared_file() || has_restart_sign(channel_, run_.label, run_.made))
+    const bool is_behind = run_.made > feed_.made + feed_.usual + kSilence;
+    if (newest_ != feed_.next || is_behind || has_new_shared_file() ||
+        has_restart_sign(channel_, run_.label, run_.made))
       return arrival_.times.sent - alive;
     if (!is_usual_origin()) return {};
     const StreamClock from = std::max(run_.fed, channel_.on_stream_clock(alive));

@@ -144,7 +144,11 @@ class SegmentLookup {
       const UploadTime last = own.newest().times.latest;
       own.prefer([&](const File& file) { return file.times.latest + kSlack >= last; });
     }
-    own.prefer([&](const File& file) { return file.route == entry_.route; });
+    // A route tells copies and encoders apart, but not a sender from its dead process.
+    const bool may_be_dead_process = run_.previous != 0 && run_.reuses_names && !is_first() &&
+                                     run_.copied == kLongAgo && !run_.has_had_rival &&
+                                     entry_.times.sent < run_.after + kMostLag;
+    if (!may_be_dead_process) own.prefer([&](const File& file) { return file.route == entry_.route; });
   }
 
   bool is_own(const File& file) const {
@@ -161,7 +165,8 @@ class SegmentLookup {
   // Whether it came before the entry's media began, where that may be a restart's that read its playlist
   // back.
   bool precedes_restart(const File& file) const {
-    return entry_.segment.discontinuity && entry_.was_newest && !run_.is_numbered() &&
+    return entry_.segment.discontinuity && entry_.was_newest &&
+           (!run_.is_numbered() || entry_.may_be_restart) &&
            file.times.done <= entry_.times.sent - entry_.segment.duration;
   }
 
@@ -173,6 +178,8 @@ class SegmentLookup {
   // For any segment but the first: whether its upload began before the run's media, or is on a connection
   // that was last alive before the restart. It says nothing that its last byte came later.
   bool precedes_run(const File& file) const {
+    // What came before a pause does not belong behind its discontinuity.
+    if (!run_.is_start && !run_.is_stray && file.times.sent < run_.after + kOnTime) return true;
     const UploadTime sent =
         run_.is_start && file.times.sent < run_.after ? file.times.sent : file.times.latest;
     return !run_.is_numbered() && sent + kOnTime < run_.began && !was_awaited(file);
@@ -360,7 +367,12 @@ class SharedLookup {
         return file.times.latest <= sent_by ||
                file.times.done <= listed_by_ + (was_open_for_long ? kOnTime : kSlack);
       });
-      if (later.newest().times.latest > sent_by) return &later.newest();
+      if (later.newest().times.latest > sent_by) {
+        const bool may_be_the_runs = fixed.run == 0 && !is_at_tag_ && !is_early(fixed);
+        if (may_be_the_runs && !fixed.is_like(later.newest()))
+          return tl::unexpected(Outcome::kSharedReplaced);
+        return &later.newest();
+      }
       if (channel_.now() < entry_.listed + kDoubt) return tl::unexpected(Outcome::kInDoubt);
     }
     const UploadTime alive =

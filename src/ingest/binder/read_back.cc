@@ -91,18 +91,24 @@ std::optional<Sequence> start_tag(const ChannelDraft& channel, const std::vector
     return is_its ? std::optional(feed->first) : std::nullopt;
   }
   if (follows_silence(channel, *run, arrival, playlist, newest)) return newest_if(newest > playlist.first);
-  if (!run->begins_at_tag) return std::nullopt;
+  if (!run->begins_at_tag && !run->marks_starts) return std::nullopt;
   const auto own = std::ranges::find_if(tags, [&](Sequence tag) {
     return began_by(arrival, playlist, tag + 1) > run->began + kOnTime &&
            was_made_since(channel, arrival, playlist.at(tag), run->began);
   });
-  return own == tags.end() ? newest : *own;
+  if (run->begins_at_tag) return own == tags.end() ? newest : *own;
+  // The run's first rendition may have had nothing to read back.
+  const bool is_at_start =
+      own != tags.end() && *own > playlist.first &&
+      began_by(arrival, playlist, *own) < run->began + playlist.at(*own - 1).duration / 2;
+  return is_at_start ? std::optional(*own) : std::nullopt;
 }
 
 bool begins_with_run(const ChannelDraft& channel, const Run& run, const Arrival& arrival,
                      const MediaPlaylist& playlist) {
   const ListedSegment& first = playlist.segments.front();
-  if (!run.begins_at_tag || !first.discontinuity) return false;
+  if (!(run.begins_at_tag || (run.marks_starts && arrival.begins_at_tag)) || !first.discontinuity)
+    return false;
   UploadTime began = began_by(arrival, playlist, playlist.first);
   for (const File& file : channel.name(run.label, first.path).files) {
     if (file.times.done > run.began) began = std::min(began, file.times.done - first.duration);

@@ -71,10 +71,10 @@ bool has_ended(const ChannelDraft& channel, RunId run) {
                              [](const auto& each) { return each.second->ended; });
 }
 
-// Whether a run's second segment has come at least half its length after the first.
+// Whether a playlist's newest segment has come at least half its length after the one before.
 bool keeps_pace(const ChannelDraft& channel, const Place& place, const File& second) {
   const Entry* first = find_note(place.feed.waiting, place.sequence - 1);
-  if (first == nullptr || place.feed.first_upload == kLongAgo) return false;
+  if (first == nullptr || !place.entry.was_newest || place.feed.first_upload == kLongAgo) return false;
   const NameNote& name = channel.name(place.run.label, first->segment.path);
   const Use* use = name.use_at(place.run.id, short_checksum(place.path), place.sequence - 1);
   return use != nullptr && use->checksum != 0 && std::ranges::none_of(name.files, [&](const File& file) {

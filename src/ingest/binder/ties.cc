@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "ingest/binder/lookup.h"
 #include "ingest/limits.h"
 #include "ingest/paths.h"
 
@@ -56,17 +57,22 @@ void tie_to_run(const ChannelDraft& channel, const Run& run, const Arrival& arri
                 const MediaPlaylist& playlist, Fit& fit) {
   const bool joins = fit.kind == Fit::Kind::kJoins;
   const ListedSegment& newest = playlist.segments.back();
+  const NameNote& name = channel.name(run.label, newest.path);
   const auto has_come_since = [&](UploadTime time) {
-    return std::ranges::any_of(channel.name(run.label, newest.path).files,
-                               [&](const File& file) { return file.times.done > time; });
+    return std::ranges::any_of(name.files, [&](const File& file) { return file.times.done > time; });
   };
   const Duration making = joins && !has_come_since(run.began) ? newest.duration / 2 : 0s;
-  fit.is_untied = !run.is_numbered() &&
-                  (arrival.times.latest - making < run.began || has_other_cuts(channel, run, playlist));
+  const bool came_with_last_run = joins && !name.files.empty() && name.uses.empty() &&
+                                  !has_come_since(std::min(run.after + kOnTime, run.began));
+  fit.is_untied = (!run.is_numbered() || has_two_contents(name)) &&
+                  (arrival.times.latest - making < run.began || came_with_last_run ||
+                   has_other_cuts(channel, run, playlist));
   // A restart that the other renditions have hidden, by equal bytes, is past mending once they have gone on.
   const Feed* feed = channel.feed(run.id, playlist.path);
-  if (fit.kind == Fit::Kind::kDiffers && !fit.is_young && !run.is_numbered() &&
-      playlist.first == feed->first && feed->next == feed->first + 1 && run.made > feed->made + feed->usual) {
+  const bool differs =
+      fit.kind == Fit::Kind::kDiffers || (fit.kind == Fit::Kind::kRepeats && has_two_contents(name));
+  if (differs && !fit.is_young && playlist.first == feed->first && feed->next == feed->first + 1 &&
+      run.made > feed->made + feed->usual) {
     fit.kind = Fit::Kind::kKnown;
     fit.is_untied = true;
   }
@@ -84,16 +90,19 @@ void tie_to_run(const ChannelDraft& channel, const Run& run, const Arrival& arri
   // Its sender may have been waiting for the run's admission. A playlist that was held up is no sign of life.
   const StreamClock admitted = channel.on_stream_clock(run.after) + run.target + kSilence;
   const Duration waited = std::max<Duration>(std::min({admitted, run.fed, sent}) - made, 0s);
+  // After a sign of a restart, a number vouches only for a segment that was sent beside the run's.
+  const auto was_sent_beside = [&](const File& file) { return file.times.sent < run.made + kOnTime; };
+  const bool number_vouches = run.is_numbered() && (!has_restart_sign(channel, run.label, run.made) ||
+                                                    std::ranges::any_of(name.files, was_sent_beside));
   const Duration silence =
-      run.is_numbered()
-          ? sent - run.fed
-          : arrival.times.sent - std::max(run.made + waited, retried_until(channel, run, newest));
+      number_vouches ? sent - run.fed
+                     : arrival.times.sent - std::max(run.made + waited, retried_until(channel, run, newest));
   const bool follows_run = silence >= duration_from(playlist, playlist.first) - kSlack;
-  fit.is_untied = follows_run && !run.is_numbered();
-  fit.awaits_run = follows_run && channel.now() < (run.is_numbered() ? sent + kDoubt : dead);
+  fit.is_untied = follows_run && !number_vouches;
+  fit.awaits_run = follows_run && channel.now() < (number_vouches ? sent + kDoubt : dead);
   // A late rendition of a run that is held up looks the same, so one of the run's own gets to decide first.
   const Duration deferred = has_sibling_in(channel, run, playlist.path) ? kMasterPatience : 0s;
-  fit.is_start = sent >= dead + deferred && !run.is_numbered();
+  fit.is_start = sent >= dead + deferred && !number_vouches;
   if (fit.is_start) fit.kind = Fit::Kind::kJumps;
 }
 
@@ -106,6 +115,10 @@ bool is_from_before(const ChannelDraft& channel, const Run& run, const Arrival& 
   const UploadTime since = std::min(run.made + newest.duration / 2, arrival.times.sent - newest.duration);
   return has_new_names && name.uses.empty() && !name.files.empty() &&
          std::ranges::all_of(name.files, [&](const File& file) { return file.times.done < since; });
+}
+
+bool has_two_contents(const NameNote& name) {
+  return std::ranges::any_of(name.files, [&](const File& file) { return !file.is_like(name.files.front()); });
 }
 
 }  // namespace tidewave::ingest::binder

@@ -16,4 +16,6 @@ void tie_to_run(const ChannelDraft& channel, const Run& run, const Arrival& arri
 bool is_from_before(const ChannelDraft& channel, const Run& run, const Arrival& arrival,
                     const MediaPlaylist& playlist);
 
+bool has_two_contents(const NameNote& name);
+
 }  // namespace tidewave::ingest::binder

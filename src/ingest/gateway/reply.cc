@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "ingest/binder/runs.h"
+#include "ingest/binder/ties.h"
 #include "ingest/binder/turns.h"
 #include "ingest/limits.h"
 #include "ingest/paths.h"
@@ -39,6 +40,18 @@ Verdict misfit(std::string_view path) {
           "{} does not fit the run on air: it is a second encoder's or another start's, or was held up",
           path),
       2, "number each start, and give each encoder a source name of its own");
+}
+
+// Whether a claim has been seen to differ from the previous run in its names or contents, and not just its
+// pace.
+bool has_other_segments(const ChannelDraft& channel, const Run& claim, const MediaPlaylist& playlist) {
+  bool shares_names = false;
+  for (const ListedSegment& segment : playlist.segments) {
+    const NameNote& name = channel.name(claim.label, segment.path);
+    if (binder::has_two_contents(name)) return claim.has_segments;
+    shares_names |= std::ranges::count(name.uses, claim.previous, &Use::run) > 0;
+  }
+  return claim.has_segments && !shares_names;
 }
 
 // One playlist, as the ledger has it.
@@ -427,6 +440,7 @@ Verdict reply_to(const Ledger& ledger, const Fact& fact, const MediaPlaylist& wh
     const Feed* contested = channel.feed(run->previous, whole.path);
     if (contested != nullptr && contested->made + 2 * contested->usual < run->first_listed)
       return misfit(newest);
+    if (!has_other_segments(channel, *run, whole)) return misfit(newest);
     return breach(
         Kind::kDiverged,
         fmt::format("{} is refused, as these segments differ from those of the encoder that already "
@@ -463,6 +477,10 @@ Verdict reply_to(const Ledger& ledger, const Fact& fact, const MediaPlaylist& wh
     return breach(Kind::kLate, kNoRun, 2, "number each start, or use `tidewave push`");
   }
   Verdict verdict = Reading(channel, fact, whole, *run, *feed, placed.clock, placed.clock + waited).read();
+  // It is a first attempt that was held up, or a dead process's under the same number.
+  if (verdict.kind == Kind::kDone && !fact.sender.is_unique && fact.sender.times &&
+      fact.sender.times->latest < run->began)
+    return unproved(newest);
   if (!may_be_new) return verdict;
   return waited < kDoubt && !whole.ended ? Verdict{Kind::kUndecided}
          : verdict.kind == Kind::kDone   ? unproved(newest)

@@ -87,7 +87,7 @@ class Placer {
     // Every rendition is cut at a tag, so an entry is not of a period that it far outlasts.
     const bool outlasts_it = std::ranges::any_of(context_.program.periods, [&](const Period& each) {
       return each.run == run_.start.id && agree(each.start, start) && each.end &&
-             start + mark.duration / 2 > each.end;
+             start + mark.duration - std::min(mark.duration, shortest()) / 2 > each.end;
     });
     if ((has_paused || outlasts_it) && !run_.start.is_one_process)
       start = start_of_resumption(last, mark).value_or(start);
