@@ -46,7 +46,8 @@ TEST(Ties, ANumberThatIsUsedTwiceLooksLikeARetry) {
 }
 
 // One process has sent its first playlist since long before it got through. Or that was a dead process's
-// under the same number, whose segment never came.
+// under the same number, whose segment never came. 202 is true for both: it is published, but perhaps
+// not as this sender uploaded it.
 TEST(Ties, ADeadProcesssPlaylistUnderTheSameNumberLooksLikeAFirstAttempt) {
   Rig rig;
   const Encoder v{.rig = &rig, .label = "@main.1"};
@@ -54,7 +55,7 @@ TEST(Ties, ADeadProcesssPlaylistUnderTheSameNumberLooksLikeAFirstAttempt) {
   broadcast({v}, 0, 1);
   rig.wait(1s);
   rig.next_age = 10s;
-  EXPECT_KNOWN_ISSUE("restart-unseen", v.list(0), /*wanted=*/409, /*today=*/200);
+  EXPECT_EQ(v.list(0), 202);
   EXPECT_EQ(rig.listed(0), "v0");
 }
 
