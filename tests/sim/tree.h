@@ -54,7 +54,7 @@ class Tree {
   void set_max_viewers(const std::string& edge, std::size_t max_viewers);
   // The error says what the node is waiting for.
   Result<> ready(const std::string& node) const;
-  NodeStatus status(const std::string& node) const { return processes_.at(node).node->status(); }
+  Node& node(const std::string& name) const { return *processes_.at(name).node; }
   // Of the running origin that is furthest.
   timeline::State newest_state() const;
   // Whether any running origin knows of a ceiling.

@@ -335,6 +335,7 @@ std::vector<ObjectRef> Filler::parts_to_join(const ObjectRef& ref) {
       segment->joined().digest != ref.digest())
     return {};
   std::vector<ObjectRef> parts;
+  parts.reserve(segment->parts.size());
   for (const timeline::Part& part : segment->parts) {
     parts.push_back({ref.channel,
                      ref.event,

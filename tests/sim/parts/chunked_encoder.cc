@@ -40,10 +40,8 @@ ChunkedEncoder::ChunkedEncoder(Host& host, MadeChunks& made, Options options)
   for (std::size_t index = 0; index < kChunkedRenditions; ++index) {
     put(fmt::format("init{}.mp4", index), Bytes(segments::fmp4_init(clip_of(index))));
     begin_segment(index);
-    // Far enough apart for a death to fall between them.
-    renditions_[index].timer =
-        host_.after(options_.chunks_together * kChunkLength + static_cast<int>(index) * 60ms,
-                    [this, index] { make_chunk(index); });
+    renditions_[index].timer = host_.after(options_.chunks_together * kChunkLength + options_.lags[index],
+                                           [this, index] { make_chunk(index); });
   }
 }
 

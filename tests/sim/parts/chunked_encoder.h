@@ -34,6 +34,8 @@ class ChunkedEncoder {
     std::vector<Address> destinations;
     Way way = Way::kCopies;
     int chunks_together = 1;  // More make longer chunks.
+    // By rendition. Far enough apart for a death to fall between them.
+    std::array<Duration, kChunkedRenditions> lags{0ms, 60ms, 120ms};
     std::function<std::string(int number)> tags = [](int) { return ""; };
   };
 

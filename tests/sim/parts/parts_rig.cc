@@ -15,13 +15,11 @@ World& with_distance(World& world, Duration one_way) {
 
 }  // namespace
 
-PartsRig::PartsRig(std::uint64_t seed, Duration one_way)
+PartsRig::PartsRig(const ingest::ChannelSettings& channel, std::uint64_t seed, Duration one_way)
     : world(seed), judge(world, false), tree(with_distance(world, one_way), 4, 3, 300ms, true) {
   encoders_.token = pusher_.token = kIngestToken;
   world.link(encoders_, pusher_) = world.link(pusher_, encoders_) = {.delay = 20us, .jitter = 0us};
-  tree.edit_origin = [this](origin::Settings& settings) {
-    settings.ingest.defaults.low_latency = low_latency;
-  };
+  tree.edit_origin = [channel](origin::Settings& settings) { settings.ingest.defaults = channel; };
   world.on_request = std::bind_front(&PartsRig::count, this);
   for (const std::string& node : tree.nodes()) tree.start(node);
   world.run_for(3s);

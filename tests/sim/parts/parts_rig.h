@@ -11,7 +11,8 @@ namespace tidewave::sim {
 
 class PartsRig {
  public:
-  explicit PartsRig(std::uint64_t seed = 1, Duration one_way = 200us);
+  explicit PartsRig(const ingest::ChannelSettings& channel = {.low_latency = true}, std::uint64_t seed = 1,
+                    Duration one_way = 200us);
 
   // For a new run, straight to the origins or through `tidewave push`.
   ChunkedEncoder::Options direct(ChunkedEncoder::Way way = ChunkedEncoder::Way::kCopies,
@@ -35,7 +36,6 @@ class PartsRig {
   Tree tree;
   Stage stage{world, tree, judge};
   MadeChunks made;
-  bool low_latency = true;                  // For the origins that start from now on.
   std::vector<Duration> part_delays;        // From its commit to a client of an edge.
   std::vector<Duration> publishing_delays;  // From the encoder to its commit.
   std::map<Digest, std::size_t> origin_fetches;

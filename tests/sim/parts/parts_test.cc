@@ -23,9 +23,13 @@ void expect_listed(const PartsRig& rig, std::string_view expected) {
     EXPECT_EQ(rig.listed(rendition), expected) << "rendition " << rendition;
 }
 
+void order(PartsRig& rig, const Command& command) {
+  rig.tree.node(origin_name(0)).command(command, [](const Result<std::string>& done) { EXPECT_TRUE(done); });
+}
+
 std::string problems(PartsRig& rig) {
   std::string all;
-  for (const Problem& problem : rig.tree.status(origin_name(0)).problems) all += problem.text;
+  for (const Problem& problem : rig.tree.node(origin_name(0)).status().problems) all += problem.text;
   return all;
 }
 
@@ -55,13 +59,7 @@ TEST(Parts, CrossEachLinkOnce) {
 }
 
 TEST(Parts, AreNotMadeOrStreamedWithoutTheSetting) {
-  PartsRig rig;
-  rig.low_latency = false;
-  for (const std::string& origin : rig.tree.origins()) {
-    rig.tree.kill(origin);
-    rig.tree.start(origin);
-  }
-  rig.world.run_for(3s);
+  PartsRig rig({.low_latency = false});
   finish(rig, *rig.start(rig.pushed()), 9s);
   expect_listed(rig, "0-3 4-7 8-11 12-15 16-19");
   EXPECT_EQ(rig.streamed_by_push, 0);
@@ -79,13 +77,17 @@ TEST(Parts, OfAnEncoderThatDiesBecomeAShortSegment) {
 }
 
 TEST(Parts, OfOneVariantStandInForAnotherThatHasNone) {
-  PartsRig rig;
-  auto encoder = rig.start(rig.direct());
-  rig.world.run_for(6530ms);
-  encoder = rig.start(rig.direct());
-  finish(rig, *encoder, 3s);
-  EXPECT_EQ(rig.listed(0), "0-3 4-7 8-11* 12-12* | 0-3 4-7");
-  EXPECT_EQ(rig.listed(1), "0-3 4-7 8-11* stand-in | 0-3 4-7");
+  for (const std::size_t first : {0, 1}) {
+    PartsRig rig;
+    ChunkedEncoder::Options options = rig.direct();
+    std::swap(options.lags[0], options.lags[first]);
+    auto encoder = rig.start(options);
+    rig.world.run_for(6530ms);
+    encoder = rig.start(rig.direct());
+    finish(rig, *encoder, 3s);
+    EXPECT_EQ(rig.listed(first), "0-3 4-7 8-11* 12-12* | 0-3 4-7");
+    EXPECT_EQ(rig.listed(1 - first), "0-3 4-7 8-11* stand-in | 0-3 4-7");
+  }
 }
 
 TEST(Parts, ComeOnlyFromTheSourceOnAir) {
@@ -97,6 +99,31 @@ TEST(Parts, ComeOnlyFromTheSourceOnAir) {
   main.reset();
   finish(rig, *backup, 4s);
   expect_listed(rig, "0-3 4-7 8-11* 12-14* | 12-15 16-19* 20-23*");
+}
+
+TEST(Parts, OfLockedEncodersAreSwitchedWithNoLossOrRepeat) {
+  for (Duration at = 6100ms; at < 8s; at += 300ms) {
+    PartsRig rig({.low_latency = true, .locked_encoders = true});
+    const auto main = rig.start(rig.direct());
+    rig.world.run_for(200ms);
+    const auto backup = rig.start(rig.direct(Way::kCopies, "backup"));
+    rig.world.run_for(at);
+    order(rig, {"switch", {{"channel", "match"}, {"source", "backup"}}});
+    rig.world.run_for(11s - at);
+    main->finish();
+    finish(rig, *backup, 0s);
+    EXPECT_THAT(rig.listed(0),
+                testing::AnyOf("0-3 4-7 8-11* 12-15* | 16-19 20-23*", "0-3 4-7 8-11* | 12-15 16-19* 20-23*"));
+  }
+}
+
+TEST(Parts, BecomeTheLastSegmentWhenAnOperatorEndsTheEvent) {
+  PartsRig rig;
+  const auto encoder = rig.start(rig.direct());
+  rig.world.run_for(7300ms);
+  order(rig, {"end", {{"channel", "match"}}});
+  finish(rig, *encoder, 4s);
+  expect_listed(rig, "0-3 4-7 8-11* 12-13*");
 }
 
 TEST(Parts, GoOnAtAnotherOriginWhenTheirsDies) {
@@ -167,7 +194,7 @@ TEST(Parts, ThatAreMissingShowInTheStatus) {
 // An origin and a shield each have a fault, and the encoder may be killed, all at random times.
 TEST(Parts, KeepThePromisesUnderFaults) {
   for (const std::uint64_t seed : seeds(30)) {
-    PartsRig rig(seed, seed % 5 == 0 ? 20ms : 200us);
+    PartsRig rig({.low_latency = true}, seed, seed % 5 == 0 ? 20ms : 200us);
     World& world = rig.world;
     const std::size_t way = world.below(4);
     const auto options = [&] { return way == 3 ? rig.pushed() : rig.direct(static_cast<Way>(way)); };
