@@ -105,6 +105,10 @@ bool may_precede_parts(const Slot& slot) {
 Verdict::Kind add_parts(Context& context, const std::string& path, const Parts& start) {
   const TrackEnd end(context, path);
   const auto is_same = [&](const auto& listed) {
+    // An encoder that restarts on the same input makes the same bytes again.
+    const Number number = std::min(listed->number, end.slots.next - 1);
+    if (!end.slots.has(number) || end.slots.at(number).placement.discontinuity_sequence != end.period.id)
+      return false;
     const std::size_t last = std::min(listed->parts.size(), start.parts.size()) - 1;
     return listed->parts[last].running_digest == start.parts[last].running_digest;
   };

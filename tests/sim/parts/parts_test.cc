@@ -76,6 +76,21 @@ TEST(Parts, OfAnEncoderThatDiesBecomeAShortSegment) {
   }
 }
 
+TEST(Parts, ComeAgainAfterARestartOnTheSameInput) {
+  PartsRig rig;
+  ChunkedEncoder::Options options = rig.direct();
+  auto encoder = rig.start(options);
+  rig.world.run_for(7300ms);
+  options.base_path = rig.direct().base_path;
+  encoder = rig.start(options);
+  rig.world.run_for(8400ms);
+  for (const auto& track : rig.event().tracks) {
+    std::map<timeline::Number, std::size_t> counts;
+    for (const auto& segment : track->parts) counts[segment->number] = segment->parts.size();
+    EXPECT_EQ(counts, decltype(counts)({{2, 4}, {3, 2}, {6, 4}, {7, 4}}));
+  }
+}
+
 TEST(Parts, OfOneVariantStandInForAnotherThatHasNone) {
   for (const std::size_t first : {0, 1}) {
     PartsRig rig;
