@@ -117,7 +117,9 @@ TEST(Ties, APlaylistFromBeforeItsNumbersRunIsNotConfirmed) {
 }
 
 TEST(Ties, SegmentsAreSaidToDifferOnlyIfTheyWereCompared) {
-  EXPECT_EQ(wrong_answers(Naming::kReusedNames, {{"stall", 26000160}, {"outage", 26000123}}), "");
+  EXPECT_EQ(wrong_answers(Naming::kReusedNames,
+                          {{"stall", 26000160}, {"outage", 26000123}, {"bad_link", 24000018}}),
+            "");
 }
 
 TEST(Ties, ARouteDoesNotChooseBetweenARestartsSegmentAndTheDeadProcesss) {

@@ -434,8 +434,9 @@ Verdict reply_to(const Ledger& ledger, const Fact& fact, const MediaPlaylist& wh
       ((run->is_stray && run->differs) || run->status == Run::Status::kRival)) {
     // After a restart, the content that differs may be a dead process's.
     const Run* previous = channel.run(run->previous);
-    if (run->via_proxy || !run->differs || (run->is_stray && previous != nullptr && previous->previous != 0))
-      return misfit(newest);
+    const bool follows_restart = previous != nullptr && previous->previous != 0 &&
+                                 (run->is_stray || run->first_listed < previous->after + kMostLag);
+    if (run->via_proxy || !run->differs || follows_restart) return misfit(newest);
     // Only a run that still sends this rendition shows that there are two encoders.
     const Feed* contested = channel.feed(run->previous, whole.path);
     if (contested != nullptr && contested->made + 2 * contested->usual < run->first_listed)
