@@ -66,7 +66,7 @@ The fresh seeds are 100 from 29,000,001 in seven settings: 1,400 broadcasts with
 
 ## What is left
 
-A receiver could tell these.
+A receiver could tell these. The first three rows [have since been mended](ingest-ties.md#the-next-two-blocks).
 
 | Seeds | Cause |
 |---|---|
