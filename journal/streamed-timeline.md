@@ -102,7 +102,7 @@ An idle cluster of 60 edges and 4 shields on three cores of a very busy machine,
 
 The fault simulator takes 14% longer. A parent leaves 5 ms between pushes, or 25 µs for each stream if that is more, so it never sends over 40,000 pushed frames a second.
 
-## Not built: δ in the token, and waking by key
+## Not built: δ in the token
 
 The small kick-off takes 474 ms at p99 from publication to viewer, of which 360 are settling. With `delta` set to 75 ms, the failover test's longest wait was 29 to 37 ms, and 1.4% of requests waited, against 3.6% (six seeds).
 The rest of this section is reasoned only.
@@ -112,6 +112,5 @@ The rest of this section is reasoned only.
 - **Texts.** Sessions with different δ get different versions at one moment, so written playlists and blocked reloads are kept by playlist and δ. Otherwise two such sessions would have each version written again at every request.
   The archive's texts drop older versions at once, and need the same care.
 - **The barrier** no longer knows the δ in use, so it keeps 720 ms of states, and searches them by bisection.
-- **Waking.** A held request waits for a mark of a known time, or for a known settling, or for the next step of admission. So two ordered queues serve all. Blocked reloads are looked at by playlist, when a state arrives.
-  Evacuation must wake them all.
+- **Waking** by key [has been built](low-latency.md#held-requests).
 - **The margin is then most of a wait:** 15 ms of settling, and a sixth of each tier's time since its probe. An unslewed clock with a margin of 1% would end that, but the promises allow clocks that are 9% off.
