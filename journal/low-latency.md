@@ -22,8 +22,8 @@ A property test reads 400 states of random broadcasts, and remembers all that a 
 
 | Fault | Broadcasts until found |
 |---|---|
-| A segment was lowered at its close, after the track's own parts had been listed | The first few |
-| Only the playlist's own track had a discontinuity at a lowered number, and it appeared before listed parts | The first few |
+| A segment was lowered at its close, after the track's own parts had been listed | Under 100 |
+| Only the playlist's own track had a discontinuity at a lowered number, and it appeared before listed parts | Under 100 |
 | A playlist that gaps held back renamed a part, as the parts before it had been forgotten | Under 2,000, after 400 had passed |
 
 ## What the players taught

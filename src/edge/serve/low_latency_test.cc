@@ -205,6 +205,14 @@ TEST_F(LowLatency, ASessionThatIsRevokedWhileItWaitsDoesNotGetItsPart) {
   EXPECT_THAT(body(hinted), HasSubstr("revoked"));
 }
 
+TEST_F(LowLatency, APartIsRefusedOutsideTheChannelsCountries) {
+  begin();
+  const std::string listed = beside(join(kLowLatency), "p1-1.0.m4s");
+  EXPECT_EQ(get(listed).status, 200);
+  reconfigure([](Configuration& configuration) { configuration.channels["match"].countries = {"NO"}; });
+  EXPECT_THAT(text(listed), HasSubstr("not available in your country"));
+}
+
 TEST_F(LowLatency, AnEdgeThatIsOverSixtyPercentFullGivesNewcomersOrdinaryPlaylists) {
   begin();
   reconfigure([](Configuration& configuration) { configuration.settings.max_viewers = 100; });
