@@ -64,15 +64,41 @@ The fresh seeds are 100 from 29,000,001 in seven settings: 1,400 broadcasts with
 | Prefer any init segment that comes within 0.5 s to an early one. | A process that started slowly got its successor's. |
 | Let a dead process's key condemn an init segment. | A quick restart was refused, or waited for its next segment. |
 
+## Under one fixed number
+
+The same block had 293 more such broadcasts, whose encoder keeps one number in its URL. **The cause was that the number vouched for too much**: for files of any age, and even after two processes had been seen to use it.
+Of the 293, 14 were wrong and 5 had an untrue reply. Now 4 are wrong and 1 untrue. Of 200 behind a proxy, 1 was wrong, and none is.
+A twin here must be a properly numbered broadcast, which may pause, retry, and upload early. `binder/fixed_number_test.cc` has them.
+
+| Seeds | Fate |
+|---|---|
+| `outage` +044, +122; `stall` +170; `takeovers` +012; `proxy` +135; `frozen` +200 | Fixed: a file that breaks clause 6, on a connection that a restart can have opened, waits until its own rendition goes on. |
+| `bad_link` +076; `stall` +076; `origin_restart` +143 | Fixed: a second content under any name ends the number's trust, and for good if it came before the first segment was over. |
+| `stall` +085 | Fixed: so does a playlist that contradicts the run. |
+| `stall` +139, +184 | Fixed: a number that is known to be reused excuses neither a long pause nor a late key. A late admission excuses only the wait for a reply. |
+| `outage` +146 | Refused, by clause 4: the second key was sent 7 ms after the first playlist, so it may be for either segment. |
+| `late_close` +016 | Proved, `restart-unseen`: only an init segment came of the dead process. One that waits for its input sends the same. |
+| `takeovers` +149 | The same: only one rendition's first files came. So they do from one process that then stalls. |
+| `origin_restart` +095 | The same: the restart lost its first four segments, and looks like a pause that lost two. |
+| `outage` +016 | The same: the restart sent only what the dead process had lost, and playlists again. So do retries. |
+
+| Tried | Result |
+|---|---|
+| Look for a replaced file only in the run's other renditions. | Their playlists came 2 ms too late. The label keeps the first rewrite now. |
+| Hold back every late file. | One on a dead process's connection went to its successor (`late_close` +071). |
+| Take any rewrite before the first playlist for proof of a restart. | One process rotates its key, and its first playlist may be a lagging copy's. So the older contents still count against the newer. |
+| Count only rewrites at one origin. | A packager that changes origins was wrong again. |
+
+A trace that `--explain` has stripped of features can have a twin that the whole broadcast lacks. That was so of `stall` +076 and `origin_restart` +143, so the proofs rest on whole traces.
+
 ## What is left
 
-A receiver could tell these. The first three rows [have since been mended](ingest-ties.md#the-next-two-blocks).
+A receiver could tell these. They [have since been mended](ingest-ties.md#the-next-two-blocks).
 
 | Seeds | Cause |
 |---|---|
 | `reused_names/stall` 29000021 | The restart lost all of its first playlists, and its second went on where a stall had left the dead run's. |
 | `fixed_number/late_close` +143 | A dead process's playlist, sent 7 s before the number's first run began, gets 200. The listing is right. |
 | `storm` 29000074, with new and reused names | Renditions of two short lives are listed side by side. Not traced further. |
-| `fixed_number` in settings that the 807 lack, such as `outage` +044, +122, `stall` +085, +139 and `takeovers` +012 | A number's first run is trusted with files of any age, until a sign of a restart has come. In that block, 14 of 293 were wrong, where 44 had been. Some of those are `restart-unseen`. |
 
 While a playlist is held in doubt, replies to other renditions that should take 0.5 s were seen to take 1.3 s. The likely cause is that `Outbox::note_wait` counts the hold as time that the cluster lost.

@@ -61,7 +61,7 @@ In 1,800 numbered broadcasts of the fresh block nothing was wrong, untrue or los
 | `bad_link` 25000124 | A late rendition got the init segment of a restart that came 0.5 s later. | Refused. |
 | `stall` 26000019 and 29000021 | A file from before a pause was listed behind it. A rendition that lagged was excused its pause. | Fixed, or refused. |
 | `storm` 26000023, `frozen` 26000150 | A reused number vouched for a dead process's file at a tag, or for a restart's rendition. | Fixed. |
-| `late_close` 25000157 | A reused number vouched for a file that came 6 s after its playlist. | Open. |
+| `late_close` 25000157 | A reused number vouched for a file that came 6 s after its playlist. | [Fixed](ingest-lost-starts.md#under-one-fixed-number), after the figures below. |
 | `origin_restart` 25000159, `takeovers` 25000198 | 200 for a playlist from before the number's first run. | Refused if the name has had two contents, and else 202. |
 | `stall` 26000160, `outage` 26000123, `bad_link` 24000018 | One encoder was told that its segments differ from another's. | Refused by clause 2, which names no second encoder as certain. |
 | `reused_names/hidden_proxy` 24000044 | The changes above exposed it: of two contents, the one that came the playlist's way was taken. | Refused, for 30 s after a restart that sends no copies. |

@@ -51,5 +51,22 @@ TEST(LostStarts, BehindAProxyWhatMayBeTheLastRunsIsRefusedAsSuch) {
   expect_right(Naming::kReusedNames, "proxy", {42, 62, 24000059});
 }
 
+TEST(LostStarts, ANumberDoesNotVouchForALateFileThatARestartCanHaveMade) {
+  expect_right(Naming::kFixedNumber, "outage", {24000044, 24000122});
+  expect_right(Naming::kFixedNumber, "stall", {24000170});
+  expect_right(Naming::kFixedNumber, "takeovers", {24000012});
+  expect_right(Naming::kFixedNumber, "proxy", {24000135});
+  expect_right(Naming::kFixedNumber, "late_close", {24000071, 25000157});
+  expect_right(Naming::kFixedNumber, "frozen", {24000200});
+}
+
+TEST(LostStarts, ANumberThatTwoProcessesHaveUsedCountsAsNone) {
+  expect_right(Naming::kFixedNumber, "bad_link", {24000076});
+  expect_right(Naming::kFixedNumber, "stall", {24000076, 24000085, 24000139, 24000184});
+  expect_right(Naming::kFixedNumber, "outage", {24000146});
+  expect_right(Naming::kFixedNumber, "origin_restart", {24000143});
+  expect_right(Naming::kFixedNumber, "proxy", {24000187});
+}
+
 }  // namespace
 }  // namespace tidewave::packager

@@ -169,9 +169,14 @@ void note_route(ChannelDraft& channel, const Run& current, const Run& run, Route
   if (std::erase(routes, route) == 0 && routes.size() < kMostRoutes) routes.push_back(route);
 }
 
+RestartSigns& edit_signs(ChannelDraft& channel, const Label& label) {
+  auto& signs = channel.edit<LabelNote>(text_of(label)).restart_signs;
+  return signs ? *signs : signs.emplace();
+}
+
 void note_restart_sign(ChannelDraft& channel, const Label& label, UploadTime sent) {
-  auto& sign = channel.edit<LabelNote>(text_of(label)).restart_sign;
-  sign = std::max(sign.value_or(sent), sent);
+  UploadTime& last = edit_signs(channel, label).last;
+  last = std::max(last, sent);
 }
 
 void note_lag(ChannelDraft& channel, const Run& current, const Arrival& arrival,
@@ -394,6 +399,8 @@ void note_if_rewritten(ChannelDraft& channel, const Arrival& arrival, const Name
         std::ranges::minmax(other, file, {}, [](const File& each) { return each.times.sent; });
     if (run == nullptr || (older.run != 0 ? older.run >= run->id : older.times.sent + kSlack > run->began))
       note_restart_sign(channel, arrival.label, newer.times.sent);
+    if (arrival.label.start && newer.times.sent < first_rewrite(channel, arrival.label))
+      edit_signs(channel, arrival.label).first_rewrite = newer.times.sent;
   }
 }
 

@@ -66,7 +66,7 @@ class Comparison {
     if (run_.is_numbered()) return Kind::kExtends;
     if (is_too_far() || (may_be_new && may_count_from_the_clock())) return Kind::kJumps;
     if (!may_be_new) return Kind::kExtends;
-    if ((!run_.label.start || has_restart_sign(channel_, run_.label, run_.made)) && is_young_ &&
+    if ((!has_new_number(run_) || has_restart_sign(channel_, run_.label, run_.made)) && is_young_ &&
         follows_long_pause())
       return Kind::kResumes;
     return Kind::kExtends;

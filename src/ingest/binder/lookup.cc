@@ -162,11 +162,11 @@ class SegmentLookup {
            !may_be_the_next_runs(file) && !is_a_rivals(file);
   }
 
-  // Whether it came before the entry's media began, where that may be a restart's that read its playlist
-  // back.
+  // Whether it came before the entry's media began, where that may be a restart's: a rendition's first, or
+  // one behind the tag of a playlist that was read back.
   bool precedes_restart(const File& file) const {
-    return entry_.segment.discontinuity && entry_.was_newest &&
-           (!run_.is_numbered() || entry_.may_be_restart) &&
+    const bool follows_tag = entry_.segment.discontinuity && (!run_.is_numbered() || entry_.may_be_restart);
+    return (is_first() || follows_tag) && entry_.was_newest &&
            file.times.done <= entry_.times.sent - entry_.segment.duration;
   }
 
@@ -225,12 +225,20 @@ class SegmentLookup {
 
   // It is so late that a new process can have made it. That doubt ends when the run goes on.
   bool may_be_the_next_runs(const File& file) const {
+    // Any rendition may join a numbered run, so only this one shows that it goes on.
+    const UploadTime made = run_.is_numbered() ? place_.feed.made : run_.made;
     const Duration making =
         std::clamp<Sequence>(place_.sequence - place_.feed.first + 1, 1, kMostAwaited) * place_.feed.usual;
-    const bool may_reuse_number = !run_.has_segments || has_restart_sign(channel_, run_.label, run_.made);
-    return (!run_.is_numbered() || (may_reuse_number && file.times.sent > entry_.times.sent + kPatience)) &&
-           file.times.done - run_.made >= making &&
-           file.times.sent - run_.made > making - place_.feed.usual + kSlack;
+    return file.times.done - made >= making && file.times.sent - made > making - place_.feed.usual + kSlack &&
+           !is_vouched_for(file);
+  }
+
+  // A restart may keep its number. So that vouches only for a file that keeps clause 6, or whose connection
+  // is older than any restart.
+  bool is_vouched_for(const File& file) const {
+    const bool is_in_time = entry_.was_newest && file.times.sent <= entry_.times.sent + kPatience;
+    return run_.is_numbered() && (is_in_time || (!run_.via_proxy && file.times.opened <= place_.feed.made) ||
+                                  is_one_process(channel_, run_));
   }
 
   bool is_a_rivals(const File& file) const {
@@ -368,7 +376,8 @@ class SharedLookup {
                file.times.done <= listed_by_ + (was_open_for_long ? kOnTime : kSlack);
       });
       if (later.newest().times.latest > sent_by) {
-        const bool may_be_the_runs = fixed.run == 0 && !is_at_tag_ && !is_early(fixed);
+        const bool may_be_the_runs =
+            fixed.run == 0 && !is_at_tag_ && (!is_early(fixed) || may_be_for_the_second_segment());
         if (may_be_the_runs && !fixed.is_like(later.newest()))
           return tl::unexpected(Outcome::kSharedReplaced);
         return &later.newest();
@@ -393,6 +402,13 @@ class SharedLookup {
     return &fixed;
   }
 
+  // Whether nothing was rewritten under the number before its first playlist. One process may replace a file
+  // right after that, for a discontinuity.
+  bool may_be_for_the_second_segment() const {
+    return run_.label.start && run_.previous == 0 && !feed_.tag &&
+           first_rewrite(channel_, run_.label) > run_.first_listed;
+  }
+
   // Whether one init segment came as the run's media began, and another while its first segment was made.
   // Either the first is a dead process's, or the other is a second encoder's, which takes it with its own
   // first segment.
@@ -407,18 +423,38 @@ class SharedLookup {
   // may be a restart's, that has read its playlist back.
   bool may_be_a_successors(const File& file) const {
     if (run_.is_numbered()) {
+      if (breaks_clause_6(file) && file.times.opened > run_.made + kSlack && !is_one_process(channel_, run_))
+        return true;
       const bool may_reuse_number = has_restart_sign(channel_, run_.label, run_.made);
       return file.times.sent > std::max(run_.made, listed_by_) + (may_reuse_number ? kDoubt : kPatience);
     }
     const UploadTime alive =
         std::max({entry_.times.sent, segment_.times.sent, is_before_tag_ ? kLongAgo : feed_.made});
-    return file.times.sent > alive + (run_.label.start ? kDoubt : kSlack);
+    // Under a number, a playlist may be a little ahead of it.
+    const bool is_overtaken =
+        run_.label.start && (has_new_number(run_) ? file.times.sent : file.times.done) <= alive + kDoubt;
+    return file.times.sent > alive + kSlack && !is_overtaken;
+  }
+
+  // Whether it came too long after the first playlist that waits for it.
+  bool breaks_clause_6(const File& file) const {
+    return std::ranges::any_of(feed_.waiting, [&](const auto& each) {
+      return file.times.done > each.second.times.sent + kPatience &&
+             std::ranges::count(shared_paths(each.second.segment), path_) > 0;
+    });
   }
 
   // Whether another copy may have replaced the content while the playlist's own lags.
-  bool is_ahead_of_copy(const Candidates& all, const File& fixed) const {
+  bool is_ahead_of_copy(const Candidates& own, const File& fixed) const {
+    // A number that is in doubt may still be one process's, whose older contents then count.
+    const bool may_be_one_process = run_.label.start && run_.previous == 0;
+    const auto is_no_newer = [&](const File& file) { return file.times.latest <= fixed.times.latest; };
+    const Candidates all = may_be_one_process && run_.reuses_names ? Candidates(name_, is_no_newer) : own;
     const auto is_here = [&](const File& file) { return file.route == entry_.route && file.is_like(fixed); };
-    if (run_.is_stray || all.agree() || all.any(is_here)) return false;
+    if (run_.is_stray || all.agree()) return false;
+    const bool follows_playlist = fixed.times.sent > listed_by_ + (entry_.may_be_restart ? kDoubt : 0s);
+    if (may_be_one_process && run_.reuses_names && follows_playlist) return true;
+    if (all.any(is_here)) return false;
     // With no number, the older content is more likely a dead process's.
     const auto came_first = [&](const File& file) {
       return file.is_like(fixed) && file.times.latest <= segment_.times.done;
@@ -428,7 +464,7 @@ class SharedLookup {
     const auto was_replaced = [&](const File& file) {
       return file.route == fixed.route && !file.is_like(fixed);
     };
-    return !all.any(came_first) || (run_.is_numbered() && (all.any(was_replaced) || !entry_.was_newest));
+    return !all.any(came_first) || (may_be_one_process && (all.any(was_replaced) || !entry_.was_newest));
   }
 
   // A later entry must not fix what the first is still in doubt about.
@@ -461,8 +497,9 @@ class SharedLookup {
     if (run_.via_proxy && !run_.reuses_names && std::ranges::none_of(name_.uses, is_anothers)) return true;
     // An init segment is made from the first media, but a key may be uploaded beforehand.
     const Sequence unseen = feed_.first < Sequence{kMostAwaited} ? std::max<Sequence>(feed_.first - 1, 0) : 0;
-    const UploadTime began = std::min({run_.began - unseen * feed_.usual * 5 / 4, run_.born,
-                                       segment_.times.done - entry_.segment.duration});
+    const UploadTime began =
+        std::min({run_.began - unseen * feed_.usual * 5 / 4, run_.born == kLongAgo ? kNever : run_.born,
+                  segment_.times.done - entry_.segment.duration});
     // Its upload is opened earlier only by a packager that finishes it with the first segment.
     const bool was_held =
         run_.previous != 0 && file.times.done > run_.first_listed + entry_.segment.duration / 2;
@@ -514,8 +551,11 @@ class SharedLookup {
   bool is_a_dead_process(const File& file) const {
     const auto was_made_since = [&](const Entry& entry) {
       return std::ranges::any_of(channel_.name(run_.label, entry.segment.path).files, [&](const File& other) {
+        // An upload that is opened with its media shows its process alive until it ends.
+        const UploadTime alive =
+            other.times.done + kOnTime < run_.began ? other.times.done : other.times.sent;
         return other.run == 0 && run_.comes_from(other.route) && !other.is_like(segment_) &&
-               other.times.sent + kSlack > file.times.sent &&
+               alive + kSlack > file.times.sent &&
                std::min(other.times.sent + kDoubt, other.times.done) < run_.began;
       });
     };
@@ -568,9 +608,23 @@ bool may_be_held_by_proxy(const Run& run, const Entry& entry) {
   return run.via_proxy && run.reuses_names && entry.times.sent < run.after + run.target + kMostLag;
 }
 
+bool is_one_process(const ChannelDraft& channel, const Run& run) {
+  const auto* walked = channel.find<walker::Run>(run_key(run.id));
+  return run.is_numbered() && walked != nullptr && walked->start.is_one_process;
+}
+
+bool has_new_number(const Run& run) {
+  return run.label.start && !run.reuses_names;
+}
+
+UploadTime first_rewrite(const ChannelDraft& channel, const Label& label) {
+  const auto* note = channel.find<LabelNote>(text_of(label));
+  return note != nullptr && note->restart_signs ? note->restart_signs->first_rewrite : kNever;
+}
+
 bool has_restart_sign(const ChannelDraft& channel, const Label& label, UploadTime after) {
   const auto* note = channel.find<LabelNote>(text_of(label));
-  return note != nullptr && note->restart_sign > after + kSlack;
+  return note != nullptr && note->restart_signs && note->restart_signs->last > after + kSlack;
 }
 
 bool precedes_feed(const Feed& feed, const File& file) {

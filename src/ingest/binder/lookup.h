@@ -46,6 +46,12 @@ Lookup look_up(const ChannelDraft& channel, const Place& place);
 
 // Whether the entry came while a proxy could still hold the last run's requests, which have the same names.
 bool may_be_held_by_proxy(const Run& run, const Entry& entry);
+// Whether its sender has promised never to use the number again, as `tidewave push` does.
+bool is_one_process(const ChannelDraft& channel, const Run& run);
+// Whether its URL has a number that no other start has been seen to use with the same names.
+bool has_new_number(const Run& run);
+// As in RestartSigns.
+UploadTime first_rewrite(const ChannelDraft& channel, const Label& label);
 // Whether anything that was sent after that time suggests a restart.
 bool has_restart_sign(const ChannelDraft& channel, const Label& label, UploadTime after);
 // Whether it was sent before the feed's first segment. One process sends its segments in order.

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "ingest/binder/fit.h"
+#include "ingest/binder/lookup.h"
 #include "ingest/limits.h"
 
 namespace tidewave::ingest::binder {
@@ -42,11 +43,6 @@ bool follows_silence(const ChannelDraft& channel, const Run& run, const Arrival&
   for (Sequence own = std::max(feed->next, playlist.first); !playlist.at(own).discontinuity; ++own)
     silence -= playlist.at(own).duration;
   return silence >= feed->usual;
-}
-
-bool is_one_process(const ChannelDraft& channel, const Run& run) {
-  const auto* walked = channel.find<walker::Run>(run_key(run.id));
-  return run.is_numbered() && walked != nullptr && walked->start.is_one_process;
 }
 
 // The newest run that may have sent the playlist, or be its sender's forerunner.

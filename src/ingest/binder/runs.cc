@@ -66,6 +66,10 @@ bool predates_end(const ChannelDraft& channel, const Run& run, const MediaPlayli
   return window > since || playlist.first - 1 > (since - window) / usual;
 }
 
+bool begins_with_rewrite(const ChannelDraft& channel, const Run& run) {
+  return first_rewrite(channel, run.label) < run.first_listed + kOnTime;
+}
+
 bool has_ended(const ChannelDraft& channel, RunId run) {
   return std::ranges::any_of(channel.all<Feed>(feed_key(run, "")),
                              [](const auto& each) { return each.second->ended; });
@@ -251,6 +255,7 @@ std::optional<OriginIndex> lone_origin(const ChannelDraft& channel, const Run& c
 Run& begin_first_run(ChannelDraft& channel, const Arrival& arrival, const MediaPlaylist& playlist) {
   Run& run = add_run(channel, arrival, playlist);
   run.marks_starts |= arrival.begins_at_tag;
+  run.reuses_names = run.label.start && !arrival.is_unique && begins_with_rewrite(channel, run);
   if (!run.label.start) run.born = std::min(run.began - longest_segment(playlist) / 2, arrival.times.opened);
   if (run.source.empty()) {
     const bool is_taken = std::ranges::any_of(
@@ -382,14 +387,21 @@ void doubt_numbers(ChannelDraft& channel) {
     if (!run->label.start || run->previous != 0) continue;
     const auto has_gone_on = [](const auto& each) { return each.second->next > each.second->first + 1; };
     const auto* walked = channel.find<walker::Run>(key);
+    if (walked == nullptr || walked->start.is_one_process) continue;
+    bool has_sign = run->reuses_names || begins_with_rewrite(channel, *run);
     // A playlist that only comes again is too weak a sign against a number.
     UploadTime since = run->first_listed;
     for (const Run* claim : runs_of(channel, run->label, {})) {
-      if (claim->status == Status::kUnproved && !claim->differs) since = std::max(since, claim->first_listed);
+      if (claim->status != Status::kUnproved) continue;
+      has_sign |= claim->differs;
+      if (!claim->differs) since = std::max(since, claim->first_listed);
     }
-    const bool is_in_doubt = (run->reuses_names || has_restart_sign(channel, run->label, since)) &&
-                             walked != nullptr && !walked->start.is_one_process &&
-                             std::ranges::none_of(channel.all<Feed>(feed_key(run->id, "")), has_gone_on);
+    // No one process writes a name twice before its first segment is over.
+    const bool had_forerunner =
+        first_rewrite(channel, run->label) < std::min(run->first_listed, run->began + run->target) - kOnTime;
+    const bool is_in_doubt =
+        had_forerunner || ((has_sign || has_restart_sign(channel, run->label, since)) &&
+                           std::ranges::none_of(channel.all<Feed>(feed_key(run->id, "")), has_gone_on));
     if (is_in_doubt != run->reuses_names) channel.edit<Run>(key).reuses_names = is_in_doubt;
   }
 }
@@ -409,7 +421,7 @@ std::vector<RunId> admit_due(ChannelDraft& channel) {
       channel.edit<Run>(run_key(current->id)).replaced = std::max(run.first_listed, current->made + kSlack);
     run.status = Status::kAdmitted;
     // Its packager may have been waiting for a reply.
-    run.fed = channel.now();
+    run.fed = std::min(channel.now(), run.fed + kReplyBy);
     channel.walker().begin_run({.id = run.id,
                                 .label = run.label,
                                 .source = run.source,

@@ -34,6 +34,7 @@ void refute_claims(ChannelDraft& channel, Run& run, std::string_view path, const
 // For a playlist at a URL that names no source: lets a run have the route if it is plainly its own.
 void adopt_route(ChannelDraft& channel, const Arrival& arrival, const MediaPlaylist& playlist);
 // A number that its run has not yet lived up to, by a second segment, stops vouching at a sign of a restart.
+// One that an earlier process has used never vouches.
 void doubt_numbers(ChannelDraft& channel);
 // Gives the walker the claims that are due, and returns them.
 std::vector<RunId> admit_due(ChannelDraft& channel);

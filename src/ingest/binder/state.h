@@ -250,6 +250,16 @@ struct Backlog {
   TIDEWAVE_TAGS(Backlog, (1, came), (2, sent));
 };
 
+// A sign of a restart is another content under a name, or a playlist that is empty or begins again.
+struct RestartSigns {
+  UploadTime last = kLongAgo;         // When the newest was sent.
+  UploadTime first_rewrite = kNever;  // When a name was first sent with another content.
+
+  bool operator==(const RestartSigns&) const = default;
+
+  TIDEWAVE_TAGS(RestartSigns, (1, last), (2, first_rewrite));
+};
+
 // What has come under one label.
 struct LabelNote {
   UploadTime master_sent = kLongAgo;
@@ -261,14 +271,12 @@ struct LabelNote {
   // When the last few playlists that were held up had been sent. No run may ever hear of them.
   std::set<UploadTime> held_playlists;
   std::optional<Backlog> backlog;  // The last of such playlists.
-  // When the last sign of a restart was sent: another content under a name, or a playlist that is empty or
-  // begins again.
-  std::optional<UploadTime> restart_sign;
+  std::optional<RestartSigns> restart_signs;
 
   bool operator==(const LabelNote&) const = default;
 
   TIDEWAVE_TAGS(LabelNote, (1, master_sent), (2, active), (3, unclaimed), (4, unclaimed_since),
-                (5, unclaimed_path), (6, held_playlists), (7, backlog), (8, restart_sign));
+                (5, unclaimed_path), (6, held_playlists), (7, backlog), (12, restart_signs));
 };
 
 }  // namespace tidewave::ingest

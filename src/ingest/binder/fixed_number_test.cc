@@ -1,0 +1,109 @@
+// An encoder that restarts, but keeps the number in its URL. journal/ingest-lost-starts.md has the cases.
+#include <gmock/gmock.h>
+
+#include "support/ingest_rig.h"
+#include "support/known_issue.h"
+
+namespace tidewave::ingest {
+namespace {
+
+using testing::HasSubstr;
+using testing::Ne;
+
+class FixedNumber : public testing::Test, public Rig {
+ protected:
+  void put_master() {
+    put("master.m3u8",
+        "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nv.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2\nw.m3u8\n", 0,
+        v.label);
+  }
+  std::string newest_init(timeline::TrackId track = 0) const {
+    return publisher.contents.at(
+        event().tracks[track]->newest().decoding->init.value_or(timeline::Object{}).digest);
+  }
+
+  const Encoder v{.rig = this, .label = "@main.1"};
+  const Encoder w{.rig = this, .name = "w", .label = v.label};
+  const Encoder fmp4{.rig = this, .head = "#EXT-X-MAP:URI=\"init.mp4\"\n", .label = v.label};
+};
+
+TEST_F(FixedNumber, ASegmentThatARestartCanHaveMadeWaitsUntilItsRenditionGoesOn) {
+  put_master();
+  broadcast({v}, 0, 1);
+  EXPECT_EQ(w.list(0), 202);
+  wait(3s);
+  w.upload(0);
+  const http::Response reply = await(start_put(w.path(), w.playlist(0), 0, w.label));
+  EXPECT_NE(reply.status, 200);
+  EXPECT_EQ(event().tracks.size(), 1U);
+  v.start_push(1);
+  EXPECT_EQ(w.push(1), 200);
+  EXPECT_EQ(listed(1), "w0 w1");
+}
+
+// One process sends its init segment, and waits for its input. Its twin dies, and the next loses its own.
+TEST_F(FixedNumber, NoReceiverCanTellAnEarlyInitSegmentFromADeadProcesss) {
+  for (const char* init : {"own", "dead"}) {
+    channel = init;
+    put("init.mp4", init, 0, v.label);
+    wait(6s);
+    EXPECT_EQ(fmp4.push(0), 200);
+  }
+  EXPECT_KNOWN_ISSUE("restart-unseen", newest_init(), /*wanted=*/Ne("dead"), /*today=*/"dead");
+  channel = "own";
+  EXPECT_EQ(newest_init(), "own");
+}
+
+// One process uploads v's first segment, and stalls. Its twin dies, and the next one's is held up.
+TEST_F(FixedNumber, NoReceiverCanTellAStallAfterAFirstSegmentFromARestart) {
+  for (const char* content : {"own", "dead"}) {
+    channel = content;
+    put_master();
+    v.holding(content).upload(0);
+    wait(3600ms);
+    EXPECT_EQ(v.list(0), 200);
+    EXPECT_EQ(w.push(0), 200);
+    EXPECT_TRUE(broadcast({v, w}, 1, 2));
+  }
+  EXPECT_KNOWN_ISSUE("restart-unseen", listed(0), /*wanted=*/testing::Not(HasSubstr("dead")),
+                     /*today=*/"dead0 v1");
+  channel = "own";
+  EXPECT_EQ(listed(0), "own0 v1");
+}
+
+// While the origin is away, one process pauses and loses two segments. Its twin restarts, and loses four.
+TEST_F(FixedNumber, NoReceiverCanTellAPauseFromARestartThatLostItsBeginning) {
+  for (const char* init : {"own", "dead"}) {
+    channel = init;
+    put("init.mp4", init, 0, v.label);
+    broadcast({fmp4}, 0, 2);
+    wait(12s);
+    broadcast({fmp4}, 4, 7);
+    EXPECT_THAT(listed(0), HasSubstr("v4 v5 v6"));
+  }
+  EXPECT_KNOWN_ISSUE("restart-unseen", newest_init(), /*wanted=*/Ne("dead"), /*today=*/"dead");
+  channel = "own";
+  EXPECT_EQ(newest_init(), "own");
+}
+
+// One process has had no replies, and retries its first playlists and an init segment. Its twin restarts, and
+// loses its segments. No name has two contents.
+TEST_F(FixedNumber, NoReceiverCanTellRetriesFromARestartThatSuppliesWhatWasLost) {
+  for (const char* init : {"own", "next"}) {
+    channel = init;
+    put_master();
+    broadcast({w}, 0, 1);
+    fmp4.upload(0);
+    broadcast({w}, 1, 2);
+    wait(2500ms);
+    put("init.mp4", init, 0, v.label);
+    start_put(w.path(), w.playlist(0), 0, w.label);
+    EXPECT_EQ(fmp4.list(0), 200);
+  }
+  EXPECT_KNOWN_ISSUE("restart-unseen", newest_init(1), /*wanted=*/Ne("next"), /*today=*/"next");
+  channel = "own";
+  EXPECT_EQ(newest_init(1), "own");
+}
+
+}  // namespace
+}  // namespace tidewave::ingest
