@@ -65,6 +65,7 @@ test("players keep low latency through lowering, and the death of an origin, a s
   await cluster.command("ceiling", "site-0", "200k");
   await each(both, (player) => player.shows("be lowered", ({ rendition }) => rendition === LOWEST));
   await cluster.command("ceiling", "site-0", "0");
+  await each(both, (player) => player.shows("be raised", ({ rendition }) => rendition === TOP));
   await playOn("lowering");
 
   const { nodes } = JSON.parse(await cluster.command("status", "--json"));
@@ -81,7 +82,6 @@ test("players keep low latency through lowering, and the death of an origin, a s
   await playOn("the other edge's death");
 
   for (const { name, pictures } of both) {
-    assert.equal(pictures.at(-1)?.rendition, TOP, `${name} stayed lowered`);
     const back = pictures.findIndex(({ frame }, index) => frame < pictures[index - 1]?.frame);
     assert.equal(back, -1, `${name} went backwards`);
   }
