@@ -70,7 +70,7 @@ std::string trace(const Trial& trial, Interval when) {
 std::string explain(Plan plan, const std::string& kind, Duration before) {
   const int clause = findings_of(plan).broken_clause;
   for (std::size_t feature = kFeatureCount; feature-- > 0;) {
-    if (!plan.features[feature] || getenv("WHOLE")) continue;
+    if (!plan.features[feature]) continue;
     plan.features.reset(feature);
     const Findings findings = findings_of(plan);
     plan.features[feature] = !findings.examples.contains(kind) ||
