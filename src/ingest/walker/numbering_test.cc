@@ -10,7 +10,7 @@ namespace {
 using testing::HasSubstr;
 using testing::Not;
 
-constexpr auto kMaster =
+constexpr auto kNumberingMaster =
     "#EXTM3U\n"
     "#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"sound\",NAME=\"English\",URI=\"en.m3u8\"\n"
     "#EXT-X-STREAM-INF:BANDWIDTH=400000,AUDIO=\"sound\"\nlo.m3u8\n"
@@ -18,7 +18,7 @@ constexpr auto kMaster =
 
 class Numbering : public testing::Test, public Rig {
  protected:
-  void SetUp() override { ASSERT_EQ(put("master.m3u8", kMaster), 200); }
+  void SetUp() override { ASSERT_EQ(put("master.m3u8", kNumberingMaster), 200); }
 
   std::vector<Encoder> all_holding(const std::string& mark) const {
     return {lo.holding("lo" + mark), hi.holding("hi" + mark), en.holding("en" + mark)};
@@ -40,7 +40,7 @@ TEST_F(Numbering, ACeilingHoldsFromTheStartOfAnEventWhoseMasterWaitedForARenditi
 }
 
 TEST_F(Numbering, ARenditionThatIsAheadOfAllVariantsMakesNoneOverdue) {
-  put("master.m3u8", kMaster, 0, "@main.1");
+  put("master.m3u8", kNumberingMaster, 0, "@main.1");
   broadcast({lo.as("@main.1"), en.as("@main.1")}, 0, 3);
   EXPECT_TRUE(broadcast({en.as("@main.2")}, 0, 3));
   EXPECT_EQ(lo.as("@main.2").holding("new").push(0), 200);
