@@ -26,3 +26,6 @@ shorter where the segment was not yet due. It also brought out one more wrong se
 
 The new order at first made playlists wait for the master too. A master that was still being sent again after an outage then held up two renditions until they were
 given up, in 1 of 2,000 seeds. It no longer counts.
+
+Seeds 3439 and 3727 ended 5 s after a lagging origin's last copy. The table's last change knew only the ending run's own files, and these were of the runs *before* it.
+A vouched number that is not above the ending run's now puts off no end. The spool, which reported origins that had fallen behind, was not at fault.

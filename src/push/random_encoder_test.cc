@@ -161,9 +161,9 @@ TEST(RandomEncoders, ViewersGetEverySegmentWithItsOwnInitSegmentAndKey) {
   }
 }
 
-// A backlog with several discontinuities, an outage between two renditions, and a late copy after the end.
+// A backlog with several discontinuities, an outage between two renditions, and late copies after the end.
 TEST(RandomEncoders, SeedsThatOnceFailed) {
-  for (const std::uint64_t seed : {47, 161, 338, 636, 734, 1194, 1244, 2109}) {
+  for (const std::uint64_t seed : {47, 161, 338, 636, 734, 1194, 1244, 2109, 3439, 3727}) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     RandomBroadcast(seed).run();
   }

@@ -369,8 +369,9 @@ void put_off_end(ChannelDraft& channel, const Arrival& arrival) {
     if (run.status == Status::kRival && run.is_stray &&
         feed->origins.at(arrival.route.origin).sent != kLongAgo)
       return;
-    const bool is_own = arrival.is_unique && arrival.label == run.label;
-    if (feed->ended && run.is_admitted() && !is_own && arrival.times.sent > run.made + kSlack) ended = &run;
+    // An origin that lags gets copies of this run, and of those before it, after the end marker.
+    const bool is_copy = arrival.is_unique && arrival.label.start <= run.label.start;
+    if (feed->ended && run.is_admitted() && !is_copy && arrival.times.sent > run.made + kSlack) ended = &run;
   }
   if (ended != nullptr) channel.walker().note_upload(ended->source);
 }
