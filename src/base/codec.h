@@ -4,7 +4,7 @@
 // alternatives, are numbered from 1 in their order, which is enough between nodes of one version. Readers
 // skip fields that they do not know, and leave missing ones at their defaults. A variant is a message with
 // one field. A container, an optional or a pointer is a message that holds each element as field 1.
-// A stored struct's empty strings are left out, so none may have another default.
+// A stored struct's empty strings and optionals are left out, so none may have another default.
 #pragma once
 
 #include <algorithm>
@@ -205,6 +205,8 @@ std::string write_message(const T& value) {
     detail::for_each_field(value, [&](Tag tag, const auto& field) {
       if constexpr (std::is_same_v<decltype(field), const std::string&>) {
         if (field.empty()) return;
+      } else if constexpr (requires { field.has_value(); }) {
+        if (!field.has_value()) return;
       }
       write_field(out, tag, field);
     });
