@@ -7,9 +7,12 @@
 //     the windows. It times them with cold caches, with warm ones, and after an edge has died.
 //   node bench/archive.mjs disk [--hours 1] [--bytes 1000000]
 //     One edge serves segments from `cache_dir`, and then nginx from its cache. It needs nginx and h2load.
+//   node bench/archive.mjs origin [--long 2] [--hours 4]
+//     How long an origin takes to be ready and to be repaired, after a restart and on an empty folder.
 import { createHash } from "node:crypto";
 import { once } from "node:events";
 import { mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { rm } from "node:fs/promises";
 import { connect } from "node:net";
 import { tmpdir, userInfo } from "node:os";
 import { join } from "node:path";
@@ -27,13 +30,14 @@ const DEFAULTS = {
   nodes: { long: 16, channels: 256, hours: 4, bytes: 48, edges: 1, viewers: 0, renditions: 6 },
   site: { long: 4, channels: 0, hours: 4, bytes: 10_000, edges: 30, viewers: 13_000, renditions: 1 },
   disk: { long: 1, channels: 0, hours: 1, bytes: 1_000_000, edges: 1, viewers: 0, renditions: 1 },
+  origin: { long: 2, channels: 0, hours: 4, bytes: 48, edges: 1, viewers: 0, renditions: 6 },
 };
 const { values, positionals } = parseArgs({
   allowPositionals: true,
   options: Object.fromEntries(Object.keys(DEFAULTS.nodes).map((name) => [name, { type: "string" }])),
 });
 const mode = /** @type {keyof typeof DEFAULTS} */ (positionals[0]);
-if (!(mode in DEFAULTS)) throw new Error("say nodes, site or disk");
+if (!(mode in DEFAULTS)) throw new Error("say nodes, site, disk or origin");
 const size = {
   ...DEFAULTS[mode],
   ...Object.fromEntries(Object.entries(values).map(([name, value]) => [name, Number(value)])),
@@ -299,6 +303,27 @@ async function measureNodes() {
   }
 }
 
+/** @param {"whole" | "empty"} folder */
+async function restartOrigin(folder) {
+  const origin = cluster.origins[2];
+  await origin.kill();
+  if (folder === "empty") await rm(String(origin.entry.data_dir), { recursive: true });
+  const began = now();
+  const elapsed = () => `${((now() - began) / 1000).toFixed(2)} s`;
+  origin.start();
+  while (!(await origin.isReady().catch(() => false))) await sleep(10);
+  const ready = elapsed();
+  await until("its repair", async () => (await origin.metric("tidewave_origin_copies_missing")) === 0, 3600);
+  const repaired = elapsed();
+  const fetched = await origin.metric("tidewave_origin_copies_repaired_total");
+  console.log(`${folder} folder: ready in ${ready}, repaired in ${repaired}, with ${fetched} files fetched`);
+}
+
+async function measureOrigin() {
+  await restartOrigin("whole");
+  await restartOrigin("empty");
+}
+
 /** @param {Channel[]} channels */
 async function measureDisk([channel]) {
   const [edge] = cluster.edges;
@@ -384,7 +409,7 @@ try {
   for (const channel of channels.slice(size.long)) await channel.fill(150);
   for (const channel of channels) channel.goLive();
   await sleep(4000);
-  await { nodes: measureNodes, site: measureSite, disk: measureDisk }[mode](channels);
+  await { nodes: measureNodes, site: measureSite, disk: measureDisk, origin: measureOrigin }[mode](channels);
 } finally {
   await Promise.all(cluster.nodes.map((node) => node.kill()));
   rmSync(workspace.folder, { recursive: true });

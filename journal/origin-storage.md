@@ -29,7 +29,26 @@ or retry of its own: whatever it lacks goes the old way, which also serves a pee
 
 The next limit is the two syncs for each object. A script that wrote 7 KB files on this disk managed 5,200 a second with
 eight threads, and 2,400 with 32. Writing a hundred, starting their write-back and only then syncing them gave 9,800 to 13,100.
-That needs a new operation on the disk's port, and was not built.
+We thought that this needed a new operation on the disk's port. It did not: see below.
+
+## Large folders
+
+With ten four-hour channels a restart took 9 s and its check 106 s, and 70,000 files missed the 30 s that repair may take. Four things were in the way:
+
+- **The origin listed its folder before it joined.** Now it waits 0.1 s at most. Meanwhile a get asks the disk, and a put writes a draft and renames it, as an unlisted file may be the only good copy. Nothing is deleted, and it is not repaired.
+- **The first survey rested** nine times as long as it worked, like any other, while one after a snapshot held the loop for all of its length. Both now go in steps, with equal rests.
+- **The first scrub read one file at a time,** in order of checksum. It reads eight, and the live window first.
+- **Repair synced each file before it wrote the next.** A batch now writes sixteen, starts their write-back, and then syncs them. Rewinds can wait behind 256 small files, and not 16. That was not measured.
+
+`bench/archive.mjs origin` had 87,000 files of 48 bytes. All nodes shared two cores, on a machine with a load of over 100, and the programs took turns on one cluster:
+
+| | Before | After | After, but with no early write-back |
+|---|---|---|---|
+| Restart: ready | 1.7, 1.5 s | 0.70, 0.77 s | |
+| Restart: repaired | 37, 34 s | 12, 7.9 s | |
+| Empty folder: repaired | 71 s | 22 s | 34 s |
+
+The survey's and the scrub's shares were not measured apart, and ten channels were not run again. With real segments the bytes decide: 68 GB a channel, at `scrub_rate`.
 
 ## Compaction
 

@@ -38,6 +38,9 @@ class OpenFile {
       content.remove_prefix(check(::write(descriptor_, content.data(), content.size())));
   }
 
+  // Does not wait, and promises nothing. One commit of the file system then serves many files' syncs.
+  void begin_write_back() const { ::sync_file_range(descriptor_, 0, 0, SYNC_FILE_RANGE_WRITE); }
+
   // The next read goes to the device, but for pages that have not been written yet.
   void drop_cached() const { ::posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED); }
 
@@ -89,9 +92,11 @@ void create_durable_folder(const fs::path& folder) {
   sync_path(folder.parent_path());
 }
 
-void write_file(const fs::path& path, int mode, const Bytes& content) {
+void write_file(const fs::path& path, int mode, const Bytes& content, bool writes_back = false) {
   create_durable_folder(path.parent_path());
-  OpenFile(path, O_WRONLY | O_CREAT | mode).write(content.view());
+  const OpenFile file(path, O_WRONLY | O_CREAT | mode);
+  file.write(content.view());
+  if (writes_back) file.begin_write_back();
 }
 
 void check_reserve(const fs::path& root, const fs::space_info& space, std::size_t size) {
@@ -148,7 +153,7 @@ class FolderDisk final : public Disk {
   void write(Lane lane, std::string path, Bytes content, Done done) override {
     run(lane, std::move(done), [=, this] {
       if (fs::path(path).has_parent_path()) check_reserve(root_, gauge_(root_), content.size());
-      write_file(root_ / path, O_TRUNC, content);
+      write_file(root_ / path, O_TRUNC, content, lane == Lane::kBackground);
     });
   }
   void append(Lane lane, std::string path, Bytes content, Done done) override {

@@ -24,6 +24,9 @@ constexpr Duration kUsualWrite = 1s;
 // One in the background may wait for much else.
 constexpr Duration kHungRead = 60s;
 constexpr Duration kProbeInterval = 1s;
+// Time enough for a folder that cannot be read to stop the start.
+constexpr Duration kListingWait = 100ms;
+constexpr std::size_t kIndexedPerStep = 5000;        // Uploads wait for each step.
 constexpr std::size_t kHashedOffTheLoop = 64 << 10;  // A smaller one takes less than waking a thread.
 constexpr std::size_t kMaxWrites = 8192;
 constexpr std::uint64_t kMaxBytesInWrites = std::uint64_t{1} << 30;
@@ -52,23 +55,47 @@ void ObjectStore::soon(Callback callback, Value value) {
 }
 
 void ObjectStore::open(Disk::Done done) {
-  const auto on_listed = [this, done = std::move(done)](const Result<std::vector<Disk::File>>& files) {
-    if (!files) return done(fail("the data folder cannot be read: {}", files.error().message));
-    const Instant now = scheduler_.now();
-    for (const Disk::File& file : *files) {
-      if (file.name.ends_with(kDraftSuffix))
-        disk_.remove(Disk::Lane::kPublish, fmt::format("{}/{}", kFolder, file.name), [](const Result<>&) {});
-      const auto digest = Digest::from_hex(file.name);
-      if (!digest) continue;
-      // A corrupt length must not use up the scrub's allowance for hours.
-      const std::uint64_t size = std::min<std::uint64_t>(file.size, kLargestObject);
-      index_.emplace_hint(index_.end(), *digest, Copy{.size = size, .touched = now, .checked = false});
-      bytes_ += size;
-    }
-    unchecked_ = index_.size();
-    done({});
-  };
-  disk_.list(Disk::Lane::kPublish, kFolder, on_listed);
+  opened_ = std::move(done);
+  opening_timer_ = scheduler_.after(kListingWait, [this] { finish_opening({}); });
+  is_listing_ = true;
+  list_folder();
+}
+
+void ObjectStore::finish_opening(const Result<>& result) {
+  if (const Disk::Done done = std::exchange(opened_, nullptr)) done(result);
+}
+
+void ObjectStore::list_folder() {
+  disk_.list(Disk::Lane::kPublish, kFolder, [this](Result<std::vector<Disk::File>> files) {
+    listing_error_.reset();
+    if (files) return index_files(std::make_shared<std::vector<Disk::File>>(*std::move(files)));
+    const Error error{fmt::format("the data folder cannot be read: {}", files.error().message)};
+    listing_error_ = error;
+    listing_timer_ = scheduler_.after(kProbeInterval, [this] { list_folder(); });
+    finish_opening(fail(error));
+  });
+}
+
+void ObjectStore::index_files(const std::shared_ptr<std::vector<Disk::File>>& files) {
+  const Instant now = scheduler_.now();
+  for (std::size_t count = 0; count < kIndexedPerStep && !files->empty(); ++count, files->pop_back()) {
+    const Disk::File& file = files->back();
+    std::string_view name = file.name;
+    const bool is_draft = name.ends_with(kDraftSuffix);
+    if (is_draft) name.remove_suffix(kDraftSuffix.size());
+    const auto digest = Digest::from_hex(name);
+    if (is_draft && !(digest && writing(*digest)))
+      disk_.remove(Disk::Lane::kPublish, fmt::format("{}/{}", kFolder, file.name), [](const Result<>&) {});
+    if (is_draft || !digest) continue;
+    // A corrupt length must not use up the scrub's allowance for hours.
+    const std::uint64_t size = std::min<std::uint64_t>(file.size, kLargestObject);
+    if (!index_.try_emplace(*digest, Copy{.size = size, .touched = now, .checked = false}).second) continue;
+    bytes_ += size;
+    ++unchecked_;
+  }
+  is_listing_ = !files->empty();
+  if (!is_listing_) return finish_opening({});
+  listing_timer_ = scheduler_.after(1ms, [this, files] { index_files(files); });
 }
 
 bool ObjectStore::holds(const Digest& digest) const {
@@ -82,6 +109,7 @@ bool ObjectStore::about_to_hold(const Digest& digest) const {
 }
 
 Result<> ObjectStore::works() const {
+  if (listing_error_) return fail(*listing_error_);
   if (trouble_) return fail("cannot store segments: {}", trouble_->message);
   const auto has_hung = [now = scheduler_.now()](const auto& write) {
     return write.second.lane == Disk::Lane::kPublish && now - write.second.begun > kHungDisk;
@@ -139,11 +167,20 @@ void ObjectStore::add_write(Write write) {
 void ObjectStore::get(const Digest& digest, Disk::Lane lane, Found found) {
   if (const auto write = writes_.find(digest); write != writes_.end())
     return soon(std::move(found), write->second.body);
-  if (!index_.contains(digest)) return soon(std::move(found), std::nullopt);
-  read(digest, lane, std::move(found));
+  if (index_.contains(digest)) return read(digest, lane, std::move(found));
+  is_listing_ ? read_unlisted(digest, lane, std::move(found)) : soon(std::move(found), std::nullopt);
+}
+
+void ObjectStore::read_unlisted(const Digest& digest, Disk::Lane lane, Found found) {
+  disk_.read(lane, path_of(digest),
+             [this, digest, found = std::move(found)](const Result<std::optional<Bytes>>& file) {
+               const std::optional<Bytes> bytes = file.value_or(std::nullopt);
+               bytes ? verify(*bytes, digest, found) : found(std::nullopt);
+             });
 }
 
 void ObjectStore::discard(const Digest& digest, Instant untouched_since) {
+  if (is_listing_) return;  // The listing might bring it back into the index.
   const auto copy = index_.find(digest);
   if (copy != index_.end() && copy->second.touched < untouched_since && !writing(digest)) remove_file(digest);
 }
@@ -181,7 +218,7 @@ void ObjectStore::verify(Bytes bytes, const Digest& digest, Found found) {
 }
 
 void ObjectStore::begin_write(const Digest& digest) {
-  if (!index_.contains(digest)) return write_file(digest);
+  if (!index_.contains(digest)) return is_listing_ ? replace_file(digest) : write_file(digest);
   read(digest, writes_.at(digest).lane, [this, digest](const std::optional<VerifiedBody>& stored) {
     stored ? sync_file(digest) : replace_file(digest);
   });
@@ -194,7 +231,8 @@ void ObjectStore::write_file(const Digest& digest) {
   });
 }
 
-// A file that could not be read may still be good, so it stays until a synced one takes its place.
+// A file that could not be read, or is not listed yet, may be good, so it stays until a synced one takes its
+// place.
 void ObjectStore::replace_file(const Digest& digest) {
   const Disk::Lane lane = writes_.at(digest).lane;
   const std::string draft = path_of(digest).append(kDraftSuffix);
@@ -231,7 +269,7 @@ void ObjectStore::finish_write(const Digest& digest, const Result<>& result) {
     if (!trouble_) log::error("objects cannot be stored", {{"cause", result.error().message}});
     trouble_ = result.error();
     write_failures_.Increment();
-    if (!index_.contains(digest)) remove_file(digest);
+    if (!index_.contains(digest) && !is_listing_) remove_file(digest);
   }
   for (const Disk::Done& waiter : write.waiters) waiter(result);
 }

@@ -33,8 +33,10 @@ class ObjectStore {
   // Puts are refused while about so many bytes wait for the disk.
   void limit_writes(std::uint64_t bytes);
 
-  // Lists the folder. Call nothing else before it succeeds.
+  // Lists the folder. Call nothing else before it succeeds. It does not wait for the whole of a large folder.
   void open(Disk::Done done);
+  // Puts and gets work meanwhile, but index() and holds() may lack the files of earlier processes.
+  bool is_listing() const { return is_listing_; }
 
   // None calls back at once, so a callback may begin the next of a long series.
   void put(const VerifiedBody& body, Disk::Lane lane, Disk::Done done);
@@ -75,6 +77,10 @@ class ObjectStore {
 
   template <class Callback, class Value>
   void soon(Callback callback, Value value);
+  void list_folder();
+  void index_files(const std::shared_ptr<std::vector<Disk::File>>& files);
+  void finish_opening(const Result<>& result);
+  void read_unlisted(const Digest& digest, Disk::Lane lane, Found found);
   void read(const Digest& digest, Disk::Lane lane, Found found);
   void add_write(Write write);
   void begin_write(const Digest& digest);
@@ -89,6 +95,11 @@ class ObjectStore {
   Disk& disk_;
   metrics::Counter& damaged_;
   metrics::Counter& write_failures_;
+  Disk::Done opened_;
+  Handle opening_timer_;
+  Handle listing_timer_;
+  bool is_listing_ = false;
+  std::optional<Error> listing_error_;
   Index index_;
   std::uint64_t bytes_ = 0;
   std::size_t unchecked_ = 0;

@@ -78,8 +78,10 @@ void Reconciler::expect(std::span<const timeline::Object> objects) {
 
 void Reconciler::survey_now() {
   before_ = ledger_.state();
+  awaits_survey_ = true;
+  if (store_.is_listing()) return;
   begin_survey();
-  continue_survey(SIZE_MAX);
+  continue_survey(kSurveyedPerStep);
 }
 
 std::size_t Reconciler::count_missing() const {
@@ -87,8 +89,8 @@ std::size_t Reconciler::count_missing() const {
     const Digest& digest = awaited.first;
     return !store_.holds(digest) && !store_.about_to_hold(digest) && !repair_.is_missing(digest);
   };
-  const std::size_t missing =
-      repair_.missing() + store_.unchecked() + unread_pages_ + std::ranges::count_if(awaited_, is_late);
+  const std::size_t missing = repair_.missing() + store_.unchecked() + unread_pages_ +
+                              (awaits_survey_ ? 1 : 0) + std::ranges::count_if(awaited_, is_late);
   missing_gauge_.Set(static_cast<double>(missing));
   return missing;
 }
@@ -112,13 +114,18 @@ Duration Reconciler::survey_interval() const {
   return std::max(kSurveyInterval, kSurveyIntervalPerObject * std::ssize(store_.index()));
 }
 
+bool Reconciler::is_survey_urgent() const {
+  return awaits_survey_ || pages_.has_read_since(survey_.begun);
+}
+
 void Reconciler::tick() {
-  const bool is_due =
-      scheduler_.now() - survey_.begun >= survey_interval() || pages_.has_read_since(survey_.begun);
-  if (survey_.in_use.empty() && is_due) begin_survey();
+  const bool is_due = is_survey_urgent() || scheduler_.now() - survey_.begun >= survey_interval();
+  if (survey_.in_use.empty() && is_due && !store_.is_listing()) begin_survey();
   const Instant began = scheduler_.now();
   continue_survey(kSurveyedPerStep);
-  const Duration rest = std::clamp(kRestsPerStep * (scheduler_.now() - began), kStep, kReconcileTick);
+  const Duration step = scheduler_.now() - began;
+  const Duration rest =
+      survey_.is_urgent ? std::min(step, kStep) : std::clamp(kRestsPerStep * step, kStep, kReconcileTick);
   tick_ = scheduler_.after(survey_.in_use.empty() ? kReconcileTick : rest, [this] { tick(); });
   fetch_overdue();
   repair_.start_batches();
@@ -126,13 +133,18 @@ void Reconciler::tick() {
 }
 
 void Reconciler::begin_survey() {
-  survey_ = {.begun = scheduler_.now(), .deletable_before = deletable_before_};
+  survey_ = {
+      .begun = scheduler_.now(), .deletable_before = deletable_before_, .is_urgent = is_survey_urgent()};
   survey_.in_use.resize(UINT8_MAX + 1);
   survey_.channels_left = ledger_.channel_names();
 }
 
-void Reconciler::note_in_use(const timeline::Object& object, Repair::Urgency urgency) {
+void Reconciler::note_in_use(const timeline::Object& object) {
   survey_.in_use[first_byte(object.digest)].push_back(object.digest);
+  want_if_missing(object, Repair::Urgency::kArchived);
+}
+
+void Reconciler::want_if_missing(const timeline::Object& object, Repair::Urgency urgency) {
   if (store_.holds(object.digest) || awaited_.contains(object.digest)) return;
   store_.writing(object.digest) ? expect({&object, 1}) : repair_.want(object.digest, object.size, urgency);
 }
@@ -142,8 +154,10 @@ void Reconciler::note_in_use(const timeline::Object& object, Repair::Urgency urg
 // delete.
 std::size_t Reconciler::list_channel(const std::string& name) {
   std::size_t count = 0;
+  ledger_.state().for_each_object(
+      name, [this](const timeline::Object& object) { want_if_missing(object, Repair::Urgency::kLive); });
   ledger_.for_each_object(name, [&](const timeline::Object& object) {
-    note_in_use(object, Repair::Urgency::kLive);
+    note_in_use(object);
     ++count;
   });
   if (const timeline::Channel* channel = ledger_.state().channel(name)) {
@@ -159,7 +173,7 @@ std::size_t Reconciler::list_page(const timeline::PageRef& page) {
     ++survey_.unread_pages;
     return 1;
   }
-  for (const timeline::Object& object : contents->objects) note_in_use(object, Repair::Urgency::kArchived);
+  for (const timeline::Object& object : contents->objects) note_in_use(object);
   std::ranges::copy(contents->pages, std::back_inserter(survey_.pages_left));
   return contents->objects.size();
 }
@@ -177,6 +191,7 @@ void Reconciler::continue_survey(std::size_t budget) {
     const auto slice = static_cast<std::uint8_t>(survey_.in_use.size() - 1);
     if (slice == UINT8_MAX) pages_.forget_unused(survey_.begun);
     unread_pages_ = survey_.unread_pages;
+    awaits_survey_ = false;
     repair_.forget(slice, survey_.begun);
     std::vector<Digest>& in_use = survey_.in_use.back();
     std::ranges::sort(in_use);

@@ -51,6 +51,7 @@ class Reconciler {
     std::set<std::string> channels_left;        // Whose objects are not in `in_use` yet.
     std::vector<timeline::PageRef> pages_left;  // The same. The newest is last.
     std::size_t unread_pages = 0;
+    bool is_urgent = false;  // Repair waits for it.
   };
 
   // A copy that is probably on its way.
@@ -60,6 +61,7 @@ class Reconciler {
   };
 
   Duration survey_interval() const;
+  bool is_survey_urgent() const;
   void tick();
   void fetch_overdue();
   void begin_survey();
@@ -67,7 +69,8 @@ class Reconciler {
   // Each gives the number of objects.
   std::size_t list_channel(const std::string& name);
   std::size_t list_page(const timeline::PageRef& page);
-  void note_in_use(const timeline::Object& object, Repair::Urgency urgency);
+  void note_in_use(const timeline::Object& object);
+  void want_if_missing(const timeline::Object& object, Repair::Urgency urgency);
   void continue_survey(std::size_t budget);
   void delete_unused(std::uint8_t slice, std::span<const Digest> in_use);
 
@@ -86,6 +89,7 @@ class Reconciler {
   timeline::State before_ = ledger_.state();  // As of the last entry that follow() was given.
   Survey survey_;
   std::size_t unread_pages_ = 0;  // When a survey had last listed all that is in use.
+  bool awaits_survey_ = true;     // No survey has listed what the ledger has had since it last jumped.
   Instant deletable_before_ = Instant::min();
   bool barrier_under_way_ = false;
   Handle tick_;

@@ -8,8 +8,10 @@ namespace {
 const metrics::CounterDef kRepaired{"tidewave_origin_copies_repaired_total",
                                     "Missed, lost or corrupt copies that were fetched from another origin."};
 
-// Each stores one object at a time, so that repair leaves the disk's queue short for rewinds.
 constexpr std::size_t kBatchesAtOnce = 16;
+// Of each batch. Files that are written together share the cost of their syncs, but rewinds queue behind
+// them.
+constexpr std::size_t kStoredAtOnce = 16;
 // Or they would share a slow link so thinly that none ended.
 constexpr std::uint64_t kBytesAtOnce = 32 << 20;
 constexpr Duration kPauseForDisk = 2s;
@@ -81,7 +83,20 @@ void Repair::continue_batch(const Shared& batch) {
     bytes_in_batches_ -= batch->bytes;
     return start_batches();
   }
-  const std::size_t at = batch->next++;
+  // What the batch has not brought takes a request, and those go one at a time.
+  const std::size_t first = batch->next;
+  std::size_t end = first + 1;
+  while (end < std::min(first + kStoredAtOnce, batch->digests.size()) && batch->bodies[end]) ++end;
+  batch->next = end;
+  batch->under_way = end - first;
+  for (std::size_t at = first; at < end; ++at) obtain(batch, at);
+}
+
+void Repair::finish_one(const Shared& batch) {
+  if (--batch->under_way == 0) continue_batch(batch);
+}
+
+void Repair::obtain(const Shared& batch, std::size_t at) {
   if (batch->bodies[at]) return store(batch, batch->bodies[at]);
   fetcher_.fetch(batch->digests[at], /*urgent=*/false,
                  [this, batch, at](const std::optional<VerifiedBody>& body) {
@@ -93,7 +108,7 @@ void Repair::continue_batch(const Shared& batch) {
 }
 
 void Repair::store(const Shared& batch, const std::optional<VerifiedBody>& body) {
-  if (!body) return continue_batch(batch);
+  if (!body) return finish_one(batch);
   store_.put(*body, Disk::Lane::kBackground, [this, batch, digest = body->digest()](const Result<>& stored) {
     if (stored) {
       repaired_.Increment();
@@ -101,7 +116,7 @@ void Repair::store(const Shared& batch, const std::optional<VerifiedBody>& body)
     } else {
       paused_until_ = scheduler_.now() + kPauseForDisk;
     }
-    continue_batch(batch);
+    finish_one(batch);
   });
 }
 

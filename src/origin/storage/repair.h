@@ -40,12 +40,15 @@ class Repair {
     std::vector<Digest> digests;
     PeerFetcher::Bodies bodies;  // By place in `digests`.
     std::size_t next = 0;
+    std::size_t under_way = 0;
     std::uint64_t bytes = 0;
   };
   using Shared = std::shared_ptr<Batch>;
 
   Batch take_batch();
   void continue_batch(const Shared& batch);
+  void obtain(const Shared& batch, std::size_t at);
+  void finish_one(const Shared& batch);
   void store(const Shared& batch, const std::optional<VerifiedBody>& body);
 
   Scheduler& scheduler_;

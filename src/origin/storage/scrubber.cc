@@ -10,6 +10,7 @@ constexpr std::size_t kTicksPerPass = 15s / kScrubTick;
 constexpr std::size_t kFilesPerTick = 250;
 constexpr std::size_t kCostOfAFile = 512 << 10;
 constexpr std::size_t kMaxSyncs = 4;
+constexpr std::size_t kReadsInFirstPass = 8;  // At once. Later passes read one file at a time.
 
 }  // namespace
 
@@ -27,26 +28,38 @@ void Scrubber::check_next() {
   const ObjectStore::Index& index = store_.index();
   // Only the byte rate limits the first pass, which the origin needs in order to count as repaired, and the
   // pass after a bad file, which is seldom the only one.
-  const bool files_left = files_allowed_ > 0 || store_.unchecked() > 0 || suspects_ > 0;
-  if (reading_ || !files_left || bytes_allowed_ <= 0 || index.empty()) return;
-  auto next = index.upper_bound(last_checked_);
-  if (next == index.end()) {
-    last_checked_ = {};  // The next pass waits for a tick, or a small store would be read over and over.
-    return;
+  const auto may_read = [this] {
+    if (store_.unchecked() > 0) return reads_ < kReadsInFirstPass;
+    return reads_ == 0 && (files_allowed_ > 0 || suspects_ > 0);
+  };
+  while (!store_.is_listing() && bytes_allowed_ > 0 && may_read()) {
+    if (!live_.empty()) {
+      const auto copy = index.find(live_.back());
+      live_.pop_back();
+      if (copy != index.end() && !copy->second.checked) check(copy->first, copy->second);
+      continue;
+    }
+    const auto next = index.upper_bound(last_checked_);
+    if (next == index.end()) {
+      // The next pass waits for a tick, or a small store would be read over and over.
+      if (reads_ == 0) last_checked_ = {};
+      return;
+    }
+    last_checked_ = next->first;
+    if (store_.unchecked() == 0 || !next->second.checked) check(next->first, next->second);
   }
-  last_checked_ = next->first;
+}
+
+void Scrubber::check(const Digest& digest, const ObjectStore::Copy& copy) {
   if (files_allowed_ > 0) --files_allowed_;
   if (suspects_ > 0) --suspects_;
-  bytes_allowed_ -= static_cast<std::int64_t>(next->second.size);
-  reading_ = true;
-  const bool synced = next->second.synced.has_value();
-  const bool was_good = next->second.good;
-  store_.get(last_checked_, Disk::Lane::kBackground,
-             [this, synced, was_good](const std::optional<VerifiedBody>& body) {
-               if (body && !synced) sync(*body);
-               if (!body && was_good && store_.index().contains(last_checked_))
-                 suspects_ = store_.index().size();
-               reading_ = false;
+  bytes_allowed_ -= static_cast<std::int64_t>(copy.size);
+  ++reads_;
+  store_.get(digest, Disk::Lane::kBackground,
+             [this, digest, was = copy](const std::optional<VerifiedBody>& body) {
+               if (body && !was.synced) sync(*body);
+               if (!body && was.good && store_.index().contains(digest)) suspects_ = store_.index().size();
+               --reads_;
                check_next();
              });
 }

@@ -9,27 +9,34 @@ namespace tidewave::origin {
 class Scrubber {
  public:
   // `rate` is bytes a second. It must outlive this, and may change. While `must_yield`, it reads a tenth as
-  // much.
-  Scrubber(Scheduler& scheduler, ObjectStore& store, const ByteSize& rate, std::function<bool()> must_yield)
-      : scheduler_(scheduler), store_(store), rate_(rate), must_yield_(std::move(must_yield)) {
+  // much. It begins with `live`, from the back.
+  Scrubber(Scheduler& scheduler, ObjectStore& store, const ByteSize& rate, std::function<bool()> must_yield,
+           std::vector<Digest> live)
+      : scheduler_(scheduler),
+        store_(store),
+        rate_(rate),
+        must_yield_(std::move(must_yield)),
+        live_(std::move(live)) {
     tick();
   }
 
  private:
   void tick();
   void check_next();
+  void check(const Digest& digest, const ObjectStore::Copy& copy);
   void sync(const VerifiedBody& body);
 
   Scheduler& scheduler_;
   ObjectStore& store_;
   const ByteSize& rate_;
   std::function<bool()> must_yield_;
+  std::vector<Digest> live_;
   Digest last_checked_;
   // What may still be read before the next tick. A large object is paid for over several.
   std::int64_t bytes_allowed_ = 0;
   std::size_t files_allowed_ = 0;
   std::size_t suspects_ = 0;  // The files that are left of a whole pass since the last bad one.
-  bool reading_ = false;
+  std::size_t reads_ = 0;
   std::size_t syncs_ = 0;
   Handle tick_;
 };

@@ -97,7 +97,7 @@ void MemoryDisk::list(Lane /*lane*/, std::string folder,
     }
     return files;
   };
-  perform(other_time, effect, std::move(done));
+  perform(other_time + listing_time, effect, std::move(done));
 }
 
 void MemoryDisk::lose_power() {

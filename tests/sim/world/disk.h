@@ -39,6 +39,7 @@ class MemoryDisk : public Disk {
 
   Duration sync_time = 1ms;  // Each operation takes from half to all of its time.
   Duration other_time = 200us;
+  Duration listing_time{};  // What a large folder adds to a listing.
   bool full = false;        // Writes store part of their content and fail.
   bool unreadable = false;  // Reads fail, though the files are sound.
 
