@@ -32,11 +32,13 @@ struct Object {
   std::uint8_t holders = 0;  // Bit i: origin i had synced the bytes when they were published.
   // Equal for media that a player's demuxer takes as one stream (media/reading.h). Zero: unknown.
   std::uint32_t signature = 0;
+  std::uint32_t key_frame_end = 0;  // See media/key_frame.h.
 
   // Where the bytes were first stored is no part of what they are.
   bool operator==(const Object& other) const { return digest == other.digest && format == other.format; }
 
-  TIDEWAVE_TAGS(Object, (1, digest), (2, size), (3, format), (4, holders), (5, signature));
+  TIDEWAVE_TAGS(Object, (1, digest), (2, size), (3, format), (4, holders), (5, signature),
+                (6, key_frame_end));
 };
 
 }  // namespace tidewave::timeline

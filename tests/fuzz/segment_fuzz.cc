@@ -3,12 +3,14 @@
 #include <cstdint>
 
 #include "base/codec.h"
+#include "media/key_frame.h"
 #include "media/reading.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace tidewave;
   const std::string_view upload(reinterpret_cast<const char*>(data), size);
   media::is_headless_media(upload);
+  assert(media::key_frame_end(upload) <= size);
   for (const media::Reading& reading : {media::read(upload), media::read_headless(upload)}) {
     assert(codec::encode(reading).size() < 4096);
     const media::Description description = media::describe(reading);

@@ -17,6 +17,7 @@
 #include "ingest/parts/part_outbox.h"
 #include "ingest/parts/take_parts.h"
 #include "ingest/playlist/read_playlist.h"
+#include "media/key_frame.h"
 #include "timeline/names.h"
 
 namespace tidewave::ingest {
@@ -202,8 +203,10 @@ class Gateway::Parts {
                        credential_of(request).value_or(""), settings.of(where->channel)});
     }
     media::Reading reading = segments_.read(where->channel, bytes.view());
-    const timeline::Object object{
-        .digest = body->digest(), .size = static_cast<std::uint32_t>(size), .signature = reading.signature};
+    const timeline::Object object{.digest = body->digest(),
+                                  .size = static_cast<std::uint32_t>(size),
+                                  .signature = reading.signature,
+                                  .key_frame_end = media::key_frame_end(bytes.view())};
     const bool is_locked = segments_.is_locked(where->channel, size, reading);
     const Uploaded file{where->path, object, is_locked, sample_of(bytes.view()), std::move(reading)};
     if (!may_have_parts(*where)) return outbox_.send(id, file, size);

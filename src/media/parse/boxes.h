@@ -48,4 +48,11 @@ void read_track_fragment(std::string_view fragment, std::vector<Samples>& all);
 // From the same. False too if only the init segment could tell.
 bool begins_with_sync_sample(std::string_view fragment);
 
+struct FirstSample {
+  std::uint64_t offset = 0;  // From the start of its `moof`.
+  std::uint64_t size = 0;
+};
+// From the same. None if only the init segment, or a place in a whole file, could tell.
+std::optional<FirstSample> first_sample(std::string_view fragment);
+
 }  // namespace tidewave::media

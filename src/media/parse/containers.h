@@ -31,6 +31,9 @@ Reading read_transport_stream(std::string_view packets);
 Reading read_mp4(std::string_view boxes);
 Reading read_packed_audio(std::string_view bytes);
 
+// See media/key_frame.h.
+std::size_t key_frame_end_in_transport_stream(std::string_view packets);
+
 // These two are for bytes whose first 16 are wrong.
 Reading read_headless_mp4(std::string_view bytes);
 Reading read_headless_packed_audio(std::string_view bytes);

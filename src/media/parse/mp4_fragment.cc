@@ -88,4 +88,16 @@ bool begins_with_sync_sample(std::string_view fragment) {
   return (flags & 0x20) != 0 && is_sync(header, 8 + 8 * (flags & 1) + size_of_fields(flags & 0x1A));
 }
 
+std::optional<FirstSample> first_sample(std::string_view fragment) {
+  const std::string_view header = box_at(fragment, {"tfhd"});
+  const std::string_view run = box_at(fragment, {"trun"});
+  const std::uint64_t flags = number_at(header, 1, 3);
+  const std::uint64_t in_run = number_at(run, 1, 3);
+  const bool has_relative_offset = (flags & 1) == 0 && (in_run & 1) != 0;
+  std::uint64_t size = (flags & 0x10) == 0 ? 0 : number_at(header, 8 + size_of_fields(flags & 0xA), 4);
+  if ((in_run & 0x200) != 0) size = number_at(run, 8 + size_of_fields(in_run & 0x105), 4);
+  if (!has_relative_offset || size == 0) return std::nullopt;
+  return FirstSample{number_at(run, 8, 4), size};
+}
+
 }  // namespace tidewave::media

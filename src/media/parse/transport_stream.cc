@@ -12,9 +12,10 @@
 namespace tidewave::media {
 namespace {
 
-constexpr std::size_t kLongestSection = 1280;  // With its pointer field.
-constexpr std::size_t kLongestPes = 65541;     // Only video's can be longer.
-constexpr std::uint8_t kProgramMap = 2;        // A table_id.
+constexpr std::size_t kLongestSection = 1280;       // With its pointer field.
+constexpr std::size_t kLongestPes = 65541;          // Only video's can be longer.
+constexpr std::size_t kLongestVideoHeaders = 8192;  // An encoder's SEI messages may come first.
+constexpr std::uint8_t kProgramMap = 2;             // A table_id.
 
 // These three are for the packet at the front.
 std::uint32_t pid_of(std::string_view packets) {
@@ -160,9 +161,8 @@ auto find_header(UnitReader units, std::size_t size, const Read& read) {
 }
 
 Stream with_parameter_set(const UnitReader& units, const Stream& declared) {
-  constexpr std::size_t kSearched = 8192;  // An encoder's SEI messages may come first.
-  if (declared.codec == "avc1") return find_header(units, kSearched, read_h264).value_or(declared);
-  if (declared.codec == "hvc1") return find_header(units, kSearched, read_hevc).value_or(declared);
+  if (declared.codec == "avc1") return find_header(units, kLongestVideoHeaders, read_h264).value_or(declared);
+  if (declared.codec == "hvc1") return find_header(units, kLongestVideoHeaders, read_hevc).value_or(declared);
   return declared;
 }
 
@@ -206,6 +206,25 @@ void add_all_samples(std::string_view packets, Reading& reading) {
 }
 
 }  // namespace
+
+std::size_t key_frame_end_in_transport_stream(std::string_view packets) {
+  std::optional<std::uint32_t> video;
+  std::size_t end = 0;
+  for (auto rest = packets; rest.size() >= kTsPacketSize && rest.starts_with(kTsSyncByte);
+       rest.remove_prefix(kTsPacketSize)) {
+    if (begins_unit(rest) && pid_of(rest) == video) break;
+    if (!video && begins_unit(rest) && number_at(payload_of(rest), 0, 4) >> 4 == 0x1E) {
+      // Shaka Packager sets no random_access_indicator. A key frame needs its parameter sets anyway.
+      UnitReader units(rest, pid_of(rest));
+      units.next();
+      const std::string head = units.head(kLongestVideoHeaders);
+      if (!read_h264(data_of(head)) && !read_hevc(data_of(head))) return 0;
+      video = pid_of(rest);
+    }
+    if (pid_of(rest) == video) end = packets.size() - rest.size() + kTsPacketSize;
+  }
+  return end;
+}
 
 Reading read_transport_stream(std::string_view packets) {
   constexpr std::size_t kLongestHeaders = 280;  // Of a PES packet and its first audio frame.
