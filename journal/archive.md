@@ -50,10 +50,24 @@ A range that is over when its session begins ignores ceilings. Otherwise next we
 
 `EXT-X-START:TIME-OFFSET=0` worked in hls.js, and Shaka Player began 20 s late, at the live edge: it tests the offset for truth. It is now 0.001. And it is the master's last tag, as ffmpeg 9 refuses a master that has it before a variant.
 
+ffmpeg 9 still stopped with "Invalid data" when a start-over reached live, and we wrongly wrote that the tag was not the cause. Its debug log shows it fetching the master a second time, as a fifth media playlist.
+A proxy that took the tag out of the master alone let it play on, and one that took it out of the media playlists did not. So ffmpeg's masters have none, nor a packager's own.
+
 ## Delta updates
 
 One ad break made a delta send 117 of 120 entries, because Shaka Player does not count skipped discontinuities. No one text suits all. If `DISCONTINUITY-SEQUENCE` counts the skipped ones, Shaka Player and hls.js are right, but that is not
 what the specification means by it, and ExoPlayer adds the skipped ones itself. So long playlists take that form only for sessions that began in a web page. They now send 6 of 120. Live playlists are short, and stay as they were, for all.
+
+## I-frame playlists
+
+| Option | Why, or why not |
+|---|---|
+| Pass the packager's through | A second kind of feed in ingest, with byte ranges into files that it binds elsewhere. The playlist can come after the segment is listed, and ffmpeg's ladder has none |
+| The edge cuts the frame out on request | Nothing to store, but a second URL for each segment, with no checksum of its own, and `save` and other CDNs would hold the bytes twice |
+| **Note where the first key frame ends, at the upload** | One number in `Object`, which ingest already carries from the gateway to the slot. The playlist is the ordinary one with a `BYTERANGE` on each entry |
+
+Only the last was built. Its ranges end on the same byte as Shaka Packager's own, in fMP4 and MPEG-TS. That comparison caught a wrong guess: Shaka Packager sets no `random_access_indicator`, so we look for parameter sets.
+The cost is one picture for each segment, where a packager lists every key frame. Only the lowest variant is offered, as a cache fetches and checks a whole segment for each frame.
 
 ## Figures
 
@@ -61,13 +75,11 @@ what the specification means by it, and ExoPlayer adds the skipped ones itself. 
 
 ## Left open
 
-- An origin still has an index entry for each file, in one folder, and lists and checks them all at a start.
+- An origin still has an index entry for each file, in one folder, and [lists and checks them all after a start](origin-storage.md#large-folders).
 - Each retained event keeps its last live window and up to 230 references in the state: 35 to 100 KB, by the structs' sizes. Thousands of events would add up.
-- ffmpeg 9 stops with "Invalid data" when an fMP4 start-over reaches live. It plays the live and rewind playlists of the same event. `EXT-X-START` is not the cause, which was not found.
 - A range that lies wholly in an encoder's downtime gets a master, whose playlists are then 404.
 - A delta update joins all the pages of its range, for their date ranges.
-- I-frame playlists. Passing the packager's through would need a second kind of feed in ingest, with byte ranges into files that it binds elsewhere, and its playlist can come after the segment has been listed. It looks simpler
-  to have `media::read` note the length of each segment's first key frame, and write `EXT-X-I-FRAMES-ONLY` from the slots. That would also serve ffmpeg, which sends none. Thumbnails would be one more kind of track.
+- Thumbnail images. They would be one more kind of track in ingest, and our tests have no packager that writes them.
 
 ## Restoring a backup with holes
 

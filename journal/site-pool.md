@@ -33,7 +33,26 @@ A fetch now begins again only if its new route lacks that source.
 ## Admission
 
 What start-over viewers cost an edge in processor time and link is measured with everybody's. What was not measured is the path that old segments come by. While four of an edge's fills of them are over a second old, it turns away those who want to start over,
-and nobody else. A player has 4 s in hand at that point. It reacts and does not predict, so a crowd that arrives within a second or two can still overfill the path. And it cannot lower those who are playing, as their entries are listed already.
+and nobody else. A player has 4 s in hand at that point. It reacts and does not predict, so a crowd that arrives within a second or two can still overfill the path.
+
+## Lowering those who play the past
+
+A ceiling lowered the live viewers and left these on the top variant, since their entries are listed already. So live viewers came last.
+
+| Option | Why not |
+|---|---|
+| List other segments, or redirect to them | Promise 3 or promise 1. So a player that keeps its variant cannot be lowered at all |
+| A sliding playlist that runs behind live | It could be lowered, but nobody could seek |
+| Steer to a pathway with fewer variants | A single site has no steering, and DASH would need its own |
+| Refuse the high variants | It stops every player that does not adapt |
+| Hold the reply back, and then send it whole | hls.js takes its usual wait for the first byte out of its measure |
+| **Spread the body over time** | Chosen. The others were only reasoned |
+
+The rate is 1.25 times the ceiling for all variants, or a player would measure a fast link on the low one and come back up. The edge keeps a lower bound on each session's buffer, and finishes a segment while one more is left to play.
+That needs no allowance for the round trip: what a viewer loses there shortens the next reply.
+
+Under a ceiling of 400 kbit/s, hls.js and Shaka Player went from 900 to 300 kbit/s in 9 to 15 s, with no freeze over 0.2 s. hls.js began at an estimate of 47 Mbit/s on loopback, and needed six segments to forget it.
+That is too slow to prevent a stall in a sudden overload. The limit for late old segments has not been tried with players.
 
 ## Figures
 

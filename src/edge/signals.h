@@ -34,11 +34,13 @@ struct PlaylistId {
   std::string cdn_ticket;  // If its segments come from another CDN. See edge/cdn/overflow_urls.h.
   bool is_dash = false;  // An MPD, which has all tracks, or a segment that is asked for by its number alone.
   bool is_low_latency = false;
+  bool i_frames_only = false;
 
   manifest::View view(const timeline::State& state) const {
     manifest::View view{track, state.site(site), rewind,    site.empty(), for_chromium,
                         false, for_gstreamer,    for_script};
     view.low_latency = is_low_latency;
+    view.i_frames_only = i_frames_only;
     if (is_replay) view.site.ceilings = {};
     return view;
   }

@@ -26,7 +26,23 @@ std::string pathway_lines(const Master& master, const Offer& offer, std::size_t 
     if (!pathway.id.empty()) text += fmt::format(",PATHWAY-ID=\"{}\"", pathway.id);
     text += fmt::format("\n{}\n", uri(variant.track));
   }
+  for (const Variant& variant : offer.i_frame_variants) {
+    text += "#EXT-X-I-FRAME-STREAM-INF:" + attributes_of(variant, group_prefix);
+    if (!pathway.id.empty()) text += fmt::format(",PATHWAY-ID=\"{}\"", pathway.id);
+    text += fmt::format(",URI=\"{}{}{}{}\"\n", pathway.before, variant.track, kIFramesInfix, pathway.after);
+  }
   return text;
+}
+
+// Of the newest segment that begins with a key frame. Null if there is none.
+const media::Stream* video_with_key_frames(const timeline::Track& track) {
+  for (Number number = track.next; number-- > track.first;) {
+    const Slot& slot = track.at(number);
+    if (slot.object.key_frame_end == 0 || !slot.decoding) continue;
+    const auto video = std::ranges::find(slot.decoding->streams, media::Kind::kVideo, &media::Stream::kind);
+    return video == slot.decoding->streams.end() ? nullptr : &*video;
+  }
+  return nullptr;
 }
 
 }  // namespace
@@ -45,6 +61,26 @@ std::shared_ptr<const Master> offered_master(const Event& event, bool rewind) {
   return master;
 }
 
+// The variant's own BANDWIDTH is the only bound that holds for the key frames in pages, and those to come.
+std::vector<Variant> i_frame_variants(const Event& event, const Master& master) {
+  std::map<std::string_view, Variant> lowest;
+  for (const Variant& variant : master.variants) {
+    const media::Stream* video = video_with_key_frames(*event.tracks[variant.track]);
+    if (video == nullptr) continue;
+    Variant& chosen = lowest[video->codec_family()];
+    if (!chosen.codecs.empty() && chosen.bandwidth <= variant.peak_bandwidth()) continue;
+    chosen = {.track = variant.track,
+              .bandwidth = variant.peak_bandwidth(),
+              .codecs = {video->codec},
+              .width = video->width,
+              .height = video->height};
+  }
+  std::vector<Variant> variants;
+  variants.reserve(lowest.size());
+  for (auto& [codec, variant] : lowest) variants.push_back(std::move(variant));
+  return variants;
+}
+
 std::string write_master_playlist(const Master& master, const Offer& offer) {
   std::string text = "#EXTM3U\n";
   if (master.lines.empty() || !master.lines.front().starts_with("#EXT-X-VERSION:"))
@@ -59,7 +95,7 @@ std::string write_master_playlist(const Master& master, const Offer& offer) {
   }
   for (std::size_t index = 0; index < offer.pathways.size(); ++index)
     text += pathway_lines(master, offer, index);
-  return text + start;
+  return offer.omits_start ? text : text + start;
 }
 
 }  // namespace tidewave::manifest

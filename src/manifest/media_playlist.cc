@@ -216,6 +216,7 @@ class MediaWriter {
          to_seconds(skip_boundary(policy_)), to_seconds(policy_.effective_hold_back()),
          view_.low_latency ? fmt::format(",PART-HOLD-BACK={:.3f}", to_seconds(3 * policy_.part_target)) : "");
     if (view_.low_latency) line("#EXT-X-PART-INF:PART-TARGET={:.3f}", to_seconds(policy_.part_target));
+    if (view_.i_frames_only) line("#EXT-X-I-FRAMES-ONLY");
     if (view_.bounds) line("{}", kStartAtFirstSegment);
     line("#EXT-X-MEDIA-SEQUENCE:{}", first);
     line("#EXT-X-DISCONTINUITY-SEQUENCE:{}",
@@ -280,7 +281,10 @@ class MediaWriter {
     ObjectName name = ObjectName::of(slot.source, number, shown.object);
     const auto repeated =
         shown.marked && view_.skips_gaps ? repeated_for(*event_.tracks[source], number) : std::nullopt;
-    if (repeated) {
+    if (view_.i_frames_only) {
+      const std::uint32_t size = shown.marked ? 0 : shown.object.key_frame_end;
+      size == 0 ? line("#EXT-X-GAP") : line("#EXT-X-BYTERANGE:{}@0", size);
+    } else if (repeated) {
       const Slot& earlier = event_.tracks[source]->at(*repeated);
       name = ObjectName::of(earlier.source, repeated, earlier.object);
     } else if (shown.marked) {

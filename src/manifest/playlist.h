@@ -46,6 +46,7 @@ struct View {
   bool misses_skipped_breaks = false;
   std::optional<Bounds> bounds;  // In place of a window. See excerpts.h.
   bool low_latency = false;      // See low_latency.h. Only with the live window.
+  bool i_frames_only = false;    // List only the key frame that each segment begins with.
 
   timeline::Repeats repeats() const {
     if (skips_gaps) return timeline::Repeats::kIfChromiumCan;
@@ -88,15 +89,24 @@ struct Pathway {
   std::string after = ".m3u8";
 };
 
+// Follows the track in the URI of its I-frame playlist.
+inline constexpr std::string_view kIFramesInfix = "-iframes";
+
 struct Offer {
   std::vector<Pathway> pathways;
   // Leaves out higher variants, but never a family's lowest. Zero: no limit.
   std::uint64_t max_bandwidth = 0;
   std::string steering_uri;  // Empty: no content steering.
+  std::vector<timeline::Variant> i_frame_variants;
+  bool omits_start = false;  // Leaves out EXT-X-START.
 };
 
 // The event's master, with the highest BANDWIDTH and codec profiles of what its playlists still list.
 std::shared_ptr<const Master> offered_master(const Event& event, bool rewind);
+
+// For scrubbing: of each codec, the lowest variant whose segments begin with key frames. A cache fetches the
+// whole segment for each, so higher ones would cost far more.
+std::vector<timeline::Variant> i_frame_variants(const Event& event, const Master& master);
 
 std::string write_master_playlist(const Master& master, const Offer& offer);
 

@@ -105,7 +105,7 @@ class Saver {
         continue;
       }
       if (line.starts_with("#EXT-X-STREAM-INF:")) {
-        variant = std::regex_replace(std::string(line), pathway, "") + '\n';
+        variant = std::string(line) + '\n';
         continue;
       }
       std::string lines = std::exchange(variant, {}).append(line);
@@ -117,7 +117,7 @@ class Saver {
       } else if (line.starts_with("#EXT-X-CONTENT-STEERING:") || uri.ends_with(".m3u8")) {
         continue;
       }
-      master_ += lines + '\n';
+      master_ += std::regex_replace(lines, pathway, "") + '\n';
     }
     for (const std::string& uri : playlists) fetch_playlist(base() + uri);
     return {};
@@ -133,11 +133,13 @@ class Saver {
   }
 
   Result<> take_playlist(const std::string& path, std::string_view text) {
-    const auto parsed = hls::parse_media(text);
-    if (!parsed) return fail(parsed.error());
-    Duration length{};
-    for (const hls::Segment& segment : parsed->segments) length += segment.duration;
-    progress_.length = std::max(progress_.length, length);
+    if (!hls::has_tag(text, "EXT-X-I-FRAMES-ONLY")) {
+      const auto parsed = hls::parse_media(text);
+      if (!parsed) return fail(parsed.error());
+      Duration length{};
+      for (const hls::Segment& segment : parsed->segments) length += segment.duration;
+      progress_.length = std::max(progress_.length, length);
+    }
 
     const std::size_t folder = path.rfind('/') + 1;
     std::string plain;

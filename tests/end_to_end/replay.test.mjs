@@ -6,7 +6,7 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { Cluster } from "./support/cluster.mjs";
-import { each, openPlayers } from "./support/players.mjs";
+import { each, openPlayers, timeFreezes } from "./support/players.mjs";
 import { until } from "./support/process.mjs";
 import { FRAME_RATE, testCardCommand } from "./support/test-card.mjs";
 
@@ -107,6 +107,57 @@ test("the archive", async (t) => {
       await each(players, (player) => assertEndsAt(player, end));
     },
   );
+
+  await t.test("players scrub through key frames", async () => {
+    const url = `${from(20)}&end=${date(120)}`;
+    const [hls, shaka] = await Promise.all([open.browser("hls.js", url), open.browser("Shaka", url)]);
+    await each([hls, shaka], (player) => player.shows("start", () => true));
+    await shaka.page.evaluate(`player.trickPlay(8); document.querySelector("video").currentTime = 40`);
+    await hls.page.evaluate(`window.preview = player.createIFramePlayer();
+      player.detachMedia();
+      preview.attachMedia(Object.assign(document.querySelector("video"), { autoplay: false }))`);
+    for (const second of [60, 10, 84]) {
+      await hls.page.evaluate(`preview.loadMediaAt(${second + 1})`);
+      await hls.until(
+        `show second ${second}`,
+        () => hls.pictures.at(-1)?.frame === (20 + second) * FRAME_RATE,
+      );
+    }
+    const isKeyFrame = (/** @type {{frame: number}} */ { frame }) => frame % (2 * FRAME_RATE) === 0;
+    await shaka.until("show only key frames", () => shaka.pictures.slice(-10).every(isKeyFrame));
+    await Promise.all([hls.close(), shaka.close()]);
+  });
+
+  await t.test("a ceiling lowers players that have started over", async (t) => {
+    const players = await Promise.all([open.browser("hls.js", from(0)), open.browser("Shaka", from(0))]);
+    // Or it would load all of the past before the ceiling.
+    await players[0].page.evaluate("player.config.maxMaxBufferLength = 10");
+    const fetching = new Map(); // The kbit/s of each one's last video segment.
+    await each(players, (player) => {
+      player.page.on("response", (reply) => {
+        const kilobits = Number(reply.headers()["content-length"]) / 250;
+        if (reply.url().endsWith(".m4s") && kilobits > 70) fetching.set(player, kilobits);
+      });
+      return player.until(
+        "fetch the top variant",
+        () => fetching.get(player) > 800 && player.pictures.length > 10,
+      );
+    });
+    const freezes = timeFreezes(t, { "hls.js": players[0], Shaka: players[1] });
+    await cluster.command("ceiling", "site-0", "400k");
+    const began = performance.now();
+    await each(players, async (player) => {
+      await player.until("change down", () => fetching.get(player) < 400);
+      t.diagnostic(
+        `${player.name.split(" ")[0]} changed down after ${Math.round(performance.now() - began)} ms`,
+      );
+    });
+    t.diagnostic(`longest freezes: ${freezes()}`);
+    await Promise.all([
+      cluster.command("ceiling", "site-0", "0"),
+      ...players.map((player) => player.close()),
+    ]);
+  });
 
   const out = cluster.workspace.path("saved");
   const save = (end = 40) =>

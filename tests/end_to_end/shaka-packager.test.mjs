@@ -86,6 +86,31 @@ test("Shaka Packager", { concurrency: true }, async (t) => {
 
   await Promise.all([
     ...formats,
+    .../** @type {const} */ (["ts", "m4s"]).map((extension) =>
+      t.test(
+        `an I-frame playlist has each segment's first frame, as the packager's does: ${extension}`,
+        async () => {
+          const name = `frames-${extension}`;
+          const command = packagerCommand(clip, await foldersIn(name), extension);
+          await workspace
+            .start(command.map((word) => word.replace("stream=0,", "$&iframe_playlist_name=lo/i.m3u8,")))
+            .finished();
+          await broadcast(name, extension, [clip]);
+          const master = new URL("rewind.m3u8", cluster.masterUrl(name));
+          const uri = /^#EXT-X-I-FRAME-STREAM-INF:.*RESOLUTION=64x36,CODECS="avc1[^,]*".*URI="(.*)"/m.exec(
+            `${await download(master)}`,
+          );
+          /** Where the first range of each file ends. @param {Buffer} playlist */
+          const ends = (playlist) =>
+            [...`${playlist}`.matchAll(/BYTERANGE:(\d+)@(\d+)\n(?:#.*\n)*(.*)/g)]
+              .filter((entry, nth, all) => entry[3] !== all[nth - 1]?.[3])
+              .map(([, size, offset]) => Number(size) + Number(offset));
+          const listed = ends(await download(new URL(`${uri?.[1]}`, master)));
+          assert.equal(listed.length, SECONDS / 2);
+          assert.deepEqual(listed, ends(await readFile(workspace.path(`${name}/lo/i.m3u8`))));
+        },
+      ),
+    ),
     t.test("a restart brings one discontinuity and the new init segment", async () => {
       const session = await broadcast("restart", "m4s", [clip, otherClip]);
       const [{ entries, discontinuities, url }] = session.variants;

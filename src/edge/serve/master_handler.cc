@@ -215,8 +215,14 @@ std::string MasterHandler::master_playlist(const PendingRequest& pending,
                 .range = pending.where.range,
                 .is_replay = pending.where.is_replay,
                 .is_pull = pending.is_pull};
-  if (pending.is_pull)
-    return manifest::write_master_playlist(*master, {.pathways = {session_pathway(session)}});
+  const auto write = [&](manifest::Offer offer) {
+    // With that tag, ffmpeg 9 takes the master for one more rendition, and stops when it reaches live.
+    // A CDN gives one text to all players, and a range's media playlists have the tag too.
+    offer.omits_start = pending.is_pull ? pending.where.range.has_value() : pending.player == Player::kFfmpeg;
+    if (pending.where.rewind) offer.i_frame_variants = manifest::i_frame_variants(event, *master);
+    return manifest::write_master_playlist(*master, offer);
+  };
+  if (pending.is_pull) return write({.pathways = {session_pathway(session)}});
   const Configuration& configuration = *context_.configuration;
   const std::string& channel = pending.where.channel;
   const bool can_be_lowered = !(keeps_its_init(pending.player) && has_init_segments(event));
@@ -237,7 +243,7 @@ std::string MasterHandler::master_playlist(const PendingRequest& pending,
   const auto ceiling = ceilings.find(configuration.site);
   if (pending.where.is_replay && !pending.options.all_variants && ceiling != ceilings.end())
     offer.max_bandwidth = ceiling->second.in_force();
-  return manifest::write_master_playlist(*master, offer);
+  return write(std::move(offer));
 }
 
 }  // namespace tidewave::edge

@@ -119,6 +119,11 @@ overload::Grant ObjectHandler::charge(const PendingRequest& pending, const timel
   const std::optional<timeline::Number> number = pending.object.number;
   if (!number)
     return {.is_excess = !context_.control.charge_request(pending.responder, pending.session, now)};
+  // Scrubbing is no playing, and gets what is spare.
+  const auto& range = pending.options.range;
+  if (range && range->first == 0 && range->last && *range->last + 1 == located.object.key_frame_end &&
+      located.object.key_frame_end < located.object.size && !near_live(located))
+    return {.is_excess = true};
   // A packager may list an audio track as a variant too.
   const timeline::TrackId own = pending.object.track;
   overload::Segment segment = as_charged(event, own, *number, located);
@@ -169,16 +174,48 @@ void ObjectHandler::send(PendingRequest& pending, http::Response response, const
                          Instant now) {
   // A HEAD, a 304 or a small range does not count as playing.
   if (pending.object.number && !pending.options.head_only && 2 * response.body.size() > located.object.size) {
-    if (const timeline::Event* event =
-            context_.barrier.newest().event(pending.where.channel, pending.where.event))
-      context_.note_activity(pending, *event);
-    if (context_.control.sending(pending.responder, response, *pending.grant, pending.arrived, now))
+    const timeline::Event* event =
+        context_.barrier.newest().event(pending.where.channel, pending.where.event);
+    if (event != nullptr) context_.note_activity(pending, *event);
+    const bool is_throttled =
+        event != nullptr && throttle(pending, *event, located, response.body.size(), now);
+    if (!is_throttled &&
+        context_.control.sending(pending.responder, response, *pending.grant, pending.arrived, now))
       context_.meters.wait_began(Wait::kLink);
   }
   context_.answer(pending, std::move(response));
 }
 
+// Whether it has begun to. A live viewer who lags is left to catch up.
+bool ObjectHandler::throttle(const PendingRequest& pending, const timeline::Event& event,
+                             const timeline::Located& located, std::size_t size, Instant now) {
+  if (near_live(located) || pending.is_pull || !pending.grant || !event.master) return false;
+  const timeline::Event& holder = pending.archived ? pending.archived->excerpt : event;
+  const timeline::Track& track = *holder.tracks[pending.object.track];
+  const timeline::Number number = pending.object.number.value_or(0);
+  const timeline::Master& master = *event.master;
+  if (!track.has(number) ||
+      std::ranges::count(master.variants, pending.object.track, &timeline::Variant::track) == 0)
+    return false;
+  const Duration duration = track.at(number).duration;
+  if (static_cast<std::int64_t>(located.behind_live) * duration <= event.policy.listed_span(false))
+    return false;
+
+  const auto& ceilings = context_.barrier.newest().ceilings();
+  const auto ceiling = ceilings.find(context_.configuration->site);
+  const std::uint64_t limit = RewindThrottle::limit_for(
+      ceiling == ceilings.end() ? 0 : ceiling->second.in_force(), context_.actions.rewinds_are_late,
+      std::ranges::max_element(master.variants, {}, &timeline::Variant::bandwidth)->bandwidth);
+  const Duration time = throttle_.plan(pending.session, {number, duration, size}, limit, now);
+  if (time == 0s ||
+      !context_.control.begin_throttled(pending.responder, static_cast<double>(size), *pending.grant, now))
+    return false;
+  throttle_.spread(pending.responder, size, time, now);
+  return true;
+}
+
 void ObjectHandler::tick(Instant now, Observation& observation) {
+  throttle_.forget_idle(now);
   for (auto& [digest, waiting] : awaited_) {
     std::erase_if(waiting, std::mem_fn(&ParkedRequest::is_over));
     observation.waiting += waiting.size();

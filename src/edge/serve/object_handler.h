@@ -9,6 +9,7 @@
 
 #include "cache/segment_cache.h"
 #include "edge/serve/replies.h"
+#include "edge/serve/rewind_throttle.h"
 #include "edge/serve/worker_context.h"
 
 namespace tidewave::edge {
@@ -39,10 +40,13 @@ class ObjectHandler {
   void await(PendingRequest& pending, const timeline::Located& located);
   void on_fetched(const timeline::Located& located, const Result<VerifiedBody>& body, cache::Lookup lookup);
   void send(PendingRequest& pending, http::Response response, const timeline::Located& located, Instant now);
+  bool throttle(const PendingRequest& pending, const timeline::Event& event, const timeline::Located& located,
+                std::size_t size, Instant now);
 
   WorkerContext& context_;
   Fetch fetch_;
   cache::PageReader& pages_;
+  RewindThrottle throttle_{context_.loop, [this](double bytes) { context_.control.count_released(bytes); }};
   boost::unordered_flat_map<Digest, Ready, std::hash<Digest>> ready_;
   std::map<Digest, std::vector<ParkedRequest>> awaited_;  // An entry for each fetch under way.
 };

@@ -69,7 +69,10 @@ Resource parse_event_file(std::string_view file, Route& route) {
   }
   const std::size_t ending = file.find_first_of("-.");
   const auto track = parse_number<timeline::TrackId>(file.substr(0, ending));
-  if (!track || !parse_playlist_ending(file.substr(ending), route)) return Resource::kUnknown;
+  file.remove_prefix(ending);
+  route.i_frames_only = take_prefix(file, manifest::kIFramesInfix);
+  if (!track || !parse_playlist_ending(file, route)) return Resource::kUnknown;
+  if (route.i_frames_only && (route.is_dash || !route.rewind)) return Resource::kUnknown;
   route.track = *track;
   return route.is_dash && !route.is_replay ? Resource::kUnknown : Resource::kPlaylist;
 }

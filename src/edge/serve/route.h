@@ -9,6 +9,7 @@
 //   /live/<channel>/s/<token>/<event>/<track>-rewind.m3u8
 //   /live/<channel>/s/<token>/<event>/<track>-from-<ms>-<ms>.m3u8      after master.m3u8?start=
 //   /live/<channel>/s/<token>/<event>/<track>-replay-<ms>-<ms>.m3u8    the same, for a time that was over
+//   /live/<channel>/s/<token>/<event>/<track>-iframes-...              the key frames of any of these three
 //   /live/<channel>/s/<token>/<event>/<object name>
 //   /live/<channel>/s/<token>/<event>/<part name>          see manifest/low_latency.h
 //   /live/<channel>/manifest.mpd                           starts a DASH session, by a redirect to:
@@ -65,6 +66,7 @@ struct Route {
   bool is_dash = false;
   bool is_low_latency = false;        // Of a master.
   std::optional<std::uint32_t> part;  // With `track` and the object's number.
+  bool i_frames_only = false;
 };
 
 // The views refer to `path`.

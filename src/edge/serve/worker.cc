@@ -51,6 +51,7 @@ void Worker::handle(const http::Request& request, http::Responder responder) {
                          .client = request.client};
   pending.where.range = route.range;
   pending.where.is_replay = route.is_replay;
+  pending.where.i_frames_only = route.i_frames_only;
   pending.where.is_dash = route.is_dash;
   pending.where.is_low_latency = route.is_low_latency;
   pending.stored_version = context_.configuration->stored_version;

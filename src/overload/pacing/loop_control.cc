@@ -51,9 +51,7 @@ bool LoopControl::charge_request(const http::Responder& responder, SessionId ses
   carry(responder, session, now);
   const bool is_within_share = shares_.charge(session, now);
   ++usage_.reloads;
-  pacer_.charge(kSmallReply);
-  usage_.delivered_bytes += kSmallReply;
-  usage_.released_bytes += kSmallReply;
+  count_released(kSmallReply);
   if (is_within_share) usage_.needed_bytes += kSmallReply;
   usage_.requests += is_within_share ? 1 : 0;
   return is_within_share;
@@ -95,12 +93,30 @@ void LoopControl::await_spare(const http::Responder& responder, double bytes, st
   spare_.wait(bytes == 0 ? now - kReaction : now, {bytes + kRequestBytes, now, is_wanted, release});
 }
 
-bool LoopControl::sending(const http::Responder& responder, const http::Response& response,
-                          const Grant& grant, Instant arrived, Instant now) {
-  const auto bytes = static_cast<double>(response.body.size());
+void LoopControl::count_segment(double bytes, const Grant& grant) {
   if (!grant.is_excess) usage_.bytes += bytes;
   if (grant.is_needed) usage_.needed_bytes += bytes;
   usage_.media_seconds += to_seconds(grant.media);
+}
+
+void LoopControl::count_released(double bytes) {
+  pacer_.charge(bytes);
+  usage_.delivered_bytes += bytes;
+  usage_.released_bytes += bytes;
+}
+
+bool LoopControl::begin_throttled(const http::Responder& responder, double bytes, const Grant& grant,
+                                  Instant now) {
+  if (!pacer_.take(0, now) || !turns_.take(bytes + kRequestBytes, now)) return false;
+  count_segment(bytes, grant);
+  ++Connection::of(responder).segments;
+  return true;
+}
+
+bool LoopControl::sending(const http::Responder& responder, const http::Response& response,
+                          const Grant& grant, Instant arrived, Instant now) {
+  const auto bytes = static_cast<double>(response.body.size());
+  count_segment(bytes, grant);
   if (grant.is_excess) pacer_.charge(bytes);
   const bool has_turn = grant.is_excess || turns_.take(bytes + kRequestBytes, now);
   if (grant.is_excess || (has_turn && pacer_.take(bytes, now))) {

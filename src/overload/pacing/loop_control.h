@@ -34,6 +34,11 @@ class LoopControl {
   // Call just before sending a segment. Says whether it will wait for the link.
   bool sending(const http::Responder& responder, const http::Response& response, const Grant& grant,
                Instant arrived, Instant now);
+  // In place of sending(), for a reply that the caller lets go slowly, so that its delivery says nothing of
+  // the link. False while others wait for the link or the processor.
+  bool begin_throttled(const http::Responder& responder, double bytes, const Grant& grant, Instant now);
+  // For bytes that leave without being sampled.
+  void count_released(double bytes);
 
   void note(const SessionActivity& activity) { activities_.push_back(activity); }
   void on_closed(http::ConnectionState& state, Instant now);
@@ -57,6 +62,7 @@ class LoopControl {
   void let_go(const Reply& reply);
   Connection& carry(const http::Responder& responder, SessionId session, Instant now);
   void vacate(Connection& connection, Instant now);
+  void count_segment(double bytes, const Grant& grant);
   void count_excess(double bytes);
   void flush_activity(Instant now);
 

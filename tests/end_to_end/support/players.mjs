@@ -108,7 +108,7 @@ function startInPage({ library, url, bars, settings }) {
   Object.defineProperty(navigator, "onLine", { value: true });
 
   if (library === "hls.js") {
-    const hls = new page.Hls();
+    const hls = (page.player = new page.Hls());
     hls.on(page.Hls.Events.ERROR, (/** @type {string} */ _, /** @type {any} */ error) => {
       if (error.fatal) page.onFailure(error.details);
     });

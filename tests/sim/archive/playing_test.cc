@@ -101,6 +101,16 @@ TEST_F(Sealed, AStartOverBeginsAtItsTimeAndEndsWhenASegmentReachesItsEnd) {
   EXPECT_EQ(first_segment(from(412)), content(1, 202));
 }
 
+// ffmpeg 9 would play such a master as a rendition too, and stop at its first reload.
+TEST_F(Sealed, FfmpegGetsItsStartOnlyInMediaPlaylists) {
+  start();
+  publish(10);
+  const std::string ffmpeg = "User-Agent: Lavf/63.1.100\r\n";
+  EXPECT_THAT(get("edge-0", "/live/match/" + from(0), ffmpeg).body.view(),
+              AllOf(HasSubstr("STREAM-INF"), Not(HasSubstr("EXT-X-START"))));
+  EXPECT_THAT(text(join(from(0), ffmpeg)), HasSubstr("#EXT-X-START:"));
+}
+
 TEST_F(Sealed, WithoutDatesTheTimeIsThatOfPublication) {
   has_dates = false;
   start();
