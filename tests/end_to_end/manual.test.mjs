@@ -10,14 +10,13 @@ import { documentedCommand } from "./support/media.mjs";
 import { Operator, pidOf, printed } from "./support/operator.mjs";
 import { ROOT, until } from "./support/process.mjs";
 
-const WRITTEN_BY_HAND = ["data-folder", "http", "ingest", "scenarios", "terms"].map(
-  (name) => `docs/reference/${name}.md`,
-);
+const GENERATED = ["settings", "metrics", "commands"];
 const PAGES = [
   "README.md",
-  ...readdirSync(join(ROOT, "docs")).map((name) => `docs/${name}`),
-  ...WRITTEN_BY_HAND,
-].filter((name) => name.endsWith(".md"));
+  ...["docs", "docs/reference"].flatMap((folder) =>
+    readdirSync(join(ROOT, folder)).map((name) => `${folder}/${name}`),
+  ),
+].filter((page) => page.endsWith(".md") && !GENERATED.some((name) => page === `docs/reference/${name}.md`));
 
 /** @param {string} page */
 function read(page) {
@@ -52,7 +51,7 @@ async function type(operator, lines) {
 
 test("the references are current; `make docs` rewrites them", async (t) => {
   const operator = await Operator.begin(t);
-  for (const page of ["settings", "metrics", "commands"]) {
+  for (const page of GENERATED) {
     assert.equal(read(`docs/reference/${page}.md`), await operator.run(`tidewave reference ${page}`));
   }
   assert.equal(read("docs/reference/openapi.json"), await operator.run("tidewave reference openapi"));
