@@ -1,4 +1,4 @@
-// dash.js and Shaka Player play manifest.mpd through all that docs/dash.md lists.
+// dash.js and Shaka Player play manifest.mpd through all that docs/reference/playback.md lists.
 import assert from "node:assert/strict";
 import { test } from "node:test";
 

@@ -1,4 +1,4 @@
-// hls.js and Shaka Player play low-latency.m3u8 from ffmpeg, through all that docs/low-latency.md lists.
+// hls.js and Shaka Player play low-latency.m3u8 from ffmpeg, through all that docs/reference/low-latency.md lists.
 import assert from "node:assert/strict";
 import { test } from "node:test";
 

@@ -1,4 +1,4 @@
-// The commands of docs/parts.md on a running cluster, while an origin and the encoder die in mid-segment.
+// The commands of docs/low-latency.md on a running cluster, while an origin and the encoder die in mid-segment.
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { symlink } from "node:fs/promises";
@@ -71,7 +71,7 @@ test(
 
     const watchers = await Promise.all(
       Object.entries(recipes).map(async ([channel, heading]) => {
-        const [, , text] = await documentedCommand("docs/parts.md", heading);
+        const [, , text] = await documentedCommand("docs/low-latency.md", heading);
         const script = text.replace("match@", `${channel}@`).replace(/^tidewave/, "exec tidewave");
         const start = () => workspace.start(["bash", "-c", script], environment);
         const sender = start();

@@ -1,4 +1,4 @@
-// Real players watch one broadcast side by side, in MPEG-TS and in fMP4, through all that docs/players.md lists.
+// Real players watch one broadcast side by side, in MPEG-TS and in fMP4, through all that docs/reference/playback.md lists.
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -157,7 +157,7 @@ test("real players", async (t) => {
     }
   });
 
-  // After an outage of under a second, Shaka loses count of a longer one unless it ignores dates: see docs/players.md.
+  // After an outage of under a second, Shaka loses count of a longer one unless it ignores dates: see docs/reference/playback.md.
   const undated = await players.browser("Shaka", `${site.url}/live/fmp4/master.m3u8`, IGNORE_DATES);
   everyone.push(undated);
 
@@ -239,7 +239,7 @@ test("Shaka Player keeps its place through two dated outages", async (t) => {
     }),
   );
   await each(watches, ({ shaka }) => shaka.shows("start", () => true));
-  // A rendition that it loads once an outage has slid out is off by that outage, on any server: see docs/players.md.
+  // A rendition that it loads once an outage has slid out is off by that outage, on any server: see docs/reference/playback.md.
   await each(watches, ({ shaka }) => shaka.choose(TOP));
 
   for (const short of [[SOUND], [LOWEST, MIDDLE, TOP]]) {

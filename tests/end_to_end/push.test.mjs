@@ -1,4 +1,4 @@
-// `tidewave push` with real encoders, on a running cluster. The recipes are those of docs/push.md.
+// `tidewave push` with real encoders, on a running cluster. The recipes are those of docs/encoders.md.
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { existsSync, readFileSync } from "node:fs";
@@ -93,7 +93,7 @@ test("push", { concurrency: true }, async (t) => {
 
   /** @param {string} heading @param {string} channel @param {(text: string) => string} [edit] */
   async function recipe(heading, channel, edit = (text) => text) {
-    const [, , text] = await documentedCommand("docs/push.md", heading);
+    const [, , text] = await documentedCommand("docs/encoders.md", heading);
     const PATH = `${dirname(TIDEWAVE)}:${workspace.folder}:${process.env.PATH}`;
     const line = edit(text).replace("match@", `${channel}@`).replace("0.0.0.0", "127.0.0.1");
     return workspace.start(["bash", "-c", `exec ${line}`], {
@@ -210,7 +210,7 @@ test("push", { concurrency: true }, async (t) => {
     }),
 
     t.test("a script's SCTE-35 tags reach viewers, and a wrong token is shown and fails", async () => {
-      const [, tags] = /```m3u8\n([^`]*)/.exec(await readFile(join(ROOT, "docs/push.md"), "utf8")) ?? [];
+      const [, tags] = /```m3u8\n([^`]*)/.exec(await readFile(join(ROOT, "docs/encoders.md"), "utf8")) ?? [];
       const head = "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-PROGRAM-DATE-TIME:2027-01-01T00:00:00.000Z";
       const files = {
         "master.m3u8": "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1000\nv.m3u8\n",

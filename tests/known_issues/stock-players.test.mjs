@@ -1,4 +1,4 @@
-// One of the faults that docs/players.md lists: Shaka Player stops at the fourth lost segment of sound in a row.
+// One of the faults that docs/reference/playback.md lists: Shaka Player stops at the fourth lost segment of sound in a row.
 import { test } from "node:test";
 
 import { Cluster } from "../end_to_end/support/cluster.mjs";

@@ -13,7 +13,7 @@ const [element, url, videoSink] = System.programArgs;
 Gst.init(null);
 const player = Gst.ElementFactory.make(element, null);
 player.set_property("uri", url);
-// Left to measure its link, the old one switches as it starts, and on fMP4 may then hang: see docs/players.md.
+// Left to measure its link, the old one switches as it starts, and on fMP4 may then hang: see docs/reference/playback.md.
 if (element === "playbin" && url.includes("/fmp4/")) player.set_property("connection-speed", 100_000);
 player.set_property("video-sink", Gst.parse_bin_from_description(videoSink, true));
 player.set_property("audio-sink", Gst.parse_launch("fakesink sync=true"));

@@ -26,7 +26,7 @@ export const FORMATS = {
   fmp4: (folder) =>
     hls(
       folder,
-      // With a separate sound track at 48 kHz, Chromium may jump back to its start on any server: see docs/players.md.
+      // With a separate sound track at 48 kHz, Chromium may jump back to its start on any server: see docs/reference/playback.md.
       ...words("-ar 44100"),
       ...words("-hls_segment_type fmp4 -hls_segment_options movflags=+frag_discont -var_stream_map"),
       "v:0,agroup:a v:1,agroup:a v:2,agroup:a a:0,agroup:a,default:yes",
