@@ -68,5 +68,30 @@ TEST(LostStarts, ANumberThatTwoProcessesHaveUsedCountsAsNone) {
   expect_right(Naming::kFixedNumber, "proxy", {24000187});
 }
 
+TEST(LostStarts, EntriesThatStillWaitDoNotGetTheSuccessorsInitSegmentOrKey) {
+  expect_right(Naming::kFixedNumber, "bad_link", {25000069, 26000127});
+  expect_right(Naming::kFixedNumber, "stall", {25000086});
+  expect_right(Naming::kFixedNumber, "outage", {25000180});
+}
+
+TEST(LostStarts, AFileIsADeadProcesssIfWhatCameWithItWas) {
+  expect_right(Naming::kReusedNames, "stall", {26000121});
+  expect_right(Naming::kReusedNames, "takeovers", {26000041});
+  expect_right(Naming::kReusedNames, "late_close", {25000133});
+}
+
+TEST(LostStarts, WhatAProxyDeliversLateShowsNoProcessAlive) {
+  expect_right(Naming::kFixedNumber, "proxy", {25000133, 25000142, 26000006, 26000008, 26000123, 26000142});
+  expect_right(Naming::kReusedNames, "proxy", {25000098, 25000123, 26000008, 26000077});
+}
+
+TEST(LostStarts, APlaylistAfterASignOfARestartIsNotCalledPublished) {
+  expect_right(Naming::kFixedNumber, "stall", {26000023});
+}
+
+TEST(LostStarts, ARestartTakesThePlaceOfADiscontinuityThatNeverGotItsSegment) {
+  expect_right(Naming::kNewNames, "storm", {26000162});
+}
+
 }  // namespace
 }  // namespace tidewave::packager

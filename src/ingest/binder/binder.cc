@@ -254,7 +254,9 @@ tl::expected<Run*, Verdict> run_for(ChannelDraft& channel, const std::vector<con
       };
       const bool must_wait = match.fit.awaits_run ||
                              (match.fit.is_untied && channel.upload_time() < arrival.times.done + kDoubt);
-      if (must_wait && std::ranges::none_of(playlist.segments, has_come))
+      // Behind a proxy it may be the last run's, whose segment has come.
+      if (must_wait && !(arrival.via_proxy && match.run->reuses_names) &&
+          std::ranges::none_of(playlist.segments, has_come))
         return refuse(Kind::kOvertakes, fmt::format("waiting for {}", newest));
       if (match.fit.awaits_run ||
           (!match.run->is_numbered() && channel.upload_time() < arrival.times.done + kDoubt))
@@ -376,18 +378,11 @@ void put_off_end(ChannelDraft& channel, const Arrival& arrival) {
   if (ended != nullptr) channel.walker().note_upload(ended->source);
 }
 
-// Such a playlist may be all that shows a dead process, whose files its successor must not get.
 void note_if_held(ChannelDraft& channel, const Arrival& arrival) {
-  constexpr std::size_t kMostHeld = 16;
   if (arrival.is_unique || arrival.times.sent != arrival.times.latest ||
       channel.upload_time() <= arrival.times.sent + kDoubt)
     return;
-  std::set<UploadTime>& held = channel.edit<LabelNote>(text_of(arrival.label)).held_playlists;
-  const auto near = held.lower_bound(arrival.times.sent - kDoubt);
-  if (near != held.end() && *near >= arrival.times.sent && *near < arrival.times.sent + kDoubt) return;
-  if (near != held.end() && *near < arrival.times.sent) held.erase(near);
-  held.insert(arrival.times.sent);
-  if (held.size() > kMostHeld) held.erase(held.begin());
+  note_orphan_playlist(channel, arrival.label, arrival.times.sent);
 }
 
 // Only a content of the sender's newest run counts, as that run itself writes over those of the last.

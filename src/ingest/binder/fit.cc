@@ -85,12 +85,14 @@ class Comparison {
     return repeats && !is_a_sound_copy ? Kind::kRepeats : Kind::kKnown;
   }
 
-  // How far the run has got. With no number, a playlist that seems held up may be a dead process's.
+  // How far the run has got. With no number, or behind a proxy, a playlist that seems held up may be a dead
+  // process's.
   UploadTime others_reached() const {
-    if (run_.is_numbered()) return run_.made;
+    if (run_.is_numbered() && !run_.via_proxy) return run_.made;
     UploadTime reached = run_.made - kMostLag;
-    for (const auto& [key, feed] : channel_.all<Feed>(feed_key(run_.id, "")))
-      reached = std::max(reached, feed->paced);
+    for (const auto& [key, feed] : channel_.all<Feed>(feed_key(run_.id, ""))) {
+      if (!run_.via_proxy || feed->listed >= feed_.listed) reached = std::max(reached, feed->paced);
+    }
     return reached;
   }
 

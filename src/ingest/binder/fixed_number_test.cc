@@ -105,5 +105,66 @@ TEST_F(FixedNumber, NoReceiverCanTellRetriesFromARestartThatSuppliesWhatWasLost)
   EXPECT_EQ(newest_init(1), "own");
 }
 
+// One process retries its init segment within the 2.5 s of clause 6. Its twin dies, and the next sends one.
+TEST_F(FixedNumber, NoReceiverCanTellALateInitSegmentFromARestarts) {
+  for (const char* init : {"own", "next"}) {
+    channel = init;
+    const auto reply = fmp4.start_push(0);
+    wait(1500ms);
+    put("init.mp4", init, 0, v.label);
+    EXPECT_EQ(await(reply).status, 200);
+  }
+  EXPECT_KNOWN_ISSUE("restart-unseen", newest_init(), /*wanted=*/Ne("next"), /*today=*/"next");
+  channel = "own";
+  EXPECT_EQ(newest_init(), "own");
+}
+
+// One process sends its playlists again, as none has had 200. Its twin restarts, and loses all its segments.
+TEST_F(FixedNumber, NoReceiverCanTellPlaylistsThatAreRetriedFromARestartThatLostItsSegments) {
+  int status = 0;
+  for (const char* history : {"retries", "restarts"}) {
+    channel = history;
+    EXPECT_EQ(v.list(0), 202);
+    wait(2s);
+    EXPECT_EQ(v.list(1), 202);
+    wait(1400ms);
+    next_age = 3400ms;
+    v.upload(0);
+    v.upload(1);
+    wait(4s);
+    next_age = 3400ms;
+    v.upload(2);
+    wait(1s);
+    for (const int number : {0, 1, 2}) {
+      wait(2s);
+      status = v.list(number);
+    }
+    EXPECT_EQ(listed(0), "v0 v1 v2");
+  }
+  EXPECT_KNOWN_ISSUE("restart-unseen", status, /*wanted=*/Ne(200), /*today=*/200);
+}
+
+// One process stalls, and goes on at the numbers that its clock gives, with w ahead of v. Its twin restarts.
+TEST_F(FixedNumber, NoReceiverCanTellARenditionThatComesBackFromARestartThatAnotherHasJoined) {
+  for (const char* history : {"stalls", "restarts"}) {
+    channel = history;
+    put_master();
+    const auto from = [](Encoder encoder, int second) {
+      encoder.first = 1'800'000'000 + second;
+      encoder.tags[encoder.first] = fmt::format("#EXT-X-PROGRAM-DATE-TIME:2027-01-15T08:00:0{}Z", second);
+      return encoder;
+    };
+    broadcast({from(v, 1)}, 1'800'000'001, 1'800'000'002);
+    wait(4s);
+    broadcast({from(w, 7)}, 1'800'000'007, 1'800'000'009);
+    from(v, 7).upload(1'800'000'007);
+    EXPECT_EQ(from(v, 7).push(1'800'000'008), 200);
+  }
+  EXPECT_KNOWN_ISSUE("restart-unseen", listed(0), /*wanted=*/HasSubstr("|"),
+                     /*today=*/"v1800000001 gap gap v1800000007 v1800000008");
+  channel = "stalls";
+  EXPECT_EQ(listed(0), "v1800000001 gap gap v1800000007 v1800000008");
+}
+
 }  // namespace
 }  // namespace tidewave::ingest

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "ingest/binder/key_trial.h"
+#include "ingest/binder/ties.h"
 #include "ingest/binder/turns.h"
 #include "ingest/ledger/keeping.h"
 #include "ingest/limits.h"
@@ -42,17 +43,21 @@ class Candidates {
   std::vector<const File*> files_;
 };
 
+bool is_key(const File& file) {
+  return file.sample.size() == kCipherBlock;
+}
+
 // Whether it was sent after a restart, and not along with the entry's playlist.
 bool follows_run(const Run& run, const Entry& entry, const File& file) {
   return file.times.sent >= std::max(run.replaced, entry.times.sent + kOnTime);
 }
 
-// Whether a playlist has been sent since, and before the run's media began. Its process is dead.
+// Whether a playlist has been sent with it or since, and before the run's media began. Its process is dead.
 bool precedes_earlier_playlist(const ChannelDraft& channel, const Run& run, const File& file) {
   const auto* label = channel.find<LabelNote>(text_of(run.label));
   // A run that was first heard with a full window may be older than it seems.
   if (label == nullptr || run.first_listed - run.began > run.target * 5 / 2) return false;
-  const auto next = label->held_playlists.upper_bound(file.times.sent);
+  const auto next = label->held_playlists.upper_bound(file.times.sent - kSlack);
   return next != label->held_playlists.end() && *next < run.began;
 }
 
@@ -348,7 +353,7 @@ class SharedLookup {
     // A playlist on a closed connection may be far older than its arrival.
     if (entry_.times.sent < entry_.times.latest && !feed_.tag)
       own.prefer([&](const File& file) { return file.run != 0 || !may_be_a_successors(file); });
-    if (run_.via_proxy && !run_.label.start && !own.agree()) return tl::unexpected(Outcome::kBehindProxy);
+    if (is_confused_by_proxy(own)) return tl::unexpected(Outcome::kBehindProxy);
     if ((own.oldest().run == 0 || own.oldest().times.latest > sent_by) && may_be_a_successors(own.oldest()))
       return tl::unexpected(Outcome::kSharedMissing);
     sent_by = std::max(sent_by, own.oldest().times.latest);
@@ -380,6 +385,8 @@ class SharedLookup {
             fixed.run == 0 && !is_at_tag_ && (!is_early(fixed) || may_be_for_the_second_segment());
         if (may_be_the_runs && !fixed.is_like(later.newest()))
           return tl::unexpected(Outcome::kSharedReplaced);
+        if (fixed.run == 0 && !fixed.is_like(later.newest()) && may_be_a_successors(later.newest()))
+          return tl::unexpected(Outcome::kSharedMissing);
         return &later.newest();
       }
       if (channel_.now() < entry_.listed + kDoubt) return tl::unexpected(Outcome::kInDoubt);
@@ -402,6 +409,18 @@ class SharedLookup {
     return &fixed;
   }
 
+  // A proxy hides when a file was sent, so neither of two contents can be preferred. Nor does it excuse an
+  // early init segment once a restart has shown.
+  bool is_confused_by_proxy(const Candidates& own) const {
+    if (!run_.via_proxy || run_.is_numbered()) return false;
+    const bool shares_number = run_.label.start && run_.previous == 0 && has_two_contents(name_);
+    if (!own.agree() || shares_number)
+      return !run_.label.start || (path_ == entry_.segment.init_path && !feed_.tag);
+    const File& file = own.newest();
+    return file.run == 0 && run_.is_start && is_older_than_media(file) &&
+           has_restart_sign(channel_, run_.label, file.times.done + kDoubt);
+  }
+
   // Whether nothing was rewritten under the number before its first playlist. One process may replace a file
   // right after that, for a discontinuity.
   bool may_be_for_the_second_segment() const {
@@ -422,17 +441,22 @@ class SharedLookup {
   // Whether it was sent after the segment's process was last known to be alive. What follows a discontinuity
   // may be a restart's, that has read its playlist back.
   bool may_be_a_successors(const File& file) const {
+    // What a proxy delivers after the restart is no sign of life.
+    if (run_.via_proxy && run_.replaced != kNever && breaks_clause_6(file)) return true;
     if (run_.is_numbered()) {
       if (breaks_clause_6(file) && file.times.opened > run_.made + kSlack && !is_one_process(channel_, run_))
         return true;
       const bool may_reuse_number = has_restart_sign(channel_, run_.label, run_.made);
       return file.times.sent > std::max(run_.made, listed_by_) + (may_reuse_number ? kDoubt : kPatience);
     }
+    // A segment that breaks clause 6 may be the successor's itself.
     const UploadTime alive =
-        std::max({entry_.times.sent, segment_.times.sent, is_before_tag_ ? kLongAgo : feed_.made});
-    // Under a number, a playlist may be a little ahead of it.
-    const bool is_overtaken =
-        run_.label.start && (has_new_number(run_) ? file.times.sent : file.times.done) <= alive + kDoubt;
+        std::max({entry_.times.sent, std::min(segment_.times.sent, entry_.times.sent + kPatience),
+                  is_before_tag_ ? kLongAgo : feed_.made});
+    // Under a number, the first playlist that needs it may be a little ahead of it.
+    const bool is_overtaken = run_.label.start && !breaks_clause_6(file) &&
+                              !has_restart_sign(channel_, run_.label, std::max(alive, run_.made)) &&
+                              (has_new_number(run_) ? file.times.sent : file.times.done) <= alive + kDoubt;
     return file.times.sent > alive + kSlack && !is_overtaken;
   }
 
@@ -495,17 +519,7 @@ class SharedLookup {
     const auto is_anothers = [&](const Use& use) { return use.run < run_.id; };
     // Behind a proxy the previous run may seem to have lived on.
     if (run_.via_proxy && !run_.reuses_names && std::ranges::none_of(name_.uses, is_anothers)) return true;
-    // An init segment is made from the first media, but a key may be uploaded beforehand.
-    const Sequence unseen = feed_.first < Sequence{kMostAwaited} ? std::max<Sequence>(feed_.first - 1, 0) : 0;
-    const UploadTime began =
-        std::min({run_.began - unseen * feed_.usual * 5 / 4, run_.born == kLongAgo ? kNever : run_.born,
-                  segment_.times.done - entry_.segment.duration});
-    // Its upload is opened earlier only by a packager that finishes it with the first segment.
-    const bool was_held =
-        run_.previous != 0 && file.times.done > run_.first_listed + entry_.segment.duration / 2;
-    const UploadTime init_began =
-        was_held ? file.times.latest : std::max(file.times.latest, file.times.done - entry_.segment.duration);
-    if (path_ == entry_.segment.init_path && init_began + entry_.segment.duration / 2 < began) return false;
+    if (is_older_than_media(file)) return false;
     if (file.times.sent > std::min(run_.after, run_.began)) return true;
     // A second encoder sends it while the first goes on.
     const Use* use = name_.use_at(run_.previous, 0, 0);
@@ -514,6 +528,31 @@ class SharedLookup {
              !file.is_like(name_.files.front());
     return file.times.sent > std::min(use->bound, run_.began - feed_.usual / 2) &&
            !is_bound_to(name_, *use, file);
+  }
+
+  // An init segment is made from the first media, but a key may be uploaded beforehand.
+  bool is_older_than_media(const File& file) const {
+    if (path_ != entry_.segment.init_path) return false;
+    const Sequence unseen = feed_.first < Sequence{kMostAwaited} ? std::max<Sequence>(feed_.first - 1, 0) : 0;
+    const UploadTime began =
+        std::min({run_.began - unseen * feed_.usual * 5 / 4, run_.born == kLongAgo ? kNever : run_.born,
+                  segment_.times.done - entry_.segment.duration});
+    // Its upload is opened earlier only by a packager that finishes it with the first segment.
+    const bool was_held = file.times.done > run_.first_listed + entry_.segment.duration / 2 &&
+                          (run_.previous != 0 || precedes_other_inits(file));
+    const UploadTime init_began =
+        was_held ? file.times.latest : std::max(file.times.latest, file.times.done - entry_.segment.duration);
+    return init_began + entry_.segment.duration / 2 < began;
+  }
+
+  // Whether another rendition's was not begun until much later. A packager opens all of them early, or none.
+  bool precedes_other_inits(const File& file) const {
+    const auto is_later = [&](const File& other) {
+      return !is_key(other) && other.times.opened > file.times.latest + entry_.segment.duration;
+    };
+    return any_other_shared_file([&](const NameNote& name) {
+      return !name.files.empty() && std::ranges::all_of(name.files, is_later);
+    });
   }
 
   // Whether a sender that marks its starts has sent any file anew at this tag. It then inherits none.
@@ -526,9 +565,8 @@ class SharedLookup {
   // with it, before the run's media, has been replaced by the time of the run's first segment.
   bool came_with_a_replaced_file(const File& file) const {
     if (!is_early(file)) return false;
-    const auto is_key = [](const File& each) { return each.sample.size() == kCipherBlock; };
-    const auto shows_restart = [&](std::string_view path) {
-      const Candidates all(channel_.name(run_.label, path), [&](const File& other) {
+    return any_other_shared_file([&](const NameNote& name) {
+      const Candidates all(name, [&](const File& other) {
         return run_.comes_from(other.route) && is_key(other) == is_key(file) &&
                other.times.latest + kOnTime > file.times.latest &&
                other.times.latest < run_.first_listed + kOnTime;
@@ -536,14 +574,21 @@ class SharedLookup {
       const auto came_along = [&](const File& other) {
         return other.times.latest < file.times.latest + kOnTime;
       };
-      return path != path_ && all.any(came_along) &&
+      return all.any(came_along) &&
              !all.any([&](const File& other) { return came_along(other) && other.is_like(all.newest()); });
+    });
+  }
+
+  // Of those that the run's renditions use or wait for.
+  bool any_other_shared_file(const auto& test) const {
+    const auto passes = [&](std::string_view path) {
+      return path != path_ && test(channel_.name(run_.label, path));
     };
     return std::ranges::any_of(channel_.all<Feed>(feed_key(run_.id, "")), [&](const auto& each) {
       const Feed& feed = *each.second;
-      return std::ranges::any_of(feed.shared, shows_restart) ||
+      return std::ranges::any_of(feed.shared, passes) ||
              (!feed.waiting.empty() &&
-              std::ranges::any_of(shared_paths(feed.waiting.begin()->second.segment), shows_restart));
+              std::ranges::any_of(shared_paths(feed.waiting.begin()->second.segment), passes));
     });
   }
 

@@ -116,5 +116,81 @@ TEST_F(LostStart, NoReceiverCanTellALateFirstSegmentFromARestartsUnderTheSameNum
   EXPECT_EQ(listed(0), "own0");
 }
 
+// One process waits out an outage, and goes on. Its twin restarts in it, and loses all up to its segment 1.
+TEST_F(LostStart, NoReceiverCanTellAPackagerThatWaitedOutAnOutageFromARestartInIt) {
+  const Encoder fmp4{.rig = this, .head = "#EXT-X-MAP:URI=\"init.mp4\"\n"};
+  for (const char* content : {"own", "next"}) {
+    channel = content;
+    put("init.mp4", "init");
+    broadcast({fmp4.holding("own")}, 0, 1);
+    wait(1500ms);
+    publisher.stand_still(13s);
+    wait(600ms);
+    EXPECT_EQ(fmp4.holding(content).push(1), 200);
+  }
+  EXPECT_KNOWN_ISSUE("restart-unseen", listed(0), /*wanted=*/"own0", /*today=*/"own0 next1");
+  channel = "own";
+  EXPECT_EQ(listed(0), "own0 own1");
+}
+
+// One process is given its key beforehand. Its twin uploads a key and dies, and the next loses its own.
+TEST_F(LostStart, NoReceiverCanTellAnEarlySampleAesKeyFromADeadProcesss) {
+  const Encoder encrypted{.rig = this, .head = "#EXT-X-KEY:METHOD=SAMPLE-AES,URI=\"k.key\"\n"};
+  for (const std::string key : {"the run's own key", "a dead process's"}) {
+    channel = key.substr(0, 1);
+    put("k.key", key.substr(0, 16));
+    wait(6500ms);
+    encrypted.push(0);
+  }
+  EXPECT_KNOWN_ISSUE("restart-unseen", listed(0), /*wanted=*/"", /*today=*/"v0");
+  channel = "t";
+  EXPECT_EQ(listed(0), "v0");
+}
+
+// One process stalls, and keeps its init segment at the discontinuity that follows. Its twin restarts, reads
+// its playlist back, and loses its init segment.
+TEST_F(LostStart, NoReceiverCanTellALateDiscontinuityFromARestartThatLostItsInitSegment) {
+  const Encoder fmp4{.rig = this,
+                     .head = "#EXT-X-MAP:URI=\"init.mp4\"\n",
+                     .tags = {{0, "#EXT-X-DISCONTINUITY\n"}, {3, "#EXT-X-DISCONTINUITY\n"}}};
+  for (const char* init : {"own", "dead"}) {
+    channel = init;
+    put("init.mp4", init);
+    broadcast({fmp4}, 0, 3);
+    wait(4s);
+    const http::Response reply = await(fmp4.start_push(3));
+    EXPECT_LT(reply.status, 300) << reply.body.view();
+    wait(2s);
+    fmp4.push(4);
+    EXPECT_THAT(listed(0), testing::EndsWith("v2 | v3 v4"));
+  }
+  EXPECT_KNOWN_ISSUE("replacement-never-came", newest_init(0), /*wanted=*/testing::Ne("dead"),
+                     /*today=*/"dead");
+  channel = "own";
+  EXPECT_EQ(newest_init(0), "own");
+}
+
+// One process takes 3.4 s over its first segment, and dies. Its twin dies after the init segment, and a
+// second loses its own. Either way the last init segment is a successor's.
+TEST_F(LostStart, ASlowStartDoesNotGetItsSuccessorsInitSegment) {
+  const Encoder fmp4{.rig = this, .head = "#EXT-X-MAP:URI=\"init.mp4\"\n"};
+  const auto first_init = [&] {
+    return publisher.contents.at(event().tracks[0]->at(0).decoding->init.value_or(timeline::Object{}).digest);
+  };
+  for (const char* init : {"own", "dead"}) {
+    channel = init;
+    put("init.mp4", init);
+    wait(3400ms);
+    fmp4.start_push(0);
+    wait(330ms);
+    put("init.mp4", "next");
+    broadcast({fmp4.holding("next")}, 0, 2);
+    ASSERT_EQ(listed(0), "v0 | next0 next1");
+  }
+  EXPECT_KNOWN_ISSUE("restart-unseen", first_init(), /*wanted=*/testing::Ne("dead"), /*today=*/"dead");
+  channel = "own";
+  EXPECT_EQ(first_init(), "own");
+}
+
 }  // namespace
 }  // namespace tidewave::ingest

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "ingest/limits.h"
+#include "ingest/paths.h"
 
 namespace tidewave::ingest::binder {
 namespace {
@@ -279,8 +280,9 @@ Run& begin_first_run(ChannelDraft& channel, const Arrival& arrival, const MediaP
 Run& begin_claim(ChannelDraft& channel, const Run& previous, const Fit& fit, const Arrival& arrival,
                  const MediaPlaylist& playlist) {
   for (const Run* other : runs_of(channel, arrival.label, arrival.route)) {
-    if (other->status == Status::kUnproved && other->made + kDoubt < arrival.times.sent)
-      erase_run(channel, other->id);
+    if (other->status != Status::kUnproved || other->made + kDoubt >= arrival.times.sent) continue;
+    if (!other->via_proxy) note_orphan_playlist(channel, arrival.label, other->made);
+    erase_run(channel, other->id);
   }
   Run& run = add_run(channel, arrival, playlist);
   run.source = previous.source;
@@ -380,6 +382,16 @@ void adopt_route(ChannelDraft& channel, const Arrival& arrival, const MediaPlayl
     return;
   }
   if (owner == nullptr) adopt_address(channel, arrival, playlist);
+}
+
+void note_orphan_playlist(ChannelDraft& channel, const Label& label, UploadTime sent) {
+  constexpr std::size_t kMostHeld = 16;
+  std::set<UploadTime>& held = channel.edit<LabelNote>(text_of(label)).held_playlists;
+  const auto near = held.lower_bound(sent - kDoubt);
+  if (near != held.end() && *near >= sent && *near < sent + kDoubt) return;
+  if (near != held.end() && *near < sent) held.erase(near);
+  held.insert(sent);
+  if (held.size() > kMostHeld) held.erase(held.begin());
 }
 
 void doubt_numbers(ChannelDraft& channel) {

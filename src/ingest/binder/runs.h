@@ -33,6 +33,8 @@ void weigh_proof(ChannelDraft& channel, Run& run, const Place& place, const File
 void refute_claims(ChannelDraft& channel, Run& run, std::string_view path, const Arrival& arrival);
 // For a playlist at a URL that names no source: lets a run have the route if it is plainly its own.
 void adopt_route(ChannelDraft& channel, const Arrival& arrival, const MediaPlaylist& playlist);
+// A playlist that no run keeps may be all that shows a dead process, whose files its successor must not get.
+void note_orphan_playlist(ChannelDraft& channel, const Label& label, UploadTime sent);
 // A number that its run has not yet lived up to, by a second segment, stops vouching at a sign of a restart.
 // One that an earlier process has used never vouches.
 void doubt_numbers(ChannelDraft& channel);

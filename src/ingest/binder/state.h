@@ -268,7 +268,7 @@ struct LabelNote {
   std::uint32_t unclaimed = 0;
   StreamClock unclaimed_since{};
   std::string unclaimed_path;  // The first of them.
-  // When the last few playlists that were held up had been sent. No run may ever hear of them.
+  // When the last few playlists had been sent that no run may keep: held up, or of a dropped claim.
   std::set<UploadTime> held_playlists;
   std::optional<Backlog> backlog;  // The last of such playlists.
   std::optional<RestartSigns> restart_signs;

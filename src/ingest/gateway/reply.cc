@@ -283,6 +283,9 @@ class Reading {
       if (now_ < entry.listed + kDoubt) return {Kind::kUndecided};
       return disputed(path);
     }
+    // It may be an earlier run's playlist, whose segment has come and was refused.
+    if (binder::may_be_held_by_proxy(run_, entry) && !channel_.name(run_.label, path).files.empty())
+      return disputed(path);
     const StreamClock supplied = walked_feed_ == nullptr ? kLongAgo : walked_feed_->supplied;
     // Files that come under other paths than those listed show sooner than files that are lost.
     const auto* label = channel_.find<LabelNote>(text_of(run_.label));
@@ -481,6 +484,12 @@ Verdict reply_to(const Ledger& ledger, const Fact& fact, const MediaPlaylist& wh
   // It is a first attempt that was held up, or a dead process's under the same number.
   if (verdict.kind == Kind::kDone && !fact.sender.is_unique && fact.sender.times &&
       fact.sender.times->latest < run->began)
+    return unproved(newest);
+  // Once the run's newest segment is rewritten, it may be a restart's whose own segments were lost.
+  if (verdict.kind == Kind::kDone && !fact.sender.is_unique && !whole.ended && fact.sender.times &&
+      fact.sender.times->opened > run->made + feed->usual &&
+      binder::has_two_contents(channel.name(run->label, feed->newest_path)) &&
+      binder::has_restart_sign(channel, run->label, run->made))
     return unproved(newest);
   if (!may_be_new) return verdict;
   return waited < kDoubt && !whole.ended ? Verdict{Kind::kUndecided}

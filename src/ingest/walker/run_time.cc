@@ -82,6 +82,12 @@ class Placer {
   std::optional<Duration> start_at_tag(const Mark& last, const Mark& mark, bool has_paused) {
     if (const auto dated = by_clock(by_dates, mark, last.end() - half(), last.end(), 0s))
       return by_clocks(mark, true, last.end() - half(), last.end(), 0s).value_or(*dated);
+    // A process that died at a tag has left an entry with no segment there. Its successor's takes that place.
+    const auto dead = feed_.pending.find(last.sequence);
+    if (has_paused && dead != feed_.pending.end() && has_tag(*dead) && !dead->second.is_whole()) {
+      const auto dated = by_clock(by_dates, mark, last.start - kTolerance, last.start, 0s);
+      if (dated && agree(*dated, last.start)) return dated;
+    }
     const Period* period = period_of_tag(last, mark);
     Duration start = period == nullptr ? last.end() : period->start;
     // Every rendition is cut at a tag, so an entry is not of a period that it far outlasts.
