@@ -22,9 +22,23 @@ It is now BBR's rule: the highest rate since the congestion began. A link that i
 | The highest rate of only the last 1 s | 345 stalls in 6 runs of 200, against 4 in 3 |
 | Windows that grow when deliveries are few | Pacing makes them few, so the window never filled, and its mean followed the pace down |
 | Draining harder on large edges that lose no packets too | All paths 300 ms longer: segments were held for over 1.5 s in 3 runs of 120, against none |
-| Regaining the pace twice as fast when the lag is over 1 s | 3 runs of 600 with a stall, against 4 |
+| No second look on a link that has lost packets in the last minute | No fewer stalls when it is halved again, and a slow provider stalled the others in 7 runs of 400, against none |
+| Measuring afresh at the first lag | 802 stalls in 13 runs of 400, against 264 in 12 |
+| A first ceiling that leaves no room for catching up | 62% of the bits, not 60%, but 2 halvings of 200 stalled, against none |
 | Stronger probes (1.7), or probing on after each success | A link that widens refused somebody as often |
 | Asking for a ceiling from a lag of 0.12 s, not 0.25 s | It came 0.02 to 0.06 s sooner |
+
+**A link that is halved twice** still showed both errors of the estimate. Each row adds to the one before.
+
+| Of 400 runs | With a stall | Viewers stalled |
+|---|---|---|
+| The redesign | 10 | 45 |
+| The highest rate of the last 3 s | 9 | 440 |
+| Of the last 2 s | 8 | 260 |
+| While no delivery is late, the pace rises the faster the longer the lag | 4 | 8 |
+
+Two more rules then went. One corrected the estimate after 3 s of lag: without it and the room for catching up, a slow ramp was lowered in 6 runs of 200, not 19. The other kept a lowered site under 88% of its capacity, and not 95%.
+It left 2 sites of 100 lowered for good, and one whose link returns now gets 92% of its bits, not 83%.
 
 **Not built:** the round trip's growth as the signal. A viewer's own link queues too, and for a connection whose window is full, a queue at the edge only takes the place of that one.
 

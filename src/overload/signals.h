@@ -98,7 +98,6 @@ struct Supply {
   // What it owes them, over the rate at which it serves: the time by which their buffers have shrunk.
   Duration lag{};
   bool has_queue = false;
-  bool has_lagged_for_long = false;
 };
 
 // How fast one loop may send, in bytes a second.

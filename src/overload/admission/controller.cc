@@ -9,9 +9,8 @@ namespace {
 // A resource that lacks this share of the demand is short from a lag of kRecent on. A smaller shortfall may
 // be an error of measurement, and uses up the players' buffers slowly, so it takes twice that.
 constexpr double kPlainShortfall = 0.25;
-// A ceiling leaves this share of the capacity in use. While a resource lacks some bytes a second, it leaves
-// this many times as many unused besides, so that the players' buffers fill again.
-constexpr double kShareUnderCeiling = 0.88;
+// While a resource lacks some bytes a second, a ceiling leaves this many times as many unused, so that the
+// players' buffers fill again.
 constexpr double kCatchUp = 1.5;
 // Load that may meet an unknown limit grows by steps: this share of what was just carried, and for newcomers
 // the load of so many viewers besides.
@@ -116,9 +115,8 @@ Link::Demand Controller::link_demand(const Situation& situation, Instant now) co
 // pace has yet to catch up with a link that has widened.
 Supply Controller::link_supply() const {
   const bool is_limit_real = link_.was_congested_within(kSettling) || !link_.is_narrower_than_declared();
-  return {places_in(link_.sustained_rate(), cost_.bytes), link_.sustained_rate(), link_.lag(),
-          link_.capacity() != kUnlimited && is_limit_real && link_.lag() >= kQueueDelay,
-          link_.has_lagged_for_long()};
+  return {places_in(link_.capacity(), cost_.bytes), link_.capacity(), link_.lag(),
+          link_.capacity() != kUnlimited && is_limit_real && link_.lag() >= kQueueDelay};
 }
 
 void Controller::count_places(const Situation& situation, Decision& decision) const {
@@ -194,13 +192,13 @@ void Controller::relieve(const Situation& situation, const Supply& processor, De
     const double lacking = std::max(0.0, demand - kFullShare * supply.bytes);
     bytes_that_fit =
         std::min(bytes_that_fit,
-                 (kShareUnderCeiling -
+                 (kFullShare -
                   (supply.has_queue ? std::min(0.5, to_seconds(supply.lag) / to_seconds(kReaction)) : 0)) *
                          supply.bytes -
                      kCatchUp * lacking);
     if (!supply.has_queue) continue;
     capacity = std::min(capacity, supply.viewers);
-    const bool is_plain = lacking > kPlainShortfall * demand || supply.has_lagged_for_long;
+    const bool is_plain = lacking > kPlainShortfall * demand;
     if (lacking > 0 && supply.lag >= (is_plain ? 1 : 2) * kRecent)
       shortfall = std::max(shortfall, viewers - supply.viewers);
   }

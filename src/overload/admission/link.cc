@@ -58,7 +58,6 @@ void Link::update(double declared_rate, const Demand& demand, Instant now) {
   };
   queue_ = time_for(overdue);
   lag_ = time_for(overdue + waiting);
-  if (lag_ < kRecent) kept_up_at_ = now;
 
   least_overdue_ = std::min(least_overdue_, overdue);
   const Signs signs = read_signs(demand, time_for(overdue - least_overdue_));
@@ -84,9 +83,12 @@ void Link::update(double declared_rate, const Demand& demand, Instant now) {
     // There is no call to try the limit while the segments that wait are already getting fewer.
     usual_waiting_ = std::lerp(waiting, usual_waiting_, fading(kTick, kLoadWindow));
     if (waiting == 0 && now < lost_at_ + kMemory) recovery_ = std::min(recovery_, 1.0);
+    // A long lag on a link that shows no strain may come from too low an estimate.
+    const double haste =
+        has_late_deliveries() ? 1 : std::max(1.0, to_seconds(lag_) / to_seconds(kSecondLook));
     // On a link that drops nothing, too high a pace does little harm.
     if (waiting > to_seconds(2 * kTick) * measured_ && (recovery_ < 1 || waiting >= usual_waiting_))
-      recovery_ += to_seconds(kTick) / to_seconds(now < lost_at_ + kMemory ? kRecovery : kSecondLook);
+      recovery_ += haste * to_seconds(kTick) / to_seconds(now < lost_at_ + kMemory ? kRecovery : kSecondLook);
     // What was dropped comes again in a moment, and must find room. Otherwise a short queue is left, as a
     // longer one slows the highest renditions most.
     const double queued =
@@ -101,11 +103,6 @@ void Link::update(double declared_rate, const Demand& demand, Instant now) {
     pace_ = std::min(pace_,
                      is_doubtful ? std::max(pace, demand.unlowered) : pace * std::clamp(1 - cut, 0.5, 1.0));
   }
-}
-
-double Link::sustained_rate() const {
-  if (!has_lagged_for_long() || !was_congested_within(kReaction)) return capacity();
-  return std::min(capacity(), meter_.since(now_ - kReaction).acknowledged);
 }
 
 // Without loss, a queue looks like a longer path. So the more harm a mistake would do, the more proof it
@@ -146,7 +143,7 @@ void Link::measure(const Signs& signs, const Demand& demand) {
     measured_from_ = std::min(recent_.began, lossy_.began());
   }
   // Nor does the pause before a probe.
-  measured_from_ = std::max(measured_from_, std::min(now_, probed_at_ + probe_hold_));
+  measured_from_ = std::max({measured_from_, now_ - kRecovery, std::min(now_, probed_at_ + probe_hold_)});
   if (now_ - measured_from_ < kRecent) return;
 
   // Bursts lose packets on a link that is idle in between. So without a lag, signs only stop the newcomers.

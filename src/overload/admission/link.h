@@ -32,8 +32,6 @@ class Link {
 
   // kUnlimited if none is declared and the link has not been congested of late.
   double capacity() const { return std::min(declared_, measured_); }
-  // That, or what it has really carried while it has lagged for seconds.
-  double sustained_rate() const;
   bool is_narrower_than_declared() const { return measured_ < declared_; }
   double pace() const { return pace_; }
   bool is_idle() const { return meter_.is_idle(); }
@@ -43,7 +41,6 @@ class Link {
   Duration queue() const { return queue_; }
   // Likewise, with those that wait for the pacer.
   Duration lag() const { return lag_; }
-  bool has_lagged_for_long() const { return now_ >= kept_up_at_ + kReaction; }
 
   // Three degrees of certainty. A slow provider looks like the first, and a passing delay like the second.
   bool has_late_deliveries() const { return now_ <= late_at_ + kLoadWindow; }
@@ -79,9 +76,9 @@ class Link {
   double pace_ = kUnlimited;
   Instant measured_from_;
   double recovery_ = 0;  // The place on CUBIC's curve, which is level at 1.
-  Instant kept_up_at_;
   Instant late_at_ = Instant::min();
   Instant lost_at_ = Instant::min();
+  Instant short_at_ = Instant::min();
   Instant congested_at_ = Instant::min();
   Instant probed_at_;
   Duration probe_hold_{};

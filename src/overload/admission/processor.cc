@@ -92,18 +92,19 @@ void Processor::update(const Vitals& vitals, double viewers, const Load& cost, c
   bool any_queue = false;
   for (const Loop& loop : loops_) {
     // A rush of joins fills a loop for a moment, and says nothing of its limit unless the loop is stopped.
-    const bool is_rush = viewers < kAdmissionShare * measured && loop.stopped < 1 - kFullShare;
-    is_full |= (use(loop) >= kFullShare || has_queue(loop)) && !is_rush;
+    const bool is_busy = use(loop) >= kFullShare || has_queue(loop);
+    const bool is_stopped = loop.stopped >= 1 - kFullShare;
+    is_full |= is_busy && (is_stopped || viewers >= kAdmissionShare * measured);
+    if (is_busy && is_stopped) capped_at_ = now;
     any_queue |= has_queue(loop);
     if (newcomers_queue && use(loop) >= kAdmissionShare && loop.connecting_share > 0.25) mobbed_at_ = now;
   }
   // A small edge that only waits for its core, and keeps up, is not full.
   if (any_queue || (is_full && viewers >= fewest)) full_at_ = now;
-  if (is_full) capped_at_ = now;
   const double least =
       any_queue || 2 * viewers > fewest ? 0 : fewest * (1 - std::max(vitals.quota, vitals.interrupts));
 
-  // Just below a quota that cannot be read the whole core seems free. So once the processor has been full,
+  // Just below a quota that cannot be read the whole core seems free. So once a full loop has been stopped,
   // the estimate rises only slowly. A dip that left time to spare is soon forgotten, as a machine's speed
   // varies.
   const bool is_free = now >= capped_at_ + kCooldown;

@@ -87,7 +87,7 @@ class Processor {
   double handshake_seconds_ = 0;
   Instant updated_at_;
   Instant full_at_ = Instant::min();
-  Instant capped_at_ = Instant::min();  // Full, or stopped since.
+  Instant capped_at_ = Instant::min();  // By a quota that cannot be read.
   Instant mobbed_at_ = Instant::min();
 };
 
