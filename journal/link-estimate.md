@@ -40,17 +40,25 @@ It is now BBR's rule: the highest rate since the congestion began. A link that i
 Two more rules then went. One corrected the estimate after 3 s of lag: without it and the room for catching up, a slow ramp was lowered in 6 runs of 200, not 19. The other kept a lowered site under 88% of its capacity, and not 95%.
 It left 2 sites of 100 lowered for good, and one whose link returns now gets 92% of its bits, not 83%.
 
+**The whole sweep then found three faults.**
+
+- A small segment is acknowledged all at once, so on a slow path it showed no progress and counted as late: 2 runs of 10 refused newcomers. Within its usual time, a delivery is now credited with 64 KB. That costs small edges 0.06 s.
+- When a ceiling was lifted, the edge at once took the lowered cost for the full one, and paced below the demand. It now keeps the full cost for 8 s more.
+- On small edges that lose no packets, the quicker rise took the pace to four times the capacity. It now applies only after loss.
+
+Pacing a declared link at 80% after any loss did not help full edges whose queue is shorter than a segment: 5 runs of 250 stalled, against 2.
+
 **Not built:** the round trip's growth as the signal. A viewer's own link queues too, and for a connection whose window is full, a queue at the edge only takes the place of that one.
 
 ## Why a ceiling takes longer than 0.4 s
 
-Small edges now get theirs after 0.5 s, since seven witnesses are quicker than one. A single large edge needs 0.85 s. The report is not the cause: it leaves at once, and takes 0.15 s in the model.
+Small edges now get theirs after 0.6 s, since seven witnesses are quicker than one. A single large edge needs 0.85 s. The report is not the cause: it leaves at once, and takes 0.15 s in the model.
 A link that was 80% full and is halved fills a queue of 100 ms in 0.17 s. A lone loss is repeated, and so seen, 0.2 s later. Measuring the new rate takes 0.25 s. That is 0.77 s with the report.
 Before the first loss, it cannot be told from a passing delay, and believing those [lowered 185 sites of 200](controller.md#a-second-look).
 
 ## Results
 
-On seeds from 10001, two of which were traced for the last change. The other columns are from the earlier records.
+On seeds from 10001, two of which were traced, and before the changes from "halved twice" on. The other columns are from the earlier records.
 
 | Runs with a stall | 0.2.0 | The redesign | Now |
 |---|---|---|---|

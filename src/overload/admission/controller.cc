@@ -94,8 +94,9 @@ void Controller::measure_cost(const Situation& situation, Instant now) {
   viewer_seconds_ += situation.viewers * to_seconds(elapsed);
   cost_ = {ratio(taken_.bytes, media_seconds_),
            ratio(taken_.requests, std::max({media_seconds_, viewer_seconds_ / 2, 1.0}))};
-  // The room that lowering makes is owed to those who were lowered.
-  full_cost_ = {std::max(cost_.bytes, situation.lowered ? full_cost_.bytes : 0), cost_.requests};
+  // The room that lowering makes is owed to those who were lowered, until their full segments show.
+  if (situation.lowered) lowered_at_ = now;
+  full_cost_ = {std::max(cost_.bytes, now < lowered_at_ + kSettling ? full_cost_.bytes : 0), cost_.requests};
   if (!situation.lowered) unlowered_at_ = now;
   // Each change of a ceiling changes the cost at once.
   const double keep = fading(elapsed, situation.lowered ? kLongestSilence : kTrendWindow);
@@ -162,7 +163,8 @@ void Controller::limit_rush(const Situation& situation, const Supply& processor,
   allowance.joining_limit = on_link < on_processor ? Limit::kLink : Limit::kProcessor;
   allowance.first_offer = kFewestViewers * static_cast<double>(loops_.size());
   allowance.has_queue = processor.has_queue || link_is_behind;
-  allowance.is_rush_unsafe = on_link == 0 || link_.has_late_deliveries() || processor.lag >= kQueueDelay;
+  allowance.is_rush_unsafe = on_link == 0 || link_.has_late_deliveries() || processor.lag >= kQueueDelay ||
+                             (link_.queue() >= kFirstRequest && !processor.has_queue);
 }
 
 // Just after a cut the site as a whole is short, whatever this edge has noticed or has heard of the others.

@@ -88,6 +88,7 @@ class Controller {
   std::optional<Instant> decided_at_;
   Instant joined_at_ = Instant::min();
   Instant short_at_ = Instant::min();
+  Instant lowered_at_ = Instant::min();
   Instant unlowered_at_ = Instant::min();
   Instant players_at_ = Instant::min();  // When some session last took no more than a player does.
   Instant excess_at_ = Instant::min();   // When excess was last a notable part of the load.

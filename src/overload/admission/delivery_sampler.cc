@@ -15,6 +15,9 @@ constexpr double kSlowdown = 1.3;
 constexpr double kFirstSegments = 3;
 // After a pause, a connection needs about so many to reach its full speed.
 constexpr int kRoundTripsToStart = 4;
+// With offloading, so many bytes can be acknowledged at once. Within its usual time, a delivery may be that
+// far on.
+constexpr double kLargestPacket = 64 << 10;
 
 Duration time_on_link(const http::SocketCounters& counters) {
   return counters.sending - counters.held_by_receiver;
@@ -58,6 +61,7 @@ void DeliverySampler::sending(const http::Responder& responder, double bytes, co
       // A new connection is judged by real time, unless its viewer's own link was always too slow for that.
       if (const auto usual = usual_time(connection, counters, bytes)) {
         sample.late_after = from_seconds(kSlowdown * to_seconds(*usual + kQueueDelay));
+        sample.usual = *usual;
         sample.at_full_speed = std::max<Duration>(0s, *usual - kRoundTripsToStart * counters.round_trip);
       } else if (grant.keeps_up) {
         sample.late_after = grant.duration;
@@ -107,7 +111,9 @@ bool DeliverySampler::follow(Sample& sample, Usage& usage, Instant now) {
   if (left > 0 && arrived == 0 && taken >= kTick && 2 * taken > now - sample.began)
     sample.responder.retry_output();
   // It is late as soon as the rest cannot arrive in time at the usual speed.
-  const Duration at_best = taken + from_seconds(to_seconds(sample.at_full_speed) * left / sample.bytes);
+  const Duration at_best =
+      taken + from_seconds(to_seconds(sample.at_full_speed) *
+                           std::max(0.0, left - (taken > sample.usual ? 0 : kLargestPacket)) / sample.bytes);
   if (sample.late_after && (at_best > *sample.late_after || left == 0))
     usage.on_link.cast(at_best > *std::exchange(sample.late_after, std::nullopt));
   if (sample.usual_loss) {  // One vote in all, divided as its bytes were lost and not.

@@ -88,7 +88,8 @@ void Link::update(double declared_rate, const Demand& demand, Instant now) {
         has_late_deliveries() ? 1 : std::max(1.0, to_seconds(lag_) / to_seconds(kSecondLook));
     // On a link that drops nothing, too high a pace does little harm.
     if (waiting > to_seconds(2 * kTick) * measured_ && (recovery_ < 1 || waiting >= usual_waiting_))
-      recovery_ += haste * to_seconds(kTick) / to_seconds(now < lost_at_ + kMemory ? kRecovery : kSecondLook);
+      recovery_ += to_seconds(kTick) /
+                   (now < lost_at_ + kMemory ? to_seconds(kRecovery) / haste : to_seconds(kSecondLook));
     // What was dropped comes again in a moment, and must find room. Otherwise a short queue is left, as a
     // longer one slows the highest renditions most.
     const double queued =
@@ -167,10 +168,11 @@ double Link::gain(const Demand& demand) {
   const bool is_probing = congested_at_ < probed_at_ && now_ < probed_at_ + probe_hold_ + 2 * window;
   if (is_probing) return now_ < probed_at_ + probe_hold_ ? 0 : kProbeGain;
 
-  const bool is_due = now_ >= std::max(congested_at_ + kRecovery, probed_at_ + kSettling) ||
-                      kFullShare * measured_ > before_probe_;
-  if (is_due && demand.wants_more && demand.present > 0 && demand.present < kFullShare * measured_ &&
-      !has_late_deliveries() && !demand.site_is_short && lag_ < kShortQueue) {
+  const bool is_due =
+      kFullShare * measured_ > before_probe_ ||
+      (demand.wants_more && now_ >= std::max(congested_at_ + kRecovery, probed_at_ + kSettling));
+  if (is_due && demand.present > 0 && demand.present < kFullShare * measured_ && !has_late_deliveries() &&
+      !demand.site_is_short && queue_ < kShortQueue) {
     probed_at_ = now_;
     probe_hold_ = from_seconds(std::min(to_seconds(kLoadWindow),
                                         to_seconds(window) * (kProbeGain * measured_ / demand.present - 1)));
