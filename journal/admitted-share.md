@@ -52,6 +52,7 @@ With admission off it carried 1,702 and 1,680 viewers at full speed. At 80% it a
 The core's speed varied by a third from minute to minute, so those give no ratio. In six climbs, 9,528 ticks in all, the link was never taken for narrow, and no ceiling was asked for.
 
 The estimate swung by a fifth within seconds, so near the limit it is now smoothed over 2 s. One busy half second also held it down for 20 s, a rule that now applies only to a loop that is being stopped.
+It had hidden a fault: a lowered audience does so little work that it passed for a small one, and its edge filled to 99%.
 
 ## A sudden crowd
 

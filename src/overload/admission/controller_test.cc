@@ -17,6 +17,7 @@ class Control : public testing::Test {
     double reloads = 0;  // In each tick.
     Duration tick = kTick;
     Duration handshake{};  // There is one in each tick.
+    double bytes_each = 5e5;
   };
 
   void run(Duration span, const Load& load) {
@@ -25,7 +26,7 @@ class Control : public testing::Test {
       Usage usage{.elapsed = load.tick};
       usage.requests = usage.media_seconds = load.serves * to_seconds(load.tick);
       usage.reloads = load.reloads;
-      usage.bytes = usage.needed_bytes = 5e5 * usage.media_seconds;
+      usage.bytes = usage.needed_bytes = load.bytes_each * usage.media_seconds;
       (load.has_queue ? usage.in_loop.queued : usage.in_loop.clear) = usage.requests / 2;
       totals_.awake += from_seconds(load.use * to_seconds(load.tick));
       totals_.connecting += load.handshake;
@@ -197,6 +198,14 @@ TEST_F(Control, TheReserveIsOneEdgesViewersAndTheirHandshakes) {
   EXPECT_NEAR(places(5, 1ms), 1900 / 1.5, 10);
   EXPECT_NEAR(places(3, 0ms), 1900 / 1.5, 10);
   EXPECT_NEAR(places(2, 0ms), 1000, 10);
+}
+
+TEST_F(Control, TheRoomThatLoweringMakesIsNotGivenToNewcomers) {
+  situation_ = {.viewers = 260};
+  run(10s, {260, 0.9});
+  situation_.lowered = true;
+  run(10s, {.serves = 260, .use = 0.14, .bytes_each = 5e4});
+  EXPECT_LE(decision_.allowance.places, 260);
 }
 
 TEST_F(Control, AQuotaThatIsNearlySpentKeepsAReserve) {

@@ -70,11 +70,12 @@ double Processor::work_rate(std::size_t index) const {
 // Connections are spread evenly, so the loop with the least capacity speaks for all.
 double Processor::viewers_served(const Load& cost) const {
   double least = kUnlimited;
+  // At their present cost, or a lowered audience would pass for a small one.
+  const double fewest = kFewestViewers * (work_of(cost) > 0 ? work_of(cost_) / work_of(cost) : 1);
   for (const Loop& loop : loops_) {
     const double served = ratio(loop.work, loop.seconds * work_of(cost));
     const double by_viewers = use(loop) * (1 - std::min(kFullShare, ratio(loop.connecting, loop.busy)));
-    if (by_viewers > 0)
-      least = std::min(least, std::max(served, kFewestViewers * (1 - by_viewers)) / by_viewers);
+    if (by_viewers > 0) least = std::min(least, std::max(served, fewest * (1 - by_viewers)) / by_viewers);
   }
   return least * count();
 }
@@ -109,8 +110,10 @@ void Processor::update(const Vitals& vitals, double viewers, const Load& cost, c
   // varies.
   const bool is_free = now >= capped_at_ + kCooldown;
   if (is_free && 2 * viewers > std::max(measured, steady_)) {
-    // Otherwise newcomers would get in at each peak of the figure, and be refused at each dip.
-    steady_ = std::lerp(measured, steady_, fading(kTick, kTrendWindow / 2));
+    // Otherwise newcomers would get in at each peak of the figure, and be refused at each dip. What is
+    // averaged is the cost of a viewer.
+    steady_ = 1 / std::lerp(1 / std::max(1.0, measured), 1 / std::max(1.0, steady_),
+                            fading(kTick, kTrendWindow / 2));
   } else if (is_free || viewers < fewest || steady_ == kUnlimited || (is_full && measured <= steady_)) {
     steady_ = measured;
   } else {
