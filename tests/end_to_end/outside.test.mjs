@@ -9,8 +9,9 @@ import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import * as answers from "../outside/answers.mjs";
 import { CHECKS, judge, report } from "../outside/judge.mjs";
+import * as parts from "../outside/parts.mjs";
 import { readRecord } from "../outside/record.mjs";
-import { datedPlaylist, shaOf, specimen, uriOf } from "../outside/specimen.mjs";
+import { chunkOf, datedPlaylist, shaOf, specimen, uriOf } from "../outside/specimen.mjs";
 import { play } from "../outside/viewers.mjs";
 
 /** @import { Get, Run } from "../outside/types.js" */
@@ -50,7 +51,12 @@ const ALWAYS = ["bytes", "storedTwice", "nothingLost", "neverBackwards"];
 
 test("a cluster under seeded faults keeps every promise", async (context) => {
   const timed = ["fourSeconds", "publishing", "noStalls", "fleetIsUsed", "fetchesAddUp"];
-  await check(context, "--seed 1 --seconds 40 --viewers 4 --beyond 0", [...ALWAYS, ...timed]);
+  const ofParts = [...Object.keys(parts), "partsInFourSeconds", "partFetchesAddUp"];
+  await check(context, "--seed 1 --seconds 40 --viewers 4 --beyond 0 --parts", [
+    ...ALWAYS,
+    ...timed,
+    ...ofParts,
+  ]);
 });
 
 test("a cluster with more faults than the promises cover stops rather than answers wrongly", async (context) => {
@@ -200,6 +206,21 @@ const block = (run, change) =>
     status: 503,
     ...change,
   });
+
+/** Edits the low-latency playlists that end with chunks `first` to `last`. @param {string | RegExp} from @param {string} to */
+const editParts =
+  (from, to, first = 0, last = 21) =>
+  (/** @type {Run} */ run) => {
+    for (const one of run.text.filter(({ id }) => id.startsWith("parts")).slice(first, last + 1))
+      one.text = one.text.replace(from, to);
+  };
+
+/** The low-latency session asks again for what gave `body`. @param {string} body @param {Partial<Get>} change */
+const askAgain = (body, change) => (/** @type {Run} */ run) =>
+  run.partGet.push({ ...run.partGet.find((get) => get.body === body), t: 9000, end: 9010, ...change });
+
+/** @param {number} n @param {"sha" | "soFar"} [of] */
+const checksum = (n, of = "sha") => chunkOf(n)[of].slice(0, 16);
 
 /** @type {[string, string, (run: Run) => unknown][]} */
 const SPOILS = [
@@ -429,6 +450,51 @@ const SPOILS = [
       fetchAgain(run, "origin-0", 5);
     },
   ],
+  ["partBytes", "another part's bytes", askAgain(chunkOf(5).sha, { body: chunkOf(6).sha })],
+  ["partBytes", "a short segment", askAgain(chunkOf(7).soFar, { body: chunkOf(6).soFar })],
+  ["partBytes", "a wrong digest", askAgain(chunkOf(5).sha, { badDigest: true })],
+  ["partBytes", "one name for two parts", editParts("p1-1.1", "p1-1.2")],
+  [
+    "segmentsAreParts",
+    "a segment without its last part",
+    editParts(checksum(7, "soFar"), checksum(6, "soFar")),
+  ],
+  ["segmentsAreParts", "a segment with more than its parts", editParts(/.*p1-1\.3.*\n/, "")],
+  ["segmentsAreParts", "another segment's part", editParts(checksum(5), checksum(1))],
+  ["segmentsAreParts", "a part out of place", editParts(checksum(6), checksum(5))],
+  ["segmentsAreParts", "a part before its upload", (run) => (run.chunk[21].t += 100)],
+  [
+    "chunksAreFaithful",
+    "an acknowledged segment that is torn",
+    editParts(checksum(7, "soFar"), checksum(6, "soFar")),
+  ],
+  ["chunksAreFaithful", "an unmarked restart", (run) => (run.chunk[19].take = 2)],
+  ["chunksAreFaithful", "another init segment", (run) => (run.chunk[19].init = shaOf(9, 9))],
+  [
+    "chunksAreKept",
+    "a segment that is gone",
+    (run) => (run.partGet.find(({ who }) => who === "sweep").status = 0),
+  ],
+  ["chunksAreTaken", "a refusal", (run) => (run.chunkedPut[2].status = 409)],
+  ["partsStay", "a changed part", editParts(checksum(5), checksum(1), 8, 8)],
+  ["partsStay", "a changed segment", editParts("EXTINF:2", "EXTINF:1.5", 8, 8)],
+  ["partsStay", "parts that go half a second early", editParts(/.*p1-0\..*\n/g, "", 14, 14)],
+  ["partsNeverBackwards", "a playlist that is one part older", askAgain("parts 16", {})],
+  ["partReloadsBlock", "an early answer", askAgain("parts 17", { awaitedPart: 2 })],
+  ["partReloadsBlock", "a closed segment for the part after it", askAgain("parts 19", { awaitedPart: 4 })],
+  ["partReloadsBlock", "an early 503", askAgain("parts 17", { status: 503, end: 14_990 })],
+  [
+    "partsAreGiven",
+    "a part that goes early",
+    askAgain(chunkOf(1).sha, { status: 404, t: 16_400, end: 16_410 }),
+  ],
+  ["partsAreGiven", "a lost segment", askAgain(chunkOf(7).soFar, { status: 404 })],
+  ["partsInFourSeconds", "a late part", (run) => (run.partGet[3].end += 4300)],
+  [
+    "partFetchesAddUp",
+    "a second fetch with no fault",
+    (run) => (run.fetches[run.fetches.length - 1].count = 2),
+  ],
   ["originFetches", "a herd", (run) => (run.sample[3].mostFetches = 5)],
   ["originFetches", "double fetches", (run) => (run.sample[59].fetches = 120)],
 ];
@@ -517,7 +583,7 @@ test("a lag of a second excuses no spoilt record from a distance, and no lag exc
   for (const [check, what, spoil] of SPOILS) {
     const run = specimen();
     spoil(run);
-    if (check in answers) lag(run, -1e6, 1e7);
+    if (check in answers || check in parts) lag(run, -1e6, 1e7);
     else lag(run, -22_000, 1000);
     assert.ok(findings(run, check), what);
   }

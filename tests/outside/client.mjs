@@ -51,9 +51,9 @@ export class Client {
     return { status, edge, variants };
   }
 
-  /** @param {Node} node @param {Variant} variant @param {number} [awaited] Makes it a blocking reload. */
-  async playlist(node, variant, awaited) {
-    const { status, body, edge, path } = await this.#follow(node, "playlist", variant, awaited);
+  /** @param {Node} node @param {Variant} variant @param {number} [awaited] Makes it a blocking reload. @param {number} [awaitedPart] */
+  async playlist(node, variant, awaited, awaitedPart) {
+    const { status, body, edge, path } = await this.#follow(node, "playlist", variant, awaited, awaitedPart);
     return status === 200 ? { ...parseOnce(`${body}`), edge, path } : undefined;
   }
 
@@ -71,10 +71,11 @@ export class Client {
     this.#agent.destroy();
   }
 
-  /** @param {Node} edge @param {Get["what"]} what @param {Variant} target @param {number} [awaited] */
-  async #follow(edge, what, { path, rendition }, awaited) {
+  /** @param {Node} edge @param {Get["what"]} what @param {Variant} target @param {number} [awaited] @param {number} [awaitedPart] */
+  async #follow(edge, what, { path, rendition }, awaited, awaitedPart) {
     const { stage, who, session, channel, patience, stays, protocol } = this;
     let query = !stays ? "" : awaited === undefined ? "?stay" : `?stay&_HLS_msn=${awaited}`;
+    if (awaitedPart !== undefined) query += `&_HLS_part=${awaitedPart}`;
     for (let hop = 0; ; hop++) {
       const url = this.urlOf(edge) + path + query;
       const reply = await request(url, { agent: this.#agent, patience });
@@ -87,6 +88,7 @@ export class Client {
       const next = location && stage.all("edge").find((node) => this.urlOf(node) === location.origin);
       stage.record.add("get", {
         ...{ t, end, who, session, edge: edge.name, channel, rendition, what, status, body, awaited },
+        awaitedPart,
         path: withoutToken(path),
         protocol: protocol === "plain" ? undefined : protocol,
         follows: !stays || undefined,

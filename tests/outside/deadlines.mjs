@@ -3,9 +3,9 @@ import { eventOf, groupBy, nameOf, overlaps, replyOf } from "./history.mjs";
 import { LONG_LAG_MS } from "./lags.mjs";
 import { DIED } from "./packager.mjs";
 import { justAdmitted, leastTaken, longestRetries, mostTaken } from "./places.mjs";
-import { checksumIn } from "./playlist.mjs";
+import { checksumIn, follow } from "./playlist.mjs";
 import { PROBE_MS } from "./probes.mjs";
-import { FIRST_SITE, SEGMENT_MS } from "./stage.mjs";
+import { CHUNKS, FIRST_SITE, SEGMENT_MS } from "./stage.mjs";
 
 /** @import { Check } from "./answers.mjs" */
 /** @import { History } from "./history.mjs" */
@@ -92,6 +92,34 @@ export function fourSeconds(history, expect) {
         t,
         () => `${edge} had ${nameOf(segment)} ${Math.round(got - due)} ms late`,
         late(t, due, got),
+      );
+    }
+  }
+}
+
+/** A part that one edge has listed is given by every live edge in 4 s. @type {Check} */
+export function partsInFourSeconds(history, expect) {
+  const { run, parts } = history;
+  const given = groupBy(
+    run.partGet.filter(({ status }) => status === 200),
+    ({ edge, path }) => edge + path,
+  );
+  /** @param {string} edge @param {string} path */
+  const givenAt = (edge, path) => Math.min(...(given.get(edge + path) ?? []).map(({ end }) => end));
+  for (const { get, part, path } of parts.listed.values()) {
+    const segment = follow(get.path, `${parts.entries.get(`${get.path} ${part.number}`)?.entry.uri}`);
+    const [t, due] = [get.end, get.end + VISIBLE_MS];
+    for (const edge of history.names("edge")) {
+      // The session waits 8 s for a reload that a fault has swallowed.
+      if (!history.covered(t, due) || !history.live(edge, t - 8000, due)) continue;
+      const got = givenAt(edge, path);
+      // A client that lags may never see the part listed, and fetch only its segment.
+      const caughtUp = got < Infinity ? got : Math.max(givenAt(edge, segment), due + LONG_LAG_MS);
+      expect(
+        got <= due,
+        t,
+        () => `${edge} had ${path} ${Math.round(got - due)} ms late`,
+        late(t, due, caughtUp),
       );
     }
   }
@@ -534,11 +562,15 @@ export function rotShows({ run }, expect) {
 /** Faults that a shield's cache outlasts. */
 const LEAVES_WARM = /pause|slow|cut|isolate|lossy|clock|drain/;
 
-/** Summed over the origins, a segment is fetched once with no fault, and else 4 times and once for each shield that lost it. @type {Check} */
-export function fetchesAddUp(history, expect) {
+/**
+ * Summed over the origins, a file is fetched once with no fault, and else 4 times and once for each shield that lost it.
+ * @param {History} history @param {import("./types.js").Expect} expect
+ * @param {(sha: string) => { t: number, name: string } | undefined} find When it was made, if it is to be judged.
+ */
+function boundFetches(history, expect, find) {
   const { run, faulty } = history;
   for (const [sha, counts] of groupBy(run.fetches, (one) => one.sha)) {
-    const segment = history.segment(sha);
+    const segment = find(sha);
     const latest = new Map();
     const totals = counts.map(({ t, node, life, count }) => {
       latest.set(`${node} ${life}`, count);
@@ -558,11 +590,29 @@ export function fetchesAddUp(history, expect) {
     expect(
       !over,
       segment.t,
-      () => `${nameOf(segment)} was fetched ${over?.sum} times, and the bound is ${over?.bound}`,
+      () => `${segment.name} was fetched ${over?.sum} times, and the bound is ${over?.bound}`,
       // A lag is a fault, so it lifts the bound to that for faults.
       () => ({ t: segment.t, end: Number(over?.t), by: Number(over?.sum) > 4 ? Infinity : LONG_LAG_MS / 2 }),
     );
   }
+}
+
+/** @type {Check} */
+export function fetchesAddUp(history, expect) {
+  boundFetches(history, expect, (sha) => {
+    const segment = history.segment(sha);
+    return segment && { t: segment.t, name: nameOf(segment) };
+  });
+}
+
+/** The same bound holds for each part, and each segment of a low-latency channel. @type {Check} */
+export function partFetchesAddUp(history, expect) {
+  const { chunks, ends } = history.parts;
+  boundFetches(history, expect, (sha) => {
+    const checksum = sha.slice(0, 16);
+    const made = chunks.get(checksum) ?? ends.get(checksum);
+    return made && { t: made.t, name: `The ${chunks.has(checksum) ? "part" : "segment"} ${checksum}` };
+  });
 }
 
 /** By the metrics, which a remote cluster has too: one fetch for each segment until the first fault, and then at each origin 4 and one for each fault of a shield. @type {Check} */
@@ -583,7 +633,9 @@ export function originFetches(history, expect) {
       (sum, series) => sum + series[series.length - 1].fetches - series[0].fetches,
       0,
     );
-    const segments = run.made.filter((made) => made.t < t).length;
+    // A take's first two segments are fetched whole, and the others only as parts.
+    const parts = run.chunk.filter(({ slot, index }) => slot >= 2 || index === CHUNKS - 1);
+    const segments = [...run.made, ...parts].filter((made) => made.t < t).length;
     expect(
       fetches <= segments,
       t,

@@ -1,4 +1,5 @@
 // What the checks need to know about a record: what was published, what was listed, and what was faulty when.
+import { PartHistory } from "./part-history.mjs";
 import { parseMedia } from "./playlist.mjs";
 import { BANDWIDTHS, SEGMENT_MS } from "./stage.mjs";
 
@@ -97,6 +98,7 @@ export class History {
       ),
     );
     const lists = new Map(run.text.map(({ id, text }) => [id, parseMedia(text)]));
+    this.parts = new PartHistory(run, lists);
     /** Playlist replies, in the order of their arrival. */
     this.playlists = run.get
       .filter((get) => get.what === "playlist" && get.status === 200)
@@ -108,7 +110,7 @@ export class History {
       .sort((a, b) => a.get.end - b.get.end);
     this.oneSite = new Set(this.setup.nodes.map(({ site }) => site).filter(Boolean)).size <= 1;
     /** Requests that may take a place. */
-    this.direct = run.get.filter(({ to }) => !to);
+    this.direct = [...run.get, ...run.partGet].filter(({ to }) => !to);
     this.masters = run.get.filter(({ what, status }) => what === "master" && status);
     const sites = new Map(this.setup.nodes.map(({ name, site }) => [name, site]));
     this.#sites = new Map(

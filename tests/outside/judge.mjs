@@ -4,11 +4,12 @@ import * as deadlines from "./deadlines.mjs";
 import { figures } from "./figures.mjs";
 import { History, overlaps } from "./history.mjs";
 import { explainedByLag, LONG_LAG_MS } from "./lags.mjs";
+import * as parts from "./parts.mjs";
 
 /** @import { Finding, Run } from "./types.js" */
 
 /** @type {Record<string, answers.Check>} */
-export const CHECKS = { ...answers, ...deadlines };
+export const CHECKS = { ...answers, ...parts, ...deadlines };
 const SHOWN = 5;
 
 /** Exit code 0: all held. 1: something broke. 2: deadlines were missed, but only by as much as the machine fell behind just then. @param {Run} run */

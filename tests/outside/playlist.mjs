@@ -12,6 +12,8 @@
  * @property {boolean} gap
  */
 
+/** @typedef {Omit<Entry, "date"> & { index: number, independent: boolean }} Part Its checksum is its `X-CHECKSUM`. */
+
 /** @param {string} uri */
 export const checksumIn = (uri) => /-([0-9a-f]{16})\.\w+$/.exec(uri)?.[1] ?? "";
 
@@ -23,6 +25,10 @@ export function parseMedia(text) {
   const shown = first + Number(/^#EXT-X-SKIP:SKIPPED-SEGMENTS=(\d+)/m.exec(text)?.[1] ?? 0);
   /** @type {Entry[]} */
   const entries = [];
+  /** @type {Part[]} */
+  const parts = [];
+  /** How many parts follow the last segment. */
+  let openParts = 0;
   let period = value("DISCONTINUITY-SEQUENCE");
   let duration = NaN;
   let [date, map, gap] = ["", "", false];
@@ -32,7 +38,21 @@ export function parseMedia(text) {
     else if (line.startsWith("#EXT-X-PROGRAM-DATE-TIME:")) date = line.slice(25);
     else if (line.startsWith("#EXT-X-MAP:")) map = line.split('"')[1];
     else if (line === "#EXT-X-GAP") gap = true;
-    else if (line && !line.startsWith("#")) {
+    else if (line.startsWith("#EXT-X-PART:")) {
+      /** @param {string} name */
+      const attribute = (name) => new RegExp(`[:,]${name}="?([^",]*)`).exec(line)?.[1] ?? "";
+      parts.push({
+        number: shown + entries.length,
+        index: openParts++,
+        uri: attribute("URI"),
+        checksum: attribute("X-CHECKSUM"),
+        duration: Math.round(Number(attribute("DURATION")) * 1000),
+        independent: attribute("INDEPENDENT") === "YES",
+        gap: attribute("GAP") === "YES",
+        period,
+        map,
+      });
+    } else if (line && !line.startsWith("#")) {
       entries.push({
         number: shown + entries.length,
         uri: line,
@@ -43,11 +63,13 @@ export function parseMedia(text) {
         map,
         gap,
       });
-      [duration, date, gap] = [NaN, "", false];
+      [duration, date, gap, openParts] = [NaN, "", false, 0];
     }
   }
   const ended = /^#EXT-X-ENDLIST$/m.test(text);
-  return { first, last: shown + entries.length - 1, entries, ended, target: value("TARGETDURATION") };
+  const hint = /^#EXT-X-PRELOAD-HINT:TYPE=PART,URI="(.+?)"/m.exec(text)?.[1];
+  const last = shown + entries.length - 1;
+  return { first, last, entries, ended, target: value("TARGETDURATION"), parts, openParts, hint };
 }
 
 /** The audio group's one playlist comes first, and has no bandwidth. @param {string} text */

@@ -51,6 +51,9 @@ export function emptyRun() {
   return {
     ...clients,
     ...cluster,
+    chunk: [],
+    chunkedPut: [],
+    partGet: [],
     bar: [],
     revocation: [],
     range: [],

@@ -8,6 +8,7 @@ import { empty, hasFile, mountSmall } from "./disks.mjs";
 import { Faults, keepLowering } from "./faults.mjs";
 import { keepComparingForms } from "./forms.mjs";
 import { runLanes } from "./lanes.mjs";
+import { keepPlayingParts, LOW_LATENCY } from "./low-latency.mjs";
 import { Network } from "./network.mjs";
 import { keepSampling, watchForLag } from "./observe.mjs";
 import { keepSwitching, Packager } from "./packager.mjs";
@@ -22,17 +23,18 @@ import { keepBlocking, keepRewinding } from "./viewers.mjs";
 
 /**
  * Times are in milliseconds.
- * @typedef {{ out: string, seed: string, duration: number, viewers: number, crowd?: number, rough?: number, retention: number, soak: boolean, fullSize?: boolean, relentless?: boolean }} Options
+ * @typedef {{ out: string, seed: string, duration: number, viewers: number, crowd?: number, rough?: number, retention: number, soak: boolean, fullSize?: boolean, relentless?: boolean, parts?: boolean }} Options
  */
 
 /** Long enough for the last segment's deadline to pass. */
 const LAST_LOOK_MS = 5000;
 
 /**
+ * Gives the stage of the low-latency channel, if there is one.
  * @param {Stage} stage @param {Random} random @param {Options} options
  * @param {{ cluster?: LocalCluster, faults?: () => Promise<unknown>, prelude?: (channels: string[]) => Promise<void>, suffix?: string }} place
  */
-async function perform(stage, random, { out, viewers, crowd, rough: more = 0, relentless }, place) {
+async function perform(stage, random, { out, viewers, crowd, rough: more = 0, relentless, parts }, place) {
   const { cluster, faults, prelude, suffix = "" } = place;
   stage.record.add("setup", stage.setup);
   const [match, rough, quiet, pair] = ["match", "rough", "quiet", "pair"].map((name) => name + suffix);
@@ -64,6 +66,7 @@ async function perform(stage, random, { out, viewers, crowd, rough: more = 0, re
     ];
   });
   await prelude?.(channels);
+  const lowLatency = parts ? keepPlayingParts(stage, random.fork("parts")) : undefined;
   const audience = [
     ...channels.map((channel) => probeChannel(stage, channel)),
     playAudience(stage, random, out, { viewers, crowd, channels: [match, match, rough, pair] }),
@@ -76,6 +79,7 @@ async function perform(stage, random, { out, viewers, crowd, rough: more = 0, re
   await stage.rest(LAST_LOOK_MS);
   stage.close();
   await Promise.all([...packagers, ...audience]);
+  return lowLatency;
 }
 
 /** @param {import("./types.js").Node} node */
@@ -111,6 +115,8 @@ export async function recordLocal(options) {
   if (upgradeFrom) install(upgradeFrom, installed);
   const counts = { ...shape, sites, routers: 2 };
   const cluster = LocalCluster.create(installed, join(out, "cluster"), record, counts);
+  if (options.parts)
+    fs.appendFileSync(join(cluster.dir, "cluster.toml"), `\n[channels.${LOW_LATENCY}]\nlow_latency = true\n`);
   if (harsh) cluster.vary(random.fork("settings"));
   if (relentless) cluster.fitSlowDisks(random.fork("syncs").pick([0, 10, 30, 30]));
   const network = cuts ? new Network(cluster) : undefined;
@@ -149,7 +155,7 @@ export async function recordLocal(options) {
         harsh && keepPlayingByTime(stage, random.fork("ranges")),
         harsh && keepLookingCold(stage, random.fork("idle")),
       ]);
-    await perform(stage, random, options, { cluster, faults, prelude });
+    const lowLatency = await perform(stage, random, options, { cluster, faults, prelude });
 
     // All nodes die at once, and one origin loses its disk: any two must hold everything. They need a word from the
     // third in order to start, and it then stays away.
@@ -161,6 +167,7 @@ export async function recordLocal(options) {
     await cluster.ready(origins.filter((node) => node !== absent));
     await cluster.stop(absent);
     await cluster.ready(rest);
+    if (lowLatency) await sweep(lowLatency);
     await sweep(stage);
   } finally {
     await Promise.all(cluster.nodes.map((node) => cluster.stop(node)));

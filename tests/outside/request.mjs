@@ -2,6 +2,7 @@
 import http from "node:http";
 import http2 from "node:http2";
 import https from "node:https";
+import { Readable } from "node:stream";
 import { now } from "./record.mjs";
 
 /**
@@ -56,7 +57,7 @@ export class Http2Connections {
 /**
  * Gives up after `patience` milliseconds without progress.
  * @param {string} url
- * @param {Pick<http.RequestOptions, "method" | "headers"> & { patience: number, agent?: http.Agent | Http2Connections, body?: Buffer | string }} options
+ * @param {Pick<http.RequestOptions, "method" | "headers"> & { patience: number, agent?: http.Agent | Http2Connections, body?: Buffer | string | Readable }} options
  * @returns {Promise<Reply>}
  */
 export function request(url, { patience, body, agent, ...options }) {
@@ -76,7 +77,7 @@ export function request(url, { patience, body, agent, ...options }) {
       if (agent instanceof Http2Connections) agent.forget(url);
       call.destroy();
     };
-    /** @param {import("node:stream").Readable} stream @param {http.IncomingHttpHeaders} headers */
+    /** @param {Readable} stream @param {http.IncomingHttpHeaders} headers */
     const read = (stream, headers, status = 0) => {
       /** @type {Buffer[]} */
       const parts = [];
@@ -100,11 +101,13 @@ export function request(url, { patience, body, agent, ...options }) {
               read(/** @type {http2.ClientHttp2Stream} */ (call), headers, headers[":status"]),
             )
             .on("close", () => fail("the stream was closed"))
-        : (url.startsWith("https") ? https : http)
-            .request(url, { agent: agent ?? false, ...options }, (reply) =>
-              read(reply, reply.headers, reply.statusCode),
-            )
-            .end(body);
+        : (url.startsWith("https") ? https : http).request(
+            url,
+            { agent: agent ?? false, ...options },
+            (reply) => read(reply, reply.headers, reply.statusCode),
+          );
+    if (body instanceof Readable) body.on("data", () => done || timer.refresh()).pipe(call);
+    else if (call instanceof http.ClientRequest) call.end(body);
     call.on("error", (/** @type {Error} */ error) => fail(error.message));
   });
 }

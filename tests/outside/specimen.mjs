@@ -32,6 +32,66 @@ export function datedPlaylist(first, last, ended) {
   return text + (ended ? "#EXT-X-ENDLIST\n" : "");
 }
 
+/** Chunk n of the low-latency channel is part n % 4 of segment n / 4. @param {number} n */
+export const chunkOf = (n) => ({
+  ...{ t: n * 500, take: 1, rendition: 1, slot: n >> 2, index: n % 4, init: sha256("init") },
+  sha: sha256(`chunk ${n}`),
+  soFar: sha256(n % 4 ? `up to chunk ${n}` : `chunk ${n}`),
+});
+
+/** @param {number} n */
+const partUri = (n) => `p1-${n >> 2}.${n % 4}.m4s`;
+
+/** @param {number} n Its last chunk. */
+const joinedUri = (n) => `1-${n >> 2}-${chunkOf(n).soFar.slice(0, 16)}.m4s`;
+
+/** @param {number} last */
+function lowLatencyPlaylist(last) {
+  let text = `#EXTM3U\n#EXT-X-MAP:URI="1-x-${chunkOf(0).init.slice(0, 16)}.mp4"\n`;
+  for (let n = 0; n <= last; n++) {
+    const checksum = chunkOf(n).sha.slice(0, 16);
+    if (last - (n | 3) < 12)
+      text += `#EXT-X-PART:DURATION=0.5,URI="${partUri(n)}",X-CHECKSUM="${checksum}"\n`;
+    if (n % 4 === 3) text += `#EXTINF:2,\n${joinedUri(n)}\n`;
+  }
+  return text;
+}
+
+/** Each chunk is listed 50 ms after it is made, in answer to a blocking reload, and then fetched. @param {import("./types.js").Run} run */
+function addParts(run) {
+  const asked = {
+    who: /** @type {const} */ ("probe"),
+    session: 1,
+    edge,
+    channel: "prompt",
+    rendition: 1,
+    status: 200,
+  };
+  for (let n = 0; n < 22; n++) {
+    const { t, slot, index, sha, soFar } = chunkOf(n);
+    /** @param {Get["what"]} what @param {string} name @param {string} body @param {Partial<Get>} [more] */
+    const get = (what, name, body, more) =>
+      run.partGet.push({
+        ...asked,
+        t: t + 60,
+        end: t + 70,
+        what,
+        path: `/live/prompt/1/${name}`,
+        body,
+        ...more,
+      });
+    run.chunk.push(chunkOf(n));
+    run.text.push({ id: `parts ${n}`, text: lowLatencyPlaylist(n) });
+    get("playlist", "1.m3u8", `parts ${n}`, { t: t - 400, end: t + 50, awaited: slot, awaitedPart: index });
+    get("segment", partUri(n), sha);
+    run.fetches.push({ t: t + 100, node: origin, life: 1, sha, count: 1 });
+    if (index < 3) continue;
+    run.chunkedPut.push({ t, end: t + 30, origin, name: "v1.m3u8", status: 200, said: "", newest: soFar });
+    get("segment", joinedUri(n), soFar);
+    get("segment", joinedUri(n), soFar, { who: "sweep", t: 61_000, end: 61_005 });
+  }
+}
+
 /** Slot n is cut at 2n seconds, and listed half a second later. The last one ends the event. */
 export function specimen() {
   const run = emptyRun();
@@ -93,5 +153,6 @@ export function specimen() {
   run.comeback.push({ t: 50_000, end: 50_200, node: edge, ready: true });
   run.coldLook.push({ t: 5000, end: 5500, edge, came: true });
   run.sweep.push({ t: 61_000, end: 62_000 });
+  addParts(run);
   return run;
 }

@@ -6,6 +6,8 @@ import { now } from "./record.mjs";
 /** @import { Node } from "./types.js" */
 
 export const SEGMENT_MS = 2000;
+/** How many chunks make a segment of the low-latency channel. */
+export const CHUNKS = 4;
 export const BANDWIDTHS = [400_000, 1_600_000, 5_000_000];
 /** The site that gets the ceilings and the thin links. */
 export const FIRST_SITE = "site-0";

@@ -48,6 +48,19 @@ export interface Made {
   init?: string;
 }
 
+/** A CMAF chunk of the low-latency channel. Slots count a take's segments. */
+export interface Chunk {
+  t: number;
+  take: number;
+  rendition: number;
+  slot: number;
+  index: number;
+  sha: string;
+  /** The SHA-256 of its segment up to its end. */
+  soFar: string;
+  init: string;
+}
+
 /** Status 0 means that no whole reply came. A playlist's `shas` are those that it lists, oldest first. */
 export interface Put extends Span {
   channel: string;
@@ -73,6 +86,8 @@ export interface Get extends Span {
   body: string;
   /** The number that a blocking reload asked for. */
   awaited?: number;
+  /** And the part of it. */
+  awaitedPart?: number;
   protocol?: Protocol;
   /** Whether it was sent without `?stay`. */
   follows?: boolean;
@@ -111,6 +126,11 @@ export interface Events {
   made: Made;
   put: Put;
   get: Get;
+  chunk: Chunk;
+  /** An upload to the low-latency channel. `newest` is the SHA-256 of a media playlist's last segment. */
+  chunkedPut: Span & { origin: string; name: string; status: number; said: string; newest?: string };
+  /** A request of the low-latency session. A part counts as a "segment". */
+  partGet: Get;
   text: { id: string; text: string };
   /** A packager was down, between two takes. */
   downtime: Span & { channel: string; source?: string; kind: "restart" | "end" };
