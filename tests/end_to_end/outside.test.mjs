@@ -10,7 +10,7 @@ import { fileURLToPath } from "node:url";
 import * as answers from "../outside/answers.mjs";
 import { CHECKS, judge, report } from "../outside/judge.mjs";
 import * as parts from "../outside/parts.mjs";
-import { readRecord } from "../outside/record.mjs";
+import { readRecord, sha256 } from "../outside/record.mjs";
 import { chunkOf, datedPlaylist, shaOf, specimen, uriOf } from "../outside/specimen.mjs";
 import { play } from "../outside/viewers.mjs";
 
@@ -207,6 +207,16 @@ const block = (run, change) =>
     ...change,
   });
 
+const GAP = `0-19-${sha256("").slice(0, 16)}.ts`;
+
+/** Rendition 0's last entry is a declared gap. A viewer gets an empty 200 for it, but for `change`. @param {Partial<Get>} [change] */
+const fetchGap =
+  (change, tag = "#EXT-X-GAP\n") =>
+  (/** @type {Run} */ run) => {
+    edit(run, 19, uriOf(0, 19), tag + GAP);
+    repeat(run, run.get[1], { path: `/live/match/1/${GAP}`, body: sha256(""), ...change });
+  };
+
 /** Edits the low-latency playlists that end with chunks `first` to `last`. @param {string | RegExp} from @param {string} to */
 const editParts =
   (from, to, first = 0, last = 21) =>
@@ -225,6 +235,9 @@ const checksum = (n, of = "sha") => chunkOf(n)[of].slice(0, 16);
 /** @type {[string, string, (run: Run) => unknown][]} */
 const SPOILS = [
   ["bytes", "another segment's bytes", (run) => (gets(run, "probe", "segment")[3].body = shaOf(0, 4))],
+  ["bytes", "a gap with a body", fetchGap({ body: shaOf(0, 19) })],
+  ["bytes", "an empty entry that is not declared a gap", fetchGap({}, "")],
+  ["bytes", "an empty segment beside a gap", fetchGap({ path: `/live/match/1/${uriOf(0, 18)}` })],
   ["bytes", "a wrong digest", (run) => (run.get[0].badDigest = true)],
   ["wholeBodies", "a cut body", (run) => repeat(run, run.get[1], { status: 0, cut: true })],
   [
@@ -587,6 +600,12 @@ test("a lag of a second excuses no spoilt record from a distance, and no lag exc
     else lag(run, -22_000, 1000);
     assert.ok(findings(run, check), what);
   }
+});
+
+test("a declared gap's URL gives an empty 200", () => {
+  const run = specimen();
+  fetchGap()(run);
+  assert.equal(findings(run, "bytes"), 0);
 });
 
 test("a blocking reload whose number does not come may get 503 after three target durations", () => {

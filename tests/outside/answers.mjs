@@ -1,17 +1,24 @@
 // Checks for wrong answers and losses. No fault and no slow machine excuses these.
 import { MOST_HOPS } from "./client.mjs";
 import { eventOf, groupBy, nameOf, overlaps, replyOf } from "./history.mjs";
-import { checksumIn, parseMedia } from "./playlist.mjs";
+import { checksumIn, follow, parseMedia } from "./playlist.mjs";
+import { sha256 } from "./record.mjs";
 import { BANDWIDTHS, SEGMENT_MS } from "./stage.mjs";
 
 /** @typedef {(history: import("./history.mjs").History, expect: import("./types.js").Expect) => void} Check */
 
-/** @type {Check} */
-export function bytes({ run, made, inits }, expect) {
+/** A file has the uploaded bytes, and a declared gap has none. @type {Check} */
+export function bytes({ run, made, inits, versions }, expect) {
+  const gaps = new Set(
+    versions.flatMap(({ get, list }) =>
+      list.entries.filter(({ gap }) => gap).map(({ uri }) => follow(get.path, uri)),
+    ),
+  );
   for (const get of run.get.filter(({ what }) => what !== "master")) {
     if (get.status !== 200) continue;
     const checksum = checksumIn(get.path);
-    const right = get.what === "playlist" || (made.get(checksum) ?? inits.get(checksum))?.sha === get.body;
+    const due = gaps.has(get.path) ? sha256("") : (made.get(checksum) ?? inits.get(checksum))?.sha;
+    const right = get.what === "playlist" || due === get.body;
     expect(right, get.t, () => `Not the uploaded bytes: ${replyOf(get)}`);
     expect(!get.badDigest, get.t, () => `Repr-Digest is not the body's: ${replyOf(get)}`);
   }
