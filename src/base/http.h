@@ -159,7 +159,7 @@ class Handler {
 
   // Sees the head of a request that has a body, before the body is read. A reply refuses the request.
   virtual std::optional<Response> screen(const Request& /*head*/) { return std::nullopt; }
-  // May lower the port's limit for an HTTP/1.1 request that has passed, as a chunked head states no size.
+  // May lower the port's limit for a request that has passed.
   virtual std::size_t largest_body(const Request& /*head*/) const { return SIZE_MAX; }
   // May watch the body of an HTTP/1.1 request that has passed, and is chunked.
   virtual std::unique_ptr<BodyWatcher> watch_body(const Request& /*head*/) { return nullptr; }

@@ -152,8 +152,12 @@ class Http1 final : public Protocol {
     http::Request request = request_of(parser);
     std::optional<http::Response> refusal = service().handler.screen(request);
     if (!refusal) {
+      if (const auto too_large = parser.limit_body(service().handler.largest_body(request))) {
+        upload_.reset();
+        refuse(*too_large, request.method);
+        return;
+      }
       uploads_ = true;
-      parser.limit_body(service().handler.largest_body(request));
       if (parser.chunked()) upload_->watcher = service().handler.watch_body(request);
       if (parser.expects_continue()) output().push(Bytes(nullptr, "HTTP/1.1 100 Continue\r\n\r\n"));
       return;

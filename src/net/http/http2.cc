@@ -159,6 +159,7 @@ class Http2 final : public Protocol {
     bool head_too_large = false;
     std::size_t delivered_head = 0;  // Its size. The handler may keep any of it until it answers.
     std::string body;
+    std::size_t largest_body = 0;
     Exchange exchange;
     Bytes unsent;
     std::optional<std::size_t> limit;
@@ -224,6 +225,7 @@ class Http2 final : public Protocol {
     Headers headers;
     http::Request request = request_of(stream.head, headers);
     stream.exchange.method = request.method;
+    stream.largest_body = std::min(limits.body_size, service().handler.largest_body(request));
     if (stream.head_too_large) {
       answer(id, stream, reply_to(Refusal::head_too_large(limits)));
     } else if (parse_number<std::uint64_t>(request.header("content-length")).value_or(0) > limits.body_size) {
@@ -241,11 +243,10 @@ class Http2 final : public Protocol {
     Stream* stream = find(id, Phase::kBody);
     if (stream == nullptr) return;
     note_progress();
-    const ServerLimits& limits = service().options.limits;
-    if (stream->body.size() + bytes.size() <= limits.body_size) {
+    if (stream->body.size() + bytes.size() <= stream->largest_body) {
       stream->body += bytes;
     } else {
-      answer(id, *stream, reply_to(Refusal::body_too_large(limits)));
+      answer(id, *stream, reply_to(Refusal::body_too_large({.body_size = stream->largest_body})));
     }
   }
 

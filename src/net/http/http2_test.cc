@@ -198,6 +198,14 @@ TEST_F(Http2Test, ClosesAConnectionThatNamesOneLargeFieldOverAndOver) {
   EXPECT_EQ(in_trailers.next(), "closed");
 }
 
+TEST_F(Http2Test, KeepsToAHandlersLimitForABody) {
+  start_tls();
+  FrameClient client = connect2();
+  client.send(head(1, "/small", {}, true) + frame(NGHTTP2_DATA, NGHTTP2_FLAG_END_STREAM, 1, "12345"));
+  EXPECT_THAT(client.next(), HasSubstr("1 :status=413"));
+  EXPECT_THAT(handler.seen, testing::IsEmpty());
+}
+
 TEST_F(Http2Test, HasTheSameLimitsAndKeepsTheConnection) {
   start_tls();
   FrameClient client = connect2();

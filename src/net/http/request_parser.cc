@@ -36,9 +36,11 @@ RequestParser::Taken RequestParser::read_body(std::string_view input) {
   return tl::unexpected(Refusal{400, "a chunk's header or the trailers are too long"});
 }
 
-void RequestParser::limit_body(std::size_t size) {
+std::optional<Refusal> RequestParser::limit_body(std::size_t size) {
   largest_body_ = std::min(largest_body_, size);
   body_limit(largest_body_);
+  if (content_length().value_or(0) <= largest_body_) return std::nullopt;
+  return refusal_for(beast_http::error::body_limit);
 }
 
 Refusal RequestParser::refusal_for(const Code& error) const {

@@ -21,8 +21,8 @@ class RequestParser final : private boost::beast::http::basic_parser<true> {
   // Call once. Takes nothing unless `input` holds the whole head, which request() then points into.
   Taken read_head(std::string_view input);
   Taken read_body(std::string_view input);
-  // Lowers the limit. Call it before read_body().
-  void limit_body(std::size_t size);
+  // Lowers the limit, and refuses a head that states more. Call it before read_body().
+  std::optional<Refusal> limit_body(std::size_t size);
   // Makes read_body() keep nothing.
   void discard_body() { discarding_ = true; }
 

@@ -21,10 +21,13 @@ namespace tidewave::net {
 std::string random_bytes(std::size_t size);
 
 // "/bytes/N" gets random_bytes(N), "/hold" waits for the test, and anything else gets its target and body
-// back. An upload to "/secret" is refused from its head.
+// back. An upload to "/secret" is refused from its head, and one to "/small" may have 4 bytes.
 class RecordingHandler final : public http::Handler {
  public:
   std::optional<http::Response> screen(const http::Request& head) override;
+  std::size_t largest_body(const http::Request& head) const override {
+    return head.target == "/small" ? 4 : SIZE_MAX;
+  }
 
   void handle(const http::Request& request, http::Responder responder) override;
 

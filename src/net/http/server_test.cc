@@ -180,6 +180,8 @@ TEST_F(ServerTest, RefusesMalformedAndOversizedRequestsAtOnce) {
       {get("/", "Transfer-Encoding: gzip\r\n"), 501},
       {get("/", "Content-Length: 65537\r\n"), 413},
       {chunked + "10001\r\n", 413},
+      {get("/small", "Content-Length: 5\r\n") + "12345", 413},
+      {get("/small", "Transfer-Encoding: chunked\r\n") + "5\r\n", 413},
       {chunked + "zz\r\n", 400},
       {chunked + "1;" + std::string(20'000, 'a'), 400},
       {"GET /" + std::string(20'000, 'a'), 414},
