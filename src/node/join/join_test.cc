@@ -326,6 +326,15 @@ TEST_F(Joining, ARefusalNamesItsCauseAndCostsTheLogNothing) {
   EXPECT_EQ(trio.origin(0).state().position(), position);
 }
 
+TEST_F(Joining, OnlyAMembersOwnMachineCanTakeItsPlace) {
+  Newcomer& member = running_edge("10.0.0.1");
+  Newcomer& other = machine("10.0.0.2");
+  other.request.host = "10.0.0.1";
+  EXPECT_THAT(join(other), HasSubstr("is a member already"));
+  member.secret = "made after it lost its folder";
+  EXPECT_EQ(join(member), "welcome");
+}
+
 TEST_F(Joining, AnExpiredTokenKeepsItsEdgesAndTakesNoMore) {
   invite("brief", 100, 5s);
   Newcomer& early = running_edge("10.0.0.1", "brief");

@@ -72,6 +72,12 @@ tl::expected<Approval, http::Response> review(const SignedJoin& join, const time
       return refuse_join(403, "the token is for edges in {}, and not for {}", invitation->networks,
                          address.text());
   }
+  // Otherwise one token could evict every joined edge of its site.
+  if (known != nullptr && known->key != edge.key && *source != *host)
+    return refuse_join(409,
+                       "{} is a member already, with another --dir; until its lease expires, only a request "
+                       "from {} can replace it",
+                       edge.name, edge.host);
   if (const config::NodeConfig* rival = listed_rival(cluster, edge))
     return refuse_join(409, "{} in cluster.toml has one of these ports of {}", rival->name, edge.host);
   // So that what cannot succeed costs the log nothing.
