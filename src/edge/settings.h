@@ -200,8 +200,9 @@ struct Configuration {
   Channels channels;
   // Gives `channels` as they are with the settings that the origins store. Optional.
   std::function<Channels(const timeline::StoredSettings&)> channels_with;
-  std::uint64_t stored_version = 0;  // Of those that `channels` has.
-  bool expects_stored = false;       // The origins take settings over HTTP.
+  std::uint64_t stored_version = 0;    // Of those that `channels` has.
+  bool expects_stored = false;         // The origins take settings over HTTP.
+  bool leaves_entry_to_edges = false;  // As a router does until it has those.
   // From the two databases. Empty for an address that is not known.
   std::function<std::string_view(const IpAddress&)> country_of = [](const IpAddress&) { return ""; };
   std::function<std::string_view(const IpAddress&)> isp_of = country_of;

@@ -9,6 +9,10 @@ const metrics::GaugeDef kFreePlaces{"tidewave_router_free_places",
 constexpr Duration kCutOffAfter = 3s;
 constexpr Duration kTick = 100ms;
 
+bool lacks_stored_settings(const edge::Configuration& configuration, const timeline::State& state) {
+  return configuration.expects_stored && state.position() == 0;
+}
+
 }  // namespace
 
 Router::Router(const std::vector<Scheduler*>& loops, Transport& shields, edge::PublicNetwork edges,
@@ -23,6 +27,7 @@ Router::Router(const std::vector<Scheduler*>& loops, Transport& shields, edge::P
   reachability_.reconfigure(configuration.keys.session);
   balancer_.reconfigure(configuration);
   probe_.reconfigure(fleet, configuration.keys.session);
+  configuration.leaves_entry_to_edges = lacks_stored_settings(configuration, state());
   const auto shared = configuration_ = std::make_shared<const edge::Configuration>(std::move(configuration));
   for (Scheduler* loop : loops)
     workers_.push_back(std::make_unique<Worker>(*loop, balancer_, registry, shared));
@@ -50,7 +55,9 @@ void Router::guess_if_cut_off() {
 }
 
 void Router::on_refresh() {
-  if (state().stored_settings().version != configuration_->stored_version) configure_workers(*configuration_);
+  if (state().stored_settings().version != configuration_->stored_version ||
+      lacks_stored_settings(*configuration_, state()) != configuration_->leaves_entry_to_edges)
+    configure_workers(*configuration_);
   balancer_.follow(follower_.places(), reachability_, loop_.random(), loop_.now());
 }
 
@@ -63,8 +70,9 @@ void Router::reconfigure(const Fleet& fleet, const edge::Configuration& configur
 }
 
 void Router::configure_workers(const edge::Configuration& configuration) {
-  const auto shared = configuration_ =
-      std::make_shared<const edge::Configuration>(configuration.with(state().stored_settings()));
+  edge::Configuration merged = configuration.with(state().stored_settings());
+  merged.leaves_entry_to_edges = lacks_stored_settings(merged, state());
+  const auto shared = configuration_ = std::make_shared<const edge::Configuration>(std::move(merged));
   for (const auto& worker : workers_)
     worker->loop().post([&worker = *worker, shared] { worker.reconfigure(shared); });
 }

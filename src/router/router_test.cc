@@ -92,6 +92,45 @@ class CutOffRouter : public testing::Test, public http::Handler {
                  metrics_};
 };
 
+TEST(RouterWithoutStoredSettings, LeavesAnAccessTokenToTheEdge) {
+  struct Peer : http::Handler, http::ReplySink {
+    void handle(const http::Request& request, http::Responder responder) override {
+      responder.send(edge::site_health_reply(request, kKeys, true));
+    }
+    void reply(std::uint64_t /*ticket*/, http::Response given) override { response = std::move(given); }
+    bool wants(std::uint64_t /*ticket*/) const override { return true; }
+
+    http::Response response;
+  };
+  for (const bool is_paid_in_file : {false, true}) {
+    const auto peer = std::make_shared<Peer>();
+    sim::World world;
+    world.add_host("shield").kill();
+    world.add_host("a").serve(80, *peer);
+    sim::Host& host = world.add_host("router");
+    metrics::Registry metrics;
+    Router router({&host}, host, {host, host},
+                  {.shields = {{"shield", {"shield", 80}}}, .edges = {{"a", {"a", 80}, "north"}}},
+                  {.name = "router",
+                   .keys = {kKeys, {"entry key"}},
+                   .channel_defaults = {.require_entry = is_paid_in_file},
+                   .expects_stored = true,
+                   .routers = 1,
+                   .directory = std::make_shared<const overload::Directory>(
+                       overload::Directory{{"north", {.edges = {{"a", "http://a"}}}}})},
+                  metrics);
+    world.run_for(2s);
+    const http::Header bearer{"Authorization", "Bearer for-a-stored-key"};
+    router.worker(0).handle({.target = "/live/match/master.m3u8", .headers = {&bearer, 1}},
+                            http::Responder(peer, 0));
+    world.run_for(1s);
+    EXPECT_EQ(peer->response.status, 302) << is_paid_in_file;
+    const auto grant = http::Request{.target = peer->response.header("Location")}.query("grant");
+    EXPECT_EQ(edge::Grants(kKeys).read("match", grant.value_or(""), host.wall_time()).access_token,
+              "for-a-stored-key");
+  }
+}
+
 TEST_F(CutOffRouter, GoesOnUsingEveryEdgeThatAnswers) {
   cut_off_from(shield_);
   for (int round = 0; round < 50; ++round) ASSERT_THAT(destinations(100ms), ElementsAre("a", "b")) << round;

@@ -135,11 +135,14 @@ Result<Join> Redirector::read_join(const http::Request& request, std::string_vie
 }
 
 Result<> Redirector::check_entry(Join& join) const {
-  if (!configuration_->channel(join.channel).require_entry) return {};
+  const bool is_paid = configuration_->channel(join.channel).require_entry;
+  // The next edge may know of stored settings that ask for a token.
+  if (is_paid || configuration_->expects_stored)
+    join.grant.access_token = join.token_is_in_url ? "" : join.access_token;
+  if (!is_paid || configuration_->leaves_entry_to_edges) return {};
   Result<AccessClaims> claims = access_tokens_.check(join.access_token, join.channel, loop_.wall_time());
   if (!claims) return fail("this channel needs an access token, and {}", claims.error().message);
   join.grant.has_access = true;
-  join.grant.access_token = join.token_is_in_url ? "" : join.access_token;
   join.grant.expires = std::min(join.grant.expires, claims->expires);
   join.claims = *std::move(claims);
   return {};
