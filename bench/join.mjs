@@ -21,7 +21,8 @@ test("join", async (t) => {
     init: ["--routers", "1"],
     prepare: async ({ config }) => {
       const line = `api_key_sha256 = "${createHash("sha256").update("key").digest("hex")}"`;
-      await writeFile(config, (await readFile(config, "utf8")).replace("[origin]\n", `[origin]\n${line}\n`));
+      const text = (await readFile(config, "utf8")).replace("[origin]\n", `$&${line}\n`);
+      await writeFile(config, text.replace("[channels]\n", "$&require_entry = false\n"));
     },
   });
   const { workspace, origins, routers, shields } = cluster;

@@ -105,6 +105,15 @@ TEST(Config, ANodeOverridesItsRoleAndAChannelTheDefaults) {
   EXPECT_EQ(cluster.fleet().origins.at(1).address, (Address{"127.0.0.1", 6}));
 }
 
+TEST(Config, TheChannelApiNeedsADecisionOnChannelsWithoutStoredSettings) {
+  const std::string api =
+      fmt::format("[origin]\napi_key_sha256 = '{}'\n[channels]\n", Digest::of("key").hex());
+  const std::string defaults = "\\[channels\\]\nrequire_entry = true";
+  EXPECT_THAT(error_with(defaults, api), HasSubstr("add `require_entry = true` under [channels]"));
+  for (const char* line : {"require_entry = true", "require_entry = false"})
+    EXPECT_EQ(error_with(defaults, api + line), "no error");
+}
+
 TEST(Config, ALongFileKeepsItsOrderAndItsLineNumbersHoweverItsTablesAreWritten) {
   for (const std::string heading : {"[[node]]", "  [[node]]  # Ours.\r", "[[ node ]]"}) {
     std::string text = sample();

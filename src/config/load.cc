@@ -9,6 +9,7 @@
 #include "config/node_batches.h"
 #include "config/schema.h"
 #include "config/sites.h"
+#include "config/stored_settings.h"
 #include "config/toml_reader.h"
 
 namespace tidewave::config {
@@ -177,6 +178,15 @@ void check_counts(TableReader& root, const Cluster& cluster) {
   }
 }
 
+// Nothing can tell that stored settings are gone, so only the file can keep a paid channel closed then.
+void check_default_entry(TableReader& root, const Cluster& cluster) {
+  if (!has_channel_api(cluster) || cluster.channel_defaults.contains("require_entry")) return;
+  root.reject(
+      "channels",
+      "with `api_key_sha256`, a channel that is paid only by its stored settings is free once the origins "
+      "lose them; add `require_entry = true` under [channels], or `require_entry = false` if that is meant");
+}
+
 Result<Cluster> read_cluster(const std::filesystem::path& file, NodeBatches text) {
   auto toml = TomlFile::parse(file, std::move(text.rest));
   if (!toml) return fail(toml.error());
@@ -203,6 +213,7 @@ Result<Cluster> read_cluster(const std::filesystem::path& file, NodeBatches text
   read_cdns(root, cluster);
   root.finish();
   check_counts(root, cluster);
+  check_default_entry(root, cluster);
   if (!toml->outcome) return fail(toml->outcome.error());
   return cluster;
 }

@@ -21,6 +21,7 @@ test("edges join a fleet under mutual TLS", async (t) => {
   const edit = async (/** @type {string} */ from, /** @type {string} */ to) =>
     writeFile(fleet.config, (await readFile(fleet.config, "utf8")).replace(from, `${from}${to}\n`));
   await edit("[origin]\n", `api_key_sha256 = "${KEY_CHECKSUM}"`);
+  await edit("[channels]\n", "require_entry = false");
   await fleet.run("export");
   const [page] = await Promise.all([openPage(t), fleet.start()]);
 
