@@ -22,6 +22,16 @@ std::optional<Value> value_from_json(const json& given) {
   return std::nullopt;
 }
 
+Result<> check_is_channel_setting(const std::string& name) {
+  static const std::vector<std::string> kKnown = [] {
+    std::vector<std::string> names;
+    for (SettingInfo& setting : list_settings(channel_schema())) names.push_back(std::move(setting.name));
+    return names;
+  }();
+  if (std::ranges::count(kKnown, name) != 0) return {};
+  return fail("`{}` is not a setting of a channel; {}", name, cure_for_unknown(name, kKnown));
+}
+
 Values own_table(const Cluster& cluster, const std::string& channel, Values stored) {
   const auto listed = cluster.channels.find(channel);
   Values own = listed == cluster.channels.end() ? Values() : listed->second;
@@ -90,6 +100,7 @@ Result<Values> patched(Values values, std::string_view json_text) {
   if (!patch.is_object()) return fail(R"(the body must be a JSON object, like {{"rewind_window": "4h"}})");
   for (const auto& [name, given] : patch.items()) {
     if (given.is_null()) {
+      if (const auto known = check_is_channel_setting(name); !known) return fail(known.error());
       values.erase(name);
     } else if (auto value = value_from_json(given)) {
       values[name] = *std::move(value);
@@ -115,11 +126,8 @@ json values_json(const Values& values) {
 
 Result<> check_stored_values(const Cluster& cluster, const std::string& channel, const Values& values) {
   const Schema schema = channel_schema();
-  std::vector<std::string> known;
-  for (SettingInfo& setting : list_settings(schema)) known.push_back(std::move(setting.name));
   for (const auto& [name, value] : values) {
-    if (std::ranges::count(known, name) == 0)
-      return fail("`{}` is not a setting of a channel; {}", name, cure_for_unknown(name, known));
+    if (auto known = check_is_channel_setting(name); !known) return known;
     if (auto valid = schema.check({{name, value}}); !valid) return valid;
   }
   const Values own = own_table(cluster, channel, values);

@@ -157,6 +157,8 @@ struct MediaPlaylist {
   bool is_making = false;  // It also names a segment whose length is yet to come, which is not in `segments`.
   bool locked_encoders = false;
   std::vector<std::string> sources;
+  Duration target_duration{};          // The packager's.
+  std::uint64_t settings_version = 0;  // Of the channel's stored settings, as far as its origin had them.
 
   Sequence next() const { return first + std::ssize(segments); }
   const ListedSegment& at(Sequence sequence) const { return segments[sequence - first]; }

@@ -48,13 +48,24 @@ config::Values table_in_file(const config::Cluster& cluster, const std::string& 
 
 std::optional<http::Response> ChannelApi::screen(const http::Request& head) {
   const auto channel = channel_named_in(head);
-  if (!channel) return others_.screen(head);
+  if (!channel) {
+    auto refusal = others_.screen(head);
+    // A client gives up after a 401, and its key may be in settings that this origin has yet to hear of.
+    if (refusal && refusal->status == 401 && key_ && !head.header("Authorization").empty() &&
+        !origin_.ready())
+      return http::text_response(503, "this origin does not know that key, but is not up to date",
+                                 "Retry-After: 1\r\n");
+    return refusal;
+  }
   if (!key_ || !key_->accepts(head)) {
     return json_error(401, "this needs the key whose checksum is `api_key_sha256`, under [origin]",
                       "WWW-Authenticate: Bearer\r\n");
   }
   if (!channel->empty() && !config::is_plain_name(*channel))
     return json_error(404, "a channel's name is 1 to 64 letters, digits, dots, dashes or underscores");
+  if (parse_number<std::size_t>(head.header("Content-Length")).value_or(head.body.size()) >
+      largest_body(head))
+    return json_error(413, fmt::format("a body may have {} bytes", largest_body(head)));
   if (only_reads(head.method)) return std::nullopt;
   if (channel->empty())
     return json_error(405, "to store settings, PUT them to /channels/<channel>", "Allow: GET, HEAD\r\n");
@@ -79,8 +90,6 @@ void ChannelApi::handle(const http::Request& request, http::Responder responder)
   const auto channel = channel_named_in(request);
   if (!channel) return others_.handle(request, std::move(responder));
   if (auto refusal = screen(request)) return responder.send(*std::move(refusal));
-  if (request.body.size() > largest_body(request))
-    return responder.send(json_error(413, fmt::format("a body may have {} bytes", largest_body(request))));
   if (waiting_.size() >= kMostWaitingRequests) {
     return responder.send(json_error(
         429, fmt::format("{} requests are waiting already", kMostWaitingRequests), "Retry-After: 1\r\n"));
@@ -178,9 +187,7 @@ void ChannelApi::store(const Waiting& request, const config::Values& values) {
 }
 
 std::uint64_t ChannelApi::version_of(const std::string& channel) const {
-  const auto& stored = origin_.state().stored_settings().channels;
-  const auto found = stored.find(channel);
-  return found == stored.end() ? 0 : found->second.version;
+  return origin_.state().stored_settings().version_of(channel);
 }
 
 http::Response ChannelApi::describe(const std::string& channel) const {

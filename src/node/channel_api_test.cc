@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "config/schema.h"
+#include "config/stored_settings.h"
 #include "support/origin_trio.h"
 
 namespace tidewave::node {
@@ -19,7 +20,19 @@ using enum http::Method;
 
 class ChannelApiTest : public testing::Test {
  protected:
-  void SetUp() override { start_all(); }
+  void SetUp() override {
+    trio.settings.take_stored = [](const timeline::StoredSettings& stored, origin::Settings& all) {
+      all.ingest.channels = config::channel_settings<ingest::ChannelSettings, decltype(all.ingest.channels)>(
+          config::channel_tables({}, stored));
+    };
+    start_all();
+  }
+
+  // Origin 2 hears of everything late.
+  void delay_news() {
+    for (const std::size_t from : {0, 1}) trio.world.link(trio.host(from), trio.host(2)).delay = 150ms;
+    trio.world.run_for(2s);
+  }
 
   void start_all() {
     ASSERT_TRUE(trio.form());
@@ -48,9 +61,7 @@ class ChannelApiTest : public testing::Test {
 };
 
 TEST_F(ChannelApiTest, EveryOriginReadsWhatAnyHasConfirmed) {
-  // Origin 2 hears of everything late.
-  for (const std::size_t from : {0, 1}) trio.world.link(trio.host(from), trio.host(2)).delay = 150ms;
-  trio.world.run_for(2s);
+  delay_news();
   ASSERT_EQ(ask(0, kPut, "\xef\xbb\xbf{\"retention\": \"4h\", \"sources\": [\"main\"]}\r\n").status, 200);
   EXPECT_EQ(read(2), json::parse(R"({"retention": "4h", "sources": ["main"]})"));
   ASSERT_EQ(ask(1, kPatch, R"({"sources": null, "max_sites": 2})").status, 200);
@@ -58,6 +69,41 @@ TEST_F(ChannelApiTest, EveryOriginReadsWhatAnyHasConfirmed) {
             json::parse(R"({"final": {"retention": "4h", "max_sites": 2}})"));
   ASSERT_EQ(ask(2, kDelete).status, 200);
   EXPECT_EQ(read(0), json::object());
+}
+
+TEST_F(ChannelApiTest, AnEventBeginsWithSettingsThatItsOriginHadNotHeardOf) {
+  delay_news();
+  ASSERT_EQ(trio.upload(2, "0.ts", Trio::segment(0)).status, 200);
+  ASSERT_EQ(ask(0, kPut, R"({"rewind_window": "0s", "live_window": "12s"})", "", "/channels/match").status,
+            200);
+  ASSERT_EQ(trio.origin(2).state().stored_settings().version, 0);
+  ASSERT_EQ(trio.upload(2, "video.m3u8", PackagerPlaylist{.next = 1}.text()).status / 100, 2);
+  trio.world.run_for(10s);
+  const timeline::Channel* channel = trio.origin(0).state().channel("match");
+  ASSERT_NE(channel, nullptr);
+  EXPECT_EQ(channel->newest().policy.rewind_window, 0s);
+  EXPECT_EQ(channel->newest().policy.live_window, 12s);
+}
+
+TEST_F(ChannelApiTest, AReplacedIngestKeyPublishesNothingAtAnOriginThatLags) {
+  delay_news();
+  ASSERT_EQ(trio.upload(2, "0.ts", Trio::segment(0)).status, 200);
+  const json settings{{"ingest_key_sha256", Digest::of("own").hex()}};
+  ASSERT_EQ(ask(0, kPut, settings.dump(), "", "/channels/match").status, 200);
+  ASSERT_EQ(trio.origin(2).state().stored_settings().version, 0);
+  EXPECT_EQ(trio.upload(2, "video.m3u8", PackagerPlaylist{.next = 1}.text()).status, 401);
+  trio.world.run_for(10s);
+  EXPECT_EQ(trio.origin(0).state().channel("match"), nullptr);
+}
+
+TEST_F(ChannelApiTest, AnOriginThatIsCutOffDoesNotCallAKeyWrong) {
+  for (const std::size_t other : {0, 1}) trio.world.cut_both_ways(trio.host(other), trio.host(2));
+  trio.world.run_for(5s);
+  const json settings{{"ingest_key_sha256", Digest::of("own").hex()}};
+  ASSERT_EQ(ask(0, kPut, settings.dump()).status, 200);
+  const Call upload{kPut, "/ingest/final/0.ts", "", Bytes("bytes")};
+  EXPECT_EQ(trio.call(2, Trio::kIngestPort, "own", upload).status, 503);
+  EXPECT_EQ(trio.call(1, Trio::kIngestPort, "own", upload).status, 200);
 }
 
 TEST_F(ChannelApiTest, TheChannelsTableWinsOverWhatIsStoredAndThatOverTheDefaults) {
@@ -81,6 +127,7 @@ TEST_F(ChannelApiTest, ABadRequestNamesItsCauseAndChangesNothing) {
            {"", "must be a JSON object"},
            {"[]", "must be a JSON object"},
            {R"({"retension": "1h"})", "did you mean `retention`?"},
+           {R"({"retension": null})", "did you mean `retention`?"},
            {R"({"retention": 3600})", "`retention` must be a time"},
            {R"({"retention": "9999h"})", "`retention` must be a time"},
            {R"({"priority": "yes"})", "`priority` must be true or false"},

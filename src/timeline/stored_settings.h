@@ -35,6 +35,7 @@ struct StoredSettings {
   std::map<std::string, Channel, std::less<>> channels;
   std::uint64_t version = 0;  // The position of the last change.
 
+  std::uint64_t version_of(std::string_view channel) const;  // 0 if it has none.
   Result<> apply(const std::string& channel, const StoreSettings& change, std::uint64_t position);
 
   TIDEWAVE_TAGS(StoredSettings, (1, channels), (2, version));

@@ -73,6 +73,7 @@ struct PlaylistUpload {
   std::string host;
   std::string credential;
   ChannelSettings settings;
+  std::uint64_t settings_version = 0;
 };
 
 Result<decltype(Fact::what)> read_playlist(const PlaylistUpload& upload, LeftOut& left_out) {
@@ -80,7 +81,9 @@ Result<decltype(Fact::what)> read_playlist(const PlaylistUpload& upload, LeftOut
   const std::string_view text = upload.text.view();
   if (hls::is_master(text)) return read_master_playlist(text, source, left_out);
   auto playlist = read_media_playlist(text, source, upload.settings, left_out);
-  if (playlist) drop_oldest(*playlist);
+  if (!playlist) return playlist;
+  drop_oldest(*playlist);
+  playlist->settings_version = upload.settings_version;
   return playlist;
 }
 
@@ -127,7 +130,7 @@ class Gateway::Parts {
         scheduler(scheduler),
         monitor(scheduler, metrics),
         left_out_report(metrics),
-        outbox_(scheduler, publisher, monitor),
+        outbox_(scheduler, publisher, monitor, this->settings),
         part_outbox_(scheduler, publisher),
         reads_(scheduler),
         stamp_{origin, scheduler.random()} {}
@@ -193,6 +196,7 @@ class Gateway::Parts {
     PendingUpload upload{
         *where, {.channel = where->channel, .stamp = next_stamp(), .sender = sender}, {}, size, times};
     upload.digest = body->digest();
+    upload.credential = credential_of(request).value_or("");
     upload.has_priority = settings.of(where->channel).priority;
     upload.is_low_latency = settings.of(where->channel).low_latency;
     if (outbox_.join(upload, responder)) return;
@@ -200,7 +204,8 @@ class Gateway::Parts {
     const Outbox::Id id = outbox_.reserve(std::move(upload), responder);
     if (is_playlist(where->path)) {
       return read(id, {*where, bytes, std::string(request.header("Host")),
-                       credential_of(request).value_or(""), settings.of(where->channel)});
+                       credential_of(request).value_or(""), settings.of(where->channel),
+                       publisher.ledger().state().stored_settings().version_of(where->channel)});
     }
     media::Reading reading = segments_.read(where->channel, bytes.view());
     const timeline::Object object{.digest = body->digest(),

@@ -4,11 +4,13 @@
 
 #include "ingest/binder/runs.h"
 #include "ingest/gateway/base_url.h"
+#include "ingest/gateway/checks.h"
 #include "ingest/gateway/condense.h"
 #include "ingest/gateway/reply.h"
 #include "ingest/ledger/draft.h"
 #include "ingest/ledger/weight.h"
 #include "ingest/limits.h"
+#include "ingest/playlist/read_playlist.h"
 
 namespace tidewave::ingest {
 namespace {
@@ -222,6 +224,11 @@ void Outbox::attempt(Id id) {
   if (!job.has_had_turn) return await_turn(id, job);
   const bool is_stored = job.stored && scheduler_.now() < *job.stored + Publisher::kSubmitWithin;
   if (job.upload.body && !is_stored) return store(id, *job.upload.body);
+  if (!follow_settings(job)) {
+    answer(job, monitor_.refuse(job.upload.where,
+                                {Reason::kUnauthorized, "this channel's ingest key has changed"}));
+    return finish(id);
+  }
   if (!date(job)) return retry(id, "this origin has no contact with another");
   submit(id);
 }
@@ -343,6 +350,17 @@ void Outbox::confirm(Id id) {
   Times& dated = job.upload.fact.sender.times.value();
   dated.sent = dated.done;
   attempt(id);
+}
+
+// Gives a playlist the stored settings that have come since it was read. False if they shut its sender out.
+bool Outbox::follow_settings(Job& job) const {
+  const std::string& channel = job.upload.where.channel;
+  const std::uint64_t version = publisher_.ledger().state().stored_settings().version_of(channel);
+  auto* playlist = std::get_if<MediaPlaylist>(&job.upload.fact.what);
+  if (playlist == nullptr || std::exchange(playlist->settings_version, version) == version) return true;
+  apply_settings(*playlist, settings_.of(channel));
+  apply_settings(job.whole, settings_.of(channel));
+  return may_publish(job.upload.credential, channel, settings_);
 }
 
 // Once only, so that a fact is the same each time that it is submitted.

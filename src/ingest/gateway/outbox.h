@@ -15,6 +15,7 @@
 #include "ingest/gateway/request_times.h"
 #include "ingest/gateway/upload_queue.h"
 #include "ingest/ledger/delays.h"
+#include "ingest/settings.h"
 
 namespace tidewave::ingest {
 
@@ -28,14 +29,15 @@ struct PendingUpload {
   bool has_priority = false;
   bool is_low_latency = false;  // Its reply says so, for `tidewave push`.
   std::vector<Digest> parts;    // As for Publisher::store().
+  std::string credential;
 };
 
 class Outbox {
  public:
   using Id = std::uint64_t;
 
-  Outbox(Scheduler& scheduler, Publisher& publisher, Monitor& monitor)
-      : scheduler_(scheduler), publisher_(publisher), monitor_(monitor) {}
+  Outbox(Scheduler& scheduler, Publisher& publisher, Monitor& monitor, const Settings& settings)
+      : scheduler_(scheduler), publisher_(publisher), monitor_(monitor), settings_(settings) {}
 
   // Whether `size` more bytes fit under `limit`, of which one channel may have half.
   bool has_room(const std::string& channel, std::size_t size, std::size_t limit) const;
@@ -101,6 +103,7 @@ class Outbox {
   void confirm(Id id);
   void end_submission(const std::string& channel, std::size_t weight);
   void store(Id id, VerifiedBody body);
+  bool follow_settings(Job& job) const;
   bool date(Job& job) const;
   void await_reply(Id id, const Verdict& placed, Instant since);
   Duration pause_after_reading(const Fact& fact);
@@ -115,6 +118,7 @@ class Outbox {
   Scheduler& scheduler_;
   Publisher& publisher_;
   Monitor& monitor_;
+  const Settings& settings_;
   std::map<Id, Job> jobs_;
   std::map<std::string, Lanes> channels_;
   std::array<UploadQueue, 2> queues_;  // Without priority, and with.

@@ -231,6 +231,11 @@ Verdict take_fact(Draft& draft, const Fact& fact) {
   if (const ChannelNote* note = draft.note_of(fact.channel); note != nullptr && note->taken_down)
     return refuse(draft, fact, {Kind::kTakenDown, "an operator has taken this channel down"});
   if (std::holds_alternative<Switch>(fact.what)) return take_order(draft, fact);
+  // A playlist carries its channel's settings, some of which an event keeps for good.
+  if (const auto* playlist = std::get_if<MediaPlaylist>(&fact.what);
+      playlist != nullptr &&
+      playlist->settings_version != draft.state.stored_settings().version_of(fact.channel))
+    return {Kind::kFailed, "this origin has yet to hear of the channel's new settings"};
   const Verdict verdict = take_upload(draft, fact);
   const bool is_refused = verdict.kind == Kind::kOverLimit && draft.note_of(fact.channel) != nullptr;
   return is_refused ? refuse(draft, fact, verdict) : verdict;

@@ -290,6 +290,15 @@ std::size_t weight_of(const MediaPlaylist& playlist) {
   return weight;
 }
 
+void apply_settings(MediaPlaylist& playlist, const ChannelSettings& settings) {
+  for (ListedSegment& segment : playlist.segments)
+    segment.unreadable = !settings.splice_encrypted && is_unreadable(segment);
+  playlist.policy = policy_of(settings, playlist.target_duration);
+  playlist.operator_ends = settings.operator_ends;
+  playlist.locked_encoders = settings.locked_encoders;
+  playlist.sources = settings.sources;
+}
+
 Result<MediaPlaylist> read_media_playlist(std::string_view text, const Source& source,
                                           const ChannelSettings& settings, LeftOut& left_out) {
   for (const char* tag : {"EXT-X-I-FRAMES-ONLY", "EXT-X-IMAGES-ONLY"}) {
@@ -319,17 +328,14 @@ Result<MediaPlaylist> read_media_playlist(std::string_view text, const Source& s
       !parsed->ended && !parsed->segments.empty() && parsed->segments.back().duration == 0s;
   if (is_making) parsed->segments.pop_back();
   return MediaPlaylistReader(*parsed, source, left_out).read().map([&](std::vector<ListedSegment> segments) {
-    for (ListedSegment& segment : segments)
-      segment.unreadable = !settings.splice_encrypted && is_unreadable(segment);
-    return MediaPlaylist{.path = source.location.path,
-                         .first = static_cast<Sequence>(parsed->media_sequence),
-                         .segments = std::move(segments),
-                         .ended = parsed->ended,
-                         .policy = policy_of(settings, parsed->target_duration),
-                         .operator_ends = settings.operator_ends,
-                         .is_making = is_making,
-                         .locked_encoders = settings.locked_encoders,
-                         .sources = settings.sources};
+    MediaPlaylist playlist{.path = source.location.path,
+                           .first = static_cast<Sequence>(parsed->media_sequence),
+                           .segments = std::move(segments),
+                           .ended = parsed->ended,
+                           .is_making = is_making,
+                           .target_duration = parsed->target_duration};
+    apply_settings(playlist, settings);
+    return playlist;
   });
 }
 

@@ -17,6 +17,9 @@ namespace tidewave::ingest {
 Result<MediaPlaylist> read_media_playlist(std::string_view text, const Source& source,
                                           const ChannelSettings& settings, LeftOut& left_out);
 
+// Sets again all of it that depends on its channel's settings.
+void apply_settings(MediaPlaylist& playlist, const ChannelSettings& settings);
+
 // About how many bytes of memory it takes, which can be far more than its text had.
 std::size_t weight_of(const MediaPlaylist& playlist);
 
