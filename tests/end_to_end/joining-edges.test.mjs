@@ -88,11 +88,13 @@ test("edges join a fleet under mutual TLS", async (t) => {
     const player = await HlsJs.play(page, entrance);
     const serving = Number(/\.(2[123]):/.exec((await firstSegment).url())?.[1] ?? assert.fail());
 
-    // Another leaves by its lease, and joins again when it wakes, with only two origins.
-    const leaving = serving === 23 ? 22 : 23;
-    edges[leaving - 21].process.kill("SIGSTOP");
-    await areReady(...[21, 22, 23].filter((host) => host !== leaving));
-    edges[leaving - 21].process.kill("SIGCONT");
+    // The others leave by their leases. One wakes and one is started again, with only two origins.
+    const [paused, killed] = [21, 22, 23].filter((host) => host !== serving);
+    edges[paused - 21].process.kill("SIGSTOP");
+    await edges[killed - 21].stop();
+    await areReady(serving);
+    edges[paused - 21].process.kill("SIGCONT");
+    edges[killed - 21] = operator.start(joinLine(killed));
     await areReady(21, 22, 23);
     fleet.startNode(await fleet.node("origin-2"));
     await fleet.run("undrain edge");
