@@ -71,7 +71,7 @@ The cost is one picture for each segment, where a packager lists every key frame
 
 ## Figures
 
-[The manual](../docs/replay.md#measured) has them. An edge with 256 live channels, sixteen of them four hours long, started with 44 MB and levelled off at 82.
+[The manual](../docs/reference/replay.md#measured) has them. An edge with 256 live channels, sixteen of them four hours long, started with 44 MB and levelled off at 82.
 
 ## Left open
 

@@ -13,7 +13,7 @@ transport also keeps it to half of the memory that the process may use, as a sna
 repeated the keys and init segment for each slot, and the reader kept every copy. With a key of 1 KB a segment took 1,117 bytes, so a cache that ran well could not restart. A cache now asks for a form without repeats, and every reader
 shares them. Earlier releases get the full form, and so does the journal. `KeyedTimeline.*` and `Feed.*` hold both.
 
-What stays is that a cache needs the memory for its timeline, as an origin does. No limit at ingest ties the one to the other: it would let the smallest edge, or a stolen one, refuse channels. [The manual](../docs/caching.md#memory) gives the size.
+What stays is that a cache needs the memory for its timeline, as an origin does. No limit at ingest ties the one to the other: it would let the smallest edge, or a stolen one, refuse channels. [The manual](../docs/reference/caching.md#memory) gives the size.
 
 **Left.** A stolen relay can still fill its cell's memory with a snapshot just under the limit, or with entries: `stolen-edge-misleads-its-site`.
 

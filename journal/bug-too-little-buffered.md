@@ -13,7 +13,7 @@ So each silent edge costs 2 s, whatever the others do.
 A server cannot make it hold more. An older start or a longer playlist changes how far behind live it is, and not that limit, and the length of a segment is the packager's.
 
 **What the proof leaves.** Where only the process hangs, its machine could end it within 2 s, and the reset would send players on sooner. That would make every pause of a second a restart with an empty cache,
-and was not built. With [floating addresses](../docs/deployment.md#failover) another machine answers within 2 s, which can spare a player the second wait, but not the first.
+and was not built. With [floating addresses](../docs/failover.md#losing-an-edge) another machine answers within 2 s, which can spare a player the second wait, but not the first.
 
 **Tests.** `hang-under-newcomers` and `hang-two-edges` of `simulate_overload`, which stall in 12 and 20 of 20 seeds.
 

@@ -80,4 +80,4 @@ With 128 channels on tmpfs, one run each, back to back:
 | Peers' copies and reads are hashed on another thread | 44 | 111 | 0.78 |
 | And bodies up to 5 MiB come from the heap | 46 | 106 | 0.64 |
 
-That did not reach 256 on seven shared cores; [the manual](../docs/storage.md#what-an-origin-needs) has the figures. Next would be to receive bodies on other threads.
+That did not reach 256 on seven shared cores; [the manual](../docs/reference/storage.md#what-an-origin-needs) has the figures. Next would be to receive bodies on other threads.

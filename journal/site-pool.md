@@ -56,7 +56,7 @@ That is too slow to prevent a stall in a sudden overload. The limit for late old
 
 ## Figures
 
-[The manual](../docs/replay.md#measured) has them. The goal of 13,000 viewers in a site is not shown: its 30 edges and the client had three shared cores. With 3,000 they used two, and nobody stalled once all had arrived, nor when an edge died, but
+[The manual](../docs/reference/replay.md#measured) has them. The goal of 13,000 viewers in a site is not shown: its 30 edges and the client had three shared cores. With 3,000 they used two, and nobody stalled once all had arrived, nor when an edge died, but
 133 stalls hit them and 1,549 the live viewers while they arrived. With 13,000 the cores were full and everybody stalled, though hits within the site reached 99.8%. It needs a run on about eight cores, which must also tell whether the stalls at arrival were the machine's.
 
 From disk an edge does about half of what nginx does on a core. It reads each segment into memory and hashes it before the first byte, as promise 1 asks, where nginx calls `sendfile`.
