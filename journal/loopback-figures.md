@@ -106,7 +106,7 @@ An edge with no viewers and no channel, configured for a fleet of 2,000 edges an
 ## Handshakes
 
 While full-size viewers keep one core a third busy, 2,000 newcomers connect within a second (`--measure handshakes`). On Tidewave no viewer
-stalled and every newcomer was answered. When the burst fills the core, [admission](../docs/sessions.md) refuses many of them.
+stalled and every newcomer was answered. When the burst fills the core, [admission](../docs/overload.md) refuses many of them.
 
 | Key exchange | Edge | All were done in, s | Refused | Playing viewers' slowest 0.1%, ms |
 |---|---|---|---|---|

@@ -1,12 +1,12 @@
 // The manual is true: its commands work, its links lead somewhere, and its references are current.
 import assert from "node:assert/strict";
 import { existsSync, readFileSync, readdirSync } from "node:fs";
-import { writeFile } from "node:fs/promises";
+import { appendFile, symlink, writeFile } from "node:fs/promises";
 import { dirname, join } from "node:path";
 import { test } from "node:test";
 
 import { HlsJs, openPage } from "./support/browser.mjs";
-import { documentedCommand } from "./support/media.mjs";
+import { documentedCommand, makeClip } from "./support/media.mjs";
 import { Operator, pidOf, printed } from "./support/operator.mjs";
 import { ROOT, until } from "./support/process.mjs";
 
@@ -180,4 +180,38 @@ test("the runbook's commands work on a live stream", async (t) => {
     "shield-1",
     "shield-2",
   ]);
+});
+
+test("the walk through a match works, from its settings to its replay", async (t) => {
+  const operator = await Operator.begin(t);
+  await symlink(await makeClip(operator.workspace, 90), operator.path("match.mp4"));
+  const [init, up, ...rest] = commands("docs/match.md");
+  await type(operator, [init, up]);
+  await appendFile(operator.path("cup/cluster.toml"), blocks("docs/match.md", "toml")[0]);
+  const [check, reload, main, backup, status, entry, revoke, end, save] = rest.map(
+    (line) => `env TIDEWAVE_CONFIG=cup/cluster.toml sh -c 'exec ${line.replaceAll("'", "'\\''")}'`,
+  );
+  await type(operator, [check, reload]);
+  const encoders = [main, backup].map((line) => operator.start(line));
+
+  const { nodes } = JSON.parse(readFileSync(operator.path("cup/nodes.json"), "utf8"));
+  const master = `${nodes.at(-1).url}/live/final/master.m3u8`;
+  const token = (await operator.run(entry)).trim();
+  await until("the master", async () => (await fetch(`${master}?entry=${token}`)).ok);
+  assert.equal((await fetch(master)).status, 403);
+  await until("both sources", async () => /main, backup stands by/.test(await operator.run(status)));
+  await operator.run(revoke);
+
+  await Promise.all(encoders.map((encoder) => encoder.stop("SIGINT")));
+  await operator.run(end);
+  for (const { url } of nodes.slice(-3, -1)) {
+    await until("the end at each edge", async () =>
+      (await (await fetch(`${url}/live/final/master.m3u8?start=0&entry=${token}`)).text()).includes(
+        "-replay-",
+      ),
+    );
+  }
+  await operator.run(save);
+  await operator.run("ffmpeg -xerror -i final/master.m3u8 -f null -");
+  assert.match(await (await fetch(`${master}?start=0&entry=${token}`)).text(), /EXT-X-STREAM-INF/);
 });
