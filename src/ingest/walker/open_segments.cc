@@ -73,7 +73,7 @@ Duration length_in_ladder(const Context& context, const std::string& path, const
   return length;
 }
 
-void tear(Context& context, const std::string& path, Duration least) {
+void tear(Context& context, const std::string& path, Duration least, Fate fate) {
   const TrackEnd end(context, path);
   const timeline::AddSegment parts = timeline::closing_of(end.slots, end.id);
   const Spot spot{path, end.period, parts.placement.start,
@@ -89,7 +89,7 @@ void tear(Context& context, const std::string& path, Duration least) {
     own.start = spot.start;
     torn.entry.markers = std::exchange(own.entry.markers, {});
     end.feed->owes_discontinuity = own.entry.discontinuity;
-    pop_entry(*end.feed, Fate::kPassed, false);
+    pop_entry(*end.feed, fate, false);
   }
   context.output.notify(Notice::Kind::kTorn, fmt::format("{} at number {}", path, parts.number));
   list_segment(context, spot, torn);
@@ -162,16 +162,16 @@ bool close_torn_segment(Context& context, const Spot& in_place_of) {
   const TrackEnd end(context, in_place_of.path);
   const bool is_same_slot =
       &in_place_of.period == &end.period && agree(in_place_of.start, end_of(end.slots.newest()));
-  tear(context, in_place_of.path, is_same_slot ? in_place_of.duration : 0s);
+  tear(context, in_place_of.path, is_same_slot ? in_place_of.duration : 0s, Fate::kPassed);
   return true;
 }
 
-bool close_open_segments(Context& context) {
+bool close_open_segments(Context& context, Fate if_torn) {
   bool has_closed = false;
   for (const auto& [path, track] : context.program.tracks) has_closed |= close_whole_segment(context, path);
   for (const auto& [path, track] : context.program.tracks) {
     if (!is_open(context, path)) continue;
-    tear(context, path, 0s);
+    tear(context, path, 0s, if_torn);
     has_closed = true;
   }
   return has_closed;

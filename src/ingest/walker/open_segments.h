@@ -34,7 +34,7 @@ bool awaits_last_parts(const Context& context, const std::string& path);
 // Closes the track's open segment as torn. It is as long as `in_place_of`, if that is the same slot. False if
 // there is none.
 bool close_torn_segment(Context& context, const Spot& in_place_of);
-// Before a period's end is fixed. False if there is none.
-bool close_open_segments(Context& context);
+// Before a period's end is fixed. `if_torn` is what the packager is then told. False if there is none.
+bool close_open_segments(Context& context, Fate if_torn);
 
 }  // namespace tidewave::ingest::walker

@@ -391,7 +391,7 @@ bool change_air(Context& context) {
         program.air_source == run.start.source ? Notice::Kind::kRestarted : Notice::Kind::kSwitched,
         fmt::format("source {}", run.start.source));
   }
-  close_open_segments(context);
+  close_open_segments(context, choice->cause == Cause::kTakeover ? Fate::kStandingBy : Fate::kPassed);
   const Duration end = program.periods.empty()          ? 0s
                        : choice->cause == Cause::kStart ? context.live_edge()
                        : run.rules.locked_encoders      ? context.live_edge(true)

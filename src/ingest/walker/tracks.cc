@@ -330,7 +330,7 @@ class Cursor {
     const Hole fate = fate_of_hole(context_, hole);
     if (fate != Hole::kLeftOut)
       return fate == Hole::kFilled && fill(filler_at(context_, hole, missing), missing);
-    if (close_open_segments(context_)) return true;
+    if (close_open_segments(context_, Fate::kPassed)) return true;
     if (context_.begin_period(period_->run, Cause::kOutage, end, std::min(context_.live_edge(), end))) {
       context_.output.notify(Notice::Kind::kLeftOut,
                              fmt::format("before number {}", context_.slots(*track_).next));

@@ -118,6 +118,7 @@ void ChunkedEncoder::list(std::size_t index, int number, bool is_last) {
 
 void ChunkedEncoder::put(const std::string& path, const Bytes& body, const std::function<void()>& then) {
   const auto done = [=, this, used = current_](const Result<http::Response>& reply) {
+    if (reply && reply->status / 100 == 4) refusals_.emplace_back(reply->body.view());
     if (options_.way == Way::kCopies || (reply && reply->status < 500)) return then();
     current_ = std::max(current_, used + 1);
     calls_.push_back(host_.after(20ms, [=, this] { put(path, body, then); }));

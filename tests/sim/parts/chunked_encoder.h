@@ -45,6 +45,8 @@ class ChunkedEncoder {
   void cut(std::size_t rendition) { renditions_[rendition].call->reset(); }
   // The open segments are the last.
   void finish() { last_number_ = renditions_[0].serial / kChunksInSegment; }
+  // The bodies of the 4xx replies to its playlists and init segments.
+  const std::vector<std::string>& refusals() const { return refusals_; }
 
  private:
   struct Rendition {
@@ -70,6 +72,7 @@ class ChunkedEncoder {
   std::list<Handle> calls_;
   std::size_t current_ = 0;  // Of the destinations.
   std::optional<int> last_number_;
+  std::vector<std::string> refusals_;
 };
 
 }  // namespace tidewave::sim

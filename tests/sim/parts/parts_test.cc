@@ -132,6 +132,20 @@ TEST(Parts, OfLockedEncodersAreSwitchedWithNoLossOrRepeat) {
   }
 }
 
+TEST(Parts, ThatASwitchTearsGetTheirEncoderNoRefusal) {
+  PartsRig rig;
+  const auto main = rig.start(rig.direct());
+  rig.world.run_for(1300ms);
+  const auto backup = rig.start(rig.direct(Way::kCopies, "backup"));
+  rig.world.run_for(5800ms);
+  order(rig, {"switch", {{"channel", "match"}, {"source", "backup"}}});
+  rig.world.run_for(5s);
+  main->finish();
+  finish(rig, *backup, 0s);
+  EXPECT_THAT(rig.listed(0), testing::StartsWith("0-3 4-7 8-11* 12-13* |"));
+  EXPECT_THAT(main->refusals(), testing::IsEmpty());
+}
+
 TEST(Parts, BecomeTheLastSegmentWhenAnOperatorEndsTheEvent) {
   PartsRig rig;
   const auto encoder = rig.start(rig.direct());
