@@ -76,6 +76,10 @@ describe("redirects", { concurrency: true }, () => {
       assert.equal(await allowed(`${to.href}0`), "*");
     }
 
+    await until("the router to hear of the drain", async () => {
+      const ten = Array.from({ length: 10 }, () => redirect(cluster.masterUrl("match", router), { headers }));
+      return (await Promise.all(ten)).every(({ to }) => to.origin === staying.url);
+    });
     const secure = `${router.entry.tls_url}/live/match/master.m3u8`.replace("127.0.0.1", "localhost");
     const { to } = await redirect(secure, { headers, rejectUnauthorized: false });
     assert.equal(to.origin, staying.entry.tls_url?.replace("127.0.0.1", "localhost"));
