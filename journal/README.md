@@ -9,8 +9,12 @@ The [manual](../README.md#manual) describes the present.
 - [The old and the new ingest engine, under one generator](ingest-comparison.md)
 - [Ingest by contract](ingest-contract.md)
 - [Two processes at one URL](ingest-identity.md)
+- [Starts that a fault has lost](ingest-lost-starts.md)
+- [The last known wrong answers to numbered runs](ingest-numbered-runs.md)
 - [Placing segments by media time](ingest-placement.md)
 - [Ingest by runs and rows](ingest-runs.md)
+- [A second encoder, and copies that diverge](ingest-second-encoder.md)
+- [Tying a playlist to its run](ingest-ties.md)
 - [Making one stream from what packagers send](ingest.md)
 - [Lining renditions up](lining-up.md)
 - [Reading the media](media-reader.md)
@@ -35,6 +39,8 @@ The [manual](../README.md#manual) describes the present.
 - [What a blocking reload gets when the stream pauses](blocking-reload-timeout.md)
 - [DASH from an HLS timeline](dash.md)
 - [The home edge](home-edge.md)
+- [Low-Latency HLS at the edge](low-latency.md)
+- [Cutting parts](parts.md)
 - [Testing with real players](players.md)
 - [Changing the text of playlists in a running cluster](playlist-format.md)
 - [What players make of our playlists, and what packagers send](playlist-text.md)
@@ -62,10 +68,12 @@ The [manual](../README.md#manual) describes the present.
 ## Overload
 
 - [Admission by measured pressure](admission.md)
+- [How much of a core to admit](admitted-share.md)
 - [Another CDN, as a front and as overflow](another-cdn.md)
 - [A mass change of channel](channel-change.md)
 - [One controller](controller.md)
 - [A crowd at a busy edge](crowd.md)
+- [Estimating a narrowed link](link-estimate.md)
 - [Lowering viewers when a link is full](lowering.md)
 - [Overload control, redesigned](overload-redesign.md)
 - [Fewer packets, timers and acknowledgements](paced-writes.md)
@@ -77,9 +85,11 @@ The [manual](../README.md#manual) describes the present.
 
 - [Access tokens with private keys](access-tokens.md)
 - [Clients' addresses, names and ports](addresses-and-names.md)
+- [Channels' settings by HTTP](channel-api.md)
 - [Memory that connections hold](connection-memory.md)
 - [The HTTP server, and what an edge core is spent on](http-server.md)
 - [Pacing and ordering replies on HTTP/2](http2-streams.md)
+- [Edges that join by themselves](joining-edges.md)
 - [A credential for each node](node-credentials.md)
 - [Revoking sessions and accounts](revocation.md)
 - [Session tokens and entries](session-tokens.md)
