@@ -126,5 +126,12 @@ TEST(Ties, ARouteDoesNotChooseBetweenARestartsSegmentAndTheDeadProcesss) {
   EXPECT_FALSE(findings_of({24000044, Naming::kReusedNames, setting_named("hidden_proxy")}).has(kWrong));
 }
 
+// journal/ingest-second-encoder.md has the causes.
+TEST(Ties, AProxyThatAddsNoHeaderShowsByTheOrderOfItsRequests) {
+  for (const std::uint64_t seed : {24U, 30U, 50U, 65U, 78U, 85U, 112U, 119U, 122U, 128U, 164U, 169U, 175U,
+                                   184U, 185U, 186U, 189U, 197U, 199U})
+    EXPECT_EQ(wrong_answers(Naming::kReusedNames, {{"hidden_proxy", 24'000'000 + seed}}), "");
+}
+
 }  // namespace
 }  // namespace tidewave::packager

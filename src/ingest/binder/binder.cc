@@ -8,6 +8,7 @@
 #include "ingest/binder/dates.h"
 #include "ingest/binder/entries.h"
 #include "ingest/binder/read_back.h"
+#include "ingest/binder/reordering.h"
 #include "ingest/binder/runs.h"
 #include "ingest/binder/ties.h"
 #include "ingest/limits.h"
@@ -243,6 +244,8 @@ tl::expected<Run*, Verdict> run_for(ChannelDraft& channel, const std::vector<con
   if (awaits_backlog(channel, match, arrival))
     return refuse(Kind::kOutOfOrder, "the uploads that were held up with it are still coming");
   if (match.run != nullptr) {
+    if (is_dated_before(channel, *match.run, playlist))
+      return tl::unexpected(untied(channel, {Fit::Kind::kKnown}, arrival, playlist));
     // Another rendition may be about to show a restart.
     if (match.fit.kind == Fit::Kind::kJoins && match.fit.is_young) {
       const std::string& newest = playlist.segments.back().path;
@@ -288,6 +291,8 @@ tl::expected<Run*, Verdict> run_for(ChannelDraft& channel, const std::vector<con
   }
   if (is_from_before(channel, previous, arrival, playlist))
     return tl::unexpected(untied(channel, {Fit::Kind::kKnown}, arrival, playlist));
+  if (repeats_old_date(channel, arrival, playlist))
+    return tl::unexpected(untied(channel, {Fit::Kind::kJoins}, arrival, playlist));
   Fit fit = fit_of(channel, previous, arrival, playlist);
   // It has outlived a diverged copy, which lacks this rendition.
   if (fit.kind == Fit::Kind::kJoins && fit.is_young && !previous.is_admitted())
@@ -414,6 +419,9 @@ Verdict place(ChannelDraft& channel, const std::vector<const Run*>& runs, const 
   if (!compare_clocks(channel, run, arrival, playlist) &&
       channel.upload_time() < arrival.times.done + kPatience)
     return {Kind::kUndecided, "this copy's dates cannot yet be compared with the others'"};
+  note_order(channel, run, arrival, playlist);
+  // The end marker before it may have been a dead process's.
+  if (run.via_proxy && run.reuses_names && !playlist.ended) put_off_end(channel, arrival);
   if (enter(channel, run, arrival, playlist)) refute_claims(channel, run, playlist.path, arrival);
   if (run.status == Status::kUnproved && run.went_back && !playlist.ended) put_off_end(channel, arrival);
   // It may as well be the previous run's last playlist.
@@ -442,6 +450,7 @@ bool take_file(ChannelDraft& channel, const Arrival& arrival, const Uploaded& up
   const bool is_awaited = name.uses.empty() ? name.shared : name.uses.back().checksum == 0;
   if (!name.files.back().is_copy && !is_awaited) put_off_end(channel, arrival);
   note_if_rewritten(channel, arrival, name, file);
+  note_order(channel, arrival, name);
   const bool is_claimed = std::ranges::any_of(
       name.files, [&](const File& other) { return other.is_like(file) && other.run != 0; });
   if (is_claimed) return true;

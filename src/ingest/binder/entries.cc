@@ -153,7 +153,8 @@ void move_on(const ChannelDraft& channel, Run& run, Feed& feed, const Times& tim
   feed.made = std::max(feed.made, sent);
   feed.window = playlist.dropped + std::ssize(playlist.segments);
   feed.usual = longest_segment(playlist);
-  if (playlist.policy.part_target > 0s || run.has_had_rival) feed.previous_path = feed.newest_path;
+  if (playlist.policy.part_target > 0s || run.has_had_rival || run.reuses_names)
+    feed.previous_path = feed.newest_path;
   feed.newest_path = newest.gap ? "" : newest.path;
   feed.ended = false;
 

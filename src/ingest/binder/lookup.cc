@@ -118,7 +118,18 @@ class SegmentLookup {
     // A process that died before its first playlist may have left it.
     if (is_in_doubt() && (precedes_restart(own.newest()) || (is_first() && precedes_media(own.newest()))))
       return tl::unexpected(Outcome::kInDoubt);
+    // The playlist may have overtaken the run's own.
+    if (is_in_doubt() && follows_same_names() && entry_.was_newest && precedes_playlist(own.newest()))
+      return tl::unexpected(Outcome::kInDoubt);
     return &own.oldest();
+  }
+
+  bool precedes_playlist(const File& file) const { return file.times.done + kDoubt < entry_.times.sent; }
+
+  // Whether a proxy may still hold the previous run's upload of the name.
+  bool follows_same_names() const {
+    return run_.previous != 0 && run_.reuses_names && !run_.is_stray && !run_.has_had_rival &&
+           !entry_.segment.discontinuity && entry_.times.sent < run_.after + kMostLag;
   }
 
   Choice choose_for_replay(const Candidates& own) const {
@@ -142,6 +153,10 @@ class SegmentLookup {
     own.prefer([&](const File& file) { return file.times.done > run_.began; });
     own.prefer([&](const File& file) { return !precedes_restart(file); });
     own.prefer([&](const File& file) { return !precedes_feed(place_.feed, file); });
+    // No dead process opens a connection after its successor has begun, but a proxy does.
+    if (follows_same_names() && (entry_.was_newest || is_first()) && precedes_playlist(own.oldest()) &&
+        !own.any([&](const File& file) { return file.times.opened < run_.began + kOnTime; }))
+      return own.prefer([&](const File& file) { return !is_another_runs(file); });
     own.prefer([&](const File& file) { return file.times.latest <= entry_.times.latest + kTick; });
     own.prefer([&](const File& file) { return !is_another_runs(file); });
     // Only at a start, or at a restart that reads its playlist back, may a name be written again.
@@ -163,7 +178,8 @@ class SegmentLookup {
       return false;
     return run_.comes_from(file.route) && !follows_run(run_, entry_, file) &&
            !(is_first() ? is_older_than_its_media(file)
-                        : is_left_over(run_, place_.feed, file) || precedes_run(file)) &&
+                        : is_left_over(run_, place_.feed, file) || precedes_run(file) ||
+                              precedes_last_segment(file)) &&
            !may_be_the_next_runs(file) && !is_a_rivals(file);
   }
 
@@ -232,6 +248,7 @@ class SegmentLookup {
   bool may_be_the_next_runs(const File& file) const {
     // Any rendition may join a numbered run, so only this one shows that it goes on.
     const UploadTime made = run_.is_numbered() ? place_.feed.made : run_.made;
+    if (follows_later_segment(file)) return true;
     const Duration making =
         std::clamp<Sequence>(place_.sequence - place_.feed.first + 1, 1, kMostAwaited) * place_.feed.usual;
     return file.times.done - made >= making && file.times.sent - made > making - place_.feed.usual + kSlack &&
@@ -244,6 +261,27 @@ class SegmentLookup {
     const bool is_in_time = entry_.was_newest && file.times.sent <= entry_.times.sent + kPatience;
     return run_.is_numbered() && (is_in_time || (!run_.via_proxy && file.times.opened <= place_.feed.made) ||
                                   is_one_process(channel_, run_));
+  }
+
+  // Whether it had come before a restart with the same names began to send the segment before it.
+  bool precedes_last_segment(const File& file) const {
+    if (run_.previous == 0 || !run_.reuses_names || entry_.is_replay ||
+        place_.sequence + 1 != place_.feed.next)
+      return false;
+    const Candidates last(channel_.name(run_.label, place_.feed.previous_path),
+                          [&](const File& each) { return each.run == run_.id; });
+    return !last.empty() &&
+           !last.any([&](const File& each) { return each.times.opened <= file.times.done + kSlack; });
+  }
+
+  // A process sends its first segment first.
+  bool follows_later_segment(const File& file) const {
+    if (!is_first() || run_.is_numbered() || file.times.sent <= run_.made + kOnTime) return false;
+    return std::ranges::any_of(
+        channel_.name(run_.label, place_.feed.newest_path).files, [&](const File& later) {
+          return place_.sequence + 1 < place_.feed.next && (later.run == 0 || later.run == run_.id) &&
+                 later.times.done > run_.began && later.times.done + kSlack < file.times.sent;
+        });
   }
 
   bool is_a_rivals(const File& file) const {
@@ -401,7 +439,8 @@ class SharedLookup {
                                           : fixed.times.latest > made_by_ ||
                                                 (other.times.latest > fixed.times.latest && !run_.is_stray);
     });
-    if (is_replaced || is_ahead_of_copy(in_time, fixed)) return tl::unexpected(Outcome::kSharedReplaced);
+    if (is_replaced || is_ahead_of_copy(in_time, fixed) || may_be_a_held_copy(own, fixed))
+      return tl::unexpected(Outcome::kSharedReplaced);
     if (is_contested(own, fixed)) {
       if (channel_.now() < rival_due(entry_)) return tl::unexpected(Outcome::kInDoubt);
       if (run_.has_had_rival) return tl::unexpected(Outcome::kSharedReplaced);
@@ -426,6 +465,18 @@ class SharedLookup {
   bool may_be_for_the_second_segment() const {
     return run_.label.start && run_.previous == 0 && !feed_.tag &&
            first_rewrite(channel_, run_.label) > run_.first_listed;
+  }
+
+  // Whether its content had come before, and has been replaced since the run's media began.
+  bool may_be_a_held_copy(const Candidates& own, const File& fixed) const {
+    return fixed.run == 0 && !run_.is_stray && !run_.is_numbered() && !feed_.tag &&
+           own.any([&](const File& other) {
+             return !other.is_like(fixed) && !is_early(other) && other.times.done < fixed.times.sent &&
+                    std::ranges::any_of(name_.files, [&](const File& file) {
+                      return file.is_like(fixed) && file.times.done + kSlack < other.times.sent &&
+                             is_early(file);
+                    });
+           });
   }
 
   // Whether one init segment came as the run's media began, and another while its first segment was made.

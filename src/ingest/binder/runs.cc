@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "ingest/binder/reordering.h"
 #include "ingest/limits.h"
 #include "ingest/paths.h"
 
@@ -431,6 +432,7 @@ std::vector<RunId> admit_due(ChannelDraft& channel) {
       drop_entries(channel, run.id, last_contested(channel, *current, run) + run.target / 2);
     if (current != nullptr)
       channel.edit<Run>(run_key(current->id)).replaced = std::max(run.first_listed, current->made + kSlack);
+    if (run.status == Status::kRestart) suspect_proxy(channel, run);
     run.status = Status::kAdmitted;
     // Its packager may have been waiting for a reply.
     run.fed = std::min(channel.now(), run.fed + kReplyBy);

@@ -126,10 +126,12 @@ struct Progress {
 struct OddCopies {
   std::vector<Route> rival_routes;         // Their last playlist of this name was a rival run's.
   std::array<Progress, kOrigins> lagging;  // The furthest of the late ones.
+  // When a request last came in an order that no direct connection gives (reordering.h).
+  std::optional<UploadTime> reordered;
 
   bool operator==(const OddCopies&) const = default;
 
-  TIDEWAVE_TAGS(OddCopies, (1, rival_routes), (2, lagging));
+  TIDEWAVE_TAGS(OddCopies, (1, rival_routes), (2, lagging), (3, reordered));
 };
 
 struct Feed {
@@ -157,7 +159,7 @@ struct Feed {
   bool goes_on = false;                // From the previous run's, as only other renditions have restarted.
   bool is_ring = false;                // It has listed a name again that was no replay.
   std::set<std::string> shared;        // The shared files in force.
-  std::string previous_path;           // `newest_path` before that, with low latency or a rival.
+  std::string previous_path;           // `newest_path` before that, only where it is needed.
 
   std::span<const Route> rival_routes() const {
     return odd_copies ? odd_copies->rival_routes : std::span<const Route>();

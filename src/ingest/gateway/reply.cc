@@ -65,6 +65,7 @@ class Reading {
         route_(Route::of(fact)),
         times_(fact.sender.times.value_or(Times{})),
         is_unique_(fact.sender.is_unique),
+        shows_proxy_(fact.sender.via_proxy),
         run_(run),
         feed_(feed),
         program_(channel.find<walker::Program>("")),
@@ -120,12 +121,16 @@ class Reading {
   // 202 says that whatever has come is published. So it is no answer if the entry may mean an upload that is
   // not.
   bool may_mean_unpublished(Sequence sequence) const {
-    if (sequence + 1 < whole_.next() && fate(sequence) == Fate::kListed && use_at(sequence) != nullptr)
+    const bool may_be_held = may_be_a_dead_process();
+    if (!may_be_held && sequence + 1 < whole_.next() && fate(sequence) == Fate::kListed &&
+        use_at(sequence) != nullptr)
       return false;
     const auto may_be_own = [&](const File& file) {
-      if (run_.via_proxy ||
-          (!run_.differs && !run_.went_back && !run_.is_admitted() && file.run == run_.previous))
+      if (run_.via_proxy || may_be_held ||
+          (!run_.differs && !run_.is_admitted() && file.run == run_.previous))
         return true;
+      // Only the newest entry's file can still be on its way.
+      if (run_.reuses_names && !run_.begins_at_tag && sequence + 1 < whole_.next()) return true;
       if (sequence < feed_.floor) return !run_.begins_at_tag || file.times.done + kOnTime > run_.began;
       // Only a sender that uses its names again can have left a dead process's file under this one.
       if (use_at(sequence) == nullptr || (run_.previous != 0 && !run_.reuses_names && !run_.begins_at_tag))
@@ -143,6 +148,17 @@ class Reading {
       return run_.comes_from(file.route) && may_be_own(file) &&
              std::ranges::none_of(name.uses, has_published);
     });
+  }
+
+  // Whether a proxy may have held it up across a restart with the same names.
+  bool may_be_a_dead_process() const {
+    if (run_.previous == 0 || !run_.reuses_names || times_.sent > run_.after + run_.target + kMostLag)
+      return false;
+    const Run* previous = channel_.run(run_.previous);
+    const Progress last =
+        run_.copied == kLongAgo ? Progress{feed_.next, feed_.made} : feed_.origins.at(route_.origin);
+    return (previous != nullptr && previous->via_proxy) ||
+           (whole_.next() < last.next && times_.sent > last.sent);
   }
 
   Verdict disputed(std::string_view path) const {
@@ -229,9 +245,10 @@ class Reading {
             fmt::format("{} needs {}, which has had two contents in this run", path, lookup.culprit), 4,
             kRename);
       case Outcome::kBehindProxy:
-        return breach(Kind::kDiverged,
-                      fmt::format("{} may be a dead process's, as names are used again behind a proxy", path),
-                      3, number_the_starts() + ", or set `prompt_proxy`");
+        return breach(
+            Kind::kDiverged,
+            fmt::format("{} may be a dead process's, as names are used again behind a proxy", path), 3,
+            number_the_starts() + (shows_proxy_ ? ", or set `prompt_proxy`" : ", or use `tidewave push`"));
       case Outcome::kLaterProcess:
         return breach(Kind::kLate,
                       fmt::format("{} came so long after its playlist that it may be a restart's, and waits "
@@ -415,6 +432,7 @@ class Reading {
   const Route route_;
   const Times times_;
   const bool is_unique_;
+  const bool shows_proxy_;
   const Run& run_;
   const Feed& feed_;
   // Null until the run is admitted.

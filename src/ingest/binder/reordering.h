@@ -1,0 +1,24 @@
+// A proxy that adds no header still shows when it holds a request up: that one seems to have been sent after
+// those that followed it. Its sender's restarts with the same names are then refused as behind any proxy.
+#pragma once
+
+#include "ingest/binder/binder.h"
+
+namespace tidewave::ingest::binder {
+
+// For a playlist that is about to be entered in the run.
+void note_order(ChannelDraft& channel, Run& run, const Arrival& arrival, const MediaPlaylist& playlist);
+
+// For the name's newest upload.
+void note_order(ChannelDraft& channel, const Arrival& arrival, const NameNote& name);
+
+// Counts a restart with the same names as proxied, if its sender's requests have lately been reordered.
+void suspect_proxy(const ChannelDraft& channel, Run& run);
+
+// Whether it comes with no file, and has the very date of a playlist that a run has left behind.
+bool repeats_old_date(const ChannelDraft& channel, const Arrival& arrival, const MediaPlaylist& playlist);
+
+// Whether it has an earlier run's dates, which are from before this run's first.
+bool is_dated_before(const ChannelDraft& channel, const Run& run, const MediaPlaylist& playlist);
+
+}  // namespace tidewave::ingest::binder

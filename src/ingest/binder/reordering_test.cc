@@ -1,0 +1,97 @@
+// A proxy that adds no header: what gives it away, and what cannot.
+#include <gmock/gmock.h>
+
+#include "support/ingest_rig.h"
+#include "support/known_issue.h"
+
+namespace tidewave::ingest {
+namespace {
+
+// In each pair of twins, `sender` is either the living process with no proxy, or the dead one by way of a
+// proxy. The origins get the same bytes at the same times.
+class HiddenProxy : public testing::Test, public Rig {
+ protected:
+  void restart(const Encoder& sender) {
+    channel = sender.content;
+    broadcast({dead}, 0, 1);
+    wait(2s);
+    dead.upload(1);
+    wait(1s);
+    broadcast({own}, 0, 1);
+  }
+
+  const Encoder dead{.rig = this, .content = "dead", .window = 5};
+  const Encoder own = dead.holding("own");
+};
+
+TEST_F(HiddenProxy, ShowsByAPlaylistThatWasOvertaken) {
+  for (const bool is_overtaken : {false, true}) {
+    channel = is_overtaken ? "proxied" : "direct";
+    broadcast({dead}, 0, 3);
+    wait(1s);
+    if (is_overtaken) dead.list(1);
+    wait(4s);
+    const http::Response reply = await(own.start_push(0));
+    EXPECT_EQ(reply.status, is_overtaken ? 409 : 200);
+    EXPECT_EQ(listed(0), is_overtaken ? "dead0 dead1 dead2" : "dead0 dead1 dead2 | own0");
+    if (is_overtaken) {
+      EXPECT_THAT(reply.body.view(), testing::HasSubstr("clause 3): number each start"));
+    }
+  }
+}
+
+TEST_F(HiddenProxy, NoReceiverCanTellWhoseEndMarkerFitsTheRun) {
+  const auto ends = [&](const Encoder& sender) {
+    channel = sender.content;
+    broadcast({dead}, 0, 1);
+    wait(1s);
+    broadcast({own}, 0, 1);
+    wait(1s);
+    sender.end(0);
+    wait(4s);
+    return static_cast<bool>(event().ended);
+  };
+  EXPECT_TRUE(ends(own));
+  EXPECT_KNOWN_ISSUE("held-by-a-proxy", ends(dead), /*wanted=*/false, /*today=*/true);
+}
+
+TEST_F(HiddenProxy, NoReceiverCanTellWhosePlaylistGivesTheNextSegmentsLength) {
+  const auto has_its_length = [&](const Encoder& sender) {
+    restart(sender);
+    wait(1900ms);
+    put(sender.path(), sender.playlist(0, "#EXTINF:1.9,\nv1.ts\n"));
+    own.upload(1);
+    wait(10ms);
+    EXPECT_EQ(listed(0), "dead0 | own0 own1");
+    return media_playlist(0).find("#EXTINF:1.9") != std::string::npos;
+  };
+  EXPECT_TRUE(has_its_length(own));
+  EXPECT_KNOWN_ISSUE("held-by-a-proxy", has_its_length(dead), /*wanted=*/false, /*today=*/true);
+}
+
+// The living process was slow to send its first segment, and its next playlist overtakes its file.
+TEST_F(HiddenProxy, NoReceiverCanTellWhosePlaylistIsAheadOfItsFile) {
+  const auto status = [&](const Encoder& sender) {
+    restart(sender);
+    wait(500ms);
+    return sender.list(1);
+  };
+  EXPECT_EQ(status(own), 202);
+  EXPECT_KNOWN_ISSUE("held-by-a-proxy", status(dead), /*wanted=*/409, /*today=*/202);
+}
+
+TEST_F(HiddenProxy, NoReceiverCanTellADeadProcesssPlaylistFromARetry) {
+  const auto status = [&](const Encoder& sender) {
+    channel = sender.content;
+    dead.upload(0);
+    wait(3s);
+    broadcast({own}, 0, 1);
+    wait(700ms);
+    return sender.list(0);
+  };
+  EXPECT_EQ(status(own), 202);
+  EXPECT_KNOWN_ISSUE("held-by-a-proxy", status(dead), /*wanted=*/409, /*today=*/202);
+}
+
+}  // namespace
+}  // namespace tidewave::ingest
