@@ -3,7 +3,7 @@
 ## The problem
 
 An origin must sync segments and votes quickly, survive flipped bytes in any file, free space safely, and keep
-publishing while rewinds and repair read from it. `docs/storage.md` has the present figures.
+publishing while rewinds and repair read from it. `docs/reference/storage.md` has the present figures.
 
 ## Files, not a database
 
