@@ -53,12 +53,35 @@ Both blocks were used for fixes. While the second was still fresh, a draft had 3
 
 ## Behind a proxy that does not show
 
-`reused_names/hidden_proxy` breaks clause 3, and was wrong in 18 of the 200 seeds from 24,000,001. They had been presumed to be the twin of `held-by-a-proxy`. **Only five are.** The numbers are the seeds' last digits.
+`reused_names/hidden_proxy` breaks clause 3. Its wrong listings had been presumed to be the twin of `held-by-a-proxy`, but a receiver could tell most of them, even the five that a first tracing had called twins.
+**A request that is held up seems to have been sent after those that followed it.** Once that has happened, the sender counts as proxied (`binder/reordering.cc`), and its restarts with the same names are refused for 30 s.
+
+| First of 200 seeds | Wrong, before and after | Untrue | Segments lost, of about 6,400 |
+|---|---|---|---|
+| 24,000,001 | 17, 2 | 17, 5 | 113, 1,529 |
+| 25,000,001 | 18, 3 | 22, 6 | 95, 1,108 |
+| 26,000,001 | 23, 7 | 21, 11 | 103, 1,085 |
+
+All three blocks were used for fixes. The rules were added in batches, so the causes below come from traces, and no rule's gain was measured alone. Seed 24/029 is 24,000,029.
 
 | Seeds | Cause | Fate |
 |---|---|---|
-| 78, 112, 122, 128, 164 | A dead process's file was the only one of its name when it was bound. | The twin. |
-| 3, 197 | The run's own had come too by the time that it was listed. | Open. |
-| 65, 185 | A dead process's init segment came after the run's own, to one origin. | Open. |
-| 29, 50, 64, 117, 119 | A dead process's playlist or end marker joined its successor's run, or the reverse. | Open: no twin has been written. |
-| 24, 169, 184, 189 | Renditions of one start were put in different periods, so a time was listed twice. | Open. |
+| 24/024, 030, 050, 085, 128, 175, 186, 197, 199 | A dead process's playlist or file joined its successor's run, or got 202. | Refused by clause 2 or 3, as requests came out of order. |
+| 24/065, 185 | An init segment came again after the run's own. | Refused. |
+| 24/078, 112, 122, 164 | A dead process's file was waiting when the playlist overtook the run's own. | It counts only if it came after the segment before, and no other follows within 0.5 s. |
+| 24/119 | A restart's first segment filled a dead run's hole. | Refused: it was sent after that run's later ones. |
+| 24/169, 184, 189 | An old playlist began or joined a run, so renditions parted. | Refused: it has an earlier run's dates. |
+| 24/029 | A dead process's end marker fitted the run. | Twin: `NoReceiverCanTellWhoseEndMarkerFitsTheRun`. |
+| 24/117 | Its playlist gave the next segment's length. | Twin: `NoReceiverCanTellWhosePlaylistGivesTheNextSegmentsLength`. |
+| 24/048, 064, 076 | Its playlist got 202, ahead of the run. | Twin: `NoReceiverCanTellWhosePlaylistIsAheadOfItsFile`. |
+| 24/052, 079; 25/012; 26/026 | Its playlist got 202 as a retry. | Twin: `NoReceiverCanTellADeadProcesssPlaylistFromARetry`. |
+| 25/034; 26/012 | Its first playlist came just before a restart's file. | Twin: `NoReceiverCanTellWhoseFirstPlaylistPrecedesARestartsFile`. |
+| 25/019, 049, 180; 26/034, 079, 100, 155, 183; 62, 86 | Its file was the only one of its name, or the last at a start. | By their traces, the older twins of `held-by-a-proxy`. |
+| 25/069, 125, 168; 26/107, 129, 184, 189 | A reply was about another process's segment, or a refused one. | **Open.** |
+| 26/005, 196; 94 | An old playlist or copy began a period. | **Open.** |
+| `fixed_number` 24/030, 200 | Not traced. | **Open.** |
+
+**The twins have no dates.** Seeds 24/029, 052, 25/012, 26/012 and 026 do, so a receiver might tell the held playlist by its date, and those five are not proved. Ingest uses a date only if an earlier run has listed that very one.
+
+What failed: judging order by when a request was sent, and not by when its connection opened, and marking a claim before it is admitted. That draft lost 383 segments in place of 2 in 100 broadcasts with a second encoder, and 38 in place of 1 under stalls.
+A copy that goes back in its numbers can still pass for a proxy.

@@ -93,5 +93,23 @@ TEST_F(HiddenProxy, NoReceiverCanTellADeadProcesssPlaylistFromARetry) {
   EXPECT_KNOWN_ISSUE("held-by-a-proxy", status(dead), /*wanted=*/409, /*today=*/202);
 }
 
+TEST_F(HiddenProxy, NoReceiverCanTellWhoseFirstPlaylistPrecedesARestartsFile) {
+  const auto status = [&](const Encoder& sender) {
+    channel = sender.content;
+    broadcast({dead.holding("old")}, 0, 1);
+    wait(3s);
+    dead.upload(0);
+    wait(4s);
+    const auto reply = start_put(sender.path(), sender.playlist(0));
+    wait(100ms);
+    own.upload(0);
+    wait(1s);
+    EXPECT_EQ(listed(0), "old0 | own0");
+    return await(reply).status;
+  };
+  EXPECT_EQ(status(own), 200);
+  EXPECT_KNOWN_ISSUE("held-by-a-proxy", status(dead), /*wanted=*/409, /*today=*/200);
+}
+
 }  // namespace
 }  // namespace tidewave::ingest
