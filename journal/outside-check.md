@@ -1214,3 +1214,80 @@ For the first, we guessed that the budget for hedges ran out, and pausing owners
 | 20 viewers of a paid channel at edges with 6 places, and a CDN that then died | 14 overflowed. Altered URLs and pulls with no key got 403, and steering led back |
 | DASH under 59 faults, ceilings and encoder restarts | None of 1,243 MPDs went backwards or changed a segment. 167 segments had their listed times |
 | Four newcomers a second at a link of 150 Mbit/s with `link_rate`, which was then halved | 61 were admitted, and then lowered. No stall in 3,437 segments |
+
+## The check of parts, joins and the channel API (2dfc6a57)
+
+By a tester who wrote none of the code. The first runs were on 2dfc6a57, with a load of 70 to 145 on 32 cores, and the last on 03d547a9. Up to five clusters shared four cores.
+(+n) are misses near a lag, which are void. Nearly all fell into a crowd, so admission's deadlines in crowds have no verdict from this check.
+
+`tests/outside` (O) gained `--parts`. R is the second recorder. P7 in O counts errors, not times.
+
+| Broken of judged | First: R 0 runs with 0 faults, O 0 with 0 | Last: R 0 runs with 0 faults, O 0 with 0 |
+|---|---|---|
+| P1 | Not judged | Not judged |
+| P2 | Not judged | Not judged |
+| P4 | Not judged | Not judged |
+| P5 | Not judged | Not judged |
+| P7 | Not judged | Not judged |
+| P8 | Not judged | Not judged |
+| P9 | Not judged | Not judged |
+| P10 | Not judged | Not judged |
+| P11 | Not judged | Not judged |
+| P12 | Not judged | Not judged |
+| P13 | Not judged | Not judged |
+| P15 | Not judged | Not judged |
+| P16 | Not judged | Not judged |
+| P19 | Not judged | Not judged |
+| P20 | Not judged | Not judged |
+| P21 | Not judged | Not judged |
+| P22 | Not judged | Not judged |
+| P24 | Not judged | Not judged |
+| P25 | Not judged | Not judged |
+| P26 | Not judged | Not judged |
+| P27 | Not judged | Not judged |
+| P28 | Not judged | Not judged |
+| P29 | Not judged | Not judged |
+| P30 | Not judged | Not judged |
+| P35 | Not judged | Not judged |
+| P40 | Not judged | Not judged |
+| P50 | Not judged | Not judged |
+| P53 | Not judged | Not judged |
+| P54 | Not judged | Not judged |
+| `revocationsHold` | Not judged | Not judged |
+| `rangesAreExact` | Not judged | Not judged |
+| `partBytes` | Not judged | Not judged |
+| `segmentsAreParts` | Not judged | Not judged |
+| `partsStay` | Not judged | Not judged |
+| `partsAreGiven` | Not judged | Not judged |
+| `partsNeverBackwards` | Not judged | Not judged |
+| `partReloadsBlock` | Not judged | Not judged |
+| `partsInFourSeconds` | Not judged | Not judged |
+| `partFetchesAddUp` | Not judged | Not judged |
+| `chunksAreTaken` | Not judged | Not judged |
+| `chunksAreFaithful` | Not judged | Not judged |
+| `chunksAreKept` | Not judged | Not judged |
+
+P30's miss is `cut-off-router-guesses`. P34 was met in the last two runs, which had few lags and no crowd, and missed in the two before.
+
+**Not judged:** P3, P6, P14, P17, P18, P23, P31 to P33, P36 to P39, P42 to P49, P51, P52 and P55 to P58, and low-latency players' stalls. There was no power cut, and no run lasted P7's ten minutes.
+
+### What it found
+
+The first two came from four more runs, which the table leaves out. Their chunked packager lost a tenth of its segments midway, and three had a backup and `switch`. Their parts' bytes and listings held.
+
+| Fault | State |
+|---|---|
+| A `switch` in mid-segment got the punctual encoder 409 "came too late" for five playlists: 108 of 2,255 uploads, some after a lag's takeover | Fixed in 03d547a9, and then 0 of 1,059 |
+| After each restart, a shield asked two origins for a few deleted parts. 3 of 480 were fetched 19 times, where the bound was 18 | Open. The likely cause is that a shield counts its prefetch horizon from the end of each batch with which it catches up |
+| Parts leave the playlist early before a segment that has none | Deliberate, as hls.js froze. The manual now says so, and `partsStay` allows just that. It had found 293 such cases in three of the first runs |
+| `bytes` took a declared gap's empty 200 for wrong bytes | The check is mended |
+
+### By hand
+
+| Tried | Result |
+|---|---|
+| Four writers raised a setting by `If-Match`, under 121 faults of origins and shields, in two runs | None of 2,385 reads was stale, none of 824 values was won twice, and 570 reads after all nodes and a disk died were right. 128 of 128 looks at edges had `require_entry` in 4 s |
+| Five edges joined at once with `--max-edges 3`, in the same runs | Three got in. 33 restarts, 7,243 playlists and 3,965 segments were right. A lease of 30 s freed its place after 32 s. In the run that revoked, all three exited with 1 |
+| Open segments of six channels, while each origin lost its disk in turn, caches went cold and all nodes restarted, in three runs | 1,673 listed parts were given, and each of 72 fetches of a torn segment was its parts |
+
+The first two were not repeated on 03d547a9, which refused their `cluster.toml` for its lack of `require_entry`.
