@@ -67,3 +67,28 @@ On seeds from 10001, two of which were traced, and before the changes from "halv
 | The same, with separate audio | 1% | | 0 of 600 |
 
 In both runs of the second row the link was halved during a probe, whose pause had already cost the viewers half a second.
+
+## What it cost
+
+`lose-edge-link` lowers its site more often, and the long sweep fails with one stall each in `rated-stay-full-site` 40 and `halve-uneven-site` 119.
+All three begin with 9a9fef39, which brought the highest rate and the first table's changes. Of 200 runs from seed 10001, 61 were lowered before it, 114 with it, and 103 now.
+
+Eleven of its parts were then undone, one at a time, on 100 runs of which 52 are lowered. No one part is the cause. Learning what is usual over 4 s again left 36.
+Not taking loss with a lag for a shortage left 37, but 4 runs stalled, not 1. Probing 8 s after congestion, not 2 s, left 40, as did the old estimate. Seeing lateness only when the time has run out left 43.
+
+| 300 runs each, from seed 20001 | `lose-edge-link` lowered | Stalled | `ramp-link` lowered | Stalled | `delay-most` lowered | Stalled |
+|---|---|---|---|---|---|---|
+| Before 9a9fef39 | 103 | 1 | 30 | 1 | 93 | 3 |
+| Now | 134 | 6 | 17 | 0 | 30 | 1 |
+| Learning over 4 s | 119 | 4 | 18 | 1 | 30 | 1 |
+| Probing after 8 s | 128 | 4 | 15 | 0 | 30 | 3 |
+| Both | 100 | 1 | 18 | 1 | 30 | 1 |
+
+**Both together win it back, and are the thing to try next.** They were not kept, because a viewer then stalls in seed 9 of `delay-most` and of `delay-most-plays-on`.
+That stall has not been explained: the site is not lowered, and the edge has wanted to move nobody for the last 8 s or more. Either change alone wins back half at most.
+
+**The two stalls show no clear change of rate.**
+
+- `rated-stay-full-site` stalled in 3 of 120 runs from seed 10101 before, and does in 5 now. Seed 40 stalls just as a rush has filled an edge from 75 viewers to 105.
+  Either change above makes that seed pass, but by chance: with both, 4 of the 120 stall.
+- `halve-uneven-site` stalls in none of 400 runs from seed 20001, before or now. Of the eleven, only the old estimate saves seed 119, with 0.3 s of buffer left.
