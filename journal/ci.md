@@ -67,3 +67,9 @@ On a machine whose cache came from an earlier commit, seven tests of the watch p
 Pages, scenarios and BPF programs were built in by `.incbin` in a generated source file. That file stays the same when a page changes, and ccache's depend mode never looks into it, so the program got the earlier commit's pages.
 Ninja did run the compiler again, which had made me sure that the dependency was right. Now the assembler is run directly (`cmake/embed.cmake`).
 A hash of each file in the source would also do, but needs a new configuration at each edit.
+
+## Reserved cores were not quiet
+
+`halve-edge-processor` lowered its site and `share-masters` refused a viewer, though nothing else ran on their sixteen cores. Both scenarios assume edges with room.
+The first two waves lagged by 3 to 23 s while ASan and a whole lint had the other sixteen, and the last by 0.2 to 3 s, as those ended. Alone on the same sixteen, the first wave used 11.5 of them, and its first two scenarios lagged by 0.7 s.
+So busy cores slow their neighbours, presumably as threads of one physical core, and that was more than the slack. `make test` now runs last and alone, on all cores. No scenario changed. It costs the aim of twelve minutes.
