@@ -158,6 +158,14 @@ NameNote& ChannelDraft::edit_name(std::string_view key) {
   return edited;
 }
 
+bool ChannelDraft::has_unlisted_file(RunId id) const {
+  const Run* sender = run(id);
+  if (sender == nullptr || !sender->label.start) return false;
+  return std::ranges::any_of(all<NameNote>(name_key(sender->label, "")), [](const auto& each) {
+    return !std::ranges::all_of(each.second->files, &File::run);
+  });
+}
+
 walker::State& ChannelDraft::walker_state() {
   if (walker_) return *walker_;
   walker::State& state = walker_.emplace();

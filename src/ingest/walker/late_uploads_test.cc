@@ -1,6 +1,7 @@
 // What the walker makes of uploads that come long after they were due, and of an event that ends early.
 #include <gmock/gmock.h>
 
+#include "ingest/limits.h"
 #include "support/known_issue.h"
 #include "support/scripted_runs.h"
 
@@ -58,6 +59,41 @@ TEST_F(LateBackup, ThatIsOnAirIsNotToldThatItIsGoingOnAir) {
   ASSERT_EQ(listed(0), "m0 m1 m2 | b3");
   EXPECT_THAT(await(backup.start_push(4)).body.view(),
               HasSubstr("v2.ts is from before this source went on air"));
+}
+
+// The first run sends no master, so only its variant is on offer. Of that variant, the restart has got one
+// segment through, but no playlist.
+class HeldVariant : public testing::Test, public Rig {
+ protected:
+  HeldVariant() {
+    broadcast({{.rig = this, .content = "a", .label = "@main.1"}}, 0, 5);
+    held.upload(0);
+  }
+  void push_other(int from, int to) {
+    for (int number = from; number < to; ++number) {
+      other.start_push(number);
+      wait(2s);
+    }
+  }
+  std::size_t events() const { return state().channel(channel)->events.size(); }
+
+  Encoder held{.rig = this, .content = "b", .window = 10, .label = "@main.2"};
+  Encoder other{.rig = this, .name = "w", .label = "@main.2"};
+};
+
+TEST_F(HeldVariant, DoesNotEndTheEvent) {
+  push_other(0, 6);
+  for (int number = 1; number < 6; ++number) held.upload(number);
+  EXPECT_EQ(held.list(5), 200);
+  ASSERT_EQ(events(), 1);
+  EXPECT_THAT(listed(0), EndsWith("a4 | b0 b1 b2 b3 b4 b5"));
+  EXPECT_THAT(listed(1), EndsWith("w0 w1 w2 w3 w4 w5"));
+}
+
+TEST_F(HeldVariant, ThatNeverComesCostsTheNextEventNoSegment) {
+  push_other(0, kMostLag / 2s + 1);
+  ASSERT_EQ(events(), 2);
+  EXPECT_THAT(listed(0), testing::StartsWith("w0 w1 w2"));
 }
 
 class LaggingCopy : public testing::Test, public Rig {};

@@ -198,6 +198,19 @@ bool has_gone_on(const Context& context, std::string_view path, const Feed& feed
   return std::ranges::any_of(feed.pending, [&](const auto& each) { return is_earlier(each.second.since); });
 }
 
+bool goes_on_elsewhere(const Context& context, StreamClock since) {
+  return std::ranges::any_of(context.state.feeds.at(context.program.air), [&](const auto& each) {
+    const Feed& feed = each.second;
+    return has_gone_on(context, each.first, feed, since) &&
+           !context.output.reached(feed.supplied + feed.promised + kSilence);
+  });
+}
+
+// A file that no playlist lists shows that a playlist is still to come, which may be an offered variant's.
+bool owes_a_playlist(const Context& context, StreamClock since) {
+  return !context.reached(since + kMostLag) && context.output.has_unlisted_file(context.program.air);
+}
+
 }  // namespace
 
 void take_master(Context& context, const Label& label, MasterPlaylist playlist, bool vouched) {
@@ -311,11 +324,13 @@ Admission admission_of(const Context& context, RunId run) {
   const StreamClock since =
       run == context.program.air && !context.is_ending ? left_master_at(context) : kNever;
   if (since > context.now()) return Admission::kNow;
-  if (!context.reached(since + kMasterPatience))
-    return context.air()->start.label.start && has_restarted(context.state, *context.air())
-               ? Admission::kNow
-               : Admission::kNotYet;
-  return has_left_its_master(context) ? Admission::kInNextEvent : Admission::kNow;
+  if (context.reached(since + kMasterPatience)) {
+    if (!goes_on_elsewhere(context, since)) return Admission::kNow;
+    if (!owes_a_playlist(context, since)) return Admission::kInNextEvent;
+  }
+  return context.air()->start.label.start && has_restarted(context.state, *context.air())
+             ? Admission::kNow
+             : Admission::kNotYet;
 }
 
 bool renames_all(const State& state, RunId run) {
@@ -328,12 +343,8 @@ bool renames_all(const State& state, RunId run) {
 
 bool has_left_its_master(const Context& context) {
   const StreamClock since = left_master_at(context);
-  if (!context.reached(since + kMasterPatience)) return false;
-  return std::ranges::any_of(context.state.feeds.at(context.program.air), [&](const auto& each) {
-    const Feed& feed = each.second;
-    return has_gone_on(context, each.first, feed, since) &&
-           context.now() < feed.supplied + feed.promised + kSilence;
-  });
+  return context.reached(since + kMasterPatience) && goes_on_elsewhere(context, since) &&
+         !owes_a_playlist(context, since);
 }
 
 bool awaits_next_event(const Context& context) {

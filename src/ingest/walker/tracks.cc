@@ -212,6 +212,10 @@ class Cursor {
         front_mark().start <= reach_ + half())
       return true;
     if (has_ladder_moved_on()) return true;
+    // However short the hole before it, an entry from before the next tag must not be listed after that.
+    if (next->cause == Cause::kTag && front() != nullptr && front()->is_ready() && !feed_->doubted &&
+        !is_tagged(*front()) && front_mark().end() <= next->start + kTolerance)
+      return false;
     if (is_locked(*next)) {
       // Variants must keep level. Audio and subtitles go on from wherever they are.
       if (!context_.role(period_->run, path_).is_main) return true;
