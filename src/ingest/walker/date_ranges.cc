@@ -16,6 +16,8 @@ template <class Value>
 using ByName = std::map<std::string, Value, std::less<>>;
 
 constexpr std::string_view kTag = "#EXT-X-DATERANGE:";
+// Each encoder dates a range by its own clock, and by when the signal reached it.
+constexpr Duration kClockError = 2s;
 
 bool is_date_range(const timeline::Marker& marker) {
   return marker.until.has_value();
@@ -43,7 +45,8 @@ struct Range {
     const std::string* known = find(values, "START-DATE");
     const auto start = tag.find("START-DATE");
     return known != nullptr && start &&
-           hls::parse_date(*known).value_or(WallTime()) != hls::parse_date(*start).value_or(WallTime());
+           std::chrono::abs(hls::parse_date(*known).value_or(WallTime()) -
+                            hls::parse_date(*start).value_or(WallTime())) >= kClockError;
   }
 };
 
@@ -92,14 +95,16 @@ void reconcile(timeline::Marker& marker, Namesakes& namesakes) {
 
 void hand_on_date_ranges(Feed& from, Feed& to) {
   std::vector<timeline::Marker> ranges;
-  const auto take = [&](std::vector<timeline::Marker>& markers) {
+  const auto take = [&](const std::vector<timeline::Marker>& markers) {
     for (const timeline::Marker& marker : markers) {
       if (is_date_range(marker) && ranges.size() + to.carried.size() < kMostMarkers) ranges.push_back(marker);
     }
-    std::erase_if(markers, is_date_range);
   };
   take(from.carried);
-  for (auto& [sequence, pending] : from.pending) take(pending.entry.markers);
+  std::erase_if(from.carried, is_date_range);
+  // An entry keeps its own. Its source may return to the air, and it may then stand in for a track that
+  // never had them.
+  for (const auto& [sequence, pending] : from.pending) take(pending.entry.markers);
   to.carried.insert(to.carried.begin(), ranges.begin(), ranges.end());
 }
 

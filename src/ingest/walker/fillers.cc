@@ -52,9 +52,8 @@ class Wait {
       if (since < needed && context_.role(period_.run, path).is_main) needed = since;
     }
     if (listed == kNever) return std::nullopt;
-    const bool is_due = context_.is_ending
-                            ? has_more()
-                            : context_.reached(std::min(deadline(listed, needed), listed + kMostLag));
+    const bool is_due =
+        context_.is_ending ? has_more() : context_.reached(std::min(deadline(listed, needed), limit(listed)));
     return is_due ? std::optional(spot_) : std::nullopt;
   }
 
@@ -80,6 +79,34 @@ class Wait {
       // So long a time is a jump, which one gap stands for.
       if (left > kLongestFill) spot_.start += left - usual;
     }
+  }
+
+  // When it lags too far. The time in which nothing of its run came is no lag.
+  StreamClock limit(StreamClock listed) const {
+    if (!may_be_in_backlog()) return listed + kMostLag;
+    const StreamClock limit = std::max(listed + kMostLag, context_.air()->steady_since + kPatience);
+    return goes_on_until(limit) ? limit : kNever;
+  }
+
+  // Whether its sender would bring it after an outage of any length, as no restart can come in its place.
+  // A stand-in cannot wait for that, as viewers need it if the encoder has died.
+  bool may_be_in_backlog() const {
+    return context_.program.air == period_.run && context_.air()->start.is_one_process && !has_stopped() &&
+           !lender_for(context_, spot_);
+  }
+
+  // Whether it has missed its last slot too, and sent nothing since.
+  bool has_stopped() const {
+    const Slot& last = context_.slots(context_.program.tracks.at(spot_.path)).newest();
+    return feed_ == nullptr ||
+           (last.kind != Slot::Kind::kSegment && !last.declared && feed_->fed < last.added);
+  }
+
+  // Whether some feed of the run is not overdue by then.
+  bool goes_on_until(StreamClock time) const {
+    return std::ranges::any_of(context_.state.feeds.at(period_.run), [&](const auto& each) {
+      return each.second.ended || next_due(each.second) >= time;
+    });
   }
 
   StreamClock deadline(StreamClock listed, StreamClock needed) const {
@@ -111,11 +138,10 @@ class Wait {
     const Duration length = std::max(has_lender ? feed_->target : feed_->promised, spot_.duration);
     // While all of the run is overdue, it is the link that has failed, and this segment may wait behind it.
     const StreamClock due = std::max({needed, feed_->fed + length, context_.air()->steady_since}) + kPatience;
-    const auto goes_on = [&](const auto& each) { return each.second.ended || next_due(each.second) >= due; };
-    if (std::ranges::any_of(context_.state.feeds.at(period_.run), goes_on)) return due;
+    if (has_stopped() || goes_on_until(due)) return due;
     // If it was not due with the others', the encoder may as well have died before it.
     const bool was_made = feed_->fed + spot_.duration <= needed + kTolerance;
-    return was_made ? kNever : std::max(due, needed + 2 * kLongestAwaited);
+    return was_made || may_be_in_backlog() ? kNever : std::max(due, needed + 2 * kLongestAwaited);
   }
 
   // Whether a run that has since gone on air has something for the track.

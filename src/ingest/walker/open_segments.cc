@@ -166,6 +166,11 @@ bool close_torn_segment(Context& context, const Spot& in_place_of) {
   return true;
 }
 
+bool has_open_segments(const Context& context) {
+  return std::ranges::any_of(context.program.tracks,
+                             [&](const auto& each) { return is_open(context, each.first); });
+}
+
 bool close_open_segments(Context& context, Fate if_torn) {
   bool has_closed = false;
   for (const auto& [path, track] : context.program.tracks) has_closed |= close_whole_segment(context, path);

@@ -37,4 +37,7 @@ bool close_torn_segment(Context& context, const Spot& in_place_of);
 // Before a period's end is fixed. `if_torn` is what the packager is then told. False if there is none.
 bool close_open_segments(Context& context, Fate if_torn);
 
+// Whether any track has listed parts of a segment that is not whole yet.
+bool has_open_segments(const Context& context);
+
 }  // namespace tidewave::ingest::walker

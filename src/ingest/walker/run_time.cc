@@ -22,9 +22,22 @@ std::optional<Duration> by_timestamps(const Mark& from, const Mark& to) {
   return distance > 0s ? distance - kWrap : distance + kWrap;
 }
 
+// A lower timestamp is a wrap only if the container has one, and the time then fits the feed's `pause`.
+bool steps_back(const Mark& last, const Mark& next, timeline::Format format, Duration pause) {
+  const std::optional<Duration> step = by_timestamps(last, next);
+  if (!step) return false;
+  const bool may_wrap =
+      format != timeline::Format::kMp4 && *step - last.duration <= std::max<Duration>(pause, 0s) + kMostLag;
+  return *step < 0s || (next.timestamp < last.timestamp && !may_wrap);
+}
+
 // Timestamps may begin again at a discontinuity, so those from before one that `to` has counted say nothing.
 std::optional<Duration> by_timestamps_since_tag(const Mark& from, const Mark& to) {
   return from.discontinuity_sequence < to.discontinuity_sequence ? std::nullopt : by_timestamps(from, to);
+}
+
+std::optional<Duration> by_timestamps_between_tags(const Mark& from, const Mark& to) {
+  return from.discontinuity_sequence == to.discontinuity_sequence ? by_timestamps(from, to) : std::nullopt;
 }
 
 std::optional<Duration> by_dates(const Mark& from, const Mark& to) {
@@ -65,18 +78,35 @@ class Placer {
   std::optional<Duration> start_after(const Mark& last, Pending& pending) {
     const Mark mark = mark_of(last.sequence + 1, pending);
     const std::optional<Duration> stamped = by_timestamps(last, mark);
-    pending.entry.discontinuity |= stamped && *stamped < 0s;
     const Duration pause = mark.made - last.made - mark.duration;
+    pending.entry.discontinuity |= steps_back(last, mark, pending.entry.format, pause);
+    feed_.has_jumped &= !pending.entry.discontinuity;
     if (pending.entry.discontinuity) return start_at_tag(last, mark, pause > half());
     const std::optional<Duration> step = clock_distance(last, mark);
     if (!step) return pause > kMostLag ? start_after_pause(last, mark) : last.end();
     const Duration jump = *step - last.duration;
-    if (jump <= half()) return stamped && abs(jump) < last.duration / 2 ? last.start + *stamped : last.end();
+    feed_.has_jumped |= stamped && jump >= last.duration / 2;
+    if (jump <= half())
+      return back_in_step(mark,
+                          stamped && abs(jump) < last.duration / 2 ? last.start + *stamped : last.end());
     if (const auto shared = by_clocks(mark, false, last.end() - half(), last.end(), 0s)) return shared;
     // Run time skips only what other feeds have had while this one was silent. Else it is the clock that has
     // jumped.
     const auto went_on = [&](const Mark& other) { return other.end() > last.end() + half(); };
     return last.end() + (jump < pause + half() && std::ranges::any_of(others(), went_on) ? jump : 0s);
+  }
+
+  // A hole in the input looks like a jump of the clock to the feed that shows it first. So a feed moves up
+  // once both its timestamps and its arrival put it beside another feed's later segment.
+  Duration back_in_step(const Mark& mark, Duration start) {
+    if (!feed_.has_jumped) return start;
+    const Duration arrived = by_arrival(mark, mark);
+    if (arrived <= start + half()) return start;
+    const std::optional<Duration> stamped =
+        by_clock(by_timestamps_between_tags, mark, start - half(), start, feed_.usual);
+    const bool is_behind = stamped && *stamped > start + half() &&
+                           abs(*stamped - arrived) < std::min(arrived - start, feed_.usual + kPatience);
+    return is_behind ? *stamped : start;
   }
 
   std::optional<Duration> start_at_tag(const Mark& last, const Mark& mark, bool has_paused) {
@@ -90,9 +120,12 @@ class Placer {
     }
     const Period* period = period_of_tag(last, mark);
     Duration start = period == nullptr ? last.end() : period->start;
-    // Every rendition is cut at a tag, so an entry is not of a period that it far outlasts.
+    // Every rendition is cut at a tag, so an entry is not of a period that it far outlasts. A takeover cuts
+    // none.
     const bool outlasts_it = std::ranges::any_of(context_.program.periods, [&](const Period& each) {
-      return each.run == run_.start.id && agree(each.start, start) && each.end &&
+      const Period* next = context_.period(each.id + 1);
+      return each.run == run_.start.id && agree(each.start, start) && next != nullptr &&
+             next->cause != Period::Cause::kTakeover &&
              start + mark.duration - std::min(mark.duration, shortest()) / 2 > each.end;
     });
     if ((has_paused || outlasts_it) && !run_.start.is_one_process)
@@ -207,7 +240,12 @@ class Placer {
     // The others may have only what follows its next tag, with the same timestamps again.
     const bool is_near_tag = whole->second.entry.discontinuity ||
                              (is_numbered && is_level(start, arrived) && std::any_of(whole, stop, has_tag));
-    const std::optional<Duration> clocked = by_clocks(mark, is_near_tag, earliest, start, kMostLag);
+    std::optional<Duration> clocked = by_clocks(mark, is_near_tag, earliest, start, kMostLag);
+    // An ad repeats timestamps. A number that fits none of their meanings cannot choose one, but arrival can.
+    if (clocked && abs(*clocked - start) >= shortest() / 2) {
+      const std::optional<Duration> prompt = by_clocks(mark, is_near_tag, earliest, arrived, kMostLag);
+      if (prompt && is_level(*prompt, arrived)) clocked = prompt;
+    }
     const bool is_plausible =
         clocked && std::min(abs(*clocked - start), abs(*clocked - arrived)) <= kPatience;
     if (!last && !is_plausible && awaits_timestamps(mark)) return;
@@ -216,7 +254,7 @@ class Placer {
       if (!is_numbered || mark.timestamp || abs(*clocked - start) >= shortest() / 2) start = *clocked;
       feed_.doubted = false;
     } else if (last) {
-      if (!is_numbered) start = start_after_loss(*last, mark, before, arrived);
+      if (!is_numbered) start = start_after_loss(*last, mark, has_tag(*whole), before, arrived);
     } else if (abs(arrived - before) <= std::min(half(), kPatience)) {
       // It began with the run. Numbers that would put it in the future are its own.
       feed_.doubted = is_numbered && !agree(start, before);
@@ -232,12 +270,12 @@ class Placer {
   }
 
   // Whether another feed may yet bring the segment of the same time, as from an ad that none has shown so
-  // far.
+  // far. One whose own place is in doubt cannot place another.
   bool awaits_timestamps(const Mark& mark) const {
     return mark.timestamp && !mark.date && std::ranges::any_of(feeds(), [&](const auto& each) {
              const Feed& other = each.second;
-             return other.done && other.done->timestamp && other.fed < mark.made + kPatience &&
-                    is_sending(context_, other);
+             return !other.doubted && other.done && other.done->timestamp &&
+                    other.fed < mark.made + kPatience && is_sending(context_, other);
            });
   }
 
@@ -250,10 +288,28 @@ class Placer {
   }
 
   // Something is missing, so a hole stays unless the feed's own clock shows that there is none.
-  Duration start_after_loss(const Mark& last, const Mark& mark, Duration before, Duration arrived) const {
+  Duration start_after_loss(const Mark& last, const Mark& mark, bool is_tagged, Duration before,
+                            Duration arrived) const {
     const Duration start = last.start + clock_distance(last, mark).value_or(-1s);
     if (start + kTolerance >= last.end() + before && start <= arrived + kMostLag) return start;
+    const Period* period = is_tagged ? period_of_late_tag(mark, arrived) : nullptr;
+    if (period != nullptr && period->start > last.end() + before + kTolerance) return period->start;
     return std::max(arrived, last.end() + before + feed_.usual);
+  }
+
+  // An entry can come long after it was made, but not before. So once the others have gone past the time
+  // that its arrival gives it, its tag is the last that they had by then, if the playlists count it alike.
+  const Period* period_of_late_tag(const Mark& mark, Duration arrived) const {
+    const Duration latest = arrived + kPatience;
+    const Period* found = nullptr;
+    for (const Period& period : context_.program.periods) {
+      if (period.run == run_.start.id && period.start <= latest) found = &period;
+    }
+    const bool is_its = found != nullptr && found->cause == Period::Cause::kTag &&
+                        found->packagers_sequence == mark.discontinuity_sequence &&
+                        arrived <= found->start + kMostLag &&
+                        found->end.value_or(context_.live_edge()) > latest;
+    return is_its ? found : nullptr;
   }
 
   // One that began late with the same numbers can never come as early as the others.

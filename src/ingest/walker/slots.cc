@@ -36,6 +36,11 @@ bool would_repeat_marker(const timeline::Track& own, const timeline::Track& lend
          std::ranges::find_first_of(*lent, *listed) != lent->end();
 }
 
+// Whether the slot has this marker, and that is no date range.
+bool has_cue(const Slot& slot, const timeline::Marker& marker) {
+  return !marker.until && slot.markers && std::ranges::count(*slot.markers, marker) > 0;
+}
+
 // What a new track takes from the one that it lines up with.
 struct Joining {
   std::int64_t number = 0;  // Negative for a time that its ladder has no number for.
@@ -212,6 +217,13 @@ class SlotWriter {
     return object;
   }
 
+  // A source that shares no clock with the one before may take over with the same time again.
+  bool may_repeat_last_slot() const {
+    return spot_.period.cause == Period::Cause::kTakeover && last() != nullptr &&
+           last()->placement.discontinuity_sequence != spot_.period.id &&
+           !context_.state.runs.at(spot_.period.run).rules.locked_encoders;
+  }
+
   // The entry's own, after those of the entries that were passed, unless a stand-in or another source has
   // listed them.
   std::vector<timeline::Marker> take_markers(Pending& pending) {
@@ -223,10 +235,12 @@ class SlotWriter {
       const Period* period = context_.period(slot.placement.discontinuity_sequence);
       const bool is_own =
           slot.kind == Slot::Kind::kSegment && period != nullptr && period->run == spot_.period.run;
-      if (is_own || !slot.markers) continue;
-      std::erase_if(markers, [&](const timeline::Marker& marker) {
-        return !marker.until && std::ranges::count(*slot.markers, marker) > 0;
-      });
+      if (!is_own)
+        std::erase_if(markers, [&](const timeline::Marker& marker) { return has_cue(slot, marker); });
+    }
+    if (may_repeat_last_slot()) {
+      std::erase_if(pending.entry.markers,
+                    [&](const timeline::Marker& marker) { return has_cue(*last(), marker); });
     }
     std::ranges::move(std::exchange(pending.entry.markers, {}), std::back_inserter(markers));
     reconcile_date_ranges(*context_.event(), markers);

@@ -73,6 +73,13 @@ StreamClock made_at(const Feed& feed, const Mark& mark) {
   return due + kSilence < mark.made ? due : mark.made;
 }
 
+// Whether the feed's newest entry was overdue when it came.
+bool is_catching_up(const Feed& feed) {
+  if (feed.pending.empty()) return false;
+  const auto& [sequence, newest] = *feed.pending.rbegin();
+  return newest.start && made_at(feed, mark_of(sequence, newest)) < newest.made;
+}
+
 struct Choice {
   Run* run = nullptr;
   Cause cause = Cause::kStart;
@@ -111,7 +118,7 @@ class Chooser {
     // Two runs of which neither can list anything must not take turns for ever.
     if (context_.is_last_period_empty() && !context_.reached(context_.program.periods.back().opened + kDoubt))
       return std::nullopt;
-    if (Run* run = preferred()) {
+    if (Run* run = preferred(); run != nullptr && !awaits_open_segments(*run)) {
       if (const auto start = continuation(*run)) return Choice{run, Cause::kTakeover, *start};
     }
     const auto restart = first_start([&](const Run& run) { return follows(run, *air_); });
@@ -190,6 +197,12 @@ class Chooser {
       if (is_proven && !has_successor(*run) && !context_.reached(alive_until(state_, *run))) return run;
     }
     return nullptr;
+  }
+
+  // A locked source goes on at a cut, so one that lives first finishes the segments that viewers have begun.
+  bool awaits_open_segments(const Run& run) const {
+    return run.rules.locked_encoders && has_open_segments(context_) &&
+           !context_.reached(std::min(health_.variants_silent, given_up_at()));
   }
 
   std::optional<Choice> takeover() const {
@@ -364,9 +377,23 @@ StreamClock alive_until(const State& state, const Run& run) {
   return health.has_ended ? kLongAgo : health.variants_silent;
 }
 
-void note_lateness(const Context& context, Run& run) {
+void note_backlog(const Context& context, Run& run) {
+  for (const auto& [path, feed] : context.state.feeds.at(run.start.id)) {
+    if (is_catching_up(feed) && context.role(run.start.id, path).is_main)
+      run.steady_since = std::max(run.steady_since, feed.fed);
+  }
+}
+
+void backdate_oldest(Feed& feed) {
+  auto& [sequence, oldest] = *feed.pending.begin();
+  if (oldest.start) oldest.made = made_at(feed, mark_of(sequence, oldest));
+}
+
+void note_lateness(const Context& context, Run& run, std::string_view path) {
   const Health health = health_of(context.state, run);
-  if (health.supplied == kLongAgo || health.variants_silent >= context.now()) return;
+  const StreamClock silent =
+      context.role(run.start.id, path).is_main ? health.variants_silent : health.all_silent;
+  if (health.supplied == kLongAgo || silent >= context.now()) return;
   run.steady_since = context.now();
   run.was_overdue = context.now() - health.variants_silent;
 }

@@ -25,8 +25,12 @@ bool is_closed(const Program& program, const Run& run);
 // Until when it could go on air.
 StreamClock alive_until(const State& state, const Run& run);
 
-// Before the run's variant lists a new segment.
-void note_lateness(const Context& context, Run& run);
+// Before the run's playlist lists a new segment that is overdue.
+void note_lateness(const Context& context, Run& run, std::string_view path);
+// A run that stands by is not steady while it sends a backlog.
+void note_backlog(const Context& context, Run& run);
+// Before a standby's first pending entry leaves, so that the rest of a backlog can still be dated by it.
+void backdate_oldest(Feed& feed);
 
 // Whether a source that is preferred to the one on air is about to bring a segment to take over with.
 bool is_giving_way(Context& context);

@@ -70,6 +70,7 @@ struct Feed {
   bool is_shifted = false;   // Only an edit list, which many players ignore, puts it on the run's clock.
   bool own_numbers = false;  // As in Listing.
   bool begins_run = false;   // Likewise.
+  bool has_jumped = false;   // Its timestamps have leapt forward since its last discontinuity.
   bool owes_discontinuity = false;        // The entry that had it was passed.
   std::vector<timeline::Marker> carried;  // For its next slot.
   std::set<std::uint64_t> date_ranges;    // Checksums of those that it has taken.
@@ -79,7 +80,7 @@ struct Feed {
   TIDEWAVE_TAGS(Feed, (1, pending), (2, done), (3, is_done_placed), (4, fates), (5, fed), (6, supplied),
                 (7, usual), (8, target), (9, promised), (10, ended), (11, kind), (12, doubted),
                 (13, owes_discontinuity), (14, carried), (15, date_ranges), (16, is_shifted),
-                (17, own_numbers), (18, begins_run));
+                (17, own_numbers), (18, begins_run), (19, has_jumped));
 };
 
 struct Run {

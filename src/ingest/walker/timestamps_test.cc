@@ -91,6 +91,15 @@ TEST_F(Timestamps, OfAnAdPlaceAJoinerInThatAd) {
   EXPECT_EQ(entries("a").front().period, 1);
 }
 
+// Its first number is the run's first, and its timestamp is that of the run's second segment too.
+TEST_F(Timestamps, ThatContradictAJoinersNumberAreReadByItsArrival) {
+  timestamp_reset = 8;
+  play("main.1", 0, {{.name = "v1", .lengths = "2*4 |2*4", .delay = 0.1}, {"v2", "2*3", 10}});
+  finish();
+  EXPECT_EQ(event().tracks.at(1)->first, 5);
+  EXPECT_EQ(entries("v2").front().period, 1);
+}
+
 // Players ignore the edit list, so the joiner's fragments are on another clock for them.
 TEST_F(Timestamps, InAnEditListPlaceAJoinerButDoNotSpliceIt) {
   lower();

@@ -94,6 +94,7 @@ void forget_entries(Context& context, const Run& run) {
           feed.pending.size() > kMostAwaited || (!oldest.is_whole() && missing > kMostMissing);
       if (!is_crowded && (is_awaited || !is_useless)) break;
       missing -= oldest.is_whole() ? 0 : 1;
+      if (stands_by) backdate_oldest(feed);
       pop_entry(feed, fate, is_awaited);
     }
   }
@@ -125,9 +126,8 @@ void Walker::add_listing(RunId run, const std::string& path, const Listing& list
   stored = std::move(rules);
   const Context context(state_, output_);
   Feed& feed = feeds[path];
-  if (feed.supplied + feed.target + kSilence < context.now() && listing.next() - 1 > newest_sequence(feed) &&
-      context.role(run, path).is_main)
-    note_lateness(context, state_.runs.at(run));
+  if (feed.supplied + feed.target + kSilence < context.now() && listing.next() - 1 > newest_sequence(feed))
+    note_lateness(context, state_.runs.at(run), path);
   // The files before it were the ending run's own.
   if (run == state_.program.air && listing.ended && !feed.ended) state_.program.resumed = kLongAgo;
   take_listing(context, feed, listing);
@@ -205,6 +205,7 @@ bool Walker::advance() {
       place_entries(context, state_.runs.at(id), feed);
       pass_stragglers(state_.program, state_.runs.at(id), feed);
     }
+    if (id != state_.program.air) note_backlog(context, state_.runs.at(id));
   }
   bool is_done = false;
   while (!is_done && output_.may_step(state_.program.tracks.size())) {

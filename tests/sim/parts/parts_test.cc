@@ -161,6 +161,27 @@ TEST(Parts, OfLockedEncodersAreSwitchedWithNoLossOrRepeat) {
   }
 }
 
+TEST(Parts, AreNotTornByASwitchToALockedEncoderThatIsAhead) {
+  for (Duration at = 6100ms; at < 8s; at += 300ms) {
+    PartsRig rig({.low_latency = true, .locked_encoders = true});
+    ChunkedEncoder::Options late = rig.direct();
+    for (Duration& lag : late.lags) lag += 300ms;
+    const auto main = rig.start(late);
+    const auto backup = rig.start(rig.direct(Way::kCopies, "backup"));
+    rig.world.run_for(3s);
+    order(rig, {"switch", {{"channel", "match"}, {"source", "main"}}});
+    rig.world.run_for(at);
+    order(rig, {"switch", {{"channel", "match"}, {"source", "backup"}}});
+    rig.world.run_for(14s - at);
+    main->finish();
+    finish(rig, *backup, 0s);
+    std::string listed = rig.listed(0);
+    EXPECT_EQ(std::erase(listed, '|'), 2) << rig.listed(0);
+    std::erase(listed, '*');
+    EXPECT_THAT(listed, testing::ContainsRegex("^0-3 +4-7 +8-11 +12-15 +16-19 +20-23 +24-27 +28-31"));
+  }
+}
+
 TEST(Parts, ThatASwitchTearsGetTheirEncoderNoRefusal) {
   PartsRig rig;
   const auto main = rig.start(rig.direct());

@@ -1,0 +1,11 @@
+# An outage that began between two renditions lost a segment
+
+**Found by** an independent tester (a model) of ingest, in 6 of 40 cuts of a narrow uplink. Another saw a stopped variant lack its last stand-in while the encoder paused.
+
+**Cause.** When the link came back, only a variant's playlist began the wait anew, so audio that came first made the filler due. Gaps were also listed during a long outage, though they help nobody. And the wait for an outage was granted to a variant that had long stopped.
+
+**Fix.** Any playlist that ends a silence of the whole run begins the wait anew. A run that is one process gets no gap while it is silent. A rendition that has missed its last slot too is not waited for.
+
+**Tried.** Waiting without limit for stand-ins too. In `push/own_numbers` 9 the encoder stops for good between two variants, and lowered viewers then never got its last segment. The origins get the same requests in both cases, so a stand-in still comes after 20 to 30 s.
+
+**Test.** `Outages.OneThatBeginsBetweenTwoRenditions*` and `Outages.AVariantThatHasStopped*`.
