@@ -49,7 +49,7 @@ const now = () => performance.now();
 
 const workspace = new Workspace(mkdtempSync(join(tmpdir(), "tidewave-archive-bench-")));
 const cluster = await Cluster.create(workspace, { edges: size.edges });
-const publisher = new Publisher({ url: cluster.origins[0].url, token: cluster.token, run: "" });
+const publisher = new Publisher({ url: cluster.origins[0].url, token: cluster.token });
 
 /** @param {string} table @param {string} lines */
 const set = (table, lines) =>

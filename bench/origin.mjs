@@ -1,7 +1,7 @@
 // Times ingest, start-up and repair on three real origins, whose disks are under $TMPDIR, and an edge's playlist
 // of the whole window. That needs h2load, from nghttp2-client.
 //
-//   node bench/origin.mjs [--channels 51] [--window 300] [--scale 1] [--seconds 20] [--unnamed] [--isolation]
+//   node bench/origin.mjs [--channels 51] [--window 300] [--scale 1] [--seconds 20] [--isolation]
 //                         [--priority] [--faults] [--throughput] [--folder DIR]
 //
 // The first channel has segments of `scale` times the full size, and the others of a hundredth. Every channel
@@ -44,7 +44,7 @@ const options = { channels: text, window: text, scale: text, seconds: text, fold
 // --priority.
 const flag = /** @type {const} */ ({ type: "boolean" });
 const { values } = parseArgs({
-  options: { ...options, unnamed: flag, isolation: flag, priority: flag, faults: flag, throughput: flag },
+  options: { ...options, isolation: flag, priority: flag, faults: flag, throughput: flag },
 });
 const channels = [...Array(Number(values.channels ?? 51)).keys()];
 const window = Number(values.window ?? 300);
@@ -78,7 +78,6 @@ const { origins } = cluster;
 const publisher = new Publisher({
   url: origins[0].url,
   token: cluster.token,
-  run: values.unnamed ? "" : "@main.1",
 });
 const call = publisher.call.bind(publisher);
 let refused = 0;

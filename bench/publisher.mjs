@@ -11,7 +11,7 @@ export const LADDER = [0.4, 0.8, 1.6, 3, 5, 8];
 export const LISTED = 6;
 const noise = randomBytes(2_000_000);
 
-/** @typedef {{url: string, token: string, run: string}} Target `run` follows each channel's name in its URLs. */
+/** @typedef {{url: string, token: string}} Target */
 
 export class Publisher {
   agent = new Agent({ keepAlive: true, maxFreeSockets: 10_000 });
@@ -41,7 +41,7 @@ export class Publisher {
 
   /** @param {string} channel */
   #packager(channel, listed = LISTED) {
-    const folder = `${this.target.url}/ingest/${channel}${this.target.run}`;
+    const folder = `${this.target.url}/ingest/${channel}@main.1`;
     return new Packager((file, body) => this.call(`${folder}/${file}`, body), {
       listed,
       file: (rung, number) => `${rung}-${number}.ts`,

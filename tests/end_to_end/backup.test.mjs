@@ -3,16 +3,16 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { HlsJs, openBrowser } from "./support/browser.mjs";
-import { Cluster } from "./support/cluster.mjs";
+import { Cluster, newRun } from "./support/cluster.mjs";
 import { FFMPEG, makeClip, words } from "./support/media.mjs";
 import { until } from "./support/process.mjs";
 import { Session } from "./support/viewer.mjs";
 
 const CASES = [
-  { channel: "named-ts", type: "mpegts", named: true },
-  { channel: "named-fmp4", type: "fmp4", named: true },
-  { channel: "unnamed-ts", type: "mpegts", named: false },
-  { channel: "unnamed-fmp4", type: "fmp4", named: false },
+  { channel: "numbered-ts", type: "mpegts", numbered: true },
+  { channel: "numbered-fmp4", type: "fmp4", numbered: true },
+  { channel: "fixed-ts", type: "mpegts", numbered: false },
+  { channel: "fixed-fmp4", type: "fmp4", numbered: false },
 ];
 
 test("a main and a backup encoder", { concurrency: true }, async (t) => {
@@ -23,13 +23,14 @@ test("a main and a backup encoder", { concurrency: true }, async (t) => {
     makeClip(workspace, 200, "testsrc"),
   ]);
 
-  const cases = CASES.map(({ channel, type, named }) =>
+  const cases = CASES.map(({ channel, type, numbered }) =>
     t.test(channel, async () => {
       const start = (/** @type {"main" | "backup"} */ source) => {
-        const folder = named ? `${channel}@${source}.${Date.now()}` : channel;
+        const folder = numbered ? `${channel}@${source}.${Date.now()}` : `${channel}@${source}`;
+        const names = `-hls_start_number_source epoch_us -hls_fmp4_init_filename init${Date.now()}.mp4`;
         const url = cluster.ingestUrl(folder, cluster.origins[source === "main" ? 0 : 1]);
         const options = words(`-map 0:v:0 -map 0:a:0 -c copy -f hls -hls_time 2 -hls_segment_type ${type}
-          -hls_flags program_date_time -master_pl_name master.m3u8 -method PUT -http_persistent 1`);
+          -hls_flags program_date_time -master_pl_name master.m3u8 -method PUT -http_persistent 1 ${numbered ? "" : names}`);
         return workspace.start([
           ...FFMPEG,
           "-re",
@@ -56,7 +57,7 @@ test("a main and a backup encoder", { concurrency: true }, async (t) => {
       await session.watchMore(3);
       const player = await HlsJs.play(await newPage(), cluster.masterUrl(channel));
       const before = await sources();
-      if (named) assert.deepEqual(before, { onAir: "main", standby: "backup" });
+      assert.deepEqual(before, { onAir: "main", standby: "backup" });
 
       // ffmpeg writes an end marker on SIGTERM.
       await main.stop("SIGTERM");
@@ -83,7 +84,14 @@ test("a main and a backup encoder", { concurrency: true }, async (t) => {
   const end = t.test("an operator's end holds, and the event stays reachable beside the next", async () => {
     const options = words("-map 0:v:0 -c copy -f hls -hls_time 2 -master_pl_name master.m3u8 -method PUT");
     const start = (/** @type {string} */ clip) =>
-      workspace.start([...FFMPEG, "-re", "-i", clip, ...options, `${cluster.ingestUrl("final")}/v.m3u8`]);
+      workspace.start([
+        ...FFMPEG,
+        "-re",
+        "-i",
+        clip,
+        ...options,
+        `${cluster.ingestUrl(newRun("final"))}/v.m3u8`,
+      ]);
     const first = start(mainClip);
     const session = await Session.join(cluster.masterUrl("final"));
     await session.watchMore(2);

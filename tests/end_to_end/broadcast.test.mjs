@@ -53,7 +53,7 @@ class Encoder {
     /** Its playlists have no line break at the end. @param {string} file @param {string | Buffer} body */
     const put = async (file, body) => {
       const sent = typeof body === "string" && file !== "master.m3u8" ? body.trimEnd() : body;
-      const reply = await cluster.put(`final/${file}`, sent, cluster.origins[0], OWN_KEY);
+      const reply = await cluster.put(`final@main.${began}/${file}`, sent, cluster.origins[0], OWN_KEY);
       assert.deepEqual(reply, { status: 200, text: "" });
     };
     this.packager = new Packager(put, {

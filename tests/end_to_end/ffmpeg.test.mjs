@@ -7,7 +7,7 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { connect as connectTls } from "node:tls";
 
-import { Cluster } from "./support/cluster.mjs";
+import { Cluster, newRun } from "./support/cluster.mjs";
 import { FFMPEG, FfmpegPlayer, makeClip, words } from "./support/media.mjs";
 import { until } from "./support/process.mjs";
 import { Session, download } from "./support/viewer.mjs";
@@ -75,7 +75,7 @@ test("ffmpeg's HLS muxer", { concurrency: true }, async (t) => {
       await live(
         clip,
         options,
-        `${cluster.origins[1].entry.ingest_tls_url}/ingest/secure/index.m3u8`,
+        `${cluster.origins[1].entry.ingest_tls_url}/ingest/secure@main.1/index.m3u8`,
       ).finished();
       await assertPlaysWhole("secure");
     }),
@@ -93,7 +93,7 @@ test("ffmpeg's HLS muxer", { concurrency: true }, async (t) => {
       const received = [];
       socket.on("session", () => received.push("a ticket"));
       socket.on("data", () => received.push("the reply"));
-      socket.write("PUT /ingest/secure/a.ts HTTP/1.1\r\nHost: origin\r\nContent-Length: 0\r\n\r\n");
+      socket.write("PUT /ingest/secure@main.1/a.ts HTTP/1.1\r\nHost: origin\r\nContent-Length: 0\r\n\r\n");
       await once(socket, "data");
       socket.destroy();
       assert.deepEqual(received, ["the reply"]);
@@ -171,7 +171,7 @@ test("ffmpeg's HLS muxer", { concurrency: true }, async (t) => {
 
     t.test("an upload counts if it is whole, whatever becomes of its connection", async () => {
       const request = (/** @type {string} */ name, /** @type {string} */ body, lastChunk = "0\r\n\r\n") =>
-        `PUT /ingest/raw/${name} HTTP/1.1\r\nHost: origin\r\nAuthorization: Bearer ${cluster.token}\r\n` +
+        `PUT /ingest/raw@main.1/${name} HTTP/1.1\r\nHost: origin\r\nAuthorization: Bearer ${cluster.token}\r\n` +
         `Transfer-Encoding: chunked\r\n\r\n${body.length.toString(16)}\r\n${body}\r\n${lastChunk}`;
       const entries = ["a", "b", "c"].map((name) => `#EXTINF:1,\n${name}.ts\n`).join("");
       const socket = connect(Number(new URL(cluster.origins[0].url).port), "127.0.0.1");
@@ -223,7 +223,7 @@ test("ffmpeg's HLS muxer", { concurrency: true }, async (t) => {
     cases.push(
       t.test(`a restart goes on after one discontinuity: ${channel}`, async () => {
         const push = (/** @type {string} */ file) =>
-          live(file, [...AUDIO_GROUP, ...words(options)], `${cluster.ingestUrl(channel)}/r%v_.m3u8`);
+          live(file, [...AUDIO_GROUP, ...words(options)], `${cluster.ingestUrl(newRun(channel))}/r%v_.m3u8`);
         const first = push(longClip);
         const session = await Session.join(cluster.masterUrl(channel));
         await session.watchMore(6);

@@ -108,7 +108,7 @@ describe("keys", { concurrency: 3 }, () => {
       const socket = connect(Number(new URL(url).port), "127.0.0.1").on("error", () => {});
       socket
         .resume()
-        .write("PUT /ingest/match/0.ts HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer one\ntwo\r\n\r\n");
+        .write("PUT /ingest/match@main.1/0.ts HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer one\ntwo\r\n\r\n");
       await once(socket, "close").catch(() => {});
     }
     for (const origin of [first, second])

@@ -174,7 +174,7 @@ test("unfinished uploads are shed, and a packager publishes on", { skip }, async
     const socket = net.connect(Number(new URL(origin.url).port), "127.0.0.1").on("error", () => {});
     t.after(() => socket.destroy());
     socket.write(
-      `PUT /ingest/other/${count}.ts HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer ${cluster.token}\r\n` +
+      `PUT /ingest/other@main.1/${count}.ts HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer ${cluster.token}\r\n` +
         `Content-Length: ${body.length + 1}\r\n\r\n`,
     );
     await new Promise((resolve) => socket.write(body, resolve));

@@ -104,7 +104,7 @@ test("ordinary input", { concurrency: true }, async (t) => {
 
     t.test("a chunked upload is refused as soon as it is too large", async () => {
       for (const [file, limit] of Object.entries({ "0.ts": 64 << 20, "v.m3u8": 8 << 20 })) {
-        const url = `${cluster.origins[1].url}/ingest/large/${file}`;
+        const url = `${cluster.origins[1].url}/ingest/large@main.1/${file}`;
         const upload = request(url, { method: "PUT", headers: authorization });
         upload.write(Buffer.alloc(limit));
         upload.write("1");

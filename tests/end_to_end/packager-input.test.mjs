@@ -174,7 +174,9 @@ test("ordinary input", { concurrency: true }, async (t) => {
   await Promise.all([
     t.test("the target duration rises when the first segments were shorter than the rest", async () => {
       const options = words("-map 0:0 -hls_init_time 1 -hls_time 6");
-      await workspace.start([...push, ...options, `${origins[0].url}/ingest/rise/index.m3u8`]).finished();
+      await workspace
+        .start([...push, ...options, `${origins[0].url}/ingest/rise@main.1/index.m3u8`])
+        .finished();
       await statusSays(cluster, /rise: the target duration rose from 1 s to 6 s/);
       const [{ playlist, entries }] = (await watchAll(cluster, "rise")).variants;
       assert.deepEqual([playlist?.targetDuration, entries[0].duration], [6, 1]);
@@ -193,7 +195,7 @@ test("ordinary input", { concurrency: true }, async (t) => {
       );
       const streams = "v:0,agroup:a a:0,agroup:a,name:Español";
       await workspace
-        .start([...push, ...options, streams, `${origins[0].url}/ingest/names/cup final %v.m3u8`])
+        .start([...push, ...options, streams, `${origins[0].url}/ingest/names@main.1/cup final %v.m3u8`])
         .finished();
       const { all } = await watchAll(cluster, "names");
       assert.deepEqual(
@@ -256,7 +258,7 @@ test("ordinary input", { concurrency: true }, async (t) => {
       ])) {
         const digest = `sha-256=:${createHash("sha256").update(content).digest("base64")}:`;
         const reply = await exchange(
-          "PUT /ingest/trailer/0.ts HTTP/1.1",
+          "PUT /ingest/trailer@main.1/0.ts HTTP/1.1",
           `Connection: close\r\nTransfer-Encoding: chunked\r\n\r\n3\r\nabc\r\n0\r\nContent-Digest: ${digest}\r\n\r\n`,
         );
         assert.match(reply, new RegExp(`^HTTP/1.1 ${status}`));
@@ -265,7 +267,7 @@ test("ordinary input", { concurrency: true }, async (t) => {
 
     t.test("a chunked HTTP/1.0 request ends its connection", async () => {
       const reply = await exchange(
-        "PUT /ingest/old/0.ts HTTP/1.0",
+        "PUT /ingest/old@main.1/0.ts HTTP/1.0",
         "Connection: keep-alive\r\nTransfer-Encoding: chunked\r\n\r\n3\r\nabc\r\n0\r\n\r\nGET / HTTP/1.0\r\n\r\n",
       );
       assert.deepEqual(reply.match(/^(HTTP|Connection).*/gm), ["HTTP/1.1 200 OK", "Connection: close"]);

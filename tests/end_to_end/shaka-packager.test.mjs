@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { mkdir, readFile, writeFile } from "node:fs/promises";
 import { test } from "node:test";
 
-import { Cluster } from "./support/cluster.mjs";
+import { Cluster, newRun } from "./support/cluster.mjs";
 import { FfmpegPlayer, SHAKA_PACKAGER, makeClip, words } from "./support/media.mjs";
 import { Session, download } from "./support/viewer.mjs";
 
@@ -47,7 +47,7 @@ test("Shaka Packager", { concurrency: true }, async (t) => {
   async function broadcast(channel, extension, clips, options = []) {
     for (const each of clips) {
       await workspace
-        .start([...packagerCommand(each, cluster.ingestUrl(channel), extension), ...options])
+        .start([...packagerCommand(each, cluster.ingestUrl(newRun(channel)), extension), ...options])
         .finished();
     }
     await cluster.command("end", channel);

@@ -5,7 +5,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { Cluster } from "./support/cluster.mjs";
+import { Cluster, newRun } from "./support/cluster.mjs";
 import { FFMPEG, makeClip, words } from "./support/media.mjs";
 import { ROOT } from "./support/process.mjs";
 import { Session } from "./support/viewer.mjs";
@@ -19,7 +19,7 @@ const PATTERNS = ["testsrc2", "testsrc", "testsrc"];
  * @typedef {(clip: string, to: string) => Promise<import("./support/process.mjs").Child>} Encoder
  */
 
-test("stock encoders restart at a fixed URL", { concurrency: true }, async (t) => {
+test("stock encoders restart under new numbers", { concurrency: true }, async (t) => {
   // Shaka Packager cuts at whole multiples of 2 s, so its first segment, and its first target duration, are short.
   const cluster = await Cluster.start(t, { shields: 1, toml: '[channels.shaka]\ntarget_duration = "2s"' });
   const { workspace } = cluster;
@@ -104,7 +104,7 @@ test("stock encoders restart at a fixed URL", { concurrency: true }, async (t) =
     restarts(channel, async (pattern) => {
       const folder = await newFolder();
       await (await encoder(clips[pattern], folder)).finished();
-      const child = await encoder(clips[pattern], cluster.ingestUrl(channel));
+      const child = await encoder(clips[pattern], cluster.ingestUrl(newRun(channel)));
       return { stop: () => child.stop(), ended: child.ended, folder };
     });
 
@@ -140,7 +140,7 @@ test("stock encoders restart at a fixed URL", { concurrency: true }, async (t) =
           ! openh264enc gop-size=50 ! h264parse ! ${sink} target-duration=2 playlist-length=3 max-files=0
           location=${folder}/%d.ts playlist-location=${folder}/out.m3u8`),
       );
-      return { stop: () => child.stop(), ended: upload(folder, channel, child), folder };
+      return { stop: () => child.stop(), ended: upload(folder, newRun(channel), child), folder };
     });
 
   await Promise.all([

@@ -200,7 +200,8 @@ test("shared secrets rotate under a stream, one step at a time", async (t) => {
 
   const headers = { Authorization: `Bearer ${oldToken}` };
   assert.equal(
-    (await fetch(`${stream.origins[0]}/ingest/match/x.ts`, { method: "PUT", headers, body: "x" })).status,
+    (await fetch(`${stream.origins[0]}/ingest/match@main.1/x.ts`, { method: "PUT", headers, body: "x" }))
+      .status,
     401,
   );
   await fleet.apply("rotate session --retire");
@@ -249,7 +250,10 @@ test("after `rotate everything` a copy of the operator's folder is worthless, an
   await fleet.run("reload");
   await fleet.operator.run("tidewave reload --config copy/cluster.toml", 1);
   const headers = { Authorization: `Bearer ${stream.token}` };
-  assert.equal((await ask(`${stream.origins[0]}/ingest/match/x.ts`, { method: "PUT", headers })).status, 401);
+  assert.equal(
+    (await ask(`${stream.origins[0]}/ingest/match@main.1/x.ts`, { method: "PUT", headers })).status,
+    401,
+  );
   assert.equal((await ask(earlier.url)).status, 403);
   const [playlist] = await listed(`http://${edge.host}:${edge.port}/live/match/master.m3u8`);
   const [first] = await listed(playlist);

@@ -48,7 +48,7 @@ struct RunningEdge {
   ProcessFamily family() const;
 
   audience::Plan plan;               // How to reach it.
-  std::string ingest_url;            // Where an encoder can push another channel, with the token if any.
+  std::string ingest_url;            // Where an encoder can push "players", with the token if any.
   std::vector<ops::Process> behind;  // Origins and shields. These and the source stay on the caller's cores.
   std::vector<ops::Process> processes;
   std::unique_ptr<Source> source;

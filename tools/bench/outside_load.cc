@@ -101,7 +101,7 @@ Result<ops::Process> start_encoder(const Rig& rig) {
                                  "PUT",
                                  "-http_persistent",
                                  "1",
-                                 rig.edge().ingest_url + "/players/v%v_.m3u8"});
+                                 rig.edge().ingest_url + "/v%v_.m3u8"});
   const path::Namespace::Entered among_servers(rig.path().servers());
   return ops::Process::start({.command = std::move(command), .log = log_of(rig.setup())});
 }

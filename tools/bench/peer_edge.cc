@@ -113,7 +113,7 @@ Result<RunningEdge> start_peer(const Setup& setup) {
   RunningEdge edge{.source = std::move(*source)};
   const auto port = static_cast<std::uint16_t>(*base_port + (setup.cell.tls ? kTls : kPlain));
   edge.plan.edges = {{.name = setup.contender.name, .address = {"127.0.0.1", port}}};
-  edge.ingest_url = fmt::format("http://127.0.0.1:{}/live", *base_port + kOrigin);
+  edge.ingest_url = fmt::format("http://127.0.0.1:{}/live/players", *base_port + kOrigin);
   edge.plan.urls_hold_checksums = false;
   if (setup.cell.tls) edge.plan.tls_authority = setup.folder / "authority.pem";
   for (const Command& command : commands_for(setup, values)) {

@@ -87,7 +87,7 @@ class RunningSource final : public Source {
 std::unique_ptr<Source> Source::push_to(std::vector<Address> origins, const std::string& token,
                                         const Stream& stream) {
   auto source = std::make_unique<RunningSource>(token);
-  source->publish(std::move(origins), "/ingest/", stream);
+  source->publish(std::move(origins), rehearse::Packager::Options{}.path, stream);
   return source;
 }
 
@@ -95,7 +95,7 @@ Result<std::unique_ptr<Source>> Source::serve_on(std::uint16_t port, const Strea
   const Address address{"127.0.0.1", port};
   auto source = std::make_unique<RunningSource>("");
   if (const Result<> listening = source->listen(address); !listening) return fail(listening.error());
-  source->publish({address}, "/live/", stream);
+  source->publish({address}, "/live/{}/", stream);
   return source;
 }
 

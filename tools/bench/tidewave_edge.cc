@@ -61,8 +61,8 @@ Result<RunningEdge> start_nodes(const Setup& setup, const nlohmann::json& list) 
     if (node.at("role") == "origin") origins.push_back(address_of(node.at("url")));
   }
   const std::string token = list.at("ingest_token");
-  edge.ingest_url =
-      fmt::format("http://bench:{}@{}:{}/ingest", token, origins.at(0).host, origins.at(0).port);
+  edge.ingest_url = fmt::format("http://bench:{}@{}:{}/ingest/players@main.1", token, origins.at(0).host,
+                                origins.at(0).port);
   edge.source = Source::push_to(std::move(origins), token, {setup.ladder, setup.cell.byte_scale()});
   return edge;
 }

@@ -164,11 +164,12 @@ class Packager::Uploader {
 
   void put(const std::string& name, std::string body, Next next, std::shared_ptr<GrowingBody> growing = {}) {
     const Duration left = std::max<Duration>(leave_origin_at_ - packager_.scheduler_.now(), 1ms);
-    const char* folder = is_chunked() ? "@main.1/" : "/";  // Only a numbered run gets parts.
-    Call call{.method = http::Method::kPut,
-              .target = options_.path + options_.programme.channels[upload_.channel] + folder + name,
-              .body = Bytes(std::move(body)),
-              .timeout = options_.replicate ? kReplicaTimeout : left};
+    Call call{
+        .method = http::Method::kPut,
+        .target =
+            fmt::format(fmt::runtime(options_.path), options_.programme.channels[upload_.channel]) + name,
+        .body = Bytes(std::move(body)),
+        .timeout = options_.replicate ? kReplicaTimeout : left};
     call.growing_body = std::move(growing);
     pending_ =
         packager_.transport_.send(options_.origins[origin_], std::move(call), [this, next](auto reply) {

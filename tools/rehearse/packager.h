@@ -50,8 +50,8 @@ class Packager {
  public:
   struct Options {
     Programme programme;
-    std::vector<Address> origins;  // The transport must present the ingest token.
-    std::string path = "/ingest/";
+    std::vector<Address> origins;             // The transport must present the ingest token.
+    std::string path = "/ingest/{}@main.1/";  // Of the channel that "{}" stands for.
     // For origins that do not copy to each other: upload to all, and count two replies as acknowledged.
     bool replicate = false;
     // Send each origin a copy of the stream, at its own pace, and count the first reply. With neither of

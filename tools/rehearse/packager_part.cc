@@ -24,7 +24,7 @@ Packager::Options packager_options(const Run& run, const std::vector<StepNodes>&
     options.send_to_all = run.scenario.send_to_all;
     options.suits = favour_busiest_shield(run, nodes_by_step);
   } else {
-    options.path = "/live/";
+    options.path = "/live/{}/";
     options.replicate = true;
   }
   for (const Step& step : run.scenario.steps) {

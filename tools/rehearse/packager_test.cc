@@ -52,8 +52,9 @@ TEST_F(PackagerTest, MovesPastOriginsThatHangOrFailWithinASecond) {
   ASSERT_EQ(acknowledged.size(), 4);
   EXPECT_LT(acknowledged[0].at - options_.programme.due(0, 0), 1s);
   origins_[2].targets.resize(3);
-  EXPECT_THAT(origins_[2].targets, testing::ElementsAre("/ingest/match/master.m3u8", "/ingest/match/r0_0.ts",
-                                                        "/ingest/match/r0.m3u8"));
+  EXPECT_THAT(origins_[2].targets,
+              testing::ElementsAre("/ingest/match@main.1/master.m3u8", "/ingest/match@main.1/r0_0.ts",
+                                   "/ingest/match@main.1/r0.m3u8"));
 }
 
 // The other origins take no time, so all of the delay is the packager's own.

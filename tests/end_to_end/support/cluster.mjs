@@ -19,6 +19,12 @@ import { TIDEWAVE, Workspace, until } from "./process.mjs";
  * @property {(cluster: Cluster) => Promise<void>} [prepare] Runs before any node starts.
  */
 
+/** @param {string} path Begins with a channel. If that names no source, it becomes the first run of "main". */
+const numbered = (path) => path.replace(/^[^@/]+(?=\/|$)/, "$&@main.1");
+
+/** What stands for the channel in the ingest URL of an encoder that starts now. @param {string} channel */
+export const newRun = (channel) => `${channel}@main.${Date.now()}`;
+
 export class Node {
   /** @type {import("./process.mjs").Child | undefined} */
   child;
@@ -171,7 +177,7 @@ export class Cluster {
    * @param {string} channel
    */
   ingestUrl(channel, origin = this.origins[0]) {
-    return `${origin.url.replace("//", `//packager:${this.token}@`)}/ingest/${channel}`;
+    return `${origin.url.replace("//", `//packager:${this.token}@`)}/ingest/${numbered(channel)}`;
   }
 
   /**
@@ -180,7 +186,7 @@ export class Cluster {
    */
   async put(path, body, origin = this.origins[0], token = this.token) {
     const init = { method: "PUT", body: Buffer.from(body), headers: { Authorization: `Bearer ${token}` } };
-    const reply = await fetch(`${origin.url}/ingest/${path}`, init);
+    const reply = await fetch(`${origin.url}/ingest/${numbered(path)}`, init);
     return { status: reply.status, text: await reply.text() };
   }
 

@@ -184,7 +184,9 @@ export class Stream {
         body: Buffer.from(body),
         headers: { Authorization: `Bearer ${this.token}` },
       };
-      const reply = await fetch(`${this.origins[0]}/ingest/match/${file}`, init).catch(() => undefined);
+      const reply = await fetch(`${this.origins[0]}/ingest/match@main.1/${file}`, init).catch(
+        () => undefined,
+      );
       const text = await reply?.text();
       if (reply && reply.status !== 503) return assert.ok(reply.ok, text);
       await sleep(20);

@@ -1,6 +1,7 @@
 // A live stream whose pictures say what they are, so that a test can read any player's screen.
 //
 // A picture is a row of black and white bars: the bits of its frame number, and then those of its rendition.
+import { newRun } from "./cluster.mjs";
 import { FFMPEG, words } from "./media.mjs";
 
 export const BARS = 16;
@@ -95,8 +96,7 @@ export class TestCard {
    */
   constructor(cluster, uplink) {
     this.cluster = cluster;
-    /** @type {Record<string, string>} */
-    this.folders = { ts: cluster.ingestUrl("ts"), fmp4: `${uplink.url}/fmp4` };
+    this.uplink = uplink;
     this.start();
   }
 
@@ -112,8 +112,12 @@ export class TestCard {
   start(timestamps = "from zero") {
     const offset = timestamps === "from zero" ? 0 : this.liveFrame / FRAME_RATE;
     const { liveFrame } = this;
+    const folders = {
+      ts: this.cluster.ingestUrl(newRun("ts")),
+      fmp4: `${this.uplink.url}/${newRun("fmp4")}`,
+    };
     this.#packagers = /** @type {const} */ (["ts", "fmp4"]).map((format) =>
-      this.cluster.workspace.start(testCardCommand(format, this.folders[format], liveFrame, offset)),
+      this.cluster.workspace.start(testCardCommand(format, folders[format], liveFrame, offset)),
     );
   }
 

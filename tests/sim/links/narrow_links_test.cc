@@ -110,8 +110,8 @@ class Match {
 
   void put(const std::string& path, std::string body, const std::function<void()>& done) {
     send({origin_name(0), kIngestPort},
-         {http::Method::kPut, fmt::format("/ingest/{}/{}", kChannel, path), bearer_header(kIngestToken),
-          Bytes(std::move(body))},
+         {http::Method::kPut, fmt::format("/ingest/{}@main.1/{}", kChannel, path),
+          bearer_header(kIngestToken), Bytes(std::move(body))},
          [done](std::string_view) { done(); });
   }
 
