@@ -45,7 +45,7 @@ void print_token(const Options& options) {
   if (std::max(options.subject.size(), options.sid.size()) > edge::AccessClaims::kLongestSubject)
     give_up(
         {fmt::format("--subject and --sid may have {} bytes at most", edge::AccessClaims::kLongestSubject)});
-  const config::Cluster cluster = ops::with_stored_settings(check(config::load(options.config)));
+  const config::Cluster cluster = ops::as_running(check(config::load(options.config)));
   const auto settings = config::settings_of_channel<edge::ChannelSettings>(cluster, options.channel);
   const auto now = std::chrono::floor<Duration>(std::chrono::system_clock::now());
   const std::string token = edge::make_access_token(

@@ -5,6 +5,7 @@
 #include "ops/confirmation.h"
 #include "ops/orders.h"
 #include "ops/progress.h"
+#include "ops/stored.h"
 
 namespace tidewave::cli {
 namespace {
@@ -41,7 +42,7 @@ void add_channel_command(CLI::App& app, const std::string& name, const std::stri
 }
 
 void set_ceiling(const Arguments& arguments) {
-  const auto cluster = check(config::load(arguments.config));
+  const auto cluster = ops::as_running(check(config::load(arguments.config)));
   Command command{
       "ceiling",
       {{"site", arguments.site}, {"bandwidth", fmt::format("{:.0f}", std::ceil(arguments.bandwidth))}}};

@@ -32,7 +32,7 @@ void give_order(const config::Cluster& cluster, const Command& command) {
 }
 
 void revoke(const Arguments& arguments) {
-  const auto cluster = ops::with_stored_settings(check(config::load(arguments.config)));
+  const auto cluster = ops::as_running(check(config::load(arguments.config)));
   const auto settings = config::settings_of_channel<edge::ChannelSettings>(cluster, arguments.channel);
   if (!arguments.subject.empty() && !arguments.lift && !settings.require_entry)
     give_up({fmt::format("{} has no `require_entry`, so its sessions have no subjects", arguments.channel)});
@@ -47,7 +47,7 @@ void revoke(const Arguments& arguments) {
 }
 
 void black_out(const Arguments& arguments) {
-  const auto cluster = check(config::load(arguments.config));
+  const auto cluster = ops::as_running(check(config::load(arguments.config)));
   config::NodeList blind = cluster.with_role(config::Role::kEdge);
   std::erase_if(blind, [&](const config::NodeConfig* node) {
     return arguments.lift || !config::settings_of<edge::Settings>(cluster, *node).country_database.empty();

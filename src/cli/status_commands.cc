@@ -42,8 +42,8 @@ void serve_page(const Arguments& arguments) {
 void print_targets(const Arguments& arguments) {
   auto cluster = check(config::load(arguments.config));
   if (!arguments.joined_in.empty()) {
-    check(ops::select_nodes(cluster, {arguments.joined_in}));
     cluster = ops::as_running(cluster);
+    check(ops::select_nodes(cluster, {arguments.joined_in}));
     std::erase_if(cluster.nodes,
                   [&](const auto& node) { return !node.joined_cell || node.site != arguments.joined_in; });
   }

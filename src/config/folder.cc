@@ -57,6 +57,12 @@ std::string access_revision(const Cluster& cluster) {
   return revision_of(all);
 }
 
+std::uint64_t key_rotations(const Cluster& cluster) {
+  const std::string text = read_file(cluster.resolve(kKeyRotationsFile)).value_or("");
+  std::string_view lines = text;
+  return parse_number<std::uint64_t>(trim(take_until(lines, '\n'))).value_or(0);
+}
+
 fs::path host_folders(const Cluster& cluster) {
   return cluster.resolve("hosts");
 }

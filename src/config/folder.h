@@ -8,6 +8,9 @@ namespace tidewave::config {
 
 // In a host's folder. It holds the host's name.
 inline constexpr std::string_view kHostFile = "host";
+// Counts the steps by which the edges' keys have been rotated. Every host has it, so a shield can tell outdated
+// keys without holding any.
+inline constexpr std::string_view kKeyRotationsFile = "key-rotations";
 
 // The files of keys that all nodes of `role` share.
 std::vector<std::string> secrets_of(Role role);
@@ -15,6 +18,8 @@ std::vector<std::string> secrets_of(Role role);
 std::string keys_revision(const Cluster& cluster, Role role);
 // Likewise of all that cluster.toml says about who may call, publish and watch.
 std::string access_revision(const Cluster& cluster);
+// The number in kKeyRotationsFile, or 0 before the first rotation.
+std::uint64_t key_rotations(const Cluster& cluster);
 
 std::filesystem::path host_folders(const Cluster& cluster);
 

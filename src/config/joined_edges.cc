@@ -84,6 +84,13 @@ void set_joined_edges(Cluster& cluster, const timeline::Membership& membership) 
   }
 }
 
+void add_former_edges(Cluster& cluster, const timeline::Membership& membership, Duration since) {
+  for (const timeline::FormerEdge& one : *membership.former) {
+    if (one.left_at >= since && membership.edge(one.site, one.edge.name) == nullptr)
+      cluster.nodes.push_back(joined_node({.site = one.site}, one.edge));
+  }
+}
+
 const NodeConfig* listed_rival(const Cluster& cluster, const timeline::JoinedEdge& edge) {
   const NodeConfig joined = joined_node({}, edge);
   boost::unordered_flat_set<NameOrPort> claims;

@@ -12,6 +12,8 @@ inline constexpr std::string_view kInvitationHolder = "invitation ";
 // Replaces the joined edges of `cluster`, which stand last, and revokes the certificates of revoked tokens.
 // The file wins: an edge that has a listed node's name or port is left out.
 void set_joined_edges(Cluster& cluster, const timeline::Membership& membership);
+// Call after that. Adds those that left at `since` or later and have not come back, as they may still serve.
+void add_former_edges(Cluster& cluster, const timeline::Membership& membership, Duration since);
 // The node of the file that `edge` would clash with, or null.
 const NodeConfig* listed_rival(const Cluster& cluster, const timeline::JoinedEdge& edge);
 

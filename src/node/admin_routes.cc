@@ -13,7 +13,11 @@ http::Response document(std::string_view type, std::string body) {
 }
 
 // The holder of a token may read this port, and gets the files only by joining.
-std::string without_files(timeline::Membership membership) {
+std::string shown_membership(const timeline::State& state) {
+  timeline::Membership membership = *state.membership();
+  auto former = std::make_shared<std::vector<timeline::FormerEdge>>(*membership.former);
+  for (timeline::FormerEdge& one : *former) one.left_at -= state.clock();
+  membership.former = std::move(former);
   for (auto& [id, invitation] : membership.invitations) {
     auto shown = std::make_shared<timeline::Invitation>(*invitation);
     shown->files = Bytes(Digest::of(invitation->files.view()).hex());
@@ -40,8 +44,8 @@ void AdminRoutes::read(std::string_view path, const http::Responder& responder) 
     return loop_.offload(Scheduler::Lane::kLong, [state = *state, is_membership = path == kMembershipPath,
                                                   responder = responder]() mutable {
       const http::Response reply =
-          document("application/octet-stream", is_membership ? without_files(*state.membership())
-                                                             : codec::encode(state.stored_settings()));
+          document("application/octet-stream",
+                   is_membership ? shown_membership(state) : codec::encode(state.stored_settings()));
       return [reply, responder = std::move(responder)] { responder.send(reply); };
     });
   }

@@ -1,5 +1,6 @@
 // Wires a Shield to its process.
 #include "config/files.h"
+#include "config/folder.h"
 #include "net/io/loop.h"
 #include "node/cache_disk.h"
 #include "node/cache_memory.h"
@@ -27,7 +28,7 @@ class ShieldService final : public Service {
         shield_(host.loop(), host.transport(), host.metrics(), setup.cluster.fleet(), setup.self.name,
                 settings),
         ticket_keys_(host.loop(), shield_),
-        joins_(host.loop(), host.transport(), host.cluster(), shield_, ticket_keys_),
+        joins_(host.loop(), host.transport(), host.cluster(), setup.self.name, shield_, ticket_keys_),
         disk_(open_cache_disk(host, setup, settings.disk)) {
     if (disk_) shield_.use_disk(*disk_, settings.disk.cache_disk.bytes);
   }
@@ -42,7 +43,7 @@ class ShieldService final : public Service {
       return fail("{}: it changed while it was being read; try again", setup.cluster.file.string());
     return read_shield_settings(setup).map([&](const shield::Settings& settings) {
       settings_ = settings;
-      joins_.set_file(*std::move(text));
+      joins_.set_file(*std::move(text), key_rotations(setup.cluster));
       change_fleet(setup);
     });
   }

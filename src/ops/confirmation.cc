@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "config/joined_edges.h"
 #include "config/settings.h"
 #include "edge/settings.h"
 #include "ops/progress.h"
@@ -13,6 +14,8 @@ namespace tidewave::ops {
 namespace {
 
 constexpr Duration kTimeToConfirm = 2s;
+// Until then an edge that has left may still get the timeline, from a node that has not taken the change.
+constexpr Duration kTimeToShutOut = 10s;
 
 // An edge that is stopped takes a fresh timeline before it serves again.
 NodeList those_behind(Orders& orders, const NodeList& edges, double position) {
@@ -37,10 +40,15 @@ void confirm_at_edges(Orders& orders, const config::Cluster& cluster, const std:
         position = std::max(position, figure(report.status.figures, "position"));
         return true;
       });
-  const config::Cluster running = orders.as_running(origins);
+  config::Cluster running = orders.as_running(origins);
+  const Duration lease = config::settings_of_channel<edge::ChannelSettings>(running, channel).lease;
+  const auto membership = orders.membership(origins);
+  if (membership) {
+    set_joined_edges(running, *membership);
+    add_former_edges(running, *membership, -lease - kTimeToShutOut);
+  }
   // An edge that lacks the order last had a fresh timeline before it was given.
-  const auto lease_end =
-      ordered_at + config::settings_of_channel<edge::ChannelSettings>(running, channel).lease;
+  const auto lease_end = ordered_at + lease;
   const auto deadline = std::chrono::steady_clock::now() + kTimeToConfirm;
   NodeList behind = those_behind(orders, running.with_role(config::Role::kEdge), position);
   // A hung edge can make one round outlast the deadline, and the others' answers are then out of date.
@@ -49,7 +57,9 @@ void confirm_at_edges(Orders& orders, const config::Cluster& cluster, const std:
     is_last = std::chrono::steady_clock::now() >= deadline;
     behind = those_behind(orders, behind, position);
   }
-  if (behind.empty()) return say("Every running edge has confirmed it.");
+  const bool knows_all = membership && !origins.empty();
+  if (!knows_all) say("Not confirmed by any joined edges, as no origin has listed them.");
+  if (behind.empty()) return say("Every {} edge has confirmed it.", knows_all ? "running" : "other");
   say("Not confirmed by {}. An edge that is cut off may go on serving what it had of {} until its lease "
       "ends, by {:%F %T} UTC.",
       names_of(behind), channel, fmt::gmtime(std::chrono::system_clock::to_time_t(lease_end + 1s)));

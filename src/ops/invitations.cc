@@ -132,6 +132,17 @@ Result<> order_membership(Orders& orders, const timeline::ChangeMembership& chan
       .map([](const std::string&) {});
 }
 
+// Several, as one may be down or outdated when an edge first starts.
+std::string join_urls(const Cluster& cluster) {
+  constexpr std::size_t kMostUrls = 3;
+  std::vector<std::string> urls;
+  for (const Member& shield : cluster.fleet().shields) {
+    if (urls.size() < kMostUrls)
+      urls.push_back((cluster.mutual_tls ? "https://" : "http://") + config::to_string(shield.address));
+  }
+  return fmt::format("{}", fmt::join(urls, ","));
+}
+
 std::string utc_text(WallTime time) {
   return fmt::format("{:%F %T} UTC", fmt::gmtime(std::chrono::system_clock::to_time_t(time)));
 }
@@ -152,16 +163,20 @@ Result<std::string> invite(const Cluster& cluster, Invitation wish) {
       .and_then([&](const JoinToken::Files& files) {
         token->https = wish.https;
         wish.files = token->encrypt(files);
-        return order_membership(*orders, {wish});
+        wish.rotations = key_rotations(cluster);
+        return orders->membership(cluster.with_role(Role::kOrigin));
       })
+      .and_then([&](const timeline::Membership& membership) {
+        return membership.file.revision.empty() ? declare_newest_file(*orders, cluster, membership)
+                                                : Result<>();
+      })
+      .and_then([&] { return order_membership(*orders, {wish}); })
       .map([&] {
-        const Address shield = cluster.fleet().shields.front().address;
         warn(
             "Invitation {} admits up to {} edges in {} to {}, until {}. Keep the token secret. On each, "
             "run:\n"
-            "  tidewave edge --join {}://{} --token-file FILE",
-            wish.id, wish.max_edges, wish.networks, wish.site, utc_text(wish.expires),
-            cluster.mutual_tls ? "https" : "http", config::to_string(shield));
+            "  tidewave edge --join {} --token-file FILE",
+            wish.id, wish.max_edges, wish.networks, wish.site, utc_text(wish.expires), join_urls(cluster));
         return token->text();
       });
 }
@@ -198,11 +213,22 @@ Result<> update_invitations(Orders& orders, const Cluster& cluster, const timeli
     const auto files = files_for_edges(cluster, invitation->https);
     if (!files) return fail(files.error());
     const Bytes encrypted = token->encrypt(*files);
-    if (Digest::of(encrypted.view()).hex() == invitation->files.view()) continue;
-    if (auto stored = order_membership(orders, {timeline::ReplaceFiles{id, encrypted}}); !stored)
+    const std::uint64_t rotations = key_rotations(cluster);
+    if (Digest::of(encrypted.view()).hex() == invitation->files.view() && rotations <= invitation->rotations)
+      continue;
+    if (auto stored = order_membership(orders, {timeline::ReplaceFiles{id, encrypted, rotations}}); !stored)
       return stored;
   }
   return {};
+}
+
+Result<> declare_newest_file(Orders& orders, const Cluster& cluster, const timeline::Membership& membership) {
+  const timeline::FileReport report{.revision = cluster.revision, .after = membership.file.revision};
+  const auto has_it = [&](const NodeReport& shield) { return shield.revision == cluster.revision; };
+  if (!report.is_news_to(membership.file) ||
+      orders.those_that(cluster.with_role(Role::kShield), has_it).empty())
+    return {};
+  return order_membership(orders, {timeline::ReplaceFiles{.cluster_toml = report}});
 }
 
 }  // namespace tidewave::ops

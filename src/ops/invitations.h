@@ -14,5 +14,7 @@ Result<> revoke_invitation(const config::Cluster& cluster, const std::string& id
 // Gives the origins this folder's keys and HTTPS certificate for joined edges, where theirs differ.
 Result<> update_invitations(Orders& orders, const config::Cluster& cluster,
                             const timeline::Membership& membership);
+// Tells the origins that this cluster.toml is the one for joined edges, if a shield has it to give.
+Result<> declare_newest_file(Orders& orders, const config::Cluster& cluster, const timeline::Membership& membership);
 
 }  // namespace tidewave::ops

@@ -43,6 +43,8 @@ class Orders {
   config::Cluster as_running(const NodeList& origins);
   // They stay valid for as long as this does.
   NodeList joined_edges(const timeline::Membership& membership);
+  // Makes this folder's keys and cluster.toml those that joined edges get. See ops/invitations.h.
+  Result<> supply_joined_edges(const NodeList& origins);
 
   // With all the listed edges, it also reloads the joined ones.
   // Origins first and edges last. Nodes that are stopped are left out: they read the files when they start.
@@ -80,7 +82,7 @@ class Orders {
   // Until `judge` accepts their reports.
   Result<> keep_asking(const NodeList& nodes, Duration limit, const std::function<Result<>(Reports)>& judge);
   void await_whole_segments(const config::NodeConfig& origin);
-  Result<> reload_answering(const NodeList& nodes);
+  Result<> reload_answering(const NodeList& nodes, const std::function<void()>& before_edges = {});
   void name_waiting_settings(const NodeList& origins);
   // `callers` are reloaded once the nodes have been told.
   Result<> restart_together(const NodeList& nodes, const NodeList& callers = {});

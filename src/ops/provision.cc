@@ -160,6 +160,9 @@ Result<> write_host_folder(const Cluster& cluster, const std::string& host, cons
   };
   auto done = config::write_file(folder / config::kHostFile, host + "\n");
   if (done) done = keys.write(folder / "secrets" / secret::kNodeKeys, machine.nodes);
+  if (done && key_rotations(cluster) > 0)
+    done = copy_file(cluster.resolve(config::kKeyRotationsFile), folder / config::kKeyRotationsFile,
+                     Access::kEveryone);
   std::set<std::string> needed;
   for (const Role role : machine.roles) {
     std::ranges::copy(config::secrets_of(role), std::inserter(needed, needed.end()));

@@ -13,7 +13,7 @@
 #include "ops/membership.h"
 #include "ops/progress.h"
 #include "ops/provision.h"
-#include "ops/survey.h"
+#include "ops/running.h"
 
 namespace tidewave::ops {
 namespace {
@@ -70,6 +70,16 @@ Result<> all_are_up_to_date(const Cluster& cluster) {
   return {};
 }
 
+// At once, as nodes may be reloaded by a signal, which tells the origins nothing.
+Result<> give_to_joined_edges(const Cluster& cluster) {
+  return Orders::open(cluster)
+      .and_then([&](Orders orders) { return orders.supply_joined_edges(cluster.with_role(Role::kOrigin)); })
+      .map_error([](const Error& error) {
+        return Error{"the keys have changed, but no edge can join until `tidewave reload` succeeds: " +
+                     error.message};
+      });
+}
+
 Result<> set_keys(const Cluster& cluster, std::string_view file, const Keys& keys,
                   bool last_is_next = false) {
   Keys lines = keys;
@@ -78,7 +88,13 @@ Result<> set_keys(const Cluster& cluster, std::string_view file, const Keys& key
     return write_file(secret_path(cluster, name), fmt::format("{}\n", fmt::join(text, "\n")),
                       config::Access::kOwner);
   };
-  if (!is_ingest(file)) return write(file, lines).and_then([&] { return change(cluster, {}); });
+  if (!is_ingest(file)) {
+    return config::write_file(cluster.resolve(config::kKeyRotationsFile),
+                              fmt::format("{}\n", key_rotations(cluster) + 1))
+        .and_then([&] { return write(file, lines); })
+        .and_then([&] { return change(cluster, {}); })
+        .and_then([&] { return spans_machines(cluster) ? give_to_joined_edges(cluster) : Result<>(); });
+  }
   const config::ClusterChanges changes{.ingest_token = TokenCheck::of(keys)};
   return config::check_edit(cluster, changes)
       .and_then([&] { return write(config::secret::kIngestTokens, lines); })
@@ -98,22 +114,6 @@ Result<> none_is_silent(const Cluster& cluster) {
     return fail("nothing was changed, as {} does not answer and would miss it; stop it first",
                 names_of(silent));
   });
-}
-
-// Needs neither the admin token nor a certificate, which a run that was cut short leaves damaged. Whatever
-// takes a connection counts.
-NodeList still_running(const Cluster& cluster) {
-  Cluster plain = cluster;
-  plain.mutual_tls = false;
-  const auto client = AdminClient::open(plain).value();
-  NodeList nodes = cluster.all();
-  const auto replies = client->get(nodes, kStatusPath, 3s);
-  std::erase_if(nodes, [&](const NodeConfig* node) {
-    const auto& reply = replies[node - cluster.nodes.data()];
-    return !reply &&
-           (is_stopped(reply.error()) || (spans_machines(cluster) && is_out_of_reach(reply.error())));
-  });
-  return nodes;
 }
 
 // Until its new folder is in place a rekeyed host is out.
@@ -208,8 +208,8 @@ Result<> retire_old_keys(const Cluster& cluster, const std::string& secret) {
 Result<> replace_all_secrets(const Cluster& cluster) {
   if (folder_host(cluster))
     return fail("this is a host's folder; run it in the operator's, which has hosts/");
-  if (const NodeList running = still_running(cluster); !running.empty())
-    return fail("stop {} first: nodes with old and new secrets cannot work together", names_of(running));
+  if (const std::string running = still_running(cluster); !running.empty())
+    return fail("stop {} first: nodes with old and new secrets cannot work together", running);
   return replace_secrets(cluster)
       .and_then([&](const config::ClusterChanges& changes) { return change(cluster, changes); })
       .map([] { say("Every secret is new. Give packagers ingest.token, and your backend entry.pem."); });

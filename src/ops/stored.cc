@@ -21,7 +21,7 @@ Result<Stored> read_from_origin(AdminClient& client, AdminClient::Nodes nodes,
   for (std::size_t at = 0; at < nodes.size(); ++at) {
     if (nodes[at]->role == Role::kOrigin && reports[at] && (!best || rank(at) > rank(*best))) best = at;
   }
-  if (!best || figure(reports[*best]->status.figures, count) == 0) return Stored();
+  if (!best || !reports[*best]->status.figures.contains(count)) return Stored();
   const Result<std::string> reply = client.get(nodes.subspan(*best, 1), path, kStoredTimeout).front();
   if (!reply) return fail("cannot read {} from {}: {}", path, nodes[*best]->name, reply.error().message);
   return codec::decode<Stored>(*reply);
@@ -59,10 +59,6 @@ config::Cluster as_running(config::Cluster cluster, AdminClient& client, AdminCl
   if (!settings || !membership)
     warn("tidewave: {}", (settings ? membership.error() : settings.error()).message);
   return cluster;
-}
-
-config::Cluster with_stored_settings(const config::Cluster& cluster) {
-  return has_channel_api(cluster) ? as_running(cluster) : cluster;
 }
 
 }  // namespace tidewave::ops

@@ -24,7 +24,7 @@ std::uint32_t first_cell_with_room(const Membership::Edges& edges) {
 
 class MembershipEditor {
  public:
-  explicit MembershipEditor(Membership& membership) : all_(membership) {}
+  MembershipEditor(Membership& membership, Duration clock) : all_(membership), clock_(clock) {}
 
   Result<> operator()(const Invitation& invitation) {
     if (all_.invitations.contains(invitation.id)) return {};
@@ -40,10 +40,14 @@ class MembershipEditor {
   }
 
   Result<> operator()(const ReplaceFiles& change) {
+    if (change.cluster_toml) take(*change.cluster_toml);
     const Invitation* known = all_.invitation(change.invitation);
     if (known == nullptr) return {};
+    if (change.rotations < known->rotations)
+      return fail("invitation {} has keys from a later rotation than this folder's", known->id);
     Invitation renewed = *known;
     renewed.files = change.files;
+    renewed.rotations = change.rotations;
     return store(renewed);
   }
 
@@ -53,6 +57,7 @@ class MembershipEditor {
     const JoinedEdge* replaced = all_.edge(invitation->site, edge.name);
     if (auto room = has_room(*invitation, edge, replaced); !room) return room;
 
+    all_.silent_to.erase(edge.name);
     auto& site = all_.sites[invitation->site];
     Membership::Edges edges = site ? *site : Membership::Edges();
     edge.cell = replaced == nullptr ? first_cell_with_room(edges) : replaced->cell;
@@ -75,14 +80,27 @@ class MembershipEditor {
   }
 
   Result<> operator()(const ExpireLeases& change) {
-    remove_edges([&](const JoinedEdge& edge) {
-      const auto found = change.keys.find(edge.name);
-      return found != change.keys.end() && found->second == edge.key;
-    });
+    std::erase_if(all_.silent_to, [&](const auto& one) { return one.second == change.origin; });
+    std::set<std::string> expired;
+    for (const auto& [site, edges] : all_.sites) {
+      for (const JoinedEdge& edge : *edges) {
+        const auto found = change.keys.find(edge.name);
+        if (found == change.keys.end() || found->second != edge.key) continue;
+        if (change.origin.empty() || !all_.silent_to.emplace(edge.name, change.origin).second)
+          expired.insert(edge.name);
+      }
+    }
+    remove_edges([&](const JoinedEdge& edge) { return expired.contains(edge.name); });
     return {};
   }
 
  private:
+  void take(const FileReport& report) {
+    if (!report.is_news_to(all_.file)) return;
+    if (report.revision != all_.file.revision) all_.file = {report.revision};
+    if (!report.shield.empty()) all_.file.shields.insert(report.shield);
+  }
+
   Result<> store(const Invitation& invitation) {
     if (invitation.files.size() > Membership::kLargestFiles)
       return fail("an edge's keys and certificates may take {} KiB", Membership::kLargestFiles >> 10);
@@ -107,19 +125,47 @@ class MembershipEditor {
 
   template <class Predicate>
   void remove_edges(const Predicate& leaves) {
+    std::vector<FormerEdge> left;
     for (auto& [site, edges] : all_.sites) {
       if (std::ranges::none_of(*edges, leaves)) continue;
+      for (const JoinedEdge& edge : *edges) {
+        if (leaves(edge)) left.push_back({edge, site, clock_});
+      }
       auto rest = std::make_shared<Membership::Edges>(*edges);
       std::erase_if(*rest, leaves);
       edges = std::move(rest);
     }
     std::erase_if(all_.sites, [](const auto& site) { return site.second->empty(); });
+    if (!left.empty()) remember(left);
+  }
+
+  void remember(const std::vector<FormerEdge>& left) {
+    std::set<std::string_view> names;
+    for (const FormerEdge& one : left) {
+      names.insert(one.edge.name);
+      all_.silent_to.erase(one.edge.name);
+    }
+    std::vector<FormerEdge> former = *all_.former;
+    std::erase_if(former, [&](const FormerEdge& one) {
+      return names.contains(one.edge.name) || one.left_at + Membership::kFormerEdgesKeptFor < clock_;
+    });
+    former.insert(former.end(), left.begin(), left.end());
+    if (former.size() > Membership::kMostEdges)
+      former.erase(former.begin(), former.end() - Membership::kMostEdges);
+    all_.former = std::make_shared<std::vector<FormerEdge>>(std::move(former));
   }
 
   Membership& all_;
+  Duration clock_;
 };
 
 }  // namespace
+
+bool FileReport::is_news_to(const NewestFile& newest) const {
+  if (after != newest.revision) return false;
+  if (revision == newest.revision) return !shield.empty() && !newest.shields.contains(shield);
+  return shield.empty() || newest.revision.empty() || newest.shields.contains(shield);
+}
 
 const Invitation* Membership::invitation(std::string_view id) const {
   const auto found = invitations.find(id);
@@ -146,14 +192,15 @@ std::size_t Membership::count_edges(const Invitation& of) const {
 
 bool Membership::well_formed() const {
   const auto is_invited = [this](const JoinedEdge& edge) { return invitation(edge.invitation) != nullptr; };
-  return revoked && std::ranges::all_of(invitations, [](const auto& one) { return one.second != nullptr; }) &&
+  return revoked && former &&
+         std::ranges::all_of(invitations, [](const auto& one) { return one.second != nullptr; }) &&
          std::ranges::all_of(sites, [&](const auto& site) {
            return site.second && std::ranges::all_of(*site.second, is_invited);
          });
 }
 
-Result<> Membership::apply(const ChangeMembership& change) {
-  return std::visit(MembershipEditor(*this), change.what);
+Result<> Membership::apply(const ChangeMembership& change, Duration stream_clock) {
+  return std::visit(MembershipEditor(*this, stream_clock), change.what);
 }
 
 }  // namespace tidewave::timeline

@@ -6,6 +6,8 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <variant>
@@ -32,9 +34,10 @@ struct Invitation {
   Duration lease{};
   bool https = false;
   Bytes files;  // The keys that an edge needs, encrypted under the token.
+  std::uint64_t rotations = 0;  // How many steps of rotation those keys have behind them.
 
   TIDEWAVE_TAGS(Invitation, (1, id), (2, site), (3, key), (4, admin_key), (5, serial), (6, expires),
-                (7, max_edges), (8, networks), (9, public_url), (10, lease), (11, https), (12, files));
+                (7, max_edges), (8, networks), (9, public_url), (10, lease), (11, https), (12, files), (13, rotations));
   static constexpr codec::Tag kAlternativeTag = 1;
 };
 
@@ -68,11 +71,33 @@ struct JoinedEdge {
   static constexpr codec::Tag kAlternativeTag = 2;
 };
 
+// The cluster.toml that joined edges get. Files carry no date, so this puts them in order: a file is newer
+// once a shield that had this one has moved on to it, or when the operator says so.
+struct NewestFile {
+  std::string revision;           // Empty until one has been reported.
+  std::set<std::string> shields;  // Those that have had it.
+
+  TIDEWAVE_TAGS(NewestFile, (1, revision), (2, shields));
+};
+
+struct FileReport {
+  std::string shield;  // Which has `revision`. Empty: the operator.
+  std::string revision;
+  std::string after;  // The newest revision that the sender knew. If that is outdated, so is the report.
+
+  bool is_news_to(const NewestFile& newest) const;
+
+  TIDEWAVE_TAGS(FileReport, (1, shield), (2, revision), (3, after));
+};
+
+// Changes what joined edges are given: the keys of one invitation, or the cluster.toml of all.
 struct ReplaceFiles {
   std::string invitation;
   Bytes files;
+  std::uint64_t rotations = 0;
+  std::optional<FileReport> cluster_toml;
 
-  TIDEWAVE_TAGS(ReplaceFiles, (1, invitation), (2, files));
+  TIDEWAVE_TAGS(ReplaceFiles, (1, invitation), (2, files), (3, rotations), (4, cluster_toml));
   static constexpr codec::Tag kAlternativeTag = 3;
 };
 
@@ -85,10 +110,12 @@ struct RevokeInvitation {
   static constexpr codec::Tag kAlternativeTag = 4;
 };
 
+// All the edges that one origin has not heard for their lease. One leaves when a second origin says so too.
 struct ExpireLeases {
   std::map<std::string, std::string> keys;  // By edge. One that has joined again with another key stays.
+  std::string origin;  // Empty: they leave at once.
 
-  TIDEWAVE_TAGS(ExpireLeases, (1, keys));
+  TIDEWAVE_TAGS(ExpireLeases, (1, keys), (2, origin));
   static constexpr codec::Tag kAlternativeTag = 5;
 };
 
@@ -99,12 +126,23 @@ struct ChangeMembership {
   static constexpr codec::Tag kAlternativeTag = 50;
 };
 
+// One that was cut off when it left may still serve what it had, for a channel's `lease`.
+struct FormerEdge {
+  JoinedEdge edge;
+  std::string site;
+  Duration left_at{};  // By the stream clock.
+
+  TIDEWAVE_TAGS(FormerEdge, (1, edge), (2, site), (3, left_at));
+};
+
 struct Membership {
   static constexpr std::size_t kMostInvitations = 2000;
   static constexpr std::size_t kMostEverMade = 100'000;
   static constexpr std::size_t kMostEdges = 50'000;
   static constexpr std::size_t kLargestFiles = 32 << 10;
   static constexpr Duration kShortestLease = 5s;
+  // Longer than any channel's `lease`.
+  static constexpr Duration kFormerEdgesKeptFor = 25h;
 
   using Edges = std::vector<JoinedEdge>;  // In the order in which they joined.
 
@@ -113,6 +151,10 @@ struct Membership {
   // Certificates' serial numbers, by the id of their revoked invitation.
   std::shared_ptr<const std::map<std::string, std::string>> revoked =
       std::make_shared<std::map<std::string, std::string>>();
+  NewestFile file;
+  // The oldest first, and at most `kMostEdges`.
+  std::shared_ptr<const std::vector<FormerEdge>> former = std::make_shared<std::vector<FormerEdge>>();
+  std::map<std::string, std::string> silent_to;  // By edge, the one origin that does not hear it.
 
   // Null if there is none.
   const Invitation* invitation(std::string_view id) const;
@@ -122,9 +164,9 @@ struct Membership {
   bool well_formed() const;
 
   // After a failure this value must be dropped.
-  Result<> apply(const ChangeMembership& change);
+  Result<> apply(const ChangeMembership& change, Duration stream_clock = {});
 
-  TIDEWAVE_TAGS(Membership, (1, invitations), (2, sites), (3, revoked));
+  TIDEWAVE_TAGS(Membership, (1, invitations), (2, sites), (3, revoked), (4, file), (5, former), (6, silent_to));
 };
 
 }  // namespace tidewave::timeline

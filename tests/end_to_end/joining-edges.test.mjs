@@ -139,6 +139,36 @@ test("edges join a fleet under mutual TLS", async (t) => {
     assert.equal((await fetch(`${urls["origin-0"]}/revocations/final`, revocation)).status, 200);
   });
 
+  await t.test(
+    "are drained and reloaded with their site, and restart without their first shield",
+    async () => {
+      assert.match(await fleet.run("reload north"), /Reloaded 5 of 5/);
+      assert.match(
+        await fleet.apply(`drain shield-0 ${nameOf(21)}`),
+        new RegExp(`Draining: .*${nameOf(21)}`),
+      );
+      await fleet.run(`undrain ${nameOf(21)}`);
+      await fleet.running.get("shield-0")?.stop();
+      await fleet.run(`restart ${nameOf(21)}`);
+      fleet.startNode(await fleet.node("shield-0"));
+      await until("shield-0", async () =>
+        (await fleet.status()).nodes.some(({ name, state }) => name === "shield-0" && state !== "down"),
+      );
+      await fleet.apply("undrain shield-0");
+    },
+  );
+
+  await t.test("are named by an order that they miss, also once their lease has run out", async () => {
+    edges[2].process.kill("SIGSTOP");
+    await areReady(21, 22);
+    assert.match(
+      await fleet.run("revoke final --subject late"),
+      new RegExp(`Not confirmed by .*${nameOf(23)}`),
+    );
+    edges[2].process.kill("SIGCONT");
+    await areReady(21, 22, 23);
+  });
+
   await t.test("are evicted when their token is revoked, even one that misses the news", async () => {
     edges[2].process.kill("SIGSTOP");
     await fleet.run(`invite --revoke ${/Invitation (\w+)/.exec(invited)?.[1]}`);

@@ -23,16 +23,24 @@ class Joining : public testing::Test {
   static constexpr Duration kLease = 10s;
 
   struct RunningShield {
-    RunningShield(sim::Host& host, const config::Cluster& cluster)
+    RunningShield(sim::Host& host, const config::Cluster& first)
         : host(host),
+          cluster(first),
           shield(host, host, metrics, cluster.fleet(), host.name(), {}),
-          joins(host, host, cluster, shield, shield) {
+          joins(host, host, cluster, host.name(), shield, shield) {
       host.identity = {host.name(), Role::kShield};
       joins.set_file("the file");
       host.serve(80, joins);
     }
 
+    // A file's text is also its revision.
+    void reload(const std::string& file, std::uint64_t key_rotations = 0) {
+      cluster.revision = file;
+      joins.set_file(file, key_rotations);
+    }
+
     sim::Host& host;
+    config::Cluster cluster;
     metrics::Registry metrics;
     shield::Shield shield;
     ShieldJoins joins;
@@ -146,6 +154,19 @@ class Joining : public testing::Test {
   std::string join(Newcomer& one) {
     ask(one);
     return outcome_of(one);
+  }
+
+  // The file and the keys that a starting edge gets from that shield, or why none.
+  std::string given_by(const std::string& shield, const std::string& its_file = "") {
+    Newcomer& one = newcomers.empty() ? machine("10.0.0.1") : newcomers.front();
+    one.answer.reset();
+    one.request.key = config::PublicKey::of(one.secret).hex();
+    SignedJoin request = sign_join(one.request, one.token, one.secret);
+    request.revision = its_file;
+    one.client.ask({{shield, 80}}, request, 3s, [&one](const auto& answer) { one.answer = answer; });
+    if (std::string outcome = outcome_of(one); outcome != "welcome") return outcome;
+    const Welcome& welcome = one.answer.value().value();
+    return fmt::format("{}, {}", welcome.cluster_toml.view(), welcome.invitation.files.view());
   }
 
   void start_edge(Newcomer& one) {
@@ -281,6 +302,53 @@ TEST_F(Joining, NoFaultAboveAnEdgeEndsItsLease) {
                 [&] { trio.world.heal(); });
 }
 
+TEST_F(Joining, OneOriginThatDoesNotHearAnEdgeCannotEvictIt) {
+  Newcomer& one = running_edge("10.0.0.1");
+  trio.world.cut_both_ways(one.host, shields[0].host);
+  trio.world.cut_both_ways(shields[1].host, trio.host(2));
+  trio.world.run_for(3 * kLease);
+  EXPECT_THAT(members(), ElementsAre("10.0.0.1"));
+
+  // What that origin said then does not count later.
+  trio.world.heal();
+  trio.world.cut_both_ways(one.host, shields[0].host);
+  trio.world.cut_both_ways(shields[1].host, trio.host(1));
+  trio.world.run_for(3 * kLease);
+  EXPECT_THAT(members(), ElementsAre("10.0.0.1"));
+
+  one.host.cut_power();
+  trio.world.run_for(kLease + 4s);
+  EXPECT_THAT(members(), IsEmpty());
+}
+
+TEST_F(Joining, AShieldThatMissedAChangeHandsOutNoFile) {
+  shields[1].reload("paid");
+  EXPECT_EQ(given_by("shield-1"), "paid, keys");
+  EXPECT_THAT(given_by("shield-0"), HasSubstr("is not the newest"));
+  EXPECT_EQ(given_by("shield-0", "paid"), ", keys");
+  shields[0].reload("another old one");
+  EXPECT_THAT(given_by("shield-0"), HasSubstr("is not the newest"));
+  shields[0].reload("paid");
+  EXPECT_EQ(given_by("shield-0"), "paid, keys");
+
+  // An edit may be undone.
+  trio.world.run_for(1s);
+  shields[0].reload("1");
+  EXPECT_EQ(given_by("shield-0"), "1, keys");
+  EXPECT_THAT(given_by("shield-1"), HasSubstr("is not the newest"));
+  order({timeline::ReplaceFiles{.cluster_toml = timeline::FileReport{.revision = "paid", .after = "1"}}});
+  EXPECT_EQ(given_by("shield-1"), "paid, keys");
+}
+
+TEST_F(Joining, NoEdgeStartsWithKeysFromBeforeARotation) {
+  shields[0].reload("1", 3);
+  EXPECT_THAT(given_by("shield-0"), HasSubstr("from before a rotation"));
+  order({timeline::ReplaceFiles{"first", Bytes("new keys"), 3}});
+  EXPECT_EQ(given_by("shield-0"), "1, new keys");
+  timeline::Membership membership = *trio.origin(0).state().membership();
+  EXPECT_FALSE(membership.apply({timeline::ReplaceFiles{"first", Bytes("keys"), 2}}));
+}
+
 TEST_F(Joining, EdgesThatRaceForTheLastPlacesDoNotPassTheLimit) {
   invite("small", 3);
   for (int nth = 1; nth <= 20; ++nth) ask(machine(fmt::format("10.0.0.{}", nth), "small"));
@@ -371,6 +439,7 @@ TEST_F(Joining, RevokingATokenEvictsItsEdgesAndNoOthers) {
 
   // As after `tidewave rotate everything`.
   cluster.admin_key = config::PublicKey::of("new");
+  for (RunningShield& one : shields) one.cluster.admin_key = cluster.admin_key;
   EXPECT_THAT(members(), IsEmpty());
   EXPECT_THAT(join(machine("10.0.0.3", "second")), HasSubstr("not one of this cluster's"));
 }

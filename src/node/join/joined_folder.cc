@@ -34,6 +34,14 @@ timeline::EdgePorts ports_from(const JoinOptions& options, const config::JoinTok
           .control_port = nth(3, !token.authority.empty())};
 }
 
+Result<config::JoinToken> read_join_token(const std::filesystem::path& file) {
+  return config::read_file(file, 1).and_then([&](const std::string& text) -> Result<config::JoinToken> {
+    auto token = config::JoinToken::parse(text);
+    if (!token) return fail("{}: {}", file.string(), token.error().message);
+    return token;
+  });
+}
+
 }  // namespace
 
 JoinedFolder::JoinedFolder(net::Loop& loop, JoinOptions options, config::JoinToken token,
@@ -52,10 +60,8 @@ JoinedFolder::JoinedFolder(net::Loop& loop, JoinOptions options, config::JoinTok
 
 Result<std::unique_ptr<JoinedFolder>> JoinedFolder::join(net::Loop& loop, const JoinOptions& options,
                                                          const config::Cluster& cluster) {
-  const auto text = config::read_file(options.token_file, 1);
-  if (!text) return fail(text.error());
-  auto token = config::JoinToken::parse(*text);
-  if (!token) return fail("{}: {}", options.token_file.string(), token.error().message);
+  auto token = read_join_token(options.token_file);
+  if (!token) return fail(token.error());
   if (!options.host.empty() && !config::is_ip_address(options.host))
     return fail("--host must be an IP address");
   if (options.viewer_tls_port != 0 && !token->https)
@@ -65,6 +71,7 @@ Result<std::unique_ptr<JoinedFolder>> JoinedFolder::join(net::Loop& loop, const 
   const auto opened = folder->read_urls()
                           .and_then([&] { return folder->check_ports(); })
                           .and_then([&] { return folder->open_folder(); })
+                          .map([&] { folder->read_last_file(); })
                           .and_then([&] { return folder->open_transport(); });
   if (!opened) return fail(opened.error());
   tl::expected<bool, JoinFailure> outcome = tl::unexpected(JoinFailure{"no shield answered"});
@@ -82,7 +89,7 @@ Result<> JoinedFolder::read_urls() {
       return fail(
           "--join needs a shield's host and `port`, like {}://shield1.example.net:9000, and not \"{}\"",
           scheme, text);
-    given_shields_.push_back({url->host_address(), url->port_number()});
+    first_shields_.push_back({url->host_address(), url->port_number()});
   }
   return {};
 }
@@ -113,6 +120,18 @@ Result<> JoinedFolder::open_folder() {
   });
 }
 
+// The shields of --join may be long gone.
+void JoinedFolder::read_last_file() {
+  const auto last = config::load(file());
+  if (!last || last->admin_key.hex() != token_.admin_key) return;
+  revision_ = last->revision;
+  first_revoked_ = last->revoked;
+  for (const config::NodeConfig* shield : last->with_role(Role::kShield)) {
+    if (!shield->drained && std::ranges::count(first_shields_, shield->address()) == 0)
+      first_shields_.push_back(shield->address());
+  }
+}
+
 Result<> JoinedFolder::open_transport() {
   namespace secret = config::secret;
   config::JoinToken::Files files;
@@ -125,7 +144,9 @@ Result<> JoinedFolder::open_transport() {
   if (auto written = write_secrets(files); !written) return written;
   if (!token_.authority.empty()) {
     net::TlsFiles paths = config::machine_tls_files({.file = file()});
-    paths.is_revoked = [this](const std::string& serial) { return cluster_.revoked.contains(serial); };
+    paths.is_revoked = [this](const std::string& serial) {
+      return (cluster_.nodes.empty() ? first_revoked_ : cluster_.revoked).contains(serial);
+    };
     auto tls = net::TlsClient::load(paths);
     if (!tls) return fail(tls.error());
     tls_ = *std::move(tls);
@@ -156,8 +177,9 @@ void JoinedFolder::ask(Duration limit, Synced done) {
   }
   SignedJoin join = sign_join(request_, token_.secret, secret_);
   join.revision = revision_;
+  join.position = welcome_.position;
   client_->ask(
-      shields.empty() ? given_shields_ : shields, join, limit,
+      shields.empty() ? first_shields_ : shields, join, limit,
       [this, done = std::move(done)](const tl::expected<Welcome, JoinFailure>& answer) {
         asked_at_ = loop_.now();
         done(answer.and_then([this](const Welcome& welcome) {
@@ -168,6 +190,7 @@ void JoinedFolder::ask(Duration limit, Synced done) {
 
 Result<bool> JoinedFolder::write(const Welcome& welcome) {
   const std::string_view text = welcome.cluster_toml.view();
+  welcome_.position = welcome.position;
   if (!revision_.empty() && text.empty() &&
       welcome.invitation.files.view() == welcome_.invitation.files.view())
     return false;
@@ -178,7 +201,7 @@ Result<bool> JoinedFolder::write(const Welcome& welcome) {
   if (written && !text.empty()) written = config::write_file(file(), text);
   if (!written) return fail(written.error());
   if (!text.empty()) revision_ = config::revision_of(text);
-  welcome_ = {welcome.invitation, welcome.edge};
+  welcome_ = {welcome.invitation, welcome.edge, {}, welcome.position};
   request_.host = welcome.edge.host;
   return true;
 }
@@ -206,6 +229,13 @@ bool JoinedFolder::is_listed_in(const timeline::Membership& membership) const {
 
 bool JoinedFolder::is_revoked_in(const timeline::Membership& membership) const {
   return membership.revoked->contains(token_.invitation);
+}
+
+Result<> JoinedFolder::can_start_again() const {
+  return read_join_token(options_.token_file).and_then([this](const config::JoinToken& token) -> Result<> {
+    if (token.admin_key == token_.admin_key) return {};
+    return fail("{}: this token is for another cluster", options_.token_file.string());
+  });
 }
 
 std::vector<std::string> JoinedFolder::command() const {

@@ -31,6 +31,8 @@ class JoinedFolder {
   std::shared_ptr<const timeline::Membership> own_membership() const;
   bool is_listed_in(const timeline::Membership& membership) const;
   bool is_revoked_in(const timeline::Membership& membership) const;
+  // Whether a new process would find its token.
+  Result<> can_start_again() const;
   // What starts this edge again.
   std::vector<std::string> command() const;
 
@@ -40,6 +42,7 @@ class JoinedFolder {
   Result<> read_urls();
   Result<> check_ports() const;
   Result<> open_folder();
+  void read_last_file();
   Result<> open_transport();
   void ask(Duration limit, Synced done);
   Result<bool> write(const Welcome& welcome);
@@ -49,7 +52,9 @@ class JoinedFolder {
   JoinOptions options_;
   config::JoinToken token_;
   const config::Cluster& cluster_;
-  std::vector<Address> given_shields_;
+  // Until there is a cluster in force: those of --join, and of the folder's cluster.toml.
+  std::vector<Address> first_shields_;
+  config::Revoked first_revoked_;
   std::string secret_;  // The edge's own.
   JoinRequest request_;
   Welcome welcome_;  // The last, without the file.

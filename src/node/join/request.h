@@ -10,6 +10,8 @@
 namespace tidewave::node {
 
 inline constexpr const char* kJoinPath = "/join";
+// A shield posts a timeline::FileReport here, at an origin.
+inline constexpr const char* kFileReportPath = "/join/file";
 inline constexpr std::size_t kLargestJoin = 4 << 10;
 
 // These travel between nodes (base/codec.h: add fields last).
@@ -25,14 +27,16 @@ struct SignedJoin {
   std::string request;  // Encoded.
   std::string by_token;
   std::string by_edge;
-  std::string revision;  // Of the cluster.toml that the edge has, if any.
-  std::string source;    // The address from which it came, which the shield fills in.
+  std::string revision;        // Of the cluster.toml that the edge has, if any.
+  std::string source;          // The address from which it came, which the shield fills in.
+  std::uint64_t position = 0;  // That of the last welcome. 0: the edge is starting.
 };
 
 struct Welcome {
   timeline::Invitation invitation;
   timeline::JoinedEdge edge;
-  Bytes cluster_toml;  // Empty if the edge has it.
+  Bytes cluster_toml;          // Empty if the edge has it.
+  std::uint64_t position = 0;  // Of the shield's timeline, so that the edge never goes back to older files.
 };
 
 SignedJoin sign_join(const JoinRequest& request, std::string_view token_secret, std::string_view edge_secret);

@@ -7,8 +7,54 @@ namespace tidewave::node {
 namespace {
 
 constexpr std::size_t kMostForwardedJoins = 256;
+constexpr Duration kFileReportPeriod = 250ms;
+constexpr Duration kFileReportTimeout = 1500ms;
 
 }  // namespace
+
+void ShieldJoins::set_file(std::string text, std::uint64_t key_rotations) {
+  file_ = Bytes(std::move(text));
+  key_rotations_ = key_rotations;
+  report_file_after(0s);
+}
+
+void ShieldJoins::report_file_after(Duration pause) {
+  report_ = loop_.after(pause, [this] { report_file(); });
+}
+
+void ShieldJoins::report_file() {
+  const timeline::Membership& membership = *shield_.state().membership();
+  const timeline::FileReport report{name_, cluster_.revision, membership.file.revision};
+  const bool is_wanted = !membership.invitations.empty() || !membership.file.revision.empty();
+  if (!is_wanted || !report.is_news_to(membership.file) || !shield_.ready())
+    return report_file_after(kFileReportPeriod);
+  report_ = transport_.send(cluster_.with_role(Role::kOrigin).at(working_origin_)->address(),
+                            {.method = http::Method::kPost,
+                             .target = kFileReportPath,
+                             .body = Bytes(codec::encode(report)),
+                             .timeout = kFileReportTimeout},
+                            [this](const Result<http::Response>& reply) {
+                              if (!http::body_of(reply))
+                                working_origin_ = (working_origin_ + 1) % ingest::kOrigins;
+                              report_file_after(kFileReportPeriod);
+                            });
+}
+
+Result<> ShieldJoins::can_supply(const timeline::Invitation& invitation, const SignedJoin& join) const {
+  if (shield_.state().position() < join.position)
+    return fail("this shield is behind the one that last answered");
+  const timeline::NewestFile& newest = shield_.state().membership()->file;
+  if (!newest.revision.empty() && newest.revision != cluster_.revision) {
+    if (newest.shields.contains(name_))
+      return fail("the origins do not know this shield's new cluster.toml yet");
+    if (newest.revision != join.revision)
+      return fail("this shield's cluster.toml is not the newest: copy that there, and run `tidewave reload`");
+  }
+  // One that runs has those keys already, and still needs the file.
+  if (join.position == 0 && invitation.rotations < key_rotations_)
+    return fail("the keys for joined edges are from before a rotation: run `tidewave reload`");
+  return {};
+}
 
 std::optional<http::Response> ShieldJoins::screen(const http::Request& head) {
   return head.path() == kJoinPath ? std::nullopt : others_.screen(head);
@@ -29,6 +75,8 @@ void ShieldJoins::handle(const http::Request& request, http::Responder responder
     return responder.send(http::text_response(503, ready.error().message));
   auto approval = review(*join, *shield_.state().membership(), cluster_, loop_.wall_time());
   if (!approval) return responder.send(approval.error());
+  if (const auto able = can_supply(approval->welcome.invitation, *join); !able)
+    return responder.send(http::text_response(503, able.error().message));
   if (approval->is_member) return responder.send(welcome(std::move(approval->welcome), *join));
   if (forwarded_.size() >= kMostForwardedJoins)
     return responder.send(http::text_response(503, "many edges are joining at once"));
@@ -61,15 +109,36 @@ void ShieldJoins::ask_origin(std::list<Forwarded>::iterator forwarded) {
 }
 
 http::Response ShieldJoins::welcome(Welcome welcome, const SignedJoin& join) const {
-  if (join.revision != cluster_.revision) welcome.cluster_toml = file_;
+  // A reload may have come while an origin was asked.
+  if (const auto able = can_supply(welcome.invitation, join); !able)
+    return http::text_response(503, able.error().message);
+  welcome.position = shield_.state().position();
+  const std::string& newest = shield_.state().membership()->file.revision;
+  if (join.revision != (newest.empty() ? cluster_.revision : newest)) welcome.cluster_toml = file_;
   return {.body = Bytes(codec::encode(welcome))};
 }
 
+void OriginJoins::take_report(const http::Request& request, const http::Responder& responder) {
+  constexpr std::size_t kLargestFileReport = 512;
+  auto report = codec::decode<timeline::FileReport>(request.body.view());
+  if (!report || request.body.size() > kLargestFileReport)
+    return responder.send(http::text_response(400, "this is no report of a file"));
+  report->shield = request.caller->name;
+  origin_.commit(
+      ingest::Fact{.what = timeline::ChangeMembership{timeline::ReplaceFiles{.cluster_toml = *report}}},
+      [responder](const Result<ingest::Verdict>& verdict) {
+        responder.send(verdict ? http::text_response(200, "noted")
+                               : http::text_response(503, verdict.error().message));
+      });
+}
+
 void OriginJoins::handle(const http::Request& request, http::Responder responder) {
-  if (request.path() != kJoinPath) return origin_.peer_handler().handle(request, std::move(responder));
+  if (request.path() != kJoinPath && request.path() != kFileReportPath)
+    return origin_.peer_handler().handle(request, std::move(responder));
   if (auto refusal = screen(request)) return responder.send(*std::move(refusal));
   if (const auto ready = origin_.ready(); !ready)
     return responder.send(http::text_response(503, ready.error().message));
+  if (request.path() == kFileReportPath) return take_report(request, responder);
   const auto join = codec::decode<SignedJoin>(request.body.view());
   if (!join) return responder.send(http::text_response(400, join.error().message));
   const auto approval = review(*join, *origin_.state().membership(), cluster_, loop_.wall_time());

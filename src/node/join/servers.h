@@ -12,12 +12,19 @@ namespace tidewave::node {
 
 class ShieldJoins final : public http::Handler {
  public:
-  ShieldJoins(Scheduler& loop, Transport& transport, const config::Cluster& cluster,
+  ShieldJoins(Scheduler& loop, Transport& transport, const config::Cluster& cluster, std::string name,
               const shield::Shield& shield, http::Handler& others)
-      : loop_(loop), transport_(transport), cluster_(cluster), shield_(shield), others_(others) {}
+      : loop_(loop),
+        transport_(transport),
+        cluster_(cluster),
+        name_(std::move(name)),
+        shield_(shield),
+        others_(others) {
+    report_file_after(0s);
+  }
 
-  // The text of the cluster.toml in force.
-  void set_file(std::string text) { file_ = Bytes(std::move(text)); }
+  // The text of the cluster.toml in force, and the folder's config::key_rotations().
+  void set_file(std::string text, std::uint64_t key_rotations = 0);
 
   std::optional<http::Response> screen(const http::Request& head) override;
   std::size_t largest_body(const http::Request& head) const override;
@@ -32,15 +39,22 @@ class ShieldJoins final : public http::Handler {
     Handle call;
   };
 
+  void report_file_after(Duration pause);
+  void report_file();
+  // Fails if the edge would get an older file or older keys than the cluster has.
+  Result<> can_supply(const timeline::Invitation& invitation, const SignedJoin& join) const;
   void ask_origin(std::list<Forwarded>::iterator forwarded);
   http::Response welcome(Welcome welcome, const SignedJoin& join) const;
 
   Scheduler& loop_;
   Transport& transport_;
   const config::Cluster& cluster_;
+  std::string name_;
   const shield::Shield& shield_;
   http::Handler& others_;
   Bytes file_;
+  std::uint64_t key_rotations_ = 0;
+  Handle report_;  // The call, or the wait before it.
   std::list<Forwarded> forwarded_;
   std::size_t working_origin_ = 0;  // The last that answered.
 };
@@ -56,6 +70,8 @@ class OriginJoins final : public http::Handler {
   void handle(const http::Request& request, http::Responder responder) override;
 
  private:
+  void take_report(const http::Request& request, const http::Responder& responder);
+
   Scheduler& loop_;
   const config::Cluster& cluster_;
   origin::Origin& origin_;

@@ -2,7 +2,8 @@
 //
 // An edge renews its lease by the reports of free places that it sends anyway, so renewing costs no message
 // and no entry. Each origin counts silence in memory, and only while it could have heard the edge: leases
-// pause while it has no quorum or misses shields, and begin afresh when it restarts.
+// pause while it has no quorum or misses shields, and begin afresh when it restarts. The fault may
+// still be this origin's own, so it only reports the silent ones, and it takes two origins to evict one.
 #pragma once
 
 #include <map>
@@ -16,7 +17,12 @@ class LeaseKeeper {
  public:
   LeaseKeeper(Scheduler& scheduler, const CommittedLog& log, Replica& replica, const ShieldContact& shields,
               const overload::PlacesTable& places)
-      : scheduler_(scheduler), log_(log), replica_(replica), shields_(shields), places_(places) {
+      : scheduler_(scheduler),
+        log_(log),
+        replica_(replica),
+        shields_(shields),
+        places_(places),
+        origin_(replica.peers().member(replica.peers().self()).name) {
     tick();
   }
 
@@ -25,6 +31,7 @@ class LeaseKeeper {
     overload::EdgeId id = 0;
     Duration length{};
     Duration silence{};
+    bool was_heard = false;  // By this process.
   };
   struct Site {
     std::shared_ptr<const timeline::Membership::Edges> edges;
@@ -32,6 +39,7 @@ class LeaseKeeper {
   };
 
   void tick();
+  timeline::ExpireLeases count_silence(Instant now);
   void follow(const timeline::Membership& membership);
   void submit(timeline::ChangeMembership change);
 
@@ -40,7 +48,9 @@ class LeaseKeeper {
   Replica& replica_;
   const ShieldContact& shields_;
   const overload::PlacesTable& places_;
+  std::string origin_;
   std::map<std::string, Site> sites_;
+  Duration last_departure_ = Duration::min();
   bool is_submitting_ = false;
   Handle tick_;
 };

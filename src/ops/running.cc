@@ -1,0 +1,64 @@
+#include "ops/running.h"
+
+#include <set>
+
+#include "base/codec.h"
+#include "config/files.h"
+#include "config/folder.h"
+#include "config/joined_edges.h"
+#include "ops/orders.h"
+#include "ops/survey.h"
+#include "origin/consensus/committed_log.h"
+#include "origin/storage/journal_format.h"
+
+namespace tidewave::ops {
+namespace {
+
+// As far as the journal can be read. One that cannot is why a cluster is restored.
+std::vector<config::NodeConfig> edges_in_journal(const config::Cluster& cluster,
+                                                 const std::filesystem::path& folder) {
+  constexpr std::size_t kMostMib = 4096;
+  const std::string stored = config::read_file(folder / origin::kJournalPath, kMostMib).value_or("");
+  std::string_view frames = stored;
+  const auto content =
+      codec::decode<origin::JournalHeader>(origin::take_frame(frames).value_or(""))
+          .and_then([&](const auto& header) { return origin::decode_journal(stored, header); });
+  if (!content) return {};
+  origin::CommittedLog log(0);
+  std::ignore = log.load(*content);
+  config::Cluster joined{.admin_key = cluster.admin_key};
+  set_joined_edges(joined, *log.state().membership());
+  add_former_edges(joined, *log.state().membership(), Duration::min());
+  return std::move(joined.nodes);
+}
+
+}  // namespace
+
+// Needs neither the admin token nor a certificate, which a command that was cut short leaves damaged.
+// Whatever takes a connection counts, unless it says that it is of another cluster.
+std::string still_running(const config::Cluster& cluster, std::vector<std::filesystem::path> backups) {
+  config::Cluster plain = cluster;
+  plain.mutual_tls = false;
+  for (const config::NodeConfig* origin : cluster.with_role(Role::kOrigin))
+    backups.push_back(cluster.resolve(origin->data_dir));
+  std::set<std::string> joined;
+  for (const std::filesystem::path& folder : backups) {
+    for (config::NodeConfig& edge : edges_in_journal(cluster, folder)) {
+      if (joined.insert(edge.name).second) plain.nodes.push_back(std::move(edge));
+    }
+  }
+  NodeList nodes = plain.all();
+  const auto replies = AdminClient::open(plain).value()->get(nodes, kStatusPath, 3s);
+  const bool may_be_off = spans_machines(cluster);
+  std::erase_if(nodes, [&](const config::NodeConfig* node) {
+    const auto& reply = replies[node - plain.nodes.data()];
+    if (!reply)
+      return is_stopped(reply.error()) ||
+             ((may_be_off || node->joined_cell) && is_out_of_reach(reply.error()));
+    const auto report = decode_report(*reply);
+    return report && report->cluster_id != cluster.id;
+  });
+  return nodes.empty() ? "" : names_of(nodes);
+}
+
+}  // namespace tidewave::ops
