@@ -15,6 +15,7 @@ Result<> revoke_invitation(const config::Cluster& cluster, const std::string& id
 Result<> update_invitations(Orders& orders, const config::Cluster& cluster,
                             const timeline::Membership& membership);
 // Tells the origins that this cluster.toml is the one for joined edges, if a shield has it to give.
-Result<> declare_newest_file(Orders& orders, const config::Cluster& cluster, const timeline::Membership& membership);
+Result<> declare_newest_file(Orders& orders, const config::Cluster& cluster,
+                             const timeline::Membership& membership);
 
 }  // namespace tidewave::ops

@@ -8,10 +8,7 @@ const metrics::GaugeDef kFreePlaces{"tidewave_router_free_places",
 
 constexpr Duration kCutOffAfter = 3s;
 constexpr Duration kTick = 100ms;
-
-bool lacks_stored_settings(const edge::Configuration& configuration, const timeline::State& state) {
-  return configuration.expects_stored && state.position() == 0;
-}
+constexpr Duration kSettingsCurrentFor = 1s;
 
 }  // namespace
 
@@ -21,22 +18,38 @@ Router::Router(const std::vector<Scheduler*>& loops, Transport& shields, edge::P
       registry_(registry),
       reachability_(loop_, edges, balancer_.dispatcher()),
       follower_(loop_, shields, registry, fleet, configuration.name,
-                [this](const cache::Refresh&) { on_refresh(); }),
+                [this](const cache::Refresh& refresh) {
+                  refreshed_at_ = std::max(refreshed_at_, refresh.began);
+                  on_refresh();
+                }),
       probe_(loop_, edges.http),
       cdns_(loop_, edges) {
   reachability_.reconfigure(configuration.keys.session);
   balancer_.reconfigure(configuration);
   probe_.reconfigure(fleet, configuration.keys.session);
-  configuration.leaves_entry_to_edges = lacks_stored_settings(configuration, state());
+  configuration.leaves_entry_to_edges = may_lack_settings(configuration);
   const auto shared = configuration_ = std::make_shared<const edge::Configuration>(std::move(configuration));
   for (Scheduler* loop : loops)
     workers_.push_back(std::make_unique<Worker>(*loop, balancer_, registry, shared));
   tick();
 }
 
+// As a router does that has just started, or is cut off.
+bool Router::may_lack_settings(const edge::Configuration& configuration) {
+  return (configuration.expects_stored || configuration.stored_version != 0) &&
+         (state().position() == 0 || loop_.now() > refreshed_at_ + kSettingsCurrentFor);
+}
+
+void Router::follow_settings() {
+  if (state().stored_settings().version != configuration_->stored_version ||
+      may_lack_settings(*configuration_) != configuration_->leaves_entry_to_edges)
+    configure_workers(*configuration_);
+}
+
 void Router::tick() {
   timer_ = loop_.after(kTick, [this] { tick(); });
   guess_if_cut_off();
+  follow_settings();
   edge::CdnHealth health = cdns_.update(*configuration_, true);
   has_cdn_ = std::ranges::any_of(health, &edge::CdnHealth::value_type::second);
   balancer_.set_cdn_health(std::move(health));
@@ -55,9 +68,7 @@ void Router::guess_if_cut_off() {
 }
 
 void Router::on_refresh() {
-  if (state().stored_settings().version != configuration_->stored_version ||
-      lacks_stored_settings(*configuration_, state()) != configuration_->leaves_entry_to_edges)
-    configure_workers(*configuration_);
+  follow_settings();
   balancer_.follow(follower_.places(), reachability_, loop_.random(), loop_.now());
 }
 
@@ -71,7 +82,7 @@ void Router::reconfigure(const Fleet& fleet, const edge::Configuration& configur
 
 void Router::configure_workers(const edge::Configuration& configuration) {
   edge::Configuration merged = configuration.with(state().stored_settings());
-  merged.leaves_entry_to_edges = lacks_stored_settings(merged, state());
+  merged.leaves_entry_to_edges = may_lack_settings(merged);
   const auto shared = configuration_ = std::make_shared<const edge::Configuration>(std::move(merged));
   for (const auto& worker : workers_)
     worker->loop().post([&worker = *worker, shared] { worker.reconfigure(shared); });

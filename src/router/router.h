@@ -39,6 +39,8 @@ class Router final : public Node {
 
  private:
   void on_refresh();
+  bool may_lack_settings(const edge::Configuration& configuration);
+  void follow_settings();
   void configure_workers(const edge::Configuration& configuration);
   void tick();
   void guess_if_cut_off();
@@ -51,6 +53,7 @@ class Router final : public Node {
   EdgeProbe probe_;
   edge::CdnWatch cdns_;
   std::shared_ptr<const edge::Configuration> configuration_;
+  Instant refreshed_at_ = Instant::min();
   bool is_draining_ = false;
   bool is_guessing_ = false;
   bool has_cdn_ = false;  // One that works.

@@ -33,11 +33,12 @@ struct Invitation {
   std::string public_url;  // A pattern: see config/joined_edges.h.
   Duration lease{};
   bool https = false;
-  Bytes files;  // The keys that an edge needs, encrypted under the token.
+  Bytes files;                  // The keys that an edge needs, encrypted under the token.
   std::uint64_t rotations = 0;  // How many steps of rotation those keys have behind them.
 
   TIDEWAVE_TAGS(Invitation, (1, id), (2, site), (3, key), (4, admin_key), (5, serial), (6, expires),
-                (7, max_edges), (8, networks), (9, public_url), (10, lease), (11, https), (12, files), (13, rotations));
+                (7, max_edges), (8, networks), (9, public_url), (10, lease), (11, https), (12, files),
+                (13, rotations));
   static constexpr codec::Tag kAlternativeTag = 1;
 };
 
@@ -113,7 +114,7 @@ struct RevokeInvitation {
 // All the edges that one origin has not heard for their lease. One leaves when a second origin says so too.
 struct ExpireLeases {
   std::map<std::string, std::string> keys;  // By edge. One that has joined again with another key stays.
-  std::string origin;  // Empty: they leave at once.
+  std::string origin;                       // Empty: they leave at once.
 
   TIDEWAVE_TAGS(ExpireLeases, (1, keys), (2, origin));
   static constexpr codec::Tag kAlternativeTag = 5;
@@ -166,7 +167,8 @@ struct Membership {
   // After a failure this value must be dropped.
   Result<> apply(const ChangeMembership& change, Duration stream_clock = {});
 
-  TIDEWAVE_TAGS(Membership, (1, invitations), (2, sites), (3, revoked), (4, file), (5, former), (6, silent_to));
+  TIDEWAVE_TAGS(Membership, (1, invitations), (2, sites), (3, revoked), (4, file), (5, former),
+                (6, silent_to));
 };
 
 }  // namespace tidewave::timeline

@@ -111,10 +111,14 @@ std::uint64_t session_id_of_sid(std::string_view sid) {
   return Digest::of(fmt::format("sid {}", sid)).prefix();
 }
 
+// session_key() can be inverted, so an id that a caller chooses goes in only through the checksum of its
+// text.
 std::vector<RevocationKey> session_keys(std::string_view channel, std::string_view name) {
   std::vector keys{session_key(channel, session_id_of_sid(name))};
-  if (const auto id = parse_number<std::uint64_t>(name, 16); id && name.size() == 16)
-    keys.push_back(session_key(channel, *id));
+  if (const auto id = parse_number<std::uint64_t>(name, 16); id && name.size() == 16) {
+    if (const std::string usual = fmt::format("{:016x}", *id); usual != name)
+      keys.push_back(session_key(channel, session_id_of_sid(usual)));
+  }
   return keys;
 }
 

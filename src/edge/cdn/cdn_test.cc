@@ -67,6 +67,9 @@ TEST_F(OtherCdn, PullsNeedTheKeyAndNoSessionOrPlaceAndMayBeCached) {
   fill_site();
   reconfigure([](Configuration& configuration) { configuration.channel_defaults.require_entry = true; });
   std::string target = "/cdn/match/master.m3u8";
+  EXPECT_EQ(get(target, with_key).status, 403) << "an overflow CDN's key opens no paid channel";
+  reconfigure(
+      [](Configuration& configuration) { configuration.cdns["front"].key = TokenCheck::of({"cdn key"}); });
   for (const char* caching : {"max-age=1", "max-age=1", "max-age=600, immutable"}) {
     EXPECT_EQ(get(target).status, 403);
     EXPECT_EQ(get(target, {{"Authorization", "Bearer other"}}).header("Cache-Control"), "no-store");

@@ -119,7 +119,7 @@ std::string Redirector::own_url(const Approach& approach) const {
   return site->second.settings.url.starts_with(called) ? site->second.settings.url : "";
 }
 
-Result<Join> Redirector::read_join(const http::Request& request, std::string_view channel) const {
+Join Redirector::read_unchecked_join(const http::Request& request, std::string_view channel) const {
   const auto grant = request.query(kGrant);
   Join join{.target = target_without(request, kGrant),
             .channel = std::string(channel),
@@ -131,14 +131,20 @@ Result<Join> Redirector::read_join(const http::Request& request, std::string_vie
   join.token_is_in_url = has_flag(request, "entry");
   join.access_token = join.token_is_in_url || join.grant.access_token.empty() ? access_token_of(request)
                                                                               : join.grant.access_token;
+  // The next edge may know of stored settings that ask for a token.
+  if (configuration_->channel(channel).require_entry || configuration_->expects_stored)
+    join.grant.access_token = join.token_is_in_url ? "" : join.access_token;
+  return join;
+}
+
+Result<Join> Redirector::read_join(const http::Request& request, std::string_view channel) const {
+  Join join = read_unchecked_join(request, channel);
   return check_entry(join).map([&] { return std::move(join); });
 }
 
 Result<> Redirector::check_entry(Join& join) const {
   const bool is_paid = configuration_->channel(join.channel).require_entry;
-  // The next edge may know of stored settings that ask for a token.
-  if (is_paid || configuration_->expects_stored)
-    join.grant.access_token = join.token_is_in_url ? "" : join.access_token;
+  if (is_paid) join.grant.access_token = join.token_is_in_url ? "" : join.access_token;
   if (!is_paid || configuration_->leaves_entry_to_edges) return {};
   Result<AccessClaims> claims = access_tokens_.check(join.access_token, join.channel, loop_.wall_time());
   if (!claims) return fail("this channel needs an access token, and {}", claims.error().message);

@@ -49,7 +49,8 @@ class Redirector {
 
   // Fails if the channel is paid, and the request has neither an access token nor a grant that carries one.
   Result<Join> read_join(const http::Request& request, std::string_view channel) const;
-  // The part of that which depends on the channel's settings.
+  // The two halves of that. The second depends on the channel's settings.
+  Join read_unchecked_join(const http::Request& request, std::string_view channel) const;
   Result<> check_entry(Join& join) const;
   // Call when it asks for a place. Counts it once, if a redirect brought it.
   void note_arrival(Join& join);

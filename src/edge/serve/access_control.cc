@@ -50,8 +50,8 @@ Result<Session> AccessControl::check_session(std::string_view token, PendingRequ
   pending.subject = std::move(session.subject);
   pending.account = checked->account;
   pending.latest_end = checked->latest_end;
-  if (session.network && session.network != network_of(pending.client, session.id) &&
-      context_.configuration->channel(channel).binds_sessions())
+  if (context_.configuration->channel(channel).binds_sessions() &&
+      session.network != network_of(pending.client, session.id))
     return deny(other_network_, "the session began in another network: start from master.m3u8");
   return check_timeline(pending).map([&] { return std::move(session); });
 }
@@ -73,7 +73,12 @@ Result<> AccessControl::check_timeline(const PendingRequest& pending) {
   };
   if (pending.account && is_revoked(*pending.account))
     return deny(revoked_, "this account's access has been revoked");
-  if (pending.session != 0 && is_revoked(timeline::session_key(name, pending.session)))
+  const auto is_revoked_by_id = [&] {
+    return state.restrictions().last_expiry > 0s &&
+           is_revoked(timeline::session_keys(name, fmt::format("{:016x}", pending.session)).front());
+  };
+  if (pending.session != 0 &&
+      (is_revoked(timeline::session_key(name, pending.session)) || is_revoked_by_id()))
     return deny(revoked_, "this session has been revoked");
   return check_country(pending);
 }
@@ -86,9 +91,13 @@ Result<> AccessControl::check_country(const PendingRequest& pending) {
   if (allowed.empty() && blackout == blackouts.end()) return {};
 
   std::string_view country = configuration.country_of(pending.client);
+  const bool is_blind = country.empty() && configuration.settings.country_database.empty();
   if (country.empty()) country = "ZZ";
   if (!allowed.empty() && std::ranges::count(allowed, country) == 0)
     return deny(other_country_, fmt::format("this channel is not available in your country ({})", country));
+  if (is_blind)
+    return deny(other_country_,
+                "this channel is closed in some countries, and this edge has no country_database");
   if (blackout != blackouts.end() && std::ranges::count(blackout->second, country) != 0)
     return deny(blacked_out_,
                 fmt::format("this channel is blacked out in your country ({}) for now", country));
@@ -122,7 +131,8 @@ std::string AccessControl::issue(const PendingRequest& newcomer, Session session
   } else {
     session.subject = newcomer.subject;
   }
-  if (context_.configuration->channel(join.channel).binds_sessions())
+  // A paying viewer plays on if `bind_session` is turned on later.
+  if (session.has_access || context_.configuration->channel(join.channel).binds_sessions())
     session.network = network_of(newcomer.client, session.id);
   return checker_.tokens().write(join.channel, session);
 }

@@ -107,6 +107,31 @@ TEST_F(PaidChannel, ASidIsOneViewerHoweverOftenItStartsAndIsRevokedAlone) {
   EXPECT_THAT(statuses_everywhere({phone}), Each(200));
 }
 
+TEST_F(PaidChannel, AnIdRevokesItsSessionAndCannotBeAimedAtAKey) {
+  const std::string playlist =
+      forge(join(master(token("fan"))), [](Session& session) { session.id = 0xabc; });
+  const auto keys = timeline::session_keys("match", "0000000000000abc");
+  ASSERT_EQ(keys.size(), 1);
+  EXPECT_NE(keys[0], timeline::session_key("match", 0xabc)) << "that checksum can be inverted";
+  commit({Revoke{{{keys[0], 1h}}}});
+  EXPECT_EQ(get(playlist).status, 403);
+}
+
+TEST_F(PaidChannel, AnEdgeWithNoDatabaseKeepsABlackoutByServingNobody) {
+  const std::string playlist = join(master(token("fan")));
+  commit({timeline::SetBlackout{{"ES"}}});
+  EXPECT_THAT(statuses_everywhere({playlist, master(token("fan"))}), Each(403));
+}
+
+TEST_F(PaidChannel, BindingHoldsForSessionsThatBeganBeforeIt) {
+  client = IpAddress::parse("192.0.2.1").value();
+  const std::string playlist = join(master(token("fan")));
+  configure_all(
+      [](Configuration& configuration) { configuration.channels["match"].bind_session = "network"; });
+  EXPECT_EQ(status_from("192.0.2.1", playlist), 200);
+  EXPECT_EQ(status_from("192.0.3.1", playlist), 403);
+}
+
 TEST_F(PaidChannel, ABoundSessionWorksOnlyInItsNetwork) {
   configure_all(
       [](Configuration& configuration) { configuration.channels["match"].bind_session = "network"; });

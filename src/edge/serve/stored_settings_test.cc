@@ -50,10 +50,27 @@ TEST_F(StoredSettingsAtEdge, AreAwaitedBeforeAViewerIsRefusedForGood) {
   current = edges.size() - 1;
   shield_host.pause();
   reconfigure([](Configuration& all) { all.channel_defaults.require_entry = all.expects_stored = true; });
-  EXPECT_EQ(get(kMaster).status, 503);
+  const auto held = ask(kMaster);
+  world.run_for(1s);
+  EXPECT_FALSE(held->response);
   shield_host.resume();
   world.run_for(3s);
+  EXPECT_EQ(held->response.value().status, 403);
   EXPECT_EQ(get(kMaster).status, 403);
+}
+
+TEST_F(StoredSettingsAtEdge, AreAwaitedByAnEdgeThatIsCutOff) {
+  reconfigure([](Configuration& configuration) { configuration.channels_with = paid_if_stored; });
+  const std::string playlist = join();
+  shield.commit({timeline::StoreSettings{Bytes("{}")}});
+  world.run_for(1s);
+  shield_host.pause();
+  world.run_for(2s);
+  shield.commit({timeline::StoreSettings{{}, here().edge->state().stored_settings().version}});
+  const auto held = ask(playlist);
+  shield_host.resume();
+  world.run_for(5s);
+  EXPECT_EQ(held->response.value().status, 200);
 }
 
 TEST(SessionChecker, VerifiesAgainOnlyTheSessionsWhoseRulesHaveChanged) {

@@ -10,6 +10,8 @@
 namespace tidewave::edge {
 namespace {
 
+constexpr Duration kRulesCurrentFor = 1s;
+
 bool same_ceilings(const timeline::State& a, const timeline::State& b) {
   return std::ranges::equal(a.ceilings(), b.ceilings(), [](const auto& one, const auto& other) {
     return one.first == other.first && one.second.in_force() == other.second.in_force();
@@ -17,6 +19,22 @@ bool same_ceilings(const timeline::State& a, const timeline::State& b) {
 }
 
 }  // namespace
+
+struct Worker::KeptRequest {
+  explicit KeptRequest(const http::Request& given) : target(given.target), request(given) {
+    for (const auto& [name, value] : given.headers) texts.emplace_back(name, value);
+    for (const auto& [name, value] : texts) headers.push_back({name, value});
+    request.target = target;
+    request.headers = headers;
+  }
+  KeptRequest(const KeptRequest&) = delete;
+  KeptRequest& operator=(const KeptRequest&) = delete;
+
+  std::string target;
+  std::vector<std::pair<std::string, std::string>> texts;
+  std::vector<http::Header> headers;
+  http::Request request;  // Its views refer to the above.
+};
 
 Worker::Worker(Scheduler& loop, metrics::Registry& registry,
                std::shared_ptr<const Configuration> configuration, Links links)
@@ -80,7 +98,7 @@ void Worker::handle(const http::Request& request, http::Responder responder) {
           route.resource == Resource::kMaster
               ? check_access(request, pending)
               : check_session(route, pending).and_then([&] { return check_ticket(request, pending); });
-      if (!allowed) return context_.answer(pending, refusal(allowed.error()));
+      if (!allowed) return refuse(request, route, pending, allowed.error());
       if (route.resource == Resource::kPlaylist) {
         if (auto moved = redirector_.move(request, pending.session, context_.sessions, pending.arrived))
           return context_.answer(pending, *std::move(moved));
@@ -134,11 +152,43 @@ Result<> Worker::check_again(PendingRequest& pending) {
   return access_.check_timeline(pending);
 }
 
-// A player gives up after a 403, which settings that have yet to come might not bear out.
-http::Response Worker::refusal(const Error& error) const {
-  if (!context_.configuration->expects_stored || context_.barrier.newest().position() > 0)
-    return error_reply(403, error.message);
-  return error_reply(503, "this edge does not have the channels' settings yet", "Retry-After: 1\r\n");
+bool Worker::is_current() const {
+  return loop().now() <= context_.refreshed_at + kRulesCurrentFor;
+}
+
+// Whether settings that have yet to come might admit a request that was refused.
+bool Worker::may_relent(const Route& route, const PendingRequest& pending) const {
+  const Configuration& configuration = *context_.configuration;
+  if (is_current() || (!configuration.expects_stored && configuration.stored_version == 0)) return false;
+  return pending.resource == Resource::kMaster ||
+         SessionTokens(configuration.keys.session).read(route.channel, route.token).has_value();
+}
+
+// A player gives up after a 403.
+void Worker::refuse(const http::Request& request, const Route& route, PendingRequest& pending,
+                    const Error& error) {
+  if (!may_relent(route, pending)) return context_.answer(pending, error_reply(403, error.message));
+  if (pending.resource == Resource::kMaster) {
+    pending.join = std::make_shared<Join>(redirector_.read_unchecked_join(request, route.channel));
+  } else if (const auto session =
+                 SessionTokens(context_.configuration->keys.session).read(route.channel, route.token)) {
+    pending.session = session->id;
+    // It tells only where else to ask.
+    if (pending.resource == Resource::kSteering) return steer(request, pending);
+    if (pending.resource == Resource::kPlaylist || !session->is_chromium)
+      pending.visit = redirector_.read_visit(request);
+  }
+  await_rules(std::make_shared<KeptRequest>(request), pending);
+}
+
+void Worker::await_rules(std::shared_ptr<const KeptRequest> kept, PendingRequest& pending) {
+  if (context_.actions.has_fresh_refuge && evacuate(pending)) return;
+  pending.resume = [this, kept = std::move(kept)](PendingRequest& later) {
+    if (later.is_pull ? is_starting() : !is_current()) return await_rules(kept, later);
+    context_.note_wait(later, std::nullopt);
+    handle(kept->request, std::move(later.responder));
+  };
+  context_.hold(pending, Wait::kBarrier, {.mark = context_.barrier.newest_mark() + 1us});
 }
 
 Result<> Worker::check_ticket(const http::Request& request, PendingRequest& pending) const {
@@ -155,7 +205,16 @@ Result<> Worker::check_pull(const http::Request& request, const Route& route) co
   const auto has_its_key = [&](const auto& cdn) { return cdn.second.key.accepts(request); };
   if (std::ranges::none_of(context_.configuration->cdns, has_its_key))
     return fail("this needs the key of a [cdns.NAME] table, as `Authorization: Bearer KEY`");
-  if (route.pass.empty()) return {};
+  if (route.pass.empty()) {
+    const ChannelSettings& channel = context_.configuration->channel(route.channel);
+    const bool is_restricted =
+        !route.channel.empty() && (channel.require_entry || !channel.countries.empty());
+    const auto stands_in_front = [&](const auto& cdn) { return cdn.second.url.empty() && has_its_key(cdn); };
+    if (!is_restricted || std::ranges::any_of(context_.configuration->cdns, stands_in_front)) return {};
+    return fail(
+        "this channel is restricted, and the key is for overflow: use that of a [cdns.NAME] table with no "
+        "`url`");
+  }
   return context_.overflow_urls.check_pass(route, context_.session_clock.read(context_.loop.now()));
 }
 
@@ -167,6 +226,8 @@ void Worker::serve_pull(const http::Request& request, const Route& route, Pendin
     return context_.answer(pending, error_reply(403, allowed.error().message));
   if (route.resource == Resource::kUnknown || route.resource == Resource::kSiteHealth)
     return context_.answer(pending, fixed_reply(request, route, pending.options));
+  // Until then neither the channel's settings nor the stream clock is known.
+  if (is_starting()) return await_rules(std::make_shared<KeptRequest>(request), pending);
   context_.meters.pulled();
   pending.responder.favour_connection();
   pending.grant.emplace();

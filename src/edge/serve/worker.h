@@ -48,6 +48,8 @@ class Worker final : public http::Handler {
   Scheduler& loop() const { return context_.loop; }
 
  private:
+  struct KeptRequest;
+
   Result<> check_access(const http::Request& request, PendingRequest& pending);
   Result<> check_session(const Route& route, PendingRequest& pending);
   http::Response fixed_reply(const http::Request& request, const Route& route, const RequestOptions& options);
@@ -55,7 +57,12 @@ class Worker final : public http::Handler {
   void serve_pull(const http::Request& request, const Route& route, PendingRequest& pending);
   // For a request that has waited.
   Result<> check_again(PendingRequest& pending);
-  http::Response refusal(const Error& error) const;
+  bool may_relent(const Route& route, const PendingRequest& pending) const;
+  void refuse(const http::Request& request, const Route& route, PendingRequest& pending, const Error& error);
+  // Handles the request anew once this edge has a current timeline, unless another site takes it first.
+  void await_rules(std::shared_ptr<const KeptRequest> kept, PendingRequest& pending);
+  bool is_current() const;
+  bool is_starting() const { return context_.refreshed_at == Instant::min(); }
   Result<> check_ticket(const http::Request& request, PendingRequest& pending) const;
   void steer(const http::Request& request, PendingRequest& pending);
   // Says whether the request was sent to another site.
