@@ -26,6 +26,14 @@ Bytes Bytes::for_this_thread() const {
   return local;
 }
 
+Bytes Bytes::keeping(std::shared_ptr<const void> companion) const {
+  using Owner = std::shared_ptr<const void>;
+  Bytes both = *this;
+  both.owner_ = std::make_shared<std::pair<Owner, Owner>>(std::move(companion), owner_);
+  both.for_one_thread_ = false;
+  return both;
+}
+
 std::size_t Bytes::share_of_memory() const {
   if (!owner_) return 0;
   const auto* inner = static_cast<const std::shared_ptr<const void>*>(owner_.get());

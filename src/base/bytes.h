@@ -25,6 +25,9 @@ class Bytes {
   // The same content with a reference count of its own, so that cores do not contend for one.
   Bytes for_this_thread() const;
 
+  // The same content, which keeps `companion` alive for as long as any copy or slice of it lives.
+  Bytes keeping(std::shared_ptr<const void> companion) const;
+
   // The same content, in the form that is cheapest to send many times. Call once, before caching.
   Bytes for_sending() const;
   // Whether the kernel may go on reading the content's pages after the last owner has let go of them.

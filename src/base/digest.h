@@ -44,6 +44,9 @@ class VerifiedBody {
   const Bytes& bytes() const { return bytes_; }
   const Digest& digest() const { return digest_; }
   VerifiedBody for_sending() const { return {bytes_.for_sending(), digest_}; }
+  VerifiedBody keeping(std::shared_ptr<const void> companion) const {
+    return {bytes_.keeping(std::move(companion)), digest_};
+  }
 
  private:
   VerifiedBody(Bytes bytes, const Digest& digest) : bytes_(std::move(bytes)), digest_(digest) {}

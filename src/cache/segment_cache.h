@@ -27,7 +27,8 @@ class SegmentCache {
   SegmentCache(Scheduler& scheduler, Transport& transport, metrics::Registry& metrics, const Fleet& fleet,
                std::string_view edge_name, Follower& follower, std::uint64_t memory_limit);
 
-  void reconfigure(const Fleet& fleet, std::uint64_t memory_limit);
+  void reconfigure(const Fleet& fleet, std::uint64_t memory_limit,
+                   std::uint64_t spare_memory = kUsualSpareMemory);
   // Call with each refresh's state.
   void follow(const timeline::State& state);
 

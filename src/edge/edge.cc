@@ -50,6 +50,8 @@ class RunningEdge final : public Edge {
         site_(loop_, ports_.neighbours.http),
         waiting_(ports_.loops.size()) {
     configure_redirects(fleet);
+    segments_.filler().set_memory_limit(configuration_->settings.cache_memory.bytes,
+                                        configuration_->settings.spare_memory);
     if (ports_.cache_disk != nullptr)
       segments_.filler().use_disk(*ports_.cache_disk, configuration_->settings.disk.cache_disk.bytes);
     for (std::size_t index = 0; index < ports_.loops.size(); ++index) add_worker(index);
@@ -62,7 +64,8 @@ class RunningEdge final : public Edge {
   void reconfigure(const Fleet& fleet, Configuration configuration) override {
     configuration_ = std::make_shared<const Configuration>(configuration.with(state_.stored_settings()));
     follower_.reconfigure(fleet);
-    segments_.reconfigure(fleet, configuration_->settings.cache_memory.bytes);
+    segments_.reconfigure(fleet, configuration_->settings.cache_memory.bytes,
+                          configuration_->settings.spare_memory);
     cell_.reconfigure(fleet);
     configure_redirects(fleet);
     balancer_.follow(follower_.places(), reachability_, loop_.random(), loop_.now());

@@ -13,6 +13,7 @@
 #include "base/result.h"
 #include "base/settings.h"
 #include "cache/store/disk_settings.h"
+#include "cache/store/spare_memory.h"
 #include "edge/cdn/cdn.h"
 #include "overload/routing/directory.h"
 #include "timeline/stored_settings.h"
@@ -34,6 +35,7 @@ struct Settings {
   // speed, so set it in a virtual machine, or where the uplink is narrower. See journal/overload-redesign.md.
   std::string link_rate;
   ByteSize cache_memory{std::uint64_t{512} << 20};
+  std::uint64_t spare_memory = cache::kUsualSpareMemory;  // No setting: it follows from the machine's memory.
   cache::DiskSettings disk;
   // Gives hls.js and Shaka Player one fixed place to go when this edge fails or drains. The gain was not
   // measured. Off, as masters otherwise list backups in other sites by themselves. Set it in a fleet of one

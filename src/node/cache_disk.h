@@ -8,7 +8,8 @@
 
 namespace tidewave::node {
 
-// Null if there is none, or if it cannot be opened: a cache runs without its disk, and logs why.
+// Null if there is none. It does not wait for the folder. If that cannot be opened it logs why, and gives
+// errors.
 std::unique_ptr<Disk> open_cache_disk(Host& host, const Setup& setup, const cache::DiskSettings& settings);
 
 }  // namespace tidewave::node

@@ -49,6 +49,12 @@ Result<ByteSize> cache_memory_of(const config::Cluster& cluster, const config::N
   return at_most(largest_cache(memory), "cache_memory", size, cluster, node, memory);
 }
 
+std::uint64_t spare_memory_beside(ByteSize cache_memory, double memory) {
+  constexpr double kLeast = 32 * kMiB;
+  const double left = largest_cache(memory) - static_cast<double>(cache_memory.bytes);
+  return static_cast<std::uint64_t>(std::min(memory / 4, kLeast + left / 2));
+}
+
 // Uploads that are still arriving may take another quarter.
 Result<ByteSize> max_buffered_of(const config::Cluster& cluster, const config::NodeConfig& node,
                                  double memory) {

@@ -11,7 +11,10 @@ namespace tidewave::node {
 Result<ByteSize> cache_memory_of(const config::Cluster& cluster, const config::NodeConfig& node,
                                  double memory);
 
-// The same for an origin's `max_buffered`.
+// What segments and pages may take beyond that while they are fetched, read and sent.
+std::uint64_t spare_memory_beside(ByteSize cache_memory, double memory);
+
+// As cache_memory_of(), for an origin's `max_buffered`.
 Result<ByteSize> max_buffered_of(const config::Cluster& cluster, const config::NodeConfig& node,
                                  double memory);
 

@@ -17,6 +17,7 @@ Result<shield::Settings> read_shield_settings(const Setup& setup) {
   return cache_memory_of(setup.cluster, setup.self, Allotment::read().memory).map([&](ByteSize size) {
     auto settings = setup.settings<shield::Settings>();
     settings.cache_memory = size;
+    settings.spare_memory = spare_memory_beside(size, Allotment::read().memory);
     return settings;
   });
 }

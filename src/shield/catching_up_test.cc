@@ -188,6 +188,22 @@ TEST(Snapshots, ThatAreTooLargeAreRefusedAndNotAskedForAtEveryPoll) {
   EXPECT_THAT(parent.limits.size(), testing::AllOf(testing::Ge(4), testing::Le(10)));
 }
 
+TEST(Snapshots, ThatDoNotComeAreGivenUpBeforeTheEntriesAfterThemFillTheMemory) {
+  sim::World world;
+  sim::Host& host = world.add_host("edge");
+  EndlessParent parent(host);
+  bool has_failed = false;
+  CatchUp catch_up(host, parent, 5000, [&](const auto& snapshot, const auto&) { has_failed = !snapshot; });
+  Update update{.position = 5001};
+  update.entries = {Bytes(std::string(1 << 20, 'x'))};
+  for (; update.position < 5200 && !has_failed; ++update.position) {
+    catch_up.hear(update, {"relay", 80});
+    world.run_for(10ms);
+  }
+  EXPECT_TRUE(has_failed);
+  EXPECT_EQ(catch_up.collected(), 5064);
+}
+
 TEST_F(CatchingUp, AParentThatHangsOverItsSnapshotIsPassedOver) {
   for (std::size_t hung = 0; hung < 3; ++hung) {
     for (std::size_t i = 0; i < 3; ++i) tree.origins[i].snapshot_time = i == hung ? 1h : 1ms;

@@ -60,7 +60,12 @@ cache::Filler::Plan Routes::plan(const cache::ObjectRef& ref, const cache::Origi
     }
     route.push_back({origins_[origin].address, Source::Tier::kOrigin, when});
   }
-  return {std::move(route), !keeper};
+  using enum cache::Filler::Queue;
+  return {.route = std::move(route),
+          .spare = !keeper,
+          .queue = rank == 0 ? kTierAbove
+                   : keeper  ? kTopShield
+                             : kOtherShields};
 }
 
 // The two best share the work of filling the others.

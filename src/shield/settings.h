@@ -5,11 +5,13 @@
 
 #include "base/settings.h"
 #include "cache/store/disk_settings.h"
+#include "cache/store/spare_memory.h"
 
 namespace tidewave::shield {
 
 struct Settings {
   ByteSize cache_memory{std::uint64_t{4} << 30};
+  std::uint64_t spare_memory = cache::kUsualSpareMemory;  // No setting: it follows from the machine's memory.
   cache::DiskSettings disk;
 
   // The defaults for a process that may use `memory` bytes. A cache that outgrows them gets the shield

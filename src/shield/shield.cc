@@ -57,7 +57,7 @@ void Shield::reconfigure(const Fleet& fleet, const Settings& settings) {
   cells_ = cache::Cell::count_in(fleet, routes_.region());
   shields_ = std::ranges::count(fleet.shields, routes_.region(), &Member::region);
   filler_.shield_health().reconfigure(fleet, name_, routes_.region());
-  filler_.set_memory_limit(settings.cache_memory.bytes);
+  filler_.set_memory_limit(settings.cache_memory.bytes, settings.spare_memory);
 }
 
 std::optional<http::Response> Shield::screen(const http::Request& head) {

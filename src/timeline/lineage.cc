@@ -22,9 +22,19 @@ bool continues(const Event& earlier, const Event& later) {
                     [](const auto& was, const auto& is) { return continues(*was, *is); });
 }
 
+// Nodes tell settings apart by their version alone, which is a position, and so can recur in another history.
+bool settings_continue(const State& earlier, const StoredSettings& later) {
+  const auto is_same = [](const auto& was, const auto& is) {
+    return was.first == is.first && was.second.json.view() == is.second.json.view();
+  };
+  return later.version > earlier.position() ||
+         std::ranges::equal(earlier.stored_settings().channels, later.channels, is_same);
+}
+
 }  // namespace
 
 Result<> check_lineage(const State& earlier, const State& later) {
+  if (!settings_continue(earlier, later.stored_settings())) return fail("in the channels' stored settings");
   for (const auto& [name, channel] : earlier.channels()) {
     for (const auto& event : channel->events) {
       const Event* same = later.event(name, event->id);

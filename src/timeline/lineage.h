@@ -6,8 +6,9 @@
 
 namespace tidewave::timeline {
 
-// Fails, and names the place, if `later` takes back or changes what `earlier` lists. A fork that shows in no
-// event which both still have passes, as it changes no playlist.
+// Fails, and names the place, if `later` takes back or changes what `earlier` lists, or its stored
+// settings. A fork that shows neither there nor in an event which both still have passes, as it changes no
+// playlist.
 Result<> check_lineage(const State& earlier, const State& later);
 
 }  // namespace tidewave::timeline

@@ -28,6 +28,8 @@ constexpr Duration kRewindRoundTrip = 10ms;
 constexpr std::size_t kMostRewindShares = 16;
 // A player that starts over has 2 s in which to get each segment.
 constexpr Duration kRewindIsLateAfter = 1s;
+// Replies end on other loops, which tell nobody.
+constexpr Duration kBetweenLooksForRoom = 20ms;
 
 const metrics::CounterDef kLookups{
     "tidewave_cache_requests_total",
@@ -39,6 +41,13 @@ const metrics::CounterDef kRewindsRefused{"tidewave_cache_rewinds_refused_total"
                                           "Requests for old segments refused because too many were queued."};
 const metrics::HistogramDef kFillTime{"tidewave_cache_fill_seconds",
                                       "From the start of a fetch to its verified body, queueing included."};
+
+// A page has its slots' key URIs, and a data URI is the key itself.
+bool may_hold_a_key(const ObjectRef& ref, const VerifiedBody& body) {
+  if (ref.name.format != timeline::Format::kPage) return ref.name.format == timeline::Format::kKey;
+  const auto lower = [](char letter) { return letter >= 'A' && letter <= 'Z' ? letter - 'A' + 'a' : letter; };
+  return !std::ranges::search(body.bytes().view(), std::string_view("data:"), {}, lower).empty();
+}
 
 }  // namespace
 
@@ -57,12 +66,14 @@ Filler::Filler(Scheduler& scheduler, Transport& transport, metrics::Registry& me
       rewinds_refused_(metrics.counter(kRewindsRefused)),
       fill_time_(metrics.histogram(kFillTime)),
       next_sweep_(scheduler.now() + kSweepInterval) {
-  pages_.size_by(memory_limit);
+  set_memory_limit(memory_limit);
 }
 
-void Filler::set_memory_limit(std::uint64_t limit) {
+void Filler::set_memory_limit(std::uint64_t limit, std::uint64_t spare) {
+  store_limit_ = limit;
+  spare_memory_ = spare;
   store_.set_limit(limit);
-  pages_.size_by(limit);
+  pages_.size_by(limit, spare);
 }
 
 void Filler::get(const ObjectRef& ref, std::function<void(Result<VerifiedBody>, Lookup)> done, Want want,
@@ -285,7 +296,7 @@ void Filler::join(const ObjectRef& ref, Waiter waiter, Want want) {
     if (waiter.done) waiter.done(fail(error));
   };
   const bool is_new = !fetches_.contains(ref.digest());
-  if (is_new && !ref.live() && rewind_queue_.size() >= kMaxQueuedRewinds) {
+  if (is_new && !ref.live() && queued_rewinds() >= kMaxQueuedRewinds) {
     rewinds_refused_.Increment();
     return refuse({"too many old segments are being fetched"});
   }
@@ -304,8 +315,8 @@ void Filler::join(const ObjectRef& ref, Waiter waiter, Want want) {
     fetch.began = context_.scheduler.now();
     fetch.bytes_before = context_.bytes_from_shields;
     fetch.pause = policy_.pause;
-    if (disk_ && !ref.live() && disk_->can_read(ref.digest())) {
-      read_from_disk(fetch);
+    if (disk_ && disk_->can_read(ref.digest())) {
+      ref.live() ? read_from_disk(fetch) : enqueue(fetch, Queue::kDisk);
     } else {
       fetch.parts = parts_to_join(ref);
       fetch.parts.empty() ? ask_parents(fetch) : fetch_parts(fetch);
@@ -372,16 +383,22 @@ void Filler::on_joined(const Digest& digest, const Result<VerifiedBody>& body) {
 }
 
 void Filler::read_from_disk(Fetch& fetch) {
+  fetch.queued = false;
   fetch.reads_disk = true;
   disk_->read(fetch.ref.digest(),
               [this, digest = fetch.ref.digest()](const std::optional<VerifiedBody>& body) {
                 const auto found = fetches_.find(digest);
                 if (found == fetches_.end() || !found->second.reads_disk) return;
                 Fetch& waiting = found->second;
-                if (body) return on_success(waiting, *body, false);
-                waiting.reads_disk = false;
-                ask_parents(waiting);
-                waiting.ref.live() ? start_fetch(waiting) : start_queued_rewinds();
+                leave_rewind_place(waiting);
+                if (body) {
+                  on_success(waiting, *body, false);
+                } else {
+                  waiting.reads_disk = false;
+                  ask_parents(waiting);
+                  if (waiting.ref.live()) start_fetch(waiting);
+                }
+                start_queued_rewinds();
               });
 }
 
@@ -395,23 +412,44 @@ void Filler::ask_parents(Fetch& fetch) {
   now < rested ? queue_after(rested - now, fetch) : queue_rewind(fetch);
 }
 
-// A page is small, and a playlist waits for many.
 void Filler::queue_rewind(Fetch& fetch) {
-  if (planner_(fetch.ref).from_site) return start_fetch(fetch);
+  enqueue(fetch, planner_(fetch.ref).queue);
+}
+
+// A page is small, and a playlist waits for many.
+void Filler::enqueue(Fetch& fetch, Queue queue) {
   fetch.queued = true;
+  std::deque<Digest>& waiting = rewinds_[queue].waiting;
   const bool is_page = fetch.ref.name.format == timeline::Format::kPage;
-  rewind_queue_.insert(is_page ? rewind_queue_.begin() : rewind_queue_.end(), fetch.ref.digest());
+  waiting.insert(is_page ? waiting.begin() : waiting.end(), fetch.ref.digest());
+}
+
+std::size_t Filler::queued_rewinds() const {
+  std::size_t count = 0;
+  for (const auto& [queue, rewinds] : rewinds_) count += rewinds.waiting.size();
+  return count;
+}
+
+// Says whether there is room now. Evicting a body that is being sent frees nothing yet. When no other is
+// under way or in use, waiting would not help.
+bool Filler::make_room(std::uint64_t size) {
+  while (bodies_.bytes() + pages_.bytes() + size > store_limit_ + spare_memory_) {
+    if (!store_.evict_one(context_.scheduler.now())) return bodies_.bytes() <= store_.bytes();
+  }
+  return true;
 }
 
 // On a full link, more would only wait in its queue, ahead of the live end.
-bool Filler::has_rewind_place() const {
+bool Filler::has_rewind_place(Queue queue) const {
+  const Rewinds& rewinds = rewinds_.at(queue);
+  if (queue == Queue::kDisk || queue == Queue::kSite) return rewinds.bytes_running <= spare_memory_ / 4;
   const Duration round_trip =
       std::max(context_.links.usual_round_trip().value_or(0s), context_.origins_distance);
   const std::size_t shares =
       context_.congested(context_.scheduler.now())
           ? 1
           : std::min<std::size_t>(1 + round_trip / kRewindRoundTrip, kMostRewindShares);
-  return rewinds_running_ < shares * policy_.rewind_places && rewind_bytes_running_ < shares * kRewindBytes;
+  return rewinds.running < shares * policy_.rewind_places && rewinds.bytes_running < shares * kRewindBytes;
 }
 
 void Filler::queue_after(Duration wait, Fetch& fetch) {
@@ -440,33 +478,52 @@ void Filler::start_fetch(Fetch& fetch) {
 }
 
 void Filler::start_queued_rewinds() {
-  while (!rewind_queue_.empty() && has_rewind_place()) {
-    const auto found = fetches_.find(rewind_queue_.front());
-    rewind_queue_.pop_front();
-    if (found == fetches_.end() || !found->second.queued) continue;
-    Fetch& fetch = found->second;
-    fetch.has_rewind_place = true;
-    ++rewinds_running_;
-    rewind_bytes_running_ += fetch.ref.located.object.size;
-    start_fetch(fetch);
+  const auto can_start = [this](const auto& each) {
+    return !each.second.waiting.empty() && has_rewind_place(each.first);
+  };
+  for (auto next = std::ranges::find_if(rewinds_, can_start); next != rewinds_.end();
+       next = std::ranges::find_if(rewinds_, can_start)) {
+    std::deque<Digest>& waiting = next->second.waiting;
+    const auto found = fetches_.find(waiting.front());
+    const bool still_waits = found != fetches_.end() && found->second.queued;
+    if (still_waits && !make_room(found->second.ref.located.object.size)) {
+      room_timer_ = context_.scheduler.after(kBetweenLooksForRoom, [this] { start_queued_rewinds(); });
+      return;
+    }
+    waiting.pop_front();
+    if (still_waits) take_rewind_place(found->second, next->first);
   }
 }
 
+void Filler::take_rewind_place(Fetch& fetch, Queue queue) {
+  if (queue == Queue::kDisk && !disk_->can_read(fetch.ref.digest())) return ask_parents(fetch);
+  Rewinds& rewinds = rewinds_.at(queue);
+  ++rewinds.running;
+  rewinds.bytes_running += fetch.ref.located.object.size;
+  fetch.place = queue;
+  fetch.room = bodies_.charge(fetch.ref.located.object.size);
+  queue == Queue::kDisk ? read_from_disk(fetch) : start_fetch(fetch);
+}
+
 void Filler::leave_rewind_place(Fetch& fetch) {
-  if (!std::exchange(fetch.has_rewind_place, false)) return;
-  --rewinds_running_;
-  rewind_bytes_running_ -= fetch.ref.located.object.size;
+  const std::optional<Queue> place = std::exchange(fetch.place, std::nullopt);
+  if (!place) return;
+  Rewinds& rewinds = rewinds_.at(*place);
+  --rewinds.running;
+  rewinds.bytes_running -= fetch.ref.located.object.size;
+  fetch.room.reset();
 }
 
 void Filler::on_success(Fetch& fetch, const VerifiedBody& verified, bool spare) {
   const Instant now = context_.scheduler.now();
   spare |= fetch.ref.located.is_part;
-  const VerifiedBody body = fetch.reads_disk ? verified : verified.for_sending();
+  make_room(verified.bytes().size());
+  const VerifiedBody body = verified.for_sending().keeping(bodies_.charge(verified.bytes().size()));
   const bool is_guest =
       !fetch.reads_disk && fetch.ref.name.format != timeline::Format::kPage && !should_keep_(body.digest());
   store_.put(body, {fetch.ref.live(), now, Listing::of(fetch.ref), is_guest}, spare);
   // A key does not belong on the disk that has the segments which it opens.
-  if (disk_ && !spare && !is_guest && fetch.ref.name.format != timeline::Format::kKey)
+  if (disk_ && !spare && !is_guest && !may_hold_a_key(fetch.ref, body))
     disk_->put(body, Listing::of(fetch.ref));
   if (is_late(fetch, now)) late_until_ = now + kLateCountsFor;
   fill_time_.Observe(to_seconds(now - fetch.began));

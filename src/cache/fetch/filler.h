@@ -3,7 +3,8 @@
 //
 // Invariants: an object has at most one fetch, which belongs to the cache and not to a request. Every waiter
 // is answered exactly once, by that fetch. Rewinds queue for as many places as the path needs, and
-// live fetches never queue.
+// live fetches never queue. A body counts against the node's memory from its place in a queue until its last
+// reply has gone, also after eviction, and a rewind gets no place while there is no room.
 // A segment that has just had parts is made of those.
 // Belongs to one loop.
 #pragma once
@@ -19,6 +20,7 @@
 #include "cache/replication/readiness.h"
 #include "cache/store/disk_cache.h"
 #include "cache/store/page_cache.h"
+#include "cache/store/spare_memory.h"
 #include "cache/store/store.h"
 
 namespace tidewave::cache {
@@ -39,11 +41,20 @@ struct FillPolicy {
 class Filler {
  public:
   using Done = std::function<void(Result<VerifiedBody>)>;
+  // Each queue of rewinds has places of its own. A fetch that waits for another cache of its tier must not
+  // hold a place which that cache's fetches wait for in turn.
+  enum class Queue : std::uint8_t {
+    kTierAbove,
+    kDisk,
+    kTopShield,     // Of the second keeper.
+    kOtherShields,  // Of a shield that is no keeper.
+    kSite,          // The owner queues it for the uplink, so only memory limits these.
+  };
   struct Plan {
     Route route;
-    bool spare = false;      // As in Store::put.
-    bool last = false;       // Of the live objects, as the first plan for a fetch says, or demote().
-    bool from_site = false;  // A rewind that its owner in the site will queue, so it takes no place here.
+    bool spare = false;  // As in Store::put.
+    bool last = false;   // Of the live objects, as the first plan for a fetch says, or demote().
+    Queue queue = Queue::kTierAbove;
   };
   struct Want {
     bool awaited = true;   // A player is waiting, here or further down.
@@ -77,7 +88,9 @@ class Filler {
 
   // Call with each new state. It gives up on, and now and then frees, what the timeline no longer lists.
   void follow(const timeline::State& state);
-  void set_memory_limit(std::uint64_t limit);
+  // Bodies and pages that are under way or in use may take `spare` bytes beyond the store's `limit`. If they
+  // need more, the store shrinks.
+  void set_memory_limit(std::uint64_t limit, std::uint64_t spare = kUsualSpareMemory);
   // `disk` must outlive this. Call it once, before any fetch.
   void use_disk(Disk& disk, std::uint64_t limit) {
     disk_ = std::make_unique<DiskCache>(context_.scheduler, disk, metrics_, limit);
@@ -141,12 +154,19 @@ class Filler {
     std::optional<bool> last;
     bool queued = false;      // It has yet to start, and is not waiting for its timer.
     bool is_stopped = false;  // By demote(). Only a player can start it again.
-    bool has_rewind_place = false;
+    std::optional<Queue> place;
+    MemoryTally::Charge room;  // While it has a place.
     bool reads_disk = false;
     std::vector<ObjectRef> parts;  // If it waits for these, and asks no parent itself.
     std::optional<Error> failure;  // Set while it is kept only to refuse requests.
     std::unique_ptr<HedgedFetch> running;
     Handle timer;
+  };
+
+  struct Rewinds {
+    std::deque<Digest> waiting;  // May name fetches that have since left it.
+    std::size_t running = 0;
+    std::uint64_t bytes_running = 0;
   };
 
   void join(const ObjectRef& ref, Waiter waiter, Want want);
@@ -156,7 +176,10 @@ class Filler {
   void read_from_disk(Fetch& fetch);
   void ask_parents(Fetch& fetch);
   void queue_rewind(Fetch& fetch);
-  bool has_rewind_place() const;
+  void enqueue(Fetch& fetch, Queue queue);
+  std::size_t queued_rewinds() const;
+  bool has_rewind_place(Queue queue) const;
+  bool make_room(std::uint64_t size);
   void queue_after(Duration wait, Fetch& fetch);
   void start_fetch(Fetch& fetch);
   void drop_unlisted(const timeline::State& state);
@@ -166,6 +189,7 @@ class Filler {
   bool is_late(const Fetch& fetch, Instant now) const;
   bool round_takes_too_long(const Fetch& fetch, Instant now) const;
   void start_queued_rewinds();
+  void take_rewind_place(Fetch& fetch, Queue queue);
   void leave_rewind_place(Fetch& fetch);
   void on_success(Fetch& fetch, const VerifiedBody& verified, bool spare);
   void on_failure(Fetch& fetch, const Error& error);
@@ -188,9 +212,11 @@ class Filler {
 
   timeline::State state_;
   std::map<Digest, Fetch> fetches_;
-  std::deque<Digest> rewind_queue_;  // May name fetches that have since left it.
-  std::size_t rewinds_running_ = 0;
-  std::uint64_t rewind_bytes_running_ = 0;
+  std::map<Queue, Rewinds> rewinds_;
+  MemoryTally bodies_;  // Stored or not, and the rewinds that have a place.
+  std::uint64_t store_limit_ = 0;
+  std::uint64_t spare_memory_ = 0;
+  Handle room_timer_;
   Instant next_sweep_;
   std::map<std::string, Instant> live_channels_;
   Instant late_until_ = Instant::min();

@@ -191,5 +191,30 @@ TEST_F(FillerTest, RewindsQueueAndTheLiveEndDoesNot) {
   EXPECT_EQ(served, 101);
 }
 
+TEST_F(FillerTest, BodiesThatRepliesHoldCountAfterEvictionAndHoldUpOnlyRewinds) {
+  constexpr std::size_t kSize = 100'000;
+  filler->set_memory_limit(10 * kSize, 5 * kSize);
+  for (int count = 0; count < 40; ++count) broadcast.publish(0, kSize);
+  std::vector<Bytes> replies;
+  for (timeline::Number number = 0; number < 25; ++number) {
+    filler->get(broadcast.ref(0, number),
+                [&](const Result<VerifiedBody>& body, Lookup) { replies.push_back(body.value().bytes()); });
+  }
+  world.run_for(5s);
+  EXPECT_EQ(replies.size(), 15);
+  EXPECT_LT(time_to_get(broadcast.publish(0, kSize)), 100ms);
+  replies.clear();
+  world.run_for(1s);
+  EXPECT_EQ(replies.size(), 10);
+}
+
+TEST_F(FillerTest, RewindsDoNotEachWaitAfreshForAnOriginWhoseDiskHangs) {
+  first.read_time = 1h;
+  for (int count = 0; count < 210; ++count) broadcast.publish();
+  for (timeline::Number number = 0; number < 200; ++number) ask(broadcast.ref(0, number));
+  world.run_for(2s);
+  EXPECT_EQ(served, 200);
+}
+
 }  // namespace
 }  // namespace tidewave::cache

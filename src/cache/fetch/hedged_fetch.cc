@@ -450,6 +450,8 @@ bool HedgedFetch::running() const {
 }
 
 Duration HedgedFetch::patience_with(const Attempt& attempt) const {
+  // Rewinds share a few places, so waiting afresh for a hung source each time would cap their rate.
+  if (!ref_.live() && context_.links.is_mute(attempt.source.address)) return kPatienceWithMute;
   const UsualTime& usual = context_.usual_time(ref_);
   const Duration distance = context_.origins_distance;
   if (attempt.source.tier == Tier::kOrigin) {
@@ -460,8 +462,6 @@ Duration HedgedFetch::patience_with(const Attempt& attempt) const {
     const Duration left = urgency_.patience - (attempt.progress.began - attempts_.front().progress.began);
     return usual.patience(std::max(left, kLeastOriginPatience), distance);
   }
-  // Rewinds share a few places, so waiting afresh for a hung cache each time would cap their rate.
-  if (!ref_.live() && context_.links.is_mute(attempt.source.address)) return kPatienceWithMute;
   // A neighbour is given the time for a hedge of its own.
   const Duration least = urgency_.patience * (attempt.source.tier == Tier::kNeighbour ? 2 : 1);
   return std::max(usual.patience(least, distance), usual.known() ? 0s : route_.front().first_patience);

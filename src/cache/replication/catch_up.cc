@@ -18,9 +18,11 @@ constexpr Duration kLongestDownload = 1h;
 }  // namespace
 
 void CatchUp::hear(const Update& update, const Address& sender) {
+  if (entry_bytes_ > snapshot_bytes_ + kMostExtraEntryBytes) return give_up();
   const std::span<const Bytes> fresh = update.after(collected_);
   entries_.insert(entries_.end(), fresh.begin(), fresh.end());
   collected_ += fresh.size();
+  for (const Bytes& entry : fresh) entry_bytes_ += sizeof(Bytes) + entry.size();
   const Instant now = scheduler_.now();
   const auto moving = std::ranges::count_if(
       downloads_, [&](const auto& one) { return one.second.moved_at > now - kMovingFor; });
@@ -29,8 +31,15 @@ void CatchUp::hear(const Update& update, const Address& sender) {
   download(sender);
 }
 
+void CatchUp::give_up() {
+  if (decoding_) return;
+  downloads_.clear();
+  silence_ = scheduler_.after(0s, [this] { finish(fail("it comes more slowly than the timeline grows")); });
+}
+
 void CatchUp::download(const Address& parent) {
-  const auto moved = [this, parent](std::size_t) {
+  const auto moved = [this, parent](std::size_t received) {
+    snapshot_bytes_ = std::max(snapshot_bytes_, received);
     downloads_[parent].moved_at = scheduler_.now();
     await_bytes();
   };

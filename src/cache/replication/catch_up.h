@@ -20,6 +20,8 @@ class CatchUp {
   // More than 1,000 channels of six renditions need for a day. The transport also keeps it to what fits in
   // this machine's memory.
   static constexpr std::size_t kLargestSnapshot = std::size_t{64} << 30;
+  // The entries collected may take this much more than has come of the snapshot. Then it fails.
+  static constexpr std::size_t kMostExtraEntryBytes = 64 << 20;
 
   // The encoded entries that follow on the snapshot come with it. The callee may destroy this object.
   using Done = std::function<void(Result<timeline::State> snapshot, std::deque<Bytes> entries)>;
@@ -31,6 +33,7 @@ class CatchUp {
   // The newest entry collected.
   timeline::Position collected() const { return collected_; }
   // Takes what entries it lacks, and asks the sender for a snapshot unless enough others are sending one.
+  // It fails only later, so it never destroys this object.
   void hear(const Update& update, const Address& sender);
 
  private:
@@ -39,6 +42,7 @@ class CatchUp {
     Instant moved_at = Instant::min();
   };
 
+  void give_up();
   void download(const Address& parent);
   void await_bytes();
   void on_response(const Address& parent, const Result<http::Response>& response);
@@ -48,6 +52,8 @@ class CatchUp {
   Transport& transport_;
   timeline::Position collected_;
   std::deque<Bytes> entries_;  // The last is at collected_.
+  std::size_t entry_bytes_ = 0;
+  std::size_t snapshot_bytes_ = 0;  // Of the download that has got furthest.
   Done done_;
   std::map<Address, Download> downloads_;
   Handle silence_;

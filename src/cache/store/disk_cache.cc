@@ -19,6 +19,7 @@ constexpr std::size_t kMostReads = 256;
 constexpr std::uint64_t kMostBytesInWrites = 64 << 20;
 // Twice what 256 channels of six renditions expire between two sweeps.
 constexpr std::size_t kMostRemovals = 16384;
+constexpr Duration kBetweenListings = 30s;
 
 std::string file_path(const Digest& digest, Listing listing) {
   return fmt::format("{:02x}/{}-{:x}-{}", digest.bytes[0], digest.hex(), listing.event, listing.position);
@@ -37,18 +38,25 @@ DiskCache::DiskCache(Scheduler& scheduler, Disk& disk, metrics::Registry& metric
       bytes_gauge_(metrics.gauge(kDiskBytes)),
       hits_(metrics.counter(kDiskHits)),
       errors_(metrics.counter(kDiskErrors)) {
-  list_folder(0);
+  for (unsigned folder = 0; folder < kFolders; ++folder) unlisted_folders_.insert(folder);
+  list_from(0);
 }
 
-void DiskCache::list_folder(unsigned folder) {
-  if (folder == kFolders) return;
+void DiskCache::list_from(unsigned first) {
+  const auto next = unlisted_folders_.lower_bound(first);
+  if (next == unlisted_folders_.end()) {
+    next_listing_ = scheduler_.now() + kBetweenListings;
+    return;
+  }
+  next_listing_ = Instant::max();
+  const unsigned folder = unlisted_folders_.extract(next).value();
   disk_.list(Disk::Lane::kBackground, fmt::format("{:02x}", folder),
              [this, folder](const Result<std::vector<Disk::File>>& files) {
-               if (!files) complain(files.error().message);
+               if (!files) list_again(folder, files.error());
                for (const Disk::File& file : files.value_or(std::vector<Disk::File>()))
                  adopt(fmt::format("{:02x}/{}", folder, file.name), file.size);
                evict_down_to(limit_);
-               list_folder(folder + 1);
+               list_from(folder + 1);
              });
 }
 
@@ -61,7 +69,7 @@ void DiskCache::adopt(const std::string& path, std::uint64_t size) {
   if (path != file_path(digest, listing)) return;
   const auto known = index_.find(digest);
   if (known == index_.end()) return add(items_.begin(), digest, listing, size, true);
-  if (known->second->listed->first != listing) remove_file(path);
+  if (known->second->listed->first != listing) remove_file(digest, listing);
 }
 
 bool DiskCache::can_read(const Digest& digest) const {
@@ -96,7 +104,7 @@ void DiskCache::read(const Digest& digest, Found found) {
   const auto check = [this, digest, finish](const Result<std::optional<Bytes>>& file) {
     if (!file) return finish(fail(file.error()));
     scheduler_.offload(Scheduler::Lane::kShort, [bytes = file->value_or(Bytes()), digest, finish] {
-      return [finish, body = VerifiedBody::check(bytes, digest)] {
+      return [finish, body = VerifiedBody::check(bytes.for_sending(), digest)] {
         body ? finish(*body) : finish(fail("a file is gone, or has wrong bytes"));
       };
     });
@@ -114,7 +122,7 @@ void DiskCache::put(const VerifiedBody& body, Listing listing) {
               [this, digest = body.digest(), listing, cost](const Result<>& written) {
                 bytes_in_writes_ -= cost;
                 const auto item = index_.find(digest);
-                if (item == index_.end()) return remove_file(file_path(digest, listing));
+                if (item == index_.end()) return remove_file(digest, listing);
                 item->second->is_written = true;
                 if (written) return;
                 complain(written.error().message);
@@ -126,6 +134,7 @@ void DiskCache::put(const VerifiedBody& body, Listing listing) {
 
 void DiskCache::sweep(const timeline::State& state) {
   if (state.position() == 0) return;  // The timeline is not known yet.
+  if (scheduler_.now() >= next_listing_) list_from(0);
   for (const Digest& digest :
        unlisted(by_listing_, state, kMostRemovals - std::min(kMostRemovals, removals_)))
     erase(digest);
@@ -148,19 +157,25 @@ void DiskCache::erase(const Digest& digest) {
   const auto entry = index_.extract(digest);
   if (!entry) return;
   const Items::iterator item = entry.mapped();
-  if (item->is_written) remove_file(file_path(digest, item->listed->first));
+  if (item->is_written) remove_file(digest, item->listed->first);
   bytes_ -= item->cost;
   bytes_gauge_.Set(static_cast<double>(bytes_));
   by_listing_.erase(item->listed);
   items_.erase(item);
 }
 
-void DiskCache::remove_file(std::string path) {
+void DiskCache::remove_file(const Digest& digest, Listing listing) {
   ++removals_;
-  disk_.remove(Disk::Lane::kBackground, std::move(path), [this](const Result<>& removed) {
-    --removals_;
-    if (!removed) complain(removed.error().message);
-  });
+  disk_.remove(Disk::Lane::kBackground, file_path(digest, listing),
+               [this, folder = digest.bytes[0]](const Result<>& removed) {
+                 --removals_;
+                 if (!removed) list_again(folder, removed.error());
+               });
+}
+
+void DiskCache::list_again(unsigned folder, const Error& cause) {
+  unlisted_folders_.insert(folder);
+  complain(cause.message);
 }
 
 void DiskCache::complain(std::string_view cause) {

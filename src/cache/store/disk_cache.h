@@ -7,6 +7,7 @@
 #include <functional>
 #include <list>
 #include <map>
+#include <set>
 
 #include "base/metrics.h"
 #include "base/ports.h"
@@ -29,7 +30,7 @@ class DiskCache {
   void read(const Digest& digest, Found found);
   // Does nothing if the disk is behind with its writes.
   void put(const VerifiedBody& body, Listing listing);
-  // Deletes what `state` no longer lists.
+  // Deletes what `state` no longer lists, also if that has failed before.
   void sweep(const timeline::State& state);
 
   std::uint64_t bytes() const { return bytes_; }
@@ -42,13 +43,14 @@ class DiskCache {
   };
   using Items = std::list<Item>;  // The next to be evicted comes first.
 
-  void list_folder(unsigned folder);
+  void list_from(unsigned first);
+  void list_again(unsigned folder, const Error& cause);
   void adopt(const std::string& path, std::uint64_t size);
   void add(Items::iterator before, const Digest& digest, Listing listing, std::uint64_t size,
            bool is_written);
   void evict_down_to(std::uint64_t bytes);
   void erase(const Digest& digest);
-  void remove_file(std::string path);
+  void remove_file(const Digest& digest, Listing listing);
   void complain(std::string_view cause);
 
   Scheduler& scheduler_;
@@ -65,6 +67,8 @@ class DiskCache {
   std::uint64_t bytes_in_writes_ = 0;
   std::size_t reads_ = 0;  // Also those that have timed out.
   std::size_t removals_ = 0;
+  std::set<unsigned> unlisted_folders_;  // They may have files that the index lacks.
+  Instant next_listing_ = Instant::max();
   Instant next_complaint_ = Instant::min();
 };
 

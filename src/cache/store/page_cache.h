@@ -7,6 +7,7 @@
 #include <mutex>
 #include <unordered_map>
 
+#include "base/memory_tally.h"
 #include "cache/store/object_ref.h"
 #include "timeline/archive.h"
 
@@ -17,10 +18,15 @@ class PageCache {
  public:
   using Shared = std::shared_ptr<const timeline::Page>;
 
-  // Takes a sixteenth of the memory that segments may, but enough for the playlist of a whole day.
-  void size_by(std::uint64_t cache_memory);
+  // Takes a sixteenth of the memory that segments may, but enough for the playlist of a whole day. Pages in
+  // use may take `spare_memory`, if that is more.
+  void size_by(std::uint64_t cache_memory, std::uint64_t spare_memory);
   Shared find(const Digest& digest);
-  void put(const timeline::Object& object, Shared page);
+  // Room for a page that is to be fetched, the same for all who want it. Null if pages in use leave none.
+  MemoryTally::Charge reserve(const timeline::Object& object);
+  Shared put(const timeline::Object& object, timeline::Page page, MemoryTally::Charge room);
+  // Of the pages that are cached, awaited or in use.
+  std::uint64_t bytes() const { return held_.bytes(); }
 
  private:
   struct Item {
@@ -29,9 +35,14 @@ class PageCache {
     Shared page;
   };
 
+  void evict_for(std::uint64_t cost);
+
   std::mutex mutex_;
   std::uint64_t limit_ = 0;
-  std::uint64_t bytes_ = 0;
+  std::uint64_t limit_in_use_ = 0;
+  std::uint64_t cached_ = 0;
+  MemoryTally held_;
+  std::unordered_map<Digest, std::weak_ptr<const void>> reserved_;
   std::list<Item> items_;  // The next to be evicted comes first.
   std::unordered_map<Digest, std::list<Item>::iterator> index_;
 };

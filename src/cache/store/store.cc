@@ -87,8 +87,18 @@ void Store::age_live_end(Instant now) {
 }
 
 void Store::evict_old(std::uint64_t room) {
-  while (bytes_ > live_bytes_ && bytes_ + room > limit_)
-    evict_oldest(old_.empty() || guest_bytes_ > limit_ / 16 ? guests_ : old_);
+  while (bytes_ > live_bytes_ && bytes_ + room > limit_) evict_oldest(next_to_evict());
+}
+
+bool Store::evict_one(Instant now) {
+  age_live_end(now);
+  if (bytes_ == live_bytes_) return false;
+  evict_oldest(next_to_evict());
+  return true;
+}
+
+Store::Items& Store::next_to_evict() {
+  return old_.empty() || guest_bytes_ > limit_ / 16 ? guests_ : old_;
 }
 
 void Store::evict_oldest(Items& items) {

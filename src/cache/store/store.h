@@ -38,6 +38,8 @@ class Store {
   void put(const VerifiedBody& body, Use use, bool spare = false);
 
   void set_limit(std::uint64_t limit);
+  // Evicts one body that is not of the live end. False if there is none.
+  bool evict_one(Instant now);
   // Drops spare copies that are no longer live, and whatever `state` does not list.
   void sweep(const timeline::State& state, Instant now);
 
@@ -58,6 +60,7 @@ class Store {
   Items& list_of(const Item& item);
   void move_to_end(Items::iterator item, std::optional<Instant> live_until);
   void evict_old(std::uint64_t room);
+  Items& next_to_evict();
   void evict_oldest(Items& items);
   void erase(Items::iterator item);
 

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kTextKeptFor = 10s;
 // Of one loop: about fifty playlists of four hours. Others are written for each request.
 constexpr std::size_t kMostTextKept = 32 << 20;
+// Of one loop. Any session can make up ranges, and each that waits to be written keeps a state.
+constexpr std::size_t kMostUnwritten = 1024;
 
 }  // namespace
 
@@ -24,6 +26,9 @@ void ArchivePlaylists::serve(const timeline::State& state, PendingRequest& pendi
       manifest::playlist_version(*event, pending.where.view(state)).value_or(manifest::PlaylistVersion())};
   auto text = find(key);
   const bool is_new = text == texts_.end();
+  if (is_new && key.id.range && unwritten_ >= kMostUnwritten)
+    return context_.answer(pending,
+                           error_reply(503, "too many playlists by time are waiting", "Retry-After: 1\r\n"));
   if (is_new) text = texts_.try_emplace(key).first;
   text->second.asked_at = now;
   if (const auto& replies = text->second.replies)
@@ -32,7 +37,13 @@ void ArchivePlaylists::serve(const timeline::State& state, PendingRequest& pendi
   const bool gzip = pending.options.gzip;
   text->second.waiting.emplace_back(std::move(pending));
   if (!is_new) return;
-  const auto job = std::make_shared<Job>(Job{key, state, std::move(headers), gzip});
+  ++unwritten_;
+  read_pages(std::make_shared<Job>(Job{key, state, std::move(headers), gzip}));
+}
+
+void ArchivePlaylists::read_pages(const std::shared_ptr<Job>& job) {
+  const Key& key = job->key;
+  const timeline::Event* event = job->state.event(key.id.channel, key.id.event);
   const auto attempt = [job, event](const timeline::PageSource& pages) {
     const PlaylistId& id = job->key.id;
     job->excerpt = id.is_dash && id.range
@@ -61,8 +72,10 @@ void ArchivePlaylists::on_pages_read(const std::shared_ptr<Job>& job, const Resu
   const auto& [event, view] = *job->excerpt;
   const bool is_short = job->key.is_delta && !event.ended && !(view.bounds && view.bounds->is_closed);
   if (is_short) return finish(job->key, job->write());
+  if (!is_writing_) return write_off_the_loop(job);
+  // It would keep its pages' slots, which the page cache counts only while it has them.
+  job->excerpt.reset();
   to_write_.push_back(job);
-  write_next();
 }
 
 ArchivePlaylists::Text ArchivePlaylists::Job::write() const {
@@ -79,21 +92,23 @@ ArchivePlaylists::Text ArchivePlaylists::Job::write() const {
   return text;
 }
 
+void ArchivePlaylists::write_off_the_loop(const std::shared_ptr<const Job>& job) {
+  is_writing_ = true;
+  context_.loop.offload(Scheduler::Lane::kLong, [this, job] {
+    return [this, job, text = job->write()] {
+      is_writing_ = false;
+      write_next();
+      finish(job->key, text);
+    };
+  });
+}
+
 void ArchivePlaylists::write_next() {
-  for (; !is_writing_ && !to_write_.empty(); to_write_.pop_front()) {
-    const std::shared_ptr<const Job> job = to_write_.front();
-    if (std::ranges::all_of(texts_.at(job->key).waiting, &ParkedRequest::is_over)) {
-      texts_.erase(job->key);
-      continue;
-    }
-    is_writing_ = true;
-    context_.loop.offload(Scheduler::Lane::kLong, [this, job] {
-      return [this, job, text = job->write()] {
-        is_writing_ = false;
-        write_next();
-        finish(job->key, text);
-      };
-    });
+  while (!is_writing_ && !to_write_.empty()) {
+    const std::shared_ptr<Job> job = std::move(to_write_.front());
+    to_write_.pop_front();
+    const bool is_unwanted = std::ranges::all_of(texts_.at(job->key).waiting, &ParkedRequest::is_over);
+    is_unwanted ? refuse(job->key, {}) : read_pages(job);
   }
 }
 
@@ -102,6 +117,7 @@ void ArchivePlaylists::finish(const Key& key, Text written) {
   const std::shared_ptr<TextReplies> replies = written.replies;
   written.asked_at = context_.loop.now();
   bytes_ += written.size;
+  --unwritten_;
   const std::vector<ParkedRequest> waiting = std::exchange(text->second, std::move(written)).waiting;
   for (auto older = texts_.lower_bound({key.id, key.is_delta}); older != text;)
     older = older->second.replies ? forget(older) : std::next(older);
@@ -112,6 +128,7 @@ void ArchivePlaylists::finish(const Key& key, Text written) {
 }
 
 void ArchivePlaylists::refuse(const Key& key, const http::Response& response) {
+  --unwritten_;
   const std::vector<ParkedRequest> waiting = std::move(texts_.extract(key).mapped().waiting);
   for (const ParkedRequest& parked : waiting) {
     if (const auto pending = parked.get()) context_.answer(*pending, response);

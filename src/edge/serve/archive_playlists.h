@@ -59,7 +59,9 @@ class ArchivePlaylists {
   };
 
   Texts::iterator find(const Key& key);
+  void read_pages(const std::shared_ptr<Job>& job);
   void on_pages_read(const std::shared_ptr<Job>& job, const Result<>& read);
+  void write_off_the_loop(const std::shared_ptr<const Job>& job);
   void write_next();
   void finish(const Key& key, Text written);
   void refuse(const Key& key, const http::Response& response);
@@ -69,7 +71,8 @@ class ArchivePlaylists {
   cache::PageReader& pages_;
   Texts texts_;
   std::size_t bytes_ = 0;
-  std::deque<std::shared_ptr<Job>> to_write_;
+  std::size_t unwritten_ = 0;
+  std::deque<std::shared_ptr<Job>> to_write_;  // Without their excerpts.
   bool is_writing_ = false;
 };
 

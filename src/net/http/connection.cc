@@ -326,6 +326,9 @@ bool Connection::age(Duration elapsed) {
 
   // A slow reader can take minutes to make room in the socket, so only the kernel sees its progress.
   const std::size_t undelivered = socket_.undelivered();
+  // A reply that only the kernel still has is being sent all the same.
+  const bool is_sending = undelivered > 0 && (phase_ == Phase::kClose || phase_ == Phase::kIdle);
+  if (is_sending && waited_ - elapsed < service_.options.limits.send_silence) return true;
   if (undelivered > 0 && phase_ != Phase::kHead &&
       undelivered < std::exchange(last_undelivered_, undelivered)) {
     waited_ = {};

@@ -402,5 +402,19 @@ TEST_F(ServerTest, OneThatTakesHalfTheLoopIsNotStarvedByLongTasks) {
   EXPECT_LT(tasks, kClients * 3 / 4);
 }
 
+TEST_F(ServerTest, APauseDoesNotCutAReplyThatOnlyTheKernelStillHas) {
+  constexpr std::size_t kSize = 300'000;
+  options.limits.idle_time = 100ms;
+  options.limits.unsent_in_kernel = 0;
+  start();
+  RawClient closing(loop, server->port());
+  RawClient staying(loop, server->port());
+  closing.send(get(fmt::format("/bytes/{}", kSize), "Connection: close\r\n"));
+  staying.send(get(fmt::format("/bytes/{}", kSize)));
+  idle_for(7s);
+  EXPECT_EQ(closing.reply().body.size(), kSize);
+  EXPECT_EQ(staying.reply().body.size(), kSize);
+}
+
 }  // namespace
 }  // namespace tidewave::net

@@ -284,10 +284,16 @@ void ObjectStore::finish_write(const Digest& digest, const Result<>& result) {
 }
 
 void ObjectStore::remove_file(const Digest& digest) {
+  const std::uint64_t size = index_.contains(digest) ? index_.at(digest).size : 0;
   forget(digest);
   removals_.insert(digest);
-  disk_.remove(Disk::Lane::kBackground, path_of(digest), [this, digest](const Result<>& result) {
-    if (!result) log::warn("an object cannot be removed", {{"cause", result.error().message}});
+  disk_.remove(Disk::Lane::kBackground, path_of(digest), [this, digest, size](const Result<>& result) {
+    if (!result) {
+      log::warn("an object cannot be removed", {{"cause", result.error().message}});
+      // It takes room until a later discard() succeeds.
+      if (index_.try_emplace(digest, Copy{.size = size, .touched = scheduler_.now(), .good = false}).second)
+        bytes_ += size;
+    }
     removals_.erase(digest);
     if (writing(digest)) begin_write(digest);
   });

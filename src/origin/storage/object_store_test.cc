@@ -109,5 +109,17 @@ TEST(Origin, OriginsThatCannotOpenFilesKeepTheirCopies) {
   for (std::size_t at = 0; at < kOrigins; ++at) EXPECT_EQ(trio.figure(at, "copies_missing"), 0);
 }
 
+TEST_F(Store, AFileThatCannotBeDeletedStaysCountedAndCanBeDiscardedAgain) {
+  open();
+  ASSERT_TRUE(put());
+  for (const bool fails : {true, false}) {
+    host.disk().removals_fail = fails;
+    store.value().discard(body.digest(), Instant::max());
+    world.run_for(1s);
+    EXPECT_EQ(store.value().bytes(), fails ? body.bytes().size() : 0);
+    EXPECT_EQ(host.disk().image().contains(path), fails);
+  }
+}
+
 }  // namespace
 }  // namespace tidewave::origin

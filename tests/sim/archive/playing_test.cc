@@ -191,5 +191,25 @@ TEST_F(Sealed, ADeltaSkipsAnAdBreakInTheFormThatItsPlayerReads) {
               HasSubstr("DISCONTINUITY-SEQUENCE:1\n" + skip));
 }
 
+TEST_F(Sealed, MadeUpRangesDoNotQueueWithoutLimit) {
+  start();
+  publish(100);
+  const std::string playlist = join(between(20, 30));
+  const std::size_t milliseconds = playlist.rfind("000");
+  std::map<int, int> statuses;
+  std::vector<Handle> calls;
+  for (int nth = 0; nth < 2000; ++nth) {
+    const std::string target = std::string(playlist).replace(milliseconds - 1, 4, fmt::format("{:04}", nth));
+    calls.push_back(
+        client.send({"edge-0", 80}, {.target = target, .timeout = 30s},
+                    [&](const Result<http::Response>& reply) { ++statuses[reply.value().status]; }));
+  }
+  world.run_for(20s);
+  EXPECT_GE(statuses[200], 1024);
+  EXPECT_GT(statuses[503], 0);
+  EXPECT_EQ(statuses[200] + statuses[503], 2000);
+  EXPECT_EQ(get("edge-0", playlist).status, 200);
+}
+
 }  // namespace
 }  // namespace tidewave::sim

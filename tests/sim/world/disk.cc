@@ -67,6 +67,7 @@ void MemoryDisk::rename(Lane /*lane*/, std::string from, std::string to, Done do
 
 void MemoryDisk::remove(Lane /*lane*/, std::string path, Done done) {
   const auto effect = [=, this]() -> Result<> {
+    if (removals_fail) return fail("{}: Read-only file system", path);
     names_.erase(path);
     if (host_.world().chance(0.9)) synced_names_.erase(path);  // The rest come back after a power cut.
     return {};

@@ -42,6 +42,7 @@ class MemoryDisk : public Disk {
   Duration listing_time{};  // What a large folder adds to a listing.
   bool full = false;        // Writes store part of their content and fail.
   bool unreadable = false;  // Reads fail, though the files are sound.
+  bool removals_fail = false;
 
  private:
   struct Inode {
