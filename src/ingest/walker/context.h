@@ -20,6 +20,9 @@ inline Duration end_of(const Slot& slot) {
   return slot.placement.start + slot.duration;
 }
 
+// A packager may cut subtitles long before their time, so they do not show how far a run has come.
+bool is_subtitles(const timeline::Track& slots);
+
 template <class Map, class Key>
 auto* find(Map& map, const Key& key) {
   const auto found = map.find(key);
@@ -49,7 +52,8 @@ class Context {
   const Role& role(RunId run, std::string_view path) const;
 
   Period* period(std::uint64_t id) const;
-  // How far the tracks have listed the last period: any of them, or only the main ones.
+  // How far the tracks have listed the last period: any of them, or only the main ones. Subtitles that
+  // are far ahead do not count.
   Duration live_edge(bool only_main = false) const;
   // Whether no track has a slot in the last period yet.
   bool is_last_period_empty() const;

@@ -41,7 +41,8 @@ class Wait {
     // Since when another track has had the time, and since when a variant has: only then do viewers wait for
     // it.
     StreamClock listed = next_ == nullptr ? kNever : next_->opened;
-    StreamClock needed = listed;
+    StreamClock needed = has_period_ended() ? listed : kNever;
+    StreamClock passed = needed;  // By a track that shows the time.
     const Duration covered = spot_.start + (missing_ != nullptr || later_
                                                 ? spot_.duration / 2
                                                 : std::max(spot_.duration / 2, spot_.duration - kTolerance));
@@ -49,15 +50,31 @@ class Wait {
       StreamClock since = kNever;
       for_each_media(context_.slots(track), period_, covered, [&](const Slot& slot) { since = slot.added; });
       listed = std::min(listed, since);
+      if (!shows_time(context_.slots(track))) continue;
+      passed = std::min(passed, since);
       if (since < needed && context_.role(period_.run, path).is_main) needed = since;
     }
-    if (listed == kNever) return std::nullopt;
+    if ((missing_ != nullptr || later_ ? listed : passed) == kNever) return std::nullopt;
     const bool is_due =
-        context_.is_ending ? has_more() : context_.reached(std::min(deadline(listed, needed), limit(listed)));
+        context_.is_ending ? has_more() : context_.reached(std::min(deadline(listed, needed), limit(passed)));
     return is_due ? std::optional(spot_) : std::nullopt;
   }
 
  private:
+  // Whether that track's slots show that this one's time has come.
+  bool shows_time(const timeline::Track& other) const {
+    return !is_subtitles(other) || is_subtitles(context_.slots(context_.program.tracks.at(spot_.path)));
+  }
+
+  bool has_period_ended() const {
+    if (next_ == nullptr) return false;
+    if (next_->cause != Period::Cause::kTag || context_.program.air != period_.run) return true;
+    return std::ranges::any_of(context_.program.tracks, [&](const auto& each) {
+      const timeline::Track& other = context_.slots(each.second);
+      return other.newest().placement.discontinuity_sequence > period_.id && shows_time(other);
+    });
+  }
+
   // As the packager listed it, else as its family is cut, else as usual.
   void measure(Duration shortfall) {
     const auto own =
@@ -83,6 +100,7 @@ class Wait {
 
   // When it lags too far. The time in which nothing of its run came is no lag.
   StreamClock limit(StreamClock listed) const {
+    if (listed == kNever) return kNever;
     if (!may_be_in_backlog()) return listed + kMostLag;
     const StreamClock limit = std::max(listed + kMostLag, context_.air()->steady_since + kPatience);
     return goes_on_until(limit) ? limit : kNever;
@@ -217,6 +235,7 @@ const Slot* twin_of(const Context& context, std::string_view path, const Period&
     const Slot& before = slots.has(own.next - 1) ? slots.at(own.next - 1) : slot;
     if (before.placement.family != last.family || slot.placement.discontinuity_sequence != period.id)
       continue;
+    if (period.end && slot.placement.start + kTolerance >= period.end && is_subtitles(slots)) continue;
     const bool is_sibling = share_ladder(context, period.run, path, other);
     // Each run may cut its renditions anew.
     const Feed* feed = context.feed(period.run, path);

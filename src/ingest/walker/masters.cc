@@ -132,12 +132,21 @@ std::size_t rendition_count(const auto& master) {
   return master.variants.size() + master.alternatives.size();
 }
 
+// A ladder's name begins with its video codecs.
+bool is_audio_variant(const auto& variant) {
+  return variant.ladder.starts_with('/');
+}
+
 // Shaka Packager begins each run with masters that name only the streams that it has seen so far. It has seen
-// them all when a variant has gone on by two segments.
-bool may_still_grow(const timeline::Event& event, const timeline::Master& part, const Master& master) {
+// them all when a variant has gone on by two segments. Audio can do so before the first key frame.
+bool may_still_grow(const Context& context, const timeline::Master& part, const Master& master) {
+  const timeline::Event& event = *context.event();
   if (event.master ? rendition_count(part) >= rendition_count(*event.master) : !master.playlist->grows)
     return false;
   return std::ranges::none_of(part.variants, [&](const timeline::Variant& variant) {
+    if (is_audio_variant(variant) && master.playlist->grows &&
+        !context.reached(context.air()->heard + kAudioOnlyWait))
+      return false;
     const timeline::Track& track = *event.tracks[variant.track];
     const auto is_new = [&](Number number) {
       return track.has(number) && (!event.master || (track.at(number).kind == Slot::Kind::kSegment &&
@@ -145,6 +154,23 @@ bool may_still_grow(const timeline::Event& event, const timeline::Master& part, 
     };
     return is_new(track.next - 1) && is_new(track.next - 2);
   });
+}
+
+// Whether the event's first master would lack video that may be about to come. Long GOPs bring it well after
+// the audio, and then one variant after the other.
+bool awaits_video(const Context& context) {
+  if (context.event()->master) return false;
+  const Feeds& feeds = context.state.feeds.at(context.program.air);
+  if (std::ranges::all_of(feeds, [](const auto& each) { return each.second.kind > media::Kind::kVideo; }))
+    return !context.reached(context.air()->heard + kAudioOnlyWait);
+  StreamClock first = kNever;
+  for (const auto& [path, feed] : feeds) {
+    const Track* track = find(context.program.tracks, path);
+    if (track == nullptr || feed.kind != media::Kind::kVideo) continue;
+    const timeline::Track& slots = context.slots(*track);
+    first = std::min(first, slots.at(slots.first).added);
+  }
+  return first != kNever && !context.reached(first + kPatience);
 }
 
 // A new one replaces the last only if the media could be read, as it would say no more.
@@ -266,14 +292,12 @@ Roles roles_of(const State& state, const Run& run) {
   const Feeds& feeds = state.feeds.at(run.start.id);
   Roles roles;
   if (const Master* master = master_of(state, run)) {
-    // A ladder's name begins with its video codecs.
-    const auto is_audio = [](const ListedRendition& variant) { return variant.ladder.starts_with('/'); };
     const std::vector<ListedRendition>& variants = master->playlist->variants;
     const bool has_video = std::ranges::any_of(variants, [&](const ListedRendition& variant) {
-      return !is_audio(variant) && !variant.ladder.starts_with("unknown");
+      return !is_audio_variant(variant) && !variant.ladder.starts_with("unknown");
     });
     for (const ListedRendition& variant : variants) {
-      roles[std::string(path_in(feeds, variant))] = {!has_video || !is_audio(variant),
+      roles[std::string(path_in(feeds, variant))] = {!has_video || !is_audio_variant(variant),
                                                      variant.ladder.empty() ? variant.family : variant.ladder,
                                                      variant.bandwidth};
     }
@@ -347,6 +371,24 @@ bool has_left_its_master(const Context& context) {
          !owes_a_playlist(context, since);
 }
 
+bool strands_sessions(const Context& context, std::string_view path) {
+  const Program& program = context.program;
+  const Track& dropped = *find(program.tracks, path);
+  const Master* master = master_of(context.state, *context.air());
+  if (master == nullptr || program.master_stale || is_subtitles(context.slots(dropped))) return false;
+  const timeline::Master named = available_part(program, *master->playlist);
+  return std::ranges::none_of(program.tracks, [&](const auto& each) {
+    const Track& track = each.second;
+    const timeline::Track& slots = context.slots(track);
+    const Period* first = context.period(slots.at(slots.first).placement.discontinuity_sequence);
+    const bool is_older = first == nullptr || first->run != program.air;
+    const bool is_kept = context.feed(program.air, each.first) != nullptr ||
+                         std::ranges::count(named.variants, track.id, &timeline::Variant::track) > 0 ||
+                         std::ranges::count(named.alternatives, track.id, &timeline::Alternative::track) > 0;
+    return is_older && is_kept && !is_subtitles(slots) && track.ladder.empty() == dropped.ladder.empty();
+  });
+}
+
 bool awaits_next_event(const Context& context) {
   return left_master_at(context) <= context.now();
 }
@@ -356,7 +398,6 @@ void publish_master(Context& context) {
   const timeline::Event* event = context.event();
   if (event == nullptr || !program.master_stale) return;
   const Feeds& feeds = context.state.feeds.at(program.air);
-  const auto is_audio = [](const auto& each) { return each.second.kind > media::Kind::kVideo; };
   const Master* master = master_of(context.state, *context.air());
   timeline::Master offer;
   const bool may_be_stale =
@@ -365,10 +406,10 @@ void publish_master(Context& context) {
   if (master == nullptr || (may_be_stale && (names_video_as_audio(*master->playlist, feeds) ||
                                              names_other_video(context, *master->playlist)))) {
     // Players read a master once, so one that the packager may yet send is worth the wait.
-    const Duration wait = std::ranges::all_of(feeds, is_audio) ? kAudioOnlyWait : kMasterPatience;
     // A run that is older than the event has had that time, and only its playlists have to come round.
-    if (!context.reached(
-            std::clamp(context.air()->heard + wait, program.opened + kPatience, program.opened + wait)))
+    if (!context.reached(std::clamp(context.air()->heard + kMasterPatience, program.opened + kPatience,
+                                    program.opened + kMasterPatience)) ||
+        awaits_video(context))
       return;
     if (!event->master) program.offered.reset();
     if (!program.offered) offer = made_master(*event);
@@ -378,10 +419,10 @@ void publish_master(Context& context) {
         newest_entry_at(feeds) + kDoubt < master->came && changes_codec(context, *master->playlist);
     if (is_opaque(feeds) && (may_be_next_runs || names_another_codec(context, program.air))) return;
     offer = available_part(program, *master->playlist);
-    const bool may_grow = !offer.variants.empty() && may_still_grow(*event, offer, *master);
+    const bool may_grow = !offer.variants.empty() && may_still_grow(context, offer, *master);
     if (may_grow && event->master && !context.is_ending) return;
     const bool is_whole = rendition_count(offer) == rendition_count(*master->playlist) && !may_grow;
-    if (!is_whole && !context.reached(program.opened + kMasterPatience)) return;
+    if (!is_whole && (!context.reached(program.opened + kMasterPatience) || awaits_video(context))) return;
     if (!offer.variants.empty()) program.offered = text_of(master->label);
   }
   program.master_stale = false;

@@ -29,7 +29,10 @@ bool renames_all(const State& state, RunId run);
 // Whether the run on air has long fed no offered variant, but another playlist that no master names.
 bool has_left_its_master(const Context& context);
 
-// Whether its new playlists are held back for that.
+// Whether the run on air has dropped the track, and leaves sessions from before it nothing to play instead.
+bool strands_sessions(const Context& context, std::string_view path);
+
+// Whether the new playlists of the run on air are held back, as it may have left its master.
 bool awaits_next_event(const Context& context);
 
 // Sets the event's master if that is due.

@@ -196,11 +196,28 @@ class Placer {
   }
 
   // A feed with no clock may go on with its next number when the others have long gone on without it.
-  Duration start_after_pause(const Mark& last, const Mark& mark) {
+  std::optional<Duration> start_after_pause(const Mark& last, Mark mark) {
     const auto is_far_ahead = [&](const Mark& other) { return other.start > last.end() + kMostLag; };
     if (std::ranges::none_of(others(), is_far_ahead)) return last.end();
+    mark.made = made_in_backlog(feed_.pending.find(mark.sequence));
+    if (mark.made - last.made - mark.duration <= kMostLag) return last.end();
+    if (awaits_backlog()) return std::nullopt;
     feed_.doubted = true;
     return by_arrival(mark, last);
+  }
+
+  // The entries that follow it show how old it is.
+  StreamClock made_in_backlog(Entries::const_iterator entry) const {
+    StreamClock made = entry->second.made;
+    Duration after{};
+    for (Sequence next = entry->first + 1; ++entry != feed_.pending.end() && entry->first == next; ++next)
+      made = std::min(made, entry->second.made - (after += entry->second.entry.duration));
+    return made;
+  }
+
+  // Whether the feed's next entry may yet come early, and show that those before it are overdue.
+  bool awaits_backlog() const {
+    return !context_.reached(feed_.fed + std::min(feed_.usual * 3 / 4, kPatience - kDoubt));
   }
 
   // For consecutive entries that follow none: the feed's first, or those after playlists that were lost.
@@ -210,10 +227,7 @@ class Placer {
     for (; whole != stop && !whole->second.is_whole(); ++whole) before += whole->second.entry.duration;
     if (whole == stop) return;
     Mark mark = mark_of(whole->first, whole->second);
-    // In a backlog, the entries after it show how old it is.
-    Duration after{};
-    for (auto later = std::next(whole); later != stop; ++later)
-      mark.made = std::min(mark.made, later->second.made - (after += later->second.entry.duration));
+    mark.made = made_in_backlog(whole);
     if (!run_.first) {
       first->second.start = 0s;
       run_.first = mark_of(first->first, first->second);
@@ -253,6 +267,8 @@ class Placer {
       // Each rendition's dates may come from its own reading of the clock.
       if (!is_numbered || mark.timestamp || abs(*clocked - start) >= shortest() / 2) start = *clocked;
       feed_.doubted = false;
+    } else if (!is_numbered && lag(numbered, arrived) > most_lag && !feed_.own_numbers && awaits_backlog()) {
+      return;
     } else if (last) {
       if (!is_numbered) start = start_after_loss(*last, mark, has_tag(*whole), before, arrived);
     } else if (abs(arrived - before) <= std::min(half(), kPatience)) {

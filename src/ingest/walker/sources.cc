@@ -418,6 +418,10 @@ bool change_air(Context& context) {
         program.air_source == run.start.source ? Notice::Kind::kRestarted : Notice::Kind::kSwitched,
         fmt::format("source {}", run.start.source));
   }
+  for (auto& [path, track] : program.tracks) {
+    const Role& role = context.role(program.air, path);
+    std::tie(track.ladder, track.bandwidth) = std::tie(role.ladder, role.bandwidth);
+  }
   close_open_segments(context, choice->cause == Cause::kTakeover ? Fate::kStandingBy : Fate::kPassed);
   const Duration end = program.periods.empty()          ? 0s
                        : choice->cause == Cause::kStart ? context.live_edge()

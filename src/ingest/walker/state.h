@@ -133,10 +133,13 @@ struct Period {
 struct Track {
   timeline::TrackId id = 0;
   Duration shortfall{};  // How much less it has listed than the periods before its own have lasted.
+  // As in the Role that it had in the last run to leave the air with one for it.
+  std::string ladder;
+  std::uint64_t bandwidth = 0;
 
   bool operator==(const Track&) const = default;
 
-  TIDEWAVE_TAGS(Track, (1, id), (2, shortfall));
+  TIDEWAVE_TAGS(Track, (1, id), (2, shortfall), (3, ladder), (4, bandwidth));
 };
 
 // The newest master under one label.

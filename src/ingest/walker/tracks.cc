@@ -269,8 +269,7 @@ class Cursor {
     if (pending.segment && !fits_event(*pending.segment)) {
       if (!is_at_start_ && track_ != nullptr && next_period() == nullptr)
         return context_.begin_period(period_->run, Cause::kTag, reach_, reach_);
-      context_.next_event_from = std::min(context_.next_event_from.value_or(period_->id), period_->id);
-      return false;
+      return ask_for_next_event();
     }
     Spot spot = spot_of(pending);
     const bool is_moved = begins_with_period();
@@ -297,6 +296,12 @@ class Cursor {
            (feed_->doubted || std::chrono::abs(mark.start - period_->start) < half());
   }
 
+  // False, as the track does not move.
+  bool ask_for_next_event() {
+    context_.next_event_from = std::min(context_.next_event_from.value_or(period_->id), period_->id);
+    return false;
+  }
+
   bool fits_event(const Segment& segment) const {
     if (track_ == nullptr) return true;
     return can_follow(context_.slots(*track_).newest(), segment) &&
@@ -312,6 +317,9 @@ class Cursor {
 
   bool fill(const Spot& spot, const Pending* missing) {
     if (close_torn_segment(context_, spot)) return true;
+    if (feed_ == nullptr && is_at_start_ && period_->run == context_.program.air && !context_.is_ending &&
+        !lender_for(context_, spot) && strands_sessions(context_, path_))
+      return ask_for_next_event();
     leave_last_period(spot);
     list_filler(context_, spot);
     if (missing == nullptr) return true;

@@ -1,0 +1,90 @@
+// Players read a master once, so they must get a whole one, and be served when a later run has another.
+#include <gmock/gmock.h>
+
+#include "support/scripted_runs.h"
+
+namespace tidewave::ingest {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+class OtherLadder : public testing::Test, public ScriptedRuns {
+ protected:
+  std::size_t events() const { return state().channel(channel)->events.size(); }
+};
+
+TEST_F(OtherLadder, StandsInForAVariantThatItDrops) {
+  play("main.1", 0, {{"v1", "2*3"}, {"v2", "2*3"}, {"v3", "2*3"}});
+  play("main.2", 7, {{"v1", "2*40"}, {"v2", "2*40"}});
+  play("backup.1", 87, {{"v1", "2*10"}});
+  finish();
+  EXPECT_EQ(events(), 1);
+  EXPECT_THAT(listing("v3"),
+              testing::AllOf(HasSubstr("main.1:v3:4 | main.2:v2:7"), HasSubstr("main.2:v2:85 |"),
+                             HasSubstr("backup.1:v1:101"), Not(HasSubstr("gap"))));
+}
+
+TEST_F(OtherLadder, StandsInForVariantsThatItRenames) {
+  play("main.1", 0, {{"v1", "2*3"}, {"v2", "2*3"}});
+  play("main.2", 7, {{"vlow", "2*15"}, {"vhigh", "2*15"}});
+  finish();
+  EXPECT_THAT(listing("v1"), HasSubstr("main.1:v1:4 | main.2:vlow:7 main.2:vlow:9"));
+  EXPECT_THAT(listing("v2"), testing::AllOf(HasSubstr("main.2:vhigh:31"), Not(HasSubstr("gap"))));
+}
+
+TEST_F(OtherLadder, ThatLeavesSessionsNoSoundBeginsAnEvent) {
+  play("main.1", 0, {{"v", "2*3"}, {"a", "2*3"}});
+  play("main.2", 7, {{"v", "2*15"}, {"audio", "2*15"}});
+  finish();
+  EXPECT_EQ(events(), 2);
+  EXPECT_THAT(listing("v") + listing("audio"), Not(HasSubstr("gap")));
+  ASSERT_TRUE(event().master);
+  EXPECT_THAT(refusals, testing::IsEmpty());
+}
+
+TEST_F(OtherLadder, ThatDropsALanguageOrSubtitlesKeepsTheEvent) {
+  play("main.1", 0, {{"v", "2*3"}, {"a1", "2*3"}, {"a2", "2*3"}, {"s", "2*3"}});
+  play("main.2", 7, {{"v", "2*15"}, {"a1", "2*15"}});
+  finish();
+  EXPECT_EQ(events(), 1);
+}
+
+class FirstMaster : public testing::Test, public ScriptedRuns {
+ protected:
+  FirstMaster() { has_media = true; }
+
+  std::size_t variants_offered_first() {
+    world.run_until([&] { return has_event() && event().master; }, 30s);
+    return event().master ? event().master->variants.size() : 0;
+  }
+};
+
+TEST_F(FirstMaster, HasAllVariantsOfLongGops) {
+  for (const bool is_made : {false, true}) {
+    channel = is_made ? "made" : "sent";
+    if (is_made) master = "";
+    play("main.1", 0, {{"a", "2*10"}, {"v1", "10*2"}, {.name = "v2", .lengths = "10*2", .delay = 0.3}});
+    EXPECT_EQ(variants_offered_first(), 2) << channel;
+    finish();
+  }
+}
+
+TEST_F(FirstMaster, OfShakaPackagerWaitsForTheVideoOfAFeedThatRuns) {
+  const std::string audio_only =
+      "#EXTM3U\n## Generated with https://github.com/shaka-project/shaka-packager version v3\n"
+      "#EXT-X-STREAM-INF:BANDWIDTH=1000,CODECS=\"mp4a.40.2\"\na.m3u8\n";
+  master = audio_only;
+  play("main.1", 0, {{"a", "0.5 2*9"}});
+  master = audio_only + "#EXT-X-STREAM-INF:BANDWIDTH=2000,CODECS=\"avc1.64001f\"\nv.m3u8\n";
+  play("main.1", 4, {{"v", "0.5 2*7"}});
+  EXPECT_EQ(variants_offered_first(), 2);
+  finish();
+  channel = "radio";
+  master = audio_only;
+  play("main.1", 0, {{"a", "2*10"}});
+  EXPECT_EQ(variants_offered_first(), 1);
+}
+
+}  // namespace
+}  // namespace tidewave::ingest
