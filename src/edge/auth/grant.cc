@@ -40,7 +40,7 @@ std::string Grants::write(std::string_view channel, const Grant& grant, WallTime
   return claims + signer_.sign(channel, claims);
 }
 
-Grant Grants::read(std::string_view channel, std::string_view text, WallTime now) const {
+Grant Grants::read(std::string_view channel, std::string_view text, std::optional<WallTime> now) const {
   Grant grant{.hops = read_hops(text)};
   if (text.size() <= Signer::kSignatureSize) return grant;
   std::string_view claims = text.substr(0, text.size() - Signer::kSignatureSize);
@@ -51,7 +51,7 @@ Grant Grants::read(std::string_view channel, std::string_view text, WallTime now
   std::optional<std::string> token = sealer_.open(claims, sealed);
   if (!token || claims.empty()) return grant;
   const std::int64_t expires = parse_number<std::int64_t>(claims.substr(1), 16).value_or(0);
-  if (expires <= seconds_of(now)) return grant;
+  if (now && expires <= seconds_of(*now)) return grant;
   return {std::move(grant.hops), true, claims.front() == '1', std::move(*token),
           WallTime(std::chrono::seconds(expires))};
 }

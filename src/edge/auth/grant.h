@@ -46,7 +46,8 @@ class Grants {
   explicit Grants(std::span<const std::string> keys) : signer_(keys, "grant"), sealer_(keys) {}
 
   std::string write(std::string_view channel, const Grant& grant, WallTime now) const;
-  Grant read(std::string_view channel, std::string_view text, WallTime now) const;
+  // Without `now`, its age does not count.
+  Grant read(std::string_view channel, std::string_view text, std::optional<WallTime> now) const;
 
  private:
   Signer signer_;

@@ -128,6 +128,9 @@ Join Redirector::read_unchecked_join(const http::Request& request, std::string_v
             .grant = grant ? grants_.read(channel, *grant, loop_.wall_time()) : Grant{},
             .stays = has_flag(request, "stay"),
             .read_at = loop_.now()};
+  // A grant may seem old because its writer's clock is slow. Its token has an expiry of its own.
+  if (grant && !join.grant.is_valid)
+    join.grant.access_token = grants_.read(channel, *grant, std::nullopt).access_token;
   join.token_is_in_url = has_flag(request, "entry");
   join.access_token = join.token_is_in_url || join.grant.access_token.empty() ? access_token_of(request)
                                                                               : join.grant.access_token;
@@ -298,7 +301,7 @@ std::string Redirector::cors_headers_for(const http::Request& request, const Rou
       request.header("Origin") == "null" &&
       (!route.token.empty()
            ? has_flag(request, kVia)
-           : grants_.read(route.channel, request.query(kGrant).value_or(""), loop_.wall_time()).is_valid);
+           : grants_.read(route.channel, request.query(kGrant).value_or(""), std::nullopt).is_valid);
   return edge::cors_headers_for(request, redirected ? "null" : std::string_view(origins));
 }
 

@@ -132,6 +132,16 @@ TEST_F(PaidChannel, BindingHoldsForSessionsThatBeganBeforeIt) {
   EXPECT_EQ(status_from("192.0.3.1", playlist), 403);
 }
 
+TEST_F(PaidChannel, ARedirectByASlowClockCarriesTheTokenUntilThatExpires) {
+  const std::string redirected =
+      fmt::format("{}?grant={}", kMaster,
+                  Grants(here().configuration.keys.session)
+                      .write("match", {.access_token = token("fan")}, here().host.wall_time() - 1h));
+  EXPECT_EQ(get(redirected).status, 200);
+  here().host.wall_offset += 11min;
+  EXPECT_EQ(get(redirected).status, 403);
+}
+
 TEST_F(PaidChannel, ABoundSessionWorksOnlyInItsNetwork) {
   configure_all(
       [](Configuration& configuration) { configuration.channels["match"].bind_session = "network"; });
