@@ -43,6 +43,7 @@ struct Session {
   bool is_script = false;           // Its player runs in a web page.
   std::chrono::seconds lifetime{};  // The channel's `session_lifetime` when it began.
   bool is_low_latency = false;
+  std::optional<std::uint32_t> audience;  // Of an access token that is not carried: see session_checker.h.
 
   bool operator==(const Session&) const = default;
 };

@@ -16,6 +16,10 @@ std::optional<timeline::RevocationKey> account_of(std::string_view channel, std:
   return subject.empty() ? std::nullopt : std::optional(timeline::subject_key(channel, subject));
 }
 
+std::uint32_t audience_mark(std::string_view audience) {
+  return XXH32(audience.data(), audience.size(), 0);
+}
+
 void SessionChecker::reconfigure(const std::shared_ptr<const Configuration>& configuration) {
   if (configuration->keys != configuration_->keys) {
     *this = SessionChecker(configuration);
@@ -63,6 +67,9 @@ Result<CheckedSession> SessionChecker::verify(std::string_view channel, std::str
   if (session.lifetime > lifetime) session.expiry.time -= session.lifetime - lifetime;
   if (settings.require_entry && !session.has_access)
     return fail("this channel needs an access token, and the session began without one");
+  if (settings.require_entry && session.audience &&
+      session.audience != audience_mark(settings.entry_audience))
+    return fail("the session began with an access token for another audience: start from master.m3u8");
 
   // Where a shared secret makes access tokens, whoever has an edge has that too.
   if (settings.require_entry && (!proof.empty() || !access_tokens_.takes_shared_secret(channel))) {

@@ -20,6 +20,9 @@ struct CheckedSession {
 // None for no subject.
 std::optional<timeline::RevocationKey> account_of(std::string_view channel, std::string_view subject);
 
+// Stands for an `entry_audience` in a session.
+std::uint32_t audience_mark(std::string_view audience);
+
 class SessionChecker {
  public:
   explicit SessionChecker(const std::shared_ptr<const Configuration>& configuration)

@@ -130,6 +130,8 @@ std::string AccessControl::issue(const PendingRequest& newcomer, Session session
     session.access_token = join.access_token;
   } else {
     session.subject = newcomer.subject;
+    if (session.has_access)
+      session.audience = audience_mark(context_.configuration->channel(join.channel).entry_audience);
   }
   // A paying viewer plays on if `bind_session` is turned on later.
   if (session.has_access || context_.configuration->channel(join.channel).binds_sessions())

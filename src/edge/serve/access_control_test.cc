@@ -142,6 +142,16 @@ TEST_F(PaidChannel, ARedirectByASlowClockCarriesTheTokenUntilThatExpires) {
   EXPECT_EQ(get(redirected).status, 403);
 }
 
+TEST_F(PaidChannel, ANewAudienceEndsSessionsUnderASharedSecretToo) {
+  const std::string secret(32, 's');
+  configure_all([&](Configuration& configuration) { configuration.keys.access = {secret}; });
+  const std::string playlist = join(master(
+      make_access_token(JwsKey::read_line(secret).value(), {"match", here().host.wall_time() + 10min})));
+  EXPECT_THAT(statuses_everywhere({playlist}), Each(200));
+  configure_all([](Configuration& configuration) { configuration.channels["match"].entry_audience = "new"; });
+  EXPECT_THAT(statuses_everywhere({playlist}), Each(403));
+}
+
 TEST_F(PaidChannel, ABoundSessionWorksOnlyInItsNetwork) {
   configure_all(
       [](Configuration& configuration) { configuration.channels["match"].bind_session = "network"; });
