@@ -17,15 +17,13 @@ constexpr Duration kTimeToConfirm = 2s;
 // Until then an edge that has left may still get the timeline, from a node that has not taken the change.
 constexpr Duration kTimeToShutOut = 10s;
 
-// An edge that is stopped takes a fresh timeline before it serves again.
-NodeList those_behind(Orders& orders, const NodeList& edges, double position) {
+// Those whose ports are closed are added to `closed` instead, as there is no use in waiting for them.
+NodeList those_behind(Orders& orders, const NodeList& edges, double position, NodeList& closed) {
   const auto reports = orders.reports(edges);
   NodeList behind;
   for (std::size_t i = 0; i < edges.size(); ++i) {
-    const bool is_safe = reports[i]
-                             ? position > 0 && figure(reports[i]->status.figures, "position") >= position
-                             : is_stopped(reports[i].error());
-    if (!is_safe) behind.push_back(edges[i]);
+    if (reports[i] && position > 0 && figure(reports[i]->status.figures, "position") >= position) continue;
+    (!reports[i] && is_stopped(reports[i].error()) ? closed : behind).push_back(edges[i]);
   }
   return behind;
 }
@@ -50,19 +48,25 @@ void confirm_at_edges(Orders& orders, const config::Cluster& cluster, const std:
   // An edge that lacks the order last had a fresh timeline before it was given.
   const auto lease_end = ordered_at + lease;
   const auto deadline = std::chrono::steady_clock::now() + kTimeToConfirm;
-  NodeList behind = those_behind(orders, running.with_role(config::Role::kEdge), position);
+  NodeList closed;
+  NodeList behind = those_behind(orders, running.with_role(config::Role::kEdge), position, closed);
   // A hung edge can make one round outlast the deadline, and the others' answers are then out of date.
   for (bool is_last = false; !behind.empty() && !is_last;) {
     std::this_thread::sleep_for(100ms);
     is_last = std::chrono::steady_clock::now() >= deadline;
-    behind = those_behind(orders, behind, position);
+    behind = those_behind(orders, behind, position, closed);
   }
   const bool knows_all = membership && !origins.empty();
   if (!knows_all) say("Not confirmed by any joined edges, as no origin has listed them.");
+  std::ranges::copy(closed, std::back_inserter(behind));
   if (behind.empty()) return say("Every {} edge has confirmed it.", knows_all ? "running" : "other");
   say("Not confirmed by {}. An edge that is cut off may go on serving what it had of {} until its lease "
       "ends, by {:%F %T} UTC.",
       names_of(behind), channel, fmt::gmtime(std::chrono::system_clock::to_time_t(lease_end + 1s)));
+  if (!closed.empty())
+    say("Connections to {} are refused. An edge that is stopped will obey when it starts, but a firewall "
+        "looks the same.",
+        names_of(closed));
 }
 
 }  // namespace tidewave::ops

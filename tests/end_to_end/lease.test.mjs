@@ -46,3 +46,10 @@ test("take-down and revoke name the edges that have not confirmed", async (t) =>
   const began = Date.parse(`${ends}Z`) - 30 * 60_000;
   assert.ok(before <= began && began <= Date.now() + 1000, ends);
 });
+
+test("an edge whose port is closed has not confirmed an order", async (t) => {
+  const cluster = await Cluster.start(t, { shields: 1 });
+  await RandomChannel.start(cluster);
+  await cluster.edges[0].kill();
+  assert.match(await cluster.command("take-down", "match"), /Not confirmed by edge-0\.[^]*firewall/);
+});
