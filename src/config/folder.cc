@@ -29,6 +29,7 @@ std::string keys_revision(const Cluster& cluster, Role role) {
   for (const std::string& name : secrets_of(role)) {
     for (const std::string& key : read_keys(cluster, name).value_or(std::vector<std::string>()))
       all += fmt::format("{} {}\n", name, key);
+    all += retired_key_lines(read_retired_keys(cluster, name));
   }
   return revision_of(all);
 }

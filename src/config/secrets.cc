@@ -37,6 +37,29 @@ Result<std::vector<std::string>> read_keys(const Cluster& cluster, std::string_v
   return keys;
 }
 
+// A comment to read_keys(), which would take any other line for a shared secret.
+constexpr std::string_view kRetiredMark = "# Retired at ";
+
+edge::RetiredKeys read_retired_keys(const Cluster& cluster, std::string_view name) {
+  const std::string text = read_file(secret_path(cluster, name)).value_or("");
+  edge::RetiredKeys retired;
+  for (std::string_view rest = text; !rest.empty();) {
+    std::string_view line = trim(take_until(rest, '\n'));
+    if (!take_prefix(line, kRetiredMark)) continue;
+    const auto seconds = parse_number<std::uint32_t>(take_until(line, ' '));
+    if (seconds && edge::JwsKey::is_public_line(line))
+      retired.emplace_back(line, WallTime(std::chrono::seconds(*seconds)));
+  }
+  return retired;
+}
+
+std::string retired_key_lines(const edge::RetiredKeys& keys) {
+  std::string lines;
+  for (const auto& [key, at] : keys)
+    lines += fmt::format("{}{} {}\n", kRetiredMark, at.time_since_epoch() / 1s, key);
+  return lines;
+}
+
 Result<std::string> read_secret(const Cluster& cluster, std::string_view name) {
   return read_keys(cluster, name).map([](const std::vector<std::string>& keys) { return keys.front(); });
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "config/cluster.h"
+#include "edge/settings.h"
 
 namespace tidewave::config {
 
@@ -41,6 +42,9 @@ std::filesystem::path secret_path(const Cluster& cluster, std::string_view name)
 
 // The file's lines, without blank ones and comments. There is at least one.
 Result<std::vector<std::string>> read_keys(const Cluster& cluster, std::string_view name);
+// Those that the same file lists as retired, and their lines in it.
+edge::RetiredKeys read_retired_keys(const Cluster& cluster, std::string_view name);
+std::string retired_key_lines(const edge::RetiredKeys& keys);
 // The first of them.
 Result<std::string> read_secret(const Cluster& cluster, std::string_view name);
 

@@ -20,6 +20,8 @@
 
 namespace tidewave::edge {
 
+inline constexpr Duration kLongestSession = 366 * 24h;
+
 // Succeeds if `text` is empty, or a URL that a path can follow. The error names `setting`.
 Result<> check_base_url(std::string_view setting, std::string_view text);
 
@@ -171,7 +173,7 @@ struct ChannelSettings {
                 "The only countries in which it can be watched, like [\"PT\", \"ES\"]. \"ZZ\" stands for "
                 "addresses that "
                 "the edges' `country_database` does not know. Empty is everywhere.");
-    visit.duration("session_lifetime", session_lifetime, {1s, 366 * 24h},
+    visit.duration("session_lifetime", session_lifetime, {1s, kLongestSession},
                    "How long a session works after its master playlist was served.");
     visit.duration(
         "lease", lease, {10s, 24h},
@@ -183,10 +185,15 @@ struct ChannelSettings {
   }
 };
 
+// Public keys that admit nobody, but still prove the sessions that they began. With when each was retired,
+// latest first.
+using RetiredKeys = std::vector<std::pair<std::string, WallTime>>;
+
 // In each list the first key signs, and all verify. There is at least one session key.
 struct Keys {
   std::vector<std::string> session;
   std::vector<std::string> access;
+  RetiredKeys retired_access;
 
   bool operator==(const Keys&) const = default;
 };

@@ -81,11 +81,12 @@ Result<> give_to_joined_edges(const Cluster& cluster) {
 }
 
 Result<> set_keys(const Cluster& cluster, std::string_view file, const Keys& keys,
-                  bool last_is_next = false) {
+                  const edge::RetiredKeys& retired, bool last_is_next = false) {
   Keys lines = keys;
   if (last_is_next) lines.emplace(lines.end() - 1, kNextMark);
   const auto write = [&](std::string_view name, const Keys& text) {
-    return write_file(secret_path(cluster, name), fmt::format("{}\n", fmt::join(text, "\n")),
+    return write_file(secret_path(cluster, name),
+                      fmt::format("{}\n{}", fmt::join(text, "\n"), config::retired_key_lines(retired)),
                       config::Access::kOwner);
   };
   if (!is_ingest(file)) {
@@ -143,6 +144,18 @@ void say_what_a_thief_admits(const Cluster& cluster) {
   }
 }
 
+// Those of `keys` and of the retired ones that may have begun a session which still runs.
+edge::RetiredKeys kept_for_sessions(const Cluster& cluster, std::string_view file, const Keys& keys) {
+  const WallTime now = std::chrono::ceil<std::chrono::seconds>(std::chrono::system_clock::now());
+  edge::RetiredKeys kept;
+  for (const std::string& key : std::span(keys).subspan(1)) {
+    if (edge::JwsKey::is_public_line(key)) kept.emplace_back(key, now);
+  }
+  std::ranges::copy_if(read_retired_keys(cluster, file), std::back_inserter(kept),
+                       [&](const auto& one) { return one.second + edge::kLongestSession > now; });
+  return kept;
+}
+
 using Step = std::function<Result<>(const Cluster&)>;
 
 // The second step follows the first at once on one machine, and otherwise in the operator's next call.
@@ -181,14 +194,14 @@ Result<> rotate(const Cluster& cluster, const std::string& secret) {
         return written;
       keys->back() = pair.public_line;
     }
-    return set_keys(now, file, *keys, true);
+    return set_keys(now, file, *keys, read_retired_keys(now, file), true);
   };
   const auto use = [&](const Cluster& now) {
     const auto in_use = secret_path(now, is_pair ? config::secret::kEntryPrivateKey : file);
     if (is_pair && std::filesystem::exists(next_private)) std::filesystem::rename(next_private, in_use);
     keys->insert(keys->begin(), std::string(keys->back()));
     keys->pop_back();
-    return set_keys(now, file, *keys).map([&] {
+    return set_keys(now, file, *keys, read_retired_keys(now, file)).map([&] {
       say("The new key is {} {}. `tidewave rotate {} --retire` withdraws the old.",
           is_pair ? "in" : "the first line of", in_use.string(), secret);
     });
@@ -196,13 +209,25 @@ Result<> rotate(const Cluster& cluster, const std::string& secret) {
   return take_steps(cluster, has_next_key(cluster, file), add, use);
 }
 
-Result<> retire_old_keys(const Cluster& cluster, const std::string& secret) {
+Result<> retire_old_keys(const Cluster& cluster, const std::string& secret, bool end_sessions) {
   const std::string_view file = kFiles.at(secret);
   if (has_next_key(cluster, file))
     return fail("the new key is not in use yet; run `tidewave rotate {}` first", secret);
   return all_are_up_to_date(cluster)
-      .and_then([&] { return read_secret(cluster, file); })
-      .and_then([&](const std::string& key) { return set_keys(cluster, file, {key}); });
+      .and_then([&] { return read_keys(cluster, file); })
+      .and_then([&](const Keys& keys) -> Result<> {
+        if (end_sessions && (file != config::secret::kEntryKeys ||
+                             !std::ranges::all_of(keys, edge::JwsKey::is_public_line))) {
+          return fail(
+              "nothing was changed: --end-sessions is for the public keys of `entry`. To end other sessions, "
+              "rotate and retire `session`");
+        }
+        const auto kept = end_sessions ? edge::RetiredKeys() : kept_for_sessions(cluster, file, keys);
+        return set_keys(cluster, file, {keys.front()}, kept).map([&] {
+          if (!kept.empty())
+            say("Sessions that began with an old key play on. After a theft, add --end-sessions.");
+        });
+      });
 }
 
 Result<> replace_all_secrets(const Cluster& cluster) {

@@ -17,8 +17,9 @@ std::vector<std::string> shared_secrets();
 
 // Makes a new key, has every node accept it, and then puts it to use. Older keys are still accepted.
 Result<> rotate(const config::Cluster& cluster, const std::string& secret);
-// Refuses all keys but the one in use.
-Result<> retire_old_keys(const config::Cluster& cluster, const std::string& secret);
+// Refuses all keys but the one in use. Without `end_sessions`, an old key of `entry` still proves the
+// sessions that it began.
+Result<> retire_old_keys(const config::Cluster& cluster, const std::string& secret, bool end_sessions);
 
 // For when the operator's folder has been stolen. No node may be running. Settings and stored data stay.
 Result<> replace_all_secrets(const config::Cluster& cluster);

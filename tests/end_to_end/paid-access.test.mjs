@@ -150,6 +150,8 @@ test("the manual's backend signs with the cluster's key pair, which rotates with
     Promise.all([old, earlier.segment, later.segment].map(async (url) => (await ask(url)).status));
   assert.deepEqual(await statuses(), [200, 200, 200]);
   await cluster.command("rotate", "entry", "--retire");
+  assert.deepEqual(await statuses(), [403, 200, 200]);
+  await cluster.command("rotate", "entry", "--retire", "--end-sessions");
   assert.deepEqual(await statuses(), [403, 403, 200]);
 });
 

@@ -99,6 +99,14 @@ Result<AccessClaims> AccessTokens::check(std::string_view token, std::string_vie
   if (token.size() > kLongestToken) return fail("it is longer than {} bytes", kLongestToken);
   const ChannelSettings& settings = configuration_->channel(channel);
   Result<json> read = read_jwt(keys_of(settings), token);
+  WallTime retired_at = WallTime::max();
+  if (!now && settings.takes_shared_keys()) {
+    for (const auto& [line, at] : configuration_->keys.retired_access) {
+      if (read) break;
+      read = JwsKey::read_line(line).and_then([&](const JwsKey& key) { return read_jwt({&key, 1}, token); });
+      retired_at = at;
+    }
+  }
   if (!read) return fail(read.error());
   json& claims = *read;  // An absent claim reads as null.
   if (claims["channel"] != channel) return fail("its claim \"channel\" does not name this channel");
@@ -106,6 +114,7 @@ Result<AccessClaims> AccessTokens::check(std::string_view token, std::string_vie
       .and_then([&] { return check_times(claims["exp"], claims["nbf"], now); })
       .and_then([&] { return read_viewer(claims, settings); })
       .map([&](AccessClaims viewer) {
+        viewer.expires = std::min(viewer.expires, retired_at);
         viewer.is_proof = is_signed_with_private_key(token);
         return viewer;
       });

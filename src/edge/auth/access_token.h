@@ -38,7 +38,8 @@ class AccessTokens {
   explicit AccessTokens(std::shared_ptr<const Configuration> configuration)
       : configuration_(std::move(configuration)) {}
 
-  // Gives the token's claims, if it admits to this channel at `now`, or without that at any time.
+  // Gives the token's claims, if it admits to this channel at `now`, or without that ever did.
+  // A token has expired when its key was retired, at the latest.
   Result<AccessClaims> check(std::string_view token, std::string_view channel,
                              std::optional<WallTime> now) const;
   bool takes_shared_secret(std::string_view channel) const;

@@ -152,6 +152,23 @@ TEST_F(PaidChannel, ANewAudienceEndsSessionsUnderASharedSecretToo) {
   EXPECT_THAT(statuses_everywhere({playlist}), Each(403));
 }
 
+TEST_F(PaidChannel, ARetiredKeyProvesSessionsForOneLifetimeAndBeginsNone) {
+  const std::string playlist = join(master(token("fan")));
+  const auto retire = [&](Duration ago) {
+    configure_all([&](Configuration& configuration) {
+      configuration.keys.access = {JwsKey::make_pair().public_line};
+      configuration.keys.retired_access = {{pair.public_line, here().host.wall_time() - ago}};
+    });
+  };
+  shield.wall_time = here().host.wall_time();
+  publish();
+  retire(23h);
+  EXPECT_THAT(statuses_everywhere({playlist}), Each(200));
+  EXPECT_THAT(statuses_everywhere({master(token("fan"))}), Each(403));
+  retire(25h);
+  EXPECT_THAT(statuses_everywhere({playlist}), Each(403));
+}
+
 TEST_F(PaidChannel, ABoundSessionWorksOnlyInItsNetwork) {
   configure_all(
       [](Configuration& configuration) { configuration.channels["match"].bind_session = "network"; });
