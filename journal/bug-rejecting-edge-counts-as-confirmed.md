@@ -8,6 +8,6 @@
 
 **Fix.** Such an edge is named as not confirmed, with what that means if it is stopped.
 
-**Test.** "an edge whose port is closed has not confirmed an order" in `lease.test.mjs`.
+**Test.** The orders in `lease.test.mjs`, which had demanded that a killed edge goes unnamed.
 
 **Cost.** Edges that really are stopped are named too.

@@ -33,23 +33,17 @@ test("ffmpeg plays an ended event from cold caches while two origins are dead", 
 test("take-down and revoke name the edges that have not confirmed", async (t) => {
   const cluster = await Cluster.start(t, { shields: 1, edges: 3 });
   await RandomChannel.start(cluster);
-  await cluster.edges[2].kill();
   assert.match(
     await cluster.command("revoke", "match", "--session", "tv-1"),
     /Every running edge has confirmed/,
   );
+  await cluster.edges[2].kill();
+  assert.match(await cluster.command("revoke", "match", "--session", "tv-2"), /by edge-2\.[^]*firewall/);
   cluster.edges[1].pause();
   const before = Date.now();
   const [, ends] =
-    /Not confirmed by edge-1\..* by (.*) UTC/.exec(await cluster.command("take-down", "match")) ??
+    /Not confirmed by edge-1, edge-2\..* by (.*) UTC/.exec(await cluster.command("take-down", "match")) ??
     assert.fail();
   const began = Date.parse(`${ends}Z`) - 30 * 60_000;
   assert.ok(before <= began && began <= Date.now() + 1000, ends);
-});
-
-test("an edge whose port is closed has not confirmed an order", async (t) => {
-  const cluster = await Cluster.start(t, { shields: 1 });
-  await RandomChannel.start(cluster);
-  await cluster.edges[0].kill();
-  assert.match(await cluster.command("take-down", "match"), /Not confirmed by edge-0\.[^]*firewall/);
 });
