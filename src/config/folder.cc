@@ -42,8 +42,8 @@ std::string access_revision(const Cluster& cluster) {
     if (!node.joined_cell) all += node.public_key.value_or(PublicKey()).hex();
     if (node.role == Role::kOrigin) all += settings_of<origin::Settings>(cluster, node).api_key_sha256;
   }
-  constexpr std::array kRules{"require_entry", "entry_",       "ingest_key",
-                              "revoke_key",    "bind_session", "countries"};
+  constexpr std::array kRules{"require_entry", "entry_",           "ingest_key", "revoke_key", "bind_session",
+                              "countries",     "session_lifetime", "lease",      "web_origins"};
   for (const auto& [name, cdn] : cluster.cdns) all += cdn.key.hex();
   const auto add_rules = [&](std::string_view channel, const Values& values) {
     for (const auto& [name, value] : values) {

@@ -92,6 +92,12 @@ TEST_F(JoinedEdges, ViewersCanBeSentToThemAndTheFileWins) {
       joined_edge_name(std::string(64, 's'), "1111:2222:3333:4444:5555:6666:7777:8888", 65535)));
 }
 
+TEST(AccessRevision, CoversHowLongAndFromWhichPagesViewersMayWatch) {
+  for (const char* setting : {"session_lifetime", "lease", "web_origins"})
+    EXPECT_NE(access_revision({.channel_defaults = {{setting, std::string("1h")}}}), access_revision({}))
+        << setting;
+}
+
 TEST_F(JoinedEdges, RevokingShutsTheTokensCertificateOutAndLooksLikeNoEditOfTheFile) {
   const std::string revision = access_revision(cluster);
   join("10.0.0.1");
