@@ -101,6 +101,7 @@ test("push", { concurrency: true }, async (t) => {
       TIDEWAVE_CONFIG: cluster.config,
       KEY,
       KEY_ID,
+      PASSPHRASE: KEY,
     });
   }
 
@@ -156,7 +157,7 @@ test("push", { concurrency: true }, async (t) => {
     ...["srt", "rtmp"].map((scheme) =>
       t.test(`a sender of ${scheme} drops out, and comes back to the same event`, async (subtest) => {
         const port = await freePort();
-        const url = `${scheme}://127.0.0.1:${port}${scheme === "rtmp" ? "/live/match" : ""}`;
+        const url = `${scheme}://127.0.0.1:${port}${scheme === "rtmp" ? "/live/match" : `?passphrase=${KEY}`}`;
         const pushing = await recipe("SRT and RTMP", scheme, (text) =>
           scheme === "srt"
             ? text.replace("9710", `${port}`)
@@ -164,6 +165,10 @@ test("push", { concurrency: true }, async (t) => {
         );
         // SIGKILL would leave the shell's ffmpeg behind.
         subtest.after(() => pushing.stop("SIGTERM"));
+        if (scheme === "srt") {
+          await listening("udp", port);
+          await assert.rejects(workspace.start([...copy, "-f", "mpegts", url.split("?")[0]]).finished());
+        }
         for (const restarts of [/again/, /again[^]*again/]) {
           await listening(scheme === "srt" ? "udp" : "tcp", port);
           await workspace.start([...copy, "-f", scheme === "srt" ? "mpegts" : "flv", url]).finished();
