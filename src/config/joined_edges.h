@@ -8,6 +8,8 @@ namespace tidewave::config {
 
 // In Cluster::revoked, this begins the "host" of a token's certificate.
 inline constexpr std::string_view kInvitationHolder = "invitation ";
+// The common name of the certificate in every join token.
+inline constexpr const char* kJoinedCommonName = "joined edge";
 
 // Replaces the joined edges of `cluster`, which stand last, and revokes the certificates of revoked tokens.
 // The file wins: an edge that has a listed node's name or port is left out.

@@ -12,7 +12,7 @@ http::Response document(std::string_view type, std::string body) {
           .body = Bytes(std::move(body))};
 }
 
-// The holder of a token may read this port, and gets the files only by joining.
+// Without mutual TLS the holder of a token may read this port. It gets the files only by joining.
 std::string shown_membership(const timeline::State& state) {
   timeline::Membership membership = *state.membership();
   auto former = std::make_shared<std::vector<timeline::FormerEdge>>(*membership.former);

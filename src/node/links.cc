@@ -16,6 +16,12 @@ constexpr std::string_view kOtherVersion = "of another version of Tidewave; upgr
 constexpr Duration kRefusalShownFor = 30s;
 constexpr std::size_t kMostRefusalsShown = 16;
 
+// A join token's certificate says nothing of where its holder is, or of whether it may still join.
+net::TlsServerOptions for_control_port(net::TlsServerOptions options) {
+  options.files.refused_name = config::kJoinedCommonName;
+  return options;
+}
+
 }  // namespace
 
 Links::Links(net::Loop& loop, const Setup& setup, Credentials credentials)
@@ -35,6 +41,9 @@ Result<std::unique_ptr<Links>> Links::open(net::Loop& loop, const Setup& setup) 
     auto server = net::TlsServer::load((*tls)->server);
     if (!server) return fail(server.error());
     links->tls_server_ = std::move(*server);
+    server = net::TlsServer::load(for_control_port((*tls)->server));
+    if (!server) return fail(server.error());
+    links->control_tls_ = std::move(*server);
     links->tls_client_ = (*tls)->client;
   }
   links->transport_ =
@@ -68,6 +77,7 @@ Result<> Links::reload(const Setup& setup, const std::function<Result<>()>& relo
   }
   if (*tls) {
     if (auto renewed = tls_server_->reload((*tls)->server); !renewed) return renewed;
+    if (auto renewed = control_tls_->reload(for_control_port((*tls)->server)); !renewed) return renewed;
     *tls_client_ = *(*tls)->client;
   }
   return adopt(setup.cluster, earlier);
@@ -169,7 +179,7 @@ Result<> Links::serve_admin(http::Handler& handler) {
                       {.address = {settings_.admin_listen, self_.admin_port}, .use_reserve = true});
   if (!served || self_.control_port == 0) return served;
   return serve("control_port", handler,
-               {.address = {settings_.listen, self_.control_port}, .use_reserve = true, .tls = tls_server_})
+               {.address = {settings_.listen, self_.control_port}, .use_reserve = true, .tls = control_tls_})
       .map([this] { control_server_ = servers_.back().get(); });
 }
 

@@ -62,6 +62,7 @@ class Links final : public Transport, private http::Handler {
   std::map<std::string, Refusal, std::less<>> refused_;  // Nodes and hosts, and when each last called.
 
   std::shared_ptr<net::TlsServer> tls_server_;
+  std::shared_ptr<net::TlsServer> control_tls_;
   std::shared_ptr<net::TlsClient> tls_client_;
   std::unique_ptr<net::PooledTransport> transport_;
   std::optional<FormerPorts> calls_;  // Through `transport_`.

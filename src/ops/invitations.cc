@@ -113,8 +113,8 @@ Result<> complete(const Cluster& cluster, Invitation& wish) {
 Result<> add_certificate(const Cluster& cluster, JoinToken& token, Invitation& invitation) {
   if (!cluster.mutual_tls) return {};
   return read_authority(cluster).and_then([&](const net::Credential& authority) -> Result<> {
-    const auto made =
-        make_certificate(authority, "joined edge", {config::joined_certificate_name(invitation.site)});
+    const auto made = make_certificate(authority, config::kJoinedCommonName,
+                                       {config::joined_certificate_name(invitation.site)});
     if (!made) return fail(made.error());
     const auto serial = net::serial_of(made->certificate, authority.certificate);
     if (!serial)

@@ -1,7 +1,8 @@
 // A fleet that grows, and whose channels change, with no file copied: joined edges and the origins' API.
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
-import { readFile, writeFile } from "node:fs/promises";
+import { readFile, readdir, writeFile } from "node:fs/promises";
+import { Agent } from "node:https";
 import { test } from "node:test";
 
 import { HlsJs, openPage } from "./support/browser.mjs";
@@ -76,6 +77,24 @@ test("edges join a fleet under mutual TLS", async (t) => {
     assert.match(await operator.run(`${joinLine(24)} --dir fleet`, 1), /would be overwritten/);
     assert.match(await operator.run(joinLine(24, "hosts.toml"), 1), /this is no join token/);
     assert.match(await operator.run(joinLine(24), 1), /limit of edges, 3,/);
+  });
+
+  await t.test("have a certificate that opens no control port", async () => {
+    const { host, control_port } = await fleet.node("origin-0");
+    const files = await readdir(operator.path("."), { recursive: true });
+    const [own] = files.filter((file) => /^(?!fleet\/).*secrets\/machine\.pem$/.test(file));
+    const read = async (/** @type {string} */ path) => {
+      const [cert, key] = await Promise.all(
+        [path, path.replace(/pem$/, "key")].map((one) => readFile(operator.path(one))),
+      );
+      const agent = new Agent({ cert, key, rejectUnauthorized: false });
+      return ask(`https://${host}:${control_port}/status`, { agent }).then(
+        ({ status }) => status,
+        () => 0,
+      );
+    };
+    assert.equal(await read(`fleet/hosts/${host}/secrets/machine.pem`), 200);
+    assert.equal(await read(own), 0);
   });
 
   await t.test("get a player from the router, and keep it while origins fail", async () => {

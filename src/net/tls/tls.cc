@@ -79,26 +79,29 @@ void refuse_finite_field_groups(SSL_CTX* context) {
 
 // For the cluster's own certificates. None is issued ahead of time, so one that is not yet valid only shows
 // that this machine's clock is behind.
-int check_certificate(X509_STORE_CTX* store, void* is_revoked) {
+int check_certificate(X509_STORE_CTX* store, void* given) {
   X509_STORE_CTX_set_verify_cb(store, [](int valid, X509_STORE_CTX* checked) {
     if (X509_STORE_CTX_get_error(checked) != X509_V_ERR_CERT_NOT_YET_VALID) return valid;
     X509_STORE_CTX_set_error(checked, X509_V_OK);
     return 1;
   });
   if (X509_verify_cert(store) != 1) return 0;
-  const auto& refuses = *static_cast<const decltype(TlsFiles::is_revoked)*>(is_revoked);
-  if (!refuses(serial_of(X509_STORE_CTX_get0_cert(store)))) return 1;
-  X509_STORE_CTX_set_error(store, X509_V_ERR_CERT_REVOKED);
+  const auto& files = *static_cast<const TlsFiles*>(given);
+  X509* const certificate = X509_STORE_CTX_get0_cert(store);
+  std::array<char, 256> name{};
+  X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name.data(), name.size());
+  const bool is_revoked = files.is_revoked(serial_of(certificate));
+  if (!is_revoked && (files.refused_name.empty() || files.refused_name != name.data())) return 1;
+  X509_STORE_CTX_set_error(store, is_revoked ? X509_V_ERR_CERT_REVOKED : X509_V_ERR_CERT_REJECTED);
   return 0;
 }
 
 // A handshake that is under way keeps its context alive through a reload, so the context owns the callback.
-void check_revocation(SSL_CTX* context, const decltype(TlsFiles::is_revoked)& is_revoked) {
-  using Check = decltype(TlsFiles::is_revoked);
+void check_revocation(SSL_CTX* context, const TlsFiles& files) {
   static const int kSlot = SSL_CTX_get_ex_new_index(
       0, nullptr, nullptr, nullptr,
-      [](void*, void* check, CRYPTO_EX_DATA*, int, long, void*) { delete static_cast<Check*>(check); });
-  auto check = std::make_unique<Check>(is_revoked);
+      [](void*, void* check, CRYPTO_EX_DATA*, int, long, void*) { delete static_cast<TlsFiles*>(check); });
+  auto check = std::make_unique<TlsFiles>(files);
   if (SSL_CTX_set_ex_data(context, kSlot, check.get()) != 1) throw std::bad_alloc();
   SSL_CTX_set_cert_verify_callback(context, check_certificate, check.release());
 }
@@ -111,7 +114,7 @@ Result<Context> make_context(const SSL_METHOD* method, const TlsFiles& files, bo
   refuse_finite_field_groups(context.get());
   SSL_CTX_set_options(context.get(), SSL_OP_NO_RENEGOTIATION);
   SSL_CTX_set_mode(context.get(), SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
-  if (files.is_revoked) check_revocation(context.get(), files.is_revoked);
+  if (files.is_revoked) check_revocation(context.get(), files);
   if (needs_identity) {
     if (const Result<> loaded = load_identity(context.get(), files); !loaded) return fail(loaded.error());
   }

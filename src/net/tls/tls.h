@@ -26,6 +26,7 @@ struct TlsFiles {
   std::string authority;
   // Optional. Asked in each handshake, with the serial number of the other side's certificate.
   std::function<bool(const std::string& serial)> is_revoked;
+  std::string refused_name;  // With that, certificates with this common name are refused too.
 };
 
 struct SslDeleter {
