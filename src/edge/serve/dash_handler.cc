@@ -32,6 +32,20 @@ bool complete_name(const timeline::Track& track, timeline::ObjectName& name) {
   return true;
 }
 
+// A player may fetch a segment for a while after it has left the live window.
+bool is_near_live_window(const timeline::Event& event, const timeline::Track& track,
+                         timeline::Number number) {
+  Duration left = 3 * event.policy.listed_span(false);
+  for (timeline::Number later = track.next; later-- > 0 && later > number && left > 0s;) {
+    if (!track.has(later)) {
+      left -= std::chrono::seconds(event.policy.target_duration);
+    } else if (track.at(later).kind != timeline::Slot::Kind::kGap) {
+      left -= track.at(later).duration;
+    }
+  }
+  return left > 0s;
+}
+
 }  // namespace
 
 Result<> check_dash_newcomer(const timeline::Event& event, const PendingRequest& newcomer) {
@@ -91,6 +105,10 @@ void DashHandler::serve_segment(PendingRequest& pending, Instant now) {
   if (const timeline::Event* event = offered_event(context_.barrier.newest(), where)) {
     const timeline::Track& track = *event->tracks[where.track];
     const timeline::Number number = pending.object.number.value_or(0);
+    // Numbers can be guessed.
+    if (event->policy.rewind_window == 0s && !is_near_live_window(*event, track, number))
+      return context_.answer(pending,
+                             error_reply(404, "that segment is past, and this channel has no rewind_window"));
     if (may_be_archived(*event, pending.object)) return serve_archived(pending);
     // From here on it is a request like any other.
     where.is_dash = !complete_name(track, pending.object);

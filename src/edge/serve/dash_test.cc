@@ -9,9 +9,9 @@ class Dash : public EdgeFixture {
  protected:
   static constexpr std::string_view kMpd = "/live/match/manifest.mpd";
 
-  void begin_fmp4() {
+  void begin_fmp4(const timeline::OpenEvent& open = {}) {
     shield.commit({timeline::EndEvent{}});
-    shield.commit({timeline::OpenEvent{}, timeline::AddTrack{0}, timeline::AddTrack{1}});
+    shield.commit({open, timeline::AddTrack{0}, timeline::AddTrack{1}});
     add_round();
     shield.commit({timeline::SetMaster{{.variants = {{0, 1'000'000}, {1, 2'000'000}}}}});
     world.run_for(1s);
@@ -59,6 +59,19 @@ TEST_F(Dash, ASessionPlaysOnAnyEdgeAndANumberGivesItsOwnBytesUnderACeiling) {
   forged.insert(forged.find("/s/") + 3, "0");
   EXPECT_EQ(get(forged).status, 403);
   EXPECT_EQ(get(beside(forged, "1-1.m4s")).status, 403);
+}
+
+TEST_F(Dash, APastNumberIsRefusedWithoutARewindWindow) {
+  timeline::OpenEvent open;
+  open.policy.rewind_window = 0s;
+  open.policy.live_window = 20s;
+  open.policy.retention = 1h;
+  begin_fmp4(open);
+  for (int i = 0; i < 40; ++i) add_round();
+  world.run_for(1s);
+  const std::string mpd = join_dash();
+  EXPECT_EQ(get(beside(mpd, "1-20.m4s")).status, 200);
+  EXPECT_EQ(get(beside(mpd, "1-5.m4s")).status, 404);
 }
 
 TEST_F(Dash, AStaleEdgeHoldsTheMpdUntilItIsFresh) {
