@@ -23,6 +23,29 @@ std::optional<TrackId> decided_source(const Event& event, const View& view, Numb
   return continues || can_replace(event.tracks[view.track]->at(number), slot) ? source : view.track;
 }
 
+struct Served {
+  std::span<const timeline::Part> parts;
+  std::size_t listed = 0;
+};
+
+// A part that is too long or too short may not be listed. So its segment's list stops before it, and then
+// gives way to the whole segment. It has been hinted, so it keeps its name and is served.
+Served served_parts(const Event& event, const View& view, Number number) {
+  const std::optional<TrackId> source = parts_source(event, view, number);
+  const timeline::SegmentParts* segment = source ? parts_of(*event.tracks[*source], number) : nullptr;
+  if (!source || segment == nullptr) return {};
+  // A part that seems to end its segment waits for the close. A hint beyond it would be untrue if a ceiling
+  // began there, and Shaka Player takes that 404 for a broken rendition.
+  const timeline::Track& track = *event.tracks[*source];
+  const bool is_open = number >= std::min(track.next, event.tracks[view.track]->next) && !event.ended;
+  const bool waits =
+      is_open && !view.ahead && track.has(number - 1) &&
+      std::chrono::abs(segment->duration() - track.at(number - 1).duration) < event.policy.part_target / 2;
+  const std::size_t count = segment->parts.size() - (waits ? 1 : 0);
+  const std::size_t fitting = fitting_parts(*segment, event.policy.part_target, !is_open);
+  return {std::span(segment->parts).first(count), is_open || fitting == count ? std::min(fitting, count) : 0};
+}
+
 }  // namespace
 
 Result<> check_low_latency(const Event& event) {
@@ -70,17 +93,8 @@ std::optional<TrackId> parts_source(const Event& event, const View& view, Number
 }
 
 std::span<const timeline::Part> listed_parts(const Event& event, const View& view, Number number) {
-  const std::optional<TrackId> source = parts_source(event, view, number);
-  const timeline::SegmentParts* segment = source ? parts_of(*event.tracks[*source], number) : nullptr;
-  if (!source || segment == nullptr) return {};
-  // A part that seems to end its segment waits for the close. A hint beyond it would be untrue if a ceiling
-  // began there, and Shaka Player takes that 404 for a broken rendition.
-  const timeline::Track& track = *event.tracks[*source];
-  const bool is_open = number >= std::min(track.next, event.tracks[view.track]->next) && !event.ended;
-  const bool waits =
-      is_open && !view.ahead && track.has(number - 1) &&
-      std::chrono::abs(segment->duration() - track.at(number - 1).duration) < event.policy.part_target / 2;
-  return std::span(segment->parts).first(segment->parts.size() - (waits ? 1 : 0));
+  const Served served = served_parts(event, view, number);
+  return served.parts.first(served.listed);
 }
 
 std::optional<PartName> PartName::parse(const std::string_view text) {
@@ -99,7 +113,7 @@ std::string PartName::text() const {
 
 PartName name_of_part(const Event& event, const View& view, Number number, std::size_t index) {
   if (index == 0 && event.tracks[view.track]->has(number - 1)) {
-    const std::size_t before = listed_parts(event, view, number - 1).size();
+    const std::size_t before = served_parts(event, view, number - 1).parts.size();
     if (before != 0 && parts_source(event, view, number - 1) == parts_source(event, view, number))
       return {view.track, number - 1, static_cast<std::uint32_t>(before)};
   }
@@ -111,11 +125,11 @@ FoundPart find_part(const Event& event, const View& view, Number number, std::si
   const Number end = low_latency_end(event, view);
   std::optional<TrackId> source = number <= end ? parts_source(event, view, number) : std::nullopt;
   if (!source) return not_yet;
-  std::span<const timeline::Part> parts = listed_parts(event, view, number);
+  std::span<const timeline::Part> parts = served_parts(event, view, number).parts;
   if (number < end && index == parts.size() && index != 0) {
     const std::optional<TrackId> next_source = parts_source(event, view, ++number);
     if (next_source != source) return next_source ? FoundPart() : not_yet;
-    parts = listed_parts(event, view, number);
+    parts = served_parts(event, view, number).parts;
     index = 0;
   }
   if (index < parts.size()) return {timeline::ObjectName::of(*source, number, parts[index].object)};

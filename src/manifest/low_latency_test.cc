@@ -9,12 +9,13 @@ namespace {
 
 class BroadcastWithParts : public Broadcast {
  public:
-  BroadcastWithParts()
-      : Broadcast({.live_window = one_of(6s, 30s),
+  explicit BroadcastWithParts(bool is_random = true)
+      : Broadcast({.live_window = is_random ? one_of(6s, 30s) : 30s,
                    .rewind_window = 0s,
                    .retention = 0s,
                    .awaits_release = true,
-                   .part_target = 550ms}) {
+                   .part_target = 550ms}),
+        is_random_(is_random) {
     for (TrackId track = 0; track < 3; ++track) close(track);
   }
 
@@ -37,17 +38,19 @@ class BroadcastWithParts : public Broadcast {
       return commit({one_in(2) && attempt({stand_in}) ? stand_in : gap});
     }
     if (slots.newest().kind != Slot::Kind::kSegment || one_in(open == nullptr ? 5 : 2)) return close(track);
+    add_part(track, 500ms);
+  }
+
+  void add_part(TrackId track, Duration length) {
+    const Track& slots = *event().tracks[track];
+    const SegmentParts* open = open_segment(slots);
     const Object object = object_of(std::to_string(state.position()), Format::kMp4);
     commit({AddPart{track,
                     slots.next,
                     static_cast<std::uint32_t>(open == nullptr ? 0 : open->parts.size()),
-                    {object, Digest::of(object.digest.view()), 500ms, open == nullptr},
+                    {object, Digest::of(object.digest.view()), length, open == nullptr},
                     date_of(slots.next)}});
   }
-
- private:
-  static constexpr Duration kLength = 2'005'333us;  // As of AAC, so that dates are rounded.
-  static WallTime date_of(Number number) { return WallTime(1h + number * kLength); }
 
   void close(TrackId track) {
     const Track& slots = *event().tracks[track];
@@ -55,16 +58,23 @@ class BroadcastWithParts : public Broadcast {
     segment.object.format = Format::kMp4;
     segment.date = date_of(slots.next);
     segment.placement.discontinuity_sequence = slots.newest().placement.discontinuity_sequence;
-    segment.placement.closing = one_in(20);
+    segment.placement.closing = is_random_ && one_in(20);
     if (const SegmentParts* open = open_segment(slots)) {
       segment.object = open->joined();
-    } else if (segment.placement.discontinuity_sequence < discontinuity_sequence || one_in(8)) {
+    } else if (segment.placement.discontinuity_sequence < discontinuity_sequence ||
+               (is_random_ && one_in(8))) {
       discontinuity_sequence = std::max(discontinuity_sequence, ++segment.placement.discontinuity_sequence);
     }
     segment.decoding = {
         object_of(fmt::format("{}/{}", track, segment.placement.discontinuity_sequence), Format::kInit)};
     commit({segment});
   }
+
+ private:
+  static constexpr Duration kLength = 2'005'333us;  // As of AAC, so that dates are rounded.
+  static WallTime date_of(Number number) { return WallTime(1h + number * kLength); }
+
+  const bool is_random_;
 };
 
 // Remembers all that one session was told.
@@ -159,6 +169,28 @@ RC_GTEST_PROP(LowLatencyPlaylist, NeverGoesBackwardsOrChangesWhatItListedOrHinte
     reader.read(match.state);
   }
   if (const auto ended = match.attempt({EndEvent{}})) reader.read(*ended);
+}
+
+TEST(LowLatencyPlaylist, ListsNoPartOfAForbiddenLength) {
+  for (const Duration length : {667ms, 300ms}) {
+    BroadcastWithParts match(false);
+    const View view{.low_latency = true};
+    const Number number = match.event().tracks[0]->next;
+    const auto has = [&](std::string_view text) {
+      return write_media_playlist(match.event(), view).find(text) != std::string::npos;
+    };
+    for (const Duration each : {Duration(500ms), length, Duration(500ms)}) match.add_part(0, each);
+    EXPECT_EQ(listed_parts(match.event(), view, number).size(), 1);
+    EXPECT_TRUE(has(fmt::format(R"(TYPE=PART,URI="p0-{}.1.m4s")", number)));
+    match.close(0);
+    EXPECT_FALSE(has("#EXT-X-PART:"));
+    match.add_part(0, 500ms);
+    EXPECT_TRUE(has(fmt::format(R"(#EXT-X-PART:DURATION=0.50000,URI="p0-{}.3.m4s")", number)));
+    for (const std::size_t index : {0, 1, 3}) {
+      const ObjectName object = find_part(match.event(), view, number, index).object.value_or(ObjectName());
+      EXPECT_EQ(object.number, index == 3 ? number + 1 : number);
+    }
+  }
 }
 
 }  // namespace

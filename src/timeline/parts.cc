@@ -16,6 +16,14 @@ Object SegmentParts::joined() const {
   return whole;
 }
 
+std::size_t fitting_parts(const SegmentParts& segment, Duration part_target, bool is_closed) {
+  const auto fits = [&](const Part& part) {
+    const bool may_be_short = part.independent || (is_closed && &part == &segment.parts.back());
+    return part.duration <= part_target && (may_be_short || part.duration >= shortest_part(part_target));
+  };
+  return std::ranges::find_if_not(segment.parts, fits) - segment.parts.begin();
+}
+
 const SegmentParts* parts_of(const Track& track, Number number) {
   const auto found = std::ranges::find(track.parts, number, &SegmentParts::number);
   return found == track.parts.end() ? nullptr : found->get();

@@ -20,6 +20,14 @@ inline constexpr std::size_t kMaxParts = 128;  // Of one segment.
 // them for three, and players may fetch them for three more.
 inline constexpr int kPartsKeptForTargets = 8;
 
+// RFC 8216bis, section 4.4.4.9.
+constexpr Duration shortest_part(Duration part_target) {
+  return part_target * 85 / 100;
+}
+// How many of the segment's first parts a playlist may list, by their lengths. Only an independent part may
+// be short, or the last of a segment that `is_closed`.
+std::size_t fitting_parts(const SegmentParts& segment, Duration part_target, bool is_closed);
+
 // Null if the segment has no parts, or they are forgotten.
 const SegmentParts* parts_of(const Track& track, Number number);
 inline const SegmentParts* open_segment(const Track& track) {

@@ -5,6 +5,7 @@
 #include "ingest/parts/name_series.h"
 #include "ingest/paths.h"
 #include "ingest/walker/open_segments.h"
+#include "timeline/parts.h"
 
 namespace tidewave::ingest {
 namespace {
@@ -44,6 +45,13 @@ bool lacks_parts(const timeline::Track& track) {
   return track.parts.empty() || track.parts.back()->number < track.next - kSegments;
 }
 
+// Whether a recent segment is listed whole because of one part's length.
+bool has_misfit(const timeline::Track& track, Duration part_target) {
+  return std::ranges::any_of(track.parts, [&](const auto& segment) {
+    return fitting_parts(*segment, part_target, true) < segment->parts.size();
+  });
+}
+
 std::string why_no_parts(const timeline::Event& event, const Run& run, const timeline::Slot& newest) {
   if (!run.is_numbered()) {
     return fmt::format(
@@ -56,7 +64,7 @@ std::string why_no_parts(const timeline::Event& event, const Run& run, const tim
       "its segments must come in CMAF chunks of {} to {} ms (see `part_target`), and their names may differ "
       "only "
       "in a number",
-      walker::shortest_part(target) / 1ms, target / 1ms);
+      timeline::shortest_part(target) / 1ms, target / 1ms);
 }
 
 }  // namespace
@@ -94,13 +102,16 @@ std::vector<Problem> missing_parts(const Ledger& ledger) {
                          ? nullptr
                          : find_note(ledger.notes().tables().runs, name + '/' + run_key(program->air));
     if (run == nullptr) continue;
-    const auto lacking = std::ranges::find_if(
-        program->tracks, [&](const auto& each) { return lacks_parts(*event.tracks.at(each.second.id)); });
+    const auto lacking = std::ranges::find_if(program->tracks, [&](const auto& each) {
+      const timeline::Track& track = *event.tracks.at(each.second.id);
+      return lacks_parts(track) || has_misfit(track, event.policy.part_target);
+    });
     if (lacking == program->tracks.end()) continue;
-    problems.push_back(
-        {Problem::Severity::kWarning,
-         fmt::format("{}: `low_latency` is set, but {} gets no parts: {}", name, lacking->first,
-                     why_no_parts(event, *run, event.tracks[lacking->second.id]->newest()))});
+    const timeline::Track& track = *event.tracks[lacking->second.id];
+    problems.push_back({Problem::Severity::kWarning,
+                        fmt::format("{}: `low_latency` is set, but {} gets no parts{}: {}", name,
+                                    lacking->first, lacks_parts(track) ? "" : " in some segments",
+                                    why_no_parts(event, *run, track.newest()))});
   }
   return problems;
 }

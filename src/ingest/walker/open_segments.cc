@@ -48,7 +48,7 @@ std::optional<Verdict::Kind> why_not_open(Context& context, const TrackEnd& end,
   const Slot& newest = end.slots.newest();
   const Duration target = context.event()->policy.part_target;
   const Duration first = start.parts.front().duration;
-  if (first > target || first < shortest_part(target)) return kLate;
+  if (first > target || first < timeline::shortest_part(target)) return kLate;
   const Duration ahead = start.timestamp - newest.timing.start_time() - newest.timing.duration();
   if (end.period.end || !may_precede_parts(newest) || ahead < -kTolerance || !start.may_open) return kStandby;
   if (ahead > kTolerance) return kOutOfOrder;

@@ -16,11 +16,6 @@ struct Parts {
   bool may_open = true;  // False: they may only continue a segment that is open.
 };
 
-// RFC 8216bis, section 4.4.4.9.
-constexpr Duration shortest_part(Duration part_target) {
-  return part_target * 85 / 100;
-}
-
 // A playlist would tell of a new key only after the parts that need it.
 bool may_precede_parts(const Slot& slot);
 
