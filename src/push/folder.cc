@@ -20,30 +20,39 @@ VersionPtr Folder::open(const std::string& path) {
   remove(path);
   auto version = std::make_shared<Version>(Version{.path = path});
   files_[key_of(path)].version = version;
-  bytes_ += kOverhead;
   note_use(version, Reuse::kLikely);
   return version;
 }
 
 void Folder::complete(const VersionPtr& version, Bytes body) {
-  if (at(version->path) == version) bytes_ += body.size();
   version->body = std::move(body);
-  while (bytes_ > kFolderBytes) remove(std::string(paths_by_age_.begin()->second));
+  note_use(version, Reuse::kLikely);
+  while (bytes_ > kFolderBytes) {
+    const Reuse from = decoding_bytes_ > kDecodingBytes ? Reuse::kDecoding : Reuse::kUnlikely;
+    remove(std::string(paths_by_age_.lower_bound({from, 0})->second));
+  }
 }
 
 void Folder::remove(const std::string& path) {
   const auto removed = files_.extract(key_of(path));
-  if (!removed) return;
-  bytes_ -= kOverhead + removed.mapped().version->body.value_or(Bytes()).size();
-  paths_by_age_.erase(removed.mapped().age);
+  if (removed) discount(removed.mapped());
+}
+
+void Folder::discount(const Kept& kept) {
+  bytes_ -= kept.bytes;
+  if (kept.age.first == Reuse::kDecoding) decoding_bytes_ -= kept.bytes;
+  paths_by_age_.erase(kept.age);
 }
 
 void Folder::note_use(const VersionPtr& version, Reuse reuse) {
   if (at(version->path) != version) return;
-  Age& age = files_.at(key_of(version->path)).age;
-  paths_by_age_.erase(age);
-  age = {reuse, ++uses_};
-  paths_by_age_[age] = version->path;
+  Kept& kept = files_.at(key_of(version->path));
+  discount(kept);
+  kept.age = {reuse, ++uses_};
+  kept.bytes = kOverhead + version->body.value_or(Bytes()).size();
+  bytes_ += kept.bytes;
+  if (reuse == Reuse::kDecoding) decoding_bytes_ += kept.bytes;
+  paths_by_age_[kept.age] = version->path;
 }
 
 VersionPtr Folder::at(std::string_view path) const {

@@ -14,6 +14,8 @@ namespace tidewave::push {
 
 // Files are kept in case they are listed again. Beyond this, those that were used longest ago go.
 inline constexpr std::size_t kFolderBytes = std::size_t{256} << 20;
+// So much of it is kept for init segments and keys, which an encoder sends only once.
+inline constexpr std::size_t kDecodingBytes = std::size_t{32} << 20;
 
 class StreamedUpload;
 
@@ -31,8 +33,8 @@ using VersionPtr = std::shared_ptr<Version>;
 
 class Folder {
  public:
-  // Ordinary segments make room before any other file does.
-  enum class Reuse : std::uint8_t { kUnlikely, kLikely };
+  // Ordinary segments make room before any other file does. kDecoding is for init segments and keys.
+  enum class Reuse : std::uint8_t { kUnlikely, kLikely, kDecoding };
 
   // Replaces what the path held.
   VersionPtr open(const std::string& path);
@@ -49,9 +51,11 @@ class Folder {
   struct Kept {
     VersionPtr version;
     Age age;
+    std::size_t bytes = 0;
   };
 
   static Key key_of(std::string_view path);
+  void discount(const Kept& kept);
   VersionPtr at(std::string_view path) const;
   VersionPtr by_base_url(std::string_view folder, std::string_view url) const;
   VersionPtr in_subfolder(const std::string& playlist, std::string_view path) const;
@@ -60,6 +64,7 @@ class Folder {
   std::map<Age, std::string> paths_by_age_;
   std::uint64_t uses_ = 0;
   std::size_t bytes_ = 0;
+  std::size_t decoding_bytes_ = 0;
 };
 
 }  // namespace tidewave::push

@@ -152,5 +152,37 @@ TEST(Folder, OrdinarySegmentsMakeRoomBeforeASlateDoes) {
   EXPECT_TRUE(folder.find(playlist, "40.ts"));
 }
 
+TEST_F(Receiving, AnInitSegmentAndAKeyOutlastABreakThatFillsTheFolder) {
+  const std::string head = "#EXT-X-MAP:URI=\"init.mp4\"\n#EXT-X-KEY:METHOD=SAMPLE-AES,URI=\"k.key\"\n";
+  put("init.mp4", "i");
+  put("k.key", "k");
+  wait(2s);
+  put("0.m4s", "s0");
+  list(0, {head + "0.m4s"});
+  const Bytes ad(std::string(kFolderBytes / 64, 'x'));
+  for (int number = 0; number < 70; ++number)
+    request({http::Method::kPut, target(fmt::format("ad{}.m4s", number)), {}, ad});
+  wait(2s);
+  put("1.m4s", "s1");
+  list(1, {head + "1.m4s"});
+  EXPECT_TRUE(drain());
+  EXPECT_EQ(listed(), "s0+i+k s1+i+k");
+}
+
+TEST(Folder, OldKeysDoNotCrowdOutSegments) {
+  Folder folder;
+  const Bytes body(std::string(kFolderBytes / 64, 'x'));
+  folder.complete(folder.open("slate.ts"), body);
+  for (int number = 0; number < 100; ++number) {
+    const VersionPtr version = folder.open(fmt::format("{}.key", number));
+    folder.complete(version, body);
+    folder.note_use(version, Folder::Reuse::kDecoding);
+  }
+  const ingest::Location playlist{"secret", "v.m3u8"};
+  EXPECT_TRUE(folder.find(playlist, "slate.ts"));
+  EXPECT_FALSE(folder.find(playlist, "0.key"));
+  EXPECT_TRUE(folder.find(playlist, "99.key"));
+}
+
 }  // namespace
 }  // namespace tidewave::push

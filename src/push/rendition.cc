@@ -205,7 +205,7 @@ void Rendition::spool_segment(const hls::Segment& entry, const NewSegment& segme
       const Bytes body = body_of(wanted.version);
       if (file.path.empty() || file.body.view() != body.view())
         file = {folder + new_name("v", ++shared_count_, wanted.uri), body};
-      if (wanted.version) folder_.note_use(wanted.version, Folder::Reuse::kLikely);
+      if (wanted.version) folder_.note_use(wanted.version, Folder::Reuse::kDecoding);
       if (!body.empty()) upload.needs.push_back(file);
       shared.emplace(wanted.uri, file);
       value.replace(wanted.uri.data() - tag.value.data(), wanted.uri.size(), ingest::name_of(file.path));
