@@ -70,7 +70,7 @@ http::Response Receiver::refuse(int status, std::string_view reason) {
 
 tl::expected<ingest::Location, http::Response> Receiver::locate(const http::Request& head) {
   auto where = ingest::Location::of_target(
-      fmt::format("{}{}", head.path(), ingest::is_webdav(head.method) ? "/file" : ""));
+      ingest::is_webdav(head.method) ? fmt::format("{}/file", head.path()) : std::string(head.target));
   if (!where) return tl::unexpected(refuse(400, where.error().message));
   if (Digest::of(where->channel) != Digest::of(secret_))
     return tl::unexpected(refuse(403, "its path does not begin with {url}"));
@@ -92,7 +92,7 @@ std::optional<http::Response> Receiver::screen(const http::Request& head) {
 }
 
 std::unique_ptr<http::BodyWatcher> Receiver::watch_body(const http::Request& head) {
-  const auto where = ingest::Location::of_target(head.path());
+  const auto where = ingest::Location::of_target(head.target);
   if (!where || !is_upload(head) || open_.count(where->path) != 1) return nullptr;
   return std::make_unique<Forwarder>(*this, open_.find(where->path)->second);
 }

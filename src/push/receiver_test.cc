@@ -184,5 +184,18 @@ TEST(Folder, OldKeysDoNotCrowdOutSegments) {
   EXPECT_TRUE(folder.find(playlist, "99.key"));
 }
 
+TEST_F(Receiving, AFileMayBeNamedInTheQuery) {
+  wait(2s);
+  put("upload?copy=0&file=0.aac", "s0");
+  list(0, {"upload?copy=0&file=0.aac"}, "#EXT-X-ENDLIST\n", "upload?copy=0&file=v.m3u8");
+  std::set<std::string> names;
+  trio.world.on_request = [&](const sim::Host& from, const sim::Host&, const http::Request& request) {
+    if (&from == &host) names.emplace(ingest::name_of(request.target));
+  };
+  EXPECT_TRUE(drain());
+  EXPECT_THAT(names, testing::ElementsAre("0-0-0.aac", "v.m3u8"));
+  EXPECT_EQ(listed(), "s0");
+}
+
 }  // namespace
 }  // namespace tidewave::push

@@ -228,7 +228,7 @@ void Rendition::spool_segment(const hls::Segment& entry, const NewSegment& segme
 // It ends with the encoder's own name, for the extension and for whoever reads a refusal.
 std::string Rendition::new_name(std::string_view role, std::uint64_t number, std::string_view uri) const {
   constexpr std::size_t kLongest = 64;
-  std::string name(ingest::name_of(uri.substr(0, uri.find_first_of("?#"))));
+  std::string name(ingest::name_of(ingest::Source{where_}.find_uploaded(uri).value_or("")));
   name.erase(0, name.size() - std::min(name.size(), kLongest));
   std::ranges::replace_if(
       name, [](char c) { return !boost::urls::unreserved_chars(c); }, '_');
