@@ -63,6 +63,12 @@ class PushRig {
     return spool.outcome();
   }
 
+  // Empty if nothing was lost.
+  std::string loss() {
+    const Result<> outcome = drain();
+    return outcome ? "" : outcome.error().message;
+  }
+
   void cut_off(std::size_t origin) { trio.world.cut_both_ways(host, trio.host(origin)); }
 
   const timeline::Event& event(std::size_t origin = 0) {

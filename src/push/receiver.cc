@@ -113,7 +113,11 @@ void Receiver::handle(const http::Request& request, http::Responder responder) {
   // A DELETE changes nothing, as it may be read after a later upload of that name.
   if (request.method == Method::kDelete) return responder.send({});
   if (!is_upload(request)) return responder.send(http::text_response(404, "nothing can be read back"));
-  if (is_playlist(where->path)) return responder.send(take_playlist(*where, request.body));
+  if (is_playlist(where->path)) {
+    const http::Response reply = take_playlist(*where, request.body);
+    if (reply.status != 200) spool_.note_loss(Loss::kPlaylist, escaped(where->path));
+    return responder.send(reply);
+  }
   // One with no body was not screened.
   const VersionPtr version = take_open(where->path);
   if (version && version->streamed) {

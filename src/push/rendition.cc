@@ -69,6 +69,12 @@ bool Rendition::begins_again(const Playlist& playlist) const {
 void Rendition::add(Playlist playlist) {
   const hls::MediaPlaylist& parsed = playlist.parsed;
   const std::size_t count = finished_entries(parsed);
+  for (const hls::Segment& entry : parsed.segments) {
+    if (entry.number < skipped_.first || entry.number >= skipped_.second) continue;
+    note_missing(entry);
+    skipped_.first = entry.number + 1;
+  }
+  if (count > 0 && parsed.media_sequence > next_) skipped_ = {next_, parsed.media_sequence};
   if (parsed.media_sequence + count < next_) return;  // A newer one has overtaken it.
 
   std::vector<NewSegment> segments;
@@ -178,18 +184,30 @@ void Rendition::release(const Held& held) {
   while (decoding_from_.size() > 1 && std::next(decoding_from_.begin())->first <= parsed.media_sequence)
     decoding_from_.erase(decoding_from_.begin());
   std::string text = rewrite(held.playlist);
-  if (text != last_playlist_.view()) {
-    last_playlist_ = Bytes(std::move(text));
-    spool_.add(target_, {Upload::Kind::kMediaPlaylist, {target_, last_playlist_}});
+  if (text != last_playlist_.file.body.view()) {
+    last_playlist_ = {.kind = Upload::Kind::kMediaPlaylist,
+                      .file = {target_, Bytes(std::move(text))},
+                      .first = parsed.media_sequence,
+                      .end = parsed.media_sequence + finished_entries(parsed)};
+    spool_.add(target_, last_playlist_);
   }
   if (!parsed.ended) end_timer_.reset();
   if (parsed.ended && !end_timer_) end_timer_ = scheduler_.after(kExitWait, [this] { spool_end(); });
 }
 
 void Rendition::spool_end() {
-  const Bytes text(fmt::format("{}#EXT-X-ENDLIST\n", last_playlist_.view()));
-  spool_.add(target_, {Upload::Kind::kMediaPlaylist, {target_, text}});
+  Upload ended = last_playlist_;
+  ended.file.body = Bytes(fmt::format("{}#EXT-X-ENDLIST\n", ended.file.body.view()));
+  spool_.add(target_, std::move(ended));
   end_timer_.reset();
+}
+
+void Rendition::note_missing(const hls::Segment& entry) {
+  if (entry.gap) return;
+  const std::string name = new_name("", entry.number, entry.uri);
+  spool_.note_loss(Loss::kNotReceived, name);
+  spool_.report_rarely("missing",
+                       fmt::format("{} lists {}, which did not come whole and in its turn.", target_, name));
 }
 
 // A file that never came is listed all the same. The origins then stand in for it, or say what is missing.
@@ -217,7 +235,8 @@ void Rendition::spool_segment(const hls::Segment& entry, const NewSegment& segme
 
   break_left_ = entry.discontinuity ? kLongestBreak : break_left_ - entry.duration;
   last_segment_ = upload.file.body;
-  if (last_segment_.empty()) return;
+  if (last_segment_.empty()) return note_missing(entry);
+  upload.first = entry.number;
   last_paths_ = {last_paths_[1], segment.file.version->path};
   upload.streamed = std::move(segment.file.version->streamed);
   folder_.note_use(segment.file.version,

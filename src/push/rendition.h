@@ -65,6 +65,7 @@ class Rendition {
   std::string new_name(std::string_view role, std::uint64_t number, std::string_view uri) const;
   std::string rewrite(const Playlist& playlist) const;
   void spool_end();
+  void note_missing(const hls::Segment& entry);
 
   Scheduler& scheduler_;
   Folder& folder_;
@@ -74,6 +75,8 @@ class Rendition {
   std::size_t id_;
 
   std::uint64_t next_ = 0;  // The first number that no playlist has listed.
+  std::pair<std::uint64_t, std::uint64_t>
+      skipped_;  // The numbers that playlists last leapt over: [from, to).
   bool has_ended_ = false;
   std::deque<Held> held_;
   Handle timer_;
@@ -86,7 +89,7 @@ class Rendition {
   std::array<std::string, 2> last_paths_;  // Of the last two segments' uploads, the newer second.
   std::optional<std::uint64_t> last_streamed_;
   Bytes last_segment_;
-  Bytes last_playlist_;
+  Upload last_playlist_;
   Duration break_left_{};
 };
 

@@ -51,6 +51,7 @@ void Spool::add(const std::string& playlist, Upload upload) {
   queue.run = run_;
   queue.cursors.resize(origins_.size());
   bytes_ += upload.file.body.size();
+  if (upload.kind == Kind::kSegment) queue.unsettled[upload.first] = {upload.file.path};
   queue.items.push_back({std::move(upload), scheduler_.now()});
   advance();
 }
@@ -88,17 +89,14 @@ bool Spool::is_drained() const {
 }
 
 Result<> Spool::outcome() const {
-  const auto is_lost = [](const Item& item) {
-    return !item.is_accepted && item.upload.kind == Kind::kSegment;
-  };
-  std::size_t lost = lost_segments_;
+  Losses losses = losses_;
   Result<> playlists;
   for (const auto& [key, queue] : queues_) {
-    lost += std::ranges::count_if(queue.items, is_lost);
+    for (const auto& [number, segment] : queue.unsettled) losses.add(segment.loss, segment.path);
     if (queue.run == run_ && (queue.items.empty() ? queue.lost_last : !queue.items.back().is_accepted))
       playlists = fail("no origin accepted the last {}", key.second);
   }
-  return lost > 0 ? fail("no origin accepted {} of the segments", lost) : playlists;
+  return losses.outcome().and_then([&] { return playlists; });
 }
 
 void Spool::advance() {
@@ -129,14 +127,35 @@ void Spool::trim() {
     }
     drop_front(*oldest);
   }
-  std::erase_if(queues_,
-                [&](const auto& each) { return each.second.run != run_ && each.second.items.empty(); });
+  for (auto each = queues_.begin(); each != queues_.end();) {
+    const bool is_over = each->second.run != run_ && each->second.items.empty();
+    if (is_over) give_up_before(each->second, UINT64_MAX);
+    each = is_over ? queues_.erase(each) : std::next(each);
+  }
+}
+
+void Spool::give_up_before(Queue& queue, std::uint64_t number) {
+  const auto end = queue.unsettled.lower_bound(number);
+  for (auto each = queue.unsettled.begin(); each != end; each = queue.unsettled.erase(each))
+    losses_.add(each->second.loss, each->second.path);
+}
+
+// A playlist's 202 says nothing of files that have not come. Those that have are published, or stand by.
+void Spool::settle(Queue& queue, const Upload& accepted) {
+  auto each = queue.unsettled.lower_bound(accepted.first);
+  if (accepted.kind == Kind::kSegment) {
+    if (each != queue.unsettled.end() && each->first == accepted.first)
+      each->second.loss = Loss::kNotConfirmed;
+    return;
+  }
+  while (each != queue.unsettled.end() && each->first < accepted.end)
+    each = each->second.loss == Loss::kNotConfirmed ? queue.unsettled.erase(each) : std::next(each);
 }
 
 void Spool::drop_front(Queue& queue) {
   const Item& item = queue.items.front();
   queue.lost_last = !item.is_accepted;
-  if (!item.is_accepted && item.upload.kind == Kind::kSegment) ++lost_segments_;
+  if (item.upload.kind == Kind::kMediaPlaylist) give_up_before(queue, item.upload.first);
   bytes_ -= item.upload.file.body.size();
   for (std::size_t origin = 0; origin < origins_.size(); ++origin) {
     Cursor& cursor = queue.cursors[origin];
@@ -228,6 +247,7 @@ void Spool::on_reply(Queue& queue, std::size_t origin, std::size_t index, const 
     return advance();
   }
   item.is_accepted |= is_accepted;
+  if (is_accepted) settle(queue, item.upload);
   if (!is_accepted) item.refused_by.insert(origin);
   if (!item.decided && (is_accepted || 2 * item.refused_by.size() > origins_.size()))
     item.decided = scheduler_.now();

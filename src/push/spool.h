@@ -9,6 +9,7 @@
 #include <set>
 
 #include "base/ports.h"
+#include "push/losses.h"
 #include "push/streamed_upload.h"
 
 namespace tidewave::push {
@@ -37,6 +38,9 @@ struct Upload {
   File file;
   std::vector<File> needs;  // Init segments and keys. An origin that may lack them gets them first.
   std::shared_ptr<StreamedUpload> streamed;  // Optional. It has had all of the file.
+  // The media sequence numbers that a playlist lists, without `end`. `first` is also a segment's own.
+  std::uint64_t first = 0;
+  std::uint64_t end = 0;
 };
 
 class Spool {
@@ -53,7 +57,10 @@ class Spool {
 
   // Whether nothing is left that is worth waiting for.
   bool is_drained() const;
-  // Fails if a segment, or the last run's last version of a playlist, has so far been accepted by no origin.
+  // For what cannot be spooled.
+  void note_loss(Loss loss, std::string_view path) { losses_.add(loss, path); }
+  // Fails unless every listed segment is known to be published or to stand by, and an origin has accepted the
+  // last run's last version of each playlist.
   Result<> outcome() const;
   std::size_t bytes() const { return bytes_; }
   // At most one line on a topic in 10 s.
@@ -76,6 +83,11 @@ class Spool {
     Handle timer;                         // Nothing more is sent while it runs.
     std::set<std::string> has;            // Of Upload::needs.
   };
+  // A segment is settled once an origin has accepted its file, and then a playlist that lists it.
+  struct Unsettled {
+    std::string path;
+    Loss loss = Loss::kNotAccepted;  // If it gets no further.
+  };
   struct Queue {
     std::size_t end() const { return first + items.size(); }
     Item& at(std::size_t index) { return items[index - first]; }
@@ -84,12 +96,15 @@ class Spool {
     std::deque<Item> items;
     std::size_t first = 0;  // The index of the front item.
     std::vector<Cursor> cursors;
+    std::map<std::uint64_t, Unsettled> unsettled;  // By number.
     bool lost_last = false;
   };
 
   void advance();
   void trim();
   void drop_front(Queue& queue);
+  void give_up_before(Queue& queue, std::uint64_t number);
+  static void settle(Queue& queue, const Upload& accepted);
   Call call_for(std::uint64_t run, const File& file) const;
   void send_due(std::size_t origin);
   void send(Queue& queue, std::size_t origin);
@@ -106,7 +121,7 @@ class Spool {
   std::uint64_t run_ = 0;
   std::map<std::pair<std::uint64_t, std::string>, Queue> queues_;  // By run and playlist.
   std::size_t bytes_ = 0;
-  std::size_t lost_segments_ = 0;
+  Losses losses_;
   std::set<std::size_t> failing_;        // Origins.
   std::set<std::size_t> cutting_parts_;  // Likewise, by their last replies.
   std::map<std::string, Instant> reported_;

@@ -126,5 +126,49 @@ TEST_F(Spooling, RunsAreNumberedByTheClockAndAlwaysRise) {
   EXPECT_GT(spool.begin_run(), first);
 }
 
+TEST_F(Spooling, AListedSegmentThatNeverCameFailsTheOutcomeButAGapDoesNot) {
+  broadcast(0, 2);
+  wait(2s);
+  list(2, {"#EXT-X-GAP\n2.ts"});
+  wait(2s);
+  list(3, {"3.ts"});
+  broadcast(4, 9);
+  EXPECT_EQ(loss(), "the encoder did not deliver 1 of the segments that it listed (first: 0-3-3.ts)");
+}
+
+TEST_F(Spooling, ASegmentWhoseOnlyPlaylistWasOvertakenFailsTheOutcome) {
+  broadcast(0, 2);
+  broadcast(3, 4);
+  list(2, {"2.ts"});
+  broadcast(4, 9);
+  EXPECT_THAT(loss(), HasSubstr("0-2-2.ts"));
+}
+
+TEST_F(Spooling, ASegmentThatIsStoredButNotPublishedFailsTheOutcome) {
+  broadcast(0, 2);
+  wait(2s);
+  put("2.ts", "s2");
+  list(2, {"#EXT-X-KEY:METHOD=SAMPLE-AES,URI=\"absent.key\"\n2.ts"});
+  broadcast(3, 12);
+  receiver->finish(false);
+  start_encoder();
+  broadcast(0, 2, "t");
+  EXPECT_EQ(loss(), "no origin confirmed 1 of the segments as published (first: 0-2-2.ts)");
+  EXPECT_THAT(listed(), testing::Not(HasSubstr("s2")));
+}
+
+TEST_F(Spooling, ABackupThatStandsByHasLostNothing) {
+  broadcast(0, 2);
+  Spool backup(host, {{{trio.host(0).name(), origin::Trio::kIngestPort}, &host}}, "match@backup",
+               [](std::string_view line) { ADD_FAILURE() << line; });
+  backup.begin_run();
+  backup.add("v.m3u8", {.file = {"b.ts", Bytes("b0")}});
+  backup.add("v.m3u8", {.kind = Upload::Kind::kMediaPlaylist,
+                        .file = {"v.m3u8", Bytes("#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXTINF:2,\nb.ts\n")},
+                        .end = 1});
+  broadcast(2, 5);
+  EXPECT_TRUE(backup.outcome());
+}
+
 }  // namespace
 }  // namespace tidewave::push

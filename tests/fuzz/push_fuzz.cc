@@ -41,6 +41,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   }
   receiver.finish(true);
   const bool is_drained = world.run_until([&] { return spool.is_drained(); }, 1min);
-  assert(is_drained && spool.outcome());
+  // This origin takes everything, so only the encoder can have lost something.
+  const Result<> outcome = spool.outcome();
+  assert(is_drained && (outcome || outcome.error().message.find("no origin") == std::string::npos));
   return 0;
 }
