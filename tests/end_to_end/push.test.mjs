@@ -96,7 +96,8 @@ test("push", { concurrency: true }, async (t) => {
     const [, , text] = await documentedCommand("docs/encoders.md", heading);
     const PATH = `${dirname(TIDEWAVE)}:${workspace.folder}:${process.env.PATH}`;
     const line = edit(text).replace("match@", `${channel}@`).replace("0.0.0.0", "127.0.0.1");
-    return workspace.start(["bash", "-c", `exec ${line}`], {
+    // With a socket as its input, bash may run ~/.bashrc, whose processes would be taken for the encoder.
+    return workspace.start(["bash", "--norc", "-c", `exec ${line}`], {
       PATH,
       TIDEWAVE_CONFIG: cluster.config,
       KEY,
