@@ -5,6 +5,7 @@
 
 #include <array>
 #include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <deque>
 
 #include "net/client/resolver.h"
@@ -18,6 +19,8 @@ using Kind = ClientFailure::Kind;
 
 // Several records a system call. OpenSSL frees the buffer whenever it is empty.
 constexpr std::size_t kTlsReadAhead = 96 << 10;
+// For one of a name's several addresses. It is less than a pool waits before it dials afresh.
+constexpr Duration kPatienceWithAddress = 1s;
 
 Kind kind_of(const error_code& error) {
   constexpr std::array kShortages{EMFILE, ENFILE, ENOBUFS, ENOMEM, EADDRNOTAVAIL, EADDRINUSE};
@@ -52,6 +55,8 @@ struct ClientSocket::Attempt {
   Connected done;
   std::deque<Tcp::endpoint> addresses;
   error_code last_error;
+  std::size_t hurried_tries = 0;  // After one round, each address gets as long as TCP gives it.
+  std::optional<asio::steady_timer> patience;
 
   void fail(Kind kind, std::string_view why) const {
     done(tl::unexpected(
@@ -74,6 +79,7 @@ void ClientSocket::connect(const Address& to, const ClientOptions& options, Conn
         attempt->last_error = answer.error;
         for (const asio::ip::address& found : answer.addresses)
           attempt->addresses.emplace_back(found, attempt->to.port);
+        attempt->hurried_tries = attempt->addresses.size();
         try_next_address(attempt);
       });
 }
@@ -85,7 +91,9 @@ void ClientSocket::try_next_address(std::shared_ptr<Attempt> attempt) {
   const Tcp::endpoint address = attempt->addresses.front();
   attempt->addresses.pop_front();
   const auto on_connect = [this, attempt](error_code error) {
+    attempt->patience.reset();
     if (closed_) return;
+    if (!error && !socket_.is_open()) error = asio::error::timed_out;  // It came just as patience ended.
     attempt->last_error = error;
     if (error) return try_next_address(attempt);
     if (attempt->options.tls) return begin_tls(attempt);
@@ -95,7 +103,21 @@ void ClientSocket::try_next_address(std::shared_ptr<Attempt> attempt) {
     asio::post(socket_.get_executor(), [on_connect, error] { on_connect(error); });
   } else {
     socket_.async_connect(address, on_connect);
+    if (attempt->hurried_tries > 0 && !attempt->addresses.empty()) go_on_if_silent(attempt, address);
   }
+}
+
+// Closing the socket ends the wait for it.
+void ClientSocket::go_on_if_silent(const std::shared_ptr<Attempt>& attempt, const Tcp::endpoint& address) {
+  const std::size_t tries_left = --attempt->hurried_tries;
+  attempt->patience.emplace(socket_.get_executor(), kPatienceWithAddress)
+      .async_wait([this, attempt, address, tries_left](error_code error) {
+        if (!attempt->patience || attempt->hurried_tries != tries_left || closed_) return;
+        asio::use_service<Resolver>(socket_.get_executor().context())
+            .put_last(attempt->to.host, address.address());
+        attempt->addresses.push_back(address);
+        socket_.close(error);
+      });
 }
 
 error_code ClientSocket::open(const Tcp::endpoint& to, const ClientOptions& options) {

@@ -50,6 +50,7 @@ class ClientSocket {
  private:
   struct Attempt;
 
+  void go_on_if_silent(const std::shared_ptr<Attempt>& attempt, const Tcp::endpoint& address);
   void try_next_address(std::shared_ptr<Attempt> attempt);
   boost::system::error_code open(const Tcp::endpoint& to, const ClientOptions& options);
   void begin_tls(std::shared_ptr<Attempt> attempt);

@@ -64,6 +64,14 @@ void Resolver::resolve(const std::string& host, Done done) {
   start_lookups();
 }
 
+void Resolver::put_last(const std::string& host, const asio::ip::address& address) {
+  Name& name = names_[host];
+  std::erase(name.silent, address);
+  if (std::erase(name.answer.addresses, address) == 0) return;
+  name.answer.addresses.push_back(address);
+  name.silent.push_back(address);
+}
+
 void Resolver::start_lookups() {
   for (; running_ < kMostLookups && !queued_.empty(); queued_.pop_front()) {
     ++running_;
@@ -86,6 +94,7 @@ void Resolver::on_answer(const std::string& host, Answer answer) {
   name.asked = false;
   name.answered_at = std::chrono::steady_clock::now();
   if (!answer.addresses.empty() || name.answer.addresses.empty()) name.answer = std::move(answer);
+  for (const asio::ip::address& address : std::exchange(name.silent, {})) put_last(host, address);
   for (const Done& done : std::exchange(name.waiting, {})) done(name.answer);
   start_lookups();
 }

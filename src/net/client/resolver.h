@@ -29,6 +29,8 @@ class Resolver final : public boost::asio::io_context::service {
 
   // Calls `done` on the loop, and never before it returns.
   void resolve(const std::string& host, Done done);
+  // For an address that has not answered. Later answers give the name's others first.
+  void put_last(const std::string& host, const boost::asio::ip::address& address);
 
   // May block. Called on threads of its own.
   std::function<Answer(const std::string& host)> look_up;
@@ -38,6 +40,7 @@ class Resolver final : public boost::asio::io_context::service {
   struct Name {
     Answer answer;
     std::chrono::steady_clock::time_point answered_at;
+    std::vector<boost::asio::ip::address> silent;  // In the order in which they were put last.
     bool asked = false;
     std::vector<Done> waiting;
   };

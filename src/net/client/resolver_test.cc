@@ -1,6 +1,7 @@
 #include "net/client/resolver.h"
 
 #include <dlfcn.h>
+#include <linux/filter.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -9,6 +10,7 @@
 #include <future>
 #include <thread>
 
+#include "net/client/transport.h"
 #include "net/http/server_fixture.h"
 
 namespace tidewave::net {
@@ -63,6 +65,26 @@ TEST_F(ResolverTest, FollowsAChangeAndOutlastsAFailure) {
   dns->last_octet = 0;
   EXPECT_EQ(address_of("unknown"), "none");
   for (int i = 0; i < 5; ++i, idle_for(10ms)) EXPECT_EQ(address_of("shield"), "127.0.0.2");
+}
+
+TEST_F(ResolverTest, ACallReachesANamesSecondAddressWhenTheFirstIsSilent) {
+  start();
+  const Address first{"127.0.0.2", server->port()};
+  const Socket silent = Socket::listen(first, false).value();
+  sock_filter drop_all{BPF_RET | BPF_K, 0, 0, 0};
+  const sock_fprog program{1, &drop_all};
+  ASSERT_EQ(setsockopt(silent.descriptor(), SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program), 0);
+  resolver.look_up = [](const std::string&) {
+    return Resolver::Answer{
+        {boost::asio::ip::make_address("127.0.0.2"), boost::asio::ip::make_address("127.0.0.1")}};
+  };
+  PooledTransport transport(loop, "");
+  std::optional<bool> is_answered;
+  const Handle call =
+      transport.send({"shield", first.port}, {.target = "/", .timeout = 20s},
+                     [&](const Result<http::Response>& reply) { is_answered = reply.has_value(); });
+  EXPECT_TRUE(eventually([&] { return is_answered.has_value(); }));
+  EXPECT_EQ(is_answered, true);
 }
 
 #ifdef __x86_64__
