@@ -85,12 +85,16 @@ bool LoopControl::take_spare(double bytes, Instant now) {
 void LoopControl::await_spare(const http::Responder& responder, double bytes, std::function<void()> answer,
                               Instant now) {
   const auto is_wanted = [responder] { return !responder.client_gone(); };
-  const auto release = [this, bytes, answer = std::move(answer)] {
+  // Sessions take turns by bytes, so that nobody waits for the whole of another's download. Small replies
+  // have turns of their own, and so do those that belong to no session.
+  Instant& last = spare_turns_[{Connection::of(responder).session, bytes == 0}];
+  last = std::max(last, spare_turn_) + Duration(static_cast<Duration::rep>(bytes + kRequestBytes));
+  const auto release = [this, bytes, turn = last, answer = std::move(answer)] {
+    spare_turn_ = turn;
     count_excess(bytes);
     answer();
   };
-  // Small replies go first: a newcomer behind a proxy should not wait for somebody's download.
-  spare_.wait(bytes == 0 ? now - kReaction : now, {bytes + kRequestBytes, now, is_wanted, release});
+  spare_.wait(last, {bytes + kRequestBytes, now, is_wanted, release});
 }
 
 void LoopControl::count_segment(double bytes, const Grant& grant) {
@@ -190,6 +194,8 @@ Usage LoopControl::tick(const LoopTotals& totals, Instant now) {
   usage_.paced_for = pacer_.tick(kLinger, now);
   turns_.tick(kLinger, now);
   spare_.tick(Duration::max(), now);
+  std::erase_if(spare_turns_,
+                [this](const auto& each) { return spare_.waiting() == 0 || each.second <= spare_turn_; });
   usage_.paced_bytes = pacer_.waiting_bytes();
   sampler_.tick(usage_, now);
   usage_.totals = totals;

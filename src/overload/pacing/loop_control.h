@@ -6,6 +6,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <vector>
 
 #include "overload/admission/delivery_sampler.h"
@@ -73,6 +74,9 @@ class LoopControl {
   RateLimiter turns_;  // Of the processor.
   RateLimiter pacer_;  // Of the link.
   RateLimiter spare_;
+  // Its queue is in order of a clock that counts bytes: where that stands, and each session's last turn.
+  Instant spare_turn_;
+  std::map<std::pair<SessionId, bool>, Instant> spare_turns_;
   std::vector<SessionActivity> activities_;
   Usage usage_;
   Instant ticked_at_;

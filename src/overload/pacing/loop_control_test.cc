@@ -106,5 +106,24 @@ TEST_F(Pacing, LetsEverythingGoWhenTheLinkIsNoLongerTight) {
   EXPECT_EQ(control_.waiting(), 0);
 }
 
+TEST_F(Pacing, ASessionsExcessDoesNotWaitForTheWholeOfAnothersDownload) {
+  control_.apply({.excess = 100.0 * (kSize + kRequestBytes)});
+  std::map<SessionId, int> answered;
+  const auto ask = [&](SessionId session) {
+    const http::Responder responder(viewers_.emplace_back(std::make_shared<Viewer>(host_)), 0);
+    if (session != 0) control_.charge_request(responder, session, host_.now());
+    control_.await_spare(
+        responder, kSize, [&answered, session] { ++answered[session]; }, host_.now());
+  };
+  for (int count = 0; count < 2000; ++count) ask(1);
+  run(1s);
+  ask(2);
+  ask(0);
+  run(200ms);
+  EXPECT_EQ(answered[2], 1);
+  EXPECT_EQ(answered[0], 1);
+  EXPECT_GT(answered[1], 100);
+}
+
 }  // namespace
 }  // namespace tidewave::overload
