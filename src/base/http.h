@@ -122,6 +122,7 @@ class ReplySink {
 
   std::unique_ptr<ConnectionState> state;
   bool favoured = false;  // Closed last under memory pressure, as long as it reads its replies.
+  bool surplus = false;   // Its client has many others, so it is closed when descriptors run short.
 };
 
 // The right to answer one request, at once or later, on the loop that received it.
@@ -145,6 +146,7 @@ class Responder {
   SocketCounters socket_counters() const { return sink_->socket_counters(); }
   std::unique_ptr<ConnectionState>& connection_state() const { return sink_->state; }
   void favour_connection() const { sink_->favoured = true; }
+  void mark_connection_surplus() const { sink_->surplus = true; }
 
  private:
   std::shared_ptr<ReplySink> sink_;

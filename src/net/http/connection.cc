@@ -130,6 +130,11 @@ bool Connection::is_stranger() const {
   return !options.trusted_proxies.contains(peer_);
 }
 
+bool Connection::is_unproven() const {
+  if (!has_asked_ || (phase_ != Phase::kAnswer && is_stranger())) return true;
+  return service_.crowded && protocol_->surplus && !service_.options.trusted_proxies.contains(peer_);
+}
+
 bool Connection::is_costly() const {
   return spent_ > 2 * kStrangersTurn && is_stranger();
 }

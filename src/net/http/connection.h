@@ -40,8 +40,8 @@ class Connection final : private Protocol::Carrier {
   bool is_urgent() const { return protocol_ && protocol_->is_urgent(); }
   bool handshake_begun() const { return handshake_begun_; }
   bool output_ended() const { return output_ended_; }
-  // It has asked nothing yet, or is a stranger that is owed no answer.
-  bool is_unproven() const { return !has_asked_ || (phase_ != Phase::kAnswer && is_stranger()); }
+  // It has asked nothing yet, or is a stranger that is owed no answer, or is surplus on a crowded server.
+  bool is_unproven() const;
   bool is_idle() const { return phase_ == Phase::kIdle; }
   // A stranger that has taken far more time than it needs to show a session or a credential.
   bool is_costly() const;

@@ -533,7 +533,11 @@ class EpollServer final : public Server, private Connection::Owner {
       const bool was_at_rest = connection.is_at_rest();
       const bool stays =
           connection.age(period) && ((was_at_rest && connection.is_at_rest()) || charge(connection));
-      if (!stays) remove(connection);
+      if (!stays) {
+        remove(connection);
+      } else if (service_.crowded && !connection.unproven_hook.is_linked() && connection.is_unproven()) {
+        await_request(connection);
+      }
     }
     memory_.publish();
     if (memory_.excess() > 0) shed();

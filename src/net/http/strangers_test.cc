@@ -183,5 +183,17 @@ TEST_F(Strangers, WhoAskWithoutASessionLeaveDescriptorsTooAndNoViewerIsClosedFor
   EXPECT_EQ(newcomer.reply().status, 200);
 }
 
+TEST_F(Strangers, SurplusConnectionsOfAViewerMakeRoomForOthers) {
+  start();
+  flood_under_limit(200, 200, get("/hold"));
+  EXPECT_TRUE(eventually([&] {
+    for (const http::Responder& held : handler.held) {
+      held.favour_connection();
+      held.mark_connection_surplus();
+    }
+    return std::ranges::count(handler.seen, "/last ") > 0;
+  }));
+}
+
 }  // namespace
 }  // namespace tidewave::net

@@ -14,6 +14,7 @@ struct Connection final : http::ConnectionState {
   }
 
   SessionId session = 0;
+  SessionId first_session = 0;
   Instant session_since;
   SessionId booked = 0;  // By its last master, until it carries a segment.
   bool is_closed = false;

@@ -11,6 +11,8 @@ namespace {
 constexpr std::size_t kFraming = 128;
 // About what a playlist takes of the link, where it never waits.
 constexpr double kSmallReply = 1000;
+// On one loop. A browser opens six.
+constexpr std::uint32_t kMostConnectionsOfSession = 8;
 
 }  // namespace
 
@@ -40,6 +42,10 @@ void LoopControl::note_booking(const http::Responder& responder, SessionId sessi
 Connection& LoopControl::carry(const http::Responder& responder, SessionId session, Instant now) {
   Connection& connection = Connection::of(responder);
   if (connection.session == session) return connection;
+  if (connection.first_session == 0 && !connection.is_closed) {
+    connection.first_session = session;
+    if (++connections_of_[session] > kMostConnectionsOfSession) responder.mark_connection_surplus();
+  }
   connection.is_shared |= connection.session != 0;
   connection.session = session;
   connection.session_since = now;
@@ -169,6 +175,9 @@ void LoopControl::flush_activity(Instant now) {
 void LoopControl::on_closed(http::ConnectionState& state, Instant now) {
   auto& connection = static_cast<Connection&>(state);
   connection.is_closed = true;
+  if (const auto count = connections_of_.find(connection.first_session);
+      count != connections_of_.end() && --count->second == 0)
+    connections_of_.erase(count);
   vacate(connection, now);
 }
 

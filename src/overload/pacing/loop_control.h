@@ -5,6 +5,7 @@
 // tick.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
 #include <map>
 #include <vector>
@@ -69,6 +70,7 @@ class LoopControl {
 
   SessionTable& sessions_;
   FairShare shares_;
+  boost::unordered_flat_map<SessionId, std::uint32_t> connections_of_;  // By their first session.
   DeliverySampler sampler_;
   std::size_t least_ready_ = 0;
   RateLimiter turns_;  // Of the processor.

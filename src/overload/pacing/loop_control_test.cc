@@ -125,5 +125,17 @@ TEST_F(Pacing, ASessionsExcessDoesNotWaitForTheWholeOfAnothersDownload) {
   EXPECT_GT(answered[1], 100);
 }
 
+TEST_F(Pacing, ASessionsConnectionsBeyondEightAreSurplus) {
+  const auto connect = [&](SessionId session) {
+    control_.charge_request({viewers_.emplace_back(std::make_shared<Viewer>(host_)), 0}, session,
+                            host_.now());
+    return viewers_.back();
+  };
+  for (int count = 0; count < 20; ++count) control_.on_closed(*connect(1)->state, host_.now());
+  for (int count = 0; count < 8; ++count) EXPECT_FALSE(connect(1)->surplus);
+  EXPECT_TRUE(connect(1)->surplus);
+  EXPECT_FALSE(connect(2)->surplus);
+}
+
 }  // namespace
 }  // namespace tidewave::overload
