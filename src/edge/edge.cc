@@ -26,6 +26,7 @@ constexpr Duration kSteadyAfter = 2s;
 constexpr Duration kLateRewindsCountFor = 4s;  // Two rounds of segments.
 constexpr Duration kCutOffAfter = 500ms;
 constexpr Duration kLongestReload = 60s;
+constexpr Duration kTimeToFollowRedirect = 1s;
 constexpr Duration kReportPeriod = 250ms;
 constexpr Duration kUnvisitedAfter = 1s;
 // Of a link's bits, after the headers of Ethernet, IP, TCP and TLS in packets of 1,500 bytes.
@@ -266,19 +267,34 @@ class RunningEdge final : public Edge {
     });
   }
 
-  // On one machine each edge has a port of its own, so a player that is refused knows of no other.
-  bool is_players_only_way() const {
-    if (!configuration_->directory || !configuration_->settings.backup_url.empty()) return false;
+  const overload::EdgeListing* own_listing() const {
+    if (!configuration_->directory) return nullptr;
     const auto site = configuration_->directory->find(configuration_->site);
-    return site != configuration_->directory->end() &&
-           std::ranges::any_of(site->second.edges, [&](const overload::EdgeListing& edge) {
-             return edge.on_this_machine && edge.name == configuration_->name;
-           });
+    if (site == configuration_->directory->end()) return nullptr;
+    const auto self =
+        std::ranges::find(site->second.edges, configuration_->name, &overload::EdgeListing::name);
+    return self == site->second.edges.end() ? nullptr : &*self;
   }
 
-  // Most players that have been moved go on asking here first.
+  // On one machine each edge has a port of its own, so a player that is refused knows of no other.
+  bool is_players_only_way() const {
+    const overload::EdgeListing* self = own_listing();
+    return self != nullptr && self->on_this_machine && configuration_->settings.backup_url.empty();
+  }
+
+  // Most players that have been moved go on asking here first. Requests are known only a tick later, but a
+  // place is booked before its master is sent.
   bool is_depended_on(Instant now) const {
-    return (balancer_.is_moving() || now < asked_at_ + kLongestReload) && is_players_only_way();
+    return (balancer_.is_moving() || now < asked_at_ + kLongestReload || !sessions_.is_empty()) &&
+           is_players_only_way();
+  }
+
+  // Routers and other edges may send newcomers here for as long as they believe its last free places.
+  bool expects_newcomers(Instant now) const {
+    if (draining_since_ && now >= *draining_since_ + follower_.places().lifetime() + kTimeToFollowRedirect)
+      return false;
+    const overload::EdgeListing* self = own_listing();
+    return self != nullptr && self->has_own_name();
   }
 
   Room room() const {
@@ -360,7 +376,8 @@ class RunningEdge final : public Edge {
     // Players that follow content steering are given the time to move by themselves.
     const Duration notice = configuration_->settings.backup_url.empty() ? 0s : 2 * kSteeringPeriod;
     CloseReason reason = CloseReason::kNone;
-    if (draining_since_ && now - *draining_since_ >= notice && !is_depended_on(now))
+    if (draining_since_ && now - *draining_since_ >= notice && !is_depended_on(now) &&
+        !expects_newcomers(now))
       reason = CloseReason::kDrained;
     if (reason == CloseReason::kNone && freshness_.stale_for(kCutOffAfter, now))
       reason = CloseReason::kCutOff;
@@ -389,6 +406,7 @@ class RunningEdge final : public Edge {
         .refusing = sessions_.refuses(loop_.now()),
         .draining = draining_since_.has_value(),
         .is_depended_on = is_depended_on(loop_.now()),
+        .expects_newcomers = expects_newcomers(loop_.now()),
         .close_reason = close_reason_,
         .evacuating = actions_.evacuating,
         .failed_cdns = cdns_.failed()};

@@ -85,6 +85,7 @@ NodeStatus describe(const EdgeStatus& edge) {
                                 {"waiting", edge.waiting},
                                 {"draining", edge.draining},
                                 {"depended_on", edge.is_depended_on},
+                                {"expects_newcomers", edge.expects_newcomers},
                                 {"ceiling", edge.ceiling},
                                 {"position", edge.position}},
                     .problems = problems(edge)};

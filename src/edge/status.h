@@ -39,7 +39,8 @@ struct EdgeStatus {
   double viewers_above_ceiling = 0;
   bool refusing = false;
   bool draining = false;
-  bool is_depended_on = false;  // By players that know no other address.
+  bool is_depended_on = false;     // By players that know no other address.
+  bool expects_newcomers = false;  // Who were redirected to its own name.
   CloseReason close_reason = CloseReason::kNone;
   bool evacuating = false;
   std::vector<std::string> failed_cdns;

@@ -167,6 +167,11 @@ std::size_t SessionTable::viewers() const {
   return viewers_.size();
 }
 
+bool SessionTable::is_empty() const {
+  const std::lock_guard lock(mutex_);
+  return viewers_.empty() && bookings_.empty();
+}
+
 double SessionTable::free_places() const {
   const std::lock_guard lock(mutex_);
   const double joining = (allowance_.places_while_joining - places_taken()) / to_seconds(kJoinCost);

@@ -74,6 +74,8 @@ class SessionTable {
   void allow(const Allowance& allowance, Instant now);
 
   std::size_t viewers() const;
+  // Whether nobody holds a place or has one booked.
+  bool is_empty() const;
   // How many newcomers others may send in the next second. The places are an estimate, and each one who is
   // sent in vain costs a connection. So the offer starts small, and grows with the rate at which they are
   // admitted.
