@@ -28,15 +28,15 @@ async function get(url) {
 }
 
 /** The stopped cluster, with nothing changed but its ports. @param {Fleet} fleet */
-async function putInPlace({ operator, config }) {
-  await cp(`${RELEASED}/secrets`, operator.path("fleet/secrets"), { recursive: true });
+async function putInPlace({ operator, config }, released = RELEASED) {
+  await cp(`${released}/secrets`, operator.path("fleet/secrets"), { recursive: true });
   await operator.run("chmod -R go= fleet/secrets");
-  await copyFile(`${RELEASED}/cluster.toml`, config);
-  const shift = randomInt(11_000, 21_000);
-  await edit(config, (text) => text.replace(/(?<=port = )\d+/g, (port) => `${Number(port) + shift}`));
+  await copyFile(`${released}/cluster.toml`, config);
+  let port = randomInt(20_000, 30_000);
+  await edit(config, (text) => text.replace(/(?<=port = )\d+/g, () => `${port++}`));
   for (const name of ["origin-0", "origin-1", "origin-2"]) {
-    await cp(`${RELEASED}/objects`, operator.path(`fleet/data/${name}/objects`), { recursive: true });
-    await copyFile(`${RELEASED}/${name}.journal`, operator.path(`fleet/data/${name}/journal`));
+    await cp(`${released}/objects`, operator.path(`fleet/data/${name}/objects`), { recursive: true });
+    await copyFile(`${released}/${name}.journal`, operator.path(`fleet/data/${name}/journal`));
   }
 }
 
@@ -124,6 +124,32 @@ for (const sharesTokens of [false, true]) {
     assert.equal((await fetch(shield, { headers: { Authorization: `Bearer ${SHARED_TOKEN}` } })).status, 401);
   });
 }
+
+test("the folders of 0.3.0 serve what they did, and deny what they did", async (t) => {
+  const released = fileURLToPath(new URL("../data/cluster-0.3.0", import.meta.url));
+  const fleet = new Fleet(await Workspace.open(t));
+  await putInPlace(fleet, released);
+  fleet.operator.start("tidewave up --config fleet/cluster.toml");
+  await fleet.ready();
+
+  const served = await readdir(`${released}/playlists`);
+  assert.equal(served.length, 6);
+  for (const name of served) {
+    const [channel, track] = name.split(/[-.]/);
+    const before = await readFile(`${released}/playlists/${name}`, "utf8");
+    const url = await rewindUrl(fleet, channel, track);
+    assert.equal(`${await get(url)}`, before);
+    await fetchAllOf(before, url);
+  }
+
+  const edge = `http://127.0.0.1:${(await fleet.node("edge-0")).port}`;
+  const statusFor = async (/** @type {string} */ subject) =>
+    (await fetch((await fleet.run(`entry paid --subject ${subject} --edge-url ${edge}`)).trim())).status;
+  assert.equal((await fetch(`${edge}/live/gone/master.m3u8`)).status, 404);
+  assert.equal((await fetch(`${edge}/live/paid/master.m3u8`)).status, 403);
+  assert.deepEqual([await statusFor("banned"), await statusFor("fan")], [403, 200]);
+  assert.match(await fleet.run("invite --list"), /0 of \d+ edges/);
+});
 
 test("a node of 0.2.0 is refused, and status says why", async (t) => {
   const fleet = new Fleet(await Workspace.open(t));
