@@ -9,7 +9,7 @@ struct Arguments {
   std::filesystem::path backup;
   // Saves what is left of the only backup. Off, as what it lacks is then lost for good. See
   // journal/archive.md.
-  bool allow_missing = false;
+  ops::RestoreOptions options;
 };
 
 void add_restore(CLI::App& app) {
@@ -20,10 +20,12 @@ void add_restore(CLI::App& app) {
   command.add_option("backup", arguments->backup, "A copy of any one origin's data folder")
       ->required()
       ->type_name("DIR");
-  command.add_flag("--allow-missing", arguments->allow_missing,
-                   "Restore it even if it lacks segments that it lists");
+  command.add_flag("--allow-missing", arguments->options.allow_missing,
+                   "Restore it even if it lacks segments, or its journal's end");
+  command.add_flag("--undo-rules", arguments->options.undo_rules,
+                   "Also undo later revocations, take-downs and changes of stored settings");
   command.callback([arguments] {
-    check(ops::restore(check(config::load(arguments->config)), arguments->backup, arguments->allow_missing));
+    check(ops::restore(check(config::load(arguments->config)), arguments->backup, arguments->options));
   });
 }
 

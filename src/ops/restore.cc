@@ -36,16 +36,31 @@ Result<> none_runs(const Cluster& cluster) {
   });
 }
 
-Result<origin::RestoredJournal> journal_from(const fs::path& backup, const origin::JournalHeader& header,
-                                             Scheduler& scheduler) {
-  return config::read_file(backup / origin::kJournalPath, kLargestJournalMib)
-      .and_then([&](const std::string& stored) {
-        return migration::migrated_journal(stored, header)
-            .and_then([&](const std::optional<Bytes>& migrated) {
-              return origin::restored_journal(migrated ? migrated->view() : stored, header,
-                                              scheduler.wall_time(), scheduler.random() | 1);
-            });
-      });
+struct StoredJournal {
+  Bytes bytes;  // In this release's format.
+  bool is_cut = false;
+};
+
+Result<StoredJournal> journal_in(const fs::path& folder, const origin::JournalHeader& header) {
+  return config::read_file(folder / origin::kJournalPath, kLargestJournalMib).and_then([&](std::string file) {
+    const Bytes stored(std::move(file));
+    return migration::migrated_journal(stored.view(), header).map([&](const std::optional<Bytes>& migrated) {
+      return StoredJournal{migrated.value_or(stored), !origin::frames_intact(stored.view())};
+    });
+  });
+}
+
+// Empty if none can be read, which may be the very reason for the restore.
+ingest::Ledger latest_ledger(const Cluster& cluster, const NodeList& origins,
+                             const origin::JournalHeader& header) {
+  ingest::Ledger latest;
+  for (const auto* node : origins) {
+    auto ledger = journal_in(cluster.resolve(node->data_dir), header).and_then([&](const StoredJournal& one) {
+      return origin::ledger_in(one.bytes.view(), header);
+    });
+    if (ledger && ledger->upload_time() > latest.upload_time()) latest = *std::move(ledger);
+  }
+  return latest;
 }
 
 // In the timeline, and in those of its pages that the backup has.
@@ -99,6 +114,14 @@ Result<> has_objects(const fs::path& backup, const std::set<Digest>& listed) {
       fs::exists(backup / lacking.front()) ? ", which is damaged" : "");
 }
 
+Result<> write_draft(const fs::path& backup, std::string_view journal, const fs::path& draft) {
+  std::error_code error;
+  fs::create_directories(draft / kObjects, error);
+  if (!error && fs::exists(backup / kObjects)) fs::copy(backup / kObjects, draft / kObjects, error);
+  if (error) return fail(Error{error.message()});
+  return config::write_file(draft / origin::kJournalPath, journal, config::Access::kOwner);
+}
+
 // The journal goes first, so that a folder which is left half way counts as empty.
 void set_aside(const fs::path& folder, const std::string& subfolder) {
   for (const char* name : {origin::kJournalPath, kObjects}) {
@@ -111,7 +134,7 @@ void set_aside(const fs::path& folder, const std::string& subfolder) {
 
 }  // namespace
 
-Result<> restore(const Cluster& cluster, const fs::path& backup, bool allow_missing) {
+Result<> restore(const Cluster& cluster, const fs::path& backup, const RestoreOptions& options) {
   const auto host = none_runs(cluster).and_then([&] { return local_host(cluster); });
   if (!host) return fail(host.error());
   NodeList local;
@@ -121,11 +144,20 @@ Result<> restore(const Cluster& cluster, const fs::path& backup, bool allow_miss
   if (local.empty()) return fail("{} has no origin; run this on a machine that has one", *host);
 
   net::Loop loop;
-  const auto journal = journal_from(backup, {.cluster_id = cluster.id, .origin = local.front()->name}, loop);
+  const origin::JournalHeader header{.cluster_id = cluster.id, .origin = local.front()->name};
+  const auto stored = journal_in(backup, header);
+  const auto journal = stored.and_then([&](const StoredJournal& one) {
+    return origin::restored_journal(
+        one.bytes.view(), header, loop.wall_time(), loop.random() | 1,
+        options.undo_rules ? ingest::Ledger() : latest_ledger(cluster, local, header));
+  });
   if (!journal) return fail("{} cannot be restored: {}", backup.string(), journal.error().message);
   const Result<> whole =
-      listed_objects(backup, journal->state).and_then(std::bind_front(has_objects, backup));
-  if (!whole && !allow_missing)
+      stored->is_cut
+          ? fail("the journal of {} is cut short, so it may lack any number of entries; use another backup",
+                 backup.string())
+          : listed_objects(backup, journal->state).and_then(std::bind_front(has_objects, backup));
+  if (!whole && !options.allow_missing)
     return fail("{}, or restore the rest with --allow-missing", whole.error().message);
   std::vector<std::unique_ptr<Disk>> locks;
   for (const auto* node : local) {
@@ -141,11 +173,14 @@ Result<> restore(const Cluster& cluster, const fs::path& backup, bool allow_miss
   const fs::path folder = cluster.resolve(local.front()->data_dir);
   const fs::path draft = folder / "restoring";
   fs::remove_all(draft);
-  fs::create_directories(draft / kObjects);
-  if (fs::exists(backup / kObjects)) fs::copy(backup / kObjects, draft / kObjects);
-  if (auto written = config::write_file(draft / origin::kJournalPath, journal->bytes, config::Access::kOwner);
-      !written)
-    return written;
+  if (const auto written = write_draft(backup, journal->bytes, draft); !written) {
+    const std::uintmax_t free = fs::space(folder).available;
+    fs::remove_all(draft);
+    return fail(
+        "nothing was changed, as the backup could not be copied into {}, which needs room for it beside "
+        "the old files: {}, with {} MiB free",
+        folder.string(), written.error().message, free >> 20);
+  }
   sync();
   const std::string subfolder = fmt::format("before-restore-{}", loop.wall_time().time_since_epoch() / 1ms);
   for (const auto* node : local) set_aside(cluster.resolve(node->data_dir), subfolder);
@@ -153,6 +188,9 @@ Result<> restore(const Cluster& cluster, const fs::path& backup, bool allow_miss
   fs::remove(draft);
   sync();
   say("{} has the backup, and will fill the other origins. All sessions have ended.", local.front()->name);
+  say("Revocations, blackouts, take-downs, stored settings and join tokens {}.",
+      journal->has_later_rules ? "from after the backup stay in force"
+                               : "are the backup's: repeat any later change to them");
   if (!remote.empty()) say("Empty the data folders of {} before you start any node.", names_of(remote));
   return {};
 }

@@ -145,6 +145,16 @@ std::size_t Restrictions::count_revocations(Duration clock) const {
   return count;
 }
 
+Revoke Restrictions::revocations_left(Duration clock) const {
+  Revoke left;
+  for (const auto& [number, bucket] : buckets) {
+    for (const Revocation& one : revocations_in(bucket)) {
+      if (one.expiry() > clock) left.durations[one.key] = std::min(one.expiry() - clock, kLongestRevocation);
+    }
+  }
+  return left;
+}
+
 bool Restrictions::well_formed() const {
   return std::ranges::all_of(buckets,
                              [](const auto& each) { return each.second.size() % sizeof(Revocation) == 0; });

@@ -74,6 +74,8 @@ struct Restrictions {
   bool is_revoked(RevocationKey key, Duration clock) const;
   // Reads them all.
   std::size_t count_revocations(Duration clock) const;
+  // All of them, each for the time that it has left.
+  Revoke revocations_left(Duration clock) const;
   bool well_formed() const;
 
   // After a failure this value must be dropped.

@@ -6,7 +6,7 @@ import { test } from "node:test";
 
 import { Cluster } from "./support/cluster.mjs";
 import { RandomChannel, ask, listed } from "./support/edge.mjs";
-import { until } from "./support/process.mjs";
+import { TIDEWAVE, until } from "./support/process.mjs";
 import { download } from "./support/viewer.mjs";
 
 /** @param {Cluster} cluster */
@@ -142,4 +142,89 @@ test("a folder that was not emptied does not undo a restore", async (t) => {
   await rm(folders[2], { recursive: true });
   await start(cluster);
   assert.equal((await ask(sessions[0].playlist)).status, 403);
+});
+
+test("a restore refuses a journal that is cut short, and leaves no draft if it runs out of room", async (t) => {
+  const { cluster, folders, backup } = await withBackup(t);
+  await stop(cluster);
+  const before = await readdir(folders[0]);
+  const withSmallFiles = ["sh", "-c", `trap "" XFSZ; ulimit -f 50; exec "$@"`, "sh", TIDEWAVE];
+  await assert.rejects(
+    cluster.workspace.start([...withSmallFiles, "restore", backup, "--config", cluster.config]).finished(),
+    /nothing was changed, .* needs room/,
+  );
+  await writeFile(`${backup}/journal`, (await readFile(`${backup}/journal`)).subarray(0, -1));
+  await assert.rejects(cluster.command("restore", backup), /is cut short/);
+  assert.deepEqual(await readdir(folders[0]), before);
+  await cluster.command("restore", backup, "--allow-missing");
+});
+
+test("what was denied after the backup stays denied, unless --undo-rules is given", async (t) => {
+  const key = randomBytes(32).toString("hex");
+  const cluster = await Cluster.start(t, {
+    shields: 1,
+    async prepare({ config }) {
+      const setting = `api_key_sha256 = "${createHash("sha256").update(key).digest("hex")}"`;
+      const text = (await readFile(config, "utf8")).replace("[channels]\n", "$&require_entry = false\n");
+      await writeFile(config, text.replace("[origin]\n", `$&${setting}\n`));
+    },
+  });
+  const api = async (/** @type {string} */ method, /** @type {string} */ channel, body = "") => {
+    const init = { method, body: body || null, headers: { Authorization: `Bearer ${key}` } };
+    const reply = await fetch(`${cluster.origins[0].url}/channels/${channel}`, init);
+    assert.ok(reply.ok);
+    return reply.text();
+  };
+  for (const name of ["paid", "gone", "cleared", "free"]) await RandomChannel.start(cluster, name);
+  await api("PUT", "free", '{"session_lifetime": "777s"}');
+  const invite = async () => {
+    await cluster.command("invite", "--site", "site-0");
+    return (
+      /[0-9a-f]{8,}/.exec(await cluster.command("invite", "--list"))?.[0] ?? assert.fail("none is listed")
+    );
+  };
+  const stolen = await invite();
+  const backup = cluster.workspace.path("backup");
+  await until("every copy", async () => {
+    const copies = cluster.origins.map(async ({ entry }) => `${await readdir(`${entry.data_dir}/objects`)}`);
+    return new Set(await Promise.all(copies)).size === 1;
+  });
+  await api("PUT", "paid", '{"require_entry": false}');
+  await stop(cluster);
+  await cp(`${cluster.origins[0].entry.data_dir}`, backup, { recursive: true });
+  await start(cluster);
+
+  await api("DELETE", "free");
+  await api("PUT", "paid", '{"require_entry": true}');
+  await cluster.command("revoke", "paid", "--subject", "pirate");
+  for (const name of ["gone", "cleared"]) await cluster.command("take-down", name);
+  await cluster.command("allow", "cleared");
+  await cluster.command("invite", "--revoke", stolen);
+  const replacement = await invite();
+  const entry = async (/** @type {string} */ subject) =>
+    (await cluster.command("entry", "paid", "--subject", subject, "--edge-url", cluster.edges[0].url)).trim();
+  const urls = [
+    ...["free", "paid", "gone", "cleared"].map((name) => cluster.masterUrl(name)),
+    await entry("pirate"),
+    await entry("fan"),
+  ];
+  const restored = async (/** @type {string[]} */ ...flags) => {
+    await stop(cluster);
+    await cluster.command("restore", backup, ...flags);
+    await start(cluster);
+    return Promise.all(urls.map(async (url) => (await ask(url)).status));
+  };
+
+  // A second restore finds the rules only in what the first has written.
+  await stop(cluster);
+  assert.match(await cluster.command("restore", backup), /from after the backup stay in force/);
+  assert.deepEqual(await restored(), [200, 403, 404, 404, 403, 200]);
+  assert.notEqual((await cluster.put("gone@main.9/1.ts", "more")).status, 200);
+  assert.equal((await cluster.put("cleared@main.9/1.ts", "more")).status, 200);
+  assert.doesNotMatch(await api("GET", "free"), /777/);
+  const invitations = await cluster.command("invite", "--list");
+  assert.ok(invitations.includes(replacement) && !invitations.includes(stolen), invitations);
+
+  assert.deepEqual(await restored("--undo-rules"), Array(urls.length).fill(200));
+  assert.match(await api("GET", "free"), /777/);
 });

@@ -1,18 +1,20 @@
 #include "origin/storage/backup.h"
 
 #include "base/codec.h"
+#include "ingest/ledger/decide.h"
 #include "origin/consensus/committed_log.h"
+#include "origin/storage/later_rules.h"
 
 namespace tidewave::origin {
+namespace {
 
-Result<RestoredJournal> restored_journal(std::string_view backup, const JournalHeader& header, WallTime now,
-                                         Incarnation author) {
+Result<CommittedLog> log_in(std::string_view journal, const JournalHeader& header) {
   // Any origin's folder will do, so it is read as its own origin would read it.
-  std::string_view frames = backup;
+  std::string_view frames = journal;
   JournalHeader own = codec::decode<JournalHeader>(take_frame(frames).value_or("")).value_or(header);
   own.cluster_id = header.cluster_id;
   own.version = header.version;
-  const auto content = decode_journal(backup, own);
+  const auto content = decode_journal(journal, own);
   if (!content) return fail(content.error());
   CommittedLog log(0);
   if (!content->whole || log.load(*content) != CommittedLog::Loaded::kAll)
@@ -20,17 +22,48 @@ Result<RestoredJournal> restored_journal(std::string_view backup, const JournalH
 
   // Its last vote may have been for an entry that was acknowledged. One that does not follow changes nothing.
   if (!content->hard_state.proposal.empty()) std::ignore = log.append(content->hard_state.proposal);
+  return log;
+}
 
-  const timeline::Entry renaming{.position = log.position() + 1,
-                                 .previous = log.state().chain(),
-                                 .clock = log.state().clock(),
+Result<> append_record(CommittedLog& log, ingest::Record record, Incarnation author) {
+  return log.append(Bytes(codec::encode(LogEntry{.record = std::move(record), .leader = author})))
+      .map([](const LogEntry& /*appended*/) {});
+}
+
+// The upload clock moves on too, so that a further restore takes these rules for the later ones.
+Result<> keep_later_rules(CommittedLog& log, const ingest::Ledger& later, WallTime now, Incarnation author) {
+  const timeline::StreamClock clock = log.state().clock();
+  ingest::Decision decision = ingest::decide(log.ledger(), later_rules(log.ledger(), later, author), clock,
+                                             now, log.ledger().clocks().moved_on(clock, later.upload_time()));
+  for (const ingest::Verdict& verdict : decision.verdicts) {
+    if (verdict.kind != ingest::Verdict::Kind::kDone)
+      return fail("a later rule cannot be kept ({}); use --undo-rules", verdict.message);
+  }
+  return decision.record ? append_record(log, *std::move(decision.record), author) : Result<>();
+}
+
+}  // namespace
+
+Result<ingest::Ledger> ledger_in(std::string_view journal, const JournalHeader& header) {
+  return log_in(journal, header).map([](const CommittedLog& log) { return log.ledger(); });
+}
+
+Result<RestoredJournal> restored_journal(std::string_view backup, const JournalHeader& header, WallTime now,
+                                         Incarnation author, const ingest::Ledger& given_up) {
+  auto log = log_in(backup, header);
+  if (!log) return fail(log.error());
+  const timeline::Entry renaming{.position = log->position() + 1,
+                                 .previous = log->state().chain(),
+                                 .clock = log->state().clock(),
                                  .wall_time = now,
                                  .names_history = true};
-  const LogEntry entry{.record = {.entry = codec::encode(renaming), .notes = ingest::encode_notes({})},
-                       .leader = author};
-  return log.append(Bytes(codec::encode(entry))).map([&](const LogEntry& /*appended*/) {
-    return RestoredJournal{encode_journal(header, log.checkpoint({})), log.state()};
-  });
+  // Unlike positions and the stream clock, the upload clock does not go back at a restore.
+  const bool has_later_rules = given_up.upload_time() > log->ledger().upload_time();
+  return append_record(*log, {.entry = codec::encode(renaming), .notes = ingest::encode_notes({})}, author)
+      .and_then([&] { return has_later_rules ? keep_later_rules(*log, given_up, now, author) : Result<>(); })
+      .map([&] {
+        return RestoredJournal{encode_journal(header, log->checkpoint({})), log->state(), has_later_rules};
+      });
 }
 
 }  // namespace tidewave::origin

@@ -1,20 +1,24 @@
 // Turns a backup's journal into the beginning of a new history.
 #pragma once
 
+#include "ingest/ledger/ledger.h"
 #include "origin/storage/journal_format.h"
-#include "timeline/state.h"
 
 namespace tidewave::origin {
 
 struct RestoredJournal {
   std::string bytes;
   timeline::State state;
+  bool has_later_rules = false;
 };
+
+// What any origin's journal holds. Fails if it is damaged, or is another cluster's.
+Result<ingest::Ledger> ledger_in(std::string_view journal, const JournalHeader& header);
 
 // The journal of the origin that `header` names, with one more entry. That renames the timeline's history, so
 // that edges refuse older sessions, and origins tell older folders from this one. `author` must be random.
-// Fails if the backup is damaged, or is another cluster's.
+// If `given_up` is later than the backup, its rules stay in force (later_rules.h). Fails as ledger_in() does.
 Result<RestoredJournal> restored_journal(std::string_view backup, const JournalHeader& header, WallTime now,
-                                         Incarnation author);
+                                         Incarnation author, const ingest::Ledger& given_up = {});
 
 }  // namespace tidewave::origin

@@ -1,0 +1,68 @@
+#include "origin/storage/later_rules.h"
+
+namespace tidewave::origin {
+namespace {
+
+using Rules = std::vector<ingest::Fact>;
+
+void keep_restrictions(const timeline::State& later, Rules& rules) {
+  rules.push_back({.what = timeline::Restrict{later.restrictions().revocations_left(later.clock())}});
+  for (const auto& [channel, countries] : later.restrictions().blackouts)
+    rules.push_back({.channel = channel, .what = timeline::Restrict{timeline::SetBlackout{countries}}});
+}
+
+void keep_settings(const timeline::StoredSettings& backup, const timeline::StoredSettings& later,
+                   Rules& rules) {
+  for (const auto& [channel, stored] : backup.channels) {
+    // Origins that began afresh lack these settings too, but have not deleted them.
+    if (!later.channels.contains(channel) && later.version > stored.version)
+      rules.push_back({.channel = channel, .what = timeline::StoreSettings{.replaces = stored.version}});
+  }
+  for (const auto& [channel, stored] : later.channels) {
+    rules.push_back(
+        {.channel = channel, .what = timeline::StoreSettings{stored.json, backup.version_of(channel)}});
+  }
+}
+
+void keep_invitations(const timeline::Membership& backup, const timeline::Membership& later, Rules& rules) {
+  const auto change = [&](auto what) {
+    rules.push_back({.what = timeline::ChangeMembership{std::move(what)}});
+  };
+  for (const auto& [id, serial] : *later.revoked) {
+    if (backup.revoked->contains(id)) continue;
+    // Its certificate must stay revoked even if the backup never knew it.
+    change(timeline::Invitation{
+        .id = id, .site = id, .serial = serial, .lease = timeline::Membership::kShortestLease});
+    change(timeline::RevokeInvitation{.id = id});
+  }
+  for (const auto& [id, invitation] : later.invitations) {
+    if (backup.revoked->contains(id)) continue;
+    change(*invitation);
+    change(timeline::ReplaceFiles{id, invitation->files});
+  }
+}
+
+void keep_take_downs(const ingest::Ledger& backup, const ingest::Ledger& later, std::uint64_t boot,
+                     Rules& rules) {
+  const auto order = [&](const std::string& channel, ingest::Order what) {
+    rules.push_back({.channel = channel, .what = what, .stamp = {.boot = boot, .serial = rules.size()}});
+  };
+  for (const auto& [channel, note] : later.notes().tables().channels) {
+    if (!note.taken_down && note.cleared <= backup.upload_time()) continue;
+    order(channel, ingest::Order::kTakeDown);
+    if (!note.taken_down) order(channel, ingest::Order::kAllow);
+  }
+}
+
+}  // namespace
+
+Rules later_rules(const ingest::Ledger& backup, const ingest::Ledger& later, std::uint64_t boot) {
+  Rules rules;
+  keep_restrictions(later.state(), rules);
+  keep_settings(backup.state().stored_settings(), later.state().stored_settings(), rules);
+  keep_invitations(*backup.state().membership(), *later.state().membership(), rules);
+  keep_take_downs(backup, later, boot, rules);
+  return rules;
+}
+
+}  // namespace tidewave::origin
