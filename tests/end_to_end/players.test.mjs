@@ -66,6 +66,8 @@ test("real players", async (t) => {
     await players.browser("Shaka", cluster.masterUrl("ts", withBackup)),
   ];
   let everyone = [...ts.all, ...fmp4.all, secure, ...redundant];
+  // A player fails only the step in which it stopped.
+  t.beforeEach(() => void (everyone = everyone.filter((player) => !player.isBlamed)));
 
   /** @param {Player[]} some */
   const allBut = (some) => everyone.filter((player) => !some.includes(player));
@@ -77,9 +79,9 @@ test("real players", async (t) => {
   }
 
   /** What is encoded from now on cannot have been in any buffer. */
-  function playOn() {
+  function playOn(some = everyone) {
     const goal = card.liveFrame;
-    return each(everyone, (player) => player.shows(`play past frame ${goal}`, ({ frame }) => frame > goal));
+    return each(some, (player) => player.shows(`play past frame ${goal}`, ({ frame }) => frame > goal));
   }
 
   /** @param {Player} player @param {number} wanted */
@@ -126,10 +128,12 @@ test("real players", async (t) => {
     await each(lowered, (player) => showsRendition(player, LOWEST));
     await cluster.command("ceiling", "site-0", "0");
     await each(lowered, (player) => player.shows("rise", ({ rendition }) => rendition > LOWEST));
-    for (const [index, { name, pictures }] of exempt.entries()) {
+    // Only then have they shown all that was listed under the ceiling.
+    await playOn(exempt);
+    await each([...exempt.entries()], ([index, { name, pictures }]) => {
       const wasSpared = pictures.slice(seen[index]).every(({ rendition }) => rendition === TOP);
       assert.ok(wasSpared, `${name} was lowered, though it may keep its old init segment`);
-    }
+    });
   });
 
   // Whichever address a player chose, it loses its edge at least once.

@@ -28,6 +28,8 @@ export class Player {
   ended = false;
   /** Why it gave up, if it has. */
   failure = "";
+  /** Whether a wait for it has failed. */
+  isBlamed = false;
 
   /** @param {string} name */
   constructor(name) {
@@ -42,8 +44,15 @@ export class Player {
   async until(what, done) {
     await until(what, () => done() || this.ended || this.failure).catch(() => {});
     if (done()) return;
+    this.isBlamed = true;
     const state = this.failure || (this.ended ? "it has ended" : "it is stuck");
-    throw new Error(`${this.name} did not ${what}: ${state}, at ${JSON.stringify(this.pictures.at(-1))}`);
+    const picture = JSON.stringify(this.pictures.at(-1)) ?? "no picture";
+    throw new Error(`${this.name} did not ${what}: ${state}, at ${picture}\n${this.log().slice(-1000)}`);
+  }
+
+  /** What it has complained of. */
+  log() {
+    return "";
   }
 
   /**
@@ -159,6 +168,7 @@ export const SCRIPTS = {
 class BrowserPlayer extends Player {
   /** Where its latest segment came from, such as "http://127.0.0.1:9000". */
   source = "";
+  #log = "";
 
   /**
    * @param {string} name
@@ -169,7 +179,16 @@ class BrowserPlayer extends Player {
     this.page = page;
     page.on("response", (reply) => {
       if (/\/\d+-\d+-\w+\.\w+$/.test(reply.url())) this.source = new URL(reply.url()).origin;
+      if (reply.status() >= 400) this.#log += `${reply.status()} for ${reply.url()}\n`;
     });
+    page.on(
+      "requestfailed",
+      (request) => (this.#log += `${request.failure()?.errorText} for ${request.url()}\n`),
+    );
+  }
+
+  log() {
+    return this.#log;
   }
 
   /**
@@ -221,8 +240,12 @@ class ProgramPlayer extends Player {
     });
     child.ended.then((code) => {
       if (code === 0) this.ended = true;
-      else this.failure = `exit code ${code}\n${child.output.slice(-1000)}`;
+      else this.failure = code === null ? `it died of ${child.process.signalCode}` : `exit code ${code}`;
     });
+  }
+
+  log() {
+    return this.child.output;
   }
 
   async close() {
