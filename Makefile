@@ -52,9 +52,11 @@ scenarios-test: needs-test all
 # What takes too long for CI: seed sweeps, planted bugs and soaks. Each is a tidewave_long_test() in
 # cmake/tests.cmake, or a file of tests/long.
 test-long: test-programs
-	cmake --build $(BUILD) -j $(JOBS) --target long_tests -- -k 0
-	$(NODE_TEST) --test-concurrency=1 tests/long/*.test.mjs
-	.ci/run asan-sweeps
+	status=0; \
+	cmake --build $(BUILD) -j $(JOBS) --target long_tests -- -k 0 || status=1; \
+	$(NODE_TEST) --test-concurrency=1 tests/long/*.test.mjs || status=1; \
+	.ci/run asan-sweeps || status=1; \
+	exit $$status
 
 # These need a build with TIDEWAVE_FUZZ, such as `.ci/run fuzz` makes.
 fuzzers fuzz: configure

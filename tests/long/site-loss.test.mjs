@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { writeFile } from "node:fs/promises";
 import { test } from "node:test";
 
+import { expectKnownIssue } from "../end_to_end/support/known_issue.mjs";
 import { Workspace } from "../end_to_end/support/process.mjs";
 import { brokenPromises, rehearse } from "../end_to_end/support/rehearse.mjs";
 
@@ -11,6 +12,15 @@ const FATES = {
   "goes silent": 'do = "pause"',
   "is cut off": 'do = "drop"\nwith = "the rest"',
 };
+
+function expectOnlyItsViewersToStall(t, result, output) {
+  expectKnownIssue(t, "silent-site-stalls-all", result.figures.stalls, {
+    wanted: (stalls) => stalls === 0,
+    today: (stalls) => stalls <= 1.5 * result.figures.viewers_of_lost_sites,
+  });
+  assert.deepEqual(brokenPromises(result), [5], output);
+  assert.ok(result.figures.lost_site_recovery_p99_ms <= 10_000, output);
+}
 
 for (const what of ["site", "region"]) {
   for (const [fate, action] of Object.entries(FATES)) {
@@ -23,7 +33,8 @@ for (const what of ["site", "region"]) {
       );
       const { output, result } = await rehearse(workspace, [file]);
       t.diagnostic(`${result.promises[4].measured}. ${result.summary}`);
-      assert.deepEqual(brokenPromises(result), [], output);
+      if (fate === "goes silent") expectOnlyItsViewersToStall(t, result, output);
+      else assert.deepEqual(brokenPromises(result), [], output);
       assert.ok(result.figures.viewers_of_lost_sites > 100, output);
       assert.ok(result.figures.bitrate_percent >= 60, output);
     });

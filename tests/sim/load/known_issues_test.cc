@@ -158,11 +158,20 @@ TEST(NobodyStalls, WhenTheirPlayersCannotBeLowered) {
   EXPECT_KNOWN_ISSUE("cannot-be-lowered", stalls("halve-unlowerable"), Never(), AsRecorded());
 }
 
-// docs/sizing.md has the arithmetic of these limits.
-TEST(BeyondItsLimits, AnEdgeStallsNoMoreViewersThanRecorded) {
-  for (const std::string_view name :
-       {"halve-quota", "reconnect-in-crowd", "hang-under-newcomers", "hang-two-edges"})
-    EXPECT_THAT(stalls(name), AsRecorded());
+TEST(NobodyStalls, WhenRequestsFillAQuotaThatCannotBeRead) {
+  EXPECT_KNOWN_ISSUE("lowering-saves-only-bytes", stalls("halve-quota"), Never(), AsRecorded());
+}
+
+TEST(NobodyStalls, WhoConnectsAgainAmongACrowd) {
+  EXPECT_KNOWN_ISSUE("reconnecting-in-a-crowd", stalls("reconnect-in-crowd"), Never(), AsRecorded());
+}
+
+TEST(NobodyStalls, WhoseEdgeHangsAfterTheFirstSegment) {
+  EXPECT_KNOWN_ISSUE("too-little-buffered", stalls("hang-under-newcomers"), Never(), AsRecorded());
+}
+
+TEST(NobodyStalls, WhoMeetsTwoSilentEdgesInARow) {
+  EXPECT_KNOWN_ISSUE("too-little-buffered", stalls("hang-two-edges"), Never(), AsRecorded());
 }
 
 TEST(NobodyStalls, BecauseHalfOfTheOthersHaveASlowProvider) {
