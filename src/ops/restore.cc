@@ -13,6 +13,7 @@
 #include "net/io/loop.h"
 #include "ops/orders.h"
 #include "ops/progress.h"
+#include "ops/running.h"
 #include "ops/supervisor.h"
 #include "ops/survey.h"
 #include "origin/storage/backup.h"
@@ -29,11 +30,9 @@ constexpr std::size_t kLargestJournalMib = 4096;
 constexpr std::size_t kLargestPageMib = 1024;
 
 // A shield or edge that ran on would keep the history that is being given up.
-Result<> none_runs(const Cluster& cluster) {
-  return AdminClient::open(cluster).and_then([&](std::unique_ptr<AdminClient> client) -> Result<> {
-    const NodeList running = Orders(cluster, std::move(client)).running(cluster.all());
-    return running.empty() ? Result<>() : fail("stop every node first; still running: {}", names_of(running));
-  });
+Result<> none_runs(const Cluster& cluster, const fs::path& backup) {
+  const std::string running = still_running(cluster, {backup});
+  return running.empty() ? Result<>() : fail("stop every node first; still running: {}", running);
 }
 
 struct StoredJournal {
@@ -63,13 +62,14 @@ ingest::Ledger latest_ledger(const Cluster& cluster, const NodeList& origins,
   return latest;
 }
 
-// In the timeline, and in those of its pages that the backup has.
-Result<std::set<Digest>> listed_objects(const fs::path& backup, const timeline::State& state) {
+// In the ledger, which also has uploads that no playlist lists yet, and in those of its pages that the backup
+// has.
+Result<std::set<Digest>> listed_objects(const fs::path& backup, const ingest::Ledger& ledger) {
   std::set<Digest> listed;
   const auto list = [&](const timeline::Object& object) { listed.insert(object.digest); };
-  state.for_each_object(list);
+  ledger.for_each_object(list);
   std::vector<timeline::PageRef> unread;
-  for (const auto& [name, channel] : state.channels()) {
+  for (const auto& [name, channel] : ledger.state().channels()) {
     for (const auto& event : channel->events) std::ranges::copy(event->pages(), std::back_inserter(unread));
   }
   while (!unread.empty()) {
@@ -135,7 +135,7 @@ void set_aside(const fs::path& folder, const std::string& subfolder) {
 }  // namespace
 
 Result<> restore(const Cluster& cluster, const fs::path& backup, const RestoreOptions& options) {
-  const auto host = none_runs(cluster).and_then([&] { return local_host(cluster); });
+  const auto host = none_runs(cluster, backup).and_then([&] { return local_host(cluster); });
   if (!host) return fail(host.error());
   NodeList local;
   NodeList remote;
@@ -156,7 +156,7 @@ Result<> restore(const Cluster& cluster, const fs::path& backup, const RestoreOp
       stored->is_cut
           ? fail("the journal of {} is cut short, so it may lack any number of entries; use another backup",
                  backup.string())
-          : listed_objects(backup, journal->state).and_then(std::bind_front(has_objects, backup));
+          : listed_objects(backup, journal->ledger).and_then(std::bind_front(has_objects, backup));
   if (!whole && !options.allow_missing)
     return fail("{}, or restore the rest with --allow-missing", whole.error().message);
   std::vector<std::unique_ptr<Disk>> locks;

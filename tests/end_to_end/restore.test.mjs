@@ -228,3 +228,16 @@ test("what was denied after the backup stays denied, unless --undo-rules is give
   assert.deepEqual(await restored("--undo-rules"), Array(urls.length).fill(200));
   assert.match(await api("GET", "free"), /777/);
 });
+
+test("a restore also checks an upload that no playlist lists yet", async (t) => {
+  const cluster = await Cluster.start(t, { shields: 1 });
+  const bytes = randomBytes(1000);
+  const name = createHash("sha256").update(bytes).digest("hex");
+  assert.equal((await cluster.put("match@main.1/0.ts", bytes)).status, 200);
+  const folder = `${cluster.origins[0].entry.data_dir}`;
+  await until("its copy", async () => (await readdir(`${folder}/objects`)).includes(name));
+  await until("its entry", async () => (await readFile(`${folder}/journal`)).includes(name, 0, "hex"));
+  await stop(cluster);
+  await writeFile(`${folder}/objects/${name}`, bytes.subarray(1));
+  await assert.rejects(cluster.command("restore", folder), new RegExp(`${name}, which is damaged`));
+});

@@ -62,7 +62,7 @@ Result<RestoredJournal> restored_journal(std::string_view backup, const JournalH
   return append_record(*log, {.entry = codec::encode(renaming), .notes = ingest::encode_notes({})}, author)
       .and_then([&] { return has_later_rules ? keep_later_rules(*log, given_up, now, author) : Result<>(); })
       .map([&] {
-        return RestoredJournal{encode_journal(header, log->checkpoint({})), log->state(), has_later_rules};
+        return RestoredJournal{encode_journal(header, log->checkpoint({})), log->ledger(), has_later_rules};
       });
 }
 

@@ -8,7 +8,7 @@ namespace tidewave::origin {
 
 struct RestoredJournal {
   std::string bytes;
-  timeline::State state;
+  ingest::Ledger ledger;
   bool has_later_rules = false;
 };
 

@@ -38,7 +38,7 @@ void keep_invitations(const timeline::Membership& backup, const timeline::Member
   for (const auto& [id, invitation] : later.invitations) {
     if (backup.revoked->contains(id)) continue;
     change(*invitation);
-    change(timeline::ReplaceFiles{id, invitation->files});
+    change(timeline::ReplaceFiles{id, invitation->files, invitation->rotations});
   }
 }
 
