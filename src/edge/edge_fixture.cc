@@ -1,9 +1,18 @@
 #include "edge/edge_fixture.h"
 
+#include "base/codec.h"
+
 namespace tidewave::edge {
 
-StandInShield::StandInShield(timeline::StreamClock begins_at) : clock(begins_at) {
-  commit({timeline::OpenEvent{}, timeline::AddTrack{0}, timeline::AddTrack{1}, timeline::AddTrack{2}});
+StandInShield::StandInShield(timeline::StreamClock begins_at, bool names_history) : clock(begins_at) {
+  timeline::Entry first{.position = 1,
+                        .clock = clock,
+                        .changes = {{"match", timeline::OpenEvent{}}},
+                        .names_history = names_history};
+  for (timeline::TrackId track = 0; track < kTracks; ++track)
+    first.changes.push_back({"match", timeline::AddTrack{track}});
+  const Bytes entry(codec::encode(first));
+  feed_.append(entry, state().apply(entry.view()).value());
   publish();
   timeline::Master master;
   for (timeline::TrackId track = 0; track < kTracks; ++track) {

@@ -20,13 +20,15 @@ class StandInShield : public http::Handler {
   using What = decltype(timeline::Change::what);
   static constexpr timeline::TrackId kTracks = 3;
 
-  explicit StandInShield(timeline::StreamClock begins_at = {});
+  explicit StandInShield(timeline::StreamClock begins_at = {}, bool names_history = true);
 
   static std::string content(timeline::TrackId track, timeline::Number number);
 
   void commit(const std::vector<What>& whats);
 
   timeline::EventId newest_event() const { return feed_.state().channel("match")->newest().id; }
+
+  const timeline::State& state() const { return feed_.state(); }
 
   void publish(int rounds = 1, const timeline::Decoding& decoding = {});
 

@@ -35,9 +35,11 @@ Site State::site(std::string_view name) const {
 }
 
 std::string State::next_entry(StreamClock clock, WallTime wall_time, std::vector<Change> changes) const {
-  const bool names_history = history() == 0 && std::ranges::any_of(changes, [](const Change& change) {
-                               return std::holds_alternative<OpenEvent>(change.what);
-                             });
+  // Events of the first releases are in history 0, and so are their sessions, which a new name would end.
+  const bool names_history =
+      history() == 0 && channels().empty() && std::ranges::any_of(changes, [](const Change& change) {
+        return std::holds_alternative<OpenEvent>(change.what);
+      });
   return codec::encode(Entry{position() + 1, chain(), clock, wall_time, std::move(changes), names_history});
 }
 

@@ -59,7 +59,8 @@ class State {
   // SHA-256 of the last entry as encoded, which vouches for all before it.
   const Digest& chain() const { return data_->chain; }
   StreamClock clock() const { return data_->clock; }
-  // Tells this timeline from one that was begun afresh. Zero until an event opens.
+  // Tells this timeline from one that was begun afresh. Zero until an event opens, and in the first releases'
+  // timelines.
   HistoryId history() const { return data_->history; }
   const Channels& channels() const { return data_->channels; }
   const Ceilings& ceilings() const { return *data_->ceilings; }

@@ -99,6 +99,25 @@ TEST_F(Expiring, ASessionEndsWhenTheTimelineBeginsAfresh) {
   EXPECT_EQ(get(join()).status, 200);
 }
 
+TEST_F(Expiring, ASessionOfAnUnnamedHistoryOutlivesANewEventButNotAnotherHistory) {
+  StandInShield converted(1s, /*names_history=*/false);
+  converted.now = shield.now;
+  shield_host.serve(80, converted);
+  add_edge({"d", {"d", 80}, "east"});
+  current = 3;
+  world.run_for(3s);
+  const std::string playlist = join();
+  converted.commit({timeline::EndEvent{}});
+  converted.commit({timeline::OpenEvent{}});
+  world.run_for(1s);
+  EXPECT_EQ(get(playlist).status, 200);
+
+  shield_host.serve(80, shield);
+  current = 0;
+  world.run_for(3s);
+  EXPECT_EQ(get(playlist).status, 403);
+}
+
 TEST_F(Expiring, NoEdgesWallClockEndsASession) {
   const std::string playlist = join();
   current = 1;

@@ -23,7 +23,7 @@ using SessionId = std::uint64_t;
 // All edges share the stream clock.
 struct Expiry {
   std::chrono::seconds time{};
-  timeline::HistoryId history = 0;  // Whose stream clock. Zero: any.
+  timeline::HistoryId history = 0;  // Whose stream clock.
 
   bool operator==(const Expiry&) const = default;
 };
