@@ -55,6 +55,7 @@ void Track::for_each_object(const std::function<void(const Object&)>& visit) con
     visited = slot.decoding.get();
   }
   for (const auto& segment : parts) {
+    if (segment->has_lapsed) continue;
     for (const Part& part : segment->parts) visit(part.object);
   }
 }

@@ -72,12 +72,14 @@ struct SegmentParts {
   Number number = 0;
   std::optional<WallTime> date;  // As Slot::date will be.
   std::vector<Part> parts;       // Never empty.
+  // Their bytes are kept no longer. Their count still is, as the next segment's first part is named by it.
+  bool has_lapsed = false;
 
   Duration duration() const;
   // Their bytes in a row.
   Object joined() const;
 
-  TIDEWAVE_TAGS(SegmentParts, (1, number), (2, date), (3, parts));
+  TIDEWAVE_TAGS(SegmentParts, (1, number), (2, date), (3, parts), (4, has_lapsed));
 };
 
 // The slots of numbers [first, next). Older ones are in the event's pages. They are kept in shared blocks, so

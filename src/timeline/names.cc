@@ -68,7 +68,7 @@ std::optional<Located> locate_segment(const Event& event, const ObjectName& name
 
 std::optional<Located> locate_part(const Track& track, const ObjectName& name, Number number) {
   const SegmentParts* segment = parts_of(track, number);
-  if (segment == nullptr) return std::nullopt;
+  if (segment == nullptr || segment->has_lapsed) return std::nullopt;
   for (const Part& part : segment->parts) {
     if (ObjectName::of(name.track, number, part.object) == name)
       return Located{part.object, part.position, track.next - std::min(track.next, number + 1), true};

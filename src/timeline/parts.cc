@@ -81,8 +81,11 @@ void forget_old_parts(Track& track, const Policy& policy) {
   Number kept = track.next;
   while (kept > track.first && (left > 0s || track.at(kept - 1).added > long_ago))
     left -= track.at(--kept).span();
-  // A segment's first part is named as one past the last of the segment before, so that one stays too.
   std::erase_if(track.parts, [&](const auto& segment) { return segment->number + 1 < kept; });
+  if (track.parts.empty() || track.parts.front()->number >= kept) return;
+  auto lapsed = std::make_shared<SegmentParts>(*track.parts.front());
+  lapsed->has_lapsed = true;
+  track.parts.front() = std::move(lapsed);
 }
 
 bool has_well_formed_parts(const Track& track) {
