@@ -26,3 +26,19 @@ The test machines have neither that nor `/dev/vmclock`, so it could not be tried
 all failed before. `Failover.AnEdgeWithEveryClockFrozenDoesNotGoBackwards` is expected to fail.
 
 **Cost.** Two more readings of a clock for each request.
+
+## `delta = "0s"` was no cure
+
+**Found by** a design review: with that setting a playlist still went back in 5 of 6 freezes. Low-latency sessions, which always have it, shared the hole.
+
+**Cause.** A parent streams for 400 ms after a probe, and each frame is dated as the probe's departure plus its time at the parent. Frames that waited through the freeze so passed for later than a request that was read at the thaw.
+
+**Fix.** A mark has a second date, `proven`, which uses only the order of events. Each frame gives the parent's own clock, and when by that clock the parent's newest proven probe left.
+The child knows when each of its probes reached the parent by the same clock, and takes the departure of the newest that was there first. With a delta of zero, and before a 404, a request waits until `proven` has passed its arrival.
+
+Having the parent keep each child's unconfirmed probes was the first design. It fails for probes that are calls of their own, of which the parent remembers nothing.
+Replacing the timed date by the proven one would be less code, but makes every mark up to 100 ms older, out of the 300 ms that ordinary playlists have before they are held.
+
+**Test.** `LowLatency.AnEdgeWithEveryClockFrozenDoesNotGoBackwards`.
+
+**Cost.** Two more numbers in each frame, so nodes cannot run beside those of 0.3.0.

@@ -45,7 +45,7 @@ std::optional<Duration> Refresher::age() const {
 }
 
 std::optional<cache::Mark> Refresher::mark() const {
-  return age() ? std::optional(cache::Mark{marked_at_}) : std::nullopt;
+  return age() ? std::optional(cache::Mark{.at = marked_at_, .proven = proven_}) : std::nullopt;
 }
 
 bool Refresher::cut_off() const {
@@ -116,7 +116,7 @@ void Refresher::on_frame(std::size_t index, const Result<cache::Frame>& frame) {
     if (round_trips_.size() > kRoundTripsKept) round_trips_.pop_front();
     if (frame->marked_at > origin.heard_up_to) {
       origin.heard_up_to = frame->marked_at;
-      origin.uncommitted.push_back({frame->reply.accepted, frame->marked_at, frame->known});
+      origin.uncommitted.push_back({frame->reply.accepted, frame->marked_at, frame->known, frame->proven});
       if (origin.uncommitted.size() > kMostUncommitted) origin.uncommitted.pop_front();
     }
   } else {
@@ -168,6 +168,7 @@ void Refresher::make_mark() {
     return;
   }
   lost_history_.reset();
+  proven_ = std::max(proven_, std::min(newest[0].proven, second.proven));
   server_.on_mark(marked_at_ = second.at);
 }
 

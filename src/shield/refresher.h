@@ -64,6 +64,7 @@ class Refresher {
     timeline::Position position = 0;
     Instant at = Instant::min();
     timeline::Position known = 0;  // This shield's position, some time before.
+    Instant proven;                // As in cache::Frame.
   };
   struct Origin {
     std::unique_ptr<cache::Subscription> link;
@@ -95,6 +96,7 @@ class Refresher {
   std::deque<Duration> round_trips_;
   FreezeWatch freezes_{scheduler_};
   Instant marked_at_ = Instant::min();
+  Instant proven_;
   Instant judged_up_to_ = Instant::min();  // Later than that if history has been lost.
   std::optional<Error> lost_history_;
   std::map<std::string, overload::Report> reports_;  // By edge.

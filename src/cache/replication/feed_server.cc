@@ -101,6 +101,8 @@ void FeedServer::send(Subscriber& subscriber, const Mark& mark, Reply frame) {
   const Instant now = scheduler_.now();
   frame.age = now - mark.at;
   frame.held = now - subscriber.probed_at;
+  frame.made = now.time_since_epoch();
+  frame.proof_age = now - mark.proven;
   frame.probe = subscriber.probe;
   frame.accepted = mark.accepted;
   frame.uplink = mark.uplink;

@@ -18,6 +18,8 @@ struct Mark {
   Instant at;
   timeline::Position accepted = 0;
   Uplink uplink = Uplink::kSilent;
+  // Like `at`, but known by the order of messages alone, and so a little earlier. Zero if none is known.
+  Instant proven = at;
 };
 
 class FeedServer {

@@ -85,7 +85,8 @@ std::optional<Duration> Follower::age() const {
 }
 
 std::optional<Mark> Follower::mark() const {
-  return age() ? std::optional(Mark{.at = newest_began_, .uplink = uplink()}) : std::nullopt;
+  return age() ? std::optional(Mark{.at = newest_began_, .uplink = uplink(), .proven = newest_proven_})
+               : std::nullopt;
 }
 
 void Follower::lean_on(const std::optional<Member>& helper) {
@@ -235,15 +236,17 @@ void Follower::take_mark(bool is_shield, const Member& parent, const Frame& fram
   const timeline::State* state = replica_.at(frame.reply.update.position);
   if (state == nullptr) return;
   const Instant began = frame.marked_at;
+  const bool proves_more = frame.proven > newest_proven_;
+  if (proves_more) newest_proven_ = frame.proven;
   if (began > newest_began_) server_.on_mark(newest_began_ = began);
   if (is_shield && began > newest_shield_began_) {
     newest_shield_began_ = began;
     last_heard_ = parent.name;
   }
-  const bool is_news = state->position() > last_refresh_.state.position() ||
+  const bool is_news = proves_more || state->position() > last_refresh_.state.position() ||
                        began >= last_refresh_.began + kLeastNewsInMark || !frame.reply.places.empty() ||
                        frame.received >= last_refresh_.received + kMarkInterval;
-  if (is_news) refreshed_(last_refresh_ = {*state, began, frame.received});
+  if (is_news) refreshed_(last_refresh_ = {*state, began, frame.received, frame.proven});
 }
 
 }  // namespace tidewave::cache

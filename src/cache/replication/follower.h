@@ -20,11 +20,12 @@
 
 namespace tidewave::cache {
 
-// Both instants are on this node's clock.
+// The instants are on this node's clock.
 struct Refresh {
   timeline::State state;
-  Instant began;     // The mark was made at this time or later.
-  Instant received;  // Read after the frame had come.
+  Instant began;           // The mark was made at this time or later.
+  Instant received;        // Read after the frame had come.
+  Instant proven = began;  // As in Mark.
 };
 
 class Follower {
@@ -119,6 +120,7 @@ class Follower {
   std::map<std::string, overload::Report> reports_;  // By edge.
   FreezeWatch freezes_{scheduler_};
   Instant newest_began_ = Instant::min();
+  Instant newest_proven_;
   Refresh last_refresh_{.began = Instant::min(), .received = Instant::min()};  // That was handed on.
   overload::PlacesTable places_;
   overload::PlacesQuery places_query_;  // Not yet sent.

@@ -12,6 +12,8 @@ struct BareReply {
   Uplink uplink = Uplink::kSilent;
   std::uint64_t probe = 0;
   Duration held{};
+  Duration made{};
+  Duration proof_age{};
 };
 
 Result<Reply> decode_frame(std::string_view frame) {
@@ -22,7 +24,9 @@ Result<Reply> decode_frame(std::string_view frame) {
                  .uplink = bare.uplink,
                  .probe = bare.probe,
                  .held = bare.held,
-                 .is_bare = true};
+                 .is_bare = true,
+                 .made = bare.made,
+                 .proof_age = bare.proof_age};
   });
 }
 
@@ -45,8 +49,8 @@ Result<Query> read_query(const http::Request& request, std::string_view cluster_
 
 Bytes to_frame(const Reply& reply) {
   if (!reply.is_bare) return Bytes(codec::encode(reply));
-  return Bytes('\0' +
-               codec::encode(BareReply{reply.accepted, reply.age, reply.uplink, reply.probe, reply.held}));
+  return Bytes('\0' + codec::encode(BareReply{reply.accepted, reply.age, reply.uplink, reply.probe,
+                                              reply.held, reply.made, reply.proof_age}));
 }
 
 Result<Reply> read_frame(const Bytes& frame) {
@@ -55,7 +59,7 @@ Result<Reply> read_frame(const Bytes& frame) {
   if (!reply) return reply;
   const auto is_sane = [](Duration span) { return 0us <= span && span <= std::chrono::years(100); };
   const Update& update = reply->update;
-  if (!is_sane(reply->age) || !is_sane(reply->held) ||
+  if (!is_sane(reply->age) || !is_sane(reply->held) || !is_sane(reply->made) || !is_sane(reply->proof_age) ||
       std::max(update.unsent, update.kept) > update.position || update.entries.size() > update.last()) {
     return fail("the refresh reply contradicts itself");
   }

@@ -91,6 +91,9 @@ struct Reply {
   // It has no entries or places, and its update is otherwise that of the stream's last frame, and is not
   // sent. Most frames are such, and take a quarter of the bytes.
   bool is_bare = false;
+  // These two give an order of events at the parent, which holds even if its clock has stood still.
+  Duration made{};       // Its clock when the frame was made.
+  Duration proof_age{};  // Before that, of Mark::proven.
 };
 
 Call to_call(const Query& query);

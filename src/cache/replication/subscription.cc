@@ -102,6 +102,14 @@ void Subscription::on_reply(const Result<http::Response>& response, Probe probe)
   reply ? deliver(*std::move(reply), probe) : heard_(fail(reply.error()));
 }
 
+// A later probe may have reached the parent's next process, whose clock can begin anywhere.
+Instant Subscription::proven_by(const Reply& reply, const Probe& echoed) const {
+  const auto newest = std::find_if(arrivals_.rbegin(), arrivals_.rend(), [&](const Arrival& arrival) {
+    return arrival.sent <= echoed.sent && arrival.reached <= reply.made - reply.proof_age;
+  });
+  return newest == arrivals_.rend() ? Instant() : newest->sent;
+}
+
 void Subscription::deliver(Reply reply, Probe& probe) {
   // The probe reached the parent after it was sent, so counting from then errs on the safe side. So does
   // the margin for the parent's clock. If this clock has stood still since, it has not run as far as that
@@ -111,9 +119,14 @@ void Subscription::deliver(Reply reply, Probe& probe) {
   const Instant received = scheduler_.now();
   const Duration round_trip = std::max<Duration>(0s, received - probe.sent - reply.held);
   const bool is_first_echo = !std::exchange(probe.is_echoed, true);
-  if (is_first_echo) answered_at_ = received;
+  if (is_first_echo) {
+    answered_at_ = received;
+    arrivals_.push_back({probe.sent, reply.made - reply.held});
+    if (arrivals_.size() > kMostUnanswered) arrivals_.pop_front();
+  }
+  const Instant proven = proven_by(reply, probe);
   heard_(Frame{std::move(reply), std::min(marked_at, received), received, later < 0s ? 0 : probe.known,
-               round_trip, is_first_echo});
+               round_trip, is_first_echo, proven});
 }
 
 }  // namespace tidewave::cache

@@ -24,6 +24,8 @@ struct Frame {
   // The rest is about the probe that it echoes.
   Duration round_trip{};  // Without the time at the parent.
   bool is_first_echo = false;
+  // When the newest probe left that reached the parent before its Mark::proven. Zero if none did.
+  Instant proven;
 };
 
 class Subscription {
@@ -60,6 +62,10 @@ class Subscription {
     timeline::Position known = 0;
     bool is_echoed = false;
   };
+  struct Arrival {
+    Instant sent;
+    Duration reached{};  // By the parent's clock.
+  };
   struct Stream {
     std::deque<Probe> probes;  // From the last that was echoed. Never empty.
     Instant heard_at;
@@ -74,6 +80,7 @@ class Subscription {
   void offer_stream(Call call, const Probe& probe);
   void on_message(const Bytes& message);
   void on_reply(const Result<http::Response>& response, Probe probe);
+  Instant proven_by(const Reply& reply, const Probe& echoed) const;
   void deliver(Reply reply, Probe& probe);
 
   Scheduler& scheduler_;
@@ -83,6 +90,7 @@ class Subscription {
   FreezeWatch freezes_{scheduler_};
   std::unique_ptr<Stream> stream_;
   std::map<std::uint64_t, Handle> calls_;  // By the probe's number.
+  std::deque<Arrival> arrivals_;           // Of the probes that were last echoed.
   std::uint64_t probes_ = 0;
   Instant last_sent_;
   bool wanted_backlog_ = false;

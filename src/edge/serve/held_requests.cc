@@ -16,6 +16,7 @@ constexpr std::size_t kSweepSlack = 1024;
 struct HeldRequest {
   Wake::Key key;
   Instant mark;
+  Instant proof;
   Instant deadline;
   ParkedRequest request;
 };
@@ -27,13 +28,15 @@ using OrderedBy = boost::multi_index::ordered_non_unique<boost::multi_index::key
 
 struct HeldRequests::Table {
   using All = boost::multi_index_container<
-      HeldRequest, boost::multi_index::indexed_by<OrderedBy<&HeldRequest::key>, OrderedBy<&HeldRequest::mark>,
-                                                  OrderedBy<&HeldRequest::deadline>>>;
+      HeldRequest,
+      boost::multi_index::indexed_by<OrderedBy<&HeldRequest::key>, OrderedBy<&HeldRequest::mark>,
+                                     OrderedBy<&HeldRequest::deadline>, OrderedBy<&HeldRequest::proof>>>;
 
   All all;
   All::nth_index<0>::type& by_key = all.get<0>();
   All::nth_index<1>::type& by_mark = all.get<1>();
   All::nth_index<2>::type& by_deadline = all.get<2>();
+  All::nth_index<3>::type& by_proof = all.get<3>();
 };
 
 HeldRequests::HeldRequests(Scheduler& loop, Retry retry)
@@ -43,7 +46,7 @@ HeldRequests::~HeldRequests() = default;
 
 void HeldRequests::add(ParkedRequest request, const Wake& wake) {
   if (size() > 2 * size_when_swept_ + kSweepSlack) forget_abandoned();
-  table_->all.insert({wake.key, wake.mark, wake.deadline, std::move(request)});
+  table_->all.insert({wake.key, wake.mark, wake.proof, wake.deadline, std::move(request)});
   set_timer(wake.deadline);
 }
 
@@ -61,6 +64,10 @@ void HeldRequests::wake(Wake::Key key) {
 
 void HeldRequests::wake_for_mark(Instant mark) {
   wake_range(table_->by_mark, table_->by_mark.begin(), table_->by_mark.upper_bound(mark));
+}
+
+void HeldRequests::wake_for_proof(Instant proven) {
+  wake_range(table_->by_proof, table_->by_proof.begin(), table_->by_proof.upper_bound(proven));
 }
 
 void HeldRequests::wake_all() {

@@ -17,7 +17,8 @@ struct Wake {
   using Key = const void*;
 
   Key key = nullptr;
-  Instant mark = Instant::max();  // A freshness mark of this time or later.
+  Instant mark = Instant::max();   // A freshness mark of this time or later.
+  Instant proof = Instant::max();  // Likewise, but proven by order.
   Instant deadline = Instant::max();
 };
 
@@ -33,6 +34,7 @@ class HeldRequests {
   // These call nothing back. The requests are tried in the loop's next turn, or by retry_woken().
   void wake(Wake::Key key);
   void wake_for_mark(Instant mark);
+  void wake_for_proof(Instant proven);
   void wake_all();
   // Playing viewers go before newcomers. Those who waited for the same thing keep their order.
   void retry_woken();

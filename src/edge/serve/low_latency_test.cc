@@ -117,13 +117,38 @@ TEST_F(LowLatency, OnePastASegmentsLastPartIsTheNextSegmentsFirst) {
 // It came as its segment began, so eight target durations are not over when the seventh after that closes.
 TEST_F(LowLatency, AFirstPartOutlastsTheSegmentThatNamesIt) {
   begin();
-  const std::string first_part = beside(join(kLowLatency), "p1-1.1.m4s");
+  add_part();
+  const std::string first_part = beside(join(kLowLatency), "p1-1.2.m4s");
   close_segment();
   add_part();
   for (int closed = 0; closed < 8; ++closed) close_segment();
   EXPECT_EQ(text(first_part), part(1, 2, 0));
+  // Folders that 0.3.0 wrote do not have the naming segment's own parts.
+  shield.state().for_each_object(
+      [](const timeline::Object& object) { EXPECT_NE(object.digest, Digest::of(part(1, 1, 1))); });
   close_segment();
   EXPECT_EQ(get(first_part).status, 404);
+}
+
+// Its parent streams on for a while, and those frames are read only after the thaw.
+TEST_F(LowLatency, AnEdgeWithEveryClockFrozenDoesNotGoBackwards) {
+  begin();
+  const std::string playlist = join(kLowLatency);
+  sim::Host& frozen = here().host;
+  world.link(shield_host, frozen).delay = 30ms;
+  world.run_for(1s);
+  for (int number = 2; number < 8; ++number, world.run_for(1009ms)) {
+    frozen.pause();
+    const auto answer = ask(playlist);
+    world.run_for(800ms);
+    close_segment();
+    add_part();
+    frozen.lose_time(1s);
+    frozen.wall_offset -= 1s;
+    frozen.resume();
+    world.run_for(1s);
+    EXPECT_THAT(body(answer), HasSubstr(fmt::format("p1-{}.1.m4s", number)));
+  }
 }
 
 TEST_F(LowLatency, ACeilingBeginsWithTheNextSegmentWhoseInitSegmentStandsBeforeTheHint) {

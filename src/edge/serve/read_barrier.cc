@@ -45,6 +45,7 @@ void ReadBarrier::forget(Instant now) {
 }
 
 const timeline::State* ReadBarrier::floor(Duration delta, Instant arrived) const {
+  if (delta == 0s) return proven_ >= arrived ? &newest_ : nullptr;
   const auto lowest = std::ranges::find_if(
       floors_, [&](const Stamped& refresh) { return refresh.at >= arrived - delta && refresh.at > thaw_; });
   return lowest == floors_.end() ? nullptr : &lowest->state;

@@ -6,6 +6,8 @@
 //   The settling. A version is served only 1.2 delta after this edge first received it or a later one.
 // Whatever any edge served before a was thus committed by a - delta, and lies under every edge's floor.
 //
+// With a delta of zero no span of time is trusted: the floor is a refresh that is proven to be later than a.
+//
 // Belongs to one loop. Does no I/O and reads no clock.
 #pragma once
 
@@ -23,6 +25,9 @@ class ReadBarrier {
  public:
   // `state` holds everything that was committed before `began`. Refreshes may come in any order.
   void add(const timeline::State& state, Instant began, Instant received);
+
+  // What has been added holds everything that was committed before `proven`, whatever any clock has done.
+  void prove(Instant proven) { proven_ = std::max(proven_, proven); }
 
   // The clock may have stood still until then, so nobody knows how old earlier refreshes are.
   void distrust_until(Instant thaw) { thaw_ = thaw; }
@@ -73,6 +78,7 @@ class ReadBarrier {
   std::deque<Stamped> floors_;    // By when the refresh began.
   std::deque<Stamped> receipts_;  // By when the state was first received.
   timeline::State newest_;
+  Instant proven_ = Instant::min();
   Instant thaw_ = Instant::min();
   std::set<Duration> deltas_;  // Of the channels.
 };

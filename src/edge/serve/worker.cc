@@ -323,6 +323,8 @@ void Worker::refresh(const cache::Refresh& refresh) {
   const bool is_new = refresh.state.position() > context_.barrier.newest().position();
   if (is_new && !same_ceilings(refresh.state, context_.barrier.newest())) playlists_.forget_replies();
   context_.barrier.add(refresh.state, refresh.began, refresh.received);
+  context_.barrier.prove(refresh.proven);
+  context_.held.wake_for_proof(refresh.proven);
   context_.refreshed_at = std::max(context_.refreshed_at, refresh.began);
   context_.session_clock.hear(context_.barrier.newest(), refresh.began, refresh.received);
   context_.held.wake_for_mark(context_.barrier.newest_mark());

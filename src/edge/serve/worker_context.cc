@@ -63,7 +63,11 @@ void WorkerContext::hold_at_barrier(PendingRequest& pending, Duration delta) {
   const Instant lease_begins = refreshed_at + kLeaseUsedAfter + 1us;
   Wake wake{.deadline = lease_begins > now ? lease_begins : now + kLeaseUsedAfter};
   if (barrier.floor(delta, pending.arrived) == nullptr) {
-    wake.mark = barrier.mark_needed(delta, pending.arrived);
+    if (delta == 0s) {
+      wake.proof = pending.arrived;
+    } else {
+      wake.mark = barrier.mark_needed(delta, pending.arrived);
+    }
   } else if (const auto settling = barrier.next_settling(delta, now)) {
     wake.deadline = *settling;
   } else {
@@ -128,7 +132,7 @@ Expiry WorkerContext::expiry_after(Duration lifetime) const {
 
 Result<> WorkerContext::check(const Expiry& expiry, Instant now) const {
   const timeline::HistoryId history = barrier.newest().history();
-  if (expiry.history != 0 && history != 0 && expiry.history != history)
+  if (history != 0 && expiry.history != history)
     return fail("the origins have begun afresh since the session began: start from master.m3u8");
   if (expiry.time <= session_clock.read(now)) return fail("the session has expired: start from master.m3u8");
   return {};
