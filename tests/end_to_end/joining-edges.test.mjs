@@ -206,14 +206,20 @@ test("a joined edge keeps a restore from running", async (t) => {
   const fleet = new Fleet(await Workspace.open(t));
   await fleet.init();
   await fleet.start();
-  await fleet.operator.run(`tidewave invite --config ${fleet.config} --site north > north.token`);
+  await fleet.operator.run(
+    `tidewave invite --config ${fleet.config} --site north --networks 127.0.0.0/8 > north.token`,
+  );
   const { host, port } = await fleet.node("shield-0");
-  fleet.operator.start(
+  const edge = fleet.operator.start(
     `tidewave edge --join https://${host}:${port} --token-file north.token --host ${fleet.net}.21 --base-port ${port}`,
   );
-  await until("the edge", async () =>
-    (await fleet.status()).nodes.some(({ figures, state }) => figures.joined && state === "ready"),
+  await until(
+    "the edge",
+    async () =>
+      !edge.running ||
+      (await fleet.status()).nodes.some(({ figures, state }) => figures.joined && state === "ready"),
   );
+  assert.ok(edge.running, edge.output);
   await Promise.all([...fleet.running.values()].map((node) => node.stop()));
   const origin = await fleet.node("origin-0");
   assert.match(await fleet.run(`restore ${origin.host}/data/origin-0`, 1), /still running: north-/);
