@@ -88,7 +88,7 @@ class Transport {
 class Disk {
  public:
   // Each lane has workers of its own, so that none can hold up another.
-  enum class Lane : std::uint8_t { kPublish, kLiveRead, kBackground, kJournal };
+  enum class Lane : std::uint8_t { kPublish, kLiveRead, kBackground, kJournal, kPriority };
   struct File {
     std::string name;
     std::uint64_t size = 0;

@@ -25,6 +25,8 @@ class Origin : public Node {
     Transport& transport;
     Disk& disk;
     metrics::Registry& metrics;
+    // For how long the loop has run, or waited for a core.
+    std::function<Duration()> time_awake = [] { return Duration(); };
   };
 
   // `index` is its place in `fleet.origins`. It begins to read its disk at once.

@@ -43,22 +43,13 @@ Undo pause(Stage& stage, const std::string& victim) {
   return [&host] { host.resume(); };
 }
 
-void stutter_on(Host& host, const std::shared_ptr<bool>& active) {
-  if (!*active) return;
-  host.pause();
-  host.world().schedule(900ms, [&host, active] {
-    if (*active) host.resume();
-  });
-  host.world().schedule(1s, [&host, active] { stutter_on(host, active); });
+Undo stutter(Stage& stage, const std::string& victim) {
+  return stage.tree.host(victim).stutter(900ms, 1s);
 }
 
-Undo stutter(Stage& stage, const std::string& victim) {
-  const auto active = std::make_shared<bool>(true);
-  stutter_on(stage.tree.host(victim), active);
-  return [&host = stage.tree.host(victim), active] {
-    *active = false;
-    host.resume();
-  };
+// Its pauses are too short to cost it the lead.
+Undo run_slowly(Stage& stage, const std::string& victim) {
+  return stage.tree.host(victim).stutter(80ms, 95ms);
 }
 
 Undo trickle(Stage& stage, const std::string& victim) {
@@ -386,6 +377,11 @@ std::span<const Fault> shield_faults() {
 
 std::span<const Fault> edge_faults() {
   return kEdgeFaults;
+}
+
+const Fault& slow_leader() {
+  static constexpr Fault kSlowLeader{"leads slowly", Harm::kNode, run_slowly};
+  return kSlowLeader;
 }
 
 std::span<const Fault> disasters() {

@@ -40,5 +40,7 @@ std::span<const Fault> shield_faults();
 std::span<const Fault> edge_faults();
 // Drawn in place of an origin's fault. The victim is an origin.
 std::span<const Fault> disasters();
+// The victim is the origin that leads.
+const Fault& slow_leader();
 
 }  // namespace tidewave::sim

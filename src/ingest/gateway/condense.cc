@@ -37,6 +37,19 @@ void drop_settled(MediaPlaylist& playlist, const Fact& fact, const Notes& notes)
   binder::drop_before(playlist, first);
 }
 
+bool is_listed_through_another_origin(const Fact& fact, const Notes& notes) {
+  const auto* file = std::get_if<Uploaded>(&fact.what);
+  const auto* playlist = std::get_if<MediaPlaylist>(&fact.what);
+  if (file == nullptr && (playlist == nullptr || playlist->segments.empty())) return false;
+  const NameNote* name = notes.name(fact.channel, fact.sender.label,
+                                    file != nullptr ? file->path : playlist->segments.back().path);
+  return name != nullptr && std::ranges::any_of(name->uses, [&](const Use& use) {
+           return use.origin != fact.stamp.origin && use.checksum != 0 &&
+                  (file != nullptr ? use.checksum == file->reading.content
+                                   : use.sequence == playlist->next() - 1);
+         });
+}
+
 void correct_sequence(MediaPlaylist& playlist, const Fact& fact, const Notes& notes) {
   const std::uint32_t track = short_checksum(playlist.path);
   const Use* last = nullptr;

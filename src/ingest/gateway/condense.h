@@ -13,6 +13,9 @@ void drop_oldest(MediaPlaylist& playlist);
 // packager's window. `notes` may be behind.
 void drop_settled(MediaPlaylist& playlist, const Fact& fact, const Notes& notes);
 
+// Whether a playlist that came to another origin has listed this file, or this playlist's last segment.
+bool is_listed_through_another_origin(const Fact& fact, const Notes& notes);
+
 // GStreamer's hlssink slides its last playlist's window without raising EXT-X-MEDIA-SEQUENCE. A name has one
 // number, so the names show by how much.
 void correct_sequence(MediaPlaylist& playlist, const Fact& fact, const Notes& notes);

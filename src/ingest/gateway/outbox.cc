@@ -108,7 +108,8 @@ Outbox::Id Outbox::reserve(PendingUpload upload, const http::Responder& responde
   set_size(job.upload, std::exchange(job.upload.size, 0));
   answer_by(id, kReplyDeadline);
   watch_sender(job);
-  delay_meter_.note(Delays::kAnyChannel, job.received - job.upload.times.done, job.received);
+  delay_meter_.note(Delays::kAnyChannel, job.received - readable_since(job.upload.times, responder),
+                    job.received);
   return id;
 }
 
@@ -143,6 +144,7 @@ void Outbox::send(Id id, decltype(Fact::what) what, std::size_t size, std::vecto
   Job& job = jobs_.at(id);
   job.upload.parts = std::move(parts);
   job.upload.fact.what = std::move(what);
+  job.is_copy = is_listed_through_another_origin(job.upload.fact, publisher_.ledger().notes());
   job.obstacle = "an earlier upload is still being stored";
   set_size(job.upload, size);
   wait_for_earlier(id, job);
@@ -268,15 +270,18 @@ void Outbox::leave_window(Job& job) {
 void Outbox::note_wait(const Job& job, Instant now) {
   Duration lost = now - job.upload.times.done - kUsualCommitTimes * publisher_.least_commit_time();
   if (!job.upload.has_priority || lost > DelayMeter::kNegligible) lost = std::max(lost, overloaded_for());
-  delay_meter_.note(job.upload.where.channel, lost, now);
+  (job.is_copy ? copy_delay_meter_ : delay_meter_).note(job.upload.where.channel, lost, now);
 }
 
 const Delays& Outbox::measure_delays() {
   const Instant now = scheduler_.now();
-  for (const auto& [id, job] : jobs_) {
-    if (!job.is_released) note_wait(job, now);
+  for (auto& [id, job] : jobs_) {
+    if (job.is_released) continue;
+    job.is_copy =
+        job.is_copy || is_listed_through_another_origin(job.upload.fact, publisher_.ledger().notes());
+    note_wait(job, now);
   }
-  return delays_ = delay_meter_.read(now);
+  return delays_ = {delay_meter_.read(now).channels, copy_delay_meter_.read(now).channels};
 }
 
 Duration Outbox::overloaded_for() const {
@@ -304,7 +309,7 @@ void Outbox::submit(Id id) {
                       if (const std::optional<Instant> since = decided.in_window_since; since && verdict) {
                         queue_of(decided.upload)
                             .window()
-                            .measure({*since, submitted, scheduler_.now(), publisher_.least_commit_time()});
+                            .measure({*since, submitted, scheduler_.now(), publisher_.usual_commit_time()});
                         last_failure_.clear();
                       }
                       note_wait(decided, scheduler_.now());
@@ -406,8 +411,11 @@ Duration Outbox::pause_after_reading(const Fact& fact) {
 void Outbox::store(Id id, VerifiedBody body) {
   publisher_.store(jobs_.at(id).upload.where.channel, std::move(body), jobs_.at(id).upload.parts,
                    [this, id, called = scheduler_.now()](Result<std::uint8_t> holders) {
-                     if (!holders) return retry(id, holders.error().message);
                      Job& job = jobs_.at(id);
+                     if (const std::optional<Instant> since = job.in_window_since;
+                         since && !holders && publisher_.least_commit_time() > 0s)
+                       queue_of(job.upload).window().note_timeout(*since, scheduler_.now());
+                     if (!holders) return retry(id, holders.error().message);
                      std::get<Uploaded>(job.upload.fact.what).object.holders = *holders;
                      job.stored = called;
                      attempt(id);
@@ -464,6 +472,7 @@ void Outbox::answer(Job& job, http::Response response) {
     response.headers = Bytes(fmt::format("{}{}: 1\r\n", response.headers.view(), kPartsHeader));
   for (const http::Responder& responder : std::exchange(job.responders, {})) {
     monitor_.note_answered(scheduler_.now() - job.received);
+    note_answer(responder, scheduler_.now());
     responder.send(response);
   }
 }

@@ -67,6 +67,7 @@ class Outbox {
     std::vector<Id> blocked;
     bool is_released = false;  // It has had its effect, and holds up nothing.
     Duration longest_delay{};  // Of its channel, while its reply has waited.
+    bool is_copy = false;      // As in Delays.
     bool is_queued = false;
     bool has_had_turn = false;  // For this attempt.
     std::optional<Instant> in_window_since;
@@ -123,6 +124,7 @@ class Outbox {
   std::map<std::string, Lanes> channels_;
   std::array<UploadQueue, 2> queues_;  // Without priority, and with.
   DelayMeter delay_meter_;
+  DelayMeter copy_delay_meter_;
   Delays delays_;
   bool is_admitting_ = false;
   std::string last_failure_;  // Unless an upload has been committed since.

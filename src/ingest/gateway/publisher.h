@@ -29,6 +29,9 @@ class Publisher {
   virtual void submit(Fact fact, std::function<void(Result<Verdict>)> done) = 0;
   // What a submission would now take on idle origins: a round trip and a sync. Zero with no quorum.
   virtual Duration least_commit_time() const = 0;
+  // The same by their usual times, which uneven disks or a stuttering origin make far longer. A busy origin
+  // counts by its least times, as fewer uploads would shorten the others.
+  virtual Duration usual_commit_time() const { return least_commit_time(); }
   // What the upload clock showed at a past instant. None until this origin has been in touch since then.
   virtual std::optional<UploadTime> upload_time(Instant instant) const = 0;
   // What this origin knows to be committed. It may be behind.

@@ -17,6 +17,7 @@ struct Connection : http::ConnectionState {
   Instant opened;
   Instant alive;  // The client was, at least until then.
   Instant last;   // When its last request came.
+  Instant answered = Instant::min();
   Duration usual_pause = 2s;
   Instant troubled_until;
 };
@@ -64,6 +65,15 @@ LocalTimes times_of(const http::Request& request, const http::Responder& respond
     return {connection.opened, connection.alive, done, done, until, until == connection.troubled_until};
   connection.alive = done;
   return {connection.opened, done, done, done};
+}
+
+void note_answer(const http::Responder& responder, Instant now) {
+  if (const auto& state = responder.connection_state()) static_cast<Connection&>(*state).answered = now;
+}
+
+Instant readable_since(const LocalTimes& times, const http::Responder& responder) {
+  const auto& state = responder.connection_state();
+  return state ? std::max(times.done, static_cast<Connection&>(*state).answered) : times.done;
 }
 
 void end_doubt(LocalTimes& times, const http::Responder& responder) {

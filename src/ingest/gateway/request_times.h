@@ -23,6 +23,10 @@ bool came_via_proxy(const http::Request& request);
 
 // Call for every request of a connection, before it is answered.
 LocalTimes times_of(const http::Request& request, const http::Responder& responder, Instant now);
+// Call as a request is answered.
+void note_answer(const http::Responder& responder, Instant now);
+// Since when the origin could have read the request: it had come, and the one before it had been answered.
+Instant readable_since(const LocalTimes& times, const http::Responder& responder);
 // Call at `in_doubt_until`.
 void end_doubt(LocalTimes& times, const http::Responder& responder);
 

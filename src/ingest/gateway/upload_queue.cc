@@ -26,11 +26,18 @@ void UploadWindow::measure(const Sample& upload) {
 
   is_congested_ =
       round_.storing / round_.uploads > kLongestStoring ||
-      round_.committing / round_.uploads > kCommitTimes * upload.least_commit_time + kLongestQueueing;
-  const auto useful = static_cast<std::size_t>(kStepsPerSecond * to_seconds(upload.least_commit_time));
+      round_.committing / round_.uploads > kCommitTimes * upload.usual_commit_time + kLongestQueueing;
+  const auto useful = static_cast<std::size_t>(kStepsPerSecond * to_seconds(upload.usual_commit_time));
   size_ = std::clamp(is_congested_ ? size_ / 2 : size_ + size_ / 4, kSmallest,
                      std::clamp(useful, kAlwaysUseful, kLargest));
   round_ = {.began = upload.committed};
+}
+
+void UploadWindow::note_timeout(Instant admitted, Instant now) {
+  if (admitted < round_.began) return;
+  is_congested_ = true;
+  size_ = std::max(size_ / 2, kSmallest);
+  round_ = {.began = now};
 }
 
 bool UploadQueue::Channel::is_active(Instant now) const {

@@ -28,12 +28,14 @@ class UploadWindow {
     Instant admitted;
     Instant submitted;
     Instant committed;
-    Duration least_commit_time{};  // As in Publisher.
+    Duration usual_commit_time{};  // As in Publisher.
   };
 
   std::size_t size() const { return size_; }
   bool is_congested() const { return is_congested_; }
   void measure(const Sample& upload);
+  // An upload could not be stored in time, though the origins could have committed it.
+  void note_timeout(Instant admitted, Instant now);
 
  private:
   // Lasts until an upload that was admitted in it is committed.

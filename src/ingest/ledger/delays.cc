@@ -18,11 +18,20 @@ Duration Delays::of(std::string_view channel) const {
     if (const auto found = channels.find(name); found != channels.end())
       longest = std::max(longest, found->second);
   }
+  if (const auto found = copies.find(channel); found != copies.end())
+    longest = std::max(longest, found->second);
   return std::min(longest, kMostLag);
 }
 
 void Delays::merge(const Delays& other) {
   for (const auto& [channel, delay] : other.channels) channels[channel] = std::max(channels[channel], delay);
+}
+
+void Delays::merge_copies(const Delays& one, const Delays& other) {
+  for (const auto& [channel, delay] : one.copies) {
+    if (const Duration both = std::min(delay, other.of(channel)); both > 0s)
+      channels[channel] = std::max(channels[channel], both);
+  }
 }
 
 void DelayMeter::note(std::string_view channel, Duration waited, Instant now) {

@@ -19,9 +19,14 @@ struct Delays {
   static constexpr Duration kRemembered = 3s;
 
   std::map<std::string, Duration, std::less<>> channels;  // Normally empty.
+  // Of copies: uploads whose segments another origin has entered already. Their packager is held up only if
+  // it finds no quick origin, so they count once two origins report them.
+  std::map<std::string, Duration, std::less<>> copies;
 
   Duration of(std::string_view channel) const;
+  // Both add to `channels`.
   void merge(const Delays& other);
+  void merge_copies(const Delays& one, const Delays& other);
 };
 
 class DelayMeter {

@@ -182,9 +182,18 @@ class FolderDisk final : public Disk {
  private:
   using Folder = std::pair<Lane, fs::path>;
 
+  using Pool = boost::asio::thread_pool;
+  // Syncs that wait side by side share one commit of the file system's own journal.
+  static constexpr std::size_t kSyncsAtOnce = 32;
+
+  Pool& pool_of(Lane lane) {
+    if (lane != Lane::kPriority) return lanes_.at(static_cast<std::size_t>(lane));
+    return priority_lane_ ? *priority_lane_ : priority_lane_.emplace(kSyncsAtOnce);
+  }
+
   template <class Work>
   void on_thread(Lane lane, Work work) {
-    boost::asio::post(lanes_.at(static_cast<std::size_t>(lane)), std::move(work));
+    boost::asio::post(pool_of(lane), std::move(work));
   }
 
   template <class Callback, class Operation>
@@ -214,16 +223,14 @@ class FolderDisk final : public Disk {
     unsynced_names_.erase(waiting);
   }
 
-  using Pool = boost::asio::thread_pool;
-
   Scheduler& scheduler_;
   fs::path root_;
   SpaceGauge gauge_;
   OpenFile lock_;
   std::mutex mutex_;
   std::map<Folder, std::vector<Done>> unsynced_names_;  // For each folder that is being synced.
-  // Syncs that wait side by side share one commit of the file system's own journal.
-  std::array<Pool, 4> lanes_{Pool(32), Pool(4), Pool(8), Pool(1)};
+  std::array<Pool, 4> lanes_{Pool(kSyncsAtOnce), Pool(4), Pool(8), Pool(1)};
+  std::optional<Pool> priority_lane_;  // Most nodes never need it.
 };
 
 }  // namespace

@@ -96,8 +96,9 @@ struct Message {
   bool rules_out_addressee = false;  // The sender knows that the addressee has another history.
   bool began_with_entries = false;   // The sender did not start on an empty folder.
 
-  std::optional<ingest::Delays> delays;  // Once in a heartbeat.
-  Duration sync_time{};                  // The least that the sender now needs to store a vote.
+  std::optional<ingest::Delays> delays;     // Once in a heartbeat.
+  Duration sync_time{};                     // The least that the sender now needs to store a vote.
+  std::optional<Duration> usual_sync_time;  // None while its loop is busy, as that lengthens all its times.
 };
 
 // What is too large for a message. It may come before or after the messages that leave it out.

@@ -138,7 +138,10 @@ void Peers::send(std::size_t peer) {
             .timeout = kCallTimeout,
             .is_urgent = true};
   const auto finished = [this, peer, sent_at = link.sent_at](const Result<http::Response>& reply) {
-    if (reply) links_[peer].least_round_trip.add(scheduler_.now() - sent_at, scheduler_.now());
+    if (reply) {
+      links_[peer].least_round_trip.add(scheduler_.now() - sent_at, scheduler_.now());
+      links_[peer].usual_round_trip.add(scheduler_.now() - sent_at);
+    }
     auto& round_trips = links_[peer].round_trips;
     std::shift_left(round_trips.begin(), round_trips.end(), 1);
     round_trips.back() = scheduler_.now() - sent_at;

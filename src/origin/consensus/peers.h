@@ -11,6 +11,7 @@
 #include "base/ports.h"
 #include "origin/consensus/messages.h"
 #include "origin/consensus/recent_minimum.h"
+#include "origin/consensus/usual_time.h"
 
 namespace tidewave::origin {
 
@@ -50,6 +51,7 @@ class Peers {
   // What a few calls have all taken, the last to end or some still under way. One lost packet does not count.
   Duration round_trip(std::size_t peer) const;
   Duration least_round_trip(std::size_t peer) const { return links_[peer].least_round_trip.value(); }
+  Duration usual_round_trip(std::size_t peer) const { return links_[peer].usual_round_trip.value(); }
 
   // Succeeds if `from` is a peer, and the one that the transport has authenticated, if it knows a name.
   Result<> check_sender(std::size_t from, std::string_view caller) const;
@@ -78,6 +80,7 @@ class Peers {
     std::map<Instant, Handle> calls;
     std::array<Duration, 3> round_trips{};  // Oldest first.
     RecentMinimum least_round_trip;
+    UsualTime usual_round_trip;
   };
 
   bool hears(const Link& link) const;

@@ -47,6 +47,7 @@ Replica::Replica(const Context& context, const std::optional<HardState>& stored)
       position_at_start_(log_.position()),
       stored_position_(log_.position()),
       synced_position_(stored_position_),
+      load_(context.time_awake, started_at_),
       scrubbed_at_(started_at_),
       tick_(scheduler_.after(0s, [this] { tick(); })) {}
 
@@ -104,15 +105,28 @@ bool Replica::lags_behind(std::size_t peer) const {
 }
 
 // The second vote decides, and no commit is quicker than the way to the leader.
-Duration Replica::least_commit_time() const {
+Duration Replica::commit_time(bool usual) const {
+  std::array<Duration, kOrigins> ways{};
   std::array<Duration, kOrigins> votes{};
-  votes[peers_.self()] = sync_time();
-  for (const std::size_t peer : peers_.others())
-    votes[peer] =
-        votes_within_reach(peer) ? peers_.least_round_trip(peer) + heard_[peer].sync_time : kHungDisk;
+  votes[peers_.self()] = usual ? usual_sync_time().value_or(sync_time()) : sync_time();
+  for (const std::size_t peer : peers_.others()) {
+    const Heard& heard = heard_[peer];
+    const std::optional<Duration> usual_sync = usual ? heard.usual_sync_time : std::nullopt;
+    ways[peer] = usual_sync ? peers_.usual_round_trip(peer) : peers_.least_round_trip(peer);
+    votes[peer] = votes_within_reach(peer) ? ways[peer] + usual_sync.value_or(heard.sync_time) : kHungDisk;
+  }
   std::ranges::sort(votes);
   if (votes[kQuorum - 1] >= kHungDisk) return {};
-  return std::max(votes[kQuorum - 1], peers_.least_round_trip(election_.leader().value_or(peers_.self())));
+  return std::max(votes[kQuorum - 1], ways[election_.leader().value_or(peers_.self())]);
+}
+
+Duration Replica::usual_commit_time() const {
+  return std::max(least_commit_time(), commit_time(/*usual=*/!load_.is_busy()));
+}
+
+std::optional<Duration> Replica::usual_sync_time() const {
+  if (load_.is_busy()) return std::nullopt;
+  return std::max(sync_time(), usual_sync_time_.value());
 }
 
 Result<> Replica::can_vote() const {
@@ -156,7 +170,8 @@ Message Replica::compose(std::size_t peer) {
                   .rules_out_addressee = heard_[peer].is_ruled_out || is_outvoted(peer),
                   .began_with_entries = position_at_start_ > 0,
                   .delays = delays_.take_news_for(peer),
-                  .sync_time = sync_time()};
+                  .sync_time = sync_time(),
+                  .usual_sync_time = usual_sync_time()};
   sender_.pack(peer, message);
   return message;
 }
@@ -200,6 +215,7 @@ void Replica::deliver(std::size_t peer, Message message) {
   heard.committed = message.peer_state.committed;
   heard.chain = message.chain;
   heard.sync_time = message.sync_time;
+  heard.usual_sync_time = message.usual_sync_time;
   heard.leader = message.leader;
   heard.is_ruled_out =
       heard.lacks_what_was_stored || (heard.committed < log_.position() && contradicts(heard));
@@ -241,7 +257,8 @@ void Replica::deliver(std::size_t peer, Message message) {
                        scheduler_.wall_time());
   if (is_partner && !heard.forked && message.peer_state.committed <= log_.position())
     upload_clock_.in_touch(now);
-  if (message.delays && !heard.forked) delays_.hear(peer, std::move(*message.delays), now);
+  // What waits at an origin that cannot commit is as good as not sent.
+  if (message.delays && is_partner && !heard.forked) delays_.hear(peer, std::move(*message.delays), now);
   const bool first_word = !paxos_.peer_states()[peer];
   heard.submissions = std::move(message.submissions);
   heard.batched_from = message.batched_from;
@@ -374,6 +391,7 @@ void Replica::tick() {
   tick_ = scheduler_.after(kHeartbeat, [this] { tick(); });
   const Instant now = scheduler_.now();
   submissions_.expire();
+  load_.measure(now);
   delays_.measured(observer_.measure_delays(), now);
   if (now - scrubbed_at_ >= kJournalScrub) {
     scrubbed_at_ = now;
@@ -487,6 +505,7 @@ void Replica::store() {
     if (result) {
       disk_trouble_.reset();
       least_sync_time_.add(scheduler_.now() - stored_at_, scheduler_.now());
+      usual_sync_time_.add(scheduler_.now() - stored_at_);
       synced_position_ = stored_position_;
       paxos_.synced(hard_state);
       peers_.tell_all();

@@ -6,6 +6,7 @@
 #include "base/node.h"
 #include "origin/consensus/committed_log.h"
 #include "origin/consensus/election.h"
+#include "origin/consensus/loop_load.h"
 #include "origin/consensus/proposer.h"
 #include "origin/consensus/replication_sender.h"
 #include "origin/consensus/shared_delays.h"
@@ -43,6 +44,7 @@ class Replica : private Peers::Listener {
     Observer& observer;
     metrics::Registry& registry;
     const ShieldContact& shields;
+    std::function<Duration()> time_awake;  // As in Origin::Ports.
   };
 
   // `context.log` has been loaded. `stored` is none if the journal's votes are lost.
@@ -64,7 +66,8 @@ class Replica : private Peers::Listener {
   bool leads() const { return paxos_.owns_ballot(); }
   Position accepted_position() const { return paxos_.accepted_position(); }
   // As in ingest::Publisher.
-  Duration least_commit_time() const;
+  Duration least_commit_time() const { return commit_time(/*usual=*/false); }
+  Duration usual_commit_time() const;
   const Peers& peers() const { return peers_; }
   const UploadClock& upload_clock() const { return upload_clock_; }
   void add_status(NodeStatus& status) const;
@@ -82,6 +85,7 @@ class Replica : private Peers::Listener {
     bool is_ruled_out = false;  // By what this origin knows, which the peer may not.
     bool votes = false;
     Duration sync_time{};
+    std::optional<Duration> usual_sync_time;
     bool began_with_entries = false;
     bool lacks_what_was_stored = false;  // Like the other peer, though both vote.
     std::uint64_t batched_from = 0;      // As in Message.
@@ -115,6 +119,8 @@ class Replica : private Peers::Listener {
   bool lags_behind(std::size_t peer) const;
   Result<> can_vote() const;
   Duration sync_time() const { return can_vote() ? least_sync_time_.value() : kHungDisk; }
+  std::optional<Duration> usual_sync_time() const;
+  Duration commit_time(bool usual) const;
   bool shields_know_more() const;
   void propose();
   void store();
@@ -154,6 +160,8 @@ class Replica : private Peers::Listener {
   Position synced_position_ = 0;
   Instant stored_at_;
   RecentMinimum least_sync_time_;
+  UsualTime usual_sync_time_;
+  LoopLoad load_;
   Instant scrubbed_at_;
   std::optional<Error> disk_trouble_;
 

@@ -13,16 +13,17 @@ class SharedDelays {
  public:
   // Call every heartbeat, with this origin's.
   void measured(ingest::Delays own, Instant now) {
-    longest_ = own_ = std::move(own);
+    own_ = std::move(own);
     for (Peer& peer : peers_) {
       peer.is_told = false;
-      if (now - peer.heard_at <= ingest::Delays::kRemembered) longest_.merge(peer.delays);
+      if (now - peer.heard_at > ingest::Delays::kRemembered) peer.delays = {};
     }
+    combine();
   }
   void hear(std::size_t peer, ingest::Delays delays, Instant now) {
-    longest_.merge(delays);
     peers_[peer].delays = std::move(delays);
     peers_[peer].heard_at = now;
+    combine();
   }
   std::optional<ingest::Delays> take_news_for(std::size_t peer) {
     return std::exchange(peers_[peer].is_told, true) ? std::nullopt : std::optional(own_);
@@ -35,6 +36,15 @@ class SharedDelays {
     Instant heard_at;
     bool is_told = false;
   };
+
+  void combine() {
+    longest_ = {own_.channels};
+    for (const Peer& peer : peers_) {
+      longest_.merge(peer.delays);
+      for (const Peer& other : peers_)
+        longest_.merge_copies(peer.delays, &other == &peer ? own_ : other.delays);
+    }
+  }
 
   ingest::Delays own_;
   ingest::Delays longest_;

@@ -20,7 +20,12 @@ struct ObjectCopy {
 inline constexpr char kCopyStored = '+';
 inline constexpr char kCopyNeedsBytes = '?';
 
-Call copy_request(std::span<const ObjectCopy> copies);
+constexpr Disk::Lane lane_of_upload(bool has_priority) {
+  return has_priority ? Disk::Lane::kPriority : Disk::Lane::kPublish;
+}
+
+Call copy_request(std::span<const ObjectCopy> copies, bool has_priority);
+Disk::Lane lane_of_copies(const http::Request& request);
 Result<std::vector<ObjectCopy>> read_copy_request(const http::Request& request);
 
 }  // namespace tidewave::origin

@@ -75,7 +75,7 @@ void ObjectServer::take_copies(const http::Request& request, const http::Respond
   };
   const auto reply = std::make_shared<Reply>(Reply{std::string(copies->size(), ' '), copies->size()});
   for (std::size_t nth = 0; nth < copies->size(); ++nth) {
-    take_copy((*copies)[nth], [reply, nth, responder](const Result<char>& outcome) {
+    take_copy((*copies)[nth], lane_of_copies(request), [reply, nth, responder](const Result<char>& outcome) {
       Result<std::string>& outcomes = reply->outcomes;
       if (!outcome) outcomes = fail(outcome.error());
       if (outcomes) (*outcomes)[nth] = *outcome;
@@ -86,24 +86,25 @@ void ObjectServer::take_copies(const http::Request& request, const http::Respond
   }
 }
 
-void ObjectServer::take_copy(const ObjectCopy& copy, const std::function<void(Result<char>)>& done) {
+void ObjectServer::take_copy(const ObjectCopy& copy, Disk::Lane lane,
+                             const std::function<void(Result<char>)>& done) {
   const Disk::Done stored = [done](const Result<>& result) { done(result.map([] { return kCopyStored; })); };
   if (store_.put_again(copy.digest, stored)) return;
-  const Found put = [this, done, stored](const std::optional<VerifiedBody>& body) {
-    body ? store_.put(*body, Disk::Lane::kPublish, stored) : done(kCopyNeedsBytes);
+  const Found put = [this, lane, done, stored](const std::optional<VerifiedBody>& body) {
+    body ? store_.put(*body, lane, stored) : done(kCopyNeedsBytes);
   };
-  if (copy.lists_parts) return join_stored(copy, put);
-  if (copy.bytes.empty()) return store_.get(copy.digest, Disk::Lane::kPublish, put);
+  if (copy.lists_parts) return join_stored(copy, lane, put);
+  if (copy.bytes.empty()) return store_.get(copy.digest, lane, put);
   store_.verify(copy.bytes, copy.digest, [put, done](const std::optional<VerifiedBody>& body) {
     body ? put(body) : done(fail("the bytes do not match their checksum"));
   });
 }
 
-void ObjectServer::join_stored(const ObjectCopy& copy, const Found& found) {
+void ObjectServer::join_stored(const ObjectCopy& copy, Disk::Lane lane, const Found& found) {
   const auto parts = codec::decode<std::vector<Digest>>(copy.bytes.view());
   if (!parts || parts->empty() || parts->size() > timeline::kMaxParts) return found(std::nullopt);
   const auto get_part = [&](std::size_t index, const cache::GotBody& got) {
-    store_.get((*parts)[index], Disk::Lane::kPublish, [got](const std::optional<VerifiedBody>& body) {
+    store_.get((*parts)[index], lane, [got](const std::optional<VerifiedBody>& body) {
       body ? got(*body) : got(fail("the part is not here"));
     });
   };

@@ -38,8 +38,8 @@ class ObjectServer {
 
   void take_copies(const http::Request& request, const http::Responder& responder);
   // Gives kCopyStored or kCopyNeedsBytes.
-  void take_copy(const ObjectCopy& copy, const std::function<void(Result<char>)>& done);
-  void join_stored(const ObjectCopy& copy, const Found& found);
+  void take_copy(const ObjectCopy& copy, Disk::Lane lane, const std::function<void(Result<char>)>& done);
+  void join_stored(const ObjectCopy& copy, Disk::Lane lane, const Found& found);
   void continue_batch(const std::shared_ptr<Batch>& batch, const http::Responder& responder);
   void read(bool urgent, Read read);
   void start(Disk::Lane lane, const Read& read);

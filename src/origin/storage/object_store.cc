@@ -118,7 +118,7 @@ Result<> ObjectStore::works() const {
   if (listing_error_) return fail(*listing_error_);
   if (trouble_) return fail("cannot store segments: {}", trouble_->message);
   const auto has_hung = [now = scheduler_.now()](const auto& write) {
-    return write.second.lane == Disk::Lane::kPublish && now - write.second.begun > kHungDisk;
+    return write.second.lane != Disk::Lane::kBackground && now - write.second.begun > kHungDisk;
   };
   if (std::ranges::any_of(writes_, has_hung))
     return fail("cannot store segments: a write has taken over {} s", kHungDisk / 1s);

@@ -51,7 +51,7 @@ void Replicator::resend(std::size_t peer) {
 
 void Replicator::copy_to(std::size_t origin, const Shared& upload) {
   if (origin == self_) {
-    return store_.put(upload->body, Disk::Lane::kPublish,
+    return store_.put(upload->body, lane_of_upload(upload->has_priority),
                       [this, upload](const Result<>& result) { copied(self_, upload, result); });
   }
   Queue& queue = queues_[origin][upload->has_priority ? 1 : 0];
@@ -95,7 +95,7 @@ void Replicator::send(std::size_t peer, Queue& queue) {
   if (copies.empty()) return;
 
   const Upload& first = *transfer.uploads.front();
-  Call call = copy_request(copies);
+  Call call = copy_request(copies, first.has_priority);
   call.timeout = time_left;
   const auto on_reply = [this, peer, &queue, key = first.number](const Result<http::Response>& reply) {
     const auto finished = queue.transfers.extract(key);

@@ -7,10 +7,10 @@
 namespace tidewave::sim {
 
 template <class Effect, class Callback>
-void MemoryDisk::perform(Duration time, Effect effect, Callback done) {
+void MemoryDisk::perform(Duration time, Effect effect, Callback done, Duration wait) {
   World& world = host_.world();
-  world.schedule(world.between(time / 2, time), host_.in_process([this, effect = std::move(effect),
-                                                                  done = std::move(done)]() mutable {
+  world.schedule(wait + world.between(time / 2, time), host_.in_process([this, effect = std::move(effect),
+                                                                         done = std::move(done)]() mutable {
     host_.world().schedule(20us, host_.in_process([result = effect(), done = std::move(done)]() mutable {
       done(std::move(result));
     }));
@@ -40,7 +40,17 @@ void MemoryDisk::append(Lane /*lane*/, std::string path, Bytes content, Done don
   perform(other_time, effect, std::move(done));
 }
 
-void MemoryDisk::sync(Lane /*lane*/, std::string path, Done done) {
+Duration MemoryDisk::wait_for_worker(Lane lane) {
+  if (syncs_at_once == 0) return {};
+  std::multiset<Duration>& free_at = workers_free_at_[lane];
+  const Duration now = host_.world().elapsed();
+  const Duration start =
+      free_at.size() < syncs_at_once ? now : std::max(now, free_at.extract(free_at.begin()).value());
+  free_at.insert(start + sync_time);
+  return start - now;
+}
+
+void MemoryDisk::sync(Lane lane, std::string path, Done done) {
   // A sync covers what had been written when it was called.
   const auto found = names_.find(path);
   const auto inode = found == names_.end() ? nullptr : found->second;
@@ -52,7 +62,8 @@ void MemoryDisk::sync(Lane /*lane*/, std::string path, Done done) {
     }
     return {};
   };
-  perform(sync_time, effect, std::move(done));
+  const Duration extra = sync_spread > 0s ? host_.world().between(0s, sync_spread) : Duration();
+  perform(sync_time, effect, std::move(done), wait_for_worker(lane) + extra);
 }
 
 void MemoryDisk::rename(Lane /*lane*/, std::string from, std::string to, Done done) {

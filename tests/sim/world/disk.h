@@ -4,6 +4,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "base/ports.h"
@@ -37,7 +38,9 @@ class MemoryDisk : public Disk {
   // Flips one bit at a random place in a file that is not empty.
   void corrupt(const std::string& path);
 
-  Duration sync_time = 1ms;  // Each operation takes from half to all of its time.
+  Duration sync_time = 1ms;       // Each operation takes from half to all of its time.
+  Duration sync_spread{};         // Each sync takes up to this much longer.
+  std::size_t syncs_at_once = 0;  // In each lane. Zero: no limit.
   Duration other_time = 200us;
   Duration listing_time{};  // What a large folder adds to a listing.
   bool full = false;        // Writes store part of their content and fail.
@@ -53,12 +56,14 @@ class MemoryDisk : public Disk {
 
   // An operation takes effect some time after its call, and is reported later still: a kill can fall between.
   template <class Effect, class Callback>
-  void perform(Duration time, Effect effect, Callback done);
+  void perform(Duration time, Effect effect, Callback done, Duration wait = {});
+  Duration wait_for_worker(Lane lane);
   Result<> add(Inode& inode, std::string_view content);
 
   Host& host_;
   Names names_;
   Names synced_names_;
+  std::map<Lane, std::multiset<Duration>> workers_free_at_;
 };
 
 }  // namespace tidewave::sim

@@ -8,6 +8,18 @@
 namespace tidewave::sim {
 namespace {
 
+void stutter_on(Host& host, Duration paused, Duration period, const std::shared_ptr<bool>& active) {
+  if (!*active) return;
+  host.pause();
+  host.world().schedule(paused, [&host, active] {
+    if (*active) host.resume();
+  });
+  host.world().schedule(period, [=, &host] { stutter_on(host, paused, period, active); });
+}
+
+}  // namespace
+namespace {
+
 constexpr WallTime kCalendarStart = std::chrono::sys_days(std::chrono::year(2027) / 1 / 1);
 
 class Timer : public Pending {
@@ -91,7 +103,17 @@ void Host::resume() {
   world_.schedule(Duration::zero(), [this] { run_waiting(); });
 }
 
+std::function<void()> Host::stutter(Duration paused, Duration period) {
+  const auto active = std::make_shared<bool>(true);
+  stutter_on(*this, paused, period, active);
+  return [this, active] {
+    *active = false;
+    resume();
+  };
+}
+
 void Host::compute(Duration span) {
+  computed_ += span;
   processor_free_at_ = std::max(processor_free_at_, world_.elapsed()) + span;
   world_.schedule(processor_free_at_ - world_.elapsed(), [this] { run_waiting(); });
 }

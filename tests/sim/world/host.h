@@ -49,6 +49,9 @@ class Host : public Scheduler, public Transport {
   bool paused() const { return paused_; }
   // The task that is running takes this much processor time, for which all others wait.
   void compute(Duration span);
+  Duration time_computed() const { return computed_; }
+  // Pauses for the first part of every period, until the result is called.
+  std::function<void()> stutter(Duration paused, Duration period);
   // As when a virtual machine was frozen for this long, and its monotonic clock with it.
   void lose_time(Duration span) { clock_base_ -= span; }
 
@@ -81,6 +84,7 @@ class Host : public Scheduler, public Transport {
   Duration clock_base_{};
   Duration egress_free_at_{};
   Duration processor_free_at_{};
+  Duration computed_{};
   bool running_ = true;
   bool powered_ = true;
   bool paused_ = false;

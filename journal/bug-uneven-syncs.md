@@ -1,0 +1,22 @@
+# Uneven syncs, or a slow leader, put every channel ever further behind
+
+**Found by:** an independent tester (a model) of the origins. It was new in 0.3.0.
+
+**How it showed.** Each `fsync` took 0 to 50 ms, and 30 small channels came through `push`. After 50 s viewers were up to 28 s behind, though the origins were idle. With every sync at the full 50 ms they kept up.
+A leader that ran for 15 ms in each 95 did the same.
+
+**Cause.** The upload window halved whenever the mean commit took over three times the *least* time of a round trip and a sync, plus 50 ms. That was meant to show queueing. But spread alone does it, and a smaller window cannot cure spread, so the window stayed at 12 uploads.
+
+**Fix.** Commits are compared with the *usual* times of those steps: a recent mean in which each sample counts by its length, since a waiting upload mostly meets a long step.
+A busy loop lengthens its own steps, and there a smaller window does help. So an origin that is awake over four fifths of the time still counts by its least times.
+
+| Option | Outcome |
+|---|---|
+| A larger least window, or more slack | Reasoned only. More channels or more spread pass any constant |
+| Usual times always | Reasoned only. A busy origin would take its own queueing for usual |
+| **Usual times unless the loop is busy** | On real processes, once each on a busy machine: 0.7 s behind with uneven syncs, and 0.6 s for a publish under the slow leader |
+
+**Limit.** Waiting for a core counts as busy, so a leader that is starved of processor time still narrows the windows.
+
+**Tests.** `KeepingUp.OnDisksWhoseSyncsAreUneven` and `KeepingUp.UnderASlowLeader`. The second passed without the fix at 40 channels, which a window of 12 just carries, so it has 80.
+One match in 32 of `simulate` now has uneven syncs, 80 side channels and a slow leader.
