@@ -30,7 +30,8 @@ Result<> can_publish_with(const Result<NodeReport>& report, const std::string& p
 Result<> is_healthy(const Result<NodeReport>& report) {
   if (!report) return fail(report.error());
   if (!report->waiting_for.empty()) return fail("not ready: {}", report->waiting_for);
-  if (figure(report->status.figures, "copies_missing") > 0) return fail("{}", kLacksCopies);
+  if (figure(report->status.figures, "copies_missing") > figure(report->status.figures, "copies_lost"))
+    return fail("{}", kLacksCopies);
   return {};
 }
 

@@ -44,6 +44,13 @@ TEST_F(SpareOrigin, NotWhileAnotherCannotWrite) {
   EXPECT_EQ(without(2), "origin-1: cannot vote");
 }
 
+TEST_F(SpareOrigin, NotWhileAnotherLacksACopyUnlessNoOriginHasIt) {
+  reports_[1]->status.figures = {{"copies_missing", 2}, {"copies_lost", 1}};
+  EXPECT_EQ(without(2), "origin-1: still lacks copies of segments");
+  reports_[1]->status.figures["copies_missing"] = 1;
+  EXPECT_EQ(without(2), "no error");
+}
+
 TEST_F(SpareOrigin, ALostOneThatTheOthersWaitFor) {
   reports_[2] = fail("refused");
   wait_for_origin_2(0, 70);

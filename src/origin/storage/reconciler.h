@@ -40,6 +40,8 @@ class Reconciler {
   std::size_t count_missing() const;
   // Those of them that the peers have failed to give for so long that they cannot just have expired.
   std::size_t count_unobtainable() const;
+  // Those of the missing that no origin has, so that no wait would bring them.
+  std::size_t count_lost() const { return repair_.lost(); }
 
  private:
   // One comparison of the store with the ledger, in steps: by channel and page, then by a checksum's first

@@ -38,6 +38,10 @@ std::size_t Repair::unobtainable_since(Instant time) const {
   return std::ranges::count_if(missing_, [&](const auto& one) { return one.second.failing_since < time; });
 }
 
+std::size_t Repair::lost() const {
+  return std::ranges::count_if(missing_, [](const auto& one) { return one.second.is_lost; });
+}
+
 void Repair::start_batches() {
   while (batches_ < kBatchesAtOnce && bytes_in_batches_ < kBytesAtOnce && scheduler_.now() >= paused_until_ &&
          fetcher_.has_source()) {
@@ -98,13 +102,15 @@ void Repair::finish_one(const Shared& batch) {
 
 void Repair::obtain(const Shared& batch, std::size_t at) {
   if (batch->bodies[at]) return store(batch, batch->bodies[at]);
-  fetcher_.fetch(batch->digests[at], /*urgent=*/false,
-                 [this, batch, at](const std::optional<VerifiedBody>& body) {
-                   if (const auto one = missing_.find(batch->digests[at]); one != missing_.end())
-                     one->second.failing_since =
-                         body ? Instant::max() : std::min(one->second.failing_since, scheduler_.now());
-                   store(batch, body);
-                 });
+  fetcher_.seek(batch->digests[at],
+                [this, batch, at](const std::optional<VerifiedBody>& body, bool both_lack_it) {
+                  if (const auto one = missing_.find(batch->digests[at]); one != missing_.end()) {
+                    one->second.is_lost = both_lack_it;
+                    one->second.failing_since =
+                        body ? Instant::max() : std::min(one->second.failing_since, scheduler_.now());
+                  }
+                  store(batch, body);
+                });
 }
 
 void Repair::store(const Shared& batch, const std::optional<VerifiedBody>& body) {

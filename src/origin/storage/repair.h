@@ -28,6 +28,8 @@ class Repair {
   std::size_t missing() const { return missing_.size(); }
   // Those that no peer has given since before then, though it was asked.
   std::size_t unobtainable_since(Instant time) const;
+  // Those that both peers have said that they lack.
+  std::size_t lost() const;
   // Call a few times a second.
   void start_batches();
 
@@ -35,6 +37,7 @@ class Repair {
   struct Missing {
     Instant wanted_at;
     Instant failing_since = Instant::max();
+    bool is_lost = false;
   };
   struct Batch {
     std::vector<Digest> digests;

@@ -56,6 +56,22 @@ TEST_F(Repaired, AFileThatAllHaveLostIsACriticalProblemButOneThatIsRepairedIsNon
   EXPECT_TRUE(world.run_until(names_a_loss, 40s));
 }
 
+TEST_F(Repaired, ACopyCountsAsLostOnlyWhileBothPeersSayThatTheyLackIt) {
+  for (std::size_t at = 0; at < kOrigins; ++at) {
+    host(at).kill();
+    sim::MemoryDisk::Image folder = host(at).disk().image();
+    folder.erase(file_of(0));
+    host(at).disk().restore(folder);
+  }
+  ASSERT_TRUE(form());
+  world.run_for(10s);
+  EXPECT_EQ(figure(0, "copies_missing"), 1);
+  EXPECT_EQ(figure(0, "copies_lost"), 1);
+  host(2).kill();
+  world.run_for(10s);
+  EXPECT_EQ(figure(0, "copies_lost"), 0);
+}
+
 TEST_F(Repaired, AnOriginThatReturnsFreesWhatExpiredMeanwhileInTime) {
   const std::string expired = file_of(0);
   ASSERT_TRUE(host(2).disk().image().contains(expired));
