@@ -112,6 +112,7 @@ class OriginService final : public Service, public Node {
         .map([&] { limit_arriving_uploads(setup); });
   }
 
+  void stop(std::function<void()> done) override { origin_->stop(std::move(done)); }
   void change_fleet(const Setup& setup) override { origin_->reconfigure(setup.cluster.fleet(), settings_); }
   const timeline::State& state() override { return origin_->state(); }
 

@@ -48,6 +48,10 @@ class Origin : public Node {
   using Decided = std::function<void(Result<ingest::Verdict>)>;
   virtual void commit(const std::optional<ingest::Fact>& fact, Decided done) = 0;
 
+  // Stores no further entries, and gets the copies that the stored ones list, so that its folder is a whole
+  // backup. `done` runs within a few seconds, whether or not they have come.
+  virtual void stop(std::function<void()> done) = 0;
+
   // None until the data folder has been read. After a failure the origin leaves it untouched, and never gets
   // ready.
   virtual const std::optional<Result<>>& opened() const = 0;

@@ -493,8 +493,13 @@ void Replica::propose() {
   if (entry) paxos_.propose(std::move(*entry));
 }
 
+std::vector<timeline::Object> Replica::close_journal() {
+  is_journal_closed_ = true;
+  return codec::decode<LogEntry>(paxos_.mine().hard_state.proposal.view()).value_or(LogEntry()).uploaded;
+}
+
 void Replica::store() {
-  if (journal_.busy()) return;
+  if (journal_.busy() || is_journal_closed_) return;
   const PeerState& mine = paxos_.mine();
   const bool urgent = !disk_trouble_ && (mine.hard_state.vote != mine.synced || journal_.needs_checkpoint());
   const bool wanted = disk_trouble_ || stored_position_ < log_.position();

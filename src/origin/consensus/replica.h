@@ -58,6 +58,9 @@ class Replica : private Peers::Listener {
   void submit(const std::optional<ingest::Fact>& fact, Submissions::Done done);
   // A shield holds the timeline up to `position`, so it has been committed.
   void hear_shield(Position position, const Digest& chain);
+  // For good. It goes on learning of commits, but no further vote of its own counts. Gives the uploads of the
+  // entry that it has only accepted, which a restore commits.
+  std::vector<timeline::Object> close_journal();
 
   // Succeeds once this origin has caught up, and votes.
   Result<> joined() const;
@@ -164,6 +167,7 @@ class Replica : private Peers::Listener {
   LoopLoad load_;
   Instant scrubbed_at_;
   std::optional<Error> disk_trouble_;
+  bool is_journal_closed_ = false;
 
   Handle tick_;
   Handle deadline_;

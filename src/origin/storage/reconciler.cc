@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/log.h"
 #include "ingest/gateway/publisher.h"
 
 namespace tidewave::origin {
@@ -20,6 +21,7 @@ constexpr Duration kSurveyInterval = 4s;
 constexpr Duration kSurveyIntervalPerObject = 40us;
 // The third copy of an upload may come this long after its entry.
 constexpr Duration kOnItsWay = 1s;
+constexpr Duration kLongestCompletion = 3s;
 // A survey goes in short steps, as uploads wait for each.
 constexpr Duration kStep = 20ms;
 constexpr std::size_t kSurveyedPerStep = 3000;
@@ -97,6 +99,26 @@ std::size_t Reconciler::count_missing() const {
 
 std::size_t Reconciler::count_unobtainable() const {
   return repair_.unobtainable_since(scheduler_.now() - 3 * kSurveyInterval);
+}
+
+void Reconciler::complete(std::span<const timeline::Object> objects, std::function<void()> done) {
+  expect(objects);
+  std::vector<Digest> digests = repair_.obtainable();
+  for (const auto& [digest, copy] : awaited_) digests.push_back(digest);
+  await_copies(std::move(digests), scheduler_.now() + kLongestCompletion, std::move(done));
+}
+
+void Reconciler::await_copies(std::vector<Digest> digests, Instant deadline, std::function<void()> done) {
+  while (!digests.empty() && store_.holds(digests.back())) digests.pop_back();
+  if (digests.empty()) return done();
+  if (scheduler_.now() >= deadline) {
+    log::error("stopping with copies missing, so this data folder is no whole backup");
+    return done();
+  }
+  completion_ = scheduler_.after(
+      kStep, [this, digests = std::move(digests), deadline, done = std::move(done)]() mutable {
+        await_copies(std::move(digests), deadline, std::move(done));
+      });
 }
 
 void Reconciler::fetch_overdue() {

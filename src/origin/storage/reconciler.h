@@ -42,6 +42,8 @@ class Reconciler {
   std::size_t count_unobtainable() const;
   // Those of the missing that no origin has, so that no wait would bring them.
   std::size_t count_lost() const { return repair_.lost(); }
+  // Calls `done` once it holds these and the copies that it now knows to be missing, or after a few seconds.
+  void complete(std::span<const timeline::Object> objects, std::function<void()> done);
 
  private:
   // One comparison of the store with the ledger, in steps: by channel and page, then by a checksum's first
@@ -78,6 +80,7 @@ class Reconciler {
   void delete_unused(std::uint8_t slice, std::span<const Digest> in_use);
 
   void pass_barrier();
+  void await_copies(std::vector<Digest> digests, Instant deadline, std::function<void()> done);
 
   Scheduler& scheduler_;
   const ingest::Ledger& ledger_;
@@ -96,6 +99,7 @@ class Reconciler {
   Instant deletable_before_ = Instant::min();
   bool barrier_under_way_ = false;
   Handle tick_;
+  Handle completion_;
 };
 
 }  // namespace tidewave::origin

@@ -42,6 +42,14 @@ std::size_t Repair::lost() const {
   return std::ranges::count_if(missing_, [](const auto& one) { return one.second.is_lost; });
 }
 
+std::vector<Digest> Repair::obtainable() const {
+  std::vector<Digest> digests;
+  for (const auto& [digest, missing] : missing_) {
+    if (!missing.is_lost) digests.push_back(digest);
+  }
+  return digests;
+}
+
 void Repair::start_batches() {
   while (batches_ < kBatchesAtOnce && bytes_in_batches_ < kBytesAtOnce && scheduler_.now() >= paused_until_ &&
          fetcher_.has_source()) {

@@ -30,6 +30,8 @@ class Repair {
   std::size_t unobtainable_since(Instant time) const;
   // Those that both peers have said that they lack.
   std::size_t lost() const;
+  // The missing that are not lost.
+  std::vector<Digest> obtainable() const;
   // Call a few times a second.
   void start_batches();
 

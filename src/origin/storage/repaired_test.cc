@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "origin/consensus/committed_log.h"
 #include "origin/consensus/messages.h"
 #include "support/origin_trio.h"
 
@@ -39,6 +40,32 @@ TEST_F(Repaired, NotAfterACutUntilItHasWhatItMissed) {
     expect_whole_when_it_first_says_so();
     world.run_for(2s);
   }
+}
+
+TEST_F(Repaired, AStoppingOriginFirstGetsTheCopiesThatItsJournalLists) {
+  struct TakesNoCopies : http::Handler {
+    void handle(const http::Request& request, http::Responder responder) override {
+      if (request.method == http::Method::kPut) return responder.send(http::text_response(503, "not now"));
+      next->handle(request, responder);
+    }
+    http::Handler* next = nullptr;
+  } port;
+  port.next = &origin(2).peer_handler();
+  host(2).serve(kPeerPort, port);
+  ASSERT_LT(keep_publishing(0, 500ms), 1s);
+  std::optional<sim::MemoryDisk::Image> backup;
+  origin(2).stop([&] { backup = host(2).disk().image(); });
+  ASSERT_LT(keep_publishing(0, 2s), 1s);
+  ASSERT_TRUE(backup);
+
+  const JournalContent journal =
+      decode_journal(backup->at("journal"), {.cluster_id = "harbor", .origin = "origin-2"}).value();
+  CommittedLog log(0);
+  ASSERT_TRUE(log.load(journal));
+  std::ignore = log.append(journal.hard_state.proposal);
+  log.state().for_each_object([&](const timeline::Object& object) {
+    EXPECT_TRUE(backup->contains("objects/" + object.digest.hex()));
+  });
 }
 
 TEST_F(Repaired, AFileThatAllHaveLostIsACriticalProblemButOneThatIsRepairedIsNone) {
