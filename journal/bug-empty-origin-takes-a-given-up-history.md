@@ -34,4 +34,4 @@ A wrong guess was that 5c03064 voted first, and was then believed. The logs show
 
 **Cost.** Two starting origins exchange no entries until the third answers. They could not join before that anyway.
 
-**Limits.** While 5c03064 runs on the given-up folder, the emptied origin may wait until that is upgraded, as `status` asks. If all three start, one given up and one on a backup from before the fork, two disks are old, and those two can win.
+**Limits.** While 5c03064 runs on the given-up folder, the emptied origin may wait until that is upgraded, as `status` asks. If all three start, one given up and one on a backup from before the fork, two disks are old, and those two could win. That [has been fixed since](bug-given-up-history-wins.md).

@@ -262,6 +262,24 @@ TEST_P(GivenUpBesideAnOldFolder, TheRunningHistoryIsKeptWhoeverHearsItLate) {
   }
 }
 
+TEST_P(GivenUpBesideAnOldFolder, TheyDoNotOutvoteTheKeptHistoryWhenAllStart) {
+  ASSERT_NO_FATAL_FAILURE(bring_it_back());
+  for (const std::size_t last : {0, 1, 2}) {
+    stop_all();
+    host(1).disk().restore(backup_);
+    start((last + 1) % kOrigins);
+    start((last + 2) % kOrigins);
+    world.run_for(1500ms);
+    start(last);
+    world.run_for(10s);
+    for (std::size_t at = 0; at < kOrigins; ++at) ASSERT_FALSE(refresh(at)) << summary();
+  }
+  stop_all();
+  for (const std::size_t at : {1, 2}) host(at).disk().restore({});
+  ASSERT_TRUE(form());
+  EXPECT_TRUE(repaired_within(20s)) << summary();
+}
+
 // All three folders are from a release that kept no term history. They are upgraded while origin 1 is far
 // behind, and perhaps origin 0 has lost its disk.
 class Upgraded : public testing::TestWithParam<bool>, public Trio {};

@@ -69,6 +69,11 @@ struct Envelope {
   bool hears = false;  // Whether the run that is listened to has been heard lately.
 };
 
+struct LogEnd {
+  Position position = 0;
+  Incarnation leader = 0;  // Of the entry there.
+};
+
 // Says all that the addressee needs, but for what is in batches. So it replaces every earlier message and has
 // no reply.
 struct Message {
@@ -99,6 +104,9 @@ struct Message {
   std::optional<ingest::Delays> delays;     // Once in a heartbeat.
   Duration sync_time{};                     // The least that the sender now needs to store a vote.
   std::optional<Duration> usual_sync_time;  // None while its loop is busy, as that lengthens all its times.
+
+  LogEnd began_at;                       // Where the sender's log ended when it started.
+  bool parts_from_both_folders = false;  // Its log continues neither of those with which its peers started.
 };
 
 // What is too large for a message. It may come before or after the messages that leave it out.

@@ -171,7 +171,9 @@ Message Replica::compose(std::size_t peer) {
                   .began_with_entries = position_at_start_ > 0,
                   .delays = delays_.take_news_for(peer),
                   .sync_time = sync_time(),
-                  .usual_sync_time = usual_sync_time()};
+                  .usual_sync_time = usual_sync_time(),
+                  .began_at = {position_at_start_, log_.term_history().at(position_at_start_)},
+                  .parts_from_both_folders = parts_from_both_folders()};
   sender_.pack(peer, message);
   return message;
 }
@@ -212,6 +214,8 @@ void Replica::deliver(std::size_t peer, Message message) {
   Heard& heard = heard_[peer];
   heard.votes = message.peer_state.phase == Phase::kVoting;
   heard.began_with_entries = message.began_with_entries;
+  heard.began_at = message.began_at;
+  heard.parts_from_both_folders = message.parts_from_both_folders;
   heard.committed = message.peer_state.committed;
   heard.chain = message.chain;
   heard.sync_time = message.sync_time;
@@ -435,7 +439,14 @@ void Replica::advance() {
   store();
 }
 
-// An empty folder agrees with whichever history it has met first.
+bool Replica::parts_from_both_folders() const {
+  return std::ranges::all_of(peers_.others(), [this](std::size_t peer) {
+    const std::optional<LogEnd>& end = heard_[peer].began_at;
+    return end && (end->position > log_.position() || log_.term_history().at(end->position) != end->leader);
+  });
+}
+
+// A folder that is empty, or from before the fork, agrees with whichever history it has met first.
 Result<> Replica::has_one_history() const {
   const auto [one, other] = peers_.others();
   if (heard_[one].forked && heard_[other].forked) return fail("has another history than both other origins");
@@ -448,8 +459,9 @@ Result<> Replica::has_one_history() const {
   }
   if (!heard_[one].forked && !heard_[other].forked) return {};
   const auto [differs, agrees] = heard_[one].forked ? std::pair(one, other) : std::pair(other, one);
-  const bool both_have_folders = position_at_start_ > 0 && heard_[agrees].began_with_entries;
-  if (heard_[agrees].votes || (both_have_folders && !is_outvoted(agrees))) return {};
+  const bool both_folders_tell =
+      position_at_start_ > 0 && heard_[agrees].began_with_entries && heard_[differs].parts_from_both_folders;
+  if (heard_[agrees].votes || (both_folders_tell && !is_outvoted(agrees))) return {};
   return fail("has another history than {}, and {} cannot tell which to keep: see the runbook",
               peers_.member(differs).name, peers_.member(agrees).name);
 }

@@ -90,6 +90,8 @@ class Replica : private Peers::Listener {
     Duration sync_time{};
     std::optional<Duration> usual_sync_time;
     bool began_with_entries = false;
+    std::optional<LogEnd> began_at;
+    bool parts_from_both_folders = false;
     bool lacks_what_was_stored = false;  // Like the other peer, though both vote.
     std::uint64_t batched_from = 0;      // As in Message.
     LogBatch batch;                      // The last proposal and submissions that came in batches.
@@ -102,6 +104,7 @@ class Replica : private Peers::Listener {
   bool takes_entries_from(std::size_t peer) const;
   bool is_outvoted(std::size_t peer) const;
   bool has_more_than_both_voters() const;
+  bool parts_from_both_folders() const;
   Result<> has_one_history() const;
 
   Message compose(std::size_t peer) override;
