@@ -7,6 +7,13 @@ namespace {
 
 // Long enough for every shield to call, on new connections between regions.
 constexpr Duration kWaitForShields = 1s;
+constexpr Duration kShieldIsGone = 3s;
+
+// Only `tidewave restore` writes a sound journal with entries and no vote.
+bool is_restored(const std::optional<PeerState>& origin) {
+  return origin && origin->phase != Phase::kBlank && origin->committed > 0 &&
+         origin->hard_state.vote == Vote{};
+}
 
 }  // namespace
 
@@ -28,8 +35,12 @@ Result<> may_rejoin(const Paxos& paxos, const StartUp& start_up) {
   // It may take no entries until it has heard both, so a silent one is what it waits for.
   const bool has_caught_up = paxos.has_caught_up();
   if (!has_caught_up && silent.empty()) return fail("catching up with another origin");
+  // A shield that has crashed looks like one that was stopped, so its word stands unless a restore gave the
+  // entries up.
+  const bool are_given_up =
+      start_up.shields_silent_for > kShieldIsGone && std::ranges::any_of(paxos.peer_states(), is_restored);
   // While the others commit, a shield may simply be ahead of their last messages.
-  if (has_caught_up && start_up.shields_know_more && voting < kQuorum) {
+  if (has_caught_up && start_up.shields_know_more && !are_given_up && voting < kQuorum) {
     const std::string cure =
         silent.empty()
             ? "put back the data folder that has them, or give them up as the runbook says for a restore"

@@ -9,8 +9,9 @@
 namespace tidewave::origin {
 
 struct StartUp {
-  Duration waited{};         // Since the origin opened its port.
-  bool shields_know_more{};  // A shield holds a committed entry that no origin heard so far has.
+  Duration waited{};              // Since the origin opened its port.
+  bool shields_know_more{};       // A shield holds a committed entry that no origin heard so far has.
+  Duration shields_silent_for{};  // Since such a shield last said so.
   bool has_heard_all_shields{};
   std::array<std::string_view, kOrigins> names;
 };

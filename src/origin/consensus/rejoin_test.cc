@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "origin/storage/backup.h"
 #include "support/origin_trio.h"
 
 namespace tidewave::origin {
@@ -87,6 +88,26 @@ TEST_P(Restoring, OnlyANewStartWithNoShieldGivesTheEntriesUp) {
   EXPECT_EQ(upload(1, "other.ts", "other").status, 503);
   for (std::size_t at = 0; at < kOrigins; ++at) host(at).kill();
   ASSERT_TRUE(form());
+  EXPECT_EQ(upload(1, "other.ts", "other").status, 200);
+}
+
+TEST_F(Starting, AfterARestoreTheyWaitForAShieldWithLaterEntriesOnlyWhileItCalls) {
+  const cache::Query later{
+      .from = "caller", .known = origin(0).state().position(), .chain = origin(0).state().chain()};
+  fleet.shields = {{"caller", {"caller", 1}}};
+  old_.at("journal") =
+      restored_journal(old_.at("journal"), {.cluster_id = "harbor", .origin = "origin-1"}, {}, 1)
+          .value()
+          .bytes;
+  for (std::size_t at = 0; at < kOrigins; ++at) {
+    host(at).disk().restore(at == 1 ? old_ : sim::MemoryDisk::Image());
+    start(at);
+  }
+  for (int call = 0; call < 100; ++call) {
+    world.run_for(100ms);
+    for (std::size_t at = 0; at < kOrigins; ++at) ASSERT_FALSE(refresh(at, later));
+  }
+  world.run_for(5s);
   EXPECT_EQ(upload(1, "other.ts", "other").status, 200);
 }
 

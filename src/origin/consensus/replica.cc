@@ -65,6 +65,7 @@ void Replica::submit(const std::optional<ingest::Fact>& fact, Submissions::Done 
 
 void Replica::hear_shield(Position position, const Digest& chain) {
   if (position > known_to_shields_.first) known_to_shields_ = {position, chain};
+  if (!paxos_.voting() && lacks_timeline(position, chain)) shield_knew_more_at_ = scheduler_.now();
 }
 
 Result<> Replica::joined() const {
@@ -468,15 +469,16 @@ Result<> Replica::has_one_history() const {
 
 Result<> Replica::caught_up() const {
   if (auto one = has_one_history(); !one) return one;
-  const StartUp start_up{.waited = scheduler_.now() - started_at_,
-                         .shields_know_more = shields_know_more(),
-                         .has_heard_all_shields = shields_.has_heard_all(),
-                         .names = {peers_.member(0).name, peers_.member(1).name, peers_.member(2).name}};
+  const StartUp start_up{
+      .waited = scheduler_.now() - started_at_,
+      .shields_know_more = lacks_timeline(known_to_shields_.first, known_to_shields_.second),
+      .shields_silent_for = scheduler_.now() - shield_knew_more_at_,
+      .has_heard_all_shields = shields_.has_heard_all(),
+      .names = {peers_.member(0).name, peers_.member(1).name, peers_.member(2).name}};
   return may_rejoin(paxos_, start_up);
 }
 
-bool Replica::shields_know_more() const {
-  const auto& [position, chain] = known_to_shields_;
+bool Replica::lacks_timeline(Position position, const Digest& chain) const {
   if (position <= log_.position()) return position == log_.position() && chain != log_.state().chain();
   // The last entry that was chosen may be known to nobody here as more than a proposal.
   const HardState* best = paxos_.best_proposal();

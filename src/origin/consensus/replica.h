@@ -127,7 +127,7 @@ class Replica : private Peers::Listener {
   Duration sync_time() const { return can_vote() ? least_sync_time_.value() : kHungDisk; }
   std::optional<Duration> usual_sync_time() const;
   Duration commit_time(bool usual) const;
-  bool shields_know_more() const;
+  bool lacks_timeline(Position position, const Digest& chain) const;
   void propose();
   void store();
 
@@ -155,6 +155,7 @@ class Replica : private Peers::Listener {
   Instant jumped_at_ =
       Instant::min();  // A peer that has heard nothing since cannot tell what is lacking here.
   std::pair<Position, Digest> known_to_shields_;
+  Instant shield_knew_more_at_ = started_at_;
   Vote announced_;  // As leader.
   bool announced_leaderless_ = false;
   bool advance_posted_ = false;
