@@ -6,8 +6,10 @@
 #include <gmock/gmock.h>
 
 #include "manifest/playlist.h"
+#include "migration/compare.h"
 #include "migration/evening_fixture.h"
 #include "migration/upgrade_fixture.h"
+#include "migration/v2/journal.h"
 #include "origin/consensus/committed_log.h"
 
 namespace tidewave::migration {
@@ -339,6 +341,40 @@ TEST_F(ClusterOf020, AFullDiskOrAnotherClustersFolderIsRefusedWithItsJournalUnto
   host(1).disk().restore(folder_of(1));
   EXPECT_THAT(migrate(1).error().message, HasSubstr("belongs to cluster \"harbor\""));
   EXPECT_TRUE(host(1).disk().image() == folder_of(1));
+}
+
+TEST(ConvertedTimeline, IsRefusedIfASegmentWouldPlayDifferently) {
+  std::string_view frames = released_files().at("origin-2.journal");
+  ASSERT_TRUE(origin::take_frame(frames));
+  const v2::State old = v2::read_journal(frames).value().committed.value().state;
+  const timeline::State state = log_of(converted(2)).state();
+  ASSERT_TRUE(compare(old, state));
+
+  const auto own_copy = []<class Value>(std::shared_ptr<const Value>& shared) {
+    auto copy = std::make_shared<Value>(*shared);
+    shared = copy;
+    return copy;
+  };
+  const auto error_after = [&](const std::function<void(v2::Slot&)>& change) {
+    v2::State other = old;
+    const auto event = own_copy(own_copy(other.channels.at("studio"))->events.back());
+    change(own_copy(own_copy(event->tracks.front())->blocks.back())->back());
+    const Result<> same = compare(other, state);
+    return same ? "" : same.error().message;
+  };
+  const auto error_after_decoding = [&](const std::function<void(v2::Decoding&)>& change) {
+    return error_after([&](v2::Slot& slot) {
+      if (!slot.decoding) slot.decoding = std::make_shared<v2::Decoding>();
+      change(*own_copy(slot.decoding));
+    });
+  };
+  EXPECT_THAT(error_after([](v2::Slot& slot) { slot.duration += 1ms; }), HasSubstr("duration"));
+  EXPECT_THAT(error_after([](v2::Slot& slot) { slot.breaks = !slot.breaks; }), HasSubstr("discontinuity"));
+  EXPECT_THAT(error_after([](v2::Slot& slot) { slot.date = WallTime(); }), HasSubstr("date"));
+  EXPECT_THAT(error_after_decoding([](v2::Decoding& needs) { needs.init.emplace(); }),
+              HasSubstr("init segment"));
+  EXPECT_THAT(error_after_decoding([](v2::Decoding& needs) { needs.keys.emplace_back(); }),
+              HasSubstr("keys"));
 }
 
 }  // namespace

@@ -1,6 +1,5 @@
-#include <algorithm>
-
 #include "base/codec.h"
+#include "migration/compare.h"
 #include "migration/convert.h"
 #include "migration/migrate.h"
 #include "origin/consensus/committed_log.h"
@@ -22,28 +21,6 @@ origin::HardState votes_of(const v2::HardState& old) {
                    .accepted_in = {old.vote.accepted_in.round, old.vote.accepted_in.owner},
                    .accepted = old.vote.accepted},
           .generations = old.generations};
-}
-
-bool has_same_slots(const std::shared_ptr<const v2::Track>& old,
-                    const std::shared_ptr<const timeline::Track>& track) {
-  if (old->first != track->first || old->next != track->next) return false;
-  for (timeline::Number number = old->first; number < old->next; ++number) {
-    if (old->at(number).object.digest != track->at(number).object.digest) return false;
-  }
-  return true;
-}
-
-Result<> compare(const v2::State& old, const timeline::State& state) {
-  if (old.position != state.position() || old.chain != state.chain()) return fail("the position differs");
-  for (const auto& [name, channel] : old.channels) {
-    for (const auto& event : channel->events) {
-      const timeline::Event* same = state.event(name, event->id);
-      if (same == nullptr || same->ended != event->ended ||
-          !std::ranges::equal(event->tracks, same->tracks, has_same_slots))
-        return fail("event {} of {} differs", event->id, name);
-    }
-  }
-  return {};
 }
 
 // Opens the new journal as an origin would, and commits its accepted entry.
