@@ -51,9 +51,14 @@ class Listeners {
   }
 
   void set_ports_closed(edge::CloseReason close_reason) {
-    open_ = close_reason == edge::CloseReason::kNone;
-    if (open_) return reopen();
-    const bool can_answer = close_reason != edge::CloseReason::kCutOff;
+    close_reason_ = close_reason;
+    if (is_open()) return reopen();
+    for (Port& port : servers_) port.server->stop_listening();
+  }
+
+  void wind_down_if_closed() {
+    if (is_open()) return;
+    const bool can_answer = close_reason_ != edge::CloseReason::kCutOff;
     for (Port& port : servers_)
       port.server->close_port(can_answer ? net::Unanswered::kFinish : net::Unanswered::kDrop);
   }
@@ -93,6 +98,8 @@ class Listeners {
     net::ServerStats published;
   };
 
+  bool is_open() const { return close_reason_ == edge::CloseReason::kNone; }
+
   void reopen() {
     for (Port& port : servers_) {
       if (const Result<> opened = port.server->reopen_port(); !opened) {
@@ -102,7 +109,7 @@ class Listeners {
   }
 
   void upkeep() {
-    if (open_) reopen();
+    if (is_open()) reopen();
     publish_metrics();
     timer_ = loop_.after(kUpkeepPeriod, [this] { upkeep(); });
   }
@@ -110,7 +117,7 @@ class Listeners {
   net::Loop& loop_;
   metrics::Registry& registry_;
   std::vector<Port> servers_;
-  bool open_ = true;
+  edge::CloseReason close_reason_ = edge::CloseReason::kNone;
   Handle timer_;
 };
 
@@ -219,8 +226,16 @@ class EdgeService final : public Service, public Node {
 
   void set_ports_closed(edge::CloseReason close_reason) {
     if (stopping_) return;
-    for (Listeners& listeners : listeners_)
-      listeners.loop().post([&listeners, close_reason] { listeners.set_ports_closed(close_reason); });
+    // A player that loses its connection tries once more at once, and only a refusal sends it to another
+    // edge.
+    const auto listening = std::make_shared<std::atomic<std::size_t>>(listeners_.size());
+    for (Listeners& listeners : listeners_) {
+      listeners.loop().post([this, &listeners, close_reason, listening] {
+        listeners.set_ports_closed(close_reason);
+        if (--*listening > 0) return;
+        for (Listeners& each : listeners_) each.loop().post([&each] { each.wind_down_if_closed(); });
+      });
+    }
   }
 
   double connections() const { return host_.metrics().gauge(kConnections).Value(); }

@@ -1,5 +1,8 @@
 // An edge that is told to stop closes its port at once, and exits when its replies are done.
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { readFile, writeFile } from "node:fs/promises";
+import { connect } from "node:net";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -39,4 +42,33 @@ async function lastRedirect(t) {
 test("newcomers are not sent to the closed port of a stopping edge", async (t) => {
   const ms = await lastRedirect(t);
   assert.ok(ms < 1000, `the last came after ${ms} ms`);
+});
+
+test("no loop of a stopping edge accepts once another has closed a connection", async (t) => {
+  const cluster = await Cluster.start(t, {
+    shields: 1,
+    prepare: async ({ config }) =>
+      writeFile(config, (await readFile(config, "utf8")).replace(/^loops = \d+/m, "loops = 16")),
+  });
+  const [edge] = cluster.edges;
+  const { hostname, port } = new URL(edge.url);
+  const open = () => connect(Number(port), hostname).on("error", () => {});
+  for (let round = 0; round < 5; ++round) {
+    const sockets = Array.from({ length: 64 }, open);
+    for (const socket of sockets) socket.write("HEAD / HTTP/1.1\r\nHost: edge\r\n\r\n");
+    await Promise.all(sockets.map((socket) => once(socket, "data")));
+    const retries = sockets.map(async (socket) => {
+      await new Promise((resolve) => socket.resume().on("end", resolve).on("close", resolve));
+      const again = open();
+      const outcome = await once(again, "connect").then(
+        () => "accepted",
+        ({ code }) => code,
+      );
+      again.destroy();
+      return outcome;
+    });
+    await edge.kill("SIGTERM");
+    assert.deepEqual(new Set(await Promise.all(retries)), new Set(["ECONNREFUSED"]));
+    await edge.restart();
+  }
 });

@@ -77,11 +77,15 @@ class EpollServer final : public Server, private Connection::Owner {
   const ServerStats& stats() const override { return service_.stats; }
   std::size_t count_ready() const override { return ready_.size(); }
 
-  void close_port(Unanswered unanswered) override {
+  void stop_listening() override {
     if (listener_.is_open()) watch(EPOLL_CTL_DEL, listener_, nullptr);
     listener_ = Socket();
     port_membership_.reset();
     may_accept_ = false;
+  }
+
+  void close_port(Unanswered unanswered) override {
+    stop_listening();
     for (const auto& connection : connections_) connection->wind_down(unanswered);
   }
 

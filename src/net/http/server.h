@@ -112,6 +112,8 @@ class Server {
   // Counts the connections that wait for their turn.
   virtual std::size_t count_ready() const = 0;
 
+  // Leaves its connections as they are.
+  virtual void stop_listening() = 0;
   // Stops listening and closes idle connections. A reply that is being sent is always finished.
   virtual void close_port(Unanswered unanswered) = 0;
   // Does nothing if the port is open.
