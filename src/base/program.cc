@@ -9,6 +9,10 @@ namespace tidewave {
 
 const char* const kVersion = TIDEWAVE_VERSION;
 
+std::string_view protocol_version(std::string_view version) {
+  return version.substr(0, version.rfind('.'));
+}
+
 std::filesystem::path this_program() {
   // Kept from the first call: after an upgrade has replaced the file, the link no longer gives its path.
   static const std::filesystem::path kPath = std::filesystem::read_symlink("/proc/self/exe");

@@ -11,6 +11,8 @@
 namespace tidewave {
 
 extern const char* const kVersion;
+// A version without its last number. Only nodes that share it can run together.
+std::string_view protocol_version(std::string_view version = kVersion);
 
 // The running program's absolute path.
 std::filesystem::path this_program();

@@ -13,11 +13,6 @@ constexpr std::string_view kHeader = "Tidewave-Caller";  // The caller's name, a
 
 constexpr std::string_view kVersionHeader = "Tidewave-Version";
 
-std::string_view protocol_version() {
-  const std::string_view version = kVersion;
-  return version.substr(0, version.rfind('.'));
-}
-
 bool calls(const NodeConfig& from, const NodeConfig& to) {
   switch (to.role) {
     case Role::kOrigin:

@@ -1,5 +1,6 @@
 #include "ops/orders.h"
 
+#include "base/program.h"
 #include "ops/cluster_fixture.h"
 
 namespace tidewave::ops {
@@ -18,6 +19,7 @@ class ScriptedFleet final : public AdminClient {
     Replies replies;
     for (const config::NodeConfig* node : nodes) {
       NodeReport report{.name = node->name, .cluster_id = id_, .incarnation = incarnation(*node)};
+      report.version = kVersion;
       describe_(report);
       replies.emplace_back(encode_report(report));
     }

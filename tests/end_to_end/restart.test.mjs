@@ -1,0 +1,54 @@
+// `tidewave restart` stops no node that could not come back as it was.
+import assert from "node:assert/strict";
+import { readFile, writeFile } from "node:fs/promises";
+import { test } from "node:test";
+
+import { Cluster } from "./support/cluster.mjs";
+import { TIDEWAVE, until } from "./support/process.mjs";
+
+test("a version that cannot run beside the cluster's restarts nothing, and advises no restart", async (t) => {
+  const cluster = await Cluster.start(t, { shields: 1 });
+  const { workspace, config } = cluster;
+  const [version] = /[\d.]+$/m.exec(await workspace.start([TIDEWAVE, "--version"]).finished()) ?? [""];
+  const next = workspace.path("next");
+  const program = await readFile(TIDEWAVE, "latin1");
+  await writeFile(next, program.replaceAll(`\0${version}\0`, `\0${version.replace(/^\d/, "9")}\0`), {
+    encoding: "latin1",
+    mode: 0o755,
+  });
+  const run = (/** @type {string} */ command) =>
+    workspace.start([next, command, "--config", config]).finished();
+  assert.match(await run("status"), /this is 9.* stop every node/);
+  await assert.rejects(run("restart"), /nothing was restarted, as version 9/);
+});
+
+test("an origin does not restart on a data_dir that it could not use", async (t) => {
+  const [cluster, other] = await Promise.all([1, 2].map(() => Cluster.start(t, { shields: 1 })));
+  await other.origins[0].kill();
+  const text = await readFile(cluster.config, "utf8");
+  for (const [folder, cause] of [
+    ["cluster.toml/below", "cannot be opened"],
+    [other.origins[0].entry.data_dir, "belongs to cluster"],
+    [other.origins[1].entry.data_dir, "another process is using"],
+  ]) {
+    await writeFile(cluster.config, text.replace(/^data_dir = .*/m, `data_dir = "${folder}"`));
+    await assert.rejects(cluster.command("restart", "origin-0"), new RegExp(`${cause}`));
+    assert.ok(await cluster.origins[0].isReady());
+  }
+});
+
+test("an edge stays drained though its restart is interrupted", async (t) => {
+  const cluster = await Cluster.start(t, { shields: 1, edges: 2 });
+  const [edge] = cluster.edges;
+  const logged = (/** @type {string} */ word) => `${edge.child?.output}`.split(`"${word}"`).length - 1;
+  await cluster.command("drain", edge.name);
+  const restart = cluster.workspace.start([TIDEWAVE, "restart", edge.name, "--config", cluster.config]);
+  for (const stream of [edge.child?.process.stdout, edge.child?.process.stderr])
+    stream?.on("data", () => logged("restarting") === 1 && restart.process.kill("SIGKILL"));
+  await until("its second start", () => logged("started") === 2);
+  await until("it to drain again", () => logged("draining") === 2, 10);
+  assert.equal(await edge.isReady(), false);
+  await cluster.command("undrain", edge.name);
+  await cluster.command("restart", edge.name);
+  await edge.ready();
+});
