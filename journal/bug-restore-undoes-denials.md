@@ -11,7 +11,8 @@
 - *Which is later?* Positions and the stream clock go back at a restore, so with either a second restore would lose what the first had kept. Moving the stream clock on would expire the restored segments.
   The upload clock never goes back, and nothing expires by it, so it gives the order. An earlier journal must not count: its take-down could delete an event that began after an `allow`.
 - *Lifts are not kept.* A denial that the backup has stays. That errs on the safe side, as before.
-- *Deleted settings.* Origins that began afresh lack every stored setting. So a setting is deleted only if the later journal has changed settings at a later position.
+- *Deleted settings.* Origins that began afresh lack every stored setting. The first rule compared positions, and an independent tester (a model) of the fix freed a paid channel by running afresh for long enough.
+  Now a setting is deleted only if the later journal names the same leader for the backup's last entry.
 - *A take-down by mistake* is a reason to restore, so `--undo-rules` gives the old behaviour.
 
 If no journal on that machine can be read, the rules are lost with it, and `restore` says so.

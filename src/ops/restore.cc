@@ -50,14 +50,14 @@ Result<StoredJournal> journal_in(const fs::path& folder, const origin::JournalHe
 }
 
 // Empty if none can be read, which may be the very reason for the restore.
-ingest::Ledger latest_ledger(const Cluster& cluster, const NodeList& origins,
-                             const origin::JournalHeader& header) {
-  ingest::Ledger latest;
+origin::CommittedLog latest_log(const Cluster& cluster, const NodeList& origins,
+                                const origin::JournalHeader& header) {
+  origin::CommittedLog latest(0);
   for (const auto* node : origins) {
-    auto ledger = journal_in(cluster.resolve(node->data_dir), header).and_then([&](const StoredJournal& one) {
-      return origin::ledger_in(one.bytes.view(), header);
+    auto log = journal_in(cluster.resolve(node->data_dir), header).and_then([&](const StoredJournal& one) {
+      return origin::log_in(one.bytes.view(), header);
     });
-    if (ledger && ledger->upload_time() > latest.upload_time()) latest = *std::move(ledger);
+    if (log && log->ledger().upload_time() > latest.ledger().upload_time()) latest = *std::move(log);
   }
   return latest;
 }
@@ -149,7 +149,7 @@ Result<> restore(const Cluster& cluster, const fs::path& backup, const RestoreOp
   const auto journal = stored.and_then([&](const StoredJournal& one) {
     return origin::restored_journal(
         one.bytes.view(), header, loop.wall_time(), loop.random() | 1,
-        options.undo_rules ? ingest::Ledger() : latest_ledger(cluster, local, header));
+        options.undo_rules ? origin::CommittedLog(0) : latest_log(cluster, local, header));
   });
   if (!journal) return fail("{} cannot be restored: {}", backup.string(), journal.error().message);
   const Result<> whole =

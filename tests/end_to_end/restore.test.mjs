@@ -160,6 +160,7 @@ test("a restore refuses a journal that is cut short, and leaves no draft if it r
 });
 
 test("what was denied after the backup stays denied, unless --undo-rules is given", async (t) => {
+  const began = performance.now();
   const key = randomBytes(32).toString("hex");
   const cluster = await Cluster.start(t, {
     shields: 1,
@@ -191,6 +192,7 @@ test("what was denied after the backup stays denied, unless --undo-rules is give
   });
   await api("PUT", "paid", '{"require_entry": false}');
   await stop(cluster);
+  const ageOfBackup = performance.now() - began;
   await cp(`${cluster.origins[0].entry.data_dir}`, backup, { recursive: true });
   await start(cluster);
 
@@ -226,6 +228,17 @@ test("what was denied after the backup stays denied, unless --undo-rules is give
   assert.ok(invitations.includes(replacement) && !invitations.includes(stolen), invitations);
 
   assert.deepEqual(await restored("--undo-rules"), Array(urls.length).fill(200));
+  assert.match(await api("GET", "free"), /777/);
+
+  // Origins that began afresh have deleted nothing, however far they have come.
+  await stop(cluster);
+  for (const { entry } of cluster.origins) await rm(`${entry.data_dir}`, { recursive: true });
+  await start(cluster);
+  const enough = performance.now() + ageOfBackup;
+  for (let count = 0; count < 100 || performance.now() < enough; ++count)
+    await api("PUT", "other", `{"session_lifetime": "${1000 + count}s"}`);
+  await restored();
+  await api("GET", "other");
   assert.match(await api("GET", "free"), /777/);
 });
 

@@ -13,10 +13,10 @@ const FATES = {
   "is cut off": 'do = "drop"\nwith = "the rest"',
 };
 
-function expectOnlyItsViewersToStall(t, result, output) {
+function expectAStallForEachOfItsViewersAtMost(t, result, output) {
   expectKnownIssue(t, "silent-site-stalls-all", result.figures.stalls, {
     wanted: (stalls) => stalls === 0,
-    today: (stalls) => stalls <= 1.5 * result.figures.viewers_of_lost_sites,
+    today: (stalls) => stalls <= result.figures.viewers_of_lost_sites,
   });
   assert.deepEqual(brokenPromises(result), [5], output);
   assert.ok(result.figures.lost_site_recovery_p99_ms <= 10_000, output);
@@ -33,7 +33,7 @@ for (const what of ["site", "region"]) {
       );
       const { output, result } = await rehearse(workspace, [file]);
       t.diagnostic(`${result.promises[4].measured}. ${result.summary}`);
-      if (fate === "goes silent") expectOnlyItsViewersToStall(t, result, output);
+      if (fate === "goes silent") expectAStallForEachOfItsViewersAtMost(t, result, output);
       else assert.deepEqual(brokenPromises(result), [], output);
       assert.ok(result.figures.viewers_of_lost_sites > 100, output);
       assert.ok(result.figures.bitrate_percent >= 60, output);

@@ -2,11 +2,31 @@
 
 #include "base/codec.h"
 #include "ingest/ledger/decide.h"
-#include "origin/consensus/committed_log.h"
 #include "origin/storage/later_rules.h"
 
 namespace tidewave::origin {
 namespace {
+
+Result<> append_record(CommittedLog& log, ingest::Record record, Incarnation author) {
+  return log.append(Bytes(codec::encode(LogEntry{.record = std::move(record), .leader = author})))
+      .map([](const LogEntry& /*appended*/) {});
+}
+
+// The upload clock moves on too, so that a further restore takes these rules for the later ones.
+Result<> keep_later_rules(CommittedLog& log, const ingest::Ledger& later, bool descends, WallTime now,
+                          Incarnation author) {
+  const timeline::StreamClock clock = log.state().clock();
+  ingest::Decision decision =
+      ingest::decide(log.ledger(), later_rules(log.ledger(), later, descends, author), clock, now,
+                     log.ledger().clocks().moved_on(clock, later.upload_time()));
+  for (const ingest::Verdict& verdict : decision.verdicts) {
+    if (verdict.kind != ingest::Verdict::Kind::kDone)
+      return fail("a later rule cannot be kept ({}); use --undo-rules", verdict.message);
+  }
+  return decision.record ? append_record(log, *std::move(decision.record), author) : Result<>();
+}
+
+}  // namespace
 
 Result<CommittedLog> log_in(std::string_view journal, const JournalHeader& header) {
   // Any origin's folder will do, so it is read as its own origin would read it.
@@ -25,42 +45,24 @@ Result<CommittedLog> log_in(std::string_view journal, const JournalHeader& heade
   return log;
 }
 
-Result<> append_record(CommittedLog& log, ingest::Record record, Incarnation author) {
-  return log.append(Bytes(codec::encode(LogEntry{.record = std::move(record), .leader = author})))
-      .map([](const LogEntry& /*appended*/) {});
-}
-
-// The upload clock moves on too, so that a further restore takes these rules for the later ones.
-Result<> keep_later_rules(CommittedLog& log, const ingest::Ledger& later, WallTime now, Incarnation author) {
-  const timeline::StreamClock clock = log.state().clock();
-  ingest::Decision decision = ingest::decide(log.ledger(), later_rules(log.ledger(), later, author), clock,
-                                             now, log.ledger().clocks().moved_on(clock, later.upload_time()));
-  for (const ingest::Verdict& verdict : decision.verdicts) {
-    if (verdict.kind != ingest::Verdict::Kind::kDone)
-      return fail("a later rule cannot be kept ({}); use --undo-rules", verdict.message);
-  }
-  return decision.record ? append_record(log, *std::move(decision.record), author) : Result<>();
-}
-
-}  // namespace
-
-Result<ingest::Ledger> ledger_in(std::string_view journal, const JournalHeader& header) {
-  return log_in(journal, header).map([](const CommittedLog& log) { return log.ledger(); });
-}
-
 Result<RestoredJournal> restored_journal(std::string_view backup, const JournalHeader& header, WallTime now,
-                                         Incarnation author, const ingest::Ledger& given_up) {
+                                         Incarnation author, const CommittedLog& given_up) {
   auto log = log_in(backup, header);
   if (!log) return fail(log.error());
+  const Incarnation last_leader = log->term_history().at(log->position());
+  const bool descends = last_leader != 0 && given_up.term_history().at(log->position()) == last_leader;
   const timeline::Entry renaming{.position = log->position() + 1,
                                  .previous = log->state().chain(),
                                  .clock = log->state().clock(),
                                  .wall_time = now,
                                  .names_history = true};
   // Unlike positions and the stream clock, the upload clock does not go back at a restore.
-  const bool has_later_rules = given_up.upload_time() > log->ledger().upload_time();
+  const bool has_later_rules = given_up.ledger().upload_time() > log->ledger().upload_time();
   return append_record(*log, {.entry = codec::encode(renaming), .notes = ingest::encode_notes({})}, author)
-      .and_then([&] { return has_later_rules ? keep_later_rules(*log, given_up, now, author) : Result<>(); })
+      .and_then([&] {
+        return has_later_rules ? keep_later_rules(*log, given_up.ledger(), descends, now, author)
+                               : Result<>();
+      })
       .map([&] {
         return RestoredJournal{encode_journal(header, log->checkpoint({})), log->ledger(), has_later_rules};
       });

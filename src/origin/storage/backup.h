@@ -1,7 +1,7 @@
 // Turns a backup's journal into the beginning of a new history.
 #pragma once
 
-#include "ingest/ledger/ledger.h"
+#include "origin/consensus/committed_log.h"
 #include "origin/storage/journal_format.h"
 
 namespace tidewave::origin {
@@ -13,12 +13,12 @@ struct RestoredJournal {
 };
 
 // What any origin's journal holds. Fails if it is damaged, or is another cluster's.
-Result<ingest::Ledger> ledger_in(std::string_view journal, const JournalHeader& header);
+Result<CommittedLog> log_in(std::string_view journal, const JournalHeader& header);
 
 // The journal of the origin that `header` names, with one more entry. That renames the timeline's history, so
 // that edges refuse older sessions, and origins tell older folders from this one. `author` must be random.
-// If `given_up` is later than the backup, its rules stay in force (later_rules.h). Fails as ledger_in() does.
+// If `given_up` is later than the backup, its rules stay in force (later_rules.h). Fails as log_in() does.
 Result<RestoredJournal> restored_journal(std::string_view backup, const JournalHeader& header, WallTime now,
-                                         Incarnation author, const ingest::Ledger& given_up = {});
+                                         Incarnation author, const CommittedLog& given_up);
 
 }  // namespace tidewave::origin

@@ -12,10 +12,9 @@ void keep_restrictions(const timeline::State& later, Rules& rules) {
 }
 
 void keep_settings(const timeline::StoredSettings& backup, const timeline::StoredSettings& later,
-                   Rules& rules) {
+                   bool descends, Rules& rules) {
   for (const auto& [channel, stored] : backup.channels) {
-    // Origins that began afresh lack these settings too, but have not deleted them.
-    if (!later.channels.contains(channel) && later.version > stored.version)
+    if (descends && !later.channels.contains(channel))
       rules.push_back({.channel = channel, .what = timeline::StoreSettings{.replaces = stored.version}});
   }
   for (const auto& [channel, stored] : later.channels) {
@@ -56,10 +55,11 @@ void keep_take_downs(const ingest::Ledger& backup, const ingest::Ledger& later, 
 
 }  // namespace
 
-Rules later_rules(const ingest::Ledger& backup, const ingest::Ledger& later, std::uint64_t boot) {
+Rules later_rules(const ingest::Ledger& backup, const ingest::Ledger& later, bool descends,
+                  std::uint64_t boot) {
   Rules rules;
   keep_restrictions(later.state(), rules);
-  keep_settings(backup.state().stored_settings(), later.state().stored_settings(), rules);
+  keep_settings(backup.state().stored_settings(), later.state().stored_settings(), descends, rules);
   keep_invitations(*backup.state().membership(), *later.state().membership(), rules);
   keep_take_downs(backup, later, boot, rules);
   return rules;
