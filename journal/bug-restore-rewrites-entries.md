@@ -19,7 +19,7 @@
 and forgetting its word would give up acknowledged segments that a folder put back could still save. So the page was wrong: the operator gives the entries up by starting the origins again. The runbook has the steps.
 An origin that had heard no peer yet also advised giving the entries up, though nothing was lost. It now names the peers that it waits for.
 
-**What is left:** `sessions-outlive-a-restore`. If every node is stopped and the origins start on a backup, nothing in the cluster remembers the later entries, and a player need not say what it has seen.
+**What was left,** and [has been fixed since](bug-sessions-outlive-a-restore.md): `sessions-outlive-a-restore`. If every node is stopped and the origins start on a backup, nothing in the cluster remembers the later entries, and a player need not say what it has seen.
 Its requests are then the same as those of a session that paused before the backup, which must be served. So no rule can refuse only the first, and a restore must end both.
 Sessions that had expired work again too, as their expiry is a time on the stream clock.
 Nor can the origins end every session when they find that they were restored: their disks are exactly those of a plain restart after a long outage, which sessions must survive.

@@ -28,9 +28,10 @@ async function withBackup(t) {
   const sessions = [await channel.join()];
   const counts = () => Promise.all(folders.map(async (folder) => `${await readdir(`${folder}/objects`)}`));
   await until("every copy", async () => new Set(await counts()).size === 1);
-  await stop(cluster);
+  // The shield runs on, so that the first session does.
+  await Promise.all(cluster.origins.map((origin) => origin.kill()));
   await cp(folders[1], backup, { recursive: true });
-  await start(cluster);
+  await Promise.all(cluster.origins.map((origin) => origin.restart()));
   await channel.publish();
   sessions.push(await channel.join());
   return { cluster, folders, backup, sessions };

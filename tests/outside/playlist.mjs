@@ -85,5 +85,7 @@ export const filesOf = ({ uri, map, gap }) => (gap ? [] : map ? [map, uri] : [ur
 /** The path that `uri` names in the playlist at `path`. @param {string} path @param {string} uri */
 export const follow = (path, uri) => new URL(uri, `http://edge${path}`).pathname;
 
+export const TOKEN = /\/s\/[^/]+/;
+
 /** @param {string} path */
-export const withoutToken = (path) => path.replace(/\/s\/[^/]+/, "");
+export const withoutToken = (path) => path.replace(TOKEN, "");

@@ -167,8 +167,8 @@ export async function recordLocal(options) {
     await cluster.ready(origins.filter((node) => node !== absent));
     await cluster.stop(absent);
     await cluster.ready(rest);
-    if (lowLatency) await sweep(lowLatency);
-    await sweep(stage);
+    if (lowLatency) await sweep(lowLatency, { afterColdStart: true });
+    await sweep(stage, { afterColdStart: true });
   } finally {
     await Promise.all(cluster.nodes.map((node) => cluster.stop(node)));
     await record.close();

@@ -14,6 +14,7 @@ Watchers::Watchers(Tree& tree, Judge& judge)
 
 void Watchers::rewind() {
   for (Watcher& watcher : watchers_) watcher.asked.clear();
+  join();
 }
 
 void Watchers::join() {
@@ -24,8 +25,10 @@ void Watchers::join() {
       timer_ = host_.after(100ms, [this] { join(); });
       return;
     }
+    playlists_.clear();
     for (const hls::Variant& variant : master->variants)
       playlists_.push_back(base + std::string(variant.uri));
+    if (!watchers_.empty()) return;
     for (const std::string& edge : tree_.edges()) {
       for (std::size_t rendition = 0; rendition < kRenditions; ++rendition) {
         std::string_view file = master->variants[rendition].uri;

@@ -16,7 +16,7 @@ class Watchers {
  public:
   Watchers(Tree& tree, Judge& judge);
 
-  // Each fetches everything that was ever listed again.
+  // Each fetches everything that was ever listed again. They join anew, as a cold start ends sessions.
   void rewind();
   // From now on each also reloads its rewind playlist, and fetches old segments again at random.
   void start_over() { starts_over_ = true; }

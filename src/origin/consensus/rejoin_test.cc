@@ -111,6 +111,33 @@ TEST_F(Starting, AfterARestoreTheyWaitForAShieldWithLaterEntriesOnlyWhileItCalls
   EXPECT_EQ(upload(1, "other.ts", "other").status, 200);
 }
 
+TEST_F(Starting, WithNoShieldToVouchTheyRenameTheHistoryBeforeAnyIsReady) {
+  std::set<timeline::HistoryId> names{origin(0).state().history()};
+  std::array<sim::MemoryDisk::Image, kOrigins> backup;
+  for (int round = 0; round < 3; ++round) {
+    for (std::size_t at = 0; at < kOrigins; ++at) start(at);
+    ASSERT_TRUE(world.run_until([&] { return origin(round).ready().has_value(); }, 5s));
+    EXPECT_TRUE(names.insert(origin(round).state().history()).second);
+    // The backup has the first renaming only as a vote.
+    for (std::size_t at = 0; at < kOrigins; ++at) {
+      host(at).kill();
+      if (round == 0) backup[at] = host(at).disk().image();
+      host(at).disk().restore(backup[at]);
+    }
+  }
+}
+
+TEST_F(Starting, AShieldThatHasRunThroughoutKeepsTheHistorysNameThoughItCallsLate) {
+  const timeline::State before = origin(0).state();
+  fleet.shields = {{"caller", {"caller", 1}}};
+  for (std::size_t at = 0; at < kOrigins; ++at) start(at);
+  world.run_for(2s);
+  EXPECT_TRUE(refresh(2, {.from = "caller", .known = before.position(), .chain = before.chain()}));
+  ASSERT_TRUE(repaired_within(10s)) << summary();
+  ASSERT_LT(keep_publishing(0, 3s), 1s);
+  EXPECT_EQ(origin(0).state().history(), before.history());
+}
+
 TEST_F(Starting, AnOldDiskThatNobodyCanExposeLosesNothing) {
   host(1).disk().restore(old_);
   expect_a_wait_for_origin_0();

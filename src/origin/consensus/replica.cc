@@ -20,7 +20,8 @@ const metrics::GaugeDef kPosition{"tidewave_origin_position", "The last entry kn
 constexpr Duration kLazyStore = 1s;  // For what no vote depends on, and after a failure.
 constexpr Duration kJournalScrub = 10s;
 constexpr Duration kLongestLag = 1s;
-constexpr Duration kShortestWait = 5ms;  // The stream clock may stand still just short of a deadline.
+constexpr Duration kWaitForWitness = 3s;  // From the start, for a shield that has not called yet.
+constexpr Duration kShortestWait = 5ms;   // The stream clock may stand still just short of a deadline.
 
 }  // namespace
 
@@ -66,10 +67,13 @@ void Replica::submit(const std::optional<ingest::Fact>& fact, Submissions::Done 
 void Replica::hear_shield(Position position, const Digest& chain) {
   if (position > known_to_shields_.first) known_to_shields_ = {position, chain};
   if (!paxos_.voting() && lacks_timeline(position, chain)) shield_knew_more_at_ = scheduler_.now();
+  if (paxos_.voting() && !is_vouched_for_) is_vouched_for_ = shields_vouch();
 }
 
 Result<> Replica::joined() const {
-  if (paxos_.voting()) return {};
+  if (paxos_.voting())
+    return doubts_history() ? fail("waiting for a running shield, or for the origins to end older sessions")
+                            : Result<>();
   return caught_up().and_then([]() -> Result<> { return fail("about to join the other origins"); });
 }
 
@@ -174,7 +178,8 @@ Message Replica::compose(std::size_t peer) {
                   .sync_time = sync_time(),
                   .usual_sync_time = usual_sync_time(),
                   .began_at = {position_at_start_, log_.term_history().at(position_at_start_)},
-                  .parts_from_both_folders = parts_from_both_folders()};
+                  .parts_from_both_folders = parts_from_both_folders(),
+                  .doubts_history = doubts_history()};
   sender_.pack(peer, message);
   return message;
 }
@@ -264,6 +269,8 @@ void Replica::deliver(std::size_t peer, Message message) {
     upload_clock_.in_touch(now);
   // What waits at an origin that cannot commit is as good as not sent.
   if (message.delays && is_partner && !heard.forked) delays_.hear(peer, std::move(*message.delays), now);
+  if (heard.votes && !heard.forked && !message.doubts_history && heard.committed <= log_.position())
+    is_vouched_for_ = true;
   const bool first_word = !paxos_.peer_states()[peer];
   heard.submissions = std::move(message.submissions);
   heard.batched_from = message.batched_from;
@@ -421,6 +428,8 @@ void Replica::advance() {
     log::info("joined the other origins", {{"position", log_.position()}});
     paxos_.rejoin();
     observed_accepted_ = accepted_position();  // An earlier run may have voted for all of that.
+    accepted_at_join_ = accepted_position();
+    is_vouched_for_ = is_vouched_for_ || accepted_at_join_ == 0 || shields_vouch();
     observer_.joined();
   }
   if (election_.should_campaign()) {
@@ -485,7 +494,18 @@ bool Replica::lacks_timeline(Position position, const Digest& chain) const {
   return best == nullptr || chain_after(best->proposal.view()).value_or(Digest{}) != chain;
 }
 
+// A shield keeps the timeline only in memory, so one that has any has outlived the origins.
+bool Replica::shields_vouch() const {
+  const auto& [position, chain] = known_to_shields_;
+  return position > 0 && !lacks_timeline(position, chain);
+}
+
 void Replica::propose() {
+  if (doubts_history()) {
+    if (shields_.has_heard_all() || scheduler_.now() - started_at_ >= kWaitForWitness)
+      paxos_.propose(proposer_.renaming_entry(scheduler_.now(), scheduler_.wall_time()));
+    return;
+  }
   const std::vector<Submission> own = submissions_.batch();
   std::vector<Backlog> backlogs;
   for (std::uint8_t origin = 0; origin < kOrigins; ++origin) {

@@ -62,7 +62,7 @@ class Replica : private Peers::Listener {
   // entry that it has only accepted, which a restore commits.
   std::vector<timeline::Object> close_journal();
 
-  // Succeeds once this origin has caught up, and votes.
+  // Succeeds once this origin has caught up, votes, and has no doubt of its history.
   Result<> joined() const;
   // Succeeds while it has joined, is not far behind, reaches a peer to commit with, and can store its votes.
   Result<> in_touch() const;
@@ -106,6 +106,9 @@ class Replica : private Peers::Listener {
   bool has_more_than_both_voters() const;
   bool parts_from_both_folders() const;
   Result<> has_one_history() const;
+  // Where all nodes start, all three folders may be old, and sessions may have seen entries that they lack.
+  // So unless a node that knows the timeline vouches for them, the next entry must rename the history.
+  bool doubts_history() const { return !is_vouched_for_ && log_.position() <= accepted_at_join_; }
 
   Message compose(std::size_t peer) override;
   void deliver(std::size_t peer, Message message) override;
@@ -128,6 +131,7 @@ class Replica : private Peers::Listener {
   std::optional<Duration> usual_sync_time() const;
   Duration commit_time(bool usual) const;
   bool lacks_timeline(Position position, const Digest& chain) const;
+  bool shields_vouch() const;
   void propose();
   void store();
 
@@ -162,6 +166,8 @@ class Replica : private Peers::Listener {
   Instant forced_at_;  // When it last made an entry for a deadline.
 
   Position position_at_start_ = 0;
+  Position accepted_at_join_ = 0;
+  bool is_vouched_for_ = false;
   Position observed_accepted_ = 0;
   Position stored_position_ = 0;  // As of the last write, which may be under way.
   Position synced_position_ = 0;

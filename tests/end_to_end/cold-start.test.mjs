@@ -4,13 +4,12 @@ import { randomBytes } from "node:crypto";
 import { cp, rm } from "node:fs/promises";
 import { test } from "node:test";
 
-import { Cluster } from "../end_to_end/support/cluster.mjs";
-import { RandomChannel, ask, listed } from "../end_to_end/support/edge.mjs";
-import { expectKnownIssue } from "../end_to_end/support/known_issue.mjs";
-import { until } from "../end_to_end/support/process.mjs";
+import { Cluster } from "./support/cluster.mjs";
+import { RandomChannel, ask, listed } from "./support/edge.mjs";
+import { until } from "./support/process.mjs";
 
 /**
- * Gives a session's playlist URL, and the segments that it listed before the restore.
+ * Gives a session's playlist URL from before the restore.
  * @param {import("node:test").TestContext} t
  * @param {string[][]} commands Given while all nodes are stopped.
  */
@@ -25,7 +24,7 @@ async function restore(t, commands) {
   await start();
   await channel.publish();
   const { playlist } = await channel.join();
-  const before = await listed(playlist);
+  await listed(playlist);
 
   await stop();
   await rm(data, { recursive: true });
@@ -35,23 +34,11 @@ async function restore(t, commands) {
   await cluster.packager("match").publish("low", 3, randomBytes(1000));
   const [fresh] = await listed(cluster.masterUrl("match"));
   await until("the other segment", async () => (await listed(fresh)).length > 3);
-  return { playlist, before };
+  return playlist;
 }
 
-test("no listed entry changes in a restore", async (t) => {
-  const { playlist, before } = await restore(t, []);
-  const isEnded = (await ask(playlist)).status !== 200;
-  const now = isEnded ? [] : await listed(playlist);
-  expectKnownIssue(
-    t,
-    "sessions-outlive-a-restore",
-    isEnded ? [] : before.filter((url) => !now.includes(url)),
-    {
-      wanted: (changed) => changed.length === 0,
-      // Only the entry that the backup lacks.
-      today: (changed) => changed.every((url) => url === before.at(-1)),
-    },
-  );
+test("folders that are put back by hand end the sessions that could see an entry change", async (t) => {
+  assert.equal((await ask(await restore(t, []))).status, 403);
 });
 
 test("origins that begin on empty folders end the sessions of the history before", async (t) => {
@@ -66,7 +53,7 @@ test("origins that begin on empty folders end the sessions of the history before
 });
 
 test("the runbook's restore ends the sessions that could see an entry change", async (t) => {
-  const { playlist } = await restore(t, [
+  const playlist = await restore(t, [
     ["rotate", "session"],
     ["rotate", "session", "--retire"],
   ]);
