@@ -13,3 +13,5 @@
 **Not chosen.** Bounding the replica's states by bytes, which was the first plan. Read barriers and waiting playlists keep states too, and each would need a bound.
 
 **Cost.** A lookup searches two arrays.
+
+With 1.9 million revocations the largest cache now had 127 MB, in one run. The tester had seen 770 MB.

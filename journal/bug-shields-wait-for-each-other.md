@@ -11,3 +11,5 @@
 **Tests.** `RewindPlaces.*`.
 
 **Cost.** A shield can have three times as many rewinds under way.
+
+**Not confirmed on real processes.** The tester's case, with 72 edges, still stalled all viewers in its one run after the fix. That run had four shared cores under a load of over 70, and no control.
