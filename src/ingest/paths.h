@@ -13,6 +13,8 @@ namespace tidewave::ingest {
 inline constexpr std::string_view kPathPrefix = "/ingest/";
 // On the replies for a channel whose chunked uploads are cut into parts.
 inline constexpr std::string_view kPartsHeader = "Tidewave-Parts";
+// On the reply to a GET: the highest number of the source's runs.
+inline constexpr std::string_view kLastRunHeader = "Tidewave-Last-Run";
 
 // With its closing slash. Empty at the channel's root.
 constexpr std::string_view folder_of(std::string_view path) {

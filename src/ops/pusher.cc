@@ -57,7 +57,10 @@ Result<std::unique_ptr<Pusher>> Pusher::start(net::Loop& loop, Options options) 
   }
   pusher->spool_ = std::make_unique<push::Spool>(loop, origins, pusher->options_.stream,
                                                  [](std::string_view line) { warn("{}", line); });
-  return pusher->start_encoder().map([&] { return std::move(pusher); });
+  return pusher->start_encoder().map([&] {
+    pusher->spool_->follow_earlier_runs();
+    return std::move(pusher);
+  });
 }
 
 Result<push::Destination> Pusher::destination(const std::string& url) {

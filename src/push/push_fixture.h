@@ -14,10 +14,18 @@ class PushRig {
   explicit PushRig(std::uint64_t seed = 1) : trio(seed) {
     EXPECT_TRUE(trio.form());
     host.token = "ingest";
+    make_spool();
     start_encoder();
   }
 
-  void start_encoder() { receiver.emplace(host, spool, "main", "secret"); }
+  void start_encoder() { receiver.emplace(host, *spool, "main", "secret"); }
+  // As after SIGKILL.
+  void restart_push() {
+    receiver.reset();
+    make_spool();
+    start_encoder();
+    spool->follow_earlier_runs();
+  }
 
   std::string target(std::string_view path) const {
     return fmt::format("{}/{}", receiver->base_path(), path);
@@ -58,9 +66,9 @@ class PushRig {
   void wait(Duration span) { trio.world.run_for(span); }
   Result<> drain() {
     receiver->finish(true);
-    EXPECT_TRUE(trio.world.run_until([&] { return spool.is_drained(); }, kSpoolTime + 1min));
+    EXPECT_TRUE(trio.world.run_until([&] { return spool->is_drained(); }, kSpoolTime + 1min));
     wait(5s);
-    return spool.outcome();
+    return spool->outcome();
   }
 
   // Empty if nothing was lost.
@@ -94,13 +102,15 @@ class PushRig {
   origin::Trio trio;
   sim::Host& host = trio.world.add_host("encoder");
   std::vector<std::string> reports;
-  Spool spool{
-      host, {destination(0), destination(1), destination(2)}, "match@main", [this](std::string_view line) {
-        reports.emplace_back(line);
-      }};
+  std::optional<Spool> spool;
   std::optional<Receiver> receiver;
 
  private:
+  void make_spool() {
+    spool.emplace(host, std::vector{destination(0), destination(1), destination(2)}, "match@main",
+                   [this](std::string_view line) { reports.emplace_back(line); });
+  }
+
   // Those of the event's sealed pages, and then the rest.
   std::vector<timeline::Slot> slots(timeline::TrackId id, std::size_t origin) {
     std::vector<timeline::Slot> all;

@@ -42,13 +42,13 @@ Spool::Spool(Scheduler& scheduler, std::vector<Destination> origins, std::string
       stream_(std::move(stream)),
       report_(std::move(report)) {}
 
-std::uint64_t Spool::begin_run() {
-  return run_ = std::max<std::uint64_t>(run_ + 1, scheduler_.wall_time().time_since_epoch() / 1ms);
+void Spool::follow_earlier_runs() {
+  runs_.ask(stream_, std::bind_front(&Spool::must_retry, this), [this] { advance(); });
 }
 
 void Spool::add(const std::string& playlist, Upload upload) {
-  Queue& queue = queues_[{run_, playlist}];
-  queue.run = run_;
+  Queue& queue = queues_[{runs_.current(), playlist}];
+  queue.run = runs_.current();
   queue.cursors.resize(origins_.size());
   bytes_ += upload.file.body.size();
   if (upload.kind == Kind::kSegment) queue.unsettled[upload.first] = {upload.file.path};
@@ -58,10 +58,10 @@ void Spool::add(const std::string& playlist, Upload upload) {
 
 std::shared_ptr<StreamedUpload> Spool::stream(const std::string& playlist, const std::string& path) {
   constexpr std::size_t kSegmentAndPlaylist = 2;
-  const auto queue = queues_.find({run_, playlist});
+  const auto queue = queues_.find({runs_.current(), playlist});
   if (cutting_parts_.empty() || queue == queues_.end()) return nullptr;
-  auto upload = std::make_shared<StreamedUpload>(scheduler_, run_, path);
-  Call call = call_for(run_, {path});
+  auto upload = std::make_shared<StreamedUpload>(scheduler_, runs_.current(), path);
+  Call call = call_for(runs_.current(), {path});
   call.timeout += timeline::kLongestTarget;
   for (const std::size_t origin : cutting_parts_) {
     if (queue->second.cursors[origin].next + kSegmentAndPlaylist >= queue->second.end())
@@ -72,7 +72,7 @@ std::shared_ptr<StreamedUpload> Spool::stream(const std::string& playlist, const
 
 Call Spool::call_for(std::uint64_t run, const File& file) const {
   return {.method = http::Method::kPut,
-          .target = fmt::format("/ingest/{}.{}/{}", stream_, run, file.path),
+          .target = fmt::format("/ingest/{}.{}/{}", stream_, runs_.number_of(run), file.path),
           .headers = "Tidewave-Run: unique\r\n",
           .body = file.body,
           .timeout = kTimeout + from_seconds(static_cast<double>(file.body.size()) / kSlowestRate),
@@ -93,7 +93,8 @@ Result<> Spool::outcome() const {
   Result<> playlists;
   for (const auto& [key, queue] : queues_) {
     for (const auto& [number, segment] : queue.unsettled) losses.add(segment.loss, segment.path);
-    if (queue.run == run_ && (queue.items.empty() ? queue.lost_last : !queue.items.back().is_accepted))
+    if (queue.run == runs_.current() &&
+        (queue.items.empty() ? queue.lost_last : !queue.items.back().is_accepted))
       playlists = fail("no origin accepted the last {}", key.second);
   }
   return losses.outcome().and_then([&] { return playlists; });
@@ -128,7 +129,7 @@ void Spool::trim() {
     drop_front(*oldest);
   }
   for (auto each = queues_.begin(); each != queues_.end();) {
-    const bool is_over = each->second.run != run_ && each->second.items.empty();
+    const bool is_over = each->second.run != runs_.current() && each->second.items.empty();
     if (is_over) give_up_before(each->second, UINT64_MAX);
     each = is_over ? queues_.erase(each) : std::next(each);
   }
@@ -170,6 +171,7 @@ void Spool::drop_front(Queue& queue) {
 // An origin gives up on a rendition that lags. So files go side by side, but a media playlist never overtakes
 // what other renditions had finished before it.
 void Spool::send_due(std::size_t origin) {
+  if (runs_.is_asking()) return;
   std::vector<Queue*> waiting;  // Of the oldest run that has anything left.
   Instant oldest = Instant::max();
   for (auto& [key, queue] : queues_) {
@@ -222,8 +224,7 @@ void Spool::on_reply(Queue& queue, std::size_t origin, std::size_t index, const 
                      const Result<http::Response>& reply) {
   const std::string name = name_of(origin);
   Cursor& cursor = queue.cursors[origin];
-  if (!reply || is_temporary(reply->status)) {
-    note_failure(origin, reason_of(reply));
+  if (must_retry(origin, reply)) {
     cursor.next = cursor.first_unanswered();
     cursor.calls.clear();
     return pause(cursor, kRetryPause, cursor.next);
@@ -261,6 +262,12 @@ void Spool::on_reply(Queue& queue, std::size_t origin, std::size_t index, const 
     cursor.timer.reset();
   }
   advance();
+}
+
+bool Spool::must_retry(std::size_t origin, const Result<http::Response>& reply) {
+  if (reply && !is_temporary(reply->status)) return false;
+  note_failure(origin, reason_of(reply));
+  return true;
 }
 
 void Spool::note_failure(std::size_t origin, std::string_view reason) {

@@ -10,6 +10,7 @@
 
 #include "base/ports.h"
 #include "push/losses.h"
+#include "push/run_numbers.h"
 #include "push/streamed_upload.h"
 
 namespace tidewave::push {
@@ -20,11 +21,6 @@ inline constexpr Duration kSpoolTime = 5min;
 
 // Takes a line for the operator.
 using Report = std::function<void(std::string_view)>;
-
-struct Destination {
-  Address address;
-  Transport* transport = nullptr;  // Presents the ingest token.
-};
 
 struct File {
   std::string path;  // Below the run's URL, as it stands in a request.
@@ -48,8 +44,11 @@ class Spool {
   // `stream` is CHANNEL@SOURCE.
   Spool(Scheduler& scheduler, std::vector<Destination> origins, std::string stream, Report report);
 
-  // Later uploads belong to a new run. Its number is the time in milliseconds, and above the last one's.
-  std::uint64_t begin_run();
+  // Later uploads belong to a new run. Gives its id.
+  std::uint64_t begin_run() { return runs_.begin(); }
+  // Delivers nothing until the origins have said which numbers the source has used. Call it once, as soon as
+  // the first run has begun.
+  void follow_earlier_runs();
   void add(const std::string& playlist, Upload upload);
   // Begins to send a segment that the playlist is expected to list next, to the origins that cut this channel
   // into parts and have no backlog. Null if there is none.
@@ -110,6 +109,7 @@ class Spool {
   void send(Queue& queue, std::size_t origin);
   void on_reply(Queue& queue, std::size_t origin, std::size_t index, const std::string& path,
                 const Result<http::Response>& reply);
+  bool must_retry(std::size_t origin, const Result<http::Response>& reply);
   void note_failure(std::size_t origin, std::string_view reason);
   std::string name_of(std::size_t origin) const;
   void pause(Cursor& cursor, Duration span, std::size_t then_next);
@@ -118,7 +118,7 @@ class Spool {
   std::vector<Destination> origins_;
   std::string stream_;
   Report report_;
-  std::uint64_t run_ = 0;
+  RunNumbers runs_{scheduler_, origins_};
   std::map<std::pair<std::uint64_t, std::string>, Queue> queues_;  // By run and playlist.
   std::size_t bytes_ = 0;
   Losses losses_;

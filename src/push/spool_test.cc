@@ -30,7 +30,7 @@ TEST_F(Spooling, EachOriginGetsEachUploadOnceAndInOrder) {
   EXPECT_TRUE(drain());
   for (const std::size_t at : {0, 1, 2})
     EXPECT_EQ(got[trio.host(at).name()], "0-0-0.ts v.m3u8 0-1-1.ts v.m3u8 ");
-  EXPECT_EQ(spool.bytes(), 0U);
+  EXPECT_EQ(spool->bytes(), 0U);
   EXPECT_THAT(reports, testing::IsEmpty());
 }
 
@@ -46,8 +46,8 @@ TEST_F(Spooling, AHungOriginDelaysNeitherASegmentNorTheExit) {
   EXPECT_THAT(reports, Contains(HasSubstr(trio.host((leader + 1) % 3).name())));
   receiver->finish(true);
   wait(2s);
-  EXPECT_TRUE(spool.is_drained());
-  EXPECT_TRUE(spool.outcome());
+  EXPECT_TRUE(spool->is_drained());
+  EXPECT_TRUE(spool->outcome());
 }
 
 TEST_F(Spooling, AnOutageWithARestartInItLosesNothing) {
@@ -84,8 +84,8 @@ TEST_F(Spooling, ALongerOutageDropsTheOldestButNotTheInitSegmentOrMaster) {
 TEST_F(Spooling, ItHoldsNoMoreThanItsLimit) {
   cut_off_all();
   const Bytes body(std::string(kSpoolBytes / 100, 'x'));
-  for (int number = 0; number < 110; ++number) spool.add("v.m3u8", {.file = {std::to_string(number), body}});
-  EXPECT_EQ(spool.bytes(), 100 * body.size());
+  for (int number = 0; number < 110; ++number) spool->add("v.m3u8", {.file = {std::to_string(number), body}});
+  EXPECT_EQ(spool->bytes(), 100 * body.size());
   EXPECT_THAT(reports, Contains(HasSubstr("oldest uploads are dropped")));
 }
 
@@ -120,10 +120,10 @@ TEST_F(Spooling, AnInitSegmentThatATakeDownRefusedIsSentAgainButNoSegmentIs) {
 
 TEST_F(Spooling, RunsAreNumberedByTheClockAndAlwaysRise) {
   wait(1s);
-  const std::uint64_t first = spool.begin_run();
+  const std::uint64_t first = spool->begin_run();
   EXPECT_EQ(first, static_cast<std::uint64_t>(host.wall_time().time_since_epoch() / 1ms));
   host.wall_offset -= 1h;
-  EXPECT_GT(spool.begin_run(), first);
+  EXPECT_GT(spool->begin_run(), first);
 }
 
 TEST_F(Spooling, AListedSegmentThatNeverCameFailsTheOutcomeButAGapDoesNot) {
@@ -168,6 +168,25 @@ TEST_F(Spooling, ABackupThatStandsByHasLostNothing) {
                         .end = 1});
   broadcast(2, 5);
   EXPECT_TRUE(backup.outcome());
+}
+
+TEST_F(Spooling, APushWhoseClockWasSetBackGoesOnAirAtOnce) {
+  broadcast(0, 2);
+  wait(1s);
+  host.wall_offset -= 1h;
+  restart_push();
+  broadcast(0, 2, "t");
+  wait(1s);
+  // This one starts in an outage, and then reaches a single origin.
+  host.wall_offset -= 1h;
+  cut_off_all();
+  restart_push();
+  broadcast(0, 2, "u");
+  trio.world.heal();
+  cut_off(1);
+  cut_off(2);
+  EXPECT_EQ(loss(), "");
+  EXPECT_EQ(listed(), "s0 s1 | t0 t1 | u0 u1");
 }
 
 }  // namespace

@@ -180,7 +180,7 @@ class Gateway::Parts {
     if (!where) return responder.send(where.error());
     if (is_webdav(request.method)) return responder.send(webdav_reply(request));
     if (request.method == Method::kGet || request.method == Method::kHead)
-      return responder.send(echoes_.get(*where));
+      return responder.send(read_back(*where));
     // Origins keep their own window, and viewers get no DASH.
     if (request.method == Method::kDelete || extension_of(where->path) == ".mpd") return responder.send({});
 
@@ -245,6 +245,14 @@ class Gateway::Parts {
   LeftOutReport left_out_report;
 
  private:
+  http::Response read_back(const Location& where) const {
+    http::Response reply = echoes_.get(where);
+    reply.headers =
+        Bytes(fmt::format("{}{}: {}\r\n", reply.headers.view(), kLastRunHeader,
+                          highest_run_number(publisher.ledger(), where.channel, where.label.source)));
+    return reply;
+  }
+
   bool may_have_parts(const Location& where) const {
     return where.label.start && settings.of(where.channel).low_latency && !is_playlist(where.path);
   }

@@ -42,4 +42,12 @@ std::vector<Problem> unclaimed_uploads(const Ledger& ledger) {
   return problems;
 }
 
+std::uint64_t highest_run_number(const Ledger& ledger, const std::string& channel, std::string_view source) {
+  std::uint64_t highest = 0;
+  for (const auto& [key, run] : of_channel(ledger.notes().tables().walker_runs, channel)) {
+    if (run.start.label.source == source) highest = std::max(highest, run.start.label.start.value_or(0));
+  }
+  return highest;
+}
+
 }  // namespace tidewave::ingest

@@ -24,4 +24,7 @@ SourceStatus source_status(const Ledger& ledger, const std::string& channel);
 // One for each URL whose uploads no playlist has claimed for a while.
 std::vector<Problem> unclaimed_uploads(const Ledger& ledger);
 
+// Of the source's runs that a new one is compared with. 0 if none has a number.
+std::uint64_t highest_run_number(const Ledger& ledger, const std::string& channel, std::string_view source);
+
 }  // namespace tidewave::ingest
