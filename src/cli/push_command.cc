@@ -38,6 +38,9 @@ void push(Arguments arguments) {
       arguments.token_file = secret_path(cluster, config::secret::kIngestToken);
   }
   options.token = check(read_token(arguments.token_file));
+  // A pipe can be read only once.
+  if (std::error_code unused; is_regular_file(arguments.token_file, unused))
+    options.read_token = std::bind_front(read_token, arguments.token_file);
   // The encoder runs in the background, where reading the terminal would stop it.
   if (isatty(STDIN_FILENO) == 0) options.encoder.input = STDIN_FILENO;
 

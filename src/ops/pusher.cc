@@ -36,7 +36,7 @@ std::vector<std::string> ingest_urls(const config::Cluster& cluster) {
 }
 
 Pusher::Pusher(net::Loop& loop, Options options)
-    : loop_(loop), options_(std::move(options)), plain_(loop, options_.token) {}
+    : loop_(loop), options_(std::move(options)), plain_(loop, "") {}
 
 Result<std::unique_ptr<Pusher>> Pusher::start(net::Loop& loop, Options options) {
   const auto where =
@@ -72,12 +72,15 @@ Result<push::Destination> Pusher::destination(const std::string& url) {
     return fail("\"{}\" is no origin's URL, such as https://origin-0.example.net:8443", url);
   const std::uint16_t usual_port = is_secure ? 443 : 80;
   const Address address{parsed->host_address(), parsed->has_port() ? parsed->port_number() : usual_port};
-  if (!is_secure) return push::Destination{address, &plain_};
-  if (secure_) return push::Destination{address, &*secure_};
+  const auto over = [&](Transport& transport) {
+    return push::Destination{address,
+                             &transports_.emplace_back(transport, options_.token, options_.read_token)};
+  };
+  if (!is_secure) return over(plain_);
+  if (secure_) return over(*secure_);
   return net::TlsClient::load({}).map([&](std::shared_ptr<net::TlsClient> tls) {
     tls_ = std::move(tls);
-    return push::Destination{address,
-                             &secure_.emplace(loop_, options_.token, net::ClientOptions{.tls = tls_.get()})};
+    return over(secure_.emplace(loop_, "", net::ClientOptions{.tls = tls_.get()}));
   });
 }
 

@@ -6,6 +6,7 @@
 #include "net/http/server.h"
 #include "ops/process.h"
 #include "push/receiver.h"
+#include "push/token_transport.h"
 
 namespace tidewave::ops {
 
@@ -19,8 +20,9 @@ class Pusher {
     std::string stream;                // CHANNEL@SOURCE.
     std::vector<std::string> origins;  // URLs.
     std::string token;
-    Process::Options encoder;         // With {url} in its arguments.
-    std::function<bool()> may_start;  // Optional. Asked before the encoder is started again.
+    push::TokenTransport::Reader read_token;  // Optional. Asked when an origin refuses the token.
+    Process::Options encoder;                 // With {url} in its arguments.
+    std::function<bool()> may_start;          // Optional. Asked before the encoder is started again.
   };
 
   // Starts the encoder. `loop` must outlive the result.
@@ -54,6 +56,7 @@ class Pusher {
   std::shared_ptr<net::TlsClient> tls_;
   net::PooledTransport plain_;
   std::optional<net::PooledTransport> secure_;
+  std::deque<push::TokenTransport> transports_;  // By origin.
   std::unique_ptr<push::Spool> spool_;
   std::unique_ptr<Run> run_;
   Instant started_at_;

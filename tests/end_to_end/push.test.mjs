@@ -269,6 +269,51 @@ test("push delivers a whole broadcast that was made while all origins hung", asy
   assert.deepEqual([session.variants[0].entries.length, session.variants[0].discontinuities], [6, []]);
 });
 
+/**
+ * An encoder that uploads segment N, and lists it, once the test has made the file `go-N`. It then prints "made N".
+ * @param {number[]} numbers
+ */
+const steppedEncoder = (numbers) => [
+  "sh",
+  "-c",
+  String.raw`for n in ${numbers.join(" ")}; do
+    until [ -e go-$n ]; do sleep 0.05; done
+    curl -sf -X PUT -d "segment $n" {url}/$n.ts
+    printf '#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1000\nv.m3u8\n' | curl -sf -T - {url}/master.m3u8
+    printf '#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXTINF:2,\n%d.ts\n' $n $n | curl -sf -T - {url}/v.m3u8
+    echo made $n
+  done`,
+];
+
+/** @param {Cluster} cluster @param {import("./support/process.mjs").Child} pushing @param {number} number */
+async function step(cluster, pushing, number) {
+  await writeFile(cluster.workspace.path(`go-${number}`), "");
+  await printed(pushing, RegExp(`made ${number}`));
+}
+
+/** @param {Cluster} cluster @param {number} count */
+async function listedBodies(cluster, count) {
+  const [{ url }] = (await Session.join(cluster.masterUrl("match"))).variants;
+  const uris = async () => `${await download(url)}`.match(/^[^#\n].*/gm) ?? [];
+  await until(`${count} segments`, async () => (await uris()).length >= count);
+  return Promise.all((await uris()).map(async (uri) => `${await download(new URL(uri, url))}`));
+}
+
+test("push reads its token again when the old one is retired", async (t) => {
+  const cluster = await Cluster.start(t, { shields: 1 });
+  const pushing = push(cluster, "match", steppedEncoder([0, 1]));
+  await step(cluster, pushing, 0);
+  await listedBodies(cluster, 1);
+  const headers = { Authorization: `Bearer ${cluster.token}` };
+  await cluster.command("rotate", "ingest");
+  await cluster.command("rotate", "ingest", "--retire");
+  for (const { url } of cluster.origins)
+    await until("a refusal", async () => (await fetch(new URL("/ingest/match/v.m3u8", url), { headers })).status === 401);
+  await step(cluster, pushing, 1);
+  await pushing.finished();
+  assert.deepEqual(await listedBodies(cluster, 2), ["segment 0", "segment 1"]);
+});
+
 test("push takes HTTPS only from an origin whose certificate it trusts", async (t) => {
   const cluster = await Cluster.start(t, { shields: 1, init: ["--tls"] });
   const { workspace } = cluster;
