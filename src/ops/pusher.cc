@@ -18,6 +18,9 @@ constexpr Duration kLeastBetweenStarts = 1s;
 // An encoder's last connections may still wait to be accepted when it exits.
 constexpr Duration kQuietTime = 50ms;
 constexpr Duration kLongestDrain = 5s;
+// ffmpeg leaves a read that blocks only at a second signal, which also cuts its uploads.
+constexpr Duration kSecondSignalAfter = 10s;
+constexpr Duration kKillAfter = 5s;  // That signal.
 
 bool mentions(const std::vector<std::string>& command, std::string_view text) {
   return std::ranges::any_of(command,
@@ -133,7 +136,21 @@ bool Pusher::admits(int descriptor, bool needs_owner) {
 
 void Pusher::stop() {
   is_ending_ = true;
-  if (run_ && run_->process) run_->process->signal(SIGTERM);
+  if (!run_) return;
+  run_->process->signal(SIGTERM);
+  run_->next_signal = loop_.after(kSecondSignalAfter, [this] { insist(); });
+}
+
+void Pusher::insist() {
+  if (run_->exited) return;
+  warn("{} has not ended, and gets a second SIGTERM. If it writes no end marker, use `tidewave end`.",
+       options_.encoder.command.front());
+  run_->process->signal(SIGTERM);
+  run_->next_signal = loop_.after(kKillAfter, [this] {
+    if (run_->exited) return;
+    run_->process->signal(SIGKILL);
+    ending_ = fail("{} ignored two signals, and was killed", options_.encoder.command.front());
+  });
 }
 
 void Pusher::watch(Run& run) {
@@ -159,7 +176,8 @@ void Pusher::watch(Run& run) {
 std::optional<Result<>> Pusher::poll() {
   if (run_) watch(*run_);
   if (run_) return std::nullopt;
-  if (is_ending_) return spool_->is_drained() ? std::optional(spool_->outcome()) : std::nullopt;
+  if (is_ending_ && !spool_->is_drained()) return std::nullopt;
+  if (is_ending_) return spool_->outcome().and_then([&] { return ending_; });
   if (loop_.now() < started_at_ + kLeastBetweenStarts || (options_.may_start && !options_.may_start()))
     return std::nullopt;
   warn("Starting it again.");

@@ -31,7 +31,7 @@ class Pusher {
   // Call it often, between turns of the loop. Starts an encoder that has failed again. Gives a value once the
   // encoder has ended for good, and nothing is left to deliver.
   std::optional<Result<>> poll();
-  // Asks the encoder to end.
+  // Asks the encoder to end, and makes it if it does not.
   void stop();
   std::size_t failures() const { return failures_; }
 
@@ -41,6 +41,7 @@ class Pusher {
     std::unique_ptr<push::Receiver> receiver;
     std::unique_ptr<net::Server> server;
     std::optional<Process> process;
+    Handle next_signal;
     std::optional<Instant> exited;
     std::optional<Instant> busy;  // When, since then, it last had a process or a connection.
   };
@@ -49,6 +50,7 @@ class Pusher {
   Result<push::Destination> destination(const std::string& url);
   Result<> start_encoder();
   bool admits(int descriptor, bool needs_owner);
+  void insist();
   void watch(Run& run);
 
   net::Loop& loop_;
@@ -62,6 +64,7 @@ class Pusher {
   Instant started_at_;
   std::size_t failures_ = 0;
   bool is_ending_ = false;
+  Result<> ending_;
 };
 
 }  // namespace tidewave::ops

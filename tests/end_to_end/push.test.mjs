@@ -155,6 +155,19 @@ test("push", { concurrency: true }, async (t) => {
       await assertWhole("slow");
     }),
 
+    t.test("a stop gives an encoder a second signal, and then kills it", async () => {
+      const script = "echo ready {url}; while :; do sleep 600 & wait; done";
+      const deaf = push(cluster, "deaf", ["sh", "-c", `trap : TERM; ${script}`]);
+      const blocked = push(cluster, "blocked", ["sh", "-c", `trap 'trap - TERM' TERM; ${script}`]);
+      await each([deaf, blocked], async (pushing) => {
+        await printed(pushing, /ready/);
+        pushing.process.kill("SIGTERM");
+      });
+      await printed(deaf, /second SIGTERM/);
+      await printed(deaf, /was killed/);
+      assert.deepEqual([await blocked.ended, await deaf.ended], [0, 1]);
+    }),
+
     ...["srt", "rtmp"].map((scheme) =>
       t.test(`a sender of ${scheme} drops out, and comes back to the same event`, async (subtest) => {
         const port = await freePort();
