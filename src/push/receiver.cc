@@ -154,6 +154,7 @@ http::Response Receiver::take_playlist(const ingest::Location& where, const Byte
   const auto known = renditions_.find(where.path);
   if (known == renditions_.end() && renditions_.size() == kMostPlaylists)
     return refuse(403, fmt::format("a run may have {} playlists", kMostPlaylists));
+  if (known != renditions_.end()) known->second.correct_sequence(playlist.parsed);
   // A command may start its encoder again by itself.
   if (known != renditions_.end() && known->second.begins_again(playlist)) {
     finish(false);

@@ -197,5 +197,16 @@ TEST_F(Receiving, AFileMayBeNamedInTheQuery) {
   EXPECT_EQ(listed(), "s0");
 }
 
+TEST_F(Receiving, AWindowThatSlidesUnderTheSameNumberLosesNothing) {
+  broadcast(0, 3);
+  list(0, {"0.ts", "1.ts", "2.ts"});
+  wait(2s);
+  put("3.ts", "s3");
+  list(0, {"1.ts", "2.ts", "3.ts"});
+  list(0, {"1.ts", "2.ts", "3.ts"}, "#EXT-X-ENDLIST\n");
+  EXPECT_EQ(loss(), "");
+  EXPECT_EQ(listed(), "s0 s1 s2 s3");
+}
+
 }  // namespace
 }  // namespace tidewave::push

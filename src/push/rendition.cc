@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "ingest/parts/name_series.h"
+#include "ingest/playlist/slide.h"
 
 namespace tidewave::push {
 namespace {
@@ -55,6 +56,22 @@ bool Rendition::is_new(const VersionPtr& version) const {
   return version && !version->is_cut && !version->listed_as.contains(where_.path);
 }
 
+void Rendition::correct_sequence(hls::MediaPlaylist& playlist) const {
+  std::vector<ingest::Sequence> known;
+  for (const hls::Segment& entry : playlist.segments) {
+    const VersionPtr version = folder_.find(where_, entry.uri);
+    const auto number = numbers_.find(entry.uri);
+    if (version ? is_new(version) : number == numbers_.end()) break;
+    // A slate's name has several numbers, and a playlist that was overtaken has names from before the window.
+    if (numbers_.count(entry.uri) != 1 || number->second <= entry.number) return;
+    known.push_back(static_cast<ingest::Sequence>(number->second));
+  }
+  if (known.empty() || next_ > INT64_MAX / 2) return;
+  std::uint64_t number = playlist.media_sequence = ingest::true_first(
+      static_cast<ingest::Sequence>(playlist.media_sequence), known, static_cast<ingest::Sequence>(next_));
+  for (hls::Segment& entry : playlist.segments) entry.number = number++;
+}
+
 bool Rendition::begins_again(const Playlist& playlist) const {
   const std::size_t count = finished_entries(playlist.parsed);
   if (count == 0) return false;
@@ -87,6 +104,10 @@ void Rendition::add(Playlist playlist) {
     segments.push_back({index, {entry.gap ? "" : entry.uri}, in_force});
     next_ = entry.number + 1;
   }
+  numbers_.clear();
+  newest_text_ = playlist.text;
+  for (const hls::Segment& entry : std::span(parsed.segments).first(count))
+    numbers_.emplace(entry.uri, entry.number);
   has_ended_ = parsed.ended;
   held_.push_back({std::move(playlist), scheduler_.now(), std::move(segments)});
   advance();
@@ -266,7 +287,9 @@ std::string Rendition::rewrite(const Playlist& playlist) const {
     if (line.empty()) continue;
     if (line.starts_with('#')) {
       const std::string_view name = line.substr(1, line.find(':') - 1);
-      if (name != kMap && name != kKey && name != "EXT-X-ENDLIST") text.append(line) += '\n';
+      if (name != kMap && name != kKey && name != "EXT-X-ENDLIST" && name != "EXT-X-MEDIA-SEQUENCE")
+        text.append(line) += '\n';
+      if (name == "EXTM3U") text += fmt::format("#EXT-X-MEDIA-SEQUENCE:{}\n", number);
       continue;
     }
     if (auto tags = decoding_from_.upper_bound(number);

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <deque>
+#include <unordered_map>
 
 #include "hls/parse.h"
 #include "push/folder.h"
@@ -23,6 +24,8 @@ class Rendition {
   // `id` differs from that of the run's other renditions.
   Rendition(Scheduler& scheduler, Folder& folder, Spool& spool, ingest::Location where, std::size_t id);
 
+  // Call it before the others see a playlist.
+  void correct_sequence(hls::MediaPlaylist& playlist) const;
   // Whether the playlist gives an old number to a new upload, as after a restart.
   bool begins_again(const Playlist& playlist) const;
   void add(Playlist playlist);
@@ -77,6 +80,8 @@ class Rendition {
   std::uint64_t next_ = 0;  // The first number that no playlist has listed.
   std::pair<std::uint64_t, std::uint64_t>
       skipped_;  // The numbers that playlists last leapt over: [from, to).
+  Bytes newest_text_;
+  std::unordered_multimap<std::string_view, std::uint64_t> numbers_;  // Of its entries, by URI.
   bool has_ended_ = false;
   std::deque<Held> held_;
   Handle timer_;

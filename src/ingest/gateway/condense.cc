@@ -4,6 +4,7 @@
 
 #include "ingest/binder/read_back.h"
 #include "ingest/limits.h"
+#include "ingest/playlist/slide.h"
 
 namespace tidewave::ingest {
 namespace {
@@ -53,22 +54,22 @@ bool is_listed_through_another_origin(const Fact& fact, const Notes& notes) {
 void correct_sequence(MediaPlaylist& playlist, const Fact& fact, const Notes& notes) {
   const std::uint32_t track = short_checksum(playlist.path);
   const Use* last = nullptr;
-  Sequence shift = 0;
+  std::vector<Sequence> known;
   for (Sequence sequence = playlist.first; sequence < playlist.next(); ++sequence) {
     const NameNote* name = notes.name(fact.channel, fact.sender.label, playlist.at(sequence).path);
     const Use* use = name == nullptr || name->uses.empty() ? nullptr : &name->uses.back();
     if (use == nullptr || (last != nullptr && use->run != last->run)) break;
-    if (last == nullptr) shift = use->sequence - sequence;
-    if (shift <= 0 || use->track != track || use->sequence != sequence + shift || name->reusable ||
+    if (use->sequence <= sequence || use->track != track || name->reusable ||
         !is_settled(*name, use->sequence))
       return;
+    known.push_back(use->sequence);
     last = use;
   }
   if (last == nullptr) return;
   // Only a window that has slid reaches the newest entry.
   const Feed* feed =
       find_note(notes.tables().feeds, fmt::format("{}/{}", fact.channel, feed_key(last->run, playlist.path)));
-  if (feed != nullptr && last->sequence + 1 == feed->next) playlist.first += shift;
+  if (feed != nullptr) playlist.first = true_first(playlist.first, known, feed->next);
 }
 
 }  // namespace tidewave::ingest
