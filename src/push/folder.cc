@@ -1,6 +1,7 @@
 #include "push/folder.h"
 
 #include "base/text.h"
+#include "ingest/binder/key_trial.h"
 
 namespace tidewave::push {
 namespace {
@@ -9,6 +10,7 @@ using ingest::folder_of;
 using ingest::name_of;
 
 constexpr std::size_t kOverhead = 2048;  // Of a file.
+constexpr std::size_t kMostEarlierKeys = 8;
 
 }  // namespace
 
@@ -17,8 +19,13 @@ Folder::Key Folder::key_of(std::string_view path) {
 }
 
 VersionPtr Folder::open(const std::string& path) {
-  remove(path);
   auto version = std::make_shared<Version>(Version{.path = path});
+  if (const VersionPtr last = at(path)) {
+    std::vector<Bytes>& keys = version->earlier_keys = last->earlier_keys;
+    if (last->body && last->body->size() == ingest::kCipherBlock) keys.insert(keys.begin(), *last->body);
+    if (keys.size() > kMostEarlierKeys) keys.pop_back();
+  }
+  remove(path);
   files_[key_of(path)].version = version;
   note_use(version, Reuse::kLikely);
   return version;

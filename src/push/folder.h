@@ -27,7 +27,8 @@ struct Version {
   std::optional<Bytes> body;
   bool is_cut = false;
   std::map<std::string, std::string> listed_as;  // Its URI, by the playlists that have it as a segment.
-  std::shared_ptr<StreamedUpload> streamed;      // Until it is spooled.
+  std::vector<Bytes> earlier_keys;           // What the name held before and may be a key, the newest first.
+  std::shared_ptr<StreamedUpload> streamed;  // Until it is spooled.
 };
 using VersionPtr = std::shared_ptr<Version>;
 

@@ -1,5 +1,6 @@
 // Which upload each entry of an encoder's playlist means.
 #include "push/push_fixture.h"
+#include "support/encrypted.h"
 
 namespace tidewave::push {
 namespace {
@@ -206,6 +207,20 @@ TEST_F(Receiving, AWindowThatSlidesUnderTheSameNumberLosesNothing) {
   list(0, {"1.ts", "2.ts", "3.ts"}, "#EXT-X-ENDLIST\n");
   EXPECT_EQ(loss(), "");
   EXPECT_EQ(listed(), "s0 s1 s2 s3");
+}
+
+TEST_F(Receiving, ASegmentGetsTheKeyThatOpensIt) {
+  const std::string head = "#EXT-X-KEY:METHOD=AES-128,URI=\"k.key\"\n";
+  const std::array<std::string, 2> keys = {"k0 0123456789abc", "k1 0123456789abc"};
+  put("k.key", keys[0]);
+  put("k.key", keys[1]);
+  for (const int number : {0, 1}) {
+    wait(2s);
+    put("only.ts", sealed(std::string(188, 'G'), keys[number]));
+    list(number, {head + "only.ts"});
+  }
+  EXPECT_EQ(loss(), "");
+  EXPECT_THAT(listed(), testing::AllOf(HasSubstr("+k0 "), testing::EndsWith("+k1")));
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <boost/url/rfc/unreserved_chars.hpp>
 
 #include "base/text.h"
+#include "ingest/binder/key_trial.h"
 #include "ingest/parts/name_series.h"
 #include "ingest/playlist/slide.h"
 
@@ -35,6 +36,22 @@ std::size_t finished_entries(const hls::MediaPlaylist& playlist) {
 
 Bytes body_of(const VersionPtr& version) {
   return version ? version->body.value_or(Bytes()) : Bytes();
+}
+
+// A key may be replaced while a segment is made under the one before.
+Bytes key_for(const File& segment, const hls::Tag& tag, const Version& key) {
+  const ingest::ListedSegment listed{.path = segment.path, .keys = {{std::string(tag.value), key.path}}};
+  const std::string sample = ingest::sample_of(segment.body.view());
+  const auto trial = [&](const Bytes& each) {
+    return ingest::try_key(listed, key.path, sample, each.view());
+  };
+  Bytes best = key.body.value_or(Bytes());
+  for (const Bytes& earlier : key.earlier_keys) {
+    if (trial(best) == ingest::Trial::kOpens) break;
+    if (trial(earlier) == ingest::Trial::kFails) continue;
+    if (trial(earlier) == ingest::Trial::kOpens || trial(best) == ingest::Trial::kFails) best = earlier;
+  }
+  return best;
 }
 
 }  // namespace
@@ -241,7 +258,8 @@ void Rendition::spool_segment(const hls::Segment& entry, const NewSegment& segme
     std::string value(tag.value);
     if (!wanted.uri.empty()) {
       File& file = shared_files_[std::string(wanted.uri)];
-      const Bytes body = body_of(wanted.version);
+      const Bytes body = tag.name == kKey && wanted.version ? key_for(upload.file, tag, *wanted.version)
+                                                            : body_of(wanted.version);
       if (file.path.empty() || file.body.view() != body.view())
         file = {folder + new_name("v", ++shared_count_, wanted.uri), body};
       if (wanted.version) folder_.note_use(wanted.version, Folder::Reuse::kDecoding);
