@@ -1,5 +1,7 @@
 #include "hls/date.h"
 
+#include <fmt/chrono.h>
+
 #include <boost/algorithm/string/replace.hpp>
 #include <cmath>
 #include <optional>
@@ -107,6 +109,12 @@ Result<WallTime> parse_time(std::string_view text) {
   if (const Result<WallTime> date = parse_date(plain); !seconds && date && *date >= WallTime())
     return std::chrono::floor<std::chrono::milliseconds>(*date);
   return fail("must be a time like 2027-05-22T16:00:00Z, or seconds since 1970");
+}
+
+std::string date_text(WallTime date) {
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(date);
+  return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(seconds.time_since_epoch().count()),
+                     (date - seconds) / 1ms);
 }
 
 }  // namespace tidewave::hls

@@ -17,4 +17,7 @@ Result<WallTime> parse_date(std::string_view text);
 // ':' and '+' may be percent-encoded.
 Result<WallTime> parse_time(std::string_view text);
 
+// In UTC, to the millisecond.
+std::string date_text(WallTime date);
+
 }  // namespace tidewave::hls

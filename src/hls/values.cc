@@ -1,7 +1,5 @@
 #include "hls/values.h"
 
-#include <fmt/chrono.h>
-
 #include <algorithm>
 #include <map>
 
@@ -120,9 +118,7 @@ std::string usual_date(std::string_view text, WallTime date) {
     if (std::ranges::any_of(std::array{"Z", "+00:00", "-00:00", "+0000", "-0000"}, fits))
       return std::string(text);
   }
-  const auto seconds = std::chrono::floor<std::chrono::seconds>(date);
-  return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(seconds.time_since_epoch().count()),
-                     (date - seconds) / 1ms);
+  return date_text(date);
 }
 
 }  // namespace

@@ -151,29 +151,38 @@ http::Response Receiver::take_playlist(const ingest::Location& where, const Byte
   auto parsed = hls::parse_media(playlist.text.view(), hls::BadDuration::kIsZero);
   if (parsed) playlist.parsed = std::move(*parsed);
 
-  const auto known = renditions_.find(where.path);
-  if (known == renditions_.end() && renditions_.size() == kMostPlaylists)
+  if (const auto known = renditions_.find(where.path); known != renditions_.end()) {
+    Rendition& last = known->second;
+    last.correct_sequence(playlist.parsed);
+    // A command may start its encoder again by itself, or one of several.
+    const bool is_restart = last.is_between_runs() ? !last.goes_on(playlist) : last.begins_again(playlist);
+    if (is_restart && parsed) {
+      last.finish(false);
+      if (!last.is_between_runs()) begin_next_run();
+      renditions_.erase(known);
+    }
+  } else if (renditions_.size() == kMostPlaylists && std::erase_if(renditions_, [](const auto& each) {
+                                                       return each.second.is_between_runs();
+                                                     }) == 0) {
     return refuse(403, fmt::format("a run may have {} playlists", kMostPlaylists));
-  if (known != renditions_.end()) known->second.correct_sequence(playlist.parsed);
-  // A command may start its encoder again by itself.
-  if (known != renditions_.end() && known->second.begins_again(playlist)) {
-    finish(false);
-    renditions_.clear();
-    spool_.begin_run();
-    master_due_ = {};
   }
   spool_master();
-  Rendition& rendition =
-      renditions_.try_emplace(where.path, scheduler_, folder_, spool_, where, renditions_.size())
-          .first->second;
+  const auto [at, is_new] = renditions_.try_emplace(where.path, scheduler_, folder_, spool_, where, next_id_);
+  if (is_new) ++next_id_;
   if (parsed) {
-    rendition.add(std::move(playlist));
+    at->second.add(std::move(playlist));
   } else {
     // The origins say what is wrong with it, also in `tidewave status`, or leave it out.
     const std::string path = escaped(where.path);
     spool_.add(path, {Upload::Kind::kMediaPlaylist, {path, text}});
   }
   return {};
+}
+
+void Receiver::begin_next_run() {
+  for (auto& [path, rendition] : renditions_) rendition.leave_run();
+  spool_.begin_run();
+  master_due_ = {};
 }
 
 void Receiver::take_master(const ingest::Location& where, std::string_view text) {

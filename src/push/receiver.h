@@ -29,6 +29,7 @@ class Receiver final : public http::Handler {
   http::Response refuse(int status, std::string_view reason);
   VersionPtr take_open(const std::string& path);
   http::Response take_playlist(const ingest::Location& where, const Bytes& text);
+  void begin_next_run();
   void take_master(const ingest::Location& where, std::string_view text);
   void spool_master();
   void advance();
@@ -40,6 +41,7 @@ class Receiver final : public http::Handler {
   Folder folder_;
   std::multimap<std::string, VersionPtr> open_;  // By path, in order of their heads.
   std::map<std::string, Rendition> renditions_;  // By path.
+  std::size_t next_id_ = 0;
   std::optional<File> master_;
   std::optional<Instant> master_due_;  // None: at once.
 };

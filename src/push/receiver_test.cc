@@ -1,5 +1,6 @@
 // Which upload each entry of an encoder's playlist means.
 #include "push/push_fixture.h"
+#include "push/window.h"
 #include "support/encrypted.h"
 
 namespace tidewave::push {
@@ -221,6 +222,52 @@ TEST_F(Receiving, ASegmentGetsTheKeyThatOpensIt) {
   }
   EXPECT_EQ(loss(), "");
   EXPECT_THAT(listed(), testing::AllOf(HasSubstr("+k0 "), testing::EndsWith("+k1")));
+}
+
+class TwoEncoders : public Receiving {
+ protected:
+  // Segment `number` of a process that began at `start`. Its playlist grows, and is dated once.
+  void make(const std::string& name, int start, int number) {
+    put("master.m3u8",
+        "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nv.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2\nw.m3u8\n");
+    if (number == 0) put(name + ".mp4", "i");
+    put(fmt::format("{}{}.m4s", name, number), fmt::format("{}{}", name, start + number));
+    std::vector<std::string> entries;
+    for (int each = 0; each <= number; ++each) entries.push_back(fmt::format("{}{}.m4s", name, each));
+    entries[0].insert(
+        0, fmt::format("#EXT-X-MAP:URI=\"{}.mp4\"\n#EXT-X-PROGRAM-DATE-TIME:2027-01-01T00:00:{:02}Z\n", name,
+                       2 * start));
+    list(0, entries, "", name + ".m3u8");
+  }
+};
+
+TEST_F(TwoEncoders, OneThatLivesOnRepeatsNothingWhenTheOtherRestarts) {
+  for (int time = 0; time < 9; ++time) {
+    wait(2s);
+    make("v", time / 3 * 3, time % 3);
+    make("w", 0, time);
+  }
+  EXPECT_EQ(loss(), "");
+  EXPECT_EQ(listed(0), "v0+i v1+i v2+i | v3+i v4+i v5+i | v6+i v7+i v8+i");
+  EXPECT_EQ(listed(1), "w0+i w1+i w2+i | w3+i w4+i w5+i | w6+i w7+i w8+i");
+}
+
+TEST_F(TwoEncoders, BothRestartingMakeOneNewRun) {
+  for (int time = 0; time < 6; ++time) {
+    wait(2s);
+    for (const char* name : {"v", "w"}) make(name, time / 3 * 3, time % 3);
+  }
+  EXPECT_EQ(loss(), "");
+  EXPECT_EQ(listed(1), "w0+i w1+i w2+i | w3+i w4+i w5+i");
+}
+
+TEST(Window, WhatIsLeftKeepsItsNumbersAndDates) {
+  const std::string text =
+      "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-PROGRAM-DATE-TIME:2027-01-01T00:00:00Z\n"
+      "#EXT-X-DISCONTINUITY\n#EXT-X-CUE-OUT:4\n#EXTINF:2,\n0.ts\n#EXTINF:2,\n1.ts\n";
+  EXPECT_EQ(without_oldest(text, *hls::parse_media(text), 1),
+            "#EXTM3U\n#EXT-X-MEDIA-SEQUENCE:1\n#EXT-X-DISCONTINUITY-SEQUENCE:1\n#EXT-X-TARGETDURATION:2\n"
+            "#EXT-X-PROGRAM-DATE-TIME:2027-01-01T00:00:02.000Z\n#EXTINF:2,\n1.ts\n");
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include "ingest/binder/key_trial.h"
 #include "ingest/parts/name_series.h"
 #include "ingest/playlist/slide.h"
+#include "push/window.h"
 
 namespace tidewave::push {
 namespace {
@@ -100,6 +101,14 @@ bool Rendition::begins_again(const Playlist& playlist) const {
   return count == 1 && !version->is_open() && body_of(version).view() != last_segment_.view();
 }
 
+bool Rendition::goes_on(const Playlist& playlist) const {
+  const auto last = std::ranges::find(playlist.parsed.segments, next_ - 1, &hls::Segment::number);
+  if (last == playlist.parsed.segments.end()) return playlist.parsed.media_sequence >= next_;
+  // In a ring, its next turn may have begun.
+  const VersionPtr version = folder_.find(where_, last->uri);
+  return numbers_.contains(last->uri) && (!is_new(version) || version->is_open());
+}
+
 void Rendition::add(Playlist playlist) {
   const hls::MediaPlaylist& parsed = playlist.parsed;
   const std::size_t count = finished_entries(parsed);
@@ -120,6 +129,7 @@ void Rendition::add(Playlist playlist) {
     if (entry.number < next_) continue;
     segments.push_back({index, {entry.gap ? "" : entry.uri}, in_force});
     next_ = entry.number + 1;
+    is_between_runs_ = false;
   }
   numbers_.clear();
   newest_text_ = playlist.text;
@@ -131,7 +141,7 @@ void Rendition::add(Playlist playlist) {
 }
 
 std::shared_ptr<StreamedUpload> Rendition::stream(const std::string& path) {
-  if (!held_.empty() || last_streamed_ == next_ ||
+  if (is_between_runs_ || !held_.empty() || last_streamed_ == next_ ||
       !ingest::is_of_series(last_paths_[0], last_paths_[1], path))
     return nullptr;
   auto upload = spool_.stream(target_, std::string(ingest::folder_of(target_)) + new_name("", next_, path));
@@ -208,12 +218,27 @@ void Rendition::advance() {
 }
 
 void Rendition::finish(bool may_end) {
-  for (Held& held : std::exchange(held_, {})) {
-    held.came -= kReplayWait;
-    find_files(held);
-    release(held);
-  }
+  stop_waiting(true);
   if (std::exchange(end_timer_, nullptr) && may_end) spool_end();
+}
+
+void Rendition::leave_run() {
+  stop_waiting(false);
+  end_timer_.reset();
+  // An upload that is open shows a living encoder.
+  is_between_runs_ = held_.empty();
+  run_begins_ = held_.empty()
+                    ? next_
+                    : held_.front().playlist.parsed.media_sequence + held_.front().segments.front().index;
+  decoding_from_.clear();
+}
+
+void Rendition::stop_waiting(bool for_open_uploads) {
+  for (; !held_.empty(); held_.pop_front()) {
+    held_.front().came -= kReplayWait;
+    if (find_files(held_.front()) == Instant::max() && !for_open_uploads) return;
+    release(held_.front());
+  }
 }
 
 void Rendition::release(const Held& held) {
@@ -221,7 +246,9 @@ void Rendition::release(const Held& held) {
   for (const NewSegment& segment : held.segments) spool_segment(parsed.segments[segment.index], segment);
   while (decoding_from_.size() > 1 && std::next(decoding_from_.begin())->first <= parsed.media_sequence)
     decoding_from_.erase(decoding_from_.begin());
-  std::string text = rewrite(held.playlist);
+  const auto earlier = std::ranges::count_if(
+      parsed.segments, [&](const hls::Segment& entry) { return entry.number < run_begins_; });
+  std::string text = without_oldest(rewrite(held.playlist), parsed, earlier);
   if (text != last_playlist_.file.body.view()) {
     last_playlist_ = {.kind = Upload::Kind::kMediaPlaylist,
                       .file = {target_, Bytes(std::move(text))},

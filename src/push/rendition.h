@@ -35,6 +35,11 @@ class Rendition {
   void advance();
   // No more uploads will come. An end marker that is still held back is dropped unless `may_end`.
   void finish(bool may_end);
+  // Another rendition is about to begin a new run. This one's encoder may have restarted too, or may live on.
+  void leave_run();
+  bool is_between_runs() const { return is_between_runs_; }
+  // Whether the playlist is from the process that made the last one.
+  bool goes_on(const Playlist& playlist) const;
 
  private:
   // A file that a playlist names.
@@ -63,6 +68,7 @@ class Rendition {
   bool is_new(const VersionPtr& version) const;
   void apply(const hls::Tag& tag, std::vector<DecodingTag>& in_force) const;
   Instant find_files(Held& held);
+  void stop_waiting(bool for_open_uploads);
   void release(const Held& held);
   void spool_segment(const hls::Segment& entry, const NewSegment& segment);
   std::string new_name(std::string_view role, std::uint64_t number, std::string_view uri) const;
@@ -82,6 +88,8 @@ class Rendition {
       skipped_;  // The numbers that playlists last leapt over: [from, to).
   Bytes newest_text_;
   std::unordered_multimap<std::string_view, std::uint64_t> numbers_;  // Of its entries, by URI.
+  std::uint64_t run_begins_ = 0;                                      // Lower numbers belong to earlier runs.
+  bool is_between_runs_ = false;
   bool has_ended_ = false;
   std::deque<Held> held_;
   Handle timer_;
