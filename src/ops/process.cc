@@ -8,6 +8,8 @@
 #include <algorithm>
 #include <csignal>
 #include <cstring>
+#include <fstream>
+#include <sstream>
 #include <thread>
 
 namespace tidewave::ops {
@@ -100,6 +102,16 @@ void Process::reap(int flags) {
 std::optional<int> Process::exit_status() {
   reap(WNOHANG);
   return status_;
+}
+
+bool Process::has_had_children() const {
+  std::string word;
+  if (std::ifstream(fmt::format("/proc/{0}/task/{0}/children", pid_)) >> word) return true;
+  // proc(5): the page faults of children that it has waited for are the ninth field after the name.
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid_)), word);
+  std::istringstream fields(word.substr(word.rfind(')') + 1));
+  for (int field = 0; field < 9; ++field) fields >> word;
+  return fields && word != "0";
 }
 
 int Process::wait() {

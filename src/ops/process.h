@@ -37,6 +37,8 @@ class Process {
   void signal(int number);
   // The exit code, or 128 plus the signal that ended it. No value while it runs.
   std::optional<int> exit_status();
+  // Whether it has a child, or has waited for one.
+  bool has_had_children() const;
   // Blocks until it ends.
   int wait();
   // SIGTERM, then SIGKILL if it outlasts `grace`. Blocks.

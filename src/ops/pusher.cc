@@ -96,9 +96,11 @@ Result<> Pusher::start_encoder() {
   Process::Options encoder = options_.encoder;
   const bool needs_owner = mentions(encoder.command, "{url}/");
   auto run = std::make_unique<Run>();
+  // A command that has exited gets its verdict from watch().
+  const auto is_script = [&run = *run] { return run.exited || run.process->has_had_children(); };
   run->receiver =
       std::make_unique<push::Receiver>(loop_, *spool_, options_.stream.substr(options_.stream.find('@') + 1),
-                                       config::make_secret().substr(0, 32));
+                                       config::make_secret().substr(0, 32), is_script);
   // ffmpeg opens an init segment's upload at its start, and may then wait long for its input.
   net::ServerOptions server{.address = {"127.0.0.1", 0},
                             .limits = {.body_size = kLargestObject, .body_silence = 24h, .idle_time = 24h}};

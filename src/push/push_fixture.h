@@ -18,7 +18,9 @@ class PushRig {
     start_encoder();
   }
 
-  void start_encoder() { receiver.emplace(host, *spool, "main", "secret"); }
+  void start_encoder() {
+    receiver.emplace(host, *spool, "main", "secret", [this] { return is_script; });
+  }
   // As after SIGKILL.
   void restart_push() {
     receiver.reset();
@@ -101,6 +103,7 @@ class PushRig {
 
   origin::Trio trio;
   sim::Host& host = trio.world.add_host("encoder");
+  bool is_script = false;
   std::vector<std::string> reports;
   std::optional<Spool> spool;
   std::optional<Receiver> receiver;

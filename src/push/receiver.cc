@@ -53,11 +53,13 @@ class Receiver::Forwarder final : public http::BodyWatcher {
   bool has_chunk_ = false;
 };
 
-Receiver::Receiver(Scheduler& scheduler, Spool& spool, std::string_view source, std::string secret)
+Receiver::Receiver(Scheduler& scheduler, Spool& spool, std::string_view source, std::string secret,
+                   IsScript is_script)
     : scheduler_(scheduler),
       spool_(spool),
       secret_(std::move(secret)),
-      base_path_(fmt::format("{}{}@{}.{}", ingest::kPathPrefix, secret_, source, spool.begin_run())) {}
+      base_path_(fmt::format("{}{}@{}.{}", ingest::kPathPrefix, secret_, source, spool.begin_run())),
+      is_script_(std::move(is_script)) {}
 
 void Receiver::finish(bool may_end) {
   for (auto& [path, rendition] : renditions_) rendition.finish(may_end);
@@ -167,7 +169,8 @@ http::Response Receiver::take_playlist(const ingest::Location& where, const Byte
     return refuse(403, fmt::format("a run may have {} playlists", kMostPlaylists));
   }
   spool_master();
-  const auto [at, is_new] = renditions_.try_emplace(where.path, scheduler_, folder_, spool_, where, next_id_);
+  const auto [at, is_new] =
+      renditions_.try_emplace(where.path, scheduler_, folder_, spool_, where, next_id_, is_script_);
   if (is_new) ++next_id_;
   if (parsed) {
     at->second.add(std::move(playlist));

@@ -9,7 +9,8 @@ namespace tidewave::push {
 class Receiver final : public http::Handler {
  public:
   // Begins a run. `secret` is a part of every path, and must be valid as a channel's name.
-  Receiver(Scheduler& scheduler, Spool& spool, std::string_view source, std::string secret);
+  Receiver(Scheduler& scheduler, Spool& spool, std::string_view source, std::string secret,
+           IsScript is_script = {});
 
   // What the encoder's paths begin with, without a closing slash.
   const std::string& base_path() const { return base_path_; }
@@ -38,6 +39,7 @@ class Receiver final : public http::Handler {
   Spool& spool_;
   std::string secret_;
   std::string base_path_;
+  IsScript is_script_;
   Folder folder_;
   std::multimap<std::string, VersionPtr> open_;  // By path, in order of their heads.
   std::map<std::string, Rendition> renditions_;  // By path.

@@ -270,5 +270,19 @@ TEST(Window, WhatIsLeftKeepsItsNumbersAndDates) {
             "#EXT-X-PROGRAM-DATE-TIME:2027-01-01T00:00:02.000Z\n#EXTINF:2,\n1.ts\n");
 }
 
+TEST_F(Receiving, TheEndMarkerOfAScriptWaitsAMinuteForItsExitCode) {
+  is_script = true;
+  broadcast(0, 2);
+  list(1, {"1.ts"}, "#EXT-X-ENDLIST\n");
+  wait(55s);
+  receiver->finish(false);
+  start_encoder();
+  broadcast(0, 2, "t");
+  list(1, {"1.ts"}, "#EXT-X-ENDLIST\n");
+  wait(65s);
+  EXPECT_EQ(listed(), "s0 s1 | t0 t1");
+  EXPECT_TRUE(event().ended);
+}
+
 }  // namespace
 }  // namespace tidewave::push

@@ -20,6 +20,7 @@ constexpr Duration kReplayWait = 500ms;
 constexpr Duration kUploadWait = 2500ms;
 // ffmpeg writes an end marker also when it fails. It is held this long, for the exit code to tell.
 constexpr Duration kExitWait = 3s;
+constexpr Duration kScriptExitWait = 1min;
 // Segments this soon after a discontinuity may be an ad or a slate, which will be played again.
 constexpr Duration kLongestBreak = 5min;
 constexpr std::size_t kMostDecodingTags = 32;  // In force at once. Origins take fewer.
@@ -62,13 +63,14 @@ std::string escaped(std::string_view path) {
 }
 
 Rendition::Rendition(Scheduler& scheduler, Folder& folder, Spool& spool, ingest::Location where,
-                     std::size_t id)
+                     std::size_t id, IsScript is_script)
     : scheduler_(scheduler),
       folder_(folder),
       spool_(spool),
       where_(std::move(where)),
       target_(escaped(where_.path)),
-      id_(id) {}
+      id_(id),
+      is_script_(std::move(is_script)) {}
 
 bool Rendition::is_new(const VersionPtr& version) const {
   return version && !version->is_cut && !version->listed_as.contains(where_.path);
@@ -257,7 +259,14 @@ void Rendition::release(const Held& held) {
     spool_.add(target_, last_playlist_);
   }
   if (!parsed.ended) end_timer_.reset();
-  if (parsed.ended && !end_timer_) end_timer_ = scheduler_.after(kExitWait, [this] { spool_end(); });
+  if (parsed.ended && !end_timer_) hold_end();
+}
+
+void Rendition::hold_end() {
+  end_timer_ = scheduler_.after(kExitWait, [this] {
+    if (!is_script_ || !is_script_()) return spool_end();
+    end_timer_ = scheduler_.after(kScriptExitWait - kExitWait, [this] { spool_end(); });
+  });
 }
 
 void Rendition::spool_end() {

@@ -19,10 +19,14 @@ struct Playlist {
   hls::MediaPlaylist parsed;  // Views of `text`.
 };
 
+// Whether the command runs other processes. Such a script may fail long after its encoder has.
+using IsScript = std::function<bool()>;
+
 class Rendition {
  public:
   // `id` differs from that of the run's other renditions.
-  Rendition(Scheduler& scheduler, Folder& folder, Spool& spool, ingest::Location where, std::size_t id);
+  Rendition(Scheduler& scheduler, Folder& folder, Spool& spool, ingest::Location where, std::size_t id,
+            IsScript is_script);
 
   // Call it before the others see a playlist.
   void correct_sequence(hls::MediaPlaylist& playlist) const;
@@ -73,6 +77,7 @@ class Rendition {
   void spool_segment(const hls::Segment& entry, const NewSegment& segment);
   std::string new_name(std::string_view role, std::uint64_t number, std::string_view uri) const;
   std::string rewrite(const Playlist& playlist) const;
+  void hold_end();
   void spool_end();
   void note_missing(const hls::Segment& entry);
 
@@ -82,6 +87,7 @@ class Rendition {
   ingest::Location where_;
   std::string target_;  // Its path, as it stands in a request.
   std::size_t id_;
+  IsScript is_script_;
 
   std::uint64_t next_ = 0;  // The first number that no playlist has listed.
   std::pair<std::uint64_t, std::uint64_t>

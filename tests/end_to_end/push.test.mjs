@@ -168,6 +168,15 @@ test("push", { concurrency: true }, async (t) => {
       assert.deepEqual([await blocked.ended, await deaf.ended], [0, 1]);
     }),
 
+    t.test("a script that is slow to fail does not end the event", async () => {
+      const encode = `${FFMPEG.join(" ")} -i ${clip} -c copy -f hls -master_pl_name master.m3u8 {url}/v.m3u8`;
+      const script = `${encode}; [ -e failed ] && exit; touch failed; sleep 8; exit 1`;
+      await push(cluster, "slow-failure", ["sh", "-c", script]).finished();
+      const session = await Session.join(cluster.masterUrl("slow-failure"));
+      await session.watchToEnd();
+      assert.deepEqual(session.variants[0].discontinuities, [SECONDS / 2]);
+    }),
+
     ...["srt", "rtmp"].map((scheme) =>
       t.test(`a sender of ${scheme} drops out, and comes back to the same event`, async (subtest) => {
         const port = await freePort();
@@ -321,7 +330,10 @@ test("push reads its token again when the old one is retired", async (t) => {
   await cluster.command("rotate", "ingest");
   await cluster.command("rotate", "ingest", "--retire");
   for (const { url } of cluster.origins)
-    await until("a refusal", async () => (await fetch(new URL("/ingest/match/v.m3u8", url), { headers })).status === 401);
+    await until(
+      "a refusal",
+      async () => (await fetch(new URL("/ingest/match/v.m3u8", url), { headers })).status === 401,
+    );
   await step(cluster, pushing, 1);
   await pushing.finished();
   assert.deepEqual(await listedBodies(cluster, 2), ["segment 0", "segment 1"]);
