@@ -1,5 +1,6 @@
 #include <csignal>
 
+#include "base/digest.h"
 #include "base/text.h"
 #include "cli/commands.h"
 #include "config/files.h"
@@ -7,6 +8,7 @@
 #include "net/io/signals.h"
 #include "ops/progress.h"
 #include "ops/pusher.h"
+#include "ops/spool_folder.h"
 
 namespace tidewave::cli {
 namespace {
@@ -15,6 +17,7 @@ struct Arguments {
   ops::Pusher::Options options;
   std::filesystem::path config;
   std::filesystem::path token_file;
+  std::filesystem::path spool;
 };
 
 // Its first line that is neither blank nor a comment.
@@ -27,6 +30,17 @@ Result<std::string> read_token(const std::filesystem::path& file) {
     if (!line.empty() && !line.starts_with('#')) return std::string(line);
   }
   return fail("{} needs the ingest token, or the channel's own key, as a line of text", file.string());
+}
+
+// Null if the usual folder cannot be used: that must not keep a stream off the air.
+std::unique_ptr<ops::SpoolFolder> open_spool(const Arguments& arguments) {
+  const Digest cluster = Digest::of(fmt::format("{} {}", fmt::join(arguments.options.origins, " "),
+                                                absolute(arguments.token_file).lexically_normal().string()));
+  auto folder = ops::SpoolFolder::open(arguments.spool,
+                                       fmt::format("{}.{:016x}", arguments.options.stream, cluster.prefix()));
+  if (folder || !arguments.spool.empty()) return check(std::move(folder));
+  ops::warn("Uploads are kept only in memory, and are lost if push is killed: {}", folder.error().message);
+  return nullptr;
 }
 
 void push(Arguments arguments) {
@@ -43,6 +57,9 @@ void push(Arguments arguments) {
     options.read_token = std::bind_front(read_token, arguments.token_file);
   // The encoder runs in the background, where reading the terminal would stop it.
   if (isatty(STDIN_FILENO) == 0) options.encoder.input = STDIN_FILENO;
+  check(ops::Pusher::check_options(options));
+  const std::unique_ptr<ops::SpoolFolder> spool = open_spool(arguments);
+  options.backlog = spool.get();
 
   net::Loop loop;
   std::unique_ptr<ops::Pusher> pusher;
@@ -62,6 +79,7 @@ void push(Arguments arguments) {
   };
   poll();
   loop.run();
+  if (spool) spool->discard();
   check(outcome.value_or(fail("stopped before all was delivered")));
 }
 
@@ -89,6 +107,11 @@ void add_push(CLI::App& app) {
       ->delimiter(',')
       ->allow_extra_args(false)
       ->needs(token);
+  command
+      .add_option(
+          "--spool", arguments->spool,
+          "Where undelivered uploads outlive a push that is killed; by default ~/.local/state/tidewave/push")
+      ->type_name("DIR");
   command.callback([arguments] { push(*arguments); });
 }
 

@@ -41,7 +41,7 @@ std::vector<std::string> ingest_urls(const config::Cluster& cluster) {
 Pusher::Pusher(net::Loop& loop, Options options)
     : loop_(loop), options_(std::move(options)), plain_(loop, "") {}
 
-Result<std::unique_ptr<Pusher>> Pusher::start(net::Loop& loop, Options options) {
+Result<> Pusher::check_options(const Options& options) {
   const auto where =
       ingest::Location::of_target(fmt::format("{}{}.1/file", ingest::kPathPrefix, options.stream));
   if (!where || options.stream != fmt::format("{}@{}", where->channel, where->label.source))
@@ -50,7 +50,11 @@ Result<std::unique_ptr<Pusher>> Pusher::start(net::Loop& loop, Options options) 
         options.stream);
   if (!mentions(options.encoder.command, "{url}"))
     return fail("the encoder's command has no {{url}}: end it with an output such as {{url}}/video.m3u8");
+  return {};
+}
 
+Result<std::unique_ptr<Pusher>> Pusher::start(net::Loop& loop, Options options) {
+  if (const Result<> checked = check_options(options); !checked) return fail(checked.error());
   std::unique_ptr<Pusher> pusher(new Pusher(loop, std::move(options)));
   std::vector<push::Destination> origins;
   for (const std::string& url : pusher->options_.origins) {
@@ -60,6 +64,7 @@ Result<std::unique_ptr<Pusher>> Pusher::start(net::Loop& loop, Options options) 
   }
   pusher->spool_ = std::make_unique<push::Spool>(loop, origins, pusher->options_.stream,
                                                  [](std::string_view line) { warn("{}", line); });
+  if (pusher->options_.backlog != nullptr) pusher->spool_->resume(*pusher->options_.backlog);
   return pusher->start_encoder().map([&] {
     pusher->spool_->follow_earlier_runs();
     return std::move(pusher);

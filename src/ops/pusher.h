@@ -23,8 +23,10 @@ class Pusher {
     push::TokenTransport::Reader read_token;  // Optional. Asked when an origin refuses the token.
     Process::Options encoder;                 // With {url} in its arguments.
     std::function<bool()> may_start;          // Optional. Asked before the encoder is started again.
+    push::Backlog* backlog = nullptr;         // Optional.
   };
 
+  static Result<> check_options(const Options& options);
   // Starts the encoder. `loop` must outlive the result.
   static Result<std::unique_ptr<Pusher>> start(net::Loop& loop, Options options);
 

@@ -9,6 +9,17 @@
 
 namespace tidewave::push {
 
+struct MemoryBacklog final : Backlog {
+  std::map<std::uint64_t, KeptUpload> load() override { return all; }
+  Result<> keep(std::uint64_t serial, const KeptUpload& upload) override {
+    all[serial] = upload;
+    return {};
+  }
+  void drop(std::uint64_t serial) override { all.erase(serial); }
+
+  std::map<std::uint64_t, KeptUpload> all;
+};
+
 class PushRig {
  public:
   explicit PushRig(std::uint64_t seed = 1) : trio(seed) {
@@ -105,13 +116,15 @@ class PushRig {
   sim::Host& host = trio.world.add_host("encoder");
   bool is_script = false;
   std::vector<std::string> reports;
+  MemoryBacklog backlog;
   std::optional<Spool> spool;
   std::optional<Receiver> receiver;
 
  private:
   void make_spool() {
     spool.emplace(host, std::vector{destination(0), destination(1), destination(2)}, "match@main",
-                   [this](std::string_view line) { reports.emplace_back(line); });
+                  [this](std::string_view line) { reports.emplace_back(line); });
+    spool->resume(backlog);
   }
 
   // Those of the event's sealed pages, and then the rest.

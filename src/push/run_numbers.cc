@@ -18,6 +18,11 @@ std::uint64_t RunNumbers::begin() {
   return current_;
 }
 
+void RunNumbers::resume(std::uint64_t run, bool is_numbered) {
+  current_ = std::max(current_, run);
+  if (!is_numbered) first_ = std::min(first_, run);
+}
+
 void RunNumbers::ask(std::string_view stream, Judge must_retry, std::function<void()> then) {
   target_ = fmt::format("{}{}/last-run", ingest::kPathPrefix, stream);
   must_retry_ = std::move(must_retry);

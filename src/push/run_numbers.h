@@ -24,11 +24,14 @@ class RunNumbers {
 
   // Gives the new run's id: the time in milliseconds, and above the last one.
   std::uint64_t begin();
+  // For an earlier push's run, before begin().
+  void resume(std::uint64_t run, bool is_numbered);
   std::uint64_t current() const { return current_; }
 
   // Asks until most origins have answered, or one has and the others are slow. Call it once, after begin().
   void ask(std::string_view stream, Judge must_retry, std::function<void()> then);
   bool is_asking() const { return !asking_.empty(); }
+  bool awaits_number(std::uint64_t id) const { return is_asking() && id >= first_; }
   std::uint64_t number_of(std::uint64_t id) const { return id < first_ ? id : id + shift_; }
 
  private:

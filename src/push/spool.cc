@@ -42,18 +42,75 @@ Spool::Spool(Scheduler& scheduler, std::vector<Destination> origins, std::string
       stream_(std::move(stream)),
       report_(std::move(report)) {}
 
+void Spool::resume(Backlog& backlog) {
+  backlog_ = &backlog;
+  const std::map<std::uint64_t, KeptUpload> all = backlog.load();
+  // The clock may have been set back.
+  WallTime now = scheduler_.wall_time();
+  for (const auto& [serial, kept] : all) now = std::max(now, kept.added);
+  Instant added = Instant::min();
+  std::size_t expired = 0;
+  for (const auto& [serial, kept] : all) {
+    last_serial_ = serial;
+    added = std::max(added, scheduler_.now() - (now - kept.added));
+    if (added + kSpoolTime <= scheduler_.now()) {
+      backlog.drop(serial);
+      ++expired;
+      continue;
+    }
+    runs_.resume(kept.run, kept.is_numbered);
+    enqueue(kept.run, kept.playlist,
+            {{kept.kind, kept.file, kept.needs, nullptr, kept.first, kept.end}, added, serial});
+    // A playlist's newest segment is not kept if an origin had accepted its file.
+    if (kept.end > kept.first)
+      queues_[{kept.run, kept.playlist}].unsettled.insert(
+          {kept.end - 1, {kept.playlist, Loss::kNotConfirmed}});
+  }
+  if (!all.empty())
+    report_(fmt::format(
+        "An earlier push has left {} uploads. {} are over {} minutes old and dropped, and the rest go first.",
+        all.size(), expired, kSpoolTime / 1min));
+}
+
 void Spool::follow_earlier_runs() {
-  runs_.ask(stream_, std::bind_front(&Spool::must_retry, this), [this] { advance(); });
+  runs_.ask(stream_, std::bind_front(&Spool::must_retry, this), [this] {
+    for (const auto& [key, queue] : queues_) {
+      for (const Item& item : queue.items) keep(key.first, key.second, item);
+    }
+    advance();
+  });
+  advance();
 }
 
 void Spool::add(const std::string& playlist, Upload upload) {
-  Queue& queue = queues_[{runs_.current(), playlist}];
-  queue.run = runs_.current();
-  queue.cursors.resize(origins_.size());
-  bytes_ += upload.file.body.size();
-  if (upload.kind == Kind::kSegment) queue.unsettled[upload.first] = {upload.file.path};
-  queue.items.push_back({std::move(upload), scheduler_.now()});
+  keep(runs_.current(), playlist,
+       enqueue(runs_.current(), playlist, {std::move(upload), scheduler_.now(), ++last_serial_}));
   advance();
+}
+
+Spool::Item& Spool::enqueue(std::uint64_t run, const std::string& playlist, Item item) {
+  Queue& queue = queues_[{run, playlist}];
+  queue.run = run;
+  queue.cursors.resize(origins_.size());
+  bytes_ += item.upload.file.body.size();
+  if (item.upload.kind == Kind::kSegment) queue.unsettled[item.upload.first] = {item.upload.file.path};
+  return queue.items.emplace_back(std::move(item));
+}
+
+void Spool::keep(std::uint64_t run, const std::string& playlist, const Item& item) {
+  if (backlog_ == nullptr) return;
+  const bool is_numbered = !runs_.awaits_number(run);
+  const Upload& upload = item.upload;
+  const Result<> kept =
+      backlog_->keep(item.serial, {is_numbered ? runs_.number_of(run) : run, is_numbered, playlist,
+                                   scheduler_.wall_time() - (scheduler_.now() - item.added), upload.kind,
+                                   upload.file, upload.needs, upload.first, upload.end});
+  if (!kept)
+    report_rarely("backlog", fmt::format("An upload is kept only in memory: {}", kept.error().message));
+}
+
+void Spool::stop_keeping(const Item& item) {
+  if (backlog_ != nullptr && !item.is_accepted) backlog_->drop(item.serial);
 }
 
 std::shared_ptr<StreamedUpload> Spool::stream(const std::string& playlist, const std::string& path) {
@@ -155,6 +212,7 @@ void Spool::settle(Queue& queue, const Upload& accepted) {
 
 void Spool::drop_front(Queue& queue) {
   const Item& item = queue.items.front();
+  stop_keeping(item);
   queue.lost_last = !item.is_accepted;
   if (item.upload.kind == Kind::kMediaPlaylist) give_up_before(queue, item.upload.first);
   bytes_ -= item.upload.file.body.size();
@@ -247,6 +305,7 @@ void Spool::on_reply(Queue& queue, std::size_t origin, std::size_t index, const 
     cursor.has.insert(path);
     return advance();
   }
+  if (is_accepted) stop_keeping(item);
   item.is_accepted |= is_accepted;
   if (is_accepted) settle(queue, item.upload);
   if (!is_accepted) item.refused_by.insert(origin);

@@ -9,9 +9,9 @@
 #include <set>
 
 #include "base/ports.h"
+#include "push/backlog.h"
 #include "push/losses.h"
 #include "push/run_numbers.h"
-#include "push/streamed_upload.h"
 
 namespace tidewave::push {
 
@@ -22,28 +22,13 @@ inline constexpr Duration kSpoolTime = 5min;
 // Takes a line for the operator.
 using Report = std::function<void(std::string_view)>;
 
-struct File {
-  std::string path;  // Below the run's URL, as it stands in a request.
-  Bytes body;
-};
-
-struct Upload {
-  enum class Kind : std::uint8_t { kSegment, kMediaPlaylist, kMaster };
-
-  Kind kind = Kind::kSegment;
-  File file;
-  std::vector<File> needs;  // Init segments and keys. An origin that may lack them gets them first.
-  std::shared_ptr<StreamedUpload> streamed;  // Optional. It has had all of the file.
-  // The media sequence numbers that a playlist lists, without `end`. `first` is also a segment's own.
-  std::uint64_t first = 0;
-  std::uint64_t end = 0;
-};
-
 class Spool {
  public:
   // `stream` is CHANNEL@SOURCE.
   Spool(Scheduler& scheduler, std::vector<Destination> origins, std::string stream, Report report);
 
+  // Takes over what an earlier push has left there, and keeps later uploads there. Call it before any run.
+  void resume(Backlog& backlog);
   // Later uploads belong to a new run. Gives its id.
   std::uint64_t begin_run() { return runs_.begin(); }
   // Delivers nothing until the origins have said which numbers the source has used. Call it once, as soon as
@@ -69,6 +54,7 @@ class Spool {
   struct Item {
     Upload upload;
     Instant added;
+    std::uint64_t serial = 0;        // In the backlog.
     std::optional<Instant> decided;  // When one origin had accepted it, or most had refused it.
     bool is_accepted = false;
     std::set<std::size_t> refused_by;
@@ -99,6 +85,9 @@ class Spool {
     bool lost_last = false;
   };
 
+  Item& enqueue(std::uint64_t run, const std::string& playlist, Item item);
+  void keep(std::uint64_t run, const std::string& playlist, const Item& item);
+  void stop_keeping(const Item& item);
   void advance();
   void trim();
   void drop_front(Queue& queue);
@@ -121,6 +110,8 @@ class Spool {
   RunNumbers runs_{scheduler_, origins_};
   std::map<std::pair<std::uint64_t, std::string>, Queue> queues_;  // By run and playlist.
   std::size_t bytes_ = 0;
+  Backlog* backlog_ = nullptr;
+  std::uint64_t last_serial_ = 0;
   Losses losses_;
   std::set<std::size_t> failing_;        // Origins.
   std::set<std::size_t> cutting_parts_;  // Likewise, by their last replies.

@@ -189,5 +189,35 @@ TEST_F(Spooling, APushWhoseClockWasSetBackGoesOnAirAtOnce) {
   EXPECT_EQ(listed(), "s0 s1 | t0 t1 | u0 u1");
 }
 
+TEST_F(Spooling, WhatPushHoldsOutlivesItsKillsWhateverTheClockSays) {
+  broadcast(0, 2);
+  wait(100ms);
+  cut_off_all();
+  broadcast(2, 4);
+  host.wall_offset -= 1h;
+  restart_push();
+  broadcast(0, 2, "t");
+  restart_push();
+  broadcast(0, 2, "u");
+  trio.world.heal();
+  EXPECT_EQ(loss(), "");
+  EXPECT_EQ(listed(), "s0 s1 s2 s3 | t0 t1 | u0 u1");
+  EXPECT_THAT(backlog.all, testing::IsEmpty());
+}
+
+TEST_F(Spooling, WhatWasLeftLongAgoDoesNotGoOnAir) {
+  cut_off_all();
+  broadcast(0, 2);
+  receiver.reset();
+  spool.reset();
+  wait(kSpoolTime);
+  trio.world.heal();
+  restart_push();
+  broadcast(0, 2, "t");
+  EXPECT_EQ(loss(), "");
+  EXPECT_EQ(listed(), "t0 t1");
+  EXPECT_THAT(reports, Contains(HasSubstr("4 are over 5 minutes old")));
+}
+
 }  // namespace
 }  // namespace tidewave::push

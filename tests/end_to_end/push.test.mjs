@@ -339,6 +339,19 @@ test("push reads its token again when the old one is retired", async (t) => {
   assert.deepEqual(await listedBodies(cluster, 2), ["segment 0", "segment 1"]);
 });
 
+test("what push has taken in an outage outlives its kill", async (t) => {
+  const cluster = await Cluster.start(t, { shields: 1 });
+  for (const origin of cluster.origins) origin.pause();
+  const killed = push(cluster, "match", steppedEncoder([0, 1]));
+  for (const number of [0, 1]) await step(cluster, killed, number);
+  await killed.stop("SIGKILL");
+  for (const origin of cluster.origins) origin.resume();
+  const pushing = push(cluster, "match", steppedEncoder([2]));
+  await step(cluster, pushing, 2);
+  assert.match(await pushing.finished(), /An earlier push has left/);
+  assert.deepEqual(await listedBodies(cluster, 3), ["segment 0", "segment 1", "segment 2"]);
+});
+
 test("push takes HTTPS only from an origin whose certificate it trusts", async (t) => {
   const cluster = await Cluster.start(t, { shields: 1, init: ["--tls"] });
   const { workspace } = cluster;

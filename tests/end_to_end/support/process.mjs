@@ -77,7 +77,10 @@ export class Workspace {
    * @param {Record<string, string>} [env] Added to this process's.
    */
   start(command, env = {}) {
-    const child = new Child(command, { cwd: this.folder, env: { ...process.env, ...env } });
+    const child = new Child(command, {
+      cwd: this.folder,
+      env: { ...process.env, XDG_STATE_HOME: this.path("state"), ...env },
+    });
     this.#children.push(child);
     return child;
   }
