@@ -12,4 +12,4 @@ The files are not synced: a kill loses nothing without that, and every segment w
 
 **Test.** `Spooling.WhatPushHoldsOutlivesItsKillsWhateverTheClockSays`, `Spooling.WhatWasLeftLongAgoDoesNotGoOnAir`, and "what push has taken in an outage outlives its kill" in `push.test.mjs`.
 
-**Cost.** A write and a SHA-256 for each upload, on push's loop. A disk that blocks delays delivery.
+**Cost.** A write and a SHA-256 for each upload, on push's loop. A disk that blocks delays delivery. The added delay has not been measured.
