@@ -4,7 +4,7 @@
 
 **Cause.** A backlog was dated by the last entry that had left the standby's queue, and that entry kept its time of arrival. Once one had been dropped, the rest looked fresh. The probation also counted a backlog as steady sending.
 
-**Fix.** An entry leaves a standby's queue with the time at which it was due. The probation begins when the backlog ends.
+**Fix.** An entry leaves a standby's queue with the time at which it was due. The probation begins when the backlog ends. An entry that comes a third of its length early shows a backlog too, as `push/uplink` 78 needed. Keeping that time with the time of the last lateness delayed a takeover, so it has a field of its own.
 
 **Test.** `TwoEncoders.AMainReturnsOnlyOnceItHasCaughtUp`.
 

@@ -6,6 +6,10 @@
 
 **Fix.** Any playlist that ends a silence of the whole run begins the wait anew. A run that is one process gets no gap while it is silent. A rendition that has missed its last slot too is not waited for.
 
-**Tried.** Waiting without limit for stand-ins too. In `push/own_numbers` 9 the encoder stops for good between two variants, and lowered viewers then never got its last segment. The origins get the same requests in both cases, so a stand-in still comes after 20 to 30 s.
+**Tried.** Waiting without limit for stand-ins too. In `push/own_numbers` 9 the encoder stops for good between two variants, and lowered viewers then never got its last segment. The origins get the same requests in both cases, so a stand-in still comes after 20 to 30 s, unless push has said in its last playlist that it holds more. That is a comment, which every reader of playlists skips.
 
-**Test.** `Outages.OneThatBeginsBetweenTwoRenditions*` and `Outages.AVariantThatHasStopped*`.
+**Found next,** by the generator's new `uplink` setting (seed 36): long segments were not yet overdue when the filler was due, so the link counted as working. Under push, another upload must now have shown that. The wait can then last one segment.
+
+**Left.** If the encoder finishes the second variant only after the first one's playlist has left, and an outage of over 20 s begins in between, it gets a stand-in.
+
+**Test.** `Outages.OneThatBeginsBetweenTwoRenditions*`, `Outages.OfAnyLength*`, `Spooling.AnOutageBetweenTwoVariants*` and `Outages.AVariantThatHasStopped*`.

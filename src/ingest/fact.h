@@ -161,6 +161,7 @@ struct MediaPlaylist {
   std::vector<std::string> sources;
   Duration target_duration{};          // The packager's.
   std::uint64_t settings_version = 0;  // Of the channel's stored settings, as far as its origin had them.
+  bool sender_has_more = false;        // It has kMoreTag.
 
   Sequence next() const { return first + std::ssize(segments); }
   const ListedSegment& at(Sequence sequence) const { return segments[sequence - first]; }

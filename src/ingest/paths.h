@@ -15,6 +15,9 @@ inline constexpr std::string_view kPathPrefix = "/ingest/";
 inline constexpr std::string_view kPartsHeader = "Tidewave-Parts";
 // On the reply to a GET: the highest number of the source's runs.
 inline constexpr std::string_view kLastRunHeader = "Tidewave-Last-Run";
+// A comment in a media playlist whose sender holds uploads of the run's other renditions, and will deliver
+// them.
+inline constexpr std::string_view kMoreTag = "TIDEWAVE-MORE-FOLLOWS";
 
 // With its closing slash. Empty at the channel's root.
 constexpr std::string_view folder_of(std::string_view path) {

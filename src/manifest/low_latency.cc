@@ -133,6 +133,7 @@ FoundPart find_part(const Event& event, const View& view, Number number, std::si
     index = 0;
   }
   if (index < parts.size()) return {timeline::ObjectName::of(*source, number, parts[index].object)};
+  if (event.ended && number == end && index == 0) return {.follows_last = true};
   return number == end ? not_yet : FoundPart();
 }
 

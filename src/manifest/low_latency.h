@@ -40,7 +40,8 @@ PartName name_of_part(const Event& event, const View& view, Number number, std::
 
 struct FoundPart {
   std::optional<timeline::ObjectName> object;
-  bool may_come = false;  // If there is none.
+  bool may_come = false;      // If there is none.
+  bool follows_last = false;  // The event has ended, and this may have been its last hint.
 };
 FoundPart find_part(const Event& event, const View& view, Number number, std::size_t index);
 

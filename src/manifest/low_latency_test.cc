@@ -171,6 +171,18 @@ RC_GTEST_PROP(LowLatencyPlaylist, NeverGoesBackwardsOrChangesWhatItListedOrHinte
   if (const auto ended = match.attempt({EndEvent{}})) reader.read(*ended);
 }
 
+TEST(LowLatencyPlaylist, ItsLastHintIsToldFromOtherMissingParts) {
+  BroadcastWithParts match(false);
+  const View view{.low_latency = true};
+  const Number number = match.event().tracks[0]->next;
+  match.add_part(0, 500ms);
+  match.close(0);
+  EXPECT_FALSE(find_part(match.event(), view, number, 1).follows_last);
+  match.commit({EndEvent{}});
+  EXPECT_TRUE(find_part(match.event(), view, number, 1).follows_last);
+  EXPECT_FALSE(find_part(match.event(), view, number, 2).follows_last);
+}
+
 TEST(LowLatencyPlaylist, ListsNoPartOfAForbiddenLength) {
   for (const Duration length : {667ms, 300ms}) {
     BroadcastWithParts match(false);

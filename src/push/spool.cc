@@ -267,6 +267,13 @@ void Spool::send(Queue& queue, std::size_t origin) {
       std::ranges::find_if(upload.needs, [&](const File& file) { return !cursor.has.contains(file.path); });
   const File& file = lacking == upload.needs.end() ? upload.file : *lacking;
   Call call = call_for(queue.run, file);
+  // So that the origins wait for the other renditions, should the link fail just after this playlist.
+  const auto has_more = [&](const auto& each) {
+    const Queue& other = each.second;
+    return &other != &queue && other.run == queue.run && !other.items.empty() && !other.items.back().decided;
+  };
+  if (upload.kind == Kind::kMediaPlaylist && &file == &upload.file && std::ranges::any_of(queues_, has_more))
+    call.body = Bytes(fmt::format("{}\n#{}\n", file.body.view(), ingest::kMoreTag));
   const auto done = [this, &queue, origin, index, path = file.path](const Result<http::Response>& reply) {
     // A copy, as the reply ends the call that owns this function.
     on_reply(queue, origin, index, std::string(path), reply);

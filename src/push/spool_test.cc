@@ -64,6 +64,29 @@ TEST_F(Spooling, AnOutageWithARestartInItLosesNothing) {
   EXPECT_THAT(listed(), HasSubstr("s58 s59 | t0 t1"));
 }
 
+TEST_F(Spooling, AnOutageBetweenTwoVariantsLosesNeither) {
+  for (const std::size_t origin : {0, 1, 2})
+    trio.world.link(host, trio.host(origin)).request_bytes_per_second = 100'000;
+  put("master.m3u8",
+      "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nlow.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2\ntop.m3u8\n");
+  for (int number = 0; number < 3; ++number) {
+    wait(1800ms);
+    for (const std::string name : {"low", "top"}) {
+      const std::string file = fmt::format("{}{}.ts", name, number);
+      put(file, file + std::string(name == "low" ? 20'000 : 50'000, ' '));
+      list(number, {file}, "", name + ".m3u8");
+      wait(100ms);
+    }
+  }
+  ASSERT_TRUE(trio.world.run_until([&] { return event().tracks[0]->next == 3; }, 2s));
+  cut_off_all();
+  wait(1min);
+  ASSERT_EQ(listed(1), "top0.ts top1.ts");
+  trio.world.heal();
+  EXPECT_TRUE(drain());
+  EXPECT_EQ(listed(1), "top0.ts top1.ts top2.ts");
+}
+
 TEST_F(Spooling, ALongerOutageDropsTheOldestButNotTheInitSegmentOrMaster) {
   cut_off_all();
   put("init.mp4", "i");

@@ -130,6 +130,9 @@ void deliver(Broadcast& broadcast);
 // The length of a run's segments of one kind.
 Duration usual_length(const Plan& plan, const Run& run, char kind);
 
+// Whether the run makes the rendition.
+bool makes(const Broadcast& broadcast, const Run& run, const std::string& rendition);
+
 // The first clause of the ingest contract that the requests break, or 0.
 int broken_clause(const Broadcast& broadcast);
 

@@ -89,7 +89,8 @@ class Delivery {
     if (at < plan_.calm() && roll.percent(network_.loss)) return std::nullopt;
     if (at < plan_.calm() && roll.percent(network_.hold)) done += roll.between(200ms, 8s);
     if (network_.fault == Fault::kOutage) return through_outages(roll, origin, done);
-    if (fault == faults_.end() || (origin != weak_ && network_.fault != Fault::kStall))
+    if (fault == faults_.end() || network_.fault == Fault::kUplink ||
+        (origin != weak_ && network_.fault != Fault::kStall))
       return Trip{done, done};
     if (network_.fault == Fault::kFreeze)
       return Trip{done, std::max(done, fault->to + roll.between(0s, 50ms))};
@@ -109,6 +110,16 @@ class Delivery {
     return Trip{done, done};
   }
 
+  // When the uplink takes the upload.
+  Duration departure(const Upload& upload) const {
+    Duration at = upload.ready;
+    if (network_.fault != Fault::kUplink || upload.run->source != "main") return at;
+    for (const Interval& cut : faults_) {
+      if (at >= cut.from) at = std::max(at, cut.to + (at - cut.from) / 2);
+    }
+    return at;
+  }
+
   std::string label_of(const Run& run) const {
     const Run& first = broadcast_.runs.front();
     if (plan_.is_numbered())
@@ -120,7 +131,8 @@ class Delivery {
   void send(Lane& lane, const Upload& upload) {
     if (upload.ready >= upload.run->death) return;
     const Duration death = plan_.naming == Naming::kPush ? kNever : upload.run->death;
-    const Duration first = std::max(lane.free, upload.ready + (upload.ready < plan_.calm() ? lane.lag : 0s));
+    const Duration first =
+        std::max(lane.free, departure(upload) + (upload.ready < plan_.calm() ? lane.lag : 0s));
     for (Duration at = first; at < death; at += kTimeout) {
       if (plan_.has(kRoaming)) lane.origin = lane.roll.below(3);
       const bool opened_early = upload.opened && at <= upload.ready + 200ms && plan_.naming != Naming::kPush;

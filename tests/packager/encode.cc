@@ -162,6 +162,10 @@ class Encoders {
 
   void encode(const Run& run, std::size_t lane) {
     const std::string& name = broadcast_.renditions[lane];
+    if (!makes(broadcast_, run, name)) return;
+    Dice cues = plan_.dice("cues");
+    const Duration last_cue = has(kRareCues) && name[0] == 's' ? cues.between(0s, 25s) : kNever;
+    const Interval no_cues{last_cue, last_cue + cues.between(5s, 50s)};
     Dice roll = plan_.dice("timing", run.id, lane);
     const Duration delay = has(kDelays) ? plan_.dice("delay", 0, lane).between(0s, 1500ms) : 0s;
     const Duration joins = is_chosen(kJoin, lane) ? plan_.dice("joins").between(5s, 50s) : 0s;
@@ -190,7 +194,8 @@ class Encoders {
           gaps, [&](const Interval& gap) { return gap.from <= segment.start && segment.end <= gap.to; });
       if (has_begun) lag = std::min(most_lag, lag + std::min<Duration>(segment.length() / 4, 1s));
       // A process that ends sends at once what it still has.
-      const Duration due = segment.end + delay + lag + roll.between(10ms, 70ms);
+      const Duration due =
+          (no_cues.has(segment.end) ? no_cues.to : segment.end) + delay + lag + roll.between(10ms, 70ms);
       segment.sent = sent = std::max(sent + 30ms, run.ends ? std::min(due, run.stop + 100ms + delay) : due);
       segment.is_skipped =
           roll.percent(6) && has(kLoss) && name == broadcast_.renditions.back() && !segment.is_last;
@@ -199,6 +204,7 @@ class Encoders {
       segment.begins_list = !std::exchange(has_begun, !is_away);
       // One that returns while it lags has been replaced already.
       segment.is_owed = !run.intrudes && (segment.end <= leaves || most_lag == 0s);
+      segment.is_owed &= !no_cues.has(segment.end);
       if (!is_away) broadcast_.segments.push_back(segment);
       if (segment.is_last) break;
     }
@@ -217,6 +223,12 @@ Duration usual_length(const Plan& plan, const Run& run, char kind) {
   const auto audio = roll.among<Duration>({1s, 1920ms, 2s, 3s, 4s, 6s});
   if (kind == 's') return roll.among<Duration>({video, 2s, 4s, 6s, 10s});
   return kind == 'a' && plan.has(kAudioCuts) ? audio : video;
+}
+
+bool makes(const Broadcast& broadcast, const Run& run, const std::string& rendition) {
+  const Plan& plan = broadcast.plan;
+  return !plan.has(kLadders) || rendition != std::ranges::max(broadcast.renditions) ||
+         plan.dice("rungs", run.id).percent(50);
 }
 
 void encode(Broadcast& broadcast) {

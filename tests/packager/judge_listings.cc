@@ -35,6 +35,8 @@ class ListingJudge {
       for (const auto& [other_name, other] : tracks) {
         if (name[0] == 'v' && name < other_name) judge_variants(track->listing, other->listing, event);
       }
+      if (plan_.has(kLadders) && name[0] == 'v' && tracks.contains("v0"))
+        judge_stand_ins(track->listing, tracks.at("v0")->listing);
       judge_offer(event, name, *track);
     }
     judge_gaps(event);
@@ -80,7 +82,8 @@ class ListingJudge {
     // A source that lags cannot be told from one that does not, so this goes by when it sent.
     const Request* playlist = evidence_.first_playlist(segment);
     if (before.run->source != segment.run->source && segment.kind() == 'v' && playlist != nullptr &&
-        playlist->sent < before.end - std::max<Duration>({2s, before.length(), segment.length()}))
+        (plan_.network.fault == Network::Fault::kUplink ? segment.sent : playlist->sent) <
+            before.end - std::max<Duration>({2s, before.length(), segment.length()}))
       add(kWrong, "stale-takeover", entry, &last);
   }
 
@@ -177,6 +180,15 @@ class ListingJudge {
       add(kFlaw, "uneven-end", listing.back(), &other.back());
   }
 
+  // Players stay on a variant that a run has dropped.
+  void judge_stand_ins(const Listing& listing, const Listing& video) {
+    for (const Entry& entry : listing) {
+      const Entry* beside = entry_at(video, entry.number);
+      if (entry.bytes.empty() && beside != nullptr && !beside->bytes.empty())
+        add(kWrong, "stranded", entry, beside);
+    }
+  }
+
   // A time that no track has is left out, behind a discontinuity, so that nobody waits through it.
   void judge_gaps(const SeenEvent& event) {
     if (plan_.has(kAudioCuts) || plan_.has(kSubtitles) || plan_.has(kGaps) || event.tracks.empty()) return;
@@ -194,9 +206,12 @@ class ListingJudge {
     if (track.is_offered) return;
     const Entry& last =
         *std::find_if(track.listing.rbegin(), track.listing.rend(), std::mem_fn(&Entry::segment));
+    const bool is_dropped = std::ranges::any_of(broadcast_.runs, [&](const Run& run) {
+      return run.stop > last.segment->start && !makes(broadcast_, run, name);
+    });
     const auto is_its_master = [&](const Request& request) {
       return request.upload->path == "master.m3u8" && request.upload->run == last.segment->run &&
-             request.came < last.added + 1s;
+             !is_dropped && request.came < last.added + 1s;
     };
     if (std::ranges::any_of(broadcast_.requests, is_its_master) ||
         (broadcast_.renditions.size() == 1 && last.added > track.listing.front().added + 8s))

@@ -60,7 +60,10 @@ void judge_losses(const Trial& trial, const Evidence& evidence, Findings& findin
   const std::vector<Airtime> airtimes = airtimes_of(trial);
   for (const Segment& segment : broadcast.segments) {
     const Duration came = evidence.came_whole(segment);
-    if (!segment.is_owed || segment.gap || came >= std::max(segment.end + 2s, segment.sent + 1s)) continue;
+    const bool is_late = came >= std::max(segment.end + 2s, segment.sent + 1s);
+    const bool is_in_backlog =
+        broadcast.plan.network.fault == Network::Fault::kUplink && !has_backup && came != kNever;
+    if (!segment.is_owed || segment.gap || (is_late && !is_in_backlog)) continue;
     const auto covers = [&](const Airtime& airtime) { return airtime.covers(segment, came); };
     if (has_backup && std::ranges::none_of(airtimes, covers) && !is_alone(broadcast, segment)) continue;
     ++findings.due;

@@ -27,8 +27,10 @@ class Packagers {
   void package() {
     for (const Run& run : broadcast_.runs) {
       if (manner_.master == Manner::Master::kFirst)
-        add(run, broadcast_.renditions.size(), run.start, "master.m3u8", master());
-      for (std::size_t lane = 0; lane < broadcast_.renditions.size(); ++lane) package(run, lane);
+        add(run, broadcast_.renditions.size(), run.start, "master.m3u8", master(run));
+      for (std::size_t lane = 0; lane < broadcast_.renditions.size(); ++lane) {
+        if (makes(broadcast_, run, broadcast_.renditions[lane])) package(run, lane);
+      }
     }
   }
 
@@ -45,6 +47,10 @@ class Packagers {
   };
 
   bool has(Feature feature) const { return plan_.has(feature); }
+
+  Duration clock_error(const Run& run) const {
+    return has(kClocks) && run.source == "backup" ? plan_.dice("clock error").between(-1500ms, 1500ms) : 0s;
+  }
 
   Upload& add(const Run& run, std::size_t lane, Duration ready, std::string path, std::string body) {
     return broadcast_.uploads.emplace_back(Upload{&run, lane, ready, std::move(path), std::move(body)});
@@ -67,9 +73,10 @@ class Packagers {
     upload.origins = output.origins;
   }
 
-  std::string master() const {
+  std::string master(const Run& run) const {
     std::string text = "#EXTM3U\n";
     for (const std::string& name : broadcast_.renditions) {
+      if (!makes(broadcast_, run, name)) continue;
       if (name[0] == 'v') {
         text += fmt::format("#EXT-X-STREAM-INF:BANDWIDTH={}000{}{}\n{}\n", name[1] - '0' + 1,
                             has(kAudio) ? ",AUDIO=\"a\"" : "", has(kSubtitles) ? ",SUBTITLES=\"s\"" : "",
@@ -103,7 +110,9 @@ class Packagers {
             "#EXT-X-KEY:METHOD={},URI=\"{}\"{}\n", files_.key_method(), uri_of(each->key),
             std::cmp_equal(each->iv, each->sequence) ? "" : fmt::format(",IV=0x{:032X}", each->iv));
       }
-      if (has(kDates)) text += fmt::format("#EXT-X-PROGRAM-DATE-TIME:{}\n", date_text(each->start));
+      if (has(kDates))
+        text +=
+            fmt::format("#EXT-X-PROGRAM-DATE-TIME:{}\n", date_text(each->start + clock_error(*each->run)));
       for (const std::string& line : {each->range, each->cue}) text += line.empty() ? "" : line + '\n';
       text += fmt::format("{}#EXTINF:{:.6f},\n{}\n", each->gap ? "#EXT-X-GAP\n" : "",
                           to_seconds(each->length()), uri_of(each->file));
@@ -117,8 +126,9 @@ class Packagers {
     segment.cue = fmt::format("#EXT-X-CUE-{}:{}", segment.is_ad() ? "OUT" : "IN",
                               segment.run->id * 100 + segment.piece);
     if (!segment.is_ad() || !has(kDates)) return;
-    segment.range = fmt::format("#EXT-X-DATERANGE:ID=\"r{}-{}\",START-DATE=\"{}\",DURATION=5",
-                                segment.run->id, segment.piece, date_text(segment.piece_start));
+    segment.range =
+        fmt::format("#EXT-X-DATERANGE:ID=\"r{}-{}\",START-DATE=\"{}\",DURATION=5", segment.run->id,
+                    segment.piece, date_text(segment.piece_start + clock_error(*segment.run)));
   }
 
   // ffmpeg's hls muxer opens the request as it starts, and ends it with the first segment.
@@ -170,7 +180,7 @@ class Packagers {
     const bool is_masters_turn = manner_.master == Manner::Master::kEveryTime ||
                                  (manner_.master == Manner::Master::kEveryFifth && segment.index % 5 == 0);
     if (output.lane == 0 && is_masters_turn)
-      add(output.run, 0, segment.sent + 1ms, "master.m3u8", master()).origins = output.origins;
+      add(output.run, 0, segment.sent + 1ms, "master.m3u8", master(output.run)).origins = output.origins;
   }
 
   // As when ffmpeg's tee opens an output anew: the media goes on, in other bytes and under earlier numbers.

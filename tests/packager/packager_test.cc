@@ -184,6 +184,10 @@ constexpr auto kFixedCases = std::to_array<FixedCase>({
      "subtitles outlast an ad's period that a takeover has ended"},
     {Naming::kNumbered, "all_at_once", 47000256, "undated subtitles resume at an ad's tag, after the ad"},
     {Naming::kNumbered, "one_cut", 47000149, "a stand-in's date range has been handed to another source"},
+    {Naming::kPush, "uplink", 36, "an outage begins between renditions whose segments are long"},
+    {Naming::kPush, "uplink", 78, "a main's first video comes in a backlog"},
+    {Naming::kPush, "ladders", 357, "a switch brings a dropped variant back before its last stand-in"},
+    {Naming::kPush, "rare_cues", 112, "late subtitles overlap their gaps"},
     {Naming::kNumbered, "replays", 11000462, "an ad that came in copies has expired"},
     {Naming::kNumbered, "storm", 13001629, "an event begins at a tag, and audio joins from before it"},
     {Naming::kNumbered, "joiners", 13001852, "subtitles are as long as one short segment of the audio"},
@@ -276,6 +280,11 @@ constexpr auto kFixedCases = std::to_array<FixedCase>({
     {Naming::kNewNames, "proxy", 21000040, "a playlist that a proxy has held is blamed on another encoder"},
     {Naming::kReusedNames, "divergence", 21000053, "a diverged copy's playlist comes on a closed connection"},
 });
+
+TEST(BroadcastsThatWentWrong, NumberAJoinerByItsLadder) {
+  EXPECT_FALSE(
+      findings_of({33, Naming::kNumbered, setting_named("storm")}).examples.contains("flaw:misaligned"));
+}
 
 TEST(BroadcastsThatWentWrong, HaveNoFinding) {
   for (const auto& [naming, setting, seed, what] : kFixedCases) {

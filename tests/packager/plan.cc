@@ -23,7 +23,8 @@ constexpr auto kFeatureNames = std::to_array<std::string_view>(
      "epoch",       "append",     "read-back",   "copies",       "prft",         "roaming",
      "pool",        "retries",    "persistent",  "jitter",       "overtaking",   "late-files",
      "early-files", "reloads",    "ceiling",     "expiry",       "no-retention", "operator-ends",
-     "divergence",  "ring",       "replacement", "intruder"});
+     "divergence",  "ring",       "replacement", "intruder",     "ladders",      "rare-cues",
+     "clocks"});
 static_assert(kFeatureNames.size() == kFeatureCount);
 
 std::span<const Manner> manners() {
@@ -72,6 +73,11 @@ Setting rough(std::string_view name, const Network& network, const List& always 
                     kDates,    kEnds,     kEnds,    kNoSource,   kEpoch,     kAppend,
                     kCopies,   kRoaming,  kRetries, kPersistent, kOvertaking};
   return {name, always + List{kCrashes, kJitter}, any + sometimes, network, 40s, Setting::Topic::kFaults};
+}
+
+Setting over_narrow_uplink(Setting setting) {
+  setting.network.fault = Fault::kUplink;
+  return setting;
 }
 
 Setting breach(Setting setting) {
@@ -129,6 +135,9 @@ std::span<const Setting> settings() {
       varied("all_at_once", {kDates},
              cuts + List{kUneven, kAds, kShortPieces, kGaps, kDelays, kLag, kJoin, kLeave, kLoss, kRestarts,
                          kBackup, kSwitches, kEnds, kRunLengths, kReturn, kOwnNumbers}),
+      varied("ladders", {kVariants, kRestarts, kLadders}, cuts + List{kAds, kBackup, kSwitches, kClocks}),
+      varied("rare_cues", {kSubtitles, kRareCues}, {kAudioCuts, kUneven, kDelays}),
+      over_narrow_uplink(varied("uplink", {}, cuts + List{kDelays, kAds, kUneven, kBackup, kClocks})),
       rough("crashes", {}),
       rough("read_back", {}, {kReadBack}),
       rough("frozen", {.fault = Fault::kFreeze, .loss = 5, .lags = true}),
@@ -157,7 +166,9 @@ const Setting& setting_named(std::string_view name) {
 }
 
 bool suits(Naming naming, const Setting& setting) {
-  return !overlap(setting.always, impossible_with(naming));
+  // Only push keeps a backlog.
+  return !overlap(setting.always, impossible_with(naming)) &&
+         (setting.network.fault != Fault::kUplink || naming == Naming::kPush);
 }
 
 Plan::Plan(std::uint64_t seed, Naming naming, const Setting& setting)
@@ -173,6 +184,7 @@ Plan::Plan(std::uint64_t seed, Naming naming, const Setting& setting)
   if (naming == Naming::kPush) features.set(kRetries);
   if (has(kCopies)) features.reset(kRoaming);
   if (has(kRoaming)) features.reset(kPersistent);
+  if (has(kRareCues)) features.reset(kExpiry);  // No viewer can see a backlog that outlasts the window.
   if (has(kPool)) features.reset(kNoSource);
   if (has(kReadBack)) features.set(kAppend);
   if (has(kAppend)) features.reset(kEpoch);

@@ -82,6 +82,10 @@ enum Feature : std::uint8_t {
   kRing,         // Segment names go round.
   kReplacement,  // Keys and init segments are replaced under one name.
   kIntruder,     // A second encoder has the same URL and address.
+  // Later ones. A feature's number seeds its choices, so they come last.
+  kLadders,   // A run may lack the top variant, in its master too.
+  kRareCues,  // Subtitles pause for up to 50 s, and then come in a backlog.
+  kClocks,    // The backup's clock is up to 1.5 s off.
   kFeatureCount
 };
 using Features = std::bitset<kFeatureCount>;
@@ -106,10 +110,12 @@ struct Manner {
 
 // What goes wrong between a packager and the origins.
 struct Network {
-  enum class Fault : std::uint8_t { kNone, kFreeze, kLink, kStall, kOutage, kRestart };
+  enum class Fault : std::uint8_t { kNone, kFreeze, kLink, kStall, kOutage, kRestart, kUplink };
   enum class Proxy : std::uint8_t { kNone, kDeclared, kHidden };
 
-  Fault fault = Fault::kNone;  // Of one origin, but a stall and an outage are of all.
+  // Of one origin, but a stall and an outage are of all. The main's uplink is cut, and then carries its
+  // backlog at twice real time.
+  Fault fault = Fault::kNone;
   int loss = 0;                // In percent of requests.
   int hold = 0;                // Likewise, those that are held up for seconds.
   bool lags = false;           // One copy may be sent seconds late.

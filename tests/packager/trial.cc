@@ -28,6 +28,7 @@ class Trial::Player {
     rig_.publisher.decides_twice = plan_.seed % 4 == 0;
     ingest::ChannelSettings& channel = rig_.settings.defaults;
     channel.operator_ends = plan_.has(kOperatorEnds);
+    if (plan_.network.fault == Network::Fault::kUplink) channel.sources = {"main", "backup"};
     if (plan_.has(kExpiry)) {
       channel.live_window = 12s;
       channel.rewind_window = channel.retention = kShortRetention;

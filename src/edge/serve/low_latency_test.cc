@@ -151,6 +151,15 @@ TEST_F(LowLatency, AnEdgeWithEveryClockFrozenDoesNotGoBackwards) {
   }
 }
 
+TEST_F(LowLatency, TheLastHintOfAnEventGetsAPartWithNoMedia) {
+  begin();
+  const auto hinted = ask(beside(join(kLowLatency), "p1-1.1.m4s"));
+  close_segment();
+  shield.commit({timeline::EndEvent{}});
+  world.run_for(1s);
+  EXPECT_EQ(body(hinted), std::string("\0\0\0\10free", 8));
+}
+
 TEST_F(LowLatency, ACeilingBeginsWithTheNextSegmentWhoseInitSegmentStandsBeforeTheHint) {
   begin();
   const std::string playlist = join(kLowLatency);

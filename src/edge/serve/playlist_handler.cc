@@ -113,6 +113,11 @@ bool PlaylistHandler::find_part(PendingRequest& pending, Instant now) {
     return true;
   }
 
+  if (found.follows_last) {
+    // Shaka Player takes a 404 for a fatal error, and never reaches the end.
+    context_.answer(pending, empty_part_reply());
+    return false;
+  }
   const bool is_next = found.may_come && version && number <= version->next + 1;
   if (is_next && now < end_of_blocking(pending, *event)) {
     Playlist& playlist = playlists_[id];

@@ -50,6 +50,11 @@ std::optional<http::Response> reply_unless_reading(const http::Request& request)
   return error_reply(405, "an edge takes GET, HEAD and OPTIONS", "Allow: GET, HEAD, OPTIONS\r\n");
 }
 
+http::Response empty_part_reply() {
+  return {200, Bytes(fmt::format("{}{}Content-Type: video/mp4\r\n", kCorsHeaders, kNoStoreHeader)),
+          Bytes(std::string("\0\0\0\10free", 8))};
+}
+
 http::Response preflight_reply() {
   return {204, Bytes(fmt::format("{}{}Access-Control-Allow-Methods: GET, HEAD, OPTIONS\r\n"
                                  "Access-Control-Max-Age: 86400\r\nAllow: GET, HEAD, OPTIONS\r\n",

@@ -26,6 +26,8 @@ http::Response error_reply(int status, std::string_view message, std::string_vie
 // The answer to any method but GET and HEAD.
 std::optional<http::Response> reply_unless_reading(const http::Request& request);
 http::Response preflight_reply();
+// An MP4 box that holds no media.
+http::Response empty_part_reply();
 // For a name that is no stored object: a gap's filler, or else 404.
 http::Response absent_reply(const timeline::Event* event, const timeline::ObjectName& name);
 // For a text that only one request will get.

@@ -333,7 +333,8 @@ Result<MediaPlaylist> read_media_playlist(std::string_view text, const Source& s
                            .segments = std::move(segments),
                            .ended = parsed->ended,
                            .is_making = is_making,
-                           .target_duration = parsed->target_duration};
+                           .target_duration = parsed->target_duration,
+                           .sender_has_more = hls::has_tag(text, kMoreTag)};
     apply_settings(playlist, settings);
     return playlist;
   });

@@ -107,10 +107,11 @@ class Wait {
   }
 
   // Whether its sender would bring it after an outage of any length, as no restart can come in its place.
-  // A stand-in cannot wait for that, as viewers need it if the encoder has died.
+  // Viewers need a stand-in if the encoder has died, so that waits only if the sender has said that it has
+  // more.
   bool may_be_in_backlog() const {
     return context_.program.air == period_.run && context_.air()->start.is_one_process && !has_stopped() &&
-           !lender_for(context_, spot_);
+           (context_.air()->sender_has_more || !lender_for(context_, spot_));
   }
 
   // Whether it has missed its last slot too, and sent nothing since.
@@ -127,6 +128,12 @@ class Wait {
     });
   }
 
+  bool has_sent_since(StreamClock time) const {
+    return std::ranges::any_of(context_.state.feeds.at(period_.run), [&](const auto& each) {
+      return each.second.ended || each.second.fed >= time;
+    });
+  }
+
   StreamClock deadline(StreamClock listed, StreamClock needed) const {
     const std::optional<Mark> newest = feed_ == nullptr ? std::nullopt : newest_mark(*feed_);
     const bool is_coming =
@@ -135,8 +142,9 @@ class Wait {
     if (twin_ == nullptr && !later_ && has_sibling_behind()) return kNever;
     if (const RunId air = context_.program.air; air != period_.run) {
       // A source that has given way may live on, and still bring this segment.
-      const bool may_come =
-          is_coming && context_.state.runs.at(period_.run).start.source != context_.program.air_source;
+      const bool may_live = context_.state.runs.at(period_.run).start.source != context_.program.air_source;
+      const bool may_come = is_coming && may_live;
+      if (may_live && feed_ == nullptr && !has_lender && !context_.reached(lender_due())) return lender_due();
       if (has_later_run()) return may_come ? next_due(*feed_) + kSilence : kLongAgo;
       return std::max(listed, is_coming ? next_due(*feed_) : kLongAgo) + kPatience;
     }
@@ -156,10 +164,25 @@ class Wait {
     const Duration length = std::max(has_lender ? feed_->target : feed_->promised, spot_.duration);
     // While all of the run is overdue, it is the link that has failed, and this segment may wait behind it.
     const StreamClock due = std::max({needed, feed_->fed + length, context_.air()->steady_since}) + kPatience;
-    if (has_stopped() || goes_on_until(due)) return due;
+    // Long segments are not overdue by then, so a sender that loses nothing must show that its link works.
+    const bool link_works = goes_on_until(due) && (!context_.air()->start.is_one_process ||
+                                                   has_sent_since(due - kPatience + kDoubt));
+    if (has_stopped() || link_works) return due;
     // If it was not due with the others', the encoder may as well have died before it.
     const bool was_made = feed_->fed + spot_.duration <= needed + kTolerance;
     return was_made || may_be_in_backlog() ? kNever : std::max(due, needed + 2 * kLongestAwaited);
+  }
+
+  // By when a variant of its ladder should have brought this time.
+  StreamClock lender_due() const {
+    StreamClock due = kLongAgo;
+    for (const auto& [path, feed] : context_.state.feeds.at(period_.run)) {
+      const std::optional<Mark> newest = newest_mark(feed);
+      if (newest && !feed.ended && agree(newest->end(), spot_.start) &&
+          share_ladder(context_, period_.run, spot_.path, path))
+        due = std::max(due, next_due(feed) + kSilence);
+    }
+    return due;
   }
 
   // Whether a run that has since gone on air has something for the track.
@@ -249,12 +272,13 @@ const Slot* twin_of(const Context& context, std::string_view path, const Period&
   return best;
 }
 
-bool is_listed_elsewhere(const Context& context, const Period& period, Duration from, Duration to) {
+bool is_listed_elsewhere(const Context& context, const Period& period, Duration from, Duration to,
+                         StreamClock by) {
   bool is_listed = false;
   for (const auto& [path, track] : context.program.tracks) {
     for_each_media(context.slots(track), period, from, [&](const Slot& slot) {
       const Duration shared = std::min(end_of(slot), to) - std::max(slot.placement.start, from);
-      is_listed |= shared > std::min(slot.duration, to - from) / 2;
+      is_listed |= slot.added <= by && shared > std::min(slot.duration, to - from) / 2;
     });
   }
   return is_listed;

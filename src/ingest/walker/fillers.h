@@ -11,8 +11,9 @@ Duration usual_length(const Context& context, std::string_view path, const Feed*
 // The slot that another track of its family has at the track's next number, if that begins at `reach`.
 const Slot* twin_of(const Context& context, std::string_view path, const Period& period, Duration reach);
 
-// Whether some track has listed media of the period between these times.
-bool is_listed_elsewhere(const Context& context, const Period& period, Duration from, Duration to);
+// Whether some track has listed media of the period between these times, and did so `by` then.
+bool is_listed_elsewhere(const Context& context, const Period& period, Duration from, Duration to,
+                         StreamClock by = kNever);
 
 // Whether a track began the period with a segment of this length. Numbers must then stay level with it.
 bool is_cut_like_first(const Context& context, const Period& period, const Mark& mark);

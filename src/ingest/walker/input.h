@@ -65,6 +65,7 @@ struct Listing {
   bool begins_run = false;   // Its first entry is as early as the run's first, whatever their numbers.
   timeline::StreamClock came =
       timeline::StreamClock::max();  // When it reached an origin, if that was before now.
+  bool sender_has_more = false;      // As in MediaPlaylist.
 
   Sequence next() const { return first + std::ssize(entries); }
 };

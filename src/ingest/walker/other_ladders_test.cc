@@ -1,6 +1,7 @@
 // Players read a master once, so they must get a whole one, and be served when a later run has another.
 #include <gmock/gmock.h>
 
+#include "support/known_issue.h"
 #include "support/scripted_runs.h"
 
 namespace tidewave::ingest {
@@ -48,6 +49,8 @@ TEST_F(OtherLadder, ThatDropsALanguageOrSubtitlesKeepsTheEvent) {
   play("main.2", 7, {{"v", "2*15"}, {"a1", "2*15"}});
   finish();
   EXPECT_EQ(events(), 1);
+  EXPECT_KNOWN_ISSUE("dropped-rendition", listing("a2"), Not(HasSubstr("gap")),
+                     HasSubstr("main.1:a2:4 | gap"));
 }
 
 class FirstMaster : public testing::Test, public ScriptedRuns {
@@ -68,6 +71,13 @@ TEST_F(FirstMaster, HasAllVariantsOfLongGops) {
     EXPECT_EQ(variants_offered_first(), 2) << channel;
     finish();
   }
+}
+
+TEST_F(FirstMaster, IsMadeForSeveralUnreadablePlaylists) {
+  has_media = false;
+  master = "";
+  play("main.1", 0, {{"v1", "2*15"}, {"v2", "2*15"}});
+  EXPECT_KNOWN_ISSUE("event-never-offered", variants_offered_first(), 2U, 0U);
 }
 
 TEST_F(FirstMaster, OfShakaPackagerWaitsForTheVideoOfAFeedThatRuns) {

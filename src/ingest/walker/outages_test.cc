@@ -1,6 +1,7 @@
 // Holes in an encoder's feed, outages of its uplink, and the backlogs and takeovers that follow them.
 #include <gmock/gmock.h>
 
+#include "support/known_issue.h"
 #include "support/scripted_runs.h"
 
 namespace tidewave::ingest {
@@ -50,10 +51,29 @@ TEST_F(Outages, OneThatBeginsBetweenTwoRenditionsLosesNothing) {
             {.name = "v2", .lengths = "2*45", .delay = 0.4, .held = {7, back + behind}}});
       finish();
       EXPECT_THAT(listing("a2"), HasSubstr("main.2:a2:4 main.2:a2:6 main.2:a2:8")) << channel;
-      if (length > 20) continue;
+      if (length > 20) {
+        EXPECT_KNOWN_ISSUE("outage-between-variants", listing("v2"), HasSubstr("main.2:v2:4 main.2:v2:6 "),
+                           HasSubstr("main.2:v2:4 main.2:v1:6 main.2:v2:8"));
+        continue;
+      }
       EXPECT_THAT(listing("v2"), HasSubstr("main.2:v2:4 main.2:v2:6 main.2:v2:8")) << channel;
     }
   }
+}
+
+TEST_F(Outages, OfAnyLengthLoseNoVariantThatTheSenderSaysItHolds) {
+  broadcast({{.rig = this, .name = "v1", .label = "@main.1"}}, 0, 1);
+  put("master.m3u8",
+      "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nv1.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2\nv2.m3u8\n", 0,
+      "@main.2");
+  Encoder low{.rig = this, .name = "v1", .content = "low", .label = "@main.2"};
+  const Encoder high{.rig = this, .name = "v2", .content = "high", .label = "@main.2"};
+  broadcast({low, high}, 0, 3);
+  low.head = "#TIDEWAVE-MORE-FOLLOWS\n";
+  broadcast({low}, 3, 4);
+  wait(4min);
+  EXPECT_EQ(high.push(3), 200);
+  EXPECT_THAT(listed(1), EndsWith("high2 high3"));
 }
 
 TEST_F(Outages, AVariantThatHasStoppedGetsItsLastStandInThoughTheEncoderPauses) {

@@ -48,8 +48,8 @@ struct Joining {
   Duration shortfall{};
 };
 
-// The number of the slot that covers the spot, or will. Tracks that are cut alike count first, then its
-// ladder.
+// The number of the slot that covers the spot, or will. Its ladder counts first, then tracks that are
+// cut alike.
 Joining joining_at(const Context& context, const Spot& spot) {
   const Duration length = std::max(spot.duration, kTolerance);
   // An event's first track leaves room for the segments that it has lost, which another may have.
@@ -79,7 +79,7 @@ Joining joining_at(const Context& context, const Spot& spot) {
       is_alike = agree(beyond, between * length) &&
                  (agree(slot.duration, spot.duration) || (between == 0 && is_sibling));
     }
-    const std::tuple rank(is_alike, is_sibling, context.role(spot.period.run, path).is_main);
+    const std::tuple rank(is_sibling, is_alike, context.role(spot.period.run, path).is_main);
     if (rank <= best_rank) continue;
     best_rank = rank;
     // Its ladder has no slot for that time, and has gone on beyond a discontinuity.

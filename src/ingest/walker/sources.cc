@@ -49,13 +49,17 @@ Duration closing_edge(const Context& context) {
   return std::max(edge, variants + (owed + length / 2 + kTolerance) / length * length);
 }
 
-// Whether the feed's newest entry came about its own length after the one before.
-bool keeps_real_time(const Feed& feed) {
+// How much more than its own length the feed's newest entry came after the one before.
+Duration lateness(const Feed& feed) {
   const auto newest = feed.pending.rbegin();
-  if (feed.pending.size() == 1 && !feed.done) return true;
+  if (feed.pending.size() == 1 && !feed.done) return 0s;
   const StreamClock before =
       feed.pending.size() > 1 ? std::next(newest)->second.since : feed.done.value_or(Mark{}).made;
-  const Duration late = newest->second.since - before - newest->second.entry.duration;
+  return newest->second.since - before - newest->second.entry.duration;
+}
+
+bool keeps_real_time(const Feed& feed) {
+  const Duration late = lateness(feed);
   return -kOnTime <= late && late <= kSilence;
 }
 
@@ -73,10 +77,12 @@ StreamClock made_at(const Feed& feed, const Mark& mark) {
   return due + kSilence < mark.made ? due : mark.made;
 }
 
-// Whether the feed's newest entry was overdue when it came.
+// Whether the feed's newest entry was overdue when it came, or came so early that the one before must have
+// been.
 bool is_catching_up(const Feed& feed) {
   if (feed.pending.empty()) return false;
   const auto& [sequence, newest] = *feed.pending.rbegin();
+  if (lateness(feed) < -std::max(kOnTime, newest.entry.duration / 3)) return true;
   return newest.start && made_at(feed, mark_of(sequence, newest)) < newest.made;
 }
 
@@ -193,7 +199,8 @@ class Chooser {
   Run* preferred() const {
     for (Run* run : candidates_) {
       if (rank_of(*run) >= rank_of(*air_)) break;
-      const bool is_proven = rank_of(*run) < 0 || context_.now() >= run->steady_since + kProbation;
+      const bool is_proven =
+          rank_of(*run) < 0 || context_.now() >= std::max(run->steady_since, run->caught_up) + kProbation;
       if (is_proven && !has_successor(*run) && !context_.reached(alive_until(state_, *run))) return run;
     }
     return nullptr;
@@ -380,7 +387,7 @@ StreamClock alive_until(const State& state, const Run& run) {
 void note_backlog(const Context& context, Run& run) {
   for (const auto& [path, feed] : context.state.feeds.at(run.start.id)) {
     if (is_catching_up(feed) && context.role(run.start.id, path).is_main)
-      run.steady_since = std::max(run.steady_since, feed.fed);
+      run.caught_up = std::max(run.caught_up, feed.fed);
   }
 }
 

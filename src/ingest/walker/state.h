@@ -100,11 +100,13 @@ struct Run {
   std::optional<Duration> ended_at;  // In run time, if an event ended while it was on air.
   StreamClock steady_since{};        // Its variants have not been overdue since then,
   Duration was_overdue{};            // and were overdue by so much until then.
+  bool sender_has_more = false;      // As in the last Listing that had a new entry.
+  StreamClock caught_up = kLongAgo;  // When it last sent part of a backlog while it stood by.
 
   bool operator==(const Run&) const = default;
 
   TIDEWAVE_TAGS(Run, (1, start), (2, rules), (3, heard), (4, first), (5, turn), (6, bar), (7, steady_since),
-                (8, was_overdue), (9, edit_offset), (10, ended_at));
+                (8, was_overdue), (9, edit_offset), (10, ended_at), (11, sender_has_more), (12, caught_up));
 };
 
 struct Period {

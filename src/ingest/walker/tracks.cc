@@ -119,7 +119,9 @@ class Cursor {
     // borne only for a segment that was long, and not late.
     if (!is_at_start_ && context_.slots(*track_).newest().kind == Slot::Kind::kGap &&
         mark.start + 2 * kTolerance < reach_ &&
-        is_listed_elsewhere(context_, *period_, mark.end(), mark.end() + mark.duration))
+        (is_listed_elsewhere(context_, *period_, mark.end(), mark.end() + mark.duration) ||
+         is_listed_elsewhere(context_, *period_, mark.end() - 2 * kTolerance, mark.end(),
+                             front()->since - kPatience)))
       return true;
     if (is_replaced_by_takeover()) return true;
     if (!is_at_start_ || period_->cause == Cause::kTag) return mark.middle() < reach_;

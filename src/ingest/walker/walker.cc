@@ -126,8 +126,11 @@ void Walker::add_listing(RunId run, const std::string& path, const Listing& list
   stored = std::move(rules);
   const Context context(state_, output_);
   Feed& feed = feeds[path];
-  if (feed.supplied + feed.target + kSilence < context.now() && listing.next() - 1 > newest_sequence(feed))
-    note_lateness(context, state_.runs.at(run), path);
+  if (listing.next() - 1 > newest_sequence(feed)) {
+    state_.runs.at(run).sender_has_more = listing.sender_has_more;
+    if (feed.supplied + feed.target + kSilence < context.now())
+      note_lateness(context, state_.runs.at(run), path);
+  }
   // The files before it were the ending run's own.
   if (run == state_.program.air && listing.ended && !feed.ended) state_.program.resumed = kLongAgo;
   take_listing(context, feed, listing);

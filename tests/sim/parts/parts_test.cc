@@ -2,6 +2,7 @@
 
 #include "origin/origin.h"
 #include "sim/parts/parts_rig.h"
+#include "support/known_issue.h"
 #include "support/seeds.h"
 
 namespace tidewave::sim {
@@ -226,6 +227,8 @@ TEST(Parts, OfALostSegmentKeepItsPlace) {
     EXPECT_THAT(rig.listed(rendition),
                 testing::MatchesRegex(R"(0-3 4-7 8-11\* 12-12\* 16-19\*? 20-23\* 24-27\*)"));
     EXPECT_EQ(rig.chunks_lost(), 3);
+    EXPECT_KNOWN_ISSUE("torn-segment-overstated", rig.event().tracks[rendition]->at(3).duration / 1ms, 500,
+                       2000);
   }
 }
 
@@ -248,6 +251,7 @@ TEST(Parts, PutOffADiscontinuityThatIsToldAfterThem) {
   options.tags = [](int number) { return number == 3 ? "#EXT-X-DISCONTINUITY\n#EXT-X-CUE-OUT:30\n" : ""; };
   finish(rig, *rig.start(options), 11s);
   expect_listed(rig, "0-3 4-7 8-11* 12-15* | 16-19 20-23*");
+  EXPECT_KNOWN_ISSUE("low-latency-tags-late", rig.event().tracks[0]->at(3).breaks, true, false);
   EXPECT_NE(rig.event().tracks[0]->at(3).markers, nullptr);
 }
 
