@@ -8,6 +8,8 @@
 
 **Rejected.** A new event for any rendition that is dropped. A backup with one language fewer would then end every session.
 
+**A first version ended events wrongly,** as a tester (a model) of the fix found: when a run came back on air, and when the variant had sound of its own. An event now ends only if a new track has taken the lost one's place.
+
 **Test.** `OtherLadder.*`.
 
 **Cost.** Two stored fields for each track.

@@ -11,6 +11,7 @@ Testers (models) found losses on real encoders that the random broadcasts had mi
 `rare_cues` has no short windows. In them, a backlog slid out before any viewer could see it.
 
 **Left.** Of 400 seeds of `uplink`, 106 loses a backup's first audio at a takeover, 166 has stand-ins after a long wait, and three have a needless discontinuity. Two of `ladders` leave a variant out of step.
+`ladders` is played only with a new number for each start. Without one, 3 of 10 seeds had gaps in the dropped variant or a false end, which were not traced.
 Holes in the feed are not generated: `Outages.*` has one by hand.
 
 **Also changed.** A joining variant now takes its number from its ladder before any track that is cut like it. `numbered/storm` 33 then no longer has two times under one number, though it stays out of step.

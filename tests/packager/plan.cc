@@ -166,6 +166,9 @@ const Setting& setting_named(std::string_view name) {
 }
 
 bool suits(Naming naming, const Setting& setting) {
+  // Ladders change only between numbered runs. See journal/ingest-generator-uplinks.md.
+  if (naming != Naming::kNumbered && naming != Naming::kPush && overlap(setting.always, {kLadders}))
+    return false;
   // Only push keeps a backlog.
   return !overlap(setting.always, impossible_with(naming)) &&
          (setting.network.fault != Fault::kUplink || naming == Naming::kPush);

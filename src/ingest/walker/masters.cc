@@ -377,16 +377,21 @@ bool strands_sessions(const Context& context, std::string_view path) {
   const Master* master = master_of(context.state, *context.air());
   if (master == nullptr || program.master_stale || is_subtitles(context.slots(dropped))) return false;
   const timeline::Master named = available_part(program, *master->playlist);
-  return std::ranges::none_of(program.tracks, [&](const auto& each) {
-    const Track& track = each.second;
+  bool is_renamed = false;
+  for (const auto& [other, track] : program.tracks) {
     const timeline::Track& slots = context.slots(track);
-    const Period* first = context.period(slots.at(slots.first).placement.discontinuity_sequence);
-    const bool is_older = first == nullptr || first->run != program.air;
-    const bool is_kept = context.feed(program.air, each.first) != nullptr ||
+    const bool is_kept = context.feed(program.air, other) != nullptr ||
                          std::ranges::count(named.variants, track.id, &timeline::Variant::track) > 0 ||
                          std::ranges::count(named.alternatives, track.id, &timeline::Alternative::track) > 0;
-    return is_older && is_kept && !is_subtitles(slots) && track.ladder.empty() == dropped.ladder.empty();
-  });
+    if (!is_kept || is_subtitles(slots)) continue;
+    const bool is_alike = track.ladder.empty() == dropped.ladder.empty();
+    const auto& decoding = slots.newest().tracks_decoding();
+    const bool has_sound = decoding && has_kind(decoding->streams, media::Kind::kAudio);
+    const bool is_older = slots.at(slots.first).placement.discontinuity_sequence < program.periods.back().id;
+    if (is_older && (is_alike || (has_sound && dropped.ladder.empty()))) return false;
+    is_renamed |= is_alike;
+  }
+  return is_renamed;
 }
 
 bool awaits_next_event(const Context& context) {

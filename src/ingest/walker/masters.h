@@ -29,7 +29,7 @@ bool renames_all(const State& state, RunId run);
 // Whether the run on air has long fed no offered variant, but another playlist that no master names.
 bool has_left_its_master(const Context& context);
 
-// Whether the run on air has dropped the track, and leaves sessions from before it nothing to play instead.
+// Whether the run on air has renamed the track, and leaves sessions from before it nothing to play instead.
 bool strands_sessions(const Context& context, std::string_view path);
 
 // Whether the new playlists of the run on air are held back, as it may have left its master.

@@ -53,6 +53,23 @@ TEST_F(OtherLadder, ThatDropsALanguageOrSubtitlesKeepsTheEvent) {
                      HasSubstr("main.1:a2:4 | gap"));
 }
 
+TEST_F(OtherLadder, OfASourceThatReturnsKeepsTheEvent) {
+  play("main.1", 0,
+       {{.name = "v", .lengths = "2*25", .held = {7, 15}},
+        {.name = "a1", .lengths = "2*25", .held = {7, 15}}});
+  play("backup.1", 1, {{"v", "2*12"}, {"a1", "2*12"}, {"a2", "2*12"}});
+  finish();
+  EXPECT_EQ(events(), 1);
+}
+
+// The variant may have sound of its own.
+TEST_F(OtherLadder, ThatDropsItsOnlyAlternativeKeepsTheEvent) {
+  play("main.1", 0, {{"v", "2*3"}, {"a", "2*3"}});
+  play("backup.1", 1, {{"v", "2*15"}});
+  finish();
+  EXPECT_EQ(events(), 1);
+}
+
 class FirstMaster : public testing::Test, public ScriptedRuns {
  protected:
   FirstMaster() { has_media = true; }
