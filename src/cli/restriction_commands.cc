@@ -43,6 +43,7 @@ void revoke(const Arguments& arguments) {
                        {{"channel", arguments.channel},
                         {"subject", arguments.subject},
                         {"session", arguments.session},
+                        {"outlast", fmt::to_string(arguments.seconds == 0)},
                         {"seconds", std::to_string(arguments.lift ? 0 : seconds)}}});
 }
 

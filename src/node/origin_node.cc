@@ -35,7 +35,7 @@ constexpr std::size_t kLargestUpload = kLargestObject;  // The gateway has its o
 ingest::RevocationRules read_revocation_rules(const config::Cluster& cluster) {
   const auto rule_of = [](const edge::ChannelSettings& channel) {
     return ingest::RevocationRules::Rule{TokenCheck::from_hex(channel.revoke_key_sha256),
-                                         channel.session_lifetime};
+                                         channel.session_lifetime, channel.lease};
   };
   ingest::RevocationRules rules{rule_of(config::channel_defaults<edge::ChannelSettings>(cluster))};
   for (const auto& [name, channel] : config::channel_settings<edge::ChannelSettings>(cluster))

@@ -115,12 +115,35 @@ struct RestrictionEditor {
   const std::string& channel;
   Duration clock;
 
+  Result<> extend(RevocationKey key, Duration duration) const {
+    if (expiry_of_key(restrictions, key) >= clock + duration) return {};
+    return set_expiry(restrictions, key, clock + duration, clock);
+  }
+
+  void set_spans(const std::map<std::string, Duration>& wanted) const {
+    auto spans = restrictions.session_spans;
+    for (const auto& [name, span] : wanted) {
+      spans[name] = {std::clamp<Duration>(span, 0s, Restrictions::kLongestRevocation),
+                     clock + restrictions.session_span(name).longest_from(clock)};
+    }
+    std::erase_if(spans, [&, usual = spans[""].of_new](const auto& one) {
+      return !one.first.empty() && one.second.of_new == usual && one.second.older_end <= clock;
+    });
+    restrictions.session_spans = std::move(spans);
+  }
+
   Result<> operator()(const Revoke& change) const {
+    if (!change.session_spans.empty()) set_spans(change.session_spans);
+    for (const auto& [name, keys] : change.outlasting) {
+      const Duration longest = restrictions.session_span(name).longest_from(clock);
+      for (const RevocationKey key : keys) {
+        if (auto set = extend(key, longest); !set) return set;
+      }
+    }
     for (const auto& [key, duration] : change.durations) {
       if (duration <= 0s || duration > Restrictions::kLongestRevocation)
         return fail("a revocation lasts from a second to a year");
-      if (expiry_of_key(restrictions, key) >= clock + duration) continue;
-      if (auto set = set_expiry(restrictions, key, clock + duration, clock); !set) return set;
+      if (auto set = extend(key, duration); !set) return set;
     }
     return {};
   }
@@ -177,6 +200,12 @@ Result<> check_countries(const std::vector<std::string>& countries) {
   return {};
 }
 
+SessionSpan Restrictions::session_span(std::string_view channel) const {
+  auto found = session_spans.find(channel);
+  if (found == session_spans.end()) found = session_spans.find("");
+  return found == session_spans.end() ? SessionSpan() : found->second;
+}
+
 bool Restrictions::is_revoked(RevocationKey key, Duration clock) const {
   return expiry_of_key(*this, key) > std::max<Duration>(clock, 0s);
 }
@@ -214,7 +243,8 @@ Result<> Restrictions::apply(const std::string& channel, const Restrict& change,
 
 void drop_expired(std::shared_ptr<const Restrictions>& restrictions, Duration clock) {
   if (!restrictions->buckets.empty() && restrictions->last_expiry <= clock)
-    restrictions = std::make_shared<Restrictions>(Restrictions{.blackouts = restrictions->blackouts});
+    restrictions = std::make_shared<Restrictions>(
+        Restrictions{.blackouts = restrictions->blackouts, .session_spans = restrictions->session_spans});
 }
 
 }  // namespace tidewave::timeline

@@ -33,8 +33,12 @@ Result<> check_countries(const std::vector<std::string>& countries);
 // Never shortens a revocation.
 struct Revoke {
   std::map<RevocationKey, Duration> durations;
+  // By channel, those of the keys that must also outlast every session which it may still have.
+  std::map<std::string, std::vector<RevocationKey>> outlasting;
+  // By channel, for how long sessions can last from now on. "" stands for the channels that are not named.
+  std::map<std::string, Duration> session_spans;
 
-  TIDEWAVE_TAGS(Revoke, (1, durations));
+  TIDEWAVE_TAGS(Revoke, (1, durations), (2, outlasting), (3, session_spans));
   static constexpr codec::Tag kAlternativeTag = 1;
 };
 
@@ -60,6 +64,16 @@ struct Restrict {
   static constexpr codec::Tag kAlternativeTag = 20;
 };
 
+// For how long a channel's sessions can last. A lower `session_lifetime` only suspends the older ones.
+struct SessionSpan {
+  Duration of_new{};
+  Duration older_end{};  // By the stream clock.
+
+  Duration longest_from(Duration clock) const { return std::max(of_new, older_end - clock); }
+
+  TIDEWAVE_TAGS(SessionSpan, (1, of_new), (2, older_end));
+};
+
 // Each `clock` is the stream clock.
 struct Restrictions {
   // There is room for at least this many at once, at 12 bytes each on every node.
@@ -70,12 +84,14 @@ struct Restrictions {
   boost::container::flat_map<std::uint16_t, Bytes> buckets;
   Duration last_expiry{};
   std::map<std::string, std::vector<std::string>, std::less<>> blackouts;  // By channel.
+  std::map<std::string, SessionSpan, std::less<>> session_spans;  // Likewise. "" stands for all others.
   // Each bucket's latest changes, which override it. An entry of many names changes nearly every bucket, and
   // nodes keep dozens of states, so a change copies only these. None is stored: see folded().
   boost::container::flat_map<std::uint16_t, Bytes> recent;
 
   // The same revocations, with none in `recent`.
   Restrictions folded() const;
+  SessionSpan session_span(std::string_view channel) const;
   bool is_revoked(RevocationKey key, Duration clock) const;
   // Reads them all.
   std::size_t count_revocations(Duration clock) const;
@@ -86,7 +102,8 @@ struct Restrictions {
   // After a failure this value must be dropped.
   Result<> apply(const std::string& channel, const Restrict& change, Duration clock);
 
-  TIDEWAVE_TAGS(Restrictions, (1, buckets), (2, last_expiry), (3, blackouts), (15, recent));
+  TIDEWAVE_TAGS(Restrictions, (1, buckets), (2, last_expiry), (3, blackouts), (4, session_spans),
+                (15, recent));
 };
 
 // Frees the revocations once all have expired. Until then a bucket sheds its own whenever it is folded.

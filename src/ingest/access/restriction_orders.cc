@@ -7,6 +7,11 @@
 
 namespace tidewave::ingest {
 
+void outlast_sessions(timeline::Revoke& revoke, std::string_view channel) {
+  auto& keys = revoke.outlasting[std::string(channel)];
+  for (const auto& [key, duration] : revoke.durations) keys.push_back(key);
+}
+
 bool is_restriction_order(const Command& command) {
   return command.name == "revoke" || command.name == "blackout";
 }
@@ -35,6 +40,7 @@ Result<Fact> restriction_fact(const Command& command) {
   if (*seconds == 0) return Fact{channel, timeline::Restrict{timeline::LiftRevocation{keys}}};
   timeline::Revoke revoke;
   for (const timeline::RevocationKey key : keys) revoke.durations[key] = std::chrono::seconds(*seconds);
+  if (arguments["outlast"] == "true") outlast_sessions(revoke, channel);
   return Fact{channel, timeline::Restrict{revoke}};
 }
 

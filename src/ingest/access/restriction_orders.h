@@ -10,7 +10,10 @@ namespace tidewave::ingest {
 // A session may begin just before an edge hears of its account's revocation, which must still outlast it.
 inline constexpr Duration kRevocationMargin = 1min;
 
+void outlast_sessions(timeline::Revoke& revoke, std::string_view channel);
+
 // "revoke" takes `channel`, `subject` or `session`, and `seconds`, of which 0 lifts the revocation.
+// If `outlast` is "true" it lasts longer if a session of the channel can.
 // "blackout" takes `channel` and `countries`.
 bool is_restriction_order(const Command& command);
 Result<Fact> restriction_fact(const Command& command);

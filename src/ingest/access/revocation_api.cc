@@ -68,6 +68,7 @@ Result<timeline::Revoke> read_revocations(std::string_view body, std::string_vie
     for (const timeline::RevocationKey key : timeline::session_keys(channel, session))
       revoke.durations[key] = duration;
   }
+  if (seconds.is_null()) outlast_sessions(revoke, channel);
   return revoke;
 }
 
@@ -117,6 +118,8 @@ void RevocationApi::add_to_batch(Waiting request) {
 
   for (const auto& [key, duration] : read->durations)
     batch_.durations[key] = std::max(batch_.durations[key], duration);
+  for (const auto& [name, keys] : read->outlasting)
+    std::ranges::copy(keys, std::back_inserter(batch_.outlasting[name]));
   if (waiting_.empty()) timer_ = loop_.after(kRevocationPeriod, [this] { submit_batch(); });
   // An earlier request of this batch may rest on older settings.
   batch_versions_.try_emplace(channel, publisher_.ledger().state().stored_settings().version_of(channel));

@@ -21,6 +21,7 @@ struct RevocationRules {
   struct Rule {
     std::optional<TokenCheck> key;  // None: no backend may revoke.
     Duration session_lifetime{};
+    Duration lease{};
   };
 
   Rule defaults;

@@ -1,0 +1,38 @@
+#include "origin/publish/span_keeper.h"
+
+#include "ingest/access/restriction_orders.h"
+
+namespace tidewave::origin {
+namespace {
+
+// An edge that is cut off begins sessions for as long as its lease.
+Duration span_under(const ingest::RevocationRules::Rule& rule) {
+  if (rule.session_lifetime == 0s) return 0s;
+  return std::min(rule.session_lifetime + rule.lease + ingest::kRevocationMargin,
+                  timeline::Restrictions::kLongestRevocation);
+}
+
+}  // namespace
+
+void SpanKeeper::tick_after(Duration pause) {
+  tick_ = scheduler_.after(pause, [this] { tick(); });
+}
+
+void SpanKeeper::tick() {
+  tick_after(1s);
+  const timeline::State& state = log_.state();
+  if (!replica_.leads() || state.channels().empty()) return;
+  timeline::Revoke change;
+  const auto compare = [&](const std::string& channel) {
+    const Duration span = span_under(rules_.of(channel));
+    if (span != state.restrictions().session_span(channel).of_new) change.session_spans[channel] = span;
+  };
+  compare("");
+  for (const auto& [name, channel] : state.channels()) compare(name);
+  for (const auto& [name, span] : state.restrictions().session_spans) compare(name);
+  if (change.session_spans.empty()) return;
+  replica_.submit(ingest::Fact{.what = timeline::Restrict{std::move(change)}},
+                  [](const Result<ingest::Verdict>&) {});
+}
+
+}  // namespace tidewave::origin
