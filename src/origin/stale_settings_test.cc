@@ -99,6 +99,17 @@ TEST_F(StaleSettings, AKeyThatStaysIsObeyedByTheNewSettings) {
   EXPECT_TRUE(is_revoked("match", 5h));
 }
 
+TEST_F(StaleSettings, OneChannelsChangesHoldUpNoRevocation) {
+  start_all();
+  const int& own = send(http::Method::kPost, "/revocations/match", kAnn);
+  const int& other = send(http::Method::kPost, "/revocations/other", kAnn);
+  for (int i = 0; i < 25; ++i) {
+    store(lead, "ingest");
+    world.run_for(40ms);
+  }
+  EXPECT_THAT((std::array{own, other}), testing::Each(200));
+}
+
 TEST_F(StaleSettings, AChangeWhoseReceiptASnapshotSkippedIsNotMadeAgain) {
   settings.log_history.bytes = 1024;
   start_all();

@@ -13,6 +13,7 @@ namespace {
 
 constexpr std::string_view kRevocationsPath = "/revocations/";
 constexpr Duration kRevocationPeriod = 100ms;
+constexpr Duration kRevocationTriedFor = 10s;
 constexpr std::size_t kMostNamesInRequest = 1000;
 constexpr std::size_t kLongestRevokedName = 255;
 constexpr std::size_t kLargestRevocationBody = 512 << 10;
@@ -102,46 +103,78 @@ void RevocationApi::handle(const http::Request& request, http::Responder respond
   const auto channel = channel_to_revoke_in(request);
   if (!channel) return others_.handle(request, std::move(responder));
   if (auto refusal = screen(request)) return responder.send(*std::move(refusal));
-  add_to_batch(
-      {std::string(*channel), std::string(bearer_token(request)), request.body, std::move(responder)});
-}
-
-void RevocationApi::add_to_batch(Waiting request) {
-  const http::Responder& responder = request.responder;
-  const std::string& channel = request.channel;
-  if (auto refusal = refusal_of_key(channel, request.key)) return responder.send(*std::move(refusal));
-  if (std::max(batch_.durations.size(), waiting_.size()) >= kFullRevocationBatch)
+  if (std::max(keys_waiting_, waiting_.size()) >= kFullRevocationBatch)
     return responder.send(http::text_response(429, "revocations come too fast", "Retry-After: 1\r\n"));
-  const auto read =
-      read_revocations(request.body.view(), channel, rules_.of(channel).session_lifetime + kRevocationMargin);
-  if (!read) return responder.send(http::text_response(400, read.error().message));
-
-  for (const auto& [key, duration] : read->durations)
-    batch_.durations[key] = std::max(batch_.durations[key], duration);
-  for (const auto& [name, keys] : read->outlasting)
-    std::ranges::copy(keys, std::back_inserter(batch_.outlasting[name]));
-  if (waiting_.empty()) timer_ = loop_.after(kRevocationPeriod, [this] { submit_batch(); });
-  // An earlier request of this batch may rest on older settings.
-  batch_versions_.try_emplace(channel, publisher_.ledger().state().stored_settings().version_of(channel));
-  waiting_.push_back(std::move(request));
+  Waiting one{std::string(*channel), std::string(bearer_token(request)), request.body, std::move(responder),
+              loop_.now()};
+  const auto read = read_or_refuse(one);
+  if (!read) return;
+  keys_waiting_ += read->durations.size();
+  if (waiting_.empty()) {
+    timer_ = loop_.after(kRevocationPeriod, [this] {
+      keys_waiting_ = 0;
+      submit(std::exchange(waiting_, {}));
+    });
+  }
+  waiting_.push_back(std::move(one));
 }
 
-void RevocationApi::submit_batch() {
-  const Fact fact{.what = timeline::Restrict{std::exchange(batch_, {})},
-                  .settings_versions = batch_versions_};
-  publisher_.submit(fact, [this, versions = std::exchange(batch_versions_, {}),
-                           requests = std::exchange(waiting_, {})](const Result<Verdict>& verdict) {
+std::optional<timeline::Revoke> RevocationApi::read_or_refuse(const Waiting& request) const {
+  if (auto refusal = refusal_of_key(request.channel, request.key)) {
+    request.responder.send(*std::move(refusal));
+    return std::nullopt;
+  }
+  auto read = read_revocations(request.body.view(), request.channel,
+                               rules_.of(request.channel).session_lifetime + kRevocationMargin);
+  if (read) return *std::move(read);
+  request.responder.send(http::text_response(400, read.error().message));
+  return std::nullopt;
+}
+
+void RevocationApi::submit(const Batch& requests) {
+  timeline::Revoke all;
+  SettingsVersions versions;
+  Batch taken;
+  for (const Waiting& request : requests) {
+    const auto read = read_or_refuse(request);
+    if (!read) continue;
+    for (const auto& [key, duration] : read->durations)
+      all.durations[key] = std::max(all.durations[key], duration);
+    for (const auto& [name, keys] : read->outlasting)
+      std::ranges::copy(keys, std::back_inserter(all.outlasting[name]));
+    versions[request.channel] = publisher_.ledger().state().stored_settings().version_of(request.channel);
+    taken.push_back(request);
+  }
+  if (taken.empty()) return;
+  const Fact fact{.what = timeline::Restrict{std::move(all)}, .settings_versions = versions};
+  publisher_.submit(fact, [this, versions, taken = std::move(taken)](const Result<Verdict>& verdict) {
     http::Response response = http::text_response(200, "revoked");
     if (!verdict) {
       response = http::text_response(503, verdict.error().message, "Retry-After: 1\r\n");
     } else if (verdict->kind != Verdict::Kind::kDone) {
+      if (!are_current(versions, publisher_.ledger().state().stored_settings()))
+        return submit_again(taken, versions);
       response = http::text_response(409, verdict->message);
     }
-    const bool was_stale =
-        response.status == 409 && !are_current(versions, publisher_.ledger().state().stored_settings());
-    for (const Waiting& request : requests)
-      was_stale ? add_to_batch(request) : request.responder.send(response);
+    for (const Waiting& request : taken) request.responder.send(response);
   });
+}
+
+// A channel whose settings have changed goes alone, as they may change again.
+void RevocationApi::submit_again(const Batch& requests, const SettingsVersions& versions) {
+  const timeline::StoredSettings& stored = publisher_.ledger().state().stored_settings();
+  std::map<std::string, Batch> batches;
+  for (const Waiting& request : requests) {
+    if (versions.at(request.channel) == stored.version_of(request.channel)) {
+      batches[""].push_back(request);
+    } else if (loop_.now() < request.arrived + kRevocationTriedFor) {
+      batches[request.channel].push_back(request);
+    } else {
+      request.responder.send(
+          http::text_response(503, "the channel's settings changed meanwhile", "Retry-After: 1\r\n"));
+    }
+  }
+  for (const auto& [channel, batch] : batches) submit(batch);
 }
 
 }  // namespace tidewave::ingest

@@ -53,19 +53,21 @@ class RevocationApi final : public http::Handler {
     std::string key;
     Bytes body;
     http::Responder responder;
+    Instant arrived;
   };
+  using Batch = std::vector<Waiting>;
 
   std::optional<http::Response> refusal_of_key(std::string_view channel, std::string_view key) const;
-  void add_to_batch(Waiting request);
-  void submit_batch();
+  std::optional<timeline::Revoke> read_or_refuse(const Waiting& request) const;
+  void submit(const Batch& requests);
+  void submit_again(const Batch& requests, const SettingsVersions& versions);
 
   Scheduler& loop_;
   const RevocationRules& rules_;
   Publisher& publisher_;
   http::Handler& others_;
-  timeline::Revoke batch_;
-  SettingsVersions batch_versions_;
-  std::vector<Waiting> waiting_;  // For that batch.
+  Batch waiting_;
+  std::size_t keys_waiting_ = 0;
   Handle timer_;
 };
 
