@@ -110,6 +110,22 @@ TEST_F(StaleSettings, OneChannelsChangesHoldUpNoRevocation) {
   EXPECT_THAT((std::array{own, other}), testing::Each(200));
 }
 
+TEST_F(StaleSettings, WhatWaitsIsDroppedWhenAReloadRetiresItsToken) {
+  start_all();
+  ASSERT_LT(publish(lead).status, 300);
+  world.run_for(3s);
+  cut_off(1);
+  send(http::Method::kPut, "/ingest/match/master.m3u8", kMaster);
+  world.run_for(1s);
+  Settings retired = settings;
+  retired.ingest.token = TokenCheck::of({"new"});
+  ASSERT_TRUE(origin(stale).reconfigure(fleet, retired));
+  ASSERT_LT(keep_publishing(lead, 15s, 1s), 1h);
+  heal_after(0s);
+  const auto& master = origin(lead).state().channel("match")->newest().master;
+  EXPECT_TRUE(!master || master->variants.at(0).bandwidth != 777);
+}
+
 TEST_F(StaleSettings, AChangeWhoseReceiptASnapshotSkippedIsNotMadeAgain) {
   settings.log_history.bytes = 1024;
   start_all();

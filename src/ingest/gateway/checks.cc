@@ -54,7 +54,6 @@ bool may_publish(std::string_view credential, std::string_view channel, const Se
 
 bool renew_admission(Fact& fact, std::string_view credential, const Settings& settings,
                      const timeline::StoredSettings& stored) {
-  if (!fact.settings_versions.empty() && are_current(fact.settings_versions, stored)) return true;
   if (!may_publish(credential, fact.channel, settings)) return false;
   fact.settings_versions[fact.channel] = stored.version_of(fact.channel);
   return true;

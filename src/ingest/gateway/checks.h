@@ -17,8 +17,8 @@ std::optional<std::string> credential_of(const http::Request& request);
 
 bool may_publish(std::string_view credential, std::string_view channel, const Settings& settings);
 
-// Call before each submission of an upload's fact. Checks its key again if the channel's stored settings have
-// changed, and makes the fact rest on those. False if they shut its sender out.
+// Call before each submission of an upload's fact. Checks its key again, and makes the fact rest on the
+// channel's stored settings of now. False if those, or a reload, have shut its sender out.
 bool renew_admission(Fact& fact, std::string_view credential, const Settings& settings,
                      const timeline::StoredSettings& stored);
 
