@@ -99,6 +99,7 @@ using Revoked = std::map<std::string, std::string>;
 struct Cluster {
   std::filesystem::path file;  // Absolute. Other paths are relative to its folder, which can thus be moved.
   std::string revision;        // A checksum of the text as loaded, which shows copies that differ.
+  Bytes text;
   std::string id;
   bool mutual_tls = false;  // Whether calls between nodes use it.
 

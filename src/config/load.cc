@@ -236,7 +236,10 @@ Result<Cluster> parse(const std::filesystem::path& file, std::string_view text) 
   auto cluster = read_cluster(file, split_off_nodes(text));
   // Only the whole file can tell a mistake from a bad cut, and name its line.
   if (!cluster) cluster = read_cluster(file, {.rest = std::string(text)});
-  if (cluster) cluster->revision = revision_of(text);
+  if (cluster) {
+    cluster->revision = revision_of(text);
+    cluster->text = Bytes(std::string(text));
+  }
   return cluster;
 }
 

@@ -1,5 +1,4 @@
 // Wires a Shield to its process.
-#include "config/files.h"
 #include "config/folder.h"
 #include "net/io/loop.h"
 #include "node/cache_disk.h"
@@ -38,13 +37,9 @@ class ShieldService final : public Service {
   http::Handler& handler() { return joins_; }
 
   Result<> reload(const Setup& setup) override {
-    auto text = config::read_file(setup.cluster.file);
-    if (!text) return fail(text.error());
-    if (config::revision_of(*text) != setup.cluster.revision)
-      return fail("{}: it changed while it was being read; try again", setup.cluster.file.string());
     return read_shield_settings(setup).map([&](const shield::Settings& settings) {
       settings_ = settings;
-      joins_.set_file(*std::move(text), key_rotations(setup.cluster));
+      joins_.set_file(std::string(setup.cluster.text.view()), key_rotations(setup.cluster));
       change_fleet(setup);
     });
   }

@@ -1,6 +1,7 @@
 // The file gives a running node a port that waits for its restart.
 import assert from "node:assert/strict";
 import { once } from "node:events";
+import { renameSync, writeFileSync } from "node:fs";
 import { readFile, writeFile } from "node:fs/promises";
 import { createServer } from "node:net";
 import { test } from "node:test";
@@ -60,4 +61,22 @@ test("on many machines, a node whose control port was edited does not count as s
   assert.match(await fleet.run("reload", 1), /edge-0/);
   await fleet.running.get("edge-0")?.stop();
   await fleet.run("reload");
+});
+
+test("a shield starts while its file is being replaced", async (t) => {
+  const cluster = await Cluster.start(t, { shields: 1 });
+  const text = await readFile(cluster.config, "utf8");
+  let edits = 0;
+  const editing = setInterval(() => {
+    writeFileSync(`${cluster.config}.new`, text.replace("\n[channels]", `$&\nmax_sites = ${++edits % 1000}`));
+    renameSync(`${cluster.config}.new`, cluster.config);
+  }, 5);
+  try {
+    for (let i = 0; i < 3; i++) {
+      await cluster.shields[0].restart();
+      await cluster.shields[0].ready();
+    }
+  } finally {
+    clearInterval(editing);
+  }
 });
