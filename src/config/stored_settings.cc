@@ -32,6 +32,15 @@ Result<> check_is_channel_setting(const std::string& name) {
   return fail("`{}` is not a setting of a channel; {}", name, cure_for_unknown(name, kKnown));
 }
 
+Result<> check_each_setting(const Values& values) {
+  const Schema schema = channel_schema();
+  for (const auto& [name, value] : values) {
+    if (auto known = check_is_channel_setting(name); !known) return known;
+    if (auto valid = schema.check({{name, value}}); !valid) return valid;
+  }
+  return {};
+}
+
 Values own_table(const Cluster& cluster, const std::string& channel, Values stored) {
   const auto listed = cluster.channels.find(channel);
   Values own = listed == cluster.channels.end() ? Values() : listed->second;
@@ -125,11 +134,7 @@ json values_json(const Values& values) {
 }
 
 Result<> check_stored_values(const Cluster& cluster, const std::string& channel, const Values& values) {
-  const Schema schema = channel_schema();
-  for (const auto& [name, value] : values) {
-    if (auto known = check_is_channel_setting(name); !known) return known;
-    if (auto valid = schema.check({{name, value}}); !valid) return valid;
-  }
+  if (auto valid = check_each_setting(values); !valid) return valid;
   const Values own = own_table(cluster, channel, values);
   const Values all = over_defaults(cluster, own);
   const auto settings = overridden(edge::ChannelSettings(), all);
@@ -138,7 +143,18 @@ Result<> check_stored_values(const Cluster& cluster, const std::string& channel,
   };
   if (!settings.countries.empty() && std::ranges::any_of(cluster.nodes, is_blind))
     return fail("`countries` needs a `country_database` at every edge; set it under [edge] in cluster.toml");
-  return schema.check(all).and_then([&] { return check_is_guarded(own, settings.require_entry); });
+  return channel_schema().check(all).and_then([&] { return check_is_guarded(own, settings.require_entry); });
+}
+
+Result<> check_says_who_may_watch(const Cluster& cluster, const std::string& channel,
+                                  std::string_view json_text) {
+  return patched({}, json_text).and_then([&](const Values& values) {
+    return check_each_setting(values).and_then([&] {
+      const Values own = own_table(cluster, channel, values);
+      return check_is_guarded(own,
+                              overridden(edge::ChannelSettings(), over_defaults(cluster, own)).require_entry);
+    });
+  });
 }
 
 json effective_json(const Cluster& cluster, const std::string& channel, const Values& stored) {

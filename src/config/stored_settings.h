@@ -24,6 +24,9 @@ nlohmann::json values_json(const Values& values);
 
 // Checks `values` as if they stood in the channel's table.
 Result<> check_stored_values(const Cluster& cluster, const std::string& channel, const Values& values);
+// Fails if this release cannot read what is stored for the channel, or with this file it would guard nothing.
+Result<> check_says_who_may_watch(const Cluster& cluster, const std::string& channel,
+                                  std::string_view json_text);
 // Every setting of the channel, as it is with `stored`.
 nlohmann::json effective_json(const Cluster& cluster, const std::string& channel, const Values& stored);
 

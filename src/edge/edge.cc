@@ -86,6 +86,12 @@ class RunningEdge final : public Edge {
     if (!state_.restrictions().blackouts.empty() && configuration_->settings.country_database.empty())
       status.problems.push_back(
           {Problem::Severity::kCritical, "cannot keep a blackout: it has no `country_database`"});
+    for (const auto& [name, channel] : configuration_->channels) {
+      if (channel.why_closed.empty()) continue;
+      status.problems.push_back({Problem::Severity::kCritical,
+                                 fmt::format("keeps {} closed until its stored settings are mended: {}", name,
+                                             channel.why_closed)});
+    }
     const auto viewers = sessions_.viewers_by_channel();
     for (const auto& [name, channel] : state_.channels()) {
       const auto count = viewers.find(overload::channel_mark(name));

@@ -145,6 +145,7 @@ struct ChannelSettings {
   std::string bind_session = "none";
   // Empty, as rights are the operator's to know. See journal/territories.md.
   std::vector<std::string> countries;
+  std::string why_closed;  // Not a setting: what is wrong with the stored ones, if anything.
 
   Result<> check() const;
   bool operator==(const ChannelSettings&) const = default;

@@ -1,6 +1,6 @@
 // Access tokens signed with private keys by another implementation, the access log, and pages that send credentials.
 import assert from "node:assert/strict";
-import { generateKeyPairSync, sign } from "node:crypto";
+import { createHash, generateKeyPairSync, sign } from "node:crypto";
 import { readFile, writeFile } from "node:fs/promises";
 import { test } from "node:test";
 
@@ -153,6 +153,31 @@ test("the manual's backend signs with the cluster's key pair, which rotates with
   assert.deepEqual(await statuses(), [403, 200, 200]);
   await cluster.command("rotate", "entry", "--retire", "--end-sessions");
   assert.deepEqual(await statuses(), [403, 403, 200]);
+});
+
+test("a reload that leaves stored keys guarding nothing closes the channel", async (t) => {
+  const cluster = await Cluster.start(t, { shields: 1 });
+  await RandomChannel.start(cluster);
+  const checksum = createHash("sha256").update("backend").digest("hex");
+  const free = (await readFile(cluster.config, "utf8")).replace(
+    "[origin]\n",
+    `$&api_key_sha256 = "${checksum}"\n`,
+  );
+  const reload = async (/** @type {string} */ text) => {
+    await writeFile(cluster.config, text);
+    await cluster.command("reload");
+  };
+  await reload(free.replace("[channels]\n", "$&require_entry = true\n"));
+  const stored = await fetch(`${cluster.origins[0].url}/channels/match`, {
+    method: "PATCH",
+    headers: { Authorization: "Bearer backend" },
+    body: '{"entry_audience": "tv"}',
+  });
+  assert.ok(stored.ok, await stored.text());
+  await reload(free.replace("[channels]\n", "$&require_entry = false\n"));
+  await until("the channel to close", async () =>
+    (await ask(cluster.masterUrl("match"))).text.includes("stored settings"),
+  );
 });
 
 test("a page may send credentials only from a listed origin", async (t) => {

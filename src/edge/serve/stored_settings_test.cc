@@ -73,6 +73,14 @@ TEST_F(StoredSettingsAtEdge, AreAwaitedByAnEdgeThatIsCutOff) {
   EXPECT_EQ(held->response.value().status, 200);
 }
 
+TEST_F(StoredSettingsAtEdge, ThatCannotBeUsedCloseTheChannel) {
+  const std::string playlist = join();
+  const std::string segment = newest_segment(playlist);
+  reconfigure([](Configuration& configuration) { configuration.channels["match"].why_closed = "unknown"; });
+  for (const std::string& target : {std::string(kMaster), playlist, segment})
+    EXPECT_EQ(get(target).status, 503);
+}
+
 TEST(SessionChecker, VerifiesAgainOnlyTheSessionsWhoseRulesHaveChanged) {
   Configuration configuration{.keys = {{"session key"}, {"entry key"}}};
   SessionChecker checker(std::make_shared<Configuration>(configuration));

@@ -299,6 +299,9 @@ void Worker::charge_and_dispatch(PendingRequest& pending) {
 
 void Worker::dispatch(PendingRequest& pending, Instant now) {
   context_.barrier.distrust_until(freezes_.last_thaw());
+  if (!context_.configuration->channel(pending.where.channel).why_closed.empty())
+    return context_.answer(pending, error_reply(503, "this edge cannot use the channel's stored settings",
+                                                "Retry-After: 1\r\n"));
   // It may have come before this edge knew the timeline.
   if (pending.waiting_for && !pending.is_pull) {
     if (const Result<> lasts = check_again(pending); !lasts)
