@@ -51,6 +51,19 @@ TEST_F(Lease, AnEndedEventPlaysUntilTheLeaseEnds) {
     EXPECT_TRUE(is_held(target)) << target;
 }
 
+TEST_F(Lease, ASessionThatBeginsInACutHasItsWholeLifetime) {
+  reconfigure([](Configuration& configuration) { configuration.channel_defaults.session_lifetime = 20s; });
+  shield.commit({timeline::EndEvent{}});
+  world.run_for(1s);
+  lose_quorum();
+  world.run_for(25s);
+  const std::string segment = newest_segment(join("/live/match/previous.m3u8"));
+  world.run_for(15s);
+  EXPECT_EQ(get(segment).status, 200);
+  world.run_for(7s);
+  EXPECT_TRUE(is_held(segment));
+}
+
 TEST_F(Lease, OfALiveEventOnlyAFinishedRangePlays) {
   const std::string live = join();
   const std::string growing = join("/live/match/master.m3u8?start=1000000002&end=1000000030");

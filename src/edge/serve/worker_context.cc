@@ -125,8 +125,9 @@ const timeline::State* WorkerContext::under_lease(const PendingRequest& pending,
   return check(*state, pending.where, latest) ? state : nullptr;
 }
 
+// If this edge alone is cut off, the others' clock has run on.
 Expiry WorkerContext::expiry_after(Duration lifetime) const {
-  return {std::chrono::ceil<std::chrono::seconds>(session_clock.read(loop.now()) + lifetime),
+  return {std::chrono::ceil<std::chrono::seconds>(session_clock.if_it_ran_on(loop.now()) + lifetime),
           barrier.newest().history()};
 }
 
