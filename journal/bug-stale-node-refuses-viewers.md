@@ -6,9 +6,10 @@
 
 **Cause.** Access was judged before freshness, and pulls were never judged again.
 
-**Fix.** Where settings may be stored, an edge whose timeline is over a second old redirects or holds what it would refuse, and then handles it anew. Such a router leaves tokens to the edges. Pulls wait for the first timeline.
-Still open: the first second of a cut, and a lifted revocation in a cluster with no stored settings.
+**Fix.** Where settings may be stored, an edge whose timeline is older than the request redirects or holds what it would refuse, and then handles it anew. Such a router leaves tokens to the edges. Pulls wait for the first timeline.
+A first version held only once the timeline was a second old, which left the first second of a cut.
+Still open: that second at a router, and a lifted revocation in a cluster with no stored settings.
 
-**Test.** `StoredSettingsAtEdge.AreAwaitedByAnEdgeThatIsCutOff`. `AreAwaitedBeforeAViewerIsRefusedForGood` had demanded the 503, and now demands the hold.
+**Test.** `StoredSettingsAtEdge.AreAwaitedByAnEdgeThatIsCutOff` and `AreAwaitedFromTheFirstMomentOfACut`. `AreAwaitedBeforeAViewerIsRefusedForGood` had demanded the 503, and now demands the hold.
 
-**Cost.** A stranger waits at a cut-off edge, where it got 403 at once.
+**Cost.** Where settings may be stored, a 403 waits for the next refresh, and at a cut-off edge for as long as the cut.

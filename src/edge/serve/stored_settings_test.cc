@@ -81,6 +81,21 @@ TEST_F(StoredSettingsAtEdge, ThatCannotBeUsedCloseTheChannel) {
     EXPECT_EQ(get(target).status, 503);
 }
 
+TEST_F(StoredSettingsAtEdge, AreAwaitedFromTheFirstMomentOfACut) {
+  reconfigure([](Configuration& configuration) { configuration.channels_with = paid_if_stored; });
+  const std::string playlist = join();
+  shield.commit({timeline::StoreSettings{Bytes("{}")}});
+  world.run_for(1s);
+  ASSERT_EQ(get(playlist).status, 403);
+  shield_host.pause();
+  shield.commit({timeline::StoreSettings{{}, here().edge->state().stored_settings().version}});
+  const auto held = ask(playlist);
+  world.run_for(500ms);
+  shield_host.resume();
+  world.run_for(5s);
+  EXPECT_EQ(held->response.value().status, 200);
+}
+
 TEST(SessionChecker, VerifiesAgainOnlyTheSessionsWhoseRulesHaveChanged) {
   Configuration configuration{.keys = {{"session key"}, {"entry key"}}};
   SessionChecker checker(std::make_shared<Configuration>(configuration));

@@ -58,6 +58,10 @@ Worker::Worker(Scheduler& loop, metrics::Registry& registry,
       tick_timer_(loop.after(kTick, [this] { tick(); })) {}
 
 void Worker::handle(const http::Request& request, http::Responder responder) {
+  take(request, std::move(responder), false);
+}
+
+void Worker::take(const http::Request& request, http::Responder responder, bool has_awaited_rules) {
   const Route route = parse_route(request.path());
   context_.meters.request(route.resource);
   PendingRequest pending{.responder = std::move(responder),
@@ -98,7 +102,9 @@ void Worker::handle(const http::Request& request, http::Responder responder) {
           route.resource == Resource::kMaster
               ? check_access(request, pending)
               : check_session(route, pending).and_then([&] { return check_ticket(request, pending); });
-      if (!allowed) return refuse(request, route, pending, allowed.error());
+      if (!allowed && !has_awaited_rules && may_relent(route, pending))
+        return put_off(request, route, pending);
+      if (!allowed) return context_.answer(pending, error_reply(403, allowed.error().message));
       if (route.resource == Resource::kPlaylist) {
         if (auto moved = redirector_.move(request, pending.session, context_.sessions, pending.arrived))
           return context_.answer(pending, *std::move(moved));
@@ -159,23 +165,20 @@ bool Worker::is_current() const {
 // Whether settings that have yet to come might admit a request that was refused.
 bool Worker::may_relent(const Route& route, const PendingRequest& pending) const {
   const Configuration& configuration = *context_.configuration;
-  if (is_current() || (!configuration.expects_stored && configuration.stored_version == 0)) return false;
+  if (!configuration.expects_stored && configuration.stored_version == 0) return false;
   return pending.resource == Resource::kMaster ||
          SessionTokens(configuration.keys.session).read(route.channel, route.token).has_value();
 }
 
 // A player gives up after a 403.
-void Worker::refuse(const http::Request& request, const Route& route, PendingRequest& pending,
-                    const Error& error) {
-  if (!may_relent(route, pending)) return context_.answer(pending, error_reply(403, error.message));
+void Worker::put_off(const http::Request& request, const Route& route, PendingRequest& pending) {
   if (pending.resource == Resource::kMaster) {
     pending.join = std::make_shared<Join>(redirector_.read_unchecked_join(request, route.channel));
   } else if (const auto session =
                  SessionTokens(context_.configuration->keys.session).read(route.channel, route.token)) {
     pending.session = session->id;
-    // It tells only where else to ask.
-    if (pending.resource == Resource::kSteering) return steer(request, pending);
-    if (pending.resource == Resource::kPlaylist || !session->is_chromium)
+    if (pending.resource == Resource::kPlaylist ||
+        (pending.resource == Resource::kObject && !session->is_chromium))
       pending.visit = redirector_.read_visit(request);
   }
   await_rules(std::make_shared<KeptRequest>(request), pending);
@@ -183,12 +186,19 @@ void Worker::refuse(const http::Request& request, const Route& route, PendingReq
 
 void Worker::await_rules(std::shared_ptr<const KeptRequest> kept, PendingRequest& pending) {
   if (context_.actions.has_fresh_refuge && evacuate(pending)) return;
+  Wake wake{.mark = context_.barrier.newest_mark() + 1us};
+  if (pending.resource == Resource::kSteering && !pending.is_pull) {
+    // It tells only where else to ask.
+    if (!is_current()) return steer(kept->request, pending);
+    wake.deadline = loop().now() + kRulesCurrentFor;
+  }
   pending.resume = [this, kept = std::move(kept)](PendingRequest& later) {
-    if (later.is_pull ? is_starting() : !is_current()) return await_rules(kept, later);
+    if (later.is_pull ? is_starting() : context_.refreshed_at < later.arrived)
+      return await_rules(kept, later);
     context_.note_wait(later, std::nullopt);
-    handle(kept->request, std::move(later.responder));
+    take(kept->request, std::move(later.responder), true);
   };
-  context_.hold(pending, Wait::kBarrier, {.mark = context_.barrier.newest_mark() + 1us});
+  context_.hold(pending, Wait::kBarrier, wake);
 }
 
 Result<> Worker::check_ticket(const http::Request& request, PendingRequest& pending) const {

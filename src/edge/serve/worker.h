@@ -50,6 +50,7 @@ class Worker final : public http::Handler {
  private:
   struct KeptRequest;
 
+  void take(const http::Request& request, http::Responder responder, bool has_awaited_rules);
   Result<> check_access(const http::Request& request, PendingRequest& pending);
   Result<> check_session(const Route& route, PendingRequest& pending);
   http::Response fixed_reply(const http::Request& request, const Route& route, const RequestOptions& options);
@@ -58,8 +59,9 @@ class Worker final : public http::Handler {
   // For a request that has waited.
   Result<> check_again(PendingRequest& pending);
   bool may_relent(const Route& route, const PendingRequest& pending) const;
-  void refuse(const http::Request& request, const Route& route, PendingRequest& pending, const Error& error);
-  // Handles the request anew once this edge has a current timeline, unless another site takes it first.
+  void put_off(const http::Request& request, const Route& route, PendingRequest& pending);
+  // Handles the request anew once this edge has a timeline that is no older than it, unless another site
+  // takes it first.
   void await_rules(std::shared_ptr<const KeptRequest> kept, PendingRequest& pending);
   bool is_current() const;
   bool is_starting() const { return context_.refreshed_at == Instant::min(); }
