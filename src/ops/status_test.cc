@@ -33,6 +33,14 @@ TEST_F(Status, AHealthyFleetHasNoProblem) {
   EXPECT_EQ(status().tiers["edge"]["ready"], 400);
 }
 
+TEST_F(Status, AnAddressCountsOnceHoweverManyEdgesSeeIt) {
+  report("edge-0")->status.channels["match"] = {{"shared:7 fan", 2}, {"address:7 a", 1}, {"address:7 b", 1}};
+  report("edge-1")->status.channels = report("edge-0")->status.channels;
+  EXPECT_TRUE(status().shared_sessions.empty());
+  report("edge-2")->status.channels["match"] = {{"shared:7 fan", 2}, {"address:7 a", 1}, {"address:7 c", 1}};
+  EXPECT_EQ(status().shared_sessions.at(0).addresses, 3);
+}
+
 TEST_F(Status, SaysWhetherTheBusiestSiteAndRegionCouldBeLost) {
   for (int site = 0; site < 40; ++site)
     cluster_.sites[fmt::format("site-{}", site)].region = site < 30 ? "big" : "small";

@@ -12,17 +12,21 @@ constexpr double kScreensInAHome = 4;
 constexpr Duration kContendedFor = 2min;
 constexpr std::size_t kMostAddressesCounted = 1000;
 constexpr std::size_t kMostSharedListed = 10;
+constexpr std::size_t kMostAddressesListed = 8;
 
 }  // namespace
 
 ClientTable::Playing& ClientTable::find_or_add(const Sighting& sighting, Instant now) {
   const auto [found, is_new] = sessions_.try_emplace(sighting.session);
-  if (is_new) {
-    found->second = {sighting, now, now + sighting.linger};
+  Playing& playing = found->second;
+  if (is_new) playing = {sighting, now, now + sighting.linger};
+  if (sighting.takes_place && !std::exchange(playing.has_place, true)) {
+    playing.first = sighting;
+    playing.began = now;
     ++clients_[sighting.client].starting;
     ++all_starting_;
   }
-  return found->second;
+  return playing;
 }
 
 void ClientTable::note_admitted(const Sighting& newcomer, Instant now) {
@@ -36,7 +40,8 @@ void ClientTable::note(std::span<const Sighting> sightings, Instant now) {
     Playing& playing = find_or_add(sighting, now);
     playing.leaves = now + sighting.linger + kClientSweep;  // Never before its place is free.
     if (playing.subscribers.size() < kMostAddressesCounted) playing.subscribers.insert(sighting.subscriber);
-    if (now - playing.began >= sighting.linger / 2 && !std::exchange(playing.has_played_on, true)) {
+    if (playing.has_place && now - playing.began >= sighting.linger / 2 &&
+        !std::exchange(playing.has_played_on, true)) {
       Sessions& own = clients_[playing.first.client];
       own = {own.starting - 1, own.played_on + 1};
       --all_starting_;
@@ -50,6 +55,7 @@ void ClientTable::forget_those_gone(Instant now) {
   boost::unordered::erase_if(sessions_, [&](const auto& entry) {
     const Playing& playing = entry.second;
     if (playing.leaves > now) return false;
+    if (!playing.has_place) return true;
     Sessions& own = clients_[playing.first.client];
     --(playing.has_played_on ? own.played_on : own.starting);
     all_starting_ -= playing.has_played_on ? 0 : 1;
@@ -84,6 +90,11 @@ void ClientTable::add_most_shared(NodeStatus& status) const {
     const Sighting& first = playing->first;
     status.channels[first.channel][fmt::format("shared:{:016x} {}", first.session, first.subject)] =
         static_cast<double>(playing->subscribers.size());
+    // With more, it is shared beyond doubt.
+    if (playing->subscribers.size() > kMostAddressesListed) continue;
+    for (const std::uint64_t subscriber : playing->subscribers)
+      status.channels[first.channel][fmt::format("address:{:016x} {:06x}", first.session, subscriber >> 40)] =
+          1;
   }
 }
 

@@ -20,7 +20,7 @@ namespace tidewave::edge {
 class ClientTable {
  public:
   using ClientId = std::uint64_t;
-  // A session has fetched a segment.
+  // A session has fetched a segment, or a playlist whose segments are on another CDN.
   struct Sighting {
     SessionId session = 0;
     ClientId client = 0;
@@ -28,6 +28,7 @@ class ClientTable {
     Duration linger{};  // For how long that keeps its place.
     std::string channel;
     std::string subject;
+    bool takes_place = true;
   };
 
   // Call every tick.
@@ -36,6 +37,7 @@ class ClientTable {
   // Counts the session at once, as a client can start hundreds within a tick.
   void note_admitted(const Sighting& newcomer, Instant now);
   // The figure "shared:<id> <subject>" of its channel, for each of the sessions with the most addresses.
+  // The figures "address:<id> <checksum>" stand for those if they are few, so that none counts at two edges.
   void add_most_shared(NodeStatus& status) const;
 
  private:
@@ -44,6 +46,7 @@ class ClientTable {
     Instant began;
     Instant leaves;
     bool has_played_on = false;
+    bool has_place = false;
     boost::container::flat_set<std::uint64_t, std::less<>, boost::container::small_vector<std::uint64_t, 1>>
         subscribers;
   };

@@ -120,6 +120,19 @@ TEST_F(OtherCdn, AFullEdgeGivesNewcomersItsSegmentsOnlyWhileItWorks) {
   EXPECT_EQ(get(kMaster).status, 503);
 }
 
+TEST_F(OtherCdn, ASharedSessionIsListedThoughItsSegmentsAreElsewhere) {
+  set_share(1);
+  const std::string playlist = first_playlist();
+  for (int i = 0; i < 3; ++i) {
+    client = IpAddress::parse(fmt::format("192.0.2.{}", i)).value();
+    get(playlist);
+  }
+  world.run_for(200ms);
+  const auto figures = here().edge->status().channels["match"];
+  EXPECT_THAT(figures, testing::Contains(testing::Pair(StartsWith("shared:"), 3)));
+  EXPECT_THAT(figures, testing::Contains(testing::Key(StartsWith("address:"))).Times(3));
+}
+
 TEST_F(OtherCdn, ASegmentsUrlIsGoodForThatSegmentAloneAndExpires) {
   set_share(1);
   publish();

@@ -149,7 +149,8 @@ void WorkerContext::note_activity(const PendingRequest& pending, const timeline:
   const timeline::Track& track = *event.tracks[is_segment ? pending.object.track : pending.where.track];
   const Duration linger =
       std::max<Duration>(overload::kLinger, 3 * std::chrono::seconds(event.policy.target_duration));
-  if (is_segment) sightings.push_back(pending.sighting(linger));
+  if (is_segment || !pending.where.cdn_ticket.empty())
+    sightings.emplace_back(pending.sighting(linger)).takes_place = is_segment;
   control.note({pending.session, overload::channel_mark(pending.where.channel),
                 static_cast<std::uint32_t>(track.next), linger, is_segment});
 }
