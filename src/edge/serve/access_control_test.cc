@@ -169,6 +169,13 @@ TEST_F(PaidChannel, ARetiredKeyProvesSessionsForOneLifetimeAndBeginsNone) {
   EXPECT_THAT(statuses_everywhere({playlist}), Each(403));
 }
 
+TEST_F(PaidChannel, NoSharedCacheMayKeepItsSegments) {
+  const std::string segment = newest_segment(join(master(token("fan"))));
+  EXPECT_EQ(get(segment).header("Cache-Control"), "private, max-age=600, immutable");
+  configure_all([](Configuration& configuration) { configuration.channels.clear(); });
+  EXPECT_EQ(get(segment).header("Cache-Control"), "max-age=600, immutable");
+}
+
 TEST_F(PaidChannel, ABoundSessionWorksOnlyInItsNetwork) {
   configure_all(
       [](Configuration& configuration) { configuration.channels["match"].bind_session = "network"; });

@@ -86,6 +86,14 @@ void let_cdn_cache(http::Response& response) {
   }
 }
 
+void keep_from_shared_caches(http::Response& response) {
+  const std::size_t at = response.headers.view().find("Cache-Control: max-age");
+  if (at == std::string_view::npos) return;
+  const std::string_view head = response.headers.view();
+  const std::size_t value = head.find(' ', at);
+  response.headers = Bytes(fmt::format("{} private,{}", head.substr(0, value), head.substr(value)));
+}
+
 TextReplies::TextReplies(std::string_view content_type, Bytes text, std::string_view headers)
     : headers_(fmt::format("{}{}Vary: Accept-Encoding\r\n{}", kCorsHeaders, kNoCacheHeader, headers)),
       content_type_(content_type),

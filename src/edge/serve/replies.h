@@ -36,6 +36,8 @@ http::Response private_reply(std::string_view content_type, std::string text, bo
 
 // Lets another CDN keep a playlist, or any other good reply that viewers may not keep, for a second.
 void let_cdn_cache(http::Response& response);
+// Makes a reply `private` if a cache might serve it again without asking.
+void keep_from_shared_caches(http::Response& response);
 
 // A text that a client must revalidate before each use, such as one version of a playlist. Ignores ranges.
 class TextReplies {

@@ -36,7 +36,14 @@ void WorkerContext::answer(PendingRequest& pending, http::Response response) {
   if (response.status >= 400) meters.error(response.status);
   if ((response.status < 300 || pending.has_token) && !pending.options.head_only)
     note_delivery(pending, response.body.size());
-  if (pending.is_pull) let_cdn_cache(response);
+  if (pending.is_pull) {
+    let_cdn_cache(response);
+  } else if (pending.resource == Resource::kObject) {
+    const ChannelSettings& channel = configuration->channel(pending.where.channel);
+    if (channel.require_entry || !channel.countries.empty() || channel.binds_sessions() ||
+        barrier.newest().restrictions().blackouts.contains(pending.where.channel))
+      keep_from_shared_caches(response);
+  }
   if (!pending.cors_headers.empty()) replace_cors_headers(response, pending.cors_headers);
   if (configuration->settings.access_log) response.log_note = log_note(pending, response);
   pending.responder.send(std::move(response));
