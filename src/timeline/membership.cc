@@ -97,6 +97,10 @@ class MembershipEditor {
  private:
   void take(const FileReport& report) {
     if (!report.is_news_to(all_.file)) return;
+    if (report.revision.empty()) {
+      all_.file.shields.erase(report.shield);
+      return;
+    }
     if (report.revision != all_.file.revision) all_.file = {report.revision};
     if (!report.shield.empty()) all_.file.shields.insert(report.shield);
   }
@@ -163,6 +167,8 @@ class MembershipEditor {
 
 bool FileReport::is_news_to(const NewestFile& newest) const {
   if (after != newest.revision) return false;
+  // With no revision, a shield says that it has lost the newest. The last to do so has to name its own.
+  if (revision.empty()) return newest.shields.contains(shield) && newest.shields.size() > 1;
   if (revision == newest.revision) return !shield.empty() && !newest.shields.contains(shield);
   return shield.empty() || newest.revision.empty() || newest.shields.contains(shield);
 }

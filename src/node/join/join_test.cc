@@ -340,6 +340,23 @@ TEST_F(Joining, AShieldThatMissedAChangeHandsOutNoFile) {
   EXPECT_EQ(given_by("shield-1"), "paid, keys");
 }
 
+TEST_F(Joining, AFileFoundAtAStartIsNewestOnlyOnceNoShieldHasTheLast) {
+  const auto restart_with = [&](RunningShield& one, const std::string& file) {
+    std::destroy_at(&one.joins);
+    std::construct_at(&one.joins, one.host, one.host, one.cluster, one.host.name(), one.shield, one.shield);
+    one.reload(file);
+    trio.world.run_for(2s);
+  };
+  trio.world.run_for(2s);
+  for (RunningShield& one : shields) one.reload("paid");
+  trio.world.run_for(2s);
+  restart_with(shields[0], "1");
+  EXPECT_EQ(given_by("shield-1"), "paid, keys");
+  EXPECT_THAT(given_by("shield-0"), HasSubstr("is not the newest"));
+  for (RunningShield& one : shields) restart_with(one, "next");
+  EXPECT_EQ(given_by("shield-0"), "next, keys");
+}
+
 TEST_F(Joining, NoEdgeStartsWithKeysFromBeforeARotation) {
   shields[0].reload("1", 3);
   EXPECT_THAT(given_by("shield-0"), HasSubstr("from before a rotation"));

@@ -15,6 +15,7 @@ constexpr Duration kFileReportTimeout = 1500ms;
 void ShieldJoins::set_file(std::string text, std::uint64_t key_rotations) {
   file_ = Bytes(std::move(text));
   key_rotations_ = key_rotations;
+  revisions_run_.insert(cluster_.revision);
   report_file_after(0s);
 }
 
@@ -24,7 +25,10 @@ void ShieldJoins::report_file_after(Duration pause) {
 
 void ShieldJoins::report_file() {
   const timeline::Membership& membership = *shield_.state().membership();
-  const timeline::FileReport report{name_, cluster_.revision, membership.file.revision};
+  const timeline::NewestFile& newest = membership.file;
+  timeline::FileReport report{name_, cluster_.revision, newest.revision};
+  // A file that was found at the start may be that of an old disk.
+  if (!revisions_run_.contains(newest.revision) && newest.shields.size() > 1) report.revision.clear();
   const bool is_wanted = !membership.invitations.empty() || !membership.file.revision.empty();
   if (!is_wanted || !report.is_news_to(membership.file) || !shield_.ready())
     return report_file_after(kFileReportPeriod);

@@ -53,6 +53,7 @@ class ShieldJoins final : public http::Handler {
   const shield::Shield& shield_;
   http::Handler& others_;
   Bytes file_;
+  std::set<std::string> revisions_run_;  // By this process.
   std::uint64_t key_rotations_ = 0;
   Handle report_;  // The call, or the wait before it.
   std::list<Forwarded> forwarded_;
