@@ -96,6 +96,21 @@ TEST_F(StoredSettingsAtEdge, AreAwaitedFromTheFirstMomentOfACut) {
   EXPECT_EQ(held->response.value().status, 200);
 }
 
+TEST_F(StoredSettingsAtEdge, AreAwaitedByOnlyAFewStrangers) {
+  reconfigure([](Configuration& all) { all.channel_defaults.require_entry = all.expects_stored = true; });
+  world.run_for(1s);
+  shield_host.pause();
+  world.run_for(2s);
+  int held = 0;
+  for (int i = 0; i < 500; ++i) {
+    const auto answer = std::make_shared<Answer>();
+    here().edge->worker(0).handle({.target = kMaster}, http::Responder(answer, 0));
+    held += answer->response ? 0 : 1;
+    EXPECT_EQ(answer->response.value_or(http::Response{503}).status, 503);
+  }
+  EXPECT_EQ(held, 32);
+}
+
 TEST(SessionChecker, VerifiesAgainOnlyTheSessionsWhoseRulesHaveChanged) {
   Configuration configuration{.keys = {{"session key"}, {"entry key"}}};
   SessionChecker checker(std::make_shared<Configuration>(configuration));

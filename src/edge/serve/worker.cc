@@ -11,6 +11,8 @@ namespace tidewave::edge {
 namespace {
 
 constexpr Duration kRulesCurrentFor = 1s;
+// They are not rationed, and anybody can make them.
+constexpr long kMostPutOff = 32;
 
 bool same_ceilings(const timeline::State& a, const timeline::State& b) {
   return std::ranges::equal(a.ceilings(), b.ceilings(), [](const auto& one, const auto& other) {
@@ -34,6 +36,7 @@ struct Worker::KeptRequest {
   std::vector<std::pair<std::string, std::string>> texts;
   std::vector<http::Header> headers;
   http::Request request;  // Its views refer to the above.
+  std::shared_ptr<const int> tally;
 };
 
 Worker::Worker(Scheduler& loop, metrics::Registry& registry,
@@ -181,7 +184,16 @@ void Worker::put_off(const http::Request& request, const Route& route, PendingRe
         (pending.resource == Resource::kObject && !session->is_chromium))
       pending.visit = redirector_.read_visit(request);
   }
-  await_rules(std::make_shared<KeptRequest>(request), pending);
+  // An edge that is starting serves nobody whom they could crowd out.
+  if (put_off_.use_count() > kMostPutOff && !is_starting()) {
+    if (is_current()) return take(request, std::move(pending.responder), true);
+    if (context_.actions.has_fresh_refuge && evacuate(pending)) return;
+    return context_.answer(
+        pending, error_reply(503, "this edge may lack the channel's newest settings", "Retry-After: 1\r\n"));
+  }
+  const auto kept = std::make_shared<KeptRequest>(request);
+  kept->tally = put_off_;
+  await_rules(kept, pending);
 }
 
 void Worker::await_rules(std::shared_ptr<const KeptRequest> kept, PendingRequest& pending) {

@@ -78,6 +78,7 @@ class Worker final : public http::Handler {
   void tick();
 
   WorkerContext context_;
+  std::shared_ptr<const int> put_off_ = std::make_shared<int>();  // Shared with each refusal that waits.
   FreezeWatch freezes_{context_.loop};
   AccessControl access_;
   Experience& experience_;
