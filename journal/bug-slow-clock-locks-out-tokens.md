@@ -7,6 +7,7 @@
 **Cause.** The token rides in a grant, which ended 60 s after the router's time by the edge's clock. So did the leave for a redirected page to send credentials.
 
 **Fix.** A grant's age now decides only whether the newcomer counts as just redirected. The token in it is judged by its own `exp`.
+The first version let an old grant's token hide a fresh one in the header, as another tester (a model) showed.
 
 **Test.** `PaidChannel.ARedirectByASlowClockCarriesTheTokenUntilThatExpires`.
 

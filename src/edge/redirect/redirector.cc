@@ -129,7 +129,7 @@ Join Redirector::read_unchecked_join(const http::Request& request, std::string_v
             .stays = has_flag(request, "stay"),
             .read_at = loop_.now()};
   // A grant may seem old because its writer's clock is slow. Its token has an expiry of its own.
-  if (grant && !join.grant.is_valid)
+  if (grant && !join.grant.is_valid && access_token_of(request).empty())
     join.grant.access_token = grants_.read(channel, *grant, std::nullopt).access_token;
   join.token_is_in_url = has_flag(request, "entry");
   join.access_token = join.token_is_in_url || join.grant.access_token.empty() ? access_token_of(request)

@@ -140,6 +140,7 @@ TEST_F(PaidChannel, ARedirectByASlowClockCarriesTheTokenUntilThatExpires) {
   EXPECT_EQ(get(redirected).status, 200);
   here().host.wall_offset += 11min;
   EXPECT_EQ(get(redirected).status, 403);
+  EXPECT_EQ(get(redirected, {{"Authorization", "Bearer " + token("fan")}}).status, 200);
 }
 
 TEST_F(PaidChannel, ANewAudienceEndsSessionsUnderASharedSecretToo) {
