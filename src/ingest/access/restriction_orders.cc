@@ -35,8 +35,11 @@ Result<Fact> restriction_fact(const Command& command) {
   if (subject.empty() == session.empty()) return fail("name either a subject or a session");
   const auto seconds = parse_number<std::uint32_t>(arguments["seconds"]);
   if (!seconds) return fail("a revocation lasts a whole number of seconds");
-  const auto keys = session.empty() ? std::vector{timeline::subject_key(channel, subject)}
-                                    : timeline::session_keys(channel, session);
+  auto keys = session.empty() ? std::vector{timeline::subject_key(channel, subject)}
+                              : timeline::session_keys(channel, session);
+  // The data folders of 0.3.0 have revocations by id under this key.
+  if (const auto id = parse_number<std::uint64_t>(session, 16); id && *seconds == 0)
+    keys.push_back(timeline::session_key(channel, *id));
   if (*seconds == 0) return Fact{channel, timeline::Restrict{timeline::LiftRevocation{keys}}};
   timeline::Revoke revoke;
   for (const timeline::RevocationKey key : keys) revoke.durations[key] = std::chrono::seconds(*seconds);
