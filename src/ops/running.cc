@@ -32,6 +32,17 @@ std::vector<config::NodeConfig> edges_in_journal(const config::Cluster& cluster,
   return std::move(joined.nodes);
 }
 
+// A joined edge's address may be another server's by now. Only with a damaged certificate can nobody tell.
+NodeList without_strangers(const config::Cluster& cluster, const std::vector<config::NodeConfig>& edges) {
+  NodeList asked;
+  for (const config::NodeConfig& edge : edges) asked.push_back(&edge);
+  const auto client = AdminClient::open(cluster);
+  if (!client || asked.empty()) return asked;
+  const auto reports = ask_reports(**client, cluster, asked, 3s);
+  std::erase_if(asked, [&](const config::NodeConfig* edge) { return !reports[edge - edges.data()]; });
+  return asked;
+}
+
 }  // namespace
 
 // Needs neither the admin token nor a certificate, which a command that was cut short leaves damaged.
@@ -42,11 +53,13 @@ std::string still_running(const config::Cluster& cluster, std::vector<std::files
   for (const config::NodeConfig* origin : cluster.with_role(Role::kOrigin))
     backups.push_back(cluster.resolve(origin->data_dir));
   std::set<std::string> joined;
+  std::vector<config::NodeConfig> edges;
   for (const std::filesystem::path& folder : backups) {
     for (config::NodeConfig& edge : edges_in_journal(cluster, folder)) {
-      if (joined.insert(edge.name).second) plain.nodes.push_back(std::move(edge));
+      if (joined.insert(edge.name).second) edges.push_back(std::move(edge));
     }
   }
+  for (const config::NodeConfig* edge : without_strangers(cluster, edges)) plain.nodes.push_back(*edge);
   NodeList nodes = plain.all();
   const auto replies = AdminClient::open(plain).value()->get(nodes, kStatusPath, 3s);
   const bool may_be_off = spans_machines(cluster);

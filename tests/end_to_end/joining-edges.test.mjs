@@ -1,7 +1,9 @@
 // A fleet that grows, and whose channels change, with no file copied: joined edges and the origins' API.
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
-import { readFile, readdir, writeFile } from "node:fs/promises";
+import { once } from "node:events";
+import { cp, readFile, readdir, writeFile } from "node:fs/promises";
+import { createServer } from "node:http";
 import { Agent } from "node:https";
 import { test } from "node:test";
 
@@ -199,6 +201,20 @@ test("edges join a fleet under mutual TLS", async (t) => {
       assert.equal(await edge.ended, 1);
       assert.match(edge.output, /no longer a member: .*token has been revoked/);
     }
+  });
+
+  await t.test("are not taken to be running when another server has their ports", async (subtest) => {
+    await Promise.all([...fleet.running.values()].map((node) => node.stop()));
+    for (const offset of [1, 3]) {
+      const stranger = createServer((_, reply) => reply.writeHead(404).end());
+      await once(stranger.listen(Number(port) + offset, `${net}.21`), "listening");
+      subtest.after(() => stranger.close());
+    }
+    const { host, data_dir } = await fleet.node("origin-0");
+    await cp(operator.path(`${host}/${data_dir}`), operator.path(`fleet/${data_dir}`), {
+      recursive: true,
+    });
+    await fleet.run("rotate everything");
   });
 });
 
