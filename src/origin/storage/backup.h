@@ -19,6 +19,6 @@ Result<CommittedLog> log_in(std::string_view journal, const JournalHeader& heade
 // that edges refuse older sessions, and origins tell older folders from this one. `author` must be random.
 // If `given_up` is later than the backup, its rules stay in force (later_rules.h). Fails as log_in() does.
 Result<RestoredJournal> restored_journal(std::string_view backup, const JournalHeader& header, WallTime now,
-                                         Incarnation author, const CommittedLog& given_up);
+                                         Incarnation author, const CommittedLog& given_up = CommittedLog(0));
 
 }  // namespace tidewave::origin
