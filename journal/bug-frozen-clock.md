@@ -39,6 +39,8 @@ The child knows when each of its probes reached the parent by the same clock, an
 Having the parent keep each child's unconfirmed probes was the first design. It fails for probes that are calls of their own, of which the parent remembers nothing.
 Replacing the timed date by the proven one would be less code, but makes every mark up to 100 ms older, out of the 300 ms that ordinary playlists have before they are held.
 
+The first version held blocking reloads too, and `Parts.ReachClientsWhileTheirSegmentIsUploaded` showed a part after 125 ms where 50 are allowed. Such a reload asks for more than its player has, so it keeps the timed rule.
+
 **Test.** `LowLatency.AnEdgeWithEveryClockFrozenDoesNotGoBackwards`.
 
 **Cost.** Two more numbers in each frame, so nodes cannot run beside those of 0.3.0.

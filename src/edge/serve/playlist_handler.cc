@@ -53,6 +53,11 @@ void PlaylistHandler::serve(PendingRequest& pending, Instant now) {
   const PlaylistId& id = pending.where;
   const auto version_of = [&](const timeline::State& state) { return version_in(state, id); };
   const timeline::State* state = context_.barrier.pass(context_.delta(id), pending.arrived, now, version_of);
+  // What a reload waits for is beyond what its player has seen, so a clock that has stopped cannot set it
+  // back.
+  if (state == nullptr && pending.options.block_until && context_.delta(id) == 0s &&
+      context_.barrier.newest_mark() >= context_.barrier.mark_needed(0s, pending.arrived))
+    state = &context_.barrier.newest();
   if (state == nullptr) state = context_.under_lease(pending, now);
   if (state == nullptr) return context_.hold_at_barrier(pending, context_.delta(id));
 
