@@ -78,7 +78,7 @@ shows that its oracle catches eight bugs. A ninth, which lets an earlier named r
 Named runs: 41,000 to 42,250 broadcasts in each of seven settings, from seeds 10,000,000 and 10,050,000, had no fault and lost no prompt segment.
 They ran before the last changes to derived runs. The goal of 100,000 in each has not been run.
 
-Derived runs: [the manual](../docs/reference/sources.md#how-often-runs-are-confused) has the rates, from seed 9,100,000. Per 100,000:
+Derived runs: 0.3.0's manual has the rates, from seed 9,100,000. Per 100,000:
 
 | Setting | First build | Now | The model |
 |---|---|---|---|

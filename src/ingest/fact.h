@@ -46,20 +46,18 @@ struct Stamp {
 
 // When a request was made. A request that was held up keeps the times of its sending.
 struct Times {
-  UploadTime opened{};  // Its connection was established.
-  UploadTime sent{};    // Its sender was alive then, and had begun it or the one before.
-  UploadTime latest{};  // It was begun no later.
-  UploadTime done{};    // Its last byte came.
+  UploadTime sent{};  // It was begun no later.
+  UploadTime done{};  // Its last byte came.
 
   bool operator==(const Times&) const = default;
 
-  TIDEWAVE_TAGS(Times, (1, opened), (2, sent), (3, latest), (4, done));
+  TIDEWAVE_TAGS(Times, (3, sent), (4, done));
 };
 
 // The part of an ingest URL after the '@'.
 struct Label {
-  std::string source;                  // Empty: the URL names none.
-  std::optional<std::uint64_t> start;  // None: runs are derived.
+  std::string source;                  // Empty: the URL names none, which only earlier releases took.
+  std::optional<std::uint64_t> start;  // None: a fixed URL (binder/appliances.h).
 
   bool operator==(const Label&) const = default;
 
@@ -68,12 +66,10 @@ struct Label {
 
 struct Sender {
   Label label;
-  std::uint32_t address = 0;                  // A checksum of it.
   std::optional<Times> times;                 // None: from an earlier release.
   std::optional<std::uint32_t> max_channels;  // Its origin's setting. None likewise.
-  bool via_proxy = false;                     // So its times are only those of its arrival.
   bool is_unique = false;                     // It vouches that no other process uses its label.
-  std::optional<UploadTime> handled;          // When its origin got to it, which is late if that was frozen.
+  Duration age{};  // For how long it says that it had the upload before it sent it.
 };
 
 // A segment, an init segment or a key is on two disks. Only a playlist can tell which it is.
@@ -153,8 +149,6 @@ struct MediaPlaylist {
   bool ended = false;
   timeline::Policy policy;  // For an event that this playlist begins.
   bool operator_ends = false;
-  bool unused = false;     // Keeps the numbers of the fields below.
-  Duration earlier{};      // What the playlist lists before `first`, since its last discontinuity.
   Sequence dropped = 0;    // How many segments it lists before `first`.
   bool is_making = false;  // It also names a segment whose length is yet to come, which is not in `segments`.
   bool locked_encoders = false;
@@ -165,6 +159,17 @@ struct MediaPlaylist {
 
   Sequence next() const { return first + std::ssize(segments); }
   const ListedSegment& at(Sequence sequence) const { return segments[sequence - first]; }
+  Sequence window() const { return dropped + std::ssize(segments); }
+  Duration duration_from(Sequence from) const {
+    Duration sum{};
+    for (; from < next(); ++from) sum += at(from).duration;
+    return sum;
+  }
+  Duration longest_segment() const {
+    Duration longest = 10ms;
+    for (const ListedSegment& segment : segments) longest = std::max(longest, segment.duration);
+    return longest;
+  }
 };
 
 // An EXT-X-STREAM-INF or EXT-X-MEDIA line.
@@ -248,10 +253,10 @@ struct Verdict {
     kFailed,
     kPlaced,  // A playlist has its run. reply.h reads its reply from the ledger.
     kStandby,
-    kUnnamedStandby,
+    kClosed,  // Two starts share its run.
     kEnded,
     kOutOfOrder,  // As kUndecided, but later uploads to its path may go first.
-    kOvertakes,   // As kUndecided, but it is answered at once, as its sender may be holding the file back.
+    kInLine,      // Its segments wait for their turn, and may yet be published.
   };
 
   Kind kind = Kind::kDone;

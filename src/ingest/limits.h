@@ -13,7 +13,7 @@ inline constexpr Duration kPatience = 2500ms;
 inline constexpr Duration kDoubt = 500ms;
 // How far from its due time a live encoder's upload may be sent.
 inline constexpr Duration kOnTime = 250ms;
-// How far the origins may disagree about an upload's times. A restart takes longer.
+// How far the origins may disagree about an upload's times.
 inline constexpr Duration kSlack = 50ms;
 // The kernel counts the age of a request in ticks of up to this.
 inline constexpr Duration kTick = 10ms;
@@ -27,6 +27,8 @@ inline constexpr Duration kMasterPatience = 7s;
 inline constexpr Duration kMostLag = 30s;
 // How long a segment may be, and still be awaited before its rendition has shown any so long.
 inline constexpr Duration kLongestAwaited = 10s;
+// Clocks step back, so after this long a silence an earlier start is taken for a restart.
+inline constexpr Duration kClockStep = 60s;
 inline constexpr Duration kEndHold = 3s;
 // How long a name's history is kept, and so how far a copy may lag and still be recognised.
 inline constexpr Duration kFileMemory = 10min;
@@ -34,6 +36,9 @@ inline constexpr Duration kFileMemory = 10min;
 // so is any other channel with no live event.
 inline constexpr Duration kLongestPause = 24h;
 inline constexpr Duration kChannelMemory = 1h;
+
+// A packager's window has at least so many segments, once it slides.
+inline constexpr std::int64_t kShortestWindow = 3;
 
 inline constexpr std::size_t kMostChannels = 1000;
 inline constexpr std::size_t kMostUploads = 100'000;  // For one channel, in kFileMemory.

@@ -104,6 +104,18 @@ std::string extension_of(std::string_view path) {
   return boost::algorithm::to_lower_copy(std::string(name.substr(dot)), std::locale::classic());
 }
 
+std::vector<std::string_view> shared_paths(const ListedSegment& segment) {
+  std::vector<std::string_view> paths;
+  if (segment.gap) return paths;
+  if (!segment.init_path.empty()) paths.emplace_back(segment.init_path);
+  for (const auto* keys : {&segment.init_keys, &segment.keys}) {
+    for (const ListedKey& key : *keys) {
+      if (!key.path.empty()) paths.emplace_back(key.path);
+    }
+  }
+  return paths;
+}
+
 std::string text_of(const Label& label) {
   if (label.source.empty()) return "";
   return label.start ? fmt::format("@{}.{}", label.source, *label.start) : '@' + label.source;

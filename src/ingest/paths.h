@@ -19,6 +19,11 @@ inline constexpr std::string_view kLastRunHeader = "Tidewave-Last-Run";
 // them.
 inline constexpr std::string_view kMoreTag = "TIDEWAVE-MORE-FOLLOWS";
 
+// On a 503 for a playlist that the origins keep, so that a retry adds nothing.
+inline constexpr std::string_view kInLineHeader = "Tidewave-In-Line";
+// On an upload: the milliseconds for which its sender has had it.
+inline constexpr std::string_view kAgeHeader = "Tidewave-Age";
+
 // With its closing slash. Empty at the channel's root.
 constexpr std::string_view folder_of(std::string_view path) {
   return path.substr(0, path.rfind('/') + 1);
@@ -30,6 +35,9 @@ constexpr std::string_view name_of(std::string_view path) {
 
 // In lower case, with its dot.
 std::string extension_of(std::string_view path);
+
+// Its init segment and its uploaded keys.
+std::vector<std::string_view> shared_paths(const ListedSegment& segment);
 
 // As it stands in a URL, with its '@'. Empty if the URL has none.
 std::string text_of(const Label& label);

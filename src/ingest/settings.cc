@@ -49,8 +49,7 @@ void ChannelSettings::describe(SettingVisitor& visitor) {
       "Store and publish this channel's uploads ahead of those of channels without it. Set it for the "
       "main event when hundreds of channels share the origins.");
   visitor.flag("prompt_proxy", prompt_proxy,
-               "The HTTP proxy in front of the origins neither queues nor retries uploads, so an encoder may "
-               "restart through it with the same URL and file names.");
+               "Has no effect. Release 0.3.0 needed it for encoders that restarted behind a proxy.");
   visitor.text(
       "ingest_key_sha256", ingest_key_sha256,
       "The SHA-256, in hex, of a key that uploads must present in place of the cluster's ingest token. "

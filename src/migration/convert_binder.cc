@@ -10,53 +10,25 @@ namespace {
 using ingest::Sequence;
 using ingest::UploadTime;
 
-// A route kept only the low 30 bits of an address's checksum, and the first releases kept none.
-constexpr int kAddressBits = 30;
-
-std::uint32_t address_of(old::RouteId route) {
-  return route >> 2;
-}
-
-// Every checksum that the run's routes can have come from.
-std::set<std::uint32_t> addresses_of(const old::Run& run) {
-  std::set<std::uint32_t> addresses;
-  for (const old::RouteId route : run.routes) {
-    if (!run.label.source.empty() || address_of(route) == 0) continue;
-    for (const std::uint32_t lost : {0U, 1U, 2U, 3U})
-      addresses.insert(lost << kAddressBits | address_of(route));
-  }
-  return addresses;
-}
-
-// Part of an address serves only to tell the runs apart that are known.
-ingest::Route route_of(const OldChannel& channel, bool is_named, old::RouteId route) {
-  const auto has_it = [&](const auto& each) { return addresses_of(each.second).contains(address_of(route)); };
-  return {origin_of(route), !is_named && std::ranges::any_of(channel.runs, has_it) ? address_of(route) : 0};
-}
-
-ingest::File file_of(const OldChannel& channel, bool is_named, const old::File& was) {
+ingest::File file_of(const old::File& was) {
   return {.object = convert(was.object),
           .reading = {.content = was.object.digest.prefix(), .signature = was.object.signature},
           .sample = was.sample,
-          .route = route_of(channel, is_named, was.route),
-          .times = {.opened = was.times.opened,
-                    .sent = was.times.sent,
-                    .latest = was.times.latest,
-                    .done = was.times.done},
+          .times = {.sent = was.times.latest, .done = was.times.done},
           .stamp = convert(was.stamp),
           .came = was.came,
           .kept_until = was.kept_until,
           .released = was.released};
 }
 
-ingest::NameNote name_of(const OldChannel& channel, bool is_named, const old::NameNote& was) {
+ingest::NameNote name_of(const old::NameNote& was) {
   ingest::NameNote name{.due = was.due,
                         .idle_since = was.idle_since,
                         .shared = was.shared,
                         .reusable = was.reusable || was.is_filler,
                         .at_break = was.at_break,
                         .is_between_breaks = was.is_between_breaks};
-  for (const old::File& file : was.files) name.files.push_back(file_of(channel, is_named, file));
+  for (const old::File& file : was.files) name.files.push_back(file_of(file));
   for (const old::Use& use : was.uses) {
     const old::Site site = use.site.value_or(old::Site{});
     name.uses.push_back({.run = use.run,
@@ -66,14 +38,8 @@ ingest::NameNote name_of(const OldChannel& channel, bool is_named, const old::Na
                          .bound = use.given,
                          .date = use.date,
                          .site = {site.host, site.folder}});
-    // The same bytes, sent later, may be the next run's. Early releases did not note the time.
-    for (ingest::File& file : name.files) {
-      if (file.run != 0 || file.checksum() != use.checksum ||
-          (use.given != 0s && file.times.sent > use.given))
-        continue;
-      file.run = use.run;
-      name.uses.back().origin = file.route.origin;
-    }
+    const auto bound = std::ranges::find(name.files, use.checksum, &ingest::File::checksum);
+    if (bound != name.files.end()) name.uses.back().origin = bound->stamp.origin;
   }
   return name;
 }
@@ -95,51 +61,26 @@ ingest::ListedSegment listed_segment_of(const old::ListedSegment& was) {
 
 class RunConverter {
  public:
-  RunConverter(ChannelTables& tables, const OldChannel& channel, const old::Run& run,
-               timeline::StreamClock now)
-      : tables_(tables),
-        channel_(channel),
-        was_(run),
-        now_(now),
-        run_(tables.runs[ingest::run_key(run.id)]) {}
+  RunConverter(ChannelTables& tables, const old::Run& run, timeline::StreamClock now)
+      : tables_(tables), was_(run), now_(now), run_(tables.runs[ingest::run_key(run.id)]) {}
 
   void add() {
     run_ = {.id = was_.id,
             .label = convert(was_.label),
             .source = source_name(was_.source),
-            .addresses = addresses_of(was_),
-            .first_listed = was_.first,
             .made = was_.first,
-            .via_proxy = was_.via_proxy,
             .has_segments = was_.supplied != old::kLongAgo};
     for (const auto& [path, feed] : was_.feeds) add_feed(path, feed);
     run_.began = std::min(was_.first, was_.first_file) - run_.target;
-    follow_previous();
   }
 
  private:
-  bool is_named() const { return !was_.label.source.empty(); }
-
-  void follow_previous() {
-    ingest::Run* previous = nullptr;
-    for (auto& [key, other] : tables_.runs) {
-      if (other.id < run_.id && other.label == run_.label && other.source == run_.source) previous = &other;
-    }
-    if (previous == nullptr) return;
-    run_.previous = previous->id;
-    run_.after = std::min(previous->made, run_.first_listed);
-    run_.born = std::min(was_.born, was_.began);
-    run_.reuses_names = channel_.note.reuses_names == was_.source;
-    if (previous->made < run_.first_listed) previous->replaced = run_.first_listed;
-  }
-
   void add_feed(const std::string& path, const old::Feed& was) {
     ingest::Feed& feed = tables_.feeds[ingest::feed_key(run_.id, path)];
     feed.next = was.high + was.shift + 1;
     feed.first = std::min(was_.first_sequence + was.shift, feed.next - 1);
     feed.unbroken_from = was.unbroken_from > was.floor + was.shift ? was.unbroken_from : feed.first;
     feed.tag = was.tag;
-    feed.made = feed.paced = was.made;
     feed.usual = std::max<Duration>(was.segment, 10ms);
     feed.listed = was.end;
     feed.newest_path = path_at(path, feed.next - 1);
@@ -147,53 +88,38 @@ class RunConverter {
     feed.is_replaying = was.replay && was.replay->last == feed.next - 1;
     feed.ended = was.ended.has_value();
     feed.first_upload = was.first_file;
-    for (const auto& [route, playlist] : was.newest) {
-      ingest::Progress& last = feed.origins.at(origin_of(route));
-      if (playlist.next > last.next) last = {.next = playlist.next, .sent = playlist.times.sent};
-    }
     for (const auto& [route, offset] : was.clock.offsets) run_.date_offsets.at(origin_of(route)) = offset;
     add_waiting(feed, was);
 
-    run_.made = std::max(run_.made, feed.made);
+    run_.made = std::max(run_.made, was.made);
     run_.fed = std::max(run_.fed, was.fed);
     run_.target = std::max({run_.target, feed.usual, was.target});
   }
 
   void add_waiting(ingest::Feed& feed, const old::Feed& was) {
-    // After a discontinuity, the newest upload of an init segment or key is meant.
-    UploadTime renewed = old::kLongAgo;
     for (const auto& [position, cell] : was.cells) {
       if (cell.bytes || cell.segment.gap) continue;
       const UploadTime latest = cell.latest.value_or(cell.sent);
-      feed.waiting[position + was.shift] = {
-          .segment = listed_segment_of(cell.segment),
-          .route = route_of(channel_, is_named(), cell.route),
-          .times = {.opened = cell.sent, .sent = cell.sent, .latest = latest, .done = latest},
-          .listed = cell.listed,
-          .was_newest = !cell.is_listed_late};
-      if (cell.segment.discontinuity) renewed = latest;
+      feed.waiting[position + was.shift] = {.segment = listed_segment_of(cell.segment),
+                                            .times = {.sent = latest, .done = latest},
+                                            .listed = cell.listed};
     }
     for (const auto& [path, file] : was.shared) {
       feed.shared.insert(path);
-      add_shared(path, file, renewed);
+      add_shared(path, file);
     }
   }
 
   // The feed had its own record of the file, which outlived the name's.
-  void add_shared(const std::string& path, const old::File& was, UploadTime renewed) {
+  void add_shared(const std::string& path, const old::File& was) {
     ingest::NameNote& name = tables_.names[ingest::name_key(run_.label, path)];
     if (name.use_at(run_.id, 0, 0) != nullptr) return;
     name.shared = true;
     name.due = now_ + ingest::kFileMemory;
     name.idle_since.reset();
-    ingest::File file = file_of(channel_, is_named(), was);
-    file.run = run_.id;
-    std::erase_if(name.files, [&](const ingest::File& copy) {
-      return copy.run == 0 && copy.is_like(file) && run_.comes_from(copy.route) &&
-             copy.times.sent <= was_.last;
-    });
-    name.uses.push_back(
-        {.run = run_.id, .checksum = file.checksum(), .bound = std::max(file.times.latest, renewed)});
+    ingest::File file = file_of(was);
+    std::erase_if(name.files, [&](const ingest::File& older) { return older.came <= file.came; });
+    name.uses.push_back({.run = run_.id, .checksum = file.checksum(), .bound = file.times.sent});
     const auto place = std::ranges::upper_bound(name.files, file.came, {}, &ingest::File::came);
     name.files.insert(place, std::move(file));
   }
@@ -207,7 +133,6 @@ class RunConverter {
   }
 
   ChannelTables& tables_;
-  const OldChannel& channel_;
   const old::Run& was_;
   const timeline::StreamClock now_;
   ingest::Run& run_;
@@ -215,19 +140,18 @@ class RunConverter {
 
 }  // namespace
 
-void add_names(ChannelTables& tables, const OldChannel& channel, const std::string& name,
-               const v2::Table<old::NameNote>& names) {
+void add_names(ChannelTables& tables, const std::string& name, const v2::Table<old::NameNote>& names) {
   for (const auto& [key, note] : old::with_prefix(names, name)) {
     // The key had the label, the file's name, and then its folder.
     std::string_view folder = std::string_view(key).substr(name.size() + 1);
     const std::string_view label = take_until(folder, '/');
     const std::string_view file = take_until(folder, '/');
-    tables.names[fmt::format("{}/{}{}", label, folder, file)] = name_of(channel, !label.empty(), note);
+    tables.names[fmt::format("{}/{}{}", label, folder, file)] = name_of(note);
   }
 }
 
 void add_binder_runs(ChannelTables& tables, const OldChannel& channel, timeline::StreamClock now) {
-  for (const auto& [id, run] : channel.runs) RunConverter(tables, channel, run, now).add();
+  for (const auto& [id, run] : channel.runs) RunConverter(tables, run, now).add();
 }
 
 }  // namespace tidewave::migration

@@ -52,7 +52,7 @@ ingest::NoteEdits convert_notes(const old::Tables<v2::Table>& tables, const time
 
     const OldChannel channel(tables, name);
     ChannelTables converted;
-    add_names(converted, channel, name, tables.names);
+    add_names(converted, name, tables.names);
     add_binder_runs(converted, channel, state.clock());
     add_walker_state(converted, channel, live);
     add_channel(notes, name, std::move(converted));

@@ -175,6 +175,11 @@ class ClusterOf020 : public testing::Test, public UpgradedTrio {
     return replies;
   }
 
+  // Its URL had no number, so the upgrade needs a restart with one.
+  static evening::Uploads studio_restarted(int round) {
+    return evening::plain("studio@main.1", round, kStopRound + 1);
+  }
+
   const timeline::Event& event(std::string_view channel) {
     return origin(1).state().channel(channel)->newest();
   }
@@ -208,10 +213,11 @@ class ClusterOf020 : public testing::Test, public UpgradedTrio {
   }
 
   void expect_one_history_with_the_acknowledged_segment() {
-    EXPECT_THAT(send(evening::studio(kStopRound + 1)), ElementsAre(200));
+    world.run_for(3s);  // Until its old source counts as silent.
+    EXPECT_THAT(send(studio_restarted(kStopRound + 1)), ElementsAre(200));
     world.run_for(1s);
     expect_listed("studio", kStopRound, bytes_of("studio", "video", kStopRound));
-    expect_listed("studio", kStopRound + 1, bytes_of("studio", "video", kStopRound + 1));
+    expect_listed("studio", kStopRound + 1, bytes_of("studio@main.1", "video", kStopRound + 1));
     const auto are_equal = [&] {
       const std::string snapshot = origin(0).state().snapshot();
       return snapshot == origin(1).state().snapshot() && snapshot == origin(2).state().snapshot();
@@ -260,7 +266,8 @@ TEST_F(ClusterOf020, ItsBroadcastsGoOnAndItsBackupTakesOver) {
   for (int round = kStopRound; round < kRounds; ++round, world.run_for(2s)) {
     SCOPED_TRACE(round);
     if (round > kStopRound) {
-      EXPECT_THAT(send(evening::studio(round)), Each(200));
+      EXPECT_THAT(send(evening::studio(round)), Each(400));
+      EXPECT_THAT(send(studio_restarted(round)), Each(200));
       EXPECT_THAT(send(round < kMainDies ? evening::match("main", round) : evening::Uploads()), Each(200));
     }
     const std::vector<int> replies = send(evening::match("backup", round));
@@ -268,14 +275,15 @@ TEST_F(ClusterOf020, ItsBroadcastsGoOnAndItsBackupTakesOver) {
     if (round < kMainDies || round > kMainDies + 2) {
       EXPECT_THAT(replies, Each(round < kMainDies ? 202 : 200));
     }
-    EXPECT_THAT(send(evening::plain("news@desk", round, 12)), Each(200));
+    EXPECT_THAT(send(evening::plain("news@desk.1", round, kStopRound)), Each(200));
   }
   for (int round = 7; round < kRounds; ++round) expect_in_match(round < kMainDies ? "main" : "backup", round);
   for (int round = 12; round < kRounds; ++round)
-    expect_listed("news", round - 12, bytes_of("news@desk", "video", round));
-  expect_listed("studio", kRounds - 1, bytes_of("studio", "video", kRounds - 1));
-  EXPECT_EQ(event("studio").discontinuities_before(0, kRounds - 1), 1U);
-  EXPECT_THAT(breaks_in("news"), ElementsAre());
+    expect_listed("news", round - 12,
+                  bytes_of(round < kStopRound ? "news@desk" : "news@desk.1", "video", round));
+  expect_listed("studio", kRounds - 1, bytes_of("studio@main.1", "video", kRounds - 1));
+  EXPECT_EQ(event("studio").discontinuities_before(0, kRounds - 1), 2U);
+  EXPECT_THAT(breaks_in("news"), ElementsAre(kStopRound - 12));
   EXPECT_THAT(breaks_in("match"), ElementsAre(kMainDies));
   EXPECT_EQ(event("match").id, 11U);
   EXPECT_EQ(event("match").master->variants.size(), 2U);
@@ -287,7 +295,7 @@ TEST_F(ClusterOf020, ItsBroadcastsGoOnAndItsBackupTakesOver) {
 TEST_F(ClusterOf020, ItsOrdersAndEndsStillHold) {
   open();
   for (int round = kStopRound; round < 20; ++round, world.run_for(2s)) {
-    EXPECT_THAT(send(evening::plain("gone", round)), ElementsAre(403));
+    EXPECT_THAT(send(evening::plain("gone@main.1", round)), ElementsAre(403));
     EXPECT_THAT(send(evening::plain("final@main.7", round, 9)), ElementsAre(409));
     EXPECT_THAT(send(evening::plain("quiz@b.1", round, 9)), ElementsAre(200));
     EXPECT_THAT(send(evening::plain("quiz@a.1", round, 9)), ElementsAre(202));
@@ -301,10 +309,10 @@ TEST_F(ClusterOf020, ItsOrdersAndEndsStillHold) {
   EXPECT_EQ(origin(1).state().ceilings().at("pier").by_operator, 3'000'000U);
 
   EXPECT_THAT(send(evening::plain("final@main.8", 20, 20)), ElementsAre(200));
-  EXPECT_THAT(send(evening::plain("weather", 20, 20)), ElementsAre(200));
+  EXPECT_THAT(send(evening::plain("weather@main.1", 20, 20)), ElementsAre(200));
   world.run_for(1s);
   expect_listed("final", 0, bytes_of("final@main.8", "video", 20));
-  expect_listed("weather", 0, bytes_of("weather", "video", 20));
+  expect_listed("weather", 0, bytes_of("weather@main.1", "video", 20));
 }
 
 TEST_F(ClusterOf020, APowerCutAtAnyMomentLeavesTheOldJournalOrTheNew) {

@@ -57,10 +57,11 @@ class FolderOf5c03064 : public testing::Test, public UpgradedTrio {
     }
     return replies;
   }
+  // Its URL had no number, so the upgrade needs a restart with one.
   int send_studio(int round) {
-    const int number = round < kRestart ? round : round - kRestart;
-    put(fmt::format("studio/{}.ts", number), bytes_of("studio", "video", round));
-    return put("studio/video.m3u8",
+    const int number = round - 6;
+    put(fmt::format("studio@main.1/{}.ts", number), bytes_of("studio", "video", round));
+    return put("studio@main.1/video.m3u8",
                PackagerPlaylist{.first = std::max(number - 2, 0), .next = number + 1}.text());
   }
 
@@ -111,7 +112,7 @@ TEST_F(FolderOf5c03064, OpensWhole) {
   EXPECT_EQ(event("match").master->alternatives.size(), 1U);
   EXPECT_THAT(breaks_in("studio"), ElementsAre(kRestart));
   EXPECT_EQ(origin(2).state().ceilings().at("pier").by_operator, 3'000'000U);
-  EXPECT_EQ(put("gone/0.ts", "refused"), 403);
+  EXPECT_EQ(put("gone@main.1/0.ts", "refused"), 403);
 }
 
 TEST_F(FolderOf5c03064, ItsBroadcastsGoOnAndItsBackupTakesOver) {
@@ -127,7 +128,8 @@ TEST_F(FolderOf5c03064, ItsBroadcastsGoOnAndItsBackupTakesOver) {
     if (round < 10 || round > 11) {
       EXPECT_THAT(replies, Each(round < 10 ? 202 : 200)) << round;
     }
-    EXPECT_EQ(send_studio(round), 200) << round;
+    // It stands by until its old source counts as silent.
+    EXPECT_EQ(send_studio(round), round == 6 ? 202 : 200) << round;
   }
   settle();
   for (int round = 0; round < 14; ++round) {
@@ -135,7 +137,7 @@ TEST_F(FolderOf5c03064, ItsBroadcastsGoOnAndItsBackupTakesOver) {
     expect_listed(event("studio").tracks.at(0)->at(round).object, bytes_of("studio", "video", round));
   }
   EXPECT_THAT(breaks_in("match"), ElementsAre(10));
-  EXPECT_THAT(breaks_in("studio"), ElementsAre(kRestart));
+  EXPECT_THAT(breaks_in("studio"), ElementsAre(kRestart, 6));
 }
 
 }  // namespace

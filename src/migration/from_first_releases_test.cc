@@ -28,11 +28,14 @@ TEST(StoredFormat, AVersion1FolderOpensAndItsStreamGoesOn) {
   EXPECT_EQ(trio.metric(0, "tidewave_origin_journal_damage_total"), 0);
   ASSERT_TRUE(trio.repaired_within(10s));
 
+  trio.world.run_for(3s);  // Until its old source counts as silent.
+  trio.published = 0;
   ASSERT_EQ(trio.publish(1).status / 100, 2);
+  trio.world.run_for(3s);
   const timeline::State state = trio.origin(1).state();
   const timeline::Event& match = state.channel("match")->newest();
   EXPECT_EQ(match.frontier(), 7U);
-  EXPECT_TRUE(breaks_in(match).empty());
+  EXPECT_THAT(breaks_in(match), testing::ElementsAre(6));
   EXPECT_EQ(match.master->variants.at(0).bandwidth, 800'000U);
   EXPECT_EQ(match.tracks.at(0)->at(2).object.digest, Digest::of(UpgradedTrio::segment(2)));
 
@@ -56,40 +59,25 @@ TEST(StoredFormat, AFolderWithTheOldIngestNotesOpensAndItsStreamGoesOn) {
     for (int number = first; number <= last; ++number) text += fmt::format("#EXTINF:2,\n{}.m4s\n", number);
     return trio.upload(1, "video.m3u8", text).status;
   };
-  EXPECT_EQ(list(3, 6), 200);
-  trio.world.run_for(2s);
+  trio.world.run_for(3s);  // Until its old source counts as silent.
   trio.upload(2, "init.mp4", "third init");
   trio.upload(2, "0.m4s", "third 0");
-  EXPECT_EQ(list(0, 0), 200);
+  EXPECT_EQ(list(0, 0) / 100, 2);
+  trio.world.run_for(3s);
 
   const timeline::State state = trio.origin(1).state();
   const timeline::Event& match = state.channel("match")->newest();
   const timeline::Track& track = *match.tracks.at(0);
-  ASSERT_EQ(track.next, 11U);
-  EXPECT_THAT(breaks_in(match), testing::ElementsAre(3, 10));
+  ASSERT_EQ(track.next, 10U);
+  EXPECT_THAT(breaks_in(match), testing::ElementsAre(3, 9));
   for (const auto& [number, bytes, init] : {std::tuple{2, "first 2", "first init"},
                                             {8, "second 5", "second init"},
-                                            {9, "second 6", "second init"},
-                                            {10, "third 0", "third init"}}) {
+                                            {9, "third 0", "third init"}}) {
     EXPECT_EQ(track.at(number).object.digest, Digest::of(bytes));
     EXPECT_EQ(track.at(number).decoding->init.value_or(timeline::Object{}).digest, Digest::of(init));
     for (const char* stored : {bytes, init})
       EXPECT_EQ(trio.host(0).disk().image()["objects/" + Digest::of(stored).hex()], stored);
   }
-}
-
-TEST(StoredFormat, ADiscontinuityThatTheOldIngestNotesHaveGonePastBeginsNoRun) {
-  UpgradedTrio trio;
-  trio.upgrade(0, read_data_folder("origin-919eca0"));
-  ASSERT_TRUE(trio.form());
-  std::string text =
-      "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:3\n#EXT-X-MAP:URI=\"init.mp4\"\n";
-  for (int number = 3; number <= 6; ++number)
-    text += fmt::format("{}#EXTINF:2,\n{}.m4s\n", number == 4 ? "#EXT-X-DISCONTINUITY\n" : "", number);
-  EXPECT_EQ(trio.upload(1, "video.m3u8", text).status, 200);
-  const timeline::State state = trio.origin(1).state();
-  EXPECT_EQ(state.channel("match")->newest().frontier(), 10U);
-  EXPECT_THAT(breaks_in(state.channel("match")->newest()), testing::ElementsAre(3));
 }
 
 // By the same origin as before, as the same bytes by another may be a copy that lags.

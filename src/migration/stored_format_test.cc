@@ -118,8 +118,7 @@ TEST(TodaysFormat, HasThePinnedEnumValues) {
   using media::Container;
   EXPECT_TRUE(count_from_zero({Container::kUnknown, Container::kTs, Container::kFmp4, Container::kFmp4Init,
                                Container::kPackedAudio, Container::kWebVtt}));
-  using Status = ingest::Run::Status;
-  EXPECT_TRUE(count_from_zero({Status::kUnproved, Status::kRestart, Status::kRival, Status::kAdmitted}));
+  EXPECT_EQ(static_cast<int>(ingest::Run::Status::kAdmitted), 3);
   using Bar = ingest::walker::Run::Bar;
   EXPECT_TRUE(count_from_zero({Bar::kNone, Bar::kNoNewEvent, Bar::kOffAir}));
   using Cause = ingest::walker::Period::Cause;
@@ -129,8 +128,8 @@ TEST(TodaysFormat, HasThePinnedEnumValues) {
       count_from_zero({Fate::kListed, Fate::kWaiting, Fate::kStandingBy, Fate::kPassed, Fate::kEnded}));
   using enum ingest::Verdict::Kind;
   EXPECT_TRUE(count_from_zero({kDone, kAwaitingBytes, kUndecided, kDiverged, kLate, kIncomplete, kTakenDown,
-                               kOverLimit, kNoSuchEvent, kFailed, kPlaced, kStandby, kUnnamedStandby, kEnded,
-                               kOutOfOrder, kOvertakes}));
+                               kOverLimit, kNoSuchEvent, kFailed, kPlaced, kStandby, kClosed, kEnded,
+                               kOutOfOrder, kInLine}));
 }
 
 }  // namespace

@@ -101,7 +101,7 @@ TEST_F(ChannelApiTest, AnOriginThatIsCutOffDoesNotCallAKeyWrong) {
   trio.world.run_for(5s);
   const json settings{{"ingest_key_sha256", Digest::of("own").hex()}};
   ASSERT_EQ(ask(0, kPut, settings.dump()).status, 200);
-  const Call upload{kPut, "/ingest/final/0.ts", "", Bytes("bytes")};
+  const Call upload{kPut, "/ingest/final@main.1/0.ts", "", Bytes("bytes")};
   EXPECT_EQ(trio.call(2, Trio::kIngestPort, "own", upload).status, 503);
   EXPECT_EQ(trio.call(1, Trio::kIngestPort, "own", upload).status, 200);
 }
@@ -146,7 +146,7 @@ TEST_F(ChannelApiTest, ABadRequestNamesItsCauseAndChangesNothing) {
   EXPECT_EQ(ask(0, kPost, "{}").status, 405);
   EXPECT_EQ(ask(0, kDelete, "", "", "/channels").status, 405);
   EXPECT_EQ(ask(0, kPut, "{}", "", "/channels/a/b").status, 404);
-  EXPECT_EQ(ask(0, kPut, "bytes", "", "/ingest/final/0.ts").status, 401);
+  EXPECT_EQ(ask(0, kPut, "bytes", "", "/ingest/final@main.1/0.ts").status, 401);
   for (const char* key : {"", "ingest"})
     EXPECT_EQ(trio.call(0, Trio::kIngestPort, key, {kDelete, "/channels/final"}).status, 401);
   EXPECT_EQ(read(1), json::parse(R"({"priority": true})"));

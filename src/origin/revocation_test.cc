@@ -35,7 +35,7 @@ TEST_F(Revocations, TheKeyIsGoodForOneChannelAndNothingElse) {
   EXPECT_EQ(post(0, body, "other"), 401);
   EXPECT_EQ(post(0, body, ""), 401);
   EXPECT_EQ(post(0, body, "backend", "/revocations/other"), 401);
-  EXPECT_EQ(post(0, "bytes", "backend", "/ingest/match/0.ts"), 401);
+  EXPECT_EQ(post(0, "bytes", "backend", "/ingest/match@main.1/0.ts"), 401);
   EXPECT_FALSE(is_revoked(0, "pirate"));
 }
 

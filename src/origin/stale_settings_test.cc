@@ -79,8 +79,8 @@ class StaleSettings : public testing::Test, public Trio {
 
 TEST_F(StaleSettings, AWithdrawnKeyUploadsNothingAndRevokesNobody) {
   change_unheard("new");
-  const int& file = send(http::Method::kPut, "/ingest/match/0.ts", "false");
-  const int& master = send(http::Method::kPut, "/ingest/match/master.m3u8", kMaster);
+  const int& file = send(http::Method::kPut, "/ingest/match@main.1/0.ts", "false");
+  const int& master = send(http::Method::kPut, "/ingest/match@main.1/master.m3u8", kMaster);
   const int& revocation = send(http::Method::kPost, "/revocations/match", kAnn);
   const int& of_another_channel = send(http::Method::kPost, "/revocations/other", kAnn);
   heal_after(300ms);
@@ -92,8 +92,8 @@ TEST_F(StaleSettings, AWithdrawnKeyUploadsNothingAndRevokesNobody) {
 
 TEST_F(StaleSettings, AKeyThatStaysIsObeyedByTheNewSettings) {
   change_unheard("ingest");
-  const int& file = send(http::Method::kPut, "/ingest/match/0.ts", "true");
-  const int& master = send(http::Method::kPut, "/ingest/match/master.m3u8", kMaster);
+  const int& file = send(http::Method::kPut, "/ingest/match@main.1/0.ts", "true");
+  const int& master = send(http::Method::kPut, "/ingest/match@main.1/master.m3u8", kMaster);
   const int& revocation = send(http::Method::kPost, "/revocations/match", kAnn);
   heal_after(300ms);
   EXPECT_THAT((std::array{file, master, revocation}), testing::Each(200));
@@ -120,7 +120,7 @@ class RetiredToken : public StaleSettings {
     world.run_for(3s);
     cut_off(1);
     keep_publishing(lead, cut_before, 1s);
-    send(http::Method::kPut, "/ingest/match/master.m3u8", kMaster);
+    send(http::Method::kPut, "/ingest/match@main.1/master.m3u8", kMaster);
     world.run_for(1s);
     Settings retired = settings;
     retired.ingest.token = TokenCheck::of({"new"});

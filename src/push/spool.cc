@@ -21,8 +21,9 @@ constexpr Duration kCopyTime = 10s;
 // and the exit waits only this long for it.
 constexpr Duration kCopyTimeAtExit = 2s;
 
-bool is_temporary(int status) {
-  return status >= 500 || status == 408 || status == 429;
+bool is_temporary(const http::Response& reply) {
+  const int status = reply.status;
+  return (status >= 500 && reply.header(ingest::kInLineHeader).empty()) || status == 408 || status == 429;
 }
 
 // One line, which is safe for a terminal.
@@ -274,6 +275,8 @@ void Spool::send(Queue& queue, std::size_t origin) {
   };
   if (upload.kind == Kind::kMediaPlaylist && &file == &upload.file && std::ranges::any_of(queues_, has_more))
     call.body = Bytes(fmt::format("{}\n#{}\n", file.body.view(), ingest::kMoreTag));
+  call.headers +=
+      fmt::format("{}: {}\r\n", ingest::kAgeHeader, (scheduler_.now() - queue.at(index).added) / 1ms);
   const auto done = [this, &queue, origin, index, path = file.path](const Result<http::Response>& reply) {
     // A copy, as the reply ends the call that owns this function.
     on_reply(queue, origin, index, std::string(path), reply);
@@ -331,7 +334,7 @@ void Spool::on_reply(Queue& queue, std::size_t origin, std::size_t index, const 
 }
 
 bool Spool::must_retry(std::size_t origin, const Result<http::Response>& reply) {
-  if (reply && !is_temporary(reply->status)) return false;
+  if (reply && !is_temporary(*reply)) return false;
   note_failure(origin, reason_of(reply));
   return true;
 }

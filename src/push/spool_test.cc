@@ -87,6 +87,21 @@ TEST_F(Spooling, AnOutageBetweenTwoVariantsLosesNeither) {
   EXPECT_EQ(listed(1), "top0.ts top1.ts top2.ts");
 }
 
+TEST_F(Spooling, AnOperatorsEndHoldsAgainstARunThatBeganBeforeItInAnOutage) {
+  broadcast(0, 2);
+  wait(100ms);
+  cut_off_all();
+  receiver->finish(false);
+  start_encoder();
+  broadcast(0, 5, "t");
+  order("end");
+  wait(10s);
+  trio.world.heal();
+  broadcast(5, 10, "t");
+  EXPECT_TRUE(event().ended);
+  EXPECT_EQ(listed(), "s0 s1");
+}
+
 TEST_F(Spooling, ALongerOutageDropsTheOldestButNotTheInitSegmentOrMaster) {
   cut_off_all();
   put("init.mp4", "i");

@@ -243,7 +243,7 @@ test("a broadcast in 6 s segments stays right through lost sound, lost subtitles
     { began: 24 + OUTAGE, count: 3 },
   ];
   for (const { began, count, lost, unsent } of runs) {
-    const packager = new Packager((file, body) => cluster.put(`derby/${file}`, body), {
+    const packager = new Packager((file, body) => cluster.put(`derby@main.${began}/${file}`, body), {
       duration: 6,
       target: 6,
       file: fileName,

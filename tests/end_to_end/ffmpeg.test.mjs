@@ -135,13 +135,13 @@ test("ffmpeg's HLS muxer", { concurrency: true }, async (t) => {
     }),
 
     // ffmpeg reads the key anew for each segment, so an upload may come a whole segment before its turn.
-    t.test("a key that is rotated under one name goes with the segments that it opens", async () => {
+    t.test("a key that is rotated goes with the segments that it opens", async () => {
       let turn = 0;
       const rotate = async () => {
         const key = Buffer.alloc(16, ++turn);
-        await cluster.put("rotating@main.1/turn.key", key);
+        await cluster.put(`rotating@main.1/turn${turn}.key`, key);
         await writeFile(workspace.path(`turn${turn}.key`), key);
-        await writeFile(workspace.path("next.info"), `turn.key\nturn${turn}.key\n`);
+        await writeFile(workspace.path("next.info"), `turn${turn}.key\nturn${turn}.key\n`);
         await rename(workspace.path("next.info"), workspace.path("turn.info"));
       };
       await rotate();

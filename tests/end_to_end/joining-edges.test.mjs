@@ -34,7 +34,7 @@ test("edges join a fleet under mutual TLS", async (t) => {
   const { port } = await fleet.node("edge-0");
   const ingestToken = (await readFile(operator.path("fleet/secrets/ingest.token"), "utf8")).trim();
   workspace.start(
-    testCardCommand("ts", `${urls["origin-0"].replace("//", `//a:${ingestToken}@`)}/ingest/final`),
+    testCardCommand("ts", `${urls["origin-0"].replace("//", `//a:${ingestToken}@`)}/ingest/final@main.1`),
   );
 
   const shield = urls["shield-0"].replace("http", "https");

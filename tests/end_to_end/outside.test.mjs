@@ -34,9 +34,7 @@ async function check(context, options, met) {
   assert.ok(run.fault.length > 0, told);
   const open = [];
   for (const { name, judged, findings, doubts } of verdict.results) {
-    if (name === "lateRunsStayWhole" && findings.length)
-      context.diagnostic(`known issue ${LATE_RUNS}: ${findings[0].text}`);
-    else assert.equal(findings.length, 0, told);
+    assert.equal(findings.length, 0, told);
     if (met.includes(name)) assert.ok(judged > 20 && doubts.length <= judged / 2, `${name}\n${told}`);
     if (doubts.length) open.push(`${name} ${doubts.length} of ${judged}`);
   }
@@ -46,7 +44,6 @@ async function check(context, options, met) {
   return verdict.history;
 }
 
-const LATE_RUNS = "late-unnamed-run-gets-a-discontinuity";
 const ALWAYS = ["bytes", "storedTwice", "nothingLost", "neverBackwards"];
 
 test("a cluster under seeded faults keeps every promise", async (context) => {

@@ -74,7 +74,7 @@ test("the client's address comes through trusted proxies, and cannot be forged",
   assert.equal(await edge.metric("tidewave_edge_malformed_requests_total"), 0);
 });
 
-test("an origin notices nginx, and takes no chance on an unnamed restart behind it", async (t) => {
+test("behind nginx a numbered restart goes on air, and a URL with no number is refused", async (t) => {
   const cluster = await Cluster.start(t, { shields: 1 });
   const port = await freePort();
   await startNginx(cluster, port, cluster.origins[0]);
@@ -86,19 +86,22 @@ test("an origin notices nginx, and takes no chance on an unnamed restart behind 
     });
   let content = "first start";
   const begin = async (/** @type {string} */ folder) => {
-    await until("nginx", async () => (await put(`${folder}/0.ts`, content)).ok);
+    await until("nginx", async () => (await put(`${folder}/0.ts`, content)).status < 500);
     return (await put(`${folder}/v.m3u8`, "#EXTM3U\n#EXT-X-TARGETDURATION:4\n#EXTINF:4,\n0.ts\n")).status;
   };
   const statuses = [await begin("plain"), await begin("bare"), await begin("named@main.1")];
   await sleep(4500);
   content = "restart";
   statuses.push(await begin("plain"), await begin("bare"), await begin("named@main.2"));
-  assert.deepEqual(statuses, [200, 200, 200, 409, 409, 200]);
-  for (const channel of ["plain", "bare"]) {
+  assert.deepEqual(statuses, [400, 400, 200, 400, 400, 200]);
+  for (const channel of ["named"]) {
     const url = `${cluster.edges[0].url}/live/${channel}/master.m3u8`;
-    const segments = await until(channel, async () => listed(urlsIn((await ask(url)).text, url)[0]));
+    const segments = await until(channel, async () => {
+      const all = await listed(urlsIn((await ask(url)).text, url)[0]);
+      return all.length > 1 && all;
+    });
     const contents = await Promise.all(segments.map(async (segment) => (await ask(segment)).text));
-    assert.deepEqual(contents, ["first start"]);
+    assert.deepEqual(contents, ["first start", "restart"]);
   }
 });
 

@@ -13,7 +13,7 @@ import { BANDWIDTHS, SEGMENT_MS } from "./stage.mjs";
  * @property {boolean} rough Whether it restarts, loses segments and ends.
  * @property {boolean} fmp4 Whether segments have init segments, and rendition 0 is an audio group.
  * @property {boolean} loops Whether it crashes every few segments, from its first one on.
- * @property {boolean} named Whether its URL names each run.
+ * @property {boolean} named Whether its URL numbers each run. If not, it has dates, and the time in its names.
  * @property {number} phase When it cuts its first segment.
  * @property {"main" | "backup"} [source] If the channel has two encoders. They die in turn.
  * @property {boolean} [fullSize]
@@ -55,6 +55,8 @@ export class Packager {
   #failed = new Map();
   /** What each rendition has cut since the last restart. @type {{ sha: string, t: number, }[][]} */
   #cuts = [];
+  /** What a run with no number has in its names. */
+  #stamp = "";
   #take = 0;
   /** Each rendition's init segment. @type {Buffer[]} */
   #inits = [];
@@ -108,7 +110,8 @@ export class Packager {
   /** A new process has no connections and no backlog. Names and numbers begin again, as ffmpeg's do. */
   #start() {
     const { channel, named, source = "main", fmp4 } = this.habits;
-    const folder = named ? `${channel}@${source}.${Math.round(now())}` : channel;
+    const folder = named ? `${channel}@${source}.${Math.round(now())}` : `${channel}@${source}`;
+    this.#stamp = named ? "" : `${Date.now()}_`;
     this.#process.agent.destroy();
     this.#process = { agent: connections(), lanes: new Map(), folder };
     this.#take += this.#take || source === "main" ? 1 : 1_000_000;
@@ -133,7 +136,7 @@ export class Packager {
 
   /** @param {number} rendition @param {number} number */
   #name(rendition, number) {
-    return `v${rendition}_${number}.${this.habits.fmp4 ? "m4s" : "ts"}`;
+    return `v${rendition}_${this.#stamp}${number}.${this.habits.fmp4 ? "m4s" : "ts"}`;
   }
 
   #sendEnds() {
@@ -161,7 +164,13 @@ export class Packager {
     });
     if (init && number === 0) {
       this.#send(rendition, [
-        { what: "init", name: `init_${rendition}.mp4`, body: init, shas: [sha256(init)], ends: false },
+        {
+          what: "init",
+          name: `init_${this.#stamp}${rendition}.mp4`,
+          body: init,
+          shas: [sha256(init)],
+          ends: false,
+        },
       ]);
     }
     /** @type {File} */
@@ -198,10 +207,10 @@ export class Packager {
       "#EXT-X-TARGETDURATION:2",
       `#EXT-X-MEDIA-SEQUENCE:${first}`,
     ];
-    if (this.habits.fmp4) lines.push(`#EXT-X-MAP:URI="init_${rendition}.mp4"`);
+    if (this.habits.fmp4) lines.push(`#EXT-X-MAP:URI="init_${this.#stamp}${rendition}.mp4"`);
     listed.forEach((_, i) => {
       const date = new Date(this.#cuts[0][0].t + (first + i) * SEGMENT_MS).toISOString();
-      if (this.habits.dates) lines.push(`#EXT-X-PROGRAM-DATE-TIME:${date}`);
+      if (this.habits.dates || !this.habits.named) lines.push(`#EXT-X-PROGRAM-DATE-TIME:${date}`);
       lines.push("#EXTINF:2.000,", this.#name(rendition, first + i));
     });
     if (ends) lines.push("#EXT-X-ENDLIST");

@@ -125,7 +125,7 @@ class Delivery {
     if (plan_.is_numbered())
       return fmt::format("@{}.{}", run.source, (run.intrudes ? first : run).birth / 1ms);
     if (plan_.naming == Naming::kFixedNumber) return fmt::format("@{}.1", run.source);
-    return plan_.has(kNoSource) ? "" : "@" + run.source;
+    return plan_.naming == Naming::kReusedNames ? "" : "@" + run.source;
   }
 
   void send(Lane& lane, const Upload& upload) {

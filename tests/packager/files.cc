@@ -31,9 +31,11 @@ std::string Files::playlist_path(const std::string& rendition) const {
 
 const File* Files::file(const Segment& segment, const std::string& name, std::string bytes,
                         const std::string& label) {
-  const std::string path =
-      fmt::format("{}{}{}{}", segment.rendition, plan_.manner->has_folders ? '/' : '_',
-                  plan_.has_new_names() ? fmt::format("r{}_", segment.run->id) : "", name);
+  const std::string path = fmt::format(
+      "{}{}{}{}", segment.rendition, plan_.manner->has_folders ? '/' : '_',
+      plan_.has_new_names() ? fmt::format("r{}_{}_", segment.run->id, 1'800'000'000 + segment.run->birth / 1s)
+                            : "",
+      name);
   const File*& known = written_[{segment.run, path, bytes}];
   if (known == nullptr) known = &broadcast_.files.emplace_back(File{path, std::move(bytes), label});
   return known;

@@ -52,6 +52,14 @@ bool is_alone(const Broadcast& broadcast, const Segment& segment) {
   });
 }
 
+// Whether a second start has used the segment's URL, where only one may. That closes the run.
+bool may_be_closed(const Broadcast& broadcast, const Segment& segment, Duration came) {
+  return std::ranges::any_of(broadcast.runs, [&](const Run& other) {
+    return &other != segment.run && other.source == segment.run->source && other.birth < came + 1s &&
+           (other.intrudes || broadcast.plan.naming == Naming::kFixedNumber);
+  });
+}
+
 }  // namespace
 
 void judge_losses(const Trial& trial, const Evidence& evidence, Findings& findings) {
@@ -64,6 +72,7 @@ void judge_losses(const Trial& trial, const Evidence& evidence, Findings& findin
     const bool is_in_backlog =
         broadcast.plan.network.fault == Network::Fault::kUplink && !has_backup && came != kNever;
     if (!segment.is_owed || segment.gap || (is_late && !is_in_backlog)) continue;
+    if (may_be_closed(broadcast, segment, came)) continue;
     const auto covers = [&](const Airtime& airtime) { return airtime.covers(segment, came); };
     if (has_backup && std::ranges::none_of(airtimes, covers) && !is_alone(broadcast, segment)) continue;
     ++findings.due;

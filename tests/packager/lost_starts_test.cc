@@ -8,9 +8,11 @@ namespace {
 
 void expect_right(Naming naming, std::string_view setting, std::initializer_list<std::uint64_t> seeds) {
   for (const std::uint64_t seed : seeds) {
-    const Findings findings = findings_of({seed, naming, setting_named(setting)});
-    EXPECT_FALSE(findings.has(kWrong) || findings.has(kUntrue)) << setting << ' ' << seed << '\n'
-                                                                << findings.text();
+    for (const Plan& plan : plans_for(naming, setting, seed)) {
+      const Findings findings = findings_of(plan);
+      EXPECT_FALSE(findings.has(kWrong) || findings.has(kUntrue)) << setting << ' ' << seed << '\n'
+                                                                  << plan.text() << findings.text();
+    }
   }
 }
 

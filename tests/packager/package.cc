@@ -5,16 +5,12 @@
 #include <set>
 
 #include "packager/files.h"
+#include "support/packager_playlist.h"
 
 namespace tidewave::packager {
 namespace {
 
 using Listed = std::vector<const Segment*>;
-
-std::string date_text(Duration time) {
-  return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(std::time_t{1'800'000'000} + time / 1s),
-                     time / 1ms % 1000);
-}
 
 std::string_view uri_of(const File* file) {
   return file == nullptr ? "" : std::string_view(file->path).substr(file->path.find('/') + 1);
@@ -110,9 +106,7 @@ class Packagers {
             "#EXT-X-KEY:METHOD={},URI=\"{}\"{}\n", files_.key_method(), uri_of(each->key),
             std::cmp_equal(each->iv, each->sequence) ? "" : fmt::format(",IV=0x{:032X}", each->iv));
       }
-      if (has(kDates))
-        text +=
-            fmt::format("#EXT-X-PROGRAM-DATE-TIME:{}\n", date_text(each->start + clock_error(*each->run)));
+      if (has(kDates)) text += date_tag(each->start + clock_error(*each->run));
       for (const std::string& line : {each->range, each->cue}) text += line.empty() ? "" : line + '\n';
       text += fmt::format("{}#EXTINF:{:.6f},\n{}\n", each->gap ? "#EXT-X-GAP\n" : "",
                           to_seconds(each->length()), uri_of(each->file));

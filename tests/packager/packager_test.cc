@@ -92,10 +92,8 @@ TEST_P(Broadcasts, AreListedRightAndGetTrueReplies) {
         EXPECT_THAT(found, IsEmpty());
       } else if (!kept) {
         EXPECT_KNOWN_ISSUE("unseen-breaches", found, IsEmpty(), known);
-      } else if (block.naming == Naming::kNumbered || block.naming == Naming::kPush) {
-        EXPECT_KNOWN_ISSUE("changes-at-once", found, IsEmpty(), known);
       } else {
-        EXPECT_KNOWN_ISSUE("unnamed-crash-loops", found, IsEmpty(), known);
+        EXPECT_KNOWN_ISSUE("changes-at-once", found, IsEmpty(), known);
       }
     }
   }
@@ -218,7 +216,6 @@ constexpr auto kFixedCases = std::to_array<FixedCase>({
     {Naming::kNumbered, "outage", 7000446, "a first file comes seconds after its playlist"},
     {Naming::kNumbered, "lapses", 9000072, "a rendition returns after one segment, ahead of the others"},
     {Naming::kNumbered, "intruder", 1, "a second encoder's copies have the number that is due"},
-    {Naming::kNumbered, "intruder", 8, "its playlist overtakes a file whose name the run uses later"},
     {Naming::kNumbered, "intruder", 11, "both encoders change origins"},
     {Naming::kNumbered, "intruder", 32, "it has opened its connection early"},
     {Naming::kNumbered, "ring", 80, "a ring closes on the names of an ad"},
@@ -288,22 +285,27 @@ TEST(BroadcastsThatWentWrong, NumberAJoinerByItsLadder) {
 
 TEST(BroadcastsThatWentWrong, HaveNoFinding) {
   for (const auto& [naming, setting, seed, what] : kFixedCases) {
-    const Plan plan(seed, naming, setting_named(setting));
-    const Findings findings = findings_of(plan);
-    EXPECT_EQ(findings.text(), "") << setting << ' ' << seed << ": " << what << '\n'
-                                   << explain(plan, findings.examples.begin()->first);
+    for (const Plan& plan : plans_for(naming, setting, seed)) {
+      const Findings findings = findings_of(plan);
+      EXPECT_EQ(findings.text(), "") << setting << ' ' << seed << ": " << what << '\n'
+                                     << explain(plan, findings.examples.begin()->first);
+    }
   }
 }
 
-// Its first segment waits until the second encoder has taken the other init segment.
 TEST(BroadcastsThatWentWrong, KeepTheirKeyFromASecondEncoder) {
-  EXPECT_THAT(findings_of({24000173, Naming::kReusedNames, setting_named("intruder")}).examples,
-              testing::ElementsAre(testing::Key("flaw:slow")));
+  EXPECT_THAT(findings_of({24000173, Naming::kNumbered, setting_named("intruder")}).examples, IsEmpty());
+}
+
+// The run is closed between two variants' uploads, so one gets its last entry as a stand-in.
+TEST(BroadcastsThatWentWrong, ListNothingOfASecondEncoderWhosePlaylistOvertakesItsFile) {
+  EXPECT_THAT(findings_of({8, Naming::kNumbered, setting_named("intruder")}).examples,
+              testing::Each(testing::Key("flaw:slow-stand-in")));
 }
 
 // The restart begins with a rendition that the copy lacks.
 TEST(BroadcastsThatWentWrong, GoOnAirAfterADivergedCopy) {
-  EXPECT_THAT(findings_of({24000149, Naming::kReusedNames, setting_named("divergence")}).examples,
+  EXPECT_THAT(findings_of({24000149, Naming::kNumbered, setting_named("divergence")}).examples,
               testing::Each(testing::Key(testing::StartsWith("flaw:"))));
 }
 

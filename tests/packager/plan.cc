@@ -98,9 +98,9 @@ List impossible_with(Naming naming) {
     case Naming::kPush:
       return {kNoSource,   kReadBack, kPrft,        kOvertaking, kLateFiles,
               kDivergence, kRing,     kReplacement, kIntruder};
-    case Naming::kNewNames:
     case Naming::kReusedNames:
       return {kEarlyFiles};
+    case Naming::kNewNames:
     case Naming::kFixedNumber:
       return {kEarlyFiles, kNoSource};
   }

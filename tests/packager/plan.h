@@ -16,9 +16,9 @@ namespace tidewave::packager {
 enum class Naming : std::uint8_t {
   kNumbered,     // Each start has a new number in its URL.
   kPush,         // As `tidewave push` sends: a new number, new names, and retries that outlive the encoder.
-  kNewNames,     // No number, but each start names its files anew.
-  kReusedNames,  // No number, and the same names.
-  kFixedNumber,  // The same number, and the same names.
+  kNewNames,     // An appliance's: no number, but a source, dates, and the time in its names.
+  kReusedNames,  // No source, no number, and the same names. All of it must be refused.
+  kFixedNumber,  // The same number, and the same names. Only the first start may be listed.
 };
 inline constexpr std::array<std::string_view, 5> kNamings = {"numbered", "push", "new_names", "reused_names",
                                                              "fixed_number"};
@@ -56,7 +56,7 @@ enum Feature : std::uint8_t {
   kEnds,      // A run may end with EXT-X-ENDLIST.
   kBackup,
   kSwitches,  // By an operator.
-  kNoSource,  // The URL has no source, so each encoder is known by its address.
+  kNoSource,  // Has no effect. It is drawn so that each seed keeps its other features.
   kEpoch,     // Numbers come from the clock.
   kAppend,    // A run begins with a discontinuity, as with ffmpeg's append_list.
   kReadBack,  // And goes on with the last run's playlists.
@@ -142,7 +142,9 @@ const Setting& setting_named(std::string_view name);
 struct Plan {
   Plan(std::uint64_t seed, Naming naming, const Setting& setting);
 
-  bool has(Feature feature) const { return features[feature]; }
+  bool has(Feature feature) const {
+    return features[feature] || (feature == kDates && naming == Naming::kNewNames);
+  }
   bool is_numbered() const { return naming == Naming::kNumbered || naming == Naming::kPush; }
   bool has_new_names() const { return naming == Naming::kNewNames || naming == Naming::kPush; }
   // Faults and crashes stop then, so that every broadcast can recover.

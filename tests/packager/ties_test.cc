@@ -12,9 +12,11 @@ using Seeds = std::initializer_list<std::pair<std::string_view, std::uint64_t>>;
 std::string wrong_answers(Naming naming, Seeds seeds) {
   std::string text;
   for (const auto& [setting, seed] : seeds) {
-    const Findings findings = findings_of({seed, naming, setting_named(setting)});
-    if (findings.has(kWrong) || findings.has(kUntrue))
-      text += fmt::format("{} {}:\n{}", setting, seed, findings.text());
+    for (const Plan& plan : plans_for(naming, setting, seed)) {
+      const Findings findings = findings_of(plan);
+      if (findings.has(kWrong) || findings.has(kUntrue))
+        text += fmt::format("{} {} {}:\n{}", setting, seed, plan.text(), findings.text());
+    }
   }
   return text;
 }

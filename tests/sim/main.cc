@@ -76,7 +76,8 @@ int main(int argc, char** argv) try {
   app.add_flag("--pool", options.pool, "Play kick-offs that need redirects, in place of matches with faults");
   // Doubles the share of unnamed runs. Off, as named ones then go untested. CI gives it in a run of its own;
   // do so after changing ingest. See journal/eased-tests.md, C14.
-  app.add_flag("--unnamed", options.unnamed, "No packager names its runs. Otherwise half do");
+  app.add_flag("--unnamed", options.unnamed,
+               "Every packager has a fixed URL. Otherwise half number their runs");
   // Tries the restarts that are hardest to tell from a pause. Off, as ingest does not pass every seed of it.
   // Give it to work on unnamed runs. See journal/eased-tests.md, C14.
   app.add_flag("--abrupt", options.abrupt, "A packager's restart takes no time");

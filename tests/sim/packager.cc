@@ -64,7 +64,7 @@ void Packager::make_segments() {
   }
   finished_ = finish_due_;
   if (!finished_) timer_ = host_.after(kSegmentLength, [this] { make_segments(); });
-  ++count_;
+  if (count_++ == 0) began_ = tree_.world().elapsed();
   for (std::size_t rendition = 0; rendition < kRenditions; ++rendition) {
     Upload& upload =
         judge_.made(rendition, serial_,
@@ -73,7 +73,7 @@ void Packager::make_segments() {
       if (lane.rendition != rendition) continue;
       const auto backlog = lane.behind ? std::ssize(lane.queue) : 0;
       if (count_ == 1 && rendition == 0) lane.queue.push_back({"master.m3u8", Bytes(master_playlist())});
-      lane.queue.push_back({fmt::format("v{}_{}.ts", rendition, count_ - 1), Bytes(upload.content), &upload});
+      lane.queue.push_back({file_name(rendition, count_ - 1), Bytes(upload.content), &upload});
       lane.queue.push_back(
           {fmt::format("v{}.m3u8", rendition), Bytes(playlist(rendition)), nullptr, &upload, backlog});
       if (!lane.pending) send_next(lane);
@@ -82,12 +82,18 @@ void Packager::make_segments() {
   ++serial_;
 }
 
+std::string Packager::file_name(std::size_t rendition, std::size_t number) const {
+  return names_runs_ ? fmt::format("v{}_{}.ts", rendition, number)
+                     : fmt::format("v{}_{}_{}.ts", rendition, clock_reading(began_), number);
+}
+
 std::string Packager::playlist(std::size_t rendition) const {
   const PackagerPlaylist playlist{
       .first = static_cast<int>(count_ - std::min(count_, kListed)),
       .next = static_cast<int>(count_),
       .duration = "2.0",
-      .file = [&](int number) { return fmt::format("v{}_{}.ts", rendition, number); },
+      .file = [&](int number) { return file_name(rendition, number); },
+      .tags = [&](int number) { return names_runs_ ? "" : date_tag(began_ + number * kSegmentLength); },
       .ended = finished_};
   return playlist.text();
 }
@@ -97,7 +103,7 @@ void Packager::send_next(Lane& lane) {
   if (lane.queue.empty()) return;
   if (mode_ == Mode::kAnyOrigin) lane.origin = tree_.world().below(kOrigins);
   const Put& put = lane.queue.front();
-  const std::string label = names_runs_ ? fmt::format("@main.{}", starts_) : "";
+  const std::string label = names_runs_ ? fmt::format("@main.{}", starts_) : "@main";
   Call call{http::Method::kPut, fmt::format("/ingest/{}{}/{}", kChannel, label, put.path), "", put.body,
             kPatience};
   lane.pending = host_.send(

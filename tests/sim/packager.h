@@ -50,6 +50,7 @@ class Packager {
   };
 
   void make_segments();
+  std::string file_name(std::size_t rendition, std::size_t number) const;
   std::string playlist(std::size_t rendition) const;
   void send_next(Lane& lane);
   void on_reply(Lane& lane, Duration sent, const Result<http::Response>& reply);
@@ -67,7 +68,8 @@ class Packager {
   Host& host_;
   Mode mode_;
   const bool restarts_at_once_;
-  const bool names_runs_;
+  const bool names_runs_;  // Or else it has a fixed URL, dates, and the time in its names.
+  Duration began_{};
   std::size_t starts_ = 1;
   Duration busy_until_{};  // When an upload was last acknowledged.
   std::list<Lane> lanes_;

@@ -116,8 +116,10 @@ std::shared_ptr<Rig::Reply> Rig::send(http::Method method, std::string_view targ
 
 std::shared_ptr<Rig::Reply> Rig::start_put(std::string_view path, std::string body, OriginIndex origin,
                                            std::string_view label) {
-  return send(http::Method::kPut, fmt::format("/ingest/{}{}/{}", channel, label, path), std::move(body),
-              origin);
+  return send(http::Method::kPut,
+              fmt::format("/ingest/{}{}/{}", channel,
+                          label.empty() ? fmt::format("@main.{}", start_number) : std::string(label), path),
+              std::move(body), origin);
 }
 
 http::Response Rig::await(const std::shared_ptr<Reply>& reply) {
@@ -161,6 +163,11 @@ std::string Rig::master_playlist() const {
   return has_event() && event().master ? manifest::write_master_playlist(*event().master, {{{}}}) : "";
 }
 
+std::string Encoder::segment_path(int number) const {
+  return has_fixed_url() ? fmt::format("{}{}_{}.ts", name, clock_reading(began), number)
+                         : fmt::format("{}{}.ts", name, number);
+}
+
 std::string Encoder::playlist(int last, std::string_view tail) const {
   const PackagerPlaylist playlist{
       .first = std::max(first, last + 1 - window),
@@ -169,7 +176,12 @@ std::string Encoder::playlist(int last, std::string_view tail) const {
       .duration = std::to_string(seconds),
       .head = head,
       .file = [this](int number) { return segment_path(number); },
-      .tags = [this](int number) { return tags.contains(number) ? tags.at(number) + "\n" : ""; }};
+      .tags =
+          [this](int number) {
+            return (tags.contains(number) ? tags.at(number) + "\n" : "") +
+                   (has_fixed_url() ? date_tag(began + (number - first) * std::chrono::seconds(seconds))
+                                    : "");
+          }};
   return playlist.text().append(tail);
 }
 
@@ -202,6 +214,14 @@ Encoder Encoder::as(std::string other) const {
 Encoder Encoder::holding(std::string other) const {
   Encoder copy = *this;
   copy.content = std::move(other);
+  return copy;
+}
+
+Encoder Encoder::restarted(std::string other) const {
+  Encoder copy = holding(std::move(other));
+  copy.began = rig->world.elapsed();
+  const std::string source = label.empty() ? "@main" : label.substr(0, label.find('.'));
+  if (!has_fixed_url()) copy.label = fmt::format("{}.{}", source, clock_reading(copy.began));
   return copy;
 }
 

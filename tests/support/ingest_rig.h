@@ -133,15 +133,18 @@ class Rig {
   Settings settings{.token = {Digest::of(kToken)}};
   std::array<std::unique_ptr<Gateway>, kOrigins> gateways;
   std::string channel = "match";
+  int start_number = 1;  // An empty label stands for this run of "main".
   IpAddress client;
   Duration next_age{};                     // How long the next request has been held up.
   std::shared_ptr<Reply> next_connection;  // An earlier request's, for the next to use again.
 };
 
-// One media playlist of a packager. Its segment 7 is "<name>7.ts", and holds "<content>7".
+// One media playlist of a packager. Its segment 7 is "<name>7.ts", and holds "<content>7". Under a label
+// with no number it sends as an appliance does, with dates, and with the time in its names.
 struct Encoder {
   std::string path() const { return name + ".m3u8"; }
-  std::string segment_path(int number) const { return fmt::format("{}{}.ts", name, number); }
+  std::string segment_path(int number) const;
+  bool has_fixed_url() const { return !label.empty() && label.find('.') == std::string::npos; }
 
   std::string playlist(int last, std::string_view tail = "") const;
 
@@ -164,6 +167,9 @@ struct Encoder {
 
   Encoder holding(std::string other) const;
 
+  // Another start of it, whose media begin now.
+  Encoder restarted(std::string other) const;
+
   Rig* rig = nullptr;
   std::string name = "v";
   std::string content = name;
@@ -175,6 +181,7 @@ struct Encoder {
   std::map<int, std::string> tags;           // Before the segments of these numbers.
   std::string label;                         // Such as "@main.1".
   std::function<std::string(int)> bytes_of;  // In place of `content`.
+  Duration began{};                          // Its first media did, for the dates at a fixed URL.
 };
 
 // Pushes segments [from, to) of each, at the pace of a broadcast. False if any playlist got other than 200.

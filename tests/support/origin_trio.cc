@@ -61,7 +61,8 @@ http::Response Trio::call(std::size_t at, std::uint16_t port, std::string_view t
 }
 
 http::Response Trio::upload(std::size_t at, std::string_view path, std::string body) {
-  const Call put{http::Method::kPut, fmt::format("/ingest/match/{}", path), "", Bytes(std::move(body))};
+  const Call put{http::Method::kPut, fmt::format("/ingest/match@main.1/{}", path), "",
+                 Bytes(std::move(body))};
   for (std::size_t other = 0; other < kOrigins; ++other) {
     if (!to_all_three || other == at) continue;
     mirrors_[other].waiting.push_back(put);

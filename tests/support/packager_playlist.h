@@ -1,12 +1,29 @@
 // The media playlist that a packager uploads, for all tests in virtual time.
 #pragma once
 
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <functional>
 #include <string>
 
+#include "base/time.h"
+
 namespace tidewave {
+
+// Milliseconds since 1970, for a time within a test.
+inline std::int64_t clock_reading(Duration time) {
+  return 1'800'000'000'000 + time / 1ms;
+}
+
+inline std::string date_text(Duration time) {
+  const std::int64_t ms = clock_reading(time);
+  return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(ms / 1000), ms % 1000);
+}
+
+inline std::string date_tag(Duration time) {
+  return fmt::format("#EXT-X-PROGRAM-DATE-TIME:{}\n", date_text(time));
+}
 
 // Lists the numbers [first, next).
 struct PackagerPlaylist {

@@ -123,12 +123,14 @@ class ScriptedRuns : public Rig {
     std::string text =
         fmt::format("#EXTM3U\n#EXT-X-TARGETDURATION:{}\n#EXT-X-MEDIA-SEQUENCE:{}\n", target, script.first);
     double time = from + script.from;
+    const std::string clock =
+        run.find('.') == std::string::npos ? fmt::format("{}_", clock_reading(span(time))) : "";
     Duration jumped{};
     Lane* lane = script.awaits_replies ? &lanes_.emplace_back() : nullptr;
     for (int nth = 0; nth < std::ssize(cuts); ++nth) {
       const auto [length, breaks] = cuts[nth];
-      const std::string file =
-          fmt::format("{}_{}.{}", script.name, script.first + nth, script.name[0] == 's' ? "vtt" : "ts");
+      const std::string file = fmt::format("{}_{}{}.{}", script.name, clock, script.first + nth,
+                                           script.name[0] == 's' ? "vtt" : "ts");
       std::string bytes = fmt::format("{}:{}:{:g}", run, script.name, time);
       if (has_media && script.name[0] != 's')
         bytes = in_media(script, bytes, is_locked ? time : time - from, length);

@@ -3,15 +3,13 @@
 #include <gmock/gmock.h>
 
 #include "support/ingest_rig.h"
-#include "support/known_issue.h"
 
 namespace tidewave::ingest {
 namespace {
 
 using testing::EndsWith;
 
-// The parameter says whether the runs are named.
-class Backlogs : public testing::TestWithParam<bool>, public Rig {
+class Backlogs : public testing::Test, public Rig {
  protected:
   void SetUp() override {
     put("master.m3u8",
@@ -19,7 +17,7 @@ class Backlogs : public testing::TestWithParam<bool>, public Rig {
         label('a'));
   }
 
-  static std::string label(char run) { return GetParam() ? fmt::format("@main.{}", int{run}) : ""; }
+  static std::string label(char run) { return fmt::format("@main.{}", int{run}); }
   // Their segments hold "a0" and "A0" in run 'a'.
   Encoder lo(char run) { return {.rig = this, .name = "lo", .content = {run}, .label = label(run)}; }
   Encoder hi(char run) {
@@ -55,7 +53,7 @@ class Backlogs : public testing::TestWithParam<bool>, public Rig {
   }
 };
 
-TEST_P(Backlogs, ARenditionThatLagsKeepsItsLastSegmentThroughTheOthersRestart) {
+TEST_F(Backlogs, ARenditionThatLagsKeepsItsLastSegmentThroughTheOthersRestart) {
   broadcast(both('a'), 0, 4);
   broadcast({lo('a')}, 4, 5);
   wait(2s);
@@ -66,7 +64,7 @@ TEST_P(Backlogs, ARenditionThatLagsKeepsItsLastSegmentThroughTheOthersRestart) {
   EXPECT_EQ(listed(1), "A0 A1 A2 A3 A4 | B0");
 }
 
-TEST_P(Backlogs, ARenditionThatLagsByARunGoesThroughItToo) {
+TEST_F(Backlogs, ARenditionThatLagsByARunGoesThroughItToo) {
   broadcast(both('a'), 0, 4);
   broadcast({lo('b')}, 0, 4);
   broadcast({lo('c')}, 0, 2);
@@ -80,7 +78,7 @@ TEST_P(Backlogs, ARenditionThatLagsByARunGoesThroughItToo) {
   EXPECT_EQ(listed(1), "A0 A1 A2 A3 | b0 b1 b2 b3 | C0 C1 C2 C3");
 }
 
-TEST_P(Backlogs, BytesInDoubtAreNotLostToTheNextRestart) {
+TEST_F(Backlogs, BytesInDoubtAreNotLostToTheNextRestart) {
   broadcast(both('a'), 0, 2);
   broadcast({lo('b')}, 0, 1);
   wait(1600ms);
@@ -94,7 +92,7 @@ TEST_P(Backlogs, BytesInDoubtAreNotLostToTheNextRestart) {
   EXPECT_EQ(listed(1), "A0 A1 | B0 | C0");
 }
 
-TEST_P(Backlogs, ASegmentKeepsItsInitSegmentThroughTheNextRestart) {
+TEST_F(Backlogs, ASegmentKeepsItsInitSegmentThroughTheNextRestart) {
   // The last segment of this run waits behind a lost one, and the only playlist of the next is lost.
   const Encoder first = with_init('a', "a");
   broadcast({first}, 0, 3);
@@ -116,7 +114,7 @@ TEST_P(Backlogs, ASegmentKeepsItsInitSegmentThroughTheNextRestart) {
   }
 }
 
-TEST_P(Backlogs, ARenditionGoesThroughEachRunOfABacklog) {
+TEST_F(Backlogs, ARenditionGoesThroughEachRunOfABacklog) {
   broadcast(both('a'), 0, 4);
   wait(4200ms);
   for (const auto& [encoder, age] :
@@ -126,20 +124,19 @@ TEST_P(Backlogs, ARenditionGoesThroughEachRunOfABacklog) {
   EXPECT_THAT(listed(1), EndsWith("A3 | B0 | C0"));
 }
 
-TEST_P(Backlogs, APackagerThatHasMovedIsNoRivalToItself) {
+TEST_F(Backlogs, APackagerThatHasMovedIsNoRivalToItself) {
   broadcast({lo('a')}, 0, 6);
   wait(2s);
   lo('a').upload(6);
   wait(1300ms);
   EXPECT_EQ(lo('a').at(1).list(6), 200);
-  wait(GetParam() ? 0ms : 2750ms);
   const auto restart = lo('b').at(1).start_push(0);
   wait(100ms);
   EXPECT_EQ(restart->response.status, 200);
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 a5 a6 | b0");
 }
 
-TEST_P(Backlogs, ACopyThatCatchesUpFromItsInitSegmentDoesNotPutOffTheEnd) {
+TEST_F(Backlogs, ACopyThatCatchesUpFromItsInitSegmentDoesNotPutOffTheEnd) {
   EXPECT_EQ(push_together({with_init('a', "x", 0), with_init('a', "x", 1), with_init('a', "x", 2)}, 0, 5),
             std::set{200});
   wait(100ms);
@@ -155,7 +152,7 @@ TEST_P(Backlogs, ACopyThatCatchesUpFromItsInitSegmentDoesNotPutOffTheEnd) {
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 | b0 b1");
 }
 
-TEST_P(Backlogs, RunsThatComeAtOnceToAnotherOriginAreNoDivergedCopy) {
+TEST_F(Backlogs, RunsThatComeAtOnceToAnotherOriginAreNoDivergedCopy) {
   broadcast({lo('a')}, 0, 2);
   broadcast({lo('b')}, 0, 1);
   wait(4200ms);
@@ -164,7 +161,7 @@ TEST_P(Backlogs, RunsThatComeAtOnceToAnotherOriginAreNoDivergedCopy) {
   EXPECT_EQ(listed(0), "a0 a1 | b0 | c0 | d0");
 }
 
-TEST_P(Backlogs, ASegmentThatOnlyALaggingCopyHadIsNoRestart) {
+TEST_F(Backlogs, ASegmentThatOnlyALaggingCopyHadIsNoRestart) {
   EXPECT_EQ(push_together({lo('a'), lo('a').at(1)}, 0, 3), std::set{200});
   wait(2s);
   EXPECT_EQ(push_together({lo('b'), lo('b').at(1)}, 1, 3), std::set{202});
@@ -177,21 +174,14 @@ TEST_P(Backlogs, ASegmentThatOnlyALaggingCopyHadIsNoRestart) {
   EXPECT_EQ(listed(0), "a0 a1 a2 | b1 b2 b3");
 }
 
-TEST_P(Backlogs, TwoOriginsOutvoteADeadOneAboutARestart) {
+TEST_F(Backlogs, TwoOriginsOutvoteADeadOneAboutARestart) {
   broadcast({lo('a'), lo('a').at(1), lo('a').at(2)}, 0, 4);
   wait(2s);
   lo('b').start_push(0);
   lo('b').at(1).start_push(0);
   wait(100ms);
-  if (lo('b').label.empty()) {
-    EXPECT_KNOWN_ISSUE("restart-waits", listed(0), /*wanted=*/"a0 a1 a2 a3 | b0", /*today=*/"a0 a1 a2 a3");
-    wait(700ms);
-  }
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 | b0");
 }
-
-INSTANTIATE_TEST_SUITE_P(, Backlogs, testing::Bool(),
-                         [](const auto& info) { return info.param ? "named" : "unnamed"; });
 
 }  // namespace
 }  // namespace tidewave::ingest

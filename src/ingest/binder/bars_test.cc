@@ -1,4 +1,4 @@
-// An operator's end holds against an unnamed process whose uploads are taken for several runs.
+// An operator's end holds against a process that goes on, and not against its next start.
 #include <gmock/gmock.h>
 
 #include "support/ingest_rig.h"
@@ -17,12 +17,25 @@ struct Connection : Rig::Reply {
 // A packager whose segments take `lengths` in turn.
 struct Process {
   Duration length(int number) const { return lengths[(number - first) % lengths.size()]; }
-  std::string file(int number) const { return fmt::format("v{}.ts", ring == 0 ? number : number % ring); }
+  std::string file(int number) const {
+    return fmt::format("v{}_{}.ts", clock_reading(began), ring == 0 ? number : number % ring);
+  }
+
+  Process restarted(std::string other) const {
+    Process next = *this;
+    next.content = std::move(other);
+    next.began = rig->world.elapsed();
+    if (label.empty()) next.label = "@main.2";
+    return next;
+  }
 
   std::string playlist(int last) const {
     const int from = std::max(first, last + 1 - window);
     std::string text = fmt::format("#EXTM3U\n#EXT-X-TARGETDURATION:3\n#EXT-X-MEDIA-SEQUENCE:{}\n", from);
-    for (int number = from; number <= last; ++number) {
+    Duration date = began;
+    for (int number = first; number <= last; date += length(number++)) {
+      if (number < from) continue;
+      if (label == "@main" || label == "@backup") text += date_tag(date);
       text += fmt::format("{}#EXTINF:{},\n{}\n", tags.contains(number) ? "#EXT-X-DISCONTINUITY\n" : "",
                           length(number) / 1.0s, file(number));
     }
@@ -59,6 +72,7 @@ struct Process {
   std::set<int> tags;
   std::string label;
   OriginIndex origin = 0;
+  Duration began{};
   int made = 0;
   std::shared_ptr<Rig::Reply> connection;
 };
@@ -148,8 +162,7 @@ TEST_F(Bars, ARestartStillBeginsAnEventAfterSuchADiscontinuity) {
         wait(400ms);
         process.send(12);
         wait(3s);
-        Process next = kind;
-        next.content = "b";
+        Process next = kind.restarted("b");
         next.origin = origin;
         next.first = first == 0 ? 0 : first + 30;
         next.send(3);
@@ -166,7 +179,7 @@ TEST_F(Bars, SoDoesOneWhoseFirstPlaylistIsBeyondTheLastProcesssNumbers) {
   process.send(2);
   order("end");
   wait(3s);
-  Process next{.rig = this, .content = "b"};
+  Process next{.rig = this, .content = "b", .label = "@main.2"};
   for (; next.made < 3; ++next.made) {
     wait(2s);
     next.put(next.file(next.made), fmt::format("b{}", next.made));
@@ -193,7 +206,7 @@ class RestartedBackup : public Bars {
     order("end");
     wait(5s);
     main = {.rig = this, .content = "c", .label = "@main.2"};
-    backup = {.rig = this, .content = "d", .tags = {20}, .label = "@backup"};
+    backup = {.rig = this, .content = "d", .tags = {20}, .label = "@backup", .began = world.elapsed()};
     send_both(main, backup, count);
     backup.send(5);
     return listed(0);

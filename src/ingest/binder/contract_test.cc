@@ -19,61 +19,17 @@ class Contract : public testing::TestWithParam<std::string>, public Rig {
     return all;
   }
 
-  static std::string segments(std::string_view content, int from, int to) {
-    std::vector<std::string> all;
-    for (; from < to; ++from) all.push_back(fmt::format("{}{}", content, from));
-    return fmt::format("{}", fmt::join(all, " "));
-  }
-
   const Encoder a{.rig = this, .content = "a", .window = 5, .label = GetParam()};
-  const std::string map = "#EXT-X-MAP:URI=\"init.mp4\"\n";
+  const std::string map = "#EXT-X-MAP:URI=\"init1800000000.mp4\"\n";
 };
-
-TEST_P(Contract, ASecondEncoderAtOneUrlAndAddressIsRefusedUntilTheFirstDies) {
-  for (const Duration phase : {300ms, 1200ms, 1900ms}) {
-    channel = fmt::format("at{}", phase / 1ms);
-    Encoder first = a;
-    first.head = map;
-    const Encoder second = first.holding("b");
-    put("init.mp4", "first's", 0, GetParam());
-    broadcast({first}, 0, 8);
-    put("init.mp4", "second's", 0, GetParam());
-    for (int number = 0; number < 12; ++number) {
-      wait(phase);
-      const auto reply = second.start_push(number);
-      wait(2s - phase);
-      EXPECT_EQ(first.push(8 + number), 200) << channel << ' ' << number;
-      EXPECT_EQ(await(reply).status, 409) << channel << ' ' << number;
-    }
-    EXPECT_THAT(problems(), testing::AllOf(HasSubstr("clause 1"), HasSubstr("a source name of its own")));
-    broadcast({second}, 12, 16);
-    EXPECT_EQ(listed(0), segments("a", 0, 20) + " | " + segments("b", 12, 16));
-    EXPECT_EQ(event().tracks[0]->at(19).decoding->init.value_or(timeline::Object{}).digest,
-              Digest::of("first's"));
-    EXPECT_EQ(event().tracks[0]->at(20).decoding->init.value_or(timeline::Object{}).digest,
-              Digest::of("second's"));
-  }
-}
-
-TEST_P(Contract, SoIsOneThatStartsWithinTheFirstOnesFirstSegment) {
-  const Encoder second = a.holding("b");
-  std::shared_ptr<Reply> reply;
-  for (int number = 0; number < 8; ++number) {
-    wait(1300ms);
-    a.start_push(number);
-    wait(700ms);
-    reply = second.start_push(number);
-  }
-  EXPECT_EQ(await(reply).status, 409);
-  EXPECT_EQ(listed(0), segments("a", 0, 8));
-}
 
 // As GStreamer's hlssink does in its last playlist.
 TEST_P(Contract, AWindowMaySlideThoughItsMediaSequenceDoesNotRise) {
   broadcast({a}, 0, 3);
   wait(2s);
   a.upload(3);
-  const PackagerPlaylist slid{.next = 3, .file = [&](int number) { return a.segment_path(number + 1); }};
+  const PackagerPlaylist slid{
+      .next = 3, .head = date_tag(2s), .file = [&](int number) { return a.segment_path(number + 1); }};
   EXPECT_EQ(put(a.path(), slid.text() + "#EXT-X-ENDLIST\n", 0, GetParam()), 200);
   EXPECT_EQ(listed(0), "a0 a1 a2 a3");
 }
@@ -84,9 +40,9 @@ TEST_P(Contract, UploadsThatNoPlaylistListsShowInTheStatusUntilOneDoes) {
     a.upload(number);
     EXPECT_EQ(problems().empty(), number < 15) << number;
   }
-  EXPECT_THAT(
-      problems(),
-      HasSubstr(fmt::format("match{}: no playlist lists its last uploads (18, from v0.ts on)", GetParam())));
+  EXPECT_THAT(problems(),
+              HasSubstr(fmt::format("match{}: no playlist lists its last uploads (18, from {} on)",
+                                    GetParam(), a.segment_path(0))));
   EXPECT_EQ(a.list(17), 200);
   EXPECT_EQ(problems(), "");
 }
@@ -98,34 +54,29 @@ TEST_P(Contract, ADeadEncodersLastFileRaisesNoAlarm) {
   EXPECT_EQ(problems(), "");
 }
 
-TEST_P(Contract, ARestartBehindAProxyIsRefusedUnlessThatIsPrompt) {
-  for (const bool is_prompt : {false, true}) {
-    channel = is_prompt ? "prompt" : "slow";
-    settings.defaults.prompt_proxy = is_prompt;
-    reconfigure();
-    const auto pass = [&](std::string_view path, std::string body) {
-      return await(send(http::Method::kPut, fmt::format("/ingest/{}{}/{}", channel, GetParam(), path),
-                        std::move(body), 0, {{"Via", "proxy"}}));
-    };
-    http::Response reply;
-    for (const Encoder& process : {a, a.holding("b")}) {
-      for (int number = 0; number < 3; ++number) {
-        wait(2s);
-        pass(process.segment_path(number), process.body(number));
-        reply = pass(process.path(), process.playlist(number));
-      }
+TEST_P(Contract, ARestartBehindAProxyGoesOnAir) {
+  const auto pass = [&](std::string_view label, std::string_view path, std::string body) {
+    return await(send(http::Method::kPut, fmt::format("/ingest/{}{}/{}", channel, label, path),
+                      std::move(body), 0, {{"Via", "proxy"}}));
+  };
+  http::Response reply;
+  for (const char* content : {"a", "b"}) {
+    const Encoder process = a.restarted(content);
+    for (int number = 0; number < 3; ++number) {
+      wait(2s);
+      pass(process.label, process.segment_path(number), process.body(number));
+      reply = pass(process.label, process.path(), process.playlist(number));
     }
-    EXPECT_EQ(reply.status, is_prompt ? 200 : 409);
-    EXPECT_EQ(reply.body.view().find("prompt_proxy") == std::string_view::npos, is_prompt);
-    EXPECT_EQ(listed(0), is_prompt ? "a0 a1 a2 | b0 b1 b2" : "a0 a1 a2");
   }
+  EXPECT_EQ(reply.status, 200);
+  EXPECT_EQ(listed(0), "a0 a1 a2 | b0 b1 b2");
 }
 
 // The packager sends one request at a time, so its pauses are longer than its life.
 TEST_P(Contract, ASlowStoreOrAnOutageCostsAYoungRunNothing) {
   Encoder mp4 = a;
   mp4.head = map;
-  put("init.mp4", "x", 0, GetParam());
+  put("init1800000000.mp4", "x", 0, GetParam());
   publisher.store_time = 4s;
   EXPECT_TRUE(broadcast({mp4}, 0, 2));
   publisher.store_time = 1ms;
@@ -137,7 +88,7 @@ TEST_P(Contract, ASlowStoreOrAnOutageCostsAYoungRunNothing) {
 TEST_P(Contract, NorDoesAnOriginThatItHadToGiveUp) {
   Encoder mp4 = a;
   mp4.head = map;
-  put("init.mp4", "x", 0, GetParam());
+  put("init1800000000.mp4", "x", 0, GetParam());
   broadcast({mp4}, 0, 1);
   wait(5s);
   EXPECT_TRUE(broadcast({mp4.at(1)}, 1, 3));
@@ -150,6 +101,7 @@ TEST(NextProcess, DoesNotJoinTheLastWithARenditionThatThatNeverListed) {
   const Encoder w{.rig = &rig, .name = "w"};
   broadcast({v}, 0, 2);
   rig.wait(1s);
+  ++rig.start_number;
   broadcast({w, v.holding("b")}, 0, 2);
   EXPECT_EQ(rig.listed(0), "a0 a1 | b0 b1");
   EXPECT_EQ(rig.listed(1), "w0 w1");
@@ -161,6 +113,7 @@ TEST(NextProcess, NorWithALateCopyOfSuchARendition) {
   const Encoder w{.rig = &rig, .name = "w"};
   const Encoder b = v.holding("b");
   broadcast({v, v.at(1), v.at(2)}, 0, 1);
+  ++rig.start_number;
   for (int number = 0; number < 3; ++number) {
     rig.wait(1900ms);
     for (const Encoder& each : {b, b.at(1), b.at(2), w, w.at(1)}) each.start_push(number);
@@ -183,11 +136,11 @@ TEST(UniqueRun, NeverBeginsAgainThoughItsRetriesComeAtThePaceOfABroadcast) {
         rig.await(rig.send(http::Method::kPut, "/ingest/match@main.1/" + path, body, 0,
                            {{"Tidewave-Run", vouched}}));
     }
-    EXPECT_EQ(rig.listed(0), *vouched == 0 ? "v0 v1 v2 | v0 v1" : "v0 v1 v2");
+    EXPECT_EQ(rig.listed(0), "v0 v1 v2");
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(, Contract, testing::Values("@main.1", "@main", ""));
+INSTANTIATE_TEST_SUITE_P(, Contract, testing::Values("@main.1", "@main"));
 
 }  // namespace
 }  // namespace tidewave::ingest

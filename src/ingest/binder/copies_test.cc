@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "support/ingest_rig.h"
-#include "support/known_issue.h"
 #include "timeline/gaps.h"
 
 namespace tidewave::ingest {
@@ -11,7 +10,8 @@ namespace {
 class Copies : public testing::Test, public Rig {
  protected:
   const Encoder a{.rig = this, .content = "a"};
-  const Encoder b = a.holding("b");
+  const Encoder b = a.holding("b").as("@main.2");
+  const Encoder odd = a.holding("b");  // Under the same number.
 };
 
 TEST_F(Copies, ASegmentIsPublishedWhenItsPlaylistIsAcknowledged) {
@@ -81,7 +81,6 @@ TEST_F(Copies, FactsThatComeAgainLaterAreANoOp) {
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 | b0 b1 b2 b3 b4 b5 b6 b7");
 }
 
-// Its twin: a restart whose first two segments are lost.
 TEST_F(Copies, FactsThatComeAgainAfterASilenceAreANoOp) {
   broadcast({a}, 0, 4);
   broadcast({b}, 0, 2);
@@ -89,16 +88,15 @@ TEST_F(Copies, FactsThatComeAgainAfterASilenceAreANoOp) {
   for (const Fact& fact : std::vector(publisher.facts)) publisher.commit({&fact, 1});
   wait(2s);
   EXPECT_EQ(b.upload(2), 200);
-  EXPECT_KNOWN_ISSUE("pause-like-a-restart", b.list(2), /*wanted=*/200, /*today=*/202);
-  EXPECT_KNOWN_ISSUE("pause-like-a-restart", listed(0), /*wanted=*/"a0 a1 a2 a3 | b0 b1 b2",
-                     /*today=*/"a0 a1 a2 a3 | b0 b1 | b2");
+  EXPECT_EQ(b.list(2), 200);
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3 | b0 b1 b2");
 }
 
 TEST_F(Copies, ARestartWithOldNamesGoesOnAfterADiscontinuity) {
   broadcast({a}, 0, 1);
   EXPECT_EQ(b.push(0), 200);
   broadcast({b}, 1, 5);
-  EXPECT_EQ(a.holding("c").push(0), 200);
+  EXPECT_EQ(a.restarted("c").push(0), 200);
   EXPECT_EQ(listed(0), "a0 | b0 b1 b2 b3 b4 | c0");
 }
 
@@ -107,10 +105,10 @@ TEST_F(Copies, ARestartWhosePlaylistsOvertakeTheirSegmentsListsOnlyNewBytes) {
   a.upload(2);
   for (int number = 0; number < 4; ++number) {
     wait(2s);
-    const auto reply = start_put(b.path(), b.playlist(number), b.origin);
+    const auto reply = start_put(b.path(), b.playlist(number), b.origin, b.label);
     wait(100ms);
     b.upload(number);
-    EXPECT_EQ(await(reply).status, number == 0 ? 200 : 202);
+    EXPECT_EQ(await(reply).status, 202);
   }
   EXPECT_EQ(listed(0), "a0 a1 | b0 b1 b2 b3");
 }
@@ -135,8 +133,7 @@ TEST_F(Copies, ARefusedSegmentThatComesAgainIsNoReasonToRefuseTheNextRun) {
   wait(2s);
   next_age = 6s;
   EXPECT_EQ(a.list(2), 409);
-  Encoder c = b;
-  c.content = "c";
+  const Encoder c = a.restarted("c");
   broadcast({c}, 0, 2);
   next_age = 10s;
   a.at(1).upload(2);
@@ -182,7 +179,7 @@ TEST_F(Copies, ARestartWithNewNamesKeepsSegmentsThatAreStoredOutOfOrder) {
 TEST_F(Copies, ARestartOnTheSameInputKeepsTheSegmentThatWasNeverListed) {
   broadcast({a}, 0, 3);
   a.upload(3);
-  EXPECT_TRUE(broadcast({a}, 0, 5));
+  EXPECT_TRUE(broadcast({a.restarted("a")}, 0, 5));
   EXPECT_EQ(listed(0), "a0 a1 a2 | a0 a1 a2 a3 a4");
 }
 
@@ -190,6 +187,7 @@ TEST_F(Copies, ARestartOnTheSameInputMayRunFasterThanRealTime) {
   broadcast({a}, 0, 3);
   a.end(2);
   wait(1s);
+  ++start_number;
   for (int number = 0; number < 5; ++number) EXPECT_EQ(a.push(number), 200);
   EXPECT_EQ(listed(0), "a0 a1 a2 | a0 a1 a2 a3 a4");
 }
@@ -260,6 +258,7 @@ TEST_F(Copies, ARestartWithNewNamesOrHigherNumbersIsARestart) {
   Encoder epoch = b;
   epoch.first = 1'799'098'243;
   EXPECT_EQ(epoch.push(epoch.first), 200);
+  start_number = 3;
   put("20270104T213037.ts", "dated");
   EXPECT_EQ(put(a.path(), "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXTINF:2,\n20270104T213037.ts\n"), 200);
   EXPECT_EQ(listed(0), "a0 a1 a2 | b1799098243 | dated");
@@ -283,24 +282,9 @@ TEST_F(Copies, ARestartDoesNotWaitForADeadOrigin) {
   b.start_push(0);
   b.at(1).start_push(0);
   wait(100ms);
-  EXPECT_KNOWN_ISSUE("restart-waits", listed(0), /*wanted=*/"a0 a1 a2 a3 | b0", /*today=*/"a0 a1 a2 a3");
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3 | b0");
   wait(700ms);
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 | b0");
-}
-
-TEST_F(Copies, ARestartOnTheSameInputIsKnownByItsPace) {
-  broadcast({a}, 0, 5);
-  broadcast({a}, 0, 3);
-  EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 | a0 a1 a2");
-}
-
-TEST_F(Copies, ARestartOnTheSameInputIsKnownAtOnceByItsDates) {
-  Encoder dated = a;
-  dated.tags[0] = "#EXT-X-PROGRAM-DATE-TIME:2027-01-04T21:30:00Z";
-  broadcast({dated}, 0, 3);
-  dated.tags[0] = "#EXT-X-PROGRAM-DATE-TIME:2027-01-04T21:30:08Z";
-  EXPECT_EQ(dated.push(0), 200);
-  EXPECT_EQ(listed(0), "a0 a1 a2 | a0");
 }
 
 TEST_F(Copies, AnOriginThatWakesWithTheStreamFromBeforeARestartAddsNothing) {
@@ -338,18 +322,19 @@ TEST_F(Copies, AnOldRetryIsNotTakenForTheFirstSegmentOfARestart) {
   broadcast({dated}, 2, 6);
   dated.tags[0] = "#EXT-X-PROGRAM-DATE-TIME:2027-01-04T21:30:20Z";
   wait(4s);
+  ++start_number;
   EXPECT_EQ(dated.at(1).list(0), 202);
   b.at(1).upload(0);
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 a5 | b0");
 }
 
 TEST_F(Copies, ACopyThatDivergesIsRefusedEvenWhenItIsFirst) {
-  broadcast({a, a.at(1)}, 0, 2);
-  broadcast({a}, 2, 3);
-  EXPECT_EQ(b.at(1).push(2), 409);
+  broadcast({a, a.at(1), a.at(2)}, 0, 2);
+  broadcast({a, a.at(2)}, 2, 3);
+  EXPECT_EQ(odd.at(1).push(2), 409);
   for (int number = 3; number < 6; ++number) {
     wait(2s);
-    EXPECT_EQ(b.at(1).push(number), 409);
+    EXPECT_EQ(odd.at(1).push(number), 409);
     EXPECT_EQ(a.push(number), 200);
   }
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 a5");
@@ -359,49 +344,21 @@ TEST_F(Copies, ACopyThatDivergesIsRefusedEvenWhenItIsFirst) {
 TEST_F(Copies, ACopyThatBeginsAgainBesideAGoodOneIsNoRestart) {
   broadcast({a, a.at(1)}, 0, 4);
   for (int number = 4; number < 9; ++number) {
-    const auto reply = b.at(1).start_push(number - 4);
+    const auto reply = odd.at(1).start_push(number - 4);
     broadcast({a}, number, number + 1);
     EXPECT_EQ(await(reply).status, 409);
   }
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 a5 a6 a7 a8");
 }
 
-TEST_F(Copies, ACopyThatDivergedTakesOverWhenTheGoodOneDies) {
-  broadcast({a, b.at(1)}, 0, 3);
-  broadcast({b.at(1)}, 3, 6);
-  EXPECT_EQ(listed(0), "a0 a1 a2 | b3 b4 b5");
-}
-
-TEST_F(Copies, ACopyThatAgreesAgainIsTrustedAgain) {
-  broadcast({a, a.at(1)}, 0, 1);
-  broadcast({a, b.at(1)}, 1, 3);
-  broadcast({a, a.at(1)}, 3, 22);
-  EXPECT_TRUE(broadcast({a.at(1)}, 22, 24));
-  EXPECT_EQ(listed(0).find_first_of("|b"), std::string::npos);
-  EXPECT_EQ(event().frontier(), 24);
-}
-
 TEST_F(Copies, ACopyThatDivergedAndLagsDoesNotUndoTheEnd) {
-  broadcast({a, a.at(1)}, 0, 1);
-  broadcast({a, b.at(1)}, 1, 4);
+  broadcast({a, a.at(2), a.at(1)}, 0, 1);
+  broadcast({a, a.at(2), odd.at(1)}, 1, 4);
   broadcast({a}, 4, 6);
   a.end(5);
-  broadcast({b.at(1)}, 4, 7);
+  broadcast({odd.at(1)}, 4, 7);
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 a5");
   EXPECT_TRUE(event().ended);
-}
-
-TEST_F(Copies, ARewrittenSegmentIsRefusedAndThePackagerMayGoOn) {
-  for (const Encoder& next : {a, b}) {
-    channel = next.content;
-    broadcast({a}, 0, 3);
-    EXPECT_EQ(b.push(2), 409);
-    for (int number = 3; number < 6; ++number) {
-      wait(2s);
-      EXPECT_EQ(next.push(number), number < 5 ? 202 : 200);
-    }
-    EXPECT_EQ(listed(0), fmt::format("a0 a1 a2 {0}3 {0}4 {0}5", next.content));
-  }
 }
 
 // These requests hide their age, as they would behind a proxy that is not declared.
@@ -412,7 +369,7 @@ TEST_F(Copies, OldRequestsThatPassForNewOnesDuringARestartAddNothing) {
   a.list(7);
   wait(2s);
   b.at(1).upload(2);
-  EXPECT_KNOWN_ISSUE("held-by-a-proxy", b.list(2), /*wanted=*/200, /*today=*/409);
+  EXPECT_EQ(b.list(2), 200);
   a.at(2).push(8);
   EXPECT_TRUE(broadcast({b.at(1)}, 3, 5));
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 a5 a6 a7 | b0 b1 b2 b3 b4");
@@ -432,7 +389,7 @@ TEST_F(Copies, AShortLastSegmentComesWithTheEndOrWithARestart) {
     broadcast({encoder}, 0, 2);
     encoder.upload(2);
     const std::string tail = fmt::format("#EXTINF:0.8,\n{}\n#EXT-X-ENDLIST\n", encoder.segment_path(2));
-    EXPECT_EQ(put(encoder.path(), encoder.playlist(1, tail), encoder.origin), 200);
+    EXPECT_EQ(put(encoder.path(), encoder.playlist(1, tail), encoder.origin, encoder.label), 200);
   };
   end_shortly(a);
   EXPECT_EQ(timeline::listable_end(event(), 0), 2);
@@ -446,9 +403,11 @@ TEST_F(Copies, AShortLastSegmentComesWithTheEndOrWithARestart) {
 
 TEST_F(Copies, AnEndIsDroppedIfUploadsResume) {
   for (const auto& [first, second] : {std::pair{"a", "b"}, {"c", "d"}}) {
+    ++start_number;
     broadcast({a.holding(first)}, 0, 2);
     a.end(1);
     wait(2900ms);
+    ++start_number;
     a.holding(second).upload(0);
     wait(300ms);
     EXPECT_EQ(a.list(0), 200);
@@ -460,6 +419,7 @@ TEST_F(Copies, AnEndIsDroppedIfUploadsResume) {
 
 TEST_F(Copies, UploadsAfterTheEndBeginANewEventEvenWithTheSameBytes) {
   for (int round = 0; round < 2; ++round) {
+    ++start_number;
     broadcast({a}, 0, 3);
     a.end(2);
     wait(4s);

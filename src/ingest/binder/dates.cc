@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "ingest/binder/fit.h"
 #include "ingest/limits.h"
 
 namespace tidewave::ingest::binder {
@@ -51,7 +50,7 @@ bool compare_clocks(const ChannelDraft& channel, Run& run, const Arrival& arriva
                     const MediaPlaylist& playlist) {
   const std::optional<WallTime> first = playlist.segments.front().date;
   if (!playlist.segments.back().date) return true;
-  std::optional<Duration>& offset = run.date_offsets.at(arrival.route.origin);
+  std::optional<Duration>& offset = run.date_offsets.at(arrival.stamp.origin);
   if (std::ranges::count(run.date_offsets, std::optional<Duration>()) == kOrigins) {
     offset = 0s;
     run.first_date = first;
@@ -61,11 +60,10 @@ bool compare_clocks(const ChannelDraft& channel, Run& run, const Arrival& arriva
     follow_step(*feed, playlist, offset);
     return true;
   }
-  if (const Feed* before = channel.feed(run.previous, playlist.path)) follow_step(*before, playlist, offset);
   if (offset || !first || !run.first_date || !run.label.start) return true;
   const Duration shown = beyond_jitter(*run.first_date - *first);
   // It began just when the others did, so dates that say otherwise are from another clock.
-  if (beyond_jitter(arrival.times.sent - duration_from(playlist, playlist.first) - run.began) == 0s)
+  if (beyond_jitter(arrival.times.sent - playlist.duration_from(playlist.first) - run.began) == 0s)
     offset = shown;
   return offset || shown == 0s;
 }

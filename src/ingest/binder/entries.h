@@ -5,14 +5,11 @@
 
 namespace tidewave::ingest::binder {
 
-// False if the playlist lists nothing newer than its feed has.
-bool enter(ChannelDraft& channel, Run& run, const Arrival& arrival, const MediaPlaylist& playlist);
+// A feed that it begins leaves out the entries below `floor`.
+void enter(ChannelDraft& channel, Run& run, const Arrival& arrival, const MediaPlaylist& playlist,
+           Sequence floor);
 
-// Binds those of the feed's entries whose files have come, and gives up those that have waited too long. The
-// entries of a run that is not admitted stay waiting.
+// Binds those of the feed's entries whose files have come, and gives up those that have waited too long.
 void bind_waiting(ChannelDraft& channel, RunId run, const std::string& path);
-
-// Tells the walker of the entries of a run that has just been admitted.
-void list_waiting(ChannelDraft& channel, const Run& run, const std::string& path);
 
 }  // namespace tidewave::ingest::binder

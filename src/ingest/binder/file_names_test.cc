@@ -14,10 +14,7 @@ using testing::EndsWith;
 // The parameter is the URL's label.
 class FileNames : public testing::TestWithParam<std::string>, public Rig {
  protected:
-  void upload(const std::string& path, const std::string& content) {
-    has_replaced_ |= contents_.try_emplace(path, content).first->second != content;
-    put(path, content, origin, GetParam());
-  }
+  void upload(const std::string& path, const std::string& content) { put(path, content, origin, GetParam()); }
   void pace() { wait(2s - world.elapsed() % 2s); }
 
   // Adds an entry to the playlist, and sends that.
@@ -48,9 +45,7 @@ class FileNames : public testing::TestWithParam<std::string>, public Rig {
     pace();
     if (uploads) upload(path, content);
     const int status = list("v.m3u8", path, breaks);
-    // In an unnamed run, other bytes under an old name may be another process's.
-    EXPECT_TRUE(status == 200 || (status == 202 && has_replaced_ && GetParam().empty()))
-        << channel << ": " << content << " got " << status;
+    EXPECT_EQ(status, 200) << channel << ": " << content;
     return (breaks ? " | " : " ") + content;
   }
 
@@ -63,8 +58,6 @@ class FileNames : public testing::TestWithParam<std::string>, public Rig {
     channel = std::move(name);
     window = size;
     entries_.clear();
-    contents_.clear();
-    has_replaced_ = false;
   }
 
   int window = 3;
@@ -76,8 +69,6 @@ class FileNames : public testing::TestWithParam<std::string>, public Rig {
 
  private:
   Table<std::vector<std::pair<std::string, bool>>> entries_;
-  Table<std::string> contents_;
-  bool has_replaced_ = false;
 };
 
 TEST_P(FileNames, ALateSegmentIsNotAnotherRenditionsFromASubfolder) {
@@ -255,7 +246,7 @@ TEST_P(FileNames, InARingAnUploadWhosePlaylistsWereLostDoesNotTakeTheNextTurn) {
       start_list("v.m3u8", name);
       wait(100ms);
     }
-    EXPECT_EQ(listed(0), ring == 10 ? "0 1 2 3 4 5 6 | 18" : ring == 6 ? "0 1 2 3 4 5" : "0 1 2 3");
+    EXPECT_EQ(listed(0), ring == 10 ? "0 1 2 3 4 5 6" : ring == 6 ? "0 1 2 3 4 5" : "0 1 2 3");
     expect_breach(await(last_reply), 409, 4);
   }
 }
@@ -419,8 +410,7 @@ TEST_P(NamedFiles, MayBeUploadedAhead) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, NamedFiles, testing::Values("@main.1"));
-INSTANTIATE_TEST_SUITE_P(, FileNames, testing::Values("@main.1", ""),
-                         [](const auto& info) { return info.param.empty() ? "unnamed" : "named"; });
+INSTANTIATE_TEST_SUITE_P(, FileNames, testing::Values("@main.1"));
 
 }  // namespace
 }  // namespace tidewave::ingest

@@ -27,20 +27,6 @@ class FixedNumber : public testing::Test, public Rig {
   const Encoder fmp4{.rig = this, .head = "#EXT-X-MAP:URI=\"init.mp4\"\n", .label = v.label};
 };
 
-TEST_F(FixedNumber, ASegmentThatARestartCanHaveMadeWaitsUntilItsRenditionGoesOn) {
-  put_master();
-  broadcast({v}, 0, 1);
-  EXPECT_EQ(w.list(0), 202);
-  wait(3s);
-  w.upload(0);
-  const http::Response reply = await(start_put(w.path(), w.playlist(0), 0, w.label));
-  EXPECT_NE(reply.status, 200);
-  EXPECT_EQ(event().tracks.size(), 1U);
-  v.start_push(1);
-  EXPECT_EQ(w.push(1), 200);
-  EXPECT_EQ(listed(1), "w0 w1");
-}
-
 // One process sends its init segment, and waits for its input. Its twin dies, and the next loses its own.
 TEST_F(FixedNumber, NoReceiverCanTellAnEarlyInitSegmentFromADeadProcesss) {
   for (const char* init : {"own", "dead"}) {

@@ -1,221 +1,231 @@
-// Requests of two processes at one URL are never taken for one's, where anything tells them apart.
+// An upload must say which start it belongs to, and a number is good for one start.
+#include "ingest/gateway/identity.h"
+
 #include <gmock/gmock.h>
 
 #include "support/ingest_rig.h"
+#include "support/known_issue.h"
 
 namespace tidewave::ingest {
 namespace {
 
-// The parameter is the URL's label.
-class Identity : public testing::TestWithParam<std::string>, public Rig {
+using testing::AllOf;
+using testing::HasSubstr;
+
+class Identity : public testing::Test, public Rig {
  protected:
-  // Gives the reply to the last copy of the playlist.
-  std::shared_ptr<Reply> push_copies(const Encoder& encoder, int number, OriginIndex copies) {
-    std::shared_ptr<Reply> reply;
-    for (OriginIndex origin = 0; origin < kOrigins; ++origin) {
-      if (origin < copies) reply = encoder.at(origin).start_push(number);
-      wait(10ms);
-    }
-    return reply;
+  std::string critical_problems() const {
+    NodeStatus status;
+    gateways[0]->add_problems(status);
+    std::string all;
+    for (const Problem& problem : status.problems)
+      all += problem.severity == Problem::Severity::kCritical ? problem.text : "";
+    return all;
   }
 
-  const Encoder a{.rig = this, .content = "a", .window = 5, .label = GetParam()};
+  void expect_unidentified(const std::string& target, const std::string& body, std::string_view why) {
+    const http::Response reply = await(send(http::Method::kPut, "/ingest/" + target, body));
+    const auto says_what_to_do =
+        AllOf(HasSubstr(why), HasSubstr("tidewave push"), HasSubstr("/ingest/match@main.$(date +%s%3N)/"));
+    EXPECT_EQ(reply.status, 400) << target;
+    EXPECT_THAT(reply.body.view(), says_what_to_do);
+    EXPECT_THAT(critical_problems(), says_what_to_do);
+  }
+
+  // Each sends a segment, so far apart, and waits for no reply.
+  void take_turns(const std::vector<Encoder>& encoders, int number, Duration apart) {
+    for (const Encoder& encoder : encoders) {
+      encoder.start_push(number);
+      wait(apart);
+    }
+    wait(2s - std::ssize(encoders) * apart);
+  }
+
+  const Encoder a{.rig = this, .content = "a"};
   const Encoder b = a.holding("b");
-  const Encoder w{.rig = this, .name = "w", .window = 5, .label = GetParam()};
+  const Encoder appliance = a.as("@main");
 };
 
-TEST_P(Identity, ASecondEncoderIsRefusedWheneverItStarts) {
-  for (const OriginIndex copies : {1, 3}) {
-    for (Duration offset = 200ms; offset < 6s; offset += 300ms) {
-      if (offset % 2s == 0s) continue;
-      channel = fmt::format("by{}at{}", copies, offset / 1ms);
-      const int behind = static_cast<int>(offset / 2s);
-      std::vector<std::shared_ptr<Reply>> first, second;
-      for (int number = 0; number < 8; ++number) {
-        if (number > behind) second.push_back(push_copies(b, number - behind - 1, copies));
-        wait(2s - offset % 2s - 30ms);
-        first.push_back(push_copies(a, number, copies));
-        wait(offset % 2s - 30ms);
+TEST_F(Identity, AnUploadThatDoesNotSayWhichStartItIsOfIsRefusedFromTheFirstRequest) {
+  expect_unidentified("match/v0.ts", "x", "names no source");
+  expect_unidentified("match/" + appliance.segment_path(0), "x", "names no source");
+  expect_unidentified("match/v.m3u8", appliance.playlist(0), "names no source");
+  expect_unidentified("match@main/v0.ts", "x", "v0.ts has no time");
+  expect_unidentified("match@main/v.m3u8", a.playlist(0), "no dates");
+  for (const std::string tag : {"#EXT-X-MAP:", "#EXT-X-KEY:METHOD=AES-128,"}) {
+    Encoder encoder = appliance;
+    encoder.head = tag + "URI=\"shared\"\n";
+    expect_unidentified("match@main/v.m3u8", encoder.playlist(0), "shared has no time");
+  }
+  EXPECT_THAT(publisher.facts, testing::IsEmpty());
+}
+
+TEST(ClockReadings, AreDatesWithTimesOrTimesSince1970) {
+  for (const char* name : {"out_20270109T061100_00001.ts", "2027-01-09_06-11-00.ts", "2027/01/09/061100/1.ts",
+                           "v01799475060.ts", "v0_1799475060123456.m4s", "out20270109061100.ts"})
+    EXPECT_TRUE(has_clock_reading(name)) << name;
+  for (const char* name :
+       {"init.mp4", "1080p_00001.ts", "0000000001.ts", "20270109/1.ts", "20270109_00001.ts", "20"})
+    EXPECT_FALSE(has_clock_reading(name)) << name;
+}
+
+TEST_F(Identity, TwoEncodersUnderOneNumberAreNeverMixed) {
+  for (const Duration apart : {0ms, 5ms, 300ms, 700ms}) {
+    for (const OriginIndex origin : {0, 1}) {
+      channel = fmt::format("{}-{}", apart / 1ms, origin);
+      for (int number = 0; number < 8; ++number)
+        take_turns(number % 2 == 0 ? std::vector{a, b.at(origin)} : std::vector{b.at(origin), a}, number,
+                   apart);
+      EXPECT_THAT(listed(0), testing::AnyOf("", "a0")) << channel;
+    }
+  }
+}
+
+TEST_F(Identity, NorAreTwoThatTakeTheirNumbersFromAClock) {
+  for (const int life : {1, 2, 5}) {
+    for (const int ahead : {0, 1, 1000}) {
+      channel = fmt::format("{}-{}", life, ahead);
+      broadcast({a}, 0, life);
+      Encoder second = b;
+      second.first = life + ahead;
+      for (int number = 0; number < 5; ++number) {
+        wait(1s);
+        second.start_push(second.first + number);
+        wait(1s);
+        a.start_push(life + number);
       }
-      EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 a5 a6 a7") << channel;
-      for (const auto& reply : first) EXPECT_EQ(await(reply).status, 200) << channel;
-      for (const auto& reply : second) EXPECT_EQ(await(reply).status, 409) << channel;
+      EXPECT_THAT(listed(0), Not(HasSubstr("b"))) << channel;
     }
   }
 }
 
-TEST_P(Identity, SoIsOneThatTakesTheNumberThatIsDueFromTheClock) {
-  Encoder first = a;
-  Encoder second = b;
-  first.first = 1'800'000'000;
-  second.first = first.first + 1;
-  std::shared_ptr<Reply> reply;
-  for (int index = 0; index < 3; ++index) {
-    wait(1s);
-    EXPECT_EQ(first.push(first.first + index), 200);
-    wait(1s);
-    reply = second.start_push(second.first + index);
-  }
-  EXPECT_EQ(await(reply).status, 409);
-  EXPECT_EQ(listed(0), "a1800000000 a1800000001 a1800000002");
-}
-
-// Shaka Packager and ffmpeg's dash muxer upload their init segments as they start.
-TEST_P(Identity, ASecondEncoderThatStartsWithinTheFirstSegmentDoesNotLendItsInitSegment) {
-  Encoder first = a;
-  Encoder second = b;
-  first.head = second.head = "#EXT-X-MAP:URI=\"init.mp4\"\n";
-  for (const Duration offset : {400ms, 900ms, 1700ms}) {
-    channel = fmt::format("at{}", offset / 1ms);
-    start_put("init.mp4", "first", 0, GetParam());
-    wait(offset);
-    start_put("init.mp4", "second", 0, GetParam());
-    for (int number = 0; number < 4; ++number) {
-      wait(2s - offset);
-      first.start_push(number);
-      wait(offset);
-      second.start_push(number);
-    }
-    ASSERT_EQ(listed(0), "a0 a1 a2 a3") << channel;
-    for (Number number = 0; number < 4; ++number) {
-      const auto init = event().tracks[0]->at(number).decoding->init.value_or(timeline::Object{});
-      EXPECT_EQ(init.digest, Digest::of("first")) << channel;
-    }
-  }
-}
-
-// The segment is large, and its connection was open before, so nothing shows when its upload began.
-TEST_P(Identity, ASegmentIsNotListedWithAKeyThatWasSentAfterItsPlaylist) {
-  Encoder sealed = a;
-  sealed.head = "#EXT-X-KEY:METHOD=SAMPLE-AES,URI=\"k.key\"\n";
-  const auto connection = start_put("k.key", "own", 0, GetParam());
-  wait(2s);
-  sealed.list(0);
-  wait(20ms);
-  put("k.key", "next", 0, GetParam());
-  wait(20ms);
-  next_connection = connection;
-  start_put("v0.ts", "a0", 0, GetParam());
-  wait(1s);
-  EXPECT_EQ(listed(0), "");
-  EXPECT_EQ(sealed.push(1), 409);
-}
-
-// Two encoders with the same numbers, in step. In one history the first is the quicker with number 3, and in
-// the other the second. The origins get the same requests, so they list the wrong one in either.
-TEST_P(Identity, NoReceiverCanTellEncodersThatAreInStep) {
-  std::vector<std::string> listings;
-  for (const bool first_is_quicker : {true, false}) {
-    channel = first_is_quicker ? "first" : "second";
-    broadcast({a}, 0, 3);
-    const Encoder first = a.holding(first_is_quicker ? "x" : "y");
-    const Encoder second = b.holding(first_is_quicker ? "y" : "x");
-    wait(1980ms);
-    (first_is_quicker ? first : second).start_push(3);
-    wait(40ms);
-    EXPECT_EQ((first_is_quicker ? second : first).push(3), 409);
-    listings.push_back(listed(0));
-  }
-  EXPECT_THAT(listings, testing::Each("a0 a1 a2 x3"));
-}
-
-// A copy that lags uploads number 0, and lists it. In its twin that playlist is lost, the copy diverges, and
-// its next playlist has the same text and overtakes its file. The reply is due before they differ.
-TEST_P(Identity, NoReceiverCanTellThatAPlaylistHasOvertakenACopyThatDiverges) {
-  for (const bool diverges : {false, true}) {
-    channel = diverges ? "diverges" : "lags";
-    for (int number = 0; number < 2; ++number) {
-      wait(2s);
-      push_copies(a, number, 2);
-    }
-    EXPECT_EQ(a.at(2).push(0), 200);
-    if (diverges) b.at(2).upload(0);
-    wait(1s);
-    EXPECT_EQ(listed(0), "a0 a1");
-  }
-}
-
-INSTANTIATE_TEST_SUITE_P(, Identity, testing::Values("@main.1", "@main", ""));
-
-using IdentityWithNoNumber = Identity;
-
-// The first process dies before one rendition has sent anything.
-TEST_P(IdentityWithNoNumber, ARestartAfterOneSegmentKeepsAFirstSegmentThatItsPlaylistOvertakes) {
-  for (const Duration down : {100ms, 300ms, 700ms, 1500ms}) {
-    channel = fmt::format("down{}", down / 1ms);
-    put("master.m3u8",
-        "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nv.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2\nw.m3u8\n", 0,
-        GetParam());
-    broadcast({a, w}, 0, 3);
-    broadcast({b}, 0, 1);
-    wait(2s + down);
-    const Encoder c = a.holding("c");
-    const Encoder x = w.holding("x");
-    EXPECT_EQ(x.list(0), 202) << channel;
-    x.upload(0);
-    EXPECT_EQ(c.push(0), 200) << channel;
-    EXPECT_TRUE(broadcast({c, x}, 1, 3)) << channel;
-    EXPECT_EQ(listed(0), "a0 a1 a2 | b0 | c0 c1 c2");
-    EXPECT_EQ(listed(1), "w0 w1 w2 | b0 | x0 x1 x2");
-  }
-}
-
-TEST_P(IdentityWithNoNumber, APlaylistIsNotRefusedForAFileThatAnotherRenditionShowsToBeADeadProcesss) {
-  for (const Encoder& encoder : {a, w}) encoder.upload(0);
-  wait(2300ms);
-  const Encoder x = w.holding("x");
-  EXPECT_EQ(b.push(0), 200);
-  EXPECT_EQ(x.list(0), 202);
-  x.upload(0);
-  EXPECT_EQ(listed(1), "x0");
-}
-
-// As from Shaka Packager, when it joins its input in the middle of a segment.
-TEST_P(IdentityWithNoNumber, AShortFirstSegmentDoesNotMakeJitterARestart) {
-  std::string playlist = "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MAP:URI=\"init.mp4\"\n";
-  put("init.mp4", "x", 0, GetParam());
-  for (int number = 0; number < 3; ++number) {
-    wait(number == 0 ? 400ms : 2500ms);
-    put(fmt::format("{}.m4s", number), fmt::format("a{}", number), 0, GetParam());
-    playlist += fmt::format("#EXTINF:{},\n{}.m4s\n", number == 0 ? 0.4 : 2, number);
-    EXPECT_EQ(put("v.m3u8", playlist, 0, GetParam()), 200) << number;
-  }
-  EXPECT_EQ(listed(0), "a0 a1 a2");
-}
-
-TEST_P(IdentityWithNoNumber, NorDoesItMakeTheOtherRenditionsFirstSegmentOne) {
-  put("master.m3u8",
-      "#EXTM3U\n#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"a\",NAME=\"en\",URI=\"en.m3u8\"\n#EXT-X-STREAM-INF:"
-      "BANDWIDTH=1,AUDIO=\"a\"\nv.m3u8\n",
-      0, GetParam());
-  std::string playlist = "#EXTM3U\n#EXT-X-TARGETDURATION:2\n";
+TEST_F(Identity, ARestartUnderTheSameNumberClosesTheRunUntilANewNumberOrABackupTakesOver) {
+  const Encoder backup = a.holding("s").as("@backup.1");
+  broadcast({a, backup}, 0, 2);
   for (int number = 0; number < 4; ++number) {
-    wait(400ms);
-    put(fmt::format("{}.aac", number), fmt::format("en{}", number), 0, GetParam());
-    playlist += fmt::format("#EXTINF:{},\n{}.aac\n", number == 0 ? 0.4 : 2, number);
-    start_put("en.m3u8", playlist, 0, GetParam());
-    wait(1600ms);
-    a.start_push(number);
+    broadcast({backup}, number + 2, number + 3);
+    EXPECT_EQ(b.push(number), 409);
+    publisher.reload();
   }
-  wait(400ms);
-  EXPECT_EQ(listed(0), "en0 en1 en2 en3");
-  EXPECT_EQ(listed(1), "a0 a1 a2 a3");
+  EXPECT_THAT(critical_problems(), AllOf(HasSubstr("v0.ts has had two contents"), HasSubstr("a new number")));
+  broadcast({a.restarted("c")}, 0, 3);
+  EXPECT_EQ(listed(0), "a0 a1 | s2 s3 s4 s5 | c0 c1 c2");
 }
 
-// Each of two processes gets only one rendition's first playlist through.
-TEST_P(IdentityWithNoNumber, ARenditionThatNothingTiesToTheRunIsRefused) {
-  put("master.m3u8",
-      "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nv.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2\nw.m3u8\n", 0,
-      GetParam());
-  broadcast({a}, 0, 1);
-  wait(2400ms);
-  const http::Response reply = await(w.start_push(0));
-  EXPECT_EQ(reply.status, 409);
-  EXPECT_THAT(std::string(reply.body.view()), testing::HasSubstr("number each start"));
-  EXPECT_EQ(event().tracks.size(), 1U);
+TEST_F(Identity, SoItDoesWhenTheFirstNamesHaveBeenForgotten) {
+  broadcast({a}, 0, 700);
+  wait(1h);
+  broadcast({b}, 0, 1);
+  EXPECT_THAT(critical_problems(), HasSubstr("this run is closed"));
+  broadcast({b}, 1, 710);
+  EXPECT_THAT(listed(0), Not(HasSubstr("b")));
 }
 
-INSTANTIATE_TEST_SUITE_P(, IdentityWithNoNumber, testing::Values("@main", ""));
+TEST_F(Identity, SoDoesASecondNameForANumber) {
+  broadcast({a}, 0, 2);
+  put("1.ts", "b1");
+  put("2.ts", "b2");
+  EXPECT_EQ(put(a.path(), PackagerPlaylist{.first = 1, .next = 3}.text()), 409);
+  EXPECT_EQ(a.push(2), 409);
+  EXPECT_EQ(listed(0), "a0 a1");
+}
+
+TEST_F(Identity, TwoCopiesOutvoteOneThatHasDivergedThoughItIsFirst) {
+  for (int number = 0; number < 2; ++number) take_turns({a, a.at(1), a.at(2)}, number, 10ms);
+  Encoder odd = b.at(1);
+  odd.seconds = 1;
+  for (int number = 2; number < 5; ++number) take_turns({odd, a, a.at(2)}, number, 100ms);
+  EXPECT_EQ(odd.push(5), 409);
+  EXPECT_EQ(a.push(5), 200);
+  EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 a5");
+  EXPECT_EQ(event().tracks[0]->at(2).duration, 2s);
+}
+
+// Its twin: the two other copies have died, and this one is sound.
+TEST_F(Identity, ACopyThatIsAloneForHalfASecondIsListedButNothingOfTheOthersFollowsIt) {
+  for (int number = 0; number < 2; ++number) take_turns({a, a.at(1), a.at(2)}, number, 10ms);
+  for (int number = 2; number < 5; ++number) take_turns({b.at(1), a, a.at(2)}, number, 600ms);
+  EXPECT_KNOWN_ISSUE("diverged-copy-first", listed(0), /*wanted=*/"a0 a1 a2 a3 a4", /*today=*/"a0 a1 b2");
+}
+
+TEST_F(Identity, TwoCopiesThatDifferCloseTheRunIfThereIsNoThird) {
+  for (int number = 0; number < 2; ++number) take_turns({a, a.at(1), a.at(2)}, number, 10ms);
+  for (int number = 2; number < 6; ++number) take_turns({b.at(1), a}, number, 10ms);
+  EXPECT_EQ(listed(0), "a0 a1");
+  EXPECT_THAT(critical_problems(), HasSubstr("v2.ts has had two contents"));
+}
+
+TEST_F(Identity, AnApplianceRestartsAtOnceAndItsHeldRequestsAddNothing) {
+  broadcast({appliance}, 0, 3);
+  wait(2500ms);
+  const Encoder next = appliance.restarted("b");
+  EXPECT_TRUE(broadcast({next}, 0, 1));
+  EXPECT_EQ(listed(0), "a0 a1 a2 | b0");
+  EXPECT_EQ(appliance.push(3), 409);
+  appliance.end(3);
+  EXPECT_TRUE(broadcast({next}, 1, 4));
+  EXPECT_EQ(listed(0), "a0 a1 a2 | b0 b1 b2 b3");
+}
+
+TEST_F(Identity, APauseCostsNothingHoweverLongItIs) {
+  for (Encoder encoder : {a, appliance}) {
+    channel = encoder.label.empty() ? "numbered" : "fixed";
+    encoder.head = "#EXT-X-MAP:URI=\"1800000000.mp4\"\n";
+    put("1800000000.mp4", "x", 0, encoder.label);
+    encoder.upload(0);
+    wait(3s);
+    EXPECT_EQ(encoder.list(0), 200);
+    wait(20s);
+    EXPECT_TRUE(broadcast({encoder}, 1, 3));
+    EXPECT_EQ(listed(0), "a0 a1 a2");
+  }
+}
+
+TEST_F(Identity, AnApplianceWhoseClockWasSetBackIsRefusedForAMinute) {
+  broadcast({appliance}, 0, 2);
+  Encoder next = appliance.restarted("b");
+  next.began -= 1h;
+  EXPECT_THAT(await(next.start_push(0)).body.view(), HasSubstr("check the encoder's clock"));
+  broadcast({next}, 1, 30);
+  EXPECT_EQ(listed(0), "a0 a1");
+  broadcast({next}, 30, 33);
+  EXPECT_THAT(listed(0), AllOf(testing::StartsWith("a0 a1 | b"), testing::EndsWith("b31 b32")));
+}
+
+TEST_F(Identity, TwoAppliancesAtOneUrlCloseTheRunUntilARestart) {
+  wait(300ms);
+  const Encoder second = appliance.restarted("b");
+  wait(1700ms);
+  for (int number = 0; number < 40; ++number) take_turns({appliance, second}, number, 300ms);
+  EXPECT_THAT(critical_problems(), HasSubstr("two encoders"));
+  broadcast({appliance.restarted("c")}, 0, 2);
+  EXPECT_EQ(listed(0), "a0 | c0 c1");
+}
+
+TEST_F(Identity, AnEndHoldsAgainstARunWhoseFirstUploadsHadBeenSpooled) {
+  broadcast({a}, 0, 3);
+  ASSERT_TRUE(command({"end", {{"channel", channel}}}));
+  wait(10s);
+  const auto spooled = [&](const std::string& path, const std::string& body) {
+    return await(send(http::Method::kPut, "/ingest/match@backup.1/" + path, body, 0,
+                      {{"Tidewave-Age", "12000"}}))
+        .status;
+  };
+  spooled(b.segment_path(0), b.body(0));
+  EXPECT_EQ(spooled(b.path(), b.playlist(0)), 409);
+  EXPECT_TRUE(event().ended);
+}
+
+TEST_F(Identity, APlaylistWhoseSegmentMayYetBePublishedIsNotRefused) {
+  broadcast({a}, 0, 6);
+  const Encoder renamed{.rig = this, .name = "w", .label = "@main.2"};
+  wait(2s);
+  const http::Response reply = await(renamed.start_push(0));
+  EXPECT_EQ(reply.status, 503);
+  EXPECT_EQ(reply.header("Tidewave-In-Line"), "1");
+  broadcast({renamed}, 1, 6);
+  EXPECT_THAT(listed(event().tracks.size() - 1), testing::StartsWith("w0 w1"));
+}
 
 }  // namespace
 }  // namespace tidewave::ingest

@@ -1,14 +1,13 @@
-// Random broadcasts whose key or init segment is replaced under one name, while requests lag, roam or are
-// lost. Only an AES-128 key may be. Any other replacement must stop the rendition, and its packager must hear
-// why.
+// Random broadcasts whose key or init segment changes, while requests lag, roam or are lost. Under new names
+// that costs nothing. Under one name it must close the run, and its packager must hear why.
 //
 // TIDEWAVE_FIRST_SEED and TIDEWAVE_SEEDS choose the seeds. TIDEWAVE_TRACE=1 tells each broadcast's story.
 #include <gmock/gmock.h>
 
+#include "ingest/limits.h"
 #include "support/dice.h"
 #include "support/encrypted.h"
 #include "support/ingest_rig.h"
-#include "support/known_issue.h"
 #include "support/seeds.h"
 
 namespace tidewave::ingest {
@@ -30,8 +29,8 @@ struct Findings {
 
 class Rotation {
  public:
-  Rotation(std::uint64_t seed, Way way, bool is_named, bool is_lossy)
-      : roll_(seed, "rotation"), way_(way), label_(is_named ? "@main.1" : "") {
+  Rotation(std::uint64_t seed, Way way, bool has_one_name, bool is_lossy)
+      : roll_(seed, "rotation"), way_(way), has_one_name_(has_one_name) {
     for (int number = 0, turn = 0, left = 1 + roll_.below(4); number < kSegments; ++number) {
       if (left-- == 0) std::tie(turn, left) = std::tuple(turn + 1, roll_.below(4));
       turns_.push_back(turn);
@@ -48,7 +47,7 @@ class Rotation {
       if (addresses != Addresses::kOne)
         rig_.client =
             IpAddress::from_bytes(fmt::format("{:4}", shares_origin ? each.origin : roll_.below(8)));
-      replies_.push_back(rig_.start_put(each.path, each.body, shares_origin ? 0 : each.origin, label_));
+      replies_.push_back(rig_.start_put(each.path, each.body, shares_origin ? 0 : each.origin));
       story += fmt::format("{} o{} {}\n", each.at / 1ms, each.origin, each.what);
       came_.try_emplace(each.what, each.at);
     }
@@ -68,28 +67,27 @@ class Rotation {
             fmt::format("segment {} of turn {} at {}: {}\n", number, turns_[number], slot.added / 1ms, given);
         if (given == content(turns_[number])) return;
         const Duration whole = std::max(came("segment", number), listed_at(number));
-        const bool had_come = came("turn", turns_[number]) < whole && !may_be_anothers(turns_[number]);
+        const bool had_come = came("turn", turns_[number]) < whole;
         ++(had_come || is_sealed_ ? found.wrong : found.twins);
       });
     }
+    Duration replaced = kNever;
+    for (int turn = 1; turn <= turns_.back(); ++turn) replaced = std::min(replaced, came("turn", turn));
     for (int number = 0; number < kSegments; ++number) {
       if (std::max({came("segment", number), came("playlist", number), came("turn", turns_[number])}) ==
               kNever ||
-          (!is_sealed_ && turns_[number] > 0))
+          (has_one_name_ &&
+           (turns_[number] > 0 ||
+            std::max({came("segment", number), came("playlist", number), came("turn", 0)}) + kDoubt >=
+                replaced)))
         continue;
       ++found.listable;
       found.refused += listed.contains(number) ? 0 : 1;
     }
-    found.is_untold = !is_sealed_ && std::ranges::none_of(replies_, [](const auto& reply) {
-      return reply->response.body.view().find("clause 4") != std::string_view::npos;
-    });
+    found.is_untold = has_one_name_ && std::ranges::none_of(replies_, [](const auto& reply) {
+                        return reply->response.body.view().find("clause 4") != std::string_view::npos;
+                      });
     return found;
-  }
-
-  // For an unnamed run.
-  Rotation& name_source() {
-    label_ = "@main";
-    return *this;
   }
 
   std::string story;
@@ -101,17 +99,7 @@ class Rotation {
     std::string path, body, what;
   };
 
-  // In an unnamed run, a content that went to another origin than the one that had had all playlists so far.
-  bool may_be_anothers(int turn) const {
-    std::set<OriginIndex> origins;
-    for (const Request& each : requests_) {
-      if (each.what.starts_with("playlist")) origins.insert(each.origin);
-      if (each.what == fmt::format("turn {}", turn))
-        return label_.empty() && way_ != Way::kCopies && origins.size() == 1 &&
-               !origins.contains(each.origin);
-    }
-    return false;
-  }
+  std::string name(int turn) const { return has_one_name_ ? "shared" : fmt::format("shared{}", turn); }
   Duration listed_at(int number) const {
     return std::min({came("playlist", number), came("playlist", number + 1), came("playlist", number + 2)});
   }
@@ -128,8 +116,11 @@ class Rotation {
   void plan(int copy, bool is_lossy) {
     const Duration lag = copy == 0 || roll_.percent(50) ? roll_.between(0s, 300ms) : roll_.between(0s, 12s);
     const int loss = is_lossy && roll_.percent(70) ? 15 : 0;
-    const Encoder encoder{.head = is_sealed_ ? "#EXT-X-KEY:METHOD=AES-128,URI=\"shared\"\n"
-                                             : "#EXT-X-MAP:URI=\"shared\"\n"};
+    Encoder encoder;
+    for (int number = 0; number < kSegments; ++number) {
+      encoder.tags[number] = fmt::format("#EXT-X-{}URI=\"{}\"",
+                                         is_sealed_ ? "KEY:METHOD=AES-128," : "MAP:", name(turns_[number]));
+    }
     auto origin = static_cast<OriginIndex>(copy);
     const auto send = [&](Duration at, std::string path, std::string body, std::string_view kind,
                           int number) {
@@ -141,7 +132,7 @@ class Rotation {
     for (int number = 0; number < kSegments; ++number) {
       const Duration made = 2s * (number + 1) + 200ms;
       if (number == 0 || turns_[number] != turns_[number - 1])
-        send(made + sent_at_, "shared", content(turns_[number]), "turn", turns_[number]);
+        send(made + sent_at_, name(turns_[number]), content(turns_[number]), "turn", turns_[number]);
       send(made, encoder.segment_path(number), segment(number), "segment", number);
       send(made + 40ms, encoder.path(), encoder.playlist(number), "playlist", number);
     }
@@ -149,7 +140,7 @@ class Rotation {
 
   Dice roll_;
   const Way way_;
-  std::string label_;
+  const bool has_one_name_;
   const bool is_sealed_ = roll_.percent(25);
   const bool alternates_ = roll_.percent(30);
   // Just after the last playlist, just before its segment, or just after that.
@@ -164,10 +155,10 @@ class Rotation {
 class Rotations : public testing::TestWithParam<std::tuple<Way, bool, bool>> {};
 
 TEST_P(Rotations, ListEachSegmentWithItsOwnContentOrNotAtAll) {
-  const auto [way, is_named, is_lossy] = GetParam();
+  const auto [way, has_one_name, is_lossy] = GetParam();
   Findings all;
   for (const std::uint64_t seed : seeds(100)) {
-    Rotation rotation(seed, way, is_named, is_lossy);
+    Rotation rotation(seed, way, has_one_name, is_lossy);
     const Findings found = rotation.play();
     if (std::getenv("TIDEWAVE_TRACE") != nullptr) fmt::print("{}", rotation.story);
     EXPECT_EQ(found.wrong, 0) << "seed " << seed;
@@ -178,8 +169,8 @@ TEST_P(Rotations, ListEachSegmentWithItsOwnContentOrNotAtAll) {
   fmt::print("total: wrong {} twins {} listable {} refused {}\n", all.wrong, all.twins, all.listable,
              all.refused);
   const bool keeps_to_its_origins = way == Way::kOneOrigin || (way == Way::kCopies && !is_lossy);
-  if (!is_lossy) {
-    EXPECT_LE(all.twins, is_named || keeps_to_its_origins ? 0 : all.listable / kSegments / 10);
+  if (!is_lossy || !has_one_name) {
+    EXPECT_EQ(all.twins, 0);
   }
   EXPECT_LE(all.refused, keeps_to_its_origins ? 0 : all.listable / (way == Way::kCopies ? 15 : 100));
 }
@@ -201,11 +192,11 @@ TEST(AddressesOfCopies, DoNotCountBeforeThePoolHasShown) {
   EXPECT_EQ(found.refused, 0);
 }
 
-TEST(AddressesOfCopies, DoNotCountInAPoolIfOnlyTheSourceIsNamed) {
+TEST(AddressesOfCopies, DoNotCountInAPoolUnderNewNames) {
   for (const Way way : {Way::kOneOrigin, Way::kCopies}) {
     Findings all;
     for (const std::uint64_t seed : seeds(60)) {
-      const Findings found = Rotation(seed, way, false, false).name_source().play(Addresses::kPool);
+      const Findings found = Rotation(seed, way, false, false).play(Addresses::kPool);
       EXPECT_EQ(found.wrong + found.twins, 0) << "seed " << seed;
       all.listable += found.listable;
       all.refused += found.refused;
@@ -242,18 +233,16 @@ TEST(RareRotations, ListEachSegmentWithItsOwnContentOrNotAtAll) {
            {"so it is with a content that never comes back", 77000446},
            {"a lagging copy's first upload hides a change just after a segment", 77002077},
        }) {
-    for (const bool is_named : {true, false})
-      EXPECT_EQ(Rotation(seed, Way::kCopies, is_named, true).play().wrong, 0) << kind;
+    for (const bool has_one_name : {true, false})
+      EXPECT_EQ(Rotation(seed, Way::kCopies, has_one_name, true).play().wrong, 0) << kind;
   }
 }
 
-// The copy that is ahead has lost its first segment and playlists, and replaced the content. In an unnamed
-// run a process that died before it listed anything, and its restart, send the same.
+// The copy that is ahead has lost its first segment and playlists, and replaced the content.
 TEST(RareRotations, ACopyThatLagsIsNotGivenTheContentOfOneThatHasListedNothing) {
   for (const int seed : {413286, 513905}) {
     EXPECT_EQ(Rotation(seed, Way::kCopies, true, true).play().wrong, 0) << seed;
-    EXPECT_KNOWN_ISSUE("restart-unseen", Rotation(seed, Way::kCopies, false, true).play().wrong, /*wanted=*/0,
-                       /*today=*/testing::Le(3));
+    EXPECT_EQ(Rotation(seed, Way::kCopies, false, true).play().wrong, 0) << seed;
   }
 }
 
@@ -269,7 +258,7 @@ INSTANTIATE_TEST_SUITE_P(, Rotations,
                          [](const auto& info) {
                            return fmt::format("{}_{}_{}",
                                               kWayNames.at(static_cast<int>(std::get<0>(info.param))),
-                                              std::get<1>(info.param) ? "named" : "unnamed",
+                                              std::get<1>(info.param) ? "one_name" : "new_names",
                                               std::get<2>(info.param) ? "lossy" : "healthy");
                          });
 

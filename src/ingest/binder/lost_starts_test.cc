@@ -22,6 +22,7 @@ class LostStart : public testing::Test, public Rig {
 TEST_F(LostStart, TheTimeThatOriginsTookOverAFirstSegmentDoesNotMakeItADeadProcesss) {
   broadcast({a}, 0, 3);
   wait(2200ms);
+  ++start_number;
   publisher.store_time = 1400ms;
   start_put("v0.ts", "b0", 0);
   wait(1250ms);
@@ -45,36 +46,6 @@ TEST_F(LostStart, ARenditionThatHasKeptRetryingItsFirstSegmentJoinsItsRun) {
   }
   EXPECT_EQ(w.at(2).list(0), 200);
   EXPECT_EQ(event().tracks.size(), 2U);
-}
-
-// One process pauses, and replaces only v's init segment at a discontinuity. Its twin restarts, reads its
-// playlists back and replaces both, but the network loses w's.
-TEST_F(LostStart, NoReceiverCanTellALostInitSegmentFromOneThatWasKept) {
-  for (const bool restarts : {false, true}) {
-    channel = restarts ? "restarts" : "pauses";
-    put("master.m3u8",
-        "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nv.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2\nw.m3u8\n", 0,
-        "@main.1");
-    std::vector<Encoder> both;
-    for (const std::string name : {"v", "w"}) {
-      put(name + ".mp4", "old " + name, 0, "@main.1");
-      both.push_back({.rig = this,
-                      .name = name,
-                      .head = fmt::format("#EXT-X-MAP:URI=\"{}.mp4\"\n", name),
-                      .tags = {{3, "#EXT-X-DISCONTINUITY\n"}},
-                      .label = "@main.1"});
-    }
-    broadcast(both, 0, 3);
-    wait(5s);
-    put("v.mp4", "new v", 0, "@main.1");
-    EXPECT_TRUE(broadcast(both, 3, 5));
-    EXPECT_EQ(newest_init(0), "new v");
-  }
-  EXPECT_KNOWN_ISSUE("replacement-never-came", newest_init(1), /*wanted=*/testing::Ne("old w"),
-                     /*today=*/"old w");
-  channel = "pauses";
-  EXPECT_EQ(listed(1), "w0 w1 w2 | w3 w4");
-  EXPECT_EQ(newest_init(1), "old w");
 }
 
 // One process stalls before w's playlist, and then sends all of its first segments again. Its twin restarts
@@ -168,28 +139,6 @@ TEST_F(LostStart, NoReceiverCanTellALateDiscontinuityFromARestartThatLostItsInit
                      /*today=*/"dead");
   channel = "own";
   EXPECT_EQ(newest_init(0), "own");
-}
-
-// One process takes 3.4 s over its first segment, and dies. Its twin dies after the init segment, and a
-// second loses its own. Either way the last init segment is a successor's.
-TEST_F(LostStart, ASlowStartDoesNotGetItsSuccessorsInitSegment) {
-  const Encoder fmp4{.rig = this, .head = "#EXT-X-MAP:URI=\"init.mp4\"\n"};
-  const auto first_init = [&] {
-    return publisher.contents.at(event().tracks[0]->at(0).decoding->init.value_or(timeline::Object{}).digest);
-  };
-  for (const char* init : {"own", "dead"}) {
-    channel = init;
-    put("init.mp4", init);
-    wait(3400ms);
-    fmp4.start_push(0);
-    wait(330ms);
-    put("init.mp4", "next");
-    broadcast({fmp4.holding("next")}, 0, 2);
-    ASSERT_EQ(listed(0), "v0 | next0 next1");
-  }
-  EXPECT_KNOWN_ISSUE("restart-unseen", first_init(), /*wanted=*/testing::Ne("dead"), /*today=*/"dead");
-  channel = "own";
-  EXPECT_EQ(first_init(), "own");
 }
 
 }  // namespace

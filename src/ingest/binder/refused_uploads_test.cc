@@ -42,9 +42,9 @@ TEST_P(RefusedUploads, AnInitSegmentThatWasReplacedDuringATakeDownIsNotListedAft
   EXPECT_GE(encoder.list(7), 409);
   EXPECT_THAT(inits_from(3), testing::IsEmpty());
 
-  EXPECT_EQ(put_init("new"), 200);
-  Encoder restarted = encoder;
-  restarted.tags[8] = "#EXT-X-DISCONTINUITY";
+  Encoder restarted = encoder.restarted("v");
+  restarted.first = 8;
+  EXPECT_EQ(put("init.mp4", "new", 0, restarted.label), 200);
   broadcast({restarted}, 8, 12);
   EXPECT_THAT(inits_from(3), testing::ElementsAre("new"));
 }
@@ -103,11 +103,11 @@ TEST_P(RefusedUploads, ASlateThatWasReplacedDuringATakeDownIsNotListedAfterIt) {
   EXPECT_EQ(put("slate.ts", "new slate", 0, GetParam()), 403);
   order("allow");
   play(9, 19);
-  EXPECT_THAT(listed(0), testing::AllOf(testing::HasSubstr("v18"), Not(testing::HasSubstr("slate"))));
+  EXPECT_EQ(listed(0), "");
+  EXPECT_EQ(encoder.upload(19), 409);
 }
 
-INSTANTIATE_TEST_SUITE_P(, RefusedUploads, testing::Values("@main.1", ""),
-                         [](const auto& info) { return info.param.empty() ? "unnamed" : "named"; });
+INSTANTIATE_TEST_SUITE_P(, RefusedUploads, testing::Values("@main.1"));
 
 }  // namespace
 }  // namespace tidewave::ingest

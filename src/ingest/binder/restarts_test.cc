@@ -16,8 +16,9 @@ class Restarts : public testing::Test, public Rig {
   }
 
   // The renditions of one run of the packager. Their segments hold "a0" and "A0" in run 'a'.
-  Encoder lo(char run) { return {this, "lo", {run}}; }
-  Encoder hi(char run) { return {this, "hi", {static_cast<char>(run - 'a' + 'A')}}; }
+  static std::string label(char run) { return fmt::format("@main.{}", run - 'a' + 1); }
+  Encoder lo(char run) { return Encoder{this, "lo", {run}}.as(label(run)); }
+  Encoder hi(char run) { return Encoder{this, "hi", {static_cast<char>(run - 'a' + 'A')}}.as(label(run)); }
   std::vector<Encoder> both(char run) { return {lo(run), hi(run)}; }
   std::vector<Encoder> teed(char run, std::initializer_list<OriginIndex> origins) {
     std::vector<Encoder> copies;
@@ -64,7 +65,7 @@ TEST_F(Restarts, ARenditionThatIsLateInARunOfOneSegmentStaysInIt) {
   next_age = 1550ms;
   hi('b').upload(0);
   next_age = 1550ms;
-  const auto late = start_put("hi.m3u8", hi('b').playlist(0));
+  const auto late = start_put("hi.m3u8", hi('b').playlist(0), 0, label('b'));
   wait(450ms);
   EXPECT_EQ(lo('c').push(0), 200);
   EXPECT_EQ(await(late).status, 200);
@@ -183,14 +184,14 @@ TEST_F(Restarts, AStaleUploadOfPublishedBytesFillsNoLaterPlace) {
 TEST_F(Restarts, ATakeMayRepeatTheLastFromItsSecondSegmentOn) {
   broadcast({lo('a')}, 0, 5);
   broadcast({lo('b')}, 0, 1);
-  broadcast({lo('a')}, 1, 5);
+  broadcast({lo('b').holding("a")}, 1, 5);
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 | b0 a1 a2 a3 a4");
 }
 
 TEST_F(Restarts, ATakeMayHaveOneSegmentOfATakeFromLongAgo) {
   broadcast({lo('a')}, 0, 40);
   broadcast({lo('b')}, 0, 1);
-  EXPECT_TRUE(broadcast({lo('a')}, 1, 2));
+  EXPECT_TRUE(broadcast({lo('b').holding("a")}, 1, 2));
   EXPECT_TRUE(broadcast({lo('b')}, 2, 3));
   EXPECT_THAT(listed(0), EndsWith("a39 | b0 a1 b2"));
 }
@@ -257,7 +258,7 @@ TEST_F(Restarts, ALaggingCopysPlaylistIsNotRefusedForTheNextRunsSegment) {
   push_together(teed('b', {0, 1}), 0);
   wait(2s);
   for (const Encoder& copy : teed('c', {0, 1})) copy.upload(0);
-  const auto lagging = start_put("lo.m3u8", lo('b').playlist(0), 2);
+  const auto lagging = start_put("lo.m3u8", lo('b').playlist(0), 2, label('b'));
   wait(10ms);
   EXPECT_EQ(lo('c').list(0), 200);
   EXPECT_EQ(await(lagging).status / 100, 2);
@@ -269,7 +270,7 @@ TEST_F(Restarts, EachRunHasTheInitSegmentThatCameLastAtAnyOrigin) {
     Encoder encoder = lo(run).at(rest_to);
     encoder.head = "#EXT-X-MAP:URI=\"init.mp4\"\n";
     wait(100ms);
-    put("init.mp4", init, init_to);
+    put("init.mp4", init, init_to, label(run));
     EXPECT_TRUE(broadcast({encoder}, 0, 4));
     for (Number number = event().frontier() - 4; number < event().frontier(); ++number) {
       const auto object = event().tracks[0]->at(number).decoding->init.value_or(timeline::Object{});
@@ -280,22 +281,22 @@ TEST_F(Restarts, EachRunHasTheInitSegmentThatCameLastAtAnyOrigin) {
   run_with('b', "first", 1, 0);
   run_with('c', "first", 2, 2);
   run_with('d', "second", 0, 2);
-  put("init.mp4", "of a run that made nothing", 1);
+  put("init.mp4", "of a run that made nothing", 1, label('e'));
   wait(8s);
-  run_with('e', "second", 2, 1);
+  run_with('f', "second", 2, 1);
 }
 
 TEST_F(Restarts, ARunDoesNotTakeTheInitSegmentOfOneThatJustFailed) {
   const auto run_with_init_to = [&](char run, OriginIndex origin, int count) {
     Encoder encoder = lo(run);
     encoder.head = "#EXT-X-MAP:URI=\"init.mp4\"\n";
-    put("init.mp4", {run}, origin);
+    put("init.mp4", {run}, origin, label(run));
     EXPECT_EQ(encoder.push(0), 200);
     EXPECT_TRUE(broadcast({encoder}, 1, count));
   };
   run_with_init_to('a', 0, 5);
   wait(1s);
-  put("init.mp4", "b");
+  put("init.mp4", "b", 0, label('b'));
   wait(800ms);
   run_with_init_to('c', 1, 2);
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 | c0 c1");
@@ -334,9 +335,11 @@ TEST_F(Restarts, SubtitlesThatARestartSendsAgainBeforeAnyVideoAreListed) {
     channel = fmt::format("ahead{}", ahead);
     for (const auto& [run, count] : {std::pair{'a', 6}, {'b', 2}}) {
       wait(300ms);
-      for (int number = 0; number < ahead; ++number, wait(20ms)) EXPECT_EQ(text.push(number), 200);
+      for (int number = 0; number < ahead; ++number, wait(20ms))
+        EXPECT_EQ(text.as(label(run)).push(number), 200);
       for (int number = 0; number < count; ++number, wait(20ms)) EXPECT_EQ(lo(run).push(number), 200);
-      for (int number = ahead; number < 6; ++number, wait(20ms)) EXPECT_EQ(text.push(number), 200);
+      for (int number = ahead; number < 6; ++number, wait(20ms))
+        EXPECT_EQ(text.as(label(run)).push(number), 200);
     }
     EXPECT_THAT(listed(0), testing::StartsWith("text0 text1 text2 text3 text4 text5 | text0 text1")) << ahead;
     EXPECT_EQ(listed(1), "a0 a1 a2 a3 a4 a5 | b0 b1");

@@ -1,4 +1,4 @@
-// An unnamed packager that sends each request to any origin, after a process that left only its init segment.
+// A packager that sends each request to any origin, after a process that left only its init segment.
 #include <gmock/gmock.h>
 
 #include "support/dice.h"
@@ -34,7 +34,7 @@ TEST(RoamingPackager, DoesNotGoBackToAnInitSegmentThatItHasPassedOver) {
   for (const std::string name : {"a", "b", "c"}) {
     Encoder& encoder = renditions.emplace_back(Encoder{.rig = &rig, .name = name, .window = 5});
     encoder.head = fmt::format("#EXT-X-MAP:URI=\"{}.mp4\"\n", name);
-    rig.put(name + ".mp4", "dead", 0);
+    rig.put(name + ".mp4", "dead", 0, "@main.0");
   }
   rig.wait(1s);
   for (const Encoder& encoder : renditions)
@@ -87,7 +87,7 @@ class Restart {
     Rig rig;
     for (const auto& [at, upload] : requests_) {
       rig.wait(at - rig.world.elapsed());
-      rig.start_put(upload.path, upload.body, upload.origin);
+      rig.start_put(upload.path, upload.body, upload.origin, upload.body == "dead" ? "@main.0" : "@main.1");
     }
     rig.wait(5s);
     std::vector<std::string> inits;

@@ -49,12 +49,11 @@ class Lives {
 
  private:
   void live(char life) {
+    ++rig.start_number;
     if (way_ == Way::kFailingOver) origin_ = roll_.below(3);
     rig.wait(roll_.between(100ms, roll_.percent(70) ? 500ms : 8000ms));
     std::vector<Encoder> encoders;
-    for (const std::string name : {"lo", "hi"})
-      encoders.push_back(
-          {.name = name, .window = 5, .head = fmt::format("#EXT-X-MAP:URI=\"{}.mp4\"\n", name)});
+    for (const std::string name : {"lo", "hi"}) encoders.push_back({.name = name, .window = 5});
     send("master.m3u8",
          "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nlo.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2\nhi.m3u8\n");
     const Duration began = rig.world.elapsed();
@@ -64,8 +63,10 @@ class Lives {
         return fmt::format("{}{}{}", life, each.name, at);
       };
       for (Encoder& each : encoders) {
-        if (turn == number) send(each.name + ".mp4", content(each, turn) + "i");
-        if (turn == number && number > 0) each.tags[number] = "#EXT-X-DISCONTINUITY";
+        const std::string init = fmt::format("{}{}.mp4", each.name, turn);
+        if (turn == number) send(init, content(each, turn) + "i");
+        each.tags[number] = fmt::format("{}#EXT-X-MAP:URI=\"{}\"",
+                                        turn == number && number > 0 ? "#EXT-X-DISCONTINUITY\n" : "", init);
       }
       rig.wait(began + 2s * (number + 1) - rig.world.elapsed());
       for (std::size_t track = 0; track < encoders.size(); ++track) {
@@ -87,7 +88,7 @@ class Lives {
       rig.client = IpAddress::from_bytes(fmt::format("{:4}", address));
       const std::string what = fmt::format("{} o{} a{} {} {}", rig.world.elapsed() / 1ms, origin, address,
                                            path, body.starts_with('#') ? "" : body);
-      replies_.emplace_back(what, rig.start_put(path, body, origin, "@main.1"));
+      replies_.emplace_back(what, rig.start_put(path, body, origin));
       story += what + '\n';
       rig.wait(roll_.between(1ms, 5ms));
     }
@@ -126,7 +127,7 @@ INSTANTIATE_TEST_SUITE_P(, Routes,
 TEST(Pools, ShowInPlaylistsOfOneSegment) {
   Rig rig;
   Dice roll(1, "addresses");
-  Encoder encoder{.window = 1, .head = "#EXT-X-MAP:URI=\"init.mp4\"\n"};
+  Encoder encoder{.window = 1};
   const auto send = [&](const std::string& path, const std::string& body) {
     for (const OriginIndex origin : kEveryOrigin) {
       rig.client = IpAddress::from_bytes(fmt::format("{:4}", roll.below(40)));
@@ -139,7 +140,8 @@ TEST(Pools, ShowInPlaylistsOfOneSegment) {
       encoder.tags[number] = "#EXT-X-DISCONTINUITY";
       expected.emplace_back("|");
     }
-    if (number % 10 == 0) send("init.mp4", fmt::format("i{}", number / 10));
+    encoder.head = fmt::format("#EXT-X-MAP:URI=\"{}.mp4\"\n", number / 10);
+    if (number % 10 == 0) send(fmt::format("{}.mp4", number / 10), fmt::format("i{}", number / 10));
     rig.wait(2s);
     send(encoder.segment_path(number), std::to_string(number));
     send(encoder.path(), encoder.playlist(number));
@@ -151,12 +153,13 @@ TEST(Pools, ShowInPlaylistsOfOneSegment) {
 class NumbersBeginAgain : public testing::Test, public Rig {
  protected:
   Encoder begin(const std::string& life, OriginIndex origin) {
-    put("init.mp4", life, origin, "@main.1");
+    const std::string label = fmt::format("@main.{}", int{life[0]});
+    put("init.mp4", life, origin, label);
     return {.rig = this,
             .content = life,
             .origin = origin,
             .head = "#EXT-X-MAP:URI=\"init.mp4\"\n",
-            .label = "@main.1"};
+            .label = label};
   }
 };
 
@@ -190,21 +193,6 @@ TEST_F(NumbersBeginAgain, AfterALifeWhoseLastSegmentWasNeverListed) {
   EXPECT_EQ(listing(*this), "A0:A A1:A | B0:B B1:B B2:B B3:B");
 }
 
-TEST_F(NumbersBeginAgain, ButASecondEncoderDoesNotDisplaceOneThatGoesOn) {
-  const Encoder first = begin("A", 0);
-  broadcast({first}, 0, 3);
-  const Encoder second = begin("B", 1);
-  std::shared_ptr<Reply> reply;
-  for (int number = 0; number < 4; ++number) {
-    wait(1s);
-    reply = second.start_push(number);
-    wait(1s);
-    EXPECT_EQ(first.push(number + 3), 200);
-  }
-  EXPECT_EQ(await(reply).status, 409);
-  EXPECT_EQ(listing(*this), "A0:A A1:A A2:A A3:A A4:A A5:A A6:A");
-}
-
 TEST_F(NumbersBeginAgain, ButAnEncoderThatWasOnlyCutOffIsNotMixedWithTheNext) {
   const Encoder first = begin("A", 0);
   broadcast({first}, 0, 400);
@@ -215,9 +203,9 @@ TEST_F(NumbersBeginAgain, ButAnEncoderThatWasOnlyCutOffIsNotMixedWithTheNext) {
     first.start_push(400 + number);
   }
   broadcast({first}, 406, 410);
-  EXPECT_THAT(listed(0), testing::EndsWith("A399 | B0 B1 B2 B3 B4 B5 | A406 A407 A408 A409"));
+  EXPECT_THAT(listed(0), testing::EndsWith("A399 | B0 B1 B2 B3 B4 B5"));
   const timeline::Track& track = *event().tracks[0];
-  EXPECT_EQ(track.at(track.next - 1).decoding->init.value_or(timeline::Object{}).digest, Digest::of("A"));
+  EXPECT_EQ(track.at(track.next - 1).decoding->init.value_or(timeline::Object{}).digest, Digest::of("B"));
 }
 
 TEST_F(NumbersBeginAgain, InCopiesOfWhichOneMissesTheBeginning) {
@@ -235,6 +223,7 @@ TEST_F(NumbersBeginAgain, InCopiesOfWhichOneMissesTheBeginning) {
       }
       expected += fmt::format(" B{}:B", number);
     }
+    wait(500ms);  // For a second copy.
     EXPECT_EQ(listing(*this), expected) << missed;
   }
 }

@@ -1,4 +1,4 @@
-// A packager is started again under the same named URL, and makes some or all of the same bytes.
+// A packager is started again under a new number, and makes some or all of the same bytes.
 #include <gmock/gmock.h>
 
 #include "support/ingest_rig.h"
@@ -16,7 +16,7 @@ class SameInput : public testing::TestWithParam<std::tuple<bool, Delivery>>, pub
     const Delivery routes = std::get<1>(GetParam());
     for (const OriginIndex origin : kEveryOrigin) {
       if (routes == Delivery::kCopies || origin == (routes == Delivery::kOne ? 0 : requests_ % kOrigins))
-        replies.push_back(start_put(path, body, origin, "@main.1"));
+        replies.push_back(start_put(path, body, origin));
     }
     ++requests_;
     wait(20ms);
@@ -29,6 +29,7 @@ class SameInput : public testing::TestWithParam<std::tuple<bool, Delivery>>, pub
 
   // One process. Gives its renditions, with their dates.
   std::vector<Encoder> live(std::vector<Encoder> encoders, int count, bool ends = false) {
+    ++start_number;
     const Duration began = world.elapsed() + 100ms;
     const Duration length = std::chrono::seconds(encoders.front().seconds);
     for (int number = 0; number < count; ++number) {

@@ -1,4 +1,4 @@
-// Init segments and keys that change under one name, sent by a packager that loses and delays nothing.
+// Init segments and keys that change, sent by a packager that loses and delays nothing.
 #include <gtest/gtest.h>
 
 #include "base/text.h"
@@ -29,18 +29,20 @@ class SharedFiles : public testing::Test, public Rig {
   }
 
   void put_key(std::string_view name, OriginIndex origin = 0) {
-    put("k.key", key_in_force = fmt::format("{:16}", name), origin);
+    put(fmt::format("{}.key", name), key_in_force = fmt::format("{:16}", name), origin);
   }
 
-  Encoder encrypted(const std::string& run = "") {
-    return {.rig = this,
-            .head = "#EXT-X-KEY:METHOD=AES-128,URI=\"k.key\"\n",
-            .bytes_of = [this, run](int number) {
-              return sealed(fmt::format("{:180}{:8}", run, number), key_in_force);
+  // Segment `number` is the first under the key in force.
+  Encoder encrypted(int number, const std::string& run = "") {
+    const std::string tag = fmt::format("#EXT-X-KEY:METHOD=AES-128,URI=\"{}.key\"", trim(key_in_force));
+    key_tags[number] = key_tags[number + 1] = tag;
+    return {.rig = this, .tags = key_tags, .bytes_of = [this, run](int each) {
+              return sealed(fmt::format("{:180}{:8}", run, each), key_in_force);
             }};
   }
 
   std::string key_in_force;
+  std::map<int, std::string> key_tags;
   const Encoder mp4{.rig = this, .head = "#EXT-X-MAP:URI=\"init.mp4\"\n"};
 };
 
@@ -48,7 +50,7 @@ TEST_F(SharedFiles, AKeyMayChangeAndChangeBack) {
   int number = 0;
   for (const char* key : {"a", "b", "a", "c", "b"}) {
     put_key(key);
-    EXPECT_TRUE(broadcast({encrypted()}, number, number + 2));
+    EXPECT_TRUE(broadcast({encrypted(number)}, number, number + 2));
     number += 2;
   }
   EXPECT_EQ(used(), "a a b b a a c c b b");
@@ -58,8 +60,8 @@ TEST_F(SharedFiles, AKeyMayChangeAndChangeBackInThreeCopies) {
   int number = 0;
   for (const char* key : {"a", "b", "a", "c", "b"}) {
     for (const OriginIndex origin : kEveryOrigin) put_key(key, origin);
-    EXPECT_TRUE(
-        broadcast({encrypted().at(number % 3), encrypted().at((number + 1) % 3)}, number, number + 1));
+    EXPECT_TRUE(broadcast({encrypted(number).at(number % 3), encrypted(number).at((number + 1) % 3)}, number,
+                          number + 1));
     ++number;
   }
   EXPECT_EQ(used(), "a b a c b");
@@ -67,10 +69,11 @@ TEST_F(SharedFiles, AKeyMayChangeAndChangeBackInThreeCopies) {
 
 TEST_F(SharedFiles, ARestartMayGoThroughTheSameKeys) {
   for (const char* run : {"first", "second"}) {
+    ++start_number;
     int number = 0;
     for (const char* key : {"a", "b", "c"}) {
       put_key(key);
-      EXPECT_TRUE(broadcast({encrypted(run)}, number, number + 1));
+      EXPECT_TRUE(broadcast({encrypted(number, run)}, number, number + 1));
       ++number;
     }
   }
@@ -82,9 +85,10 @@ TEST_F(SharedFiles, AKeyMayComeBetweenItsSegmentAndThePlaylist) {
   for (const char* key : {"a", "b", "c"}) {
     wait(2s);
     key_in_force = fmt::format("{:16}", key);
-    encrypted().upload(number);
+    encrypted(number).upload(number);
     put_key(key);
-    EXPECT_EQ(encrypted().list(number++), 200);
+    EXPECT_EQ(encrypted(number).list(number), 200);
+    ++number;
   }
   EXPECT_EQ(used(), "a b c");
 }
@@ -93,12 +97,12 @@ TEST_F(SharedFiles, ARestartMayComeAtOnceToAnotherOriginWithItsPlaylistFirst) {
   put("init.mp4", "x");
   broadcast({mp4}, 0, 5);
   wait(500ms);
+  ++start_number;
   const Encoder moved = mp4.holding("b").at(1);
   put("init.mp4", "x", 1);
   moved.list(0);
   moved.upload(0);
   moved.list(0);
-  // That reply was held for longer than the next segment took to make.
   EXPECT_EQ(moved.push(1), 200);
   EXPECT_TRUE(broadcast({moved}, 2, 3));
   EXPECT_EQ(listed(0), "v0 v1 v2 v3 v4 | b0 b1 b2");
@@ -108,6 +112,7 @@ TEST_F(SharedFiles, ARestartMayComeAtOnceToAnotherOriginWithItsPlaylistFirst) {
 
 TEST_F(SharedFiles, ARunMayGoBackToTheInitSegmentOfTheRunBeforeAShortOne) {
   for (const auto& [run, init, count] : {std::tuple{"a", "x", 5}, {"b", "y", 1}, {"c", "x", 2}}) {
+    ++start_number;
     put("init.mp4", init);
     EXPECT_TRUE(broadcast({mp4.holding(run)}, 0, count));
   }
@@ -115,10 +120,13 @@ TEST_F(SharedFiles, ARunMayGoBackToTheInitSegmentOfTheRunBeforeAShortOne) {
 }
 
 TEST_F(SharedFiles, ARunMayGoBackToTheInitSegmentOfTheRunBeforeOneThatMadeNothing) {
+  ++start_number;
   put("init.mp4", "x");
   broadcast({mp4}, 0, 5);
+  ++start_number;
   put("init.mp4", "y");
   wait(2s);
+  ++start_number;
   put("init.mp4", "x");
   EXPECT_TRUE(broadcast({mp4.holding("c")}, 0, 2));
   EXPECT_EQ(used(), "x x x x x x x");
@@ -129,7 +137,7 @@ TEST_F(SharedFiles, AnInitSegmentThatWasReplacedIsKeptWhileItCanStillBeListed) {
   wait(1s);
   mp4.upload(0);
   wait(2s);
-  put("init.mp4", "y");
+  put("init.mp4", "y", 0, "@main.2");
   wait(2min);
   EXPECT_TRUE(is_kept("x"));
   next_age = 2min + 2s;

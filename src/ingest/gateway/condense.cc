@@ -2,14 +2,13 @@
 
 #include <algorithm>
 
-#include "ingest/binder/read_back.h"
 #include "ingest/limits.h"
 #include "ingest/playlist/slide.h"
 
 namespace tidewave::ingest {
 namespace {
 
-// Enough overlap to tell a restart from a copy.
+// Enough overlap to show which run a playlist belongs to.
 constexpr Sequence kKeptSegments = 12;
 
 // Whether a run has listed the name since its last upload.
@@ -20,11 +19,26 @@ bool is_settled(const NameNote& name, Sequence sequence) {
   return std::ranges::any_of(name.uses, is_its);
 }
 
+void drop_before(MediaPlaylist& playlist, Sequence first) {
+  if (first == playlist.first) return;
+  // A packager may put a new date range anywhere in its playlist.
+  const auto kept = playlist.segments.begin() + (first - playlist.first);
+  std::vector<timeline::Marker> ranges;
+  for (auto dropped = playlist.segments.begin(); dropped != kept; ++dropped) {
+    std::ranges::copy_if(dropped->markers, std::back_inserter(ranges), [&](const timeline::Marker& marker) {
+      return marker.until && (!kept->date || *marker.until >= *kept->date);
+    });
+  }
+  kept->markers.insert(kept->markers.begin(), ranges.begin(), ranges.end());
+  playlist.segments.erase(playlist.segments.begin(), kept);
+  playlist.dropped += first - std::exchange(playlist.first, first);
+}
+
 }  // namespace
 
 void drop_oldest(MediaPlaylist& playlist) {
   if (playlist.segments.size() <= kMostAwaited) return;
-  binder::drop_before(playlist, playlist.next() - static_cast<Sequence>(kMostAwaited));
+  drop_before(playlist, playlist.next() - static_cast<Sequence>(kMostAwaited));
   playlist.segments.shrink_to_fit();
 }
 
@@ -35,7 +49,7 @@ void drop_settled(MediaPlaylist& playlist, const Fact& fact, const Notes& notes)
     const NameNote* name = notes.name(fact.channel, fact.sender.label, playlist.at(first - 1).path);
     if (name == nullptr ? ++missing > kMostMissing : is_settled(*name, first - 1)) break;
   }
-  binder::drop_before(playlist, first);
+  drop_before(playlist, first);
 }
 
 bool is_listed_through_another_origin(const Fact& fact, const Notes& notes) {

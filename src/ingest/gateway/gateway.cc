@@ -7,6 +7,7 @@
 #include "ingest/gateway/checks.h"
 #include "ingest/gateway/condense.h"
 #include "ingest/gateway/gzip.h"
+#include "ingest/gateway/identity.h"
 #include "ingest/gateway/outbox.h"
 #include "ingest/gateway/read_queue.h"
 #include "ingest/gateway/segment_reader.h"
@@ -31,6 +32,14 @@ constexpr const char* kBufferIsFull = "too many uploads are waiting to be stored
 bool is_playlist(std::string_view path) {
   const std::string extension = extension_of(path);
   return extension == ".m3u8" || extension == ".m3u";
+}
+
+bool is_mpd(std::string_view path) {
+  return extension_of(path) == ".mpd";
+}
+
+bool is_upload(Method method) {
+  return method == Method::kPut || method == Method::kPost;
 }
 
 bool is_gzipped(const http::Request& request) {
@@ -159,6 +168,10 @@ class Gateway::Parts {
     if (head.method == Method::kPatch || head.method == Method::kOther) {
       return refuse(Reason::kBadRequest, "ingest takes PUT, POST, DELETE, and GET of a playlist");
     }
+    if (is_upload(head.method) && !is_mpd(where->path)) {
+      if (const Result<> identified = check_identity(*where, is_playlist(where->path)); !identified)
+        return refuse(Reason::kUnidentified, identified.error().message);
+    }
     if (const auto coding = head.header("Content-Encoding");
         !coding.empty() && coding != "identity" && !is_gzipped(head)) {
       return refuse(Reason::kBadRequest, "Content-Encoding can only be gzip");
@@ -175,24 +188,23 @@ class Gateway::Parts {
   }
 
   void handle(const http::Request& request, const http::Responder& responder) {
-    const LocalTimes times = times_of(request, responder, scheduler.now());
+    const LocalTimes times = times_of(responder, scheduler.now());
     const auto where = admit(request);
     if (!where) return responder.send(where.error());
     if (is_webdav(request.method)) return responder.send(webdav_reply(request));
     if (request.method == Method::kGet || request.method == Method::kHead)
       return responder.send(read_back(*where));
     // Origins keep their own window, and viewers get no DASH.
-    if (request.method == Method::kDelete || extension_of(where->path) == ".mpd") return responder.send({});
+    if (request.method == Method::kDelete || is_mpd(where->path)) return responder.send({});
 
     const auto body = check_body(request, *where);
     if (!body) return responder.send(monitor.refuse(*where, body.error()));
     const Bytes& bytes = body->bytes();
     const std::size_t size = bytes.size();
     const Sender sender{.label = where->label,
-                        .address = short_checksum(request.client.text()),
                         .max_channels = static_cast<std::uint32_t>(settings.max_channels),
-                        .via_proxy = came_via_proxy(request) && !settings.of(where->channel).prompt_proxy,
-                        .is_unique = where->label.start && request.header("Tidewave-Run") == "unique"};
+                        .is_unique = where->label.start && request.header("Tidewave-Run") == "unique",
+                        .age = parse_number<std::uint32_t>(request.header(kAgeHeader)).value_or(0) * 1ms};
     PendingUpload upload{
         *where, {.channel = where->channel, .stamp = next_stamp(), .sender = sender}, {}, size, times};
     upload.digest = body->digest();
@@ -225,8 +237,8 @@ class Gateway::Parts {
   std::unique_ptr<http::BodyWatcher> watch(const http::Request& head) {
     const auto where = Location::of_target(head.target);
     const auto has = [&](const char* name) { return !head.header(name).empty(); };
-    if (!where || !may_have_parts(*where) || (head.method != Method::kPut && head.method != Method::kPost) ||
-        is_gzipped(head) || has("Content-Digest") || has("Repr-Digest") || has("Trailer"))
+    if (!where || !may_have_parts(*where) || !is_upload(head.method) || is_gzipped(head) ||
+        has("Content-Digest") || has("Repr-Digest") || has("Trailer"))
       return nullptr;
     return part_outbox_.watch(start_of_parts(*where, head));
   }
@@ -306,11 +318,14 @@ class Gateway::Parts {
       auto what = read_playlist(upload, left_out);
       return [this, id, upload, left_out, what = std::move(what)]() mutable {
         if (!what) return outbox_.dismiss(id, Refusal{Reason::kBadPlaylist, what.error().message});
+        const auto* playlist = std::get_if<MediaPlaylist>(&*what);
+        if (const auto identified = playlist ? check_identity(upload.where, *playlist) : Result<>();
+            !identified)
+          return outbox_.dismiss(id, Refusal{Reason::kUnidentified, identified.error().message});
         left_out_report.note(upload.where.channel, left_out, scheduler.now());
         // Origins hold playlists of different ages, so renditions that went on from them would be out of
         // step.
         if (upload.where.label.start) echoes_.keep(upload.where, upload.text);
-        const auto* playlist = std::get_if<MediaPlaylist>(&*what);
         if (playlist != nullptr && playlist->segments.empty() && !playlist->ended && !playlist->is_making)
           return outbox_.dismiss(id, std::nullopt);
         const std::size_t size = playlist == nullptr ? upload.text.size() : weight_of(*playlist);

@@ -14,7 +14,7 @@ using testing::Not;
 
 class GatewayTest : public testing::Test, public Rig {
  protected:
-  int screen(std::vector<http::Header> headers, std::string_view target = "/ingest/match/v0.ts") {
+  int screen(std::vector<http::Header> headers, std::string_view target = "/ingest/match@main.1/v0.ts") {
     return gateways[0]->screen({Method::kPut, target, headers}).value_or(http::Response{100}).status;
   }
 
@@ -43,7 +43,7 @@ TEST_F(GatewayTest, JudgesCredentialsFromTheHead) {
   const std::string basic = "Basic " + to_base64(fmt::format("anyone:{}", kToken));
   EXPECT_EQ(screen({{"Authorization", basic}}), 100);
   const auto challenge =
-      gateways[0]->screen({Method::kPut, "/ingest/match/v0.ts", {{{"Expect", "100-continue"}}}});
+      gateways[0]->screen({Method::kPut, "/ingest/match@main.1/v0.ts", {{{"Expect", "100-continue"}}}});
   EXPECT_THAT(challenge.value_or(http::Response{}).header("WWW-Authenticate"), testing::StartsWith("Basic"));
   EXPECT_EQ(refused(), 0);
   EXPECT_EQ(screen({}), 401);
@@ -57,9 +57,9 @@ TEST_F(GatewayTest, AChannelsOwnKeyOpensThatChannelOnly) {
   settings.channels["final"].ingest_key_sha256 = Digest::of("own key").hex();
   reconfigure();
   const std::string usual = fmt::format("Bearer {}", kToken);
-  EXPECT_EQ(screen({{"Authorization", "Bearer own key"}}, "/ingest/final/v0.ts"), 100);
+  EXPECT_EQ(screen({{"Authorization", "Bearer own key"}}, "/ingest/final@main.1/v0.ts"), 100);
   EXPECT_EQ(screen({{"Authorization", "Bearer own key"}}, "/ingest/final/../match/v0.ts"), 401);
-  EXPECT_EQ(screen({{"Authorization", usual}}, "/ingest/final/v0.ts"), 401);
+  EXPECT_EQ(screen({{"Authorization", usual}}, "/ingest/final@main.1/v0.ts"), 401);
 }
 
 TEST_F(GatewayTest, RefusesTargetsThatNameNoFileInAChannel) {
@@ -73,7 +73,7 @@ TEST_F(GatewayTest, RefusesTargetsThatNameNoFileInAChannel) {
 
 TEST_F(GatewayTest, ChecksThePackagersDigest) {
   const auto with = [&](std::string_view name, const std::string& value) {
-    return await(send(Method::kPost, "/ingest/match/v0.ts", "abc", 0, {{name, value}})).status;
+    return await(send(Method::kPost, "/ingest/match@main.1/v0.ts", "abc", 0, {{name, value}})).status;
   };
   EXPECT_EQ(with("Content-Digest", "sha-256=:ungWv48Bz+pBQUDeXa4iI7ADYaOWF3qctBD/YfIAFa0=:"), 200);
   EXPECT_EQ(with("Repr-Digest",
@@ -153,6 +153,7 @@ TEST_F(GatewayTest, ListsASegmentOnlyWithItsInitAndFollowsANewOne) {
   broadcast({v}, 1, 2);
   wait(20min);
   v.push(2);
+  v.label = "@main.2";
   put("init.mp4", "second", 1, v.label);
   v.holding("w").push(0);
   EXPECT_THAT(shared_files(), testing::ElementsAre("first", "first", "first", "second"));
@@ -264,12 +265,12 @@ TEST_F(GatewayTest, AnEndMarkerThatWasKeptDoesNotEndTheNextRun) {
   for (const bool is_named : {true, false}) {
     SCOPED_TRACE(is_named);
     Rig rig;
-    const Encoder old{.rig = &rig, .content = "old", .label = is_named ? "@main.1" : ""};
-    const Encoder next{.rig = &rig, .content = "new", .origin = 1, .label = is_named ? "@main.2" : ""};
+    const Encoder old{.rig = &rig, .content = "old", .label = is_named ? "@main.1" : "@main"};
     broadcast({old}, 0, 5);
     rig.publisher.down = true;
     rig.start_put(old.path(), old.playlist(4, "#EXT-X-ENDLIST\n"), 0, old.label);
     rig.wait(2min);
+    const Encoder next = old.restarted("new").at(1);
     next.start_push(0);
     rig.wait(100ms);
     rig.publisher.down = false;
@@ -296,6 +297,7 @@ TEST_F(GatewayTest, NothingIsKeptOfEventsAndChannelsThatAreLongOver) {
   const std::size_t empty = publisher.ledger().snapshot().size();
   for (int event = 0; event < 20; ++event) {
     channel = fmt::format("match-{}", event % 5);
+    ++start_number;
     const Encoder encoder = v.holding(fmt::format("{}:", event));
     put("master.m3u8", "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=7\nv.m3u8\n");
     put("never-listed.ts", encoder.content);

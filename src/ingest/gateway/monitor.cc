@@ -9,10 +9,11 @@
 namespace tidewave::ingest {
 namespace {
 
-const metrics::CounterDef kRefused{"tidewave_origin_uploads_refused_total",
-                                   "Uploads refused, by `reason`: unauthorized, bad_request, bad_playlist, "
-                                   "bad_digest, too_large, over_limit, "
-                                   "taken_down, diverged, late, incomplete, unavailable or ended."};
+const metrics::CounterDef kRefused{
+    "tidewave_origin_uploads_refused_total",
+    "Uploads refused, by `reason`: unauthorized, bad_request, bad_playlist, "
+    "bad_digest, too_large, over_limit, "
+    "taken_down, diverged, late, incomplete, unavailable, ended, unidentified or closed."};
 const metrics::CounterDef kStored{"tidewave_origin_uploads_total",
                                   "Segments, init segments and keys that this origin took and stored twice."};
 const metrics::CounterDef kStoredBytes{"tidewave_origin_upload_bytes_total", "The bytes of those uploads."};
@@ -38,7 +39,7 @@ struct Reply {
 };
 
 // In the order of Refusal::Reason.
-constexpr std::array<Reply, 12> kReplies = {{
+constexpr std::array<Reply, 14> kReplies = {{
     {"unauthorized", 401, "WWW-Authenticate: Basic realm=\"tidewave\"\r\n"},
     {"bad_request", 400},
     {"bad_playlist", 400},
@@ -51,6 +52,8 @@ constexpr std::array<Reply, 12> kReplies = {{
     {"incomplete", 412},
     {"unavailable", 503, "Retry-After: 1\r\n"},
     {"ended", 409},
+    {"unidentified", 400},
+    {"closed", 409},
 }};
 
 struct Wording {
@@ -165,7 +168,11 @@ void Monitor::follow(const Ledger& ledger) {
 void Monitor::add_problems(NodeStatus& status) const {
   for (const auto& [key, trouble] : troubles_) {
     if (!trouble.is_shown || scheduler_.now() > trouble.last + kTroubleMemory) continue;
-    status.problems.push_back({Problem::Severity::kWarning, trouble.text});
+    // These last until somebody changes the encoder.
+    const bool is_critical = key.second == reply_to({Refusal::Reason::kUnidentified}).label ||
+                             key.second == reply_to({Refusal::Reason::kClosed}).label;
+    status.problems.push_back(
+        {is_critical ? Problem::Severity::kCritical : Problem::Severity::kWarning, trouble.text});
   }
 }
 

@@ -28,6 +28,8 @@ struct Refusal {
     kIncomplete,
     kUnavailable,
     kEnded,
+    kUnidentified,
+    kClosed,
   };
 
   Reason reason = Reason::kBadRequest;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "ingest/binder/runs.h"
 #include "ingest/gateway/base_url.h"
 #include "ingest/gateway/checks.h"
 #include "ingest/gateway/condense.h"
@@ -71,6 +70,10 @@ std::optional<Reason> reason_for(Verdict::Kind kind) {
       return Reason::kOverLimit;
     case Verdict::Kind::kEnded:
       return Reason::kEnded;
+    case Verdict::Kind::kClosed:
+      return Reason::kClosed;
+    case Verdict::Kind::kInLine:
+      return Reason::kUnavailable;
     default:
       return std::nullopt;
   }
@@ -83,7 +86,6 @@ bool Outbox::has_room(const std::string& channel, std::size_t size, std::size_t 
   return bytes_ + size <= limit && (lanes == channels_.end() || lanes->second.bytes + size <= limit / 2);
 }
 
-// Otherwise each request is entered, as its time can show that an encoder has restarted on the same input.
 bool Outbox::join(const PendingUpload& upload, const http::Responder& responder) {
   const Lanes* lanes = find_note(channels_, upload.where.channel);
   const auto* namesakes = lanes == nullptr ? nullptr : find_note(lanes->jobs, name_of(upload.where.path));
@@ -92,8 +94,7 @@ bool Outbox::join(const PendingUpload& upload, const http::Responder& responder)
                                    [&](Id id) { return jobs_.at(id).upload.where == upload.where; });
   if (newest == namesakes->rend()) return false;
   Job& job = jobs_.at(*newest);
-  if (job.is_released || job.upload.digest != upload.digest || job.upload.credential != upload.credential ||
-      job.upload.fact.sender.address != upload.fact.sender.address)
+  if (job.is_released || job.upload.digest != upload.digest || job.upload.credential != upload.credential)
     return false;
   if (job.responders.empty()) answer_by(*newest, kReplyDeadline);
   job.responders.push_back(responder);
@@ -102,42 +103,13 @@ bool Outbox::join(const PendingUpload& upload, const http::Responder& responder)
 
 Outbox::Id Outbox::reserve(PendingUpload upload, const http::Responder& responder) {
   const Id id = upload.fact.stamp.serial;
-  Job& job =
-      jobs_.emplace(id, Job{std::move(upload), {responder}, responder, scheduler_.now()}).first->second;
+  Job& job = jobs_.emplace(id, Job{std::move(upload), {responder}, scheduler_.now()}).first->second;
   channels_[job.upload.where.channel].jobs[std::string(name_of(job.upload.where.path))].insert(id);
   set_size(job.upload, std::exchange(job.upload.size, 0));
   answer_by(id, kReplyDeadline);
-  watch_sender(job);
   delay_meter_.note(Delays::kAnyChannel, job.received - readable_since(job.upload.times, responder),
                     job.received);
   return id;
-}
-
-// Whether the sender was alive does not matter while its URL's number vouches for it.
-void Outbox::watch_sender(Job& job) {
-  const std::optional<Instant> until = job.upload.times.in_doubt_until;
-  const auto look = [&job] { end_doubt(job.upload.times, job.sender); };
-  const auto is_numbered = [&, &where = job.upload.where] {
-    const Ledger& ledger = publisher_.ledger();
-    Draft draft{ledger.notes(), ledger.state().clock(), ledger.state()};
-    return where.label.start &&
-           binder::runs_of(ChannelDraft(draft, where.channel), where.label, {}).size() <= 1;
-  };
-  if (!until || is_numbered()) return look();
-  job.doubt = scheduler_.after(*until - scheduler_.now(), look);
-}
-
-// False if there is no doubt left. Else calls `then` once that has ended.
-bool Outbox::await_proof(Job& job, std::function<void()> then) {
-  const std::optional<Instant> until = job.upload.times.in_doubt_until;
-  const Instant now = scheduler_.now();
-  if (until && now < *until) {
-    job.retry = scheduler_.after(*until - now, std::move(then));
-    return true;
-  }
-  // A busy loop may not have got to the timer yet.
-  end_doubt(job.upload.times, job.sender);
-  return false;
 }
 
 void Outbox::send(Id id, decltype(Fact::what) what, std::size_t size, std::vector<Digest> parts) {
@@ -218,11 +190,6 @@ void Outbox::attempt(Id id) {
     return finish(id);
   }
   if (job.is_queued) return;
-  // A master's time decides little, and a packager that has just failed over has its segments behind it.
-  const bool is_master = std::holds_alternative<MasterPlaylist>(job.upload.fact.what);
-  if (!job.upload.body && !(is_master && job.upload.times.is_overdue) &&
-      await_proof(job, [this, id] { attempt(id); }))
-    return;
   if (!job.has_had_turn) return await_turn(id, job);
   const bool is_stored = job.stored && scheduler_.now() < *job.stored + Publisher::kSubmitWithin;
   if (job.upload.body && !is_stored) return store(id, *job.upload.body);
@@ -316,14 +283,8 @@ void Outbox::submit(Id id) {
                       leave_window(decided);
                       end_submission(decided.upload.where.channel, weight);
                       if (!verdict) return retry(id, verdict.error().message);
-                      if (verdict->kind == Verdict::Kind::kDone && jobs_.at(id).upload.body)
-                        return confirm(id);
                       if (verdict->kind == Verdict::Kind::kOutOfOrder) {
                         release(id);
-                        verdict->kind = Verdict::Kind::kUndecided;
-                      }
-                      if (verdict->kind == Verdict::Kind::kOvertakes) {
-                        answer(jobs_.at(id), http::text_response(202, verdict->message));
                         verdict->kind = Verdict::Kind::kUndecided;
                       }
                       if (verdict->kind != Verdict::Kind::kPlaced) return conclude(id, *verdict);
@@ -341,20 +302,6 @@ void Outbox::end_submission(const std::string& channel, std::size_t weight) {
     lanes.held_back.pop_front();
     attempt(next);
   }
-}
-
-// A file does not wait for proof that its sender was alive, as other origins must know of it. It is entered
-// once more if that comes.
-void Outbox::confirm(Id id) {
-  Job& job = jobs_.at(id);
-  answer(job, {});
-  release(id);
-  if (await_proof(job, [this, id] { confirm(id); })) return;
-  if (job.dated_sent == job.upload.times.sent) return conclude(id, {});
-  job.dated_sent = job.upload.times.sent;
-  Times& dated = job.upload.fact.sender.times.value();
-  dated.sent = dated.done;
-  attempt(id);
 }
 
 // Applies the stored settings that have come since an upload was read. False if they shut its sender out.
@@ -377,10 +324,7 @@ bool Outbox::date(Job& job) const {
   if (times) return true;
   const auto done = publisher_.upload_time(upload.times.done);
   if (!done) return false;
-  const auto at = [&](Instant instant) { return publisher_.upload_time(instant).value_or(*done); };
-  times = {at(upload.times.opened), at(upload.times.sent), at(upload.times.latest), *done};
-  upload.fact.sender.handled = at(job.received);
-  job.dated_sent = upload.times.sent;
+  times = {publisher_.upload_time(upload.times.sent).value_or(*done), *done};
   return true;
 }
 
@@ -391,7 +335,8 @@ void Outbox::await_reply(Id id, const Verdict& placed, Instant since) {
   const Duration waited = scheduler_.now() - since - job.longest_delay;
   const Verdict reply = reply_to(ledger, job.upload.fact, job.whole, placed, std::max(waited, Duration()));
   const ChannelNote* note = find_note(ledger.notes().tables().channels, job.upload.where.channel);
-  if (reply.kind == Verdict::Kind::kLate && note != nullptr && note->is_behind)
+  if ((reply.kind == Verdict::Kind::kLate || reply.kind == Verdict::Kind::kInLine) && note != nullptr &&
+      note->is_behind)
     return conclude(id, {Verdict::Kind::kAwaitingBytes, "earlier segments are still being published"});
   if (reply.kind != Verdict::Kind::kUndecided) return conclude(id, reply);
   job.retry = scheduler_.after(pause_after_reading(job.upload.fact),
@@ -429,11 +374,10 @@ void Outbox::conclude(Id id, const Verdict& verdict) {
     return retry(id, verdict.message);
   }
   if (const auto reason = reason_for(verdict.kind)) {
-    answer(job, monitor_.refuse(job.upload.where, {*reason, verdict.message}));
-  } else if (verdict.kind == Verdict::Kind::kUnnamedStandby) {
-    // Not counted: a backup is no fault. But a 2xx would tell an encoder that names no source that it is on
-    // air.
-    answer(job, http::text_response(409, verdict.message));
+    http::Response response = monitor_.refuse(job.upload.where, {*reason, verdict.message});
+    if (verdict.kind == Verdict::Kind::kInLine)
+      response.headers = Bytes(fmt::format("{}{}: 1\r\n", response.headers.view(), kInLineHeader));
+    answer(job, response);
   } else if (verdict.kind == Verdict::Kind::kAwaitingBytes || verdict.kind == Verdict::Kind::kStandby) {
     answer(job, http::text_response(202, verdict.message));
   } else if (const auto* playlist = std::get_if<MediaPlaylist>(&job.upload.fact.what);

@@ -59,7 +59,6 @@ class Outbox {
   struct Job {
     PendingUpload upload;
     std::vector<http::Responder> responders;  // Until they are answered.
-    http::Responder sender;                   // Only to look at its connection.
     Instant received;
     std::optional<Instant> stored;  // When the call that last stored its body was made.
     MediaPlaylist whole;            // Before it was condensed. The reply is about all of it.
@@ -72,8 +71,6 @@ class Outbox {
     bool has_had_turn = false;  // For this attempt.
     std::optional<Instant> in_window_since;
     std::string obstacle = "long playlists are waiting to be read";
-    std::optional<Instant> dated_sent;  // What its fact's `sent` stands for.
-    Handle doubt;
     Handle retry;
     Handle reply_deadline;
   };
@@ -90,8 +87,6 @@ class Outbox {
 
   void set_size(PendingUpload& upload, std::size_t size);
   void wait_for_earlier(Id id, Job& job);
-  void watch_sender(Job& job);
-  bool await_proof(Job& job, std::function<void()> then);
   void begin(Id id);
   void attempt(Id id);
   UploadQueue& queue_of(const PendingUpload& upload) { return queues_[upload.has_priority ? 1 : 0]; }
@@ -101,7 +96,6 @@ class Outbox {
   Duration overloaded_for() const;
   void note_wait(const Job& job, Instant now);
   void submit(Id id);
-  void confirm(Id id);
   void end_submission(const std::string& channel, std::size_t weight);
   void store(Id id, VerifiedBody body);
   bool follow_settings(Job& job) const;

@@ -69,7 +69,7 @@ TEST_P(Replies, ACopyThatLostASegmentGetsNo200ForOneOtherCopysBytes) {
 }
 
 TEST_P(Replies, ABackupHearsThatItsInitSegmentIsMissing) {
-  Encoder backup = growing.holding("b").as(GetParam().empty() ? "@backup" : "@backup.1");
+  Encoder backup = growing.holding("b").as("@backup.1");
   backup.head = "#EXT-X-MAP:URI=\"init.mp4\"\n";
   broadcast({growing, backup}, 0, 4);
   EXPECT_EQ(backup.list(3), 412);
@@ -98,8 +98,7 @@ TEST(RepliesAfterARetry, OfAPlaylistAloneDoNotSayThatAListedSegmentIsAwaited) {
   EXPECT_THAT(reply.body.view(), HasSubstr("v4.ts is published"));
 }
 
-INSTANTIATE_TEST_SUITE_P(, Replies, testing::Values("@main.1", ""),
-                         [](const auto& info) { return info.param.empty() ? "unnamed" : "named"; });
+INSTANTIATE_TEST_SUITE_P(, Replies, testing::Values("@main.1"));
 
 }  // namespace
 }  // namespace tidewave::ingest

@@ -64,9 +64,10 @@ TEST_F(FullQueue, ChannelsWithoutPriorityAreRefusedFirst) {
   settings.channels["match"].priority = true;
   reconfigure();
   const std::string body(20'000, 'x');
-  for (const char* path : {"a/0.ts", "b/0.ts", "c/0.ts"}) EXPECT_EQ(start(path, body)->response.status, 0);
-  EXPECT_EQ(start("d/0.ts", body)->response.status, 503);
-  EXPECT_EQ(await(start("match/0.ts", body)).status, 200);
+  for (const char* path : {"a@main.1/0.ts", "b@main.1/0.ts", "c@main.1/0.ts"})
+    EXPECT_EQ(start(path, body)->response.status, 0);
+  EXPECT_EQ(start("d@main.1/0.ts", body)->response.status, 503);
+  EXPECT_EQ(await(start("match@main.1/0.ts", body)).status, 200);
 }
 
 }  // namespace

@@ -86,19 +86,21 @@ TEST_F(Bounds, SegmentsThatNeverCameMakeRoomAfterAMinute) {
   EXPECT_EQ(list_waiting("d").status, 202);
 }
 
-TEST_F(Bounds, OneLabelBeginsNoMoreRunsThanAChannelMayHave) {
-  for (const std::string label : {"@main.1", ""}) {
-    channel = label.empty() ? "unnamed" : "named";
+TEST_F(Bounds, OneSourceBeginsNoMoreRunsThanAChannelMayHave) {
+  for (const std::string label : {"@main.1", "@main"}) {
+    channel = label == "@main" ? "fixed" : "numbered";
     std::shared_ptr<Reply> last;
     for (int nth = 0; nth < 100; ++nth) {
-      last = v.as(label).holding(std::to_string(nth)).start_push(0);
+      Encoder next = v.as(label).restarted(std::to_string(nth));
+      next.began = (nth - 100) * 3s;
+      last = next.start_push(0);
       wait(25ms);
     }
     EXPECT_THAT(await(last).body.view(), HasSubstr("at most 64 runs"));
     EXPECT_EQ(std::ranges::distance(of_channel(notes().tables().runs, channel)), kMostRuns);
     EXPECT_TRUE(another_publishes());
     wait(kMostLag);
-    EXPECT_EQ(v.as(label).push(0), 200);
+    EXPECT_EQ(v.as(label).restarted("v").push(0), 200);
   }
 }
 
@@ -126,7 +128,7 @@ TEST_F(Bounds, AChannelHasFewFactsInTheLineToTheProposer) {
   std::vector<std::shared_ptr<Reply>> replies;
   replies.reserve(2000);
   for (int at = 0; at < 2000; ++at) replies.push_back(start_put(fmt::format("{}.ts", at), "x", 0, v.label));
-  send(http::Method::kPut, "/ingest/another/0.ts", "x");
+  send(http::Method::kPut, "/ingest/another@main.1/0.ts", "x");
   for (const auto& reply : replies) ASSERT_EQ(await(reply).status, 200);
   EXPECT_LT(std::ranges::find(publisher.facts, "another", &Fact::channel) - publisher.facts.begin(), 200);
 }

@@ -25,16 +25,9 @@ using Kind = Verdict::Kind;
 // An origin's count of the upload clock may be a little ahead of the leader's.
 Arrival arrival_of(const ChannelDraft& channel, const Fact& fact) {
   const UploadTime now = channel.upload_time();
-  Times times = fact.sender.times.value_or(Times{now, now, now, now});
-  for (UploadTime* time : {&times.opened, &times.sent, &times.latest, &times.done})
-    *time = std::clamp(*time, kLongAgo, now + kSlack);
-  return {fact.sender.label,
-          Route::of(fact),
-          times,
-          fact.stamp,
-          fact.sender.via_proxy,
-          fact.sender.is_unique,
-          std::clamp(fact.sender.handled.value_or(times.done), kLongAgo, now)};
+  Times times = fact.sender.times.value_or(Times{now, now});
+  for (UploadTime* time : {&times.sent, &times.done}) *time = std::clamp(*time, kLongAgo, now + kSlack);
+  return {fact.sender.label, times, fact.stamp, fact.sender.is_unique, fact.sender.age};
 }
 
 // Applies one fact to its channel, and settles the channel.
@@ -47,12 +40,11 @@ class FactTaker {
     if (note_.uploads_counted >= kMostUploads) {
       return {Kind::kOverLimit, fmt::format("a channel takes {} uploads in 10 minutes", kMostUploads)};
     }
-    note_.uploads_counted += binder::take_file(channel_, arrival_, uploaded) ? 1 : 0;
-    return settled();
+    return settled(binder::take_file(channel_, arrival_, uploaded));
   }
 
   Verdict operator()(const UploadedParts& upload) {
-    const Kind verdict = take_parts(channel_, arrival_.label, upload);
+    const Kind verdict = take_parts(channel_, arrival_.label, stamp_.origin, upload);
     settled();
     return {verdict};
   }
@@ -60,14 +52,11 @@ class FactTaker {
   Verdict operator()(const MediaPlaylist& playlist) {
     if (channel_.event() == nullptr) note_.retention = playlist.policy.retention;
     raise_live_windows(channel_, {playlist.policy.retention, playlist.policy.rewind_window});
-    Verdict verdict = binder::take_playlist(channel_, arrival_, playlist);
-    settled();
-    return verdict;
+    return settled(binder::take_playlist(channel_, arrival_, playlist));
   }
 
   Verdict operator()(const MasterPlaylist& playlist) {
-    binder::take_master(channel_, arrival_, playlist);
-    return settled();
+    return settled(binder::take_master(channel_, arrival_, playlist));
   }
 
   Verdict operator()(Order order) {
@@ -122,10 +111,10 @@ class FactTaker {
   }
 
  private:
-  Verdict settled() {
+  Verdict settled(Verdict verdict = {}) {
     note_.active = channel_.now();
     settle(channel_);
-    return {};
+    return verdict;
   }
 
   bool is_new_order() {

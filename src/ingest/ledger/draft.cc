@@ -162,7 +162,7 @@ bool ChannelDraft::has_unlisted_file(RunId id) const {
   const Run* sender = run(id);
   if (sender == nullptr || !sender->label.start) return false;
   return std::ranges::any_of(all<NameNote>(name_key(sender->label, "")), [](const auto& each) {
-    return !std::ranges::all_of(each.second->files, &File::run);
+    return !each.second->files.empty() && !each.second->is_bound();
   });
 }
 

@@ -17,7 +17,8 @@ class IsolationTest : public testing::Test, public Rig {
         Encoder{.window = 5000}.playlist(4999) + "#EXT-X-BYTERANGE:1\n#EXTINF:2,\nv.ts\n";
     Replies replies;
     for (int at = 0; at < 24; ++at)
-      replies.push_back(send(http::Method::kPut, fmt::format("/ingest/side{}/{}.m3u8", at / 6, at), text));
+      replies.push_back(
+          send(http::Method::kPut, fmt::format("/ingest/side{}@main.1/{}.m3u8", at / 6, at), text));
     return replies;
   }
 
@@ -67,7 +68,7 @@ TEST_F(IsolationTest, ADayLongPlaylistKeepsItsLength) {
   v.push(kDay - 1);
   const auto& playlist = std::get<MediaPlaylist>(publisher.facts.back().what);
   EXPECT_LE(playlist.segments.size(), kMostMissing);
-  EXPECT_EQ(playlist.earlier + std::ssize(playlist.segments) * 2s, 24h);
+  EXPECT_EQ((playlist.dropped + std::ssize(playlist.segments)) * 2s, 24h);
 }
 
 }  // namespace

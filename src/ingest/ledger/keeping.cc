@@ -46,15 +46,22 @@ class Renewal {
  public:
   Renewal(Draft& draft, const std::string& channel)
       : draft_(draft), tables_(draft.committed.tables()), channel_(channel), note_(draft.note_of(channel)) {
-    for (const auto& [key, run] : of_channel(tables_.runs, channel)) {
-      UploadTime& restarted = restarts_.try_emplace(text_of(run.label), kLongAgo).first->second;
-      if (run.is_admitted() && run.is_start && run.previous != 0) restarted = run.born;
+    const auto runs = of_channel(tables_.runs, channel);
+    for (const auto& [key, run] : runs) {
+      const auto has_replaced_it = [&old = run](const auto& each) {
+        const Run& other = each.second;
+        return other.source == old.source && other.label != old.label && other.fed > old.fed;
+      };
+      is_replaced_[text_of(run.label)] =
+          run.fed + kMostLag < draft.clock && std::ranges::any_of(runs, has_replaced_it);
     }
     for (const auto& [key, feed] : of_channel(tables_.feeds, channel)) {
       const Run* run = find_note(tables_.runs, key.substr(0, key.find('/', channel.size() + 1)));
       if (run == nullptr) continue;
       for (const std::string& path : feed.shared)
         in_force_.insert(channel + '/' + name_key(run->label, path));
+      // Another start under its number must pass this name before it can add to the feed.
+      newest_.insert(channel + '/' + name_key(run->label, feed.newest_path));
     }
   }
 
@@ -62,7 +69,7 @@ class Renewal {
     std::vector<Candidate> all;
     for (const std::string_view key : due) {
       const NameNote& name = tables_.names.find(key)->second;
-      if (in_force_.contains(key)) {
+      if (in_force_.contains(key) || (newest_.contains(key) && !may_be_named(key, name))) {
         draft_.edits.names[std::string(key)].emplace(name).due = draft_.clock + kFileMemory;
       } else if (may_be_named(key, name)) {
         all.push_back({key, &name});
@@ -117,11 +124,9 @@ class Renewal {
     if (!name.shared && (note_->taken_down || !may_return)) return false;
     key.remove_prefix(channel_.size() + 1);
     const std::string_view label = key.substr(0, key.find('/'));
-    const UploadTime* restarted = find_note(restarts_, label);
     // A key or a slate may be uploaded long before its encoder starts.
-    if (restarted == nullptr) return name.uses.empty();
-    // Other files of one process are not the next one's.
-    return name.reusable || name.at_break || *restarted <= name.files.back().times.sent + kMostLag;
+    const bool* is_replaced = find_note(is_replaced_, label);
+    return is_replaced == nullptr ? name.uses.empty() : !*is_replaced;
   }
 
   void extend(const Candidate& each) {
@@ -134,7 +139,8 @@ class Renewal {
   const Tables<Table>& tables_;
   const std::string& channel_;
   const ChannelNote* const note_;
-  Table<UploadTime> restarts_;  // The last under each label that has a run.
+  Table<bool> is_replaced_;  // By each label that has a run.
+  std::set<std::string, std::less<>> newest_;
   std::set<std::string, std::less<>> in_force_;
 };
 

@@ -172,30 +172,39 @@ TEST_F(Keeping, AFileThatWasDeletedNeverComesBackIntoUse) {
   EXPECT_FALSE(publisher.holds("first0"));
 }
 
+TEST_F(Keeping, ARunsFilesGoSoonAfterItsRestart) {
+  Channel before{this, ""};
+  before.play(5);
+  before.upload("unlisted.ts");
+  before.play(400);
+  EXPECT_TRUE(publisher.holds("unlisted.ts"));
+  wait(4s);
+  Channel after{this, "@main.2", "again"};
+  after.play(240);
+  EXPECT_FALSE(publisher.holds("unlisted.ts"));
+}
+
 TEST_F(Keeping, ABackupThatWasCutOffHasItsOwnInitSegment) {
-  for (const bool is_named : {true, false}) {
-    for (const int rounds : {20, 360, 2000}) {
-      channel = fmt::format("{}{}", is_named, rounds);
-      SCOPED_TRACE(channel);
-      Channel first{this, is_named ? main.label : "", "m", 0, "#EXT-X-MAP:URI=\"init.mp4\"\n"};
-      Channel second{this, is_named ? backup.label : "", "b", 1, first.in_force};
-      first.pace();
-      first.upload("init.mp4");
-      first.play(3);
-      second.upload("init.mp4");
-      for (int round = 0; round < 10; ++round) {
-        first.play(1);
-        second.push();
-      }
-      first.play(rounds);
-      wait(4s);
-      // It went on encoding meanwhile.
-      for (int round = 0; round < rounds + 2; ++round)
-        second.entries.push_back(
-            fmt::format("{}#EXTINF:2,\n{}.ts\n", second.in_force, second.entries.size()));
-      EXPECT_EQ(second.play(10), 200);
-      EXPECT_EQ(newest_shared_file(), "binit.mp4");
+  for (const int rounds : {20, 360, 2000}) {
+    channel = std::to_string(rounds);
+    SCOPED_TRACE(channel);
+    Channel first{this, main.label, "m", 0, "#EXT-X-MAP:URI=\"init.mp4\"\n"};
+    Channel second{this, backup.label, "b", 1, first.in_force};
+    first.pace();
+    first.upload("init.mp4");
+    first.play(3);
+    second.upload("init.mp4");
+    for (int round = 0; round < 10; ++round) {
+      first.play(1);
+      second.push();
     }
+    first.play(rounds);
+    wait(4s);
+    // It went on encoding meanwhile.
+    for (int round = 0; round < rounds + 2; ++round)
+      second.entries.push_back(fmt::format("{}#EXTINF:2,\n{}.ts\n", second.in_force, second.entries.size()));
+    EXPECT_EQ(second.play(10), 200);
+    EXPECT_EQ(newest_shared_file(), "binit.mp4");
   }
 }
 
@@ -288,18 +297,6 @@ TEST_F(Keeping, AnOperatorsEndIsRememberedForADayAndTakesNoPlace) {
     EXPECT_THAT(publisher.ledger().notes().tables().channels, testing::IsEmpty());
     EXPECT_THAT(publisher.ledger().notes().tables().names, testing::IsEmpty());
   }
-}
-
-TEST_F(Keeping, AnUnnamedRunsFilesGoSoonAfterItsRestart) {
-  Channel before{this, ""};
-  before.play(5);
-  before.upload("unlisted.ts");
-  before.play(400);
-  EXPECT_TRUE(publisher.holds("unlisted.ts"));
-  wait(4s);
-  Channel after{this, "", "again"};
-  after.play(240);
-  EXPECT_FALSE(publisher.holds("unlisted.ts"));
 }
 
 TEST_F(Keeping, ALongerRetentionCountsAtOnceAndAfterTheEnd) {
@@ -396,11 +393,11 @@ TEST_P(KeepingForRuns, ASlateThatIsReplacedLongAfterwardsIsRefused) {
   main.play(400, kBreak);
   put("slate.ts", "another", 0, main.label);
   EXPECT_EQ(main.show("slate.ts"), 409);
-  EXPECT_EQ(main.play(5, kBreak), 200);
-  EXPECT_THAT(listed(0), HasSubstr("403.ts | 405.ts"));
+  EXPECT_EQ(main.play(5, kBreak), 409);
+  EXPECT_THAT(listed(0), testing::EndsWith("403.ts"));
 }
 
-INSTANTIATE_TEST_SUITE_P(NamedOrNot, KeepingForRuns, testing::Values("@main.1", ""));
+INSTANTIATE_TEST_SUITE_P(NamedOrNot, KeepingForRuns, testing::Values("@main.1"));
 
 }  // namespace
 }  // namespace tidewave::ingest

@@ -13,8 +13,7 @@ void settle(ChannelDraft& channel) {
   if (!channel.has_walker() && due && !channel.reached(*due)) return;
 
   std::erase_if(note.retentions, [&](const auto& each) { return !channel.has_event(each.first); });
-  note.is_behind =
-      !channel.walker().advance() || (binder::release_master(channel) && !channel.walker().advance());
+  note.is_behind = !channel.walker().advance();
   if (note.is_behind) {
     constexpr Duration kPause = 20ms;
     note.due = note.weight_counted < kMostAdded ? channel.now() + kPause : note.counting_since + kFileMemory;

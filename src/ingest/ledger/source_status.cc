@@ -10,12 +10,7 @@ SourceStatus source_status(const Ledger& ledger, const std::string& name) {
   Draft draft{ledger.notes(), ledger.state().clock(), ledger.state(), ledger.clocks()};
   ChannelDraft channel(draft, name);
   if (channel.event() == nullptr) return {};
-  SourceStatus status{walker::source_states(channel.walker_state(), channel.now())};
-  for (const auto& [key, run] : channel.all<Run>()) {
-    if (run->is_admitted() && run->reuses_names && !run->label.start && run->fed + kMostLag > channel.now())
-      status.better_url = named_url(name, run->label.source);
-  }
-  return status;
+  return {walker::source_states(channel.walker_state(), channel.now())};
 }
 
 std::vector<Problem> unclaimed_uploads(const Ledger& ledger) {

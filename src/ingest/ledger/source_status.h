@@ -2,7 +2,6 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <string>
 
 #include "base/node.h"
@@ -15,8 +14,6 @@ struct SourceStatus {
   using State = walker::SourceState;
 
   std::map<std::string, State> sources;  // By the name that `tidewave switch` takes.
-  // An ingest URL that names its runs, if the packager names none and has used file names again.
-  std::optional<std::string> better_url;
 };
 
 SourceStatus source_status(const Ledger& ledger, const std::string& channel);

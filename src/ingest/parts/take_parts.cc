@@ -53,7 +53,7 @@ bool has_misfit(const timeline::Track& track, Duration part_target) {
 }
 
 std::string why_no_parts(const timeline::Event& event, const Run& run, const timeline::Slot& newest) {
-  if (!run.is_numbered()) {
+  if (!run.label.start) {
     return fmt::format(
         "each start of its encoder needs a number of its own: use `tidewave push`, or send to {}",
         named_url(event.channel, run.label.source));
@@ -69,7 +69,8 @@ std::string why_no_parts(const timeline::Event& event, const Run& run, const tim
 
 }  // namespace
 
-Verdict::Kind take_parts(ChannelDraft& channel, const Label& label, const UploadedParts& upload) {
+Verdict::Kind take_parts(ChannelDraft& channel, const Label& label, OriginIndex origin,
+                         const UploadedParts& upload) {
   const timeline::Event* event = channel.event();
   if (event == nullptr) return Verdict::Kind::kStandby;
   if (event->policy.part_target == 0s || upload.parts.empty()) return Verdict::Kind::kLate;
@@ -78,8 +79,9 @@ Verdict::Kind take_parts(ChannelDraft& channel, const Label& label, const Upload
   for (const auto& [path, track] : context.program.tracks) {
     const timeline::Slot& newest = context.slots(track).newest();
     const Run* run = channel.run(context.period(newest.placement.discontinuity_sequence)->run);
-    const Feed* feed =
-        run != nullptr && run->label == label && run->is_numbered() ? channel.feed(run->id, path) : nullptr;
+    const Feed* feed = run != nullptr && run->label == label && !run->is_closed() && run->odd_origin != origin
+                           ? channel.feed(run->id, path)
+                           : nullptr;
     if (feed != nullptr && is_of_series(feed->previous_path, feed->newest_path, upload.path))
       candidates.emplace_back(path, init_reading(channel, label, *feed, newest));
   }
@@ -87,8 +89,8 @@ Verdict::Kind take_parts(ChannelDraft& channel, const Label& label, const Upload
   const auto& [path, init] = candidates.front();
   walker::Parts parts = timed(upload, *init);
   // An origin that has acknowledged the whole segment owes its parts no longer.
-  parts.may_open =
-      upload.is_complete || std::ranges::all_of(channel.name(label, upload.path).files, &File::run);
+  const NameNote& name = channel.name(label, upload.path);
+  parts.may_open = upload.is_complete || name.files.empty() || name.is_bound();
   return walker::add_parts(context, path, parts);
 }
 

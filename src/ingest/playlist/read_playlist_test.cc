@@ -164,6 +164,7 @@ TEST_F(Playlists, ARestartsFirstMastersDoNotShortenTheLadder) {
   send_master("#EXT-X-STREAM-INF:BANDWIDTH=2\nw.m3u8\n");
   broadcast({v, Encoder{this, "w"}}, 0, 6);
   wait(3s);
+  ++start_number;
   EXPECT_EQ(put("master.m3u8", "#EXTM3U\n#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"a\",NAME=\"a\"\n"), 200);
   send_master("");
   v.holding("again").push(0);

@@ -32,12 +32,12 @@ struct Rendition {
 };
 
 // With named runs, or without.
-class Families : public testing::TestWithParam<bool>, public Rig {
+class Families : public testing::Test, public Rig {
  protected:
   Families() { publisher.decides_twice = false; }
 
   void start(const std::vector<Rendition>& renditions) {
-    label_ = GetParam() ? fmt::format("@main.{}", world.elapsed() / 1ms) : "";
+    label_ = fmt::format("@main.{}", world.elapsed() / 1ms);
     start_put("master.m3u8", kMaster, 0, label_);
     for (const Rendition& each : renditions)
       world.schedule(each.from, [this, each, run = run_] { make(each, each.first, each.from, run); });
@@ -122,9 +122,9 @@ class Families : public testing::TestWithParam<bool>, public Rig {
   int run_ = 0;
 };
 
-TEST_P(Families, AudioAndSubtitlesOfOtherLengthsAreCarriedWholeForADay) {
+TEST_F(Families, AudioAndSubtitlesOfOtherLengthsAreCarriedWholeForADay) {
   start({{"lo", {2s}}, {"hi", {2s}}, {"en", {1920ms}}, {"text", {6s}}});
-  wait((GetParam() ? 24h : 2h) + 500ms);
+  wait(24h + 500ms);
   std::size_t published = 0;
   for (const auto& track : event().tracks) {
     published += track->next;
@@ -136,7 +136,7 @@ TEST_P(Families, AudioAndSubtitlesOfOtherLengthsAreCarriedWholeForADay) {
   expect_seamless();
 }
 
-TEST_P(Families, VideoWithLongAndUnevenKeyframeIntervalsIsCarriedWhole) {
+TEST_F(Families, VideoWithLongAndUnevenKeyframeIntervalsIsCarriedWhole) {
   for (const std::vector<Duration>& lengths : {std::vector<Duration>{10s}, {2s, 2s, 10s, 3400ms, 7s}}) {
     channel = fmt::format("match{}", lengths.size());
     sent = 0;
@@ -150,7 +150,7 @@ TEST_P(Families, VideoWithLongAndUnevenKeyframeIntervalsIsCarriedWhole) {
   }
 }
 
-TEST_P(Families, StandInsAndLoweringKeepToVariantsThatAreCutAlike) {
+TEST_F(Families, StandInsAndLoweringKeepToVariantsThatAreCutAlike) {
   ASSERT_TRUE(command({"ceiling", {{"site", "north"}, {"bandwidth", "1"}}}));
   start({{"lo", {3s}}, {"mid", {2s}}, {.name = "hi", .lengths = {2s}, .lost = {20}}, {"en", {2s}}});
   wait(2min + 100ms);
@@ -160,7 +160,7 @@ TEST_P(Families, StandInsAndLoweringKeepToVariantsThatAreCutAlike) {
   EXPECT_EQ(lowered(event(), state().site("north"), id_of("hi"), 50), id_of("mid"));
 }
 
-TEST_P(Families, RestartsKeepDiscontinuityNumbersAndLengthsInStep) {
+TEST_F(Families, RestartsKeepDiscontinuityNumbersAndLengthsInStep) {
   for (const Duration life : {21s, 3s, 47s, 30s}) {
     kill();
     wait(1s);
@@ -175,7 +175,7 @@ TEST_P(Families, RestartsKeepDiscontinuityNumbersAndLengthsInStep) {
   }
 }
 
-TEST_P(Families, RenditionsMayJoinAndLeave) {
+TEST_F(Families, RenditionsMayJoinAndLeave) {
   start({{"lo", {2s}},
          {.name = "hi", .lengths = {2s}, .from = 61300ms},
          {.name = "mid", .lengths = {2s}, .from = 80s, .until = 120s, .first = 40},
@@ -188,7 +188,7 @@ TEST_P(Families, RenditionsMayJoinAndLeave) {
   EXPECT_EQ(event().tracks[id_of("mid")]->newest().kind, Slot::Kind::kStandIn);
 }
 
-TEST_P(Families, ARenditionThatComesBackWithItsNextNumberGoesOnAtTheLiveEnd) {
+TEST_F(Families, ARenditionThatComesBackWithItsNextNumberGoesOnAtTheLiveEnd) {
   start({{"lo", {2s}},
          {.name = "en", .lengths = {2s}, .until = 20s},
          {.name = "en", .lengths = {2s}, .from = 100s, .first = 10}});
@@ -197,7 +197,7 @@ TEST_P(Families, ARenditionThatComesBackWithItsNextNumberGoesOnAtTheLiveEnd) {
   EXPECT_GE(count(Slot::Kind::kSegment) + 1, sent);
 }
 
-TEST_P(Families, ADiscontinuityInTheVideoAloneIsGivenToAll) {
+TEST_F(Families, ADiscontinuityInTheVideoAloneIsGivenToAll) {
   for (const Duration lead : {-30ms, 30ms}) {
     channel = fmt::format("match{}", lead / 1ms);
     sent = 0;
@@ -213,7 +213,7 @@ TEST_P(Families, ADiscontinuityInTheVideoAloneIsGivenToAll) {
 }
 
 // It numbers by the clock, and keeps its URL.
-TEST_P(Families, ARestartWhoseNumbersJumpAheadIsADiscontinuityThoughTheCutsDiffer) {
+TEST_F(Families, ARestartWhoseNumbersJumpAheadIsADiscontinuityThoughTheCutsDiffer) {
   for (const Duration dies : {12100ms, 13600ms}) {
     channel = fmt::format("match{}", dies / 1ms);
     const int first = 1'800'000'000;
@@ -230,8 +230,6 @@ TEST_P(Families, ARestartWhoseNumbersJumpAheadIsADiscontinuityThoughTheCutsDiffe
     kill();
   }
 }
-
-INSTANTIATE_TEST_SUITE_P(, Families, testing::Bool());
 
 }  // namespace
 }  // namespace tidewave::ingest

@@ -191,15 +191,15 @@ TEST_F(Joiners, OneFromBeforeAnUpgradeAddsNoDiscontinuity) {
 class RestartedVariant : public testing::TestWithParam<std::tuple<bool, int>>, public ScriptedRuns {};
 
 TEST_P(RestartedVariant, LeavesTheOthersWhole) {
-  has_dates = std::get<0>(GetParam());
+  has_media = std::get<0>(GetParam());
   const double from = 18.1 + std::get<1>(GetParam()) * 0.6;
-  play("main.1", 0, {{"a", "2*20"}, {"v1", "2*9"}, {"v2", "2*20"}, {"v3", "2*20"}});
-  play("main.1", 0, {{"a", "2"}, {"v1", "2*9", from}, {"v2", "2"}, {"v3", "2"}});
+  play("main", 0, {{"a", "2*20"}, {"v1", "2*9"}, {"v2", "2*20"}, {"v3", "2*20"}});
+  play("main", 0, {{"a", "2"}, {"v1", "2*9", from}, {"v2", "2"}, {"v3", "2"}});
   finish();
-  EXPECT_THAT(listing("v1"), HasSubstr(fmt::format("main.1:v1:{:g} main.1:v1:{:g}", from, from + 2)));
+  EXPECT_THAT(listing("v1"), HasSubstr(fmt::format("main:v1:{:g} main:v1:{:g}", from, from + 2)));
   for (const std::string_view name : {"a", "v2", "v3"}) {
     const auto is_own = [&](const Entry& entry) {
-      return entry.text.starts_with(fmt::format("main.1:{}:", name));
+      return entry.text.starts_with(fmt::format("main:{}:", name));
     };
     EXPECT_EQ(std::ranges::count_if(entries(name), is_own), 20) << listing(name);
     // Where the new process's first segment is mostly of a time that has been listed, that time comes twice.

@@ -28,7 +28,7 @@ TEST(PartOfAMaster, SoundOrSubtitlesThatComeLongBeforeThePicturesAreNotOfferedAs
 class NumberedPlaylists : public testing::Test {
  protected:
   void run(int start, int sizes, bool offers_sound_as_a_variant = false) {
-    const std::string label = is_named ? fmt::format("@main.{}", start) : "";
+    const std::string label = is_named ? fmt::format("@main.{}", start) : "@main";
     std::string master =
         fmt::format("#EXTM3U\n#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"a\",NAME=\"a\",URI=\"p{}.m3u8\"\n", sizes);
     std::vector<Encoder> encoders;
@@ -37,7 +37,8 @@ class NumberedPlaylists : public testing::Test {
       encoders.push_back({.rig = &rig,
                           .name = fmt::format("p{}", nth),
                           .content = fmt::format("{}{}-{}-", is_sound ? "a" : "v", nth, start),
-                          .label = label});
+                          .label = label,
+                          .began = rig.world.elapsed()});
       if (is_sound && !offers_sound_as_a_variant) continue;
       master += fmt::format("#EXT-X-STREAM-INF:BANDWIDTH={},CODECS=\"{}mp4a.40.2\",AUDIO=\"a\"\np{}.m3u8\n",
                             1000 + nth, is_sound ? "" : "avc1.640028,", nth);
@@ -268,10 +269,13 @@ TEST_F(NextMaster, IsUsedThoughItCameWhileTheChannelHadNoPlace) {
 
 TEST_F(NextMaster, IsNotThatOfACopyThatDiffers) {
   const Encoder odd = first.at(1).holding("odd");
-  broadcast({first, first.at(1)}, 3, 5);
-  EXPECT_FALSE(broadcast({first, odd}, 5, 7));
-  send_master(odd, "avc1.640032");
-  broadcast({first, odd}, 7, 8);
+  broadcast({first, first.at(2), first.at(1)}, 3, 5);
+  EXPECT_FALSE(broadcast({first, first.at(2), odd}, 5, 7));
+  EXPECT_EQ(
+      rig.put("master.m3u8", "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1000,CODECS=\"avc1.640032\"\nv.m3u8\n",
+              odd.origin, odd.label),
+      409);
+  broadcast({first, first.at(2), odd}, 7, 8);
   EXPECT_EQ(rig.listed(0), "a0 a1 a2 a3 a4 a5 a6 a7");
   EXPECT_THAT(rig.master_playlist(), testing::HasSubstr("avc1.640028"));
 }

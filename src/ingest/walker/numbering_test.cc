@@ -90,7 +90,7 @@ TEST_F(Numbering, APlaylistFromBeforeARestartDoesNotSpoilItsFirstSegment) {
   wait(2s);
   Encoder old = lo;
   old.window = 6;
-  const Encoder anew = lo.holding("new");
+  const Encoder anew = lo.restarted("new");
   anew.upload(0);
   next_age = 2s;
   old.list(4);
@@ -103,20 +103,20 @@ TEST_F(Numbering, ARestartMayBeginWithANameThatWasGivenUp) {
   hi.list(0);
   broadcast({lo, hi}, 1, 6);
   wait(2s);
-  EXPECT_EQ(hi.holding("new").push(0), 200);
+  EXPECT_EQ(hi.restarted("new").push(0), 200);
   EXPECT_THAT(listed(1), testing::EndsWith("hi5 | new0"));
 }
 
-TEST_F(Numbering, ANamedRunMayBeginAgainAtItsLastNumberUnderNewNames) {
+TEST_F(Numbering, ARunMayBeginAtTheLastNumberUnderNewNames) {
   const Encoder first = lo.as("@main.1");
   broadcast({first}, 0, 5);
   for (int number = 4; number < 7; ++number) {
     wait(2s);
     const auto file = [](int each) { return fmt::format("new{}.ts", each); };
-    put(file(number), fmt::format("new{}", number), 0, first.label);
+    put(file(number), fmt::format("new{}", number), 0, "@main.2");
     const PackagerPlaylist playlist{
         .first = 4, .next = number + 1, .target = 2, .duration = "2", .file = file};
-    EXPECT_EQ(put(first.path(), playlist.text(), 0, first.label), 200);
+    EXPECT_EQ(put(first.path(), playlist.text(), 0, "@main.2"), 200);
   }
   EXPECT_EQ(listed(0), "lo0 lo1 lo2 lo3 lo4 | new4 new5 new6");
 }
@@ -128,7 +128,7 @@ TEST_F(Numbering, OneStaleRequestDoesNotShutAnOriginToARoamingPackager) {
     return encoder.at(list_at).list(number);
   };
   for (int number = 0; number < 6; ++number) roam(lo, number, number % 2, 1 - number % 2);
-  const Encoder anew = lo.holding("new");
+  const Encoder anew = lo.restarted("new");
   roam(anew, 0, 0, 1);
   next_age = 2s;
   lo.at(2).upload(5);
@@ -144,14 +144,14 @@ TEST_F(Numbering, OneRenditionThatResumesOverrulesTheEndOfAll) {
   broadcast(all, 0, 6);
   for (const Encoder& encoder : all) encoder.end(5);
   wait(1s);
-  hi.holding("new").push(0);
+  hi.restarted("new").push(0);
   wait(1min);
   EXPECT_FALSE(event().ended);
 }
 
 TEST_F(Numbering, AStalePlaylistCannotClaimNumbersThatARestartHasNotReached) {
   broadcast({lo}, 0, 4);
-  const Encoder anew = lo.holding("new");
+  const Encoder anew = lo.restarted("new");
   broadcast({anew}, 0, 2);
   wait(1300ms);
   lo.at(1).list(3);
@@ -238,6 +238,7 @@ TEST_F(Numbering, ARestartLevelsTheRenditionsBehindOneDiscontinuity) {
   broadcast(all, 0, 2);
   lo.push(2);
   en.push(2);
+  ++start_number;
   EXPECT_TRUE(broadcast(all_holding("'"), 0, 2));
   EXPECT_EQ(listed(0), "lo0 lo1 lo2 | lo'0 lo'1");
   EXPECT_EQ(listed(1), "hi0 hi1 lo2 | hi'0 hi'1");
@@ -246,6 +247,7 @@ TEST_F(Numbering, ARestartLevelsTheRenditionsBehindOneDiscontinuity) {
 
 TEST_F(Numbering, ARenditionWhoseBytesAreTheSameAgainRestartsWithTheOthers) {
   broadcast(all, 0, 3);
+  ++start_number;
   for (int number = 0; number < 2; ++number) {
     for (const Encoder& encoder : {en, lo.holding("new"), hi}) EXPECT_EQ(encoder.push(number), 200);
     EXPECT_EQ(event().tracks[2]->next, 4 + number);
@@ -254,13 +256,14 @@ TEST_F(Numbering, ARenditionWhoseBytesAreTheSameAgainRestartsWithTheOthers) {
   EXPECT_EQ(listed(2), "en0 en1 en2 | en0 en1");
 }
 
-TEST_F(Numbering, OneRenditionMayRestartAlone) {
-  broadcast(all, 0, 5);
+TEST_F(Numbering, OneRenditionMayRestartAloneAtAFixedUrl) {
+  broadcast({lo.as("@main"), hi.as("@main"), en.as("@main")}, 0, 5);
+  const Encoder anew = hi.as("@main").restarted("new");
   for (int number = 5; number < 8; ++number) {
     wait(2s);
-    EXPECT_EQ(hi.holding("new").push(number - 5), 200);
-    EXPECT_EQ(lo.push(number), 200);
-    EXPECT_EQ(en.push(number), 200);
+    EXPECT_EQ(anew.push(number - 5), 200);
+    EXPECT_EQ(lo.as("@main").push(number), 200);
+    EXPECT_EQ(en.as("@main").push(number), 200);
   }
   EXPECT_EQ(listed(0), "lo0 lo1 lo2 lo3 lo4 | lo5 lo6 lo7");
   EXPECT_EQ(listed(1), "hi0 hi1 hi2 hi3 hi4 | new0 new1 new2");

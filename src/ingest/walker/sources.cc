@@ -14,8 +14,6 @@ namespace {
 
 using Cause = Period::Cause;
 
-// Clocks step back, so after this long a silence a lower start number is taken for a restart.
-constexpr Duration kClockStep = 60s;
 // A source must send for so long before it takes the air from a later one of `sources`, so that an encoder in
 // a crash loop does not.
 constexpr Duration kProbation = 10s;

@@ -59,7 +59,7 @@ class Live : public Rig {
 };
 
 // As two ffmpegs send on a busy machine: late, and with playlists that overtake their segments.
-TEST(UnnamedBackup, TakesOverFromAMainThatEndsHoweverItsFirstRequestsCame) {
+TEST(Backup, TakesOverFromAMainThatEndsHoweverItsFirstRequestsCame) {
   for (std::uint64_t seed = 1; seed <= 200; ++seed) {
     Rig rig(seed);
     const auto up_to = [&](Duration most) { return rig.world.below(most / 1ms) * 1ms; };
@@ -74,7 +74,7 @@ TEST(UnnamedBackup, TakesOverFromAMainThatEndsHoweverItsFirstRequestsCame) {
                               Duration age = {}) {
         rig.world.schedule(at, [&rig, path, body, origin, age] {
           rig.next_age = age;
-          rig.start_put(path, body, origin);
+          rig.start_put(path, body, origin, origin == 0 ? "@main.1" : "@backup.1");
         });
       };
       put_at(begins + 2s, "init.mp4", content, seed % 3 == 0 ? 0s : 2s);
@@ -93,32 +93,32 @@ TEST(UnnamedBackup, TakesOverFromAMainThatEndsHoweverItsFirstRequestsCame) {
 }
 
 // Its next segments wait behind each reply, so a reply that is held lets the main's end come due.
-TEST(UnnamedBackup, IsAnsweredAtOnceWhileTheMainsEndIsHeld) {
+TEST(Backup, IsAnsweredAtOnceWhileTheMainsEndIsHeld) {
   Rig rig;
   const Encoder main{.rig = &rig, .content = "m"};
-  broadcast({main, main.holding("b").at(1)}, 0, 6);
+  broadcast({main, main.holding("b").at(1).as("@backup.1")}, 0, 6);
   rig.wait(2200ms);
-  const Encoder restarted = main.holding("c").at(1);
+  const Encoder restarted = main.holding("c").at(1).as("@backup.2");
   main.push(6);
   main.end(6);
   const Duration sent = rig.world.elapsed();
-  EXPECT_EQ(restarted.push(0), 409);
+  EXPECT_EQ(restarted.push(0), 202);
   EXPECT_LT(rig.world.elapsed() - sent, 100ms);
   broadcast({restarted}, 1, 4);
   EXPECT_FALSE(rig.event().ended);
   EXPECT_EQ(rig.listed(0), "m0 m1 m2 m3 m4 m5 m6 | c1 c2 c3");
 }
 
-enum class Naming : std::uint8_t { kRuns, kSources, kNothing, kNothingAndEpochNumbers };
+enum class Naming : std::uint8_t { kRuns, kSources, kRunsAndEpochNumbers, kSourcesAndEpochNumbers };
 
 // How the URLs are named, the segments' length in seconds, and how long after the main the backup starts.
 class MainAndBackup : public testing::TestWithParam<std::tuple<Naming, int, Duration>>, public Live {
  protected:
   Process& start(const std::string& source, const std::string& content) {
     Encoder encoder{.rig = this, .content = content, .window = 5, .seconds = seconds};
-    if (naming == Naming::kRuns) encoder.label = fmt::format("@{}.{}", source, world.elapsed() / 1ms);
-    if (naming == Naming::kSources) encoder.label = "@" + source;
-    if (naming == Naming::kNothingAndEpochNumbers) encoder.first = static_cast<int>(world.elapsed() / 1s);
+    const bool has_number = naming == Naming::kRuns || naming == Naming::kRunsAndEpochNumbers;
+    encoder = encoder.as("@" + source + (has_number ? ".0" : "")).restarted(content);
+    if (naming > Naming::kSources) encoder.first = static_cast<int>(world.elapsed() / 1s);
     return Live::start(encoder.at(source == "main" ? 0 : 1));
   }
 
@@ -145,10 +145,9 @@ TEST_P(MainAndBackup, AHealthyBackupStandsByAndRaisesNoAlarm) {
   wait(15min);
   EXPECT_EQ(listed(0).find_first_of("|b"), std::string::npos);
   EXPECT_THAT(states(), ElementsAre(State::kStandingBy, State::kOnAir));
-  EXPECT_EQ(await(backup->reply).status, naming <= Naming::kSources ? 202 : 409);
+  EXPECT_EQ(await(backup->reply).status, 202);
   EXPECT_EQ(await(main->reply).status, 200);
-  // An unnamed encoder's first playlists may as well be a copy's that has diverged.
-  EXPECT_LE(refused(), naming <= Naming::kSources ? 0 : 2);
+  EXPECT_EQ(refused(), 0);
   NodeStatus status;
   for (const auto& gateway : gateways) gateway->add_problems(status);
   EXPECT_TRUE(status.problems.empty());
@@ -214,9 +213,7 @@ TEST_P(MainAndBackup, WhatTheBackupSentWhileItStoodByIsNotRefusedAfterwards) {
   expect_takeover(*main, "b");
   for (int round = 0; round < 6; ++round) {
     wait(segment);
-    if (naming <= Naming::kSources) {
-      EXPECT_EQ(await(backup->reply).status / 100, 2);
-    }
+    EXPECT_EQ(await(backup->reply).status / 100, 2);
   }
   EXPECT_EQ(await(backup->reply).status, 200);
   EXPECT_EQ(refused(), before);
@@ -270,8 +267,9 @@ TEST_P(MainAndBackup, AnOperatorsEndHoldsAgainstBothUntilOneRestarts) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, MainAndBackup,
-                         testing::Combine(testing::Values(Naming::kRuns, Naming::kSources, Naming::kNothing,
-                                                          Naming::kNothingAndEpochNumbers),
+                         testing::Combine(testing::Values(Naming::kRuns, Naming::kSources,
+                                                          Naming::kRunsAndEpochNumbers,
+                                                          Naming::kSourcesAndEpochNumbers),
                                           testing::Values(2, 6),
                                           testing::Values(10ms, 900ms, 7300ms, 64s, 12min + 500ms)));
 
@@ -306,13 +304,6 @@ TEST_F(Runs, EachRunReadsBackOnlyItsOwnPlaylists) {
     EXPECT_EQ(put("v0.ts", "x", 0, label), 400) << label;
 }
 
-TEST_F(Runs, StatusShowsTheUrlThatNamesRunsOnceNamesAreUsedAgain) {
-  broadcast({a}, 0, 2);
-  EXPECT_FALSE(source_status(publisher.ledger(), channel).better_url);
-  broadcast({b}, 0, 2);
-  EXPECT_EQ(source_status(publisher.ledger(), channel).better_url, "/ingest/match@main.$(date +%s%3N)/");
-}
-
 TEST_F(Runs, AnOperatorsEndOutlastsAPauseAndIsLiftedByAllow) {
   broadcast({a}, 0, 4);
   ASSERT_TRUE(command({"end", {{"channel", "match"}}}));
@@ -324,11 +315,12 @@ TEST_F(Runs, AnOperatorsEndOutlastsAPauseAndIsLiftedByAllow) {
   EXPECT_EQ(events(), 2);
 }
 
-TEST_F(Runs, AnUnnamedRestartThatNumbersFromTheClockBeginsAnEventAfterAnOperatorsEnd) {
-  broadcast({a}, 0, 6);
+TEST_F(Runs, AnAppliancesRestartThatNumbersFromTheClockBeginsAnEventAfterAnOperatorsEnd) {
+  broadcast({a.as("@main")}, 0, 6);
   ASSERT_TRUE(command({"end", {{"channel", "match"}}}));
   wait(8s);
-  const Encoder restarted{.rig = this, .content = "b", .first = 10};
+  const Encoder restarted{
+      .rig = this, .content = "b", .first = 10, .label = "@main", .began = world.elapsed()};
   broadcast({restarted}, 10, 14);
   EXPECT_EQ(events(), 2);
   ASSERT_TRUE(command({"allow", {{"channel", "match"}}}));

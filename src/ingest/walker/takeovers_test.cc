@@ -17,10 +17,11 @@ class Takeovers : public testing::Test, public Rig {
   Encoder backup{.rig = this, .content = "b", .label = "@backup.1"};
 };
 
-TEST_F(Takeovers, ABackupMayReplaceItsInitSegmentBeforeItsFirstPlaylist) {
+TEST_F(Takeovers, ABackupMayRestartBeforeItsFirstPlaylist) {
   main.head = backup.head = "#EXT-X-MAP:URI=\"init.mp4\"\n";
   put("init.mp4", "m", 0, main.label);
-  for (const char* init : {"first", "second"}) put("init.mp4", init, 0, backup.label);
+  put("init.mp4", "first", 0, "@backup.0");
+  put("init.mp4", "second", 0, backup.label);
   broadcast({main, backup}, 0, 3);
   main.end(2);
   broadcast({backup}, 3, 8);
@@ -191,7 +192,7 @@ TEST_F(Takeovers, WhatWasRefusedAfterAnEndStaysUnpublished) {
   EXPECT_EQ(listed(0), "m60 m61");
 }
 
-TEST_F(Takeovers, ANamedRunMayNumberFromZeroAgainWithNewNames) {
+TEST_F(Takeovers, TheNextRunMayNumberFromZeroAgainWithNewNames) {
   for (const int first : {0, 1400}) {
     channel = fmt::format("from{}", first);
     main.first = first;
@@ -199,23 +200,24 @@ TEST_F(Takeovers, ANamedRunMayNumberFromZeroAgainWithNewNames) {
     for (int number = 0; number < 3; ++number) {
       wait(2s);
       const std::string name = fmt::format("again{}.ts", number);
-      put(name, name, 0, main.label);
+      put(name, name, 0, "@main.2");
       const PackagerPlaylist again{.next = number + 1,
                                    .file = [](int at) { return fmt::format("again{}.ts", at); }};
-      EXPECT_EQ(put("v.m3u8", again.text(), 0, main.label), 200);
+      EXPECT_EQ(put("v.m3u8", again.text(), 0, "@main.2"), 200);
     }
     EXPECT_THAT(listed(0), EndsWith("4 | again0.ts again1.ts again2.ts"));
   }
 }
 
-TEST_F(Takeovers, ANamedRunThatBeginsAgainKeepsAllItsOriginsButNeedsItsInitSegmentAgain) {
+TEST_F(Takeovers, TheNextRunKeepsAllItsOriginsButNeedsItsInitSegmentAgain) {
   main.head = "#EXT-X-MAP:URI=\"init.mp4\"\n";
   for (const auto& [content, count, status] : {std::tuple{"m", 310, 200}, {"n", 4, 200}, {"o", 2, 412}}) {
     wait(100ms);
+    main = main.restarted(content);
     if (status == 200) put("init.mp4", "init", 0, main.label);
     for (int number = 0; number < count; ++number) {
       wait(2s);
-      main.holding(content).at((number + 1) % 3).upload(number);
+      main.at((number + 1) % 3).upload(number);
       EXPECT_EQ(main.at(number % 3).list(number), status) << content << number;
     }
   }
@@ -224,7 +226,7 @@ TEST_F(Takeovers, ANamedRunThatBeginsAgainKeepsAllItsOriginsButNeedsItsInitSegme
 
 TEST_F(Takeovers, CopiesThatAllBeginAgainStayOneSource) {
   broadcast({main, main.at(1), main.at(2)}, 0, 5);
-  const Encoder again = main.holding("n");
+  const Encoder again = main.restarted("n");
   for (int number = 0; number < 6; ++number) {
     wait(2s);
     for (const OriginIndex origin : kEveryOrigin) again.at(origin).start_push(number);

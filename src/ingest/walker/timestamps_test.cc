@@ -128,6 +128,7 @@ TEST_F(Timestamps, InAnEditListPlaceAJoinerButDoNotSpliceIt) {
 
 // ffmpeg's `dash` muxer numbers its playlists by stream, so one size more gives the audio's name to a video.
 TEST_F(Timestamps, VideoUnderTheAudiosNameBeginsANewEventAlsoWithNoStartNumber) {
+  has_dates = true;
   play("main", 0, {{"v1", "2*4"}, {"a", "2*4"}});
   master = "";
   play("main", 10,

@@ -100,11 +100,6 @@ void add_sources(const std::string& name, const ingest::Ledger& ledger, NodeStat
            fmt::format("{}: source {} was sending and has stopped, so it cannot take over", name, source)});
     }
   }
-  if (!sources.better_url) return;
-  status.problems.push_back(
-      {Problem::Severity::kNotice,
-       fmt::format("{}: its packager uses file names again, so its restarts have to be guessed: send to {}",
-                   name, *sources.better_url)});
 }
 
 }  // namespace

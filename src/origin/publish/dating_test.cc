@@ -1,4 +1,4 @@
-// An unnamed run's files are told from the last process's by the times that the origins give them.
+// A run is listed whole, and with its own files, whatever times the origins give its uploads.
 #include <gtest/gtest.h>
 
 #include "support/origin_trio.h"
@@ -17,7 +17,10 @@ std::string own(int number) {
 std::vector<std::string> restart_packager(Trio& trio, int last) {
   const auto path = [](int number) { return fmt::format("b{}.ts", number); };
   const Duration birth = trio.world.elapsed() + 100ms;
-  EXPECT_EQ(trio.upload(0, path(last), "dead").status, 200);
+  EXPECT_EQ(trio.call(0, Trio::kIngestPort, "ingest",
+                      {http::Method::kPut, "/ingest/match@main.0/" + path(last), "", Bytes("dead")})
+                .status,
+            200);
   for (int number = 0; number <= 2; ++number) {
     trio.world.run_for(std::max<Duration>(birth + (number + 1) * 2s - trio.world.elapsed(), 0s));
     trio.upload(0, path(number), own(number));

@@ -33,9 +33,9 @@ class Restored : public testing::Test, public Trio {
     ASSERT_EQ(put(1, "init.mp4", "first") / 100, 2);
     send(1, 0, 3);
     const sim::MemoryDisk::Image backup = host(0).disk().image();
-    ASSERT_EQ(put(1, "init.mp4", "second") / 100, 2);
+    ASSERT_EQ(put(1, "init.mp4", "second"), 409);
     send(1, 3, 6);
-    ASSERT_EQ(newest_slot().decoding->init, second);
+    ASSERT_EQ(newest_slot().object.digest, Digest::of("run 1, segment 2"));
     for (std::size_t at = 0; at < kOrigins; ++at) {
       host(at).kill();
       host(at).disk().restore(backup);

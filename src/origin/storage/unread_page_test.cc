@@ -76,7 +76,8 @@ TEST_F(UnreadPage, DoesNotKeepWhatCameLater) {
   restart_without_page(0);
   world.run_for(10s);
   const auto put = [&](const std::string& file, const std::string& body) {
-    return call(0, kIngestPort, "ingest", {http::Method::kPut, "/ingest/brief/" + file, "", Bytes(body)});
+    return call(0, kIngestPort, "ingest",
+                {http::Method::kPut, "/ingest/brief@main.1/" + file, "", Bytes(body)});
   };
   ASSERT_EQ(put("0.ts", "brief").status, 200);
   ASSERT_EQ(put("v.m3u8", PackagerPlaylist{.next = 1}.text() + "#EXT-X-ENDLIST\n").status / 100, 2);

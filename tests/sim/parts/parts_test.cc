@@ -268,8 +268,12 @@ TEST(Parts, ThatAreMissingShowInTheStatus) {
     return shown;
   };
   EXPECT_EQ(problems_of([](auto&) {}), "");
-  EXPECT_THAT(problems_of([](auto& options) { options.base_path = "/ingest/match"; }),
-              HasSubstr("use `tidewave push`"));
+  PartsRig refusing;
+  ChunkedEncoder::Options unnumbered = refusing.direct();
+  unnumbered.base_path = "/ingest/match";
+  const auto refused = refusing.start(unnumbered);
+  refusing.world.run_for(11s);
+  EXPECT_THAT(problems(refusing), HasSubstr("use `tidewave push`"));
   EXPECT_THAT(problems_of([](auto& options) { options.chunks_together = 2; }),
               HasSubstr("chunks of 467 to 550 ms"));
 }
