@@ -405,3 +405,130 @@ The [manual](../README.md#manual) describes the present.
 - [An origin that lagged obeyed withdrawn keys](bug-withdrawn-key-at-a-lagging-origin.md)
 - [A rehearsal passed though its viewers stalled](bug-stalls-not-counted.md)
 - [Work that is only in the history](unreleased-work.md)
+- [Under HS256, a new `entry_audience` ended no session](bug-audience-ends-no-session.md)
+- [A source went on air with its backlog](bug-backlog-goes-on-air.md)
+- [`bind_session` left running sessions unbound](bug-binding-misses-running-sessions.md)
+- [An edge with no country database ignored a blackout](bug-blackout-fails-open.md)
+- [One channel's changing settings held up every channel's revocations](bug-changes-hold-up-revocations.md)
+- [A clip that began at a segment's date froze hls.js](bug-clip-on-a-cut.md)
+- [A pause cut a body after `Connection: close`](bug-close-cuts-a-body.md)
+- [Commands forgot joined edges](bug-commands-forget-joined-edges.md)
+- [DASH clips lacked audio, were short, or got 404](bug-dash-clip-lacks-audio.md)
+- [DASH players froze after an outage](bug-dash-clock-after-an-outage.md)
+- [A break that was announced ahead stood in the wrong period](bug-dash-cue-in-the-wrong-period.md)
+- [One ad break became an event for each of its segments](bug-dash-cue-repeated.md)
+- [No player could play an MPD whose timestamps began late](bug-dash-empty-edit.md)
+- [DASH players did not report an event's end](bug-dash-never-ends.md)
+- [Stereo and 5.1 shared an adaptation set](bug-dash-surround-with-stereo.md)
+- [A segment timeline had overlaps and gaps of 1 ms](bug-dash-timeline-overlaps.md)
+- [A replay from disk doubled a cache's memory](bug-disk-reads-double-memory.md)
+- [A copy that had diverged was listed if it came first](bug-diverged-copy-listed-first.md)
+- [One downloader stalled start-over viewers and the watch page](bug-downloader-stalls-start-over.md)
+- [After a restart with another ladder, viewers got gaps for ever](bug-dropped-variant-gets-gaps.md)
+- [Two encoders at one URL were mixed](bug-encoders-mixed-at-one-url.md)
+- [An ended event's last segments were never read from disk](bug-ended-tail-not-read-from-disk.md)
+- [A listed entry changed when a page expired](bug-entry-changes-at-expiry.md)
+- [An escaped time got 400](bug-escaped-time.md)
+- [A file that could not be deleted was forgotten](bug-failed-deletions-forgotten.md)
+- [After a hole in the feed, the audio was gaps for good](bug-feed-hole-leaves-audio-behind.md)
+- [ffmpeg could not play DASH](bug-ffmpeg-cannot-play-dash.md)
+- [The first viewers got a master with no video, or with one variant](bug-first-master-lacks-video.md)
+- [A fresh clip's playlist got 404](bug-fresh-clip-gets-404.md)
+- [A fresh DASH clip lacked its last segment](bug-fresh-dash-clip-is-short.md)
+- [A fresh range had no audio if that lagged](bug-fresh-range-lacks-audio.md)
+- [A given-up folder and an old backup outvoted the kept history](bug-given-up-history-wins.md)
+- [One client's HEADs fill the uplink, and stall start-over viewers](bug-heads-fill-the-uplink.md)
+- [Strangers' held requests took all of a stale edge's connections](bug-held-refusals-take-connections.md)
+- [With a hung cache disk, a node neither started nor restarted](bug-hung-cache-disk-stops-a-start.md)
+- [I-frame ranges held only sound while the picture was black](bug-i-frame-holds-sound.md)
+- [P frames were listed as key frames](bug-i-frame-is-predicted.md)
+- [An interrupted `restart` undrained an edge](bug-interrupted-restart-undrains.md)
+- [An expired join token could still read control ports](bug-invitation-reads-control-ports.md)
+- [A joined edge got retired keys](bug-joined-edge-gets-retired-keys.md)
+- [A joined edge went back to an older cluster.toml](bug-joined-edge-goes-back.md)
+- [A key in a `data:` URI reached the cache disks](bug-keys-on-cache-disks.md)
+- [One start-over through large pages killed an edge](bug-large-pages-kill-an-edge.md)
+- [A low-latency event's end gave Shaka Player a fatal error](bug-last-hint-fails-shaka.md)
+- [`revoke --lift` missed a revocation by id that 0.3.0 had stored](bug-lift-misses-old-revocation.md)
+- [A switch between locked encoders tore a segment and repeated it](bug-locked-switch-tears.md)
+- [An edge's loops closed their ports apart](bug-loops-close-apart.md)
+- [A file that no origin had blocked every restart of an origin](bug-lost-file-blocks-restart.md)
+- [A new master rewrote listed periods](bug-master-rewrites-periods.md)
+- [A converted journal was checked only by numbers and checksums](bug-migration-verifies-little.md)
+- [The MPD stopped for good once audio had been 6 s late](bug-mpd-stops-when-audio-lags.md)
+- [Fresh sweeps listed five numbered broadcasts wrongly](bug-numbered-runs-in-fresh-sweeps.md)
+- [A shield's old disk made its file the newest](bug-old-disk-becomes-newest.md)
+- [`status` missed a node with an old `session_lifetime`](bug-old-lifetime-unnoticed.md)
+- [One faulty origin evicted live edges](bug-one-origin-evicts-edges.md)
+- [One session took all of an edge's connections](bug-one-session-takes-all-connections.md)
+- [After a restore, origins waited for a shield that had stopped](bug-origins-wait-for-a-dead-shield.md)
+- [An outage that began between two renditions lost a segment](bug-outage-between-renditions.md)
+- [An overflow CDN's key opened paid channels](bug-overflow-key-opens-paid-channels.md)
+- [Shared caches could keep a paid channel's segments](bug-paid-segments-not-private.md)
+- [Parts were listed that are longer than PART-TARGET](bug-part-over-target.md)
+- [Viewers could fetch the past of a channel with no rewind](bug-past-by-guessed-numbers.md)
+- [The past was offered with the newest master](bug-past-has-the-newest-master.md)
+- [`priority` did not help when the disks were short](bug-priority-at-the-disk.md)
+- [A clock that was set back kept push off the air](bug-push-clock-set-back.md)
+- [Push dropped uploads that were named in the query](bug-push-dropped-file-queries.md)
+- [Push forgot init segments during an ad break](bug-push-forgot-init-segments.md)
+- [Push exited with 0 after a loss](bug-push-hid-losses.md)
+- [Push went on with a retired token](bug-push-kept-retired-token.md)
+- [Push lost the last segment of GStreamer's hlssink](bug-push-lost-hlssinks-last-segment.md)
+- [Push repeated one encoder's video when another restarted](bug-push-repeated-a-living-rendition.md)
+- [Another local user can upload through a bare {url} (open)](bug-push-secret-in-process-list.md)
+- [A script that was slow to fail ended the event](bug-push-slow-failure-ended-event.md)
+- [What push held died with it](bug-push-spool-died-with-it.md)
+- [Push did not stop while its feed was silent](bug-push-stop-hung.md)
+- [Push gave a segment the wrong key](bug-push-wrong-key.md)
+- [Playing by time listed what was about to expire](bug-range-about-to-expire.md)
+- [A range that was still to come began too early](bug-range-begins-early.md)
+- [The manual's SRT and RTMP recipes put any stranger on air](bug-recipes-admit-strangers.md)
+- [Routers sent newcomers to a drained edge's closed port](bug-redirect-to-a-drained-edge.md)
+- [A playlist was refused, and then published](bug-refused-yet-published.md)
+- [`take-down` counted an edge behind a rejecting firewall as confirmed](bug-rejecting-edge-counts-as-confirmed.md)
+- [`remove` took an edge from a player that had just joined](bug-remove-misses-a-new-player.md)
+- [A replay began where a variant had joined](bug-replay-begins-where-a-variant-joined.md)
+- [`restart` mixed versions that refuse each other](bug-restart-across-versions.md)
+- [An origin restarted into a `data_dir` that it could not use](bug-restart-into-a-bad-folder.md)
+- [`restart` stopped a joined edge that could not start again](bug-restart-strands-joined-edge.md)
+- [`restore` left a disk full](bug-restore-leaves-a-full-disk.md)
+- [`restore` overlooked joined edges that still ran](bug-restore-misses-joined-edges.md)
+- [`restore` took a backup whose journal was cut short](bug-restore-takes-a-cut-journal.md)
+- [A restore undid revocations, take-downs and paid settings](bug-restore-undoes-denials.md)
+- [A retired ingest token still published what was waiting](bug-retired-token-publishes.md)
+- [The runbook's rotation of `entry` threw out every paying viewer](bug-retirement-ends-sessions.md)
+- [One channel's key revoked another's viewers](bug-revocation-reaches-other-channels.md)
+- [Revocations took 32 times their stated memory](bug-revocations-fill-caches.md)
+- [A revoked session came back when `session_lifetime` was raised again](bug-revoked-sessions-revive.md)
+- [Viewers who rewound killed an edge](bug-rewinders-abort-an-edge.md)
+- [One origin's hung disk stalled all who played the past](bug-rewinds-wait-for-a-hung-origin.md)
+- [A name's second address was never tried](bug-second-address-never-tried.md)
+- [A session that began at a cut-off edge lost the length of the cut](bug-session-begun-in-a-cut.md)
+- [On an upgraded cluster, `restore` did not end sessions](bug-sessions-of-an-unnamed-history.md)
+- [Sessions outlived folders that were put back by hand](bug-sessions-outlive-a-restore.md)
+- [`status` missed sharers on an overflow CDN, and listed honest viewers](bug-sharers-miscounted.md)
+- [A shield exited if its file was replaced while it started](bug-shield-reads-its-file-twice.md)
+- [Shields filled their places for rewinds waiting for each other](bug-shields-wait-for-each-other.md)
+- [A router with a slow clock locked out Bearer tokens](bug-slow-clock-locks-out-tokens.md)
+- [A snapshot of another history could leave old settings in force](bug-snapshot-with-other-settings.md)
+- [A starting or cut-off node judged viewers by rules that it did not have](bug-stale-node-refuses-viewers.md)
+- [Shaka Player skipped 5 s of a start-over](bug-start-over-skips.md)
+- [A backup that was taken by the runbook could be refused](bug-stopped-origin-lacks-copies.md)
+- [Stored settings failed open](bug-stored-settings-fail-open.md)
+- [Another server at a former edge's address blocked `rotate everything`](bug-stranger-blocks-rotation.md)
+- [Subtitles that were ahead turned the video into gaps](bug-subtitles-turn-video-into-gaps.md)
+- [A takeover opened an ad break again](bug-takeover-repeats-ad-break.md)
+- [Timestamps that went back at midnight got no discontinuity](bug-timestamps-at-midnight.md)
+- [A torn segment is listed longer than it is](bug-torn-segment-overstated.md)
+- [Two queues of a cache had no bound](bug-unbounded-queues.md)
+- [A stopped rendition kept undated ranges from ending](bug-undated-gaps-never-end.md)
+- [Uneven syncs, or a slow leader, put every channel ever further behind](bug-uneven-syncs.md)
+- [After a low-latency event, origins missed parts that 0.3.0 had deleted](bug-upgrade-wants-deleted-parts.md)
+- [Waits that held up no encoder put off takeovers by 30 s](bug-waits-that-put-off-takeovers.md)
+- [A wrong clock cut ranges short](bug-wrong-clock-cuts-ranges.md)
+- [Narrow uplinks, other ladders and rare cues in the generator](ingest-generator-uplinks.md)
+- [Ingest no longer guesses who sent a file](ingest-no-inference.md)
+- [Bodies and pages carry their own charge](memory-charges.md)
+- [The open bugs in full](open-bugs.md)
+- [Resolving a range once](ranges.md)

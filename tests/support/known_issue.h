@@ -1,4 +1,4 @@
-// Pins an open bug between two bounds. The name is that of its row in docs/known-issues.md.
+// Pins an open bug between two bounds. The name is that of its line in README.md.
 //
 //   EXPECT_KNOWN_ISSUE("slow-relays", delay(), /*wanted=*/Lt(4s), /*today=*/Le(4600ms));
 //
