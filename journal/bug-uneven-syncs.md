@@ -16,6 +16,8 @@ A busy loop lengthens its own steps, and there a smaller window does help. So an
 | Usual times always | Reasoned only. A busy origin would take its own queueing for usual |
 | **Usual times unless the loop is busy** | On real processes, once each on a busy machine: 0.7 s behind with uneven syncs, and 0.6 s for a publish under the slow leader |
 
+At first it did so only in that quarter of a second. CI showed that wrong: starved origins take turns to wait for each other, and `StarvedOrigins` lost segments on all three seeds. Being busy is now remembered for 5 s.
+
 **Cost.** None that a very busy machine could show. In `bench/origin.mjs --channels 256 --window 6 --seconds 10` on three shared cores, a publish beside spread channels and a restarting shield took a median of 117, 169 and 163 ms before, and 103, 99 and 137 ms after.
 
 **Limit.** Waiting for a core counts as busy, so a leader that is starved of processor time still narrows the windows.

@@ -17,17 +17,20 @@ class LoopLoad {
   // Call every heartbeat.
   void measure(Instant now) {
     constexpr Duration kPeriod = 250ms;
+    // Overloaded origins take turns to wait for each other, and the steps that they lengthened stay in the
+    // means.
+    constexpr Duration kRemembered = 5s;
     if (now - measured_at_ < kPeriod) return;
     const Duration before = std::exchange(awake_, time_awake_());
-    is_busy_ = awake_ - before > (now - std::exchange(measured_at_, now)) * 4 / 5;
+    if (awake_ - before > (now - std::exchange(measured_at_, now)) * 4 / 5) busy_until_ = now + kRemembered;
   }
-  bool is_busy() const { return is_busy_; }
+  bool is_busy() const { return measured_at_ < busy_until_; }
 
  private:
   std::function<Duration()> time_awake_;
   Duration awake_;
   Instant measured_at_;
-  bool is_busy_ = false;
+  Instant busy_until_ = Instant::min();
 };
 
 }  // namespace tidewave::origin
