@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { Cluster } from "./support/cluster.mjs";
+import { Cluster, newRun } from "./support/cluster.mjs";
 import { LossyUplink } from "./support/lossy-uplink.mjs";
 import { FFMPEG, SHAKA_PACKAGER, words } from "./support/media.mjs";
 import { each, openPlayers, timeFreezes } from "./support/players.mjs";
@@ -54,7 +54,7 @@ async function watchCard(t, cluster, players, channel, base) {
   const began = Date.now();
   const liveFrame = () => Math.ceil(((Date.now() - began) / 1000) * FRAME_RATE);
   const encode = () =>
-    cluster.workspace.start(testCardCommand("fmp4", `${uplink.url}/${channel}`, liveFrame()));
+    cluster.workspace.start(testCardCommand("fmp4", `${uplink.url}/${newRun(channel)}`, liveFrame()));
   const encoder = encode();
   await untilListed(mpdUrl(cluster.edges[0].url, channel), / r="[2-9]"/);
   const both = await startBoth(players, mpdUrl(base, channel));
