@@ -4,7 +4,7 @@ import { readFile } from "node:fs/promises";
 
 import { nodesIn } from "./fleet.mjs";
 
-const VERSION = "0.3";
+const VERSION = "0.4";
 
 /**
  * The header with which one node of a one-machine cluster calls another.
