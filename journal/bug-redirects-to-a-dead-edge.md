@@ -36,3 +36,4 @@ Letting them age would drop the other sites between polls, and refuse those newc
 
 After SIGTERM an edge closes its port at once, but goes on reporting free places while it finishes its replies. So a router sent newcomers there for 1.9 to 2.0 s, in 5 of 5 runs, as with 5c03064. The last check of the promises found it.
 `stopping-edge.test.mjs` showed it in about half of its runs. Since the timeline is streamed and routers probe edges, four runs took 198 to 267 ms.
+That still hung on a probe, and CI then saw 1,143 ms. Now a stopping edge reports no free places.

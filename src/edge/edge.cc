@@ -100,6 +100,8 @@ class RunningEdge final : public Edge {
     return status;
   }
 
+  void withdraw_places() override { has_withdrawn_ = true; }
+
   void command(const Command& command, CommandDone done) override {
     if (command.name != "drain" && command.name != "undrain") return Node::command(command, std::move(done));
     const bool drain = command.name == "drain";
@@ -304,6 +306,7 @@ class RunningEdge final : public Edge {
   }
 
   Room room() const {
+    if (has_withdrawn_) return {};
     // An edge that has met no limit yet is not trusted with more than this.
     const auto count = [](double places) {
       return static_cast<std::size_t>(std::min<double>(places, overload::kMostFree));
@@ -454,6 +457,7 @@ class RunningEdge final : public Edge {
   Evacuation evacuation_{loop_, ports_.neighbours, balancer_.dispatcher()};
   CdnWatch cdns_{loop_, ports_.neighbours};
   Instant cdns_needed_at_ = Instant::min();
+  bool has_withdrawn_ = false;
   std::optional<Instant> draining_since_;
   Instant asked_at_ = Instant::min();  // For a media playlist.
   CloseReason close_reason_ = CloseReason::kNone;

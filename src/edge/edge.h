@@ -48,6 +48,8 @@ class Edge : public Node {
   virtual const timeline::State& state() const = 0;
   // Brings the gauges up to date.
   virtual void collect_metrics() = 0;
+  // Its process is about to end, so it offers routers and other edges no more places.
+  virtual void withdraw_places() = 0;
 };
 
 }  // namespace tidewave::edge
