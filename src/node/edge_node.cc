@@ -200,6 +200,7 @@ class EdgeService final : public Service, public Node {
   }
 
   void stop(std::function<void()> done) override {
+    edge_->withdraw_places();
     set_ports_closed(edge::CloseReason::kDrained);
     stopping_ = true;
     await_farewell(host_.loop().now() + kLongestFarewell, std::move(done));
