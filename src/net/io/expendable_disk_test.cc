@@ -12,12 +12,15 @@ namespace {
 TEST(ExpendableDisk, OneThatHangsHoldsUpNeitherAStartNorAStop) {
   Loop loop;
   std::promise<void> recovery;
-  std::promise<bool> outlasted;
-  std::future<bool> has_outlasted = outlasted.get_future();
+  const auto outlasted = std::make_shared<std::promise<bool>>();
+  std::future<bool> has_outlasted = outlasted->get_future();
   auto disk = open_expendable_disk(
       loop,
-      [recovered = recovery.get_future().share(), &outlasted](Scheduler&) -> Result<std::unique_ptr<Disk>> {
-        outlasted.set_value_at_thread_exit(recovered.wait_for(30s) == std::future_status::ready);
+      [recovered = recovery.get_future().share(), outlasted](Scheduler&) -> Result<std::unique_ptr<Disk>> {
+        const bool has_recovered = recovered.wait_for(30s) == std::future_status::ready;
+        // Not set_value_at_thread_exit(), whose ordering ThreadSanitizer cannot see.
+        thread_local const std::shared_ptr<void> kAtExit(nullptr,
+                                                         [=](void*) { outlasted->set_value(has_recovered); });
         return fail("it hung");
       });
   disk->remove(Disk::Lane::kBackground, "file", [](const Result<>&) { ADD_FAILURE(); });
