@@ -54,8 +54,9 @@ bool is_alone(const Broadcast& broadcast, const Segment& segment) {
 
 // Whether a second start has used the segment's URL, where only one may. That closes the run.
 bool may_be_closed(const Broadcast& broadcast, const Segment& segment, Duration came) {
-  return std::ranges::any_of(broadcast.runs, [&](const Run& other) {
-    return &other != segment.run && other.source == segment.run->source && other.birth < came + 1s &&
+  return std::ranges::any_of(broadcast.requests, [&](const Request& request) {
+    const Run& other = *request.upload->run;
+    return request.came <= came && &other != segment.run && other.source == segment.run->source &&
            (other.intrudes || broadcast.plan.naming == Naming::kFixedNumber);
   });
 }
