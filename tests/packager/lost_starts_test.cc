@@ -1,19 +1,13 @@
 // Crash loops in which a fault lost a start or held it up. journal/ingest-lost-starts.md has their causes.
 #include <gmock/gmock.h>
 
-#include "packager/oracle.h"
+#include "packager/hard_seeds.h"
 
 namespace tidewave::packager {
 namespace {
 
 void expect_right(Naming naming, std::string_view setting, std::initializer_list<std::uint64_t> seeds) {
-  for (const std::uint64_t seed : seeds) {
-    for (const Plan& plan : plans_for(naming, setting, seed)) {
-      const Findings findings = findings_of(plan);
-      EXPECT_FALSE(findings.has(kWrong) || findings.has(kUntrue)) << setting << ' ' << seed << '\n'
-                                                                  << plan.text() << findings.text();
-    }
-  }
+  for (const std::uint64_t seed : seeds) EXPECT_EQ(wrong_answers_in(naming, setting, seed), "");
 }
 
 TEST(LostStarts, ABacklogIsTakenInTheOrderOfItsSending) {

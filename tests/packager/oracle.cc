@@ -40,6 +40,7 @@ std::vector<Plan> plans_for(Naming naming, std::string_view setting, std::uint64
   const Plan plan(seed, naming, setting_named(setting));
   if (naming != Naming::kReusedNames && naming != Naming::kFixedNumber) return {plan};
   std::vector<Plan> plans;
+  if (naming == Naming::kFixedNumber) plans.push_back(plan);
   for (const Naming other : {Naming::kReusedNames, Naming::kNewNames, Naming::kNumbered}) {
     // A new number has no playlists to read back.
     if (other == Naming::kNumbered && plan.has(kReadBack)) continue;

@@ -16,7 +16,7 @@ void judge_replies(const Trial& trial, const Evidence& evidence, Findings& findi
 void judge_losses(const Trial& trial, const Evidence& evidence, Findings& findings);
 void judge_ends(const Trial& trial, Findings& findings);
 
-// That broadcast. If it does not tell its starts apart: the same in each form that does, and with no number.
+// That broadcast. If it does not tell its starts apart, also in each form that does, and with no number.
 std::vector<Plan> plans_for(Naming naming, std::string_view setting, std::uint64_t seed);
 
 }  // namespace tidewave::packager

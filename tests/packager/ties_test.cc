@@ -1,7 +1,7 @@
 // Crash loops in which a playlist was given to another start's run. journal/ingest-ties.md has their causes.
 #include <gmock/gmock.h>
 
-#include "packager/oracle.h"
+#include "packager/hard_seeds.h"
 
 namespace tidewave::packager {
 namespace {
@@ -11,13 +11,7 @@ using Seeds = std::initializer_list<std::pair<std::string_view, std::uint64_t>>;
 // Those of the broadcasts that have a wrong listing or an untrue reply.
 std::string wrong_answers(Naming naming, Seeds seeds) {
   std::string text;
-  for (const auto& [setting, seed] : seeds) {
-    for (const Plan& plan : plans_for(naming, setting, seed)) {
-      const Findings findings = findings_of(plan);
-      if (findings.has(kWrong) || findings.has(kUntrue))
-        text += fmt::format("{} {} {}:\n{}", setting, seed, plan.text(), findings.text());
-    }
-  }
+  for (const auto& [setting, seed] : seeds) text += wrong_answers_in(naming, setting, seed);
   return text;
 }
 
@@ -91,7 +85,8 @@ TEST(Ties, ADeadProcesssPlaylistFromAProxyDoesNotSplitItsSuccessor) {
 }
 
 TEST(Ties, AJoinerMayOvertakeItsFileWhereADeadProcessLeftOne) {
-  EXPECT_EQ(findings_of({24000142, Naming::kReusedNames, setting_named("read_back")}).text(), "");
+  for (const Plan& plan : plans_for(Naming::kReusedNames, "read_back", 24000142))
+    EXPECT_EQ(findings_of(plan).text(), "") << plan.text();
 }
 
 TEST(Ties, LongSubtitlesStayInTheirVideosPeriod) {
@@ -125,7 +120,8 @@ TEST(Ties, SegmentsAreSaidToDifferOnlyIfTheyWereCompared) {
 }
 
 TEST(Ties, ARouteDoesNotChooseBetweenARestartsSegmentAndTheDeadProcesss) {
-  EXPECT_FALSE(findings_of({24000044, Naming::kReusedNames, setting_named("hidden_proxy")}).has(kWrong));
+  for (const Plan& plan : plans_for(Naming::kReusedNames, "hidden_proxy", 24000044))
+    EXPECT_FALSE(findings_of(plan).has(kWrong)) << plan.text();
 }
 
 // journal/ingest-second-encoder.md has the causes.
