@@ -58,6 +58,7 @@ Evidence::Evidence(Trial& trial) {
     for (SeenTrack& track : event.tracks) {
       identify(event, track.listing, trial.findings);
       identify(event, track.lowered, trial.findings);
+      if (broadcast.plan.has(kRareCues)) slid_out_.insert(track.slid_out.begin(), track.slid_out.end());
       for (const Entry& entry : track.listing) {
         if (entry.is_own) published_.try_emplace(entry.segment, entry.added);
       }
@@ -149,6 +150,8 @@ Duration Evidence::published(const Segment& segment) const {
 }
 
 Duration Evidence::bytes_published(const Segment& segment) const {
+  if (segment.kind() == 's' && slid_out_.contains(segment.file->bytes))
+    return slid_out_.at(segment.file->bytes);
   Duration first = published(segment);
   for (const Segment* same : by_bytes_.at(segment.file->bytes)) {
     if (same->run != segment.run) first = std::min(first, published(*same));

@@ -28,7 +28,8 @@ class Evidence {
   // With its init segment, its key, and a playlist that lists it.
   Duration came_whole(const Segment& segment) const;
   Duration published(const Segment& segment) const;
-  // It, or the same bytes from another run or copy.
+  // It, or the same bytes from another run or copy. Also subtitles that their own backlog pushed out of the
+  // window in the step that added them.
   Duration bytes_published(const Segment& segment) const;
 
   // Null if no playlist that lists it has come.
@@ -45,6 +46,7 @@ class Evidence {
   std::unordered_map<const Segment*, const Request*> first_playlists_;
   std::unordered_map<const Segment*, Duration> published_;
   std::unordered_map<const Segment*, Duration> came_again_;
+  std::unordered_map<std::string_view, Duration> slid_out_;
 };
 
 }  // namespace tidewave::packager

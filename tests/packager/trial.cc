@@ -67,9 +67,10 @@ class Trial::Player {
   }
 
   // Gaps come several at a time, so in a short window some would slide out between two of the usual looks.
+  // So would a backlog of subtitles.
   void watch_until(Duration time) {
     const auto watch = [&] {
-      if (plan_.has(kExpiry) && viewer_.has_new_gaps()) viewer_.look();
+      if (plan_.has(kExpiry) && (plan_.has(kRareCues) || viewer_.has_new_gaps())) viewer_.look();
       const auto deadline = rig_.publisher.ledger().next_deadline();
       const bool is_busy = deadline && *deadline <= rig_.publisher.clock() + 20ms;
       busy_since_ = is_busy ? std::min(busy_since_, now()) : kNever;

@@ -32,7 +32,9 @@ void Viewer::look() {
     seen.has_master = event->master != nullptr;
     if (const auto ended = event->ended) seen.ended = rig_.publisher.real_time(*ended) - start_;
     for (timeline::TrackId id = 0; SeenTrack & track : seen.tracks) {
+      const bool is_first_look = track.listing.empty();
       follow(track.listing, read(*event, id, ""));
+      if (is_first_look) note_slid_out(*event->tracks[id], event->policy.rewind_window, track);
       if (event->master && (rig_.state().ceiling_steps().contains(kSite) || !track.lowered.empty()))
         follow(track.lowered, read(*event, id, kSite));
       track.is_offered = event->master && offers(*event->master, id);
@@ -112,6 +114,16 @@ Listing Viewer::read(const timeline::Event& event, timeline::TrackId track, std:
     listing.push_back(entry);
   }
   return listing;
+}
+
+void Viewer::note_slid_out(const timeline::Track& track, Duration window, SeenTrack& seen) const {
+  if (seen.listing.empty() || seen.listing.back().at + seen.listing.back().length < window) return;
+  for (auto number = track.first; number < seen.listing.front().number; ++number) {
+    const timeline::Slot& slot = track.at(number);
+    if (slot.kind != Kind::kSegment) continue;
+    seen.slid_out.try_emplace(rig_.publisher.contents.at(slot.object.digest),
+                              rig_.publisher.real_time(slot.added) - start_);
+  }
 }
 
 // Adds what is new to all that a playlist has listed. A listed entry never changes.

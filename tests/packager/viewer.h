@@ -36,6 +36,8 @@ struct SeenTrack {
   Listing listing;
   Listing lowered;  // At kSite.
   bool is_offered = false;
+  // When each segment was added that had slid out of a full window at the first look. By its bytes.
+  std::map<std::string_view, Duration> slid_out;
 };
 
 struct SeenEvent {
@@ -62,6 +64,7 @@ class Viewer {
  private:
   std::string_view fetch(const timeline::Event& event, std::string_view uri) const;
   Listing read(const timeline::Event& event, timeline::TrackId track, std::string_view site) const;
+  void note_slid_out(const timeline::Track& track, Duration window, SeenTrack& seen) const;
   void follow(Listing& all, Listing now);
 
   const ingest::Rig& rig_;
