@@ -41,8 +41,8 @@ constexpr auto kBlocks = std::to_array<Block>({
     {Naming::kPush, Topic::kMedia, 10},
     {Naming::kPush, Topic::kFaults, 40},
     {Naming::kNewNames, Topic::kMedia, 10},
-    {Naming::kNewNames, Topic::kFaults, 40},
-    {Naming::kNewNames, Topic::kBreaches, 20},
+    {Naming::kNewNames, Topic::kFaults, 100},
+    {Naming::kNewNames, Topic::kBreaches, 100},
     {Naming::kReusedNames, Topic::kMedia, 10},
     {Naming::kReusedNames, Topic::kFaults, 100},
     {Naming::kReusedNames, Topic::kBreaches, 100},
@@ -294,7 +294,8 @@ TEST(BroadcastsThatWentWrong, HaveNoFinding) {
 }
 
 TEST(BroadcastsThatWentWrong, KeepTheirKeyFromASecondEncoder) {
-  EXPECT_THAT(findings_of({24000173, Naming::kNumbered, setting_named("intruder")}).examples, IsEmpty());
+  for (const Plan& plan : plans_for(Naming::kReusedNames, "intruder", 24000173))
+    EXPECT_EQ(findings_of(plan).text(), "") << plan.text();
 }
 
 // The run is closed between two variants' uploads, so one gets its last entry as a stand-in.
@@ -305,8 +306,10 @@ TEST(BroadcastsThatWentWrong, ListNothingOfASecondEncoderWhosePlaylistOvertakesI
 
 // The restart begins with a rendition that the copy lacks.
 TEST(BroadcastsThatWentWrong, GoOnAirAfterADivergedCopy) {
-  EXPECT_THAT(findings_of({24000149, Naming::kNumbered, setting_named("divergence")}).examples,
-              testing::Each(testing::Key(testing::StartsWith("flaw:"))));
+  for (const Plan& plan : plans_for(Naming::kReusedNames, "divergence", 24000149)) {
+    EXPECT_THAT(findings_of(plan).examples, testing::Each(testing::Key(testing::StartsWith("flaw:"))))
+        << plan.text();
+  }
 }
 
 // A first segment has the timestamp of a later ad, and the held tag of audio that is in doubt begins an ad.
@@ -325,6 +328,20 @@ TEST(BroadcastsThatWentWrong, AreListedWholeAndRightThoughSlowly) {
                 testing::Each(testing::Key("flaw:slow")))
         << seed;
   }
+}
+
+// They keep the contract. See journal/restored-generator-tests.md.
+TEST(BroadcastsThatGoWrong, HaveAWrongKeyOrOrderInAStorm) {
+  const auto kinds = [](std::uint64_t seed) {
+    const Findings findings = findings_of({seed, Naming::kNumbered, setting_named("storm")});
+    Lines all;
+    for (const auto& [kind, example] : findings.examples) all.insert(kind);
+    return all;
+  };
+  EXPECT_KNOWN_ISSUE("changes-at-once", kinds(61000205), IsEmpty(),
+                     Lines{"flaw:needless-discontinuity", "lost:v", "wrong:key", "wrong:misaligned"});
+  EXPECT_KNOWN_ISSUE("changes-at-once", kinds(61000315), IsEmpty(),
+                     Lines{"flaw:needless-discontinuity", "wrong:order"});
 }
 
 class Erratic : public testing::TestWithParam<Numbers> {};

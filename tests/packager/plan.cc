@@ -166,9 +166,6 @@ const Setting& setting_named(std::string_view name) {
 }
 
 bool suits(Naming naming, const Setting& setting) {
-  // Ladders change only between numbered runs. See journal/ingest-generator-uplinks.md.
-  if (naming != Naming::kNumbered && naming != Naming::kPush && overlap(setting.always, {kLadders}))
-    return false;
   // Only push keeps a backlog.
   return !overlap(setting.always, impossible_with(naming)) &&
          (setting.network.fault != Fault::kUplink || naming == Naming::kPush);
@@ -187,7 +184,6 @@ Plan::Plan(std::uint64_t seed, Naming naming, const Setting& setting)
   if (naming == Naming::kPush) features.set(kRetries);
   if (has(kCopies)) features.reset(kRoaming);
   if (has(kRoaming)) features.reset(kPersistent);
-  if (has(kRareCues)) features.reset(kExpiry);  // No viewer can see a backlog that outlasts the window.
   if (has(kPool)) features.reset(kNoSource);
   if (has(kReadBack)) features.set(kAppend);
   if (has(kAppend)) features.reset(kEpoch);
