@@ -30,8 +30,7 @@ TEST(StoredFormat, AVersion1FolderOpensAndItsStreamGoesOn) {
 
   trio.world.run_for(3s);  // Until its old source counts as silent.
   trio.published = 0;
-  ASSERT_EQ(trio.publish(1).status / 100, 2);
-  trio.world.run_for(3s);
+  ASSERT_EQ(trio.publish(1).status, 200);
   const timeline::State state = trio.origin(1).state();
   const timeline::Event& match = state.channel("match")->newest();
   EXPECT_EQ(match.frontier(), 7U);
@@ -62,8 +61,7 @@ TEST(StoredFormat, AFolderWithTheOldIngestNotesOpensAndItsStreamGoesOn) {
   trio.world.run_for(3s);  // Until its old source counts as silent.
   trio.upload(2, "init.mp4", "third init");
   trio.upload(2, "0.m4s", "third 0");
-  EXPECT_EQ(list(0, 0) / 100, 2);
-  trio.world.run_for(3s);
+  EXPECT_EQ(list(0, 0), 200);
 
   const timeline::State state = trio.origin(1).state();
   const timeline::Event& match = state.channel("match")->newest();

@@ -140,6 +140,11 @@ TEST_F(RetiredToken, PublishesNothingThatWasSubmitted) {
   EXPECT_KNOWN_ISSUE("submitted-before-a-retirement", is_published(0s, 0s), /*wanted=*/false, /*today=*/true);
 }
 
+TEST_F(RetiredToken, PublishesNothingThatWasSubmittedLongBeforeTheCutHeals) {
+  EXPECT_KNOWN_ISSUE("submitted-before-a-retirement", is_published(0s, 15s), /*wanted=*/false,
+                     /*today=*/true);
+}
+
 TEST_F(StaleSettings, AChangeWhoseReceiptASnapshotSkippedIsNotMadeAgain) {
   settings.log_history.bytes = 1024;
   start_all();

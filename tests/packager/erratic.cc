@@ -4,6 +4,7 @@
 
 #include "ingest/limits.h"
 #include "packager/trial.h"
+#include "support/packager_playlist.h"
 
 namespace tidewave::packager {
 namespace {
@@ -18,7 +19,7 @@ class ErraticPackagers {
     broadcast_.plan.features.set(kReloads).set(kNoRetention, percent(30)).set(kOperatorEnds, percent(10));
     processes_.resize(pick(1, 2, 3));
     for (Process& process : processes_) {
-      process.label = pick("", "@main", "@main.1", "@main.2", "@backup.1", "@backup");
+      process.label = pick("@unnamed", "@main", "@main.1", "@main.2", "@backup.1", "@backup");
       restart(process);
       if (percent(90)) put(process, "master.m3u8", master(), 0);
     }
@@ -51,8 +52,11 @@ class ErraticPackagers {
     std::deque<Segment> listed;
   };
   struct Process {
+    bool is_appliance() const { return label.find('.') == std::string::npos; }
+
     std::string label;
     int starts = 0;
+    std::string prefix;  // Of its files' names.
     std::vector<Rendition> renditions;
   };
 
@@ -103,6 +107,7 @@ class ErraticPackagers {
     if (process.label.starts_with("@main.") && percent(50))
       process.label = fmt::format("@main.{}", choose(9));
     ++process.starts;
+    if (process.is_appliance()) process.prefix = fmt::format("{}_", clock_reading(now_) + process.starts);
     const Rendition usual{first_number(), length()};
     process.renditions.clear();
     for (int track = 0; track < tracks_; ++track) {
@@ -127,7 +132,8 @@ class ErraticPackagers {
   void upload(const Process& process, const std::string& path, int origin) {
     const std::size_t turn = percent(10) ? choose(1000) : 0;
     if (!percent(losses_))
-      put(process, path, fmt::format("{}.{}/{}/{}", process.label, process.starts, path, turn), origin);
+      put(process, process.prefix + path,
+          fmt::format("{}.{}/{}/{}", process.label, process.starts, path, turn), origin);
   }
 
   void send_round(Process& process) {
@@ -143,7 +149,7 @@ class ErraticPackagers {
       for (int count = 0; count < burst; ++count)
         add_segment(process, track, breaks && count == 0 && percent(80), origin);
       if (!rendition.listed.empty() && !percent(losses_))
-        put(process, fmt::format("t{}.m3u8", track), playlist(rendition, track, ends), origin);
+        put(process, fmt::format("t{}.m3u8", track), playlist(process, rendition, track, ends), origin);
     }
   }
 
@@ -159,7 +165,8 @@ class ErraticPackagers {
     }
     const bool is_slate = breaks && percent(30);
     if (is_slate) segment.name = fmt::format("slate{}.{}", track, has_init_ ? "m4s" : "ts");
-    if (has_dates_) segment.tags += fmt::format("#EXT-X-PROGRAM-DATE-TIME:{}\n", date());
+    if (has_dates_ || process.is_appliance())
+      segment.tags += fmt::format("#EXT-X-PROGRAM-DATE-TIME:{}\n", date());
     if (has_dates_ && percent(10))
       segment.tags += fmt::format("#EXT-X-DATERANGE:ID=\"{}\",START-DATE=\"{}\"\n", choose(4), date());
     if (percent(10)) segment.tags += "#EXT-X-CUE-OUT-CONT:ElapsedTime=2,Duration=30\n";
@@ -172,7 +179,8 @@ class ErraticPackagers {
     if (rendition.listed.size() > window_) rendition.listed.pop_front();
   }
 
-  std::string playlist(const Rendition& rendition, std::size_t track, bool ends) const {
+  std::string playlist(const Process& process, const Rendition& rendition, std::size_t track,
+                       bool ends) const {
     std::string text =
         fmt::format("#EXTM3U\n#EXT-X-TARGETDURATION:{}\n#EXT-X-MEDIA-SEQUENCE:{}\n",
                     std::ceil(rendition.seconds), rendition.next - std::ssize(rendition.listed));
@@ -180,12 +188,14 @@ class ErraticPackagers {
     for (const Segment& segment : rendition.listed) {
       if (std::exchange(was_ad, segment.is_ad) != segment.is_ad) {
         if (has_init_)
-          text += fmt::format("#EXT-X-MAP:URI=\"{}{}.mp4\"\n", segment.is_ad ? "ad" : "init", track);
+          text += fmt::format("#EXT-X-MAP:URI=\"{}{}{}.mp4\"\n", process.prefix,
+                              segment.is_ad ? "ad" : "init", track);
         if (has_keys_)
-          text += fmt::format("#EXT-X-KEY:METHOD=AES-128,URI=\"{}.key\",IV=0x{:032}\n",
+          text += fmt::format("#EXT-X-KEY:METHOD=AES-128,URI=\"{}{}.key\",IV=0x{:032}\n", process.prefix,
                               segment.is_ad ? "ad" : "main", 1);
       }
-      text += fmt::format("{}#EXTINF:{:.6f},\n{}\n", segment.tags, segment.seconds, segment.name);
+      text += fmt::format("{}#EXTINF:{:.6f},\n{}{}\n", segment.tags, segment.seconds, process.prefix,
+                          segment.name);
     }
     return ends ? text + "#EXT-X-ENDLIST\n" : text;
   }

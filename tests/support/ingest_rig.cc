@@ -116,9 +116,10 @@ std::shared_ptr<Rig::Reply> Rig::send(http::Method method, std::string_view targ
 
 std::shared_ptr<Rig::Reply> Rig::start_put(std::string_view path, std::string body, OriginIndex origin,
                                            std::string_view label) {
-  return send(http::Method::kPut,
-              fmt::format("/ingest/{}{}/{}", channel,
-                          label.empty() ? fmt::format("@main.{}", start_number) : std::string(label), path),
+  std::string sent_label = label.empty() ? fmt::format("@main.{}", start_number) : std::string(label);
+  std::string sent_path(path);
+  if (rewrite_put) rewrite_put(sent_label, sent_path, body);
+  return send(http::Method::kPut, fmt::format("/ingest/{}{}/{}", channel, sent_label, sent_path),
               std::move(body), origin);
 }
 

@@ -137,6 +137,7 @@ class Rig {
   IpAddress client;
   Duration next_age{};                     // How long the next request has been held up.
   std::shared_ptr<Reply> next_connection;  // An earlier request's, for the next to use again.
+  std::function<void(std::string& label, std::string& path, std::string& body)> rewrite_put;
 };
 
 // One media playlist of a packager. Its segment 7 is "<name>7.ts", and holds "<content>7". Under a label

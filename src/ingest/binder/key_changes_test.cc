@@ -55,7 +55,7 @@ TEST_P(KeyChanges, ASegmentThatOneCopyLostIsNotGivenThatCopysNextKey) {
   broadcast({encoder, encoder.at(1)}, 0, 2);
   wait(2s);
   put_key(1);
-  wait(409ms);
+  wait(200ms);
   EXPECT_EQ(encoder.at(1).push(2), 409);
   EXPECT_EQ(pairs(), expected(2, 3));
 }

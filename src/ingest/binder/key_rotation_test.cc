@@ -71,15 +71,16 @@ class Rotation {
         ++(had_come || is_sealed_ ? found.wrong : found.twins);
       });
     }
+    const Duration wait_for_copies = way_ == Way::kCopies ? kDoubt : 0s;
     Duration replaced = kNever;
     for (int turn = 1; turn <= turns_.back(); ++turn) replaced = std::min(replaced, came("turn", turn));
     for (int number = 0; number < kSegments; ++number) {
       if (std::max({came("segment", number), came("playlist", number), came("turn", turns_[number])}) ==
               kNever ||
-          (has_one_name_ &&
-           (turns_[number] > 0 ||
-            std::max({came("segment", number), came("playlist", number), came("turn", 0)}) + kDoubt >=
-                replaced)))
+          (has_one_name_ && (turns_[number] > 0 ||
+                             std::max({came("segment", number), came("playlist", number), came("turn", 0)}) +
+                                     wait_for_copies >=
+                                 replaced)))
         continue;
       ++found.listable;
       found.refused += listed.contains(number) ? 0 : 1;

@@ -6,6 +6,7 @@
 
 #include "support/dice.h"
 #include "support/ingest_rig.h"
+#include "support/known_issue.h"
 #include "support/seeds.h"
 
 namespace tidewave::ingest {
@@ -223,6 +224,9 @@ TEST_F(NumbersBeginAgain, InCopiesOfWhichOneMissesTheBeginning) {
       }
       expected += fmt::format(" B{}:B", number);
     }
+    EXPECT_KNOWN_ISSUE("lone-copy-waits", listing(*this), /*wanted=*/expected,
+                       /*today=*/expected.substr(0, expected.rfind(' ')))
+        << missed;
     wait(500ms);  // For a second copy.
     EXPECT_EQ(listing(*this), expected) << missed;
   }

@@ -19,10 +19,6 @@ segments::Clip clip_of(std::size_t rendition) {
   return {.codecs = {rendition == 2 ? segments::Codec::kAac : segments::Codec::kH264}};
 }
 
-std::string segment_path(std::size_t rendition, int number) {
-  return fmt::format("chunk-stream{}-{:05}.m4s", rendition, number);
-}
-
 }  // namespace
 
 struct ChunkedEncoder::Segment {
@@ -38,7 +34,7 @@ ChunkedEncoder::ChunkedEncoder(Host& host, MadeChunks& made, Options options)
     : host_(host), made_(made), options_(std::move(options)) {
   put("master.m3u8", Bytes(std::string(kChunkedMaster)));
   for (std::size_t index = 0; index < kChunkedRenditions; ++index) {
-    put(fmt::format("init{}.mp4", index), Bytes(segments::fmp4_init(clip_of(index))));
+    put(fmt::format("{}init{}.mp4", options_.name_prefix, index), Bytes(segments::fmp4_init(clip_of(index))));
     begin_segment(index);
     renditions_[index].timer = host_.after(options_.chunks_together * kChunkLength + options_.lags[index],
                                            [this, index] { make_chunk(index); });
@@ -48,6 +44,10 @@ ChunkedEncoder::ChunkedEncoder(Host& host, MadeChunks& made, Options options)
 std::vector<Address> ChunkedEncoder::destinations() const {
   return options_.way == Way::kCopies ? options_.destinations
                                       : std::vector{options_.destinations[current_ % kOrigins]};
+}
+
+std::string ChunkedEncoder::segment_path(std::size_t rendition, int number) const {
+  return fmt::format("{}chunk-stream{}-{:05}.m4s", options_.name_prefix, rendition, number);
 }
 
 void ChunkedEncoder::make_chunk(std::size_t index) {
@@ -107,12 +107,13 @@ void ChunkedEncoder::list(std::size_t index, int number, bool is_last) {
     return fmt::format("{}#EXT-X-PROGRAM-DATE-TIME:2027-01-01T00:{:02}:{:02}Z\n", options_.tags(each),
                        each / 30, each % 30 * 2);
   };
-  const PackagerPlaylist playlist{.first = std::max(0, number - 5),
-                                  .next = number + 1,
-                                  .head = fmt::format("#EXT-X-MAP:URI=\"init{}.mp4\"\n", index),
-                                  .file = [&](int each) { return segment_path(index, each); },
-                                  .tags = tags,
-                                  .ended = is_last};
+  const PackagerPlaylist playlist{
+      .first = std::max(0, number - 5),
+      .next = number + 1,
+      .head = fmt::format("#EXT-X-MAP:URI=\"{}init{}.mp4\"\n", options_.name_prefix, index),
+      .file = [&](int each) { return segment_path(index, each); },
+      .tags = tags,
+      .ended = is_last};
   put(fmt::format("{}.m3u8", index), Bytes(playlist.text()));
 }
 

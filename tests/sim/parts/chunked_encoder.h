@@ -37,6 +37,7 @@ class ChunkedEncoder {
     // By rendition. Far enough apart for a death to fall between them.
     std::array<Duration, kChunkedRenditions> lags{0ms, 60ms, 120ms};
     std::function<std::string(int number)> tags = [](int) { return ""; };
+    std::string name_prefix;  // Of segments and init segments.
   };
 
   ChunkedEncoder(Host& host, MadeChunks& made, Options options);
@@ -57,6 +58,7 @@ class ChunkedEncoder {
   struct Segment;
 
   std::vector<Address> destinations() const;
+  std::string segment_path(std::size_t rendition, int number) const;
   void make_chunk(std::size_t index);
   void begin_segment(std::size_t index);
   void conclude(const std::shared_ptr<Segment>& segment);

@@ -268,6 +268,11 @@ TEST(Parts, ThatAreMissingShowInTheStatus) {
     return shown;
   };
   EXPECT_EQ(problems_of([](auto&) {}), "");
+  EXPECT_THAT(problems_of([](auto& options) {
+                options.base_path = "/ingest/match@main";
+                options.name_prefix = "1800000000-";
+              }),
+              HasSubstr("each start of its encoder needs a number of its own: use `tidewave push`"));
   PartsRig refusing;
   ChunkedEncoder::Options unnumbered = refusing.direct();
   unnumbered.base_path = "/ingest/match";
