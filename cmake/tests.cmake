@@ -19,7 +19,7 @@ target_include_directories(test_support INTERFACE tests)
 target_compile_definitions(test_support INTERFACE TIDEWAVE_TEST_DATA="${PROJECT_SOURCE_DIR}/tests/data")
 target_link_libraries(test_support INTERFACE GTest::gmock GTest::gtest_main rapidcheck sim_world)
 
-add_library(ingest_rig STATIC tests/support/ingest_rig.cc)
+add_library(ingest_rig STATIC tests/support/appliance.cc tests/support/ingest_rig.cc)
 target_link_libraries(ingest_rig PUBLIC sim_world tidewave_ingest tidewave_manifest)
 
 # Random broadcasts, and their oracle. A restarted origin dates uploads with the origins' own clock.

@@ -3,13 +3,14 @@
 #include <gmock/gmock.h>
 
 #include "support/ingest_rig.h"
+#include "support/url_forms.h"
 
 namespace tidewave::ingest {
 namespace {
 
 using testing::EndsWith;
 
-class Backlogs : public testing::Test, public Rig {
+class Backlogs : public InBothForms {
  protected:
   void SetUp() override {
     put("master.m3u8",
@@ -53,7 +54,7 @@ class Backlogs : public testing::Test, public Rig {
   }
 };
 
-TEST_F(Backlogs, ARenditionThatLagsKeepsItsLastSegmentThroughTheOthersRestart) {
+TEST_P(Backlogs, ARenditionThatLagsKeepsItsLastSegmentThroughTheOthersRestart) {
   broadcast(both('a'), 0, 4);
   broadcast({lo('a')}, 4, 5);
   wait(2s);
@@ -64,7 +65,7 @@ TEST_F(Backlogs, ARenditionThatLagsKeepsItsLastSegmentThroughTheOthersRestart) {
   EXPECT_EQ(listed(1), "A0 A1 A2 A3 A4 | B0");
 }
 
-TEST_F(Backlogs, ARenditionThatLagsByARunGoesThroughItToo) {
+TEST_P(Backlogs, ARenditionThatLagsByARunGoesThroughItToo) {
   broadcast(both('a'), 0, 4);
   broadcast({lo('b')}, 0, 4);
   broadcast({lo('c')}, 0, 2);
@@ -78,7 +79,7 @@ TEST_F(Backlogs, ARenditionThatLagsByARunGoesThroughItToo) {
   EXPECT_EQ(listed(1), "A0 A1 A2 A3 | b0 b1 b2 b3 | C0 C1 C2 C3");
 }
 
-TEST_F(Backlogs, BytesInDoubtAreNotLostToTheNextRestart) {
+TEST_P(Backlogs, BytesInDoubtAreNotLostToTheNextRestart) {
   broadcast(both('a'), 0, 2);
   broadcast({lo('b')}, 0, 1);
   wait(1600ms);
@@ -92,7 +93,7 @@ TEST_F(Backlogs, BytesInDoubtAreNotLostToTheNextRestart) {
   EXPECT_EQ(listed(1), "A0 A1 | B0 | C0");
 }
 
-TEST_F(Backlogs, ASegmentKeepsItsInitSegmentThroughTheNextRestart) {
+TEST_P(Backlogs, ASegmentKeepsItsInitSegmentThroughTheNextRestart) {
   // The last segment of this run waits behind a lost one, and the only playlist of the next is lost.
   const Encoder first = with_init('a', "a");
   broadcast({first}, 0, 3);
@@ -114,7 +115,7 @@ TEST_F(Backlogs, ASegmentKeepsItsInitSegmentThroughTheNextRestart) {
   }
 }
 
-TEST_F(Backlogs, ARenditionGoesThroughEachRunOfABacklog) {
+TEST_P(Backlogs, ARenditionGoesThroughEachRunOfABacklog) {
   broadcast(both('a'), 0, 4);
   wait(4200ms);
   for (const auto& [encoder, age] :
@@ -124,7 +125,7 @@ TEST_F(Backlogs, ARenditionGoesThroughEachRunOfABacklog) {
   EXPECT_THAT(listed(1), EndsWith("A3 | B0 | C0"));
 }
 
-TEST_F(Backlogs, APackagerThatHasMovedIsNoRivalToItself) {
+TEST_P(Backlogs, APackagerThatHasMovedIsNoRivalToItself) {
   broadcast({lo('a')}, 0, 6);
   wait(2s);
   lo('a').upload(6);
@@ -136,7 +137,7 @@ TEST_F(Backlogs, APackagerThatHasMovedIsNoRivalToItself) {
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 a5 a6 | b0");
 }
 
-TEST_F(Backlogs, ACopyThatCatchesUpFromItsInitSegmentDoesNotPutOffTheEnd) {
+TEST_P(Backlogs, ACopyThatCatchesUpFromItsInitSegmentDoesNotPutOffTheEnd) {
   EXPECT_EQ(push_together({with_init('a', "x", 0), with_init('a', "x", 1), with_init('a', "x", 2)}, 0, 5),
             std::set{200});
   wait(100ms);
@@ -152,7 +153,7 @@ TEST_F(Backlogs, ACopyThatCatchesUpFromItsInitSegmentDoesNotPutOffTheEnd) {
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 | b0 b1");
 }
 
-TEST_F(Backlogs, RunsThatComeAtOnceToAnotherOriginAreNoDivergedCopy) {
+TEST_P(Backlogs, RunsThatComeAtOnceToAnotherOriginAreNoDivergedCopy) {
   broadcast({lo('a')}, 0, 2);
   broadcast({lo('b')}, 0, 1);
   wait(4200ms);
@@ -161,7 +162,7 @@ TEST_F(Backlogs, RunsThatComeAtOnceToAnotherOriginAreNoDivergedCopy) {
   EXPECT_EQ(listed(0), "a0 a1 | b0 | c0 | d0");
 }
 
-TEST_F(Backlogs, ASegmentThatOnlyALaggingCopyHadIsNoRestart) {
+TEST_P(Backlogs, ASegmentThatOnlyALaggingCopyHadIsNoRestart) {
   EXPECT_EQ(push_together({lo('a'), lo('a').at(1)}, 0, 3), std::set{200});
   wait(2s);
   EXPECT_EQ(push_together({lo('b'), lo('b').at(1)}, 1, 3), std::set{202});
@@ -174,7 +175,7 @@ TEST_F(Backlogs, ASegmentThatOnlyALaggingCopyHadIsNoRestart) {
   EXPECT_EQ(listed(0), "a0 a1 a2 | b1 b2 b3");
 }
 
-TEST_F(Backlogs, TwoOriginsOutvoteADeadOneAboutARestart) {
+TEST_P(Backlogs, TwoOriginsOutvoteADeadOneAboutARestart) {
   broadcast({lo('a'), lo('a').at(1), lo('a').at(2)}, 0, 4);
   wait(2s);
   lo('b').start_push(0);
@@ -182,6 +183,8 @@ TEST_F(Backlogs, TwoOriginsOutvoteADeadOneAboutARestart) {
   wait(100ms);
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 | b0");
 }
+
+INSTANTIATE_TEST_SUITE_P(, Backlogs, both_forms(), form_name);
 
 }  // namespace
 }  // namespace tidewave::ingest

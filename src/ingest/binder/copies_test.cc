@@ -2,32 +2,34 @@
 #include <gtest/gtest.h>
 
 #include "support/ingest_rig.h"
+#include "support/known_issue.h"
+#include "support/url_forms.h"
 #include "timeline/gaps.h"
 
 namespace tidewave::ingest {
 namespace {
 
-class Copies : public testing::Test, public Rig {
+class Copies : public InBothForms {
  protected:
   const Encoder a{.rig = this, .content = "a"};
   const Encoder b = a.holding("b").as("@main.2");
   const Encoder odd = a.holding("b");  // Under the same number.
 };
 
-TEST_F(Copies, ASegmentIsPublishedWhenItsPlaylistIsAcknowledged) {
+TEST_P(Copies, ASegmentIsPublishedWhenItsPlaylistIsAcknowledged) {
   EXPECT_EQ(a.upload(0), 200);
   EXPECT_FALSE(has_event());
   EXPECT_EQ(a.list(0), 200);
   EXPECT_EQ(listed(0), "a0");
 }
 
-TEST_F(Copies, APlaylistWaitsForItsSegmentThatIsStillBeingStored) {
+TEST_P(Copies, APlaylistWaitsForItsSegmentThatIsStillBeingStored) {
   publisher.store_time = 1s;
   EXPECT_EQ(await(a.start_push(0)).status, 200);
   EXPECT_EQ(listed(0), "a0");
 }
 
-TEST_F(Copies, ASegmentAndItsPlaylistMeetInEitherOrderAcrossOriginsAndPowerCuts) {
+TEST_P(Copies, ASegmentAndItsPlaylistMeetInEitherOrderAcrossOriginsAndPowerCuts) {
   const auto cut_power = [&] {
     publisher.reload();
     for (OriginIndex origin = 0; origin < kOrigins; ++origin) restart_origin(origin);
@@ -41,12 +43,12 @@ TEST_F(Copies, ASegmentAndItsPlaylistMeetInEitherOrderAcrossOriginsAndPowerCuts)
   EXPECT_EQ(listed(0), "a0 a1");
 }
 
-TEST_F(Copies, AStreamMovesBetweenOrigins) {
+TEST_P(Copies, AStreamMovesBetweenOrigins) {
   for (int number = 0; number < 6; ++number) EXPECT_TRUE(broadcast({a.at(number % 3)}, number, number + 1));
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 a5");
 }
 
-TEST_F(Copies, ACopyThatLagsAddsNothingEvenAfterTheEnd) {
+TEST_P(Copies, ACopyThatLagsAddsNothingEvenAfterTheEnd) {
   broadcast({a, a.at(1)}, 0, 4);
   a.end(3);
   EXPECT_TRUE(broadcast({a.at(2)}, 0, 4));
@@ -57,13 +59,13 @@ TEST_F(Copies, ACopyThatLagsAddsNothingEvenAfterTheEnd) {
   EXPECT_EQ(state().channel(channel)->events.size(), 1);
 }
 
-TEST_F(Copies, ACopyThatLagsTakesOverWithNoBreakWhenItPassesTheLeader) {
+TEST_P(Copies, ACopyThatLagsTakesOverWithNoBreakWhenItPassesTheLeader) {
   broadcast({a}, 0, 4);
   EXPECT_TRUE(broadcast({a.at(1)}, 0, 6));
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 a5");
 }
 
-TEST_F(Copies, UploadsSentOnceMoreAreANoOp) {
+TEST_P(Copies, UploadsSentOnceMoreAreANoOp) {
   broadcast({a}, 0, 4);
   wait(20s);
   for (int number = 0; number < 4; ++number) EXPECT_EQ(a.push(number), 200);
@@ -71,7 +73,7 @@ TEST_F(Copies, UploadsSentOnceMoreAreANoOp) {
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4");
 }
 
-TEST_F(Copies, FactsThatComeAgainLaterAreANoOp) {
+TEST_P(Copies, FactsThatComeAgainLaterAreANoOp) {
   broadcast({a}, 0, 4);
   broadcast({b}, 0, 2);
   const std::vector<Fact> old = publisher.facts;
@@ -81,7 +83,7 @@ TEST_F(Copies, FactsThatComeAgainLaterAreANoOp) {
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 | b0 b1 b2 b3 b4 b5 b6 b7");
 }
 
-TEST_F(Copies, FactsThatComeAgainAfterASilenceAreANoOp) {
+TEST_P(Copies, FactsThatComeAgainAfterASilenceAreANoOp) {
   broadcast({a}, 0, 4);
   broadcast({b}, 0, 2);
   wait(10s);
@@ -92,7 +94,7 @@ TEST_F(Copies, FactsThatComeAgainAfterASilenceAreANoOp) {
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 | b0 b1 b2");
 }
 
-TEST_F(Copies, ARestartWithOldNamesGoesOnAfterADiscontinuity) {
+TEST_P(Copies, ARestartWithOldNamesGoesOnAfterADiscontinuity) {
   broadcast({a}, 0, 1);
   EXPECT_EQ(b.push(0), 200);
   broadcast({b}, 1, 5);
@@ -100,7 +102,7 @@ TEST_F(Copies, ARestartWithOldNamesGoesOnAfterADiscontinuity) {
   EXPECT_EQ(listed(0), "a0 | b0 b1 b2 b3 b4 | c0");
 }
 
-TEST_F(Copies, ARestartWhosePlaylistsOvertakeTheirSegmentsListsOnlyNewBytes) {
+TEST_P(Copies, ARestartWhosePlaylistsOvertakeTheirSegmentsListsOnlyNewBytes) {
   broadcast({a}, 0, 2);
   a.upload(2);
   for (int number = 0; number < 4; ++number) {
@@ -113,7 +115,7 @@ TEST_F(Copies, ARestartWhosePlaylistsOvertakeTheirSegmentsListsOnlyNewBytes) {
   EXPECT_EQ(listed(0), "a0 a1 | b0 b1 b2 b3");
 }
 
-TEST_F(Copies, APlaylistThatMayMeanAnEarlierRunsUnpublishedBytesIsRefused) {
+TEST_P(Copies, APlaylistThatMayMeanAnEarlierRunsUnpublishedBytesIsRefused) {
   broadcast({a}, 0, 2);
   a.upload(2);
   broadcast({b}, 0, 2);
@@ -126,7 +128,7 @@ TEST_F(Copies, APlaylistThatMayMeanAnEarlierRunsUnpublishedBytesIsRefused) {
   EXPECT_EQ(listed(0), "a0 a1 | b0 b1 b2 b3");
 }
 
-TEST_F(Copies, ARefusedSegmentThatComesAgainIsNoReasonToRefuseTheNextRun) {
+TEST_P(Copies, ARefusedSegmentThatComesAgainIsNoReasonToRefuseTheNextRun) {
   broadcast({a}, 0, 2);
   a.upload(2);
   broadcast({b}, 0, 2);
@@ -143,7 +145,7 @@ TEST_F(Copies, ARefusedSegmentThatComesAgainIsNoReasonToRefuseTheNextRun) {
   EXPECT_EQ(listed(0), "a0 a1 | b0 b1 | c0 c1 c2");
 }
 
-TEST_F(Copies, AnEarlierRunsUnlistedSegmentIsNoReasonToRefuseOnceItsNameIsFirst) {
+TEST_P(Copies, AnEarlierRunsUnlistedSegmentIsNoReasonToRefuseOnceItsNameIsFirst) {
   Encoder restarted = b;
   restarted.window = 3;
   broadcast({a}, 0, 2);
@@ -155,7 +157,7 @@ TEST_F(Copies, AnEarlierRunsUnlistedSegmentIsNoReasonToRefuseOnceItsNameIsFirst)
   EXPECT_EQ(listed(0), "a0 a1 | b0 b1 b2 b3 b4 b5");
 }
 
-TEST_F(Copies, AnUnlistedSegmentFromJustBeforeARestartFillsNoPlaceInIt) {
+TEST_P(Copies, AnUnlistedSegmentFromJustBeforeARestartFillsNoPlaceInIt) {
   broadcast({a}, 0, 2);
   a.upload(2);
   for (int number = 0; number < 2; ++number) EXPECT_EQ(b.push(number), 200);
@@ -165,7 +167,7 @@ TEST_F(Copies, AnUnlistedSegmentFromJustBeforeARestartFillsNoPlaceInIt) {
   EXPECT_EQ(listed(0), "a0 a1 | b0 b1 b2 b3");
 }
 
-TEST_F(Copies, ARestartWithNewNamesKeepsSegmentsThatAreStoredOutOfOrder) {
+TEST_P(Copies, ARestartWithNewNamesKeepsSegmentsThatAreStoredOutOfOrder) {
   broadcast({a}, 0, 3);
   wait(5s);
   Encoder later = b;
@@ -176,14 +178,14 @@ TEST_F(Copies, ARestartWithNewNamesKeepsSegmentsThatAreStoredOutOfOrder) {
   EXPECT_EQ(listed(0), "a0 a1 a2 | b100 b101");
 }
 
-TEST_F(Copies, ARestartOnTheSameInputKeepsTheSegmentThatWasNeverListed) {
+TEST_P(Copies, ARestartOnTheSameInputKeepsTheSegmentThatWasNeverListed) {
   broadcast({a}, 0, 3);
   a.upload(3);
   EXPECT_TRUE(broadcast({a.restarted("a")}, 0, 5));
   EXPECT_EQ(listed(0), "a0 a1 a2 | a0 a1 a2 a3 a4");
 }
 
-TEST_F(Copies, ARestartOnTheSameInputMayRunFasterThanRealTime) {
+TEST_P(Copies, ARestartOnTheSameInputMayRunFasterThanRealTime) {
   broadcast({a}, 0, 3);
   a.end(2);
   wait(1s);
@@ -192,7 +194,7 @@ TEST_F(Copies, ARestartOnTheSameInputMayRunFasterThanRealTime) {
   EXPECT_EQ(listed(0), "a0 a1 a2 | a0 a1 a2 a3 a4");
 }
 
-TEST_F(Copies, APlaylistThatOvertakesItsSegmentIsNotHeldForADeadProcesssLastFile) {
+TEST_P(Copies, APlaylistThatOvertakesItsSegmentIsNotHeldForADeadProcesssLastFile) {
   broadcast({a}, 0, 1);
   wait(2s);
   a.upload(1);
@@ -206,7 +208,7 @@ TEST_F(Copies, APlaylistThatOvertakesItsSegmentIsNotHeldForADeadProcesssLastFile
   EXPECT_EQ(listed(0), "a0 | b0 b1");
 }
 
-TEST_F(Copies, ARestartsFirstSegmentMayBeSlowToUpload) {
+TEST_P(Copies, ARestartsFirstSegmentMayBeSlowToUpload) {
   broadcast({a}, 0, 3);
   wait(2500ms);
   b.upload(0);
@@ -215,7 +217,7 @@ TEST_F(Copies, ARestartsFirstSegmentMayBeSlowToUpload) {
   EXPECT_EQ(listed(0), "a0 a1 a2 | b0");
 }
 
-TEST_F(Copies, ARestartMayGoToAnotherOrigin) {
+TEST_P(Copies, ARestartMayGoToAnotherOrigin) {
   broadcast({a}, 0, 5);
   wait(2200ms);
   EXPECT_EQ(b.at(1).push(0), 200);
@@ -224,7 +226,7 @@ TEST_F(Copies, ARestartMayGoToAnotherOrigin) {
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 | b0 b1 b2");
 }
 
-TEST_F(Copies, ARestartMayGoToAnotherOriginAtOnce) {
+TEST_P(Copies, ARestartMayGoToAnotherOriginAtOnce) {
   broadcast({a}, 0, 5);
   const auto first = b.at(1).start_push(0);
   wait(2s);
@@ -235,7 +237,7 @@ TEST_F(Copies, ARestartMayGoToAnotherOriginAtOnce) {
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 | b0 b1 b2");
 }
 
-TEST_F(Copies, ARestartMaySendSegmentsAndPlaylistsToDifferentOrigins) {
+TEST_P(Copies, ARestartMaySendSegmentsAndPlaylistsToDifferentOrigins) {
   broadcast({a}, 0, 4);
   for (int number = 0; number < 3; ++number) {
     b.at(1).upload(number);
@@ -244,7 +246,7 @@ TEST_F(Copies, ARestartMaySendSegmentsAndPlaylistsToDifferentOrigins) {
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 | b0 b1 b2");
 }
 
-TEST_F(Copies, ARestartThatReachesAllOriginsIsOneRestart) {
+TEST_P(Copies, ARestartThatReachesAllOriginsIsOneRestart) {
   broadcast({a, a.at(1), a.at(2)}, 0, 4);
   b.start_push(0);
   b.at(1).start_push(0);
@@ -253,7 +255,7 @@ TEST_F(Copies, ARestartThatReachesAllOriginsIsOneRestart) {
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 | b0 b1 b2");
 }
 
-TEST_F(Copies, ARestartWithNewNamesOrHigherNumbersIsARestart) {
+TEST_P(Copies, ARestartWithNewNamesOrHigherNumbersIsARestart) {
   broadcast({a}, 0, 3);
   Encoder epoch = b;
   epoch.first = 1'799'098'243;
@@ -261,10 +263,15 @@ TEST_F(Copies, ARestartWithNewNamesOrHigherNumbersIsARestart) {
   start_number = 3;
   put("20270104T213037.ts", "dated");
   EXPECT_EQ(put(a.path(), "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXTINF:2,\n20270104T213037.ts\n"), 200);
-  EXPECT_EQ(listed(0), "a0 a1 a2 | b1799098243 | dated");
+  if (is_appliance()) {
+    EXPECT_KNOWN_ISSUE("gapless-restart-unseen", listed(0), /*wanted=*/"a0 a1 a2 | b1799098243 | dated",
+                       /*today=*/"a0 a1 a2 b1799098243 | dated");
+  } else {
+    EXPECT_EQ(listed(0), "a0 a1 a2 | b1799098243 | dated");
+  }
 }
 
-TEST_F(Copies, AJumpWaitsForItsSegmentAndForTheOtherCopies) {
+TEST_P(Copies, AJumpWaitsForItsSegmentAndForTheOtherCopies) {
   broadcast({a, a.at(1)}, 0, 3);
   Encoder later = b;
   later.first = 500;
@@ -273,10 +280,15 @@ TEST_F(Copies, AJumpWaitsForItsSegmentAndForTheOtherCopies) {
   EXPECT_LT(world.elapsed() - sent, 100ms);
   later.upload(500);
   wait(3s);
-  EXPECT_EQ(listed(0), "a0 a1 a2 | b500");
+  if (is_appliance()) {
+    EXPECT_KNOWN_ISSUE("gapless-restart-unseen", listed(0), /*wanted=*/"a0 a1 a2 | b500",
+                       /*today=*/"a0 a1 a2 b500");
+  } else {
+    EXPECT_EQ(listed(0), "a0 a1 a2 | b500");
+  }
 }
 
-TEST_F(Copies, ARestartDoesNotWaitForADeadOrigin) {
+TEST_P(Copies, ARestartDoesNotWaitForADeadOrigin) {
   broadcast({a, a.at(1), a.at(2)}, 0, 4);
   wait(2s);
   b.start_push(0);
@@ -287,7 +299,7 @@ TEST_F(Copies, ARestartDoesNotWaitForADeadOrigin) {
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 | b0");
 }
 
-TEST_F(Copies, AnOriginThatWakesWithTheStreamFromBeforeARestartAddsNothing) {
+TEST_P(Copies, AnOriginThatWakesWithTheStreamFromBeforeARestartAddsNothing) {
   broadcast({a, a.at(1)}, 0, 2);
   broadcast({a}, 2, 8);
   broadcast({b}, 0, 3);
@@ -302,7 +314,7 @@ TEST_F(Copies, AnOriginThatWakesWithTheStreamFromBeforeARestartAddsNothing) {
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 a5 a6 a7 | b0 b1 b2 b3 b4");
 }
 
-TEST_F(Copies, RequestsThatWereStuckInTheNetworkDuringARestartAddNothing) {
+TEST_P(Copies, RequestsThatWereStuckInTheNetworkDuringARestartAddNothing) {
   broadcast({a}, 0, 8);
   wait(2s);
   broadcast({b.at(1)}, 0, 3);
@@ -314,7 +326,7 @@ TEST_F(Copies, RequestsThatWereStuckInTheNetworkDuringARestartAddNothing) {
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 a5 a6 a7 | b0 b1 b2 b3 b4");
 }
 
-TEST_F(Copies, AnOldRetryIsNotTakenForTheFirstSegmentOfARestart) {
+TEST_P(Copies, AnOldRetryIsNotTakenForTheFirstSegmentOfARestart) {
   Encoder dated = a;
   dated.tags[0] = "#EXT-X-PROGRAM-DATE-TIME:2027-01-04T21:30:00Z";
   broadcast({dated}, 0, 2);
@@ -328,7 +340,7 @@ TEST_F(Copies, AnOldRetryIsNotTakenForTheFirstSegmentOfARestart) {
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 a5 | b0");
 }
 
-TEST_F(Copies, ACopyThatDivergesIsRefusedEvenWhenItIsFirst) {
+TEST_P(Copies, ACopyThatDivergesIsRefusedEvenWhenItIsFirst) {
   broadcast({a, a.at(1), a.at(2)}, 0, 2);
   broadcast({a, a.at(2)}, 2, 3);
   EXPECT_EQ(odd.at(1).push(2), 409);
@@ -341,7 +353,7 @@ TEST_F(Copies, ACopyThatDivergesIsRefusedEvenWhenItIsFirst) {
   EXPECT_EQ(metrics.total("tidewave_origin_uploads_refused_total"), 4);
 }
 
-TEST_F(Copies, ACopyThatBeginsAgainBesideAGoodOneIsNoRestart) {
+TEST_P(Copies, ACopyThatBeginsAgainBesideAGoodOneIsNoRestart) {
   broadcast({a, a.at(1)}, 0, 4);
   for (int number = 4; number < 9; ++number) {
     const auto reply = odd.at(1).start_push(number - 4);
@@ -351,7 +363,7 @@ TEST_F(Copies, ACopyThatBeginsAgainBesideAGoodOneIsNoRestart) {
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 a5 a6 a7 a8");
 }
 
-TEST_F(Copies, ACopyThatDivergedAndLagsDoesNotUndoTheEnd) {
+TEST_P(Copies, ACopyThatDivergedAndLagsDoesNotUndoTheEnd) {
   broadcast({a, a.at(2), a.at(1)}, 0, 1);
   broadcast({a, a.at(2), odd.at(1)}, 1, 4);
   broadcast({a}, 4, 6);
@@ -362,7 +374,7 @@ TEST_F(Copies, ACopyThatDivergedAndLagsDoesNotUndoTheEnd) {
 }
 
 // These requests hide their age, as they would behind a proxy that is not declared.
-TEST_F(Copies, OldRequestsThatPassForNewOnesDuringARestartAddNothing) {
+TEST_P(Copies, OldRequestsThatPassForNewOnesDuringARestartAddNothing) {
   broadcast({a}, 0, 8);
   broadcast({b.at(1)}, 0, 2);
   a.upload(2);
@@ -375,7 +387,7 @@ TEST_F(Copies, OldRequestsThatPassForNewOnesDuringARestartAddNothing) {
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 a5 a6 a7 | b0 b1 b2 b3 b4");
 }
 
-TEST_F(Copies, AnEndIsHeldForThreeSeconds) {
+TEST_P(Copies, AnEndIsHeldForThreeSeconds) {
   broadcast({a}, 0, 2);
   a.end(1);
   wait(2900ms);
@@ -384,7 +396,7 @@ TEST_F(Copies, AnEndIsHeldForThreeSeconds) {
   EXPECT_TRUE(event().ended);
 }
 
-TEST_F(Copies, AShortLastSegmentComesWithTheEndOrWithARestart) {
+TEST_P(Copies, AShortLastSegmentComesWithTheEndOrWithARestart) {
   const auto end_shortly = [&](const Encoder& encoder) {
     broadcast({encoder}, 0, 2);
     encoder.upload(2);
@@ -401,7 +413,7 @@ TEST_F(Copies, AShortLastSegmentComesWithTheEndOrWithARestart) {
   EXPECT_TRUE(event().ended);
 }
 
-TEST_F(Copies, AnEndIsDroppedIfUploadsResume) {
+TEST_P(Copies, AnEndIsDroppedIfUploadsResume) {
   for (const auto& [first, second] : {std::pair{"a", "b"}, {"c", "d"}}) {
     ++start_number;
     broadcast({a.holding(first)}, 0, 2);
@@ -417,7 +429,7 @@ TEST_F(Copies, AnEndIsDroppedIfUploadsResume) {
   EXPECT_FALSE(event().ended);
 }
 
-TEST_F(Copies, UploadsAfterTheEndBeginANewEventEvenWithTheSameBytes) {
+TEST_P(Copies, UploadsAfterTheEndBeginANewEventEvenWithTheSameBytes) {
   for (int round = 0; round < 2; ++round) {
     ++start_number;
     broadcast({a}, 0, 3);
@@ -431,6 +443,8 @@ TEST_F(Copies, UploadsAfterTheEndBeginANewEventEvenWithTheSameBytes) {
   EXPECT_EQ(listed(*events[1], 0), "a0 a1 a2");
   EXPECT_EQ(listed(0), "a3");
 }
+
+INSTANTIATE_TEST_SUITE_P(, Copies, both_forms(), form_name);
 
 }  // namespace
 }  // namespace tidewave::ingest

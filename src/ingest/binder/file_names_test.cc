@@ -5,16 +5,16 @@
 
 #include "support/ingest_rig.h"
 #include "support/known_issue.h"
+#include "support/url_forms.h"
 
 namespace tidewave::ingest {
 namespace {
 
 using testing::EndsWith;
 
-// The parameter is the URL's label.
-class FileNames : public testing::TestWithParam<std::string>, public Rig {
+class FileNames : public InBothForms {
  protected:
-  void upload(const std::string& path, const std::string& content) { put(path, content, origin, GetParam()); }
+  void upload(const std::string& path, const std::string& content) { put(path, content, origin); }
   void pace() { wait(2s - world.elapsed() % 2s); }
 
   // Adds an entry to the playlist, and sends that.
@@ -33,7 +33,7 @@ class FileNames : public testing::TestWithParam<std::string>, public Rig {
                                                          all[at].second ? "#EXT-X-DISCONTINUITY\n" : "",
                                                          at == gap ? "#EXT-X-GAP\n" : "");
                                     }};
-    return is_lost ? nullptr : last_reply = start_put(playlist, text.text(), 0, GetParam());
+    return is_lost ? nullptr : last_reply = start_put(playlist, text.text());
   }
   int list(const std::string& playlist, const std::string& path, bool breaks = false) {
     return await(start_list(playlist, path, breaks)).status;
@@ -379,9 +379,9 @@ TEST_P(FileNames, ARingIsNoCopyThatDiffersAndNoSecondEncoder) {
       if (number >= 14) origins.erase(origins.begin());
       if (!has_copies) origins.resize(1);
       pace();
-      for (const OriginIndex each : origins) put(name(number), std::to_string(number), each, GetParam());
+      for (const OriginIndex each : origins) put(name(number), std::to_string(number), each);
       for (const OriginIndex each : origins) {
-        const http::Response reply = await(start_put("v.m3u8", text.text(), each, GetParam()));
+        const http::Response reply = await(start_put("v.m3u8", text.text(), each));
         EXPECT_THAT(reply.body.view(), testing::HasSubstr(number < 8 ? "" : "clause 4"));
         EXPECT_EQ(reply.status, number < 8 ? 200 : 409) << channel << ' ' << number;
       }
@@ -409,8 +409,8 @@ TEST_P(NamedFiles, MayBeUploadedAhead) {
   EXPECT_EQ(" " + listed(0), expected);
 }
 
-INSTANTIATE_TEST_SUITE_P(, NamedFiles, testing::Values("@main.1"));
-INSTANTIATE_TEST_SUITE_P(, FileNames, testing::Values("@main.1"));
+INSTANTIATE_TEST_SUITE_P(, NamedFiles, both_forms(), form_name);
+INSTANTIATE_TEST_SUITE_P(, FileNames, both_forms(), form_name);
 
 }  // namespace
 }  // namespace tidewave::ingest

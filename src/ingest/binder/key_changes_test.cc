@@ -1,24 +1,27 @@
-// Keys and init segments that are replaced under their name. That closes the run.
+// Keys and init segments that are replaced. Under one name that closes the run. Under new names it costs
+// nothing.
 #include <gmock/gmock.h>
 
 #include "base/text.h"
 #include "support/encrypted.h"
 #include "support/ingest_rig.h"
 #include "support/known_issue.h"
+#include "support/url_forms.h"
 
 namespace tidewave::ingest {
 namespace {
 
-// The parameter is the URL's label.
-class KeyChanges : public testing::TestWithParam<std::string>, public Rig {
+class KeyChanges : public InBothForms {
  protected:
+  static constexpr int kMostSegments = 100;
+
   static std::string key(int number) { return fmt::format("{:16}", fmt::format("k{}", number)); }
-  void put_key(int number, OriginIndex origin = 0) { put("k.key", key(number), origin, GetParam()); }
+  void put_key(int number, OriginIndex origin = 0) { put("k.key", key(number), origin); }
 
   // Such as "v0:k0 v1:k1".
   std::string pairs() const {
     std::map<Digest, int> numbers;
-    for (int number = 0; number < 100; ++number) numbers[Digest::of(encoder.body(number))] = number;
+    for (int number = 0; number < kMostSegments; ++number) numbers[Digest::of(encoder.body(number))] = number;
     std::vector<std::string> all;
     for (Number number = 0; number < event().tracks[0]->next; ++number) {
       const timeline::Slot& slot = event().tracks[0]->at(number);
@@ -42,11 +45,10 @@ class KeyChanges : public testing::TestWithParam<std::string>, public Rig {
   }
 
   std::function<int(int)> key_of = [](int) { return 0; };
-  const Encoder encoder{
-      .rig = this,
-      .head = "#EXT-X-KEY:METHOD=AES-128,URI=\"k.key\"\n",
-      .label = GetParam(),
-      .bytes_of = [this](int number) { return sealed(fmt::format("{:188}", number), key(key_of(number))); }};
+  Encoder encoder{
+      .rig = this, .head = "#EXT-X-KEY:METHOD=AES-128,URI=\"k.key\"\n", .bytes_of = [this](int number) {
+        return sealed(fmt::format("{:188}", number), key(key_of(number)));
+      }};
 };
 
 TEST_P(KeyChanges, ASegmentThatOneCopyLostIsNotGivenThatCopysNextKey) {
@@ -70,12 +72,13 @@ TEST_P(KeyChanges, ASegmentWhoseKeyHasReachedNoOriginIsRefused) {
 }
 
 TEST_P(KeyChanges, AFirstSegmentThatItsKeyDoesNotOpenIsRefusedForThatReason) {
-  put("k.key", "0123456789abcdef", 0, GetParam());
+  put("k.key", "0123456789abcdef");
   wait(2s);
-  put(encoder.segment_path(0), sealed(std::string(188, 'G'), "another key, too"), 0, GetParam());
-  const http::Response response = await(start_put(encoder.path(), encoder.playlist(0), 0, GetParam()));
+  put(encoder.segment_path(0), sealed(std::string(188, 'G'), "another key, too"));
+  const http::Response response = await(start_put(encoder.path(), encoder.playlist(0)));
   EXPECT_EQ(response.status, 412);
-  EXPECT_THAT(std::string(response.body.view()), testing::HasSubstr("v0.ts is opened by no upload of k.key"));
+  EXPECT_THAT(std::string(response.body.view()),
+              testing::ContainsRegex("v0.ts is opened by no upload of ([0-9]+_)?k.key"));
   EXPECT_FALSE(has_event());
 }
 
@@ -105,14 +108,20 @@ TEST_P(KeyChanges, AReplacementClosesTheRun) {
     wait(2s);
     const http::Response reply = await(other.start_push(2));
     EXPECT_EQ(reply.status, 409);
-    const auto says_why = testing::AllOf(testing::HasSubstr("k.key has had two contents"),
-                                         testing::HasSubstr("clause 4"), testing::HasSubstr("tidewave push"));
+    if (is_appliance()) {
+      EXPECT_KNOWN_ISSUE("appliance-gets-wrong-advice", std::string(reply.body.view()),
+                         /*wanted=*/testing::HasSubstr("tidewave push"),
+                         /*today=*/testing::HasSubstr("a source name of its own"));
+    }
+    const auto says_why =
+        testing::AllOf(testing::HasSubstr("k.key has had two contents"), testing::HasSubstr("clause 4"),
+                       testing::HasSubstr(is_appliance() ? "restart the encoder" : "tidewave push"));
     EXPECT_THAT(reply.body.view(), says_why);
     NodeStatus status;
     gateways[0]->add_problems(status);
     EXPECT_THAT(status.problems, testing::Contains(testing::Field(&Problem::text, says_why)));
 
-    put("next.key", key(1), 0, GetParam());
+    put("next.key", key(1));
     other.head = tag + "\"next.key\"\n";
     broadcast({other}, 3, 5);
     EXPECT_EQ(pairs(), "v0:k0 v1:k0");
@@ -128,7 +137,174 @@ TEST_P(KeyChanges, ASegmentIsNotGivenAnInitSegmentWhoseReplacementReachedNoOrigi
   EXPECT_KNOWN_ISSUE("replacement-never-came", pairs(), /*wanted=*/expected(2, 2), /*today=*/expected(3, 3));
 }
 
-INSTANTIATE_TEST_SUITE_P(, KeyChanges, testing::Values("@main.1"));
+// Each key has a name of its own.
+class NewKeys : public KeyChanges {
+ protected:
+  NewKeys() { new_key_every(kMostSegments); }
+
+  void put_new_key(int number, OriginIndex origin = 0) {
+    put(fmt::format("k{}.key", number), key(number), origin);
+  }
+
+  void new_key_every(int segments) {
+    change_key_every(segments);
+    name_keys();
+  }
+  void use_keys(const std::vector<int>& keys) {
+    key_of = [keys](int number) { return keys[number % keys.size()]; };
+    name_keys();
+  }
+  void name_keys() {
+    encoder.head.clear();
+    for (int number = 0; number < kMostSegments; ++number)
+      encoder.tags[number] = fmt::format("#EXT-X-KEY:METHOD=AES-128,URI=\"k{}.key\"", key_of(number));
+  }
+
+  void step(OriginIndex origin, int number, int key_life) {
+    if (number % key_life == 0) put_new_key(number / key_life, origin);
+    encoder.at(origin).push(number);
+  }
+};
+
+TEST_P(NewKeys, TheNextKeyMayFollowThePlaylistAtOnce) {
+  new_key_every(1);
+  put_new_key(0);
+  for (int number = 0; number < 6; ++number) {
+    wait(2s);
+    publisher.store_time = 100ms;
+    const auto reply = encoder.start_push(number);
+    publisher.store_time = 1ms;
+    wait(number % 2 * 10ms);
+    put_new_key(number + 1);
+    EXPECT_EQ(await(reply).status, 200);
+  }
+  EXPECT_EQ(pairs(), expected(6, 1));
+}
+
+TEST_P(NewKeys, ACopyThatLagsBringsNoOldKeyBack) {
+  for (const auto& [lag, key_life] : {std::pair{4, 3}, {61, 2}}) {
+    channel = fmt::format("lag{}", lag);
+    new_key_every(key_life);
+    for (int number = 0; number < 100; ++number) {
+      wait(1s);
+      if (number >= lag) step(1, number - lag, key_life);
+      wait(1s);
+      step(0, number, key_life);
+    }
+    EXPECT_EQ(pairs(), expected(100, key_life));
+  }
+}
+
+TEST_P(NewKeys, AKeyThatOneCopyLostIsTakenFromAnother) {
+  new_key_every(2);
+  for (int number = 0; number < 6; ++number) {
+    wait(2s);
+    if (number % 2 == 0) put_new_key(number / 2, 1);
+    if (number == 0) put_new_key(0, 0);
+    for (const OriginIndex origin : {0, 1}) encoder.at(origin).push(number);
+  }
+  EXPECT_EQ(pairs(), expected(6, 2));
+}
+
+TEST_P(NewKeys, APackagerThatRoamsMayGoBackToAnEarlierKey) {
+  use_keys({0, 0, 0, 1, 0, 2, 1});
+  int number = 0;
+  for (const int key : {0, 0, 0, 1, 0, 2, 1}) {
+    wait(2s);
+    put_new_key(key, (number + 1) % 3);
+    EXPECT_EQ(encoder.at(number % 3).push(number), 200);
+    ++number;
+  }
+  EXPECT_EQ(pairs(), "v0:k0 v1:k0 v2:k0 v3:k1 v4:k0 v5:k2 v6:k1");
+}
+
+TEST_P(NewKeys, ASegmentHasItsOwnKeyThoughItsPlaylistWasLostAndTheKeyChanged) {
+  new_key_every(3);
+  put_new_key(0);
+  broadcast({encoder}, 0, 2);
+  wait(2s);
+  encoder.upload(2);
+  wait(200ms);
+  put_new_key(1);
+  wait(1800ms);
+  EXPECT_EQ(encoder.push(3), 200);
+  EXPECT_EQ(pairs(), "v0:k0 v1:k0 v2:k0 v3:k1");
+}
+
+TEST_P(NewKeys, ALostPlaylistCostsNothingWhileTheKeyStays) {
+  new_key_every(2);
+  put_new_key(0);
+  broadcast({encoder}, 0, 2);
+  put_new_key(1);
+  wait(2s);
+  encoder.upload(2);
+  EXPECT_TRUE(broadcast({encoder}, 3, 4));
+  EXPECT_EQ(pairs(), expected(4, 2));
+}
+
+TEST_P(NewKeys, ARoamersKeyMayGoToAnOriginThatHasHadNoPlaylist) {
+  new_key_every(2);
+  put_new_key(0);
+  broadcast({encoder}, 0, 2);
+  wait(2s);
+  put_new_key(1, 2);
+  encoder.at(1).upload(2);
+  EXPECT_EQ(encoder.list(2), 200);
+  EXPECT_EQ(pairs(), expected(3, 2));
+}
+
+TEST_P(NewKeys, AnOriginThatHasHadNoPlaylistBringsNoOlderUploadBack) {
+  use_keys({0, 1, 0});
+  int number = 0;
+  for (const auto& [key, origin] : {std::pair{0, 0}, {1, 1}, {0, 0}}) {
+    wait(2s);
+    put_new_key(key, origin);
+    encoder.at(origin).upload(number);
+    EXPECT_EQ(encoder.list(number++), 200);
+  }
+  EXPECT_EQ(pairs(), "v0:k0 v1:k1 v2:k0");
+}
+
+TEST_P(NewKeys, ACopyThatLagsDoesNotPutAKeyThatTheOtherLostAfterNewerOnes) {
+  new_key_every(2);
+  for (int number = 0; number < 12; ++number) {
+    wait(1s);
+    if (number >= 5) step(1, number - 5, 2);
+    wait(1s);
+    if (number % 2 == 0 && number != 2) put_new_key(number / 2);
+    encoder.push(number);
+  }
+  EXPECT_THAT(pairs(), testing::EndsWith("v4:k2 v5:k2 v6:k3 v7:k3 v8:k4 v9:k4 v10:k5 v11:k5"));
+}
+
+TEST_P(NewKeys, ASegmentThatOnlyALaggingCopyHasIsNotGivenTheNextKey) {
+  new_key_every(3);
+  for (int number = 0; number < 8; ++number) {
+    wait(1s);
+    if (number >= 2) step(1, number - 2, 3);
+    wait(1s);
+    if (number % 3 == 0) put_new_key(number / 3);
+    if (number != 2) encoder.start_push(number);
+  }
+  wait(5s);
+  EXPECT_THAT(pairs(), testing::Not(testing::HasSubstr("v2:k1")));
+  EXPECT_THAT(pairs(), testing::EndsWith("v3:k1 v4:k1 v5:k1 v6:k2 v7:k2"));
+}
+
+TEST_P(NewKeys, ASegmentHasItsOwnKeyThoughItsPlaylistWasLostAndTheKeyChangedAndChangedBack) {
+  put_new_key(0);
+  broadcast({encoder}, 0, 2);
+  wait(2s);
+  encoder.upload(2);
+  put_new_key(1);
+  wait(2s);
+  put_new_key(0);
+  EXPECT_EQ(encoder.push(3), 200);
+  EXPECT_EQ(pairs(), "v0:k0 v1:k0 v2:k0 v3:k0");
+}
+
+INSTANTIATE_TEST_SUITE_P(, NewKeys, both_forms(), form_name);
+INSTANTIATE_TEST_SUITE_P(, KeyChanges, both_forms(), form_name);
 
 }  // namespace
 }  // namespace tidewave::ingest

@@ -9,6 +9,7 @@
 #include "support/encrypted.h"
 #include "support/ingest_rig.h"
 #include "support/seeds.h"
+#include "support/url_forms.h"
 
 namespace tidewave::ingest {
 namespace {
@@ -29,8 +30,9 @@ struct Findings {
 
 class Rotation {
  public:
-  Rotation(std::uint64_t seed, Way way, bool has_one_name, bool is_lossy)
+  Rotation(std::uint64_t seed, Way way, bool has_one_name, bool is_lossy, UrlForm form = UrlForm::kNumbered)
       : roll_(seed, "rotation"), way_(way), has_one_name_(has_one_name) {
+    if (form == UrlForm::kAppliance) send_as_appliance(rig_);
     for (int number = 0, turn = 0, left = 1 + roll_.below(4); number < kSegments; ++number) {
       if (left-- == 0) std::tie(turn, left) = std::tuple(turn + 1, roll_.below(4));
       turns_.push_back(turn);
@@ -153,13 +155,13 @@ class Rotation {
   std::vector<std::shared_ptr<Rig::Reply>> replies_;
 };
 
-class Rotations : public testing::TestWithParam<std::tuple<Way, bool, bool>> {};
+class Rotations : public testing::TestWithParam<std::tuple<Way, bool, bool, UrlForm>> {};
 
 TEST_P(Rotations, ListEachSegmentWithItsOwnContentOrNotAtAll) {
-  const auto [way, has_one_name, is_lossy] = GetParam();
+  const auto [way, has_one_name, is_lossy, form] = GetParam();
   Findings all;
   for (const std::uint64_t seed : seeds(100)) {
-    Rotation rotation(seed, way, has_one_name, is_lossy);
+    Rotation rotation(seed, way, has_one_name, is_lossy, form);
     const Findings found = rotation.play();
     if (std::getenv("TIDEWAVE_TRACE") != nullptr) fmt::print("{}", rotation.story);
     EXPECT_EQ(found.wrong, 0) << "seed " << seed;
@@ -194,10 +196,13 @@ TEST(AddressesOfCopies, DoNotCountBeforeThePoolHasShown) {
 }
 
 TEST(AddressesOfCopies, DoNotCountInAPoolUnderNewNames) {
-  for (const Way way : {Way::kOneOrigin, Way::kCopies}) {
+  for (const auto& [way, form] : {std::pair{Way::kOneOrigin, UrlForm::kNumbered},
+                                  {Way::kCopies, UrlForm::kNumbered},
+                                  {Way::kOneOrigin, UrlForm::kAppliance},
+                                  {Way::kCopies, UrlForm::kAppliance}}) {
     Findings all;
     for (const std::uint64_t seed : seeds(60)) {
-      const Findings found = Rotation(seed, way, false, false).play(Addresses::kPool);
+      const Findings found = Rotation(seed, way, false, false, form).play(Addresses::kPool);
       EXPECT_EQ(found.wrong + found.twins, 0) << "seed " << seed;
       all.listable += found.listable;
       all.refused += found.refused;
@@ -255,12 +260,13 @@ TEST(RareRotations, AFirstSegmentOfAPackagerThatRoamsIsNotGivenAContentThatWasRe
 INSTANTIATE_TEST_SUITE_P(, Rotations,
                          testing::Combine(testing::Values(Way::kOneOrigin, Way::kCopies, Way::kRoaming,
                                                           Way::kFailingOver),
-                                          testing::Bool(), testing::Bool()),
+                                          testing::Bool(), testing::Bool(), both_forms()),
                          [](const auto& info) {
-                           return fmt::format("{}_{}_{}",
-                                              kWayNames.at(static_cast<int>(std::get<0>(info.param))),
-                                              std::get<1>(info.param) ? "one_name" : "new_names",
-                                              std::get<2>(info.param) ? "lossy" : "healthy");
+                           return fmt::format(
+                               "{}_{}_{}{}", kWayNames.at(static_cast<int>(std::get<0>(info.param))),
+                               std::get<1>(info.param) ? "one_name" : "new_names",
+                               std::get<2>(info.param) ? "lossy" : "healthy",
+                               std::get<3>(info.param) == UrlForm::kAppliance ? "_appliance" : "");
                          });
 
 }  // namespace

@@ -3,12 +3,13 @@
 
 #include "ingest/limits.h"
 #include "support/ingest_rig.h"
+#include "support/known_issue.h"
+#include "support/url_forms.h"
 
 namespace tidewave::ingest {
 namespace {
 
-// The parameter is the URL's label.
-class RefusedUploads : public testing::TestWithParam<std::string>, public Rig {
+class RefusedUploads : public InBothForms {
  protected:
   RefusedUploads() {
     put_init("old");
@@ -16,7 +17,7 @@ class RefusedUploads : public testing::TestWithParam<std::string>, public Rig {
   }
 
   void order(const std::string& name) { ASSERT_TRUE(command({name, {{"channel", channel}}})); }
-  int put_init(const std::string& content) { return put("init.mp4", content, 0, GetParam()); }
+  int put_init(const std::string& content) { return put("init.mp4", content); }
 
   // Of the segments from that one on.
   std::set<std::string> inits_from(int number) const {
@@ -30,7 +31,7 @@ class RefusedUploads : public testing::TestWithParam<std::string>, public Rig {
     return all;
   }
 
-  const Encoder encoder{.rig = this, .head = "#EXT-X-MAP:URI=\"init.mp4\"\n", .label = GetParam()};
+  const Encoder encoder{.rig = this, .head = "#EXT-X-MAP:URI=\"init.mp4\"\n"};
 };
 
 TEST_P(RefusedUploads, AnInitSegmentThatWasReplacedDuringATakeDownIsNotListedAfterIt) {
@@ -46,7 +47,12 @@ TEST_P(RefusedUploads, AnInitSegmentThatWasReplacedDuringATakeDownIsNotListedAft
   restarted.first = 8;
   EXPECT_EQ(put("init.mp4", "new", 0, restarted.label), 200);
   broadcast({restarted}, 8, 12);
-  EXPECT_THAT(inits_from(3), testing::ElementsAre("new"));
+  if (is_appliance()) {
+    EXPECT_KNOWN_ISSUE("gapless-restart-unseen", inits_from(3), /*wanted=*/testing::ElementsAre("new"),
+                       /*today=*/testing::IsEmpty());
+  } else {
+    EXPECT_THAT(inits_from(3), testing::ElementsAre("new"));
+  }
 }
 
 TEST_P(RefusedUploads, ThatIsNotForgottenInALongTakeDown) {
@@ -93,21 +99,23 @@ TEST_P(RefusedUploads, ASlateThatWasReplacedDuringATakeDownIsNotListedAfterIt) {
           .first = number - 2, .next = number + 1, .head = encoder.head, .file = file, .tags = [](int at) {
             return at % 4 == 3 || (at > 0 && at % 4 == 0) ? "#EXT-X-DISCONTINUITY\n" : "";
           }};
-      start_put("v.m3u8", playlist.text(), 0, GetParam());
+      start_put("v.m3u8", playlist.text());
     }
     wait(10ms);
   };
-  put("slate.ts", "old slate", 0, GetParam());
+  put("slate.ts", "old slate");
   play(3, 9);
   order("take-down");
-  EXPECT_EQ(put("slate.ts", "new slate", 0, GetParam()), 403);
+  EXPECT_EQ(put("slate.ts", "new slate"), 403);
   order("allow");
   play(9, 19);
   EXPECT_EQ(listed(0), "");
-  EXPECT_EQ(encoder.upload(19), 409);
+  // Only a playlist shows which start an appliance's file is of.
+  EXPECT_EQ(encoder.upload(19), is_appliance() ? 200 : 409);
+  EXPECT_EQ(encoder.list(19), 409);
 }
 
-INSTANTIATE_TEST_SUITE_P(, RefusedUploads, testing::Values("@main.1"));
+INSTANTIATE_TEST_SUITE_P(, RefusedUploads, both_forms(), form_name);
 
 }  // namespace
 }  // namespace tidewave::ingest

@@ -2,13 +2,15 @@
 #include <gmock/gmock.h>
 
 #include "support/ingest_rig.h"
+#include "support/known_issue.h"
+#include "support/url_forms.h"
 
 namespace tidewave::ingest {
 namespace {
 
 using testing::EndsWith;
 
-class Restarts : public testing::Test, public Rig {
+class Restarts : public InBothForms {
  protected:
   void SetUp() override {
     put("master.m3u8",
@@ -34,7 +36,7 @@ class Restarts : public testing::Test, public Rig {
   }
 };
 
-TEST_F(Restarts, ARenditionThatLostARestartsFirstSegmentJoinsTheOthers) {
+TEST_P(Restarts, ARenditionThatLostARestartsFirstSegmentJoinsTheOthers) {
   broadcast(both('a'), 0, 1);
   broadcast({lo('b')}, 0, 1);
   for (const int number : {1, 2}) {
@@ -46,7 +48,7 @@ TEST_F(Restarts, ARenditionThatLostARestartsFirstSegmentJoinsTheOthers) {
   EXPECT_EQ(listed(1), "A0 | b0 B1 B2");
 }
 
-TEST_F(Restarts, ARenditionThatMissedAWholeRunMayBeFirstInTheNext) {
+TEST_P(Restarts, ARenditionThatMissedAWholeRunMayBeFirstInTheNext) {
   broadcast(both('a'), 0, 2);
   broadcast({lo('b')}, 0, 1);
   wait(2s);
@@ -54,11 +56,21 @@ TEST_F(Restarts, ARenditionThatMissedAWholeRunMayBeFirstInTheNext) {
   wait(100ms);
   EXPECT_EQ(lo('c').push(0), 200);
   EXPECT_EQ(await(early).status, 200);
-  EXPECT_EQ(listed(0), "a0 a1 | b0 | c0");
-  EXPECT_EQ(listed(1), "A0 A1 | b0 | C0");
+  if (is_appliance()) {
+    EXPECT_KNOWN_ISSUE("gapless-restart-unseen", listed(0), /*wanted=*/"a0 a1 | b0 | c0",
+                       /*today=*/"a0 a1 | b0 C0 | c0");
+  } else {
+    EXPECT_EQ(listed(0), "a0 a1 | b0 | c0");
+  }
+  if (is_appliance()) {
+    EXPECT_KNOWN_ISSUE("gapless-restart-unseen", listed(1), /*wanted=*/"A0 A1 | b0 | C0",
+                       /*today=*/"A0 A1 | b0 C0");
+  } else {
+    EXPECT_EQ(listed(1), "A0 A1 | b0 | C0");
+  }
 }
 
-TEST_F(Restarts, ARenditionThatIsLateInARunOfOneSegmentStaysInIt) {
+TEST_P(Restarts, ARenditionThatIsLateInARunOfOneSegmentStaysInIt) {
   broadcast(both('a'), 0, 5);
   broadcast({lo('b')}, 0, 1);
   wait(1550ms);
@@ -74,7 +86,7 @@ TEST_F(Restarts, ARenditionThatIsLateInARunOfOneSegmentStaysInIt) {
   EXPECT_THAT(listed(1), EndsWith("A4 | B0 | C0"));
 }
 
-TEST_F(Restarts, ARenditionThatIsSentLateInARunOfOneSegmentStaysInIt) {
+TEST_P(Restarts, ARenditionThatIsSentLateInARunOfOneSegmentStaysInIt) {
   broadcast(both('a'), 0, 5);
   broadcast({lo('b')}, 0, 1);
   wait(1550ms);
@@ -84,7 +96,7 @@ TEST_F(Restarts, ARenditionThatIsSentLateInARunOfOneSegmentStaysInIt) {
   EXPECT_THAT(listed(1), EndsWith("A4 | B0 | C0"));
 }
 
-TEST_F(Restarts, ARestartDuringAnOutageIsNotTakenForTheRunBefore) {
+TEST_P(Restarts, ARestartDuringAnOutageIsNotTakenForTheRunBefore) {
   broadcast({lo('a')}, 0, 1);
   publisher.stand_still(9s);
   EXPECT_EQ(lo('b').list(0), 202);
@@ -94,7 +106,7 @@ TEST_F(Restarts, ARestartDuringAnOutageIsNotTakenForTheRunBefore) {
 }
 
 // The kernel sends it again after its process has died, and the close comes a round trip later.
-TEST_F(Restarts, APlaylistThatOutlivesItsProcessOnAnOpenConnectionBeginsNoRun) {
+TEST_P(Restarts, APlaylistThatOutlivesItsProcessOnAnOpenConnectionBeginsNoRun) {
   lo('a').upload(0);
   const auto connection = start_put("lo.m3u8", lo('a').playlist(0));
   wait(9s);
@@ -109,7 +121,7 @@ TEST_F(Restarts, APlaylistThatOutlivesItsProcessOnAnOpenConnectionBeginsNoRun) {
   EXPECT_EQ(publisher.ledger().notes().tables().runs.size(), 2);
 }
 
-TEST_F(Restarts, ARenditionThatIsFirstAfterAnOutageStaysInItsRun) {
+TEST_P(Restarts, ARenditionThatIsFirstAfterAnOutageStaysInItsRun) {
   broadcast(both('a'), 0, 1);
   broadcast({lo('a')}, 1, 2);
   publisher.stand_still(4500ms);
@@ -121,14 +133,14 @@ TEST_F(Restarts, ARenditionThatIsFirstAfterAnOutageStaysInItsRun) {
   EXPECT_EQ(listed(1), "A0 A1");
 }
 
-TEST_F(Restarts, APlaylistDoesNotGet200ForASegmentThatOnlyAnEarlierRunSent) {
+TEST_P(Restarts, APlaylistDoesNotGet200ForASegmentThatOnlyAnEarlierRunSent) {
   broadcast({lo('a')}, 0, 1);
   wait(2s);
   broadcast({lo('b')}, 1, 2);
   EXPECT_EQ(lo('b').list(1), 202);
 }
 
-TEST_F(Restarts, ARestartWhoseFirstPlaylistIsLostLosesNothing) {
+TEST_P(Restarts, ARestartWhoseFirstPlaylistIsLostLosesNothing) {
   broadcast({lo('a')}, 0, 5);
   wait(2s);
   lo('b').upload(0);
@@ -136,7 +148,7 @@ TEST_F(Restarts, ARestartWhoseFirstPlaylistIsLostLosesNothing) {
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 | b0 b1");
 }
 
-TEST_F(Restarts, APlaylistIsRefusedIfAnyNameThatItNewlyListsIsNotPublished) {
+TEST_P(Restarts, APlaylistIsRefusedIfAnyNameThatItNewlyListsIsNotPublished) {
   broadcast(both('a'), 0, 4);
   broadcast({lo('a')}, 4, 7);
   wait(1s);
@@ -147,7 +159,7 @@ TEST_F(Restarts, APlaylistIsRefusedIfAnyNameThatItNewlyListsIsNotPublished) {
   EXPECT_EQ(listed(1), "A0 A1 A2 A3 a4 a5 A6 A7");
 }
 
-TEST_F(Restarts, APlaylistThatComesAfterItsBytesWereReplacedGetsItsOwn) {
+TEST_P(Restarts, APlaylistThatComesAfterItsBytesWereReplacedGetsItsOwn) {
   broadcast({lo('a')}, 0, 3);
   wait(2s);
   lo('b').upload(0);
@@ -159,7 +171,7 @@ TEST_F(Restarts, APlaylistThatComesAfterItsBytesWereReplacedGetsItsOwn) {
   EXPECT_EQ(listed(0), "a0 a1 a2 | b0 | c0");
 }
 
-TEST_F(Restarts, ASegmentThatIsNotPublishedIsRefusedHoweverLongItsPlaylistTakes) {
+TEST_P(Restarts, ASegmentThatIsNotPublishedIsRefusedHoweverLongItsPlaylistTakes) {
   broadcast(both('a'), 0, 4);
   broadcast({lo('a')}, 4, 8);
   hi('a').upload(4);
@@ -168,7 +180,7 @@ TEST_F(Restarts, ASegmentThatIsNotPublishedIsRefusedHoweverLongItsPlaylistTakes)
   EXPECT_EQ(hi('a').at(2).list(4), 409);
 }
 
-TEST_F(Restarts, AStaleUploadOfPublishedBytesFillsNoLaterPlace) {
+TEST_P(Restarts, AStaleUploadOfPublishedBytesFillsNoLaterPlace) {
   broadcast({lo('a')}, 0, 3);
   broadcast({lo('b')}, 0, 1);
   wait(1900ms);
@@ -181,14 +193,14 @@ TEST_F(Restarts, AStaleUploadOfPublishedBytesFillsNoLaterPlace) {
   EXPECT_EQ(listed(0), "a0 a1 a2 | b0 b1 b2");
 }
 
-TEST_F(Restarts, ATakeMayRepeatTheLastFromItsSecondSegmentOn) {
+TEST_P(Restarts, ATakeMayRepeatTheLastFromItsSecondSegmentOn) {
   broadcast({lo('a')}, 0, 5);
   broadcast({lo('b')}, 0, 1);
   broadcast({lo('b').holding("a")}, 1, 5);
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 | b0 a1 a2 a3 a4");
 }
 
-TEST_F(Restarts, ATakeMayHaveOneSegmentOfATakeFromLongAgo) {
+TEST_P(Restarts, ATakeMayHaveOneSegmentOfATakeFromLongAgo) {
   broadcast({lo('a')}, 0, 40);
   broadcast({lo('b')}, 0, 1);
   EXPECT_TRUE(broadcast({lo('b').holding("a")}, 1, 2));
@@ -196,7 +208,7 @@ TEST_F(Restarts, ATakeMayHaveOneSegmentOfATakeFromLongAgo) {
   EXPECT_THAT(listed(0), EndsWith("a39 | b0 a1 b2"));
 }
 
-TEST_F(Restarts, AStaleUploadDoesNotDisplaceARestartsFirstSegment) {
+TEST_P(Restarts, AStaleUploadDoesNotDisplaceARestartsFirstSegment) {
   broadcast({lo('a')}, 0, 4);
   wait(2s);
   lo('b').upload(0);
@@ -206,7 +218,7 @@ TEST_F(Restarts, AStaleUploadDoesNotDisplaceARestartsFirstSegment) {
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 | b0");
 }
 
-TEST_F(Restarts, BytesThatWereNeverListedAreNotNewWhenTheyComeAgain) {
+TEST_P(Restarts, BytesThatWereNeverListedAreNotNewWhenTheyComeAgain) {
   broadcast({lo('a')}, 0, 3);
   lo('a').upload(3);
   broadcast({lo('b')}, 0, 3);
@@ -218,7 +230,7 @@ TEST_F(Restarts, BytesThatWereNeverListedAreNotNewWhenTheyComeAgain) {
   EXPECT_EQ(listed(0), "a0 a1 a2 | b0 b1 b2 b3");
 }
 
-TEST_F(Restarts, ARestartThatLostAllItsFirstSegmentsIsKnownByItsDates) {
+TEST_P(Restarts, ARestartThatLostAllItsFirstSegmentsIsKnownByItsDates) {
   Encoder first = lo('a');
   Encoder second = lo('b');
   first.tags[0] = "#EXT-X-PROGRAM-DATE-TIME:2027-01-04T21:30:00Z";
@@ -232,7 +244,7 @@ TEST_F(Restarts, ARestartThatLostAllItsFirstSegmentsIsKnownByItsDates) {
   EXPECT_EQ(listed(0), "a0 | b1 b2");
 }
 
-TEST_F(Restarts, ALastRunOfOneSegmentMayGoToTwoOrigins) {
+TEST_P(Restarts, ALastRunOfOneSegmentMayGoToTwoOrigins) {
   broadcast({lo('a')}, 0, 4);
   wait(2s);
   lo('b').at(1).upload(0);
@@ -240,7 +252,7 @@ TEST_F(Restarts, ALastRunOfOneSegmentMayGoToTwoOrigins) {
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 | b0");
 }
 
-TEST_F(Restarts, AnEndMarkerThatAwaitedALostSegmentDoesNotMarkTheNextRun) {
+TEST_P(Restarts, AnEndMarkerThatAwaitedALostSegmentDoesNotMarkTheNextRun) {
   broadcast({lo('a')}, 0, 2);
   wait(2s);
   EXPECT_EQ(lo('a').end(2), 202);
@@ -249,7 +261,7 @@ TEST_F(Restarts, AnEndMarkerThatAwaitedALostSegmentDoesNotMarkTheNextRun) {
   EXPECT_EQ(listed(0), "a0 a1 | b0 b1 b2 b3 b4");
 }
 
-TEST_F(Restarts, ALaggingCopysPlaylistIsNotRefusedForTheNextRunsSegment) {
+TEST_P(Restarts, ALaggingCopysPlaylistIsNotRefusedForTheNextRunsSegment) {
   for (int number = 0; number < 4; ++number) {
     wait(2s);
     push_together(teed('a', {0, 1, 2}), number);
@@ -265,7 +277,7 @@ TEST_F(Restarts, ALaggingCopysPlaylistIsNotRefusedForTheNextRunsSegment) {
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 | b0 | c0");
 }
 
-TEST_F(Restarts, EachRunHasTheInitSegmentThatCameLastAtAnyOrigin) {
+TEST_P(Restarts, EachRunHasTheInitSegmentThatCameLastAtAnyOrigin) {
   const auto run_with = [&](char run, const std::string& init, OriginIndex init_to, OriginIndex rest_to) {
     Encoder encoder = lo(run).at(rest_to);
     encoder.head = "#EXT-X-MAP:URI=\"init.mp4\"\n";
@@ -286,7 +298,7 @@ TEST_F(Restarts, EachRunHasTheInitSegmentThatCameLastAtAnyOrigin) {
   run_with('f', "second", 2, 1);
 }
 
-TEST_F(Restarts, ARunDoesNotTakeTheInitSegmentOfOneThatJustFailed) {
+TEST_P(Restarts, ARunDoesNotTakeTheInitSegmentOfOneThatJustFailed) {
   const auto run_with_init_to = [&](char run, OriginIndex origin, int count) {
     Encoder encoder = lo(run);
     encoder.head = "#EXT-X-MAP:URI=\"init.mp4\"\n";
@@ -306,7 +318,7 @@ TEST_F(Restarts, ARunDoesNotTakeTheInitSegmentOfOneThatJustFailed) {
   }
 }
 
-TEST_F(Restarts, ARenditionThatLostASegmentDoesNotProlongARunThatBeganLate) {
+TEST_P(Restarts, ARenditionThatLostASegmentDoesNotProlongARunThatBeganLate) {
   broadcast(both('a'), 0, 4);
   wait(600ms);
   broadcast(both('b'), 0, 1);
@@ -316,7 +328,7 @@ TEST_F(Restarts, ARenditionThatLostASegmentDoesNotProlongARunThatBeganLate) {
   EXPECT_THAT(listed(1), EndsWith("A3 | B0 | c0 C1 C2"));
 }
 
-TEST_F(Restarts, TheSecondOfTwoCopiesDoesNotEndARunThatItHasYetToReach) {
+TEST_P(Restarts, TheSecondOfTwoCopiesDoesNotEndARunThatItHasYetToReach) {
   for (int number = 0; number < 2; ++number) {
     wait(2s);
     push_together(teed('a', {0, 1}), number);
@@ -329,7 +341,7 @@ TEST_F(Restarts, TheSecondOfTwoCopiesDoesNotEndARunThatItHasYetToReach) {
 }
 
 // As Shaka Packager does when it reads files, and its thread for subtitles is the quickest.
-TEST_F(Restarts, SubtitlesThatARestartSendsAgainBeforeAnyVideoAreListed) {
+TEST_P(Restarts, SubtitlesThatARestartSendsAgainBeforeAnyVideoAreListed) {
   const Encoder text{.rig = this, .name = "text", .window = 10};
   for (const int ahead : {1, 2, 3, 6}) {
     channel = fmt::format("ahead{}", ahead);
@@ -346,7 +358,7 @@ TEST_F(Restarts, SubtitlesThatARestartSendsAgainBeforeAnyVideoAreListed) {
   }
 }
 
-TEST_F(Restarts, AStaleUploadAndItsRetryAreNoRestartOnTheSameInput) {
+TEST_P(Restarts, AStaleUploadAndItsRetryAreNoRestartOnTheSameInput) {
   broadcast({lo('a').at(1)}, 0, 1);
   broadcast({lo('b').at(1)}, 0, 2);
   lo('b').end(1);
@@ -357,7 +369,7 @@ TEST_F(Restarts, AStaleUploadAndItsRetryAreNoRestartOnTheSameInput) {
   EXPECT_EQ(listed(0), "a0 | b0 b1");
 }
 
-TEST_F(Restarts, CopiesThatAllLostASegmentGoOnWithOneThatItsPlaylistOvertakes) {
+TEST_P(Restarts, CopiesThatAllLostASegmentGoOnWithOneThatItsPlaylistOvertakes) {
   const auto copies_of = [&](char run, const std::string& date) {
     std::vector<Encoder> copies = teed(run, {0, 1, 2});
     for (Encoder& copy : copies) copy.tags[0] = "#EXT-X-PROGRAM-DATE-TIME:2027-01-04T21:30:" + date;
@@ -378,7 +390,7 @@ TEST_F(Restarts, CopiesThatAllLostASegmentGoOnWithOneThatItsPlaylistOvertakes) {
   EXPECT_EQ(listed(0), "a0 a1 a2 | b0 | b2");
 }
 
-TEST_F(Restarts, AStaleEndMarkerIsOutlastedByTheSegmentsThatItLists) {
+TEST_P(Restarts, AStaleEndMarkerIsOutlastedByTheSegmentsThatItLists) {
   broadcast({lo('a')}, 0, 6);
   broadcast({lo('b')}, 0, 4);
   wait(1500ms);
@@ -390,7 +402,7 @@ TEST_F(Restarts, AStaleEndMarkerIsOutlastedByTheSegmentsThatItLists) {
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 a4 a5 | b0 b1 b2 b3 b4 b5 b6 b7");
 }
 
-TEST_F(Restarts, AStaleEndMarkerIsOutlastedByAPlaylistThatOvertakesItsSegment) {
+TEST_P(Restarts, AStaleEndMarkerIsOutlastedByAPlaylistThatOvertakesItsSegment) {
   broadcast({lo('a')}, 0, 4);
   broadcast({lo('b')}, 0, 3);
   wait(1300ms);
@@ -402,7 +414,7 @@ TEST_F(Restarts, AStaleEndMarkerIsOutlastedByAPlaylistThatOvertakesItsSegment) {
   EXPECT_EQ(listed(0), "a0 a1 a2 a3 | b0 b1 b2 b3 b4 b5");
 }
 
-TEST_F(Restarts, ACopyThatLagsDoesNotEndTheNextRun) {
+TEST_P(Restarts, ACopyThatLagsDoesNotEndTheNextRun) {
   for (int number = 0; number < 4; ++number) {
     wait(2s);
     push_together(teed('a', {0, 1}), number);
@@ -416,6 +428,8 @@ TEST_F(Restarts, ACopyThatLagsDoesNotEndTheNextRun) {
   wait(1min);
   EXPECT_FALSE(event().ended);
 }
+
+INSTANTIATE_TEST_SUITE_P(, Restarts, both_forms(), form_name);
 
 }  // namespace
 }  // namespace tidewave::ingest

@@ -2,14 +2,14 @@
 #include <gmock/gmock.h>
 
 #include "support/ingest_rig.h"
+#include "support/url_forms.h"
 
 namespace tidewave::ingest {
 namespace {
 
 using testing::HasSubstr;
 
-// The parameter is the URL's label.
-class Replies : public testing::TestWithParam<std::string>, public Rig {
+class Replies : public InBothForms {
  protected:
   void SetUp() override { publisher.decides_twice = false; }
 
@@ -23,7 +23,7 @@ class Replies : public testing::TestWithParam<std::string>, public Rig {
     return all;
   }
 
-  Encoder growing{.rig = this, .window = 5000, .label = GetParam()};
+  Encoder growing{.rig = this, .window = 5000};
 };
 
 TEST_P(Replies, AGrowingPlaylistWhoseSegmentsAreAllPublishedAlwaysGets200) {
@@ -47,9 +47,9 @@ TEST_P(Replies, ASegmentThatCameTooLateIsRefusedHoweverFarBackItIsListed) {
 
 TEST_P(Replies, APlaylistWithTooManyNewSegmentsIsRefusedAndTheStreamGoesOn) {
   for (int number = 0; number < 4200; ++number) growing.upload(number);
-  const http::Response reply = await(start_put("v.m3u8", growing.playlist(4199), 0, GetParam()));
+  const http::Response reply = await(start_put("v.m3u8", growing.playlist(4199)));
   EXPECT_EQ(reply.status, 403);
-  EXPECT_THAT(reply.body.view(), HasSubstr("before v104.ts"));
+  EXPECT_THAT(reply.body.view(), testing::ContainsRegex("before ([0-9]+_)?v104.ts"));
   EXPECT_EQ(statuses(4200, 4202), std::set{202});
   EXPECT_THAT(listed(0), testing::EndsWith("v4199 v4200 v4201"));
 }
@@ -57,7 +57,7 @@ TEST_P(Replies, APlaylistWithTooManyNewSegmentsIsRefusedAndTheStreamGoesOn) {
 TEST_P(Replies, AnEndMarkerCountsInAnEmptyPlaylist) {
   broadcast({growing}, 0, 3);
   const auto text = "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:3\n#EXT-X-ENDLIST\n";
-  EXPECT_EQ(put("v.m3u8", text, 0, GetParam()), 200);
+  EXPECT_EQ(put("v.m3u8", text), 200);
   wait(3100ms);
   EXPECT_TRUE(event().ended);
 }
@@ -98,7 +98,7 @@ TEST(RepliesAfterARetry, OfAPlaylistAloneDoNotSayThatAListedSegmentIsAwaited) {
   EXPECT_THAT(reply.body.view(), HasSubstr("v4.ts is published"));
 }
 
-INSTANTIATE_TEST_SUITE_P(, Replies, testing::Values("@main.1"));
+INSTANTIATE_TEST_SUITE_P(, Replies, both_forms(), form_name);
 
 }  // namespace
 }  // namespace tidewave::ingest

@@ -4,6 +4,7 @@
 
 #include "ingest/limits.h"
 #include "support/ingest_rig.h"
+#include "support/url_forms.h"
 
 namespace tidewave::ingest {
 namespace {
@@ -329,10 +330,10 @@ TEST_F(Keeping, ALongerRetentionCountsForABackupsSegmentsToo) {
   EXPECT_EQ(backup.show("7.ts"), 200);
 }
 
-class KeepingForRuns : public Keeping, public testing::WithParamInterface<std::string> {
+class KeepingForRuns : public Keeping, public testing::WithParamInterface<UrlForm> {
  protected:
   KeepingForRuns() {
-    main.label = GetParam();
+    if (GetParam() == UrlForm::kAppliance) send_as_appliance(*this);
     keep_briefly();
   }
 };
@@ -397,7 +398,7 @@ TEST_P(KeepingForRuns, ASlateThatIsReplacedLongAfterwardsIsRefused) {
   EXPECT_THAT(listed(0), testing::EndsWith("403.ts"));
 }
 
-INSTANTIATE_TEST_SUITE_P(NamedOrNot, KeepingForRuns, testing::Values("@main.1"));
+INSTANTIATE_TEST_SUITE_P(, KeepingForRuns, both_forms(), form_name);
 
 }  // namespace
 }  // namespace tidewave::ingest

@@ -3,6 +3,7 @@
 
 #include "base/text.h"
 #include "support/ingest_rig.h"
+#include "support/url_forms.h"
 #include "timeline/lowering.h"
 
 namespace tidewave::ingest {
@@ -31,10 +32,9 @@ struct Rendition {
   Duration length(int number) const { return lengths[number % lengths.size()]; }
 };
 
-// With named runs, or without.
-class Families : public testing::Test, public Rig {
+class Families : public InBothForms {
  protected:
-  Families() { publisher.decides_twice = false; }
+  Families() : InBothForms(Dating::kByTheTest) { publisher.decides_twice = false; }
 
   void start(const std::vector<Rendition>& renditions) {
     label_ = fmt::format("@main.{}", world.elapsed() / 1ms);
@@ -58,7 +58,10 @@ class Families : public testing::Test, public Rig {
       const int oldest = std::max(rendition.first, number - 4);
       std::string text = fmt::format("#EXTM3U\n#EXT-X-TARGETDURATION:{}\n#EXT-X-MEDIA-SEQUENCE:{}\n",
                                      std::lround(to_seconds(rendition.length(number))), oldest);
-      for (int each = oldest; each <= number; ++each) {
+      Duration date = world.elapsed();
+      for (int each = oldest; each <= number; ++each) date -= rendition.length(each);
+      for (int each = oldest; each <= number; date += rendition.length(each++)) {
+        if (is_appliance()) text += date_tag(date);
         if (rendition.tagged.contains(each)) text += "#EXT-X-DISCONTINUITY\n";
         text += fmt::format("#EXTINF:{},\n{}\n", to_seconds(rendition.length(each)), path(each));
       }
@@ -122,9 +125,9 @@ class Families : public testing::Test, public Rig {
   int run_ = 0;
 };
 
-TEST_F(Families, AudioAndSubtitlesOfOtherLengthsAreCarriedWholeForADay) {
+TEST_P(Families, AudioAndSubtitlesOfOtherLengthsAreCarriedWholeForADay) {
   start({{"lo", {2s}}, {"hi", {2s}}, {"en", {1920ms}}, {"text", {6s}}});
-  wait(24h + 500ms);
+  wait((is_appliance() ? 2h : 24h) + 500ms);
   std::size_t published = 0;
   for (const auto& track : event().tracks) {
     published += track->next;
@@ -136,7 +139,7 @@ TEST_F(Families, AudioAndSubtitlesOfOtherLengthsAreCarriedWholeForADay) {
   expect_seamless();
 }
 
-TEST_F(Families, VideoWithLongAndUnevenKeyframeIntervalsIsCarriedWhole) {
+TEST_P(Families, VideoWithLongAndUnevenKeyframeIntervalsIsCarriedWhole) {
   for (const std::vector<Duration>& lengths : {std::vector<Duration>{10s}, {2s, 2s, 10s, 3400ms, 7s}}) {
     channel = fmt::format("match{}", lengths.size());
     sent = 0;
@@ -150,7 +153,7 @@ TEST_F(Families, VideoWithLongAndUnevenKeyframeIntervalsIsCarriedWhole) {
   }
 }
 
-TEST_F(Families, StandInsAndLoweringKeepToVariantsThatAreCutAlike) {
+TEST_P(Families, StandInsAndLoweringKeepToVariantsThatAreCutAlike) {
   ASSERT_TRUE(command({"ceiling", {{"site", "north"}, {"bandwidth", "1"}}}));
   start({{"lo", {3s}}, {"mid", {2s}}, {.name = "hi", .lengths = {2s}, .lost = {20}}, {"en", {2s}}});
   wait(2min + 100ms);
@@ -160,7 +163,7 @@ TEST_F(Families, StandInsAndLoweringKeepToVariantsThatAreCutAlike) {
   EXPECT_EQ(lowered(event(), state().site("north"), id_of("hi"), 50), id_of("mid"));
 }
 
-TEST_F(Families, RestartsKeepDiscontinuityNumbersAndLengthsInStep) {
+TEST_P(Families, RestartsKeepDiscontinuityNumbersAndLengthsInStep) {
   for (const Duration life : {21s, 3s, 47s, 30s}) {
     kill();
     wait(1s);
@@ -175,7 +178,7 @@ TEST_F(Families, RestartsKeepDiscontinuityNumbersAndLengthsInStep) {
   }
 }
 
-TEST_F(Families, RenditionsMayJoinAndLeave) {
+TEST_P(Families, RenditionsMayJoinAndLeave) {
   start({{"lo", {2s}},
          {.name = "hi", .lengths = {2s}, .from = 61300ms},
          {.name = "mid", .lengths = {2s}, .from = 80s, .until = 120s, .first = 40},
@@ -188,7 +191,7 @@ TEST_F(Families, RenditionsMayJoinAndLeave) {
   EXPECT_EQ(event().tracks[id_of("mid")]->newest().kind, Slot::Kind::kStandIn);
 }
 
-TEST_F(Families, ARenditionThatComesBackWithItsNextNumberGoesOnAtTheLiveEnd) {
+TEST_P(Families, ARenditionThatComesBackWithItsNextNumberGoesOnAtTheLiveEnd) {
   start({{"lo", {2s}},
          {.name = "en", .lengths = {2s}, .until = 20s},
          {.name = "en", .lengths = {2s}, .from = 100s, .first = 10}});
@@ -197,7 +200,7 @@ TEST_F(Families, ARenditionThatComesBackWithItsNextNumberGoesOnAtTheLiveEnd) {
   EXPECT_GE(count(Slot::Kind::kSegment) + 1, sent);
 }
 
-TEST_F(Families, ADiscontinuityInTheVideoAloneIsGivenToAll) {
+TEST_P(Families, ADiscontinuityInTheVideoAloneIsGivenToAll) {
   for (const Duration lead : {-30ms, 30ms}) {
     channel = fmt::format("match{}", lead / 1ms);
     sent = 0;
@@ -213,7 +216,7 @@ TEST_F(Families, ADiscontinuityInTheVideoAloneIsGivenToAll) {
 }
 
 // It numbers by the clock, and keeps its URL.
-TEST_F(Families, ARestartWhoseNumbersJumpAheadIsADiscontinuityThoughTheCutsDiffer) {
+TEST_P(Families, ARestartWhoseNumbersJumpAheadIsADiscontinuityThoughTheCutsDiffer) {
   for (const Duration dies : {12100ms, 13600ms}) {
     channel = fmt::format("match{}", dies / 1ms);
     const int first = 1'800'000'000;
@@ -230,6 +233,8 @@ TEST_F(Families, ARestartWhoseNumbersJumpAheadIsADiscontinuityThoughTheCutsDiffe
     kill();
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(, Families, both_forms(), form_name);
 
 }  // namespace
 }  // namespace tidewave::ingest

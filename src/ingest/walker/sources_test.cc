@@ -4,6 +4,7 @@
 #include "ingest/ledger/source_status.h"
 #include "support/ingest_rig.h"
 #include "support/known_issue.h"
+#include "support/url_forms.h"
 
 namespace tidewave::ingest {
 namespace {
@@ -58,10 +59,13 @@ class Live : public Rig {
   std::deque<Process> processes_;
 };
 
+using Backups = testing::TestWithParam<UrlForm>;
+
 // As two ffmpegs send on a busy machine: late, and with playlists that overtake their segments.
-TEST(Backup, TakesOverFromAMainThatEndsHoweverItsFirstRequestsCame) {
+TEST_P(Backups, TakeOverFromAMainThatEndsHoweverTheirFirstRequestsCame) {
   for (std::uint64_t seed = 1; seed <= 200; ++seed) {
     Rig rig(seed);
+    if (GetParam() == UrlForm::kAppliance) send_as_appliance(rig);
     const auto up_to = [&](Duration most) { return rig.world.below(most / 1ms) * 1ms; };
     const auto start = [&](OriginIndex origin, const std::string& content, Duration begins, int count) {
       Encoder encoder{.rig = &rig, .content = content, .origin = origin, .window = 5};
@@ -91,6 +95,8 @@ TEST(Backup, TakesOverFromAMainThatEndsHoweverItsFirstRequestsCame) {
     EXPECT_THAT(rig.listed(0), MatchesRegex("m0 .*\\|( b[0-9]+)+")) << "seed " << seed;
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(, Backups, both_forms(), form_name);
 
 // Its next segments wait behind each reply, so a reply that is held lets the main's end come due.
 TEST(Backup, IsAnsweredAtOnceWhileTheMainsEndIsHeld) {

@@ -1,0 +1,412 @@
+// Two processes of one source whose requests are interleaved.
+#include <gmock/gmock.h>
+
+#include <sstream>
+
+#include "support/known_issue.h"
+#include "support/mishap_fixture.h"
+
+namespace tidewave::ingest {
+namespace {
+
+class TwoSenders : public MishapFixture {
+ protected:
+  TwoSenders() { a.window = b.window = 5; }
+
+  void push_copies(const Encoder& encoder, int number, OriginIndex copies) {
+    for (OriginIndex origin = 0; origin < kOrigins; ++origin) {
+      if (origin < copies) encoder.at(origin).start_push(number);
+      wait(10ms);
+    }
+  }
+
+  void broadcast_copies(int from, int to, OriginIndex copies) {
+    for (int number = from; number < to; ++number) {
+      wait(2s);
+      for (OriginIndex origin = 0; origin < copies; ++origin) EXPECT_EQ(a.at(origin).push(number), 200);
+    }
+  }
+
+  // Plays with a second encoder that is another start, and with one that passes for the first's start.
+  // Either way, a discontinuity parts their segments, and each has its sender's init segment.
+  void expect_unmixed(const std::function<void(const Encoder&)>& play) {
+    for (const Encoder& second : {b, odd}) {
+      channel = fmt::format("play{}", plays_++);
+      play(second);
+      wait(5s);
+      std::istringstream words(listed(0));
+      char last = '|';
+      for (std::string word; words >> word; last = word[0])
+        EXPECT_TRUE(last == '|' || word == "|" || word[0] == last) << channel << ": " << listed(0);
+      EXPECT_THAT(with_inits(), testing::Not(testing::ContainsRegex("a[0-9]+:b|b[0-9]+:a"))) << channel;
+      EXPECT_TRUE(has_event() || second.label == odd.label) << channel;
+    }
+  }
+
+  // The first process dies with its second playlist still on the way.
+  void restart() {
+    broadcast({a}, 0, 1);
+    wait(2s);
+    a.upload(1);
+    wait(1s);
+    broadcast({b}, 0, 1);
+  }
+
+  const Encoder odd{.rig = this, .content = "b", .window = 5};
+  const Encoder w{.rig = this, .name = "w", .window = 5};
+
+ private:
+  int plays_ = 0;
+};
+
+TEST_P(TwoSenders, AreNotMixedWheneverTheSecondStarts) {
+  for (const OriginIndex copies : {1, 3}) {
+    for (Duration offset = 200ms; offset < 6s; offset += 300ms) {
+      if (offset % 2s == 0s) continue;
+      const int behind = static_cast<int>(offset / 2s);
+      expect_unmixed([&](const Encoder& second) {
+        for (int number = 0; number < 8; ++number) {
+          if (number > behind) push_copies(second, number - behind - 1, copies);
+          wait(2s - offset % 2s - 30ms);
+          push_copies(a, number, copies);
+          wait(offset % 2s - 30ms);
+        }
+      });
+    }
+  }
+}
+
+TEST_P(TwoSenders, AreNotMixedIfTheSecondTakesTheNumberThatIsDueFromTheClock) {
+  a.first = 1'800'000'000;
+  const auto play = [&](Encoder second) {
+    second.first = a.first + 1;
+    for (int index = 0; index < 3; ++index) {
+      wait(1s);
+      a.push(a.first + index);
+      wait(1s);
+      second.start_push(second.first + index);
+    }
+  };
+  if (!is_appliance()) return expect_unmixed(play);
+  expect_unmixed([&](const Encoder& second) { play(second.as("@main").restarted("b")); });
+  // Here its dates are a second ahead, and so go on from the first's.
+  for (const Encoder& second : {b, odd}) {
+    channel = fmt::format("ahead{}", second.label.size());
+    play(second);
+    wait(5s);
+    EXPECT_KNOWN_ISSUE("gapless-restart-unseen", listed(0),
+                       /*wanted=*/testing::Not(testing::HasSubstr("0 b")),
+                       /*today=*/"a1800000000 b1800000001");
+  }
+}
+
+// Shaka Packager and ffmpeg's dash muxer upload their init segments as they start.
+TEST_P(TwoSenders, OneThatStartsWithinTheFirstSegmentDoesNotLendItsInitSegment) {
+  for (const Duration offset : {400ms, 900ms, 1700ms}) {
+    expect_unmixed([&](const Encoder& second) {
+      send_init(a);
+      wait(offset);
+      send_init(second);
+      for (int number = 0; number < 4; ++number) {
+        wait(2s - offset);
+        with_init(a).start_push(number);
+        wait(offset);
+        with_init(second).start_push(number);
+      }
+    });
+  }
+}
+
+TEST_P(TwoSenders, AreNotMixedIfTheSecondOutlivesTheFirst) {
+  for (const Duration phase : {300ms, 1200ms, 1900ms}) {
+    expect_unmixed([&](const Encoder& second) {
+      send_init(a);
+      broadcast({with_init(a)}, 0, 8);
+      send_init(second);
+      for (int number = 0; number < 12; ++number) {
+        wait(phase);
+        with_init(second).start_push(number);
+        wait(2s - phase);
+        with_init(a).push(8 + number);
+      }
+      broadcast({with_init(second)}, 12, 16);
+    });
+  }
+}
+
+TEST_P(TwoSenders, AreNotMixedIfTheSecondBeginsAgainAtAnotherOrigin) {
+  expect_unmixed([&](const Encoder& second) {
+    send_init(a);
+    broadcast({mp4}, 0, 3);
+    send_init(second.at(1));
+    for (int number = 0; number < 4; ++number) {
+      wait(1s);
+      with_init(second).at(1).start_push(number);
+      wait(1s);
+      mp4.push(number + 3);
+    }
+  });
+}
+
+TEST_P(TwoSenders, AreNotMixedIfTheSecondOnceUsesTheFirstsOrigin) {
+  expect_unmixed([&](const Encoder& second) {
+    for (int number = 0; number < 8; ++number) {
+      wait(1400ms);
+      a.start_push(number);
+      wait(600ms);
+      second.at(number == 3 ? 0 : 1).start_push(number);
+    }
+  });
+}
+
+TEST_P(TwoSenders, TheSecondsFileDoesNotStandForOneThatTheFirstHasLost) {
+  expect_unmixed([&](const Encoder& second) {
+    for (int number = 0; number < 7; ++number) {
+      wait(1400ms);
+      if (number != 3) a.upload(number);
+      start_put(a.path(), a.playlist(number));
+      wait(600ms);
+      second.start_push(number);
+    }
+  });
+}
+
+TEST_P(TwoSenders, APlaylistThatWasOvertakenDoesNotHoldARestartUp) {
+  broadcast({a}, 0, 3);
+  wait(1s);
+  a.list(1);
+  wait(4s);
+  EXPECT_EQ(await(b.start_push(0)).status, 200);
+  EXPECT_EQ(listed(0), "a0 a1 a2 | b0");
+}
+
+TEST_P(TwoSenders, ADeadProcesssEndMarkerDoesNotEndTheNext) {
+  for (const Encoder& sender : {a, b}) {
+    channel = sender.content;
+    broadcast({a}, 0, 1);
+    wait(1s);
+    broadcast({b}, 0, 1);
+    wait(1s);
+    sender.end(0);
+    wait(4s);
+    EXPECT_EQ(static_cast<bool>(event().ended), channel == "b");
+  }
+}
+
+TEST_P(TwoSenders, ADeadProcesssPlaylistDoesNotGiveTheNextSegmentsLength) {
+  for (const Encoder& sender : {a, b}) {
+    channel = sender.content;
+    restart();
+    wait(1900ms);
+    put(sender.path(), sender.playlist(0, "#EXTINF:1.9,\nv1.ts\n"), 0, sender.label);
+    b.upload(1);
+    wait(10ms);
+    EXPECT_EQ(listed(0), channel == "b" ? "a0 | b0 b1" : "a0 | b0");
+    EXPECT_EQ(media_playlist(0).find("#EXTINF:1.9") != std::string::npos, channel == "b");
+  }
+}
+
+TEST_P(TwoSenders, ADeadProcesssPlaylistIsNotOneThatIsAheadOfItsFile) {
+  for (const Encoder& sender : {a, b}) {
+    channel = sender.content;
+    restart();
+    wait(500ms);
+    EXPECT_EQ(sender.list(1), channel == "b" ? 202 : 409);
+  }
+}
+
+TEST_P(TwoSenders, ADeadProcesssPlaylistIsNoRetry) {
+  for (const Encoder& sender : {a, b}) {
+    channel = sender.content;
+    a.upload(0);
+    wait(3s);
+    broadcast({b}, 0, 1);
+    wait(700ms);
+    const int refusal = is_appliance() ? 409 : 503;
+    EXPECT_EQ(sender.list(0), channel == "b" ? 202 : refusal);
+    EXPECT_EQ(listed(0), "b0");
+  }
+}
+
+TEST_P(TwoSenders, ADeadProcesssFirstPlaylistDoesNotListARestartsFile) {
+  const Encoder dead = a.holding("dead").as("@main.2");
+  for (const Encoder& sender : {dead, b}) {
+    channel = sender.content;
+    broadcast({a}, 0, 1);
+    wait(3s);
+    dead.upload(0);
+    wait(4s);
+    start_put(sender.path(), sender.playlist(0), 0, sender.label);
+    wait(100ms);
+    b.upload(0);
+    wait(1s);
+    EXPECT_EQ(listed(0), "a0 | " + sender.body(0));
+  }
+}
+
+// A playlist of the first process is held up until the second has begun, whose first playlist is of a
+// rendition that the first never listed. The third process lasts.
+TEST_P(TwoSenders, RenditionsThatACrashLoopHasPartedAreInStepAfterARestart) {
+  constexpr int kClock = 1'800'000'000;
+  put("master.m3u8",
+      "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nv.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2\nw.m3u8\n");
+  Encoder other = w.as("@main.2");
+  a.window = b.window = other.window = 3;
+  a.first = kClock;
+  other.first = kClock + 17;
+  a.start_push(kClock);
+  for (int number = 1; number < 4; ++number) {
+    wait(number < 3 ? 2s : 12s);
+    start_put(a.path(), a.playlist(kClock + number));
+  }
+  wait(1s);
+  start_put(other.path(), other.playlist(other.first), 0, other.label);
+  wait(14s);
+  b.first = other.first = kClock + 33;
+  for (int number = 0; number < 25; ++number) {
+    wait(2s);
+    for (const Encoder& encoder : {b, other.as(b.label)}) encoder.start_push(b.first + number);
+  }
+  wait(1s);
+  ASSERT_EQ(event().tracks.size(), 2U);
+  EXPECT_EQ(event().tracks[0]->next, event().tracks[1]->next);
+  EXPECT_THAT(listed(0), testing::EndsWith("b1800000057"));
+  EXPECT_THAT(listed(1), testing::EndsWith("w1800000057"));
+  EXPECT_EQ(event().tracks[0]->newest().placement.family, event().tracks[1]->newest().placement.family);
+}
+
+TEST_P(TwoSenders, ASegmentIsNotListedWithAKeyThatWasSentAfterItsPlaylist) {
+  Encoder sealed = a;
+  sealed.head = "#EXT-X-KEY:METHOD=SAMPLE-AES,URI=\"k.key\"\n";
+  const auto connection = start_put("k.key", "own");
+  wait(2s);
+  sealed.list(0);
+  wait(20ms);
+  put("k.key", "next");
+  wait(20ms);
+  next_connection = connection;
+  start_put("v0.ts", "a0");
+  wait(1s);
+  EXPECT_EQ(listed(0), "");
+  EXPECT_EQ(sealed.push(1), 409);
+}
+
+TEST_P(TwoSenders, NoReceiverCanTellThatAPlaylistHasOvertakenACopyThatDiverges) {
+  for (const bool diverges : {false, true}) {
+    channel = diverges ? "diverges" : "lags";
+    for (int number = 0; number < 2; ++number) {
+      wait(2s);
+      push_copies(a, number, 2);
+    }
+    EXPECT_EQ(a.at(2).push(0), 200);
+    if (diverges) odd.at(2).upload(0);
+    wait(1s);
+    EXPECT_EQ(listed(0), "a0 a1");
+  }
+}
+
+TEST_P(TwoSenders, ARestartAfterOneSegmentKeepsAFirstSegmentThatItsPlaylistOvertakes) {
+  for (const Duration down : {100ms, 300ms, 700ms, 1500ms}) {
+    channel = fmt::format("down{}", down / 1ms);
+    put("master.m3u8",
+        "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nv.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2\nw.m3u8\n");
+    broadcast({a, w}, 0, 3);
+    broadcast({b}, 0, 1);
+    wait(2s + down);
+    const Encoder c = a.holding("c").as("@main.6");
+    const Encoder x = w.holding("x").as(c.label);
+    EXPECT_EQ(x.list(0), 202) << channel;
+    x.upload(0);
+    EXPECT_EQ(c.push(0), 200) << channel;
+    EXPECT_TRUE(broadcast({c, x}, 1, 3)) << channel;
+    EXPECT_EQ(listed(0), "a0 a1 a2 | b0 | c0 c1 c2");
+    EXPECT_EQ(listed(1), "w0 w1 w2 | b0 | x0 x1 x2");
+  }
+}
+
+TEST_P(TwoSenders, APlaylistIsNotRefusedForAFileThatAnotherRenditionShowsToBeADeadProcesss) {
+  for (const Encoder& encoder : {a, w}) encoder.upload(0);
+  wait(2300ms);
+  const Encoder x = w.holding("x").as(b.label);
+  EXPECT_EQ(b.push(0), 200);
+  EXPECT_EQ(x.list(0), 202);
+  x.upload(0);
+  EXPECT_EQ(listed(1), "x0");
+}
+
+TEST_P(TwoSenders, AShortFirstSegmentDoesNotMakeJitterARestart) {
+  std::string playlist = "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MAP:URI=\"init.mp4\"\n";
+  put("init.mp4", "x");
+  for (int number = 0; number < 3; ++number) {
+    wait(number == 0 ? 400ms : 2500ms);
+    put(fmt::format("{}.m4s", number), fmt::format("a{}", number));
+    playlist += fmt::format("#EXTINF:{},\n{}.m4s\n", number == 0 ? 0.4 : 2, number);
+    EXPECT_EQ(put("v.m3u8", playlist), 200) << number;
+  }
+  EXPECT_EQ(listed(0), "a0 a1 a2");
+}
+
+TEST_P(TwoSenders, NorDoesItMakeTheOtherRenditionsFirstSegmentOne) {
+  put("master.m3u8",
+      "#EXTM3U\n#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"a\",NAME=\"en\",URI=\"en.m3u8\"\n#EXT-X-STREAM-INF:"
+      "BANDWIDTH=1,AUDIO=\"a\"\nv.m3u8\n");
+  std::string playlist = "#EXTM3U\n#EXT-X-TARGETDURATION:2\n";
+  for (int number = 0; number < 4; ++number) {
+    wait(400ms);
+    put(fmt::format("{}.aac", number), fmt::format("en{}", number));
+    playlist += fmt::format("#EXTINF:{},\n{}.aac\n", number == 0 ? 0.4 : 2, number);
+    start_put("en.m3u8", playlist);
+    wait(1600ms);
+    a.start_push(number);
+  }
+  wait(400ms);
+  EXPECT_EQ(listed(0), "en0 en1 en2 en3");
+  EXPECT_EQ(listed(1), "a0 a1 a2 a3");
+}
+
+TEST_P(TwoSenders, ARenditionOfTheNextStartDoesNotJoinTheRun) {
+  put("master.m3u8",
+      "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nv.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2\nw.m3u8\n");
+  broadcast({a}, 0, 1);
+  wait(2400ms);
+  const http::Response reply = await(w.as(b.label).start_push(0));
+  EXPECT_EQ(reply.status, 200);
+  EXPECT_THAT(listed(1), testing::Not(testing::HasSubstr("a0 w0")));
+  EXPECT_EQ(event().tracks.at(1)->newest().placement.discontinuity_sequence, 1U);
+}
+
+TEST_P(TwoSenders, ALaggingCopyThatGoesBackGetsNo200AheadOfItsFile) {
+  broadcast_copies(0, 3, 2);
+  EXPECT_EQ(a.at(2).push(0), 200);
+  EXPECT_EQ(a.at(2).push(1), 200);
+  wait(20ms);
+  EXPECT_KNOWN_ISSUE("unseen-breaches", odd.at(2).list(1), /*wanted=*/202, /*today=*/200);
+  EXPECT_EQ(odd.at(2).list(0), 202);
+}
+
+TEST_P(TwoSenders, AShortOutageDoesNotMakeARestartWaitAWholeSegment) {
+  broadcast({a}, 0, 3);
+  wait(2500ms);
+  publisher.stand_still(250ms);
+  put("master.m3u8", "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nv.m3u8\n", 0, b.label);
+  wait(600ms);
+  b.start_push(0);
+  wait(100ms);
+  EXPECT_EQ(listed(0), "a0 a1 a2 | b0");
+}
+
+TEST_P(TwoSenders, NoReceiverCanTellThatACopyDivergesWithItsEndMarker) {
+  for (const bool diverges : {false, true}) {
+    channel = diverges ? "diverges" : "ends";
+    broadcast_copies(0, 3, 3);
+    wait(2s);
+    EXPECT_EQ((diverges ? odd : a).end(2), 200);
+    if (diverges) odd.upload(2);
+    EXPECT_EQ(listed(0), "a0 a1 a2");
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, TwoSenders, both_forms(), form_name);
+
+}  // namespace
+}  // namespace tidewave::ingest
