@@ -1,8 +1,6 @@
 // Two processes of one source whose requests are interleaved.
 #include <gmock/gmock.h>
 
-#include <sstream>
-
 #include "support/known_issue.h"
 #include "support/mishap_fixture.h"
 
@@ -27,6 +25,8 @@ class TwoSenders : public MishapFixture {
     }
   }
 
+  static auto mixes() { return testing::ContainsRegex("a[0-9]+ (gap )*b|b[0-9]+ (gap )*a"); }
+
   // Plays with a second encoder that is another start, and with one that passes for the first's start.
   // Either way, a discontinuity parts their segments, and each has its sender's init segment.
   void expect_unmixed(const std::function<void(const Encoder&)>& play) {
@@ -34,10 +34,7 @@ class TwoSenders : public MishapFixture {
       channel = fmt::format("play{}", plays_++);
       play(second);
       wait(5s);
-      std::istringstream words(listed(0));
-      char last = '|';
-      for (std::string word; words >> word; last = word[0])
-        EXPECT_TRUE(last == '|' || word == "|" || word[0] == last) << channel << ": " << listed(0);
+      EXPECT_THAT(listed(0), testing::Not(mixes())) << channel;
       EXPECT_THAT(with_inits(), testing::Not(testing::ContainsRegex("a[0-9]+:b|b[0-9]+:a"))) << channel;
       EXPECT_TRUE(has_event() || second.label == odd.label) << channel;
     }
@@ -169,6 +166,60 @@ TEST_P(TwoSenders, TheSecondsFileDoesNotStandForOneThatTheFirstHasLost) {
       second.start_push(number);
     }
   });
+}
+
+TEST_P(TwoSenders, AreNotMixedIfTheSecondStartsWithinTheFirstSegment) {
+  expect_unmixed([&](const Encoder& second) {
+    for (int number = 0; number < 8; ++number) {
+      wait(1300ms);
+      a.start_push(number);
+      wait(700ms);
+      second.start_push(number);
+    }
+  });
+}
+
+// The second is the quicker with the number that is due.
+TEST_P(TwoSenders, AreNotMixedIfTheyAreInStep) {
+  broadcast({a}, 0, 3);
+  wait(1980ms);
+  b.start_push(3);
+  wait(40ms);
+  a.push(3);
+  wait(5s);
+  EXPECT_THAT(listed(0), testing::AllOf(testing::StartsWith("a0 a1 a2"), testing::Not(mixes())));
+}
+
+TEST_P(TwoSenders, DoNotSwapFiles) {
+  broadcast({a}, 0, 3);
+  b.first = 3;
+  if (is_appliance()) b = b.as("@main").restarted("b");
+  b.began -= 200ms;
+  for (int number = 3; number < 5; ++number) {
+    wait(1800ms);
+    b.start_push(number);
+    wait(200ms);
+    a.push(number);
+  }
+  wait(1800ms);
+  b.list(5);
+  wait(200ms);
+  a.start_push(5);
+  b.upload(5);
+  wait(5s);
+  EXPECT_THAT(listed(0), testing::AllOf(testing::StartsWith("a0 a1 a2"), testing::Not(mixes())));
+}
+
+TEST_P(TwoSenders, ARenditionsLateFirstSegmentIsNotTakenForARestarts) {
+  put("master.m3u8",
+      "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nv.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2\nw.m3u8\n");
+  broadcast({a}, 0, 1);
+  EXPECT_EQ(w.list(0), 202);
+  wait(3s);
+  EXPECT_EQ(w.push(0), 200);
+  a.start_push(1);
+  EXPECT_EQ(w.push(1), 200);
+  EXPECT_EQ(listed(1), "w0 w1");
 }
 
 TEST_P(TwoSenders, APlaylistThatWasOvertakenDoesNotHoldARestartUp) {
