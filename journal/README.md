@@ -532,3 +532,5 @@ The [manual](../README.md#manual) describes the present.
 - [Bodies and pages carry their own charge](memory-charges.md)
 - [The open bugs in full](open-bugs.md)
 - [Resolving a range once](ranges.md)
+- [Restored tests of the generator, and what they find](restored-generator-tests.md)
+- [CI plays the whole overload sweep](whole-overload-sweep.md)

@@ -97,7 +97,8 @@ TEST(Rates, AllowForChanceAndNoMore) {
 
 TEST(EveryAllowance, HasAStrictForm) {
   std::set<std::string_view> strict;
-  for (const Names& names : {kSuddenLoss, kUnknownLink, kHungEdge, kDelays})
+  for (const Names& names :
+       {kSuddenLoss, kUnknownLink, kHungEdge, kDelays, Names{"halve-uneven-site", "rated-stay-full-site"}})
     strict.insert(names.begin(), names.end());
   for (const Case& one : cases())
     EXPECT_EQ(strict.contains(one.name), one.known_misses > 0 && one.known_misses < 1) << one.name;
@@ -118,6 +119,14 @@ TEST(NoAllowanceIsNeeded, ForAHungEdge) {
 TEST(NoAllowanceIsNeeded, ForDelays) {
   EXPECT_KNOWN_ISSUE("delay-looks-like-a-full-link", misses_of_each(kDelays), Each(Never()),
                      Each(AsRecorded()));
+}
+
+TEST(NoAllowanceIsNeeded, ForASiteOfUnevenEdges) {
+  EXPECT_KNOWN_ISSUE("sudden-loss", misses("halve-uneven-site"), Never(), AsRecorded());
+}
+
+TEST(NoAllowanceIsNeeded, ForFullEdgesThatKnowTheirLinks) {
+  EXPECT_KNOWN_ISSUE("rated-full-edges-stall", misses("rated-stay-full-site"), Never(), AsRecorded());
 }
 
 // These pass on their usual seeds, so they have no allowance. The one that misses most often is searched

@@ -97,17 +97,16 @@ const std::map<std::string_view, Counts> kRecorded{
     {"hiccup", {1000, 66, 0, 63, 0}},
     {"hiccup-small", {1000, 78, 0, 13, 0}},
     {"longer-path", {1000, 22, 0, 22, 0}},
-    // These allow no miss. Only fresh-edge, rated-crowd and rated-halve have been played on this block.
     {"fresh-edge", {200, 0, 0, 0, 0}},
     {"full-share-processor", {200, 0, 0, 0, 0}},
-    {"halve-full-processor", {200, 0, 0, 0, 0}},
+    {"halve-full-processor", {200, 0, 0, 200, 0}},
     {"rated-crowd", {200, 0, 0, 0, 0}},
     {"rated-cold-crowd", {200, 0, 0, 0, 0}},
     {"rated-ramp", {200, 0, 0, 0, 0}},
-    {"rated-stay-full-site", {200, 0, 0, 0, 0}},
-    {"rated-halve", {200, 0, 0, 0, 0}},
-    {"rated-halve-full", {200, 0, 0, 0, 0}},
-    {"rated-lose-edge", {200, 0, 0, 0, 0}},
+    {"rated-stay-full-site", {200, 4, 4, 2, 8}},
+    {"rated-halve", {200, 0, 0, 200, 0}},
+    {"rated-halve-full", {200, 0, 0, 200, 0}},
+    {"rated-lose-edge", {200, 1, 1, 1, 3}},
     {"rated-greedy-token", {200, 0, 0, 0, 0}},
 };
 

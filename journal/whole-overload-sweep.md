@@ -1,0 +1,15 @@
+# CI plays the whole overload sweep
+
+**The problem.** A review of the tests found that CI played 10 seeds of each case, while allowances were still a share of 40 or 200. So a case could fail on most of its ten seeds and pass.
+Two cases that allow no stall had begun to stall on seeds that CI did not reach, and eleven recorded rates had been entered without being measured.
+
+**What failed.** Scaling the allowances to ten seeds failed five cases that are no worse than recorded: one miss in ten is over any small share.
+
+**The choice.** CI plays every case's own seeds, which took about a minute on 20 busy cores. The eleven rates are measured.
+
+**Open bugs that it shows.** Neither is traced. Each is held to its one seed, and has a test that is expected to fail.
+
+| Case | Seed | Rate |
+|---|---|---|
+| `rated-stay-full-site` | 40 | A viewer stalls in 4 of 200 other seeds |
+| `halve-uneven-site` | 119 | 1 of its 200 seeds |
