@@ -7,9 +7,11 @@ Two cases that allow no stall had begun to stall on seeds that CI did not reach,
 
 **The choice.** CI plays every case's own seeds, which took about a minute on 20 busy cores. The eleven rates are measured.
 
-**Open bugs that it shows.** Neither is traced. Each is held to its one seed, and has a test that is expected to fail.
+**Open bugs that it shows.** None is traced. Each has a test that is expected to fail on its seed, with its count of stalls.
+The first two were at first given allowances, but a second reader (a model) pointed out that any seed could then have stalled any number of viewers.
 
 | Case | Seed | Rate |
 |---|---|---|
 | `rated-stay-full-site` | 40 | A viewer stalls in 4 of 200 other seeds |
 | `halve-uneven-site` | 119 | 1 of its 200 seeds |
+| `rated-lose-edge` | 10015 | 1 of 200 seeds, with three stalls |

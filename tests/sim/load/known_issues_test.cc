@@ -97,8 +97,7 @@ TEST(Rates, AllowForChanceAndNoMore) {
 
 TEST(EveryAllowance, HasAStrictForm) {
   std::set<std::string_view> strict;
-  for (const Names& names :
-       {kSuddenLoss, kUnknownLink, kHungEdge, kDelays, Names{"halve-uneven-site", "rated-stay-full-site"}})
+  for (const Names& names : {kSuddenLoss, kUnknownLink, kHungEdge, kDelays})
     strict.insert(names.begin(), names.end());
   for (const Case& one : cases())
     EXPECT_EQ(strict.contains(one.name), one.known_misses > 0 && one.known_misses < 1) << one.name;
@@ -121,12 +120,19 @@ TEST(NoAllowanceIsNeeded, ForDelays) {
                      Each(AsRecorded()));
 }
 
-TEST(NoAllowanceIsNeeded, ForASiteOfUnevenEdges) {
-  EXPECT_KNOWN_ISSUE("sudden-loss", misses("halve-uneven-site"), Never(), AsRecorded());
+TEST(NobodyStalls, WhenASiteOfUnevenEdgesIsHalved) {
+  EXPECT_KNOWN_ISSUE("rare-overload-misses", run(named("halve-uneven-site"), 119, false).tally.stalls,
+                     /*wanted=*/0, /*today=*/testing::Le(1));
 }
 
-TEST(NoAllowanceIsNeeded, ForFullEdgesThatKnowTheirLinks) {
-  EXPECT_KNOWN_ISSUE("rated-full-edges-stall", misses("rated-stay-full-site"), Never(), AsRecorded());
+TEST(NobodyStalls, OnFullEdgesThatKnowTheirLinks) {
+  EXPECT_KNOWN_ISSUE("rated-full-edges-stall", run(named("rated-stay-full-site"), 40, false).tally.stalls,
+                     /*wanted=*/0, /*today=*/testing::Le(1));
+}
+
+TEST(NobodyStalls, WhenOneOfSuchEdgesIsLost) {
+  EXPECT_KNOWN_ISSUE("rated-full-edges-stall", run(named("rated-lose-edge"), 10015, false).tally.stalls,
+                     /*wanted=*/0, /*today=*/testing::Le(3));
 }
 
 // These pass on their usual seeds, so they have no allowance. The one that misses most often is searched
