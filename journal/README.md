@@ -534,3 +534,4 @@ The [manual](../README.md#manual) describes the present.
 - [Resolving a range once](ranges.md)
 - [Restored tests of the generator, and what they find](restored-generator-tests.md)
 - [CI plays the whole overload sweep](whole-overload-sweep.md)
+- [A player was left at an edge's own address](bug-player-left-at-a-loopback-address.md)

@@ -1,4 +1,5 @@
-// The timed guards that scenarios.test.mjs lets some scenarios miss. Each test here fails once its bug has gone.
+// The timed guards that scenarios.test.mjs lets some scenarios miss. A marked test fails once its bug has gone.
+import assert from "node:assert/strict";
 import { availableParallelism } from "node:os";
 import { describe, test } from "node:test";
 
@@ -35,7 +36,9 @@ describe("guards", { concurrency: availableParallelism() }, () => {
   test("a newcomer's segments take under 0.5 s on home links", async (t) =>
     expectKnownIssue(t, "slow-start", ...(await measure(t, "home-links", WAIT, 500))));
 
-  // The guard of 1 s breaks only on busy cores. On idle ones the bug shows as too little of that second left.
-  test("an upload that moves to another origin leaves a quarter of its second", async (t) =>
-    expectKnownIssue(t, "packager-moves-late", ...(await measure(t, "origin-links", UPLOAD, 750))));
+  test("an upload that moves to another origin leaves a quarter of its second", async (t) => {
+    const [runs] = await measure(t, "origin-links", UPLOAD, 750);
+    for (const { ms, lag } of runs)
+      assert.ok(ms < 750 + lag, `it took ${ms} ms, and the machine lagged by ${lag}`);
+  });
 });
