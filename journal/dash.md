@@ -41,12 +41,33 @@ Nearly all of the live figure is the fold, which a loop repeats when the log has
 
 - **Wait for the tracks that were up to date when an interval's first segment came.** With Shaka Packager, French never appeared. A track that comes last in every burst is never up to date at that instant.
   One that catches up while others are waited for now counts too.
-- **The guidelines' end of a live stream ends the players.** Both played to the last frame and stood there. Their sources want `type="static"`, whose first period must start at zero, and Shaka then shifts all periods to its own
-  seek range. The MPD keeps to the guidelines, and the manual states the limit.
+- **The guidelines' end of a live stream ends the players.** Both played to the last frame and stood there. See [below](#the-end).
 - **Each variant should state its own codec.** Shaka then stayed on the lowest variant after a raise. It matches periods by codec before resolution. All variants of a set now state the highest one's,
   at the price that a device which cannot decode that may refuse them all.
 - **The whole window always outlives expiry.** With no retention and a window of 8 s, the property test found an MPD one segment short.
 
+## The end
+
+dash.js 5.3 and Shaka Player 5.3 end only on a static MPD. We replayed one recorded broadcast, with a restart in it, from a mock that rewrote its MPD. One run of each:
+
+| The end | dash.js | Shaka Player |
+|---|---|---|
+| Dynamic, with a duration and no update period | Stands on the last frame | The same |
+| Static at once | Not run | Not run. Its parser shifts all periods to its seek range, but only while its duration is still infinite |
+| Dynamic with a duration, and a `Location` that leads to the static MPD | Loops over the last half second | Ends if it joined after the end. Otherwise it waits for audio, which was 20 ms short |
+| The same, ending 1 ms before the shortest track | Loops | Ends |
+| **The same, with no `duration` on the last period** | Ends | Ends |
+
+dash.js replaces the duration by the sum of the periods', if all state one. With periods that start near UTC, it then takes none for the last.
+`Location` puts the two steps in order for each player, with no state or timer. The price is a static MPD whose first period is not at zero, which ISO 23009-1 allows and DASH-IF's timing model does not.
+
+One test run had dash.js never start on an event that had ended. We blamed the load, wrongly. Moving its start point across a period's end showed the cause: at 0.01, 1 and 10 ms before the end it hung, and at 20 ms or more it played.
+That period's audio ended 18 ms early. dash.js finds no audio segment there, and seeks a later one only in the same period. After an end, every newcomer had the same start point, so all would hang.
+Newcomers now get the static MPD, and start at its beginning.
+
 ## Not solved
+
+A live newcomer with dash.js can still start in such a hole. Lengthening the last `S` would change a listed segment, and by its source dash.js then never leaves the period if the change exceeds 50 ms.
+Shortening the period would leave a gap, which freezes every viewer.
 
 A lowered DASH viewer asks for the low variant, so the edge cannot tell what it would take after a raise. The controller underestimates the load that a raise brings from those viewers.

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <array>
+#include <boost/url/pct_string_view.hpp>
 
 #include "base/text.h"
 
@@ -29,6 +30,13 @@ std::optional<std::string_view> Request::query(std::string_view name) const {
     if (take_until(value, '=') == name) return value;
   }
   return std::nullopt;
+}
+
+std::optional<std::string> Request::decoded_query(std::string_view name) const {
+  const std::optional<std::string_view> value = query(name);
+  if (!value) return std::nullopt;
+  const auto encoded = boost::urls::make_pct_string_view(*value);
+  return encoded ? encoded->decode() : std::string();
 }
 
 std::string_view Response::header(std::string_view name) const {

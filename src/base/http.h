@@ -64,6 +64,8 @@ struct Request {
   std::string_view header(std::string_view name) const;
   // The value of a query parameter, not percent-decoded.
   std::optional<std::string_view> query(std::string_view name) const;
+  // The same, percent-decoded, or empty if it is malformed. A "+" stays one.
+  std::optional<std::string> decoded_query(std::string_view name) const;
 };
 
 // The server adds the status line, Date and Content-Length, and leaves the body out for HEAD.

@@ -1,6 +1,5 @@
 #include "hls/date.h"
 
-#include <boost/algorithm/string/replace.hpp>
 #include <cmath>
 #include <optional>
 
@@ -98,13 +97,10 @@ Result<WallTime> parse_date(std::string_view text) {
 
 Result<WallTime> parse_time(std::string_view text) {
   constexpr double kYear5000 = 95'617'584'000;  // So that milliseconds are not taken for seconds.
-  std::string plain(text);
-  boost::ireplace_all(plain, "%3A", ":");
-  boost::ireplace_all(plain, "%2B", "+");
-  const std::optional<double> seconds = parse_number<double>(plain, std::chars_format::fixed);
+  const std::optional<double> seconds = parse_number<double>(text, std::chars_format::fixed);
   if (seconds && *seconds >= 0 && *seconds < kYear5000)
     return WallTime(std::chrono::milliseconds(std::llround(*seconds * 1000)));
-  if (const Result<WallTime> date = parse_date(plain); !seconds && date && *date >= WallTime())
+  if (const Result<WallTime> date = parse_date(text); !seconds && date && *date >= WallTime())
     return std::chrono::floor<std::chrono::milliseconds>(*date);
   return fail("must be a time like 2027-05-22T16:00:00Z, or seconds since 1970");
 }

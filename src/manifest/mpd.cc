@@ -33,16 +33,18 @@ struct AdaptationSet {
   std::uint32_t id = 0;
   std::string_view codec_family;
   std::string language;
+  std::uint8_t channels = 0;
   std::string protection;
   std::string descriptors;
   std::vector<Rendition> renditions;
 
-  auto traits() const { return std::tie(codec_family, language, protection, descriptors); }
+  auto traits() const { return std::tie(codec_family, language, channels, protection, descriptors); }
 };
 
 AdaptationSet set_for(const Master& master, const Rendition& rendition) {
   const media::Stream& stream = rendition.stream();
   AdaptationSet set{.codec_family = stream.codec_family(),
+                    .channels = stream.channels,
                     .protection = content_protection(rendition.decoding->keys)};
   if (stream.kind == media::Kind::kAudio) set.language = stream.language;
   const auto named = std::ranges::find(master.alternatives, rendition.track, &timeline::Alternative::track);
@@ -53,8 +55,10 @@ AdaptationSet set_for(const Master& master, const Rendition& rendition) {
                     xml_text(named->name), named->is_default ? "main" : "alternate");
   }
   // Players follow a set from one period to the next by its id.
-  set.id =
-      Digest::of(fmt::format("{} {} {}", set.codec_family, set.language, set.descriptors)).prefix() >> 34;
+  const std::string surround = set.channels > 2 ? std::to_string(set.channels) : "";
+  set.id = Digest::of(fmt::format("{} {} {}{}", set.codec_family, set.language, set.descriptors, surround))
+               .prefix() >>
+           34;
   return set;
 }
 
@@ -77,6 +81,34 @@ std::vector<AdaptationSet> adaptation_sets(const Event& event, const timeline::P
   return sets;
 }
 
+// Just before the first of the tracks runs out. Shaka Player never ends while one falls short of the
+// duration.
+WallTime playable_end(const Event& event, const timeline::Period& period) {
+  const timeline::Interval& last = period.intervals.back();
+  WallTime end = last.end_time();
+  for (const timeline::Interval::Member& member : last.members) {
+    const media::Timing& timing = event.tracks[member.track]->at(member.last).timing;
+    end = std::min(end, period.start.presentation_time +
+                            (timing.start_time() + timing.duration() - period.start.media_time));
+  }
+  return std::max(end - 1ms, last.start + 1us);
+}
+
+// Timestamps that were rounded to milliseconds, as by RTMP, leave reordered frames a little off. A timeline
+// may have no such overlaps and gaps, so a segment begins where the one before it ends.
+media::Timing joined_timing(const timeline::Track& track, Number number) {
+  constexpr Duration kMostRounding = 5ms;
+  const Slot& slot = track.at(number);
+  if (slot.breaks || !track.has(number - 1)) return slot.timing;
+  const media::Timing& last = track.at(number - 1).timing;
+  const Duration step = slot.timing.start_time() - last.start_time() - last.duration();
+  if (last.timescale != slot.timing.timescale ||
+      std::chrono::abs(step) > std::min(kMostRounding, slot.timing.duration() / 2))
+    return slot.timing;
+  const std::int64_t start = last.start + last.length;
+  return {start, static_cast<std::uint32_t>(slot.timing.start + slot.timing.length - start), last.timescale};
+}
+
 class MpdWriter {
  public:
   MpdWriter(const Event& event, const Presentation& presentation)
@@ -85,9 +117,11 @@ class MpdWriter {
   std::string write() {
     const WallTime end = presentation_.periods.back().intervals.back().end_time();
     head(end);
+    if (!presentation_.static_location.empty())
+      line("<Location>{}</Location>", presentation_.static_location);
     for (const timeline::Period& each : presentation_.periods) period(each);
     // Players take their clock from the newest segment, so no clock of an encoder, edge or viewer matters.
-    if (!presentation_.is_replay)
+    if (!is_static())
       line(R"(<UTCTiming schemeIdUri="urn:mpeg:dash:utc:direct:2014" value="{}"/>)", xml_date(end));
     line("</MPD>");
     return std::move(text_);
@@ -100,6 +134,8 @@ class MpdWriter {
     text_ += '\n';
   }
 
+  bool is_static() const { return presentation_.is_finished && presentation_.static_location.empty(); }
+
   void head(WallTime end) {
     const timeline::Policy& policy = event_.policy;
     const std::string target = xml_duration(std::chrono::seconds(policy.target_duration));
@@ -107,22 +143,23 @@ class MpdWriter {
     line(R"(<MPD xmlns="urn:mpeg:dash:schema:mpd:2011" xmlns:cenc="urn:mpeg:cenc:2013")");
     line(R"( xmlns:mspr="urn:microsoft:playready" xmlns:scte35="http://www.scte.org/schemas/35/2016")");
     line(R"( profiles="urn:mpeg:dash:profile:isoff-live:2011" minBufferTime="{}")", target);
-    line(R"( availabilityStartTime="1970-01-01T00:00:00Z" publishTime="{}")",
-         xml_date(presentation_.is_finished ? end + 1s : end));
+    // Each of the two MPDs that follow the last live one is newer than the one before.
+    const Duration later = !presentation_.is_finished ? 0s : is_static() ? 2s : 1s;
+    line(R"( availabilityStartTime="1970-01-01T00:00:00Z" publishTime="{}")", xml_date(end + later));
     if (presentation_.is_finished) {
+      if (!presentation_.is_replay) end = playable_end(event_, presentation_.periods.back());
       line(R"( mediaPresentationDuration="{}")", xml_duration(end.time_since_epoch()));
-    } else {
-      line(R"( minimumUpdatePeriod="{}")", xml_duration(policy.target_duration * 500ms));
     }
-    // An event that has ended stays dynamic, since a static MPD must begin at zero.
-    if (presentation_.is_replay) return line(R"( type="static">)");
+    if (is_static()) return line(R"( type="static">)");
+    line(R"( minimumUpdatePeriod="{}")", xml_duration(policy.target_duration * 500ms));
     line(R"( type="dynamic" timeShiftBufferDepth="{}" suggestedPresentationDelay="{}">)",
          xml_duration(policy.listed_span(false)), xml_duration(policy.effective_hold_back()));
   }
 
   void period(const timeline::Period& period) {
     const WallTime start = period.start.presentation_time;
-    const bool is_open = !presentation_.is_finished && &period == &presentation_.periods.back();
+    // If all periods state a duration, dash.js takes their sum for the end, as if the first began at zero.
+    const bool is_open = !presentation_.is_replay && &period == &presentation_.periods.back();
     line(R"(<Period id="{}" start="{}"{}>)", start.time_since_epoch() / 1ms,
          xml_duration(start.time_since_epoch()),
          is_open
@@ -182,13 +219,13 @@ class MpdWriter {
     const timeline::Track& track = *event_.tracks[rendition.track];
     std::int64_t end = -1;
     for (Number number = rendition.first; number <= rendition.last;) {
-      const media::Timing& timing = track.at(number++).timing;
+      const media::Timing timing = joined_timing(track, number++);
       const std::int64_t start = std::max<std::int64_t>(timing.start, 0);
       const std::int64_t length = std::max<std::int64_t>(timing.start + timing.length - start, 1);
       const std::string time = start == end ? "" : fmt::format(R"( t="{}")", start);
       int repeats = 0;
       for (end = start + length; number <= rendition.last; ++number, ++repeats, end += length) {
-        const media::Timing& next = track.at(number).timing;
+        const media::Timing next = joined_timing(track, number);
         if (next.start != end || std::int64_t{next.length} != length) break;
       }
       line(R"(<S{} d="{}"{}/>)", time, length, repeats == 0 ? "" : fmt::format(R"( r="{}")", repeats));
@@ -204,6 +241,11 @@ class MpdWriter {
 
 std::string write_mpd(const Event& event, const Presentation& presentation) {
   return MpdWriter(event, presentation).write();
+}
+
+std::string with_base_url(std::string_view mpd, std::string_view base) {
+  const std::size_t at = mpd.find(">\n", mpd.find("<MPD")) + 2;
+  return fmt::format("{}<BaseURL>{}</BaseURL>\n{}", mpd.substr(0, at), xml_text(base), mpd.substr(at));
 }
 
 }  // namespace tidewave::manifest

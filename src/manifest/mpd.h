@@ -14,6 +14,8 @@ struct Presentation {
   std::vector<timeline::Period> periods;
   bool is_finished = false;
   bool is_replay = false;
+  // For an event that has ended: where its static MPD is. If this is empty, it is that MPD.
+  std::string static_location;
 
   // It never falls as the timeline grows.
   PlaylistVersion version() const;
@@ -31,5 +33,7 @@ Presentation replay_presentation(const Event& excerpt, const timeline::TimeRange
 
 // The presentation must have a period.
 std::string write_mpd(const Event& event, const Presentation& presentation);
+// That MPD, with all its URLs relative to `base`.
+std::string with_base_url(std::string_view mpd, std::string_view base);
 
 }  // namespace tidewave::manifest

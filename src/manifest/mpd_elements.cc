@@ -45,6 +45,12 @@ struct Cue {
   std::string_view seconds;     // Its duration, as written.
 };
 
+// Zero if it makes no sense.
+Duration cue_length(std::string_view text) {
+  const double seconds = parse_number<double>(text).value_or(0);
+  return Duration(seconds > 0 && seconds < 1e6 ? std::llround(seconds * Duration::period::den) : 0);
+}
+
 void add_date_range(const hls::Attributes& range, const timeline::Slot& slot, std::vector<Cue>& cues) {
   const auto offset_of = [&](std::string_view name) -> std::optional<Duration> {
     const Result<WallTime> date = hls::parse_date(range.find(name).value_or(""));
@@ -56,7 +62,11 @@ void add_date_range(const hls::Attributes& range, const timeline::Slot& slot, st
       cues.push_back({*section, false, offset, seconds});
   };
   // The tag that ends a break may repeat how it began.
-  if (range.find("SCTE35-IN")) return add("SCTE35-IN", offset_of("END-DATE").value_or(0s), "");
+  if (range.find("SCTE35-IN")) {
+    const std::optional<Duration> start = offset_of("START-DATE");
+    const Duration length = cue_length(range.find("DURATION").value_or(""));
+    return add("SCTE35-IN", offset_of("END-DATE").value_or(start && length > 0s ? *start + length : 0s), "");
+  }
   const std::string_view seconds =
       range.find("DURATION").value_or(range.find("PLANNED-DURATION").value_or(""));
   for (const std::string_view name : {"SCTE35-OUT", "SCTE35-CMD"})
@@ -75,6 +85,10 @@ std::vector<Cue> cues_of(const timeline::Slot& slot) {
     } else if (tag == "#EXT-X-CUE-OUT" || tag == "#EXT-X-CUE-IN") {
       plain.push_back({"", tag == "#EXT-X-CUE-OUT", 0s, attributes.find("DURATION").value_or(value)});
     } else if (tag.ends_with("-SCTE35")) {
+      // Each segment of a break may repeat the cue that began it.
+      const bool goes_on = cue_length(attributes.find("ELAPSED").value_or("")) > 0s &&
+                           !attributes.find("CUE-IN") && !attributes.find("CUE-OUT");
+      if (goes_on || attributes.find("CUE-OUT") == "CONT") continue;
       const std::string section = from_base64(attributes.find("CUE").value_or(value)).value_or("");
       if (!section.empty() && std::ranges::count(cues, section, &Cue::section) == 0)
         cues.push_back({section, false, 0s, attributes.find("DURATION").value_or("")});
@@ -89,8 +103,7 @@ std::int64_t scte_ticks(Duration time) {
 }
 
 std::string event_element(const Cue& cue, const timeline::Slot& slot, Duration segment_start) {
-  const double seconds = parse_number<double>(cue.seconds).value_or(0);
-  const std::int64_t ticks = seconds > 0 && seconds < 1e6 ? std::llround(seconds * kScteTimescale) : 0;
+  const std::int64_t ticks = scte_ticks(cue_length(cue.seconds));
   const auto id =
       static_cast<std::uint32_t>(Digest::of(fmt::format("{} {} {} {}", slot.position, slot.timing.start,
                                                         cue.leaves_network, cue.section))
@@ -120,6 +133,36 @@ const timeline::Slot* marked_slot(const timeline::Event& event, const timeline::
     if (slot.markers && slot.placement.is_level_with(interval.lead->placement)) return &slot;
   }
   return nullptr;
+}
+
+// An event must stand in the period of its time. So one that is announced ahead waits for that time's
+// interval.
+std::vector<Cue> cues_due(const timeline::Event& event, const timeline::Interval& interval,
+                          const timeline::Slot& slot) {
+  constexpr Duration kDateError = 50ms;
+  const auto is_ahead = [&](const Cue& cue) { return cue.offset + kDateError >= slot.duration; };
+  std::vector<Cue> cues = slot.markers ? cues_of(slot) : std::vector<Cue>();
+  std::erase_if(cues, [&](const Cue& cue) {
+    return is_ahead(cue) || (interval.covered > 0s && cue.offset < interval.covered);
+  });
+  std::vector<Cue> announced;
+  for (const timeline::Interval::Member& member : interval.members) {
+    const auto& ranges = event.tracks[member.track]->date_ranges;
+    if (!ranges || !slot.date) continue;
+    for (const auto& [number, marker] : *ranges) {
+      std::string_view value = marker.line;
+      if (number >= member.first || marker.until < *slot.date - kDateError ||
+          !take_prefix(value, "#EXT-X-DATERANGE:") || value.find("SCTE35-") == std::string_view::npos)
+        continue;
+      add_date_range(hls::Attributes::parse(value).value_or(hls::Attributes()), slot, announced);
+    }
+  }
+  for (Cue& cue : announced) {
+    if (cue.offset + kDateError >= interval.covered && !is_ahead(cue) &&
+        std::ranges::count(cues, cue.section, &Cue::section) == 0)
+      cues.push_back(std::move(cue));
+  }
+  return cues;
 }
 
 std::string event_stream(std::string_view scheme, std::string_view events) {
@@ -162,13 +205,11 @@ std::string content_protection(const std::vector<timeline::Key>& keys) {
 std::string event_streams(const timeline::Event& event, const timeline::Period& period) {
   std::multimap<Duration, std::pair<bool, std::string>> by_time;
   for (const timeline::Interval& interval : period.intervals) {
-    const timeline::Slot* slot = marked_slot(event, interval);
-    if (slot == nullptr) continue;
+    const timeline::Slot* marked = marked_slot(event, interval);
+    const timeline::Slot& slot = marked == nullptr ? *interval.lead : *marked;
     const Duration start = interval.start - interval.covered - period.start.presentation_time;
-    for (const Cue& cue : cues_of(*slot)) {
-      if (interval.covered > 0s && cue.offset < interval.covered) continue;
-      by_time.emplace(start + cue.offset, std::pair(cue.section.empty(), event_element(cue, *slot, start)));
-    }
+    for (const Cue& cue : cues_due(event, interval, slot))
+      by_time.emplace(start + cue.offset, std::pair(cue.section.empty(), event_element(cue, slot, start)));
   }
   std::string binary;
   std::string plain;

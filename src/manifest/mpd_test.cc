@@ -40,8 +40,19 @@ TEST(Mpd, ListsTheSegmentsOwnTimestampsAndTheLanguages) {
   EXPECT_THAT(text, HasSubstr("<Label>Français</Label>"));
   EXPECT_THAT(text, HasSubstr(R"(direct:2014" value="1970-01-01T00:16:48.000Z")"));
   match.commit({EndEvent{}});
-  EXPECT_THAT(match.mpd(),
-              AllOf(HasSubstr("Duration=\"PT1008.000000S\""), Not(HasSubstr("minimumUpdatePeriod"))));
+  EXPECT_THAT(match.mpd(), AllOf(HasSubstr("Duration=\"PT1007.999000S\""), HasSubstr(R"(type="static")"),
+                                 HasSubstr(R"(<Period id="1000000" start="PT1000.000000S">)"),
+                                 Not(HasSubstr("minimumUpdatePeriod"))));
+}
+
+TEST(Mpd, EndsJustBeforeItsShortestTrack) {
+  Fmp4Broadcast match;
+  match.publish(1, [](AddSegment& each) {
+    if (each.track == Fmp4Broadcast::kEnglish)
+      each.timing.length = 190'560 - each.timing.start;  // To 3.97 s.
+  });
+  match.commit({EndEvent{}});
+  EXPECT_THAT(match.mpd(), HasSubstr(R"(mediaPresentationDuration="PT1003.969000S")"));
 }
 
 TEST(Mpd, ARestartBeginsAPeriodAndOnlyALongOutageLeavesAGap) {
@@ -186,6 +197,55 @@ TEST(Mpd, AdMarkersOfEachStyleBecomeOneEvent) {
                                   ContainsRegex(R"(Time="720000">.*>/DAh<)"),
                                   ContainsRegex(R"(Time="540000">.*Indicator="false")"),
                                   ContainsRegex(R"(Time="900000" duration="360000">.*Indicator="true")")));
+}
+
+std::size_t count_of(std::string_view part, std::string_view text) {
+  std::size_t count = 0;
+  for (std::size_t at = text.find(part); at < text.size(); at = text.find(part, at + 1)) ++count;
+  return count;
+}
+
+TEST(Mpd, ACueThatEachSegmentRepeatsIsOneEvent) {
+  Fmp4Broadcast match;
+  for (const char* rest : {"CUE-OUT=YES", "ELAPSED=2,CUE-OUT=CONT", "ELAPSED=4"})
+    match.publish(
+        1, [&](AddSegment& each) { each.markers = {{fmt::format(R"(#EXT-X-SCTE35:CUE="/DAh",{})", rest)}}; });
+  EXPECT_EQ(count_of("<Event ", match.mpd()), 1);
+}
+
+TEST(Mpd, ABreakThatIsAnnouncedAheadStandsInItsOwnPeriod) {
+  Fmp4Broadcast match;
+  const std::string head = R"(#EXT-X-DATERANGE:ID="7",START-DATE="1970-01-01T00:00:08Z",)";
+  match.publish(1, [&](AddSegment& each) {
+    each.markers = {{head + "SCTE35-OUT=0xFC3020", WallTime(8s), "7"},
+                    {head + "DURATION=3,SCTE35-IN=0xFC3021", WallTime(11s), "7"}};
+  });
+  match.publish(2);
+  EXPECT_EQ(count_of("<Event ", match.mpd()), 0);
+  match.restart();
+  match.publish(2);
+  EXPECT_EQ(count_of("<Event ", match.mpd()), 2);
+  EXPECT_THAT(match.mpd().substr(match.mpd().rfind("<Period")),
+              AllOf(HasSubstr(R"(presentationTime="0")"), HasSubstr(R"(presentationTime="270000")")));
+}
+
+TEST(Mpd, StereoAndSurroundSoundOfOneNameAreTwoSets) {
+  Fmp4Broadcast match;
+  Master master = *match.event().master;
+  master.alternatives[1] = master.alternatives[0];
+  master.alternatives[1].track = Fmp4Broadcast::kFrench;
+  match.commit({SetMaster{master}});
+  match.restart();
+  match.publish(1, [](AddSegment& each) {
+    if (each.track == Fmp4Broadcast::kFrench) each.decoding.streams[0].channels = 6;
+  });
+  EXPECT_EQ(count_of("audio/mp4", match.mpd().substr(match.mpd().rfind("<Period"))), 2);
+}
+
+TEST(Mpd, RoundedTimestampsLeaveNoOverlapAndNoGap) {
+  Fmp4Broadcast match;
+  match.publish(6, [](AddSegment& each) { each.timing.start += each.number % 2 == 0 ? 48 : 0; });
+  EXPECT_EQ(count_of("<S t=", match.mpd()), Fmp4Broadcast::kTracks);
 }
 
 TEST(Mpd, UsersTextStaysText) {

@@ -8,16 +8,23 @@
 namespace tidewave::media {
 namespace {
 
-// From the content of a `moof`, and counted from that box's start. The video's is taken to be the largest.
+// From the content of a `moof`, and counted from that box's start. Pictures are known by predicted samples,
+// or else by their size. If no track has either, the range takes in the first sample of each.
 std::uint64_t end_of_first_frame(std::string_view fragments) {
-  std::optional<FirstSample> largest;
+  constexpr std::uint64_t kLargestAudioFrame = 8192;
+  std::optional<std::uint64_t> of_video;
+  std::uint64_t of_large = 0;
+  std::uint64_t of_all = 0;
   while (const auto box = take_box(fragments)) {
     if (box->type != "traf") continue;
     const std::optional<FirstSample> sample = first_sample(box->content);
     if (!sample || !begins_with_sync_sample(box->content)) return 0;
-    if (!largest || sample->size > largest->size) largest = sample;
+    const std::uint64_t end = sample->offset + sample->size;
+    if (!of_video && has_predicted_sample(box->content)) of_video = end;
+    if (sample->size > kLargestAudioFrame) of_large = std::max(of_large, end);
+    of_all = std::max(of_all, end);
   }
-  return largest ? largest->offset + largest->size : 0;
+  return of_video.value_or(of_large != 0 ? of_large : of_all);
 }
 
 }  // namespace

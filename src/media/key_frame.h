@@ -7,8 +7,8 @@
 namespace tidewave::media {
 
 // How many of a segment's first bytes hold that frame and the headers before it. Zero unless its first frame
-// is a sync sample of fMP4, or has parameter sets in MPEG-TS. Any bytes are valid. An fMP4 segment does not
-// say which kind its tracks are, so one of audio alone has such a frame too.
+// is a sync sample of fMP4, or an intra picture with parameter sets in MPEG-TS. Any bytes are valid. An fMP4
+// segment does not say which kind its tracks are, so one of audio alone has such a frame too.
 std::uint32_t key_frame_end(std::string_view segment);
 
 }  // namespace tidewave::media

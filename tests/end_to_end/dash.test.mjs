@@ -159,7 +159,11 @@ test("DASH", { concurrency: true }, async (t) => {
         const end = Number(duration.exec(await untilListed(mpdUrl(edge, "restart"), duration))?.[1]);
         const latecomers = await startBoth(players, mpdUrl(edge, "restart"));
         await each(latecomers, (player) => player.shows("start", () => true));
-        await playUntil(both, end - 0.5);
+        await each(latecomers, ({ page }) =>
+          page.evaluate(`document.querySelector("video").currentTime = ${end - 3}`),
+        );
+        await playUntil([...both, ...latecomers], end - 0.5);
+        await each([...both, ...latecomers], (player) => player.until("end", () => player.ended));
       },
     ),
 

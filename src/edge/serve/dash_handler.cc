@@ -1,6 +1,8 @@
 #include "edge/serve/dash_handler.h"
 
 #include "edge/serve/event_choice.h"
+#include "edge/serve/manifest_reply.h"
+#include "edge/serve/route.h"
 #include "manifest/mpd.h"
 
 namespace tidewave::edge {
@@ -82,15 +84,22 @@ void DashHandler::serve_live(const timeline::State& state, const timeline::Event
   Mpd& mpd = mpds_[pending.where];
   mpd.asked_at = now;
   if (std::exchange(mpd.position, state.position()) != state.position()) {
-    const manifest::Presentation presentation = manifest::live_presentation(state, event, pending.where.site);
+    manifest::Presentation presentation = manifest::live_presentation(state, event, pending.where.site);
     if (std::exchange(mpd.version, presentation.version()) != presentation.version()) {
       mpd.replies.reset();
+      mpd.static_replies.reset();
       context_.held.wake(&mpd);
     }
-    if (!mpd.replies && !presentation.periods.empty())
+    if (!mpd.replies && !presentation.periods.empty()) {
+      if (presentation.is_finished) {
+        mpd.static_replies.emplace(kMpdType, Bytes(manifest::write_mpd(event, presentation)), "");
+        presentation.static_location = fmt::format("{}{}", kMpdFile, kStaticMpdQuery);
+      }
       mpd.replies.emplace(kMpdType, Bytes(manifest::write_mpd(event, presentation)), "");
+    }
   }
-  if (mpd.replies) return context_.answer(pending, mpd.replies->reply(pending.options));
+  if (auto& replies = mpd.static_replies && pending.options.static_mpd ? mpd.static_replies : mpd.replies)
+    return context_.answer(pending, manifest_reply(*replies, pending.options));
   const Instant deadline = pending.arrived + kFirstPeriodTimeout;
   if (!event.ended && now < deadline)
     return context_.hold(pending, Wait::kNextSegment, {.key = &mpd, .deadline = deadline});

@@ -8,6 +8,10 @@
 
 namespace tidewave::edge {
 
+// An event's last dynamic MPD states its duration, and leads to the static one by this query. Players end
+// only on a static MPD, and Shaka Player loses its place if it meets one before it knows the duration.
+inline constexpr std::string_view kStaticMpdQuery = "?static=1";
+
 // Fails, and says why, unless the newcomer can have an MPD of the event.
 Result<> check_dash_newcomer(const timeline::Event& event, const PendingRequest& newcomer);
 
@@ -28,7 +32,8 @@ class DashHandler {
   struct Mpd {
     timeline::Position position = 0;  // Of the last state that was found to have this version.
     manifest::PlaylistVersion version;
-    std::optional<TextReplies> replies;  // None: it lists nothing yet.
+    std::optional<TextReplies> replies;         // None: it lists nothing yet.
+    std::optional<TextReplies> static_replies;  // Once the event has ended.
     Instant asked_at;
   };
 

@@ -92,6 +92,23 @@ TEST_F(Dash, AStaleEdgeHoldsTheMpdUntilItIsFresh) {
   EXPECT_THAT(held->response.value_or(http::Response()).body.view(), HasSubstr(" r=\"2\""));
 }
 
+TEST_F(Dash, AtTheEndAPlayerLearnsTheDurationBeforeTheMpdIsStaticAndANewcomerGetsThatAtOnce) {
+  begin_fmp4();
+  const std::string mpd = join_dash();
+  const std::string location = beside(mpd, "manifest.mpd?static=1");
+  EXPECT_THAT(get(location).body.view(), HasSubstr(R"(type="dynamic")"));
+  shield.commit({timeline::EndEvent{}});
+  world.run_for(1s);
+  const auto duration = HasSubstr("mediaPresentationDuration");
+  EXPECT_THAT(get(mpd).body.view(),
+              AllOf(duration, HasSubstr(R"(type="dynamic")"), HasSubstr("minimumUpdatePeriod"),
+                    HasSubstr("<Location>manifest.mpd?static=1</Location>")));
+  EXPECT_THAT(get(location).body.view(),
+              AllOf(duration, HasSubstr(R"(type="static")"), Not(HasSubstr("minimumUpdatePeriod")),
+                    Not(HasSubstr("Location"))));
+  EXPECT_EQ(get(join_dash()).body.view(), get(location).body.view());
+}
+
 TEST_F(Dash, TheEdgePrefetchesTheTrackThatIsPlayed) {
   begin_fmp4();
   const std::string mpd = join_dash();
@@ -117,6 +134,21 @@ TEST_F(Dash, ViewersTakePlacesAndPassTheAccessChecks) {
   EXPECT_EQ(here().edge->status().figures.at("viewers"), 85);
   reconfigure([](Configuration& configuration) { configuration.channels["match"].require_entry = true; });
   EXPECT_EQ(get(kMpd).status, 403);
+}
+
+TEST_F(Dash, FfmpegIsToldTheSessionsFolder) {
+  begin_fmp4();
+  const std::string mpd = join_dash();
+  EXPECT_THAT(get(mpd, {{"User-Agent", "Lavf/59.27.100"}}).body.view(),
+              HasSubstr(">\n<BaseURL>" + beside(mpd, "") + "</BaseURL>\n<Period"));
+  EXPECT_THAT(get(mpd).body.view(), Not(HasSubstr("BaseURL")));
+}
+
+TEST_F(Dash, ATimeMayBeEscaped) {
+  begin_fmp4();
+  for (int round = 0; round < 4; ++round) add_round();
+  world.run_for(1s);
+  EXPECT_EQ(get("/live/match/manifest.mpd?start=1970-01-01%2001%3A00%3A04%2C5+01:00&end=8").status, 302);
 }
 
 TEST_F(Dash, SaysWhatIsNotOffered) {

@@ -16,7 +16,7 @@ using timeline::TimeRange;
 constexpr Duration kMostAheadOfLive = 1min;
 
 Result<std::optional<WallTime>> read_time(const http::Request& request, std::string_view name) {
-  const std::optional<std::string_view> text = request.query(name);
+  const std::optional<std::string> text = request.decoded_query(name);
   if (!text) return std::nullopt;
   const Result<WallTime> time = hls::parse_time(*text);
   if (!time) return fail("`{}` {}", name, time.error().message);

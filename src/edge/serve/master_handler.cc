@@ -179,9 +179,11 @@ void MasterHandler::start_dash(PendingRequest& pending, const timeline::Event& e
                .range = pending.where.range,
                .is_replay = pending.where.is_replay,
                .is_dash = true});
+  const std::string_view query = event.ended && !pending.where.range ? kStaticMpdQuery : "";
   pending.has_token = true;
   context_.answer(
-      pending, {302, Bytes(fmt::format("Location: {}\r\nCache-Control: no-store\r\n{}", uri, kCorsHeaders))});
+      pending,
+      {302, Bytes(fmt::format("Location: {}{}\r\nCache-Control: no-store\r\n{}", uri, query, kCorsHeaders))});
 }
 
 void MasterHandler::turn_away(PendingRequest& pending, overload::Limit limit, bool may_wait, Instant now) {

@@ -1,8 +1,7 @@
 #include "edge/serve/request_options.h"
 
-#include <boost/url/pct_string_view.hpp>
-
 #include "base/text.h"
+#include "edge/serve/player.h"
 
 namespace tidewave::edge {
 namespace {
@@ -80,11 +79,8 @@ Result<> read_query(const http::Request& request, RequestOptions& options) {
   }
   const auto skip = request.query("_HLS_skip");
   options.delta_update = skip == "YES" || skip == "v2";
-  if (const auto encoded = request.query("CMCD")) {
-    if (const auto pairs = boost::urls::make_pct_string_view(*encoded)) {
-      read_client_data(pairs->decode(), options.client);
-    }
-  }
+  if (const auto pairs = request.decoded_query("CMCD"); pairs && !pairs->empty())
+    read_client_data(*pairs, options.client);
   return {};
 }
 
@@ -98,6 +94,10 @@ bool RequestOptions::already_has(std::string_view etag) const {
 Result<> read_options(const http::Request& request, RequestOptions& options) {
   options.head_only = request.method == http::Method::kHead;
   for (const http::Header& header : request.headers) read_header(header, options);
+  if (const std::string_view path = request.path(); path.ends_with(".mpd")) {
+    options.static_mpd = request.query("static").has_value();
+    if (player_of(request) == Player::kFfmpeg) options.mpd_base = path.substr(0, path.rfind('/') + 1);
+  }
   return request.target.find('?') == std::string_view::npos ? Result<>() : read_query(request, options);
 }
 

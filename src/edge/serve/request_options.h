@@ -37,6 +37,9 @@ struct RequestOptions {
   std::string if_range;
   std::string if_none_match;
   ClientData client;
+  bool static_mpd = false;  // If the event has ended.
+  // The MPD's folder, for ffmpeg. It resolves URLs against the one that it was given, and not the redirect's.
+  std::string mpd_base;
 
   bool already_has(std::string_view etag) const;
 };

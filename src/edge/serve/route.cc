@@ -10,7 +10,6 @@ namespace {
 
 constexpr std::string_view kLiveEnding = ".m3u8";
 constexpr std::string_view kRewindEnding = "-rewind.m3u8";
-constexpr std::string_view kMpdFile = "manifest.mpd";
 constexpr std::string_view kMpdEnding = ".mpd";
 constexpr std::string_view kSteeringFile = "steering.json";
 

@@ -34,6 +34,7 @@
 namespace tidewave::edge {
 
 inline constexpr std::string_view kSiteHealthPath = "/site/standing";
+inline constexpr std::string_view kMpdFile = "manifest.mpd";
 inline constexpr std::string_view kOverflowRoot = "/overflow";
 
 enum class Resource : std::uint8_t {

@@ -47,6 +47,8 @@ void read_movie(std::string_view movie, Reading& reading);
 void read_track_fragment(std::string_view fragment, std::vector<Samples>& all);
 // From the same. False too if only the init segment could tell.
 bool begins_with_sync_sample(std::string_view fragment);
+// From the same: whether its second sample is marked as depending on another, as only pictures are.
+bool has_predicted_sample(std::string_view fragment);
 
 struct FirstSample {
   std::uint64_t offset = 0;  // From the start of its `moof`.

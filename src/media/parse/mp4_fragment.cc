@@ -53,6 +53,23 @@ std::optional<std::int64_t> add_run(std::string_view run, std::optional<std::uin
   return earliest;
 }
 
+// Of a `traf`'s first run. None if only the init segment could tell.
+std::optional<bool> is_sync_sample(std::string_view fragment, std::size_t index) {
+  const auto is_sync = [](std::string_view box, std::size_t sample_flags) -> std::optional<bool> {
+    if (box.size() < sample_flags + 4) return std::nullopt;
+    return (number_at(box, sample_flags, 4) & 0x10000) == 0;
+  };
+  const std::string_view run = box_at(fragment, {"trun"});
+  const std::uint64_t in_run = number_at(run, 1, 3);
+  if (index == 0 && (in_run & 4) != 0) return is_sync(run, 8 + size_of_fields(in_run & 1));
+  if ((in_run & 0x400) != 0)
+    return is_sync(run, 8 + size_of_fields(in_run & 0x305) + index * size_of_fields(in_run & 0xF00));
+  const std::string_view header = box_at(fragment, {"tfhd"});
+  const std::uint64_t flags = number_at(header, 1, 3);
+  if ((flags & 0x20) == 0) return std::nullopt;
+  return is_sync(header, 8 + 8 * (flags & 1) + size_of_fields(flags & 0x1A));
+}
+
 }  // namespace
 
 void read_track_fragment(std::string_view fragment, std::vector<Samples>& all) {
@@ -76,16 +93,11 @@ void read_track_fragment(std::string_view fragment, std::vector<Samples>& all) {
 }
 
 bool begins_with_sync_sample(std::string_view fragment) {
-  const auto is_sync = [](std::string_view box, std::size_t sample_flags) {
-    return box.size() >= sample_flags + 4 && (number_at(box, sample_flags, 4) & 0x10000) == 0;
-  };
-  const std::string_view run = box_at(fragment, {"trun"});
-  const std::uint64_t in_run = number_at(run, 1, 3);
-  if ((in_run & 4) != 0) return is_sync(run, 8 + size_of_fields(in_run & 1));
-  if ((in_run & 0x400) != 0) return is_sync(run, 8 + size_of_fields(in_run & 0x301));
-  const std::string_view header = box_at(fragment, {"tfhd"});
-  const std::uint64_t flags = number_at(header, 1, 3);
-  return (flags & 0x20) != 0 && is_sync(header, 8 + 8 * (flags & 1) + size_of_fields(flags & 0x1A));
+  return is_sync_sample(fragment, 0).value_or(false);
+}
+
+bool has_predicted_sample(std::string_view fragment) {
+  return !is_sync_sample(fragment, 1).value_or(true);
 }
 
 std::optional<FirstSample> first_sample(std::string_view fragment) {

@@ -214,11 +214,11 @@ std::size_t key_frame_end_in_transport_stream(std::string_view packets) {
        rest.remove_prefix(kTsPacketSize)) {
     if (begins_unit(rest) && pid_of(rest) == video) break;
     if (!video && begins_unit(rest) && number_at(payload_of(rest), 0, 4) >> 4 == 0x1E) {
-      // Shaka Packager sets no random_access_indicator. A key frame needs its parameter sets anyway.
+      // Shaka Packager sets no random_access_indicator.
       UnitReader units(rest, pid_of(rest));
       units.next();
       const std::string head = units.head(kLongestVideoHeaders);
-      if (!read_h264(data_of(head)) && !read_hevc(data_of(head))) return 0;
+      if (!begins_with_key_frame(data_of(head))) return 0;
       video = pid_of(rest);
     }
     if (pid_of(rest) == video) end = packets.size() - rest.size() + kTsPacketSize;

@@ -120,6 +120,16 @@ std::optional<Stream> read_hevc(std::string_view units) {
   return sps.ran_out() ? std::nullopt : std::optional(stream);
 }
 
+// H.264, 7.3.3 and table 7-6. H.265, table 7-1.
+bool begins_with_key_frame(std::string_view units) {
+  if (!read_h264(units)) return read_hevc(units) && !find_unit(units, 0x70, 16 << 1).empty();
+  if (!find_unit(units, 0x1F, 5).empty()) return true;
+  const std::string unit = find_unit(units, 0x1F, 1);
+  BitReader slice(after(unit, 1));
+  slice.golomb();  // first_mb_in_slice
+  return slice.golomb() % 5 == 2 && !slice.ran_out();
+}
+
 // RFC 6381, 3.3.
 void read_avcc(std::string_view box, Stream& stream) {
   stream.codec += fmt::format(".{:06x}", number_at(box, 1, 3));
