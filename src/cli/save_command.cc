@@ -3,7 +3,6 @@
 
 #include "cli/commands.h"
 #include "config/cluster.h"
-#include "edge/serve/event_choice.h"
 #include "hls/date.h"
 #include "ops/progress.h"
 #include "ops/save.h"
@@ -11,6 +10,9 @@
 
 namespace tidewave::cli {
 namespace {
+
+// Whole renditions differ in length by a segment at each end.
+constexpr Duration kUnequalCuts = 12s;
 
 struct Arguments {
   ops::SaveOptions options;
@@ -63,13 +65,22 @@ void save(Arguments arguments) {
   ops::say("Saved {:.0f} s of {} as {}", to_seconds(saved.length), options.channel,
            (options.folder / "master.m3u8").string());
   if (saved.has_keys) ops::warn("The .key files decrypt it. Serve them only to those who may watch.");
+  for (const auto& [playlist, length] : saved.media) {
+    if (length + kUnequalCuts < saved.length)
+      ops::warn("{} has only {:.0f} s, as no more of that rendition was broadcast", playlist,
+                to_seconds(length));
+  }
   Duration left_out{};
   for (const timeline::TimeRange& other : saved.left_out) {
     ops::warn("Another event is left out. Save it to a folder of its own with --start {:.3f} --end {:.3f}",
               to_seconds(other.start.time_since_epoch()), to_seconds(other.end.time_since_epoch()));
     left_out += other.end - other.start;
   }
-  if (left_out >= edge::kShortestProgram)
+  if (saved.expired_until) {
+    give_up({fmt::format("the range's beginning is not saved, as all before {:.3f} has expired",
+                         to_seconds(saved.expired_until->time_since_epoch()))});
+  }
+  if (!saved.left_out.empty())
     give_up({fmt::format("{:.0f} s of the range are not saved", to_seconds(left_out))});
 }
 

@@ -11,6 +11,7 @@
 #include "manifest/playlist.h"
 #include "overload/signals.h"
 #include "overload/tuning.h"
+#include "timeline/clip.h"
 #include "timeline/state.h"
 #include "timeline/time_range.h"
 
@@ -43,6 +44,13 @@ struct PlaylistId {
     view.i_frames_only = i_frames_only;
     if (is_replay) view.site.ceilings = {};
     return view;
+  }
+  // None if the event has no such track.
+  std::optional<manifest::PlaylistVersion> version(const timeline::State& state,
+                                                   const timeline::Event& its_event) const {
+    auto version = manifest::playlist_version(its_event, view(state));
+    if (version && range) version->clip = timeline::clip_version(its_event, *range);
+    return version;
   }
   auto operator<=>(const PlaylistId&) const = default;
 };

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "manifest/playlist.h"
-#include "timeline/archive.h"
+#include "timeline/clip.h"
 
 namespace tidewave::manifest {
 
@@ -16,5 +16,9 @@ struct Excerpt {
 std::optional<Excerpt> excerpt_for(const Event& event, View view,
                                    const std::optional<timeline::TimeRange>& range,
                                    const timeline::PageSource& pages);
+
+// Whether the track has slots in the range, or may yet get some.
+bool may_list(const Event& event, TrackId track, const timeline::TimeRange& range,
+              const timeline::PageSource& pages);
 
 }  // namespace tidewave::manifest

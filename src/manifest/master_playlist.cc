@@ -54,9 +54,7 @@ std::shared_ptr<const Master> offered_master(const Event& event, bool rewind) {
     // Only its pages could tell where a rewind playlist begins.
     const bool is_sealed = rewind && event.archive;
     if (!is_sealed && first_listed(event, {.track = earlier.track, .rewind = rewind}) >= until) continue;
-    for (Variant& variant : master->variants) {
-      if (is_same_variant(variant, earlier)) variant = covering(variant, earlier);
-    }
+    cover(*master, earlier);
   }
   return master;
 }

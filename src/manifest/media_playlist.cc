@@ -209,6 +209,11 @@ class MediaWriter {
     if (last.decoding) skipped_keys_ = key_lines(last.decoding->keys, last.source);
   }
 
+  bool keeps_its_beginning(Number first) const {
+    return event_.expired_until == WallTime() ||
+           event_.tracks[view_.track]->at(first).time() > event_.expired_until + 1s;
+  }
+
   void head(Number first, Number shown) {
     line("#EXTM3U\n#EXT-X-VERSION:{}\n#EXT-X-TARGETDURATION:{}", shown > first ? 9 : 6,
          policy_.target_duration);
@@ -217,6 +222,9 @@ class MediaWriter {
          view_.low_latency ? fmt::format(",PART-HOLD-BACK={:.3f}", to_seconds(3 * policy_.part_target)) : "");
     if (view_.low_latency) line("#EXT-X-PART-INF:PART-TARGET={:.3f}", to_seconds(policy_.part_target));
     if (view_.i_frames_only) line("#EXT-X-I-FRAMES-ONLY");
+    // Shaka Player would take it for a sliding window, and keep 5 s from its beginning.
+    if (view_.bounds && view_.misses_skipped_breaks && keeps_its_beginning(first))
+      line("#EXT-X-PLAYLIST-TYPE:EVENT");
     if (view_.bounds) line("{}", kStartAtFirstSegment);
     line("#EXT-X-MEDIA-SEQUENCE:{}", first);
     line("#EXT-X-DISCONTINUITY-SEQUENCE:{}",

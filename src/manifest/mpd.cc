@@ -24,6 +24,7 @@ struct Rendition {
   Number last = 0;
   std::uint64_t bandwidth = 0;
   const timeline::Decoding* decoding = nullptr;
+  std::optional<timeline::Alternative> named;
 
   const media::Stream& stream() const { return decoding->streams.front(); }
 };
@@ -41,14 +42,13 @@ struct AdaptationSet {
   auto traits() const { return std::tie(codec_family, language, channels, protection, descriptors); }
 };
 
-AdaptationSet set_for(const Master& master, const Rendition& rendition) {
+AdaptationSet set_for(const Rendition& rendition) {
   const media::Stream& stream = rendition.stream();
   AdaptationSet set{.codec_family = stream.codec_family(),
                     .channels = stream.channels,
                     .protection = content_protection(rendition.decoding->keys)};
   if (stream.kind == media::Kind::kAudio) set.language = stream.language;
-  const auto named = std::ranges::find(master.alternatives, rendition.track, &timeline::Alternative::track);
-  if (stream.kind == media::Kind::kAudio && named != master.alternatives.end()) {
+  if (const auto& named = rendition.named; named && named->track) {
     if (!named->language.empty()) set.language = named->language;
     set.descriptors =
         fmt::format("<Label>{}</Label>\n<Role schemeIdUri=\"urn:mpeg:dash:role:2011\" value=\"{}\"/>\n",
@@ -67,10 +67,13 @@ std::vector<AdaptationSet> adaptation_sets(const Event& event, const timeline::P
   const timeline::Interval& oldest = period.intervals.front();
   for (std::size_t index = 0; index < oldest.members.size(); ++index) {
     const auto& [track, first, described] = oldest.members[index];
-    const Rendition rendition{track, first, period.intervals.back().members[index].last,
+    const Rendition rendition{track,
+                              first,
+                              period.intervals.back().members[index].last,
                               (*oldest.end.representations)[track].bandwidth,
-                              event.tracks[track]->at(described).decoding.get()};
-    AdaptationSet own = set_for(*event.master, rendition);
+                              event.tracks[track]->at(described).decoding.get(),
+                              (*oldest.end.representations)[track].named};
+    AdaptationSet own = set_for(rendition);
     auto set = std::ranges::find(sets, own.traits(), &AdaptationSet::traits);
     if (set == sets.end()) {
       while (std::ranges::count(sets, own.id, &AdaptationSet::id) > 0) ++own.id;
@@ -152,8 +155,11 @@ class MpdWriter {
     }
     if (is_static()) return line(R"( type="static">)");
     line(R"( minimumUpdatePeriod="{}")", xml_duration(policy.target_duration * 500ms));
-    line(R"( type="dynamic" timeShiftBufferDepth="{}" suggestedPresentationDelay="{}">)",
-         xml_duration(policy.listed_span(false)), xml_duration(policy.effective_hold_back()));
+    // Players' clocks have run on through outages, and must not take what is listed for expired.
+    const Duration lag = presentation_.periods.back().intervals.back().end.lag;
+    const Duration depth = policy.listed_span(false) + lag - lag % policy.effective_hold_back();
+    line(R"( type="dynamic" timeShiftBufferDepth="{}" suggestedPresentationDelay="{}">)", xml_duration(depth),
+         xml_duration(policy.effective_hold_back()));
   }
 
   void period(const timeline::Period& period) {
@@ -204,7 +210,8 @@ class MpdWriter {
            "urn:mpeg:dash:23003:3:audio_channel_configuration:2011", stream.channels);
     }
     const std::uint32_t timescale = newest(rendition).timing.timescale;
-    const std::int64_t offset = media::rescale(media_time.count(), Duration::period::den, timescale);
+    const std::int64_t offset =
+        media::rescale(media_time.count(), Duration::period::den, timescale) - stream.ignored_edit;
     const timeline::Object init = rendition.decoding->init.value_or(timeline::Object());
     line(R"(<SegmentTemplate timescale="{}" presentationTimeOffset="{}" startNumber="{}" initialization="{}")"
          R"( media="{}-$Number$.m4s"><SegmentTimeline>)",
@@ -217,15 +224,20 @@ class MpdWriter {
   // DASH has no negative times. What an edit list puts before zero is not played.
   void segments(const Rendition& rendition) {
     const timeline::Track& track = *event_.tracks[rendition.track];
+    const auto timing_at = [&](Number number) {
+      media::Timing timing = joined_timing(track, number);
+      timing.start -= rendition.stream().ignored_edit;
+      return timing;
+    };
     std::int64_t end = -1;
     for (Number number = rendition.first; number <= rendition.last;) {
-      const media::Timing timing = joined_timing(track, number++);
+      const media::Timing timing = timing_at(number++);
       const std::int64_t start = std::max<std::int64_t>(timing.start, 0);
       const std::int64_t length = std::max<std::int64_t>(timing.start + timing.length - start, 1);
       const std::string time = start == end ? "" : fmt::format(R"( t="{}")", start);
       int repeats = 0;
       for (end = start + length; number <= rendition.last; ++number, ++repeats, end += length) {
-        const media::Timing next = joined_timing(track, number);
+        const media::Timing next = timing_at(number);
         if (next.start != end || std::int64_t{next.length} != length) break;
       }
       line(R"(<S{} d="{}"{}/>)", time, length, repeats == 0 ? "" : fmt::format(R"( r="{}")", repeats));

@@ -6,8 +6,8 @@
 
 namespace tidewave::manifest {
 
-// Fails, and says why, unless newcomers can play the event as DASH. It must have a master.
-Result<> check_dash(const Event& event);
+// Fails, and says why, unless newcomers can play those renditions of the event as DASH.
+Result<> check_dash(const Event& event, const Master& master);
 
 // What one MPD lists. It points into the slots of its event.
 struct Presentation {
@@ -24,12 +24,14 @@ struct Presentation {
 // The live window, for a session that began at that site.
 Presentation live_presentation(const timeline::State& state, const Event& event, std::string_view site);
 
-// The part of the event that a replay of the range needs. timeline/archive.h explains PageSource.
-// None if it has nothing that DASH can list.
-std::optional<Excerpt> replay_excerpt(const Event& event, TrackId track, const timeline::TimeRange& range,
+// The clip as an event of its own, which was offered whole and ended at once. timeline/archive.h explains
+// PageSource.
+Event replay_event(const Event& event, const timeline::Clip& clip, const timeline::PageSource& pages);
+// That of the range. None unless it is over, and has something that DASH can list.
+std::optional<Excerpt> replay_excerpt(const Event& event, const timeline::TimeRange& range,
                                       const timeline::PageSource& pages);
-// A range that is over. Its time begins at zero, and it is not lowered.
-Presentation replay_presentation(const Event& excerpt, const timeline::TimeRange& range);
+// Of a replay_event(). Its time begins at zero, and it is not lowered.
+Presentation replay_presentation(const Event& excerpt);
 
 // The presentation must have a period.
 std::string write_mpd(const Event& event, const Presentation& presentation);

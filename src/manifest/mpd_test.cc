@@ -55,14 +55,18 @@ TEST(Mpd, EndsJustBeforeItsShortestTrack) {
   EXPECT_THAT(match.mpd(), HasSubstr(R"(mediaPresentationDuration="PT1003.969000S")"));
 }
 
-TEST(Mpd, ARestartBeginsAPeriodAndOnlyALongOutageLeavesAGap) {
+TEST(Mpd, ARestartBeginsAPeriodAndAnOutageLeavesNoGapButDeepensTheBuffer) {
   Fmp4Broadcast match;
   for (const Duration outage : {4s, 10s}) {
     match.restart();
     match.clock += outage;
     match.publish(2);
   }
-  EXPECT_THAT(outline(match.live()), ElementsAre("1000-1002 01234", "1002-1006 01234", "1020-1024 01234"));
+  EXPECT_THAT(outline(match.live()), ElementsAre("1000-1002 01234", "1002-1006 01234", "1006-1010 01234"));
+  EXPECT_THAT(match.mpd(), HasSubstr("timeShiftBufferDepth=\"PT42.0"));
+  match.clock += 40s;
+  match.publish();
+  EXPECT_THAT(match.mpd(), HasSubstr("timeShiftBufferDepth=\"PT84.0"));
 }
 
 TEST(Mpd, LoweringBeginsAPeriodAtItsSiteAloneWhoseStartOutlastsItsSlots) {
@@ -117,7 +121,39 @@ TEST(Mpd, ALanguageThatAlwaysComesLastInEachBurstIsTakenIn) {
         match.commit({match.next_segment(track)});
     }
   }
-  EXPECT_THAT(outline(match.live()), ElementsAre("1002-1040 0123", "1040-1050 01234"));
+  EXPECT_THAT(outline(match.live()), ElementsAre("1000-1050 01234"));
+}
+
+TEST(Mpd, GoesOnWithSoundThatLagsFarBehind) {
+  Fmp4Broadcast match;
+  for (int round = 0; round < 30; ++round) {
+    match.clock += 2s;
+    const TrackId sent = round < 10 ? Fmp4Broadcast::kEnglish : Fmp4Broadcast::kTracks;
+    for (TrackId track = 0; track < sent; ++track) match.commit({match.next_segment(track)});
+  }
+  EXPECT_THAT(outline(match.live()), ElementsAre("1000-1042 01234"));
+}
+
+TEST(Mpd, ANewMasterDescribesOnlyNewPeriods) {
+  Fmp4Broadcast match;
+  const std::string before = match.mpd();
+  Master master = *match.event().master;
+  master.alternatives[0].name = "Backup";
+  match.commit({SetMaster{master}});
+  EXPECT_EQ(match.mpd(), before);
+  match.restart();
+  match.publish();
+  EXPECT_THAT(match.mpd(), testing::ContainsRegex("English.*<Period.*Backup"));
+}
+
+TEST(Mpd, LeavesOutAnEmptyEditThatPlayersIgnore) {
+  Fmp4Broadcast match;
+  match.restart();
+  match.publish(1, [](AddSegment& each) {
+    each.timing.start = each.decoding.streams[0].ignored_edit = 1000L * each.timing.timescale;
+  });
+  EXPECT_EQ(match.live().periods.size(), 2);
+  EXPECT_THAT(match.mpd(), Not(testing::ContainsRegex("(Offset| t)=\"[1-9]")));
 }
 
 TEST(Mpd, AReplayBeginsAtZeroAndIsTheSameOnceSealed) {
@@ -129,9 +165,9 @@ TEST(Mpd, AReplayBeginsAtZeroAndIsTheSameOnceSealed) {
   match.publish(200);
   const auto replay = [&] {
     const TimeRange range{WallTime(131s), WallTime(150s)};
-    const auto part = manifest::replay_excerpt(match.event(), 0, range, match.archive.source());
+    const auto part = manifest::replay_excerpt(match.event(), range, match.archive.source());
     if (!part) return std::string();
-    const manifest::Presentation presentation = manifest::replay_presentation(part->event, range);
+    const manifest::Presentation presentation = manifest::replay_presentation(part->event);
     EXPECT_THAT(outline(presentation), ElementsAre("0-10 01234", "10-20 01234"));
     return manifest::write_mpd(part->event, presentation);
   };
@@ -146,7 +182,7 @@ TEST(Mpd, SaysWhyAChannelCannotBeDash) {
   const auto reason = [](const std::function<void(AddSegment&)>& change) {
     Fmp4Broadcast match;
     match.publish(1, change);
-    const Result<> checked = manifest::check_dash(match.event());
+    const Result<> checked = manifest::check_dash(match.event(), *match.event().master);
     return checked ? "" : checked.error().message;
   };
   EXPECT_EQ(reason({}), "");
@@ -254,6 +290,8 @@ TEST(Mpd, UsersTextStaysText) {
   master.alternatives[0].name = "</Label>&\xFF\x01é";
   master.alternatives[0].language = "\"><x";
   match.commit({SetMaster{master}});
+  match.restart();
+  match.publish();
   EXPECT_THAT(match.mpd(), AllOf(HasSubstr("<Label>&lt;/Label&gt;&amp;é</Label>"),
                                  HasSubstr(R"( lang="&quot;&gt;&lt;x" )")));
 }

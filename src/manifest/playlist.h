@@ -61,6 +61,7 @@ struct PlaylistVersion {
   std::size_t parts = 0;  // Listed of that next segment.
   bool ended = false;
   Number oldest = 0;  // The first number that has not expired, if the playlist may reach back to it.
+  Number clip = 0;    // timeline::clip_version(), for a range.
 
   auto operator<=>(const PlaylistVersion&) const = default;
 };

@@ -1,7 +1,7 @@
 // Chooses what an MPD lists.
 #include <boost/range/adaptor/reversed.hpp>
-#include <unordered_set>
 
+#include "manifest/clip_master.h"
 #include "manifest/mpd.h"
 
 namespace tidewave::manifest {
@@ -14,10 +14,6 @@ template <class Predicate>
 void erase_intervals(std::vector<Period>& periods, const Predicate& is_unwanted) {
   for (Period& period : periods) std::erase_if(period.intervals, is_unwanted);
   std::erase_if(periods, [](const Period& period) { return period.intervals.empty(); });
-}
-
-bool overlaps(const Interval& interval, const timeline::TimeRange& range) {
-  return interval.lead->end_time() > range.start && interval.lead->time() < range.end;
 }
 
 // That of its newest segment.
@@ -35,18 +31,33 @@ Result<> check_any(const Event& event, const std::vector<TrackId>& tracks, std::
               obstacle_of(*event.tracks[tracks[0]]));
 }
 
+std::shared_ptr<const timeline::Track> narrowed(timeline::Track track,
+                                                const timeline::Clip::Numbers& numbers) {
+  using timeline::Track;
+  track.first = std::max(track.first, numbers.first);
+  track.next = std::min(track.next, numbers.next);
+  if (track.first >= track.next) return std::make_shared<Track>();
+  const Number last = track.next - 1 - track.first_of_blocks;
+  track.blocks.resize(last / Track::kBlockSize + 1);
+  auto block = std::make_shared<Track::Block>(*track.blocks.back());
+  block->resize(last % Track::kBlockSize + 1);
+  track.blocks.back() = std::move(block);
+  return std::make_shared<Track>(std::move(track));
+}
+
 }  // namespace
 
-Result<> check_dash(const Event& event) {
+Result<> check_dash(const Event& event, const Master& master) {
   std::vector<TrackId> variants;
   std::vector<TrackId> video;
   std::vector<TrackId> audio;
-  for (const timeline::Variant& variant : event.master->variants) {
-    const auto& decoding = event.tracks[variant.track]->newest().decoding;
+  for (const timeline::Variant& variant : master.variants) {
+    const timeline::Track& track = *event.tracks[variant.track];
+    const auto decoding = track.first < track.next ? track.newest().decoding : nullptr;
     if (decoding && has_kind(decoding->streams, media::Kind::kVideo)) video.push_back(variant.track);
     variants.push_back(variant.track);
   }
-  for (const timeline::Alternative& each : event.master->alternatives) {
+  for (const timeline::Alternative& each : master.alternatives) {
     if (each.track && each.type == timeline::GroupType::kAudio) audio.push_back(*each.track);
   }
   return check_any(event, video.empty() ? variants : video, "segments").and_then([&] {
@@ -75,45 +86,50 @@ Presentation live_presentation(const timeline::State& state, const Event& event,
   return {std::move(periods), event.ended.has_value()};
 }
 
-std::optional<Excerpt> replay_excerpt(const Event& event, TrackId track, const timeline::TimeRange& range,
-                                      const timeline::PageSource& pages) {
-  const std::optional<timeline::Numbers> numbers = numbers_in(event, track, range, pages);
-  if (!numbers) return std::nullopt;
-  // It is read as an event of its own, which was offered whole and ended at once.
-  Event part = excerpt(event, track, numbers->first, numbers->next, pages);
+Event replay_event(const Event& event, const timeline::Clip& clip, const timeline::PageSource& pages) {
+  const auto master = std::make_shared<Master>(whole_clip_master(event, clip));
+  std::vector<timeline::Extent> wanted(event.tracks.size());
+  for (TrackId id = 0; std::size_t{id} < wanted.size(); ++id) {
+    if (master->names(id)) wanted[id] = {clip.tracks[id].first, clip.tracks[id].next};
+  }
+  Event part = excerpt(event, wanted, pages);
+  auto splices = std::make_shared<std::vector<timeline::Splices>>(wanted.size());
+  for (std::size_t id = 0; id < wanted.size(); ++id)
+    part.tracks[id] = narrowed(*part.tracks[id], {wanted[id].first, wanted[id].next});
+  for (const timeline::Variant& variant : master->variants) {
+    std::uint64_t& bandwidth = (*splices)[variant.track].bandwidth;
+    bandwidth = std::max(bandwidth, variant.peak_bandwidth());
+  }
+  part.splices = std::make_shared<std::vector<timeline::SpliceStep>>(1, timeline::SpliceStep{0, splices});
+  // A later rise must not change it.
+  const auto is_before_rise = [](const auto& track) { return track->next <= track->raised_from; };
+  if (event.first_target_duration != 0 && std::ranges::all_of(part.tracks, is_before_rise))
+    part.policy.target_duration = event.first_target_duration;
+  part.master = master;
+  part.earlier_masters = nullptr;
   part.period_checkpoint = nullptr;
   for (const auto& each : part.tracks) {
     if (each->first < each->next) part.offered_at = std::max(part.offered_at, each->newest().position);
   }
   part.releases = {part.offered_at};
   part.ended = timeline::StreamClock();
+  return part;
+}
 
+std::optional<Excerpt> replay_excerpt(const Event& event, const timeline::TimeRange& range,
+                                      const timeline::PageSource& pages) {
+  const std::optional<timeline::Clip> clip = clip_of(event, range, pages);
+  if (!clip || progress_of(event, range) != timeline::Progress::kOver) return std::nullopt;
+  const Event part = replay_event(event, *clip, pages);
   timeline::IntervalReader reader(part);
   while (const std::optional<Interval> interval = reader.next()) {
-    if (interval->members.empty() || !overlaps(*interval, range)) continue;
-    // Near the live end, the other tracks may not have come yet.
-    const bool is_final =
-        event.ended || (numbers->closed_by < event.tracks[track]->next &&
-                        event.tracks[track]->next - numbers->closed_by > timeline::kPlaylistContext);
-    return Excerpt{part, {.track = track, .bounds = Bounds{numbers->first, numbers->next, is_final}}};
+    if (!interval->members.empty()) return Excerpt{part};
   }
   return std::nullopt;
 }
 
-Presentation replay_presentation(const Event& excerpt, const timeline::TimeRange& range) {
+Presentation replay_presentation(const Event& excerpt) {
   std::vector<Period> periods = periods_of(excerpt, {}, {});
-  // As for a playlist: from the first that overlaps the range to the first after it that reaches its end.
-  std::unordered_set<const Slot*> leads;
-  bool has_reached_end = false;
-  for (const Period& period : periods) {
-    for (const Interval& interval : period.intervals) {
-      if (has_reached_end || (leads.empty() && !overlaps(interval, range))) continue;
-      if (interval.lead->time() < range.end) leads.insert(interval.lead);
-      has_reached_end = interval.lead->end_time() >= range.end;
-    }
-  }
-  erase_intervals(periods, [&](const Interval& each) { return !leads.contains(each.lead); });
-
   WallTime next;
   for (Period& period : periods) {
     const Duration shift = next - period.intervals.front().start;

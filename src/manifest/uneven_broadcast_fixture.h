@@ -5,6 +5,7 @@
 #include <stdexcept>
 
 #include "base/text.h"
+#include "manifest/clip_master.h"
 #include "manifest/low_latency.h"
 #include "manifest/mpd.h"
 #include "timeline/archive_fixture.h"
@@ -53,6 +54,13 @@ class UnevenBroadcast {
     std::uint64_t run = 0;
     Duration time{};
   };
+  struct Watched {
+    TimeRange range;
+    Number expired = 0;
+    std::map<TrackId, manifest::Bounds> bounds;
+    Master master;
+    std::string mpd;
+  };
   static constexpr WallTime kDawn{1'000'000s};
 
   template <class T>
@@ -97,8 +105,10 @@ class UnevenBroadcast {
     const Number number = event().tracks[track]->next;
     const Duration length = is_cut_unequally_ ? any_of({2000ms, 6000ms, 7000ms, 1960ms, 500ms, 150ms}) : 2s;
     const Duration start = std::exchange(encoder.time, encoder.time + length);
-    const Placement placement{
-        .family = is_cut_unequally_ ? track : 0U, .discontinuity_sequence = encoder.run, .start = start};
+    // Equal numbers of one family have the same media.
+    const auto family =
+        static_cast<std::uint32_t>(is_cut_unequally_ ? track : 1000 * encoder.run + number - start / 2s);
+    const Placement placement{.family = family, .discontinuity_sequence = encoder.run, .start = start};
     if (once_in(15))
       return commit(AddStandIn{.track = track, .number = number, .duration = length, .placement = placement});
 
@@ -150,9 +160,55 @@ class UnevenBroadcast {
     const TimeRange range{once_in(3) ? WallTime() : some_time(), some_time()};
     if (range.start >= range.end) return;
     check_playlist(manifest::excerpt_for(event(), view, range, archive_.source()));
-    if (const auto part = manifest::replay_excerpt(event(), track, range, archive_.source())) {
-      check_mpd(part->event, manifest::replay_presentation(part->event, range));
-      ++replays_written;
+    if (watched_.size() == 3) watched_.erase(watched_.begin() + static_cast<std::ptrdiff_t>(pick_(3)));
+    watched_.push_back({{std::max(range.start, event().expired_until), range.end + any_of({0s, 5s, 60s})}});
+    for (Watched& each : watched_) check_range(each);
+  }
+
+  // Until some of it expires, a range only grows, and once it is over it stays the same.
+  void check_range(Watched& watched) {
+    const TimeRange range = watched.range;
+    const std::optional<Clip> clip = clip_of(event(), range, archive_.source());
+    if (!clip || range.start >= range.end) return;
+    Number expired = 0;
+    for (TrackId id = 0; std::size_t{id} < encoders_.size(); ++id) expired += event().oldest_number(id);
+    if (watched.expired != expired) watched = {range, expired};
+    const bool is_over = progress_of(event(), range) == Progress::kOver;
+    const Master master = manifest::whole_clip_master(event(), *clip);
+    require(!manifest::clip_master(event(), *clip).variants.empty(), "a range has no variant");
+    for (TrackId id = 0; std::size_t{id} < encoders_.size(); ++id) {
+      if (!master.names(id)) continue;
+      const auto part = manifest::excerpt_for(event(), {.track = id}, range, archive_.source());
+      const auto now = part ? part->view.bounds.value_or(manifest::Bounds()) : manifest::Bounds();
+      const manifest::Bounds before = std::exchange(watched.bounds[id], now);
+      require(before.next == 0 ||
+                  (before.is_closed ? now == before : now.first == before.first && now.next >= before.next),
+              fmt::format("track {} listed {}-{}, and then {}-{}", id, before.first, before.next, now.first,
+                          now.next));
+      if (!is_over) continue;
+      require(!part || now.is_closed || event().ended, "a range is over, and its playlist goes on");
+      check_media(*clip, range, id, now);
+    }
+    const auto part = manifest::replay_excerpt(event(), range, archive_.source());
+    const std::string mpd = part ? check_mpd(part->event, manifest::replay_presentation(part->event)) : "";
+    // A master may follow its run's first segments.
+    if (std::exchange(watched.master, master) == master && !watched.mpd.empty())
+      require(mpd == watched.mpd, "a replay's MPD has changed from\n" + watched.mpd, mpd);
+    watched.mpd = mpd;
+    replays_written += part ? 1 : 0;
+  }
+
+  // It lists all of the track's segments between the cuts, and no other.
+  void check_media(const Clip& clip, const TimeRange& range, TrackId id, const manifest::Bounds& bounds) {
+    const Event whole = excerpt(event(), id, 0, kNoEnd, archive_.source());
+    for (Number number = whole.tracks[id]->first; number < whole.tracks[id]->next; ++number) {
+      const Slot& slot = whole.tracks[id]->at(number);
+      // The event has ended with its variants short of the range's end.
+      if (!clip.until && number >= bounds.next && slot.end_time() > range.end) break;
+      const bool belongs = slot.goes_beyond(clip.from) && (!clip.until || slot.begins_before(*clip.until));
+      require(
+          slot.kind == Slot::Kind::kGap || belongs == (bounds.first <= number && number < bounds.next),
+          fmt::format("track {} lists {}-{}, which is wrong of {}", id, bounds.first, bounds.next, number));
     }
   }
 
@@ -167,9 +223,9 @@ class UnevenBroadcast {
     }
   }
 
-  static void check_mpd(const Event& event, const manifest::Presentation& presentation) {
+  static std::string check_mpd(const Event& event, const manifest::Presentation& presentation) {
     require(!presentation.periods.empty(), "an MPD has no period");
-    const std::string text = manifest::write_mpd(event, presentation);
+    std::string text = manifest::write_mpd(event, presentation);
     for (std::size_t index = 1; index < presentation.periods.size(); ++index) {
       const Period& before = presentation.periods[index - 1];
       const WallTime start = presentation.periods[index].start.presentation_time;
@@ -177,6 +233,7 @@ class UnevenBroadcast {
       require(start >= before.intervals.back().end_time() - 100ms, "periods overlap", text);
     }
     require(std::min(text.find("=\"-"), text.find("PT-")) == std::string::npos, "a time is negative", text);
+    return text;
   }
 
   Pick pick_;
@@ -186,6 +243,7 @@ class UnevenBroadcast {
   StreamClock clock_{};
   TestArchive archive_;
   std::vector<Encoder> encoders_;
+  std::vector<Watched> watched_;
   std::vector<WallTime> runs_{kDawn};  // The dates at which timestamps begin at zero.
 };
 

@@ -23,6 +23,9 @@ using timeline::ObjectName;
 constexpr std::size_t kFilesAtOnce = 8;
 // An event's end, or a range's last segment, reaches an edge's playlists well within this.
 constexpr Duration kEndAwaitedFor = 6s;
+// A rendition that has stopped is filled with gaps after its longest lag, and those are listed a little
+// later.
+constexpr Duration kRenditionsAwaitedFor = 2 * timeline::kMostRenditionLag;
 constexpr Duration kMasterRetryDelay = 500ms;
 
 // The line itself, or a tag's URI attribute. Empty if it has none.
@@ -104,18 +107,37 @@ class Saver {
     if (!options_.access_token.empty()) target += "&entry=" + options_.access_token;
     fetch(
         target, [](std::string_view text) { return hls::parse_master(text).map([](const auto&) {}); },
-        [this](std::string_view text) { return is_replay(text) ? take_master(text) : await_end(); });
+        [this](std::string_view text) { return is_replay(text) ? take_master(text) : await_end(text); });
   }
 
-  Result<> await_end() {
-    if (loop_.now() >= end_deadline_)
+  Result<> await_end(std::string_view master) {
+    if (master.find(edge::kStillSettling) != std::string_view::npos) {
+      if (loop_.now() >= end_deadline_ + kRenditionsAwaitedFor)
+        return fail("a rendition has not reached --end yet: run this again later");
+    } else if (loop_.now() >= end_deadline_) {
       return fail("the event is still live, and has not reached --end: wait, or give an earlier --end");
+    }
     ++fetches_;
     retry_ = loop_.after(kMasterRetryDelay, [this] {
       --fetches_;
       fetch_master();
     });
     return {};
+  }
+
+  bool take_note(std::string_view line) {
+    if (take_prefix(line, edge::kOtherEvent)) {
+      const WallTime start = hls::parse_time(take_until(line, ' ')).value_or(options_.range.start);
+      progress_.left_out.push_back({start, hls::parse_time(line).value_or(options_.range.end)});
+    } else if (take_prefix(line, edge::kExpiredUntil)) {
+      progress_.expired_until = hls::parse_time(line).value_or(options_.range.start);
+    } else if (take_prefix(line, edge::kFirstNumbers)) {
+      for (line = trim(line); !line.empty();)
+        first_numbers_.push_back(parse_number<timeline::Number>(take_until(line, ' ')).value_or(0));
+    } else {
+      return false;
+    }
+    return true;
   }
 
   // Without the session, and without the backups on other servers.
@@ -126,11 +148,7 @@ class Saver {
     while (!text.empty()) {
       const std::string_view line = take_until(text, '\n');
       const std::string_view uri = uri_in(line);
-      if (std::string_view times = line; take_prefix(times, edge::kOtherEvent)) {
-        const WallTime start = hls::parse_time(take_until(times, ' ')).value_or(options_.range.start);
-        progress_.left_out.push_back({start, hls::parse_time(times).value_or(options_.range.end)});
-        continue;
-      }
+      if (take_note(line)) continue;
       if (line.starts_with("#EXT-X-STREAM-INF:")) {
         variant = std::string(line) + '\n';
         continue;
@@ -157,16 +175,28 @@ class Saver {
     fetch(path, is_finished, [this, path](std::string_view text) { return take_playlist(path, text); });
   }
 
+  Result<> measure(const std::string& file, const hls::MediaPlaylist& playlist) {
+    const std::size_t track = parse_number<std::size_t>(file.substr(0, file.find('-'))).value_or(0);
+    if (!progress_.expired_until && track < first_numbers_.size() &&
+        playlist.media_sequence > first_numbers_[track])
+      return fail("the range's beginning has just expired: run this again to save the rest");
+    Duration length{};
+    for (const hls::Segment& segment : playlist.segments) {
+      length += segment.duration;
+      progress_.media[file] += segment.gap ? 0s : segment.duration;
+    }
+    progress_.length = std::max(progress_.length, length);
+    return {};
+  }
+
   Result<> take_playlist(const std::string& path, std::string_view text) {
+    const std::size_t folder = path.rfind('/') + 1;
     if (!hls::has_tag(text, "EXT-X-I-FRAMES-ONLY")) {
       const auto parsed = hls::parse_media(text);
       if (!parsed) return fail(parsed.error());
-      Duration length{};
-      for (const hls::Segment& segment : parsed->segments) length += segment.duration;
-      progress_.length = std::max(progress_.length, length);
+      if (Result<> measured = measure(path.substr(folder), *parsed); !measured) return measured;
     }
 
-    const std::size_t folder = path.rfind('/') + 1;
     std::string plain;
     while (!text.empty()) {
       std::string_view line = take_until(text, '\n');
@@ -211,7 +241,8 @@ class Saver {
   const Instant end_deadline_ = loop_.now() + kEndAwaitedFor;
   Handle retry_;
   std::string master_;
-  std::map<std::string, ObjectName> files_;  // Yet to be fetched, by path.
+  std::vector<timeline::Number> first_numbers_;  // By track, when the master was written.
+  std::map<std::string, ObjectName> files_;      // Yet to be fetched, by path.
   std::size_t fetches_ = 0;
   SaveProgress progress_;
   Result<> outcome_;

@@ -6,6 +6,8 @@
 
 #include <filesystem>
 #include <functional>
+#include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -21,6 +23,8 @@ struct SaveProgress {
   Duration length{};        // Of the longest rendition.
   bool has_keys = false;
   std::vector<timeline::TimeRange> left_out;  // The parts of the range that belong to other events.
+  std::optional<WallTime> expired_until;      // If the range's beginning was gone.
+  std::map<std::string, Duration> media;      // By playlist, without its gaps.
 };
 
 struct SaveOptions {

@@ -1,15 +1,13 @@
 #include "timeline/archive.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "timeline/gaps.h"
 #include "timeline/lowering.h"
 
 namespace tidewave::timeline {
 namespace {
-
-// A day of half-second segments. Dates that stand still would otherwise put a whole archive into one range.
-constexpr Number kMostInRange = TimeRange::kLongest / 500ms;
 
 // Calls `visit` for the leaves that are `wanted`, and whose parents are, from the oldest until it gives true.
 template <class Wanted, class Visit>
@@ -133,8 +131,16 @@ Event excerpt(const Event& event, TrackId track, Number first, Number next, cons
   first -= std::min(first, kPlaylistContext);
   next += std::min(kNoEnd - next, kPlaylistContext);
   const std::uint64_t needed = lowering_sources(event, track) | std::uint64_t{1} << track;
+  std::vector<Extent> tracks(event.tracks.size());
+  for (std::size_t id = 0; id < tracks.size(); ++id) {
+    if ((needed >> id & 1) != 0) tracks[id] = {first, next};
+  }
+  return excerpt(event, tracks, pages);
+}
+
+Event excerpt(const Event& event, std::span<const Extent> tracks, const PageSource& pages) {
   const auto has_some = [&](std::size_t id, const auto& numbers) {
-    return (needed >> id & 1) != 0 && std::max(first, numbers.first) < std::min(next, numbers.next);
+    return std::max(tracks[id].first, numbers.first) < std::min(tracks[id].next, numbers.next);
   };
   const auto wanted = [&](const PageRef& ref) {
     for (std::size_t id = 0; id < ref.tracks.size(); ++id) {
@@ -199,40 +205,46 @@ Located location_of(const PageRef& page) {
   return {page.object, page.sealed, kNoEnd};
 }
 
-std::optional<Numbers> numbers_in(const Event& event, TrackId track, const TimeRange& range,
-                                  const PageSource& all_pages) {
-  bool has_missed = false;
-  const PageSource pages = until_first_miss(all_pages, has_missed);
-  const std::optional<Number> first = find_slot(
-      event, track, 0, pages,
+SlotFinder::SlotFinder(const Event& event, const PageSource& pages)
+    : event_(event), pages_(until_first_miss(pages, has_missed_)) {}
+
+const Page* SlotFinder::leaf_with(TrackId track, Number number) {
+  if (number >= event_.tracks[track]->first) return nullptr;
+  const auto has_it = [&](const auto& page) {
+    return track < page.tracks.size() && page.tracks[track].first <= number &&
+           number < page.tracks[track].next;
+  };
+  if (last_leaf_ != nullptr && has_it(*last_leaf_)) return last_leaf_;
+  last_leaf_ = nullptr;
+  find_leaf(event_.pages(), pages_, has_it, [&](const PageRef& leaf) {
+    last_leaf_ = pages_(leaf);
+    return true;
+  });
+  return last_leaf_;
+}
+
+const Slot& SlotFinder::at(TrackId track, Number number) {
+  static const Slot missed;
+  if (event_.tracks[track]->has(number)) return event_.tracks[track]->at(number);
+  const Page* leaf = leaf_with(track, number);
+  has_missed_ |= leaf == nullptr;
+  return leaf == nullptr ? missed : leaf->tracks[track].at(number);
+}
+
+std::optional<Number> SlotFinder::first_overlapping(TrackId track, Number from, const TimeRange& range) {
+  return find_slot(
+      event_, track, from, pages_,
       [&](const Extent& extent) { return extent.earliest < range.end && extent.latest > range.start; },
       [&](const Slot& slot) {
         return slot.time() && slot.time() < range.end && slot.end_time() > range.start;
       });
-  if (!first) return std::nullopt;
-  bool is_beyond = false;
-  const std::optional<Number> last = find_slot(
-      event, track, *first, pages, [&](const Extent& extent) { return extent.latest >= range.end; },
-      [&](const Slot& slot) {
-        is_beyond = slot.time() >= range.end;
-        return slot.end_time() >= range.end;
-      });
-  if (has_missed) return std::nullopt;
-  const Number limit = *first + kMostInRange;
-  if (last.value_or(event.tracks[track]->next) >= limit) return Numbers{*first, limit, limit - 1};
-  return last ? Numbers{*first, *last + (is_beyond ? 0 : 1), *last} : Numbers{*first};
 }
 
-std::optional<TimeRange> times_of(const Event& event, TrackId track) {
-  const Track& live = *event.tracks[track];
-  const Extent unsealed = extent_of(live, live.next);
-  TimeRange times{unsealed.earliest, unsealed.latest};
-  for (const PageRef& page : event.pages()) {
-    if (track >= page.tracks.size()) continue;
-    times = {std::min(times.start, page.tracks[track].earliest),
-             std::max(times.end, page.tracks[track].latest)};
-  }
-  return times.start <= times.end ? std::optional(times) : std::nullopt;
+Number SlotFinder::number_beside(TrackId track, Number number, TrackId other) {
+  const Page* leaf = leaf_with(track, number);
+  if (leaf == nullptr) return event_.tracks[other]->next;
+  if (other >= leaf->tracks.size()) return event_.oldest_number(other);
+  return std::midpoint(leaf->tracks[other].first, leaf->tracks[other].next);
 }
 
 }  // namespace tidewave::timeline

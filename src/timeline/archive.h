@@ -21,6 +21,8 @@ inline constexpr Number kNoEnd = std::numeric_limits<Number>::max();
 
 // Has all that a playlist of the track's numbers [first, next) depends on, as far as that has not expired.
 Event excerpt(const Event& event, TrackId track, Number first, Number next, const PageSource& pages);
+// Has those numbers of each track.
+Event excerpt(const Event& event, std::span<const Extent> tracks, const PageSource& pages);
 
 // Whether only the pages can tell if the event has an object, or a gap, of that name.
 bool may_be_archived(const Event& event, const ObjectName& name);
@@ -35,18 +37,29 @@ Archived find_archived(const Event& event, const ObjectName& name, const PageSou
 ObjectName name_of(const PageRef& page);
 Located location_of(const PageRef& page);
 
-// The track's numbers in a range of time. They begin with the first slot that overlaps the range, and end
-// with the first after it that reaches its end. So later slots never change them, wherever their dates jump.
-struct Numbers {
-  Number first = 0;
-  Number next = kNoEnd;       // kNoEnd: no slot has reached the end yet.
-  Number closed_by = kNoEnd;  // The slot that has: the last, or the one after it.
-};
-// None if no slot overlaps it.
-std::optional<Numbers> numbers_in(const Event& event, TrackId track, const TimeRange& range,
-                                  const PageSource& pages);
+// Finds single slots, in a page or not. It asks for no more pages once one was not at hand.
+class SlotFinder {
+ public:
+  SlotFinder(const Event& event, const PageSource& pages);
+  SlotFinder(const SlotFinder&) = delete;
+  SlotFinder& operator=(const SlotFinder&) = delete;
 
-// From the track's earliest slot to the end of its latest, in a page or not. None if no slot has a time.
-std::optional<TimeRange> times_of(const Event& event, TrackId track);
+  // The number must have been published, and not have expired.
+  const Slot& at(TrackId track, Number number);
+  // The first number from `from` on whose time overlaps the range.
+  std::optional<Number> first_overlapping(TrackId track, Number from, const TimeRange& range);
+  // A number of `other` that was published at about the same time as that slot, or else its next.
+  Number number_beside(TrackId track, Number number, TrackId other);
+  bool has_missed() const { return has_missed_; }
+
+ private:
+  // Null if the slot is not sealed, or its page is not at hand.
+  const Page* leaf_with(TrackId track, Number number);
+
+  const Event& event_;
+  bool has_missed_ = false;
+  const PageSource pages_;
+  const Page* last_leaf_ = nullptr;
+};
 
 }  // namespace tidewave::timeline

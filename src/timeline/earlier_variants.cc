@@ -33,9 +33,7 @@ std::set<GroupType> types_of(const Master& master, TrackId track) {
   }
   for (const Variant& variant : master.variants) {
     if (variant.track != track || variant.ladder.empty() || variant.ladder.starts_with("unknown")) continue;
-    // A ladder's name begins with its video codecs.
-    const bool is_audio = variant.ladder.starts_with('/') && variant.width == 0;
-    types.insert(is_audio ? GroupType::kAudio : GroupType::kVideo);
+    types.insert(variant.is_audio_only() ? GroupType::kAudio : GroupType::kVideo);
   }
   return types;
 }
@@ -70,6 +68,16 @@ Variant covering(const Variant& variant, const Variant& other) {
 
 bool is_same_variant(const Variant& one, const Variant& other) {
   return one.track == other.track && audio_group(one) == audio_group(other);
+}
+
+bool cover(Master& master, const Variant& other) {
+  bool has_it = false;
+  for (Variant& variant : master.variants) {
+    if (!is_same_variant(variant, other)) continue;
+    variant = covering(variant, other);
+    has_it = true;
+  }
+  return has_it;
 }
 
 void note_earlier_variants(Event& event, const Master& next) {

@@ -15,6 +15,8 @@ void trim_earlier_variants(Event& event);
 Variant covering(const Variant& variant, const Variant& other);
 // A track may be offered with several audio groups.
 bool is_same_variant(const Variant& one, const Variant& other);
+// Makes the same variant in the master cover `other`. False if it has none.
+bool cover(Master& master, const Variant& other);
 
 // Whether some track has another codec in place of one that it had, as HEVC for H.264, or sound for pictures.
 bool changes_codec(const Master& before, const Master& after);

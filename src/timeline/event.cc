@@ -4,6 +4,22 @@
 #include <limits>
 
 namespace tidewave::timeline {
+namespace {
+
+constexpr Duration kFewFrames = 100ms;
+
+// Far enough from the ends of the clock for sums to be safe.
+constexpr Duration kFarthest = Duration::max() / 8;
+
+WallTime bounded(WallTime time) {
+  return std::clamp(time, WallTime(), WallTime(kFarthest));
+}
+
+MediaPlace moved(MediaPlace place, Duration by) {
+  return {place.discontinuity_sequence, place.time + by};
+}
+
+}  // namespace
 
 std::uint64_t Marker::checksum() const {
   return Digest::of(line).prefix() +
@@ -16,6 +32,24 @@ Duration Policy::effective_hold_back() const {
 
 Duration Policy::listed_span(bool rewind) const {
   return std::max({live_window, rewind ? rewind_window : Duration::zero(), effective_hold_back()});
+}
+
+bool Master::names(TrackId track) const {
+  return std::ranges::count(variants, track, &Variant::track) > 0 ||
+         std::ranges::count(alternatives, track, &Alternative::track) > 0;
+}
+
+bool Master::offers_as_sound(TrackId track) const {
+  return std::ranges::any_of(alternatives, [&](const Alternative& each) {
+    return each.track == track && each.type == GroupType::kAudio;
+  });
+}
+
+bool Master::leads_with(const Variant& variant) const {
+  const auto is_sound = [&](const Variant& each) {
+    return each.is_audio_only() || offers_as_sound(each.track);
+  };
+  return !is_sound(variant) || std::ranges::all_of(variants, is_sound);
 }
 
 const Variant& Master::within(const Variant& variant, std::uint64_t ceiling) const {
@@ -31,13 +65,37 @@ const Variant& Master::within(const Variant& variant, std::uint64_t ceiling) con
   return *best;
 }
 
-// As playlists show it, and far enough from the ends of the clock for sums to be safe.
 std::optional<WallTime> Slot::time() const {
-  const auto bounded = [](WallTime time) {
-    return std::clamp(time, WallTime(), WallTime(Duration::max() / 4));
-  };
+  return aired == WallTime() ? claimed_time() : bounded(aired);
+}
+
+std::optional<WallTime> Slot::claimed_time() const {
   if (date) return bounded(*date) + Duration(date_rounding);
-  return kind == Kind::kGap ? std::nullopt : std::optional(bounded(published) - duration);
+  return kind == Kind::kGap ? std::nullopt : std::optional(published_time());
+}
+
+WallTime Slot::published_time() const {
+  return bounded(published) - duration;
+}
+
+MediaPlace Slot::place() const {
+  return {placement.discontinuity_sequence, std::clamp(placement.start, -kFarthest, kFarthest)};
+}
+
+MediaPlace Slot::end_place() const {
+  return moved(place(), duration);
+}
+
+bool Slot::begins_before(MediaPlace other) const {
+  return moved(place(), kFewFrames) < other;
+}
+
+bool Slot::reaches(MediaPlace other) const {
+  return moved(end_place(), kFewFrames) >= other;
+}
+
+bool Slot::goes_beyond(MediaPlace other) const {
+  return moved(end_place(), -kFewFrames) > other;
 }
 
 std::optional<WallTime> Slot::end_time() const {

@@ -16,6 +16,19 @@
 
 namespace tidewave::timeline {
 
+// Ingest fills a track that is further behind the others.
+inline constexpr Duration kMostRenditionLag = 30s;
+
+// A point in an event's media, which is the same in all tracks. See Placement.
+struct MediaPlace {
+  std::uint64_t discontinuity_sequence = 0;
+  Duration time{};
+
+  auto operator<=>(const MediaPlace&) const = default;
+
+  TIDEWAVE_TAGS(MediaPlace, (1, discontinuity_sequence), (2, time));
+};
+
 // What stands at one number of one track.
 struct Slot {
   enum class Kind : std::uint8_t { kSegment = 0, kStandIn = 1, kGap = 2 };
@@ -40,22 +53,32 @@ struct Slot {
   bool is_sound = false;  // A gap in what the master then offered as an audio rendition.
   media::Timing timing;   // Unknown for a gap. Its codecs are in `decoding`.
   WallTime published{};   // By the proposer's clock.
+  WallTime aired{};       // See air_time.h. Zero: at its claimed_time().
 
   const std::shared_ptr<const Decoding>& tracks_decoding() const {
     return own_decoding ? own_decoding : decoding;
   }
   WallTime listed_date() const { return *date + Duration(date_rounding); }
   Duration listed_duration() const { return duration + Duration(duration_rounding); }
-  // When it begins and ends, for playing by time. None for a gap without a date.
+  // When it begins and ends, for playing by time. A gap may have none.
   std::optional<WallTime> time() const;
   std::optional<WallTime> end_time() const;
+  // When it begins by its date, or else by its publication. None for a gap without a date.
+  std::optional<WallTime> claimed_time() const;
+  WallTime published_time() const;
+  MediaPlace place() const;
+  MediaPlace end_place() const;
+  // These overlook the few frames by which renditions' cuts differ.
+  bool begins_before(MediaPlace other) const;
+  bool reaches(MediaPlace other) const;
+  bool goes_beyond(MediaPlace other) const;
   // What it takes up of a playlist's window. Never nothing, or segments of no length would pile up for ever.
   Duration span() const { return std::max<Duration>(duration, 10ms); }
 
   TIDEWAVE_TAGS(Slot, (1, object), (2, position), (3, added), (4, duration), (5, date), (6, decoding),
                 (7, markers), (8, kind), (9, source), (10, date_rounding), (11, duration_rounding),
                 (12, declared), (13, placement), (14, breaks), (15, own_decoding), (16, is_sound),
-                (17, timing), (18, published));
+                (17, timing), (18, published), (19, aired));
 };
 
 // A marker with an `until`, and the first number that carried it. One with no line only renews its `id`.
@@ -137,6 +160,25 @@ struct EarlierVariant {
   TIDEWAVE_TAGS(EarlierVariant, (1, variant), (2, until));
 };
 
+// A master that one with other renditions has replaced. See earlier_masters.h.
+struct EarlierMaster {
+  Master master;
+  Position replaced_at = 0;
+  MediaPlace until;
+
+  TIDEWAVE_TAGS(EarlierMaster, (1, master), (2, replaced_at), (3, until));
+};
+
+// The wall clock by which an event without dates goes. See air_time.h.
+struct BelievedClock {
+  WallTime zero{};  // A slot's time, less the stream clock at which it is added.
+  // When the proposers' clocks agreed with it.
+  StreamClock since{};
+  StreamClock until{};
+
+  TIDEWAVE_TAGS(BelievedClock, (1, zero), (2, since), (3, until));
+};
+
 // The rewind window before it grew.
 struct EarlierWindow {
   Duration rewind_window{};
@@ -162,6 +204,9 @@ struct Event {
   std::vector<EarlierWindow> earlier_windows;           // Oldest first.
   std::string channel;
   std::shared_ptr<const PeriodCheckpoint> period_checkpoint;  // Null until fMP4 slots leave the state.
+  std::shared_ptr<const std::vector<EarlierMaster>> earlier_masters;  // Oldest first. Null: none.
+  std::optional<BelievedClock> believed_clock;
+  WallTime expired_until{};  // Some track has lost its slots up to this time. Zero: none has.
 
   std::span<const PageRef> pages() const {
     return archive ? std::span(*archive) : std::span<const PageRef>();
@@ -179,7 +224,8 @@ struct Event {
 
   TIDEWAVE_TAGS(Event, (1, id), (2, policy), (3, master), (4, tracks), (7, splices), (9, ended),
                 (10, last_published), (11, first_target_duration), (12, earlier_variants), (13, offered_at),
-                (14, releases), (20, channel), (30, archive), (31, earlier_windows), (40, period_checkpoint));
+                (14, releases), (20, channel), (30, archive), (31, earlier_windows), (40, period_checkpoint),
+                (50, earlier_masters), (51, believed_clock), (52, expired_until));
 };
 
 struct Channel {

@@ -176,6 +176,10 @@ std::vector<Number> first_needed_live(const Event& event, const Site& slowest, D
   return firsts;
 }
 
+Duration playable_for(const Policy& policy) {
+  return std::max(policy.retention, policy.listed_span(true) * 19 / 10);
+}
+
 std::vector<Change> due_expiry(const State& state, StreamClock clock,
                                const std::function<bool(std::size_t)>& is_swept,
                                const std::function<Duration(std::string_view, EventId)>& raised_retention) {

@@ -21,4 +21,7 @@ std::vector<Change> due_expiry(
 // By track: no live playlist depends on the slots below this number, and `margin` more of them stay.
 std::vector<Number> first_needed_live(const Event& event, const Site& slowest, Duration margin);
 
+// A viewer who plays in real time from a slot of this age stays ahead of expiry, with time to spare.
+Duration playable_for(const Policy& policy);
+
 }  // namespace tidewave::timeline

@@ -2,6 +2,7 @@
 
 #include <limits>
 
+#include "timeline/earlier_masters.h"
 #include "timeline/lowering.h"
 
 namespace tidewave::timeline {
@@ -124,26 +125,38 @@ const Slot* IntervalReader::find_lead() {
   return lead;
 }
 
-// When the tracks that had reached the interval's start by `opened` had all reached its end. So one that has
-// stopped is waited for only once.
-Position IntervalReader::completed_at(const Slot& lead, const IntervalEnd& end, Position opened) const {
-  Position decided = opened;
+// The first slot that was added from then on.
+Position IntervalReader::first_added_since(StreamClock time, Position before) const {
   for (const Cursor& cursor : cursors_) {
     const Track& track = *cursor.track;
-    if (cursor.reached == track.next || track.at(cursor.reached).position > opened) continue;
-    const Number last = first_reaching(track, cursor.reached, end);
-    decided = std::max(decided, last < track.next ? track.at(last).position : kUndecided);
+    for (Number later = cursor.reached; later < track.next && track.at(later).position < before; ++later) {
+      if (track.at(later).added >= time) before = track.at(later).position;
+    }
   }
+  return before;
+}
+
+// When the tracks had all reached the interval's end, or been waited for long enough. Nothing can stand in
+// for sound that is offered, so that may lag as far as ingest lets it. Any other track counts only if it had
+// reached the interval's start by `opened`, so one that has stopped is waited for only once.
+Position IntervalReader::completed_at(const Slot& lead, const IntervalEnd& end, Position opened) const {
   // By then ingest has given a live track a gap. The first target duration counts, as a rise must change
   // nothing that was decided.
   const std::uint32_t target =
       event_.first_target_duration != 0 ? event_.first_target_duration : event_.policy.target_duration;
   const StreamClock deadline = lead.added + 3 * std::chrono::seconds(target);
+  Position decided = opened;
   for (const Cursor& cursor : cursors_) {
     const Track& track = *cursor.track;
-    for (Number later = cursor.reached; later < track.next && track.at(later).position < decided; ++later) {
-      if (track.at(later).added >= deadline) decided = track.at(later).position;
-    }
+    const auto is_sound_at = [&](Position at) { return master_at(event_, at).offers_as_sound(cursor.id); };
+    const bool is_behind = cursor.reached == track.next || track.at(cursor.reached).position > opened;
+    if (is_behind && !is_sound_at(opened)) continue;
+    const Number last = first_reaching(track, cursor.reached, end);
+    const Position came = last < track.next ? track.at(last).position : kUndecided;
+    Position waited = first_added_since(deadline, came);
+    if (waited < came && is_sound_at(std::max(waited, opened)))
+      waited = first_added_since(deadline + kMostRenditionLag, came);
+    decided = std::max(decided, waited);
   }
   if (event_.ended && !event_.releases.empty()) decided = std::min(decided, event_.releases.back());
   return std::max(decided, opened);
@@ -180,6 +193,7 @@ void IntervalReader::place(Interval& interval) const {
   const Duration jump = lead.timing.start_time() - end_.media_time;
   const bool follows = end_.representations && end_.discontinuity_sequence == end.discontinuity_sequence &&
                        jump <= kCutTolerance;
+  if (end_.presentation_time) end.lag += lead.added - end_.added;
   if (!end_.presentation_time) {
     interval.start =
         std::clamp(lead.published - lead.timing.duration(), WallTime(), WallTime(24h * 365 * 1000));
@@ -187,11 +201,10 @@ void IntervalReader::place(Interval& interval) const {
     if (jump < -kCutTolerance) interval.covered = -jump;
     interval.start = *end_.presentation_time + jump + interval.covered;
   } else {
-    // Players freeze at a gap between periods, so none is left until they have run dry anyway.
-    end.lag = std::max<Duration>(0s, end.lag + (lead.added - end_.added) - lead.timing.duration());
-    const bool catches_up = end.lag > std::max(event_.policy.hold_back, 3 * lead.timing.duration());
-    interval.start = *end_.presentation_time + (catches_up ? std::exchange(end.lag, 0s) : 0s);
+    // Players wait out a gap between periods, so an outage leaves none.
+    interval.start = *end_.presentation_time;
   }
+  end.lag = std::max<Duration>(0s, end.lag - (interval.end_time() - interval.start));
   end.presentation_time = interval.end_time();
   end.added = lead.added;
 
@@ -212,6 +225,10 @@ void IntervalReader::place(Interval& interval) const {
                                ? variant_bandwidth(event_, id, slot.position)
                                : measured_bandwidth(slot)};
     }
+    if (now[id].named || !holds_kind(slot, media::Kind::kAudio)) continue;
+    const std::vector<Alternative>& offered = master_at(event_, end.decided).alternatives;
+    const auto named = std::ranges::find(offered, id, &Alternative::track);
+    now[id].named = named == offered.end() ? Alternative() : *named;
   }
   end.representations = std::make_shared<std::vector<Representation>>(std::move(now));
 }

@@ -52,6 +52,7 @@ class IntervalReader {
 
   void note_kinds();
   const Slot* find_lead();
+  Position first_added_since(StreamClock time, Position before) const;
   Position completed_at(const Slot& lead, const IntervalEnd& end, Position opened) const;
   std::optional<Interval::Member> member_of(const Cursor& cursor, const Interval& interval) const;
   void place(Interval& interval) const;

@@ -37,6 +37,8 @@ struct Variant {
   std::string other_attributes;  // Of the packager's EXT-X-STREAM-INF, to be passed on.
 
   std::uint64_t peak_bandwidth() const { return std::max(bandwidth, earlier_bandwidth); }
+  // A ladder's name begins with its video codecs.
+  bool is_audio_only() const { return ladder.starts_with('/') && width == 0; }
 
   bool operator==(const Variant&) const = default;
 
@@ -71,6 +73,11 @@ struct Master {
 
   // `variant` if it fits under the ceiling (zero: none), else its family's best that does, else their lowest.
   const Variant& within(const Variant& variant, std::uint64_t ceiling) const;
+  bool names(TrackId track) const;
+  // As a member of an audio group.
+  bool offers_as_sound(TrackId track) const;
+  // Not if the variant is only sound, and another has pictures.
+  bool leads_with(const Variant& variant) const;
 
   bool operator==(const Master&) const = default;
 

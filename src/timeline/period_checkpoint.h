@@ -17,10 +17,11 @@ namespace tidewave::timeline {
 struct Representation {
   std::uint64_t decoding = 0;  // A checksum of the init segment and the keys. Zero: the track is absent.
   std::uint64_t bandwidth = 0;
+  std::optional<Alternative> named;  // As the master had it when the period began.
 
   bool operator==(const Representation&) const = default;
 
-  TIDEWAVE_TAGS(Representation, (1, decoding), (2, bandwidth));
+  TIDEWAVE_TAGS(Representation, (1, decoding), (2, bandwidth), (3, named));
 };
 
 // Where one interval ends, and all that the next depends on.

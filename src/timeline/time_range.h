@@ -1,5 +1,4 @@
-// A part of an event, chosen by time: by the packager's dates, or by the time of publication if it gives
-// none.
+// A part of an event, chosen by its slots' times (air_time.h).
 #pragma once
 
 #include <compare>

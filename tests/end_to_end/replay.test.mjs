@@ -228,3 +228,36 @@ test("`save` names the other events in its range, and fails", async (t) => {
     new RegExp(`Saved 150 s[^]*--start ${KICK_OFF + 200}.000 --end ${KICK_OFF + 290}.000`),
   );
 });
+
+test("`save` has the renditions of its time", async (t) => {
+  const cluster = await Cluster.start(t, { shields: 1 });
+  const run = (/** @type {number} */ nth) =>
+    cluster.packager(`match@main.${nth + 1}`, {
+      file: (rendition, number) => `${rendition}${number}.ts`,
+      tags: (_, number) => [`#EXT-X-PROGRAM-DATE-TIME:${date(8 * nth + 2 * number)}`],
+    });
+  const master = (/** @type {string[]} */ variants) =>
+    '#EXTM3U\n#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="a",URI="audio.m3u8"\n' +
+    variants
+      .map((name, nth) => `#EXT-X-STREAM-INF:BANDWIDTH=${nth + 1}000,AUDIO="a"\n${name}.m3u8\n`)
+      .join("");
+  const save = async (/** @type {number} */ start, /** @type {number} */ end) => {
+    const out = cluster.workspace.path(`from-${start}`);
+    await cluster.command("save", "match", "--start", date(start), "--end", date(end), "--out", out);
+    const segments = (await readdir(out)).filter((name) => name.endsWith(".ts"));
+    return (await Promise.all(segments.map((name) => readFile(`${out}/${name}`, "utf8")))).sort();
+  };
+  const [first, second] = [run(0), run(1)];
+  await first.put("master.m3u8", master(["low", "high"]));
+  for (let number = 0; number < 3; number++)
+    for (const name of ["low", "high", "audio"]) await first.publish(name, number, `${name} ${number}`);
+
+  await second.put("master.m3u8", master(["low"]));
+  for (let number = 0; number < 3; number++)
+    for (const name of ["low", "audio"]) await second.publish(name, number, `new ${name} ${number}`);
+  await until("the new master", async () => {
+    const text = await (await fetch(cluster.masterUrl("match"))).text();
+    return text.includes("BANDWIDTH=1000") && !text.includes("BANDWIDTH=2000");
+  });
+  assert.deepEqual(await save(2, 4), ["audio 1", "high 1", "low 1"]);
+});

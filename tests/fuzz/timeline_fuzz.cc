@@ -5,6 +5,7 @@
 
 #include "base/codec.h"
 #include "manifest/mpd.h"
+#include "timeline/clip.h"
 #include "timeline/expiry.h"
 #include "timeline/names.h"
 
@@ -37,7 +38,7 @@ void use_pages(const State& state, std::string_view page_bytes) {
     if (event.tracks.empty()) continue;
     due_page(event, {});
     find_archived(event, {0, 1}, source);
-    numbers_in(event, 0, {WallTime(), WallTime(5s)}, source);
+    if (event.master) clip_of(event, {WallTime(), WallTime(5s)}, source);
   }
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "edge/serve/manifest_reply.h"
+#include "edge/serve/range_wait.h"
 #include "manifest/mpd.h"
 
 namespace tidewave::edge {
@@ -21,9 +23,8 @@ void ArchivePlaylists::serve(const timeline::State& state, PendingRequest& pendi
   // Any session can make up such a name.
   if (pending.where.range && event->policy.rewind_window == 0s)
     return context_.answer(pending, error_reply(404, "this channel cannot be played by time"));
-  const Key key{
-      pending.where, pending.options.delta_update,
-      manifest::playlist_version(*event, pending.where.view(state)).value_or(manifest::PlaylistVersion())};
+  const Key key{pending.where, pending.options.delta_update,
+                pending.where.version(state, *event).value_or(manifest::PlaylistVersion())};
   auto text = find(key);
   const bool is_new = text == texts_.end();
   if (is_new && key.id.range && unwritten_ >= kMostUnwritten)
@@ -32,7 +33,7 @@ void ArchivePlaylists::serve(const timeline::State& state, PendingRequest& pendi
   if (is_new) text = texts_.try_emplace(key).first;
   text->second.asked_at = now;
   if (const auto& replies = text->second.replies)
-    return context_.answer(pending, replies->reply(pending.options));
+    return context_.answer(pending, manifest_reply(*replies, pending.options));
 
   const bool gzip = pending.options.gzip;
   text->second.waiting.emplace_back(std::move(pending));
@@ -47,8 +48,9 @@ void ArchivePlaylists::read_pages(const std::shared_ptr<Job>& job) {
   const auto attempt = [job, event](const timeline::PageSource& pages) {
     const PlaylistId& id = job->key.id;
     job->excerpt = id.is_dash && id.range
-                       ? manifest::replay_excerpt(*event, id.track, *id.range, pages)
+                       ? manifest::replay_excerpt(*event, *id.range, pages)
                        : manifest::excerpt_for(*event, id.view(job->state), id.range, pages);
+    job->may_come = !job->excerpt && id.range && manifest::may_list(*event, id.track, *id.range, pages);
   };
   pages_.read(key.id.channel, key.id.event, attempt,
               [this, job](const Result<>& read) { on_pages_read(job, read); });
@@ -67,6 +69,7 @@ void ArchivePlaylists::on_pages_read(const std::shared_ptr<Job>& job, const Resu
   if (!read)
     return refuse(job->key,
                   error_reply(503, "no shield has given this playlist's pages", "Retry-After: 1\r\n"));
+  if (job->may_come) return put_off(job->key);
   if (!job->excerpt)
     return refuse(job->key, error_reply(404, "this rendition has nothing left from that time"));
   const auto& [event, view] = *job->excerpt;
@@ -82,13 +85,15 @@ ArchivePlaylists::Text ArchivePlaylists::Job::write() const {
   if (!excerpt) return {};
   const auto& [event, view] = *excerpt;
   const Bytes bytes(key.id.is_dash && key.id.range
-                        ? manifest::write_mpd(event, manifest::replay_presentation(event, *key.id.range))
+                        ? manifest::write_mpd(event, manifest::replay_presentation(event))
                         : manifest::write_media_playlist(event, view, key.is_delta));
   Text text{
       .replies = std::make_shared<TextReplies>(key.id.is_dash ? kMpdType : kPlaylistType, bytes, headers),
       .size = bytes.size()};
   if (gzip) text.replies->reply({.gzip = true});
   if (view.bounds && view.bounds->is_closed) text.closed_from = view.bounds->first;
+  // Any expiry may take some of its tracks' segments.
+  if (key.id.is_dash) text.closed_from = key.version.oldest;
   return text;
 }
 
@@ -123,15 +128,28 @@ void ArchivePlaylists::finish(const Key& key, Text written) {
     older = older->second.replies ? forget(older) : std::next(older);
   if (bytes_ > kMostTextKept) forget(text);
   for (const ParkedRequest& parked : waiting) {
-    if (const auto pending = parked.get()) context_.answer(*pending, replies->reply(pending->options));
+    if (const auto pending = parked.get())
+      context_.answer(*pending, manifest_reply(*replies, pending->options));
   }
 }
 
-void ArchivePlaylists::refuse(const Key& key, const http::Response& response) {
+std::vector<ParkedRequest> ArchivePlaylists::give_up(const Key& key) {
   --unwritten_;
-  const std::vector<ParkedRequest> waiting = std::move(texts_.extract(key).mapped().waiting);
-  for (const ParkedRequest& parked : waiting) {
+  return std::move(texts_.extract(key).mapped().waiting);
+}
+
+void ArchivePlaylists::refuse(const Key& key, const http::Response& response) {
+  for (const ParkedRequest& parked : give_up(key)) {
     if (const auto pending = parked.get()) context_.answer(*pending, response);
+  }
+}
+
+void ArchivePlaylists::put_off(const Key& key) {
+  for (const ParkedRequest& parked : give_up(key)) {
+    const auto pending = parked.get();
+    if (pending && !hold_for_range(context_, *pending, context_.loop.now()))
+      context_.answer(*pending,
+                      error_reply(503, "a rendition has not reached that time yet", "Retry-After: 1\r\n"));
   }
 }
 

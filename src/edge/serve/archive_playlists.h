@@ -54,6 +54,7 @@ class ArchivePlaylists {
     std::string headers;
     bool gzip = false;
     std::optional<manifest::Excerpt> excerpt;
+    bool may_come = false;  // It has no excerpt only because a rendition lags.
 
     Text write() const;
   };
@@ -64,6 +65,8 @@ class ArchivePlaylists {
   void write_off_the_loop(const std::shared_ptr<const Job>& job);
   void write_next();
   void finish(const Key& key, Text written);
+  std::vector<ParkedRequest> give_up(const Key& key);
+  void put_off(const Key& key);
   void refuse(const Key& key, const http::Response& response);
   Texts::iterator forget(Texts::iterator text);
 

@@ -1,6 +1,5 @@
 #include "edge/serve/dash_handler.h"
 
-#include "edge/serve/event_choice.h"
 #include "edge/serve/manifest_reply.h"
 #include "edge/serve/route.h"
 #include "manifest/mpd.h"
@@ -20,7 +19,7 @@ const timeline::Event* offered_event(const timeline::State& state, const Playlis
 std::optional<manifest::PlaylistVersion> mpd_version(const timeline::State& state, const PlaylistId& id) {
   const timeline::Event* event = offered_event(state, id);
   if (event == nullptr) return std::nullopt;
-  if (id.range) return manifest::playlist_version(*event, id.view(state));
+  if (id.range) return id.version(state, *event);
   return manifest::live_presentation(state, *event, id.site).version();
 }
 
@@ -53,11 +52,9 @@ bool is_near_live_window(const timeline::Event& event, const timeline::Track& tr
 Result<> check_dash_newcomer(const timeline::Event& event, const PendingRequest& newcomer) {
   // Without a token, a number's URL would be used again when the origins begin afresh.
   if (newcomer.is_pull) return fail("DASH is not offered to another CDN: pull master.m3u8");
-  PlaylistId where = newcomer.where;
-  fit_range(event, where);
-  if (where.range && !where.is_replay)
-    return fail("DASH plays only a time that is over: give an `end` in the past, or use master.m3u8");
-  return manifest::check_dash(event);
+  if (!newcomer.where.range) return manifest::check_dash(event, *event.master);
+  if (progress_of(event, *newcomer.where.range) >= timeline::Progress::kSettling) return {};
+  return fail("DASH plays only a time that is over: give an `end` in the past, or use master.m3u8");
 }
 
 void DashHandler::serve_mpd(PendingRequest& pending, Instant now) {

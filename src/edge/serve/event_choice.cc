@@ -4,7 +4,7 @@
 
 #include "edge/serve/route.h"
 #include "hls/date.h"
-#include "timeline/archive.h"
+#include "timeline/expiry.h"
 
 namespace tidewave::edge {
 namespace {
@@ -23,15 +23,6 @@ Result<std::optional<WallTime>> read_time(const http::Request& request, std::str
   return *time;
 }
 
-TimeRange times_of_all(const Event& event) {
-  TimeRange all{WallTime::max(), WallTime()};
-  for (timeline::TrackId id = 0; std::size_t{id} < event.tracks.size(); ++id) {
-    if (const auto times = times_of(event, id))
-      all = {std::min(all.start, times->start), std::max(all.end, times->end)};
-  }
-  return {std::min(all.start, all.end), all.end};
-}
-
 Duration overlap(const TimeRange& one, const TimeRange& other) {
   return std::min(one.end, other.end) - std::max(one.start, other.start);
 }
@@ -42,7 +33,7 @@ const Event* event_in(const timeline::Channel& channel, const TimeRange& range) 
   std::pair<bool, Duration> best_fit;
   for (const auto& event : channel.events) {
     if (!event->master || event->policy.rewind_window == 0s) continue;
-    TimeRange times = times_of_all(*event);
+    TimeRange times = times_of(*event);
     if (!event->ended && range.start >= times.end) times.end += kMostAheadOfLive;
     const std::pair fit(range.end == WallTime::max() && times.start <= range.start, overlap(times, range));
     if (fit.second > 0s && fit >= best_fit) std::tie(best, best_fit) = std::pair(event.get(), fit);
@@ -56,10 +47,23 @@ const Event* previous_event(const timeline::Channel& channel) {
   for (const auto& event : channel.events) {
     if (!event->ended || !event->master) continue;
     last = event.get();
-    if (const TimeRange times = times_of_all(*event); times.end - times.start >= kShortestProgram)
+    if (const TimeRange times = times_of(*event); times.end - times.start >= kShortestProgram)
       last_program = last;
   }
   return last_program != nullptr ? last_program : last;
+}
+
+// A player that began earlier would be overtaken by expiry.
+WallTime playable_from(const Event& event, const TimeRange& times, timeline::StreamClock now) {
+  const timeline::StreamClock horizon = now - playable_for(event.policy);
+  WallTime from;
+  for (const timeline::PageRef& page : event.pages()) {
+    WallTime latest;
+    for (const timeline::Extent& extent : page.tracks) latest = std::max(latest, extent.latest);
+    from = std::max(from, latest - std::max<Duration>(page.added - horizon, 0s));
+    if (page.added > horizon) break;
+  }
+  return std::max(event.expired_until, std::min(from, times.end - event.policy.listed_span(true)));
 }
 
 }  // namespace
@@ -86,7 +90,7 @@ const Event* open_event(const timeline::State& state, const PlaylistId& where) {
 
 Result<> check_range(const Event& event, const PlaylistId& where) {
   if (!where.range || where.range->end == WallTime::max()) return {};
-  TimeRange times = times_of_all(event);
+  TimeRange times = times_of(event);
   if (!event.ended) times.end = WallTime::max();
   if (overlap(times, *where.range) <= TimeRange::kLongest) return {};
   return fail("`end` may be at most {} hours after `start`", TimeRange::kLongest / 1h);
@@ -98,7 +102,7 @@ std::string other_events(const timeline::State& state, const Event& event, const
   const TimeRange range = *where.range;
   std::string lines;
   for (const auto& other : channel->events) {
-    const TimeRange times = times_of_all(*other);
+    const TimeRange times = times_of(*other);
     if (other->id == event.id || !other->master || overlap(times, range) <= 0s) continue;
     lines += fmt::format("{}{:.3f} {:.3f}\n", kOtherEvent,
                          to_seconds(std::max(times.start, range.start).time_since_epoch()),
@@ -107,43 +111,30 @@ std::string other_events(const timeline::State& state, const Event& event, const
   return lines;
 }
 
-void fit_range(const Event& event, PlaylistId& where) {
-  if (!where.range) return;
-  const TimeRange times = times_of_all(event);
+Result<> fit_range(const timeline::State& state, const Event& event, PlaylistId& where, bool is_saved) {
+  if (!where.range) return {};
+  const TimeRange times = times_of(event);
   TimeRange& range = *where.range;
-  where.is_replay = event.ended || range.end <= times.end;
-  // A playlist that goes on must be long enough for a player to start.
-  if (!where.is_replay) range.start = std::min(range.start, times.end - event.policy.effective_hold_back());
-  range.start =
-      std::chrono::floor<std::chrono::milliseconds>(std::max({range.start, times.start, WallTime()}));
-  range.end = std::min(range.end, range.start + TimeRange::kLongest);
+  const WallTime oldest = is_saved ? event.expired_until : playable_from(event, times, state.clock());
+  // As the playlists' names have them. Rounding must not reach back into what has expired.
+  using std::chrono::milliseconds;
+  range.start = std::max(std::chrono::floor<milliseconds>(std::max(range.start, times.start)),
+                         std::chrono::ceil<milliseconds>(oldest));
+  range.end = std::chrono::floor<milliseconds>(std::min(range.end, range.start + TimeRange::kLongest));
+  if (range.start >= range.end) return fail("{}", kNothingFromThen);
+  where.is_replay = progress_of(event, range) == timeline::Progress::kOver;
+  return {};
 }
 
-std::shared_ptr<const timeline::Master> master_for(const Event& event, const PlaylistId& where) {
-  auto offered = manifest::offered_master(event, where.rewind);
-  if (!where.range) return offered;
-  const auto is_absent = [&](timeline::TrackId track) {
-    return overlap(times_of(event, track).value_or(TimeRange()), *where.range) <= 0s;
-  };
-  // Renditions that joined later have nothing in the range.
-  auto master = std::make_shared<timeline::Master>(*offered);
-  if (!std::ranges::all_of(master->variants, is_absent, &timeline::Variant::track))
-    std::erase_if(master->variants,
-                  [&](const timeline::Variant& variant) { return is_absent(variant.track); });
-  std::erase_if(master->alternatives,
-                [&](const timeline::Alternative& each) { return each.track && is_absent(*each.track); });
-  for (timeline::Variant& variant : master->variants) {
-    std::erase_if(variant.groups, [&](const auto& group) {
-      const auto is_member = [&](const timeline::Alternative& each) {
-        return each.type == group.first && each.group == group.second;
-      };
-      return std::ranges::any_of(offered->alternatives, is_member) &&
-             std::ranges::none_of(master->alternatives, is_member);
-    });
-  }
-  std::erase_if(master->lines, [](const std::string& line) { return line.starts_with("#EXT-X-START:"); });
-  master->lines.emplace_back(manifest::kStartAtFirstSegment);
-  return master;
+std::string notes_for_saving(const Event& event, const TimeRange& asked, const TimeRange& fitted,
+                             const timeline::Clip& clip) {
+  std::string lines(kFirstNumbers);
+  for (const timeline::Clip::Numbers& numbers : clip.tracks) lines += fmt::format(" {}", numbers.first);
+  lines += '\n';
+  if (asked.start < event.expired_until)
+    lines += fmt::format("{}{:.3f}\n", kExpiredUntil, to_seconds(fitted.start.time_since_epoch()));
+  if (progress_of(event, fitted) == timeline::Progress::kSettling) (lines += kStillSettling) += '\n';
+  return lines;
 }
 
 }  // namespace tidewave::edge

@@ -3,6 +3,7 @@
 
 #include "base/http.h"
 #include "edge/signals.h"
+#include "timeline/clip.h"
 
 namespace tidewave::edge {
 
@@ -21,10 +22,19 @@ inline constexpr std::string_view kOtherEvent = "# Another event in this range: 
 // A shorter event is taken for a test of the encoder.
 inline constexpr Duration kShortestProgram = 1min;
 
-// Narrows the range that a newcomer asked for to what its session will list of the open_event().
-void fit_range(const timeline::Event& event, PlaylistId& where);
+// Narrows the range that a newcomer asked for to what its session will list of the open_event(). Fails if
+// nothing is left. One who saves it is faster than a player, and so also gets what will soon expire.
+Result<> fit_range(const timeline::State& state, const timeline::Event& event, PlaylistId& where,
+                   bool is_saved);
+inline constexpr std::string_view kNothingFromThen = "this channel has nothing to play from that time";
 
-// The renditions for a session with those playlists.
-std::shared_ptr<const timeline::Master> master_for(const timeline::Event& event, const PlaylistId& where);
+// Comments for the master, by which `tidewave save` knows whether it gets all that it asked for.
+std::string notes_for_saving(const timeline::Event& event, const timeline::TimeRange& asked,
+                             const timeline::TimeRange& fitted, const timeline::Clip& clip);
+// A media sequence number follows for each track.
+inline constexpr std::string_view kFirstNumbers = "# The playlists begin at:";
+// Seconds since 1970 follow.
+inline constexpr std::string_view kExpiredUntil = "# The range has expired until: ";
+inline constexpr std::string_view kStillSettling = "# The range's end has not yet come in every rendition";
 
 }  // namespace tidewave::edge

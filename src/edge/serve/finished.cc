@@ -23,6 +23,21 @@ std::optional<timeline::StreamClock> first_added(const timeline::Event& event, t
   return std::nullopt;
 }
 
+bool outlasts(const timeline::Event& event, const timeline::TimeRange& range, timeline::StreamClock time) {
+  std::optional<timeline::StreamClock> first;
+  for (timeline::TrackId id = 0; std::size_t{id} < event.tracks.size(); ++id) {
+    if (const auto added = first_added(event, id, range)) first = std::min(first.value_or(*added), *added);
+  }
+  return first && time < *first + std::max(event.policy.retention, event.policy.listed_span(true));
+}
+
+// Whether no release can add to the range's playlist.
+bool is_listed(const timeline::Event& event, const PlaylistId& id, const manifest::PlaylistVersion& version) {
+  const auto clip =
+      version.ended || id.is_dash || !id.range ? std::nullopt : unsealed_clip_of(event, *id.range);
+  return !clip || clip->tracks[id.track].settled_by <= version.next;
+}
+
 }  // namespace
 
 bool is_finished(const timeline::State& state, const PlaylistId& id, timeline::StreamClock latest) {
@@ -31,24 +46,16 @@ bool is_finished(const timeline::State& state, const PlaylistId& id, timeline::S
   const auto version = manifest::playlist_version(*event, id.view(state));
   if (!version || !id.range) return version && version->ended;
 
-  const timeline::Track& track = *event->tracks[id.track];
-  const timeline::Number last = version->next - 1;
-  const bool has_end = version->ended || (track.has(last) && track.at(last).end_time() >= id.range->end);
-  const auto added = first_added(*event, id.track, *id.range);
-  return has_end && added &&
-         latest < *added + std::max(event->policy.retention, event->policy.listed_span(true));
+  return progress_of(*event, *id.range) == timeline::Progress::kOver && is_listed(*event, id, *version) &&
+         outlasts(*event, *id.range, latest);
 }
 
 bool is_finished_master(const timeline::State& state, const PlaylistId& asked, timeline::StreamClock latest) {
   const timeline::Event* event = open_event(state, asked);
   if (event == nullptr) return false;
   PlaylistId id = asked;
-  id.event = event->id;
-  fit_range(*event, id);
-  return std::ranges::all_of(master_for(*event, id)->variants, [&](const timeline::Variant& variant) {
-    id.track = variant.track;
-    return is_finished(state, id, latest);
-  });
+  if (!fit_range(state, *event, id, false) || !id.range) return event->ended.has_value();
+  return id.is_replay && outlasts(*event, *id.range, latest);
 }
 
 }  // namespace tidewave::edge

@@ -63,6 +63,21 @@ TEST_F(Lease, OfALiveEventOnlyAFinishedRangePlays) {
     EXPECT_TRUE(is_held(target)) << target;
 }
 
+TEST_F(Lease, APlaylistThatLagsBehindItsRangeIsWaitedFor) {
+  const auto add = [&](timeline::Number number) {
+    shield.commit({timeline::AddSegment{1, number, {Digest::of(std::to_string(number)), 1}, 2s}});
+  };
+  shield.commit({timeline::AddTrack{1, 8}});
+  add(8);
+  shield.commit({timeline::SetMaster{{.alternatives = {{.track = 1}}, .variants = {{0, 1'000'000}}}}});
+  world.run_for(1s);
+  std::string playlist = join("/live/match/master.m3u8?start=1000000018&end=1000000020");
+  playlist[playlist.rfind('/') + 1] = '1';
+  EXPECT_NE(get(playlist).status, 404);
+  add(9);
+  EXPECT_THAT(get(playlist).body.view(), HasSubstr("#EXT-X-ENDLIST"));
+}
+
 TEST_F(Lease, ARangeIsHeldOnceOtherEdgesMayListItShorter) {
   reconfigure([](Configuration& configuration) { configuration.channel_defaults.lease = 1h; });
   shield.clock = 9min;

@@ -7,9 +7,12 @@
 
 #include "edge/serve/dash_handler.h"
 #include "edge/serve/event_choice.h"
+#include "edge/serve/range_wait.h"
 #include "edge/serve/replies.h"
 #include "edge/serve/route.h"
+#include "manifest/clip_master.h"
 #include "manifest/low_latency.h"
+#include "manifest/mpd.h"
 #include "timeline/release.h"
 
 namespace tidewave::edge {
@@ -71,7 +74,9 @@ void MasterHandler::admit(PendingRequest& pending, const timeline::State& state,
                           Instant now) {
   if (const Result<> offered = check_offer(event, pending); !offered)
     return context_.answer(pending, error_reply(404, offered.error().message));
-  if (pending.is_pull) return start(pending, &event);
+  if (awaits_range(pending, event, now)) return;
+  if (pending.is_pull)
+    return pending.where.range ? start_in_range(pending, state, event) : start(pending, &event);
   pending.session = access_.session_id_for(pending);
   Join& join = *pending.join;
   join.suits_cdn = suits_cdn(pending, event, now);
@@ -112,45 +117,77 @@ bool MasterHandler::suits_cdn(const PendingRequest& pending, const timeline::Eve
          context_.session_clock.read(now) < newest->added + OverflowUrls::kPassLifetime / 2;
 }
 
-// Only the slots tell whether the range lies wholly in an encoder's downtime, and they may be in a page.
+// Holds or refuses a newcomer whose range cannot be played just yet.
+bool MasterHandler::awaits_range(PendingRequest& pending, const timeline::Event& event, Instant now) {
+  if (!pending.where.range) return false;
+  const timeline::Progress progress = progress_of(event, *pending.where.range);
+  // Players need a hold-back's worth of a playlist that goes on.
+  const Duration lacking =
+      pending.where.range->start + event.policy.effective_hold_back() - live_end_of(event);
+  const bool is_short =
+      progress < timeline::Progress::kSettling && lacking > 0s && pending.player != Player::kOther;
+  const bool is_unsettled = pending.where.is_dash && progress == timeline::Progress::kSettling;
+  if (progress != timeline::Progress::kToCome && !is_short && !is_unsettled) return false;
+  if (hold_for_range(context_, pending, now)) return true;
+  if (is_unsettled) {
+    context_.answer(pending, error_reply(503, "a rendition has not reached `end` yet", "Retry-After: 2\r\n"));
+  } else if (progress == timeline::Progress::kToCome) {
+    context_.answer(pending, error_reply(404, fmt::format("{} yet", kNothingFromThen), "Retry-After: 2\r\n"));
+  }
+  return is_unsettled || progress == timeline::Progress::kToCome;
+}
+
+// Only the slots tell which renditions have the range, if any does, and they may be in a page.
 void MasterHandler::start_in_range(PendingRequest& pending, const timeline::State& state,
                                    const timeline::Event& event) {
+  if (const Result<> fits = check_range(event, pending.where); !fits)
+    return context_.answer(pending, error_reply(400, fits.error().message));
+  const PlaylistId asked = pending.where;
+  const bool is_saved = pending.options.all_variants;
+  if (const Result<> fitted = fit_range(state, event, pending.where, is_saved); !fitted)
+    return context_.answer(pending, error_reply(404, fitted.error().message));
   const timeline::TimeRange range = pending.where.range.value_or(timeline::TimeRange());
-  if (range.end == WallTime::max()) return start(pending, &event);
   struct Search {
     timeline::State state;  // Keeps the event alive.
     ParkedRequest request;
-    bool has_media = false;
+    std::optional<timeline::Clip> clip;
+    Result<> offered;
   };
-  const std::string channel = pending.where.channel;
   const auto search = std::make_shared<Search>(Search{state, ParkedRequest(std::move(pending))});
-  const auto attempt = [search, &event, range](const timeline::PageSource& pages) {
-    search->has_media = std::ranges::any_of(event.master->variants, [&](const timeline::Variant& variant) {
-      const bool is_to_come = !event.ended && range.end > times_of(event, variant.track).value_or(range).end;
-      return is_to_come || numbers_in(event, variant.track, range, pages);
-    });
+  const auto attempt = [search, &event, range, is_dash = asked.is_dash](const timeline::PageSource& pages) {
+    search->clip = clip_of(event, range, pages);
+    if (!search->clip || !is_dash) return;
+    const timeline::Event replay = manifest::replay_event(event, *search->clip, pages);
+    search->offered = manifest::check_dash(replay, *replay.master);
   };
-  pages_.read(channel, event.id, attempt, [this, search, &event](const Result<>& read) {
+  pages_.read(asked.channel, event.id, attempt, [=, this, &event](const Result<>& read) {
     const auto waiting = search->request.get();
     if (!waiting) return;
-    if (read) return start(*waiting, search->has_media ? &event : nullptr);
-    context_.answer(*waiting,
-                    error_reply(503, "no shield has given that time's pages", "Retry-After: 1\r\n"));
+    if (!read) {
+      return context_.answer(*waiting,
+                             error_reply(503, "no shield has given that time's pages", "Retry-After: 1\r\n"));
+    }
+    const std::optional<timeline::Clip>& clip = search->clip;
+    if (!clip) return start(*waiting, nullptr);
+    if (!search->offered) return context_.answer(*waiting, error_reply(404, search->offered.error().message));
+    std::string comments = other_events(search->state, event, asked);
+    if (is_saved) comments += notes_for_saving(event, asked.range.value_or(range), range, *clip);
+    offer(*waiting, event, (is_saved ? manifest::whole_clip_master : manifest::clip_master)(event, *clip),
+          std::move(comments));
   });
 }
 
 void MasterHandler::start(PendingRequest& pending, const timeline::Event* event) {
-  if (event == nullptr) {
-    return context_.answer(
-        pending, error_reply(404, pending.where.range ? "this channel has nothing to play from that time"
-                                                      : "this channel is not on the air"));
-  }
-  if (const Result<> fits = check_range(*event, pending.where); !fits)
-    return context_.answer(pending, error_reply(400, fits.error().message));
-  std::string comments = other_events(context_.barrier.newest(), *event, pending.where);
-  fit_range(*event, pending.where);
+  if (event != nullptr)
+    return offer(pending, *event, *manifest::offered_master(*event, pending.where.rewind), {});
+  context_.answer(
+      pending, error_reply(404, pending.where.range ? kNothingFromThen : "this channel is not on the air"));
+}
+
+void MasterHandler::offer(PendingRequest& pending, const timeline::Event& event,
+                          const timeline::Master& master, std::string comments) {
   if (pending.where.is_low_latency) {
-    const std::string_view reason = why_ordinary(*event, pending, context_.actions);
+    const std::string_view reason = why_ordinary(event, pending, context_.actions);
     pending.where.is_low_latency = reason.empty();
     if (reason.empty()) {
       pending.join->suits_cdn = false;
@@ -158,24 +195,24 @@ void MasterHandler::start(PendingRequest& pending, const timeline::Event* event)
       comments += fmt::format("# Without low latency, as {}\n", reason);
     }
   }
-  if (pending.where.is_dash) return start_dash(pending, *event);
-  context_.answer(pending, private_reply(kPlaylistType, master_playlist(pending, *event) + comments,
+  if (pending.where.is_dash) return start_dash(pending, event, master);
+  context_.answer(pending, private_reply(kPlaylistType, master_playlist(pending, event, master) + comments,
                                          pending.options.gzip));
 }
 
 // An MPD is reloaded from where it was found, so the token must be in its own URL.
-void MasterHandler::start_dash(PendingRequest& pending, const timeline::Event& event) {
+void MasterHandler::start_dash(PendingRequest& pending, const timeline::Event& event,
+                               const timeline::Master& master) {
   if (pending.options.head_only) return context_.answer(pending, private_reply(kMpdType, "", false));
   const Configuration& configuration = *context_.configuration;
   const Duration lifetime = configuration.channel(pending.where.channel).session_lifetime;
   const std::string token = access_.issue(
       pending,
       {.id = pending.session, .site = configuration.site, .expiry = context_.expiry_after(lifetime)});
-  const auto master = master_for(event, pending.where);
   const std::string uri =
       mpd_uri({.token = token,
                .event = event.id,
-               .track = master->variants.empty() ? timeline::TrackId() : master->variants[0].track,
+               .track = master.variants.empty() ? timeline::TrackId() : master.variants[0].track,
                .range = pending.where.range,
                .is_replay = pending.where.is_replay,
                .is_dash = true});
@@ -208,9 +245,8 @@ void MasterHandler::refuse(PendingRequest& pending, overload::Limit limit) {
                               fmt::format("Retry-After: {}\r\nConnection: close\r\n", retry_after)));
 }
 
-std::string MasterHandler::master_playlist(const PendingRequest& pending,
-                                           const timeline::Event& event) const {
-  const auto master = master_for(event, pending.where);
+std::string MasterHandler::master_playlist(const PendingRequest& pending, const timeline::Event& event,
+                                           const timeline::Master& master) const {
   Route session{.channel = pending.where.channel,
                 .event = event.id,
                 .rewind = pending.where.rewind,
@@ -221,8 +257,8 @@ std::string MasterHandler::master_playlist(const PendingRequest& pending,
     // With that tag, ffmpeg 9 takes the master for one more rendition, and stops when it reaches live.
     // A CDN gives one text to all players, and a range's media playlists have the tag too.
     offer.omits_start = pending.is_pull ? pending.where.range.has_value() : pending.player == Player::kFfmpeg;
-    if (pending.where.rewind) offer.i_frame_variants = manifest::i_frame_variants(event, *master);
-    return manifest::write_master_playlist(*master, offer);
+    if (pending.where.rewind) offer.i_frame_variants = manifest::i_frame_variants(event, master);
+    return manifest::write_master_playlist(master, offer);
   };
   if (pending.is_pull) return write({.pathways = {session_pathway(session)}});
   const Configuration& configuration = *context_.configuration;

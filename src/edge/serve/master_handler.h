@@ -25,12 +25,16 @@ class MasterHandler {
              Instant now);
   // `may_wait`: there will soon be room here.
   void turn_away(PendingRequest& pending, overload::Limit limit, bool may_wait, Instant now);
+  bool awaits_range(PendingRequest& pending, const timeline::Event& event, Instant now);
   void start_in_range(PendingRequest& pending, const timeline::State& state, const timeline::Event& event);
   void start(PendingRequest& pending, const timeline::Event* event);
-  void start_dash(PendingRequest& pending, const timeline::Event& event);
+  void offer(PendingRequest& pending, const timeline::Event& event, const timeline::Master& master,
+             std::string comments);
+  void start_dash(PendingRequest& pending, const timeline::Event& event, const timeline::Master& master);
   bool suits_cdn(const PendingRequest& pending, const timeline::Event& event, Instant now) const;
   void refuse(PendingRequest& pending, overload::Limit limit);
-  std::string master_playlist(const PendingRequest& pending, const timeline::Event& event) const;
+  std::string master_playlist(const PendingRequest& pending, const timeline::Event& event,
+                              const timeline::Master& master) const;
 
   WorkerContext& context_;
   AccessControl& access_;

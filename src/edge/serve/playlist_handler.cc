@@ -23,7 +23,7 @@ const timeline::Event* settled_event(const timeline::State& state, const Playlis
 
 std::optional<manifest::PlaylistVersion> version_in(const timeline::State& state, const PlaylistId& id) {
   const timeline::Event* event = settled_event(state, id);
-  return event == nullptr ? std::nullopt : manifest::playlist_version(*event, id.view(state));
+  return event == nullptr ? std::nullopt : id.version(state, *event);
 }
 
 Instant end_of_blocking(const PendingRequest& pending, const timeline::Event& event) {

@@ -121,6 +121,9 @@ TEST_F(Timestamps, InAnEditListPlaceAJoinerButDoNotSpliceIt) {
   }
   EXPECT_EQ(event().tracks.at(1)->first, 2);
   EXPECT_EQ(lowered(event(), state().site("north"), 1, 5), 1);
+  EXPECT_EQ(event().tracks.at(0)->newest().decoding->streams.front().ignored_edit, 0);
+  const timeline::Slot& shifted = event().tracks.at(1)->newest();
+  EXPECT_EQ(shifted.decoding->streams.front().ignored_edit, 4 * shifted.timing.timescale);
 }
 
 // ffmpeg's `dash` muxer numbers its playlists by stream, so one size more gives the audio's name to a video.

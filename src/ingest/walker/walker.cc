@@ -145,6 +145,10 @@ void Walker::add_segment(RunId run, const std::string& path, Sequence sequence, 
     constexpr Duration kUsualEdit = 500ms;
     its.edit_offset = its.edit_offset.value_or(segment.edit_offset);
     feed->is_shifted = std::chrono::abs(segment.edit_offset - *its.edit_offset) > kUsualEdit;
+    if (segment.edit_offset > kUsualEdit && !segment.decoding.streams.empty()) {
+      segment.decoding.streams.front().ignored_edit =
+          media::rescale(segment.edit_offset.count(), Duration::period::den, segment.timing.timescale);
+    }
   }
   pending->segment = std::make_shared<Segment>(std::move(segment));
   pending->since = feed->supplied = context.now();

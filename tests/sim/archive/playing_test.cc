@@ -98,7 +98,40 @@ TEST_F(Sealed, AStartOverBeginsAtItsTimeAndEndsWhenASegmentReachesItsEnd) {
   EXPECT_EQ(first_segment("master.m3u8?start=0"), content(1, 0));
   EXPECT_EQ(paths(join(fmt::format("master.m3u8?start=0&end={}", kKickOff + 20))).size(), 10);
   EXPECT_THAT(master(from(0)).body.view(), EndsWith("#EXT-X-START:TIME-OFFSET=0.001\n"));
-  EXPECT_EQ(first_segment(from(412)), content(1, 202));
+}
+
+TEST_F(Sealed, ARangeThatIsStillToComeNeverBeginsEarly) {
+  start();
+  publish(10);
+  EXPECT_EQ(first_segment(from(19)), content(1, 9));
+  const http::Response early = master(between(40, 46));
+  EXPECT_EQ(early.status, 404);
+  EXPECT_THAT(early.body.view(), HasSubstr("from that time yet"));
+  publish(11);
+  EXPECT_EQ(first_segment(between(40, 46)), content(1, 20));
+}
+
+TEST_F(Sealed, AStartOverTellsScriptsThatItKeepsItsBeginning) {
+  start();
+  publish(10);
+  EXPECT_THAT(text(join(from(0), "User-Agent: Mozilla/5.0\r\n")), HasSubstr("#EXT-X-PLAYLIST-TYPE:EVENT\n"));
+}
+
+TEST_F(Sealed, AStartOverStaysAheadOfExpiryAndASaverLearnsWhatHasExpired) {
+  tree.edit_origin = [](origin::Settings& settings) {
+    settings.ingest.defaults.rewind_window = 40s;
+    settings.ingest.defaults.retention = 200s;
+  };
+  start();
+  for (int round = 0; round < 178; ++round) publish(1);
+  const std::vector<std::string> segments = paths(join("master.m3u8?start=0"));
+  EXPECT_GE(segments.size(), 95);
+  for (std::size_t nth = 0; nth < 40; ++nth) {
+    ASSERT_EQ(get("edge-0", segments.at(nth)).status, 200) << nth;
+    publish(1);
+  }
+  EXPECT_THAT(master(between(0, 400) + "&all_variants=1").body.view(), HasSubstr("has expired until"));
+  EXPECT_THAT(master(between(300, 400) + "&all_variants=1").body.view(), Not(HasSubstr("expired")));
 }
 
 // ffmpeg 9 would play such a master as a rendition too, and stop at its first reload.

@@ -1,0 +1,32 @@
+# Resolving a range once
+
+Testers found a dozen wrong answers with one cause. A range was worked out four times, for each track alone, from the newest master and from wall clocks.
+Now `timeline/clip` resolves it for masters, playlists, MPDs and `save`. Only the chosen options were built. The others are reasoned.
+
+## Which media
+
+| Option | Verdict |
+|---|---|
+| Each track by its own times, with a tolerance | Without dates a lagging track's times are seconds off, and those of a backlog overlap |
+| Put each track's numbers in its playlist's name | The end is not known while a range is on air |
+| **Times choose two cuts in the variants, and all tracks follow by `Placement`** | Chosen. Gaps have a placement too. The variant that was published first makes each cut, so later slots change neither |
+
+## Which time
+
+| Option | Verdict |
+|---|---|
+| A time line that never goes back | An event that began with a wrong clock would keep it for good, and channels run for months |
+| The stream clock alone | It stands while there is no leader, and users ask by dates |
+| **Believe a clock unless it jumps, and then let another decide** | Chosen (`timeline/air_time`). Dates are judged by the stream clock and the leader's wall clock |
+
+Without dates there are only two clocks, so the one that has held longer wins. Two cases stay wrong, as they look like a right clock: a leader that is wrong for over an hour, or for longer than the event had run,
+and one that jumps forward just at a discontinuity.
+
+## Which renditions
+
+The event keeps a replaced master only if the renditions differ, as some packagers send new bandwidths with every segment. A master comes after its run's first segments, so it holds from a discontinuity up to 30 s before it.
+Finding the renditions from the slots would have needed no new state, but every newcomer to a start-over would have read all of its pages.
+
+## Cost
+
+A slot is 8 bytes larger in memory. It stores its time only where that differs from its date or its publication. An event that was live during the upgrade knows no master from before it.

@@ -1,0 +1,241 @@
+#include "timeline/clip.h"
+
+#include "timeline/earlier_masters.h"
+#include "timeline/gaps.h"
+
+namespace tidewave::timeline {
+namespace {
+
+// A day of half-second segments. Dates that stand still would otherwise put a whole archive into one range.
+constexpr Number kMostInRange = TimeRange::kLongest / 500ms;
+
+// A slot that ends before this is within the range, wherever the lead tracks will cut it.
+WallTime surely_within(const TimeRange& range) {
+  return range.end - kMostRenditionLag;
+}
+
+class ClipFinder {
+ public:
+  ClipFinder(const Event& event, const TimeRange& range, const PageSource& pages)
+      : event_(event),
+        range_{std::max(range.start, event.expired_until), range.end},
+        slots_(event, pages),
+        leads_(lead_tracks(event)) {}
+
+  std::optional<Clip> find() {
+    const std::optional<Cut> start = range_.start < range_.end ? start_cut() : std::nullopt;
+    if (!start) return std::nullopt;
+    Clip clip{start->place};
+    for (TrackId id = 0; std::size_t{id} < event_.tracks.size(); ++id)
+      clip.tracks.push_back(begin_at(*start, id));
+    const std::optional<Cut> closing = closing_cut(clip);
+    const Cut end = furthest_cut(clip, closing.value_or(*start), closing ? closing->position : kNoEnd);
+    if (closing) clip.until = end.place;
+    for (TrackId id = 0; std::size_t{id} < event_.tracks.size(); ++id)
+      end_at(end, closing.has_value(), id, clip.tracks[id]);
+    return slots_.has_missed() ? std::nullopt : std::optional(std::move(clip));
+  }
+
+ private:
+  // Just before or after a lead track's slot.
+  struct Cut {
+    TrackId track = 0;
+    Number number = 0;
+    bool is_after = false;
+    Placement placement;
+    MediaPlace place;
+    Position position = 0;  // From which it counts.
+
+    bool is_level_with(const Slot& slot) const {
+      Placement other = slot.placement;
+      // With no start, only their numbers relate them.
+      if (other.start == 0s && placement.start == 0s)
+        other.discontinuity_sequence = placement.discontinuity_sequence;
+      return placement.is_level_with(other);
+    }
+  };
+
+  Cut cut_at(const LeadTrack& lead, Number number, bool is_after) {
+    const Slot& slot = slots_.at(lead.track, number);
+    return {lead.track,
+            number,
+            is_after,
+            slot.placement,
+            is_after ? slot.end_place() : slot.place(),
+            std::max(slot.position, lead.since)};
+  }
+
+  static void keep_older(std::optional<Cut>& oldest, const Cut& cut) {
+    if (!oldest || cut.position < oldest->position) oldest = cut;
+  }
+
+  std::optional<Cut> start_cut() {
+    std::optional<Cut> start;
+    for (const LeadTrack& lead : leads_) {
+      if (const auto first = slots_.first_overlapping(lead.track, 0, range_))
+        keep_older(start, cut_at(lead, *first, false));
+    }
+    return start;
+  }
+
+  std::optional<Number> first_reaching(TrackId id, Number from, WallTime time) {
+    return slots_.first_overlapping(id, from, {time - 1us, WallTime::max()});
+  }
+
+  std::optional<Cut> closing_cut(const Clip& clip) {
+    std::optional<Cut> closing;
+    for (const LeadTrack& lead : leads_) {
+      const auto last = first_reaching(lead.track, clip.tracks[lead.track].first, range_.end);
+      if (!last) continue;
+      const Slot& slot = slots_.at(lead.track, *last);
+      Cut cut = cut_at(lead, *last, slot.time() < range_.end);
+      // Another track may begin sooner after the discontinuity.
+      if (!cut.is_after && slot.breaks) cut.place.time = Duration::min();
+      keep_older(closing, cut);
+    }
+    return closing;
+  }
+
+  // What a lead track had before that position may have been listed, so it stays in the clip.
+  Cut furthest_cut(const Clip& clip, const Cut& least, Position before) {
+    Cut furthest = least;
+    for (const LeadTrack& lead : leads_) {
+      if (lead.since >= before) continue;
+      const Number next =
+          before == kNoEnd
+              ? event_.tracks[lead.track]->next
+              : search_near(least, lead.track, [&](const Slot& slot) { return slot.position >= before; });
+      if (next <= clip.tracks[lead.track].first) continue;
+      const Cut cut = cut_at(lead, next - 1, true);
+      if (furthest.is_level_with(slots_.at(cut.track, cut.number))
+              ? cut.number >= furthest.number + (furthest.is_after ? 1 : 0)
+              : cut.place > furthest.place)
+        furthest = cut;
+    }
+    return furthest;
+  }
+
+  Number search_near(const Cut& cut, TrackId id, const std::function<bool(const Slot&)>& is_beyond) {
+    Number number = slots_.number_beside(cut.track, cut.number, id);
+    while (number < event_.tracks[id]->next && !slots_.has_missed() && !is_beyond(slots_.at(id, number)))
+      ++number;
+    const Number oldest = event_.oldest_number(id);
+    while (number > oldest && !slots_.has_missed() && is_beyond(slots_.at(id, number - 1))) --number;
+    return number;
+  }
+
+  // The cut's own number, as far as the track has it, if that means the same media there.
+  std::optional<Number> level_number(const Cut& cut, TrackId id) {
+    const Number oldest = event_.oldest_number(id);
+    const Number next = event_.tracks[id]->next;
+    const bool is_level =
+        id == cut.track ||
+        (oldest < next && cut.is_level_with(slots_.at(id, std::clamp(cut.number, oldest, next - 1))));
+    if (!is_level) return std::nullopt;
+    return std::clamp(cut.number + (cut.is_after ? 1 : 0), oldest, next);
+  }
+
+  Clip::Numbers begin_at(const Cut& cut, TrackId id) {
+    const std::optional<Number> level = level_number(cut, id);
+    const Number first =
+        level ? *level : search_near(cut, id, [&](const Slot& slot) { return slot.goes_beyond(cut.place); });
+    const MediaPlace second = slots_.at(cut.track, cut.number).end_place();
+    const bool joins_late = first < event_.tracks[id]->next && first == event_.oldest_number(id) &&
+                            (level ? first > cut.number : !slots_.at(id, first).begins_before(second));
+    return {.first = first, .joins_late = joins_late};
+  }
+
+  void end_at(const Cut& cut, bool is_final, TrackId id, Clip::Numbers& numbers) {
+    const Number published = event_.tracks[id]->next;
+    const std::optional<Number> level = level_number(cut, id);
+    Number next =
+        level ? *level
+              : search_near(cut, id, [&](const Slot& slot) { return !slot.begins_before(cut.place); });
+    if (!is_final) {
+      const std::optional<Number> beyond =
+          event_.ended ? slots_.first_overlapping(id, next, {range_.end, WallTime::max()})
+                       : first_reaching(id, numbers.first, surely_within(range_));
+      next = std::max(next, beyond.value_or(published));
+    } else if (next < published || has_reached(cut, id)) {
+      const bool is_whole =
+          level ? cut.is_after
+                : next > event_.oldest_number(id) && slots_.at(id, next - 1).reaches(cut.place);
+      numbers.settled_by = is_whole ? next : std::min(next + 1, published);
+    }
+    numbers.next = std::max(next, numbers.first);
+    if (numbers.next >= numbers.first + kMostInRange)
+      numbers.next = numbers.settled_by = numbers.first + kMostInRange;
+  }
+
+  bool has_reached(const Cut& cut, TrackId id) const {
+    const Track& track = *event_.tracks[id];
+    if (track.blocks.empty()) return false;
+    return cut.is_level_with(track.newest()) ? track.next > cut.number : track.newest().reaches(cut.place);
+  }
+
+  const Event& event_;
+  const TimeRange range_;
+  SlotFinder slots_;
+  const std::vector<LeadTrack> leads_;
+};
+
+}  // namespace
+
+std::optional<Clip> clip_of(const Event& event, const TimeRange& range, const PageSource& pages) {
+  return ClipFinder(event, range, pages).find();
+}
+
+std::optional<Clip> unsealed_clip_of(Event event, const TimeRange& range) {
+  event.archive = nullptr;
+  return clip_of(event, range, {});
+}
+
+Progress progress_of(const Event& event, const TimeRange& range) {
+  if (event.ended) return Progress::kOver;
+  const std::optional<Clip> clip = unsealed_clip_of(event, range);
+  if (!clip) return range.start >= live_end_of(event) ? Progress::kToCome : Progress::kOver;
+  if (!clip->until) return Progress::kOnAir;
+  for (const Master* master : masters_between(event, clip->from, clip->until)) {
+    for (TrackId id = 0; std::size_t{id} < event.tracks.size(); ++id) {
+      if (master->names(id) && clip->tracks[id].settled_by > listable_end(event, id))
+        return Progress::kSettling;
+    }
+  }
+  return Progress::kOver;
+}
+
+Number clip_version(const Event& event, const TimeRange& range) {
+  Number slots = 0;
+  bool is_near_end = false;
+  for (const auto& track : event.tracks) {
+    slots += track->next;
+    is_near_end |= !track->blocks.empty() && track->newest().end_time() >= surely_within(range);
+  }
+  return is_near_end ? slots : 0;
+}
+
+TimeRange times_of(const Event& event) {
+  TimeRange times{WallTime::max(), WallTime()};
+  const auto add = [&](const Extent& extent) {
+    times = {std::min(times.start, extent.earliest), std::max(times.end, extent.latest)};
+  };
+  for (const LeadTrack& lead : lead_tracks(event)) {
+    add(extent_of(*event.tracks[lead.track], event.tracks[lead.track]->next));
+    for (const PageRef& page : event.pages()) {
+      if (lead.track < page.tracks.size()) add(page.tracks[lead.track]);
+    }
+  }
+  return {std::min(times.start, times.end), times.end};
+}
+
+WallTime live_end_of(const Event& event) {
+  std::pair<MediaPlace, WallTime> furthest{{0, Duration::min()}, {}};
+  for (const LeadTrack& lead : lead_tracks(event)) {
+    if (event.tracks[lead.track]->blocks.empty()) continue;
+    const Slot& slot = event.tracks[lead.track]->newest();
+    if (const auto end = slot.end_time()) furthest = std::max(furthest, {slot.end_place(), *end});
+  }
+  return furthest.second;
+}
+
+}  // namespace tidewave::timeline
