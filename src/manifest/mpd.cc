@@ -157,7 +157,11 @@ class MpdWriter {
     line(R"( minimumUpdatePeriod="{}")", xml_duration(policy.target_duration * 500ms));
     // Players' clocks have run on through outages, and must not take what is listed for expired.
     const Duration lag = presentation_.periods.back().intervals.back().end.lag;
-    const Duration depth = policy.listed_span(false) + lag - lag % policy.effective_hold_back();
+    // dash.js would aim before an event's beginning, and wait for the window to reach it.
+    const Duration age = presentation_.periods.back().intervals.back().end_time() -
+                         presentation_.periods.front().start.presentation_time;
+    const Duration depth =
+        std::min(policy.listed_span(false), age) + lag - lag % policy.effective_hold_back();
     line(R"( type="dynamic" timeShiftBufferDepth="{}" suggestedPresentationDelay="{}">)", xml_duration(depth),
          xml_duration(policy.effective_hold_back()));
   }

@@ -63,10 +63,10 @@ TEST(Mpd, ARestartBeginsAPeriodAndAnOutageLeavesNoGapButDeepensTheBuffer) {
     match.publish(2);
   }
   EXPECT_THAT(outline(match.live()), ElementsAre("1000-1002 01234", "1002-1006 01234", "1006-1010 01234"));
-  EXPECT_THAT(match.mpd(), HasSubstr("timeShiftBufferDepth=\"PT42.0"));
+  EXPECT_THAT(match.mpd(), HasSubstr("timeShiftBufferDepth=\"PT22.0"));
   match.clock += 40s;
   match.publish();
-  EXPECT_THAT(match.mpd(), HasSubstr("timeShiftBufferDepth=\"PT84.0"));
+  EXPECT_THAT(match.mpd(), HasSubstr("timeShiftBufferDepth=\"PT66.0"));
 }
 
 TEST(Mpd, LoweringBeginsAPeriodAtItsSiteAloneWhoseStartOutlastsItsSlots) {
@@ -132,6 +132,30 @@ TEST(Mpd, GoesOnWithSoundThatLagsFarBehind) {
     for (TrackId track = 0; track < sent; ++track) match.commit({match.next_segment(track)});
   }
   EXPECT_THAT(outline(match.live()), ElementsAre("1000-1042 01234"));
+}
+
+TEST(Mpd, StatesNoBufferBeforeItsBeginning) {
+  Fmp4Broadcast match;
+  EXPECT_THAT(match.mpd(), HasSubstr("timeShiftBufferDepth=\"PT2.0"));
+  match.publish(20);
+  EXPECT_THAT(match.mpd(), HasSubstr("timeShiftBufferDepth=\"PT30.0"));
+}
+
+TEST(Mpd, LeavesOutNoTimeBetweenUnequalCuts) {
+  Fmp4Broadcast match;
+  const auto cut = [&](TrackId track, std::int64_t start, std::uint32_t length) {
+    AddSegment segment = match.next_segment(track);
+    segment.timing = {90 * start, 90 * length, 90'000};
+    match.commit({segment});
+  };
+  cut(0, 2000, 2000);
+  for (const TrackId track : {1, 2}) {
+    cut(track, 2000, 2900);
+    cut(track, 4900, 1100);
+  }
+  cut(0, 4000, 2000);
+  for (const TrackId track : {3, 4, 3, 4}) match.commit({match.next_segment(track)});
+  EXPECT_THAT(outline(match.live()), ElementsAre("1000-1006 01234"));
 }
 
 TEST(Mpd, ANewMasterDescribesOnlyNewPeriods) {

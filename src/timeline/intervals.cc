@@ -108,9 +108,14 @@ void IntervalReader::note_kinds() {
 const Slot* IntervalReader::find_lead() {
   const auto can_lead = [&](const Slot& slot) {
     if (!is_dash_segment(slot) || slot.timing.duration() <= 2 * kCutTolerance) return false;
-    const MediaPoint middle{slot.placement.discontinuity_sequence,
-                            slot.timing.start_time() + slot.timing.duration() / 2};
-    if (middle <= MediaPoint(end_.discontinuity_sequence, end_.media_time)) return false;
+    const Duration start = slot.timing.start_time();
+    const Duration half = slot.timing.duration() / 2;
+    // The rest of one that began in an earlier interval may be all that is known of that time so far.
+    const Duration counted =
+        end_.representations ? std::max(half, slot.timing.duration() - kCutTolerance) : half;
+    if (MediaPoint(slot.placement.discontinuity_sequence, start + counted) <=
+        MediaPoint(end_.discontinuity_sequence, end_.media_time))
+      return false;
     return !end_.has_video || (holds_kind(slot, media::Kind::kVideo) &&
                                variant_bandwidth(event_, slot.source, slot.position) != 0);
   };
