@@ -24,6 +24,8 @@ static_assert(sizeof(Revocation) == 12 && alignof(Revocation) == 1);
 constexpr int kBucketBits = 10;
 // Eleven standard deviations above the mean of a full list.
 constexpr std::size_t kLargestBucket = (Restrictions::kMostRevocations >> kBucketBits) * 5 / 4;
+// A change then copies about as much of these as its share of the next fold.
+constexpr std::size_t kMostRecent = 64;
 
 std::uint16_t bucket_of(RevocationKey key) {
   return static_cast<std::uint16_t>(key >> (64 - kBucketBits));
@@ -38,31 +40,73 @@ auto place_of_key(auto& revocations, RevocationKey key) {
                                   [](const Revocation& one) { return one.key.value(); });
 }
 
+using Buckets = decltype(Restrictions::buckets);
+
+std::span<const Revocation> revocations_in(const Buckets& buckets, std::uint16_t number) {
+  const auto bucket = buckets.find(number);
+  return bucket == buckets.end() ? std::span<const Revocation>() : revocations_in(bucket->second);
+}
+
+Bytes as_bucket(const std::vector<Revocation>& revocations) {
+  return Bytes(std::string(reinterpret_cast<const char*>(revocations.data()),
+                           revocations.size() * sizeof(Revocation)));
+}
+
+// Those that outlast `clock`.
+std::vector<Revocation> whole_bucket(const Restrictions& restrictions, std::uint16_t number, Duration clock) {
+  const auto key_of = [](const Revocation& one) { return one.key.value(); };
+  std::vector<Revocation> all;
+  std::ranges::set_union(revocations_in(restrictions.recent, number),
+                         revocations_in(restrictions.buckets, number), std::back_inserter(all), {}, key_of,
+                         key_of);
+  std::erase_if(all, [&](const Revocation& one) { return one.expiry() <= clock; });
+  return all;
+}
+
+void fold_bucket(Restrictions& restrictions, std::uint16_t number, Duration clock) {
+  const std::vector<Revocation> all = whole_bucket(restrictions, number, clock);
+  restrictions.recent.erase(number);
+  if (all.empty()) {
+    restrictions.buckets.erase(number);
+  } else {
+    restrictions.buckets[number] = as_bucket(all);
+  }
+}
+
 // Zero if the key is not listed.
 Duration expiry_of_key(const Restrictions& restrictions, RevocationKey key) {
-  const auto bucket = restrictions.buckets.find(bucket_of(key));
-  if (bucket == restrictions.buckets.end()) return 0s;
-  const std::span<const Revocation> revocations = revocations_in(bucket->second);
-  const auto found = place_of_key(revocations, key);
-  return found != revocations.end() && found->key == key ? found->expiry() : 0s;
+  for (const Buckets* buckets : {&restrictions.recent, &restrictions.buckets}) {
+    const std::span<const Revocation> revocations = revocations_in(*buckets, bucket_of(key));
+    const auto found = place_of_key(revocations, key);
+    if (found != revocations.end() && found->key == key) return found->expiry();
+  }
+  return 0s;
+}
+
+// The answer must not depend on when the bucket was folded, which differs from node to node.
+bool has_room_for_key(const Restrictions& restrictions, RevocationKey key, Duration clock) {
+  const std::uint16_t number = bucket_of(key);
+  return revocations_in(restrictions.recent, number).size() +
+                 revocations_in(restrictions.buckets, number).size() <
+             kLargestBucket ||
+         expiry_of_key(restrictions, key) > clock ||
+         whole_bucket(restrictions, number, clock).size() < kLargestBucket;
 }
 
 Result<> set_expiry(Restrictions& restrictions, RevocationKey key, Duration expiry, Duration clock) {
-  Bytes& bucket = restrictions.buckets[bucket_of(key)];
-  const auto kept = std::make_shared<std::vector<Revocation>>();
-  kept->reserve(revocations_in(bucket).size() + 1);
-  std::ranges::copy_if(revocations_in(bucket), std::back_inserter(*kept),
-                       [&](const Revocation& one) { return one.key != key && one.expiry() > clock; });
-  if (expiry > clock) {
-    if (kept->size() >= kLargestBucket)
-      return fail("the list of revocations is full: it has over {}", Restrictions::kMostRevocations);
-    const Revocation added{
-        key, static_cast<std::uint32_t>(std::chrono::ceil<std::chrono::seconds>(expiry).count())};
-    kept->insert(place_of_key(*kept, key), added);
-    restrictions.last_expiry = std::max(restrictions.last_expiry, added.expiry());
-  }
-  bucket = Bytes(kept, {reinterpret_cast<const char*>(kept->data()), kept->size() * sizeof(Revocation)});
-  if (bucket.empty()) restrictions.buckets.erase(bucket_of(key));
+  if (expiry > clock && !has_room_for_key(restrictions, key, clock))
+    return fail("the list of revocations is full: it has over {}", Restrictions::kMostRevocations);
+  const std::uint16_t number = bucket_of(key);
+  const Revocation changed{
+      key, static_cast<std::uint32_t>(std::chrono::ceil<std::chrono::seconds>(expiry).count())};
+  std::vector<Revocation> recent;
+  std::ranges::copy_if(revocations_in(restrictions.recent, number), std::back_inserter(recent),
+                       [&](const Revocation& one) { return one.key != key; });
+  recent.insert(place_of_key(recent, key), changed);
+  restrictions.recent[number] = as_bucket(recent);
+  restrictions.buckets.try_emplace(number);  // So `buckets` has every number in use.
+  restrictions.last_expiry = std::max(restrictions.last_expiry, changed.expiry());
+  if (recent.size() > kMostRecent) fold_bucket(restrictions, number, clock);
   return {};
 }
 
@@ -139,25 +183,29 @@ bool Restrictions::is_revoked(RevocationKey key, Duration clock) const {
 
 std::size_t Restrictions::count_revocations(Duration clock) const {
   std::size_t count = 0;
-  for (const auto& [number, bucket] : buckets)
-    count +=
-        std::ranges::count_if(revocations_in(bucket), [&](const auto& one) { return one.expiry() > clock; });
+  for (const auto& [number, bucket] : buckets) count += whole_bucket(*this, number, clock).size();
   return count;
 }
 
 Revoke Restrictions::revocations_left(Duration clock) const {
   Revoke left;
   for (const auto& [number, bucket] : buckets) {
-    for (const Revocation& one : revocations_in(bucket)) {
-      if (one.expiry() > clock) left.durations[one.key] = std::min(one.expiry() - clock, kLongestRevocation);
-    }
+    for (const Revocation& one : whole_bucket(*this, number, clock))
+      left.durations[one.key] = std::min(one.expiry() - clock, kLongestRevocation);
   }
   return left;
 }
 
+Restrictions Restrictions::folded() const {
+  Restrictions all = *this;
+  for (const auto& [number, changes] : recent) fold_bucket(all, number, 0s);
+  return all;
+}
+
 bool Restrictions::well_formed() const {
-  return std::ranges::all_of(buckets,
-                             [](const auto& each) { return each.second.size() % sizeof(Revocation) == 0; });
+  return recent.empty() && std::ranges::all_of(buckets, [](const auto& each) {
+           return each.second.size() % sizeof(Revocation) == 0;
+         });
 }
 
 Result<> Restrictions::apply(const std::string& channel, const Restrict& change, Duration clock) {

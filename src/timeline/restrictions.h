@@ -66,11 +66,16 @@ struct Restrictions {
   static constexpr std::size_t kMostRevocations = 2'000'000;
   static constexpr Duration kLongestRevocation = 367 * 24h;
 
-  // By the top bits of their keys, so that a change copies one small bucket. Each is an array sorted by key.
+  // By the top bits of their keys. Each is an array sorted by key.
   boost::container::flat_map<std::uint16_t, Bytes> buckets;
   Duration last_expiry{};
   std::map<std::string, std::vector<std::string>, std::less<>> blackouts;  // By channel.
+  // Each bucket's latest changes, which override it. An entry of many names changes nearly every bucket, and
+  // nodes keep dozens of states, so a change copies only these. None is stored: see folded().
+  boost::container::flat_map<std::uint16_t, Bytes> recent;
 
+  // The same revocations, with none in `recent`.
+  Restrictions folded() const;
   bool is_revoked(RevocationKey key, Duration clock) const;
   // Reads them all.
   std::size_t count_revocations(Duration clock) const;
@@ -81,10 +86,10 @@ struct Restrictions {
   // After a failure this value must be dropped.
   Result<> apply(const std::string& channel, const Restrict& change, Duration clock);
 
-  TIDEWAVE_TAGS(Restrictions, (1, buckets), (2, last_expiry), (3, blackouts));
+  TIDEWAVE_TAGS(Restrictions, (1, buckets), (2, last_expiry), (3, blackouts), (15, recent));
 };
 
-// Frees the revocations once all have expired. Until then a bucket sheds its own whenever it changes.
+// Frees the revocations once all have expired. Until then a bucket sheds its own whenever it is folded.
 void drop_expired(std::shared_ptr<const Restrictions>& restrictions, Duration clock);
 
 }  // namespace tidewave::timeline

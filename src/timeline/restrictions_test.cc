@@ -56,5 +56,42 @@ TEST(Restrictions, ABlackoutOutlastsRevocationsAndTakesOnlyCountries) {
   EXPECT_TRUE(restricted(state, 1h, {SetBlackout{}})->restrictions().blackouts.empty());
 }
 
+TEST(Restrictions, SuccessiveStatesShareMostOfALongList) {
+  constexpr std::size_t kEntries = 200;
+  constexpr std::size_t kNames = 2000;
+  std::vector<State> states(1);
+  for (std::uint64_t session = 0; session < kEntries * kNames;) {
+    Revoke change;
+    while (change.durations.size() < kNames) change.durations[session_key("match", ++session)] = 1h;
+    states.push_back(restricted(states.back(), 0s, {change}).value());
+    if (states.size() > 32) states.erase(states.begin());
+  }
+  std::map<const char*, std::size_t> arrays;
+  for (const State& state : states) {
+    for (const auto* buckets : {&state.restrictions().buckets, &state.restrictions().recent}) {
+      for (const auto& [number, bucket] : *buckets) arrays[bucket.data()] = bucket.size();
+    }
+  }
+  std::size_t bytes = 0;
+  for (const auto& [address, size] : arrays) bytes += size;
+  EXPECT_EQ(states.back().restrictions().count_revocations(0s), kEntries * kNames);
+  EXPECT_LT(bytes, 5 * kEntries * kNames * 12);
+}
+
+TEST(Restrictions, ANodeThatTakesSnapshotsAgreesWithOneThatTakesOnlyEntries) {
+  State by_entries;
+  State by_snapshots;
+  for (std::uint64_t step = 0; step < 1000; ++step) {
+    const RevocationKey key = session_key("match", step) % 100;
+    const Restrict change = step % 3 == 0 ? Restrict{LiftRevocation{{key}}} : Restrict{Revoke{{{key, 90s}}}};
+    const StreamClock clock = static_cast<int>(step) * 1s;
+    by_entries = restricted(by_entries, clock, change).value();
+    by_snapshots = State::from_snapshot(restricted(by_snapshots, clock, change).value().snapshot()).value();
+    for (RevocationKey each = 0; each < 100; ++each)
+      ASSERT_EQ(by_entries.restrictions().is_revoked(each, clock),
+                by_snapshots.restrictions().is_revoked(each, clock));
+  }
+}
+
 }  // namespace
 }  // namespace tidewave::timeline

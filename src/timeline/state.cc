@@ -73,6 +73,7 @@ Result<State> State::preview(StreamClock clock, const Change& change) const {
 std::string State::snapshot() const {
   Data data = *data_;
   leave_out_repeats(data);
+  data.restrictions = std::make_shared<Restrictions>(data.restrictions->folded());
   return seal(codec::encode(data));
 }
 
