@@ -12,3 +12,5 @@ CI refused the work up to a501c461. Its commits are gone, but its tree is 06f3e5
 Its fixes of ingest, of DASH's end and of the link estimate are still to be taken over.
 
 Unfinished: 18c08b36 (`remove` and drained edges, with which `edge-sessions.test.mjs` fails), dedc9d21 (uneven syncs) and 2f95eb6d (failing tests of memory).
+
+Untested drafts for replays without the origins, the CDN recipes and two DASH faults are in 3f1d4ba2. An attempt to keep one client from filling an uplink, which broke a test of admission, is in 996adc12.
