@@ -10,7 +10,7 @@ const DISK_PERIOD_MS = 50;
 const CORE_PERIOD_MS = 500;
 
 /** The longest, or all long ones together. @param {number[]} lags */
-const lostTo = (lags) =>
+export const lostTo = (lags) =>
   Math.max(
     ...lags,
     lags.reduce((sum, ms) => sum + (ms >= LONG_LAG_MS ? ms : 0), 0),

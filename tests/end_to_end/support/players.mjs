@@ -4,11 +4,14 @@ import { writeFile } from "node:fs/promises";
 import { join } from "node:path";
 
 import { CHROMIUM, openBrowser } from "./browser.mjs";
+import { lostTo } from "./lags.mjs";
 import { FFMPEG, words } from "./media.mjs";
 import { ROOT, until } from "./process.mjs";
 import { BARS, TOP, readPicture } from "./test-card.mjs";
 
 /** @typedef {import("./test-card.mjs").Picture} Picture */
+
+const LOOK_PERIOD_MS = 50;
 
 /**
  * Waits for all of them, so that a failure names every player that it concerns.
@@ -68,6 +71,7 @@ export class Player {
 
 /**
  * Gives a function that says for how long each player's picture has stood still at most, since it was last called.
+ * Given a limit for each name, it fails if a player has passed that by more than the machine lagged meanwhile.
  * @param {import("node:test").TestContext} t
  * @param {Record<string, Player>} players
  */
@@ -79,17 +83,29 @@ export function timeFreezes(t, players) {
     at: 0,
     longest: 0,
   }));
+  let lags = [0];
+  let due = performance.now() + LOOK_PERIOD_MS;
   const timer = setInterval(() => {
+    const now = performance.now();
+    lags.push(now - due);
+    due = now + LOOK_PERIOD_MS;
     for (const one of watched) {
-      const now = performance.now();
       if (one.seen > 0) one.longest = Math.max(one.longest, now - one.at);
       if (one.player.pictures.length > one.seen) [one.seen, one.at] = [one.player.pictures.length, now];
     }
-  }, 50);
+  }, LOOK_PERIOD_MS);
   t.after(() => clearInterval(timer));
-  return () => {
+  return (/** @type {(name: string) => number} */ limitMs = () => Infinity) => {
     const text = watched.map(({ name, longest }) => `${name} ${(longest / 1000).toFixed(1)} s`).join(", ");
+    const lag = Math.round(lostTo(lags));
+    const over = watched.filter(({ name, longest }) => longest > limitMs(name) + lag).map(({ name }) => name);
+    assert.deepEqual(
+      over,
+      [],
+      `froze too long: ${over.join("; ")}. The machine lagged by ${lag} ms: ${text}`,
+    );
     for (const one of watched) one.longest = 0;
+    lags = [0];
     return text;
   };
 }
