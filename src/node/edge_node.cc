@@ -187,6 +187,8 @@ class EdgeService final : public Service, public Node {
     return {};
   }
 
+  Result<> check(const Setup& setup) const override { return check_configuration(setup); }
+
   void change_fleet(const Setup& setup) override {
     configuration_.directory = std::make_shared<const overload::Directory>(setup.cluster.directory());
     reconfigure(setup.cluster.fleet());

@@ -62,6 +62,8 @@ class Service {
   virtual Node& node() = 0;
   // Takes a new configuration: all of it, or on failure none. The node's name and ports are unchanged.
   virtual Result<> reload(const Setup& setup) = 0;
+  // Fails if reload() would, and changes nothing.
+  virtual Result<> check(const Setup& setup) const = 0;
   // Edges have joined or left, and all else is as it was. Reads no file.
   virtual void change_fleet(const Setup& setup) = 0;
   // The newest timeline that it has.

@@ -83,6 +83,12 @@ Result<> Links::reload(const Setup& setup, const std::function<Result<>()>& relo
   return adopt(setup.cluster, earlier);
 }
 
+Result<> Links::check(const Setup& setup) {
+  if (auto next = Credentials::read(setup.cluster, setup.self, credentials_); !next)
+    return fail(next.error());
+  return read_tls(setup.cluster).map([](const auto&) {});
+}
+
 void Links::change_fleet(const Setup& setup) {
   const Credentials earlier = std::exchange(credentials_, credentials_.for_fleet(setup.cluster, setup.self));
   if (const auto adopted = adopt(setup.cluster, earlier); !adopted)

@@ -28,6 +28,8 @@ class Links final : public Transport, private http::Handler {
   // Takes the machine's certificate and the new list of nodes, that on open connections too, unless it or
   // `reload_role` fails.
   Result<> reload(const Setup& setup, const std::function<Result<>()>& reload_role);
+  // As Service::check().
+  Result<> check(const Setup& setup);
   // As Service::change_fleet().
   void change_fleet(const Setup& setup);
   void add_problems(NodeStatus& status);

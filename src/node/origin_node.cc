@@ -112,6 +112,12 @@ class OriginService final : public Service, public Node {
         .map([&] { limit_arriving_uploads(setup); });
   }
 
+  Result<> check(const Setup& setup) const override {
+    return read_settings(setup).and_then([&](const origin::Settings&) {
+      return tls_ ? net::TlsServer::load(ingest_tls_options(setup)).map([](const auto&) {}) : Result<>();
+    });
+  }
+
   void stop(std::function<void()> done) override { origin_->stop(std::move(done)); }
   void change_fleet(const Setup& setup) override { origin_->reconfigure(setup.cluster.fleet(), settings_); }
   const timeline::State& state() override { return origin_->state(); }

@@ -49,6 +49,8 @@ class RouterService final : public Service {
     });
   }
 
+  Result<> check(const Setup& setup) const override { return check_configuration(setup); }
+
   void change_fleet(const Setup& setup) override {
     configuration_.directory = std::make_shared<const overload::Directory>(setup.cluster.directory());
     router_->reconfigure(setup.cluster.fleet(), configuration_);

@@ -44,6 +44,10 @@ class ShieldService final : public Service {
     });
   }
 
+  Result<> check(const Setup& setup) const override {
+    return read_shield_settings(setup).map([](const auto&) {});
+  }
+
   void change_fleet(const Setup& setup) override { shield_.reconfigure(setup.cluster.fleet(), settings_); }
   const timeline::State& state() override { return shield_.state(); }
 

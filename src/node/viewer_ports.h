@@ -12,6 +12,8 @@ namespace tidewave::node {
 Result<edge::Configuration> read_configuration(const Setup& setup);
 // For a reload. On success it has also given `tls`, if there is one, its new certificate.
 Result<edge::Configuration> reread_configuration(const Setup& setup, net::TlsServer* tls);
+// Fails if that would.
+Result<> check_configuration(const Setup& setup);
 net::TlsServerOptions tls_options(const Setup& setup);
 
 std::size_t loop_count(const edge::Settings& settings);

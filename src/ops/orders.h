@@ -46,11 +46,13 @@ class Orders {
   // Makes this folder's keys and cluster.toml those that joined edges get. See ops/invitations.h.
   Result<> supply_joined_edges(const NodeList& origins);
 
+  // What becomes of the others if a node would refuse its files.
+  enum class Refusal : std::uint8_t { kStopsAll, kStopsOne };
   // With all the listed edges, it also reloads the joined ones.
   // Origins first and edges last. Nodes that are stopped are left out: they read the files when they start.
   // Fails, once the rest have reloaded, if any but `excused` is silent, and at once if a new port waits for a
   // restart.
-  Result<> reload(NodeList nodes, const NodeList& excused = {});
+  Result<> reload(NodeList nodes, const NodeList& excused = {}, Refusal refusal = Refusal::kStopsOne);
   // Call before a change that ends in a reload, as an edit by hand may make nodes refuse that. On one machine
   // it reloads those that run on another file than this. On many, the operator gives the reload.
   Result<> try_reload(const NodeList& excused = {});
@@ -76,12 +78,15 @@ class Orders {
 
   // As in ops/spare.h.
   Result<> await_other_origins(const config::NodeConfig& spared, OriginRule rule);
+  // Also fails if an edge or router reaches no shields but those that are leaving.
   Result<> can_do_without(const NodeList& leaving, config::Role role);
 
  private:
   // Until `judge` accepts their reports.
   Result<> keep_asking(const NodeList& nodes, Duration limit, const std::function<Result<>(Reports)>& judge);
   void await_whole_segments(const config::NodeConfig& origin);
+  // Fails if any of them says that it would refuse its files.
+  Result<> can_reload(const NodeList& nodes);
   Result<> reload_answering(const NodeList& nodes, const std::function<void()>& before_edges = {});
   void name_waiting_settings(const NodeList& origins);
   // `callers` are reloaded once the nodes have been told.
@@ -91,6 +96,7 @@ class Orders {
   Result<> none_has_moved(const NodeList& nodes);
   Result<const config::NodeConfig*> find_moved(const NodeList& restarting);
   Result<> restart_moved(const config::NodeConfig& node);
+  Result<> none_depends_on(const NodeList& leaving, const NodeList& staying);
   Result<> can_restart(const NodeList& round);
   Result<> restart_an_origin(NodeList& waiting);
 
