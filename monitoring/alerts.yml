@@ -17,6 +17,13 @@ groups:
         annotations:
           summary: "Fewer than two origins are ready, so nothing is published."
 
+      - alert: OriginNotReady
+        expr: tidewave_ready{role="origin"} == 0
+        for: 3m
+        labels: { severity: warning, promise: "2" }
+        annotations:
+          summary: "{{ $labels.instance }} runs, but has taken no part in publishing for 3 minutes."
+
       - alert: CopiesMissing
         expr: tidewave_origin_copies_missing > 0
         for: 30s
@@ -65,21 +72,28 @@ groups:
         annotations:
           summary: "{{ $labels.site }} refuses newcomers. Its limit is {{ $labels.limit }}."
 
+      - alert: NewcomersRefused
+        expr: sum by (role) (rate(tidewave_router_refused_total[1m])) > 0
+        for: 30s
+        labels: { severity: warning, promise: "5" }
+        annotations:
+          summary: "Routers refuse newcomers, as no permitted site has room."
+
       - alert: OriginFetchesOverBound
         expr: max(tidewave_origin_fetches_per_segment_max > 4 and delta(tidewave_origin_fetches_per_segment_max[5m]) > 0)
         labels: { severity: warning, promise: "5" }
         annotations:
           summary: "An origin was asked {{ $value }} times for one segment."
 
-      # The least of the three, since one origin may be behind.
+      # These two believe the origin with the best news, since one may be behind. One that is not ready has no news at all.
       - alert: ChannelStalled
-        expr: min(tidewave_origin_channels_stalled) > 0
+        expr: min(tidewave_origin_channels_stalled unless on (instance) tidewave_ready == 0) > 0
         labels: { severity: critical }
         annotations:
           summary: "{{ $value }} live channels get no new segments."
 
       - alert: SourceDied
-        expr: max by (channel, source) (tidewave_origin_source_state) == 0
+        expr: max by (channel, source) (tidewave_origin_source_state unless on (instance) tidewave_ready == 0) == 0
         for: 10s
         labels: { severity: warning }
         annotations:

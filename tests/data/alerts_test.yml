@@ -68,3 +68,31 @@ tests:
         eval_time: 3m
         exp_samples:
           - { labels: '{isp="bad"}', value: 2 }
+
+  - name: only routers refuse newcomers
+    interval: 5s
+    input_series:
+      - { series: 'tidewave_router_refused_total{role="router"}', values: 0+9x30 }
+      - { series: 'tidewave_edge_refused_total{limit="viewers"}', values: 0x30 }
+    promql_expr_test:
+      - expr: 'count(ALERTS{alertstate="firing",alertname="NewcomersRefused"})'
+        eval_time: 2m
+        exp_samples: [{ labels: "{}", value: 1 }]
+
+  - name: an encoder dies beside an origin that is cut off
+    interval: 5s
+    input_series:
+      - { series: 'tidewave_ready{role="origin",instance="a"}', values: 1x50 }
+      - { series: 'tidewave_ready{role="origin",instance="b"}', values: 1x50 }
+      - { series: 'tidewave_ready{role="origin",instance="c"}', values: 0x50 }
+      - { series: 'tidewave_origin_channels_stalled{instance="a"}', values: 1x50 }
+      - { series: 'tidewave_origin_channels_stalled{instance="c"}', values: 0x50 }
+      - { series: 'tidewave_origin_source_state{source="main",instance="a"}', values: 0x50 }
+      - { series: 'tidewave_origin_source_state{source="main",instance="c"}', values: 2x50 }
+    promql_expr_test:
+      - expr: 'count by (alertname) (ALERTS{alertstate="firing"})'
+        eval_time: 4m
+        exp_samples:
+          - { labels: '{alertname="ChannelStalled"}', value: 1 }
+          - { labels: '{alertname="SourceDied"}', value: 1 }
+          - { labels: '{alertname="OriginNotReady"}', value: 1 }
