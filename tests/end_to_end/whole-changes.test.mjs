@@ -38,8 +38,9 @@ test("the only shield that an edge reaches is not taken away", async (t) => {
   t.after(() => deadEnd.close());
   await once(deadEnd, "listening");
   const { port } = /** @type {import("node:net").AddressInfo} */ (deadEnd.address());
+  // At the same host, callers would fall back on the former port.
   await editAndReload(cluster, "cluster.toml", (text) =>
-    text.replace('name = "shield-1"\n', `$&advertise = "127.0.0.1:${port}"\n`),
+    text.replace('name = "shield-1"\n', `$&advertise = "localhost:${port}"\n`),
   );
   for (const command of ["drain", "remove", "restart"]) {
     // On a busy machine shield-1 can be unready for a moment, which is a reason to refuse too.
