@@ -10,7 +10,7 @@ namespace tidewave::node {
 namespace {
 
 // A browser would keep its connection for minutes, and never use it again.
-constexpr Duration kIdleTime = 3s;
+constexpr std::size_t kManyConnections = 4096;
 
 class RouterService final : public Service {
  public:
@@ -62,7 +62,7 @@ class RouterService final : public Service {
   // With TLS once that has been loaded.
   Result<> listen(const Setup& setup, std::uint16_t port) {
     net::ServerOptions options = viewer_port_options(setup, port, loops_.size(), tls_);
-    options.limits.idle_time = kIdleTime;
+    options.limits.many_connections = kManyConnections;
     for (std::size_t index = 0; index < loops_.size(); ++index) {
       auto server = net::Server::listen(*loops_[index], router_->worker(index), options);
       if (!server) return fail(server.error());

@@ -1,5 +1,6 @@
 // Redirects as an HTTP client sees them, from routers and from full edges.
 import assert from "node:assert/strict";
+import http from "node:http";
 import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -23,6 +24,15 @@ async function redirect(url, options) {
 }
 
 describe("redirects", { concurrency: true }, () => {
+  test("a router keeps an idle connection", async (t) => {
+    const cluster = await Cluster.start(t, { shields: 1, edges: 1, init: ["--routers", "1"] });
+    const agent = new http.Agent({ keepAlive: true });
+    t.after(() => agent.destroy());
+    await ask(cluster.routers[0].url, { agent });
+    await sleep(7000);
+    assert.equal(Object.values(agent.freeSockets).flat().length, 1);
+  });
+
   test("a redirect admits to a paid channel no longer than its token does", async (t) => {
     const toml = "[channels.match]\nrequire_entry = true\n";
     const cluster = await Cluster.start(t, { shields: 1, edges: 2, init: ["--routers", "1"], toml });

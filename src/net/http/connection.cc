@@ -257,6 +257,9 @@ Duration Connection::patience() const {
   const Duration cap = service_.crowded ? kCrowdedPatience : Duration::max();
   switch (phase_) {
     case Phase::kIdle:
+      // A proxy will use its connection again, and may lose a request that crosses the close.
+      if (service_.has_many && !service_.options.trusted_proxies.contains(peer_))
+        return std::min(limits.idle_time, kCrowdedPatience);
       return std::min(limits.idle_time, cap);
     case Phase::kHead:
       return std::min(limits.head_time, cap);

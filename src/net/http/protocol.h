@@ -19,7 +19,8 @@ struct Service {
   http::Handler& handler;
   ServerOptions options;
   ServerStats stats;
-  bool crowded = false;  // Descriptors are running out.
+  bool crowded = false;   // Descriptors are running out.
+  bool has_many = false;  // By ServerLimits::many_connections.
   std::shared_ptr<SwappedArena> http2_memory = std::make_shared<SwappedArena>();
 };
 

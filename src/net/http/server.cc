@@ -532,6 +532,7 @@ class EpollServer final : public Server, private Connection::Owner {
         {limits.head_time, limits.body_silence, limits.answer_time, limits.send_silence, limits.idle_time});
     const Duration period = std::min<Duration>(shortest / 4, 1s);
     service_.crowded = !service_.options.use_reserve && descriptor_use() >= kCrowded;
+    service_.has_many = connections_.size() > limits.many_connections;
     for (std::size_t i = connections_.size(); i-- > 0;) {
       Connection& connection = *connections_[i];
       const bool was_at_rest = connection.is_at_rest();

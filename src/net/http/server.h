@@ -29,6 +29,8 @@ struct ServerLimits {
   Duration answer_time = 120s;  // For the handler.
   Duration send_silence = 30s;  // For the client to take any of its reply.
   Duration idle_time = 75s;     // Between requests.
+  // While a loop has more connections than this, idle ones are kept for only a few seconds.
+  std::size_t many_connections = SIZE_MAX;
   Duration newcomer_wait = 1s;  // For spare time. Then a plain request takes its turn like any other.
   // Once requests have queued for so long without a break, new connections get a small share of the time.
   Duration backlog_time = 300ms;

@@ -141,6 +141,15 @@ TEST_F(ServerTest, AnswersExpectFromTheHeadAlone) {
   EXPECT_TRUE(client.is_closed());
 }
 
+TEST_F(ServerTest, KeepsIdleConnectionsOnlyBrieflyWhileItHasMany) {
+  options.limits.many_connections = 0;
+  start();
+  RawClient client(loop, server->port());
+  EXPECT_EQ(client.ask(get("/")).status, 200);
+  idle_for(5s);
+  EXPECT_TRUE(all_closed());
+}
+
 TEST_F(ServerTest, ClosesWhenAskedTo) {
   start();
   for (const std::string& request :
