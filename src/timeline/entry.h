@@ -247,6 +247,15 @@ struct GrowWindow {
   static constexpr codec::Tag kAlternativeTag = 32;
 };
 
+// Keeps an event's segments for longer, also after its end.
+struct GrowRetention {
+  EventId event = 0;
+  Duration retention{};
+
+  TIDEWAVE_TAGS(GrowRetention, (1, event), (2, retention));
+  static constexpr codec::Tag kAlternativeTag = 33;
+};
+
 // Forgets an event. Made by due_expiry().
 struct ForgetEvent {
   EventId event = 0;
@@ -307,8 +316,8 @@ struct Change {
   // Changes apply to this channel's newest event, unless they name another. The last four have no channel.
   std::string channel;
   std::variant<OpenEvent, AddTrack, SetMaster, AddSegment, AddStandIn, EndEvent, Trim, Seal, ForgetPages,
-               GrowWindow, ForgetEvent, TakeDown, Restrict, AddPart, StoreSettings, ChangeMembership,
-               SetCeiling, Release, ForgetCeilings>
+               GrowWindow, GrowRetention, ForgetEvent, TakeDown, Restrict, AddPart, StoreSettings,
+               ChangeMembership, SetCeiling, Release, ForgetCeilings>
       what;
 
   TIDEWAVE_TAGS(Change, (1, channel), (2, what));

@@ -81,7 +81,10 @@ async function serveAsOrigin(t, language) {
   const get = async (/** @type {string} */ url) => {
     asked.add(new URL(url).pathname);
     requests += 1;
-    const reply = await ask(url, { agent });
+    const reply = await ask(url.endsWith(".ts") ? `${url}?viewer=${requests}` : url, {
+      agent,
+      headers: { Cookie: "a=b" },
+    });
     assert.equal(reply.status, 200, reply.text);
     return reply;
   };
@@ -106,6 +109,25 @@ async function serveAsOrigin(t, language) {
   t.diagnostic(`${pulls} of ${requests} requests reached the edge`);
   assert.ok(pulls > 0 && pulls < requests / 100, `${pulls} of ${requests}`);
   for (const path of asked) assert.equal((await ask(cluster.edges[0].url + path)).status, 403);
+}
+
+/** @param {import("node:test").TestContext} t */
+async function keepNothingOld(t) {
+  const cluster = await Cluster.start(t, { shields: 1, toml: CDN_TABLE });
+  const channel = await RandomChannel.start(cluster, "match", 3, "encrypted");
+  const address = `127.0.0.1:${await freePort()}`;
+  await startCache(cluster, "nginx", address, "/cdn/");
+  const [playlist] = await listed(`http://${address}/cdn/match/master.m3u8`);
+  await until("three segments", async () => (await listed(playlist)).length === 3);
+  await channel.publish();
+  const direct = cluster.edges[0].url + new URL(playlist).pathname;
+  await until("a fourth", async () => {
+    const { text } = await ask(direct, { headers: { Authorization: `Bearer ${KEY}` } });
+    return urlsIn(text, direct).length === 4;
+  });
+  await sleep(2500);
+  const crowd = (/** @type {string} */ url) => Promise.all(Array.from({ length: 50 }, () => ask(url)));
+  for (const { text } of await crowd(playlist)) assert.equal(urlsIn(text, playlist).length, 4);
 }
 
 /** @param {import("node:test").TestContext} t */
@@ -160,6 +182,7 @@ test("another CDN", { concurrency: true }, async (t) => {
   await Promise.all([
     t.test("nginx as a paid channel's CDN has over 99% hits", (subtest) => serveAsOrigin(subtest, "nginx")),
     t.test("so has Varnish", (subtest) => serveAsOrigin(subtest, "vcl")),
+    t.test("nginx serves no playlist beyond its second", keepNothingOld),
     t.test("players overflow to it, and come back when it dies", overflow),
   ]);
 });

@@ -63,6 +63,16 @@ class OtherCdn : public EdgeFixture, public http::Handler {
   const Headers with_key{{"Authorization", "Bearer cdn key"}};
 };
 
+TEST_F(OtherCdn, APageThatSendsCredentialsMayReadAPull) {
+  reconfigure(
+      [](Configuration& configuration) { configuration.channel_defaults.web_origins = "https://tv.test"; });
+  Headers headers = with_key;
+  headers.push_back({"Origin", "https://tv.test"});
+  const http::Response reply = get("/cdn/match/master.m3u8", headers);
+  EXPECT_EQ(reply.header("Access-Control-Allow-Origin"), "https://tv.test");
+  EXPECT_THAT(reply.headers.view(), testing::HasSubstr("Vary: Origin"));
+}
+
 TEST_F(OtherCdn, PullsNeedTheKeyAndNoSessionOrPlaceAndMayBeCached) {
   fill_site();
   reconfigure([](Configuration& configuration) { configuration.channel_defaults.require_entry = true; });
@@ -70,7 +80,7 @@ TEST_F(OtherCdn, PullsNeedTheKeyAndNoSessionOrPlaceAndMayBeCached) {
   EXPECT_EQ(get(target, with_key).status, 403) << "an overflow CDN's key opens no paid channel";
   reconfigure(
       [](Configuration& configuration) { configuration.cdns["front"].key = TokenCheck::of({"cdn key"}); });
-  for (const char* caching : {"max-age=1", "max-age=1", "max-age=600, immutable"}) {
+  for (const char* caching : {"public, max-age=1", "public, max-age=1", "public, max-age=600, immutable"}) {
     EXPECT_EQ(get(target).status, 403);
     EXPECT_EQ(get(target, {{"Authorization", "Bearer other"}}).header("Cache-Control"), "no-store");
     const http::Response reply = get(target, with_key);

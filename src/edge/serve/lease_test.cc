@@ -1,5 +1,6 @@
 // What an edge serves while no fresh timeline comes.
 #include "edge/edge_fixture.h"
+#include "edge/serve/route.h"
 
 namespace tidewave::edge {
 namespace {
@@ -64,6 +65,36 @@ TEST_F(Lease, ASessionThatBeginsInACutHasItsWholeLifetime) {
   EXPECT_TRUE(is_held(segment));
 }
 
+TEST_F(Lease, AStepOfTheCalendarShortensItOnlyByThatStep) {
+  const std::string finished = join(kRange);
+  lose_quorum();
+  here().host.wall_offset += 200ms;
+  EXPECT_EQ(get(finished).status, 200);
+  here().host.wall_offset += 1h;
+  EXPECT_TRUE(is_held(finished));
+}
+
+TEST_F(Lease, OldSegmentsThatCannotComeTurnNoNewcomerAway) {
+  for (timeline::Number number = 10; number < 20; ++number) {
+    const std::string bytes = StandInShield::content(0, number);
+    shield.commit({timeline::AddSegment{0,
+                                        number,
+                                        {Digest::of(bytes), static_cast<std::uint32_t>(bytes.size())},
+                                        2s,
+                                        WallTime(1'000'000'000s + 2s * static_cast<int>(number))}});
+  }
+  world.run_for(1s);
+  const std::string playlist = join("/live/match/master.m3u8?start=0&end=1000000010");
+  const std::vector<std::string> segments = uris(get(playlist));
+  shield.gives_segments = false;
+  lose_quorum();
+  std::vector<std::shared_ptr<Answer>> waiting;
+  waiting.reserve(segments.size());
+  for (const std::string& segment : segments) waiting.push_back(ask(beside(playlist, segment)));
+  world.run_for(3s);
+  EXPECT_EQ(get(kRange).status, 200);
+}
+
 TEST_F(Lease, OfALiveEventOnlyAFinishedRangePlays) {
   const std::string live = join();
   const std::string growing = join("/live/match/master.m3u8?start=1000000002&end=1000000030");
@@ -89,6 +120,16 @@ TEST_F(Lease, APlaylistThatLagsBehindItsRangeIsWaitedFor) {
   EXPECT_NE(get(playlist).status, 404);
   add(9);
   EXPECT_THAT(get(playlist).body.view(), HasSubstr("#EXT-X-ENDLIST"));
+}
+
+TEST_F(Lease, ARangeLastsForARetentionThatWasRaised) {
+  const timeline::EventId event = parse_route(join(kRange)).event;
+  shield.commit({timeline::GrowRetention{event, 1h}});
+  shield.clock = 20min;
+  shield.commit({timeline::SetCeiling{"south", 1}});
+  world.run_for(1s);
+  lose_quorum();
+  EXPECT_EQ(get(join(kRange)).status, 200);
 }
 
 TEST_F(Lease, ARangeIsHeldOnceOtherEdgesMayListItShorter) {

@@ -89,7 +89,9 @@ void MasterHandler::admit(PendingRequest& pending, const timeline::State& state,
     context_.meters.sent_to_cdn();
   } else if (!pending.options.head_only) {
     redirector_.note_arrival(*pending.join);
-    if (pending.where.rewind && context_.actions.rewinds_are_late)
+    // Without the origins, old segments are late because they cannot come, and not for want of capacity.
+    if (pending.where.rewind && context_.actions.rewinds_are_late &&
+        context_.under_lease(pending, now) == nullptr)
       return turn_away(pending, overload::Limit::kArchive, false, now);
     if (!access_.may_start(pending, now)) return turn_away(pending, overload::Limit::kViewers, false, now);
     const bool may_wait = context_.held_for_admission() < overload::kCrowd;

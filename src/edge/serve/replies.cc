@@ -78,11 +78,16 @@ http::Response private_reply(std::string_view content_type, std::string text, bo
 
 void let_cdn_cache(http::Response& response) {
   if (response.status >= 400) return;
-  for (const std::string_view line : {kNoStoreHeader, kNoCacheHeader}) {
-    const std::size_t at = response.headers.view().find(line);
-    if (at == std::string_view::npos) continue;
-    response.headers =
-        Bytes(std::string(response.headers.view()).replace(at, line.size(), "Cache-Control: max-age=1\r\n"));
+  // A pull has Authorization, so a shared cache may keep only what is public (RFC 9111, 3.5).
+  constexpr std::string_view kForASecond = "Cache-Control: public, max-age=1\r\n";
+  constexpr std::pair<std::string_view, std::string_view> kChanges[] = {
+      {kNoStoreHeader, kForASecond},
+      {kNoCacheHeader, kForASecond},
+      {"Cache-Control: max-age", "Cache-Control: public, max-age"}};
+  for (const auto& [own, shared] : kChanges) {
+    const std::size_t at = response.headers.view().find(own);
+    if (at != std::string_view::npos)
+      response.headers = Bytes(std::string(response.headers.view()).replace(at, own.size(), shared));
   }
 }
 

@@ -243,7 +243,6 @@ Result<> Worker::check_pull(const http::Request& request, const Route& route) co
 // A pull stands for many viewers, so it takes no place and is not rationed.
 void Worker::serve_pull(const http::Request& request, const Route& route, PendingRequest& pending) {
   pending.is_pull = true;
-  pending.cors_headers.clear();  // All viewers share the reply.
   if (const Result<> allowed = check_pull(request, route); !allowed)
     return context_.answer(pending, error_reply(403, allowed.error().message));
   if (route.resource == Resource::kUnknown || route.resource == Resource::kSiteHealth)
@@ -350,6 +349,8 @@ void Worker::refresh(const cache::Refresh& refresh) {
   context_.barrier.add(refresh.state, refresh.began, refresh.received);
   context_.barrier.prove(refresh.proven);
   context_.held.wake_for_proof(refresh.proven);
+  if (refresh.began > std::max(context_.refreshed_at, freezes_.last_thaw()))
+    context_.refreshed_on = context_.loop.wall_time() - (context_.loop.now() - refresh.began);
   context_.refreshed_at = std::max(context_.refreshed_at, refresh.began);
   context_.session_clock.hear(context_.barrier.newest(), refresh.began, refresh.received);
   context_.held.wake_for_mark(context_.barrier.newest_mark());

@@ -35,7 +35,7 @@ struct ChannelNote {
   std::uint64_t weight_counted = 0;  // Towards kMostAdded.
 
   Duration retention{};                              // The live event's, or else the next one's.
-  std::map<timeline::EventId, Duration> retentions;  // Those that were raised after the event began.
+  std::map<timeline::EventId, Duration> retentions;  // Raised under 0.3.0 or earlier.
   UploadTime cleared = kLongAgo;                     // By its last take-down.
 
   bool operator==(const ChannelNote&) const = default;

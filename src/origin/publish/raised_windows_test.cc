@@ -35,6 +35,7 @@ TEST_F(RaisedWindows, CountAfterTheLastUpload) {
   world.run_for(2min);
   ASSERT_TRUE(has_full_copies(0));
   EXPECT_EQ(channel()->newest().policy.rewind_window, 20s);
+  EXPECT_EQ(channel()->newest().policy.retention, 1h) << "edges need it to serve replays without the origins";
 }
 
 TEST_F(RaisedWindows, ARetentionCountsLongAfterTheEndAndOutlastsItsSetting) {
