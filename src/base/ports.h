@@ -81,6 +81,14 @@ class Transport {
 
   virtual ~Transport() = default;
   [[nodiscard]] virtual Handle send(const Address& to, Call call, Done done) = 0;
+
+  // For what reaches a node through others. A transport that belongs to no node signs and believes nothing.
+  virtual std::string sign(std::string_view /*message*/) const { return {}; }
+  // None unless a listed node that this one calls, or is called by, made the signature.
+  virtual std::optional<Caller> signer_of(std::string_view /*message*/,
+                                          std::string_view /*signature*/) const {
+    return std::nullopt;
+  }
 };
 
 // One node's data folder, with paths relative to it. Operations run side by side: for an order, start the

@@ -31,6 +31,11 @@ std::string message_for(const config::PublicKey& receiver) {
   return fmt::format("tidewave {} call to {}", protocol_version(), receiver.hex());
 }
 
+// No such signature can pass for a call's token.
+std::string statement_of(std::string_view message) {
+  return fmt::format("tidewave {} says {}", protocol_version(), message);
+}
+
 }  // namespace
 
 Result<Credentials> Credentials::read(const config::Cluster& cluster, const NodeConfig& self,
@@ -53,6 +58,8 @@ Credentials Credentials::make(const config::Cluster& cluster, const NodeConfig& 
   for (const NodeConfig& node : cluster.nodes) {
     if (calls(node, self)) made.add_peer(node, earlier);
     if (!calls(self, node)) continue;
+    if (!calls(node, self) && node.public_key)
+      made.parents_.emplace(node.name, Peer{{node.name, node.role, node.site}, *node.public_key});
     made.add_receiver(node.address(), node, earlier);
     if (node.role == Role::kEdge && node.peer_port != 0)
       made.add_receiver({node.host, node.peer_port}, node, earlier);
@@ -110,6 +117,19 @@ std::string_view Credentials::claimed_name(const http::Request& request) {
 
 bool Credentials::claims_this_version(const http::Request& request) {
   return request.header(kVersionHeader) == protocol_version();
+}
+
+std::string Credentials::sign(std::string_view message) const {
+  return key_ ? fmt::format("{} {}", name_, config::sign(statement_of(message), secret_)) : "";
+}
+
+std::optional<Caller> Credentials::signer_of(std::string_view message, std::string_view signature) const {
+  const std::string_view name = take_until(signature, ' ');
+  const auto& nodes = peers_.contains(name) ? peers_ : parents_;
+  const auto found = nodes.find(name);
+  if (found == nodes.end() || !found->second.key.verifies(statement_of(message), signature))
+    return std::nullopt;
+  return found->second.caller;
 }
 
 std::vector<Address> Credentials::vacated_since(const Credentials& earlier) const {

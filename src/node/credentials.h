@@ -32,6 +32,10 @@ class Credentials {
   static std::string_view claimed_name(const http::Request& request);
   static bool claims_this_version(const http::Request& request);
 
+  // As in Transport.
+  std::string sign(std::string_view message) const;
+  std::optional<Caller> signer_of(std::string_view message, std::string_view signature) const;
+
   // The addresses at which `earlier` expected a node that is no longer there.
   std::vector<Address> vacated_since(const Credentials& earlier) const;
   bool knows(std::string_view name) const { return peers_.contains(name); }
@@ -57,6 +61,7 @@ class Credentials {
   std::optional<config::PublicKey> key_;
   std::string secret_;
   std::map<std::string, Peer, std::less<>> peers_;
+  std::map<std::string, Peer, std::less<>> parents_;  // Those that it calls, and that do not call it.
   std::map<Address, Receiver> receivers_;
 };
 

@@ -21,6 +21,10 @@ class Links final : public Transport, private http::Handler {
   static Result<std::unique_ptr<Links>> open(net::Loop& loop, const Setup& setup);
 
   Handle send(const Address& to, Call call, Done done) override;
+  std::string sign(std::string_view message) const override { return credentials_.sign(message); }
+  std::optional<Caller> signer_of(std::string_view message, std::string_view signature) const override {
+    return credentials_.signer_of(message, signature);
+  }
   // The handler's requests say who made them: see http::Request::caller.
   Result<> serve_peers(http::Handler& handler);
   Result<> serve_admin(http::Handler& handler);

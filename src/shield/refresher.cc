@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "cache/replication/entry_signatures.h"
 
 namespace tidewave::shield {
 namespace {
@@ -24,6 +25,7 @@ Refresher::Refresher(Scheduler& scheduler, Transport& transport, metrics::Regist
       name_(std::move(shield_name)),
       advanced_(std::move(advanced)),
       replica_(scheduler, transport, metrics, std::bind_front(&Refresher::on_step, this)) {
+  feed_.sign_with([this](const Bytes& entry) { return cache::sign_entry(transport_, entry); });
   reconfigure(fleet);
   timer_ = scheduler_.after(0us, [this] { probe_origins(); });
 }

@@ -6,8 +6,13 @@
 namespace tidewave::cache {
 
 void Feed::reset(timeline::State state) {
-  *this = Feed();
   state_ = std::move(state);
+  entries_.clear();
+  snapshot_.reset();
+}
+
+void Feed::add_signature(timeline::Position position, std::string signature) {
+  signatures_[position] = std::move(signature);
 }
 
 void Feed::append(Bytes encoded_entry, timeline::State after) {
@@ -19,6 +24,7 @@ void Feed::append(Bytes encoded_entry, timeline::State after) {
          (entries_.size() > 1 && bytes_after(kept_after()) + entries_.size() * sizeof(Kept) > kMaxBytes)) {
     entries_.pop_front();
   }
+  signatures_.erase(signatures_.begin(), signatures_.upper_bound(kept_after()));
   if (snapshot_ && snapshot_->position < oldest_snapshot()) snapshot_.reset();
 }
 
@@ -50,11 +56,20 @@ Update Feed::next(Cursor& cursor) const {
     const std::uint64_t room = std::min(kFrameSize, kWindow - std::min(kWindow, unacknowledged));
     while (sent < update.position && before - bytes_after(sent) < room)
       update.entries.push_back(entries_[sent++ - kept_after()].entry);
+    if (!update.entries.empty()) end_with_signature(update, sent);
     // A burst that takes several frames is no backlog, until it has filled the window.
     cursor.keeps_up_ = sent == update.position || (cursor.keeps_up_ && room > 0);
   }
   update.unsent = update.position - sent;
   return update;
+}
+
+void Feed::end_with_signature(Update& update, timeline::Position& sent) const {
+  if (sign_ && !signatures_.contains(sent)) signatures_[sent] = sign_(update.entries.back());
+  const auto next = signatures_.lower_bound(sent);
+  if (next == signatures_.end() || next->first > state_.position()) return;
+  while (sent < next->first) update.entries.push_back(entries_[sent++ - kept_after()].entry);
+  update.signature = next->second;
 }
 
 Update Feed::since(const Query& query) const {

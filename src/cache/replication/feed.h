@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <deque>
+#include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -47,6 +49,11 @@ class Feed {
   // `after` is what applying the encoded public entry to state() gave.
   void append(Bytes encoded_entry, timeline::State after);
 
+  // A shield signs the last entry of each frame. An edge cannot, so it ends its frames where shields did.
+  void sign_with(std::function<std::string(const Bytes& entry)> sign) { sign_ = std::move(sign); }
+  // The entry may be appended later.
+  void add_signature(timeline::Position position, std::string signature);
+
   // The next frame's worth for a cache, which then counts as sent.
   Update next(Cursor& cursor) const;
   // The same for one that has been sent nothing yet.
@@ -75,11 +82,14 @@ class Feed {
   }
   timeline::Position kept_after() const { return state_.position() - entries_.size(); }
   std::uint64_t bytes_after(timeline::Position position) const;
+  void end_with_signature(Update& update, timeline::Position& sent) const;
 
   timeline::State state_;
   std::deque<Kept> entries_;    // The last is at state_'s position.
   std::uint64_t appended_ = 0;  // In bytes.
   std::shared_ptr<Snapshot> snapshot_;
+  std::function<std::string(const Bytes&)> sign_;
+  mutable std::map<timeline::Position, std::string> signatures_;  // A shield makes each on first use.
 };
 
 }  // namespace tidewave::cache

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cache/replication/entry_signatures.h"
 #include "cache/topology/ranking.h"
 
 namespace tidewave::cache {
@@ -206,8 +207,7 @@ bool Follower::probe(KnownParent& parent, Query query) {
 void Follower::on_frame(bool is_shield, KnownParent& parent, const Result<Frame>& frame) {
   const Member& member = parent.link.parent();
   const bool was_source = replica_.takes_backlog_from(member.address);
-  const Result<> absorbed =
-      frame ? replica_.absorb(frame->reply.update, member.address) : fail(frame.error());
+  const Result<> absorbed = frame ? absorb(is_shield, parent, frame->reply.update) : fail(frame.error());
   if (!absorbed) {
     if (frame) parent.link.hang_up();
     parent.useful_until = Instant::min();
@@ -219,6 +219,20 @@ void Follower::on_frame(bool is_shield, KnownParent& parent, const Result<Frame>
   judge(is_shield, parent, *frame);
   places_.hear(frame->reply.places, frame->received);
   take_mark(is_shield, member, *frame);
+}
+
+Result<> Follower::absorb(bool is_shield, KnownParent& parent, const Update& update) {
+  const bool has_news = !update.entries.empty() && update.last() > replica_.state().position();
+  if (!is_shield && replica_.needs_snapshot_for(update)) {
+    parent.trial_until = Instant::min();
+    return fail("this edge needs a snapshot, which only a shield can give");
+  }
+  if (!is_shield && has_news) {
+    if (Result<> genuine = check_signature(transport_, update); !genuine) return genuine;
+  }
+  return replica_.absorb(update, parent.link.parent().address).map([&] {
+    if (has_news) feed_.add_signature(update.last(), update.signature);
+  });
 }
 
 void Follower::judge(bool is_shield, KnownParent& parent, const Frame& frame) {

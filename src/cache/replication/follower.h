@@ -1,5 +1,6 @@
 // An edge's side of the refresh protocol: follows two parents, and looks for others when those fail it. A
-// cell's relays follow shields, and the other edges follow the relays.
+// cell's relays follow shields, and the other edges follow the relays. From a neighbour it takes only entries
+// that a shield has signed, and no snapshot.
 //
 // Invariant: a Refresh's state holds everything that was committed before its `began`.
 // Refreshes are handed on as they arrive, so neither their positions nor their `began` always rise.
@@ -92,6 +93,7 @@ class Follower {
   void send_probes(const NeighbourChoice& neighbours);
   bool probe(KnownParent& parent, Query query);
   void on_frame(bool is_shield, KnownParent& parent, const Result<Frame>& frame);
+  Result<> absorb(bool is_shield, KnownParent& parent, const Update& update);
   void judge(bool is_shield, KnownParent& parent, const Frame& frame);
   void take_mark(bool is_shield, const Member& parent, const Frame& frame);
 

@@ -4,7 +4,7 @@
 // rate, and at once when there is news. Frames (Reply) come down whenever the parent has new entries or a
 // fresher mark. A mark says how late the parent's timeline was complete. Clocks of two nodes cannot be
 // compared, so it is dated relative to the newest probe. A cache that the kept entries do not reach GETs
-// kSnapshotPath. All tiers use the same messages (base/codec.h: add fields last).
+// kSnapshotPath, though not from an edge. All tiers use the same messages (base/codec.h: add fields last).
 #pragma once
 
 #include <span>
@@ -59,6 +59,7 @@ struct Update {
   timeline::Position oldest_snapshot = 0;
   std::uint64_t unsent = 0;  // The newest entries, which flow control holds back.
   std::uint64_t kept = 0;    // How far a cache may be behind, and not need a snapshot.
+  std::string signature;     // A shield's, of the last of `entries`. See entry_signatures.h.
 
   timeline::Position last() const { return position - unsent; }
   // Those of `entries` that follow `known`. None if there would be a gap.

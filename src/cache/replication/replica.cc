@@ -40,11 +40,13 @@ Query Replica::query(std::string cluster_id, std::string from) const {
           .epoch = epoch_};
 }
 
+bool Replica::needs_snapshot_for(const Update& update) const {
+  return update.after(state().position()).empty() && update.position - update.kept > state().position();
+}
+
 Result<> Replica::absorb(const Update& update, const Address& sender) {
-  const std::span<const Bytes> fresh = update.after(state().position());
-  if (fresh.empty() && update.position - update.kept > state().position())
-    return await_snapshot(update, sender);
-  for (const Bytes& entry : fresh) {
+  if (needs_snapshot_for(update)) return await_snapshot(update, sender);
+  for (const Bytes& entry : update.after(state().position())) {
     if (const Result<> applied = apply(entry); !applied) return fail(refuse_fork(applied.error().message));
   }
   if (const timeline::State* same = at(update.position); same != nullptr && same->chain() != update.chain)

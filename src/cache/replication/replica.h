@@ -30,6 +30,8 @@ class Replica {
   Query query(std::string cluster_id, std::string from) const;
   // For Query::wants_backlog. It is one parent at a time, so that a narrow link carries one copy.
   bool takes_backlog_from(const Address& parent) const { return parent == backlog_.source; }
+  // Whether the update's sender no longer keeps what this copy lacks.
+  bool needs_snapshot_for(const Update& update) const;
   // Fails on a fork. If the sender no longer keeps what this copy lacks, asks it for a snapshot instead, and
   // fails for a while if that was a fork's.
   Result<> absorb(const Update& update, const Address& sender);

@@ -71,6 +71,16 @@ void Host::offload(Lane lane, Work work) {
   world_.schedule(lane == Lane::kLong ? 5ms : 1ms, in_process(work()));
 }
 
+// As long as a real one. Tests forge none but by calling this on the wrong host.
+std::string Host::sign(std::string_view message) const {
+  return fmt::format("{} {:0128x}", name_, Digest::of(message).prefix());
+}
+
+std::optional<Caller> Host::signer_of(std::string_view message, std::string_view signature) const {
+  const Host* signer = world_.find_host(std::string(signature.substr(0, signature.find(' '))));
+  return signer != nullptr && signer->sign(message) == signature ? signer->identity : std::nullopt;
+}
+
 Handle Host::send(const Address& to, Call call, Done done) {
   if (!token.empty()) call.headers += bearer_header(token);
   return Exchange::begin(*this, to, std::move(call), std::move(done));

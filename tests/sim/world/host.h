@@ -25,6 +25,8 @@ class Host : public Scheduler, public Transport {
   void post(std::function<void()> task) override;
   void offload(Lane lane, Work work) override;
   Handle send(const Address& to, Call call, Done done) override;
+  std::string sign(std::string_view message) const override;
+  std::optional<Caller> signer_of(std::string_view message, std::string_view signature) const override;
 
   const std::string& name() const { return name_; }
   World& world() const { return world_; }
