@@ -20,6 +20,7 @@ constexpr Duration kSlack = 600ms;
 constexpr std::size_t kSampleSize = 128;
 // The other sites are most of an edge's table. While its site redirects nobody, it asks for them this seldom.
 constexpr int kPeriodsForOtherSites = 10;
+constexpr int kRelaysOnTheWay = 2;
 
 // Two processes of an edge are taken for one, once in so many restarts.
 constexpr std::uint32_t kMostRuns = (1U << 21) - 1;
@@ -237,7 +238,8 @@ bool PlacesTable::merge(Site& site, EdgePlaces figures, bool from_below, Instant
   for (std::uint32_t* claim : {&figures.free, &figures.vacant, &figures.spare})
     *claim = std::min(*claim, most);
 
-  Instant measured_at = now - std::chrono::milliseconds(figures.age_ms);
+  const Instant claimed = now - std::chrono::milliseconds(figures.age_ms);
+  Instant measured_at = claimed;
   const auto known = site.edges.find(figures.id);
   const auto former = std::ranges::find(earlier, figures.run, &Heard::run);
   if (former != earlier.end() && now < former->came_at + kEarlierRunsKept)
@@ -265,7 +267,14 @@ bool PlacesTable::merge(Site& site, EdgePlaces figures, bool from_below, Instant
     if (earlier.size() > kMostEarlierRuns) earlier.pop_back();
     last = {figures.run, figures.uptime_ms, measured_at, now, is_unbroken && !counts ? last.late_since : now};
   }
-  return counts;
+  if (from_below || own_site_.empty() || &site == &sites_.find(own_site_)->second) return counts;
+
+  // A relay asks for other sites seldom too, so its newest figures may be no newer than it gave last time.
+  const Instant vouched_for =
+      std::min(claimed, last.measured_at + kRelaysOnTheWay * kPeriodsForOtherSites * period_);
+  Entry& entry = site.edges.try_emplace(figures.id, Entry{figures, vouched_for}).first->second;
+  entry.measured_at = std::max(entry.measured_at, vouched_for);
+  return counts || vouched_for + lifetime() > now;
 }
 
 Places PlacesTable::select(Instant now) const {

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <random>
 
 #include "base/codec.h"
 #include "support/known_issue.h"
@@ -124,6 +125,26 @@ TEST_F(LargeFleet, OneOriginThatDoesNotHearASiteCannotHaveItDropped) {
     run(50ms);
     ASSERT_EQ(router_.live().size(), 3);
   }
+}
+
+TEST_F(Tables, AnEdgeBehindRelaysTakesOnlyADeadSiteForDead) {
+  build(2, 3);
+  std::mt19937 random(1);
+  const auto step = [&](bool other_site_lives) {
+    now_ += 10ms;
+    poll(shields_[0], origin_);
+    for (std::size_t i = 0; i < (other_site_lives ? 4 : 3); ++i) {
+      edges_[i].report({edge_id(fleet_.edges[i].name), 10}, now_);
+      if (random() % 2 == 0) poll(edges_[i], i % 3 == 0 ? shields_[0] : edges_[i - 1]);
+    }
+  };
+  for (int i = 0; i < 400; ++i) step(true);
+  for (int i = 0; i < 100'000; ++i) {
+    step(true);
+    ASSERT_EQ(edges_[2].live().size(), 2) << i;
+  }
+  for (int i = 0; i < 450; ++i) step(false);
+  EXPECT_EQ(edges_[2].live().size(), 1);
 }
 
 TEST_F(Tables, ADeadEdgeDropsOutWithinASecond) {
