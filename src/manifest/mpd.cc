@@ -84,17 +84,29 @@ std::vector<AdaptationSet> adaptation_sets(const Event& event, const timeline::P
   return sets;
 }
 
-// Just before the first of the tracks runs out. Shaka Player never ends while one falls short of the
-// duration.
-WallTime playable_end(const Event& event, const timeline::Period& period) {
+// An event's tracks run out at different times, and its MPD states two ends.
+struct Ending {
+  // Just before the first runs out. Shaka Player never ends while a track falls short of this one.
+  WallTime of_presentation;
+  // Just after the last. If dash.js can play past this one, it may go back and pause there.
+  WallTime of_period;
+};
+
+Ending ending_of(const Event& event, const timeline::Period& period) {
+  // dash.js takes no period for the last that ends a second or more from the presentation.
+  constexpr Duration kMostApart = 900ms;
   const timeline::Interval& last = period.intervals.back();
-  WallTime end = last.end_time();
+  WallTime first_out = last.end_time();
+  WallTime last_out = first_out;
   for (const timeline::Interval::Member& member : last.members) {
     const media::Timing& timing = event.tracks[member.track]->at(member.last).timing;
-    end = std::min(end, period.start.presentation_time +
-                            (timing.start_time() + timing.duration() - period.start.media_time));
+    const WallTime out =
+        period.start.presentation_time + (timing.start_time() + timing.duration() - period.start.media_time);
+    first_out = std::min(first_out, out);
+    last_out = std::max(last_out, out);
   }
-  return std::max(end - 1ms, last.start + 1us);
+  const WallTime end = std::max(first_out - 1ms, last.start + 1us);
+  return {end, std::min<WallTime>(last_out + 10ms, end + kMostApart)};
 }
 
 // Timestamps that were rounded to milliseconds, as by RTMP, leave reordered frames a little off. A timeline
@@ -150,7 +162,7 @@ class MpdWriter {
     const Duration later = !presentation_.is_finished ? 0s : is_static() ? 2s : 1s;
     line(R"( availabilityStartTime="1970-01-01T00:00:00Z" publishTime="{}")", xml_date(end + later));
     if (presentation_.is_finished) {
-      if (!presentation_.is_replay) end = playable_end(event_, presentation_.periods.back());
+      if (!presentation_.is_replay) end = ending_of(event_, presentation_.periods.back()).of_presentation;
       line(R"( mediaPresentationDuration="{}")", xml_duration(end.time_since_epoch()));
     }
     if (is_static()) return line(R"( type="static">)");
@@ -162,15 +174,23 @@ class MpdWriter {
          xml_duration(policy.effective_hold_back()));
   }
 
+  std::optional<WallTime> stated_end(const timeline::Period& period) const {
+    const WallTime end = period.intervals.back().end_time();
+    if (presentation_.is_replay) return end;
+    const bool is_last = &period == &presentation_.periods.back();
+    if (!presentation_.is_finished) return is_last ? std::nullopt : std::optional(end);
+    if (is_last) return ending_of(event_, period).of_period;
+    // If all of several periods state a duration, dash.js takes their sum for the end, as if the first began
+    // at zero.
+    return &period == &presentation_.periods.front() ? std::nullopt : std::optional(end);
+  }
+
   void period(const timeline::Period& period) {
     const WallTime start = period.start.presentation_time;
-    // If all periods state a duration, dash.js takes their sum for the end, as if the first began at zero.
-    const bool is_open = !presentation_.is_replay && &period == &presentation_.periods.back();
+    const std::optional<WallTime> end = stated_end(period);
     line(R"(<Period id="{}" start="{}"{}>)", start.time_since_epoch() / 1ms,
          xml_duration(start.time_since_epoch()),
-         is_open
-             ? ""
-             : fmt::format(R"( duration="{}")", xml_duration(period.intervals.back().end_time() - start)));
+         end ? fmt::format(R"( duration="{}")", xml_duration(*end - start)) : "");
     text_ += event_streams(event_, period);
     for (const AdaptationSet& set : adaptation_sets(event_, period)) {
       const Rendition& any = set.renditions.front();

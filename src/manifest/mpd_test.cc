@@ -40,9 +40,10 @@ TEST(Mpd, ListsTheSegmentsOwnTimestampsAndTheLanguages) {
   EXPECT_THAT(text, HasSubstr("<Label>Français</Label>"));
   EXPECT_THAT(text, HasSubstr(R"(direct:2014" value="1970-01-01T00:16:48.000Z")"));
   match.commit({EndEvent{}});
-  EXPECT_THAT(match.mpd(), AllOf(HasSubstr("Duration=\"PT1007.999000S\""), HasSubstr(R"(type="static")"),
-                                 HasSubstr(R"(<Period id="1000000" start="PT1000.000000S">)"),
-                                 Not(HasSubstr("minimumUpdatePeriod"))));
+  EXPECT_THAT(match.mpd(),
+              AllOf(HasSubstr("Duration=\"PT1007.999000S\""), HasSubstr(R"(type="static")"),
+                    HasSubstr(R"(<Period id="1000000" start="PT1000.000000S" duration="PT8.010000S">)"),
+                    Not(HasSubstr("minimumUpdatePeriod"))));
 }
 
 TEST(Mpd, EndsJustBeforeItsShortestTrack) {
@@ -53,6 +54,19 @@ TEST(Mpd, EndsJustBeforeItsShortestTrack) {
   });
   match.commit({EndEvent{}});
   EXPECT_THAT(match.mpd(), HasSubstr(R"(mediaPresentationDuration="PT1003.969000S")"));
+}
+
+TEST(Mpd, TheLastPeriodOutlastsItsLongestTrackAndNotAllStateADuration) {
+  for (const auto& [overhang, duration] : {std::pair(14'400, "PT2.310000S"), {72'000, "PT2.899000S"}}) {
+    Fmp4Broadcast match;
+    match.restart();
+    match.publish(1, [samples = 96'000 + overhang](AddSegment& each) {
+      if (each.track == Fmp4Broadcast::kEnglish) each.timing.length = samples;
+    });
+    match.commit({EndEvent{}});
+    EXPECT_THAT(match.mpd(), HasSubstr(R"(start="PT1000.000000S">)"));
+    EXPECT_THAT(match.mpd(), HasSubstr(fmt::format(R"(start="PT1002.000000S" duration="{}">)", duration)));
+  }
 }
 
 TEST(Mpd, ARestartBeginsAPeriodAndAnOutageLeavesNoGapButDeepensTheBuffer) {

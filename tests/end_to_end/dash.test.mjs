@@ -35,9 +35,9 @@ function untilListed(url, wanted) {
 
 /** @param {Awaited<ReturnType<typeof startBoth>>} players @param {number} time */
 const playUntil = (players, time) =>
-  each(players, ({ name, page }) =>
-    until(`${name} to reach ${time}`, () =>
-      page.evaluate(`document.querySelector("video").currentTime > ${time}`),
+  each(players, (player) =>
+    player.until(`reach ${time}`, () =>
+      player.page.evaluate(`document.querySelector("video").currentTime > ${time}`),
     ),
   );
 

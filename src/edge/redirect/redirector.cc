@@ -56,6 +56,20 @@ std::string bracketed(const std::string& host) {
   return host.find(':') == std::string::npos ? host : "[" + host + "]";
 }
 
+bool came_by_own_name(const Configuration& self, const Approach& approach) {
+  return approach.host == bracketed(self.host) || approach.host == "localhost";
+}
+
+// Edges that have one port, each at an address of its own, can share a name. A viewer who came by that would
+// lose the other addresses at a redirect to one edge, and stop when that edge dies.
+bool came_by_shared_name(const Configuration& self, const Approach& approach) {
+  const auto site = self.directory->find(self.site);
+  if (site == self.directory->end() || came_by_own_name(self, approach)) return false;
+  return std::ranges::any_of(site->second.edges, [&](const overload::EdgeListing& edge) {
+    return edge.on_this_machine && edge.name != self.name && edge.port == self.port;
+  });
+}
+
 http::Response redirect(int status, std::string_view base, std::string_view target, std::string_view name,
                         std::string_view value, std::string_view headers = "") {
   return {status, Bytes(fmt::format(FMT_COMPILE("Location: {}{}{}={}\r\nCache-Control: no-store\r\n{}{}"),
@@ -169,9 +183,11 @@ std::optional<http::Response> Redirector::send_elsewhere(Join& join, Instant now
   if (!is_router && !has_waited) balancer_.note_turned_away(join.grant.is_valid);
   if (join.grant.hops.size() >= kMostHops) return std::nullopt;
 
+  const bool reaches_this_machine =
+      is_router || (join.approach.direct && !came_by_shared_name(*configuration_, join.approach));
   const overload::Choice choice = balancer_.dispatcher().place_newcomer(
       {.constraints = {.passed = join.grant.hops,
-                       .reaches_this_machine = is_router || join.approach.direct,
+                       .reaches_this_machine = reaches_this_machine,
                        // Its access token and its session must not travel in the clear.
                        .secure = join.approach.secure ? std::optional(true) : std::nullopt},
        .address = join.client,
@@ -203,8 +219,7 @@ http::Response Redirector::send_newcomer(Join& join, const overload::Destination
 // A viewer who cannot follow would stop playing. So it keeps its scheme, which ExoPlayer insists on, and is
 // sent to another port only if it called this machine by the name that the cluster knows.
 overload::Constraints Redirector::constraints_of_move(const Approach& approach, const Hops& hops) const {
-  const bool by_own_name = approach.host == bracketed(configuration_->host) || approach.host == "localhost";
-  return {hops, approach.direct && by_own_name, approach.secure};
+  return {hops, approach.direct && came_by_own_name(*configuration_, approach), approach.secure};
 }
 
 bool Redirector::can_move(const http::Request& request) const {

@@ -13,20 +13,7 @@ using testing::StartsWith;
 class Redirecting : public testing::Test {
  protected:
   std::string sent_to(const overload::EdgeListing& edge, bool secure, const std::string& site_url = "") {
-    const auto configuration = std::make_shared<const Configuration>(
-        Configuration{.name = "router",
-                      .keys = {{"session key"}, {"entry key"}},
-                      .directory = std::make_shared<const overload::Directory>(
-                          overload::Directory{{"north", {{.url = site_url}, {edge}}}})});
-    Balancer balancer;
-    balancer.reconfigure(*configuration);
-    balancer.dispatcher().update(
-        {{.site = "north", .edges = {{.id = overload::edge_id(edge.name), .free = 100}}, .free = 100}}, 1,
-        host_.now());
-    Redirector redirector(host_, balancer, metrics_, configuration);
-    Join join = redirector.read_join({.target = "/live/a/master.m3u8", .secure = secure}, "a").value();
-    const auto reply = redirector.send_elsewhere(join, host_.now());
-    return reply ? std::string(reply->header("Location")) : "nowhere";
+    return location({.name = "router"}, {{.url = site_url}, {edge}}, {.secure = secure});
   }
 
   // What an edge with one neighbour concludes from four viewers, of whom the last two ask in this way.
@@ -76,7 +63,35 @@ class Redirecting : public testing::Test {
     return host_.now() - arrived;
   }
 
+  // Where a full edge at 127.0.0.1:80 sends a newcomer, if its neighbour on 127.0.0.2 has room.
+  std::string sent_on_one_machine(const std::string& called, std::uint16_t neighbours_port) {
+    const std::vector<overload::EdgeListing> edges{
+        {.name = "self", .host = "127.0.0.1", .on_this_machine = true, .port = 80},
+        {.name = "e", .host = "127.0.0.2", .on_this_machine = true, .port = neighbours_port}};
+    return location({.name = "self", .site = "north", .host = "127.0.0.1", .port = 80}, {{}, edges},
+                    {.host = called, .direct = true});
+  }
+
  private:
+  // The site's last edge has room.
+  std::string location(Configuration self, const overload::SiteListing& site, const Approach& approach) {
+    self.keys = {{"session key"}, {"entry key"}};
+    self.directory = std::make_shared<const overload::Directory>(overload::Directory{{"north", site}});
+    const auto configuration = std::make_shared<const Configuration>(std::move(self));
+    Balancer balancer;
+    balancer.reconfigure(*configuration);
+    const overload::EdgeId roomy = overload::edge_id(site.edges.back().name);
+    balancer.dispatcher().update({{.site = "north", .edges = {{.id = roomy, .free = 100}}, .free = 100}}, 1,
+                                 host_.now());
+    Redirector redirector(host_, balancer, metrics_, configuration);
+    Join join =
+        redirector.read_join({.target = "/live/a/master.m3u8", .secure = approach.secure}, "a").value();
+    join.approach.host = approach.host;
+    join.approach.direct = approach.direct;
+    const auto reply = redirector.send_elsewhere(join, host_.now());
+    return reply ? std::string(reply->header("Location")) : "nowhere";
+  }
+
   sim::World world_;
   sim::Host& host_ = world_.add_host("router");
   metrics::Registry metrics_;
@@ -96,6 +111,12 @@ TEST_F(Redirecting, ANewcomerOnHttpsIsSentOnlyToANameThatACertificateHas) {
   EXPECT_THAT(sent_to(floating, true, "https://north.example"), StartsWith("https://north.example/"));
   EXPECT_THAT(sent_to(floating, false), StartsWith("http://192.0.2.1:80/"));
   EXPECT_THAT(sent_to({.name = "e", .url = "https://e.example"}, false), StartsWith("https://e.example/"));
+}
+
+TEST_F(Redirecting, ANewcomerWhoCameByASharedNameIsNotSentToAnAddressThatDiesWithItsEdge) {
+  EXPECT_EQ(sent_on_one_machine("live.example", 80), "nowhere");
+  EXPECT_THAT(sent_on_one_machine("127.0.0.1", 80), StartsWith("http://127.0.0.2:80/"));
+  EXPECT_THAT(sent_on_one_machine("live.example", 81), StartsWith("http://127.0.0.2:81/"));
 }
 
 TEST_F(Redirecting, TheWaitsForRoomAndForATurnEndBeforeAPlayerGivesUp) {

@@ -1,5 +1,4 @@
 // Seven real players behind one interface. Each has its default settings and no recovery code, and watches a test card.
-import assert from "node:assert/strict";
 import { writeFile } from "node:fs/promises";
 import { join } from "node:path";
 
@@ -22,7 +21,7 @@ const LOOK_PERIOD_MS = 50;
 export async function each(players, check) {
   const outcomes = await Promise.allSettled(players.map(async (player) => check(player)));
   const failures = outcomes.flatMap((outcome) => (outcome.status === "rejected" ? `${outcome.reason}` : []));
-  assert.equal(failures.length, 0, failures.join("\n"));
+  if (failures.length > 0) throw new Error(failures.join("\n"));
 }
 
 export class Player {
@@ -42,15 +41,21 @@ export class Player {
   /**
    * Fails at once if the player gives up, or ends without it.
    * @param {string} what
-   * @param {() => boolean} done
+   * @param {() => boolean | Promise<boolean>} done
    */
   async until(what, done) {
-    await until(what, () => done() || this.ended || this.failure).catch(() => {});
-    if (done()) return;
+    await until(what, () => this.ended || this.failure || done()).catch(() => {});
+    if (await done()) return;
     this.isBlamed = true;
     const state = this.failure || (this.ended ? "it has ended" : "it is stuck");
     const picture = JSON.stringify(this.pictures.at(-1)) ?? "no picture";
-    throw new Error(`${this.name} did not ${what}: ${state}, at ${picture}\n${this.log().slice(-1000)}`);
+    const place = `${picture} ${await this.inspect()}`;
+    throw new Error(`${this.name} did not ${what}: ${state}, at ${place}\n${this.log().slice(-1000)}`);
+  }
+
+  /** What else can be seen of its state. */
+  async inspect() {
+    return "";
   }
 
   /** What it has complained of. */
@@ -174,6 +179,14 @@ function startInPage({ library, url, bars, settings }) {
   }
 }
 
+/** Runs in the page. */
+function inspectInPage() {
+  const video = /** @type {HTMLVideoElement} */ (document.querySelector("video"));
+  const { currentTime, duration, paused, seeking, buffered } = video;
+  const ranges = Array.from({ length: buffered.length }, (_, at) => [buffered.start(at), buffered.end(at)]);
+  return JSON.stringify({ currentTime, duration, paused, seeking, buffered: ranges });
+}
+
 export const SCRIPTS = {
   "hls.js": "hls.js/dist/hls.min.js",
   Shaka: "shaka-player/dist/shaka-player.compiled.js",
@@ -195,7 +208,7 @@ class BrowserPlayer extends Player {
     this.page = page;
     page.on("response", (reply) => {
       if (/\/\d+-\d+-\w+\.\w+$/.test(reply.url())) this.source = new URL(reply.url()).origin;
-      if (reply.status() >= 400) this.#log += `${reply.status()} for ${reply.url()}\n`;
+      if (reply.status() >= 300) this.#log += `${reply.status()} for ${reply.url()}\n`;
     });
     page.on(
       "requestfailed",
@@ -205,6 +218,10 @@ class BrowserPlayer extends Player {
 
   log() {
     return this.#log;
+  }
+
+  inspect() {
+    return this.page.evaluate(inspectInPage).catch(String);
   }
 
   /**
