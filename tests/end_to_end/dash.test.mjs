@@ -156,9 +156,12 @@ test("DASH", { concurrency: true }, async (t) => {
         await playOn();
         await next.stop("SIGTERM");
         const duration = /mediaPresentationDuration="PT(.*)S"/;
-        const end = Number(duration.exec(await untilListed(mpdUrl(edge, "restart"), duration))?.[1]);
+        const ended = await untilListed(mpdUrl(edge, "restart"), duration);
+        const end = Number(duration.exec(ended)?.[1]);
         const latecomers = await startBoth(players, mpdUrl(edge, "restart"));
         await each(latecomers, (player) => player.shows("start", () => true));
+        // On any server dash.js can hang at a seek into a later period: see docs/reference/playback.md.
+        await playUntil(latecomers, Number(/.* start="PT(.*?)S"/s.exec(ended)?.[1]) + 2);
         await each(latecomers, ({ page }) =>
           page.evaluate(`document.querySelector("video").currentTime = ${end - 3}`),
         );

@@ -1,4 +1,5 @@
 // Seven real players behind one interface. Each has its default settings and no recovery code, and watches a test card.
+import assert from "node:assert/strict";
 import { writeFile } from "node:fs/promises";
 import { join } from "node:path";
 
