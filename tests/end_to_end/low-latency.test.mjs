@@ -10,6 +10,8 @@ import { shareName, sharedName } from "./support/site.mjs";
 import { FRAME_RATE, LOWEST, TOP, testCardCommand } from "./support/test-card.mjs";
 
 const MASTER = "/live/match/low-latency.m3u8";
+/** What a player has to spare. No fault here may freeze one for as long again. */
+const BUFFER_MS = 1150;
 
 /** @param {string} url */
 const textOf = async (url) => (await fetch(url)).text();
@@ -56,7 +58,7 @@ test("players keep low latency through lowering, and the death of an origin, a s
     });
     const delays = both.map(({ pictures }) => (liveFrame() - Number(pictures.at(-1)?.frame)) / FRAME_RATE);
     t.diagnostic(
-      `after ${what}: ${delays.join(" and ")} s behind ffmpeg's start; longest freezes: ${freezes()}`,
+      `after ${what}: ${delays.join(" and ")} s behind ffmpeg's start; longest freezes: ${freezes(() => BUFFER_MS)}`,
     );
   }
 
@@ -80,6 +82,9 @@ test("players keep low latency through lowering, and the death of an origin, a s
   await first.restart();
   await second.kill();
   await playOn("the other edge's death");
+  // hls.js forgets the choice after a failed request. A session that stayed lowered would not get what it chooses.
+  await each(both, (player) => player.choose(TOP));
+  await each(both, (player) => player.shows("end on the top", ({ rendition }) => rendition === TOP));
 
   for (const { name, pictures } of both) {
     const back = pictures.findIndex(({ frame }, index) => frame < pictures[index - 1]?.frame);

@@ -17,6 +17,14 @@ import { Session } from "./support/viewer.mjs";
 const REGIONS = ["home", "home", "home", "east", "west"];
 
 /**
+ * A silent site's viewers get a segment within 10 s. The others have promise 4's deadline, and ffmpeg, which has no
+ * buffer, also waits for each segment to be made.
+ * @param {string} name
+ */
+const longestFreezeMs = (name) =>
+  name.endsWith("silent") ? 10_000 : name.startsWith("ffmpeg") ? 6000 : 4000;
+
+/**
  * Gives the edge a way to the shield that can be cut, and returns what cuts it.
  * @param {import("node:test").TestContext} t
  * @param {Cluster} cluster
@@ -107,7 +115,7 @@ test("players outlast their site", async (t) => {
     cutUplink();
     await killed.kill();
     await playOn(players);
-    subtest.diagnostic(`longest freeze: ${freezes()}`);
+    subtest.diagnostic(`longest freeze: ${freezes(longestFreezeMs)}`);
     assert.ok((await cutOff.metric("tidewave_edge_evacuated_requests_total")) > 0);
   });
 
@@ -117,6 +125,6 @@ test("players outlast their site", async (t) => {
     );
     await (inEast > inWest ? east : west).kill();
     await playOn(steered);
-    subtest.diagnostic(`longest freeze: ${freezes()}`);
+    subtest.diagnostic(`longest freeze: ${freezes(longestFreezeMs)}`);
   });
 });
