@@ -18,8 +18,9 @@ const metrics::CounterDef kViewerPlayed{"tidewave_edge_viewer_media_seconds_tota
 const metrics::CounterDef kViewerFollowed{
     "tidewave_edge_viewer_followed_seconds_total",
     "The same, for sessions that began at this edge and have fetched every segment from it."};
-const metrics::CounterDef kViewerStalled{"tidewave_edge_viewer_rebuffering_seconds_total",
-                                         "The least time for which those sessions had nothing left to play."};
+const metrics::CounterDef kViewerStalled{
+    "tidewave_edge_viewer_rebuffering_seconds_total",
+    "Time for which those sessions had nothing left to play, or had paused."};
 const metrics::CounterDef kViewerReported{"tidewave_edge_viewer_reported_stalls_total",
                                           "Segment requests whose CMCD said that the buffer had run empty."};
 const metrics::HistogramDef kViewerStartup{"tidewave_edge_viewer_startup_seconds",
