@@ -123,8 +123,9 @@ test("players outlast their site", async (t) => {
     const [inEast, inWest] = await Promise.all(
       [east, west].map((edge) => edge.metric("tidewave_edge_viewers")),
     );
+    const freezesOfSteered = timeFreezes(subtest, steered);
     await (inEast > inWest ? east : west).kill();
     await playOn(steered);
-    subtest.diagnostic(`longest freeze: ${freezes(longestFreezeMs)}`);
+    subtest.diagnostic(`longest freeze: ${freezesOfSteered(longestFreezeMs)}`);
   });
 });

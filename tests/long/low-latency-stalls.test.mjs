@@ -1,0 +1,48 @@
+// A low-latency viewer has 1.15 s to spare, and these faults take longer than that to get round.
+import assert from "node:assert/strict";
+import { writeFile } from "node:fs/promises";
+import { test } from "node:test";
+
+import { expectKnownIssue, playUntilShown } from "../end_to_end/support/known_issue.mjs";
+import { Workspace } from "../end_to_end/support/process.mjs";
+import { brokenPromises, rehearse } from "../end_to_end/support/rehearse.mjs";
+
+const SCENARIO = `title = "Half the audience has low latency"
+length = "40s"
+overload = true
+fleet = { shields = 2, edges = 6, sites = 2 }
+stream = { byte_scale = 0.1, side_channels = 0 }
+audience = { curve = [["0s", 0], ["8s", 240]], low_latency = 0.5 }
+
+[[step]]
+at = "20s"
+for = "12s"
+`;
+
+// The bounds are twice the most that was seen. See journal/bug-low-latency-stalls.md.
+const FAULTS = {
+  "an edge goes silent": { step: 'do = "pause"\non = "busiest edge"', stallsEach: 0.36 },
+  "an edge is cut off": { step: 'do = "drop"\non = "busiest edge"', stallsEach: 0.36 },
+  "a site's uplink halves": {
+    step: 'do = "cap"\non = "last site"\ndirection = "in"\nshare = 0.5',
+    stallsEach: 4.8,
+  },
+};
+
+for (const [fault, { step, stallsEach }] of Object.entries(FAULTS)) {
+  test(`no low-latency viewer stalls when ${fault}`, async (t) => {
+    const play = async (run) => {
+      const workspace = await Workspace.open(run);
+      await writeFile(workspace.path("scenario.toml"), SCENARIO + step);
+      const { output, result } = await rehearse(workspace, [workspace.path("scenario.toml")]);
+      assert.deepEqual(brokenPromises(result), result.figures.stalls > 0 ? [5] : [], output);
+      assert.equal(result.figures.stalls, result.figures.low_latency_stalls, output);
+      return result.figures.low_latency_stalls / result.figures.low_latency_viewers;
+    };
+    const shows = (stalls) => stalls > 0;
+    expectKnownIssue(t, "low-latency-stalls", await playUntilShown(t, play, { shows, atMost: 8 }), {
+      wanted: (runs) => !runs.some(shows),
+      today: (runs) => Math.max(...runs) <= stallsEach,
+    });
+  });
+}
