@@ -60,7 +60,7 @@ Worst first. Each name links to a test that shows the bug, and fails if it goes 
 | [`lossy-relays`](../src/shield/node_faults_test.cc) | If the edge that fetches for its neighbours loses packets while most of those are faulty too, the site's bitrate can be lowered for up to a minute. That took place in 6 of 3,000 runs with constant faults in every tier, and in [1 of 1,000](bug-lacking-sample-lowers-a-site.md) with a lossy shield and a slow link. In 2 of the 3,000 a segment took up to 3 s to reach an edge. [Figures](bug-lossy-relay-keeps-its-cell.md). |
 | [`dead-edge-counts-too-long`](../src/overload/routing/places_test.cc) | Newcomers are sent to a dead edge for up to 1.15 s, where the aim is 1 s. From another site that has just become full, it can be 2 s. [Why](bug-redirects-to-a-dead-edge.md#what-is-left). |
 | [`cut-off-router-guesses`](../src/router/router_test.cc) | A router that reaches no shield and no live edge also sends newcomers to an edge that has hung or gone silent meanwhile. [It could only refuse everybody instead](bug-cut-off-router-guesses.md). |
-| [`slow-when-full`](../tests/known_issues/guards.test.mjs) | Where a link or processor is overloaded, a new segment takes up to about 2 s to reach viewers, where the aim is 1 s. Beside greedy downloads, fetching one can take as long, where the aim is 0.5 s. |
+| [`slow-when-full`](../tests/sim/load/known_issues_test.cc) | Where a link or processor is overloaded, a new segment takes up to about 2 s to reach viewers, where the aim is 1 s. Beside [greedy downloads](bug-waits-beside-downloads.md), fetching one can take about 1 s, and rarely 3.6 s, where the aim is 0.5 s. |
 | [`backups-end-is-late`](../src/ingest/walker/sources_test.cc) | If the source on air dies with no end marker just before one that stands by sends its own, the event ends after 30 s and not 4. [It may only be late](bug-end-of-a-backup-that-stands-by.md). |
 | [`slow-start`](../tests/known_issues/guards.test.mjs) | On home links a newcomer's first two segments of the top rendition take about 0.6 s, and not under 0.5. [TCP needs 0.49 s](home-edge.md) for them with no loss. |
 | [`packager-moves-late`](../tests/known_issues/guards.test.mjs) | A packager that sends to one origin, and leaves it after 0.6 s of silence, needs nearly the whole 1 s for that segment, and more on busy cores. Its renditions can then be published that far apart. With origins 70 ms apart it needs 2 to 5 s, and viewers can stall. Send to all three, as `tidewave push` does. |

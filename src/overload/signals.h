@@ -72,6 +72,7 @@ struct Usage {
   // Served beyond anybody's share.
   double excess_requests = 0;
   double excess_bytes = 0;
+  double waiting_excess = 0;  // Bytes that have yet to be.
 
   double released_bytes = 0;   // Of all segments, to the link.
   double delivered_bytes = 0;  // Likewise, as acknowledged by the viewers.

@@ -15,8 +15,9 @@ import { rehearse } from "../end_to_end/support/rehearse.mjs";
  * @param {string} scenario
  * @param {string} guardName
  * @param {number} wantedMs
+ * @param {number} atMost Runs, while none has missed that.
  */
-async function measure(t, scenario, guardName, wantedMs) {
+async function measure(t, scenario, guardName, wantedMs, atMost) {
   const play = async (/** @type {import("node:test").TestContext} */ run) => {
     const diskLag = await watchDisk(run);
     const { result, waitedForACore } = await rehearse(await Workspace.open(run), [scenario, "--small"]);
@@ -26,18 +27,16 @@ async function measure(t, scenario, guardName, wantedMs) {
   };
   const shows = ({ ms }) => ms >= wantedMs;
   const bounds = { wanted: (runs) => !runs.some(shows), today: (runs) => runs.every((run) => run.isKnown) };
-  return [await playUntilShown(t, play, { shows, atMost: 3 }), bounds];
+  return [await playUntilShown(t, play, { shows, atMost }), bounds];
 }
 
 describe("guards", { concurrency: availableParallelism() }, () => {
-  test("a segment takes under 0.5 s beside greedy downloads", async (t) =>
-    expectKnownIssue(t, "slow-when-full", ...(await measure(t, "share-greedy", WAIT, 500))));
-
+  // Up to one run in eight stays just under it.
   test("a newcomer's segments take under 0.5 s on home links", async (t) =>
-    expectKnownIssue(t, "slow-start", ...(await measure(t, "home-links", WAIT, 500))));
+    expectKnownIssue(t, "slow-start", ...(await measure(t, "home-links", WAIT, 500, 8))));
 
   test("an upload that moves to another origin leaves a quarter of its second", async (t) => {
-    const [runs] = await measure(t, "origin-links", UPLOAD, 750);
+    const [runs] = await measure(t, "origin-links", UPLOAD, 750, 3);
     for (const { ms, lag } of runs)
       assert.ok(ms < 750 + lag, `it took ${ms} ms, and the machine lagged by ${lag}`);
   });

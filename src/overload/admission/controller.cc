@@ -69,6 +69,7 @@ void Controller::add(std::size_t index, const Usage& usage, Instant now) {
   smooth(loop.asked.requests, usage.requests);
   smooth(loop.excess, work_of({usage.excess_bytes, usage.excess_requests}));
   loop.paced_bytes = usage.paced_bytes;
+  loop.waiting_excess = usage.waiting_excess;
   if (loop.excess > (1 - kAdmissionShare) * work_of(loop.asked)) excess_at_ = now;
 }
 
@@ -107,9 +108,12 @@ Link::Demand Controller::link_demand(const Situation& situation, Instant now) co
   const double present = situation.viewers * cost_.bytes;
   const double places_used = present / (share_for_newcomers(situation.edges_in_site) * link_.capacity());
   const bool is_growing = now < joined_at_ + kLongestSilence;
+  // Clients that do not read fill no link, and must not keep a site lowered.
+  double filler = 0;
+  for (const Loop& loop : loops_) filler += situation.lowered ? 0 : loop.waiting_excess;
   return {present, situation.viewers * full_cost_.bytes,
           situation.lowered || places_used >= (is_growing ? kAdmissionShare : 1 - 1 / situation.viewers),
-          was_just_lowered(situation, now)};
+          was_just_lowered(situation, now), filler};
 }
 
 // Pacing hides a full link's congestion for seconds at a time. Later than that, a queue means only that the
@@ -236,7 +240,14 @@ void Controller::share_out(const Situation& situation, const Supply& processor, 
     all_needs += need(loop);
     all_bytes += loop.asked.bytes;
   }
-  const bool has_no_spare = decision.allowance.has_queue || situation.vitals.socket_memory >= 0.5;
+  // Excess passes the pacer, so it stops as soon as players wait. A link of unknown width must fill to show
+  // it.
+  const bool has_no_spare = decision.allowance.has_queue || situation.vitals.socket_memory >= 0.5 ||
+                            (link_.capacity() != kUnlimited && link_.lag() >= kQueueDelay);
+  // The steps count from what has arrived, or they would grow on while a full link's backlog does.
+  const double first_step = kFewestViewers * kRequestBytes;
+  const double most_on_link = std::min(link_.is_probing() ? link_.pace() : kAdmissionShare * link_.capacity(),
+                                       (1 + kStep) * link_.acknowledged_rate() + loops * first_step);
   for (const Loop& loop : loops_) {
     const std::size_t index = decision.rates.size();
     Rates& rates = decision.rates.emplace_back(link_.pace() * need(loop) / all_needs);
@@ -250,11 +261,11 @@ void Controller::share_out(const Situation& situation, const Supply& processor, 
     }
     // Excess gets what the players leave. It grows by steps, because the link's capacity may be unknown.
     const double on_processor = kFullShare * processor_.work_rate(index) - work_of(loop.asked);
-    const double on_link = (kAdmissionShare * link_.capacity() - all_bytes) / loops;
-    const double step =
-        loop.excess + kStep * (loop.excess + work_of(loop.asked)) + kFewestViewers * kRequestBytes;
+    const double on_link = (most_on_link - all_bytes) / loops;
+    const double step = loop.excess + kStep * (loop.excess + work_of(loop.asked)) + first_step;
     const double trickle = kRequestBytes / to_seconds(kTick);
-    rates.excess = std::max(trickle, has_no_spare ? 0 : std::min({on_processor, on_link, step}));
+    rates.excess =
+        std::max(trickle, has_no_spare || loop.paced_bytes > 0 ? 0 : std::min({on_processor, on_link, step}));
   }
 }
 

@@ -60,6 +60,7 @@ class Controller {
     Load asked;         // Within the sessions' shares.
     double excess = 0;  // The work done beyond them.
     double paced_bytes = 0;
+    double waiting_excess = 0;
   };
 
   void measure_cost(const Situation& situation, Instant now);

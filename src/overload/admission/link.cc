@@ -161,24 +161,27 @@ void Link::measure(const Signs& signs, const Demand& demand) {
   measured_ = std::max(least, std::min(measured_, shown));
 }
 
-// A link may have widened, and admission or a ceiling keeps the load too low to show it. So segments are now
-// and then held for a moment, and the burst that follows is timed.
-double Link::gain(const Demand& demand) {
-  const Duration window = now_ - meter_.latest(2).began;
-  const bool is_probing = congested_at_ < probed_at_ && now_ < probed_at_ + probe_hold_ + 2 * window;
-  if (is_probing) return now_ < probed_at_ + probe_hold_ ? 0 : kProbeGain;
+bool Link::is_probing() const {
+  return is_narrower_than_declared() && congested_at_ < probed_at_ &&
+         now_ < probed_at_ + probe_hold_ + 2 * (now_ - meter_.latest(2).began);
+}
 
+// A link may have widened, and admission or a ceiling keeps the load too low to show it. So segments are now
+// and then held for a moment, and the burst that follows is timed. Nobody is held for bytes that wait anyway.
+double Link::gain(const Demand& demand) {
   const bool is_due =
       kFullShare * measured_ > before_probe_ ||
       (demand.wants_more && now_ >= std::max(congested_at_ + kRecovery, probed_at_ + kSettling));
-  if (is_due && demand.present > 0 && demand.present < kFullShare * measured_ && !has_late_deliveries() &&
-      !demand.site_is_short && queue_ < kShortQueue) {
+  if (is_due && !is_probing() && demand.present > 0 && demand.present < kFullShare * measured_ &&
+      !has_late_deliveries() && !demand.site_is_short && queue_ < kShortQueue) {
     probed_at_ = now_;
-    probe_hold_ = from_seconds(std::min(to_seconds(kLoadWindow),
-                                        to_seconds(window) * (kProbeGain * measured_ / demand.present - 1)));
+    const double hold =
+        to_seconds(now_ - meter_.latest(2).began) * (kProbeGain * measured_ / demand.present - 1) -
+        demand.filler / demand.present;
+    probe_hold_ = from_seconds(std::clamp(hold, 0.0, to_seconds(kLoadWindow)));
     before_probe_ = measured_;
-    return 0;
   }
+  if (is_probing()) return now_ < probed_at_ + probe_hold_ ? 0 : kProbeGain;
   return 1 + (1 - kAdmissionShare) * std::pow(recovery_ - 1, 3);
 }
 

@@ -22,6 +22,7 @@ class Link {
     double unlowered = 0;
     bool wants_more = false;  // The measured capacity keeps newcomers out, or the site lowered, or soon will.
     bool site_is_short = false;  // It has just been lowered.
+    double filler = 0;           // Bytes that wait for spare capacity, with which a probe can fill the link.
   };
 
   Link();
@@ -34,6 +35,7 @@ class Link {
   double capacity() const { return std::min(declared_, measured_); }
   bool is_narrower_than_declared() const { return measured_ < declared_; }
   double pace() const { return pace_; }
+  bool is_probing() const;
   bool is_idle() const { return meter_.is_idle(); }
   double acknowledged_rate() const { return recent_.acknowledged; }
 

@@ -22,7 +22,7 @@ class ALink : public testing::Test {
               .on_link = votes,
               .lossy = drops ? votes : Votes{.clear = deliveries}},
              now);
-    link.update(declared, {kDemand, kDemand}, now);
+    link.update(declared, demand, now);
   }
 
   // Viewers ask for kDemand, and what the pace lets go crosses a queue at `width`.
@@ -45,6 +45,7 @@ class ALink : public testing::Test {
 
   Link link;
   Instant now{1h};
+  Link::Demand demand{kDemand, kDemand};
   double declared = kUnlimited;
   bool drops = true;
   double deliveries = 20;  // In each tick.
@@ -147,6 +148,16 @@ TEST_F(ALink, ThatABurstFillsIsAsWideAsItThenCarried) {
   for (int nth = 0; nth < 20; ++nth) tick(4 * kDemand, 2 * kDemand, true);
   EXPECT_GT(link.capacity(), 1.7 * kDemand);
   EXPECT_LT(link.capacity(), 2.1 * kDemand);
+}
+
+TEST_F(ALink, IsProbedWithoutHoldingPlayersIfDownloadsWait) {
+  for (int nth = 0; nth < 10; ++nth) tick(2 * kDemand, 1.5 * kDemand, true);
+  for (int nth = 0; nth < 10; ++nth) tick(kDemand, 1.5 * kDemand, false);
+  demand.wants_more = true;
+  demand.filler = 10 * kDemand;
+  for (int nth = 0; nth < 100 && !link.is_probing(); ++nth) carry(1.5 * kDemand, kTick);
+  ASSERT_TRUE(link.is_probing());
+  EXPECT_GT(link.pace(), link.capacity());
 }
 
 TEST_F(ALink, ThatNobodyAsksForAMomentIsNotTakenForNarrow) {

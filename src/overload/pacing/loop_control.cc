@@ -206,6 +206,7 @@ Usage LoopControl::tick(const LoopTotals& totals, Instant now) {
   std::erase_if(spare_turns_,
                 [this](const auto& each) { return spare_.waiting() == 0 || each.second <= spare_turn_; });
   usage_.paced_bytes = pacer_.waiting_bytes();
+  usage_.waiting_excess = spare_.waiting_bytes();
   sampler_.tick(usage_, now);
   usage_.totals = totals;
   usage_.elapsed = now - std::exchange(ticked_at_, now);

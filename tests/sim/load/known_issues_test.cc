@@ -225,6 +225,19 @@ TEST(NobodyIsHeldUpForLong, WhenSomePathsGrowFarLonger) {
   EXPECT_KNOWN_ISSUE("delay-looks-like-a-full-link", misses("delay-a-fifth"), Never(), AsRecorded());
 }
 
+TEST(NobodyIsHeldUpForLong, BesideGreedyDownloads) {
+  std::vector<std::int64_t> waits;
+  for (std::uint64_t seed = 1; seed <= 2 * kSeeds; ++seed) {
+    const Outcome outcome = run(named("greedy-on-small-edge"), seed, false);
+    EXPECT_THAT(outcome.failure, testing::AnyOf("", "held up")) << seed;
+    waits.push_back(outcome.tally.longest_wait / 1ms);
+  }
+  std::ranges::sort(waits);
+  EXPECT_LT(waits[kSeeds], 1000);
+  EXPECT_KNOWN_ISSUE("slow-when-full", waits.back(), /*wanted=*/testing::Lt(500),
+                     /*today=*/testing::Le(3700));
+}
+
 TEST(NobodyIsLowered, WhenAllPathsGrowLonger) {
   EXPECT_KNOWN_ISSUE("delay-looks-like-a-full-link", misses("longer-path"), Never(), AsRecorded());
 }
