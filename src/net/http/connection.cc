@@ -94,7 +94,9 @@ void Connection::wind_down(Unanswered unanswered) {
     close_announced_for_ = 0s;
     return;
   }
-  if (handshaking() || (!advancing_ && current_phase() == Phase::kIdle)) input_ended_ = true;
+  // Anything that a client sends to a closed socket makes the kernel drop what it has yet to deliver.
+  if (handshaking() || (!advancing_ && current_phase() == Phase::kIdle && socket_.undelivered() == 0))
+    input_ended_ = true;
   if (protocol_) protocol_->wind_down();
 }
 
@@ -229,6 +231,7 @@ Phase Connection::current_phase() const {
   if (handshaking()) return Phase::kHead;
   if (unsent() > 0) return Phase::kSend;
   const Phase phase = protocol_->phase();
+  if (phase == Phase::kAnswer && drop_unanswered_) return Phase::kClose;
   return phase == Phase::kIdle && !held_.empty() ? Phase::kHead : phase;
 }
 
@@ -241,7 +244,6 @@ bool Connection::settle() {
     stream_->say_goodbye(socket_);
     socket_.close_output();
   }
-  if (phase_ == Phase::kAnswer && drop_unanswered_) return false;
   if (!input_ended_) return true;
   if (phase_ == Phase::kAnswer) return !held_.empty() || protocol_->answer_outlasts_input();
   return phase_ == Phase::kSend && unsent() > 0;

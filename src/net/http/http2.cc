@@ -93,6 +93,8 @@ class Http2 final : public Protocol {
     if (failed_ || finished) return Phase::kClose;
     // Nothing else can arrive in the middle of a head, and only the newest stream can be in one.
     if (streams_.empty() ? !used_ : streams_.rbegin()->second.phase == Phase::kHead) return Phase::kHead;
+    const auto is_sending = [](const auto& stream) { return stream.second.phase == Phase::kSend; };
+    if (is_winding_down_ && std::ranges::any_of(streams_, is_sending)) return Phase::kSend;
     return streams_.empty() ? Phase::kIdle : streams_.begin()->second.phase;
   }
 

@@ -293,6 +293,21 @@ TEST_F(Http2Test, AClosedPortSaysGoodbyeAndFinishesItsRequests) {
   EXPECT_EQ(busy.next(), "closed");
 }
 
+TEST_F(Http2Test, AClosedPortThatDropsARequestFinishesTheReplyBesideIt) {
+  start_tls();
+  FrameClient client = connect2();
+  client.send(head(1, "/hold") + head(3, "/hold"));
+  ASSERT_TRUE(eventually([&] { return handler.held.size() == 2; }));
+  handler.held[1].send({.body = Bytes(random_bytes(100'000))});  // More than the first window.
+  ASSERT_THAT(client.next(), HasSubstr("3 :status=200"));
+  server->close_port(Unanswered::kDrop);
+  ASSERT_EQ(client.next(), "goaway NO_ERROR");
+  for (const int stream : {0, 3}) client.send(frame(NGHTTP2_WINDOW_UPDATE, 0, stream, big_endian(100'000)));
+  EXPECT_EQ(client.next(true), "3 ends");
+  EXPECT_TRUE(client.bodies[3] == random_bytes(100'000));
+  EXPECT_EQ(client.next(), "closed");
+}
+
 TEST_F(Http2Test, AClosedPortDoesNotWaitForAClientThatIsSilent) {
   start_tls();
   FrameClient silent = connect2();
