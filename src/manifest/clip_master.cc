@@ -1,5 +1,7 @@
 #include "manifest/clip_master.h"
 
+#include <set>
+
 #include "timeline/earlier_masters.h"
 #include "timeline/earlier_variants.h"
 
@@ -76,23 +78,35 @@ void remove_renditions(Master& master, const std::function<bool(const Variant&)>
   }
 }
 
+// The tracks in which the variant's sound may be. With no audio group, that is its own.
+std::set<TrackId> sounds_of(const Variant& variant, const Master& master) {
+  std::set<TrackId> sounds;
+  for (const Alternative& each : master.alternatives) {
+    if (each.type == timeline::GroupType::kAudio && std::ranges::count(variant.groups, group_of(each)) > 0)
+      sounds.insert(each.track.value_or(variant.track));
+  }
+  if (sounds.empty()) sounds.insert(variant.track);
+  return sounds;
+}
+
 // Whether that master has the variant's pictures, and one of its sounds.
 bool carries_on(const Master& master, const Variant& variant, const Master& own) {
-  const auto is_its_sound = [&](const Alternative& each) {
-    return each.type == timeline::GroupType::kAudio && std::ranges::count(variant.groups, group_of(each)) > 0;
+  const auto has_own_sound = [&](const Variant& other) {
+    return other.track == variant.track && sounds_of(other, master).contains(other.track);
   };
-  const auto goes_on = [&](const Alternative& each) {
-    return is_its_sound(each) && (!each.track || master.names(*each.track));
+  const auto goes_on = [&](TrackId sound) {
+    return sound == variant.track
+               ? master.offers_as_sound(sound) || std::ranges::any_of(master.variants, has_own_sound)
+               : master.names(sound);
   };
-  return master.names(variant.track) && (std::ranges::none_of(own.alternatives, is_its_sound) ||
-                                         std::ranges::any_of(own.alternatives, goes_on));
+  return master.names(variant.track) && std::ranges::any_of(sounds_of(variant, own), goes_on);
 }
 
 }  // namespace
 
 Master whole_clip_master(const Event& event, const Clip& clip) {
   std::optional<Master> all;
-  for (const Master* each : masters_between(event, clip.from, clip.until)) {
+  for (const auto& [each, ended] : masters_between(event, clip.from, clip.until)) {
     Master master = each == event.master.get() ? *offered_master(event, true) : *each;
     if (all) {
       add_renditions(*all, std::move(master));
@@ -111,18 +125,38 @@ Master whole_clip_master(const Event& event, const Clip& clip) {
 
 Master clip_master(const Event& event, const Clip& clip) {
   const Master whole = whole_clip_master(event, clip);
-  const std::vector<const Master*> masters = masters_between(event, clip.from, clip.until);
+  const std::vector<timeline::MasterOnAir> masters = masters_between(event, clip.from, clip.until);
   const auto is_partial = [&](const Variant& variant) {
-    return clip.tracks[variant.track].joins_late || !std::ranges::all_of(masters, [&](const Master* each) {
-             return carries_on(*each, variant, whole);
-           });
+    const auto has_it = [&](const timeline::MasterOnAir& each) {
+      return carries_on(*each.master, variant, whole);
+    };
+    return clip.tracks[variant.track].joins_late || !std::ranges::all_of(masters, has_it);
+  };
+  const auto time_on_air = [&](const Variant& variant) {
+    Duration sum{};
+    WallTime from = clip.times.start;
+    for (const auto& [each, ended] : masters) {
+      const WallTime until = std::max(from, std::min(ended, clip.times.end));
+      if (carries_on(*each, variant, whole)) sum += until - from;
+      from = until;
+    }
+    return sum;
+  };
+  const auto has_other_sound_for_longer = [&](const Variant& variant) {
+    return std::ranges::any_of(whole.variants, [&](const Variant& other) {
+      return other.track == variant.track && other != variant && time_on_air(other) > time_on_air(variant);
+    });
   };
   const auto has_all_pictures = [&](const Variant& variant) {
     return !is_partial(variant) && whole.leads_with(variant);
   };
   Master master = whole;
-  if (std::ranges::any_of(whole.variants, has_all_pictures))
-    remove_renditions(master, is_partial, [](TrackId) { return false; });
+  const auto none = [](TrackId) { return false; };
+  if (std::ranges::any_of(whole.variants, has_all_pictures)) {
+    remove_renditions(master, is_partial, none);
+  } else {
+    remove_renditions(master, has_other_sound_for_longer, none);
+  }
   return master;
 }
 

@@ -22,6 +22,8 @@ class Clips : public testing::Test {
     Duration lag{};
     bool has_stopped = false;
     Duration time{};
+    Duration held_back{};  // So much of the next segment's media goes into the one after it.
+    Duration carried{};
   };
 
   Clips() { commit(OpenEvent{{.retention = 1h}}); }
@@ -41,6 +43,9 @@ class Clips : public testing::Test {
         master.alternatives.push_back({.track = id, .group = "a", .name = "English"});
       }
     }
+    for (Variant& variant : master.variants) {
+      if (master.alternatives.empty()) variant.groups.clear();
+    }
     commit(SetMaster{master});
   }
 
@@ -55,7 +60,9 @@ class Clips : public testing::Test {
           AddStandIn{.track = id, .number = number, .duration = feed.length, .placement = placement});
     AddSegment segment{id, number, object_of(fmt::format("{}/{}", id, number), Format::kMp4), feed.length};
     segment.placement = placement;
-    segment.timing = {start / 1ms, static_cast<std::uint32_t>(feed.length / 1ms), 1000};
+    const Duration held = feed.carried + feed.length - feed.held_back;
+    segment.timing = {(start - feed.carried) / 1ms, static_cast<std::uint32_t>(held / 1ms), 1000};
+    feed.carried = std::exchange(feed.held_back, 0s);
     segment.decoding.init = object_of(std::to_string(id), Format::kInit);
     segment.decoding.streams = {feed.is_video ? media::Stream{media::Kind::kVideo, "avc1.64001f"}
                                               : media::Stream{media::Kind::kAudio, "mp4a.40.2"}};
@@ -146,6 +153,49 @@ TEST_F(Clips, OfferPlayersNoVariantThatLacksTheirBeginning) {
   EXPECT_THAT(offered(manifest::whole_clip_master, 0s, 40s), ElementsAre(0, 1, 2));
   EXPECT_THAT(offered(manifest::whole_clip_master, 0s, 10s), ElementsAre(0, 1));
   EXPECT_THAT(offered(manifest::clip_master, 24s, 1h), ElementsAre(0, 1, 2));
+}
+
+TEST_F(Clips, OfferAVariantWithTheSoundThatItHadForMostOfThem) {
+  const auto play = [&](const std::vector<TrackId>& tracks, Duration span) {
+    restart();
+    feeds[kAudio].has_stopped = tracks.size() == 1;
+    run_for(2s);
+    offer(tracks);
+    run_for(span - 2s);
+  };
+  run_for(30s);
+  play({kVideo}, 6s);
+  play({kVideo, kAudio}, 30s);
+  play({kVideo}, 100s);
+  EXPECT_THAT(offered(manifest::clip_master, 0s, 66s), ElementsAre(kVideo, kAudio));
+  EXPECT_THAT(offered(manifest::clip_master, 32s, 66s), ElementsAre(kVideo, kAudio));
+  EXPECT_THAT(offered(manifest::clip_master, 60s, 160s), ElementsAre(kVideo));
+  const Clip clip = clip_of(event(), range(0s, 66s), archive.source()).value_or(Clip());
+  EXPECT_EQ(manifest::clip_master(event(), clip).variants.size(), 1);
+}
+
+TEST_F(Clips, WithoutDatesTakeALongSegmentForNoJumpOfTheClock) {
+  encoders_error.reset();
+  run_for(10s);
+  for (const Duration length : {14s, 2s}) {
+    for (Feed& feed : feeds) feed.length = length;
+    run_for(14s);
+  }
+  EXPECT_EQ(listed(11s, 12s), "5-5. 5-5.");
+  EXPECT_EQ(listed(26s, 30s), "7-8. 7-8.");
+}
+
+// So ffmpeg writes fMP4 when the feed's sound drops out.
+TEST_F(Clips, HaveTheirSoundThoughItIsInTheSegmentAfterItsTime) {
+  run_for(10s);
+  feeds[kAudio].length = 5500ms;
+  feeds[kAudio].held_back = 5s;
+  run_for(5500ms);
+  EXPECT_EQ(progress_of(event(), range(10s, 14s)), Progress::kSettling);
+  feeds[kAudio].length = 500ms;
+  run_for(2s);
+  EXPECT_EQ(listed(10s, 14s), "5-6. 5-6.");
+  EXPECT_THAT(mpd(10s, 14s), HasSubstr("Duration=\"PT4.0"));
 }
 
 TEST_F(Clips, AreWholeThoughABackupHadAWrongClock) {

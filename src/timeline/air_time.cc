@@ -27,7 +27,7 @@ class AirTimer {
     if (newest_ != nullptr && slot_.date && claimed) return *claimed + correction_of(*newest_);
     if (newest_ != nullptr && (!claimed || (!is_lead_ && shares_axis(*newest_))))
       return counted_from(*newest_);
-    return claimed && !slot_.date ? by_publication(*claimed) : claimed;
+    return claimed && !slot_.date ? by_publication(*claimed + slot_.duration) - slot_.duration : claimed;
   }
 
  private:
@@ -86,6 +86,7 @@ class AirTimer {
     return abs(claimed - witness) <= abs(counted - witness) + kLeastClockJump ? claimed : counted;
   }
 
+  // Takes and gives the slot's end, which is when both clocks were read.
   WallTime by_publication(WallTime claimed) {
     const StreamClock now = slot_.added;
     if (!event_.believed_clock || newest_ == nullptr) {
@@ -94,7 +95,8 @@ class AirTimer {
     }
     BelievedClock& clock = *event_.believed_clock;
     // The stream clock stands while there is no leader. A backlog then shows how long that was.
-    const WallTime counted = std::max(clock.zero + now, std::min(counted_from(*newest_), claimed));
+    const WallTime counted =
+        std::max(clock.zero + now, std::min(counted_from(*newest_) + slot_.duration, claimed));
     const Duration passed = now - newest_->added;
     const Duration doubted = now - clock.until;
     const bool agrees = abs(claimed - counted) <= kLeastClockJump + allowing_for_slew(passed) - passed;

@@ -14,6 +14,13 @@ WallTime surely_within(const TimeRange& range) {
   return range.end - kMostRenditionLag;
 }
 
+// A hole in the feed can count towards one segment's stated length, and lie within the next one's timestamps.
+bool leaves_media_to_next(Slot slot, MediaPlace place) {
+  if (slot.timing.duration() == 0s || !slot.reaches(place)) return false;
+  slot.duration = slot.timing.duration();
+  return !slot.reaches(place);
+}
+
 class ClipFinder {
  public:
   ClipFinder(const Event& event, const TimeRange& range, const PageSource& pages)
@@ -31,6 +38,7 @@ class ClipFinder {
     const std::optional<Cut> closing = closing_cut(clip);
     const Cut end = furthest_cut(clip, closing.value_or(*start), closing ? closing->position : kNoEnd);
     if (closing) clip.until = end.place;
+    clip.times = {start->time, end.time};
     for (TrackId id = 0; std::size_t{id} < event_.tracks.size(); ++id)
       end_at(end, closing.has_value(), id, clip.tracks[id]);
     return slots_.has_missed() ? std::nullopt : std::optional(std::move(clip));
@@ -45,6 +53,7 @@ class ClipFinder {
     Placement placement;
     MediaPlace place;
     Position position = 0;  // From which it counts.
+    WallTime time;
 
     bool is_level_with(const Slot& slot) const {
       Placement other = slot.placement;
@@ -62,7 +71,8 @@ class ClipFinder {
             is_after,
             slot.placement,
             is_after ? slot.end_place() : slot.place(),
-            std::max(slot.position, lead.since)};
+            std::max(slot.position, lead.since),
+            (is_after ? slot.end_time() : slot.time()).value_or(WallTime())};
   }
 
   static void keep_older(std::optional<Cut>& oldest, const Cut& cut) {
@@ -156,6 +166,9 @@ class ClipFinder {
           event_.ended ? slots_.first_overlapping(id, next, {range_.end, WallTime::max()})
                        : first_reaching(id, numbers.first, surely_within(range_));
       next = std::max(next, beyond.value_or(published));
+    } else if (!level && next > numbers.first && leaves_media_to_next(slots_.at(id, next - 1), cut.place)) {
+      if (next < published) numbers.settled_by = next + 1;
+      if (next < published && !slots_.at(id, next).breaks) ++next;
     } else if (next < published || has_reached(cut, id)) {
       const bool is_whole =
           level ? cut.is_after
@@ -195,7 +208,7 @@ Progress progress_of(const Event& event, const TimeRange& range) {
   const std::optional<Clip> clip = unsealed_clip_of(event, range);
   if (!clip) return range.start >= live_end_of(event) ? Progress::kToCome : Progress::kOver;
   if (!clip->until) return Progress::kOnAir;
-  for (const Master* master : masters_between(event, clip->from, clip->until)) {
+  for (const auto& [master, ended] : masters_between(event, clip->from, clip->until)) {
     for (TrackId id = 0; std::size_t{id} < event.tracks.size(); ++id) {
       if (master->names(id) && clip->tracks[id].settled_by > listable_end(event, id))
         return Progress::kSettling;

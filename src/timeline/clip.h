@@ -26,6 +26,7 @@ struct Clip {
   MediaPlace from;
   std::optional<MediaPlace> until;  // None: no lead track has reached the range's end.
   std::vector<Numbers> tracks;
+  TimeRange times;  // Of its two cuts, as far as it has come.
 };
 
 // None if no lead track has a slot in the range. The event must have a master.

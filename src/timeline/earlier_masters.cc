@@ -1,5 +1,6 @@
 #include "timeline/earlier_masters.h"
 
+#include "timeline/clip.h"
 #include "timeline/earlier_variants.h"
 
 namespace tidewave::timeline {
@@ -45,7 +46,7 @@ std::span<const EarlierMaster> earlier_masters_of(const Event& event) {
 
 void note_earlier_master(Event& event, const Master& next, Position position, StreamClock now) {
   if (!event.master || has_same_renditions(*event.master, next)) return;
-  EarlierMaster replaced{*event.master, position, handover_to(next, event, now)};
+  EarlierMaster replaced{*event.master, position, handover_to(next, event, now), live_end_of(event)};
   if (event.earlier_variants) {
     for (const EarlierVariant& earlier : *event.earlier_variants) cover(replaced.master, earlier.variant);
   }
@@ -64,16 +65,17 @@ void trim_earlier_masters(Event& event) {
       kept == all.end() ? nullptr : std::make_shared<std::vector<EarlierMaster>>(kept, all.end());
 }
 
-std::vector<const Master*> masters_between(const Event& event, MediaPlace from,
-                                           std::optional<MediaPlace> until) {
-  std::vector<const Master*> masters;
+std::vector<MasterOnAir> masters_between(const Event& event, MediaPlace from,
+                                         std::optional<MediaPlace> until) {
+  std::vector<MasterOnAir> masters;
   for (const EarlierMaster& earlier : earlier_masters_of(event)) {
     if (earlier.until <= from) continue;
-    masters.push_back(&earlier.master);
+    masters.push_back({&earlier.master});
     if (until && *until <= earlier.until) return masters;
+    masters.back().ended = earlier.ended;
     from = earlier.until;
   }
-  masters.push_back(event.master.get());
+  masters.push_back({event.master.get()});
   return masters;
 }
 

@@ -13,10 +13,14 @@ void note_earlier_master(Event& event, const Master& next, Position position, St
 // Forgets those whose segments are gone.
 void trim_earlier_masters(Event& event);
 
+struct MasterOnAir {
+  const Master* master = nullptr;
+  WallTime ended = WallTime::max();
+};
 // The masters of the media from `from` up to `until`, oldest first. Never empty. The event must have a
 // master.
-std::vector<const Master*> masters_between(const Event& event, MediaPlace from,
-                                           std::optional<MediaPlace> until);
+std::vector<MasterOnAir> masters_between(const Event& event, MediaPlace from,
+                                         std::optional<MediaPlace> until);
 // The one that newcomers got after the entry of that position.
 const Master& master_at(const Event& event, Position position);
 

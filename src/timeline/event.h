@@ -165,13 +165,14 @@ struct EarlierMaster {
   Master master;
   Position replaced_at = 0;
   MediaPlace until;
+  WallTime ended{};  // The event's live end when it was replaced.
 
-  TIDEWAVE_TAGS(EarlierMaster, (1, master), (2, replaced_at), (3, until));
+  TIDEWAVE_TAGS(EarlierMaster, (1, master), (2, replaced_at), (3, until), (4, ended));
 };
 
 // The wall clock by which an event without dates goes. See air_time.h.
 struct BelievedClock {
-  WallTime zero{};  // A slot's time, less the stream clock at which it is added.
+  WallTime zero{};  // A slot's end, less the stream clock at which it is added.
   // When the proposers' clocks agreed with it.
   StreamClock since{};
   StreamClock until{};
