@@ -23,3 +23,5 @@ One run of the last row had a segment with five origin fetches. Alone on the cor
 
 **So `many-narrow-shields` stays open.** There a shield that has had no large segment lately is left a few KB/s. I take that for the remaining cause, but did not trace it: any byte from a shield shows that it is
 not [silent](regions.md#silence), so it stays a keeper. Not tried: passing over a shield whose health checks take a second while others answer at once. That would spend origin fetches just when links are full.
+
+A review of eased tests found that `many-narrow-shields` could stall in every run unseen. In 16 runs on three cores, ten had stalls: 12 to 496, with a median of 448. The test now also bounds that share and that median.

@@ -29,17 +29,22 @@ async function countStalls(t) {
   return result.figures.stalls;
 }
 
-// A quarter to two thirds of runs have stalls. At a quarter, 32 runs have none once in 10,000 times.
+// A quarter to two thirds of runs have stalls. At a quarter, 32 runs have none once in 10,000 times, and
+// at two thirds, 31 or more have some less often than that.
 test("nobody stalls when the links of many shields are halved", async (t) => {
   const shows = (/** @type {number} */ stalls) => stalls > 0;
   expectKnownIssue(
     t,
     "many-narrow-shields",
-    await playUntilShown(t, countStalls, { shows, atLeast: 6, atMost: 32 }),
+    await playUntilShown(t, countStalls, { shows, atLeast: 32, atMost: 32 }),
     {
       wanted: (runs) => !runs.some(shows),
       // The worst runs seen had 750 stalls.
-      today: (runs) => runs.filter((stalls) => stalls > 1000).length < 3,
+      today: (runs) => {
+        const stalled = runs.filter(shows).sort((a, b) => a - b);
+        const median = stalled[stalled.length >> 1];
+        return stalled.length < 31 && median <= 750 && stalled.filter((stalls) => stalls > 1000).length < 3;
+      },
     },
   );
 });
