@@ -10,6 +10,7 @@
 #include "cache/segment_cache.h"
 #include "edge/cdn/cdn_watch.h"
 #include "edge/redirect/evacuation.h"
+#include "edge/serve/excess_fills.h"
 #include "edge/serve/worker.h"
 #include "edge/status.h"
 #include "edge/watch_list.h"
@@ -121,11 +122,14 @@ class RunningEdge final : public Edge {
 
   void add_worker(std::size_t index) {
     Scheduler& home = *ports_.loops[index];
-    const auto fetch = [this, &home](const cache::ObjectRef& ref, const cache::SegmentCache::Done& done) {
-      run_on_first_loop(home, [this, &home, ref, done] {
-        segments_.get(ref, [&home, done](const Result<VerifiedBody>& body, cache::Lookup lookup) {
+    const auto fetch = [this, &home](const cache::ObjectRef& ref, overload::SessionId excess_of,
+                                     const cache::SegmentCache::Done& done) {
+      run_on_first_loop(home, [this, &home, ref, excess_of, done] {
+        auto hand_back = [&home, done](const Result<VerifiedBody>& body, cache::Lookup lookup) {
           home.post([done, body, lookup] { done(body, lookup); });
-        });
+        };
+        if (excess_of == 0) return segments_.get(ref, std::move(hand_back));
+        excess_fills_.get(excess_of, ref, std::move(hand_back));
       });
     };
     const auto observe = [this, &home, index](Observation observation) {
@@ -432,6 +436,7 @@ class RunningEdge final : public Edge {
 
   cache::Follower follower_;
   cache::SegmentCache segments_;
+  ExcessFills excess_fills_{segments_.filler()};
   cache::CellServer cell_;
   bool late_fills_ = false;
   Instant rewinds_late_until_ = Instant::min();

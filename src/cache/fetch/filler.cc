@@ -455,8 +455,10 @@ bool Filler::has_rewind_place(Queue queue) const {
 void Filler::queue_after(Duration wait, Fetch& fetch) {
   fetch.queued = false;
   fetch.timer = context_.scheduler.after(wait, [this, &fetch] {
-    if (fetch.ref.live()) return start_fetch(fetch);
-    queue_rewind(fetch);
+    // The disk may have recovered meanwhile.
+    const bool is_on_disk = disk_ && disk_->can_read(fetch.ref.digest());
+    if (fetch.ref.live()) return is_on_disk ? read_from_disk(fetch) : start_fetch(fetch);
+    is_on_disk ? enqueue(fetch, Queue::kDisk) : queue_rewind(fetch);
     start_queued_rewinds();
   });
 }

@@ -74,6 +74,8 @@ class Filler {
   // Calls `done`, if given, as get() does. It does not count as a lookup.
   void prefetch(const ObjectRef& ref, Done done = nullptr);
   std::optional<VerifiedBody> stored(const ObjectRef& ref);
+  // In memory or on disk.
+  bool holds(const ObjectRef& ref) { return stored(ref) || (disk_ && disk_->can_read(ref.digest())); }
   // Begins each fetch that is under way again, on a new route.
   void reroute();
   // The same, for those that are waiting for this source to begin its reply.

@@ -67,6 +67,26 @@ TEST_F(FillerDiskTest, ReadsWaitWhileRepliesHoldAllTheMemory) {
   EXPECT_TRUE(has_come);
 }
 
+TEST_F(FillerDiskTest, ReadsThatWaitTheirTurnShareOneTimeoutOfAHungDisk) {
+  parent.status = 200;
+  filler.set_memory_limit(1 << 30, 150'000);
+  host.disk().other_time = 1h;
+  int served = 0;
+  for (timeline::Number number = 0; number < 5; ++number)
+    filler.get(broadcast.ref(0, number),
+               [&](const Result<VerifiedBody>& body, Lookup) { served += body ? 1 : 0; });
+  world.run_for(DiskCache::kReadTimeout + 100ms);
+  EXPECT_EQ(served, 5);
+}
+
+TEST_F(FillerDiskTest, ADiskThatWasSlowOnceStillServesWhatNoParentCan) {
+  const Duration usual = std::exchange(host.disk().other_time, 600ms);
+  filler.prefetch(broadcast.ref(0, 0));
+  world.run_for(700ms);
+  host.disk().other_time = usual;
+  EXPECT_FALSE(get(1).empty());
+}
+
 TEST_F(FillerDiskTest, APageWithAKeyInADataUriStaysOffTheDisk) {
   parent.status = 200;
   const auto reaches_disk = [&](std::string content) {

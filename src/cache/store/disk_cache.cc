@@ -20,6 +20,8 @@ constexpr std::uint64_t kMostBytesInWrites = 64 << 20;
 // Twice what 256 channels of six renditions expire between two sweeps.
 constexpr std::size_t kMostRemovals = 16384;
 constexpr Duration kBetweenListings = 30s;
+// After a timeout. Reads take turns, so each of those that wait would otherwise add a timeout of its own.
+constexpr Duration kUnreadFor = 2s;
 
 std::string file_path(const Digest& digest, Listing listing) {
   return fmt::format("{:02x}/{}-{:x}-{}", digest.bytes[0], digest.hex(), listing.event, listing.position);
@@ -74,7 +76,8 @@ void DiskCache::adopt(const std::string& path, std::uint64_t size) {
 
 bool DiskCache::can_read(const Digest& digest) const {
   const auto found = index_.find(digest);
-  return found != index_.end() && found->second->is_written && reads_ < kMostReads;
+  return found != index_.end() && found->second->is_written && reads_ < kMostReads &&
+         scheduler_.now() >= unread_until_;
 }
 
 void DiskCache::read(const Digest& digest, Found found) {
@@ -88,6 +91,7 @@ void DiskCache::read(const Digest& digest, Found found) {
   const auto read = std::make_shared<Read>(Read{std::move(found)});
   read->timeout = scheduler_.after(kReadTimeout, [this, &late = *read] {
     complain("a read has timed out");
+    unread_until_ = scheduler_.now() + kUnreadFor;
     std::exchange(late.found, nullptr)(std::nullopt);
   });
   const auto finish = [this, digest, read](const Result<VerifiedBody>& body) {

@@ -68,6 +68,7 @@ class DiskCache {
   std::size_t reads_ = 0;  // Also those that have timed out.
   std::size_t removals_ = 0;
   std::set<unsigned> unlisted_folders_;  // They may have files that the index lacks.
+  Instant unread_until_ = Instant::min();
   Instant next_listing_ = Instant::max();
   Instant next_complaint_ = Instant::min();
 };

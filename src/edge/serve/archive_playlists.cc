@@ -14,6 +14,8 @@ constexpr Duration kTextKeptFor = 10s;
 constexpr std::size_t kMostTextKept = 32 << 20;
 // Of one loop. Any session can make up ranges, and each that waits to be written keeps a state.
 constexpr std::size_t kMostUnwritten = 1024;
+// As many again are kept for sessions that have fewer than this, so that one cannot shut the others out.
+constexpr std::size_t kFewUnwritten = 8;
 
 }  // namespace
 
@@ -27,7 +29,7 @@ void ArchivePlaylists::serve(const timeline::State& state, PendingRequest& pendi
                 pending.where.version(state, *event).value_or(manifest::PlaylistVersion())};
   auto text = find(key);
   const bool is_new = text == texts_.end();
-  if (is_new && key.id.range && unwritten_ >= kMostUnwritten)
+  if (is_new && key.id.range && !may_add_range(pending))
     return context_.answer(pending,
                            error_reply(503, "too many playlists by time are waiting", "Retry-After: 1\r\n"));
   if (is_new) text = texts_.try_emplace(key).first;
@@ -36,10 +38,15 @@ void ArchivePlaylists::serve(const timeline::State& state, PendingRequest& pendi
     return context_.answer(pending, manifest_reply(*replies, pending.options));
 
   const bool gzip = pending.options.gzip;
+  if (is_new) unwritten_.insert(text->second.asked_by = pending.session);
   text->second.waiting.emplace_back(std::move(pending));
   if (!is_new) return;
-  ++unwritten_;
   read_pages(std::make_shared<Job>(Job{key, state, std::move(headers), gzip}));
+}
+
+bool ArchivePlaylists::may_add_range(const PendingRequest& pending) const {
+  return unwritten_.size() < kMostUnwritten ||
+         (unwritten_.size() < 2 * kMostUnwritten && unwritten_.count(pending.session) < kFewUnwritten);
 }
 
 void ArchivePlaylists::read_pages(const std::shared_ptr<Job>& job) {
@@ -122,7 +129,7 @@ void ArchivePlaylists::finish(const Key& key, Text written) {
   const std::shared_ptr<TextReplies> replies = written.replies;
   written.asked_at = context_.loop.now();
   bytes_ += written.size;
-  --unwritten_;
+  unwritten_.extract(text->second.asked_by);
   const std::vector<ParkedRequest> waiting = std::exchange(text->second, std::move(written)).waiting;
   for (auto older = texts_.lower_bound({key.id, key.is_delta}); older != text;)
     older = older->second.replies ? forget(older) : std::next(older);
@@ -134,7 +141,7 @@ void ArchivePlaylists::finish(const Key& key, Text written) {
 }
 
 std::vector<ParkedRequest> ArchivePlaylists::give_up(const Key& key) {
-  --unwritten_;
+  unwritten_.extract(texts_.at(key).asked_by);
   return std::move(texts_.extract(key).mapped().waiting);
 }
 

@@ -6,6 +6,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "cache/store/page_cache.h"
 #include "edge/serve/replies.h"
@@ -44,6 +45,7 @@ class ArchivePlaylists {
     std::optional<timeline::Number>
         closed_from;  // A closed range's first number. It holds until that expires.
     std::size_t size = 0;
+    SessionId asked_by = 0;  // First.
     Instant asked_at;
   };
   using Texts = std::map<Key, Text>;
@@ -59,6 +61,7 @@ class ArchivePlaylists {
     Text write() const;
   };
 
+  bool may_add_range(const PendingRequest& pending) const;
   Texts::iterator find(const Key& key);
   void read_pages(const std::shared_ptr<Job>& job);
   void on_pages_read(const std::shared_ptr<Job>& job, const Result<>& read);
@@ -74,7 +77,7 @@ class ArchivePlaylists {
   cache::PageReader& pages_;
   Texts texts_;
   std::size_t bytes_ = 0;
-  std::size_t unwritten_ = 0;
+  std::multiset<SessionId> unwritten_;         // The `asked_by` of each text that is not yet written.
   std::deque<std::shared_ptr<Job>> to_write_;  // Without their excerpts.
   bool is_writing_ = false;
 };

@@ -135,18 +135,21 @@ overload::Grant ObjectHandler::charge(const PendingRequest& pending, const timel
 
 void ObjectHandler::await(PendingRequest& pending, const timeline::Located& located) {
   const cache::ObjectRef ref{pending.where.channel, pending.where.event, pending.object, located};
-  const auto [entry, is_new] = awaited_.try_emplace(ref.digest());
+  const overload::SessionId excess_of =
+      !ref.live() && pending.grant && pending.grant->is_excess ? pending.session : 0;
+  const auto [entry, is_new] = awaited_.try_emplace({ref.digest(), excess_of});
   entry->second.emplace_back(std::move(pending));
   if (!is_new) return;
-  fetch_(ref, [this, located](const Result<VerifiedBody>& body, cache::Lookup lookup) {
-    on_fetched(located, body, lookup);
+  fetch_(ref, excess_of, [this, located, excess_of](const Result<VerifiedBody>& body, cache::Lookup lookup) {
+    on_fetched(located, excess_of, body, lookup);
   });
 }
 
-void ObjectHandler::on_fetched(const timeline::Located& located, const Result<VerifiedBody>& body,
-                               cache::Lookup lookup) {
+void ObjectHandler::on_fetched(const timeline::Located& located, overload::SessionId excess_of,
+                               const Result<VerifiedBody>& body, cache::Lookup lookup) {
   const Instant now = context_.loop.now();
-  const std::vector<ParkedRequest> waiting = std::move(awaited_.extract(located.object.digest).mapped());
+  const std::vector<ParkedRequest> waiting =
+      std::move(awaited_.extract({located.object.digest, excess_of}).mapped());
   if (!body) {
     for (const ParkedRequest& parked : waiting) {
       if (const auto pending = parked.get()) retry_later(*pending, now);

@@ -14,8 +14,10 @@
 
 namespace tidewave::edge {
 
-// Calls `done` on the loop that asked, and never before returning.
-using Fetch = std::function<void(const cache::ObjectRef&, cache::SegmentCache::Done done)>;
+// Calls `done` on the loop that asked, and never before returning. `excess_of` is the session that asks
+// beyond its share, or else 0.
+using Fetch = std::function<void(const cache::ObjectRef&, overload::SessionId excess_of,
+                                 cache::SegmentCache::Done done)>;
 
 class ObjectHandler {
  public:
@@ -38,7 +40,8 @@ class ObjectHandler {
   overload::Grant charge(const PendingRequest& pending, const timeline::Event& event,
                          const timeline::Located& located, Instant now);
   void await(PendingRequest& pending, const timeline::Located& located);
-  void on_fetched(const timeline::Located& located, const Result<VerifiedBody>& body, cache::Lookup lookup);
+  void on_fetched(const timeline::Located& located, overload::SessionId excess_of,
+                  const Result<VerifiedBody>& body, cache::Lookup lookup);
   void send(PendingRequest& pending, http::Response response, const timeline::Located& located, Instant now);
   bool throttle(const PendingRequest& pending, const timeline::Event& event, const timeline::Located& located,
                 std::size_t size, Instant now);
@@ -48,7 +51,8 @@ class ObjectHandler {
   cache::PageReader& pages_;
   RewindThrottle throttle_{context_.loop, [this](double bytes) { context_.control.count_released(bytes); }};
   boost::unordered_flat_map<Digest, Ready, std::hash<Digest>> ready_;
-  std::map<Digest, std::vector<ParkedRequest>> awaited_;  // An entry for each fetch under way.
+  // An entry for each call of `fetch_` under way.
+  std::map<std::pair<Digest, overload::SessionId>, std::vector<ParkedRequest>> awaited_;
 };
 
 }  // namespace tidewave::edge

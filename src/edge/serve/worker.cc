@@ -49,7 +49,7 @@ Worker::Worker(Scheduler& loop, metrics::Registry& registry,
       steering_(loop, links.balancer, redirector_, context_.overflow_urls),
       pages_(links.pages,
              [fetch = links.fetch](const cache::ObjectRef& ref, auto done) {
-               fetch(ref, [done = std::move(done)](const Result<VerifiedBody>& body, cache::Lookup) {
+               fetch(ref, 0, [done = std::move(done)](const Result<VerifiedBody>& body, cache::Lookup) {
                  done(body);
                });
              }),

@@ -228,6 +228,7 @@ TEST_F(Sealed, MadeUpRangesDoNotQueueWithoutLimit) {
   start();
   publish(100);
   const std::string playlist = join(between(20, 30));
+  const std::string another_viewers = join(between(40, 50));
   const std::size_t milliseconds = playlist.rfind("000");
   std::map<int, int> statuses;
   std::vector<Handle> calls;
@@ -237,6 +238,9 @@ TEST_F(Sealed, MadeUpRangesDoNotQueueWithoutLimit) {
         client.send({"edge-0", 80}, {.target = target, .timeout = 30s},
                     [&](const Result<http::Response>& reply) { ++statuses[reply.value().status]; }));
   }
+  calls.push_back(
+      client.send({"edge-0", 80}, {.target = another_viewers, .timeout = 30s},
+                  [](const Result<http::Response>& reply) { EXPECT_EQ(reply.value().status, 200); }));
   world.run_for(20s);
   EXPECT_GE(statuses[200], 1024);
   EXPECT_GT(statuses[503], 0);

@@ -109,6 +109,9 @@ TEST_F(Site, ExpiredSegmentsLeaveTheDisks) {
 }
 
 TEST_F(Site, WhileOldSegmentsComeLateOnlyLiveViewersAreAdmitted) {
+  // Each viewer keeps within its share.
+  for (int first = 0; first < 60; first += 3)
+    std::copy_n(paths(join("rewind.m3u8")).begin() + first, 3, segments.begin() + first);
   const auto uplink = std::make_shared<Pipe>(Pipe{1e6});
   for (const std::string& shield : tree.shields()) {
     for (const std::string& edge : tree.edges()) world.link(tree.host(shield), tree.host(edge)).pipe = uplink;
