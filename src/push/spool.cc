@@ -155,7 +155,9 @@ Result<> Spool::outcome() const {
         (queue.items.empty() ? queue.lost_last : !queue.items.back().is_accepted))
       playlists = fail("no origin accepted the last {}", key.second);
   }
-  return losses.outcome().and_then([&] { return playlists; });
+  const Result<> segments = losses.outcome();
+  if (segments || playlists) return segments ? playlists : segments;
+  return fail("{}; {}", segments.error().message, playlists.error().message);
 }
 
 void Spool::advance() {

@@ -55,6 +55,8 @@ Evidence::Evidence(Trial& trial) {
     if (upload.body != upload.file->bytes) by_bytes_.try_emplace(upload.body, by_bytes_[upload.file->bytes]);
   }
   for (auto& [id, event] : trial.events) {
+    // Twice, so that the first track too can go by the others.
+    for (SeenTrack& track : event.tracks) identify(event, track.listing, trial.findings);
     for (SeenTrack& track : event.tracks) {
       identify(event, track.listing, trial.findings);
       identify(event, track.lowered, trial.findings);
@@ -89,10 +91,11 @@ void Evidence::note_expiry(const Broadcast& broadcast, const Segment& segment) {
 }
 
 // Several segments can have the same bytes. An entry is then the one that the next entry goes on from, or
-// else the last that the packager had listed, that leaves a segment for each earlier entry with those bytes,
-// and that explains a discontinuity among gaps after it. One whose file had come goes first, and then one of
-// the run that another track has in that period.
+// else the last that the packager had listed, that leaves a segment for each earlier entry with those bytes.
+// One whose file had come, of the run that another track has in that period, goes first. Then comes one that
+// explains a discontinuity among gaps after it.
 void Evidence::identify(const SeenEvent& event, Listing& listing, Findings& findings) const {
+  for (Entry& entry : listing) entry.segment = nullptr;
   const Entry* next = nullptr;
   for (auto entry = listing.rbegin(); entry != listing.rend(); ++entry) {
     if (entry->bytes.empty()) continue;
@@ -118,9 +121,11 @@ void Evidence::identify(const SeenEvent& event, Listing& listing, Findings& find
           listed_before <= std::ranges::count_if(candidates->second, [&](const Segment* other) {
             return other->start < segment->start;
           });
+      const bool has_come = came(segment->file) <= entry->added;
+      const bool is_of_period = has_run_in_period(event, *segment->run, entry->period);
       return std::tuple(leads_on, playlist != nullptr && playlist->came <= entry->added, is_before,
-                        leaves_enough, explains_break, came(segment->file) <= entry->added,
-                        has_run_in_period(event, *segment->run, entry->period), segment->start);
+                        leaves_enough, has_come && is_of_period, explains_break, has_come, is_of_period,
+                        segment->start);
     };
     entry->segment = std::ranges::max(candidates->second, {}, fit);
     next = &*entry;

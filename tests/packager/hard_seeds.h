@@ -14,7 +14,6 @@ inline const std::map<std::pair<std::string_view, std::uint64_t>, std::string> k
     {{"origin_restart", 24000143}, "untrue:200"},
     {{"outage", 24000044}, "wrong:misaligned wrong:no-discontinuity wrong:order"},
     {{"outage", 24000122}, "untrue:200 wrong:no-discontinuity wrong:order"},
-    {{"outage", 25000180}, "wrong:init"},
     {{"proxy", 24000135}, "wrong:no-discontinuity wrong:order"},
     {{"proxy", 25000142}, "wrong:init"},
     {{"proxy", 26000123}, "wrong:init"},

@@ -182,6 +182,13 @@ constexpr auto kFixedCases = std::to_array<FixedCase>({
      "subtitles outlast an ad's period that a takeover has ended"},
     {Naming::kNumbered, "all_at_once", 47000256, "undated subtitles resume at an ad's tag, after the ad"},
     {Naming::kNumbered, "one_cut", 47000149, "a stand-in's date range has been handed to another source"},
+    {Naming::kNumbered, "storm", 61000205, "a restart's segment has the bytes of one that the last run lost"},
+    {Naming::kNumbered, "storm", 61000315, "so has its first, before a time that no rendition has"},
+    {Naming::kPush, "all_at_once", 71000240, "a variant returns with the number of audio that has drifted"},
+    {Naming::kPush, "all_at_once", 71000341, "a variant joins at a tag, just after a takeover"},
+    {Naming::kPush, "uplink", 71000348, "a main's link fails between its first audio and video"},
+    {Naming::kNumbered, "outage", 71000245, "a backlog's first playlist has slid past the run's start"},
+    {Naming::kNumbered, "one_cut", 71000037, "a run that has listed only gaps seems to misname its files"},
     {Naming::kPush, "uplink", 36, "an outage begins between renditions whose segments are long"},
     {Naming::kPush, "uplink", 78, "a main's first video comes in a backlog"},
     {Naming::kPush, "ladders", 357, "a switch brings a dropped variant back before its last stand-in"},
@@ -300,8 +307,7 @@ TEST(BroadcastsThatWentWrong, KeepTheirKeyFromASecondEncoder) {
 
 // The run is closed between two variants' uploads, so one gets its last entry as a stand-in.
 TEST(BroadcastsThatWentWrong, ListNothingOfASecondEncoderWhosePlaylistOvertakesItsFile) {
-  EXPECT_THAT(findings_of({8, Naming::kNumbered, setting_named("intruder")}).examples,
-              testing::Each(testing::Key("flaw:slow-stand-in")));
+  EXPECT_EQ(findings_of({8, Naming::kNumbered, setting_named("intruder")}).text(), "");
 }
 
 // The restart begins with a rendition that the copy lacks.
@@ -330,18 +336,21 @@ TEST(BroadcastsThatWentWrong, AreListedWholeAndRightThoughSlowly) {
   }
 }
 
-// They keep the contract. See journal/restored-generator-tests.md.
-TEST(BroadcastsThatGoWrong, HaveAWrongKeyOrOrderInAStorm) {
-  const auto kinds = [](std::uint64_t seed) {
-    const Findings findings = findings_of({seed, Naming::kNumbered, setting_named("storm")});
-    Lines all;
-    for (const auto& [kind, example] : findings.examples) all.insert(kind);
-    return all;
-  };
-  EXPECT_KNOWN_ISSUE("changes-at-once", kinds(61000205), IsEmpty(),
-                     Lines{"flaw:needless-discontinuity", "lost:v", "wrong:key", "wrong:misaligned"});
-  EXPECT_KNOWN_ISSUE("changes-at-once", kinds(61000315), IsEmpty(),
-                     Lines{"flaw:needless-discontinuity", "wrong:order"});
+// The encoder stops between two variants. In the last seed, a restart also adds a variant ahead of its
+// master.
+TEST(BroadcastsThatGoWrong, OnlyGetTheirLastStandInLate) {
+  for (const auto& [naming, setting, seed] : {std::tuple{Naming::kNumbered, "rare_cues", 1000373U},
+                                              {Naming::kNumbered, "rare_cues", 1000481U},
+                                              {Naming::kPush, "rare_cues", 1000311U},
+                                              {Naming::kPush, "rare_cues", 1000373U},
+                                              {Naming::kPush, "rare_cues", 1000461U},
+                                              {Naming::kPush, "rare_cues", 1000481U},
+                                              {Naming::kPush, "ladders", 71000001U}}) {
+    const Findings findings = findings_of({seed, naming, setting_named(setting)});
+    Lines kinds;
+    for (const auto& [kind, example] : findings.examples) kinds.insert(kind);
+    EXPECT_KNOWN_ISSUE("last-stand-in-late", kinds, IsEmpty(), Lines{"flaw:slow-stand-in"}) << seed;
+  }
 }
 
 class Erratic : public testing::TestWithParam<Numbers> {};

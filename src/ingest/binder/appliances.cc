@@ -126,7 +126,14 @@ class StartFinder {
     const WallTime begin = date_of(from);
     const Feed* feed = feed_of(run);
     if (feed != nullptr && (from < feed->next || begin + kSameDate < end_of(feed))) return false;
-    return begin < end_of(run) + kSameDate || (feed != nullptr && follows_lost_playlists(*feed, from));
+    // One process neither skips a number in no time, nor drops its list.
+    if (feed != nullptr && begin <= end_of(feed) + kSameDate &&
+        (from > feed->next || feed->is_dropped_by(playlist_)))
+      return false;
+    // A rendition that begins where the run leaves off is the run's only if that goes on.
+    if (feed == nullptr)
+      return begin < end_of(run) - kSameDate || begin < run.first_date.value_or(begin) + kSameDate;
+    return begin < end_of(run) + kSameDate || follows_lost_playlists(*feed, from);
   }
 
   // Whether its numbers have risen with its dates. What is missing between becomes a discontinuity anyway.

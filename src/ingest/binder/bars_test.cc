@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "support/ingest_rig.h"
+#include "support/known_issue.h"
 
 namespace tidewave::ingest {
 namespace {
@@ -104,6 +105,26 @@ TEST_F(Bars, AnEndHoldsThroughLateDiscontinuitiesWhateverTheLengthsAndNames) {
       EXPECT_TRUE(event().ended) << channel;
     }
   }
+}
+
+TEST_F(Bars, AnEndHoldsAgainstAStartThatHadListedNothingYet) {
+  const std::string master = "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nv.m3u8\n";
+  const auto holds_after = [&](const std::string& path) {
+    channel = fmt::format("c{}", path.size());
+    Process{.rig = this}.send(3);
+    Process next{.rig = this, .content = "b", .label = "@main.2"};
+    if (!path.empty()) next.put(path, path == "init.mp4" ? "x" : master);
+    wait(1s);
+    order("end");
+    wait(1s);
+    next.put("master.m3u8", master);
+    next.send(5);
+    return event().ended.has_value();
+  };
+  EXPECT_TRUE(holds_after("master.m3u8"));
+  EXPECT_TRUE(holds_after("init.mp4"));
+  // A start just after the end sends the same.
+  EXPECT_KNOWN_ISSUE("unheard-encoder-outlives-an-end", holds_after(""), /*wanted=*/true, /*today=*/false);
 }
 
 TEST_F(Bars, AnEndHoldsThroughAPauseOrAnOutage) {

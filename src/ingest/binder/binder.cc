@@ -137,6 +137,7 @@ Verdict place(ChannelDraft& channel, Run& run, const Arrival& arrival, const Med
     if (!compare_clocks(channel, run, arrival, playlist) &&
         channel.upload_time() < arrival.times.done + kPatience)
       return {Kind::kUndecided, "this copy's dates cannot yet be compared with the others'"};
+    note_new_list(channel, run, arrival, playlist);
     if (feed == nullptr && !run.label.start) {
       const std::optional<WallTime> own = playlist.at(std::max(floor, playlist.first)).date;
       run.first_date = first ? std::min(first, own) : own;
@@ -187,6 +188,7 @@ Verdict take_master(ChannelDraft& channel, const Arrival& arrival, const MasterP
   }
   auto& label = channel.edit<LabelNote>(text_of(arrival.label));
   label.active = channel.now();
+  label.first_master = std::min(label.first_master, arrival.times.done);
   if (arrival.times.sent < label.master_sent) return {};
   label.master_sent = arrival.times.sent;
   const auto came_here = [&](const auto& each) {

@@ -57,8 +57,7 @@ bool begins_new_list(const Feed& feed, const MediaPlaylist& playlist) {
 
 // Whether the old list has gone on after a new one was sent, whichever of the two this is.
 bool shows_two_lists(const Feed& feed, const Arrival& arrival, const MediaPlaylist& playlist) {
-  if (begins_new_list(feed, playlist))
-    return playlist.window() < feed.window && feed.made > arrival.times.sent;
+  if (begins_new_list(feed, playlist)) return feed.is_dropped_by(playlist) && feed.made > arrival.times.sent;
   const auto is_waiting = [&](const Progress& other) {
     return other.next > feed.next && other.sent < arrival.times.sent;
   };
@@ -134,16 +133,23 @@ bool awaits_old_list(const ChannelDraft& channel, const Run& run, const Arrival&
          channel.upload_time() < feed->made + std::min(feed->usual, kLongestAwaited) + kDoubt;
 }
 
+void note_new_list(const ChannelDraft& channel, Run& run, const Arrival& arrival,
+                   const MediaPlaylist& playlist) {
+  const Feed* feed = channel.feed(run.id, playlist.path);
+  if (feed != nullptr && run.label.start && !arrival.is_unique && feed->is_dropped_by(playlist) &&
+      arrival.times.sent > run.made + run.target + kOnTime)
+    run.began_again = run.made;
+}
+
 std::optional<Verdict> refusal_of(const ChannelDraft& channel, const Run& run, OriginIndex origin) {
   if (run.is_closed()) {
-    const std::string how = run.label.start
-                                ? fmt::format(" with a new number, as in {}, or under `tidewave push`",
-                                              named_url(channel.channel_name(), run.label.source))
-                                : "";
+    const std::string how = run.label.start ? fmt::format("with a new number, as in {},",
+                                                          named_url(channel.channel_name(), run.label.source))
+                                            : "with a new name for each content,";
     return Verdict{
         Verdict::Kind::kClosed,
-        fmt::format("this run is closed, as {} (ingest contract, clause 4): restart the encoder{}, and "
-                    "give each encoder a source name of its own",
+        fmt::format("this run is closed, as {} (ingest contract, clause 4): restart the encoder {} or under "
+                    "`tidewave push`, and give each encoder a source name of its own",
                     run.closed_by, how)};
   }
   if (run.odd_origin != origin) return std::nullopt;

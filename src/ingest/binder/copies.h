@@ -38,6 +38,11 @@ void check_names(ChannelDraft& channel, Run& run, const Arrival& arrival, const 
 bool awaits_old_list(const ChannelDraft& channel, const Run& run, const Arrival& arrival,
                      const MediaPlaylist& playlist);
 
+// Notes a playlist that begins a new list after the whole run has paused, as a restart does that keeps its
+// URL's number and numbers its segments from a clock.
+void note_new_list(const ChannelDraft& channel, Run& run, const Arrival& arrival,
+                   const MediaPlaylist& playlist);
+
 // Why the run takes nothing more by that origin, if it does not.
 std::optional<Verdict> refusal_of(const ChannelDraft& channel, const Run& run, OriginIndex origin);
 

@@ -263,12 +263,7 @@ TEST_P(Copies, ARestartWithNewNamesOrHigherNumbersIsARestart) {
   start_number = 3;
   put("20270104T213037.ts", "dated");
   EXPECT_EQ(put(a.path(), "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXTINF:2,\n20270104T213037.ts\n"), 200);
-  if (is_appliance()) {
-    EXPECT_KNOWN_ISSUE("gapless-restart-unseen", listed(0), /*wanted=*/"a0 a1 a2 | b1799098243 | dated",
-                       /*today=*/"a0 a1 a2 b1799098243 | dated");
-  } else {
-    EXPECT_EQ(listed(0), "a0 a1 a2 | b1799098243 | dated");
-  }
+  EXPECT_EQ(listed(0), "a0 a1 a2 | b1799098243 | dated");
 }
 
 TEST_P(Copies, AJumpWaitsForItsSegmentAndForTheOtherCopies) {
@@ -280,12 +275,7 @@ TEST_P(Copies, AJumpWaitsForItsSegmentAndForTheOtherCopies) {
   EXPECT_LT(world.elapsed() - sent, 100ms);
   later.upload(500);
   wait(3s);
-  if (is_appliance()) {
-    EXPECT_KNOWN_ISSUE("gapless-restart-unseen", listed(0), /*wanted=*/"a0 a1 a2 | b500",
-                       /*today=*/"a0 a1 a2 b500");
-  } else {
-    EXPECT_EQ(listed(0), "a0 a1 a2 | b500");
-  }
+  EXPECT_EQ(listed(0), "a0 a1 a2 | b500");
 }
 
 TEST_P(Copies, ARestartDoesNotWaitForADeadOrigin) {

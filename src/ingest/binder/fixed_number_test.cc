@@ -27,6 +27,39 @@ class FixedNumber : public testing::Test, public Rig {
   const Encoder fmp4{.rig = this, .head = "#EXT-X-MAP:URI=\"init.mp4\"\n", .label = v.label};
 };
 
+// The segments' numbers come from a clock, so no name has two contents.
+TEST_F(FixedNumber, ANewListAfterAPauseNeedsItsInitSegmentAgain) {
+  put("init.mp4", "x", 0, v.label);
+  broadcast({fmp4}, 0, 3);
+  wait(6s);
+  Encoder next = fmp4;
+  next.first = 12;
+  broadcast({next}, 12, 15);
+  EXPECT_EQ(next.list(14), 412);
+  EXPECT_EQ(listed(0), "v0 v1 v2");
+  put("init.mp4", "x", 0, v.label);
+  wait(3s);
+  EXPECT_EQ(listed(0), "v0 v1 v2 | v12 v13 v14");
+}
+
+TEST_F(FixedNumber, NumbersThatBeginAgainAreRefusedWithTheCauseAndTheCure) {
+  Encoder before = v;
+  before.first = 1400;
+  broadcast({before}, 1400, 1408);
+  broadcast({v}, 0, 2);
+  const http::Response reply = await(v.start_push(2));
+  EXPECT_EQ(reply.status, 409);
+  const auto says_why = testing::AllOf(HasSubstr("have gone back"), HasSubstr("tidewave push"));
+  EXPECT_THAT(reply.body.view(), says_why);
+  NodeStatus status;
+  gateways[0]->add_problems(status);
+  EXPECT_THAT(status.problems, testing::Contains(testing::AllOf(
+                                   testing::Field(&Problem::text, says_why),
+                                   testing::Field(&Problem::severity, Problem::Severity::kCritical))));
+  EXPECT_TRUE(broadcast({v.restarted("b")}, 0, 2));
+  EXPECT_THAT(listed(0), testing::EndsWith("v1407 | b0 b1"));
+}
+
 // One process sends its init segment, and waits for its input. Its twin dies, and the next loses its own.
 TEST_F(FixedNumber, NoReceiverCanTellAnEarlyInitSegmentFromADeadProcesss) {
   for (const char* init : {"own", "dead"}) {

@@ -108,14 +108,8 @@ TEST_P(KeyChanges, AReplacementClosesTheRun) {
     wait(2s);
     const http::Response reply = await(other.start_push(2));
     EXPECT_EQ(reply.status, 409);
-    if (is_appliance()) {
-      EXPECT_KNOWN_ISSUE("appliance-gets-wrong-advice", std::string(reply.body.view()),
-                         /*wanted=*/testing::HasSubstr("tidewave push"),
-                         /*today=*/testing::HasSubstr("a source name of its own"));
-    }
-    const auto says_why =
-        testing::AllOf(testing::HasSubstr("k.key has had two contents"), testing::HasSubstr("clause 4"),
-                       testing::HasSubstr(is_appliance() ? "restart the encoder" : "tidewave push"));
+    const auto says_why = testing::AllOf(testing::HasSubstr("k.key has had two contents"),
+                                         testing::HasSubstr("clause 4"), testing::HasSubstr("tidewave push"));
     EXPECT_THAT(reply.body.view(), says_why);
     NodeStatus status;
     gateways[0]->add_problems(status);

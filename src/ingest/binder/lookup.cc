@@ -47,6 +47,13 @@ bool may_be_of_another_turn(const NameNote& name, const Place& place) {
   return place.feed.is_ring && (name.uses.size() > 1 || std::ranges::any_of(name.files, is_stale));
 }
 
+// Whether only the start before the entry's can have uploaded this init segment or key.
+bool is_of_an_earlier_list(const NameNote& name, const Place& place) {
+  const UploadTime since = place.run.began_again;
+  return place.entry.times.sent > since &&
+         std::ranges::all_of(name.files, [&](const File& file) { return file.times.done < since; });
+}
+
 }  // namespace
 
 Lookup look_up(const ChannelDraft& channel, const Place& place) {
@@ -64,8 +71,10 @@ Lookup look_up(const ChannelDraft& channel, const Place& place) {
   for (const std::string_view path : shared_paths(entry.segment)) {
     auto shared = upload_of(channel, place, path, Outcome::kSharedMissing);
     if (!shared) return {shared.error().outcome, **segment, {}, path, shared.error().until};
-    if (try_key(entry.segment, path, (*segment)->sample, (*shared)->sample) == Trial::kFails)
-      return {Outcome::kWrongKey, **segment, {}, path};
+    const Trial trial = try_key(entry.segment, path, (*segment)->sample, (*shared)->sample);
+    if (trial == Trial::kFails) return {Outcome::kWrongKey, **segment, {}, path};
+    if (trial != Trial::kOpens && is_of_an_earlier_list(channel.name(place.run.label, path), place))
+      return {Outcome::kSharedMissing, **segment, {}, path};
     lookup.shared.push_back({path, **shared});
   }
   return lookup;

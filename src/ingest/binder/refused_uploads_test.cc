@@ -47,12 +47,7 @@ TEST_P(RefusedUploads, AnInitSegmentThatWasReplacedDuringATakeDownIsNotListedAft
   restarted.first = 8;
   EXPECT_EQ(put("init.mp4", "new", 0, restarted.label), 200);
   broadcast({restarted}, 8, 12);
-  if (is_appliance()) {
-    EXPECT_KNOWN_ISSUE("gapless-restart-unseen", inits_from(3), /*wanted=*/testing::ElementsAre("new"),
-                       /*today=*/testing::IsEmpty());
-  } else {
-    EXPECT_THAT(inits_from(3), testing::ElementsAre("new"));
-  }
+  EXPECT_THAT(inits_from(3), testing::ElementsAre("new"));
 }
 
 TEST_P(RefusedUploads, ThatIsNotForgottenInALongTakeDown) {

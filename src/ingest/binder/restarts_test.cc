@@ -56,18 +56,8 @@ TEST_P(Restarts, ARenditionThatMissedAWholeRunMayBeFirstInTheNext) {
   wait(100ms);
   EXPECT_EQ(lo('c').push(0), 200);
   EXPECT_EQ(await(early).status, 200);
-  if (is_appliance()) {
-    EXPECT_KNOWN_ISSUE("gapless-restart-unseen", listed(0), /*wanted=*/"a0 a1 | b0 | c0",
-                       /*today=*/"a0 a1 | b0 C0 | c0");
-  } else {
-    EXPECT_EQ(listed(0), "a0 a1 | b0 | c0");
-  }
-  if (is_appliance()) {
-    EXPECT_KNOWN_ISSUE("gapless-restart-unseen", listed(1), /*wanted=*/"A0 A1 | b0 | C0",
-                       /*today=*/"A0 A1 | b0 C0");
-  } else {
-    EXPECT_EQ(listed(1), "A0 A1 | b0 | C0");
-  }
+  EXPECT_EQ(listed(0), "a0 a1 | b0 | c0");
+  EXPECT_EQ(listed(1), "A0 A1 | b0 | C0");
 }
 
 TEST_P(Restarts, ARenditionThatIsLateInARunOfOneSegmentStaysInIt) {

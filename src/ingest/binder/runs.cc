@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "ingest/limits.h"
+#include "ingest/paths.h"
 
 namespace tidewave::ingest::binder {
 namespace {
@@ -13,11 +14,22 @@ void erase_run(ChannelDraft& channel, RunId id) {
   channel.erase<Run>(run_key(id));
 }
 
-// For a sender that no origin has heard before: whether its process may be older than an operator's end.
+// Whether a file or a master came under the label before that time.
+bool was_used_before(const ChannelDraft& channel, const Label& label, UploadTime time) {
+  const auto is_older = [&](const File& file) { return file.times.done < time; };
+  const auto* note = channel.find<LabelNote>(text_of(label));
+  return (note != nullptr && note->first_master < time) ||
+         std::ranges::any_of(channel.all<NameNote>(name_key(label, "")), [&](const auto& each) {
+           return std::ranges::any_of(each.second->files, is_older);
+         });
+}
+
+// For the first playlist of a run: whether its process may be older than an operator's end.
 bool predates_end(const ChannelDraft& channel, const Run& run, const MediaPlaylist& playlist, Duration age) {
   const UploadTime ended = channel.note.operator_ended;
   if (ended == kLongAgo) return false;
   if (run.made - age + kSlack < ended) return true;
+  if (run.label.start && was_used_before(channel, run.label, ended - kSlack)) return true;
   Sequence tag = playlist.next() - 1;
   while (tag > playlist.first && !playlist.at(tag).discontinuity) --tag;
   const Duration since = run.made + playlist.longest_segment() * 3 / 2 - ended;
@@ -85,7 +97,10 @@ Run& begin_run(ChannelDraft& channel, const Arrival& arrival, const MediaPlaylis
 }
 
 void close_run(ChannelDraft& channel, RunId id, std::string cause) {
-  if (!channel.run(id)->is_closed()) channel.edit<Run>(run_key(id)).closed_by = std::move(cause);
+  if (channel.run(id)->is_closed()) return;
+  channel.edit<Run>(run_key(id)).closed_by = std::move(cause);
+  // Wakes the walker, which waits for the run no longer.
+  channel.walker_state();
 }
 
 void forget_stale(ChannelDraft& channel) {

@@ -9,6 +9,7 @@
 
 #include "base/tags.h"
 #include "ingest/fact.h"
+#include "ingest/limits.h"
 #include "ingest/walker/state.h"
 
 namespace tidewave::ingest {
@@ -127,6 +128,10 @@ struct Feed {
   std::set<std::string> shared;        // The shared files in force.
   std::string previous_path;           // `newest_path` before that, only where parts need it.
 
+  // Whether the playlist has none of its entries, and is too short to have slid past them.
+  bool is_dropped_by(const MediaPlaylist& playlist) const {
+    return playlist.first >= next && playlist.window() < std::min(window, kShortestWindow);
+  }
   bool operator==(const Feed&) const = default;
 
   TIDEWAVE_TAGS(Feed, (1, waiting), (2, first), (3, floor), (4, unbroken_from), (5, next), (6, tag),
@@ -163,6 +168,9 @@ struct Run {
 
   bool is_contested = false;  // Another start has listed the same time at its fixed URL (appliances.h).
   std::string closed_by;      // What has shown that two starts share it. Nothing of it is listed after that.
+  // It paused from then, and began a new list. That may be another start, which needs shared files of its
+  // own.
+  UploadTime began_again = kLongAgo;
 
   bool is_admitted() const { return status == Status::kAdmitted; }
   bool is_closed() const { return !closed_by.empty(); }
@@ -171,13 +179,14 @@ struct Run {
   TIDEWAVE_TAGS(Run, (1, id), (2, label), (3, source), (5, status), (8, began), (11, made), (13, fed),
                 (14, target), (21, has_segments), (22, has_replayed), (25, date_offsets), (26, first_date),
                 (28, copied), (33, heard), (34, copies), (35, odd_origin), (36, is_contested),
-                (37, closed_by));
+                (37, closed_by), (38, began_again));
 };
 
 // What has come under one label.
 struct LabelNote {
   UploadTime master_sent = kLongAgo;
-  StreamClock active{};  // When its last master or new file came.
+  UploadTime first_master = kNever;  // When that came.
+  StreamClock active{};              // When its last master or new file came.
   // The files that have come since a playlist last claimed one.
   std::uint32_t unclaimed = 0;
   StreamClock unclaimed_since{};
@@ -186,7 +195,7 @@ struct LabelNote {
   bool operator==(const LabelNote&) const = default;
 
   TIDEWAVE_TAGS(LabelNote, (1, master_sent), (2, active), (3, unclaimed), (4, unclaimed_since),
-                (5, unclaimed_path));
+                (5, unclaimed_path), (10, first_master));
 };
 
 }  // namespace tidewave::ingest

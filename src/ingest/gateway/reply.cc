@@ -53,6 +53,12 @@ class Reading {
 
   // The newest of the weightiest verdicts on its entries.
   Verdict read() const {
+    if (has_numbered_anew()) {
+      return breach(Kind::kClosed,
+                    fmt::format("the numbers of {} have gone back, as at a new start", whole_.path), 3,
+                    fmt::format("give each start a new number, as in {}, or use `tidewave push`",
+                                named_url(channel_.channel_name(), run_.label.source)));
+    }
     Verdict verdict;
     const auto weigh = [&](Verdict one) {
       if (weight(one) > weight(verdict)) verdict = std::move(one);
@@ -74,6 +80,12 @@ class Reading {
   }
 
  private:
+  // Whether the feed has stopped, and the playlist is too far below its numbers to have been overtaken.
+  bool has_numbered_anew() const {
+    return run_.label.start && !is_unique_ && feed_.unbroken_from - whole_.next() > Sequence{kMostMissing} &&
+           use_at(whole_.next() - 1) == nullptr && times_.sent > feed_.made + run_.target + kSilence;
+  }
+
   Fate fate(Sequence sequence) const {
     if (sequence < feed_.floor) return Fate::kPassed;
     if (walked_feed_ == nullptr && channel_.event() != nullptr && program_->air_source != run_.source)
@@ -170,7 +182,8 @@ class Reading {
     const StreamClock supplied = walked_feed_ == nullptr ? kLongAgo : walked_feed_->supplied;
     // Files that come under other paths than those listed show sooner than files that are lost.
     const auto* label = channel_.find<LabelNote>(text_of(run_.label));
-    const bool is_misnamed = !run_.has_segments && label != nullptr && label->active > run_.heard + kPatience;
+    const bool is_misnamed =
+        !run_.has_segments && label != nullptr && label->active > std::max(run_.heard, supplied) + kPatience;
     if (!is_misnamed &&
         now_ < std::max(std::min(entry.listed, oldest_waiting()), supplied) + 3 * (run_.target + 1s))
       return {Kind::kAwaitingBytes, fmt::format("waiting for {}", path)};

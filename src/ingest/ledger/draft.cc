@@ -158,6 +158,10 @@ NameNote& ChannelDraft::edit_name(std::string_view key) {
   return edited;
 }
 
+bool ChannelDraft::is_cut_off(RunId id) const {
+  return run(id) != nullptr && run(id)->is_closed();
+}
+
 bool ChannelDraft::has_unlisted_file(RunId id) const {
   const Run* sender = run(id);
   if (sender == nullptr || !sender->label.start) return false;

@@ -100,6 +100,7 @@ class ChannelDraft : public walker::Output {
   // Also renews it.
   NameNote& edit_name(std::string_view key);
   bool has_unlisted_file(RunId id) const override;
+  bool is_cut_off(RunId id) const override;
 
   // The walker's notes are copied when either of these is first called.
   walker::Walker walker() { return {walker_state(), *this}; }

@@ -114,10 +114,10 @@ class Wait {
            (context_.air()->sender_has_more || !lender_for(context_, spot_));
   }
 
-  // Whether it has missed its last slot too, and sent nothing since.
+  // Whether it has missed its last slot too and sent nothing since, or can send nothing more.
   bool has_stopped() const {
     const Slot& last = context_.slots(context_.program.tracks.at(spot_.path)).newest();
-    return feed_ == nullptr ||
+    return feed_ == nullptr || context_.output.is_cut_off(period_.run) ||
            (last.kind != Slot::Kind::kSegment && !last.declared && feed_->fed < last.added);
   }
 

@@ -251,6 +251,7 @@ void take_master(Context& context, const Label& label, MasterPlaylist playlist, 
       master.next = std::make_shared<MasterPlaylist>(std::move(playlist));
     return;
   }
+  if (!is_new) keep_roles(context);
   const bool is_resized = is_new || rendition_count(playlist) != rendition_count(*master.playlist);
   master = {.label = label,
             .playlist = std::make_shared<MasterPlaylist>(std::move(playlist)),
@@ -286,6 +287,14 @@ void forget_masters(Context& context) {
     return std::ranges::none_of(state.runs, needs_it) &&
            (!is_newest || master.came + kChannelMemory < context.now());
   });
+}
+
+void keep_roles(Context& context) {
+  for (auto& [path, track] : context.program.tracks) {
+    // At a fixed URL, the run on air has the next run's master from when that comes.
+    const Role& role = context.role(context.program.air, path);
+    if (!role.ladder.empty()) std::tie(track.ladder, track.bandwidth) = std::tie(role.ladder, role.bandwidth);
+  }
 }
 
 Roles roles_of(const State& state, const Run& run) {

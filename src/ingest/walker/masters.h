@@ -11,6 +11,8 @@ void take_master(Context& context, const Label& label, MasterPlaylist playlist, 
 void adopt_master(Context& context, const Label& label);
 void forget_masters(Context& context);
 
+// Stores the tracks' roles, before the run on air or its master is replaced.
+void keep_roles(Context& context);
 Roles roles_of(const State& state, const Run& run);
 
 // Whether the run's own master names another codec than sessions were offered.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "ingest/walker/feeds.h"
+#include "ingest/walker/slots.h"
 
 namespace tidewave::ingest::walker {
 namespace {
@@ -273,8 +274,9 @@ class Placer {
       if (!is_numbered) start = start_after_loss(*last, mark, has_tag(*whole), before, arrived);
     } else if (abs(arrived - before) <= std::min(half(), kPatience)) {
       // It began with the run. Numbers that would put it in the future are its own.
+      // In a backlog, those may have come already, and it is then its first playlists that are missing.
       feed_.doubted = is_numbered && !agree(start, before);
-      start = before;
+      if (!feed_.doubted || start < before || start + mark.duration > edge + kTolerance) start = before;
     } else {
       // If it was only held up, its backlog is just behind it.
       if (is_like_first && !is_numbered && !feed_.own_numbers &&
@@ -392,15 +394,16 @@ class Placer {
   }
 
   // From a feed whose nearest number has the same length, or from the number just before it in a feed of the
-  // same target duration. Any other feed is cut otherwise, so its numbers say nothing.
+  // same target duration. Any other feed is cut otherwise, so its numbers say nothing. Its ladder counts
+  // first, as audio of nearly the same length drifts away.
   std::optional<Duration> by_numbers(const Mark& mark) const {
-    std::optional<std::tuple<Sequence, Duration, Duration>> best;
-    const auto consider = [&](const Mark& other) {
+    std::optional<std::tuple<bool, Sequence, Duration, Duration>> best;
+    const auto consider = [&](const Mark& other, bool is_sibling) {
       const Sequence ahead = mark.sequence - other.sequence;
       if (std::abs(ahead) > kMostLag / feed_.usual) return;
       const Duration start =
           ahead > 0 ? other.end() + (ahead - 1) * mark.duration : other.start + ahead * mark.duration;
-      const std::tuple rank(std::abs(ahead), abs(other.duration - mark.duration), start);
+      const std::tuple rank(!is_sibling, std::abs(ahead), abs(other.duration - mark.duration), start);
       if (!best || rank < *best) best = rank;
     };
     const auto is_as_long = [&](const Mark& other) { return agree(other.duration, mark.duration); };
@@ -416,13 +419,15 @@ class Placer {
       const bool has_same_target = abs(other.promised - feed_.promised) < 500ms;
       const bool is_alike =
           is_as_long(nearest) && (has_same_target || std::abs(nearest.sequence - mark.sequence) <= 1);
-      if (is_alike) consider(nearest);
+      const bool is_sibling = std::abs(nearest.sequence - mark.sequence) <= 1 &&
+                              share_ladder(context_, run_.start.id, own_path(), path);
+      if (is_alike) consider(nearest, is_sibling);
       are_cut_alike &= is_alike;
       const std::optional<Mark> newest = newest_mark(other);
-      if (newest && newest->sequence + 1 == mark.sequence && has_same_target) consider(*newest);
+      if (newest && newest->sequence + 1 == mark.sequence && has_same_target) consider(*newest, is_sibling);
     }
-    if (are_cut_alike && run_.first && is_as_long(*run_.first)) consider(*run_.first);
-    return best ? std::optional(std::get<2>(*best)) : std::nullopt;
+    if (are_cut_alike && run_.first && is_as_long(*run_.first)) consider(*run_.first, false);
+    return best ? std::optional(std::get<3>(*best)) : std::nullopt;
   }
 
   // Where it begins if it came as promptly as the promptest feed that is still sending.
@@ -442,10 +447,10 @@ class Placer {
   }
 
   // Whether an earlier run has fed this playlist, so that it is no newcomer.
-  bool is_track() const {
-    return std::ranges::any_of(feeds(), [&](const auto& each) {
-      return &each.second == &feed_ && context_.program.tracks.contains(each.first);
-    });
+  bool is_track() const { return context_.program.tracks.contains(own_path()); }
+
+  const std::string& own_path() const {
+    return std::ranges::find(feeds(), &feed_, [](const auto& each) { return &each.second; })->first;
   }
 
   Duration shortest() const {

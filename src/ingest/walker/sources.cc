@@ -398,6 +398,8 @@ void note_lateness(const Context& context, Run& run, std::string_view path) {
   const Health health = health_of(context.state, run);
   const StreamClock silent =
       context.role(run.start.id, path).is_main ? health.variants_silent : health.all_silent;
+  // Its link may have failed between its first audio and its first video.
+  if (health.all_silent < context.now()) run.steady_since = context.now();
   if (health.supplied == kLongAgo || silent >= context.now()) return;
   run.steady_since = context.now();
   run.was_overdue = context.now() - health.variants_silent;
@@ -423,10 +425,7 @@ bool change_air(Context& context) {
         program.air_source == run.start.source ? Notice::Kind::kRestarted : Notice::Kind::kSwitched,
         fmt::format("source {}", run.start.source));
   }
-  for (auto& [path, track] : program.tracks) {
-    const Role& role = context.role(program.air, path);
-    std::tie(track.ladder, track.bandwidth) = std::tie(role.ladder, role.bandwidth);
-  }
+  keep_roles(context);
   close_open_segments(context, choice->cause == Cause::kTakeover ? Fate::kStandingBy : Fate::kPassed);
   const Duration end = program.periods.empty()          ? 0s
                        : choice->cause == Cause::kStart ? context.live_edge()

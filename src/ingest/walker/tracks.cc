@@ -35,6 +35,9 @@ class Cursor {
     // If only its arrival has placed it, a tag that is near the period's is the same one.
     const bool may_be_its_tag = feed_->doubted && period.cause == Cause::kTag && front()->entry.discontinuity;
     is_at_start_ = first.start < period.start + std::max(half(), may_be_its_tag ? kPatience : 0s);
+    // A takeover may come just before a tag.
+    if (period.cause == Cause::kTakeover && front()->entry.discontinuity)
+      is_at_start_ &= is_tag_of_period(first.start);
   }
 
   bool step(bool may_fill) {
@@ -406,7 +409,12 @@ bool must_wait(const Context& context, const std::string& path, const Period& pe
   bool others_go_on = false;
   for (const auto& [other, track] : context.program.tracks) {
     const Slot& newest = context.slots(track).newest();
-    if (share_ladder(context, period.run, path, other))
+    // The master that makes a variant of it may come after a new run's first playlists.
+    const bool may_be_sibling =
+        newest.placement.discontinuity_sequence < period.id && period.cause == Cause::kStart &&
+        context.role(period.run, path).ladder.empty() && context.role(period.run, other).is_main &&
+        context.feed(period.run, path)->kind <= media::Kind::kVideo;
+    if (may_be_sibling || share_ladder(context, period.run, path, other))
       ladder_at = std::max(ladder_at,
                            std::optional(std::pair(newest.placement.discontinuity_sequence, end_of(newest))));
     const Feed* feed = context.feed(period.run, other);

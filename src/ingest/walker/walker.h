@@ -26,6 +26,8 @@ class Output {
   virtual const timeline::Event* last_event() const = 0;
   // Whether the run has uploaded a file that no playlist has listed yet.
   virtual bool has_unlisted_file(RunId run) const = 0;
+  // Whether nothing more of the run will be taken.
+  virtual bool is_cut_off(RunId run) const = 0;
   virtual void emit(decltype(timeline::Change::what) change) = 0;
   virtual void notify(Notice::Kind kind, std::string detail) = 0;
   // Counts one pass over so many tracks. False once this turn has done enough, or a change was refused.

@@ -1,0 +1,13 @@
+# `tidewave end` did not hold against an encoder that had just started
+
+**Found by** a design review.
+
+**Cause.** A run begins with its first playlist, and only that was examined.
+
+**Fix.** A number stands for one start, so a file or master that came under it before the end bars the run.
+
+**Left.** An encoder that had sent nothing sends what one does that starts just after the end. Its dates or its number could tell, but a slow clock would then keep a true restart off the air.
+
+**Test.** `Bars.AnEndHoldsAgainstAStartThatHadListedNothingYet`.
+
+**Cost.** A stored field, `LabelNote::first_master`.

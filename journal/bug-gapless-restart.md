@@ -1,0 +1,14 @@
+# A restart at a fixed URL went unseen if its dates went on
+
+**Found by** running the numbered tests as appliances too. A discontinuity was missing, and a closed run stayed closed.
+
+**Cause.** A playlist with new names was given to a run by its dates alone.
+
+**Fix.** It begins a run if its numbers skip while its dates do not, or if its list has shrunk. A rendition that begins just where the run leaves off waits until the others go on or fall silent.
+The refusal of a closed run now tells an appliance too of new names and of push.
+
+**Left.** A restart after exactly one segment, with the next number and the next date, sends what an encoder with one entry in its playlists does.
+
+**Test.** The appliance forms of `Copies.ARestartWithNewNames*`, `Copies.AJumpWaits*`, `Restarts.ARenditionThatMissedAWholeRun*`, `RefusedUploads.AnInitSegmentThatWasReplaced*` and `KeyChanges.AReplacementClosesTheRun`.
+
+**Cost.** Such a joiner's first segment waits for the others' next.
