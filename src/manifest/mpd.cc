@@ -170,8 +170,11 @@ class MpdWriter {
     // Players' clocks have run on through outages, and must not take what is listed for expired.
     const Duration lag = presentation_.periods.back().intervals.back().end.lag;
     const Duration depth = policy.listed_span(false) + lag - lag % policy.effective_hold_back();
+    // dash.js does not start at the very beginning of a live event, until its window has left that behind.
+    const Duration age = end - presentation_.periods.front().start.presentation_time;
+    const Duration delay = std::clamp<Duration>(age - 100ms, 0s, policy.effective_hold_back());
     line(R"( type="dynamic" timeShiftBufferDepth="{}" suggestedPresentationDelay="{}">)", xml_duration(depth),
-         xml_duration(policy.effective_hold_back()));
+         xml_duration(delay));
   }
 
   std::optional<WallTime> stated_end(const timeline::Period& period) const {

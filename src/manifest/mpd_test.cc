@@ -2,6 +2,7 @@
 
 #include "manifest/mpd_elements.h"
 #include "manifest/mpd_fixture.h"
+#include "support/known_issue.h"
 #include "timeline/random_broadcast_fixture.h"
 
 namespace tidewave::timeline {
@@ -148,6 +149,66 @@ TEST(Mpd, GoesOnWithSoundThatLagsFarBehind) {
   EXPECT_THAT(outline(match.live()), ElementsAre("1000-1042 01234"));
 }
 
+TEST(Mpd, SuggestsNoStartBeforeItsBeginning) {
+  Fmp4Broadcast match;
+  EXPECT_THAT(match.mpd(), HasSubstr("suggestedPresentationDelay=\"PT1.9"));
+  match.publish(2);
+  EXPECT_THAT(match.mpd(), HasSubstr("suggestedPresentationDelay=\"PT5.9"));
+  match.publish();
+  EXPECT_THAT(match.mpd(), HasSubstr("suggestedPresentationDelay=\"PT6.0"));
+}
+
+RC_GTEST_PROP(Mpd, LeavesOutNoTimeBetweenUnequalCuts, ()) {
+  constexpr std::int64_t kEnd = 30'000;
+  std::multimap<std::int64_t, std::pair<TrackId, media::Timing>> arrivals;
+  for (TrackId track = 0; track < Fmp4Broadcast::kTracks; ++track) {
+    const std::int64_t delay = *rc::gen::inRange(0, 500);
+    for (std::int64_t start = 2000, length = 0; start < kEnd; start += length) {
+      length = kEnd - start <= 4000 ? kEnd - start : one_of(1000, 1850, 2000, 2050, 2900, 3000);
+      arrivals.insert({start + length + delay, {track, {start, static_cast<std::uint32_t>(length), 1000}}});
+    }
+  }
+  Fmp4Broadcast match;
+  for (const auto& [time, cut] : arrivals) {
+    AddSegment segment = match.next_segment(cut.first);
+    segment.timing = cut.second;
+    match.clock = time * 1ms;
+    match.commit({segment});
+  }
+  RC_ASSERT(outline(match.live()) == std::vector<std::string>{"1000-1030 01234"});
+}
+
+TEST(Mpd, AVariantThatComesBackTwoSegmentsBehindIsTakenIn) {
+  Fmp4Broadcast match;
+  for (Number round = 1; round <= 12; ++round) {
+    match.clock += 2s;
+    while (round > 6 && match.event().tracks[0]->next + 1 < round) match.commit({match.next_segment(0)});
+    for (TrackId track = 1; track < Fmp4Broadcast::kTracks; ++track)
+      match.commit({match.next_segment(track)});
+  }
+  EXPECT_KNOWN_ISSUE("lagging-variant-leaves-mpd", outline(match.live()).back(), testing::EndsWith(" 01234"),
+                     "1002-1026 1234");
+}
+
+// As Shaka Packager marks the end of its clear lead.
+TEST(Mpd, LeavesOutNoTimeWhereTimestampsRunOnThroughUnequalDiscontinuities) {
+  for (const std::int64_t audio_later : {1600, 400, -400, -1600}) {
+    Fmp4Broadcast match;
+    match.publish(7, [&](AddSegment& each) {
+      each.placement.discontinuity_sequence = each.number < 4 ? 0 : 1;
+      if (each.track < Fmp4Broadcast::kEnglish) return;
+      const std::int64_t shift = 48 * audio_later;
+      if (each.number > 1) each.timing.start += shift;
+      if (each.number == 1) each.timing.length += shift;
+      if (each.number == 7) each.timing.length -= shift;
+    });
+    const manifest::Presentation listed = match.live();
+    EXPECT_THAT(outline(listed), ElementsAre("1000-1008 01234", "1008-1016 01234")) << audio_later;
+    EXPECT_EQ(listed.periods.front().intervals.back().members.back().last, audio_later < 0 ? 4 : 3);
+    EXPECT_EQ(listed.periods.back().intervals.front().members.back().first, audio_later < 0 ? 4 : 3);
+  }
+}
+
 TEST(Mpd, ANewMasterDescribesOnlyNewPeriods) {
   Fmp4Broadcast match;
   const std::string before = match.mpd();
@@ -255,6 +316,18 @@ std::size_t count_of(std::string_view part, std::string_view text) {
   return count;
 }
 
+TEST(Mpd, APeriodNamesTheKeyOfItsFirstAudioSegment) {
+  Fmp4Broadcast match;
+  match.restart();
+  match.publish(4, [](AddSegment& each) {
+    each.decoding.keys = {{.method = "SAMPLE-AES", .id = std::string(32, each.number < 3 ? 'A' : 'B')}};
+    if (each.track >= Fmp4Broadcast::kEnglish) each.timing.start += 19'200;
+  });
+  const std::string period = match.mpd().substr(match.mpd().rfind("<Period"));
+  ASSERT_THAT(period, HasSubstr(R"(startNumber="2")"));
+  EXPECT_KNOWN_ISSUE("key-of-the-period", count_of("aaaaaaaa-", period), testing::Gt(0U), 0U);
+}
+
 TEST(Mpd, ACueThatEachSegmentRepeatsIsOneEvent) {
   Fmp4Broadcast match;
   for (const char* rest : {"CUE-OUT=YES", "ELAPSED=2,CUE-OUT=CONT", "ELAPSED=4"})
@@ -346,13 +419,14 @@ Broadcast::What random_change(const Fmp4Broadcast& match, TrackId track) {
   return missing;
 }
 
-// With no retention, the oldest segments may expire while an MPD waits for a track.
+// Segments that are older than the retention may expire while an MPD waits for a track.
 void assert_same_mpd(const Fmp4Broadcast& trimmed, const Fmp4Broadcast& whole, std::string_view site) {
   manifest::Presentation expected = whole.live(site);
   const auto& checkpoint = trimmed.event().period_checkpoint;
-  if (checkpoint && whole.event().policy.retention == 0s) {
+  if (checkpoint) {
     const auto has_expired = [&](const Interval& each) {
-      return each.end_time() <= checkpoint->end.presentation_time;
+      return each.end_time() <= checkpoint->end.presentation_time &&
+             each.lead->added + whole.event().policy.retention <= whole.clock;
     };
     for (Period& period : expected.periods) std::erase_if(period.intervals, has_expired);
     std::erase_if(expected.periods, [](const Period& period) { return period.intervals.empty(); });

@@ -43,6 +43,15 @@ Number first_reaching(const Track& track, Number from, const IntervalEnd& end) {
   return first_reaching(track, from, end, end.media_time - kCutTolerance);
 }
 
+// Whether the track's media goes on unbroken from the slot before, though a discontinuity may lie between.
+bool runs_on(const Track& track, Number number) {
+  const Slot& before = track.at(number - 1);
+  const Slot& slot = track.at(number);
+  if (!is_dash_segment(before) || !is_dash_segment(slot)) return false;
+  const Duration step = slot.timing.start_time() - before.timing.start_time() - before.timing.duration();
+  return before.decoding->init == slot.decoding->init && std::chrono::abs(step) <= kCutTolerance;
+}
+
 // The IV is left out: it may change with each segment, and no MPD states it.
 std::uint64_t decoding_checksum(const Decoding& decoding) {
   std::uint64_t sum = decoding.init.value_or(Object()).digest.prefix();
@@ -108,9 +117,9 @@ void IntervalReader::note_kinds() {
 const Slot* IntervalReader::find_lead() {
   const auto can_lead = [&](const Slot& slot) {
     if (!is_dash_segment(slot) || slot.timing.duration() <= 2 * kCutTolerance) return false;
-    const MediaPoint middle{slot.placement.discontinuity_sequence,
-                            slot.timing.start_time() + slot.timing.duration() / 2};
-    if (middle <= MediaPoint(end_.discontinuity_sequence, end_.media_time)) return false;
+    // The rest of one that began in an earlier interval may be all that is known of that time so far.
+    if (media_end(slot, end_) <= MediaPoint(end_.discontinuity_sequence, end_.media_time + kCutTolerance))
+      return false;
     return !end_.has_video || (holds_kind(slot, media::Kind::kVideo) &&
                                variant_bandwidth(event_, slot.source, slot.position) != 0);
   };
@@ -166,21 +175,29 @@ std::optional<Interval::Member> IntervalReader::member_of(const Cursor& cursor,
                                                           const Interval& interval) const {
   const Track& track = *cursor.track;
   const IntervalEnd& end = interval.end;
-  const Duration start = interval.lead->timing.start_time();
+  const Duration start = interval.media_time();
   const Duration slack = interval.lead->timing.duration() / 2;
-  const Number first = first_reaching(track, cursor.reached, end, start + kCutTolerance);
+  Number first = first_reaching(track, cursor.reached, end,
+                                std::min(start + kCutTolerance, end.media_time - kCutTolerance));
+  const auto has_come = [&](Number number) {
+    return number < track.next && track.at(number).position <= end.decided;
+  };
   const auto is_usable = [&](Number number) {
-    if (number == track.next) return false;
+    if (!has_come(number)) return false;
     const Slot& slot = track.at(number);
-    return slot.position <= end.decided && is_dash_segment(slot) &&
-           slot.placement.discontinuity_sequence == end.discontinuity_sequence &&
+    return is_dash_segment(slot) && slot.placement.discontinuity_sequence == end.discontinuity_sequence &&
            slot.decoding->init == track.at(first).decoding->init;
   };
-  if (!is_usable(first) || track.at(first).timing.start_time() >= start + slack) return std::nullopt;
+  if (!is_usable(first)) return std::nullopt;
   const Number wanted = first_reaching(track, first, end);
   Number last = first;
   while (last < wanted && is_usable(last + 1)) ++last;
-  if (media_end(track.at(last), end).second <= end.media_time - slack) return std::nullopt;
+  // A track that is cut at other times than the lead has its discontinuities at other times too.
+  const auto late_by = [&] { return track.at(first).timing.start_time() - start; };
+  if (late_by() > kCutTolerance && first > cursor.reached && runs_on(track, first)) --first;
+  if (last < wanted && has_come(last + 1) && runs_on(track, last + 1)) ++last;
+  if (late_by() >= slack || media_end(track.at(last), end).second <= end.media_time - slack)
+    return std::nullopt;
   const bool is_offered = holds_kind(track.at(last), media::Kind::kAudio) ||
                           variant_bandwidth(event_, cursor.id, track.at(last).position) != 0;
   return is_offered ? std::optional(Interval::Member{cursor.id, first, last}) : std::nullopt;
@@ -198,7 +215,6 @@ void IntervalReader::place(Interval& interval) const {
     interval.start =
         std::clamp(lead.published - lead.timing.duration(), WallTime(), WallTime(24h * 365 * 1000));
   } else if (follows) {
-    if (jump < -kCutTolerance) interval.covered = -jump;
     interval.start = *end_.presentation_time + jump + interval.covered;
   } else {
     // Players wait out a gap between periods, so an outage leaves none.
@@ -241,6 +257,10 @@ std::optional<Interval> IntervalReader::next() {
   end.discontinuity_sequence = lead->placement.discontinuity_sequence;
   end.media_time = lead->timing.start_time() + lead->timing.duration();
   end.placement_time = lead->placement.start + lead->duration;
+  const Duration overlap = end_.media_time - lead->timing.start_time();
+  if (end_.representations && end_.discontinuity_sequence == end.discontinuity_sequence &&
+      overlap > kCutTolerance)
+    interval.covered = overlap;
   end.representations = nullptr;
   end.decided = std::max(end.decided, lead->position);
   // A track that catches up while others are waited for is waited for too.
