@@ -327,12 +327,13 @@ struct Entry {
   Position position = 0;
   Digest previous;  // SHA-256 of the previous entry as encoded. All zero before the first.
   StreamClock clock{};
-  WallTime wall_time{};         // The proposer's. For dashboards only.
-  std::vector<Change> changes;  // May be empty.
-  bool names_history = false;   // Its checksum gives State::history().
+  WallTime wall_time{};                      // The proposer's. For dashboards only.
+  std::vector<Change> changes;               // May be empty.
+  bool names_history = false;                // Its checksum gives State::history().
+  std::optional<HistoryId> resumes_history;  // Takes a renaming back.
 
   TIDEWAVE_TAGS(Entry, (1, position), (2, previous), (3, clock), (4, wall_time), (5, changes),
-                (6, names_history));
+                (6, names_history), (7, resumes_history));
 };
 
 }  // namespace tidewave::timeline

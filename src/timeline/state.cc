@@ -58,6 +58,7 @@ Result<State> State::apply(std::string_view encoded_entry) const {
   drop_expired(data.restrictions, data.clock);
   if (entry->names_history)
     data.history = std::max<HistoryId>(static_cast<HistoryId>(data.chain.prefix()), 1);
+  data.history = entry->resumes_history.value_or(data.history);
   for (const Change& change : entry->changes) {
     const Result<> applied = apply_change(data, {entry->position, entry->clock, entry->wall_time}, change);
     if (!applied) return fail("entry {}: {}", entry->position, applied.error().message);

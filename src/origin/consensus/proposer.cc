@@ -67,13 +67,14 @@ std::optional<Bytes> Proposer::next_entry(std::span<const Backlog> backlogs, con
   return Bytes(std::move(encoded));
 }
 
-Bytes Proposer::renaming_entry(Instant now, WallTime wall_time) {
+Bytes Proposer::renaming_entry(std::optional<timeline::HistoryId> former, Instant now, WallTime wall_time) {
   LogEntry entry{.leader = self_};
   entry.record.entry = codec::encode(timeline::Entry{.position = ledger_.state().position() + 1,
                                                      .previous = ledger_.state().chain(),
                                                      .clock = clock(now),
                                                      .wall_time = wall_time,
-                                                     .names_history = true});
+                                                     .names_history = !former,
+                                                     .resumes_history = former});
   entry.record.clocks = upload_clock_.note(clock(now), now, wall_time);
   made_ = Made{entry.record.entry, now};
   return Bytes(codec::encode(entry));

@@ -42,7 +42,8 @@ class Proposer {
   std::optional<Bytes> next_entry(std::span<const Backlog> backlogs, const ingest::Delays& delays,
                                   bool forced, Instant now, WallTime wall_time);
   // One that changes nothing but the history's name, which ends all sessions.
-  Bytes renaming_entry(Instant now, WallTime wall_time);
+  // With a `former` name it gives that back instead.
+  Bytes renaming_entry(std::optional<timeline::HistoryId> former, Instant now, WallTime wall_time);
 
   // Call once the ledger has applied `entry`. Gives its notices, if it was made here.
   std::vector<ingest::Notice> committed(const LogEntry& entry, Instant now);

@@ -138,6 +138,52 @@ TEST_F(Starting, AShieldThatHasRunThroughoutKeepsTheHistorysNameThoughItCallsLat
   EXPECT_EQ(origin(0).state().history(), before.history());
 }
 
+// The origins have started, and have published for a while, before any of two shields reaches them.
+class CutOffAtTheStart : public Starting {
+ protected:
+  void SetUp() override {
+    Starting::SetUp();
+    before_ = origin(0).state();
+    fleet.shields = {{"caller", {"caller", 1}}, {"dead", {"dead", 1}}};
+    for (std::size_t at = 0; at < kOrigins; ++at) start(at);
+    world.run_for(20s);
+    ASSERT_LT(keep_publishing(0, 3s), 1s);
+  }
+
+  // The history's name when a shield that keeps calling is first answered.
+  std::optional<timeline::HistoryId> name_given(std::size_t at, Position known, const Digest& chain) {
+    for (int call = 0; call < 40; ++call, world.run_for(100ms)) {
+      if (refresh(at, {.from = "caller", .known = known, .chain = chain}))
+        return origin(at).state().history();
+    }
+    return std::nullopt;
+  }
+
+  timeline::State before_;
+};
+
+class CutOffFromOne : public CutOffAtTheStart, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Origins, CutOffFromOne, testing::Values(0, 1, 2));
+
+TEST_P(CutOffFromOne, AShieldThatHasRunThroughoutNeverSeesAnotherName) {
+  EXPECT_EQ(name_given(GetParam(), before_.position(), before_.chain()), before_.history());
+  ASSERT_LT(keep_publishing(0, 5s), 1s);
+  for (std::size_t at = 0; at < kOrigins; ++at) EXPECT_EQ(name_given(at, 0, {}), before_.history());
+}
+
+TEST_F(CutOffAtTheStart, ANameThatAnEmptyShieldWasGivenIsFinal) {
+  const auto name = name_given(0, 0, {});
+  EXPECT_THAT(name, testing::Optional(Not(before_.history())));
+  world.run_for(1s);
+  for (const std::size_t at : {1, 2}) EXPECT_EQ(name_given(at, before_.position(), before_.chain()), name);
+}
+
+TEST_F(CutOffAtTheStart, AShieldThatKnewMoreThanTheFoldersVouchesForNothing) {
+  name_given(0, origin(0).state().position() - 1, Digest::of("lost"));
+  world.run_for(5s);
+  EXPECT_NE(origin(0).state().history(), before_.history());
+}
+
 TEST_F(Starting, AnOldDiskThatNobodyCanExposeLosesNothing) {
   host(1).disk().restore(old_);
   expect_a_wait_for_origin_0();

@@ -20,8 +20,7 @@ const metrics::GaugeDef kPosition{"tidewave_origin_position", "The last entry kn
 constexpr Duration kLazyStore = 1s;  // For what no vote depends on, and after a failure.
 constexpr Duration kJournalScrub = 10s;
 constexpr Duration kLongestLag = 1s;
-constexpr Duration kWaitForWitness = 3s;  // From the start, for a shield that has not called yet.
-constexpr Duration kShortestWait = 5ms;   // The stream clock may stand still just short of a deadline.
+constexpr Duration kShortestWait = 5ms;  // The stream clock may stand still just short of a deadline.
 
 }  // namespace
 
@@ -68,6 +67,8 @@ void Replica::hear_shield(Position position, const Digest& chain) {
   if (position > known_to_shields_.first) known_to_shields_ = {position, chain};
   if (!paxos_.voting() && lacks_timeline(position, chain)) shield_knew_more_at_ = scheduler_.now();
   if (paxos_.voting() && !is_vouched_for_) is_vouched_for_ = shields_vouch();
+  late_witness_.hear_shield(known_to_shields_.first, known_to_shields_.second, shields_.has_heard_all(),
+                            scheduler_.now());
 }
 
 Result<> Replica::joined() const {
@@ -75,6 +76,11 @@ Result<> Replica::joined() const {
     return doubts_history() ? fail("waiting for a running shield, or for the origins to end older sessions")
                             : Result<>();
   return caught_up().and_then([]() -> Result<> { return fail("about to join the other origins"); });
+}
+
+Result<> Replica::may_feed_shields() const {
+  if (late_witness_.is_awaited()) return fail("finding out whether older sessions can go on");
+  return joined();
 }
 
 Result<> Replica::in_touch() const {
@@ -179,7 +185,9 @@ Message Replica::compose(std::size_t peer) {
                   .usual_sync_time = usual_sync_time(),
                   .began_at = {position_at_start_, log_.term_history().at(position_at_start_)},
                   .parts_from_both_folders = parts_from_both_folders(),
-                  .doubts_history = doubts_history()};
+                  .doubts_history = doubts_history(),
+                  .awaits_witness = late_witness_.is_awaited(),
+                  .has_witness = late_witness_.name_to_resume().has_value()};
   sender_.pack(peer, message);
   return message;
 }
@@ -271,6 +279,11 @@ void Replica::deliver(std::size_t peer, Message message) {
   if (message.delays && is_partner && !heard.forked) delays_.hear(peer, std::move(*message.delays), now);
   if (heard.votes && !heard.forked && !message.doubts_history && heard.committed <= log_.position())
     is_vouched_for_ = true;
+  if (heard.votes && !heard.forked && !message.doubts_history) {
+    if (message.has_witness) late_witness_.hear_of_one();
+    if (!message.awaits_witness && heard.committed <= log_.position())
+      late_witness_.hear_none_awaited(heard.committed);
+  }
   const bool first_word = !paxos_.peer_states()[peer];
   heard.submissions = std::move(message.submissions);
   heard.batched_from = message.batched_from;
@@ -384,8 +397,12 @@ CommittedLog::Needs Replica::needs() const {
 
 Result<> Replica::commit(const Bytes& entry) {
   log_.keep(needs());
+  const timeline::State before = log_.state();
+  const bool doubted = paxos_.voting() && doubts_history();
   const auto applied = log_.append(entry);
   if (!applied) return fail(applied.error());
+  if (log_.state().history() != before.history())
+    doubted && !doubts_history() ? late_witness_.renamed(before) : late_witness_.stop();
   paxos_.learn(log_.position());
   if (applied->patch) {
     proposer_.jumped(scheduler_.now());
@@ -403,6 +420,7 @@ void Replica::tick() {
   tick_ = scheduler_.after(kHeartbeat, [this] { tick(); });
   const Instant now = scheduler_.now();
   submissions_.expire();
+  late_witness_.tick(now);
   load_.measure(now);
   delays_.measured(observer_.measure_delays(), now);
   if (now - scrubbed_at_ >= kJournalScrub) {
@@ -503,7 +521,11 @@ bool Replica::shields_vouch() const {
 void Replica::propose() {
   if (doubts_history()) {
     if (shields_.has_heard_all() || scheduler_.now() - started_at_ >= kWaitForWitness)
-      paxos_.propose(proposer_.renaming_entry(scheduler_.now(), scheduler_.wall_time()));
+      paxos_.propose(proposer_.renaming_entry(std::nullopt, scheduler_.now(), scheduler_.wall_time()));
+    return;
+  }
+  if (const auto former = late_witness_.name_to_resume()) {
+    paxos_.propose(proposer_.renaming_entry(former, scheduler_.now(), scheduler_.wall_time()));
     return;
   }
   const std::vector<Submission> own = submissions_.batch();

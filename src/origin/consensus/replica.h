@@ -6,6 +6,7 @@
 #include "base/node.h"
 #include "origin/consensus/committed_log.h"
 #include "origin/consensus/election.h"
+#include "origin/consensus/late_witness.h"
 #include "origin/consensus/loop_load.h"
 #include "origin/consensus/proposer.h"
 #include "origin/consensus/replication_sender.h"
@@ -64,6 +65,8 @@ class Replica : private Peers::Listener {
 
   // Succeeds once this origin has caught up, votes, and has no doubt of its history.
   Result<> joined() const;
+  // Succeeds once it has joined, and the history's name is final.
+  Result<> may_feed_shields() const;
   // Succeeds while it has joined, is not far behind, reaches a peer to commit with, and can store its votes.
   Result<> in_touch() const;
   bool leads() const { return paxos_.owns_ballot(); }
@@ -168,6 +171,7 @@ class Replica : private Peers::Listener {
   Position position_at_start_ = 0;
   Position accepted_at_join_ = 0;
   bool is_vouched_for_ = false;
+  LateWitness late_witness_;
   Position observed_accepted_ = 0;
   Position stored_position_ = 0;  // As of the last write, which may be under way.
   Position synced_position_ = 0;
