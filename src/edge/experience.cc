@@ -29,6 +29,7 @@ const metrics::HistogramDef kViewerStartup{"tidewave_edge_viewer_startup_seconds
 
 constexpr Duration kExperienceWindow = 10s;
 constexpr Duration kForgetViewerAfter = 30s;
+constexpr Duration kSurelyDry = 1s;
 constexpr std::size_t kMostStarting = 100'000;
 constexpr std::size_t kMostChannelLabels = 256;
 constexpr std::size_t kMostIspLabels = 32;
@@ -47,6 +48,7 @@ void Experience::note(std::span<const Delivery> deliveries, const IspOf& isp_of,
       starting_[delivery.session] = delivery.at;
     }
   }
+  now_ = now;
   if (!window_began_) window_began_ = now;
   if (now - *window_began_ >= kExperienceWindow) close_window(now);
 }
@@ -82,6 +84,7 @@ void Experience::note_segment(const Delivery& delivery, const IspOf& isp_of) {
     sums->played += to_seconds(delivery.duration);
     sums->followed += viewing.runs_dry ? to_seconds(delivery.duration) : 0;
     sums->stalled += to_seconds(stalled);
+    sums->all_dry = std::max(sums->all_dry, viewing.runs_dry.value_or(Instant::min()));
     sums->reported_stalls += delivery.reports_stall ? 1 : 0;
     if (startup) sums->startups.push_back(to_seconds(*startup));
   }
@@ -129,12 +132,21 @@ void Experience::add_figures(NodeStatus& status) const {
     put(experience::kStarts, static_cast<double>(sums.startups.size()));
     put(experience::kStarting, std::accumulate(sums.startups.begin(), sums.startups.end(), 0.0));
   };
+  // A stall is counted when it ends. Once all have run dry, they may be stalled or gone, so nothing is known.
+  const auto still_true = [&](Sums sums, const std::string& name, const Groups& newer) {
+    const auto found = newer.find(name);
+    if (found != newer.end()) sums.all_dry = std::max(sums.all_dry, found->second.all_dry);
+    if (sums.stalled == 0 && now_ > sums.all_dry + kSurelyDry) sums.followed = 0;
+    return sums;
+  };
   add({}, status.figures, "");
-  for (const auto& [name, sums] : last_channels_) {
+  for (const auto& [name, last] : last_channels_) {
+    const Sums sums = still_true(last, name, channels_);
     add(sums, status.figures, "");
     add(sums, status.channels[name], "");
   }
-  for (const auto& [name, sums] : last_isps_) add(sums, status.figures, experience::kOfIsp + name);
+  for (const auto& [name, last] : last_isps_)
+    add(still_true(last, name, isps_), status.figures, experience::kOfIsp + name);
 }
 
 }  // namespace tidewave::edge

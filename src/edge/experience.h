@@ -47,6 +47,7 @@ class Experience {
     double stalled = 0;
     double reported_stalls = 0;
     std::vector<double> startups;
+    Instant all_dry = Instant::min();  // When the last of the followed sessions runs dry.
   };
   using Groups = std::map<std::string, Sums, std::less<>>;
   struct Viewing {
@@ -67,6 +68,7 @@ class Experience {
   boost::unordered_flat_map<SessionId, Instant> starting_;
   boost::unordered_flat_map<SessionId, Viewing> sessions_;
   std::map<std::string, std::set<std::string>> labels_;  // The values that each has had.
+  Instant now_;
   std::optional<Instant> window_began_;
   Groups channels_;
   Groups isps_;

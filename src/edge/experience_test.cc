@@ -42,6 +42,21 @@ TEST_F(ViewersExperience, AStartAndAStallAreTimed) {
   EXPECT_DOUBLE_EQ(sum("bytes"), 4000);
 }
 
+TEST_F(ViewersExperience, RebufferingIsUnknownAndNotZeroOnceEverybodyHasRunDry) {
+  send(1, 0s, std::nullopt);
+  for (int number = 0; number < 6; ++number) send(1, number * 1s, number);
+  EXPECT_DOUBLE_EQ(sum("followed"), 12);
+  const auto followed_at = [&](Duration time) {
+    experience.note({}, {}, Instant(time));
+    NodeStatus status;
+    experience.add_figures(status);
+    return status.figures.at("viewing_followed");
+  };
+  send(1, 11s, 6);
+  EXPECT_GT(followed_at(14s), 0);
+  EXPECT_EQ(followed_at(16s), 0);
+}
+
 TEST_F(ViewersExperience, ASessionThatAlsoUsesAnotherEdgeIsNotTakenToStall) {
   send(1, 0s, std::nullopt);
   for (const auto& [at, number] : {std::pair{0s, 1}, {0s, 2}, {6s, 6}, {9s, 7}}) send(1, at, number);

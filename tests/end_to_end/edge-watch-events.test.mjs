@@ -37,6 +37,7 @@ test("the watch page between events", async (t) => {
     await say(/No channel named/).finally(() => encode(1));
     assert.ok(box && box.x + box.width <= 360, JSON.stringify(box));
     await say(/Playing/);
+    assert.match(await native.$eval("video", (video) => video.src), /^http.*master\.m3u8$/);
   });
 
   await t.test("goes live after a pause", async () => {
@@ -55,5 +56,18 @@ test("the watch page between events", async (t) => {
     await say(/has ended\./);
     encode(2);
     await say(/Playing/);
+  });
+
+  await t.test("leads a paused viewer to the next event, of which status no longer warns", async () => {
+    const warns = async () => /has ended this event/.test(await cluster.command("status").catch(String));
+    await scripted.$eval("video", (video) => video.pause());
+    await cluster.command("end", CHANNEL);
+    await say(/Paused\. The stream has ended/, [scripted]);
+    await until("a warning", warns);
+    await cluster.command("allow", CHANNEL);
+    await until("no warning", async () => !(await warns()), 20);
+    await say(/The next stream has begun/, [scripted]);
+    await scripted.getByText("Go live").click();
+    await say(/Playing/, [scripted]);
   });
 });

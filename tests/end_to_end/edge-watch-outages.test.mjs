@@ -41,6 +41,24 @@ test("the watch page through outages", async (t) => {
     await shows("state", /Playing/);
   });
 
+  await t.test("plays its buffer out when its edge is lost", async () => {
+    await page.$eval("video", (video) => video.pause());
+    await until("a long buffer", async () => parseFloat(await text("buffer")) > 8);
+    await page.$eval("video", (video) => {
+      const note = () =>
+        video.buffered.length > 0 &&
+        (video.dataset.left = `${video.buffered.end(video.buffered.length - 1) - video.currentTime}`);
+      for (const name of ["timeupdate", "waiting"]) video.addEventListener(name, note);
+      return video.play();
+    });
+    await edge.kill();
+    await shows("state", /Playback failed/);
+    const left = Number(await page.getAttribute("video", "data-left"));
+    await edge.restart();
+    await shows("state", /Playing/);
+    assert.ok(left < 1, `${left} s were dropped`);
+  });
+
   await t.test("counts an encoder's silence from before the page was opened", async () => {
     encoder.process.kill("SIGSTOP");
     const stopped = performance.now();

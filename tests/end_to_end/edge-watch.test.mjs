@@ -48,3 +48,15 @@ test("the watch page waits for its channel, plays it, and shows a ceiling come a
   await shows("rendition", /Mbit\/s$/);
   assert.deepEqual(faults, []);
 });
+
+test("the watch page waits until a new event can fill its buffer", async (t) => {
+  const [cluster, page] = await Promise.all([Cluster.start(t, { shields: 1, edges: 1 }), openPage(t)]);
+  const packager = cluster.packager("match");
+  await packager.putMaster({ low: 400_000 });
+  await packager.publish("low", 0, Buffer.alloc(1000, 1));
+  const asked = page.waitForRequest(/\.ts\b/, { timeout: 90_000 });
+  const opened = performance.now();
+  await page.goto(`${cluster.edges[0].url}/watch/match`);
+  await asked;
+  assert.ok(performance.now() - opened > 3900, "it began with one segment of three");
+});

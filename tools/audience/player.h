@@ -42,6 +42,7 @@ class Player final : public Client {
   void restart(Duration now);
 
   bool ended() const { return state_.ended; }
+  bool stalled() const { return state_.stalled; }
   double lot() const { return lot_; }
 
  private:

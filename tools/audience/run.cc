@@ -128,7 +128,9 @@ class AudienceDriver {
       for (const auto& driver : drivers_) {
         if (!driver || !driver->player() || driver->player()->ended()) continue;
         ++figures.demand;
-        figures.viewers += driver->player()->session().admitted() ? 1 : 0;
+        if (!driver->player()->session().admitted()) continue;
+        ++figures.viewers;
+        figures.playing += driver->player()->stalled() ? 0 : 1;
       }
       if (progress_ && !progress_(closed_ / 1s, figures)) return false;
     }

@@ -25,6 +25,7 @@ class Run : public testing::Test, public http::Handler {
 
   void handle(const http::Request& request, http::Responder responder) override {
     Exchange exchange{.at = loop_.wall_time() - plan_.start, .target = std::string(request.target)};
+    if (is_frozen_) exchange.at = 0s;
     ++requests_;
     answer_rightly(exchange);
     if (corrupt_ && exchange.is_segment()) exchange.body.back() ^= 1;
@@ -62,6 +63,7 @@ class Run : public testing::Test, public http::Handler {
   Plan plan_{.length = 30s, .channels = {{"match"}}, .crowds = {{.curve = {{0s, 41}}}}};
   Tally tally_;
   bool corrupt_ = false;
+  bool is_frozen_ = false;
   std::atomic<int> requests_ = 0;
   net::Loop loop_;
   std::vector<std::unique_ptr<net::Server>> servers_;
@@ -91,6 +93,14 @@ TEST_F(Run, ViewersRestartStormAndLeave) {
   EXPECT_EQ(seen.arrivals, 60);
   EXPECT_GE(seen.requests, 3 * (seen.segments + seen.admissions));
   EXPECT_EQ(tally_.seconds.at(2).demand, 10);
+}
+
+TEST_F(Run, AStalledViewerIsNotPlaying) {
+  add_edge();
+  is_frozen_ = true;
+  const Figures seen = play_until([](const Figures& all) { return all.playing < all.viewers; });
+  EXPECT_GT(seen.stalls, 0);
+  EXPECT_LT(seen.playing, seen.viewers);
 }
 
 TEST_F(Run, ProbesGoOnWhileTheViewersLoopIsBusy) {

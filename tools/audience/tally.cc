@@ -22,6 +22,7 @@ void keep_if_early(std::vector<Violation>& kept, Violation violation) {
 const FigureNames<std::uint64_t>& count_names() {
   static const FigureNames<std::uint64_t> names{{"viewers", &Figures::viewers},
                                                 {"demand", &Figures::demand},
+                                                {"playing", &Figures::playing},
                                                 {"arrivals", &Figures::arrivals},
                                                 {"admissions", &Figures::admissions},
                                                 {"turned_away", &Figures::turned_away},

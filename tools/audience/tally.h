@@ -18,6 +18,7 @@ namespace tidewave::audience {
 struct Figures {
   std::uint64_t viewers = 0;        // Holding a session when the second ended. Sums to viewer-seconds.
   std::uint64_t demand = 0;         // Likewise, with those still waiting for one.
+  std::uint64_t playing = 0;        // Those of `viewers` who were not stalled.
   std::uint64_t arrivals = 0;       // Viewers who began, or restarted.
   std::uint64_t admissions = 0;     // Master playlists received.
   std::uint64_t turned_away = 0;    // Arrivals that were refused, or got only errors for 10 s.

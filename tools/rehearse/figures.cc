@@ -179,7 +179,7 @@ void add_usage(const Findings& findings, std::map<std::string, double>& all) {
 
 std::vector<Plot> plots(const Findings& findings) {
   return {
-      {"Viewers", {line("playing", findings, &Figures::viewers), line("demand", findings, &Figures::demand)}},
+      {"Viewers", {line("playing", findings, &Figures::playing), line("demand", findings, &Figures::demand)}},
       {"Stalls and refusals a second",
        {line("refusals", findings, &Figures::refusals), line("stalls", findings, &Figures::stalls)}},
       waits("Segment wait, ms", findings, &Figures::segment_wait),

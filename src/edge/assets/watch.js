@@ -9,20 +9,31 @@ const Hls = Reflect.get(window, "Hls");
 const video = /** @type {HTMLVideoElement} */ (document.getElementById("video"));
 const quality = /** @type {HTMLSelectElement} */ (document.getElementById("quality"));
 const goLive = /** @type {HTMLButtonElement} */ (document.getElementById("live"));
-const channel = location.pathname.split("/").pop() ?? "";
+const encodedChannel = location.pathname.split("/").pop() ?? "";
+const channel = decoded(encodedChannel);
 
 let hasPlayed = false;
 /** The event that is being played. @type {string | undefined} */
 let event;
 let hasEventEnded = false;
-/** Stops the player, and any wait for the next event. */
+/** Whether the page has seen that event live. */
+let wasLive = false;
+let isNextEventOn = false;
+/** Stops the player. */
 let stop = () => {};
+/** Leads to the live edge of the event that is being played. */
+let catchUp = () => {};
+/** @type {ReturnType<typeof setTimeout> | undefined} */
+let nextLook;
 
-/** Why the master playlist was not given, by status. */
-const REFUSALS = new Map([
-  [404, `No channel named “${channel}” is on the air. Check the name, or wait: this page keeps trying`],
-  [503, "The edge is full; trying again shortly"],
-]);
+/** @param {string} name */
+function decoded(name) {
+  try {
+    return decodeURIComponent(name);
+  } catch {
+    return name;
+  }
+}
 
 /**
  * @param {string} id
@@ -35,7 +46,7 @@ function show(id, text) {
 function masterUrl() {
   const query = new URLSearchParams(location.search);
   const kind = ["rewind", "low-latency"].find((name) => query.has(name)) ?? "master";
-  const url = new URL(`../live/${channel}/${kind}.m3u8`, location.href);
+  const url = new URL(`../live/${encodedChannel}/${kind}.m3u8`, location.href);
   for (const name of ["entry", "start", "end"]) {
     // In a time zone, a plus is no space.
     const value = query.get(name)?.replace(" ", "+");
@@ -95,64 +106,104 @@ const eventIn = (text) => /\bs\/[^/]+\/(\d+)\//.exec(text)?.[1];
 /** @param {boolean} hasEnded */
 function noteEnd(hasEnded) {
   const isNews = hasEnded !== hasEventEnded;
-  goLive.hidden = hasEventEnded = hasEnded;
-  if (isNews && !video.paused && hasPlayed) showPlaying();
+  hasEventEnded = hasEnded;
+  wasLive ||= !hasEnded;
+  goLive.hidden = hasEnded && !isNextEventOn;
+  if (isNews && hasPlayed) showPlayback();
+  if (isNews && hasEnded && wasLive) awaitNextEvent();
 }
 
-function showPlaying() {
-  show("state", hasEventEnded ? "The stream has ended; this is a recording" : "Playing");
+function showPlayback() {
+  const recording = `${isNextEventOn ? "The next stream has begun" : "The stream has ended"}; this is a recording`;
+  if (video.paused) show("state", hasEventEnded ? `Paused. ${recording}` : "Paused");
+  else show("state", hasEventEnded ? recording : "Playing");
 }
 
-/** @typedef {{status: number, text: string, retryAfter?: string | null}} Reply Has the status 0 if none came. */
+/** @typedef {{status: number, text: string, retryAfter?: string | null}} Reply */
+
+/** The statuses of a reply that never came. */
+const [UNREACHABLE, TIMED_OUT] = [0, 504];
 
 /** @returns {Promise<Reply>} */
 async function askForMaster() {
   try {
     const reply = await fetch(masterUrl(), { signal: AbortSignal.timeout(10_000) });
     return { status: reply.status, text: await reply.text(), retryAfter: reply.headers.get("Retry-After") };
-  } catch {
-    return { status: 0, text: "" };
+  } catch (error) {
+    return { status: error instanceof TypeError ? UNREACHABLE : TIMED_OUT, text: "" };
   }
 }
 
 /** @param {Reply} reply */
 function explain({ status, text }) {
-  if (status === 0) return "Playback failed: the edge cannot be reached. Trying again";
-  if (status === 404 && hasPlayed) return `“${channel}” has gone off the air; this page keeps trying`;
-  if (status !== 403)
-    return REFUSALS.get(status) ?? "Playback failed: the stream could not be played. Trying again";
-  if (text.includes("needs an access token")) return "This channel needs a valid access token";
   // Such as a blackout. What follows a colon is advice for engineers.
-  return text.split(":")[0].replace(/^./, (letter) => letter.toUpperCase()) || "This session has ended";
+  const cause = text.trim().split(":")[0];
+  const sentence = cause.replace(/^./, (letter) => letter.toUpperCase());
+  switch (status) {
+    case UNREACHABLE:
+      return "Playback failed: the edge cannot be reached. Trying again";
+    case TIMED_OUT:
+      return "Playback failed: the edge, or a server behind it, does not answer. Trying again";
+    case 400:
+      return `This link is wrong: ${text}`;
+    case 403:
+      if (text.includes("needs an access token")) return "This channel needs a valid access token";
+      return sentence || "This session has ended";
+    case 404:
+      if (text.includes("from that time")) return `${sentence}; this page keeps trying`;
+      if (hasPlayed) return `“${channel}” has gone off the air; this page keeps trying`;
+      return `No channel named “${channel}” is on the air: it has not begun, was taken down, or has another name. This page keeps trying`;
+    case 503:
+      if (text.includes("new viewer")) return "The edge is full; trying again shortly";
+      return `Playback failed: ${cause || "the stream is not reaching the edge"}. Trying again`;
+    default:
+      return "Playback failed: the stream could not be played. Trying again";
+  }
 }
 
-/** @param {Reply} reply */
-function failAndRetry(reply) {
+/**
+ * @param {Reply} reply
+ * @param {number} seconds Until the next try.
+ */
+function failAndRetry(reply, seconds = Number(reply.retryAfter) || 3) {
   // Only a picture that is there can have been paused by the viewer.
   if (video.readyState > HTMLMediaElement.HAVE_NOTHING && hasPlayed && !video.error)
     video.autoplay = !video.paused;
-  stop();
+  leaveEvent();
   show("state", explain(reply));
   for (const figure of ["rendition", "buffer", "delay"]) show(figure, "–");
   quality.replaceChildren();
-  goLive.hidden = true;
-  setTimeout(play, 1000 * (Number(reply.retryAfter) || 3));
+  setTimeout(play, 1000 * seconds);
 }
 
-/** @type {ReturnType<typeof setTimeout> | undefined} */
-let nextLook;
+function leaveEvent() {
+  stop();
+  clearTimeout(nextLook);
+  nextLook = undefined;
+  hasEventEnded = wasLive = isNextEventOn = false;
+  goLive.hidden = true;
+}
+
+function playNextEvent() {
+  leaveEvent();
+  video.autoplay = true;
+  show("state", "Connecting");
+  play();
+}
 
 /** A whole audience reaches the end together, so each page asks at its own times. */
 function awaitNextEvent() {
   const look = async () => {
     const offered = eventIn((await askForMaster()).text);
-    if (!video.ended) return;
+    if (nextLook !== thisLook) return;
     if (!offered || offered === event) return awaitNextEvent();
-    stop();
-    play();
+    if (video.ended) return playNextEvent();
+    isNextEventOn = true;
+    goLive.hidden = false;
+    showPlayback();
   };
   clearTimeout(nextLook);
-  nextLook = setTimeout(look, 5000 * (1 + Math.random()));
+  const thisLook = (nextLook = setTimeout(look, 5000 * (1 + Math.random())));
 }
 
 /** A browser's own player tells no status, so the page asks for itself. */
@@ -166,10 +217,7 @@ async function playNatively() {
   };
   video.onerror = async () => failAndRetry(await askForMaster());
   video.ondurationchange = () => video.src && noteEnd(Number.isFinite(video.duration));
-  goLive.onclick = () => {
-    video.load();
-    resume();
-  };
+  catchUp = () => video.load();
   video.src = masterUrl();
   // With autoplay alone, Chromium often fails to start a live stream.
   if (video.autoplay) resume();
@@ -183,14 +231,13 @@ function resume() {
 function playWithHlsJs() {
   const player = new Hls({ cmcd: {} });
   const meter = setInterval(() => showFigures(player), 500);
+  const stopped = new AbortController();
   stop = () => {
     clearInterval(meter);
+    stopped.abort();
     player.destroy();
   };
-  goLive.onclick = () => {
-    video.currentTime = player.liveSyncPosition ?? video.currentTime;
-    resume();
-  };
+  catchUp = () => (video.currentTime = player.liveSyncPosition ?? video.currentTime);
   quality.onchange = () => (player.nextLevel = Number(quality.value));
   player.on(Hls.Events.MANIFEST_PARSED, () => {
     event = eventIn(player.levels[0].uri);
@@ -212,14 +259,24 @@ function playWithHlsJs() {
   player.on(Hls.Events.ERROR, (_, error) => {
     if (!error.fatal) return;
     const request = error.networkDetails instanceof XMLHttpRequest ? error.networkDetails : undefined;
-    failAndRetry({
-      status: error.type === Hls.ErrorTypes.NETWORK_ERROR ? (error.response?.code ?? 0) : 200,
+    const unanswered = /TimeOut/.test(error.details) ? TIMED_OUT : UNREACHABLE;
+    const reply = {
+      status: error.type === Hls.ErrorTypes.NETWORK_ERROR ? error.response?.code || unanswered : 200,
       text: typeof request?.response === "string" ? request.response : "",
       retryAfter: request?.getResponseHeader("Retry-After"),
-    });
+    };
+    // The buffer plays on through an outage, but not through a refusal.
+    const isOutage = reply.status === UNREACHABLE || reply.status >= 500;
+    if (!isOutage || video.paused || video.readyState < HTMLMediaElement.HAVE_FUTURE_DATA)
+      return failAndRetry(reply);
+    video.addEventListener("waiting", () => failAndRetry(reply, 0), { signal: stopped.signal });
+  });
+  // An event that has just begun is too short to fill the buffer, and a player never gains what it starts without.
+  player.once(Hls.Events.LEVEL_UPDATED, (_, { details }) => {
+    const lacking = details.live ? (player.targetLatency ?? 0) - details.totalduration : 0;
+    setTimeout(() => stopped.signal.aborted || player.attachMedia(video), 1000 * lacking);
   });
   player.loadSource(masterUrl());
-  player.attachMedia(video);
 }
 
 const play = Hls.isSupported() ? playWithHlsJs : playNatively;
@@ -228,13 +285,19 @@ document.title = `${channel} · Tidewave`;
 show("channel", channel);
 video.onplaying = () => {
   hasPlayed = true;
-  showPlaying();
+  showPlayback();
 };
-video.onloadeddata = () => video.autoplay || show("state", "Paused");
+goLive.onclick = () => {
+  if (isNextEventOn) return playNextEvent();
+  catchUp();
+  resume();
+};
+video.onloadeddata = () => video.autoplay || showPlayback();
 video.onwaiting = () => show("state", "Buffering");
-video.onpause = () => show("state", "Paused");
+video.onpause = showPlayback;
 video.onplay = () => (video.autoplay = true);
 video.onended = () => {
+  if (isNextEventOn) return playNextEvent();
   goLive.hidden = true;
   show("state", "The stream has ended. This page will play the next one");
   awaitNextEvent();

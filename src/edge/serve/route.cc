@@ -122,7 +122,8 @@ Route parse_route(std::string_view path) {
   } else if (take_prefix(path, kOverflowRoot)) {
     route.resource = parse_overflow(path, route);
   } else if (take_prefix(path, "/watch/")) {
-    if (timeline::is_channel_name(path)) route = {.resource = Resource::kWatchPage, .channel = path};
+    // The page itself says that there is no such channel.
+    if (!take_until(path, '/').empty() && path.empty()) route.resource = Resource::kWatchPage;
   } else if (take_prefix(path, "/assets/")) {
     route = {.resource = Resource::kAsset, .asset = path};
   } else if (path == kSiteHealthPath) {

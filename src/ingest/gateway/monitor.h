@@ -51,7 +51,7 @@ class Monitor {
   void note_abandoned(const Location& where);
   void note_buffered(std::size_t bytes);
   void report(const Notice& notice);
-  // Forgets the refusals for a take-down that has been undone, through whichever origin.
+  // Forgets the refusals for a take-down or an end that has been undone, through whichever origin.
   void follow(const Ledger& ledger);
 
   void add_problems(NodeStatus& status) const;

@@ -150,7 +150,7 @@ const refused = result.figures.refusals ?? 0;
 const hasCaveat = refused > 0 || result.guards.some((guard) => guard.state === "broken");
 fill(byId("outcome"), { class: result.outcome === "held" && hasCaveat ? "caveat" : result.outcome }, [
   result.summary,
-  refused > 0 ? ` Refusals of newcomers: ${whole.format(refused)}.` : "",
+  refused > 0 ? ` Refusals of newcomers: ${whole.format(refused)}, counting each repeated try.` : "",
 ]);
 byId("promises").append(...result.promises.map(checkRow));
 byId("guards").append(...result.guards.map(checkRow));
