@@ -1222,50 +1222,7 @@ By a tester who wrote none of the code. The first runs were on 2dfc6a57, with a 
 
 `tests/outside` (O) gained `--parts`. R is the second recorder. P7 in O counts errors, not times.
 
-| Broken of judged | First: R 0 runs with 0 faults, O 0 with 0 | Last: R 0 runs with 0 faults, O 0 with 0 |
-|---|---|---|
-| P1 | Not judged | Not judged |
-| P2 | Not judged | Not judged |
-| P4 | Not judged | Not judged |
-| P5 | Not judged | Not judged |
-| P7 | Not judged | Not judged |
-| P8 | Not judged | Not judged |
-| P9 | Not judged | Not judged |
-| P10 | Not judged | Not judged |
-| P11 | Not judged | Not judged |
-| P12 | Not judged | Not judged |
-| P13 | Not judged | Not judged |
-| P15 | Not judged | Not judged |
-| P16 | Not judged | Not judged |
-| P19 | Not judged | Not judged |
-| P20 | Not judged | Not judged |
-| P21 | Not judged | Not judged |
-| P22 | Not judged | Not judged |
-| P24 | Not judged | Not judged |
-| P25 | Not judged | Not judged |
-| P26 | Not judged | Not judged |
-| P27 | Not judged | Not judged |
-| P28 | Not judged | Not judged |
-| P29 | Not judged | Not judged |
-| P30 | Not judged | Not judged |
-| P35 | Not judged | Not judged |
-| P40 | Not judged | Not judged |
-| P50 | Not judged | Not judged |
-| P53 | Not judged | Not judged |
-| P54 | Not judged | Not judged |
-| `revocationsHold` | Not judged | Not judged |
-| `rangesAreExact` | Not judged | Not judged |
-| `partBytes` | Not judged | Not judged |
-| `segmentsAreParts` | Not judged | Not judged |
-| `partsStay` | Not judged | Not judged |
-| `partsAreGiven` | Not judged | Not judged |
-| `partsNeverBackwards` | Not judged | Not judged |
-| `partReloadsBlock` | Not judged | Not judged |
-| `partsInFourSeconds` | Not judged | Not judged |
-| `partFetchesAddUp` | Not judged | Not judged |
-| `chunksAreTaken` | Not judged | Not judged |
-| `chunksAreFaithful` | Not judged | Not judged |
-| `chunksAreKept` | Not judged | Not judged |
+The table that stood here had been made from no runs, and said "Not judged" in every row. Those counts are lost. [The next check](#the-check-of-all-127-promises-a1d0b0bd) has true ones.
 
 P30's miss is `cut-off-router-guesses`. P34 was met in the last two runs, which had few lags and no crowd, and missed in the two before.
 
@@ -1291,3 +1248,31 @@ The first two came from four more runs, which the table leaves out. Their chunke
 | Open segments of six channels, while each origin lost its disk in turn, caches went cold and all nodes restarted, in three runs | 1,673 listed parts were given, and each of 72 fetches of a torn segment was its parts |
 
 The first two were not repeated on 03d547a9, which refused their `cluster.toml` for its lack of `require_entry`.
+
+## The check of all 127 promises (a1d0b0bd)
+
+By an independent tester (a model) of the core, with a recorder of its own: eight runs on fresh seeds with 888 faults, one pass over the operator's tools, and 27 scripts of known bugs.
+The runs had HTTP/2, mutual TLS, proxies before the origins, far origins with bad disks, and a million revocations. No confirmed data was lost. 106 promises held and 21 broke.
+The same check of c490831a had found 96 held, 28 broken and 3 unjudged.
+
+"Thin" promises held in under 40 cases. The known issues of ingest, overload and security were not played, so a promise that only they break counts as held. Nobody else has read the tester's changes to its judge.
+
+| Promises | Cases | Thin | Broken | By |
+|---|---|---|---|---|
+| Bytes, 3 | 143,212 | 0 | 1 | cut HTTP/2 bodies |
+| Publishing and durability, 15 | 368,792 | 2 | 3 | repair fills the links; changed on purpose: `second-restart-stops-publishing`; `repeat-for-a-gap` |
+| Playlists, 6 | 1,840,038 | 0 | 1 | a start-over lists what expires |
+| Overload and failover, 10 | 107,046 | 4 | 3 | `silent-site-stalls-all`; repair fills the links; rewinds fill the links; a hung cache disk; a start-over lists what expires; `cut-off-router-guesses` |
+| Bounds, 7 | 11,132 | 4 | 0 |  |
+| Security, 8 | 55,975 | 6 | 1 | changed on purpose: a restart of all origins and shields ends sessions; `sessions-outlast-their-end` |
+| Operations, 9 | 24,024 | 4 | 1 | changed on purpose: an upgrade ends sessions |
+| Ingest's contract, push and sources, 13 | 167,605 | 6 | 0 |  |
+| Origins under load, and regions, 6 | 10,436 | 3 | 0 |  |
+| Lost sites, no quorum, and other CDNs, 9 | 26,108 | 1 | 5 | `players-with-no-way-out`; healthy sites are taken for dead; replays stop without the origins; `revocation-is-outlived` |
+| The past, 9 | 84,617 | 2 | 3 | `past-by-guessed-numbers`; a hung cache disk; rewinds fill the links |
+| Access, 8 | 12,511 | 5 | 1 | `spread-sharing-unseen` |
+| Joined edges and the channel API, 7 | 110 | 6 | 0 |  |
+| DASH and low latency, 7 | 211,342 | 0 | 2 | `hinted-part-404`; an empty part has no digest |
+| Backup, upgrade and truthful reports, 10 | 35 | 10 | 0 |  |
+
+An earlier run had once seen `take-down` claim every edge while one was paused. By reading, the command left out any edge whose connection was refused. It now names those too, and this check's two tries held.
