@@ -24,3 +24,6 @@ At first it did so only in that quarter of a second. CI showed that wrong: starv
 
 **Tests.** `KeepingUp.OnDisksWhoseSyncsAreUneven` and `KeepingUp.UnderASlowLeader`. The second passed without the fix at 40 channels, which a window of 12 just carries, so it has 80.
 One match in 32 of `simulate` now has uneven syncs, 80 side channels and a slow leader.
+
+**The scenario `uneven-syncs`** plays it on real processes. In its small form 0.3.0's uploads took up to 22 s, with 795 stalls. Now they took 0.4 to 0.5 s in nine runs.
+In four more, which ran side by side at one time on a busy machine, they took 1.9 to 3.2 s, with no stall. We did not measure the machine's own disk then.

@@ -113,6 +113,7 @@ void read_details(TableReader& table, Step& step) {
       break;
     case Action::kSlowSyncs:
       step.amount = table.duration("by", {1ms, 1min}, 2s);
+      step.share = table.real("share", {0, 1}, 1);
       break;
     case Action::kShiftClock:
       step.amount = read_shift(table);

@@ -13,6 +13,7 @@ inline constexpr const char* kControlsVariable = "TIDEWAVE_SHIM_CONTROLS";
 // All zeros changes nothing. The atomics may change while the node runs.
 struct Controls {
   std::atomic<std::int64_t> sync_delay_us;
+  std::atomic<double> share_of_syncs;  // That get the delay.
   std::atomic<std::int64_t> wall_clock_offset_s;
   std::atomic<bool> disk_full;
 

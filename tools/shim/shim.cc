@@ -47,7 +47,8 @@ bool out_of_space(int file) {
 }
 
 void delay_sync() {
-  if (const auto delay = controls->sync_delay_us.load(); delay > 0) usleep(delay);
+  const auto delay = controls->sync_delay_us.load();
+  if (delay > 0 && arc4random() <= controls->share_of_syncs * UINT32_MAX) usleep(delay);
 }
 
 int bind_source(int socket) {
