@@ -6,6 +6,7 @@
 #include "config/files.h"
 #include "config/secrets.h"
 #include "net/io/signals.h"
+#include "ops/origins_watch.h"
 #include "ops/progress.h"
 #include "ops/pusher.h"
 #include "ops/spool_folder.h"
@@ -33,9 +34,9 @@ Result<std::string> read_token(const std::filesystem::path& file) {
 }
 
 // Null if the usual folder cannot be used: that must not keep a stream off the air.
-std::unique_ptr<ops::SpoolFolder> open_spool(const Arguments& arguments) {
-  const Digest cluster = Digest::of(fmt::format("{} {}", fmt::join(arguments.options.origins, " "),
-                                                absolute(arguments.token_file).lexically_normal().string()));
+std::unique_ptr<ops::SpoolFolder> open_spool(const Arguments& arguments, const std::string& cluster_name) {
+  const Digest cluster = Digest::of(
+      fmt::format("{} {}", cluster_name, absolute(arguments.token_file).lexically_normal().string()));
   auto folder = ops::SpoolFolder::open(arguments.spool,
                                        fmt::format("{}.{:016x}", arguments.options.stream, cluster.prefix()));
   if (folder || !arguments.spool.empty()) return check(std::move(folder));
@@ -45,11 +46,12 @@ std::unique_ptr<ops::SpoolFolder> open_spool(const Arguments& arguments) {
 
 void push(Arguments arguments) {
   ops::Pusher::Options& options = arguments.options;
+  std::optional<config::Cluster> cluster;
   if (options.origins.empty()) {
-    const auto cluster = check(config::load(arguments.config));
-    options.origins = ops::ingest_urls(cluster);
+    cluster = check(config::load(arguments.config));
+    options.origins = ops::ingest_urls(*cluster);
     if (arguments.token_file.empty())
-      arguments.token_file = secret_path(cluster, config::secret::kIngestToken);
+      arguments.token_file = secret_path(*cluster, config::secret::kIngestToken);
   }
   options.token = check(read_token(arguments.token_file));
   // A pipe can be read only once.
@@ -58,11 +60,18 @@ void push(Arguments arguments) {
   // The encoder runs in the background, where reading the terminal would stop it.
   if (isatty(STDIN_FILENO) == 0) options.encoder.input = STDIN_FILENO;
   check(ops::Pusher::check_options(options));
-  const std::unique_ptr<ops::SpoolFolder> spool = open_spool(arguments);
+  const std::unique_ptr<ops::SpoolFolder> spool =
+      open_spool(arguments, cluster ? cluster->id : fmt::to_string(fmt::join(options.origins, " ")));
   options.backlog = spool.get();
 
   net::Loop loop;
   std::unique_ptr<ops::Pusher> pusher;
+  std::optional<ops::OriginsWatch> watch;
+  if (cluster) {
+    watch.emplace(loop, *cluster, [&](const std::vector<std::string>& urls) {
+      if (const Result<> moved = pusher->move_origins(urls); !moved) ops::warn("{}", moved.error().message);
+    });
+  }
   bool is_stopping = false;
   const Handle signals = net::watch_signals(loop, {SIGINT, SIGTERM}, [&](int /*number*/) {
     if (std::exchange(is_stopping, true)) return loop.stop();

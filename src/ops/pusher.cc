@@ -92,6 +92,17 @@ Result<push::Destination> Pusher::destination(const std::string& url) {
   });
 }
 
+Result<> Pusher::move_origins(const std::vector<std::string>& origins) {
+  for (std::size_t i = 0; i < origins.size(); ++i) {
+    if (origins[i] == options_.origins.at(i)) continue;
+    const auto moved = destination(origins[i]);
+    if (!moved) return fail(moved.error());
+    warn("The origin at {} has moved to {}.", std::exchange(options_.origins[i], origins[i]), origins[i]);
+    spool_->move_origin(i, *moved);
+  }
+  return {};
+}
+
 // Other users can read the URL, secret and all, in the list of processes. So the kernel is asked whose each
 // connection is. ffmpeg may have closed one by then, unless its URL has a user name, even an empty one: then
 // it waits for "100 Continue". Some HTTP libraries refuse such a URL, so a script that takes a bare {url}

@@ -33,6 +33,8 @@ class Pusher {
   // Call it often, between turns of the loop. Starts an encoder that has failed again. Gives a value once the
   // encoder has ended for good, and nothing is left to deliver.
   std::optional<Result<>> poll();
+  // `origins` are as many URLs as it began with, in the same order.
+  Result<> move_origins(const std::vector<std::string>& origins);
   // Asks the encoder to end, and makes it if it does not.
   void stop();
   std::size_t failures() const { return failures_; }

@@ -29,6 +29,8 @@ class Spool {
 
   // Takes over what an earlier push has left there, and keeps later uploads there. Call it before any run.
   void resume(Backlog& backlog);
+  // Later calls to that origin go there.
+  void move_origin(std::size_t origin, Destination to) { origins_.at(origin) = std::move(to); }
   // Later uploads belong to a new run. Gives its id.
   std::uint64_t begin_run() { return runs_.begin(); }
   // Delivers nothing until the origins have said which numbers the source has used. Call it once, as soon as

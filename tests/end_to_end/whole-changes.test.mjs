@@ -1,13 +1,22 @@
-// Commands ask the nodes that a change would harm, before they change any.
+// A change reaches everything that it concerns, or nothing.
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { readFile, writeFile } from "node:fs/promises";
+import { readFile, rename, writeFile } from "node:fs/promises";
 import { createServer } from "node:net";
 import { test } from "node:test";
 
 import { Cluster } from "./support/cluster.mjs";
 import { editAndReload } from "./support/edge.mjs";
-import { Operator } from "./support/operator.mjs";
+import { Operator, printed } from "./support/operator.mjs";
+import { TIDEWAVE, until } from "./support/process.mjs";
+
+/** Gives the port. @param {import("node:test").TestContext} t @param {(socket: import("node:net").Socket) => void} take */
+async function listen(t, take) {
+  const server = createServer((socket) => take(socket.unref().on("error", () => {}))).listen(0, "127.0.0.1");
+  t.after(() => server.close());
+  await once(server, "listening");
+  return /** @type {import("node:net").AddressInfo} */ (server.address()).port;
+}
 
 test("reload changes no node if one would refuse its files, unless given --partly", async (t) => {
   const cluster = await Cluster.start(t);
@@ -34,10 +43,7 @@ test("reload changes no node if one would refuse its files, unless given --partl
 test("the only shield that an edge reaches is not taken away", async (t) => {
   const cluster = await Cluster.start(t);
   const operator = new Operator(cluster.workspace, "cluster");
-  const deadEnd = createServer((socket) => socket.destroy()).listen(0, "127.0.0.1");
-  t.after(() => deadEnd.close());
-  await once(deadEnd, "listening");
-  const { port } = /** @type {import("node:net").AddressInfo} */ (deadEnd.address());
+  const port = await listen(t, (socket) => socket.destroy());
   // At the same host, callers would fall back on the former port.
   await editAndReload(cluster, "cluster.toml", (text) =>
     text.replace('name = "shield-1"\n', `$&advertise = "localhost:${port}"\n`),
@@ -51,4 +57,26 @@ test("the only shield that an edge reaches is not taken away", async (t) => {
   }
   await cluster.shields[0].ready();
   await operator.run("tidewave drain shield-1");
+});
+
+test("a running push follows an origin to its new address", async (t) => {
+  const cluster = await Cluster.start(t, { shields: 1 });
+  const operator = new Operator(cluster.workspace, "cluster");
+  const encoder = ["sh", "-c", "echo $0; exec sleep 600", "{url}"];
+  const push = [TIDEWAVE, "push", "match@main", "--config", cluster.config, "--", ...encoder];
+  const pushing = cluster.workspace.start(push);
+  const [, url] = await printed(pushing, /(http\S+)\n/);
+  let received = "";
+  const port = await listen(t, (socket) => socket.on("data", (bytes) => (received += bytes)));
+  const text = await readFile(cluster.config, "utf8");
+  const moved = text.replace(`\nport = ${new URL(cluster.origins[2].url).port}\n`, `\nport = ${port}\n`);
+  await writeFile(operator.path("draft"), moved);
+  await rename(operator.path("draft"), cluster.config);
+  await printed(pushing, /has moved to/);
+  await fetch(`${url}/0.ts`, { method: "PUT", body: "segment" });
+  await fetch(`${url}/v.m3u8`, {
+    method: "PUT",
+    body: "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXTINF:2,\n0.ts\n",
+  });
+  await until("an upload at the new address", () => received.includes("PUT /ingest/match@main."), 30);
 });
