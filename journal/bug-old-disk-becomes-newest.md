@@ -7,7 +7,7 @@
 **Cause.** [The order of files](bug-joined-edge-goes-back.md) took any change at a shield that had had the newest for a step forward.
 
 **Fix.** Only a reload shows which file came later. A shield that starts with another file just stops counting as a holder, and only the last holder's start changes the newest.
-A list of outdated revisions would miss files from before the first invitation. If every holder restarts, and the last has an old disk, its file still wins until `tidewave reload`.
+Nor does that one, if its file is among the last 256 that were the newest before. Such a list alone would miss files from before the first invitation, which nothing tells from new ones.
 
 **Test.** `Joining.AFileFoundAtAStartIsNewestOnlyOnceNoShieldHasTheLast`.
 

@@ -101,7 +101,14 @@ class MembershipEditor {
       all_.file.shields.erase(report.shield);
       return;
     }
-    if (report.revision != all_.file.revision) all_.file = {report.revision};
+    if (report.revision != all_.file.revision) {
+      constexpr std::size_t kMostOutdated = 256;
+      std::vector<std::string> outdated = std::move(all_.file.outdated);
+      std::erase(outdated, report.revision);
+      if (outdated.size() >= kMostOutdated) outdated.erase(outdated.begin());
+      if (!all_.file.revision.empty()) outdated.push_back(all_.file.revision);
+      all_.file = {.revision = report.revision, .outdated = std::move(outdated)};
+    }
     if (!report.shield.empty()) all_.file.shields.insert(report.shield);
   }
 

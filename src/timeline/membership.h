@@ -75,10 +75,11 @@ struct JoinedEdge {
 // The cluster.toml that joined edges get. Files carry no date, so this puts them in order: a file is newer
 // once a shield that had this one has moved on to it, or when the operator says so.
 struct NewestFile {
-  std::string revision;           // Empty until one has been reported.
-  std::set<std::string> shields;  // Those that have had it.
+  std::string revision;               // Empty until one has been reported.
+  std::set<std::string> shields;      // Those that have had it.
+  std::vector<std::string> outdated;  // The last revisions that were the newest before it, the oldest first.
 
-  TIDEWAVE_TAGS(NewestFile, (1, revision), (2, shields));
+  TIDEWAVE_TAGS(NewestFile, (1, revision), (2, shields), (3, outdated));
 };
 
 struct FileReport {

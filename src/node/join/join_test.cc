@@ -355,6 +355,15 @@ TEST_F(Joining, AFileFoundAtAStartIsNewestOnlyOnceNoShieldHasTheLast) {
   EXPECT_THAT(given_by("shield-0"), HasSubstr("is not the newest"));
   for (RunningShield& one : shields) restart_with(one, "next");
   EXPECT_EQ(given_by("shield-0"), "next, keys");
+
+  // Not one that is known to be older, unless the operator says so.
+  for (RunningShield& one : shields) restart_with(one, "1");
+  for (const char* shield : {"shield-0", "shield-1"}) {
+    EXPECT_THAT(given_by(shield), HasSubstr("is not the newest"));
+    EXPECT_EQ(given_by(shield, "next"), ", keys");
+  }
+  order({timeline::ReplaceFiles{.cluster_toml = timeline::FileReport{.revision = "1", .after = "next"}}});
+  EXPECT_EQ(given_by("shield-0"), "1, keys");
 }
 
 TEST_F(Joining, NoEdgeStartsWithKeysFromBeforeARotation) {

@@ -10,6 +10,10 @@ constexpr std::size_t kMostForwardedJoins = 256;
 constexpr Duration kFileReportPeriod = 250ms;
 constexpr Duration kFileReportTimeout = 1500ms;
 
+bool is_outdated(const std::string& revision, const timeline::NewestFile& newest) {
+  return std::ranges::count(newest.outdated, revision) > 0;
+}
+
 }  // namespace
 
 void ShieldJoins::set_file(std::string text, std::uint64_t key_rotations) {
@@ -28,7 +32,8 @@ void ShieldJoins::report_file() {
   const timeline::NewestFile& newest = membership.file;
   timeline::FileReport report{name_, cluster_.revision, newest.revision};
   // A file that was found at the start may be that of an old disk.
-  if (!revisions_run_.contains(newest.revision) && newest.shields.size() > 1) report.revision.clear();
+  const bool is_doubtful = newest.shields.size() > 1 || is_outdated(report.revision, newest);
+  if (!revisions_run_.contains(newest.revision) && is_doubtful) report.revision.clear();
   const bool is_wanted = !membership.invitations.empty() || !membership.file.revision.empty();
   if (!is_wanted || !report.is_news_to(membership.file) || !shield_.ready())
     return report_file_after(kFileReportPeriod);
@@ -49,7 +54,7 @@ Result<> ShieldJoins::can_supply(const timeline::Invitation& invitation, const S
     return fail("this shield is behind the one that last answered");
   const timeline::NewestFile& newest = shield_.state().membership()->file;
   if (!newest.revision.empty() && newest.revision != cluster_.revision) {
-    if (newest.shields.contains(name_))
+    if (newest.shields.contains(name_) && !is_outdated(cluster_.revision, newest))
       return fail("the origins do not know this shield's new cluster.toml yet");
     if (newest.revision != join.revision)
       return fail("this shield's cluster.toml is not the newest: copy that there, and run `tidewave reload`");
