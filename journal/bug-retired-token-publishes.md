@@ -7,8 +7,10 @@
 **Cause.** Before each submission the key was checked again only if the stored settings had changed, and not after a reload.
 
 **Fix.** It is checked before every submission.
-**Still open:** a submission from before the reload is not called back. The first test sent its master at the very start of a cut of 16 s, and failed with the fix: by reading, a message to the leader arrived that late. The leader would have to ignore submissions in messages that have lain in a queue, and the origin would have to withdraw those that it holds.
+That left submissions from before the reload, in messages that came late. Calling them back cannot be exact, as a message may be on its way.
+So a submission now names its key by a checksum, and the leader refuses a key that one of its own reloads has retired.
+Judging by the leader's present keys alone would refuse a new key until the leader too has reloaded. A leader that has restarted since the retirement does not know of it.
 
-**Test.** `RetiredToken.PublishesNothingThatWasWaiting`. `PublishesNothingThatWasSubmitted` is expected to fail.
+**Test.** `RetiredToken.*`. The two that were expected to fail reloaded only the cut-off origin, so the other two still took the token from anybody. They now reload all three, as `rotate --retire` does.
 
-**Cost.** One SHA-256 of the key for each submission. Not timed.
+**Cost.** One SHA-256 of the key, and 32 bytes, for each submission. Not timed.

@@ -236,6 +236,7 @@ struct Fact {
   Sender sender;
   std::optional<OrderMark> order;      // None for uploads, and from an earlier release.
   SettingsVersions settings_versions;  // It has no effect unless these are still the newest.
+  std::optional<Digest> key;           // Of the ingest key that an upload came with.
 };
 
 // What became of a fact. It holds once the decision's record, and every record before it, is committed.

@@ -25,6 +25,10 @@ class LocalPublisher : public Publisher {
 
   void submit(Fact fact, std::function<void(Result<Verdict>)> done) override;
 
+  void catch_up(std::function<void(Result<>)> done) override {
+    host_.post([done = std::move(done)] { done({}); });
+  }
+
   std::optional<UploadTime> upload_time(Instant instant) const override;
 
   Duration least_commit_time() const override { return 100ms; }

@@ -2,6 +2,8 @@
 
 #include <openssl/sha.h>
 
+#include <algorithm>
+
 #include "base/text.h"
 
 namespace tidewave::ingest {
@@ -45,16 +47,20 @@ std::optional<std::string> credential_of(const http::Request& request) {
   return std::string(password);
 }
 
-bool may_publish(std::string_view credential, std::string_view channel, const Settings& settings) {
+bool may_publish(const Digest& key, std::string_view channel, const Settings& settings) {
   const std::string& own_key = settings.of(channel).ingest_key_sha256;
-  if (own_key.empty()) return settings.token.accepts(credential);
-  const auto own = TokenCheck::from_hex(own_key);
-  return own && own->accepts(credential);
+  const auto keys = own_key.empty() ? settings.token : TokenCheck::from_hex(own_key);
+  return keys && (keys->digest == key || std::ranges::count(keys->others, key) > 0);
+}
+
+bool may_publish(std::string_view credential, std::string_view channel, const Settings& settings) {
+  return may_publish(Digest::of(credential), channel, settings);
 }
 
 bool renew_admission(Fact& fact, std::string_view credential, const Settings& settings,
                      const timeline::StoredSettings& stored) {
-  if (!may_publish(credential, fact.channel, settings)) return false;
+  fact.key = Digest::of(credential);
+  if (!may_publish(*fact.key, fact.channel, settings)) return false;
   fact.settings_versions[fact.channel] = stored.version_of(fact.channel);
   return true;
 }

@@ -16,6 +16,7 @@ namespace tidewave::ingest {
 std::optional<std::string> credential_of(const http::Request& request);
 
 bool may_publish(std::string_view credential, std::string_view channel, const Settings& settings);
+bool may_publish(const Digest& key, std::string_view channel, const Settings& settings);
 
 // Call before each submission of an upload's fact. Checks its key again, and makes the fact rest on the
 // channel's stored settings of now. False if those, or a reload, have shut its sender out.

@@ -75,6 +75,8 @@ class Echoes {
   std::size_t bytes_ = 0;
 };
 
+constexpr const char* kPresentTheKey = "present this channel's ingest key, as a bearer token or a password";
+
 // All that reading a playlist needs, as that may happen on another thread.
 struct PlaylistUpload {
   Location where;
@@ -162,8 +164,7 @@ class Gateway::Parts {
     }
     if (!where) return refuse(Reason::kBadRequest, where.error().message);
     if (!credential || !may_publish(*credential, where->channel, settings)) {
-      return refuse(Reason::kUnauthorized,
-                    "present this channel's ingest key, as a bearer token or a password");
+      return refuse(Reason::kUnauthorized, kPresentTheKey);
     }
     if (head.method == Method::kPatch || head.method == Method::kOther) {
       return refuse(Reason::kBadRequest, "ingest takes PUT, POST, DELETE, and GET of a playlist");
@@ -193,7 +194,7 @@ class Gateway::Parts {
     if (!where) return responder.send(where.error());
     if (is_webdav(request.method)) return responder.send(webdav_reply(request));
     if (request.method == Method::kGet || request.method == Method::kHead)
-      return responder.send(read_back(*where));
+      return answer_read(*where, credential_of(request).value_or(""), responder);
     // Origins keep their own window, and viewers get no DASH.
     if (request.method == Method::kDelete || is_mpd(where->path)) return responder.send({});
 
@@ -257,6 +258,17 @@ class Gateway::Parts {
   LeftOutReport left_out_report;
 
  private:
+  // The key may have been withdrawn by a change that this origin has yet to hear of.
+  void answer_read(const Location& where, const std::string& credential, const http::Responder& responder) {
+    if (http::Response reply = read_back(where); reply.status != 200) return responder.send(std::move(reply));
+    publisher.catch_up([this, where, credential, responder](const Result<>& current) {
+      if (!current) return responder.send(response_for({Reason::kUnavailable, current.error().message}));
+      responder.send(may_publish(credential, where.channel, settings)
+                         ? read_back(where)
+                         : monitor.refuse(where, {Reason::kUnauthorized, kPresentTheKey}));
+    });
+  }
+
   http::Response read_back(const Location& where) const {
     http::Response reply = echoes_.get(where);
     reply.headers =

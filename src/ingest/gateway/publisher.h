@@ -27,6 +27,8 @@ class Publisher {
                      std::function<void(Result<std::uint8_t>)> done) = 0;
   // Succeeds once the fact has been decided on, and the verdict holds.
   virtual void submit(Fact fact, std::function<void(Result<Verdict>)> done) = 0;
+  // Succeeds once ledger() has all that was committed before the call.
+  virtual void catch_up(std::function<void(Result<>)> done) = 0;
   // What a submission would now take on idle origins: a round trip and a sync. Zero with no quorum.
   virtual Duration least_commit_time() const = 0;
   // The same by their usual times, which uneven disks or a stuttering origin make far longer. A busy origin

@@ -34,6 +34,11 @@ std::optional<Bytes> Proposer::next_entry(std::span<const Backlog> backlogs, con
           entry.receipts.emplace_back(Receipt{backlog.origin, backlog.incarnation, submission.serial});
       if (!submission.fact) continue;
       if (auto fact = codec::decode<ingest::Fact>(submission.fact->view())) {
+        if (has_retired_key_(*fact)) {
+          receipt.verdict = {ingest::Verdict::Kind::kFailed,
+                             "the leading origin has retired this ingest key"};
+          continue;
+        }
         if (const auto* file = std::get_if<ingest::Uploaded>(&fact->what))
           entry.uploaded.push_back(file->object);
         if (const auto* upload = std::get_if<ingest::UploadedParts>(&fact->what)) {

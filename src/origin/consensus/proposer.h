@@ -26,15 +26,18 @@ struct Backlog {
 
 class Proposer {
  public:
+  using HasRetiredKey = std::function<bool(const ingest::Fact&)>;
+
   // `ledger` and `upload_clock` must outlive this.
   Proposer(const ingest::Ledger& ledger, const UploadClock& upload_clock, Incarnation self, Instant now,
-           ingest::WantedWindows wanted_windows)
+           ingest::WantedWindows wanted_windows, HasRetiredKey has_retired_key)
       : ledger_(ledger),
         upload_clock_(upload_clock),
         self_(self),
         clock_set_at_(now),
         in_touch_at_(now),
-        wanted_windows_(std::move(wanted_windows)) {}
+        wanted_windows_(std::move(wanted_windows)),
+        has_retired_key_(std::move(has_retired_key)) {}
 
   // How long it is until the ledger needs an entry though nothing is submitted.
   std::optional<Duration> until_deadline(Instant now) const;
@@ -86,6 +89,7 @@ class Proposer {
   Instant clock_set_at_;
   Instant in_touch_at_;
   ingest::WantedWindows wanted_windows_;
+  HasRetiredKey has_retired_key_;
   Position receipts_after_ = ledger_.state().position();
   std::optional<Made> made_;
   std::array<Decided, kOrigins> decided_;  // Each origin's submissions are decided in order.

@@ -32,6 +32,7 @@ class Replica : private Peers::Listener {
     virtual void joined() = 0;
     virtual ingest::Delays measure_delays() = 0;
     virtual ingest::Windows wanted_windows(std::string_view channel) const = 0;
+    virtual bool has_retired_key(const ingest::Fact& fact) const = 0;
     // As in Peers::Listener.
     virtual void reconnected(std::size_t peer) = 0;
   };
