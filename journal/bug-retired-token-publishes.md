@@ -11,6 +11,7 @@ That left submissions from before the reload, in messages that came late. Callin
 So a submission now names its key by a checksum, and the leader refuses a key that one of its own reloads has retired.
 Judging by the leader's present keys alone would refuse a new key until the leader too has reloaded. A leader that has restarted since the retirement does not know of it.
 
-**Test.** `RetiredToken.*`. The two that were expected to fail reloaded only the cut-off origin, so the other two still took the token from anybody. They now reload all three, as `rotate --retire` does.
+**Test.** `RetiredToken.*`. The two that were expected to fail reloaded only the cut-off origin, so the other two still took the token from anybody. Their cut was also one-way, so the master was published before the retirement, and no fix could have passed them.
+They now cut both ways, assert that nothing is published by then, and reload all three, as `rotate --retire` does. `IsNotOneThatTheLeaderStillTakes` is their control.
 
 **Cost.** One SHA-256 of the key, and 32 bytes, for each submission. Not timed.

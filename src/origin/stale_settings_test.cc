@@ -120,16 +120,28 @@ class RetiredToken : public StaleSettings {
     EXPECT_LT(publish(lead).status, 300);
     world.run_for(3s);
     cut_off(1);
+    mute(cut_before == 0s ? 1 : 0);
     keep_publishing(lead, cut_before, 1s);
     send(http::Method::kPut, "/ingest/match@main.1/master.m3u8", kMaster);
     world.run_for(1s);
+    EXPECT_FALSE(has_master());
     Settings retired = settings;
     retired.ingest.token = TokenCheck::of({"new"});
     for (std::size_t at = 0; at < kOrigins; ++at) {
       if (reloads_all || at == stale) reload(at, retired);
     }
     keep_publishing(lead, cut_after, 1s);
+    mute(0);
     heal_after(0s);
+    return has_master();
+  }
+
+  // Early in a cut it still sends, and would be heard at once.
+  void mute(int is_mute) {
+    for (std::size_t other = 0; other < kOrigins; ++other) world.link(host(stale), host(other)).cut = is_mute;
+  }
+
+  bool has_master() {
     const auto& master = origin(lead).state().channel("match")->newest().master;
     return master && master->variants.at(0).bandwidth == 777;
   }
@@ -145,6 +157,10 @@ TEST_F(RetiredToken, PublishesNothingThatWasSubmitted) {
 
 TEST_F(RetiredToken, PublishesNothingThatWasSubmittedLongBeforeTheCutHeals) {
   EXPECT_FALSE(is_published(0s, 15s));
+}
+
+TEST_F(RetiredToken, IsNotOneThatTheLeaderStillTakes) {
+  EXPECT_TRUE(is_published(0s, 0s, /*reloads_all=*/false));
 }
 
 TEST_F(RetiredToken, IsNotOneThatTheLeaderHasYetToLearn) {
