@@ -18,6 +18,8 @@ void JoinClient::ask(std::vector<Address> shields, const SignedJoin& join, Durat
   shields_ = std::move(shields);
   body_ = Bytes(codec::encode(join));
   deadline_ = loop_.now() + limit;
+  patience_ = limit / 3;
+  untried_ = shields_.size();
   refusals_ = 0;
   waiting_.push_back(std::move(done));
   send();
@@ -25,12 +27,20 @@ void JoinClient::ask(std::vector<Address> shields, const SignedJoin& join, Durat
 
 void JoinClient::send() {
   const Address& shield = shields_[turn_ % shields_.size()];
-  next_ = transport_.send(
-      shield, {.method = http::Method::kPost, .target = kJoinPath, .body = body_, .timeout = kJoinTimeout},
-      std::bind_front(&JoinClient::on_reply, this, shield));
+  Call call{.method = http::Method::kPost, .target = kJoinPath, .body = body_, .timeout = kJoinTimeout};
+  call.on_progress = [this](std::size_t /*received*/) { silence_ = {}; };
+  next_ = transport_.send(shield, std::move(call), std::bind_front(&JoinClient::on_reply, this, shield));
+  // One that hangs must not use up the time of those that have not been asked.
+  if (untried_ <= 1 || loop_.now() + patience_ >= deadline_) return;
+  --untried_;
+  silence_ = loop_.after(patience_, [this] {
+    ++turn_;
+    send();
+  });
 }
 
 void JoinClient::on_reply(const Address& shield, const Result<http::Response>& reply) {
+  silence_ = {};
   const auto welcome =
       http::body_of(reply).and_then([](const Bytes& body) { return codec::decode<Welcome>(body.view()); });
   if (welcome) {

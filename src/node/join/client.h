@@ -36,10 +36,13 @@ class JoinClient {
   std::uint32_t turn_ = loop_.random();  // Stays with a shield that answers.
   Bytes body_;
   Instant deadline_;
+  Duration patience_{};
+  std::size_t untried_ = 0;  // With the one that is being asked.
   int refusals_ = 0;
   bool was_welcomed_ = false;
   std::vector<Done> waiting_;
   Handle next_;  // The call, or the wait before it.
+  Handle silence_;
 };
 
 }  // namespace tidewave::node

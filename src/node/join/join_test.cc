@@ -35,8 +35,8 @@ class Joining : public testing::Test {
 
     // A file's text is also its revision.
     void reload(const std::string& file, std::uint64_t key_rotations = 0) {
-      cluster.revision = file;
       joins.set_file(file, key_rotations);
+      cluster.revision = file;
     }
 
     sim::Host& host;
@@ -138,10 +138,17 @@ class Joining : public testing::Test {
     return one;
   }
 
-  static void ask(Newcomer& one) {
+  void restart_with(RunningShield& one, const std::string& file) {
+    std::destroy_at(&one.joins);
+    std::construct_at(&one.joins, one.host, one.host, one.cluster, one.host.name(), one.shield, one.shield);
+    one.reload(file);
+    trio.world.run_for(2s);
+  }
+
+  static void ask(Newcomer& one, Duration limit = 60s) {
     one.answer.reset();
     one.request.key = config::PublicKey::of(one.secret).hex();
-    one.client.ask({{"shield-0", 80}, {"shield-1", 80}}, sign_join(one.request, one.token, one.secret), 60s,
+    one.client.ask({{"shield-0", 80}, {"shield-1", 80}}, sign_join(one.request, one.token, one.secret), limit,
                    [&one](const auto& answer) { one.answer = answer; });
   }
 
@@ -340,13 +347,42 @@ TEST_F(Joining, AShieldThatMissedAChangeHandsOutNoFile) {
   EXPECT_EQ(given_by("shield-1"), "paid, keys");
 }
 
-TEST_F(Joining, AFileFoundAtAStartIsNewestOnlyOnceNoShieldHasTheLast) {
-  const auto restart_with = [&](RunningShield& one, const std::string& file) {
-    std::destroy_at(&one.joins);
-    std::construct_at(&one.joins, one.host, one.host, one.cluster, one.host.name(), one.shield, one.shield);
-    one.reload(file);
-    trio.world.run_for(2s);
+TEST_F(Joining, ShieldsThatAgreeOnANewFileAddNothingMoreToTheLog) {
+  for (RunningShield& one : shields) one.reload("paid");
+  trio.world.run_for(3s);
+  const auto settled = trio.origin(0).state().membership();
+  trio.world.run_for(3s);
+  EXPECT_EQ(trio.origin(0).state().membership(), settled);
+  EXPECT_EQ(settled->file.shields.size(), 2);
+}
+
+TEST_F(Joining, AShieldThatWasRemovedHoldsNoFileBack) {
+  trio.world.run_for(2s);
+  shields[1].host.pause();
+  const auto remove_from = [](config::Cluster& from) {
+    std::erase_if(from.nodes, [](const config::NodeConfig& node) { return node.name == "shield-1"; });
   };
+  remove_from(shields[0].cluster);
+  restart_with(shields[0], "next");
+  EXPECT_THAT(given_by("shield-0"), HasSubstr("is not the newest"));
+  remove_from(cluster);
+  EXPECT_EQ(given_by("shield-0"), "next, keys");
+}
+
+TEST_F(Joining, AnEdgeInAHurryPassesOverAShieldThatHangs) {
+  Newcomer& one = machine("10.0.0.1");
+  ASSERT_EQ(join(one), "welcome");
+  for (RunningShield& hung : shields) {
+    trio.world.run_for(2s);
+    hung.host.pause();
+    ask(one, 4s);
+    trio.world.run_for(2s);
+    EXPECT_TRUE(one.answer && *one.answer) << hung.host.name();
+    hung.host.resume();
+  }
+}
+
+TEST_F(Joining, AFileFoundAtAStartIsNewestOnlyOnceNoShieldHasTheLast) {
   trio.world.run_for(2s);
   for (RunningShield& one : shields) one.reload("paid");
   trio.world.run_for(2s);

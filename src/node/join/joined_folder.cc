@@ -163,7 +163,8 @@ void JoinedFolder::sync(Synced done) {
 }
 
 bool JoinedFolder::is_due(bool is_served) const {
-  return !client_->is_asking() && loop_.now() - asked_at_ >= (is_served ? period_ : kSyncWhenShutOut);
+  return !client_->is_asking() &&
+         loop_.now() - asked_at_ >= (is_served && !has_failed_ ? period_ : kSyncWhenShutOut);
 }
 
 void JoinedFolder::ask(Duration limit, Synced done) {
@@ -182,6 +183,7 @@ void JoinedFolder::ask(Duration limit, Synced done) {
       shields.empty() ? first_shields_ : shields, join, limit,
       [this, done = std::move(done)](const tl::expected<Welcome, JoinFailure>& answer) {
         asked_at_ = loop_.now();
+        has_failed_ = !answer;
         done(answer.and_then([this](const Welcome& welcome) {
           return write(welcome).map_error([](const Error& error) { return JoinFailure{error.message}; });
         }));

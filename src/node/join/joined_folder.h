@@ -61,6 +61,7 @@ class JoinedFolder {
   std::string revision_;
   std::size_t revocations_ = 0;  // How many `cluster_` had when it last asked.
   Instant asked_at_;
+  bool has_failed_ = false;
   Duration period_{};
 
   std::shared_ptr<net::TlsClient> tls_;

@@ -14,12 +14,17 @@ bool is_outdated(const std::string& revision, const timeline::NewestFile& newest
   return std::ranges::count(newest.outdated, revision) > 0;
 }
 
+bool is_abandoned(const timeline::NewestFile& newest, const config::Cluster& cluster) {
+  return !newest.shields.empty() && std::ranges::none_of(newest.shields, [&](const std::string& shield) {
+    return cluster.find(shield).has_value();
+  });
+}
+
 }  // namespace
 
 void ShieldJoins::set_file(std::string text, std::uint64_t key_rotations) {
   file_ = Bytes(std::move(text));
   key_rotations_ = key_rotations;
-  revisions_run_.insert(cluster_.revision);
   report_file_after(0s);
 }
 
@@ -28,12 +33,16 @@ void ShieldJoins::report_file_after(Duration pause) {
 }
 
 void ShieldJoins::report_file() {
+  revisions_run_.insert(cluster_.revision);
   const timeline::Membership& membership = *shield_.state().membership();
   const timeline::NewestFile& newest = membership.file;
   timeline::FileReport report{name_, cluster_.revision, newest.revision};
   // A file that was found at the start may be that of an old disk.
-  const bool is_doubtful = newest.shields.size() > 1 || is_outdated(report.revision, newest);
+  const bool has_no_holder = is_abandoned(newest, cluster_);
+  const bool is_doubtful =
+      (newest.shields.size() > 1 && !has_no_holder) || is_outdated(report.revision, newest);
   if (!revisions_run_.contains(newest.revision) && is_doubtful) report.revision.clear();
+  if (has_no_holder) report.shield.clear();
   const bool is_wanted = !membership.invitations.empty() || !membership.file.revision.empty();
   if (!is_wanted || !report.is_news_to(membership.file) || !shield_.ready())
     return report_file_after(kFileReportPeriod);
@@ -132,7 +141,10 @@ void OriginJoins::take_report(const http::Request& request, const http::Responde
   auto report = codec::decode<timeline::FileReport>(request.body.view());
   if (!report || request.body.size() > kLargestFileReport)
     return responder.send(http::text_response(400, "this is no report of a file"));
-  report->shield = request.caller->name;
+  const timeline::NewestFile& newest = origin_.state().membership()->file;
+  // If both files say that its holders have been removed, any shield may name the next, as the operator does.
+  if (!report->shield.empty() || !is_abandoned(newest, cluster_)) report->shield = request.caller->name;
+  if (!report->is_news_to(newest)) return responder.send(http::text_response(409, "that is no news here"));
   origin_.commit(
       ingest::Fact{.what = timeline::ChangeMembership{timeline::ReplaceFiles{.cluster_toml = *report}}},
       [responder](const Result<ingest::Verdict>& verdict) {
