@@ -24,6 +24,12 @@ void add_restore(CLI::App& app) {
                    "Restore it even if it lacks segments, or its journal's end");
   command.add_flag("--undo-rules", arguments->options.undo_rules,
                    "Also undo later revocations, take-downs and changes of stored settings");
+  command
+      .add_option("--rules-from", arguments->options.rules_from,
+                  "A folder with a copy of another origin's present journal, which may have later rules")
+      ->type_name("DIR")
+      ->allow_extra_args(false)
+      ->excludes("--undo-rules");
   command.callback([arguments] {
     check(ops::restore(check(config::load(arguments->config)), arguments->backup, arguments->options));
   });

@@ -22,6 +22,9 @@ Result<NodeList> select_nodes(const config::Cluster& cluster, const std::vector<
 
 std::string names_of(const NodeList& nodes);
 
+// Those that take connections on their role's ports, as one does if only its admin port has been edited.
+NodeList listening_among(const NodeList& nodes);
+
 class Orders {
  public:
   using Condition = std::function<Result<>(const Result<NodeReport>&)>;

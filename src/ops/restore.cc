@@ -50,13 +50,18 @@ Result<StoredJournal> journal_in(const fs::path& folder, const origin::JournalHe
 }
 
 // Empty if none can be read, which may be the very reason for the restore.
-origin::CommittedLog latest_log(const Cluster& cluster, const NodeList& origins,
-                                const origin::JournalHeader& header) {
+Result<origin::CommittedLog> latest_log(const Cluster& cluster, const NodeList& origins,
+                                        const origin::JournalHeader& header, const RestoreOptions& options) {
   origin::CommittedLog latest(0);
-  for (const auto* node : origins) {
-    auto log = journal_in(cluster.resolve(node->data_dir), header).and_then([&](const StoredJournal& one) {
+  if (options.undo_rules) return latest;
+  std::vector<fs::path> folders = options.rules_from;
+  for (const auto* node : origins) folders.push_back(cluster.resolve(node->data_dir));
+  for (const fs::path& folder : folders) {
+    auto log = journal_in(folder, header).and_then([&](const StoredJournal& one) {
       return origin::log_in(one.bytes.view(), header);
     });
+    if (!log && std::ranges::count(options.rules_from, folder) > 0)
+      return fail("the rules of {} cannot be read: {}", folder.string(), log.error().message);
     if (log && log->ledger().upload_time() > latest.ledger().upload_time()) latest = *std::move(log);
   }
   return latest;
@@ -145,11 +150,11 @@ Result<> restore(const Cluster& cluster, const fs::path& backup, const RestoreOp
 
   net::Loop loop;
   const origin::JournalHeader header{.cluster_id = cluster.id, .origin = local.front()->name};
+  const auto given_up = latest_log(cluster, local, header, options);
+  if (!given_up) return fail(given_up.error());
   const auto stored = journal_in(backup, header);
   const auto journal = stored.and_then([&](const StoredJournal& one) {
-    return origin::restored_journal(
-        one.bytes.view(), header, loop.wall_time(), loop.random() | 1,
-        options.undo_rules ? origin::CommittedLog(0) : latest_log(cluster, local, header));
+    return origin::restored_journal(one.bytes.view(), header, loop.wall_time(), loop.random() | 1, *given_up);
   });
   if (!journal) return fail("{} cannot be restored: {}", backup.string(), journal.error().message);
   const Result<> whole =
@@ -188,9 +193,15 @@ Result<> restore(const Cluster& cluster, const fs::path& backup, const RestoreOp
   fs::remove(draft);
   sync();
   say("{} has the backup, and will fill the other origins. All sessions have ended.", local.front()->name);
+  // Any two origins have all that was acknowledged.
+  const bool has_read_two = local.size() + options.rules_from.size() >= 2;
+  const std::string kept = has_read_two ? "from after the backup stay in force"
+                                        : fmt::format(
+                                              "from after the backup stay in force only if {} heard of them. "
+                                              "If it was down or cut off, restore again with --rules-from",
+                                              local.front()->name);
   say("Revocations, blackouts, take-downs, stored settings and join tokens {}.",
-      journal->has_later_rules ? "from after the backup stay in force"
-                               : "are the backup's: repeat any later change to them");
+      journal->has_later_rules ? kept : "are the backup's: repeat any later change to them");
   if (!remote.empty()) say("Empty the data folders of {} before you start any node.", names_of(remote));
   return {};
 }

@@ -16,7 +16,8 @@ namespace {
 
 // As far as the journal can be read. One that cannot is why a cluster is restored.
 std::vector<config::NodeConfig> edges_in_journal(const config::Cluster& cluster,
-                                                 const std::filesystem::path& folder) {
+                                                 const std::filesystem::path& folder,
+                                                 std::set<std::string>& former) {
   constexpr std::size_t kMostMib = 4096;
   const std::string stored = config::read_file(folder / origin::kJournalPath, kMostMib).value_or("");
   std::string_view frames = stored;
@@ -28,17 +29,25 @@ std::vector<config::NodeConfig> edges_in_journal(const config::Cluster& cluster,
   std::ignore = log.load(*content);
   config::Cluster joined{.admin_key = cluster.admin_key};
   set_joined_edges(joined, *log.state().membership());
+  const std::size_t members = joined.nodes.size();
   add_former_edges(joined, *log.state().membership(), Duration::min());
+  for (const config::NodeConfig& edge : std::span(joined.nodes).subspan(members)) former.insert(edge.name);
   return std::move(joined.nodes);
 }
 
 // A joined edge's address may be another server's by now. Only with a damaged certificate can nobody tell.
-NodeList without_strangers(const config::Cluster& cluster, const std::vector<config::NodeConfig>& edges) {
+// What takes connections and answers nothing may be a paused edge, and is added to `hung`.
+NodeList without_strangers(const config::Cluster& cluster, const std::vector<config::NodeConfig>& edges,
+                           NodeList& hung) {
   NodeList asked;
   for (const config::NodeConfig& edge : edges) asked.push_back(&edge);
   const auto client = AdminClient::open(cluster);
   if (!client || asked.empty()) return asked;
   const auto reports = ask_reports(**client, cluster, asked, 3s);
+  for (std::size_t i = 0; i < edges.size(); ++i) {
+    if (!reports[i] && reports[i].error().message == kNoAnswer) hung.push_back(&edges[i]);
+  }
+  hung = listening_among(hung);
   std::erase_if(asked, [&](const config::NodeConfig* edge) { return !reports[edge - edges.data()]; });
   return asked;
 }
@@ -53,13 +62,15 @@ std::string still_running(const config::Cluster& cluster, std::vector<std::files
   for (const config::NodeConfig* origin : cluster.with_role(Role::kOrigin))
     backups.push_back(cluster.resolve(origin->data_dir));
   std::set<std::string> joined;
+  std::set<std::string> former;
   std::vector<config::NodeConfig> edges;
   for (const std::filesystem::path& folder : backups) {
-    for (config::NodeConfig& edge : edges_in_journal(cluster, folder)) {
+    for (config::NodeConfig& edge : edges_in_journal(cluster, folder, former)) {
       if (joined.insert(edge.name).second) edges.push_back(std::move(edge));
     }
   }
-  for (const config::NodeConfig* edge : without_strangers(cluster, edges)) plain.nodes.push_back(*edge);
+  NodeList hung;
+  for (const config::NodeConfig* edge : without_strangers(cluster, edges, hung)) plain.nodes.push_back(*edge);
   NodeList nodes = plain.all();
   const auto replies = AdminClient::open(plain).value()->get(nodes, kStatusPath, 3s);
   const bool may_be_off = spans_machines(cluster);
@@ -71,6 +82,8 @@ std::string still_running(const config::Cluster& cluster, std::vector<std::files
     const auto report = decode_report(*reply);
     return report && report->cluster_id != cluster.id;
   });
+  std::ranges::copy_if(hung, std::back_inserter(nodes),
+                       [&](const config::NodeConfig* edge) { return !former.contains(edge->name); });
   return nodes.empty() ? "" : names_of(nodes);
 }
 

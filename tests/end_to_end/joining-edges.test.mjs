@@ -239,4 +239,7 @@ test("a joined edge keeps a restore from running", async (t) => {
   await Promise.all([...fleet.running.values()].map((node) => node.stop()));
   const origin = await fleet.node("origin-0");
   assert.match(await fleet.run(`restore ${origin.host}/data/origin-0`, 1), /still running: north-/);
+  edge.process.kill("SIGSTOP");
+  assert.match(await fleet.run(`restore ${origin.host}/data/origin-0`, 1), /still running: north-/);
+  edge.process.kill("SIGCONT");
 });

@@ -1,6 +1,6 @@
 // `tidewave restart` stops no node that could not come back as it was.
 import assert from "node:assert/strict";
-import { readFile, writeFile } from "node:fs/promises";
+import { cp, readFile, rename, writeFile } from "node:fs/promises";
 import { test } from "node:test";
 
 import { Cluster } from "./support/cluster.mjs";
@@ -20,6 +20,16 @@ test("a version that cannot run beside the cluster's restarts nothing, and advis
     workspace.start([next, command, "--config", config]).finished();
   assert.match(await run("status"), /this is 9.* stop every node/);
   await assert.rejects(run("restart"), /nothing was restarted, as version 9/);
+
+  // Likewise if only the node's machine has it.
+  const [edge] = cluster.edges;
+  const installed = workspace.path("host/tidewave");
+  await cp(TIDEWAVE, installed, { dereference: true });
+  edge.entry.command[0] = installed;
+  await edge.restart();
+  await rename(next, installed);
+  await assert.rejects(cluster.command("restart", edge.name), /has version 9\S+ installed/);
+  await edge.ready();
 });
 
 test("an origin does not restart on a data_dir that it could not use", async (t) => {

@@ -228,8 +228,16 @@ test("what was denied after the backup stays denied, unless --undo-rules is give
   const invitations = await cluster.command("invite", "--list");
   assert.ok(invitations.includes(replacement) && !invitations.includes(stolen), invitations);
 
+  await stop(cluster);
+  const elsewhere = cluster.workspace.path("elsewhere");
+  await cp(`${cluster.origins[0].entry.data_dir}/journal`, `${elsewhere}/journal`);
   assert.deepEqual(await restored("--undo-rules"), Array(urls.length).fill(200));
   assert.match(await api("GET", "free"), /777/);
+
+  // Only another machine's origin has them now.
+  await stop(cluster);
+  for (const { entry } of cluster.origins) await cp(`${backup}/journal`, `${entry.data_dir}/journal`);
+  assert.deepEqual(await restored("--rules-from", elsewhere), [200, 403, 404, 404, 403, 200]);
 
   // Origins that began afresh have deleted nothing, however far they have come.
   await stop(cluster);

@@ -12,13 +12,28 @@ Result<> append_record(CommittedLog& log, ingest::Record record, Incarnation aut
       .map([](const LogEntry& /*appended*/) {});
 }
 
+// Two histories can part only where a term ends.
+Position last_shared(const CommittedLog& one, const CommittedLog& other) {
+  const Position end = std::min(one.position(), other.position());
+  Position shared = 0;
+  const auto consider = [&](Position position) {
+    const Incarnation leader = one.term_history().at(position);
+    if (position <= end && leader != 0 && leader == other.term_history().at(position))
+      shared = std::max(shared, position);
+  };
+  consider(end);
+  for (const CommittedLog* log : {&one, &other}) {
+    for (const TermHistory::Term& term : log->term_history().terms) consider(term.from - 1);
+  }
+  return shared;
+}
+
 // The upload clock moves on too, so that a further restore takes these rules for the later ones.
-Result<> keep_later_rules(CommittedLog& log, const ingest::Ledger& later, bool descends, WallTime now,
-                          Incarnation author) {
+Result<> keep_later_rules(CommittedLog& log, const ingest::Ledger& later, std::span<const ingest::Fact> rules,
+                          WallTime now, Incarnation author) {
   const timeline::StreamClock clock = log.state().clock();
-  ingest::Decision decision =
-      ingest::decide(log.ledger(), later_rules(log.ledger(), later, descends, author), clock, now,
-                     log.ledger().clocks().moved_on(clock, later.upload_time()));
+  ingest::Decision decision = ingest::decide(log.ledger(), rules, clock, now,
+                                             log.ledger().clocks().moved_on(clock, later.upload_time()));
   for (const ingest::Verdict& verdict : decision.verdicts) {
     if (verdict.kind != ingest::Verdict::Kind::kDone)
       return fail("a later rule cannot be kept ({}); use --undo-rules", verdict.message);
@@ -49,8 +64,7 @@ Result<RestoredJournal> restored_journal(std::string_view backup, const JournalH
                                          Incarnation author, const CommittedLog& given_up) {
   auto log = log_in(backup, header);
   if (!log) return fail(log.error());
-  const Incarnation last_leader = log->term_history().at(log->position());
-  const bool descends = last_leader != 0 && given_up.term_history().at(log->position()) == last_leader;
+  const auto rules = later_rules(log->ledger(), given_up.ledger(), last_shared(*log, given_up), author);
   const timeline::Entry renaming{.position = log->position() + 1,
                                  .previous = log->state().chain(),
                                  .clock = log->state().clock(),
@@ -60,8 +74,7 @@ Result<RestoredJournal> restored_journal(std::string_view backup, const JournalH
   const bool has_later_rules = given_up.ledger().upload_time() > log->ledger().upload_time();
   return append_record(*log, {.entry = codec::encode(renaming), .notes = ingest::encode_notes({})}, author)
       .and_then([&] {
-        return has_later_rules ? keep_later_rules(*log, given_up.ledger(), descends, now, author)
-                               : Result<>();
+        return has_later_rules ? keep_later_rules(*log, given_up.ledger(), rules, now, author) : Result<>();
       })
       .map([&] {
         return RestoredJournal{encode_journal(header, log->checkpoint({})), log->ledger(), has_later_rules};

@@ -10,8 +10,8 @@ namespace tidewave::origin {
 
 // The facts that give `backup` the revocations, blackouts, take-downs, stored settings and join tokens of
 // `later`. They lift none of the backup's revocations, blackouts or take-downs. `boot` must be random.
-// Only a history that `descends` from the backup has deleted the settings that it lacks.
+// The two have the same entries up to `shared`. What `later` has from those is the backup's own past.
 std::vector<ingest::Fact> later_rules(const ingest::Ledger& backup, const ingest::Ledger& later,
-                                      bool descends, std::uint64_t boot);
+                                      timeline::Position shared, std::uint64_t boot);
 
 }  // namespace tidewave::origin
