@@ -110,7 +110,8 @@ TEST_F(StaleSettings, OneChannelsChangesHoldUpNoRevocation) {
   EXPECT_THAT((std::array{own, other}), testing::Each(200));
 }
 
-class RetiredToken : public StaleSettings {
+// The parameter says whether the origin that is cut off is the leader.
+class RetiredToken : public StaleSettings, public testing::WithParamInterface<bool> {
  protected:
   void reload(std::size_t at, const Settings& with) { EXPECT_TRUE(origin(at).reconfigure(fleet, with)); }
 
@@ -119,6 +120,8 @@ class RetiredToken : public StaleSettings {
     start_all();
     EXPECT_LT(publish(lead).status, 300);
     world.run_for(3s);
+    stale = (leader() + (GetParam() ? 0 : 1)) % kOrigins;
+    lead = (stale + 2) % kOrigins;
     cut_off(1);
     mute(cut_before == 0s ? 1 : 0);
     keep_publishing(lead, cut_before, 1s);
@@ -147,25 +150,30 @@ class RetiredToken : public StaleSettings {
   }
 };
 
-TEST_F(RetiredToken, PublishesNothingThatWasWaiting) {
+INSTANTIATE_TEST_SUITE_P(LeaderOrNot, RetiredToken, testing::Bool());
+
+TEST_P(RetiredToken, PublishesNothingThatWasWaiting) {
   EXPECT_FALSE(is_published(10s, 15s, /*reloads_all=*/false));
 }
 
-TEST_F(RetiredToken, PublishesNothingThatWasSubmitted) {
+TEST_P(RetiredToken, PublishesNothingThatWasSubmitted) {
   EXPECT_FALSE(is_published(0s, 0s));
 }
 
-TEST_F(RetiredToken, PublishesNothingThatWasSubmittedLongBeforeTheCutHeals) {
+TEST_P(RetiredToken, PublishesNothingThatWasSubmittedLongBeforeTheCutHeals) {
   EXPECT_FALSE(is_published(0s, 15s));
 }
 
-TEST_F(RetiredToken, IsNotOneThatTheLeaderStillTakes) {
+TEST_P(RetiredToken, IsNotOneThatTheLeaderStillTakes) {
   EXPECT_TRUE(is_published(0s, 0s, /*reloads_all=*/false));
 }
 
-TEST_F(RetiredToken, IsNotOneThatTheLeaderHasYetToLearn) {
+TEST_P(RetiredToken, IsNotOneThatTheLeaderHasYetToLearn) {
   settings.ingest.token = TokenCheck::of({"oldest"});
   start_all();
+  world.run_for(3s);
+  lead = leader();
+  stale = (lead + 1) % kOrigins;
   settings.ingest.token = TokenCheck::of({"old"});
   reload(lead, settings);
   settings.ingest.token = TokenCheck::of({"old", "ingest"});

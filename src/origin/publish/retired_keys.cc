@@ -18,10 +18,11 @@ std::vector<std::string> ingest_keys_in(const ingest::Settings& settings) {
 
 }  // namespace
 
-void RetiredKeys::note_reload(ingest::Settings before) {
-  if (ingest_keys_in(before) == ingest_keys_in(current_)) return;
+bool RetiredKeys::note_reload(ingest::Settings before) {
+  if (ingest_keys_in(before) == ingest_keys_in(current_)) return false;
   earlier_.push_back(std::move(before));
   if (earlier_.size() > kRememberedKeyChanges) earlier_.pop_front();
+  return true;
 }
 
 bool RetiredKeys::include_that_of(const ingest::Fact& fact) const {

@@ -14,7 +14,8 @@ class RetiredKeys {
   // `current` must outlive this.
   explicit RetiredKeys(const ingest::Settings& current) : current_(current) {}
 
-  void note_reload(ingest::Settings before);
+  // True if it changed any key.
+  bool note_reload(ingest::Settings before);
   bool include_that_of(const ingest::Fact& fact) const;
 
  private:
