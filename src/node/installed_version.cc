@@ -6,11 +6,11 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 
 #include "base/program.h"
-#include "base/text.h"
 
 namespace tidewave::node {
 
@@ -27,19 +27,25 @@ std::optional<std::string> installed_version(const std::string& program) {
       posix_spawn(&child, program.c_str(), &actions, nullptr, pointers_to(command).data(), environ) == 0;
   posix_spawn_file_actions_destroy(&actions);
   close(ends[1]);
-  std::array<char, 128> line{};
-  pollfd output{.fd = ends[0], .events = POLLIN};
-  const bool says =
-      runs && poll(&output, 1, kPatienceMs) == 1 && read(ends[0], line.data(), line.size() - 1) > 0;
+  std::array<char, 4096> text{};
+  std::size_t size = 0;
+  for (pollfd output{.fd = ends[0], .events = POLLIN}; runs && poll(&output, 1, kPatienceMs) == 1;) {
+    const ssize_t more = read(ends[0], text.data() + size, text.size() - size);
+    if (more <= 0) break;
+    size += more;
+  }
   close(ends[0]);
   if (runs) {
     kill(child, SIGKILL);
     waitpid(child, nullptr, 0);
   }
-  if (!says) return std::nullopt;
-  std::string_view rest = line.data();
-  const std::string_view words = take_until(rest, '\n');
-  return std::string(words.substr(words.rfind(' ') + 1));
+  // A script that wraps the program may print more.
+  std::string_view said(text.data(), size);
+  if (said.ends_with('\n')) said.remove_suffix(1);
+  said.remove_prefix(said.find_last_of(" \n") + 1);
+  if (std::ranges::count(said, '.') != 2 || said.find_first_not_of("0123456789.") != std::string_view::npos)
+    return std::nullopt;
+  return std::string(said);
 }
 
 }  // namespace tidewave::node
