@@ -26,7 +26,6 @@ Worst first. Each name links to a test that shows the bug, and fails if it goes 
 | Security | What a thief can do |
 | --- | --- |
 | [`push-secret-in-process-list`](../tests/known_issues/push-secret.test.mjs) | If push's command has only a bare `{url}`, another user of that machine can read it in the list of processes, and [upload by closing at once](bug-push-secret-in-process-list.md). Use `{url}/PATH` there. |
-| [`submitted-before-a-retirement`](../src/origin/stale_settings_test.cc) | An upload that an origin had already submitted to the others when a reload retired its token [can still be published](bug-retired-token-publishes.md), as when a cut link returns. |
 | [`stolen-edge-misleads-its-site`](../tests/known_issues/stolen-edge.test.mjs) | Until you run `tidewave rekey`, a stolen edge can get its site's bitrate lowered and attract newcomers. It can also [pass an old timeline off as fresh](bug-stolen-relay.md) to neighbours that hear no other relay. |
 
 | Stalls | What you see, and when |
