@@ -396,50 +396,62 @@ The [manual](../README.md#manual) describes the present.
 
 ## Since 0.3.0
 
-- [A change was decided twice after a snapshot](bug-change-made-twice.md)
-- [One request for a DASH clip killed an edge](bug-dash-clip-kills-edge.md)
-- [Failed fetches counted as proof that a page was lost](bug-failed-fetch-loses-a-page.md)
-- [A retention that was raised after the last upload was ignored](bug-late-retention-ignored.md)
-- [A killed edge's port outlived its connections](bug-port-outlives-its-connections.md)
-- [`restore` took a backup with damaged segments](bug-restore-takes-damaged-files.md)
-- [An origin that lagged obeyed withdrawn keys](bug-withdrawn-key-at-a-lagging-origin.md)
-- [A rehearsal passed though its viewers stalled](bug-stalls-not-counted.md)
-- [Work that is only in the history](unreleased-work.md)
+- [Alerts missed routers' refusals, and a stall beside a cut-off origin](bug-alerts-that-stayed-silent.md)
 - [Under HS256, a new `entry_audience` ended no session](bug-audience-ends-no-session.md)
 - [A source went on air with its backlog](bug-backlog-goes-on-air.md)
 - [`bind_session` left running sessions unbound](bug-binding-misses-running-sessions.md)
 - [An edge with no country database ignored a blackout](bug-blackout-fails-open.md)
+- [A change was decided twice after a snapshot](bug-change-made-twice.md)
 - [One channel's changing settings held up every channel's revocations](bug-changes-hold-up-revocations.md)
 - [A clip that began at a segment's date froze hls.js](bug-clip-on-a-cut.md)
+- [A small step of an edge's clock stopped its replays](bug-clock-step-ends-the-lease.md)
 - [A pause cut a body after `Connection: close`](bug-close-cuts-a-body.md)
+- [An edge that closed its port cut HTTP/2 bodies](bug-closing-port-cuts-http2-bodies.md)
 - [Commands forgot joined edges](bug-commands-forget-joined-edges.md)
+- [dash.js waited 28 s if it joined as an event began](bug-dash-at-kick-off.md)
+- [DASH dropped a segment at the end of a clear lead](bug-dash-clear-lead.md)
+- [One request for a DASH clip killed an edge](bug-dash-clip-kills-edge.md)
 - [DASH clips lacked audio, were short, or got 404](bug-dash-clip-lacks-audio.md)
+- [A DASH clip lost its video where the sound had dropped out](bug-dash-clip-of-a-dropout.md)
 - [DASH players froze after an outage](bug-dash-clock-after-an-outage.md)
 - [A break that was announced ahead stood in the wrong period](bug-dash-cue-in-the-wrong-period.md)
 - [One ad break became an event for each of its segments](bug-dash-cue-repeated.md)
 - [No player could play an MPD whose timestamps began late](bug-dash-empty-edit.md)
+- [A test sought where dash.js can hang](bug-dash-js-hangs-at-a-seek.md)
+- [dash.js went back and paused, where it should have ended](bug-dash-js-pauses-at-the-end.md)
+- [A period names the wrong key for its first audio segment](bug-dash-key-of-the-period.md)
 - [DASH players did not report an event's end](bug-dash-never-ends.md)
 - [Stereo and 5.1 shared an adaptation set](bug-dash-surround-with-stereo.md)
 - [A segment timeline had overlaps and gaps of 1 ms](bug-dash-timeline-overlaps.md)
+- [DASH left out time where variants were cut unequally](bug-dash-unequal-cuts.md)
 - [A replay from disk doubled a cache's memory](bug-disk-reads-double-memory.md)
 - [A copy that had diverged was listed if it came first](bug-diverged-copy-listed-first.md)
 - [One downloader stalled start-over viewers and the watch page](bug-downloader-stalls-start-over.md)
 - [After a restart with another ladder, viewers got gaps for ever](bug-dropped-variant-gets-gaps.md)
 - [Two encoders at one URL were mixed](bug-encoders-mixed-at-one-url.md)
+- [`tidewave end` did not hold against an encoder that had just started](bug-end-before-a-first-playlist.md)
 - [An ended event's last segments were never read from disk](bug-ended-tail-not-read-from-disk.md)
 - [A listed entry changed when a page expired](bug-entry-changes-at-expiry.md)
 - [An escaped time got 400](bug-escaped-time.md)
 - [A file that could not be deleted was forgotten](bug-failed-deletions-forgotten.md)
+- [Failed fetches counted as proof that a page was lost](bug-failed-fetch-loses-a-page.md)
 - [After a hole in the feed, the audio was gaps for good](bug-feed-hole-leaves-audio-behind.md)
 - [ffmpeg could not play DASH](bug-ffmpeg-cannot-play-dash.md)
+- [What fresh seeds of the generator found](bug-finds-of-fresh-seeds.md)
 - [The first viewers got a master with no video, or with one variant](bug-first-master-lacks-video.md)
 - [A fresh clip's playlist got 404](bug-fresh-clip-gets-404.md)
 - [A fresh DASH clip lacked its last segment](bug-fresh-dash-clip-is-short.md)
 - [A fresh range had no audio if that lagged](bug-fresh-range-lacks-audio.md)
+- [A restart at a fixed URL went unseen if its dates went on](bug-gapless-restart.md)
 - [A given-up folder and an old backup outvoted the kept history](bug-given-up-history-wins.md)
+- [`reload` applied a bad file on the nodes that accepted it](bug-half-a-reload.md)
+- [Half a segment of fMP4 stops ffmpeg and playbin3](bug-half-a-segment.md)
 - [One client's HEADs fill the uplink, and stall start-over viewers](bug-heads-fill-the-uplink.md)
+- [Edges took healthy sites for dead](bug-healthy-sites-taken-for-dead.md)
 - [Strangers' held requests took all of a stale edge's connections](bug-held-refusals-take-connections.md)
+- [A hung cache disk stalled viewers of the past](bug-hung-cache-disk-stalls.md)
 - [With a hung cache disk, a node neither started nor restarted](bug-hung-cache-disk-stops-a-start.md)
+- [One hung shield made joined edges miss a reload for a minute](bug-hung-shield-stops-joined-reloads.md)
 - [I-frame ranges held only sound while the picture was black](bug-i-frame-holds-sound.md)
 - [P frames were listed as key frames](bug-i-frame-is-predicted.md)
 - [An interrupted `restart` undrained an edge](bug-interrupted-restart-undrains.md)
@@ -447,28 +459,47 @@ The [manual](../README.md#manual) describes the present.
 - [A joined edge got retired keys](bug-joined-edge-gets-retired-keys.md)
 - [A joined edge went back to an older cluster.toml](bug-joined-edge-goes-back.md)
 - [A key in a `data:` URI reached the cache disks](bug-keys-on-cache-disks.md)
+- [A variant that lags stays out of the MPD](bug-lagging-variant-leaves-mpd.md)
 - [One start-over through large pages killed an edge](bug-large-pages-kill-an-edge.md)
 - [A low-latency event's end gave Shaka Player a fatal error](bug-last-hint-fails-shaka.md)
+- [The last stand-in of a run that has stopped is late](bug-last-stand-in-late.md)
+- [A retention that was raised after the last upload was ignored](bug-late-retention-ignored.md)
+- [Sessions ended when the origins restarted and their link to the shields was late](bug-late-shields-end-sessions.md)
 - [`revoke --lift` missed a revocation by id that 0.3.0 had stored](bug-lift-misses-old-revocation.md)
 - [A switch between locked encoders tore a segment and repeated it](bug-locked-switch-tears.md)
+- [A long segment was taken for a jump of the clock](bug-long-segment-shifts-clips.md)
 - [An edge's loops closed their ports apart](bug-loops-close-apart.md)
 - [A file that no origin had blocked every restart of an origin](bug-lost-file-blocks-restart.md)
+- [Low-latency viewers stall at three faults](bug-low-latency-stalls.md)
+- [One session's made-up ranges got others' clips refused](bug-made-up-ranges-refuse-others.md)
 - [A new master rewrote listed periods](bug-master-rewrites-periods.md)
 - [A converted journal was checked only by numbers and checksums](bug-migration-verifies-little.md)
+- [The MPD's property test failed by chance](bug-mpd-property-fails-by-chance.md)
 - [The MPD stopped for good once audio had been 6 s late](bug-mpd-stops-when-audio-lags.md)
+- [A restart under one number was listed with the old init segment](bug-new-list-keeps-the-old-init.md)
+- [Behind the manual's nginx, a crowd waited 5 s for a key](bug-nginx-key-queue.md)
+- [The manual's nginx served old playlists](bug-nginx-old-playlists.md)
 - [Fresh sweeps listed five numbered broadcasts wrongly](bug-numbered-runs-in-fresh-sweeps.md)
+- [A packager that numbered anew was told that it was too late](bug-numbers-that-begin-again.md)
 - [A shield's old disk made its file the newest](bug-old-disk-becomes-newest.md)
 - [`status` missed a node with an old `session_lifetime`](bug-old-lifetime-unnoticed.md)
 - [One faulty origin evicted live edges](bug-one-origin-evicts-edges.md)
 - [One session took all of an edge's connections](bug-one-session-takes-all-connections.md)
+- [`drain` took the only shield that the edges reached](bug-only-reachable-shield.md)
 - [After a restore, origins waited for a shield that had stopped](bug-origins-wait-for-a-dead-shield.md)
 - [An outage that began between two renditions lost a segment](bug-outage-between-renditions.md)
 - [An overflow CDN's key opened paid channels](bug-overflow-key-opens-paid-channels.md)
+- [Pages that send credentials could not play from a CDN](bug-overflow-with-credentials.md)
+- [Eight things that the pages said or did wrongly](bug-pages-mislead.md)
 - [Shared caches could keep a paid channel's segments](bug-paid-segments-not-private.md)
 - [Parts were listed that are longer than PART-TARGET](bug-part-over-target.md)
 - [Viewers could fetch the past of a channel with no rewind](bug-past-by-guessed-numbers.md)
 - [The past was offered with the newest master](bug-past-has-the-newest-master.md)
+- [A player was left at an edge's own address](bug-player-left-at-a-loopback-address.md)
+- [A killed edge's port outlived its connections](bug-port-outlives-its-connections.md)
 - [`priority` did not help when the disks were short](bug-priority-at-the-disk.md)
+- [A cache that obeys RFC 9111 could reuse no pull](bug-pulls-not-storable.md)
+- [A running push kept calling a replaced origin's old address](bug-push-calls-a-replaced-origin.md)
 - [A clock that was set back kept push off the air](bug-push-clock-set-back.md)
 - [Push dropped uploads that were named in the query](bug-push-dropped-file-queries.md)
 - [Push forgot init segments during an ad break](bug-push-forgot-init-segments.md)
@@ -481,6 +512,7 @@ The [manual](../README.md#manual) describes the present.
 - [What push held died with it](bug-push-spool-died-with-it.md)
 - [Push did not stop while its feed was silent](bug-push-stop-hung.md)
 - [Push gave a segment the wrong key](bug-push-wrong-key.md)
+- [After `retention` was raised, older replays stopped when the origins did](bug-raised-retention-needs-origins.md)
 - [Playing by time listed what was about to expire](bug-range-about-to-expire.md)
 - [A range that was still to come began too early](bug-range-begins-early.md)
 - [The manual's SRT and RTMP recipes put any stranger on air](bug-recipes-admit-strangers.md)
@@ -489,12 +521,18 @@ The [manual](../README.md#manual) describes the present.
 - [`take-down` counted an edge behind a rejecting firewall as confirmed](bug-rejecting-edge-counts-as-confirmed.md)
 - [`remove` took an edge from a player that had just joined](bug-remove-misses-a-new-player.md)
 - [A replay began where a variant had joined](bug-replay-begins-where-a-variant-joined.md)
+- [A slate took the sound from a whole replay](bug-replay-without-sound.md)
+- [Without origins, uncached segments got all new replays refused](bug-replays-refused-without-origins.md)
 - [`restart` mixed versions that refuse each other](bug-restart-across-versions.md)
 - [An origin restarted into a `data_dir` that it could not use](bug-restart-into-a-bad-folder.md)
+- [`restart` went into a version that only the hosts had](bug-restart-into-another-version.md)
 - [`restart` stopped a joined edge that could not start again](bug-restart-strands-joined-edge.md)
+- [`restore` overlooked a paused joined edge](bug-restore-beside-a-paused-edge.md)
 - [`restore` left a disk full](bug-restore-leaves-a-full-disk.md)
 - [`restore` overlooked joined edges that still ran](bug-restore-misses-joined-edges.md)
 - [`restore` took a backup whose journal was cut short](bug-restore-takes-a-cut-journal.md)
+- [`restore` took a backup with damaged segments](bug-restore-takes-damaged-files.md)
+- [`restore` kept older rules, and claimed to keep some that it had not seen](bug-restore-takes-the-wrong-rules.md)
 - [A restore undid revocations, take-downs and paid settings](bug-restore-undoes-denials.md)
 - [A retired ingest token still published what was waiting](bug-retired-token-publishes.md)
 - [The runbook's rotation of `entry` threw out every paying viewer](bug-retirement-ends-sessions.md)
@@ -503,17 +541,22 @@ The [manual](../README.md#manual) describes the present.
 - [A revoked session came back when `session_lifetime` was raised again](bug-revoked-sessions-revive.md)
 - [Viewers who rewound killed an edge](bug-rewinders-abort-an-edge.md)
 - [One origin's hung disk stalled all who played the past](bug-rewinds-wait-for-a-hung-origin.md)
+- [Routers closed idle connections after 3 s](bug-routers-close-early.md)
 - [A name's second address was never tried](bug-second-address-never-tried.md)
 - [A session that began at a cut-off edge lost the length of the cut](bug-session-begun-in-a-cut.md)
 - [On an upgraded cluster, `restore` did not end sessions](bug-sessions-of-an-unnamed-history.md)
 - [Sessions outlived folders that were put back by hand](bug-sessions-outlive-a-restore.md)
+- [Shaka Player shuns its backup for a minute](bug-shaka-shuns-its-backup.md)
 - [`status` missed sharers on an overflow CDN, and listed honest viewers](bug-sharers-miscounted.md)
 - [A shield exited if its file was replaced while it started](bug-shield-reads-its-file-twice.md)
+- [Shields reported their file for ever, and a dead one held the new file back](bug-shields-report-for-ever.md)
 - [Shields filled their places for rewinds waiting for each other](bug-shields-wait-for-each-other.md)
 - [A router with a slow clock locked out Bearer tokens](bug-slow-clock-locks-out-tokens.md)
 - [A snapshot of another history could leave old settings in force](bug-snapshot-with-other-settings.md)
 - [A starting or cut-off node judged viewers by rules that it did not have](bug-stale-node-refuses-viewers.md)
+- [A rehearsal passed though its viewers stalled](bug-stalls-not-counted.md)
 - [Shaka Player skipped 5 s of a start-over](bug-start-over-skips.md)
+- [A stolen relay could give its cell a false timeline](bug-stolen-relay.md)
 - [A backup that was taken by the runbook could be refused](bug-stopped-origin-lacks-copies.md)
 - [Stored settings failed open](bug-stored-settings-fail-open.md)
 - [Another server at a former edge's address blocked `rotate everything`](bug-stranger-blocks-rotation.md)
@@ -525,13 +568,19 @@ The [manual](../README.md#manual) describes the present.
 - [A stopped rendition kept undated ranges from ending](bug-undated-gaps-never-end.md)
 - [Uneven syncs, or a slow leader, put every channel ever further behind](bug-uneven-syncs.md)
 - [After a low-latency event, origins missed parts that 0.3.0 had deleted](bug-upgrade-wants-deleted-parts.md)
+- [The manual's Varnish cached nothing for viewers with cookies](bug-varnish-cookies.md)
+- [Viewers waited for seconds beside greedy downloads](bug-waits-beside-downloads.md)
 - [Waits that held up no encoder put off takeovers by 30 s](bug-waits-that-put-off-takeovers.md)
+- [An origin that lagged obeyed withdrawn keys](bug-withdrawn-key-at-a-lagging-origin.md)
+- [A withdrawn ingest key read a playlist back from an origin that lagged](bug-withdrawn-key-reads-back.md)
 - [A wrong clock cut ranges short](bug-wrong-clock-cuts-ranges.md)
+- [Freezes that were only printed](freezes-that-were-only-printed.md)
 - [Narrow uplinks, other ladders and rare cues in the generator](ingest-generator-uplinks.md)
 - [Ingest no longer guesses who sent a file](ingest-no-inference.md)
+- [Where the manual disagreed with itself](manual-contradictions.md)
 - [Bodies and pages carry their own charge](memory-charges.md)
 - [The open bugs in full](open-bugs.md)
 - [Resolving a range once](ranges.md)
 - [Restored tests of the generator, and what they find](restored-generator-tests.md)
+- [Work that is only in the history](unreleased-work.md)
 - [CI plays the whole overload sweep](whole-overload-sweep.md)
-- [A player was left at an edge's own address](bug-player-left-at-a-loopback-address.md)
