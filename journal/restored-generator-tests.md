@@ -1,7 +1,7 @@
 # Restored tests of the generator, and what they find
 
 A second reader (a model) found that the random broadcasts had been eased in five ways. Only tests changed here.
-Each finding below is an open bug. None was traced to its cause, and no fix was tried.
+Those in `storm` and `ladders` have since been [traced](bug-finds-of-fresh-seeds.md), and the slow stand-ins [pinned](bug-last-stand-in-late.md).
 `build/simulate_ingest NAMING/SETTING --seed N --explain .` shows one.
 
 | What had been eased | Now |
@@ -55,4 +55,8 @@ With them, 3 of 200 numbered seeds from 1000001 seemed to skip entries, and 12 s
 It now looks after every step in this setting. That left 4, all of an untrue 200: a track's first step adds more than a window holds.
 A 200 says that the segments are in the timeline, so the judge accepts it for subtitles that it finds there, ahead of a full window, at its first look at the track.
 Of 500 seeds each of `numbered`, `push` and `new_names`, none then has a wrong listing, an untrue reply or a loss.
-`flaw:slow-stand-in` is left in 1000373 and 1000481, and under `push` also in 1000311 and 1000461. These are not pinned.
+`flaw:slow-stand-in` is left in 1000373 and 1000481, and under `push` also in 1000311 and 1000461.
+
+## Hand-written cases
+
+An end marker at another origin than its last segment's once got 200, and now gets 202. Giving it 200 again was tried: that made an untrue 200 in `fixed_number/late_close` 5, and failed a test of `Ties`. So it stays.

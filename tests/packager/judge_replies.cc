@@ -66,7 +66,7 @@ class ReplyJudge {
     if (findings_.broken_clause == 0 && plan_.network.is_healthy() && !plan_.has(kBackup) && has_all_come())
       add(kFlaw, "refused");
     if ((says("another encoder") || says("another stream") || says("segments differ")) &&
-        !plan_.has(kBackup) && findings_.broken_clause == 0)
+        findings_.broken_clause == 0)
       add(kUntrue, "rival");
     const auto is_others_marker = [&](const Request& other) {
       return other.upload->ended && other.upload->run != upload_.run && other.came <= reply_.at;

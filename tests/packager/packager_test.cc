@@ -51,16 +51,12 @@ constexpr auto kBlocks = std::to_array<Block>({
     {Naming::kFixedNumber, Topic::kBreaches, 20},
 });
 
-// Such as "numbered/stall kept lost 3 17": for each harm, the seeds that have it.
+// Such as "numbered/stall kept lost:v 3 17": for each kind of finding, the seeds that have it.
 Lines lines_of(const Tally::Part& part, const std::string& prefix) {
   Lines lines;
-  for (const std::string_view harm : kHarms) {
-    std::set<std::uint64_t> harmed;
-    for (const auto& [kind, its] : part.seeds) {
-      if (kind.starts_with(harm)) harmed.insert(its.begin(), its.end());
-    }
-    if (!harmed.empty()) lines.insert(fmt::format("{}{} {}", prefix, harm, fmt::join(harmed, " ")));
-  }
+  for (const auto& [kind, its] : part.seeds)
+    lines.insert(fmt::format("{}{} {}", prefix, kind, fmt::join(std::set(its.begin(), its.end()), " ")));
+  if (part.lost > 0) lines.insert(fmt::format("{}segments lost: {}", prefix, part.lost));
   return lines;
 }
 

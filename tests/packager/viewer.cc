@@ -120,7 +120,8 @@ void Viewer::note_slid_out(const timeline::Track& track, Duration window, SeenTr
   if (seen.listing.empty() || seen.listing.back().at + seen.listing.back().length < window) return;
   for (auto number = track.first; number < seen.listing.front().number; ++number) {
     const timeline::Slot& slot = track.at(number);
-    if (slot.kind != Kind::kSegment) continue;
+    // What an earlier step added must have been listed then.
+    if (slot.kind != Kind::kSegment || slot.added != rig_.state().clock()) continue;
     seen.slid_out.try_emplace(rig_.publisher.contents.at(slot.object.digest),
                               rig_.publisher.real_time(slot.added) - start_);
   }

@@ -131,13 +131,42 @@ TEST_P(KeyChanges, ASegmentIsNotGivenAnInitSegmentWhoseReplacementReachedNoOrigi
   EXPECT_KNOWN_ISSUE("replacement-never-came", pairs(), /*wanted=*/expected(2, 2), /*today=*/expected(3, 3));
 }
 
-// Each key has a name of its own.
+// Each key has a name of its own. The same steps are then played with all keys under one name.
 class NewKeys : public KeyChanges {
  protected:
-  NewKeys() { new_key_every(kMostSegments); }
+  void in_both_namings(const std::function<void()>& play) {
+    for (const bool one_name : {false, true}) {
+      has_one_name = one_name;
+      channel = one_name ? "one" : "own";
+      sent_keys.clear();
+      new_key_every(kMostSegments);
+      play();
+    }
+  }
+
+  bool is_replaced() const { return has_one_name && sent_keys.size() > 1; }
+  void expect_taken(int status) const { EXPECT_EQ(status, is_replaced() ? 409 : 200); }
+
+  // Under one name the run is closed, and each segment that was listed before has its own key.
+  void expect_pairs(const testing::Matcher<std::string>& under_new_names) {
+    const std::string all = has_event() ? pairs() : "";
+    for (std::string_view rest = all; !rest.empty();) {
+      const std::string pair(take_until(rest, ' '));
+      const int number = std::stoi(pair.substr(1));
+      EXPECT_EQ(pair, fmt::format("v{}:k{}", number, key_of(number)));
+    }
+    if (has_one_name) {
+      EXPECT_EQ(encoder.push(0), 409);
+    } else {
+      EXPECT_THAT(all, under_new_names);
+    }
+  }
+
+  std::string key_path(int number) const { return has_one_name ? "k.key" : fmt::format("k{}.key", number); }
 
   void put_new_key(int number, OriginIndex origin = 0) {
-    put(fmt::format("k{}.key", number), key(number), origin);
+    sent_keys.insert(number);
+    put(key_path(number), key(number), origin);
   }
 
   void new_key_every(int segments) {
@@ -151,150 +180,175 @@ class NewKeys : public KeyChanges {
   void name_keys() {
     encoder.head.clear();
     for (int number = 0; number < kMostSegments; ++number)
-      encoder.tags[number] = fmt::format("#EXT-X-KEY:METHOD=AES-128,URI=\"k{}.key\"", key_of(number));
+      encoder.tags[number] = fmt::format("#EXT-X-KEY:METHOD=AES-128,URI=\"{}\"", key_path(key_of(number)));
   }
 
   void step(OriginIndex origin, int number, int key_life) {
     if (number % key_life == 0) put_new_key(number / key_life, origin);
     encoder.at(origin).push(number);
   }
+
+  bool has_one_name = false;
+  std::set<int> sent_keys;
 };
 
 TEST_P(NewKeys, TheNextKeyMayFollowThePlaylistAtOnce) {
-  new_key_every(1);
-  put_new_key(0);
-  for (int number = 0; number < 6; ++number) {
-    wait(2s);
-    publisher.store_time = 100ms;
-    const auto reply = encoder.start_push(number);
-    publisher.store_time = 1ms;
-    wait(number % 2 * 10ms);
-    put_new_key(number + 1);
-    EXPECT_EQ(await(reply).status, 200);
-  }
-  EXPECT_EQ(pairs(), expected(6, 1));
+  in_both_namings([&] {
+    new_key_every(1);
+    put_new_key(0);
+    for (int number = 0; number < 6; ++number) {
+      wait(2s);
+      publisher.store_time = 100ms;
+      const auto reply = encoder.start_push(number);
+      publisher.store_time = 1ms;
+      wait(number % 2 * 10ms);
+      put_new_key(number + 1);
+      expect_taken(await(reply).status);
+    }
+    expect_pairs(expected(6, 1));
+  });
 }
 
 TEST_P(NewKeys, ACopyThatLagsBringsNoOldKeyBack) {
-  for (const auto& [lag, key_life] : {std::pair{4, 3}, {61, 2}}) {
-    channel = fmt::format("lag{}", lag);
-    new_key_every(key_life);
-    for (int number = 0; number < 100; ++number) {
-      wait(1s);
-      if (number >= lag) step(1, number - lag, key_life);
-      wait(1s);
-      step(0, number, key_life);
+  in_both_namings([&] {
+    for (const auto& [lag, key_life] : {std::pair{4, 3}, {61, 2}}) {
+      channel = fmt::format("{}-{}", channel, lag);
+      new_key_every(key_life);
+      for (int number = 0; number < 100; ++number) {
+        wait(1s);
+        if (number >= lag) step(1, number - lag, key_life);
+        wait(1s);
+        step(0, number, key_life);
+      }
+      expect_pairs(expected(100, key_life));
     }
-    EXPECT_EQ(pairs(), expected(100, key_life));
-  }
+  });
 }
 
 TEST_P(NewKeys, AKeyThatOneCopyLostIsTakenFromAnother) {
-  new_key_every(2);
-  for (int number = 0; number < 6; ++number) {
-    wait(2s);
-    if (number % 2 == 0) put_new_key(number / 2, 1);
-    if (number == 0) put_new_key(0, 0);
-    for (const OriginIndex origin : {0, 1}) encoder.at(origin).push(number);
-  }
-  EXPECT_EQ(pairs(), expected(6, 2));
+  in_both_namings([&] {
+    new_key_every(2);
+    for (int number = 0; number < 6; ++number) {
+      wait(2s);
+      if (number % 2 == 0) put_new_key(number / 2, 1);
+      if (number == 0) put_new_key(0, 0);
+      for (const OriginIndex origin : {0, 1}) encoder.at(origin).push(number);
+    }
+    expect_pairs(expected(6, 2));
+  });
 }
 
 TEST_P(NewKeys, APackagerThatRoamsMayGoBackToAnEarlierKey) {
-  use_keys({0, 0, 0, 1, 0, 2, 1});
-  int number = 0;
-  for (const int key : {0, 0, 0, 1, 0, 2, 1}) {
-    wait(2s);
-    put_new_key(key, (number + 1) % 3);
-    EXPECT_EQ(encoder.at(number % 3).push(number), 200);
-    ++number;
-  }
-  EXPECT_EQ(pairs(), "v0:k0 v1:k0 v2:k0 v3:k1 v4:k0 v5:k2 v6:k1");
+  in_both_namings([&] {
+    use_keys({0, 0, 0, 1, 0, 2, 1});
+    int number = 0;
+    for (const int key : {0, 0, 0, 1, 0, 2, 1}) {
+      wait(2s);
+      put_new_key(key, (number + 1) % 3);
+      expect_taken(encoder.at(number % 3).push(number));
+      ++number;
+    }
+    expect_pairs("v0:k0 v1:k0 v2:k0 v3:k1 v4:k0 v5:k2 v6:k1");
+  });
 }
 
 TEST_P(NewKeys, ASegmentHasItsOwnKeyThoughItsPlaylistWasLostAndTheKeyChanged) {
-  new_key_every(3);
-  put_new_key(0);
-  broadcast({encoder}, 0, 2);
-  wait(2s);
-  encoder.upload(2);
-  wait(200ms);
-  put_new_key(1);
-  wait(1800ms);
-  EXPECT_EQ(encoder.push(3), 200);
-  EXPECT_EQ(pairs(), "v0:k0 v1:k0 v2:k0 v3:k1");
+  in_both_namings([&] {
+    new_key_every(3);
+    put_new_key(0);
+    broadcast({encoder}, 0, 2);
+    wait(2s);
+    encoder.upload(2);
+    wait(200ms);
+    put_new_key(1);
+    wait(1800ms);
+    expect_taken(encoder.push(3));
+    expect_pairs("v0:k0 v1:k0 v2:k0 v3:k1");
+  });
 }
 
 TEST_P(NewKeys, ALostPlaylistCostsNothingWhileTheKeyStays) {
-  new_key_every(2);
-  put_new_key(0);
-  broadcast({encoder}, 0, 2);
-  put_new_key(1);
-  wait(2s);
-  encoder.upload(2);
-  EXPECT_TRUE(broadcast({encoder}, 3, 4));
-  EXPECT_EQ(pairs(), expected(4, 2));
+  in_both_namings([&] {
+    new_key_every(2);
+    put_new_key(0);
+    broadcast({encoder}, 0, 2);
+    put_new_key(1);
+    wait(2s);
+    encoder.upload(2);
+    wait(2s);
+    expect_taken(encoder.push(3));
+    expect_pairs(expected(4, 2));
+  });
 }
 
 TEST_P(NewKeys, ARoamersKeyMayGoToAnOriginThatHasHadNoPlaylist) {
-  new_key_every(2);
-  put_new_key(0);
-  broadcast({encoder}, 0, 2);
-  wait(2s);
-  put_new_key(1, 2);
-  encoder.at(1).upload(2);
-  EXPECT_EQ(encoder.list(2), 200);
-  EXPECT_EQ(pairs(), expected(3, 2));
+  in_both_namings([&] {
+    new_key_every(2);
+    put_new_key(0);
+    broadcast({encoder}, 0, 2);
+    wait(2s);
+    put_new_key(1, 2);
+    encoder.at(1).upload(2);
+    expect_taken(encoder.list(2));
+    expect_pairs(expected(3, 2));
+  });
 }
 
 TEST_P(NewKeys, AnOriginThatHasHadNoPlaylistBringsNoOlderUploadBack) {
-  use_keys({0, 1, 0});
-  int number = 0;
-  for (const auto& [key, origin] : {std::pair{0, 0}, {1, 1}, {0, 0}}) {
-    wait(2s);
-    put_new_key(key, origin);
-    encoder.at(origin).upload(number);
-    EXPECT_EQ(encoder.list(number++), 200);
-  }
-  EXPECT_EQ(pairs(), "v0:k0 v1:k1 v2:k0");
+  in_both_namings([&] {
+    use_keys({0, 1, 0});
+    int number = 0;
+    for (const auto& [key, origin] : {std::pair{0, 0}, {1, 1}, {0, 0}}) {
+      wait(2s);
+      put_new_key(key, origin);
+      encoder.at(origin).upload(number);
+      expect_taken(encoder.list(number++));
+    }
+    expect_pairs("v0:k0 v1:k1 v2:k0");
+  });
 }
 
 TEST_P(NewKeys, ACopyThatLagsDoesNotPutAKeyThatTheOtherLostAfterNewerOnes) {
-  new_key_every(2);
-  for (int number = 0; number < 12; ++number) {
-    wait(1s);
-    if (number >= 5) step(1, number - 5, 2);
-    wait(1s);
-    if (number % 2 == 0 && number != 2) put_new_key(number / 2);
-    encoder.push(number);
-  }
-  EXPECT_THAT(pairs(), testing::EndsWith("v4:k2 v5:k2 v6:k3 v7:k3 v8:k4 v9:k4 v10:k5 v11:k5"));
+  in_both_namings([&] {
+    new_key_every(2);
+    for (int number = 0; number < 12; ++number) {
+      wait(1s);
+      if (number >= 5) step(1, number - 5, 2);
+      wait(1s);
+      if (number % 2 == 0 && number != 2) put_new_key(number / 2);
+      encoder.push(number);
+    }
+    expect_pairs(testing::EndsWith("v4:k2 v5:k2 v6:k3 v7:k3 v8:k4 v9:k4 v10:k5 v11:k5"));
+  });
 }
 
 TEST_P(NewKeys, ASegmentThatOnlyALaggingCopyHasIsNotGivenTheNextKey) {
-  new_key_every(3);
-  for (int number = 0; number < 8; ++number) {
-    wait(1s);
-    if (number >= 2) step(1, number - 2, 3);
-    wait(1s);
-    if (number % 3 == 0) put_new_key(number / 3);
-    if (number != 2) encoder.start_push(number);
-  }
-  wait(5s);
-  EXPECT_THAT(pairs(), testing::Not(testing::HasSubstr("v2:k1")));
-  EXPECT_THAT(pairs(), testing::EndsWith("v3:k1 v4:k1 v5:k1 v6:k2 v7:k2"));
+  in_both_namings([&] {
+    new_key_every(3);
+    for (int number = 0; number < 8; ++number) {
+      wait(1s);
+      if (number >= 2) step(1, number - 2, 3);
+      wait(1s);
+      if (number % 3 == 0) put_new_key(number / 3);
+      if (number != 2) encoder.start_push(number);
+    }
+    wait(5s);
+    expect_pairs(testing::EndsWith("v3:k1 v4:k1 v5:k1 v6:k2 v7:k2"));
+  });
 }
 
 TEST_P(NewKeys, ASegmentHasItsOwnKeyThoughItsPlaylistWasLostAndTheKeyChangedAndChangedBack) {
-  put_new_key(0);
-  broadcast({encoder}, 0, 2);
-  wait(2s);
-  encoder.upload(2);
-  put_new_key(1);
-  wait(2s);
-  put_new_key(0);
-  EXPECT_EQ(encoder.push(3), 200);
-  EXPECT_EQ(pairs(), "v0:k0 v1:k0 v2:k0 v3:k0");
+  in_both_namings([&] {
+    put_new_key(0);
+    broadcast({encoder}, 0, 2);
+    wait(2s);
+    encoder.upload(2);
+    put_new_key(1);
+    wait(2s);
+    put_new_key(0);
+    expect_taken(encoder.push(3));
+    expect_pairs("v0:k0 v1:k0 v2:k0 v3:k0");
+  });
 }
 
 INSTANTIATE_TEST_SUITE_P(, NewKeys, both_forms(), form_name);

@@ -351,32 +351,49 @@ TEST_P(Mishaps, BehindAProxyAnAdMayBeginAndEndLateInEachRendition) {
   }
 }
 
-TEST_P(Mishaps, BehindAProxyARestartWithOtherNamesIsInNoDoubt) {
-  a.first = 1'800'000'000;
-  for (int number = 0; number < 20; ++number) {
-    wait(2s);
-    push_from("192.0.2.1", true, a, a.first + number);
+// With other names or the same.
+TEST_P(Mishaps, BehindAProxyADiscontinuityMayFollowARestart) {
+  for (const int first : {1'800'000'000, 0}) {
+    channel = fmt::format("from{}", first);
+    a.first = first;
+    for (int number = 0; number < 20; ++number) {
+      wait(2s);
+      push_from("192.0.2.1", true, a, a.first + number);
+    }
+    b.tags[4] = "#EXT-X-DISCONTINUITY";
+    for (int number = 0; number < 18; ++number) {
+      wait(number == 0 || number == 4 ? 2200ms : 2s);
+      push_from("192.0.2.1", true, b, number);
+    }
+    EXPECT_THAT(listed(0), EndsWith(a.body(first + 19) +
+                                    " | b0 b1 b2 b3 | b4 b5 b6 b7 b8 b9 b10 b11 b12 b13 b14 b15 b16 b17"));
   }
-  b.tags[4] = "#EXT-X-DISCONTINUITY";
-  for (int number = 0; number < 18; ++number) {
-    wait(number == 0 || number == 4 ? 2200ms : 2s);
-    push_from("192.0.2.1", true, b, number);
-  }
-  EXPECT_THAT(listed(0),
-              EndsWith("a1800000019 | b0 b1 b2 b3 | b4 b5 b6 b7 b8 b9 b10 b11 b12 b13 b14 b15 b16 b17"));
 }
 
-TEST_P(Mishaps, BehindAProxyADiscontinuityMayFollowARestart) {
-  for (int number = 0; number < 20; ++number) {
-    wait(2s);
-    push_from("192.0.2.1", true, a, a.first + number);
+TEST_P(Mishaps, APlaylistIsGivenBackOnlyToItsOwnStart) {
+  a.push(0);
+  for (const char* label : {"@main", "@main.5"})
+    EXPECT_EQ(await(send(http::Method::kGet, fmt::format("/ingest/match{}/v.m3u8", label), "")).status, 404);
+}
+
+// A restart reads its playlists back and replaces both init segments, but the network loses w's.
+TEST_P(Mishaps, ARenditionDoesNotKeepItsInitSegmentOnceAnothersIsReplaced) {
+  put("master.m3u8",
+      "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nv.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2\nw.m3u8\n");
+  std::vector<Encoder> both;
+  for (const std::string name : {"v", "w"}) {
+    put(name + ".mp4", "old " + name);
+    both.push_back({.rig = this,
+                    .name = name,
+                    .head = fmt::format("#EXT-X-MAP:URI=\"{}.mp4\"\n", name),
+                    .tags = {{3, "#EXT-X-DISCONTINUITY"}}});
   }
-  b.tags[4] = "#EXT-X-DISCONTINUITY";
-  for (int number = 0; number < 18; ++number) {
-    wait(number == 0 || number == 4 ? 2200ms : 2s);
-    push_from("192.0.2.1", true, b, number);
-  }
-  EXPECT_THAT(listed(0), EndsWith("a19 | b0 b1 b2 b3 | b4 b5 b6 b7 b8 b9 b10 b11 b12 b13 b14 b15 b16 b17"));
+  broadcast(both, 0, 3);
+  wait(5s);
+  put("v.mp4", "new v");
+  EXPECT_FALSE(broadcast(both, 3, 5));
+  EXPECT_EQ(listed(0), "v0 v1 v2");
+  EXPECT_EQ(listed(1), "w0 w1 w2");
 }
 
 TEST_P(Mishaps, BehindAProxyANumberThatTheProcessBeforeHadTimeToMakeIsLeftOut) {
@@ -619,6 +636,15 @@ TEST_P(Mishaps, AFirstPlaylistGetsNo200ForTheLastProcesssSegment) {
   b.upload(0);
   EXPECT_TRUE(broadcast({b}, 1, 3));
   EXPECT_EQ(listed(0), "a0 a1 a2 | b0 b1 b2");
+}
+
+// It gets no 200, as a restart under the same number that has lost its segments sends the same.
+TEST_P(Mishaps, AnEndMarkerAtAnotherOriginEndsTheEvent) {
+  broadcast({a}, 0, 3);
+  EXPECT_EQ(a.at(1).end(2), 202);
+  wait(3100ms);
+  EXPECT_TRUE(event().ended);
+  EXPECT_EQ(listed(0), "a0 a1 a2");
 }
 
 TEST_P(Mishaps, AnEndMarkerAtAnotherOriginIsNoSecondCopy) {

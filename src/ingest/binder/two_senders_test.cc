@@ -3,6 +3,7 @@
 
 #include "support/known_issue.h"
 #include "support/mishap_fixture.h"
+#include "support/segments.h"
 
 namespace tidewave::ingest {
 namespace {
@@ -11,9 +12,21 @@ class TwoSenders : public MishapFixture {
  protected:
   TwoSenders() { a.window = b.window = 5; }
 
+  // As start_push(), and expect_unmixed() judges what became of it.
+  std::shared_ptr<Reply> offer(const Encoder& encoder, int number) {
+    return offers.emplace_back(encoder.body(number), encoder.start_push(number)).second;
+  }
+
+  void offer_all(const Encoder& encoder, int from, int to) {
+    for (int number = from; number < to; ++number) {
+      wait(2s);
+      await(offer(encoder, number));
+    }
+  }
+
   void push_copies(const Encoder& encoder, int number, OriginIndex copies) {
     for (OriginIndex origin = 0; origin < kOrigins; ++origin) {
-      if (origin < copies) encoder.at(origin).start_push(number);
+      if (origin < copies) offer(encoder.at(origin), number);
       wait(10ms);
     }
   }
@@ -32,11 +45,12 @@ class TwoSenders : public MishapFixture {
   void expect_unmixed(const std::function<void(const Encoder&)>& play) {
     for (const Encoder& second : {b, odd}) {
       channel = fmt::format("play{}", plays_++);
+      offers.clear();
       play(second);
       wait(5s);
       EXPECT_THAT(listed(0), testing::Not(mixes())) << channel;
       EXPECT_THAT(with_inits(), testing::Not(testing::ContainsRegex("a[0-9]+:b|b[0-9]+:a"))) << channel;
-      EXPECT_TRUE(has_event() || second.label == odd.label) << channel;
+      judge_offers(second.label == odd.label);
     }
   }
 
@@ -49,10 +63,35 @@ class TwoSenders : public MishapFixture {
     broadcast({b}, 0, 1);
   }
 
+  std::vector<std::pair<std::string, std::shared_ptr<Reply>>> offers;
   const Encoder odd{.rig = this, .content = "b", .window = 5};
   const Encoder w{.rig = this, .name = "w", .window = 5};
 
  private:
+  // Each sender's segments are listed in order, with none left out between, and 200 is only for those. The
+  // first's are listed until the second sends one, and at least one sender is refused in the end.
+  void judge_offers(bool share_a_start) {
+    SCOPED_TRACE(channel + ": " + listed(0));
+    const std::string all = ' ' + listed(0) + ' ';
+    EXPECT_THAT(all, testing::Not(testing::HasSubstr("gap")));
+    std::map<char, std::size_t> last_at;
+    std::map<char, int> last_status;
+    for (const auto& [body, reply] : offers) {
+      const std::size_t at = all.find(' ' + body + ' ');
+      const bool is_listed = at != std::string::npos;
+      const int status = last_status[body[0]] = reply->response.status;
+      const bool inits_clash =
+          share_a_start && reply->response.body.view().find("init.mp4 has had two") != std::string_view::npos;
+      EXPECT_EQ(at, all.rfind(' ' + body + ' ')) << body;
+      EXPECT_TRUE(is_listed || status > 200) << body;
+      EXPECT_TRUE(is_listed || last_status.contains('b') || inits_clash) << body;
+      if (!is_listed && !last_at.contains(body[0])) continue;
+      EXPECT_LE(std::exchange(last_at[body[0]], at), at) << body;
+    }
+    EXPECT_TRUE(has_event() || share_a_start);
+    EXPECT_THAT(last_status, testing::Contains(testing::Pair(testing::_, 409)));
+  }
+
   int plays_ = 0;
 };
 
@@ -79,9 +118,9 @@ TEST_P(TwoSenders, AreNotMixedIfTheSecondTakesTheNumberThatIsDueFromTheClock) {
     second.first = a.first + 1;
     for (int index = 0; index < 3; ++index) {
       wait(1s);
-      a.push(a.first + index);
+      await(offer(a, a.first + index));
       wait(1s);
-      second.start_push(second.first + index);
+      offer(second, second.first + index);
     }
   };
   if (!is_appliance()) return expect_unmixed(play);
@@ -106,9 +145,9 @@ TEST_P(TwoSenders, OneThatStartsWithinTheFirstSegmentDoesNotLendItsInitSegment) 
       send_init(second);
       for (int number = 0; number < 4; ++number) {
         wait(2s - offset);
-        with_init(a).start_push(number);
+        offer(with_init(a), number);
         wait(offset);
-        with_init(second).start_push(number);
+        offer(with_init(second), number);
       }
     });
   }
@@ -118,15 +157,15 @@ TEST_P(TwoSenders, AreNotMixedIfTheSecondOutlivesTheFirst) {
   for (const Duration phase : {300ms, 1200ms, 1900ms}) {
     expect_unmixed([&](const Encoder& second) {
       send_init(a);
-      broadcast({with_init(a)}, 0, 8);
+      offer_all(with_init(a), 0, 8);
       send_init(second);
       for (int number = 0; number < 12; ++number) {
         wait(phase);
-        with_init(second).start_push(number);
+        offer(with_init(second), number);
         wait(2s - phase);
-        with_init(a).push(8 + number);
+        await(offer(with_init(a), 8 + number));
       }
-      broadcast({with_init(second)}, 12, 16);
+      offer_all(with_init(second), 12, 16);
     });
   }
 }
@@ -134,13 +173,13 @@ TEST_P(TwoSenders, AreNotMixedIfTheSecondOutlivesTheFirst) {
 TEST_P(TwoSenders, AreNotMixedIfTheSecondBeginsAgainAtAnotherOrigin) {
   expect_unmixed([&](const Encoder& second) {
     send_init(a);
-    broadcast({mp4}, 0, 3);
+    offer_all(mp4, 0, 3);
     send_init(second.at(1));
     for (int number = 0; number < 4; ++number) {
       wait(1s);
-      with_init(second).at(1).start_push(number);
+      offer(with_init(second).at(1), number);
       wait(1s);
-      mp4.push(number + 3);
+      await(offer(mp4, number + 3));
     }
   });
 }
@@ -149,9 +188,9 @@ TEST_P(TwoSenders, AreNotMixedIfTheSecondOnceUsesTheFirstsOrigin) {
   expect_unmixed([&](const Encoder& second) {
     for (int number = 0; number < 8; ++number) {
       wait(1400ms);
-      a.start_push(number);
+      offer(a, number);
       wait(600ms);
-      second.at(number == 3 ? 0 : 1).start_push(number);
+      offer(second.at(number == 3 ? 0 : 1), number);
     }
   });
 }
@@ -161,9 +200,9 @@ TEST_P(TwoSenders, TheSecondsFileDoesNotStandForOneThatTheFirstHasLost) {
     for (int number = 0; number < 7; ++number) {
       wait(1400ms);
       if (number != 3) a.upload(number);
-      start_put(a.path(), a.playlist(number));
+      offers.emplace_back(a.body(number), start_put(a.path(), a.playlist(number)));
       wait(600ms);
-      second.start_push(number);
+      offer(second, number);
     }
   });
 }
@@ -172,42 +211,101 @@ TEST_P(TwoSenders, AreNotMixedIfTheSecondStartsWithinTheFirstSegment) {
   expect_unmixed([&](const Encoder& second) {
     for (int number = 0; number < 8; ++number) {
       wait(1300ms);
-      a.start_push(number);
+      offer(a, number);
       wait(700ms);
-      second.start_push(number);
+      offer(second, number);
     }
   });
 }
 
 // The second is the quicker with the number that is due.
 TEST_P(TwoSenders, AreNotMixedIfTheyAreInStep) {
-  broadcast({a}, 0, 3);
-  wait(1980ms);
-  b.start_push(3);
-  wait(40ms);
-  a.push(3);
-  wait(5s);
-  EXPECT_THAT(listed(0), testing::AllOf(testing::StartsWith("a0 a1 a2"), testing::Not(mixes())));
+  const auto play = [&](const Encoder& second) {
+    broadcast({a}, 0, 3);
+    wait(1980ms);
+    second.start_push(3);
+    wait(40ms);
+    a.push(3);
+    wait(5s);
+    return listed(0);
+  };
+  EXPECT_THAT(play(b), testing::AllOf(testing::StartsWith("a0 a1 a2"), testing::Not(mixes())));
+  channel = "one-start";
+  EXPECT_KNOWN_ISSUE("unseen-breaches", play(odd), testing::Not(mixes()), "a0 a1 a2 b3");
 }
 
 TEST_P(TwoSenders, DoNotSwapFiles) {
-  broadcast({a}, 0, 3);
-  b.first = 3;
-  if (is_appliance()) b = b.as("@main").restarted("b");
-  b.began -= 200ms;
-  for (int number = 3; number < 5; ++number) {
+  const auto play = [&](Encoder second) {
+    broadcast({a}, 0, 3);
+    second.first = 3;
+    if (is_appliance()) second = second.as("@main").restarted("b");
+    second.began -= 200ms;
+    for (int number = 3; number < 5; ++number) {
+      wait(1800ms);
+      second.start_push(number);
+      wait(200ms);
+      a.push(number);
+    }
     wait(1800ms);
-    b.start_push(number);
+    second.list(5);
     wait(200ms);
-    a.push(number);
+    a.start_push(5);
+    second.upload(5);
+    wait(5s);
+    EXPECT_THAT(listed(0), testing::AllOf(testing::StartsWith("a0 a1 a2"), testing::Not(mixes())));
+  };
+  play(b);
+  channel = "one-start";
+  play(odd);
+}
+
+TEST_P(TwoSenders, ThatAreInStepUnderOneNumberAreToldApartByTimestamps) {
+  const auto media = [](int index, const std::string& payload) {
+    return segments::ts_segment({{segments::Codec::kH264}, index * 2s, 2s, payload});
+  };
+  Encoder second = odd;
+  a.window = second.window = 2;
+  second.first = 3;
+  a.bytes_of = [&](int number) { return media(number, "a"); };
+  second.bytes_of = [&](int number) { return media(number - 3, "b"); };
+  broadcast({a}, 0, 3);
+  for (int number = 3; number < 9; ++number) {
+    wait(1960ms);
+    const bool is_quicker = number == 3 || number == 7;
+    if (is_quicker) second.start_push(number);
+    wait(20ms);
+    EXPECT_EQ(a.push(number), 409) << number;
+    wait(20ms);
+    if (!is_quicker) second.start_push(number);
   }
-  wait(1800ms);
-  b.list(5);
-  wait(200ms);
-  a.start_push(5);
-  b.upload(5);
-  wait(5s);
-  EXPECT_THAT(listed(0), testing::AllOf(testing::StartsWith("a0 a1 a2"), testing::Not(mixes())));
+  const timeline::Track& track = *event().tracks[0];
+  for (int number = 0; number < 3; ++number)
+    EXPECT_EQ(track.at(number).object.digest, Digest::of(a.body(number)));
+  // At a fixed URL, a new list is a restart until the old one goes on.
+  ASSERT_EQ(track.next, is_appliance() ? 4U : 3U);
+  EXPECT_EQ(track.newest().breaks, is_appliance());
+}
+
+// One encoder lists only its newest segment, and its second is 150 ms early. In its twin, that is the first
+// segment of another encoder, which has taken the next number from the clock.
+TEST_P(TwoSenders, NoReceiverCanTellOneThatIsAloneWithTheRunsSecondNumber) {
+  constexpr int kFirst = 1'800'000'000;
+  std::vector<std::string> playlists;
+  for (const bool is_another : {false, true}) {
+    channel = is_another ? "two" : "one";
+    a.first = kFirst;
+    a.seconds = 1;
+    a.window = is_another ? 5 : 1;
+    Encoder next = a.holding("x");
+    if (is_another) next.first = kFirst + 1;
+    wait(1s);
+    EXPECT_EQ(a.push(kFirst), 200);
+    wait(850ms);
+    EXPECT_EQ(next.push(kFirst + 1), 200);
+    playlists.push_back(a.playlist(kFirst) + next.playlist(kFirst + 1));
+    EXPECT_EQ(listed(0), "a1800000000 x1800000001");
+  }
+  EXPECT_EQ(playlists[0], playlists[1]);
 }
 
 TEST_P(TwoSenders, ARenditionsLateFirstSegmentIsNotTakenForARestarts) {
@@ -273,8 +371,11 @@ TEST_P(TwoSenders, ADeadProcesssPlaylistIsNoRetry) {
     wait(3s);
     broadcast({b}, 0, 1);
     wait(700ms);
+    // A lower number may be from a clock that was set back, and goes on air if it keeps sending.
     const int refusal = is_appliance() ? 409 : 503;
     EXPECT_EQ(sender.list(0), channel == "b" ? 202 : refusal);
+    EXPECT_EQ(listed(0), "b0");
+    wait(5min);
     EXPECT_EQ(listed(0), "b0");
   }
 }

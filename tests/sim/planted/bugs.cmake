@@ -104,10 +104,12 @@ mislist(end_is_not_held walker/ending.cc "if (!context.output.reached(due))" "if
 mislist(backup_from_its_start walker/sources.cc "made_by(run, feed, sequence, pending) <= time" false numbered/takeovers wrong:stale-takeover)
 mislist(timestamps_never_wrap walker/run_time.cc "abs(abs(distance) - kWrap) > kWrap / 2" true
   numbered/own_cuts flaw:needless-discontinuity)
-mislist(any_bytes_will_do binder/lookup.cc "return &own.oldest()" "return &name_.files.front()"
-  reused_names/crashes wrong:order)
-mislist(any_init_will_do binder/lookup.cc "return &fixed" "return &name_.files.front()" reused_names/crashes wrong:init)
-mislist(any_key_opens binder/lookup.cc "trial == Trial::kOpens" "trial != Trial::kNotPossible"
-  reused_names/crashes wrong:key)
-mislist(restart_goes_unseen binder/fit.cc "return Kind::kDiffers" "return Kind::kKnown" reused_names/restarts lost:v)
-mislist(encoders_are_one gateway/gateway.cc "short_checksum(request.client.text())" 1 reused_names/takeovers wrong)
+mislist(any_bytes_will_do binder/binder.cc "check_contents(channel, run->id, path, true)" "void()"
+  fixed_number/crashes wrong:no-discontinuity)
+mislist(any_init_will_do binder/copies.cc "if (contents.size() == 1)" "if (contents.size() == 1 || name.shared)"
+  numbered/replacement wrong:init)
+mislist(any_key_opens binder/lookup.cc "trial == Trial::kFails" false fixed_number/frozen wrong:key)
+mislist(restart_goes_unseen binder/appliances.cc "if (fits(*dated, std::max(floor, first_)))" "if (true)"
+  new_names/restarts lost:v)
+mislist(encoders_are_one binder/binder.cc "if (awaits_old_list(channel, run, arrival, playlist))" "if (false)"
+  numbered/intruder wrong)
