@@ -312,6 +312,7 @@ void Rendition::spool_segment(const hls::Segment& entry, const NewSegment& segme
   last_segment_ = upload.file.body;
   if (last_segment_.empty()) return note_missing(entry);
   upload.first = entry.number;
+  upload.has_no_length = entry.duration == 0s && !entry.has_bad_duration;
   last_paths_ = {last_paths_[1], segment.file.version->path};
   upload.streamed = std::move(segment.file.version->streamed);
   folder_.note_use(segment.file.version,

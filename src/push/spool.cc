@@ -94,7 +94,8 @@ Spool::Item& Spool::enqueue(std::uint64_t run, const std::string& playlist, Item
   queue.run = run;
   queue.cursors.resize(origins_.size());
   bytes_ += item.upload.file.body.size();
-  if (item.upload.kind == Kind::kSegment) queue.unsettled[item.upload.first] = {item.upload.file.path};
+  if (item.upload.kind == Kind::kSegment && !item.upload.has_no_length)
+    queue.unsettled[item.upload.first] = {item.upload.file.path};
   return queue.items.emplace_back(std::move(item));
 }
 

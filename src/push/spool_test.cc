@@ -164,6 +164,24 @@ TEST_F(Spooling, RunsAreNumberedByTheClockAndAlwaysRise) {
   EXPECT_GT(spool->begin_run(), first);
 }
 
+TEST_F(Spooling, ALostSegmentDoesNotHideThatTheLastPlaylistWasRefused) {
+  broadcast(0, 2);
+  wait(1s);
+  order("take-down");
+  list(2, {"2.ts"});
+  EXPECT_THAT(loss(),
+              testing::AllOf(HasSubstr("did not deliver 1"), HasSubstr("no origin accepted the last")));
+}
+
+TEST_F(Spooling, ALastSegmentOfNoLengthIsNoLoss) {
+  const std::string playlist = "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXTINF:2,\n0.ts\n#EXTINF:0,\n1.ts\n";
+  put("0.ts", "s0");
+  put("1.ts", "s1");
+  put("v.m3u8", playlist);
+  put("v.m3u8", playlist + "#EXT-X-ENDLIST\n");
+  EXPECT_EQ(loss(), "");
+}
+
 TEST_F(Spooling, AListedSegmentThatNeverCameFailsTheOutcomeButAGapDoesNot) {
   broadcast(0, 2);
   wait(2s);

@@ -21,6 +21,35 @@ class Origin final : public http::Handler {
   std::map<std::string, Bytes> files_;
 };
 
+// Follows the input, to tell whether its encoder can be blamed for a loss.
+class Conduct {
+ public:
+  void note(std::string_view path, std::string_view body) {
+    // Any other path may be refused, or be another spelling of a name.
+    if (path.empty() || path.size() > 100 || path.starts_with('.') ||
+        path.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789_-.") != std::string_view::npos)
+      is_blameless = false;
+    if (!ingest::extension_of(path).starts_with(".m3u")) {
+      is_blameless &= !body.empty();
+      uploaded_.insert(path);
+    } else if (const auto playlist = hls::parse_media(body)) {
+      // Variables, and numbers that wrap, can put it out of order too.
+      is_blameless &= body.find('$') == std::string_view::npos && playlist->media_sequence <= UINT32_MAX;
+      is_blameless &= std::exchange(first_[path], playlist->media_sequence) <= playlist->media_sequence;
+      for (const hls::Segment& segment : playlist->segments)
+        is_blameless &= segment.gap || uploaded_.contains(segment.uri);
+    } else {
+      is_blameless &= hls::is_master(body);
+    }
+  }
+
+  bool is_blameless = true;  // Each file came before its playlist, and the playlists in order.
+
+ private:
+  std::set<std::string_view> uploaded_;
+  std::map<std::string_view, std::uint64_t> first_;
+};
+
 }  // namespace
 
 // Uploads are separated by '|'. Each one's first line is its path.
@@ -32,9 +61,12 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   push::Receiver receiver(host, spool, "main", "secret");
   host.serve(1, origin);
   host.serve(2, receiver);
+  Conduct conduct;
   for (std::string_view rest(reinterpret_cast<const char*>(data), size); !rest.empty();) {
     std::string_view body = take_until(rest, '|');
-    const std::string target = fmt::format("{}/{}", receiver.base_path(), take_until(body, '\n'));
+    const std::string_view path = take_until(body, '\n');
+    conduct.note(path, body);
+    const std::string target = fmt::format("{}/{}", receiver.base_path(), path);
     const Handle call = host.send({"host", 2}, {http::Method::kPut, target, "", Bytes(std::string(body))},
                                   [](const auto& /*reply*/) {});
     world.run_for(300ms);
@@ -44,5 +76,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   // This origin takes everything, so only the encoder can have lost something.
   const Result<> outcome = spool.outcome();
   assert(is_drained && (outcome || outcome.error().message.find("no origin") == std::string::npos));
+  assert(outcome || !conduct.is_blameless ||
+         outcome.error().message.find("did not deliver") == std::string::npos);
   return 0;
 }
