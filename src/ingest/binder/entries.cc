@@ -288,6 +288,7 @@ void enter(ChannelDraft& channel, Run& run, const Arrival& arrival, const MediaP
   listing.ended &= is_current;
   listing.own_numbers = feed.floor > 0;
   listing.came = channel.on_stream_clock(arrival.times.sent);
+  listing.spooled = channel.on_stream_clock(arrival.times.sent - arrival.age);
   for (walker::Entry& entry : listing.entries) {
     if (entry.date) *entry.date += correction;
   }

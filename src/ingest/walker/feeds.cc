@@ -96,6 +96,7 @@ void take_listing(const Context& context, Feed& feed, const Listing& listing) {
     if ((!feed.done || sequence > feed.done->sequence) && !feed.pending.contains(sequence)) {
       Pending& added =
           feed.pending[sequence] = {.entry = entry, .made = came - after, .since = context.now()};
+      if (listing.spooled < came) added.spooled = listing.spooled - after;
       ranges.keep_in(added.entry.markers);
       if (entry.gap) feed.supplied = context.now();
     } else if (is_current) {

@@ -67,6 +67,9 @@ struct Listing {
       timeline::StreamClock::max();  // When it reached an origin, if that was before now.
   bool sender_has_more = false;      // As in MediaPlaylist.
 
+  // When its sender had it, if that has said so.
+  timeline::StreamClock spooled = timeline::StreamClock::max();
+
   Sequence next() const { return first + std::ssize(entries); }
 };
 

@@ -62,8 +62,10 @@ bool keeps_real_time(const Feed& feed) {
 }
 
 // When a pending entry was made. Arrivals say nothing of that while a backlog is being sent, so an overdue
-// entry is then dated by those before it.
+// entry is then dated by its sender, or else by those before it.
 StreamClock made_at(const Feed& feed, const Mark& mark) {
+  const StreamClock spooled = feed.pending.at(mark.sequence).spooled;
+  if (spooled + kSilence < mark.made) return spooled;
   if (keeps_real_time(feed)) return mark.made;
   StreamClock due = mark.made;
   const auto follow = [&](const Mark& earlier) {

@@ -45,12 +45,14 @@ struct Pending {
   StreamClock made{};                      // When its playlist came, less the media listed after it.
   StreamClock since{};                     // When its files came, or else its playlist.
   bool last = false;                       // Before an end marker.
+  StreamClock spooled = kNever;            // As `made`, by when its sender had the playlist.
 
   bool is_whole() const { return segment || entry.gap; }
   bool is_ready() const { return start && is_whole(); }
   bool operator==(const Pending&) const = default;
 
-  TIDEWAVE_TAGS(Pending, (1, entry), (2, segment), (3, start), (4, made), (5, since), (6, last));
+  TIDEWAVE_TAGS(Pending, (1, entry), (2, segment), (3, start), (4, made), (5, since), (6, last),
+                (10, spooled));
 };
 
 struct Feed {

@@ -13,9 +13,39 @@ class Takeovers : public testing::Test, public Rig {
   void order(const std::string& name) { ASSERT_TRUE(command({name, {{"channel", "match"}}})); }
   std::size_t events() const { return state().channel(channel)->events.size(); }
 
+  // Gives the playlist's status.
+  int push_spooled(const Encoder& encoder, int number, Duration age) {
+    const std::string milliseconds = std::to_string(age / 1ms);
+    const auto put_spooled = [&](const std::string& path, const std::string& body) {
+      return await(send(http::Method::kPut, fmt::format("/ingest/{}{}/{}", channel, encoder.label, path),
+                        body, 0, {{"Tidewave-Run", "unique"}, {"Tidewave-Age", milliseconds}}))
+          .status;
+    };
+    put_spooled(encoder.segment_path(number), encoder.body(number));
+    return put_spooled(encoder.path(), encoder.playlist(number));
+  }
+
   Encoder main{.rig = this, .content = "m", .label = "@main.1"};
   Encoder backup{.rig = this, .content = "b", .label = "@backup.1"};
 };
+
+TEST_F(Takeovers, ABackupThatIsFirstHeardByItsBacklogRepeatsNothing) {
+  broadcast({main}, 0, 12);
+  wait(4s);
+  for (int number = 0; number < 14; ++number) push_spooled(backup, number, (13 - number) * 2s);
+  broadcast({backup}, 14, 16);
+  EXPECT_THAT(listed(0), EndsWith("m11 | b12 b13 b14 b15"));
+}
+
+TEST_F(Takeovers, SuchABacklogBeginsNoEventAfterTheEnd) {
+  broadcast({main}, 0, 6);
+  main.end(5);
+  wait(8s);
+  EXPECT_EQ(push_spooled(backup, 0, 14s), 409);
+  EXPECT_EQ(events(), 1U);
+  EXPECT_EQ(push_spooled(backup.as("@backup.2"), 0, 2s), 200);
+  EXPECT_EQ(events(), 2U);
+}
 
 TEST_F(Takeovers, ABackupMayRestartBeforeItsFirstPlaylist) {
   main.head = backup.head = "#EXT-X-MAP:URI=\"init.mp4\"\n";

@@ -102,10 +102,14 @@ void forget_entries(Context& context, const Run& run) {
 
 }  // namespace
 
-void Walker::begin_run(const RunStart& start) {
+void Walker::begin_run(const RunStart& start, StreamClock spooled) {
   if (state_.runs.contains(start.id)) return;
   Run run{.start = start, .heard = output_.now(), .steady_since = output_.now()};
   if (const Run* before = find(state_.runs, start.continues)) run.bar = before->bar;
+  // The end marker would have barred it, had it been heard in time.
+  const timeline::Event* event = output_.last_event();
+  if (event != nullptr && event->ended > spooled && start.source != state_.program.air_source)
+    run.bar = std::max(run.bar, Run::Bar::kNoNewEvent);
   if (start.predates_end) run.bar = Run::Bar::kOffAir;
   run.start.is_one_process |= std::ranges::any_of(state_.runs, [&](const auto& each) {
     const RunStart& other = each.second.start;
