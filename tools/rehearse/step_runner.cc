@@ -76,7 +76,7 @@ Result<> StepRunner::act() {
     case Action::kFillDisk:
       return set_control(&shim::Controls::disk_full, true);
     case Action::kSlowSyncs:
-      for (ManagedNode* node : nodes_) node->controls().share_of_syncs = step_.share;
+      for (ManagedNode* node : nodes_) node->controls().share_of_prompt_syncs = 1 - step_.share;
       return set_control<std::int64_t>(&shim::Controls::sync_delay_us, step_.amount.count());
     case Action::kShiftClock:
       return set_control<std::int64_t>(&shim::Controls::wall_clock_offset_s, step_.amount / 1s);

@@ -48,7 +48,7 @@ bool out_of_space(int file) {
 
 void delay_sync() {
   const auto delay = controls->sync_delay_us.load();
-  if (delay > 0 && arc4random() <= controls->share_of_syncs * UINT32_MAX) usleep(delay);
+  if (delay > 0 && arc4random() >= controls->share_of_prompt_syncs * UINT32_MAX) usleep(delay);
 }
 
 int bind_source(int socket) {
