@@ -506,6 +506,7 @@ The [manual](../README.md#manual) describes the present.
 - [Push exited with 0 after a loss](bug-push-hid-losses.md)
 - [Push went on with a retired token](bug-push-kept-retired-token.md)
 - [Push lost the last segment of GStreamer's hlssink](bug-push-lost-hlssinks-last-segment.md)
+- [Push hid one loss behind another, and reported one that was none](bug-push-misreports-losses.md)
 - [Push repeated one encoder's video when another restarted](bug-push-repeated-a-living-rendition.md)
 - [Another local user can upload through a bare {url} (open)](bug-push-secret-in-process-list.md)
 - [A script that was slow to fail ended the event](bug-push-slow-failure-ended-event.md)
@@ -553,6 +554,7 @@ The [manual](../README.md#manual) describes the present.
 - [Shields filled their places for rewinds waiting for each other](bug-shields-wait-for-each-other.md)
 - [A router with a slow clock locked out Bearer tokens](bug-slow-clock-locks-out-tokens.md)
 - [A snapshot of another history could leave old settings in force](bug-snapshot-with-other-settings.md)
+- [Uploads that push had spooled passed for new ones](bug-spooled-uploads-pass-for-new.md)
 - [A starting or cut-off node judged viewers by rules that it did not have](bug-stale-node-refuses-viewers.md)
 - [A rehearsal passed though its viewers stalled](bug-stalls-not-counted.md)
 - [Shaka Player skipped 5 s of a start-over](bug-start-over-skips.md)
@@ -574,6 +576,7 @@ The [manual](../README.md#manual) describes the present.
 - [An origin that lagged obeyed withdrawn keys](bug-withdrawn-key-at-a-lagging-origin.md)
 - [A withdrawn ingest key read a playlist back from an origin that lagged](bug-withdrawn-key-reads-back.md)
 - [A wrong clock cut ranges short](bug-wrong-clock-cuts-ranges.md)
+- [What the releases of fixes cost](cost-of-the-fixes.md)
 - [Freezes that were only printed](freezes-that-were-only-printed.md)
 - [Narrow uplinks, other ladders and rare cues in the generator](ingest-generator-uplinks.md)
 - [Ingest no longer guesses who sent a file](ingest-no-inference.md)
