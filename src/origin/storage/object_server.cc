@@ -19,18 +19,22 @@ http::Response to_response(const std::optional<VerifiedBody>& body) {
   return http::text_response(404, "no good copy of this object was found");
 }
 
-Found reply_to(const http::Responder& responder) {
-  return [responder](const std::optional<VerifiedBody>& body) { responder.send(to_response(body)); };
-}
-
 }  // namespace
 
-ObjectServer::ObjectServer(ObjectStore& store, PeerFetcher& fetcher, metrics::Registry& registry)
-    : store_(store), fetcher_(fetcher), shed_(registry.counter(kShed)) {}
+ObjectServer::ObjectServer(Scheduler& scheduler, ObjectStore& store, PeerFetcher& fetcher,
+                           const Replicator& replicator, metrics::Registry& registry)
+    : store_(store),
+      fetcher_(fetcher),
+      shed_(registry.counter(kShed)),
+      background_(scheduler, [&replicator] { return replicator.is_busy(); }) {}
 
-void ObjectServer::serve_shield(const cache::OriginFill& fill, const http::Responder& responder) {
-  const auto found = [this, fill, responder](const std::optional<VerifiedBody>& body) {
-    body ? responder.send(to_response(body)) : fetcher_.fetch(fill.digest, !fill.rewind, reply_to(responder));
+void ObjectServer::serve_shield(const std::string& caller, const cache::OriginFill& fill,
+                                const http::Responder& responder) {
+  const Found answer = [this, caller, fill, responder](const std::optional<VerifiedBody>& body) {
+    reply(!fill.rewind, caller, responder, to_response(body));
+  };
+  const auto found = [this, fill, answer](const std::optional<VerifiedBody>& body) {
+    body ? answer(body) : fetcher_.fetch(fill.digest, !fill.rewind, answer);
   };
   read(!fill.rewind, {fill.digest, responder, found});
 }
@@ -39,12 +43,15 @@ void ObjectServer::serve_peer(const http::Request& request, const http::Responde
   if (request.method == http::Method::kPut) return take_copies(request, responder);
   const auto digest = Digest::from_hex(request.path().substr(kCopyPath.size()));
   if (!digest) return responder.send(http::text_response(400, "an object's name is its SHA-256 in hex"));
+  const bool urgent = request.query("urgent").has_value();
   // A peer takes a 404 for proof.
-  const auto found = [this, digest = *digest, responder](const std::optional<VerifiedBody>& body) {
-    responder.send(body || store_.lacks(digest) ? to_response(body)
-                                                : http::text_response(503, "this object cannot be read now"));
+  const auto found = [this, urgent, caller = request.caller->name, digest = *digest,
+                      responder](const std::optional<VerifiedBody>& body) {
+    reply(urgent, caller, responder,
+          body || store_.lacks(digest) ? to_response(body)
+                                       : http::text_response(503, "this object cannot be read now"));
   };
-  read(request.query("urgent").has_value(), {*digest, responder, found});
+  read(urgent, {*digest, responder, found});
 }
 
 void ObjectServer::serve_batch(const http::Request& request, const http::Responder& responder) {
@@ -53,12 +60,12 @@ void ObjectServer::serve_batch(const http::Request& request, const http::Respond
     return responder.send(
         http::text_response(400, fmt::format("a batch is a list of up to {} checksums", kBatchObjects)));
   }
-  continue_batch(std::make_shared<Batch>(Batch{std::move(*digests)}), responder);
+  continue_batch(std::make_shared<Batch>(Batch{request.caller->name, std::move(*digests)}), responder);
 }
 
 void ObjectServer::continue_batch(const std::shared_ptr<Batch>& batch, const http::Responder& responder) {
   if (batch->parts.size() == batch->digests.size() || batch->size >= kBatchBytes)
-    return responder.send({.body = Bytes(codec::encode(batch->parts))});
+    return reply(/*urgent=*/false, batch->caller, responder, {.body = Bytes(codec::encode(batch->parts))});
   const auto found = [this, batch, responder](const std::optional<VerifiedBody>& body) {
     batch->size += batch->parts.emplace_back(body ? body->bytes() : Bytes()).size();
     continue_batch(batch, responder);
@@ -111,6 +118,13 @@ void ObjectServer::join_stored(const ObjectCopy& copy, Disk::Lane lane, const Fo
   cache::join_parts(copy.digest, parts->size(), get_part, [found](const Result<VerifiedBody>& body) {
     found(body ? std::optional(*body) : std::nullopt);
   });
+}
+
+void ObjectServer::reply(bool urgent, const std::string& caller, const http::Responder& responder,
+                         http::Response response) {
+  if (!urgent) return background_.send(caller, responder, std::move(response));
+  responder.send(std::move(response));
+  background_.yield_to(responder);
 }
 
 void ObjectServer::read(bool urgent, Read read) {

@@ -1,24 +1,28 @@
 // Answers shields' and peers' requests for stored bytes.
 //
 // Live reads start at once. Rewinds and repair take turns, a few at a time, so that checking their bytes
-// never keeps the loop from publishing.
+// never keeps the loop from publishing, and their replies yield the link.
 #pragma once
 
 #include <deque>
 #include <memory>
 
 #include "cache/store/object_ref.h"
+#include "origin/storage/background_sender.h"
 #include "origin/storage/copy_request.h"
 #include "origin/storage/peer_fetcher.h"
+#include "origin/storage/replicator.h"
 
 namespace tidewave::origin {
 
 class ObjectServer {
  public:
-  ObjectServer(ObjectStore& store, PeerFetcher& fetcher, metrics::Registry& registry);
+  ObjectServer(Scheduler& scheduler, ObjectStore& store, PeerFetcher& fetcher, const Replicator& replicator,
+               metrics::Registry& registry);
 
   // Falls back on the peers.
-  void serve_shield(const cache::OriginFill& fill, const http::Responder& responder);
+  void serve_shield(const std::string& caller, const cache::OriginFill& fill,
+                    const http::Responder& responder);
   // A GET or PUT under kCopyPath.
   void serve_peer(const http::Request& request, const http::Responder& responder);
   // A POST to kObjectBatchPath.
@@ -31,6 +35,7 @@ class ObjectServer {
     Found found;
   };
   struct Batch {
+    std::string caller;
     std::vector<Digest> digests;
     std::vector<Bytes> parts;
     std::size_t size = 0;
@@ -41,6 +46,8 @@ class ObjectServer {
   void take_copy(const ObjectCopy& copy, Disk::Lane lane, const std::function<void(Result<char>)>& done);
   void join_stored(const ObjectCopy& copy, Disk::Lane lane, const Found& found);
   void continue_batch(const std::shared_ptr<Batch>& batch, const http::Responder& responder);
+  void reply(bool urgent, const std::string& caller, const http::Responder& responder,
+             http::Response response);
   void read(bool urgent, Read read);
   void start(Disk::Lane lane, const Read& read);
   void start_waiting_reads();
@@ -48,6 +55,7 @@ class ObjectServer {
   ObjectStore& store_;
   PeerFetcher& fetcher_;
   metrics::Counter& shed_;
+  BackgroundSender background_;
   std::deque<Read> waiting_;
   std::size_t background_reads_ = 0;
 };

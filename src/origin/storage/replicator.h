@@ -27,6 +27,8 @@ class Replicator {
   void replicate(VerifiedBody body, bool has_priority, Done done, const std::vector<Digest>& parts = {});
   // Drops the calls to `peer`, and makes those anew that an upload still waits for.
   void resend(std::size_t peer);
+  // Whether an upload waits for its copies.
+  bool is_busy() const { return !unfinished_.empty(); }
 
  private:
   struct Upload {

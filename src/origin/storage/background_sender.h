@@ -1,0 +1,73 @@
+// Sends the replies to repair and rewinds, so that they leave the link to publishing and live fills.
+//
+// TCP shares a link by connection, so what counts is how many of these send at once. They go a slice at a
+// time. A receiver may have more slices under way while they are acknowledged at a brisk pace, and half as
+// many after a late one. Those that are down to none share one probing slice, which follows the last at once
+// only if the link has nothing else to carry.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/ports.h"
+
+namespace tidewave::origin {
+
+class BackgroundSender {
+ public:
+  BackgroundSender(Scheduler& scheduler, std::function<bool()> is_publishing)
+      : scheduler_(scheduler), is_publishing_(std::move(is_publishing)) {}
+
+  void send(const std::string& receiver, const http::Responder& responder, http::Response response);
+  // Call when a live reply has been given to `responder`.
+  void yield_to(const http::Responder& responder);
+
+ private:
+  static constexpr std::size_t kFirstWindow = 2;
+
+  struct Reply {
+    http::Responder responder;
+    // At least this many bytes. At zero its connection has no limit, and may carry other replies.
+    std::size_t held_back = 0;
+  };
+  struct Slice {
+    Reply reply;
+    std::uint64_t end = 0;  // In its connection's acknowledged bytes.
+    Instant due;
+    bool is_late = false;
+    bool shows_pace = false;  // The end of a reply may be too short for that.
+  };
+  struct LiveReply {
+    http::Responder responder;
+    std::uint64_t end = 0;
+    Instant sent;
+  };
+  struct Receiver {
+    std::deque<Reply> waiting;
+    std::vector<Slice> slices;
+    std::size_t window = kFirstWindow;  // In slices.
+    Instant probed_at;
+  };
+
+  void advance();
+  void probe(Instant now);
+  bool has_live_traffic(Instant now);
+  void forget_old_live_replies(Instant now);
+  static void end_slices(Receiver& receiver, Instant now);
+  static Instant begin_slice(Receiver& receiver, Instant now);
+  static void keep_alive(Receiver& receiver);
+  static void release(Reply& reply, std::size_t bytes);
+
+  Scheduler& scheduler_;
+  std::function<bool()> is_publishing_;
+  std::map<std::string, Receiver> receivers_;
+  std::deque<LiveReply> live_replies_;
+  Instant probe_at_;
+  Instant keep_alive_at_;
+  Handle timer_;
+};
+
+}  // namespace tidewave::origin
