@@ -73,10 +73,8 @@ ArchivePlaylists::Texts::iterator ArchivePlaylists::find(const Key& key) {
 }
 
 void ArchivePlaylists::on_pages_read(const std::shared_ptr<Job>& job, const Result<>& read) {
-  if (!read)
-    return refuse(job->key,
-                  error_reply(503, "no shield has given this playlist's pages", "Retry-After: 1\r\n"));
-  if (job->may_come) return put_off(job->key);
+  if (!read) return put_off(job->key, "no shield has given this playlist's pages");
+  if (job->may_come) return put_off(job->key, "a rendition has not reached that time yet");
   if (!job->excerpt)
     return refuse(job->key, error_reply(404, "this rendition has nothing left from that time"));
   const auto& [event, view] = *job->excerpt;
@@ -151,12 +149,11 @@ void ArchivePlaylists::refuse(const Key& key, const http::Response& response) {
   }
 }
 
-void ArchivePlaylists::put_off(const Key& key) {
+void ArchivePlaylists::put_off(const Key& key, std::string_view reason) {
   for (const ParkedRequest& parked : give_up(key)) {
     const auto pending = parked.get();
     if (pending && !hold_for_range(context_, *pending, context_.loop.now()))
-      context_.answer(*pending,
-                      error_reply(503, "a rendition has not reached that time yet", "Retry-After: 1\r\n"));
+      context_.answer(*pending, error_reply(503, reason, "Retry-After: 1\r\n"));
   }
 }
 

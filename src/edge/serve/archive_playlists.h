@@ -69,7 +69,7 @@ class ArchivePlaylists {
   void write_next();
   void finish(const Key& key, Text written);
   std::vector<ParkedRequest> give_up(const Key& key);
-  void put_off(const Key& key);
+  void put_off(const Key& key, std::string_view reason);
   void refuse(const Key& key, const http::Response& response);
   Texts::iterator forget(Texts::iterator text);
 

@@ -1,6 +1,7 @@
 #include "edge/serve/dash_handler.h"
 
 #include "edge/serve/manifest_reply.h"
+#include "edge/serve/range_wait.h"
 #include "edge/serve/route.h"
 #include "manifest/mpd.h"
 
@@ -136,6 +137,7 @@ void DashHandler::serve_archived(PendingRequest& pending) {
                 const auto waiting = parked.get();
                 if (!waiting) return;
                 if (!read) {
+                  if (hold_for_range(context_, *waiting, context_.loop.now())) return;
                   return context_.answer(*waiting, error_reply(503, "no shield has given this segment's page",
                                                                "Retry-After: 1\r\n"));
                 }

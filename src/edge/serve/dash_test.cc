@@ -1,4 +1,5 @@
 #include "edge/edge_fixture.h"
+#include "timeline/page.h"
 
 namespace tidewave::edge {
 namespace {
@@ -72,6 +73,29 @@ TEST_F(Dash, APastNumberIsRefusedWithoutARewindWindow) {
   const std::string mpd = join_dash();
   EXPECT_EQ(get(beside(mpd, "1-20.m4s")).status, 200);
   EXPECT_EQ(get(beside(mpd, "1-5.m4s")).status, 404);
+}
+
+TEST_F(Dash, RequestsWhosePageExpiresAreAnsweredFromWhatIsLeft) {
+  begin_fmp4();
+  for (int i = 0; i < 80; ++i) add_round();
+  world.run_for(1s);
+  const std::string start_over = "/live/match/master.m3u8?start=1&end=150";
+  const std::string playlist = join(start_over);
+  const std::string segment = beside(join_dash(), "1-0.m4s");
+  const timeline::Event& event = *shield.state().event("match", shield.newest_event());
+  timeline::PageRef page = due_page(event, {}).value_or(timeline::PageRef());
+  page.object = {Digest::of("page"), 4, timeline::Format::kPage};
+  shield.commit({timeline::Seal{shield.newest_event(), page}});
+  world.run_for(1s);
+  shield.gives_segments = false;
+  const std::pair<std::shared_ptr<Answer>, int> answers[] = {
+      {ask(playlist), 200}, {ask(start_over), 200}, {ask(segment), 404}};
+  shield.commit({timeline::ForgetPages{shield.newest_event(), 1}});
+  world.run_for(1s);
+  for (const auto& [answer, status] : answers) {
+    const http::Response reply = answer->response.value_or(http::Response{0});
+    EXPECT_EQ(reply.status, status) << reply.body.view();
+  }
 }
 
 TEST_F(Dash, AStaleEdgeHoldsTheMpdUntilItIsFresh) {

@@ -158,6 +158,8 @@ TEST_F(LowLatency, TheLastHintOfAnEventGetsAPartWithNoMedia) {
   shield.commit({timeline::EndEvent{}});
   world.run_for(1s);
   EXPECT_EQ(body(hinted), std::string("\0\0\0\10free", 8));
+  EXPECT_EQ(hinted->response.value_or(http::Response()).header("Repr-Digest"),
+            "sha-256=:aCyCJPvjOHK5R4qkVIAJHYM/CZIJ0xmj8yFsfbE5ee8=:");
 }
 
 TEST_F(LowLatency, ACeilingBeginsWithTheNextSegmentWhoseInitSegmentStandsBeforeTheHint) {

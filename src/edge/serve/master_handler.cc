@@ -166,6 +166,14 @@ void MasterHandler::start_in_range(PendingRequest& pending, const timeline::Stat
     const auto waiting = search->request.get();
     if (!waiting) return;
     if (!read) {
+      // It has its place already.
+      waiting->resume = [this, asked](PendingRequest& woken) {
+        woken.where = asked;
+        const timeline::State& newest = context_.barrier.newest();
+        const timeline::Event* left = open_event(newest, asked);
+        left == nullptr ? start(woken, nullptr) : start_in_range(woken, newest, *left);
+      };
+      if (hold_for_range(context_, *waiting, context_.loop.now())) return;
       return context_.answer(*waiting,
                              error_reply(503, "no shield has given that time's pages", "Retry-After: 1\r\n"));
     }

@@ -1,4 +1,5 @@
-// Waiting for the part of a range of time that has not been published yet.
+// Waiting for the part of a range of time that has not been published yet, or for pages that could not be
+// read. Nobody gives a page that has just expired, but a later state does not need it.
 #pragma once
 
 #include "edge/serve/worker_context.h"

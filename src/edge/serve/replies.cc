@@ -51,8 +51,8 @@ std::optional<http::Response> reply_unless_reading(const http::Request& request)
 }
 
 http::Response empty_part_reply() {
-  return {200, Bytes(fmt::format("{}{}Content-Type: video/mp4\r\n", kCorsHeaders, kNoStoreHeader)),
-          Bytes(std::string("\0\0\0\10free", 8))};
+  const std::string body("\0\0\0\10free", 8);
+  return private_reply("video/mp4", body, false, digest_header(Digest::of(body)));
 }
 
 http::Response preflight_reply() {
