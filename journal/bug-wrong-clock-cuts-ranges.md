@@ -7,3 +7,14 @@
 **Fix.** A jump that the other clocks do not bear out is bridged. [The design](ranges.md).
 
 **Test.** `Clips.AreWholeThoughABackupHadAWrongClock` and the four that follow it.
+
+## A leader whose clock stayed wrong
+
+**Found** by the developer of that fix. Without dates, a leader's wrong clock was believed after a minute to an hour, or at once at a discontinuity. Every range across that moment then ended there.
+
+**Cause.** Entries were dated by the leader's clock alone, and the timeline cannot tell a clock that has gone wrong from one that was set right. No rule there could.
+
+**Fix.** The log already held each origin's clock, for dating uploads. The leader now dates an entry by the middle of the three, if its own is over 1 s from that. A dead origin's last reading counts, carried forward.
+Two clocks that jump the same way are still believed, as that is just what setting them right looks like.
+
+**Test.** `Dating.ALeaderWhoseClockIsWrongForLongCutsNoClipShortAlsoBesideADeadPeer`.

@@ -149,7 +149,7 @@ std::vector<Cue> cues_due(const timeline::Event& event, const timeline::Interval
   for (const timeline::Interval::Member& member : interval.members) {
     const auto& ranges = event.tracks[member.track]->date_ranges;
     if (!ranges || !slot.date) continue;
-    for (const auto& [number, marker] : *ranges) {
+    for (const auto& [number, marker, nth] : *ranges) {
       std::string_view value = marker.line;
       if (number >= member.first || marker.until < *slot.date - kDateError ||
           !take_prefix(value, "#EXT-X-DATERANGE:") || value.find("SCTE35-") == std::string_view::npos)

@@ -186,8 +186,18 @@ TEST(Mpd, AVariantThatComesBackTwoSegmentsBehindIsTakenIn) {
     for (TrackId track = 1; track < Fmp4Broadcast::kTracks; ++track)
       match.commit({match.next_segment(track)});
   }
-  EXPECT_KNOWN_ISSUE("lagging-variant-leaves-mpd", outline(match.live()).back(), testing::EndsWith(" 01234"),
-                     "1002-1026 1234");
+  EXPECT_THAT(outline(match.live()).back(), testing::EndsWith(" 01234"));
+}
+
+TEST(Mpd, AVariantThatIsTooFarBehindEverToBeTakenInHoldsNothingUp) {
+  Fmp4Broadcast match;
+  for (Number round = 1; round <= 12; ++round) {
+    match.clock += 2s;
+    if (round > 4) match.commit({match.next_segment(0)});
+    for (TrackId track = 1; track < Fmp4Broadcast::kTracks; ++track)
+      match.commit({match.next_segment(track)});
+  }
+  EXPECT_EQ(outline(match.live()).back(), "1002-1026 1234");
 }
 
 // As Shaka Packager marks the end of its clear lead.
@@ -443,13 +453,14 @@ RC_GTEST_PROP(Mpd, NeverChangesWhatItListedAndIsTheSameWithoutOldSlots, (bool se
   trimmed.archive.rule = {.margin = 10s, .slots = 4};
   MpdHistory history;
   TrackId paused = Fmp4Broadcast::kTracks;
+  const Number lag = one_of(0, 0, 2);  // Of the first variant.
   for (Number end = 2; end < 60; ++end) {
     trimmed.clock = whole.clock += one_in(30) ? 12s : 2s;
     if (one_in(20)) whole.restart();
     if (one_in(6)) paused = one_of(0, 2, 4, 5, 5, 5);
     for (TrackId nth = 0, first = one_of(0, 2, 3); nth < Fmp4Broadcast::kTracks; ++nth) {
       const TrackId track = (first + nth) % Fmp4Broadcast::kTracks;
-      while (track != paused && whole.event().tracks[track]->next < end) {
+      while (track != paused && whole.event().tracks[track]->next + (track == 0 ? lag : 0) < end) {
         const Broadcast::What change = random_change(whole, track);
         for (Fmp4Broadcast* each : {&whole, &trimmed}) each->commit({change});
         history.see(trimmed.event(), trimmed.live());

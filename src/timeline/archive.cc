@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "timeline/date_ranges.h"
 #include "timeline/gaps.h"
 #include "timeline/lowering.h"
 
@@ -125,9 +126,7 @@ std::optional<Located> locate_page(std::span<const PageRef> refs, const ObjectNa
   return page == nullptr ? std::nullopt : locate_page(page->pages, name, pages);
 }
 
-}  // namespace
-
-Event excerpt(const Event& event, TrackId track, Number first, Number next, const PageSource& pages) {
+std::vector<Extent> needed_for_playlist(const Event& event, TrackId track, Number first, Number next) {
   first -= std::min(first, kPlaylistContext);
   next += std::min(kNoEnd - next, kPlaylistContext);
   const std::uint64_t needed = lowering_sources(event, track) | std::uint64_t{1} << track;
@@ -135,10 +134,17 @@ Event excerpt(const Event& event, TrackId track, Number first, Number next, cons
   for (std::size_t id = 0; id < tracks.size(); ++id) {
     if ((needed >> id & 1) != 0) tracks[id] = {first, next};
   }
-  return excerpt(event, tracks, pages);
+  return tracks;
 }
 
-Event excerpt(const Event& event, std::span<const Extent> tracks, const PageSource& pages) {
+// By index, as joined() takes them.
+struct Leaves {
+  std::uint64_t from = 0;
+  std::uint64_t through = 0;
+  bool omit_ranges = false;
+};
+
+Leaves leaves_with(const Event& event, std::span<const Extent> tracks, const PageSource& pages) {
   const auto has_some = [&](std::size_t id, const auto& numbers) {
     return std::max(tracks[id].first, numbers.first) < std::min(tracks[id].next, numbers.next);
   };
@@ -149,17 +155,58 @@ Event excerpt(const Event& event, std::span<const Extent> tracks, const PageSour
     return false;
   };
   const std::uint64_t live = next_page_index(event);
-  std::uint64_t from = live;
-  std::uint64_t through = live;
+  Leaves leaves{live, live};
   find_leaf(event.pages(), pages, wanted, [&](const PageRef& leaf) {
-    from = std::min(from, leaf.index);
-    through = leaf.index;
+    leaves = {std::min(leaves.from, leaf.index), leaf.index, leaves.omit_ranges || leaf.omits_lasting_ranges};
     return false;
   });
   for (std::size_t id = 0; id < event.tracks.size(); ++id) {
-    if (has_some(id, *event.tracks[id])) through = live;
+    if (has_some(id, *event.tracks[id])) leaves.through = live;
   }
-  return joined(event, from, through, pages);
+  return leaves;
+}
+
+// The track's date ranges below `next` that were still in the state when the leaf `from` was sealed, or came
+// later.
+DateRanges gather_date_ranges(const Event& event, std::size_t id, std::uint64_t from, Number next,
+                              const PageSource& pages) {
+  std::vector<const DateRange*> ranges;
+  const auto take_from = [&](const Track& track) {
+    if (!track.date_ranges) return;
+    for (const DateRange& range : *track.date_ranges) {
+      if (range.number < next) ranges.push_back(&range);
+    }
+  };
+  const auto wanted = [&](const PageRef& ref) {
+    return from < ref.index + leaves_in(ref) && id < ref.tracks.size() &&
+           ref.tracks[id].first_ending_range.value_or(kNoEnd) < next;
+  };
+  find_leaf(event.pages(), pages, wanted, [&](const PageRef& leaf) {
+    if (const Page* page = pages(leaf)) take_from(page->tracks[id]);
+    return false;
+  });
+  take_from(*event.tracks[id]);
+  return merged(std::move(ranges));
+}
+
+}  // namespace
+
+Event excerpt(const Event& event, TrackId track, Number first, Number next, const PageSource& pages) {
+  return excerpt(event, needed_for_playlist(event, track, first, next), pages);
+}
+
+Event excerpt(const Event& event, std::span<const Extent> tracks, const PageSource& pages) {
+  const Leaves leaves = leaves_with(event, tracks, pages);
+  Event part = joined(event, leaves.from, leaves.through, pages);
+  for (std::size_t id = 0; leaves.omit_ranges && id < part.tracks.size(); ++id) {
+    if (tracks[id].first >= tracks[id].next) continue;
+    auto track = std::make_shared<Track>(*part.tracks[id]);
+    const Number next = leaves.through < next_page_index(event) ? track->next : kNoEnd;
+    track->date_ranges =
+        std::make_shared<DateRanges>(gather_date_ranges(event, id, leaves.from, next, pages));
+    part.tracks[id] = std::move(track);
+  }
+  return part;
 }
 
 bool may_be_archived(const Event& event, const ObjectName& name) {
@@ -184,7 +231,9 @@ Archived find_archived(const Event& event, const ObjectName& name, const PageSou
     return found.located.has_value();
   };
   if (name.number) {
-    look_in(excerpt(event, name.track, *name.number, *name.number + 1, pages));
+    const Leaves leaves =
+        leaves_with(event, needed_for_playlist(event, name.track, *name.number, *name.number + 1), pages);
+    look_in(joined(event, leaves.from, leaves.through, pages));
     return found;
   }
   bool has_missed = false;

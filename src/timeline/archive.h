@@ -28,7 +28,7 @@ Event excerpt(const Event& event, std::span<const Extent> tracks, const PageSour
 bool may_be_archived(const Event& event, const ObjectName& name);
 
 struct Archived {
-  Event excerpt;  // Around the name's number, if it has one.
+  Event excerpt;  // Around the name's number, if it has one. It may lack date ranges.
   std::optional<Located> located;
 };
 // For a name that locate() does not find. It may be a page's.

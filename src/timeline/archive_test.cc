@@ -52,9 +52,10 @@ RC_GTEST_PROP(Archive, SealingChangesNoPlaylistAndNoObject, ()) {
   if (one_in(3)) match.commit({EndEvent{}});
   const Broadcast unsealed = match;
   TestArchive archive;
+  archive.rule = kEager;
+  archive.rule.lasting_range_bytes = one_of(kEager.lasting_range_bytes, 1000UL, 0UL);
   // A margin that shrinks gives a page for every few slots.
-  for (archive.rule = kEager, archive.rule.margin = 160s; archive.rule.margin >= 0s;
-       archive.rule.margin -= 4s)
+  for (archive.rule.margin = 160s; archive.rule.margin >= 0s; archive.rule.margin -= 4s)
     seal_all(match, archive);
   RC_PRE(match.event().archive != nullptr);
 
@@ -129,6 +130,39 @@ TEST(Archive, AnAdBreakDoesNotLengthenARewindDelta) {
     match.publish_round();
   }
   EXPECT_THAT(match.playlist(kRewind, true), HasSubstr("#EXT-X-SKIP:SKIPPED-SEGMENTS=114\n"));
+}
+
+TEST(Archive, ManyLongDateRangesAreNotRepeatedInEveryPageAndOutliveTheirOwn) {
+  constexpr std::size_t kRanges = 60;
+  constexpr std::size_t kLength = 4000;
+  Broadcast match({.retention = 12h});
+  std::vector<Marker> ranges;
+  for (std::size_t id = 0; id < kRanges; ++id)
+    ranges.push_back({fmt::format("#EXT-X-DATERANGE:ID=\"{}\",X-A={:0{}}", id, 0, kLength),
+                      WallTime(id % 2 == 0 ? 30min : 10h), std::to_string(id)});
+  for (TrackId track = 0; track < 3; ++track) {
+    AddSegment segment = match.next_segment(track);
+    segment.markers = ranges;
+    match.commit({segment});
+  }
+  while (match.clock < 2h) match.publish_round();
+  const Broadcast unsealed = match;
+  TestArchive archive;
+  for (archive.rule.margin = 2h; archive.rule.margin > 0s; archive.rule.margin -= 1min)
+    seal_all(match, archive);
+  ASSERT_GT(match.event().pages().front().level, 0);
+  const auto is_large = [&](const auto& page) { return page.second.size() > kRanges * kLength; };
+  EXPECT_EQ(std::ranges::count_if(archive.bytes, is_large), 2);
+
+  match.commit({ForgetPages{match.event().id, 1}});
+  EXPECT_TRUE(
+      find_archived(match.event(), ObjectName::of(1, 400, object_of("1/400")), archive.source()).located);
+  EXPECT_EQ(archive.reads.size(), 2);
+  for (const TimeRange range : {between(15min, 16min), between(40min, 41min), between(15min, 3h)}) {
+    const std::string text = text_of(match.event(), archive, kRewind, range);
+    EXPECT_GT(text.size(), kRanges * kLength / 2);
+    EXPECT_TRUE(text == text_of(unsealed.event(), archive, kRewind, range));
+  }
 }
 
 class LongEvent : public testing::Test {

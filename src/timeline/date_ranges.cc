@@ -22,23 +22,25 @@ bool lasts_past(const DateRange& range, std::optional<WallTime> date) {
   return date && date < range.marker.until;
 }
 
-template <class Keep>
-std::shared_ptr<const DateRanges> filtered(const DateRanges& ranges, const Keep& keep) {
-  auto kept = std::make_shared<DateRanges>();
-  std::ranges::copy_if(ranges, std::back_inserter(*kept), keep);
-  return kept;
-}
-
-// With which a playlist may yet begin. Dates may step back, and a lowered playlist has another track's.
-std::optional<WallTime> earliest_date(const Event& event, Number first) {
-  std::optional<WallTime> earliest;
-  for (const auto& track : event.tracks) {
-    for (Number number = std::max(first, track->first); number < track->next; ++number) {
-      const std::optional<WallTime>& date = track->at(number).date;
-      if (date && (!earliest || date < earliest)) earliest = date;
-    }
+// With which a playlist may yet begin. Dates may step back.
+std::optional<WallTime> earliest_date(const Track& track, Number first,
+                                      std::optional<WallTime> earliest = {}) {
+  for (Number number = std::max(first, track.first); number < track.next; ++number) {
+    const std::optional<WallTime>& date = track.at(number).date;
+    if (date && (!earliest || date < earliest)) earliest = date;
   }
   return earliest;
+}
+
+// Tells the ranges that a playlist may depend on, if it begins at `first` and `date` or later.
+auto is_needed_from(const Track& track, Number first, std::optional<WallTime> date) {
+  return [first, date, earlier = newest_before(*track.date_ranges, first),
+          latest = newest_before(*track.date_ranges, track.next)](const DateRange& range) {
+    if (range.number >= first) return true;
+    const DateRange* newest = earlier.at(range.marker.id);
+    const bool applies = lasts_past(*newest, date) || latest.at(range.marker.id) != newest;
+    return applies && (&range == newest || !range.marker.line.empty());
+  };
 }
 
 // Drops the IDs that end first, each with all its markers.
@@ -84,9 +86,10 @@ void note_date_ranges(Track& track, std::vector<Marker>& markers) {
       track.date_ranges ? std::make_shared<DateRanges>(*track.date_ranges) : std::make_shared<DateRanges>();
   std::set<std::string> known;
   for (const DateRange& range : *ranges) known.insert(range.marker.line);
-  for (Marker& marker : std::exchange(markers, {})) {
+  for (std::uint32_t nth = 0; Marker & marker : std::exchange(markers, {})) {
     const bool is_new = !marker.until || known.insert(marker.line).second;
-    if (marker.until) ranges->push_back({track.next, {is_new ? marker.line : "", marker.until, marker.id}});
+    if (marker.until)
+      ranges->push_back({track.next, {is_new ? marker.line : "", marker.until, marker.id}, nth++});
     if (is_new) markers.push_back(std::move(marker));
   }
   if (ranges->size() > kMostOfTrack) make_room(*ranges);
@@ -95,15 +98,33 @@ void note_date_ranges(Track& track, std::vector<Marker>& markers) {
 
 void trim_date_ranges(const Event& event, Track& track) {
   if (!track.date_ranges) return;
-  const auto earlier = newest_before(*track.date_ranges, track.first);
-  const auto latest = newest_before(*track.date_ranges, track.next);
-  const std::optional<WallTime> date = earliest_date(event, track.first);
-  track.date_ranges = filtered(*track.date_ranges, [&](const DateRange& range) {
-    if (range.number >= track.first) return true;
-    const DateRange* newest = earlier.at(range.marker.id);
-    const bool applies = lasts_past(*newest, date) || latest.at(range.marker.id) != newest;
-    return applies && (&range == newest || !range.marker.line.empty());
-  });
+  // A lowered playlist has another track's dates.
+  std::optional<WallTime> date;
+  for (const auto& any : event.tracks) date = earliest_date(*any, track.first, date);
+  auto kept = std::make_shared<DateRanges>();
+  std::ranges::copy_if(*track.date_ranges, std::back_inserter(*kept),
+                       is_needed_from(track, track.first, date));
+  track.date_ranges = std::move(kept);
+}
+
+DateRanges date_ranges_ending_before(const Track& track, Number next) {
+  DateRanges ending;
+  if (!track.date_ranges) return ending;
+  std::ranges::remove_copy_if(*track.date_ranges, std::back_inserter(ending),
+                              is_needed_from(track, next, earliest_date(track, next)));
+  return ending;
+}
+
+DateRanges merged(std::vector<const DateRange*> ranges) {
+  std::ranges::stable_sort(ranges, {},
+                           [](const DateRange* range) { return std::pair(range->number, range->nth); });
+  std::set<std::tuple<Number, std::uint32_t, std::string_view, std::string_view>> seen;
+  DateRanges all;
+  for (const DateRange* range : ranges) {
+    if (seen.emplace(range->number, range->nth, range->marker.id, range->marker.line).second)
+      all.push_back(*range);
+  }
+  return all;
 }
 
 std::vector<std::string_view> leading_date_ranges(const Event& event, TrackId track, const Stretch& listed) {

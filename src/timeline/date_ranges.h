@@ -18,6 +18,10 @@ void note_date_ranges(Track& track, std::vector<Marker>& markers);
 void add_renewals(const Track& track, Number number, std::vector<Marker>& markers);
 // Forgets those that no playlist of the track can show any more.
 void trim_date_ranges(const Event& event, Track& track);
+// Those that may be forgotten with the track's slots below `next`, whatever is added until then.
+DateRanges date_ranges_ending_before(const Track& track, Number next);
+// Each of them once, in the order in which their track had them.
+DateRanges merged(std::vector<const DateRange*> ranges);
 
 // The numbers of a playlist: [first, next), of which a delta update skips those below `shown`.
 struct Stretch {

@@ -201,8 +201,11 @@ struct Extent {
   // No slot begins before the one or ends after the other, by Slot::time().
   WallTime earliest = WallTime::max();
   WallTime latest = WallTime::min();
+  // The lowest number among the date ranges that may have left the state with these slots.
+  std::optional<Number> first_ending_range;
 
-  TIDEWAVE_TAGS(Extent, (1, first), (2, next), (3, span), (4, earliest), (5, latest));
+  TIDEWAVE_TAGS(Extent, (1, first), (2, next), (3, span), (4, earliest), (5, latest),
+                (6, first_ending_range));
 };
 
 // Names a page of the archive (page.h), and says enough of it to tell who needs to read it.
@@ -216,9 +219,11 @@ struct PageRef {
   std::vector<Extent> tracks;
   // 32 bits of the checksum of each init segment and key, in order. None: they are too many to list.
   std::optional<std::vector<std::uint32_t>> shared;
+  // Of a leaf: the date ranges that outlast it are only in later pages, or still in the state.
+  bool omits_lasting_ranges = false;
 
   TIDEWAVE_TAGS(PageRef, (1, object), (2, level), (3, index), (4, oldest), (5, sealed), (6, added),
-                (7, tracks), (8, shared));
+                (7, tracks), (8, shared), (9, omits_lasting_ranges));
 };
 
 // Replaces an event's oldest slots, or its oldest pages of one level, by a page that two origins have stored.
@@ -327,7 +332,7 @@ struct Entry {
   Position position = 0;
   Digest previous;  // SHA-256 of the previous entry as encoded. All zero before the first.
   StreamClock clock{};
-  WallTime wall_time{};                      // The proposer's. For dashboards only.
+  WallTime wall_time{};                      // By the proposer's clock, unless its peers outvote that.
   std::vector<Change> changes;               // May be empty.
   bool names_history = false;                // Its checksum gives State::history().
   std::optional<HistoryId> resumes_history;  // Takes a renaming back.

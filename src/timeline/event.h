@@ -49,11 +49,12 @@ struct Slot {
   Placement placement;
   bool breaks = false;  // Its placement's discontinuity sequence is above the last slot's.
   std::shared_ptr<const Decoding>
-      own_decoding;       // Its track's last, if it stands in with another init segment.
-  bool is_sound = false;  // A gap in what the master then offered as an audio rendition.
-  media::Timing timing;   // Unknown for a gap. Its codecs are in `decoding`.
-  WallTime published{};   // By the proposer's clock.
-  WallTime aired{};       // See air_time.h. Zero: at its claimed_time().
+      own_decoding;             // Its track's last, if it stands in with another init segment.
+  bool is_sound = false;        // A gap in what the master then offered as an audio rendition.
+  media::Timing timing;         // Unknown for a gap. Its codecs are in `decoding`.
+  WallTime published{};         // By the proposer's clock.
+  WallTime aired{};             // See air_time.h. Zero: at its claimed_time().
+  std::uint64_t followers = 0;  // See followers_of() in intervals.h.
 
   const std::shared_ptr<const Decoding>& tracks_decoding() const {
     return own_decoding ? own_decoding : decoding;
@@ -78,15 +79,16 @@ struct Slot {
   TIDEWAVE_TAGS(Slot, (1, object), (2, position), (3, added), (4, duration), (5, date), (6, decoding),
                 (7, markers), (8, kind), (9, source), (10, date_rounding), (11, duration_rounding),
                 (12, declared), (13, placement), (14, breaks), (15, own_decoding), (16, is_sound),
-                (17, timing), (18, published), (19, aired));
+                (17, timing), (18, published), (19, aired), (20, followers));
 };
 
 // A marker with an `until`, and the first number that carried it. One with no line only renews its `id`.
 struct DateRange {
   Number number = 0;
   Marker marker;
+  std::uint32_t nth = 0;  // Among those of its number.
 
-  TIDEWAVE_TAGS(DateRange, (1, number), (2, marker));
+  TIDEWAVE_TAGS(DateRange, (1, number), (2, marker), (3, nth));
 };
 using DateRanges = std::vector<DateRange>;
 

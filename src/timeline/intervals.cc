@@ -65,7 +65,36 @@ std::uint64_t measured_bandwidth(const Slot& slot) {
   return (static_cast<std::uint64_t>(bits_per_second) / 1000 + 1) * 1000;
 }
 
+// For which an interval waits. By then ingest has given a live track a gap. The first target duration counts,
+// as a rise must change nothing that was decided.
+Duration longest_wait(const Event& event) {
+  const std::uint32_t target =
+      event.first_target_duration != 0 ? event.first_target_duration : event.policy.target_duration;
+  return 3 * std::chrono::seconds(target);
+}
+
 }  // namespace
+
+std::uint64_t followers_of(const Event& event, const Slot& slot) {
+  std::uint64_t followers = 0;
+  if (!event.master || !is_dash_segment(slot)) return followers;
+  for (const Variant& variant : event.master->variants) {
+    const Track& track = *event.tracks[variant.track];
+    if (variant.track == slot.source || track.blocks.empty()) continue;
+    const Slot& last = track.newest();
+    if (!is_dash_segment(last) ||
+        last.placement.discontinuity_sequence != slot.placement.discontinuity_sequence)
+      continue;
+    const Duration length = last.timing.duration();
+    const Duration behind = slot.timing.start_time() - last.timing.start_time() - length;
+    // Its segments may come half their length later than the last did.
+    const StreamClock since = last.added + length / 2;
+    if (behind > kCutTolerance && slot.added <= since + length &&
+        since + behind + slot.timing.duration() <= slot.added + longest_wait(event))
+      followers |= std::uint64_t{1} << variant.track;
+  }
+  return followers;
+}
 
 std::string_view dash_obstacle(const Slot& slot) {
   if (slot.object.format != Format::kMp4 || !slot.decoding || !slot.decoding->init) return "are not fMP4";
@@ -147,19 +176,16 @@ Position IntervalReader::first_added_since(StreamClock time, Position before) co
 
 // When the tracks had all reached the interval's end, or been waited for long enough. Nothing can stand in
 // for sound that is offered, so that may lag as far as ingest lets it. Any other track counts only if it had
-// reached the interval's start by `opened`, so one that has stopped is waited for only once.
+// reached the interval's start by `opened`, or follows the lead, so one that has stopped is waited for only
+// once.
 Position IntervalReader::completed_at(const Slot& lead, const IntervalEnd& end, Position opened) const {
-  // By then ingest has given a live track a gap. The first target duration counts, as a rise must change
-  // nothing that was decided.
-  const std::uint32_t target =
-      event_.first_target_duration != 0 ? event_.first_target_duration : event_.policy.target_duration;
-  const StreamClock deadline = lead.added + 3 * std::chrono::seconds(target);
+  const StreamClock deadline = lead.added + longest_wait(event_);
   Position decided = opened;
   for (const Cursor& cursor : cursors_) {
     const Track& track = *cursor.track;
     const auto is_sound_at = [&](Position at) { return master_at(event_, at).offers_as_sound(cursor.id); };
     const bool is_behind = cursor.reached == track.next || track.at(cursor.reached).position > opened;
-    if (is_behind && !is_sound_at(opened)) continue;
+    if (is_behind && (lead.followers >> cursor.id & 1) == 0 && !is_sound_at(opened)) continue;
     const Number last = first_reaching(track, cursor.reached, end);
     const Position came = last < track.next ? track.at(last).position : kUndecided;
     Position waited = first_added_since(deadline, came);

@@ -11,6 +11,11 @@ namespace tidewave::timeline {
 // Why DASH cannot list a segment, to end the sentence "Its segments ...". Empty if it can.
 std::string_view dash_obstacle(const Slot& slot);
 
+// For a slot that is about to become its track's next. Bit i: variant i is over a segment behind, but keeps
+// coming, and is due to have this slot's media while its interval may wait. That is noted with the slot, as
+// those that show it can leave the state first.
+std::uint64_t followers_of(const Event& event, const Slot& slot);
+
 // The time that one video segment covers, or one audio segment in an event without video. Where variants are
 // cut at different times, it is only what lies beyond the interval before.
 struct Interval {

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/codec.h"
+#include "timeline/date_ranges.h"
 #include "timeline/edit.h"
 #include "timeline/expiry.h"
 #include "timeline/repeats.h"
@@ -17,7 +18,7 @@ constexpr Number kMostSlotsInPage = 8 * Track::kBlockSize;
 constexpr std::size_t kMostSharedListed = 256;
 
 // The track's slots below `next`.
-Track head_of(const Track& track, Number next) {
+Track head_of(const Track& track, Number next, bool omits_lasting_ranges) {
   Track head{.first = track.first, .next = next, .first_of_blocks = track.first_of_blocks};
   for (Number begin = head.first_of_blocks; begin < next; begin += Track::kBlockSize) {
     const auto& block = track.blocks[head.blocks.size()];
@@ -26,12 +27,35 @@ Track head_of(const Track& track, Number next) {
                               ? block
                               : std::make_shared<Track::Block>(block->begin(), block->begin() + size));
   }
-  if (track.date_ranges) {
+  if (omits_lasting_ranges) {
+    head.date_ranges = std::make_shared<DateRanges>(date_ranges_ending_before(track, next));
+  } else if (track.date_ranges) {
     auto ranges = std::make_shared<DateRanges>(*track.date_ranges);
     std::erase_if(*ranges, [&](const DateRange& range) { return range.number >= next; });
     head.date_ranges = std::move(ranges);
   }
   return head;
+}
+
+std::size_t bytes_below(const DateRanges& ranges, Number next) {
+  std::size_t bytes = 0;
+  for (const DateRange& range : ranges) {
+    if (range.number < next) bytes += sizeof(range) + range.marker.line.size() + range.marker.id.size();
+  }
+  return bytes;
+}
+
+void describe_date_ranges(PageRef& leaf, const Event& event, const SealRule& rule) {
+  std::size_t lasting_bytes = 0;
+  for (std::size_t id = 0; id < leaf.tracks.size(); ++id) {
+    const Track& track = *event.tracks[id];
+    if (!track.date_ranges) continue;
+    Extent& extent = leaf.tracks[id];
+    const DateRanges ending = date_ranges_ending_before(track, extent.next);
+    if (!ending.empty()) extent.first_ending_range = ending.front().number;
+    lasting_bytes += bytes_below(*track.date_ranges, extent.next) - bytes_below(ending, extent.next);
+  }
+  leaf.omits_lasting_ranges = lasting_bytes > rule.lasting_range_bytes;
 }
 
 // A page waits for a block of each track, so that tracks whose blocks end at different times share it.
@@ -67,6 +91,7 @@ std::optional<PageRef> due_leaf(const Event& event, const Site& slowest, const S
     }
   }
   ref.shared.emplace(shared.begin(), shared.end());
+  describe_date_ranges(ref, event, rule);
   return ref;
 }
 
@@ -82,8 +107,14 @@ PageRef parent_of(std::span<const PageRef> children) {
       const Extent& part = child.tracks[id];
       if (id == parent.tracks.size()) parent.tracks.push_back({part.first});
       Extent& whole = parent.tracks[id];
-      whole = {whole.first, part.next, whole.span + part.span, std::min(whole.earliest, part.earliest),
-               std::max(whole.latest, part.latest)};
+      whole = {whole.first,
+               part.next,
+               whole.span + part.span,
+               std::min(whole.earliest, part.earliest),
+               std::max(whole.latest, part.latest),
+               whole.first_ending_range};
+      if (const std::optional<Number> ending = part.first_ending_range)
+        whole.first_ending_range = std::min(whole.first_ending_range.value_or(*ending), *ending);
     }
   }
   const bool are_listed =
@@ -119,7 +150,7 @@ std::optional<Page> make_page(const Event& event, const PageRef& ref) {
   for (std::size_t id = 0; id < ref.tracks.size(); ++id) {
     const Track& track = *event.tracks[id];
     if (ref.tracks[id].first != track.first || ref.tracks[id].next > track.next) return std::nullopt;
-    page.tracks.push_back(head_of(track, ref.tracks[id].next));
+    page.tracks.push_back(head_of(track, ref.tracks[id].next, ref.omits_lasting_ranges));
   }
   return page;
 }

@@ -20,7 +20,8 @@ inline constexpr std::uint8_t kHighestPageLevel = 4;
 
 // Stored and sent. It has tracks or pages, and never both.
 struct Page {
-  std::vector<Track> tracks;  // Each with the date ranges that a playlist of its numbers may show.
+  // Each with the date ranges that a playlist of its numbers may show, but see PageRef::omits_lasting_ranges.
+  std::vector<Track> tracks;
   std::vector<PageRef> pages;
 
   // Perhaps more than once. It does not look into `pages`.
@@ -38,6 +39,8 @@ struct SealRule {
   // So many pages of each level stay in the state. A page expires whole, so this bounds the excess to an
   // eighth.
   std::size_t pages = kPageFanOut * kPageFanOut;
+  // A leaf repeats the date ranges that outlast it up to so many bytes, so that a clip needs no later page.
+  std::size_t lasting_range_bytes = 64 << 10;
 };
 
 // The event's next page, if one is due. Its object is for the caller to fill in.

@@ -25,6 +25,16 @@ struct ClockNote {
     return {time - clock, time - clock > lost + kShortestOutage ? clock : resumed, wall_offsets};
   }
 
+  // The proposer's wall clock, unless it is far from the middle one of the origins'. So one wrong clock dates
+  // nothing, also while the origin that outvotes it is down.
+  WallTime agreed_wall_time(timeline::StreamClock clock, WallTime own) const {
+    if (std::ranges::count(wall_offsets, std::optional<Duration>()) > 0) return own;
+    auto offsets = wall_offsets;
+    std::ranges::sort(offsets);
+    const WallTime middle(clock + lost - offsets[kOrigins / 2].value_or(0s));
+    return std::chrono::abs(middle - own) <= 1s ? own : middle;
+  }
+
   bool operator==(const ClockNote&) const = default;
 
   TIDEWAVE_TAGS(ClockNote, (1, lost), (2, resumed), (3, wall_offsets));

@@ -57,7 +57,7 @@ using Namesakes = std::map<std::uint32_t, Range>;
 void collect(const timeline::Event& event, ByName<Namesakes>& by_id) {
   for (const auto& track : event.tracks) {
     if (!track->date_ranges) continue;
-    for (const auto& [number, marker] : *track->date_ranges) {
+    for (const auto& [number, marker, nth] : *track->date_ranges) {
       if (Namesakes* namesakes = find(by_id, marker.id)) (*namesakes)[1].add(marker.line);
       const std::string_view id = marker.id;
       const std::size_t mark = id.rfind('~');

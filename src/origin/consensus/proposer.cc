@@ -58,6 +58,7 @@ std::optional<Bytes> Proposer::next_entry(std::span<const Backlog> backlogs, con
   if (entry.receipts.empty() && !forced) return std::nullopt;
 
   const ingest::ClockNote clocks = upload_clock_.note(clock(now), now, wall_time);
+  wall_time = clocks.agreed_wall_time(clock(now), wall_time);
   ingest::Decision decision =
       ingest::decide(ledger_, facts, clock(now), wall_time, clocks, delays, wanted_windows_);
   for (std::size_t fact = 0; fact < facts.size(); ++fact) {

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "support/origin_trio.h"
+#include "timeline/clip.h"
 
 namespace tidewave::origin {
 namespace {
@@ -70,6 +71,20 @@ TEST(Dating, WithAWrongWallClockTooALaterSegmentIsStillTheRunsOwn) {
   Trio trio;
   restart_origin(trio, [](sim::Host& host) { host.wall_offset += 10min; });
   EXPECT_EQ(restart_packager(trio, 2), (std::vector{own(0), own(1), own(2)}));
+}
+
+TEST(Dating, ALeaderWhoseClockIsWrongForLongCutsNoClipShortAlsoBesideADeadPeer) {
+  for (const Duration error : {Duration(48h), Duration(-2min)}) {
+    Trio trio;
+    ASSERT_TRUE(trio.form());
+    const std::size_t leader = trio.leader();
+    ASSERT_LT(trio.keep_publishing(leader, 10s, 2s), 1h);
+    if (error > 0s) trio.host((leader + 1) % kOrigins).kill();
+    trio.host(leader).wall_offset += error;
+    ASSERT_LT(trio.keep_publishing(leader, 80s, 2s), 1h);
+    const WallTime end = live_end_of(trio.origin(leader).state().channel("match")->newest());
+    EXPECT_LT(std::chrono::abs(end - trio.host((leader + 2) % kOrigins).wall_time()) / 1s, 3);
+  }
 }
 
 }  // namespace
