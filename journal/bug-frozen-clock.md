@@ -44,3 +44,22 @@ The first version held blocking reloads too, and `Parts.ReachClientsWhileTheirSe
 **Test.** `LowLatency.AnEdgeWithEveryClockFrozenDoesNotGoBackwards`.
 
 **Cost.** Two more numbers in each frame, so nodes cannot run beside those of 0.3.0.
+
+## Zero becomes the default
+
+The rule by order was the cure, and defaults must be right. The fear above was that it would trade this fault for stalls, so we measured that.
+
+| With a `delta` of | 300 ms | Zero | Zero, with early probes |
+|---|---|---|---|
+| Longest hold on sound links, simulated | 85 ms allowed | 98 to 111 ms | Within 85 ms |
+| ffmpeg players frozen for good when their edge's machine went silent | 0 of 560 | 11 of 960 | 2 of 960 |
+
+The second row is `request-to-a-silent-machine`, on real processes with floating addresses, 80 players a run. With the shield paused for a second first, 42 of 80 froze. The links had no delay, so nothing else was under way.
+The likely reason that few held requests freeze is that the kernel puts off acknowledging one for 40 ms, and a client sends an unacknowledged one again, to the heir. In simulation, narrow links stalled nobody under either rule.
+
+**Fix.** `delta` is zero by default. A request that waits has its edge probe at once, and that probe has the relay do so, each at most once in 25 ms. A stale edge does not, so an outage adds no probes.
+
+**Tests.** `DefaultPolicy.LetsNoEdgeTrustItsClock`, `Failover.WithADeltaOfZeroNoFrozenClockMatters`, `SoundLinks.HoldAViewerWhoFailsOverNoLongerWithADeltaOfZero`, and `simulate --zero-delta`.
+
+**Cost.** Every master, playlist and MPD waits for a trip to the origins and back. So where those are far, more requests are under way when a machine goes silent. A busy edge sends up to 60 probes a second to each parent, and not 20.
+A segment is listed 0.36 s sooner. A channel keeps its `delta` until all its events have expired, as edges under two rules would disagree.

@@ -56,6 +56,7 @@ void CellServer::answer_refresh(const http::Request& request, const http::Respon
   if (!follower_.age()) return responder.send(cut_off_response());
   overload::check_places(query->places, *request.caller, own_site_);
   follower_.server().serve(*query, follower_.answer_places(query->places), responder);
+  if (query->awaits_proof) follower_.hurry_proof();
 }
 
 }  // namespace tidewave::cache

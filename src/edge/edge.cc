@@ -136,10 +136,11 @@ class RunningEdge final : public Edge {
       run_on_first_loop(
           home, [this, index, observation = std::move(observation)] { on_observation(index, observation); });
     };
+    const auto hurry_proof = [this, &home] { run_on_first_loop(home, [this] { follower_.hurry_proof(); }); };
     workers_.push_back(std::make_unique<Worker>(
         home, registry_, configuration_,
         Worker::Links{sessions_, clients_, experience_, balancer_, fetch, segments_.filler().pages(), observe,
-                      [this, index] { return ports_.read_totals(index); }}));
+                      [this, index] { return ports_.read_totals(index); }, hurry_proof}));
   }
 
   template <class Task>

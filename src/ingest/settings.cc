@@ -12,7 +12,8 @@ void ChannelSettings::describe(SettingVisitor& visitor) {
   // An end marker is held for 3 s, then settles, and must show within 4 s.
   visitor.duration("delta", delta, {0s, 600ms},
                    "How stale a playlist may be. A segment is listed 1.2 times this long after it is "
-                   "released. Fixed while the channel has any event.");
+                   "released. Above zero most requests need not wait, but a frozen machine can send a "
+                   "playlist backwards. Fixed while the channel has any event.");
   visitor.duration("live_window", live_window, {1s, 1h}, "How much a live playlist lists.");
   visitor.duration("rewind_window", rewind_window, {0s, 6h},
                    "How much a rewind playlist lists. Zero: the channel has none, and cannot be played by "

@@ -14,7 +14,7 @@ namespace tidewave::ingest {
 // Those down to `target_duration` take effect when an event begins.
 struct ChannelSettings {
   bool awaits_release = false;  // Its origin's, so it is not described.
-  Duration delta = 300ms;
+  Duration delta = 0s;
   Duration live_window = 30s;
   Duration rewind_window = 600s;
   Duration retention = 600s;

@@ -155,9 +155,16 @@ void Follower::choose_shields(Instant now) {
                                           uplink_by_fills_() == Uplink::kClear ? now : now - kQueueAllowance);
 }
 
-void Follower::send_probes(const NeighbourChoice& neighbours) {
+// A stale edge holds all its viewers, and more probes would only add to what ails its parents.
+void Follower::probe_for_proof() {
+  if (age().value_or(kUsefulFor) < kUsefulFor)
+    send_probes(NeighbourChoice::of(ahead_, scheduler_.now()), /*awaits_proof=*/true);
+}
+
+void Follower::send_probes(const NeighbourChoice& neighbours, bool awaits_proof) {
   const Instant now = scheduler_.now();
   Query query = replica_.query(cluster_id_, name_);
+  query.awaits_proof = awaits_proof;
   if (auto news = places_.ask(now); news.wants_table) places_query_ = std::move(news);
   // A helper gets no news, which it would pass back to this edge.
   query.places = places_query_;

@@ -76,6 +76,9 @@ class Follower {
   void vouch_by(std::function<ReadySites()> ready) { ready_ = std::move(ready); }
   // Sends a probe at once, because there is news. News that follows closely shares the next one.
   void hurry() { news_.trigger(); }
+  // The same for a request that waits until a later probe is confirmed. Marks confirm those, so more than one
+  // for each mark would gain little.
+  void hurry_proof() { proofs_.trigger(); }
   // The best and the worst that its relays report. Both are kSilent if it follows none.
   std::pair<Uplink, Uplink> relays_uplinks() const;
 
@@ -90,7 +93,8 @@ class Follower {
   std::optional<Mark> mark() const;
   void tick();
   void choose_shields(Instant now);
-  void send_probes(const NeighbourChoice& neighbours);
+  void send_probes(const NeighbourChoice& neighbours, bool awaits_proof = false);
+  void probe_for_proof();
   bool probe(KnownParent& parent, Query query);
   void on_frame(bool is_shield, KnownParent& parent, const Result<Frame>& frame);
   Result<> absorb(bool is_shield, KnownParent& parent, const Update& update);
@@ -133,6 +137,7 @@ class Follower {
   Handle timer_;
   Throttle news_{scheduler_, kNewsInterval,
                  [this] { send_probes(NeighbourChoice::of(ahead_, scheduler_.now())); }};
+  Throttle proofs_{scheduler_, kMarkInterval, [this] { probe_for_proof(); }};
 };
 
 }  // namespace tidewave::cache

@@ -47,6 +47,7 @@ struct Query {
   bool wants_backlog = false;
   // Changes when the cache lacks entries that it was sent, so that the parent sends them again.
   std::uint64_t epoch = 0;
+  bool awaits_proof = false;  // Viewers wait until this probe is confirmed, so a relay sends its own early.
 };
 
 // What is committed, as far as the answering node knows.

@@ -109,6 +109,19 @@ TEST_F(Failover, AnEdgeWithEveryClockFrozenDoesNotGoBackwards) {
                      /*today=*/testing::Le(2U));
 }
 
+TEST_F(Failover, WithADeltaOfZeroNoFrozenClockMatters) {
+  shield.commit({timeline::TakeDown{}});
+  shield.commit({timeline::OpenEvent{{.delta = 0s}}});
+  for (timeline::TrackId track = 0; track < StandInShield::kTracks; ++track)
+    shield.commit({timeline::AddTrack{track, 1}});
+  shield.publish();
+  shield.commit({timeline::SetMaster{{.variants = {{0, 1'000'000}}}}});
+  world.run_for(1s);
+  playlist = join(kMaster, {{"Host", "a"}});
+  EXPECT_EQ(segments_behind_after_a_freeze(false), 0U);
+  EXPECT_EQ(listed_at(0), 3U);
+}
+
 // They were listed other entries, by other rules.
 TEST_F(Failover, SessionsOfEarlierReleasesAreRefused) {
   const std::string_view token = parse_route(playlist).token;

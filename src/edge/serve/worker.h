@@ -32,6 +32,7 @@ class Worker final : public http::Handler {
     cache::PageCache& pages;
     std::function<void(Observation)> observe;
     std::function<overload::LoopTotals()> read_totals;
+    std::function<void()> hurry_proof;
   };
 
   Worker(Scheduler& loop, metrics::Registry& registry, std::shared_ptr<const Configuration> configuration,

@@ -70,7 +70,10 @@ void WorkerContext::hold_at_barrier(PendingRequest& pending, Duration delta) {
   const Instant lease_begins = refreshed_at + kLeaseUsedAfter + 1us;
   Wake wake{.deadline = lease_begins > now ? lease_begins : now + kLeaseUsedAfter};
   if (barrier.floor(delta, pending.arrived) == nullptr) {
-    if (delta == 0s) wake.proof = pending.arrived;
+    if (delta == 0s) {
+      wake.proof = pending.arrived;
+      if (!pending.options.block_until) hurry_proof_.trigger();
+    }
     if (const Instant needed = barrier.mark_needed(delta, pending.arrived); needed > barrier.newest_mark())
       wake.mark = needed;
   } else if (const auto settling = barrier.next_settling(delta, now)) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/ports.h"
+#include "cache/replication/throttle.h"
 #include "edge/auth/session_clock.h"
 #include "edge/cdn/overflow_urls.h"
 #include "edge/experience.h"
@@ -24,14 +25,15 @@ class WorkerContext {
  public:
   WorkerContext(Scheduler& loop, overload::SessionTable& sessions, metrics::Registry& registry,
                 std::shared_ptr<const Configuration> configuration, HeldRequests::Retry retry,
-                std::function<std::size_t()> count_ready)
+                std::function<std::size_t()> count_ready, std::function<void()> hurry_proof)
       : loop(loop),
         sessions(sessions),
         control(loop, sessions, std::move(count_ready)),
         meters(registry),
         held(loop, std::move(retry)),
         configuration(std::move(configuration)),
-        overflow_urls(this->configuration->keys.session) {}
+        overflow_urls(this->configuration->keys.session),
+        hurry_proof_(loop, 5ms, std::move(hurry_proof)) {}
 
   // May bring the connection's next request at once, so keep no reference into a container across it.
   void answer(PendingRequest& pending, http::Response response);
@@ -87,6 +89,7 @@ class WorkerContext {
   void note_delivery(const PendingRequest& pending, std::size_t bytes);
 
   std::size_t held_for_admission_ = 0;
+  cache::Throttle hurry_proof_;  // So that requests do not each wake the first loop.
 };
 
 }  // namespace tidewave::edge
