@@ -73,10 +73,11 @@ void push(Arguments arguments) {
     });
   }
   bool is_stopping = false;
-  const Handle signals = net::watch_signals(loop, {SIGINT, SIGTERM}, [&](int /*number*/) {
+  const Handle signals = net::watch_signals(loop, {SIGINT, SIGTERM}, [&](int number) {
     if (std::exchange(is_stopping, true)) return loop.stop();
     ops::warn("Stopping the encoder, and delivering what is left. A second signal gives that up.");
-    pusher->stop();
+    // Ctrl-C does not reach the encoder.
+    pusher->stop(number != SIGINT || isatty(STDIN_FILENO) == 0);
   });
   pusher = check(ops::Pusher::start(loop, options));
   std::optional<Result<>> outcome;

@@ -18,7 +18,9 @@ constexpr Duration kLeastBetweenStarts = 1s;
 // An encoder's last connections may still wait to be accepted when it exits.
 constexpr Duration kQuietTime = 50ms;
 constexpr Duration kLongestDrain = 5s;
-// ffmpeg leaves a read that blocks only at a second signal, which also cuts its uploads.
+// ffmpeg leaves a read that blocks only at a second signal, which also cuts its uploads. So an encoder that
+// may have had push's own signal gets time to flush its frames first.
+constexpr Duration kFlushTime = 3s;
 constexpr Duration kSecondSignalAfter = 10s;
 constexpr Duration kKillAfter = 5s;  // That signal.
 
@@ -152,11 +154,13 @@ bool Pusher::admits(int descriptor, bool needs_owner) {
   return false;
 }
 
-void Pusher::stop() {
+void Pusher::stop(bool may_be_signalled) {
   is_ending_ = true;
   if (!run_) return;
-  run_->process->signal(SIGTERM);
-  run_->next_signal = loop_.after(kSecondSignalAfter, [this] { insist(); });
+  run_->next_signal = loop_.after(may_be_signalled ? kFlushTime : 0s, [this] {
+    run_->process->signal(SIGTERM);
+    run_->next_signal = loop_.after(kSecondSignalAfter, [this] { insist(); });
+  });
 }
 
 void Pusher::insist() {
@@ -177,14 +181,18 @@ void Pusher::watch(Run& run) {
   is_ending_ |= *status == 0;
   if (!run.exited) run.exited = loop_.now();
   // A script's encoder may outlive it, to write its last segment. After a failure it would only hold its
-  // input.
+  // input. A signal to all of them may end the script before push has read its own.
   const Duration waited = loop_.now() - *run.exited;
   const bool has_leftovers =
-      kill(-run.process->pid(), is_ending_ && waited < kLongestDrain ? 0 : SIGKILL) == 0;
+      kill(-run.process->pid(), waited < (is_ending_ ? kLongestDrain : kQuietTime) ? 0 : SIGKILL) == 0;
   const bool is_busy = (is_ending_ && has_leftovers) || run.server->stats().connections > 0;
   if (is_busy || !run.busy) run.busy = loop_.now();
-  if (waited < kLongestDrain && loop_.now() < *run.busy + kQuietTime) return;
+  if (waited < std::min(kLongestDrain, *run.busy - *run.exited + kQuietTime)) return;
   run.receiver->finish(is_ending_);
+  if (is_ending_ && run.receiver->lacks_end_marker())
+    warn(
+        "The encoder wrote no end marker, and may have dropped its last segment. `tidewave end` ends the "
+        "event.");
   run_.reset();
   if (is_ending_) return;
   ++failures_;

@@ -35,8 +35,9 @@ class Pusher {
   std::optional<Result<>> poll();
   // `origins` are as many URLs as it began with, in the same order.
   Result<> move_origins(const std::vector<std::string>& origins);
-  // Asks the encoder to end, and makes it if it does not.
-  void stop();
+  // Asks the encoder to end, and makes it if it does not. It `may_be_signalled` already, as systemd signals
+  // all of a service's processes.
+  void stop(bool may_be_signalled);
   std::size_t failures() const { return failures_; }
 
  private:

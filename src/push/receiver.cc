@@ -65,6 +65,12 @@ void Receiver::finish(bool may_end) {
   for (auto& [path, rendition] : renditions_) rendition.finish(may_end);
 }
 
+bool Receiver::lacks_end_marker() const {
+  return std::ranges::any_of(renditions_, [](const auto& each) {
+    return !each.second.has_ended() && !each.second.is_between_runs();
+  });
+}
+
 http::Response Receiver::refuse(int status, std::string_view reason) {
   spool_.report_rarely("encoder", fmt::format("A request to the local URL was refused: {}", reason));
   return http::text_response(status, reason);

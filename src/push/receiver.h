@@ -16,6 +16,8 @@ class Receiver final : public http::Handler {
   const std::string& base_path() const { return base_path_; }
   // The encoder has exited, and its requests have been read. One that failed does not end the event.
   void finish(bool may_end);
+  // Whether a playlist of the run has none.
+  bool lacks_end_marker() const;
 
   std::optional<http::Response> screen(const http::Request& head) override;
   std::unique_ptr<http::BodyWatcher> watch_body(const http::Request& head) override;

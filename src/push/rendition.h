@@ -42,6 +42,7 @@ class Rendition {
   // Another rendition is about to begin a new run. This one's encoder may have restarted too, or may live on.
   void leave_run();
   bool is_between_runs() const { return is_between_runs_; }
+  bool has_ended() const { return has_ended_; }
   // Whether the playlist is from the process that made the last one.
   bool goes_on(const Playlist& playlist) const;
 

@@ -155,6 +155,22 @@ test("push", { concurrency: true }, async (t) => {
       await assertWhole("slow");
     }),
 
+    t.test("a stop that signals the encoder too, as systemd's does, keeps its last uploads", async () => {
+      const encode = `${FFMPEG.join(" ")} -i ${clip} -c copy -f hls -master_pl_name master.m3u8 {url}/v.m3u8`;
+      // Like ffmpeg, it gives up at a second signal while it flushes its frames.
+      const flush = `trap - TERM; echo flushing; until [ -e told ]; do sleep 0.05; done; sleep 0.2; trap "" TERM`;
+      const script = `trap '${flush}; setsid ${encode}; exit 255' TERM; echo ready; while :; do sleep 0.05; done`;
+      const pushing = push(cluster, "service", ["sh", "-c", script]);
+      await printed(pushing, /ready/);
+      process.kill(await encoderOf(pushing), "SIGTERM");
+      await printed(pushing, /flushing/);
+      pushing.process.kill("SIGTERM");
+      await printed(pushing, /Stopping/);
+      await writeFile(workspace.path("told"), "");
+      assert.doesNotMatch(await pushing.finished(), /no end marker/);
+      await assertWhole("service");
+    }),
+
     t.test("a stop gives an encoder a second signal, and then kills it", async () => {
       const script = "echo ready {url}; while :; do sleep 600 & wait; done";
       const deaf = push(cluster, "deaf", ["sh", "-c", `trap : TERM; ${script}`]);
@@ -348,7 +364,7 @@ test("what push has taken in an outage outlives its kill", async (t) => {
   for (const origin of cluster.origins) origin.resume();
   const pushing = push(cluster, "match", steppedEncoder([2]));
   await step(cluster, pushing, 2);
-  assert.match(await pushing.finished(), /An earlier push has left/);
+  assert.match(await pushing.finished(), /An earlier push has left[^]*wrote no end marker/);
   assert.deepEqual(await listedBodies(cluster, 3), ["segment 0", "segment 1", "segment 2"]);
 });
 
