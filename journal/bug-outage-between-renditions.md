@@ -10,6 +10,9 @@
 
 **Found next,** by the generator's new `uplink` setting (seed 36): long segments were not yet overdue when the filler was due, so the link counted as working. Under push, another upload must now have shown that. The wait can then last one segment.
 
-**Left.** If the encoder finishes the second variant only after the first one's playlist has left, and an outage of over 20 s begins in between, it gets a stand-in.
+**And then.** The encoder may finish the second variant only after the first one's playlist has left. So push now says that more follows for as long as an encoder of several renditions works.
+It takes that back, by sending its last playlist again, when the encoder exits with no end marker or has listed nothing for 10 s. If push itself is killed between two variants, the last stand-in waits for the next run or the event's end.
 
-**Test.** `Outages.OneThatBeginsBetweenTwoRenditions*`, `Outages.OfAnyLength*`, `Spooling.AnOutageBetweenTwoVariants*` and `Outages.AVariantThatHasStopped*`.
+**Left.** A sender without push says neither, and gets the stand-in if an outage of over 20 s begins between two variants.
+
+**Test.** `Outages.OneThatBeginsBetweenTwoRenditions*`, `Outages.OfAnyLength*`, `Spooling.AnOutageBetweenTwoVariants*`, `SlowVariant.*` and `Outages.AVariantThatHasStopped*`.

@@ -63,6 +63,7 @@ Receiver::Receiver(Scheduler& scheduler, Spool& spool, std::string_view source, 
 
 void Receiver::finish(bool may_end) {
   for (auto& [path, rendition] : renditions_) rendition.finish(may_end);
+  spool_.expect_no_more();
 }
 
 bool Receiver::lacks_end_marker() const {

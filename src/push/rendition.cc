@@ -271,6 +271,7 @@ void Rendition::hold_end() {
 
 void Rendition::spool_end() {
   Upload ended = last_playlist_;
+  ended.has_end_marker = true;
   ended.file.body = Bytes(fmt::format("{}#EXT-X-ENDLIST\n", ended.file.body.view()));
   spool_.add(target_, std::move(ended));
   end_timer_.reset();

@@ -20,6 +20,8 @@ constexpr Duration kPlaylistWait = 500ms;
 constexpr Duration kCopyTime = 10s;
 // and the exit waits only this long for it.
 constexpr Duration kCopyTimeAtExit = 2s;
+// An encoder that has listed nothing for so long is not about to finish its other renditions.
+constexpr Duration kEncoderSilence = 10s;
 
 bool is_temporary(const http::Response& reply) {
   const int status = reply.status;
@@ -73,6 +75,11 @@ void Spool::resume(Backlog& backlog) {
         all.size(), expired, kSpoolTime / 1min));
 }
 
+std::uint64_t Spool::begin_run() {
+  expect_no_more();
+  return runs_.begin();
+}
+
 void Spool::follow_earlier_runs() {
   runs_.ask(stream_, std::bind_front(&Spool::must_retry, this), [this] {
     for (const auto& [key, queue] : queues_) {
@@ -84,6 +91,22 @@ void Spool::follow_earlier_runs() {
 }
 
 void Spool::add(const std::string& playlist, Upload upload) {
+  if (upload.kind == Kind::kMediaPlaylist && upload.end > upload.first) {
+    has_renditions_ |= !last_playlist_.file.path.empty() && last_playlist_.file.path != playlist;
+    last_playlist_ = upload;
+    expects_more_ = has_renditions_ && !upload.has_end_marker
+                        ? scheduler_.after(kEncoderSilence, [this] { expect_no_more(); })
+                        : nullptr;
+  }
+  append(playlist, std::move(upload));
+}
+
+void Spool::expect_no_more() {
+  if (const Handle running = std::exchange(expects_more_, nullptr))
+    append(last_playlist_.file.path, last_playlist_);
+}
+
+void Spool::append(const std::string& playlist, Upload upload) {
   keep(runs_.current(), playlist,
        enqueue(runs_.current(), playlist, {std::move(upload), scheduler_.now(), ++last_serial_}));
   advance();
@@ -276,7 +299,8 @@ void Spool::send(Queue& queue, std::size_t origin) {
     const Queue& other = each.second;
     return &other != &queue && other.run == queue.run && !other.items.empty() && !other.items.back().decided;
   };
-  if (upload.kind == Kind::kMediaPlaylist && &file == &upload.file && std::ranges::any_of(queues_, has_more))
+  if (upload.kind == Kind::kMediaPlaylist && &file == &upload.file &&
+      ((expects_more_ && queue.run == runs_.current()) || std::ranges::any_of(queues_, has_more)))
     call.body = Bytes(fmt::format("{}\n#{}\n", file.body.view(), ingest::kMoreTag));
   call.headers +=
       fmt::format("{}: {}\r\n", ingest::kAgeHeader, (scheduler_.now() - queue.at(index).added) / 1ms);

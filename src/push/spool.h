@@ -32,11 +32,14 @@ class Spool {
   // Later calls to that origin go there.
   void move_origin(std::size_t origin, Destination to) { origins_.at(origin) = std::move(to); }
   // Later uploads belong to a new run. Gives its id.
-  std::uint64_t begin_run() { return runs_.begin(); }
+  std::uint64_t begin_run();
   // Delivers nothing until the origins have said which numbers the source has used. Call it once, as soon as
   // the first run has begun.
   void follow_earlier_runs();
   void add(const std::string& playlist, Upload upload);
+  // Playlists tell the origins to wait for the other renditions while the encoder works. This takes that
+  // back, by sending the last again.
+  void expect_no_more();
   // Begins to send a segment that the playlist is expected to list next, to the origins that cut this channel
   // into parts and have no backlog. Null if there is none.
   std::shared_ptr<StreamedUpload> stream(const std::string& playlist, const std::string& path);
@@ -87,6 +90,7 @@ class Spool {
     bool lost_last = false;
   };
 
+  void append(const std::string& playlist, Upload upload);
   Item& enqueue(std::uint64_t run, const std::string& playlist, Item item);
   void keep(std::uint64_t run, const std::string& playlist, const Item& item);
   void stop_keeping(const Item& item);
@@ -119,6 +123,9 @@ class Spool {
   std::set<std::size_t> cutting_parts_;  // Likewise, by their last replies.
   std::map<std::string, Instant> reported_;
   Handle expiry_;
+  Upload last_playlist_;
+  bool has_renditions_ = false;  // More than one.
+  Handle expects_more_;
 };
 
 }  // namespace tidewave::push

@@ -87,6 +87,48 @@ TEST_F(Spooling, AnOutageBetweenTwoVariantsLosesNeither) {
   EXPECT_EQ(listed(1), "top0.ts top1.ts top2.ts");
 }
 
+// The encoder is half a second slower with its second variant, and has yet to finish the third segment.
+class SlowVariant : public Spooling {
+ protected:
+  SlowVariant() {
+    put("master.m3u8",
+        "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nlow.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2\ntop.m3u8\n");
+    for (int number = 0; number < 3; ++number) {
+      wait(1500ms);
+      make("low", number);
+      wait(500ms);
+      if (number < 2) make("top", number);
+    }
+  }
+
+  void make(const std::string& name, int number) {
+    const std::string file = fmt::format("{}{}.ts", name, number);
+    put(file, file);
+    list(number, {file}, "", name + ".m3u8");
+  }
+};
+
+TEST_F(SlowVariant, LosesNothingToAnOutage) {
+  cut_off_all();
+  make("top", 2);
+  wait(1min);
+  trio.world.heal();
+  EXPECT_EQ(loss(), "");
+  EXPECT_EQ(listed(1), "top0.ts top1.ts top2.ts");
+}
+
+TEST_F(SlowVariant, GetsAStandInIfTheEncoderHangs) {
+  wait(21s);
+  EXPECT_EQ(listed(1), "top0.ts top1.ts lost");
+}
+
+TEST_F(SlowVariant, GetsAStandInIfPushStops) {
+  EXPECT_EQ(loss(), "");
+  cut_off_all();
+  wait(16s);
+  EXPECT_EQ(listed(1), "top0.ts top1.ts lost");
+}
+
 TEST_F(Spooling, AnOperatorsEndHoldsAgainstARunThatBeganBeforeItInAnOutage) {
   broadcast(0, 2);
   wait(100ms);

@@ -277,6 +277,9 @@ void enter(ChannelDraft& channel, Run& run, const Arrival& arrival, const MediaP
   if (run.is_closed()) return;
   const bool is_current = playlist.next() == feed.next;
   feed.ended |= is_current && playlist.ended;
+  const auto* walked = channel.find<walker::Run>(run_key(run.id));
+  if (is_current && !playlist.sender_has_more && walked != nullptr && walked->sender_has_more)
+    channel.walker().expect_no_more(run.id, playlist.path);
 
   const auto has_markers = [](const ListedSegment& segment) { return !segment.markers.empty(); };
   if (!has_new && !(is_current && (playlist.ended || std::ranges::any_of(playlist.segments, has_markers))))

@@ -140,6 +140,15 @@ void Walker::add_listing(RunId run, const std::string& path, const Listing& list
   take_listing(context, feed, listing);
 }
 
+void Walker::expect_no_more(RunId run, std::string_view path) {
+  const Feeds& feeds = state_.feeds.at(run);
+  const Feed* own = find(feeds, path);
+  // A copy that lags says nothing of another rendition's later playlist.
+  if (own != nullptr &&
+      std::ranges::all_of(feeds, [&](const auto& each) { return each.second.fed <= own->fed; }))
+    state_.runs.at(run).sender_has_more = false;
+}
+
 void Walker::add_segment(RunId run, const std::string& path, Sequence sequence, Segment segment) {
   Context context(state_, output_);
   Feed* feed = context.feed(run, path);

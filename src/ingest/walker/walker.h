@@ -42,6 +42,8 @@ class Walker {
   void begin_run(const RunStart& start, StreamClock spooled = kNever);
   // A playlist that belongs to the run. It takes the entries and date ranges that are new.
   void add_listing(RunId run, const std::string& path, const Listing& listing);
+  // The feed's newest playlist has come again, and no longer says that its sender has more.
+  void expect_no_more(RunId run, std::string_view path);
   // The files of an entry that has been in a listing. Entries may get theirs in any order, or never.
   void add_segment(RunId run, const std::string& path, Sequence sequence, Segment segment);
   // It may come before its run. One that is not `vouched`, as it came another way than the run's playlists,
