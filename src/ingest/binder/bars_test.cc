@@ -127,6 +127,23 @@ TEST_F(Bars, AnEndHoldsAgainstAStartThatHadListedNothingYet) {
   EXPECT_KNOWN_ISSUE("unheard-encoder-outlives-an-end", holds_after(""), /*wanted=*/true, /*today=*/false);
 }
 
+TEST_F(Bars, AnEndHoldsAgainstAStartAtAFixedUrlThatHadUploadedOnlyAFile) {
+  for (const bool has_uploaded : {true, false}) {
+    channel = has_uploaded ? "running" : "restarted";
+    Process{.rig = this, .label = "@main", .began = world.elapsed()}.send(3);
+    wait(5s);
+    Process next{.rig = this, .content = "b", .label = "@main", .began = world.elapsed()};
+    if (has_uploaded) next.put(next.file(0), "b0");
+    wait(1s);
+    order("end");
+    wait(1s);
+    if (!has_uploaded) next.put(next.file(0), "b0");
+    next.put("v.m3u8", next.playlist(next.made++));
+    next.send(4);
+    EXPECT_EQ(event().ended.has_value(), has_uploaded);
+  }
+}
+
 TEST_F(Bars, AnEndHoldsThroughAPauseOrAnOutage) {
   for (int nth = 0; const Process& kind : kinds) {
     for (const std::string_view fault : {"pause", "stall", "outage"}) {

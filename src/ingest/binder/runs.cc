@@ -14,14 +14,16 @@ void erase_run(ChannelDraft& channel, RunId id) {
   channel.erase<Run>(run_key(id));
 }
 
+bool came_before(const NameNote& name, UploadTime time) {
+  return std::ranges::any_of(name.files, [&](const File& file) { return file.times.done < time; });
+}
+
 // Whether a file or a master came under the label before that time.
 bool was_used_before(const ChannelDraft& channel, const Label& label, UploadTime time) {
-  const auto is_older = [&](const File& file) { return file.times.done < time; };
   const auto* note = channel.find<LabelNote>(text_of(label));
   return (note != nullptr && note->first_master < time) ||
-         std::ranges::any_of(channel.all<NameNote>(name_key(label, "")), [&](const auto& each) {
-           return std::ranges::any_of(each.second->files, is_older);
-         });
+         std::ranges::any_of(channel.all<NameNote>(name_key(label, "")),
+                             [&](const auto& each) { return came_before(*each.second, time); });
 }
 
 // For the first playlist of a run: whether its process may be older than an operator's end.
@@ -32,6 +34,11 @@ bool predates_end(const ChannelDraft& channel, const Run& run, const MediaPlayli
   if (run.label.start && was_used_before(channel, run.label, ended - kSlack)) return true;
   Sequence tag = playlist.next() - 1;
   while (tag > playlist.first && !playlist.at(tag).discontinuity) --tag;
+  // At a fixed URL no name recurs, so a file that nobody has listed is this start's own.
+  for (const std::string& path : {playlist.at(tag).path, playlist.at(tag).init_path}) {
+    const NameNote& name = channel.name(run.label, path);
+    if (name.uses.empty() && came_before(name, ended - kSlack)) return true;
+  }
   const Duration since = run.made + playlist.longest_segment() * 3 / 2 - ended;
   if (playlist.duration_from(tag) > since) return true;
   // A packager that has been cut off has never sent the older segments that it lists. Its numbers show how
