@@ -9,6 +9,9 @@ The refusal of a closed run now tells an appliance too of new names and of push.
 
 **Left.** A restart after exactly one segment, with the next number and the next date, sends what an encoder with one entry in its playlists does.
 
+**With the manual's recipes.** A tester (a model) of the clients saw it in 2 of 6 tries, on a build that is not known. With this fix, both recipes were restarted after one to three segments, with dates within 30 ms of the last run's end,
+half of them with timestamps that went on too. All 24 got their discontinuity. Neither recipe can reach what is left: one's numbers leap at each start, and the other's begin at 1.
+
 **Test.** The appliance forms of `Copies.ARestartWithNewNames*`, `Copies.AJumpWaits*`, `Restarts.ARenditionThatMissedAWholeRun*`, `RefusedUploads.AnInitSegmentThatWasReplaced*` and `KeyChanges.AReplacementClosesTheRun`.
 
 **Cost.** Such a joiner's first segment waits for the others' next.
