@@ -16,8 +16,8 @@ Worst first. Each name links to a test that shows the bug, and fails if it goes 
 | [`late-or-gone`](../src/ingest/walker/twins_test.cc) | A segment that comes after viewers have had to go on without it is left out, and its playlist gets 409 or "standby". That can be the last audio or subtitles of a source that leaves the air, an overlong segment of a silent rendition, or a backup that is silent at an end. [Waiting would stall viewers when nothing comes](ingest-placement.md#what-cannot-be-known). |
 | [`video-late-or-stopped`](../src/ingest/walker/stopped_variants_test.cc) | When the video of main and backup is late together while their audio goes on, as in one long GOP, a backup that is over a segment behind takes over, and its lag is repeated. When only the main's video stops, a backup that lags takes over that much later. A backup that falls behind and does not catch up looks like one whose input paused, so its lag is repeated too. [Late and dead video look alike at the deadline](ingest-placement.md#what-cannot-be-known). With `locked_encoders` a takeover repeats and loses nothing. |
 | [`outage-between-variants`](../src/ingest/walker/outages_test.cc) | If an uplink fails for over 20 s, after one variant's playlist has left and before the encoder has finished the next variant, that segment gets a stand-in and 409. [A dead encoder sends the same](bug-outage-between-renditions.md). |
-| [`dropped-rendition`](../src/ingest/walker/other_ladders_test.cc) | If a restart or backup drops a language, or a variant that no other can stand in for, its viewers get gaps until they reload. Without a new run number, so can those of any dropped variant. Give all encoders the same renditions. |
-| [`event-never-offered`](../src/ingest/walker/other_ladders_test.cc) | An event of only subtitles or audio alternatives, or of several unreadable playlists with no master, is published but cannot be watched. `status` says so. Send a master. |
+| [`dropped-rendition`](../src/ingest/walker/other_ladders_test.cc) | If a restart or backup drops a rendition for which [no other can stand in](bug-dropped-language.md), its viewers get gaps until they reload. Give all encoders the same renditions. |
+| [`event-never-offered`](../src/ingest/walker/other_ladders_test.cc) | An event of only subtitles or audio alternatives, or with no master and unreadable media beside other kinds, is published but cannot be watched. `status` says so. Send a master. |
 | [`torn-segment-overstated`](../tests/sim/parts/parts_test.cc) | With `low_latency`, a segment whose upload is lost midway is listed as long as the other renditions', though it holds only its first parts. [Why](bug-torn-segment-overstated.md). |
 | [`parts-withdrawn`](../src/manifest/low_latency_test.cc) | After dropped frames, a segment whose next part [may not be listed](bug-part-over-target.md) is listed whole, and its earlier parts leave the playlist at once. Their URLs still work. |
 | [`low-latency-tags-late`](../tests/sim/parts/parts_test.cc) | With `low_latency`, a jump in dates, or a discontinuity with no jump in timestamps, is listed one segment late. The encoder tells of it only after the parts have been listed. |

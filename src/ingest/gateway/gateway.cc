@@ -18,6 +18,7 @@
 #include "ingest/parts/part_outbox.h"
 #include "ingest/parts/take_parts.h"
 #include "ingest/playlist/read_playlist.h"
+#include "ingest/walker/made_master.h"
 #include "media/key_frame.h"
 #include "timeline/names.h"
 
@@ -413,11 +414,18 @@ void Gateway::add_problems(NodeStatus& status) const {
   std::ranges::move(unclaimed_uploads(ledger), std::back_inserter(status.problems));
   for (const auto& [name, channel] : ledger.state().channels()) {
     const walker::Program* program = find_note(ledger.notes().tables().programs, name + '/');
-    if (channel->newest().master || channel->newest().ended || program == nullptr || program->master_stale)
-      continue;
-    status.problems.push_back(
-        {Problem::Severity::kCritical,
-         fmt::format("{}: nobody can watch, as no master playlist names its renditions", name)});
+    const timeline::Event& event = channel->newest();
+    if (event.ended || program == nullptr || program->master_stale) continue;
+    if (!event.master) {
+      status.problems.push_back(
+          {Problem::Severity::kCritical,
+           fmt::format("{}: nobody can watch, as no master playlist names its renditions", name)});
+    } else if (is_guessed(*event.master)) {
+      status.problems.push_back({Problem::Severity::kWarning,
+                                 fmt::format("{}: its playlists cannot be read, so each is offered as a "
+                                             "variant, and may lack sound or picture. Send a master playlist",
+                                             name)});
+    }
   }
 }
 

@@ -256,8 +256,14 @@ const Slot* twin_of(const Context& context, std::string_view path, const Period&
     if (!slots.has(own.next)) continue;
     const Slot& slot = slots.at(own.next);
     const Slot& before = slots.has(own.next - 1) ? slots.at(own.next - 1) : slot;
-    if (before.placement.family != last.family || slot.placement.discontinuity_sequence != period.id)
-      continue;
+    // A variant that has joined a run ahead of its ladder had nobody to share a family with.
+    const bool has_joined =
+        &before == &slot &&
+        (last.discontinuity_sequence < period.id || own.newest().kind == Slot::Kind::kGap) &&
+        (period.cause == Period::Cause::kStart || period.cause == Period::Cause::kTakeover);
+    const bool is_level = before.placement.family == last.family ||
+                          (has_joined && share_ladder(context, period.run, path, other));
+    if (!is_level || slot.placement.discontinuity_sequence != period.id) continue;
     if (period.end && slot.placement.start + kTolerance >= period.end && is_subtitles(slots)) continue;
     const bool is_sibling = share_ladder(context, period.run, path, other);
     // Each run may cut its renditions anew.

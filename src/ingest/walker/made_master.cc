@@ -20,6 +20,13 @@ struct Rendition {
 };
 using Renditions = std::vector<Rendition>;
 
+// Begins the family of a variant that cannot be read. Each has its own, so that none is lowered to another.
+constexpr std::string_view kUnread = "unread-";
+
+timeline::Format format_of(const timeline::Event& event, const Rendition& rendition) {
+  return event.tracks[rendition.track]->newest().object.format;
+}
+
 // MPEG-TS can declare a stream of which a segment has no frame.
 bool has_profiles(const std::vector<media::Stream>& streams) {
   return std::ranges::none_of(streams, [](const media::Stream& stream) {
@@ -105,14 +112,16 @@ void add_audio_groups(timeline::Master& master, const Renditions& silent_video, 
 timeline::Master make_master(const timeline::Event& event) {
   timeline::Master master;
   std::map<Kind, Renditions> others;  // All but video with audio of its own.
+  Renditions unread;
   bool knows_codecs = true;
   for (std::size_t id = 0; id < event.tracks.size(); ++id) {
     const Rendition rendition = rendition_of(event, id);
     if (rendition.streams.empty() && event.tracks.size() == 1)
       return {.variants = {{0, rendition.bandwidth}}};
-    if (rendition.streams.empty()) return {};
     knows_codecs &= has_profiles(rendition.streams);
-    if (has_kind(rendition.streams, Kind::kVideo) && has_kind(rendition.streams, Kind::kAudio)) {
+    if (rendition.streams.empty()) {
+      unread.push_back(rendition);
+    } else if (has_kind(rendition.streams, Kind::kVideo) && has_kind(rendition.streams, Kind::kAudio)) {
       master.variants.push_back(variant_of(rendition));
     } else {
       others[rendition.main().kind].push_back(rendition);
@@ -128,6 +137,13 @@ timeline::Master make_master(const timeline::Event& event) {
     std::ranges::transform(silent_video, std::back_inserter(master.variants), variant_of);
     std::ranges::transform(audio, std::back_inserter(master.variants), variant_of);
   }
+  if (!unread.empty() && !master.variants.empty()) return {};
+  for (const Rendition& each : unread) {
+    if (format_of(event, each) != format_of(event, unread.front())) return {};
+    master.variants.push_back({.track = each.track,
+                               .bandwidth = each.bandwidth,
+                               .family = fmt::format("{}{}", kUnread, each.track)});
+  }
   add_group(master, GroupType::kSubtitles, "subtitles", others[Kind::kSubtitles]);
   for (timeline::Variant& variant : master.variants) {
     if (!others[Kind::kSubtitles].empty()) variant.groups[GroupType::kSubtitles] = "subtitles";
@@ -135,6 +151,10 @@ timeline::Master make_master(const timeline::Event& event) {
     if (!knows_codecs) variant.codecs.clear();
   }
   return master;
+}
+
+bool is_guessed(const timeline::Master& master) {
+  return !master.variants.empty() && master.variants.front().family.starts_with(kUnread);
 }
 
 }  // namespace tidewave::ingest

@@ -8,8 +8,12 @@ namespace tidewave::ingest {
 // Each video track is a variant. Audio tracks form a group for each codec, if some video has no audio of its
 // own or they are languages of a programme with no video; else they are variants too. Subtitles form a group.
 //
-// A lone track that cannot be read gets only its bandwidth. The master has no variant if one of several
-// cannot be read, as it might be the others' audio, or if all are subtitles.
+// A track that cannot be read gets only its bandwidth. Beside media that can be read, or is in another
+// container, it is likely to be half of a variant. The master then has no variant, as when all tracks are
+// subtitles.
 timeline::Master make_master(const timeline::Event& event);
+
+// Whether it offers tracks that could not be read, and may not be whole variants.
+bool is_guessed(const timeline::Master& master);
 
 }  // namespace tidewave::ingest

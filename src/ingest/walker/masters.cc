@@ -321,6 +321,15 @@ Roles roles_of(const State& state, const Run& run) {
   return roles;
 }
 
+bool has_dropped(const State& state, const Run& run, std::string_view path) {
+  if (state.feeds.at(run.start.id).contains(path)) return false;
+  const Master* master = master_of(state, run);
+  const auto is_it = [&](const ListedRendition& each) { return path_in(state.program.tracks, each) == path; };
+  return master != nullptr && master->label == run.start.label &&
+         std::ranges::none_of(master->playlist->variants, is_it) &&
+         std::ranges::none_of(master->playlist->alternatives, is_it);
+}
+
 // With no number, a master is a restart's own if the runs before it had stopped when it came.
 bool names_another_codec(const Context& context, RunId run) {
   if (!context.program.master_stale || run != context.program.air) return false;
@@ -427,6 +436,7 @@ void publish_master(Context& context) {
       return;
     if (!event->master) program.offered.reset();
     if (!program.offered) offer = made_master(*event);
+    if (is_guessed(offer) && !context.reached(context.air()->heard + kAudioOnlyWait)) return;
   } else {
     // Until the run goes on, it may be the first upload of a restart.
     const bool may_be_next_runs =

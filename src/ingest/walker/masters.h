@@ -15,6 +15,9 @@ void forget_masters(Context& context);
 void keep_roles(Context& context);
 Roles roles_of(const State& state, const Run& run);
 
+// Whether the run has a master of its own, and neither names nor sends that playlist.
+bool has_dropped(const State& state, const Run& run, std::string_view path);
+
 // Whether the run's own master names another codec than sessions were offered.
 bool names_another_codec(const Context& context, RunId run);
 

@@ -49,8 +49,40 @@ TEST_F(OtherLadder, ThatDropsALanguageOrSubtitlesKeepsTheEvent) {
   play("main.2", 7, {{"v", "2*15"}, {"a1", "2*15"}});
   finish();
   EXPECT_EQ(events(), 1);
+  // Nothing shows that bytes which cannot be read are the same kind of audio.
   EXPECT_KNOWN_ISSUE("dropped-rendition", listing("a2"), Not(HasSubstr("gap")),
                      HasSubstr("main.1:a2:4 | gap"));
+}
+
+TEST_F(OtherLadder, ThatDropsALanguageGivesItsListenersAnother) {
+  has_media = true;
+  for (const std::string next : {"main.2", "backup.1"}) {
+    channel = next.substr(0, 4);
+    play("main.1", 0, {{"v", "2*3"}, {"a1", "2*3"}, {"a2", "2*3"}});
+    play(next, 7, {{"v", "2*15"}, {"a1", "2*15"}});
+    finish();
+    EXPECT_EQ(events(), 1);
+    EXPECT_THAT(listing("a2"), testing::AllOf(HasSubstr("main.1:a2:4 | " + next + ":a1:7"),
+                                              HasSubstr(next + ":a1:31"), Not(HasSubstr("gap"))));
+  }
+}
+
+TEST_F(OtherLadder, ThatBringsALanguageBackGivesItToItsListeners) {
+  has_media = true;
+  play("main.1", 0, {{"v", "2*3"}, {"a1", "2*3"}, {"a2", "2*3"}});
+  play("main.2", 7, {{"v", "2*3"}, {"a1", "2*3"}});
+  play("main.3", 14, {{"v", "2*8"}, {"a1", "2*8"}, {.name = "a2", .lengths = "2*8", .lost = {2}}});
+  finish();
+  EXPECT_THAT(listing("a2"), HasSubstr("main.2:a1:11 | main.3:a2:14 main.3:a2:16 gap main.3:a2:20"));
+}
+
+TEST_F(OtherLadder, ThatDropsACodecLeavesItsViewersGaps) {
+  has_media = true;
+  play("main.1", 0, {{"v1", "2*3"}, {.name = "v2", .lengths = "2*3", .codec = segments::Codec::kHevc}});
+  play("main.2", 7, {{"v1", "2*15"}});
+  finish();
+  EXPECT_KNOWN_ISSUE("dropped-rendition", listing("v2"), Not(HasSubstr("gap")),
+                     HasSubstr("main.1:v2:4 | gap"));
 }
 
 TEST_F(OtherLadder, OfASourceThatReturnsKeepsTheEvent) {
@@ -94,7 +126,18 @@ TEST_F(FirstMaster, IsMadeForSeveralUnreadablePlaylists) {
   has_media = false;
   master = "";
   play("main.1", 0, {{"v1", "2*15"}, {"v2", "2*15"}});
-  EXPECT_KNOWN_ISSUE("event-never-offered", variants_offered_first(), 2U, 0U);
+  wait(15s);
+  EXPECT_FALSE(event().master);
+  EXPECT_EQ(variants_offered_first(), 2U);
+  NodeStatus status;
+  gateways[0]->add_problems(status);
+  EXPECT_THAT(status.problems,
+              testing::Contains(testing::Field(&Problem::text, HasSubstr("each is offered as a variant"))));
+}
+
+TEST_F(FirstMaster, IsNotOfferedWhileOnlyItsAudioHasCome) {
+  play("main.1", 0, {{"a", "2*15"}, {"v", "2", 40}});
+  EXPECT_KNOWN_ISSUE("event-never-offered", variants_offered_first(), 1U, 0U);
 }
 
 TEST_F(FirstMaster, OfShakaPackagerWaitsForTheVideoOfAFeedThatRuns) {

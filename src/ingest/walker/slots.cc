@@ -6,6 +6,7 @@
 
 #include "ingest/walker/date_ranges.h"
 #include "ingest/walker/feeds.h"
+#include "ingest/walker/masters.h"
 #include "timeline/splicing.h"
 
 namespace tidewave::ingest::walker {
@@ -36,6 +37,18 @@ bool would_repeat_marker(const timeline::Track& own, const timeline::Track& lend
          std::ranges::find_first_of(*lent, *listed) != lent->end();
 }
 
+// The listeners of a language that the run has dropped get one that played beside it, as they would if they
+// reloaded. One that is only late or lost never does.
+bool replaces_language(const Context& context, const Spot& spot, const timeline::Track& own,
+                       const timeline::Track& other) {
+  const auto is_audio = [](const timeline::Track& track) {
+    const auto& decoding = track.newest().tracks_decoding();
+    return decoding && !decoding->streams.empty() && decoding->streams.front().kind == media::Kind::kAudio;
+  };
+  return !own.blocks.empty() && is_audio(own) && is_audio(other) && other.has(own.next - 1) &&
+         has_dropped(context.state, context.state.runs.at(spot.period.run), spot.path);
+}
+
 // Whether the slot has this marker, and that is no date range.
 bool has_cue(const Slot& slot, const timeline::Marker& marker) {
   return !marker.until && slot.markers && std::ranges::count(*slot.markers, marker) > 0;
@@ -49,12 +62,12 @@ struct Joining {
 };
 
 // The number of the slot that covers the spot, or will. Its ladder counts first, then tracks that are
-// cut alike.
+// cut alike. One that has that slot outweighs one that lags, which may have whole periods to come.
 Joining joining_at(const Context& context, const Spot& spot) {
   const Duration length = std::max(spot.duration, kTolerance);
   // An event's first track leaves room for the segments that it has lost, which another may have.
   Joining best{std::max<std::int64_t>((spot.start - spot.period.start + length / 2) / length, 0)};
-  std::optional<std::tuple<bool, bool, bool>> best_rank;
+  std::optional<std::tuple<bool, bool, bool, bool>> best_rank;
   for (const auto& [path, track] : context.program.tracks) {
     const timeline::Track& slots = context.slots(track);
     const auto is_later = [&](const timeline::Placement& place) {
@@ -79,7 +92,8 @@ Joining joining_at(const Context& context, const Spot& spot) {
       is_alike = agree(beyond, between * length) &&
                  (agree(slot.duration, spot.duration) || (between == 0 && is_sibling));
     }
-    const std::tuple rank(is_sibling, is_alike, context.role(spot.period.run, path).is_main);
+    const std::tuple rank(is_sibling, is_alike, context.role(spot.period.run, path).is_main,
+                          has_time_of(slot, spot));
     if (rank <= best_rank) continue;
     best_rank = rank;
     // Its ladder has no slot for that time, and has gone on beyond a discontinuity.
@@ -284,7 +298,9 @@ std::optional<timeline::TrackId> lender_for(const Context& context, const Spot& 
   for (const auto& [path, track] : context.program.tracks) {
     if (!timeline::can_stand_in(*context.event(), own->id, track.id, number)) continue;
     const Slot& slot = context.slots(track).at(number);
-    if (slot.placement.doubted || !has_time_of(slot, spot) || !share_ladder(context, run, spot.path, path) ||
+    const bool is_alike = share_ladder(context, run, spot.path, path) ||
+                          replaces_language(context, spot, context.slots(*own), context.slots(track));
+    if (slot.placement.doubted || !has_time_of(slot, spot) || !is_alike ||
         would_repeat_marker(context.slots(*own), context.slots(track)))
       continue;
     const auto [low, high] = std::minmax(context.role(run, path).bandwidth, bandwidth);
