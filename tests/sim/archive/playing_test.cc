@@ -238,6 +238,7 @@ TEST_F(Sealed, MadeUpRangesDoNotQueueWithoutLimit) {
         client.send({"edge-0", 80}, {.target = target, .timeout = 30s},
                     [&](const Result<http::Response>& reply) { ++statuses[reply.value().status]; }));
   }
+  world.run_for(world.usual_link.jitter);  // So that it overtakes none of them, and finds the places taken.
   calls.push_back(
       client.send({"edge-0", 80}, {.target = another_viewers, .timeout = 30s},
                   [](const Result<http::Response>& reply) { EXPECT_EQ(reply.value().status, 200); }));
