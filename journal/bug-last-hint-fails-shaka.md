@@ -8,4 +8,4 @@
 
 **Test.** `LowLatency.TheLastHintOfAnEvent*` and `LowLatencyPlaylist.ItsLastHintIsToldFromOtherMissingParts`.
 
-**Left.** A hint that an encoder's restart voids still gets 404.
+**Left.** A hint that an encoder's restart voids [still gets 404](bug-hint-at-a-restart.md).

@@ -11,3 +11,6 @@
 **Test.** `APastNumberIsRefusedWithoutARewindWindow` in `edge_test`.
 
 **Cost.** A DASH player of such a channel that pauses for longer must go back to live.
+
+**Reported again** by an independent tester (a model) of the core, which asked for a segment of 16 s ago with a live window of 6 s. On real processes that segment left the playlist at 6 s, and got 404 from 18 s on.
+RFC 8216 (6.2.2) wants it served until 14 s: its own length and the playlist's after it left. The rest is slack for a rendition that is ahead of its MPD, so nothing was changed.

@@ -23,4 +23,6 @@ GStreamer's figures leave out fMP4 whose timestamps begin again, where it freeze
 
 **Fix.** All players get the gap but those two, whose sessions have a flag in their token. The price is that hls.js may spend 2 s of its buffer there, and that an untested player may stop as GStreamer does.
 
+**Open,** as `repeat-for-a-gap`: those two still play a segment twice, since the gap freezes the one and puts the other out of step.
+
 **Tests.** `ShortAtARestart.*`, and `Starting.GStreamerAloneGetsTheLastSegmentAgainForAGapAtARestart`.

@@ -59,6 +59,13 @@ Result<> check_low_latency(const Event& event) {
   return {};
 }
 
+Duration part_hold_back(const timeline::Policy& policy) {
+  constexpr Duration kWaitForSilentEdge = 2s;
+  // One part is still being made, and one more is the time for the next edge to answer.
+  const Duration enough = kWaitForSilentEdge + 2 * policy.part_target;
+  return std::max(3 * policy.part_target, std::min(enough, policy.effective_hold_back()));
+}
+
 bool brings_parts(const Event& event) {
   const auto has_parts = [](const auto& track) { return !track->parts.empty(); };
   // An encoder's first two segments have none.

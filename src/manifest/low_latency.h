@@ -10,6 +10,8 @@ namespace tidewave::manifest {
 
 // Fails, and says why, if the event can never have parts.
 Result<> check_low_latency(const Event& event);
+// How far behind the newest part players start: enough to outlast an edge that goes silent.
+Duration part_hold_back(const timeline::Policy& policy);
 // Whether any have come lately, or it is too early to tell.
 bool brings_parts(const Event& event);
 

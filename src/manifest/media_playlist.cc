@@ -219,7 +219,7 @@ class MediaWriter {
          policy_.target_duration);
     line("#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,CAN-SKIP-UNTIL={:.1f},HOLD-BACK={:.1f}{}",
          to_seconds(skip_boundary(policy_)), to_seconds(policy_.effective_hold_back()),
-         view_.low_latency ? fmt::format(",PART-HOLD-BACK={:.3f}", to_seconds(3 * policy_.part_target)) : "");
+         view_.low_latency ? fmt::format(",PART-HOLD-BACK={:.3f}", to_seconds(part_hold_back(policy_))) : "");
     if (view_.low_latency) line("#EXT-X-PART-INF:PART-TARGET={:.3f}", to_seconds(policy_.part_target));
     if (view_.i_frames_only) line("#EXT-X-I-FRAMES-ONLY");
     // Shaka Player would take it for a sliding window, and keep 5 s from its beginning.

@@ -10,8 +10,7 @@ import { shareName, sharedName } from "./support/site.mjs";
 import { FRAME_RATE, LOWEST, TOP, testCardCommand } from "./support/test-card.mjs";
 
 const MASTER = "/live/match/low-latency.m3u8";
-/** What a player has to spare. No fault here may freeze one for as long again. */
-const BUFFER_MS = 1150;
+const LONGEST_FREEZE_MS = 1150;
 
 /** @param {string} url */
 const textOf = async (url) => (await fetch(url)).text();
@@ -58,7 +57,7 @@ test("players keep low latency through lowering, and the death of an origin, a s
     });
     const delays = both.map(({ pictures }) => (liveFrame() - Number(pictures.at(-1)?.frame)) / FRAME_RATE);
     t.diagnostic(
-      `after ${what}: ${delays.join(" and ")} s behind ffmpeg's start; longest freezes: ${freezes(() => BUFFER_MS)}`,
+      `after ${what}: ${delays.join(" and ")} s behind ffmpeg's start; longest freezes: ${freezes(() => LONGEST_FREEZE_MS)}`,
     );
   }
 

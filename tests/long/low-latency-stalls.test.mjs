@@ -1,4 +1,4 @@
-// A low-latency viewer has 1.15 s to spare, and these faults take longer than that to get round.
+// A low-latency viewer has 2.6 s to spare, and these faults take the longest to get round.
 import assert from "node:assert/strict";
 import { writeFile } from "node:fs/promises";
 import { test } from "node:test";
@@ -19,30 +19,28 @@ at = "20s"
 for = "12s"
 `;
 
-// The bounds are twice the most that was seen. See journal/bug-low-latency-stalls.md.
-const FAULTS = {
-  "an edge goes silent": { step: 'do = "pause"\non = "busiest edge"', stallsEach: 0.36 },
-  "an edge is cut off": { step: 'do = "drop"\non = "busiest edge"', stallsEach: 0.36 },
-  "a site's uplink halves": {
-    step: 'do = "cap"\non = "last site"\ndirection = "in"\nshare = 0.5',
-    stallsEach: 4.8,
-  },
-};
+async function stallsForEachViewer(t, step) {
+  const workspace = await Workspace.open(t);
+  await writeFile(workspace.path("scenario.toml"), SCENARIO + step);
+  const { output, result } = await rehearse(workspace, [workspace.path("scenario.toml")]);
+  assert.deepEqual(brokenPromises(result), result.figures.stalls > 0 ? [5] : [], output);
+  assert.equal(result.figures.stalls, result.figures.low_latency_stalls, output);
+  return result.figures.low_latency_stalls / result.figures.low_latency_viewers;
+}
 
-for (const [fault, { step, stallsEach }] of Object.entries(FAULTS)) {
-  test(`no low-latency viewer stalls when ${fault}`, async (t) => {
-    const play = async (run) => {
-      const workspace = await Workspace.open(run);
-      await writeFile(workspace.path("scenario.toml"), SCENARIO + step);
-      const { output, result } = await rehearse(workspace, [workspace.path("scenario.toml")]);
-      assert.deepEqual(brokenPromises(result), result.figures.stalls > 0 ? [5] : [], output);
-      assert.equal(result.figures.stalls, result.figures.low_latency_stalls, output);
-      return result.figures.low_latency_stalls / result.figures.low_latency_viewers;
-    };
-    const shows = (stalls) => stalls > 0;
-    expectKnownIssue(t, "low-latency-stalls", await playUntilShown(t, play, { shows, atMost: 8 }), {
-      wanted: (runs) => !runs.some(shows),
-      today: (runs) => Math.max(...runs) <= stallsEach,
-    });
+for (const [fate, action] of Object.entries({ "goes silent": "pause", "is cut off": "drop" })) {
+  test(`no low-latency viewer stalls when an edge ${fate}`, async (t) => {
+    assert.equal(await stallsForEachViewer(t, `do = "${action}"\non = "busiest edge"`), 0);
   });
 }
+
+test("no low-latency viewer stalls when a site's uplink halves", async (t) => {
+  const play = (run) =>
+    stallsForEachViewer(run, 'do = "cap"\non = "last site"\ndirection = "in"\nshare = 0.5');
+  const shows = (stalls) => stalls > 0;
+  expectKnownIssue(t, "low-latency-stalls", await playUntilShown(t, play, { shows, atMost: 8 }), {
+    wanted: (runs) => !runs.some(shows),
+    // Twice the most that was seen. See journal/bug-low-latency-stalls.md.
+    today: (runs) => Math.max(...runs) <= 4.8,
+  });
+});

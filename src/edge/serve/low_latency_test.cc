@@ -1,4 +1,5 @@
 #include "edge/edge_fixture.h"
+#include "support/known_issue.h"
 
 namespace tidewave::edge {
 namespace {
@@ -78,7 +79,7 @@ class LowLatency : public EdgeFixture {
 TEST_F(LowLatency, ListsPartsAHintAndTheOtherRenditionsOnlyForItsOwnSessions) {
   begin();
   EXPECT_THAT(text(join(kLowLatency)),
-              AllOf(HasSubstr(",PART-HOLD-BACK=1.650\n#EXT-X-PART-INF:PART-TARGET=0.550\n"),
+              AllOf(HasSubstr(",PART-HOLD-BACK=3.100\n#EXT-X-PART-INF:PART-TARGET=0.550\n"),
                     HasSubstr("#EXT-X-PART:DURATION=0.50000,URI=\"p1-1.0.m4s\",INDEPENDENT=YES"),
                     testing::EndsWith("#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"p1-1.1.m4s\"\n"
                                       "#EXT-X-RENDITION-REPORT:URI=\"0.m3u8\",LAST-MSN=1,LAST-PART=0\n")));
@@ -160,6 +161,16 @@ TEST_F(LowLatency, TheLastHintOfAnEventGetsAPartWithNoMedia) {
   EXPECT_EQ(body(hinted), std::string("\0\0\0\10free", 8));
   EXPECT_EQ(hinted->response.value_or(http::Response()).header("Repr-Digest"),
             "sha-256=:aCyCJPvjOHK5R4qkVIAJHYM/CZIJ0xmj8yFsfbE5ee8=:");
+}
+
+// An encoder that has restarted sends its first segments whole.
+TEST_F(LowLatency, AHintThatARestartVoidsGetsNoError) {
+  begin();
+  const auto hinted = ask(beside(join(kLowLatency), "p1-1.1.m4s"));
+  close_segment();
+  close_segment();
+  world.run_for(1s);
+  EXPECT_KNOWN_ISSUE("hinted-part-404", hinted->response.value_or(http::Response{0}).status, 200, 404);
 }
 
 TEST_F(LowLatency, ACeilingBeginsWithTheNextSegmentWhoseInitSegmentStandsBeforeTheHint) {

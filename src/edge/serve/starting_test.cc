@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "edge/edge_fixture.h"
+#include "support/known_issue.h"
 
 namespace tidewave::edge {
 namespace {
@@ -129,6 +130,10 @@ TEST_F(Starting, GStreamerAloneGetsTheLastSegmentAgainForAGapAtARestart) {
   world.run_for(1s);
   EXPECT_THAT(get(playlist).body.view(), testing::AllOf(HasSubstr("2-6-"), Not(HasSubstr("#EXT-X-GAP"))));
   EXPECT_THAT(get(of_another_player).body.view(), HasSubstr("#EXT-X-GAP"));
+  const auto is_the_last = [&](const std::string& uri) {
+    return uri.find(Digest::of(StandInShield::content(2, 4)).hex().substr(0, 16)) != std::string::npos;
+  };
+  EXPECT_KNOWN_ISSUE("repeat-for-a-gap", std::ranges::count_if(uris(get(playlist)), is_the_last), 1, 2);
 }
 
 TEST_F(Starting, ChromiumGetsTheLastSegmentAgainForAGap) {

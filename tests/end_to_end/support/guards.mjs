@@ -81,9 +81,9 @@ export function lagToMiss(guard) {
     case PUBLISH:
     case UPLOAD:
       return /too late/.test(measured) ? Infinity : measuredMs(guard) - longestIn(limit);
-    // They have 1.15 s to spare, of which a fault may take 0.5 s.
+    // They have 2.6 s to spare, of which a fault may take 0.5 s.
     case "Low-latency viewers":
-      return Math.max(1150, longestIn(measured)) - 500;
+      return Math.max(2600, longestIn(measured)) - 500;
     // A node that is held up counts as faulty: it is hedged, or takes itself for full.
     case "Origin fetches per segment":
     case "Places in use at the first refusal":
