@@ -188,6 +188,8 @@ constexpr auto kFixedCases = std::to_array<FixedCase>({
     {Naming::kNumbered, "bad_link", 81000014, "a joiner is numbered by a variant that is two periods behind"},
     {Naming::kNumbered, "storm", 33,
      "a variant's gaps are not cut like the segments of one that has just joined"},
+    {Naming::kNumbered, "outage", 82000445, "a backlog's windows make two copies' clocks seem to differ"},
+    {Naming::kPush, "uplink", 82000559, "audio ends an outage in which long subtitles were not yet due"},
     {Naming::kPush, "uplink", 36, "an outage begins between renditions whose segments are long"},
     {Naming::kPush, "uplink", 78, "a main's first video comes in a backlog"},
     {Naming::kPush, "ladders", 357, "a switch brings a dropped variant back before its last stand-in"},

@@ -62,8 +62,11 @@ bool compare_clocks(const ChannelDraft& channel, Run& run, const Arrival& arriva
   }
   if (offset || !first || !run.first_date || !run.label.start) return true;
   const Duration shown = beyond_jitter(*run.first_date - *first);
-  // It began just when the others did, so dates that say otherwise are from another clock.
-  if (beyond_jitter(arrival.times.sent - playlist.duration_from(playlist.first) - run.began) == 0s)
+  // It began just when the others did, so dates that say otherwise are from another clock. In a backlog,
+  // windows that have slid by different numbers show no beginning.
+  const auto begins_alike = [&](const auto& each) { return each.second->first == playlist.first; };
+  if (std::ranges::any_of(channel.all<Feed>(feed_key(run.id, "")), begins_alike) &&
+      beyond_jitter(arrival.times.sent - playlist.duration_from(playlist.first) - run.began) == 0s)
     offset = shown;
   return offset || shown == 0s;
 }
