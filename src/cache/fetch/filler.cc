@@ -184,7 +184,8 @@ bool Filler::rewinds_are_late() const {
 std::optional<ProbeRequest> Filler::falls_behind() const {
   const Instant now = context_.scheduler.now();
   const Fetch* oldest = congested() ? oldest_live_fetch() : nullptr;
-  if (oldest == nullptr || now - oldest->began <= kSuspectedAfter || !round_takes_too_long(*oldest, now))
+  if (oldest == nullptr || now - oldest->began <= kSuspectedAfter ||
+      !round_takes_too_long(*oldest, oldest->began, now))
     return std::nullopt;
   return probe_for(*oldest, now);
 }
@@ -260,18 +261,18 @@ bool Filler::is_late(const Fetch& fetch, Instant now) const {
   const Duration judged_after = context_.window.growing(now) ? kLongestRound : kJudgedAfter;
   const Instant since = std::max(fetch.began, context_.links.in_contact_since(now));
   return congested() && fetch.ref.live() && context_.stalls.running_since(since) > judged_after &&
-         round_takes_too_long(fetch, now);
+         round_takes_too_long(fetch, since, now);
 }
 
-// From the start of `fetch` until the live fetches are complete, at the rate seen since then.
-bool Filler::round_takes_too_long(const Fetch& fetch, Instant now) const {
+// From `since` until the live fetches are complete, at the rate seen since then.
+bool Filler::round_takes_too_long(const Fetch& fetch, Instant since, Instant now) const {
   double outstanding = 0;
   for (const auto& [digest, other] : fetches_) {
     if (other.running && other.ref.live())
       outstanding += static_cast<double>(other.running->outstanding(now));
   }
   const auto received = static_cast<double>(context_.bytes_from_shields - fetch.bytes_before);
-  return to_seconds(context_.stalls.running_since(fetch.began)) * (received + outstanding) >
+  return to_seconds(context_.stalls.running_since(since)) * (received + outstanding) >
          to_seconds(kLongestRound) * received;
 }
 

@@ -189,7 +189,7 @@ class Filler {
   const Fetch* oldest_live_fetch() const;
   std::optional<ProbeRequest> probe_for(const Fetch& oldest, Instant now) const;
   bool is_late(const Fetch& fetch, Instant now) const;
-  bool round_takes_too_long(const Fetch& fetch, Instant now) const;
+  bool round_takes_too_long(const Fetch& fetch, Instant since, Instant now) const;
   void start_queued_rewinds();
   void take_rewind_place(Fetch& fetch, Queue queue);
   void leave_rewind_place(Fetch& fetch);
