@@ -146,7 +146,8 @@ TEST_P(ChannelChangeWithin, RefusesNobodyInAFleetThatIsFourFifthsFull) {
   world_.run_for(30s);
   EXPECT_EQ(admitted_ + refused_, 3200);
   EXPECT_LT(to_seconds(longest_wait_), 8);
-  EXPECT_KNOWN_ISSUE("channel-change-refused", refused_, 0U, testing::Le(3000U));
+  EXPECT_KNOWN_ISSUE("channel-change-refused", refused_, 0U,
+                     testing::Le(GetParam() * 1ms < overload::kLinger ? 3000U : 1200U));
 }
 
 INSTANTIATE_TEST_SUITE_P(Milliseconds, ChannelChangeWithin, testing::Values(500, 2000, 5000, 15000));
