@@ -66,9 +66,11 @@ void DeliverySampler::sending(const http::Responder& responder, double bytes, co
       } else if (grant.keeps_up) {
         sample.late_after = grant.duration;
       }
-      // Some paths always lose packets, and most do at a connection's start.
+      // Some paths always lose packets, and most do at a connection's start. One that has never carried
+      // such segments in real time is its own bottleneck.
       const double lost = counters.retransmitted / static_cast<double>(1 + counters.acknowledged);
-      if (connection.segments > 0) sample.usual_loss = connection.segments < kFirstSegments ? 0 : lost;
+      if (connection.segments > 0 && grant.keeps_up)
+        sample.usual_loss = connection.segments < kFirstSegments ? 0 : lost;
     }
     samples_.push_back(std::move(sample));
   }

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "support/known_issue.h"
+
 namespace tidewave::overload {
 namespace {
 
@@ -58,6 +60,36 @@ TEST_F(Sampler, RetriesASegmentThatTheLinkHoldsUp) {
   EXPECT_EQ(stuck->retries, 4);
   EXPECT_EQ(moving->retries, 0);
   EXPECT_EQ(unread->retries, 0);
+}
+
+class SamplerOfLoss : public Sampler {
+ protected:
+  // Delivers a segment, of which a share is sent again. Gives the share that is laid to the edge's link.
+  double deliver(double loss, bool keeps_up) {
+    sampler.sending(responder, 1e6, {.advances = true, .votes = true, .keeps_up = keeps_up}, false, {}, now);
+    socket->counters.acknowledged += 1'000'000;
+    socket->counters.retransmitted += static_cast<std::uint32_t>(loss * 1e6);
+    socket->counters.sending += kTick;
+    return tick().lossy.queued;
+  }
+
+  std::shared_ptr<Socket> socket = std::make_shared<Socket>();
+  http::Responder responder{socket, 0};
+};
+
+TEST_F(SamplerOfLoss, IgnoresAPathThatHasNeverKeptUp) {
+  for (const double loss : {0.1, 0.2, 0.2, 0.4}) EXPECT_EQ(deliver(loss, false), 0) << loss;
+}
+
+TEST_F(SamplerOfLoss, CountsAllLossOfAPathThatHadNone) {
+  deliver(0, false);
+  EXPECT_NEAR(deliver(0.08, true), 0.08, 0.001);
+}
+
+TEST_F(SamplerOfLoss, IgnoresAPathThatKeepsUpAndHasAlwaysLostAsMuch) {
+  deliver(0.08, false);
+  EXPECT_KNOWN_ISSUE("lossy-newcomers-close-an-edge", deliver(0.08, true), /*wanted=*/testing::Lt(0.01),
+                     /*today=*/testing::Le(0.081));
 }
 
 }  // namespace
