@@ -2,7 +2,7 @@
 
 **Found by:** a tester of the real programs.
 
-**Open,** as `too-few-to-be-lowered`. The fix below was made, and undone.
+**Partly fixed,** by the second attempt. The rest is open, as `too-few-to-be-lowered`.
 
 **How it showed.** Three edges shared a link that was cut to half of the demand for 45 s. With 2 or 4 viewers an edge the site was not lowered in any of 7 runs.
 With 10 it was lowered in about a second. Release 5c03064 stalled alike.
@@ -33,4 +33,22 @@ The proof of a full link was a segment that took longer than it plays, so nearly
 **Why it was undone.** We had guessed that only a nearly empty site could be lowered by mistake. A tester of the fix lowered 40 sound viewers within 3 s, by four slow ones on the site's two other edges: the rule counted edges, and not viewers.
 One slow viewer on each of two edges did it too, beside 16 sound ones that open a connection for each request and so cast no vote. Each showed in 2 of 2 runs. That lets a few clients lower everybody, which is worse than the bug.
 
-**Left to try.** Weighing the edges by their viewers would mend the first case. The second needs votes from viewers on new connections.
+## The second attempt counts viewers
+
+An edge with under 20 viewers counts the sessions whose last segment was late. If they are half of its own, it asks its neighbours for their viewers, and reports both figures.
+The origins lower the site if over half of all its viewers are late, these are at least four, and one who once kept up is starving.
+
+| 12 viewers on three edges | Before | After |
+|---|---|---|
+| Real programs, links cut to 59% of the demand: stalls in three runs | 95, 71, 97 | 4, 17, 3 |
+| Simulated halving: left to stall | 600 of 600 | 40 of 1,000 |
+| Viewers who stall at all in such a run, on average | 11.2 | 8.2 |
+| Lowered when all paths grow longer | Never | 5 of 1,000 |
+| Lowered by eight slow viewers on two edges, beside 40 on the third | Never | 0 of 1,000 |
+
+**What failed.** Taking only a segment that outlasts its length for starvation left 296 of 600 runs to stall: in a long queue, playlists take up half of a player's time.
+So a quarter of its length now counts too, if the session has been falling behind. Sending the count of viewers always made every table of places 6% larger, so it travels only on demand.
+
+**What is left.** The proof comes only as buffers run out, so somebody still stalls in nearly every run. A site with under four late viewers is not lowered.
+
+**Tests.** The cases `halve-tiny-site`, `delay-tiny-site` and `slow-few-beside-many`, `Governor.AddsUpTheLateViewersOfEdgesThatHaveFew` and `Tables.AnEdgeThatAsksLearnsTheViewersOfItsSite`.

@@ -261,7 +261,7 @@ class RunningEdge final : public Edge {
       log::warn("this edge has more viewers than it can serve", {{"limit", to_string(decision_.tightest())}});
       report(now);
     } else if (now - reported_at_ >= kReportPeriod &&
-               (decision_.is_short || decision_.is_delayed || late_fills_ || is_lowered())) {
+               (decision_.concerns_the_origins() || late_fills_ || is_lowered())) {
       report(now);
     }
     balancer_.follow(follower_.places(), reachability_, loop_.random(), now);
@@ -325,7 +325,8 @@ class RunningEdge final : public Edge {
             hands_over || (most != 0 && sessions_.viewers() > most),
             count(sessions_.vacant_places()),
             sessions_.share_of_redirected_that_play(),
-            loop_.now() >= asked_at_ + kUnvisitedAfter};
+            loop_.now() >= asked_at_ + kUnvisitedAfter,
+            {static_cast<std::uint32_t>(sessions_.viewers()), decision_.few_late.viewers > 0}};
   }
 
   overload::Situation situation() const {
@@ -383,6 +384,10 @@ class RunningEdge final : public Edge {
         decision_.is_short,           decision_.is_delayed};
     report.guests_from = next_guest_sites();
     report.ceiling = fitting_ceiling(now);
+    if (const auto others = follower_.places().viewers_beside(overload::edge_id(report.edge), now)) {
+      report.few_late = decision_.few_late;
+      report.site_viewers = *others + sessions_.viewers();
+    }
     follower_.report(std::move(report));
   }
 

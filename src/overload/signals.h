@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <limits>
 #include <string_view>
+#include <vector>
 
 #include "base/time.h"
 
@@ -55,6 +56,13 @@ struct Votes {
   }
 };
 
+// A verdict on one session's segment.
+struct Delivery {
+  std::uint64_t session = 0;
+  bool is_late = false;
+  bool is_starved = false;  // The session loses buffer over it, though it once kept up.
+};
+
 // What one loop did in one tick.
 struct Usage {
   Duration elapsed{};
@@ -82,6 +90,7 @@ struct Usage {
   Votes in_loop;  // The request lay unread.
   Votes on_link;  // The segment took longer than is usual for its connection.
   Votes lossy;    // Its bytes had to be sent again, more than is usual for its connection.
+  std::vector<Delivery> deliveries;
 };
 
 // What viewers take each second.

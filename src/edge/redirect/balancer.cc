@@ -59,7 +59,8 @@ void Balancer::report(const Room& room, overload::PlacesTable& places, Instant n
        .redirecting = now < turned_away_at_ + kRecently,
        .condition = condition_of(room),
        .arriving = narrow(std::round(room.share_that_plays * arriving_)),
-       .vacant = narrow(static_cast<double>(room.vacant))},
+       .vacant = narrow(static_cast<double>(room.vacant)),
+       .census = room.census},
       now);
 
   const std::lock_guard lock(mutex_);

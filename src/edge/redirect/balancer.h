@@ -25,6 +25,7 @@ struct Room {
   std::size_t vacant = 0;       // Newcomers that it would admit in the end.
   double share_that_plays = 1;  // Of the newcomers that redirects have brought lately.
   bool unvisited = false;       // No viewer has called it lately.
+  overload::Census census;
 };
 
 class Balancer {

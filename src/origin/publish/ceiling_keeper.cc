@@ -17,7 +17,7 @@ void CeilingKeeper::hear(std::span<const overload::Report> reports) {
   for (const overload::Report& report : reports) governor_.hear(report, scheduler_.now());
   // Several edges that are only short or delayed can lower a site too.
   const auto is_urgent = [](const overload::Report& one) {
-    return one.strained || one.is_short || one.is_delayed;
+    return one.strained || one.is_short || one.is_delayed || one.few_late.any_starves;
   };
   if (std::ranges::any_of(reports, is_urgent)) urgent_look_.trigger();
 }

@@ -54,6 +54,7 @@ double Decision::level() const {
 void Controller::add(std::size_t index, const Usage& usage, Instant now) {
   processor_.add(index, usage, now);
   link_.add(usage, now);
+  late_viewers_.add(usage.deliveries, now);
   relief_.note_reloads(usage.reloads);
   taken_.bytes += usage.needed_bytes;
   taken_.requests += usage.requests;
@@ -79,7 +80,8 @@ Decision Controller::decide(const Situation& situation, Instant now) {
   link_.update(situation.link_rate, link_demand(situation, now), now);
 
   const Supply processor = processor_.supply();
-  Decision decision{.is_delayed = link_.has_late_deliveries()};
+  Decision decision{.is_delayed = link_.has_late_deliveries(),
+                    .few_late = late_viewers_.count(situation.viewers, now)};
   count_places(situation, decision);
   limit_rush(situation, processor, decision.allowance, now);
   decision.spare = decision.allowance.places == 0 ? 0 : spare(situation, now);

@@ -9,6 +9,7 @@
 #include <optional>
 #include <vector>
 
+#include "overload/admission/late_viewers.h"
 #include "overload/admission/link.h"
 #include "overload/admission/processor.h"
 #include "overload/admission/relief.h"
@@ -39,8 +40,10 @@ struct Decision {
   bool strained = false;    // Moving is not enough: viewers will stall unless the site is lowered.
   // If it has been short of late: the share of its viewers' unlowered bits that a ceiling should leave.
   std::optional<double> bits_that_fit;
+  FewLate few_late;
   std::vector<Rates> rates;  // By loop.
 
+  bool concerns_the_origins() const { return is_short || is_delayed || few_late.viewers > 0; }
   Limit tightest() const;
   // The use of the tightest resource, at most 1.
   double level() const;
@@ -77,6 +80,7 @@ class Controller {
   std::vector<Loop> loops_;
   Processor processor_;
   Link link_;
+  LateViewers late_viewers_;
   Relief relief_;
 
   // Sums that fade, and give what one viewer costs.

@@ -58,6 +58,10 @@ void DeliverySampler::sending(const http::Responder& responder, double bytes, co
     released_ += sample.weight * bytes;
     if (grant.votes) {
       in_loop_.cast(counters.input_age - held >= kQueueDelay);
+      // In a long queue, a player's reloads take up the rest of its time.
+      sample.starves_after = grant.falls_behind ? grant.duration / 4 : grant.duration;
+      sample.session = connection.session;
+      sample.kept_up = grant.keeps_up;
       // A new connection is judged by real time, unless its viewer's own link was always too slow for that.
       if (const auto usual = usual_time(connection, counters, bytes)) {
         sample.late_after = from_seconds(kSlowdown * to_seconds(*usual + kQueueDelay));
@@ -116,8 +120,15 @@ bool DeliverySampler::follow(Sample& sample, Usage& usage, Instant now) {
   const Duration at_best =
       taken + from_seconds(to_seconds(sample.at_full_speed) *
                            std::max(0.0, left - (taken > sample.usual ? 0 : kLargestPacket)) / sample.bytes);
-  if (sample.late_after && (at_best > *sample.late_after || left == 0))
-    usage.on_link.cast(at_best > *std::exchange(sample.late_after, std::nullopt));
+  if (sample.late_after && (at_best > *sample.late_after || left == 0)) {
+    const bool is_late = at_best > *std::exchange(sample.late_after, std::nullopt);
+    usage.on_link.cast(is_late);
+    if (sample.starves_after) usage.deliveries.push_back({sample.session, is_late});
+  }
+  if (sample.starves_after && taken > *sample.starves_after) {
+    sample.starves_after.reset();
+    usage.deliveries.push_back({sample.session, true, sample.kept_up});
+  }
   if (sample.usual_loss) {  // One vote in all, divided as its bytes were lost and not.
     const double resent =
         static_cast<std::int32_t>(counters.retransmitted - sample.at_start.retransmitted) / sample.bytes;

@@ -33,10 +33,13 @@ class DeliverySampler {
     double weight = 1;                   // How many times its own bytes it stands for.
     std::optional<Duration> late_after;  // Until it has voted.
     Duration usual{};
-    Duration at_full_speed{};          // Its usual time, less the round trips of starting.
-    std::optional<double> usual_loss;  // Of its connection, as a share of the bytes.
-    double lost = 0;                   // The share of it that has been counted as sent again.
-    double owed = 0;                   // What is left, unless the receiver holds it back.
+    Duration at_full_speed{};               // Its usual time, less the round trips of starting.
+    std::optional<double> usual_loss;       // Of its connection, as a share of the bytes.
+    double lost = 0;                        // The share of it that has been counted as sent again.
+    double owed = 0;                        // What is left, unless the receiver holds it back.
+    std::optional<Duration> starves_after;  // Until it has taken longer.
+    SessionId session = 0;
+    bool kept_up = false;
   };
 
   // Segments that advance a player are sampled apart from the rest, such as its audio, which is far quicker.

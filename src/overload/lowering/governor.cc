@@ -11,6 +11,8 @@ namespace {
 
 // A site is also lowered when one edge in this many is short of capacity, or has late fills.
 constexpr unsigned kQuorumOneIn = 3;
+// And when most of its viewers are late, if they are at least so many.
+constexpr unsigned kFewestLateViewers = 4;
 
 // The watched bandwidths.
 using Ladder = std::set<std::uint64_t>;
@@ -65,13 +67,21 @@ bool Governor::is_strained(const Site& site, Instant now) {
   bool any_short = false;
   std::uint32_t short_or_delayed = 0;
   std::uint32_t edges = 0;
+  std::uint64_t late_viewers = 0;
+  std::uint64_t viewers = 0;
+  bool any_starves = false;
   for (const auto& [name, heard] : site.edges) {
     if (heard.report.strained && now - heard.at < 4 * kRecent) ++(heard.report.late_fills ? late : strained);
     const bool is_short = heard.short_at > now - kReaction / 2;
     any_short |= is_short;
     short_or_delayed += is_short || (heard.report.is_delayed && now - heard.at < 2 * kRecent) ? 1 : 0;
     edges = std::max(edges, heard.report.site_edges);
+    if (now - heard.at >= 4 * kRecent) continue;
+    late_viewers += heard.report.few_late.viewers;
+    any_starves |= heard.report.few_late.any_starves;
+    viewers = std::max(viewers, heard.report.site_viewers);
   }
+  if (any_starves && late_viewers >= kFewestLateViewers && 2 * late_viewers > viewers) return true;
   // When many fall short together, the others have most likely not noticed yet, and their room is not real.
   if (any_short && short_or_delayed >= std::max(2U, edges / kQuorumOneIn)) return true;
   // An edge that is short of processor time also finds its own fills late. A full link above shows on two.

@@ -41,6 +41,25 @@ class Site {
   Instant now_{1h};
 };
 
+TEST(Governor, AddsUpTheLateViewersOfEdgesThatHaveFew) {
+  const auto is_lowered_by = [](const std::vector<FewLate>& edges, std::uint64_t site_viewers) {
+    Governor governor;
+    const Instant now{1h};
+    Report report{
+        .site = "north", .ladder = {{400, 1}, {800, 1}}, .site_edges = 3, .site_viewers = site_viewers};
+    for (const FewLate& late : edges) {
+      report.edge += 'e';
+      report.few_late = late;
+      governor.hear(report, now);
+    }
+    return !governor.changes({}, now).empty();
+  };
+  EXPECT_TRUE(is_lowered_by({{2, true}, {2, false}}, 7));
+  EXPECT_FALSE(is_lowered_by({{2, true}, {2, true}}, 8));
+  EXPECT_FALSE(is_lowered_by({{2, false}, {2, false}}, 4));
+  EXPECT_FALSE(is_lowered_by({{3, true}}, 3));
+}
+
 TEST(Governor, CutsFarAtOnceAndRaisesARungAtATime) {
   Site site;
   EXPECT_THAT(site.run(60s, 4400), ElementsAre());

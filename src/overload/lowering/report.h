@@ -19,6 +19,14 @@ struct Rung {
   bool operator==(const Rung&) const = default;
 };
 
+// The late viewers of an edge that has too few to judge its link by.
+struct FewLate {
+  std::uint32_t viewers = 0;
+  bool any_starves = false;  // One is losing its buffer, as none does for a longer path.
+
+  bool operator==(const FewLate&) const = default;
+};
+
 // An edge with guests from more sites than this names others each time.
 inline constexpr std::size_t kMostGuestSites = 4;
 
@@ -34,6 +42,8 @@ struct Report {
   // Some of the other sites whose sessions play here. While one is down, this report stands for it too.
   std::vector<std::string> guests_from;
   std::uint64_t ceiling = 0;  // The highest under which it could serve its viewers. Zero if it cannot say.
+  FewLate few_late;
+  std::uint64_t site_viewers = 0;  // On all edges.
 
   bool operator==(const Report&) const = default;
 };

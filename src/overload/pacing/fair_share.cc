@@ -27,6 +27,11 @@ Grant FairShare::charge(SessionId session, const Segment& segment, bool is_start
   Grant grant{.advances = is_new, .duration = segment.duration};
   grant.votes = grant.advances && 2 * ahead <= burst;
   if (grant.advances) {
+    if (account.advanced_at != Instant::min()) {
+      account.behind = std::clamp<Duration>(
+          account.behind + now - account.advanced_at - segment.duration * 11 / 10, 0s, segment.duration);
+    }
+    grant.falls_behind = 2 * account.behind >= segment.duration;
     if (now <= std::exchange(account.advanced_at, now) + segment.duration + 2 * kTick)
       account.kept_up_with = std::max(account.kept_up_with, account.taken);
     grant.keeps_up = segment.share_of_top <= account.kept_up_with;

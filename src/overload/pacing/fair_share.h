@@ -21,11 +21,12 @@ struct Segment {
 
 struct Grant {
   bool is_excess = false;
-  bool advances = false;   // The session has not had a segment of this number, or a later one.
-  bool is_needed = false;  // It is a part of what a player needs for that number.
-  bool votes = false;      // Its delivery may be sampled for queueing: it advances a real player.
-  bool keeps_up = false;   // The session has been seen to fetch such segments in real time.
-  Instant needed_by;       // When the player's buffer would run empty without it.
+  bool advances = false;      // The session has not had a segment of this number, or a later one.
+  bool is_needed = false;     // It is a part of what a player needs for that number.
+  bool votes = false;         // Its delivery may be sampled for queueing: it advances a real player.
+  bool keeps_up = false;      // The session has been seen to fetch such segments in real time.
+  bool falls_behind = false;  // Of late, by half a segment or more.
+  Instant needed_by;          // When the player's buffer would run empty without it.
   Duration duration{};
   Duration media{};  // The playing time that its bytes are to be counted against.
 };
@@ -49,6 +50,7 @@ class FairShare {
     Instant buffer_end;
     Duration burst = kShareBurst;  // More with long segments.
     Instant advanced_at = Instant::min();
+    Duration behind{};        // Of real time, less a tenth.
     double kept_up_with = 0;  // The most that it has taken in real time, as a share of the top rendition.
     Instant began = Instant::max();
     std::uint64_t next = 0;

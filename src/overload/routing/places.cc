@@ -5,6 +5,7 @@
 
 #include "base/codec.h"
 #include "base/digest.h"
+#include "overload/tuning.h"
 
 namespace tidewave::overload {
 namespace {
@@ -96,6 +97,10 @@ void PlacesTable::report(const EdgePlaces& own, Instant now) {
   if (site == sites_.end()) return;
   const Instant began = *(first_report_at_ = first_report_at_.value_or(now));
   EdgePlaces& figures = (site->second.edges[own.id] = {own, now, true}).figures;
+  const auto asks = [&](const auto& edge) {
+    return edge.second.figures.census.value_or(Census{}).asks && edge.second.measured_at + lifetime() > now;
+  };
+  if (std::ranges::none_of(site->second.edges, asks)) figures.census.reset();
   figures.run = 1 + static_cast<std::uint64_t>(began.time_since_epoch() / 1us) % kMostRuns;
   figures.uptime_ms = (now - began) / 1ms;
   if (const auto listed = site->second.listed.find(own.id); listed != site->second.listed.end())
@@ -163,6 +168,19 @@ bool PlacesTable::is_down(const std::string& site, Instant now) const {
   const auto counts = [&](const auto& edge) { return edge.second.measured_at + lifetime() > now; };
   return answering_since_ <= now - lifetime() &&
          (silent_.contains(site) || std::ranges::none_of(found->second.edges, counts));
+}
+
+std::optional<std::uint64_t> PlacesTable::viewers_beside(EdgeId own, Instant now) const {
+  const auto site = sites_.find(own_site_);
+  if (site == sites_.end() || (site->second.listed.size() > 1 && now > heard_at_ + lifetime()))
+    return std::nullopt;
+  std::uint64_t viewers = 0;
+  for (const auto& [id, entry] : site->second.edges) {
+    if (id == own || entry.measured_at + kLinger < now) continue;
+    if (!entry.figures.census) return std::nullopt;
+    viewers += entry.figures.census->viewers;
+  }
+  return viewers;
 }
 
 bool PlacesTable::is_heard(std::string_view site, EdgeId edge, Instant now) const {

@@ -18,6 +18,7 @@
 
 #include "base/bytes.h"
 #include "base/fleet.h"
+#include "base/tags.h"
 #include "base/time.h"
 #include "overload/routing/silent_sites.h"
 
@@ -38,6 +39,13 @@ enum class Condition : std::uint8_t {
 };
 
 // These travel between nodes (base/codec.h: add fields last).
+struct Census {
+  std::uint32_t viewers = 0;
+  bool asks = false;  // It needs to know those of the whole site.
+
+  TIDEWAVE_TAGS(Census, (1, viewers), (2, asks));
+};
+
 struct EdgePlaces {
   EdgeId id = 0;
   std::uint32_t free = 0;    // Newcomers that it would admit within the next second.
@@ -45,10 +53,15 @@ struct EdgePlaces {
   bool redirecting = false;  // It has newcomers of its own to send elsewhere.
   Condition condition = Condition::kWell;
   std::uint32_t age_ms = 0;
-  std::uint32_t arriving = 0;   // Newcomers a second that redirects bring to it.
-  std::uint32_t vacant = 0;     // Newcomers that it would admit in the end, at its own pace.
-  std::uint32_t run = 0;        // Tells the edge's processes apart. Zero: the next is missing.
-  std::uint32_t uptime_ms = 0;  // Of that process, when it measured these. It wraps.
+  std::uint32_t arriving = 0;    // Newcomers a second that redirects bring to it.
+  std::uint32_t vacant = 0;      // Newcomers that it would admit in the end, at its own pace.
+  std::uint32_t run = 0;         // Tells the edge's processes apart. Zero: the next is missing.
+  std::uint32_t uptime_ms = 0;   // Of that process, when it measured these. It wraps.
+  std::optional<Census> census;  // Travels only while an edge of the site asks.
+
+  // With tags, an absent census takes no bytes.
+  TIDEWAVE_TAGS(EdgePlaces, (1, id), (2, free), (3, spare), (4, redirecting), (5, condition), (6, age_ms),
+                (7, arriving), (8, vacant), (9, run), (10, uptime_ms), (11, census));
 };
 
 struct SitePlaces {
@@ -100,6 +113,8 @@ class PlacesTable {
   bool is_down(const std::string& site, Instant now) const;
   // Whether the edge has reported within lifetime().
   bool is_heard(std::string_view site, EdgeId edge, Instant now) const;
+  // At an edge: those of the site's other edges, if all have answered its census.
+  std::optional<std::uint64_t> viewers_beside(EdgeId own, Instant now) const;
   // For how long an edge's figures count.
   Duration lifetime() const;
 

@@ -37,7 +37,9 @@ class Tables : public testing::Test {
       for (PlacesTable& shield : shields_) poll(shield, origin_);
       for (std::size_t i = 0; i < edges_.size(); ++i) {
         if (!free_[i]) continue;
-        edges_[i].report({edge_id(fleet_.edges[i].name), free_[i].value_or(0), 0, redirecting_}, now_);
+        EdgePlaces own{edge_id(fleet_.edges[i].name), free_[i].value_or(0), 0, redirecting_};
+        own.census = {5, i == 0 && first_edge_asks_};
+        edges_[i].report(own, now_);
         poll(edges_[i], shields_[i % 2]);
       }
     }
@@ -56,6 +58,7 @@ class Tables : public testing::Test {
   std::vector<PlacesTable> edges_;
   std::vector<std::optional<std::uint32_t>> free_;  // None: it is dead.
   bool redirecting_ = false;
+  bool first_edge_asks_ = false;
   std::size_t bytes_to_first_edge_ = 0;
   Instant now_{100s};
 };
@@ -311,6 +314,18 @@ TEST_F(Tables, ANodeThatIsCutOffKeepsWhatItKnew) {
   run(1s);
   run(30s, true);
   EXPECT_EQ(free_in(router_), 60);
+}
+
+TEST_F(Tables, AnEdgeThatAsksLearnsTheViewersOfItsSite) {
+  build(2, 3);
+  const auto others = [&] { return edges_[0].viewers_beside(edge_id("edge-0"), now_); };
+  run(1s);
+  EXPECT_EQ(others(), std::nullopt);
+  first_edge_asks_ = true;
+  run(1s);
+  EXPECT_EQ(others(), 10);
+  now_ += 5s;
+  EXPECT_EQ(others(), std::nullopt);
 }
 
 TEST_F(Tables, AnEdgeHearsOfItsOwnSiteInFullAndOfTheOthersInSums) {

@@ -157,6 +157,14 @@ TEST(NobodyIsLeftToStall, OnEdgesWithAFewViewersEach) {
   EXPECT_KNOWN_ISSUE("too-few-to-be-lowered", misses("halve-tiny-site"), Never(), AsRecorded());
 }
 
+TEST(NobodyStalls, OnEdgesWithAFewViewersEach) {
+  EXPECT_KNOWN_ISSUE("too-few-to-be-lowered", stalls("halve-tiny-site"), Never(), AsRecorded());
+}
+
+TEST(NobodyIsLowered, WhenThePathsOfAFewViewersGrowLonger) {
+  EXPECT_KNOWN_ISSUE("delay-looks-like-a-full-link", misses("delay-tiny-site"), Never(), AsRecorded());
+}
+
 TEST(NobodyStalls, WhenALinkLosesThreeQuarters) {
   EXPECT_KNOWN_ISSUE("sudden-loss", stalls("lose-three-quarters"), Never(), AsRecorded());
 }
