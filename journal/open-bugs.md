@@ -77,6 +77,5 @@ Worst first. Each name links to a test that shows the bug, and fails if it goes 
 - On busy cores, GStreamer's `playbin` and ffmpeg each stopped once when their edge was killed. That did not recur in 48 kills. Shaka Player has stopped so once too.
 - At an encoder's restart, low-latency playback freezes for up to 2.2 s in hls.js. Shaka Player reports an error, and with its default settings freezes for 7 s or more. [Its remedy](../docs/low-latency.md).
 - Once each, on overloaded cores: dash.js never started, Shaka Packager's fMP4 playlists got 409 and 412 for 77 s, and the test `RoamingPackager` failed. None has been traced or has recurred.
-- A site with full links that loses an edge is lowered in 45% of simulated runs, and a viewer stalls in 2%. [An earlier estimate of the link](link-estimate.md#what-it-cost) gave 34% and 0.3%, but stalled more on halved links.
 
 Since then `packager-moves-late` has stopped showing between near origins: three runs took 631 to 635 ms, where 750 are wanted. Which change did it was not traced. Its test is now a plain one.

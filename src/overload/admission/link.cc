@@ -172,13 +172,16 @@ double Link::gain(const Demand& demand) {
   const bool is_due =
       kFullShare * measured_ > before_probe_ ||
       (demand.wants_more && now_ >= std::max(congested_at_ + kRecovery, probed_at_ + kSettling));
-  if (is_due && !is_probing() && demand.present > 0 && demand.present < kFullShare * measured_ &&
+  // A link that is nearly full is slow to make up for its last congestion, and for the hold.
+  const double fullest = was_congested_within(kSettling) ? kAdmissionShare : kFullShare;
+  if (is_due && !is_probing() && demand.present > 0 && demand.present < fullest * measured_ &&
       !has_late_deliveries() && !demand.site_is_short && queue_ < kShortQueue) {
     probed_at_ = now_;
     const double hold =
         to_seconds(now_ - meter_.latest(2).began) * (kProbeGain * measured_ / demand.present - 1) -
         demand.filler / demand.present;
-    probe_hold_ = from_seconds(std::clamp(hold, 0.0, to_seconds(kLoadWindow)));
+    const double made_up = to_seconds(kRecovery) * (measured_ / demand.present - 1);
+    probe_hold_ = from_seconds(std::clamp(hold, 0.0, std::min(made_up, to_seconds(kLoadWindow))));
     before_probe_ = measured_;
   }
   if (is_probing()) return now_ < probed_at_ + probe_hold_ ? 0 : kProbeGain;

@@ -86,6 +86,7 @@ TEST(Rates, AreRecordedForEveryCase) {
 TEST(Rates, AllowForChanceAndNoMore) {
   EXPECT_FALSE(is_worse_than_recorded("calm", {.seeds = 40, .missed = 1}));
   EXPECT_TRUE(is_worse_than_recorded("calm", {.seeds = 40, .missed = 5}));
+  EXPECT_TRUE(is_worse_than_recorded("calm", {.seeds = 40, .lowered = 5}));
   EXPECT_FALSE(is_worse_than_recorded("longer-path", {.seeds = 200, .missed = 12}));
   EXPECT_TRUE(is_worse_than_recorded("longer-path", {.seeds = 200, .missed = 30}));
   EXPECT_TRUE(is_worse_than_recorded("longer-path", {.seeds = 200, .missed = 7, .stalled = 7}));
@@ -163,6 +164,10 @@ TEST(NobodyStalls, OnEdgesWithAFewViewersEach) {
 
 TEST(NobodyIsLowered, WhenThePathsOfAFewViewersGrowLonger) {
   EXPECT_KNOWN_ISSUE("delay-looks-like-a-full-link", misses("delay-tiny-site"), Never(), AsRecorded());
+}
+
+TEST(NobodyIsLowered, WhenASiteWithFullLinksLosesAnEdge) {
+  EXPECT_KNOWN_ISSUE("lost-edge-lowers-a-site", lowerings("lose-edge-link"), Never(), AsRecorded());
 }
 
 TEST(NobodyStalls, WhenALinkLosesThreeQuarters) {

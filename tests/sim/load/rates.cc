@@ -8,7 +8,7 @@
 namespace tidewave::sim::load {
 namespace {
 
-// A sweep makes about 120 comparisons, so an unchanged controller fails at most one sweep in 800.
+// A sweep makes about 250 comparisons, so an unchanged controller fails at most one sweep in 400.
 constexpr double kFalseAlarmRate = 1e-5;
 
 // The number of stalls varies with the size that a seed gives the edges, so it is judged only as a mean.
@@ -137,8 +137,9 @@ bool is_more_frequent(std::string_view name, const Counts& counts, int Counts::*
 }
 
 bool is_worse_than_recorded(std::string_view name, const Counts& counts) {
-  if (is_more_frequent(name, counts, &Counts::missed) || is_more_frequent(name, counts, &Counts::stalled))
-    return true;
+  for (const auto event : {&Counts::missed, &Counts::stalled, &Counts::lowered}) {
+    if (is_more_frequent(name, counts, event)) return true;
+  }
   const Counts& recorded = kRecorded.at(name);
   return 2 * recorded.stalled > recorded.seeds && counts.seeds >= kSeedsForAMean &&
          counts.stalls > kStallsTolerance * recorded.stalls / recorded.seeds * counts.seeds;
