@@ -22,7 +22,19 @@
 
 **Cost.** Somebody is refused in 4 of those 600 simulated runs, and was in none of the 100 before.
 
-**Still open,** as `slow-when-full`. An unknown link must overflow once to be measured, and TCP's timeouts then decide the longest wait: 3.6 s in the worst of the pin's 40 seeds.
+**The tail of 3.6 s had a third cause.** A session could run nine segments of the top rendition ahead of its share, and got them at once. They kept the link's queue full for a second, in which a player lost the same bytes again and again.
+It now gets four. The link then overflowed more briefly, and was measured in the lull after that. So while downloads wait, it is at least 95% of its best half second.
+
+| 400 or 600 simulated runs | Longest wait: median, 99th percentile, most, ms | Over 2 s | Somebody refused |
+|---|---|---|---|
+| Before | 776, 2,022, 3,636 | 10 of 600 | 0 |
+| My first guess: smaller steps while the link has a queue | 760, 2,023, 3,658 | 5 of 400 | 2 |
+| Four at once | 418, 903, 1,855 | 0 of 400 | 13 |
+| And the best half second | 455, 1,028, 1,856 | 0 of 600 | 0 |
+
+A viewer who rewinds also gets only four segments at once, and more as capacity is spare. The model overstates such waits: it doubles its timeout for each lost burst, even if three are lost at one instant.
+
+**Still open,** as `slow-when-full`. An unknown link must overflow once to be measured, and TCP's timeouts then decide the longest wait.
 
 **Tests.** `ALink.IsProbedWithoutHoldingPlayersIfDownloadsWait` and `NobodyIsHeldUpForLong.BesideGreedyDownloads`. The second pins the issue in virtual time, since a real run now stays under 0.5 s at times.
 `scenarios.test.mjs` holds the real run to the same upper bound as before. `home-links` stayed under 0.5 s in 1 of 16 runs, so its pin now plays up to eight and not three.

@@ -76,6 +76,9 @@ void Link::update(double declared_rate, const Demand& demand, Instant now) {
   if (signs.short_queue && !signs.loss)
     measured_ = std::max(measured_,
                          kFullShare * meter_.since(std::max(recent_.began, now - kSecondLook)).acknowledged);
+  // Downloads fill the link only in short bursts.
+  if (demand.filler > 0 && now >= short_at_ + kRecovery)
+    measured_ = std::max(measured_, kFullShare * meter_.highest_rate(now - kRecovery, kLoadWindow));
   if (now > std::max(congested_at_, probed_at_) + kMemory) measured_ = kUnlimited;
 
   pace_ = kFullShare * declared_;
@@ -149,6 +152,7 @@ void Link::measure(const Signs& signs, const Demand& demand) {
 
   // Bursts lose packets on a link that is idle in between. So without a lag, signs only stop the newcomers.
   const bool is_short = has_narrowed || (signs.loss && !falls_behind && lag_ >= kRecent);
+  if (is_short) short_at_ = now_;
   if (!is_short && !falls_behind && now_ - lossy_.began() < kSecondLook && queue_ < 2 * kTick) return;
   // A link that delivers next to nothing is down, and will come back as wide as it was.
   const double least = is_short ? demand.present / 3 : std::min(measured_, demand.unlowered / kFullShare);

@@ -16,7 +16,11 @@ Grant FairShare::charge(SessionId session, const Segment& segment, bool is_start
     account.next_alternative = std::exchange(account.next, 0);
   const bool is_beside = segment.is_alternative && account.has_variant;
   const bool is_new = segment.number >= (is_beside ? account.next_alternative : account.next);
-  if (!(is_new && segment.is_live) && ahead + cost > burst) return {.is_excess = true};
+  // More at once would lie in the link's queue, ahead of the players.
+  if (!(is_new && segment.is_live) && ahead + cost > burst / 2) {
+    account.took_excess = true;
+    return {.is_excess = true};
+  }
 
   account.charged_until = now + std::min(ahead + cost, burst + cost);
   // Being small, these pass a full link in time. So they say nothing of the link, or of how far a player is.
@@ -25,7 +29,7 @@ Grant FairShare::charge(SessionId session, const Segment& segment, bool is_start
     return {.is_needed = is_new, .needed_by = now, .duration = segment.duration};
   }
   Grant grant{.advances = is_new, .duration = segment.duration};
-  grant.votes = grant.advances && 2 * ahead <= burst;
+  grant.votes = grant.advances && !std::exchange(account.took_excess, false) && 2 * ahead <= burst;
   if (grant.advances) {
     if (account.advanced_at != Instant::min()) {
       account.behind = std::clamp<Duration>(

@@ -41,7 +41,7 @@ class FairShare {
 
  private:
   // A session's share is this many times the top rendition, enough to watch and replay at once. It may run
-  // this far ahead of that.
+  // this far ahead of that, and half as far with segments that are not live and new to it.
   static constexpr double kShare = 2.25;
   static constexpr Duration kShareBurst = 8s;
 
@@ -50,8 +50,9 @@ class FairShare {
     Instant buffer_end;
     Duration burst = kShareBurst;  // More with long segments.
     Instant advanced_at = Instant::min();
-    Duration behind{};        // Of real time, less a tenth.
-    double kept_up_with = 0;  // The most that it has taken in real time, as a share of the top rendition.
+    Duration behind{};         // Of real time, less a tenth.
+    double kept_up_with = 0;   // The most that it has taken in real time, as a share of the top rendition.
+    bool took_excess = false;  // Since it last advanced.
     Instant began = Instant::max();
     std::uint64_t next = 0;
     std::uint64_t next_alternative = 0;

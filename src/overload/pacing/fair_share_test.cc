@@ -38,6 +38,16 @@ TEST_F(FairShareTest, TheAudioSpeaksForAListener) {
   for (std::uint64_t number = 0; number < 10; ++number, now += 2s) EXPECT_TRUE(audio(number).votes);
 }
 
+TEST_F(FairShareTest, ASessionGetsFourSegmentsAtOnceAndNoVoteForAskingMore) {
+  for (int nth = 0; nth < 4; ++nth) EXPECT_FALSE(video(0).is_excess);
+  EXPECT_TRUE(video(0).is_excess);
+  now += 2s;
+  const Grant next = video(1);
+  EXPECT_FALSE(next.is_excess || next.votes);
+  now += 2s;
+  EXPECT_TRUE(video(2).votes);
+}
+
 TEST_F(FairShareTest, OnlyASessionThatHasFetchedInRealTimeKeepsUp) {
   for (std::uint64_t number = 0; number < 10; ++number, now += 2600ms) EXPECT_FALSE(video(number).keeps_up);
   video(10);

@@ -240,15 +240,16 @@ TEST(NobodyIsHeldUpForLong, WhenSomePathsGrowFarLonger) {
 
 TEST(NobodyIsHeldUpForLong, BesideGreedyDownloads) {
   std::vector<std::int64_t> waits;
-  for (std::uint64_t seed = 1; seed <= 2 * kSeeds; ++seed) {
+  for (std::uint64_t seed = 1; seed <= 400; ++seed) {
     const Outcome outcome = run(named("greedy-on-small-edge"), seed, false);
     EXPECT_THAT(outcome.failure, testing::AnyOf("", "held up")) << seed;
+    EXPECT_EQ(outcome.tally.refused, 0) << seed;
     waits.push_back(outcome.tally.longest_wait / 1ms);
   }
   std::ranges::sort(waits);
-  EXPECT_LT(waits[kSeeds], 1000);
+  EXPECT_LT(waits[waits.size() / 2], 500);
   EXPECT_KNOWN_ISSUE("slow-when-full", waits.back(), /*wanted=*/testing::Lt(500),
-                     /*today=*/testing::Le(3700));
+                     /*today=*/testing::Le(1900));
 }
 
 TEST(NobodyIsLowered, WhenAllPathsGrowLonger) {
