@@ -68,7 +68,7 @@ Worst first. Each name links to a test that shows the bug, and fails if it goes 
 
 ## Seen, but without a test of their own
 
-- On full edges with a `link_rate`, whose link queues less than one segment, a viewer stalls once in 1 to 3% of simulated runs. `rated-stay-full-site` allows none, so seed 40 fails the long sweep. So does seed 119 of `halve-uneven-site`, with one stall on an edge of 12 viewers.
+- Seed 119 of `halve-uneven-site` has one stall on an edge of 12 viewers.
 - When all of 256 channels upload at one instant and the leading origin fails, publishing has paused for 0.9 to 2.7 s on busy cores. With origins 60 to 80 ms apart, a few uploads take just over 1 s during a fault.
 - A few misses in [real runs](outside-check.md#the-check-of-230f95c) have no known cause, such as two masters that got no answer for 2 s in a crowd.
 - With 1,000 far sites and 256 channels, on shared cores, the leading origin's loop is 65 to 72% busy. Uploads then time out when cores or the disk are short. [Figures](releases.md#a-thousand-sites-and-256-channels).

@@ -119,6 +119,7 @@ struct Rates {
   // whenever fewer than so many connections are ready, so the loop is never idle.
   double work = kUnlimited;
   std::size_t least_ready = 0;
+  double link = kUnlimited;  // As declared. No single segment goes faster.
 };
 
 }  // namespace tidewave::overload

@@ -253,6 +253,7 @@ void Controller::share_out(const Situation& situation, const Supply& processor, 
   for (const Loop& loop : loops_) {
     const std::size_t index = decision.rates.size();
     Rates& rates = decision.rates.emplace_back(link_.pace() * need(loop) / all_needs);
+    rates.link = situation.link_rate;
     rates.link_is_idle = link_.is_narrower_than_declared() && link_.is_idle();
     if (now >= players_at_ + kLinger) continue;
     // Served in turns, the highest renditions would fall behind first, and playlists would wait too.

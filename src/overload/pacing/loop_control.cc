@@ -22,6 +22,7 @@ LoopControl::LoopControl(Scheduler& loop, SessionTable& sessions, std::function<
           loop,
           [this, count = std::move(count_ready)] { return least_ready_ - std::min(least_ready_, count()); }),
       pacer_(loop),
+      slicer_(loop),
       spare_(loop),
       ticked_at_(loop.now()) {}
 
@@ -131,6 +132,7 @@ bool LoopControl::sending(const http::Responder& responder, const http::Response
   const bool has_turn = grant.is_excess || turns_.take(bytes + kRequestBytes, now);
   if (grant.is_excess || (has_turn && pacer_.take(bytes, now))) {
     sampler_.sending(responder, bytes, grant, false, now - arrived, now);
+    if (slicer_.is_too_long(bytes)) slicer_.let_go(responder, bytes);
     return false;
   }
 
@@ -162,7 +164,7 @@ void LoopControl::hold_for_link(const Reply& reply) {
 }
 
 void LoopControl::let_go(const Reply& reply) {
-  reply.responder.limit_output(std::nullopt);
+  slicer_.let_go(reply.responder, reply.bytes);
   const Instant now = pacer_.now();
   sampler_.sending(reply.responder, reply.bytes, reply.grant, true, now - reply.arrived, now);
 }
@@ -191,6 +193,7 @@ void LoopControl::vacate(Connection& connection, Instant now) {
 void LoopControl::apply(const Rates& rates) {
   pacer_.set_rate(rates.segments);
   if (rates.link_is_idle) pacer_.forgive();
+  slicer_.set_rate(rates.link);
   turns_.set_rate(rates.work);
   least_ready_ = rates.least_ready;
   spare_.set_rate(rates.excess);

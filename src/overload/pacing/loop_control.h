@@ -12,6 +12,7 @@
 
 #include "overload/admission/delivery_sampler.h"
 #include "overload/pacing/rate_limiter.h"
+#include "overload/pacing/slicer.h"
 
 namespace tidewave::overload {
 
@@ -75,6 +76,7 @@ class LoopControl {
   std::size_t least_ready_ = 0;
   RateLimiter turns_;  // Of the processor.
   RateLimiter pacer_;  // Of the link.
+  Slicer slicer_;
   RateLimiter spare_;
   // Its queue is in order of a clock that counts bytes: where that stands, and each session's last turn.
   Instant spare_turn_;

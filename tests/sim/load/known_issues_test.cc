@@ -127,13 +127,15 @@ TEST(NobodyStalls, WhenASiteOfUnevenEdgesIsHalved) {
 }
 
 TEST(NobodyStalls, OnFullEdgesThatKnowTheirLinks) {
-  EXPECT_KNOWN_ISSUE("rated-full-edges-stall", run(named("rated-stay-full-site"), 40, false).tally.stalls,
-                     /*wanted=*/0, /*today=*/testing::Le(1));
+  EXPECT_EQ(run(named("rated-stay-full-site"), 40, false).tally.stalls, 0);
 }
 
 TEST(NobodyStalls, WhenOneOfSuchEdgesIsLost) {
-  EXPECT_KNOWN_ISSUE("rated-full-edges-stall", run(named("rated-lose-edge"), 10015, false).tally.stalls,
-                     /*wanted=*/0, /*today=*/testing::Le(3));
+  EXPECT_EQ(run(named("rated-lose-edge"), 10015, false).tally.stalls, 0);
+}
+
+TEST(NobodyStalls, WhenSuchEdgesHaveShortQueues) {
+  EXPECT_KNOWN_ISSUE("rated-full-edges-stall", stalls("rated-short-queues"), Never(), AsRecorded());
 }
 
 // These pass on their usual seeds, so they have no allowance. The one that misses most often is searched

@@ -107,6 +107,7 @@ const std::map<std::string_view, Counts> kRecorded{
     {"rated-cold-crowd", {200, 0, 0, 0, 0}},
     {"rated-ramp", {200, 0, 0, 0, 0}},
     {"rated-stay-full-site", {200, 4, 4, 2, 8}},
+    {"rated-short-queues", {200, 7, 7, 13, 8}},
     {"rated-halve", {200, 0, 0, 200, 0}},
     {"rated-halve-full", {200, 0, 0, 200, 0}},
     {"rated-lose-edge", {200, 1, 1, 1, 3}},
