@@ -99,9 +99,8 @@ Ending ending_of(const Event& event, const timeline::Period& period) {
   WallTime first_out = last.end_time();
   WallTime last_out = first_out;
   for (const timeline::Interval::Member& member : last.members) {
-    const media::Timing& timing = event.tracks[member.track]->at(member.last).timing;
-    const WallTime out =
-        period.start.presentation_time + (timing.start_time() + timing.duration() - period.start.media_time);
+    const Duration reached = furthest_media_time(*event.tracks[member.track], member.first, member.last);
+    const WallTime out = period.start.presentation_time + (reached - period.start.media_time);
     first_out = std::min(first_out, out);
     last_out = std::max(last_out, out);
   }

@@ -219,6 +219,18 @@ TEST(Mpd, LeavesOutNoTimeWhereTimestampsRunOnThroughUnequalDiscontinuities) {
   }
 }
 
+// So ffmpeg writes fMP4 after its feed's sound has dropped out.
+TEST(Mpd, KeepsTheTimeOfALongSegmentOfSoundThoughTheNextOnesTimestampsStepBack) {
+  Fmp4Broadcast match;
+  match.publish(2, [](AddSegment& each) {
+    if (each.track >= Fmp4Broadcast::kEnglish)
+      each.timing = each.number == 1 ? media::Timing{2000, 2750, 1000} : media::Timing{2020, 1250, 1000};
+  });
+  match.commit({EndEvent{}});
+  EXPECT_THAT(outline(match.live()), ElementsAre("1000-1006 01234"));
+  EXPECT_THAT(match.mpd(), HasSubstr(R"(mediaPresentationDuration="PT1004.749000S")"));
+}
+
 TEST(Mpd, ANewMasterDescribesOnlyNewPeriods) {
   Fmp4Broadcast match;
   const std::string before = match.mpd();

@@ -75,6 +75,15 @@ Duration longest_wait(const Event& event) {
 
 }  // namespace
 
+Duration furthest_media_time(const Track& track, Number first, Number last) {
+  Duration furthest = kBeforeAnyMedia;
+  for (Number number = first; number <= last; ++number) {
+    const media::Timing& timing = track.at(number).timing;
+    furthest = std::max(furthest, timing.start_time() + timing.duration());
+  }
+  return furthest;
+}
+
 std::uint64_t followers_of(const Event& event, const Slot& slot) {
   std::uint64_t followers = 0;
   if (!event.master || !is_dash_segment(slot)) return followers;
@@ -222,7 +231,10 @@ std::optional<Interval::Member> IntervalReader::member_of(const Cursor& cursor,
   const auto late_by = [&] { return track.at(first).timing.start_time() - start; };
   if (late_by() > kCutTolerance && first > cursor.reached && runs_on(track, first)) --first;
   if (last < wanted && has_come(last + 1) && runs_on(track, last + 1)) ++last;
-  if (late_by() >= slack || media_end(track.at(last), end).second <= end.media_time - slack)
+  Duration end_to_end = track.at(first).timing.start_time();
+  for (Number number = first; number <= last; ++number) end_to_end += track.at(number).timing.duration();
+  if (late_by() >= slack ||
+      std::max(furthest_media_time(track, first, last), end_to_end) <= end.media_time - slack)
     return std::nullopt;
   const bool is_offered = holds_kind(track.at(last), media::Kind::kAudio) ||
                           variant_bandwidth(event_, cursor.id, track.at(last).position) != 0;

@@ -11,6 +11,9 @@ namespace tidewave::timeline {
 // Why DASH cannot list a segment, to end the sentence "Its segments ...". Empty if it can.
 std::string_view dash_obstacle(const Slot& slot);
 
+// The furthest that the timestamps of the segments [first, last] reach. One may lie within the one before it.
+Duration furthest_media_time(const Track& track, Number first, Number last);
+
 // For a slot that is about to become its track's next. Bit i: variant i is over a segment behind, but keeps
 // coming, and is due to have this slot's media while its interval may wait. That is noted with the slot, as
 // those that show it can leave the state first.
