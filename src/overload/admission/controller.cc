@@ -68,10 +68,11 @@ void Controller::add(std::size_t index, const Usage& usage, Instant now) {
   };
   smooth(loop.asked.bytes, usage.bytes);
   smooth(loop.asked.requests, usage.requests);
-  smooth(loop.excess, work_of({usage.excess_bytes, usage.excess_requests}));
+  smooth(loop.excess.bytes, usage.excess_bytes);
+  smooth(loop.excess.requests, usage.excess_requests);
   loop.paced_bytes = usage.paced_bytes;
   loop.waiting_excess = usage.waiting_excess;
-  if (loop.excess > (1 - kAdmissionShare) * work_of(loop.asked)) excess_at_ = now;
+  if (work_of(loop.excess) > (1 - kAdmissionShare) * work_of(loop.asked)) excess_at_ = now;
 }
 
 Decision Controller::decide(const Situation& situation, Instant now) {
@@ -238,9 +239,12 @@ void Controller::share_out(const Situation& situation, const Supply& processor, 
   const auto loops = static_cast<double>(loops_.size());
   double all_needs = 0;
   double all_bytes = 0;
+  double arrived = link_.acknowledged_rate();
   for (const Loop& loop : loops_) {
     all_needs += need(loop);
     all_bytes += loop.asked.bytes;
+    // Excess is rationed as work, so a small reply counts as much as its request.
+    arrived += std::max(0.0, loop.excess.requests * kRequestBytes - loop.excess.bytes);
   }
   // Excess passes the pacer, so it stops as soon as players wait. A link of unknown width must fill to show
   // it.
@@ -249,7 +253,7 @@ void Controller::share_out(const Situation& situation, const Supply& processor, 
   // The steps count from what has arrived, or they would grow on while a full link's backlog does.
   const double first_step = kFewestViewers * kRequestBytes;
   const double most_on_link = std::min(link_.is_probing() ? link_.pace() : kAdmissionShare * link_.capacity(),
-                                       (1 + kStep) * link_.acknowledged_rate() + loops * first_step);
+                                       (1 + kStep) * arrived + loops * first_step);
   for (const Loop& loop : loops_) {
     const std::size_t index = decision.rates.size();
     Rates& rates = decision.rates.emplace_back(link_.pace() * need(loop) / all_needs);
@@ -265,7 +269,8 @@ void Controller::share_out(const Situation& situation, const Supply& processor, 
     // Excess gets what the players leave. It grows by steps, because the link's capacity may be unknown.
     const double on_processor = kFullShare * processor_.work_rate(index) - work_of(loop.asked);
     const double on_link = (most_on_link - all_bytes) / loops;
-    const double step = loop.excess + kStep * (loop.excess + work_of(loop.asked)) + first_step;
+    const double excess = work_of(loop.excess);
+    const double step = excess + kStep * (excess + work_of(loop.asked)) + first_step;
     const double trickle = kRequestBytes / to_seconds(kTick);
     rates.excess =
         std::max(trickle, has_no_spare || loop.paced_bytes > 0 ? 0 : std::min({on_processor, on_link, step}));

@@ -60,8 +60,8 @@ class Controller {
  private:
   // What a loop is asked for each second, smoothed over kLoadWindow.
   struct Loop {
-    Load asked;         // Within the sessions' shares.
-    double excess = 0;  // The work done beyond them.
+    Load asked;   // Within the sessions' shares.
+    Load excess;  // What was served beyond them.
     double paced_bytes = 0;
     double waiting_excess = 0;
   };
