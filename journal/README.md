@@ -432,6 +432,7 @@ The [manual](../README.md#manual) describes the present.
 - [`tidewave end` did not hold against an encoder that had just started](bug-end-before-a-first-playlist.md)
 - [An ended event's last segments were never read from disk](bug-ended-tail-not-read-from-disk.md)
 - [A listed entry changed when a page expired](bug-entry-changes-at-expiry.md)
+- [A packager took up to 5 s to move between distant origins](bug-equal-masters-queue.md)
 - [An escaped time got 400](bug-escaped-time.md)
 - [A file that could not be deleted was forgotten](bug-failed-deletions-forgotten.md)
 - [Failed fetches counted as proof that a page was lost](bug-failed-fetch-loses-a-page.md)
@@ -486,6 +487,7 @@ The [manual](../README.md#manual) describes the present.
 - [One faulty origin evicted live edges](bug-one-origin-evicts-edges.md)
 - [One session took all of an edge's connections](bug-one-session-takes-all-connections.md)
 - [`drain` took the only shield that the edges reached](bug-only-reachable-shield.md)
+- [Origins that caught up delayed the channel with priority again](bug-origins-take-queueing-for-usual.md)
 - [After a restore, origins waited for a shield that had stopped](bug-origins-wait-for-a-dead-shield.md)
 - [An outage that began between two renditions lost a segment](bug-outage-between-renditions.md)
 - [An overflow CDN's key opened paid channels](bug-overflow-key-opens-paid-channels.md)

@@ -105,7 +105,7 @@ TEST_P(FarOrigins, APackagerThatSendsToAllThreeLosesNothingAndWaitsUnderASecond)
 
 // It gives each origin 0.6 s, which is less than a change of leader and a publish take at this distance.
 TEST_P(FarOrigins, OneThatSendsToOneLosesNothing) {
-  EXPECT_LT(longest_wait(/*send_to_all=*/false) / 1ms, 2500);
+  EXPECT_LT(longest_wait(/*send_to_all=*/false) / 1ms, 1500);
 }
 
 // Origins on slow processors, of which 40 channels take nearly half. For 10 s they are four times as slow.
@@ -130,7 +130,7 @@ class StarvedOrigins : public testing::TestWithParam<int>, public Broadcast {
   std::map<std::string, origin::Position> charged_;
 };
 
-INSTANTIATE_TEST_SUITE_P(Seeds, StarvedOrigins, testing::Values(1, 12, 17));
+INSTANTIATE_TEST_SUITE_P(Seeds, StarvedOrigins, testing::Values(1, 3, 4, 7, 12, 14, 17));
 
 TEST_P(StarvedOrigins, LoseNothingAndCatchUpBeginningWithTheMatch) {
   settings.ingest.channels["match"].priority = true;

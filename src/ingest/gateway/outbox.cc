@@ -89,12 +89,15 @@ bool Outbox::has_room(const std::string& channel, std::size_t size, std::size_t 
 bool Outbox::join(const PendingUpload& upload, const http::Responder& responder) {
   const Lanes* lanes = find_note(channels_, upload.where.channel);
   const auto* namesakes = lanes == nullptr ? nullptr : find_note(lanes->jobs, name_of(upload.where.path));
-  if (namesakes == nullptr || !queue_of(upload).has_backlog()) return false;
+  if (namesakes == nullptr) return false;
   const auto newest = std::find_if(namesakes->rbegin(), namesakes->rend(),
                                    [&](Id id) { return jobs_.at(id).upload.where == upload.where; });
   if (newest == namesakes->rend()) return false;
   Job& job = jobs_.at(*newest);
   if (job.is_released || job.upload.digest != upload.digest || job.upload.credential != upload.credential)
+    return false;
+  // The repeat of any other file can show a restart. Each rendition may send the master, all at one moment.
+  if (!std::holds_alternative<MasterPlaylist>(job.upload.fact.what) && !queue_of(upload).has_backlog())
     return false;
   if (job.responders.empty()) answer_by(*newest, kReplyDeadline);
   job.responders.push_back(responder);

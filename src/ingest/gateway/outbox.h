@@ -41,7 +41,8 @@ class Outbox {
 
   // Whether `size` more bytes fit under `limit`, of which one channel may have half.
   bool has_room(const std::string& channel, std::size_t size, std::size_t limit) const;
-  // While uploads are queuing, lets a retry share the work and the reply of the request that it repeats.
+  // Lets a master, or any upload while uploads are queuing, share the work and the reply of one that it
+  // repeats.
   bool join(const PendingUpload& upload, const http::Responder& responder);
   // Gives an upload its place in line, in the order of the stamps. One of the next two calls must follow.
   Id reserve(PendingUpload upload, const http::Responder& responder);

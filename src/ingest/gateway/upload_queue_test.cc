@@ -59,6 +59,18 @@ TEST_F(FullQueue, ARetryJoinsTheUploadThatItRepeatsAndOtherBytesDoNot) {
   EXPECT_EQ(std::ranges::count(publisher.facts, "match", &Fact::channel), 3);
 }
 
+using EmptyQueue = FullQueue;
+
+TEST_F(EmptyQueue, EqualMastersShareACommitAndKeepTheirOrderWithOthers) {
+  std::vector<std::shared_ptr<Reply>> replies;
+  for (const int rate : {1000, 1000, 1000, 2000, 1000, 1000}) {
+    replies.push_back(start("match@main.1/master.m3u8",
+                            fmt::format("#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH={}\nv.m3u8\n", rate)));
+  }
+  for (const auto& reply : replies) EXPECT_EQ(await(reply).status, 200);
+  EXPECT_EQ(std::ranges::count(publisher.facts, "match", &Fact::channel), 3);
+}
+
 TEST_F(FullQueue, ChannelsWithoutPriorityAreRefusedFirst) {
   settings.max_buffered = {100'000};
   settings.channels["match"].priority = true;

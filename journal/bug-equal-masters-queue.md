@@ -1,0 +1,11 @@
+# A packager took up to 5 s to move between distant origins
+
+**Found by:** our rehearsals with origins 70 ms apart, as `packager-moves-late`. With one origin paused, an upload took 4.1 s and viewers stalled.
+
+**Wrong guess.** We had put it down to the packager's 0.6 s being shorter than a change of leader. A trace showed a sound origin taking over 600 ms for a master, and 217 ms for a segment at the same time.
+
+**Cause.** Each rendition that moves sends the master first. Uploads to one path are committed in order, so six equal masters took six commits in a row. The later renditions timed out, and went round all origins again.
+
+**Fix.** A master that equals the one under way shares its commit. Other files do so only in a backlog, as their repeats can show a restart.
+
+**Tests.** `EmptyQueue.EqualMastersShareACommitAndKeepTheirOrderWithOthers`. In `FarOrigins.OneThatSendsToOneLosesNothing` the longest waits fell from 1,670 to 2,278 ms to 1,076 to 1,306 ms, of which 600 are the packager's own timeout. Its limit is now 1.5 s, not 2.5.
