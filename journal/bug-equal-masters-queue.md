@@ -9,3 +9,8 @@
 **Fix.** A master that equals the one under way shares its commit. Other files do so only in a backlog, as their repeats can show a restart.
 
 **Tests.** `EmptyQueue.EqualMastersShareACommitAndKeepTheirOrderWithOthers`. In `FarOrigins.OneThatSendsToOneLosesNothing` the longest waits fell from 1,670 to 2,278 ms to 1,076 to 1,306 ms, of which 600 are the packager's own timeout. Its limit is now 1.5 s, not 2.5.
+
+On real processes the slowest upload then took 1.7 s, with no stall, in one run. Another, on three cores that browsers and stress tests also filled, fell ever further behind.
+We take that for publishes that needed more than the packager's 0.6 s with no fault, but did not trace it.
+
+**Left,** under the same name: the move still takes over the 1 s of the guard.

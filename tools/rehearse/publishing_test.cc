@@ -4,6 +4,7 @@
 #include "base/codec.h"
 #include "origin/consensus/messages.h"
 #include "rehearse/packager.h"
+#include "support/known_issue.h"
 #include "support/origin_trio.h"
 
 namespace tidewave::rehearse {
@@ -105,7 +106,12 @@ TEST_P(FarOrigins, APackagerThatSendsToAllThreeLosesNothingAndWaitsUnderASecond)
 
 // It gives each origin 0.6 s, which is less than a change of leader and a publish take at this distance.
 TEST_P(FarOrigins, OneThatSendsToOneLosesNothing) {
-  EXPECT_LT(longest_wait(/*send_to_all=*/false) / 1ms, 1500);
+  const auto wait = longest_wait(/*send_to_all=*/false) / 1ms;
+  if (GetParam() == Fault::kNone) {
+    EXPECT_LT(wait, 1000);
+  } else {
+    EXPECT_KNOWN_ISSUE("packager-moves-late", wait, testing::Lt(1000), testing::Lt(1500));
+  }
 }
 
 // Origins on slow processors, of which 40 channels take nearly half. For 10 s they are four times as slow.
