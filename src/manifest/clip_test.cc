@@ -92,6 +92,18 @@ TEST_F(Clips, AreWholeThoughABackupHadAWrongClock) {
   EXPECT_EQ(listed(26s, 30s), "13-14. 13-14.");
 }
 
+TEST_F(Clips, CountAnOutageBeforeAWrongClockFromTheVariantThatWasOnTime) {
+  feeds.push_back({.is_video = true, .lag = 1500ms});
+  run_for(4s);
+  offer({0, 1, 2});
+  run_for(5500ms);
+  now += 4500ms;
+  encoders_error = 1h;
+  restart();
+  run_for(12s);
+  EXPECT_EQ(listed(16s, 20s), "5-6. 5-6. 5-6.");
+}
+
 TEST_F(Clips, GoByTheRightClockOnceAnEncoderHasIt) {
   encoders_error = 2h;
   run_for(8s);

@@ -35,7 +35,9 @@ class AirTimer {
     is_lead_ |= id == id_;
     const Track& track = *event_.tracks[id];
     if (track.blocks.empty()) return;
-    const auto progress = [](const Slot& slot) { return std::pair(slot.end_place(), slot.position); };
+    const auto progress = [](const Slot& slot) {
+      return std::tuple(slot.end_place(), -slot.added, slot.position);
+    };
     if (track.newest().time() && (newest_ == nullptr || progress(track.newest()) > progress(*newest_)))
       newest_ = &track.newest();
     const Slot* twin = id == id_ ? nullptr : twin_in(track);
@@ -116,7 +118,7 @@ class AirTimer {
   const TrackId id_;
   const Slot& slot_;
   bool is_lead_ = false;
-  const Slot* newest_ = nullptr;  // The furthest of any lead track.
+  const Slot* newest_ = nullptr;  // The furthest of any lead track, and of those the first to come.
   const Slot* twin_ = nullptr;    // The first of another lead track that had this media.
 };
 
