@@ -137,6 +137,7 @@ TEST(Archive, ManyLongDateRangesAreNotRepeatedInEveryPageAndOutliveTheirOwn) {
   constexpr std::size_t kLength = 4000;
   Broadcast match({.retention = 12h});
   std::vector<Marker> ranges;
+  ranges.reserve(kRanges);
   for (std::size_t id = 0; id < kRanges; ++id)
     ranges.push_back({fmt::format("#EXT-X-DATERANGE:ID=\"{}\",X-A={:0{}}", id, 0, kLength),
                       WallTime(id % 2 == 0 ? 30min : 10h), std::to_string(id)});
