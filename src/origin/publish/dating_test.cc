@@ -77,11 +77,12 @@ TEST(Dating, ALeaderWhoseClockIsWrongForLongCutsNoClipShortAlsoBesideADeadPeer) 
   for (const Duration error : {Duration(48h), Duration(-2min)}) {
     Trio trio;
     ASSERT_TRUE(trio.form());
+    ASSERT_LT(trio.keep_publishing(0, 30s, 2s), 1h);
     const std::size_t leader = trio.leader();
-    ASSERT_LT(trio.keep_publishing(leader, 10s, 2s), 1h);
     if (error > 0s) trio.host((leader + 1) % kOrigins).kill();
     trio.host(leader).wall_offset += error;
     ASSERT_LT(trio.keep_publishing(leader, 80s, 2s), 1h);
+    ASSERT_EQ(trio.leader(), leader);
     const WallTime end = live_end_of(trio.origin(leader).state().channel("match")->newest());
     EXPECT_LT(std::chrono::abs(end - trio.host((leader + 2) % kOrigins).wall_time()) / 1s, 3);
   }
