@@ -99,7 +99,7 @@ class Orders {
   Result<> none_has_moved(const NodeList& nodes);
   Result<const config::NodeConfig*> find_moved(const NodeList& restarting);
   Result<> restart_moved(const config::NodeConfig& node);
-  Result<> none_depends_on(const NodeList& leaving, const NodeList& staying);
+  Result<> none_depends_on(const NodeList& leaving, const NodeList& staying, const NodeList& excused);
   Result<> can_restart(const NodeList& round);
   Result<> restart_an_origin(NodeList& waiting);
 

@@ -12,8 +12,9 @@ using testing::HasSubstr;
 class ScriptedFleet final : public AdminClient {
  public:
   using Describe = std::function<void(NodeReport&)>;
-  ScriptedFleet(std::string id, Describe describe, std::vector<std::string>& ordered)
-      : id_(std::move(id)), describe_(std::move(describe)), ordered_(ordered) {}
+  using Answer = std::function<std::string(const Command&)>;  // If set, they give it and obey nothing.
+  ScriptedFleet(std::string id, Describe describe, Answer answer, std::vector<std::string>& ordered)
+      : id_(std::move(id)), describe_(std::move(describe)), answer_(std::move(answer)), ordered_(ordered) {}
 
   Replies get(Nodes nodes, const std::string& /*path*/, Duration /*timeout*/) override {
     Replies replies;
@@ -25,7 +26,8 @@ class ScriptedFleet final : public AdminClient {
     }
     return replies;
   }
-  Replies order(Nodes nodes, const Command& /*command*/, Duration /*timeout*/) override {
+  Replies order(Nodes nodes, const Command& command, Duration /*timeout*/) override {
+    if (answer_) return {nodes.size(), answer_(command)};
     Replies replies;
     for (const config::NodeConfig* node : nodes) {
       replies.emplace_back(incarnation(*node));
@@ -41,13 +43,15 @@ class ScriptedFleet final : public AdminClient {
 
   std::string id_;
   Describe describe_;
+  Answer answer_;
   std::vector<std::string>& ordered_;
 };
 
 class Waiting : public ClusterFixture {
  protected:
-  Orders with(ScriptedFleet::Describe describe) {
-    return {cluster_, std::make_unique<ScriptedFleet>(cluster_.id, std::move(describe), ordered_)};
+  Orders with(ScriptedFleet::Describe describe, ScriptedFleet::Answer answer = {}) {
+    return {cluster_,
+            std::make_unique<ScriptedFleet>(cluster_.id, std::move(describe), std::move(answer), ordered_)};
   }
   NodeList named(const std::string& name) const { return must(select_nodes(cluster_, {name})); }
 
@@ -100,6 +104,27 @@ TEST_F(Waiting, EndsIfTheCountWaversOrSomethingElseIsAmiss) {
   });
   EXPECT_EQ(error_of(unready.await(named("origin-0"), 100ms, is_healthy)), "origin-0: not ready: alone");
   EXPECT_GE(missing, 98);
+}
+
+using AskingFirst = Waiting;
+
+TEST_F(AskingFirst, AnEdgeKeepsItsOnlyShieldUnlessItLeavesTooOrThatIsNotReady) {
+  std::string trouble;
+  Orders orders = with(
+      [&](NodeReport& report) { report.waiting_for = report.name == "shield-0" ? trouble : ""; },
+      [](const Command& trial) { return trial.arguments.contains("shield-0") ? "reached" : "unreached"; });
+  EXPECT_THAT(error_of(orders.can_do_without(named("shield-0"), Role::kShield)), HasSubstr("can reach no"));
+  EXPECT_TRUE(orders.can_do_without(must(select_nodes(cluster_, {"shield-0", "edge"})), Role::kShield));
+  trouble = "cut off";
+  EXPECT_TRUE(orders.can_do_without(named("shield-0"), Role::kShield));
+}
+
+TEST_F(AskingFirst, AJoinedEdgeJudgesTheOperatorsFile) {
+  const config::NodeConfig joined{.name = "joined", .role = Role::kEdge, .joined_cell = 0};
+  Orders orders = with([](NodeReport&) {},
+                       [](const Command& check) { return check.arguments.contains("file") ? "bad" : ""; });
+  EXPECT_THAT(error_of(orders.reload({&joined}, {}, Orders::Refusal::kStopsAll)),
+              HasSubstr("no node was reloaded. joined: bad"));
 }
 
 using Listening = Waiting;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/text.h"
 #include "config/files.h"
 #include "config/operator_tokens.h"
 #include "config/secrets.h"
@@ -127,11 +128,11 @@ Result<> keeps_the_stream(Orders& orders, const Cluster& cluster, const NodeList
     spared = leaving.size() > 1 ? fail("it needs two origins")
                                 : can_spare_origin(origins, orders.reports(origins), *leaving.front());
   }
-  if (spared && !orders.can_do_without(rekeyed, config::Role::kShield))
-    spared = fail("no other shield is ready");
+  if (spared) spared = orders.can_do_without(rekeyed, config::Role::kShield);
   if (spared) return {};
-  return fail("nothing was changed, as the stream would stop ({}). Mend that first, or give --force",
-              spared.error().message);
+  std::string_view reason = spared.error().message;
+  take_prefix(reason, "nothing was changed, as ");
+  return fail("nothing was changed, as the stream would stop ({}). Mend that first, or give --force", reason);
 }
 
 void say_what_a_thief_admits(const Cluster& cluster) {
