@@ -22,14 +22,15 @@ void add_restore(CLI::App& app) {
       ->type_name("DIR");
   command.add_flag("--allow-missing", arguments->options.allow_missing,
                    "Restore it even if it lacks segments, or its journal's end");
-  command.add_flag("--undo-rules", arguments->options.undo_rules,
-                   "Also undo later revocations, take-downs and changes of stored settings");
+  CLI::Option* undo_rules =
+      command.add_flag("--undo-rules", arguments->options.undo_rules,
+                       "Also undo later revocations, take-downs and changes of stored settings");
   command
       .add_option("--rules-from", arguments->options.rules_from,
-                  "A folder with a copy of another origin's present journal, which may have later rules")
+                  "A folder with the latest journal of another machine's origin")
       ->type_name("DIR")
       ->allow_extra_args(false)
-      ->excludes("--undo-rules");
+      ->excludes(undo_rules);
   command.callback([arguments] {
     check(ops::restore(check(config::load(arguments->config)), arguments->backup, arguments->options));
   });

@@ -8,6 +8,7 @@
 
 #include "base/object_size.h"
 #include "config/files.h"
+#include "hls/date.h"
 #include "migration/migrate.h"
 #include "net/io/disk.h"
 #include "net/io/loop.h"
@@ -30,8 +31,9 @@ constexpr std::size_t kLargestJournalMib = 4096;
 constexpr std::size_t kLargestPageMib = 1024;
 
 // A shield or edge that ran on would keep the history that is being given up.
-Result<> none_runs(const Cluster& cluster, const fs::path& backup) {
-  const std::string running = still_running(cluster, {backup});
+Result<> none_runs(const Cluster& cluster, const fs::path& backup, std::vector<fs::path> journals) {
+  journals.push_back(backup);
+  const std::string running = still_running(cluster, std::move(journals));
   return running.empty() ? Result<>() : fail("stop every node first; still running: {}", running);
 }
 
@@ -49,22 +51,45 @@ Result<StoredJournal> journal_in(const fs::path& folder, const origin::JournalHe
   });
 }
 
-// Empty if none can be read, which may be the very reason for the restore.
-Result<origin::CommittedLog> latest_log(const Cluster& cluster, const NodeList& origins,
-                                        const origin::JournalHeader& header, const RestoreOptions& options) {
-  origin::CommittedLog latest(0);
-  if (options.undo_rules) return latest;
-  std::vector<fs::path> folders = options.rules_from;
-  for (const auto* node : origins) folders.push_back(cluster.resolve(node->data_dir));
-  for (const fs::path& folder : folders) {
-    auto log = journal_in(folder, header).and_then([&](const StoredJournal& one) {
-      return origin::log_in(one.bytes.view(), header);
-    });
-    if (!log && std::ranges::count(options.rules_from, folder) > 0)
-      return fail("the rules of {} cannot be read: {}", folder.string(), log.error().message);
-    if (log && log->ledger().upload_time() > latest.ledger().upload_time()) latest = *std::move(log);
+// A local journal that cannot be read may be the very reason for the restore. Each rule is on two origins, so
+// only two journals are sure to have them all.
+Result<std::vector<origin::CommittedLog>> logs_given_up(const Cluster& cluster, const NodeList& local,
+                                                        const NodeList& remote, const RestoreOptions& options,
+                                                        const origin::JournalHeader& header) {
+  std::vector<origin::CommittedLog> logs;
+  if (options.undo_rules) return logs;
+  const auto read = [&](const fs::path& folder) {
+    return journal_in(folder, header)
+        .and_then([&](const StoredJournal& one) { return origin::log_in(one.bytes.view(), header); })
+        .map([&](origin::CommittedLog log) { logs.push_back(std::move(log)); });
+  };
+  for (const auto* node : local) std::ignore = read(cluster.resolve(node->data_dir));
+  if (logs.size() < origin::kQuorum && !remote.empty() && options.rules_from.empty()) {
+    return fail(
+        "nothing was changed, as {} may have revocations, take-downs or settings that this machine lacks. "
+        "Copy the file `{}` from each one's data folder into a folder here, and name those with "
+        "--rules-from. If they are lost, pass {}",
+        names_of(remote), origin::kJournalPath,
+        logs.empty() ? "--undo-rules" : "--rules-from with this machine's data folder");
   }
-  return latest;
+  for (const fs::path& folder : options.rules_from) {
+    if (const auto done = read(folder); !done)
+      return fail("the rules in {} cannot be read: {}", folder.string(), done.error().message);
+  }
+  return logs;
+}
+
+void say_which_rules_hold(const origin::RestoredJournal& journal) {
+  say("Revocations, blackouts, take-downs, stored settings and join tokens {}: repeat any later change to "
+      "them.",
+      journal.rules_until
+          ? "from after the backup stay in force, up to " + hls::date_text(*journal.rules_until)
+          : "are the backup's");
+  if (journal.met_other_history) {
+    say("An origin had another history. The rules that it was given after {} stay in force too, but repeat "
+        "whatever was lifted, allowed or deleted in it.",
+        hls::date_text(journal.backup_date));
+  }
 }
 
 // In the ledger, which also has uploads that no playlist lists yet, and in those of its pages that the backup
@@ -140,7 +165,8 @@ void set_aside(const fs::path& folder, const std::string& subfolder) {
 }  // namespace
 
 Result<> restore(const Cluster& cluster, const fs::path& backup, const RestoreOptions& options) {
-  const auto host = none_runs(cluster, backup).and_then([&] { return local_host(cluster); });
+  const auto host =
+      none_runs(cluster, backup, options.rules_from).and_then([&] { return local_host(cluster); });
   if (!host) return fail(host.error());
   NodeList local;
   NodeList remote;
@@ -150,11 +176,12 @@ Result<> restore(const Cluster& cluster, const fs::path& backup, const RestoreOp
 
   net::Loop loop;
   const origin::JournalHeader header{.cluster_id = cluster.id, .origin = local.front()->name};
-  const auto given_up = latest_log(cluster, local, header, options);
-  if (!given_up) return fail(given_up.error());
   const auto stored = journal_in(backup, header);
+  auto given_up = logs_given_up(cluster, local, remote, options, header);
+  if (!given_up) return fail(given_up.error());
   const auto journal = stored.and_then([&](const StoredJournal& one) {
-    return origin::restored_journal(one.bytes.view(), header, loop.wall_time(), loop.random() | 1, *given_up);
+    return origin::restored_journal(one.bytes.view(), header, loop.wall_time(), loop.random() | 1,
+                                    *std::move(given_up));
   });
   if (!journal) return fail("{} cannot be restored: {}", backup.string(), journal.error().message);
   const Result<> whole =
@@ -193,15 +220,7 @@ Result<> restore(const Cluster& cluster, const fs::path& backup, const RestoreOp
   fs::remove(draft);
   sync();
   say("{} has the backup, and will fill the other origins. All sessions have ended.", local.front()->name);
-  // Any two origins have all that was acknowledged.
-  const bool has_read_two = local.size() + options.rules_from.size() >= 2;
-  const std::string kept = has_read_two ? "from after the backup stay in force"
-                                        : fmt::format(
-                                              "from after the backup stay in force only if {} heard of them. "
-                                              "If it was down or cut off, restore again with --rules-from",
-                                              local.front()->name);
-  say("Revocations, blackouts, take-downs, stored settings and join tokens {}.",
-      journal->has_later_rules ? kept : "are the backup's: repeat any later change to them");
+  say_which_rules_hold(*journal);
   if (!remote.empty()) say("Empty the data folders of {} before you start any node.", names_of(remote));
   return {};
 }

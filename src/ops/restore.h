@@ -8,8 +8,7 @@ namespace tidewave::ops {
 struct RestoreOptions {
   bool allow_missing = false;  // Takes a backup that lacks files, or the end of its journal.
   bool undo_rules = false;     // Keeps none of what origin/storage/later_rules.h names.
-  std::vector<std::filesystem::path>
-      rules_from;  // Copies of other machines' data folders. Only their journals are read.
+  std::vector<std::filesystem::path> rules_from;  // Folders with the journals of other machines' origins.
 };
 
 // `backup` is a copy of any origin's folder. The machine's first origin gets it, and its others are emptied,

@@ -6,7 +6,8 @@ import { test } from "node:test";
 
 import { Cluster } from "./support/cluster.mjs";
 import { RandomChannel, ask, listed } from "./support/edge.mjs";
-import { TIDEWAVE, until } from "./support/process.mjs";
+import { Fleet } from "./support/fleet.mjs";
+import { TIDEWAVE, Workspace, until } from "./support/process.mjs";
 import { download } from "./support/viewer.mjs";
 
 /** @param {Cluster} cluster */
@@ -249,6 +250,22 @@ test("what was denied after the backup stays denied, unless --undo-rules is give
   await restored();
   await api("GET", "other");
   assert.match(await api("GET", "free"), /777/);
+});
+
+test("on a fleet, a restore asks for the other origins' rules", async (t) => {
+  const fleet = new Fleet(await Workspace.open(t));
+  const { operator } = fleet;
+  await fleet.init();
+  await fleet.start();
+  await Promise.all([...fleet.running.values()].map((child) => child.stop()));
+  const [own, other] = await Promise.all(["origin-0", "origin-1"].map((name) => fleet.node(name)));
+  await operator.run(`cp -r ${own.host}/${own.data_dir} backup`);
+  const files = () => readdir(operator.path(`${own.host}/${own.data_dir}`));
+  const before = await files();
+  const restore = `tidewave restore backup --config ${own.host}/cluster.toml`;
+  assert.match(await operator.run(restore, 1), /origin-1, origin-2 may have .* --rules-from/);
+  assert.deepEqual(await files(), before);
+  await operator.run(`${restore} --rules-from ${other.host}/${other.data_dir}`);
 });
 
 test("a restore also checks an upload that no playlist lists yet", async (t) => {

@@ -9,6 +9,7 @@
 #include "ingest/ledger/keeping.h"
 #include "ingest/ledger/orders.h"
 #include "ingest/ledger/room.h"
+#include "ingest/ledger/rule_dates.h"
 #include "ingest/ledger/settle.h"
 #include "ingest/ledger/turn.h"
 #include "ingest/limits.h"
@@ -250,7 +251,11 @@ Decision decide(const Ledger& ledger, std::span<const Fact> facts, StreamClock c
     // An event's rewind window cannot grow once it has ended.
     if (wanted && std::holds_alternative<Order>(fact.what))
       raise_windows(draft, fact.channel, wanted(fact.channel));
-    const auto take = [&] { return take_fact(draft, fact); };
+    const auto take = [&] {
+      Verdict verdict = take_fact(draft, fact);
+      if (verdict.kind == Kind::kDone) date_rule(draft.edits, fact, wall_time);
+      return verdict;
+    };
     decision.verdicts.push_back(fact.order ? obey_once(draft, fact, take) : take());
   }
   for (const auto& [due, name] : ledger.notes().channels_due()) {

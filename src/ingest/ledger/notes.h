@@ -58,7 +58,15 @@ struct OrderNote {
   TIDEWAVE_TAGS(OrderNote, (1, id), (2, position), (3, decided), (4, verdict), (5, message));
 };
 
-// Every key but a channel's own and an order's begins with the channel's name and a slash.
+struct RuleDate {
+  WallTime given{};
+
+  bool operator==(const RuleDate&) const = default;
+
+  TIDEWAVE_TAGS(RuleDate, (1, given));
+};
+
+// Every key but a channel's own, an order's and a rule's begins with the channel's name and a slash.
 template <template <class> class Of>
 struct Tables {
   Of<ChannelNote> channels;
@@ -72,9 +80,10 @@ struct Tables {
   Of<walker::Master> masters;
   Of<walker::Run> walker_runs;
   Of<walker::Feed> walker_feeds;
+  Of<RuleDate> rule_dates;  // See rule_dates.h.
 
   TIDEWAVE_TAGS(Tables, (1, channels), (2, orders), (3, names), (4, labels), (5, runs), (6, feeds),
-                (7, programs), (8, masters), (9, walker_runs), (10, walker_feeds));
+                (7, programs), (8, masters), (9, walker_runs), (10, walker_feeds), (11, rule_dates));
 };
 
 // Whole notes to replace, or to remove where they have no value.

@@ -12,33 +12,53 @@ Result<> append_record(CommittedLog& log, ingest::Record record, Incarnation aut
       .map([](const LogEntry& /*appended*/) {});
 }
 
-// Two histories can part only where a term ends.
-Position last_shared(const CommittedLog& one, const CommittedLog& other) {
-  const Position end = std::min(one.position(), other.position());
-  Position shared = 0;
-  const auto consider = [&](Position position) {
-    const Incarnation leader = one.term_history().at(position);
-    if (position <= end && leader != 0 && leader == other.term_history().at(position))
-      shared = std::max(shared, position);
-  };
-  consider(end);
-  for (const CommittedLog* log : {&one, &other}) {
-    for (const TermHistory::Term& term : log->term_history().terms) consider(term.from - 1);
+// Of the last entry, by the middle one of the origins' clocks. 1970 if the log does not say.
+WallTime date_of_log(const CommittedLog& log) {
+  std::vector<WallTime> dates;
+  for (const std::optional<Duration>& offset : log.ledger().clocks().wall_offsets) {
+    if (offset) dates.emplace_back(log.ledger().upload_time() - *offset);
   }
-  return shared;
+  std::ranges::sort(dates);
+  return dates.empty() ? WallTime() : dates[dates.size() / 2];
 }
 
-// The upload clock moves on too, so that a further restore takes these rules for the later ones.
-Result<> keep_later_rules(CommittedLog& log, const ingest::Ledger& later, std::span<const ingest::Fact> rules,
-                          WallTime now, Incarnation author) {
+bool goes_on_from(const CommittedLog& log, const CommittedLog& earlier) {
+  const Incarnation leader = earlier.term_history().at(earlier.position());
+  return earlier.position() == 0 || log.state().chain() == earlier.state().chain() ||
+         (log.position() > earlier.position() && leader != 0 &&
+          log.term_history().at(earlier.position()) == leader);
+}
+
+// Leaves out each log that is only a part of the backup or of another. The latest comes first.
+std::vector<CommittedLog> ends_of_histories(std::vector<CommittedLog> logs, const CommittedLog& backup) {
+  std::ranges::sort(logs, std::greater(), &CommittedLog::position);
+  std::vector<CommittedLog> ends;
+  for (CommittedLog& log : logs) {
+    const auto contains_it = [&](const CommittedLog& other) { return goes_on_from(other, log); };
+    if (!contains_it(backup) && std::ranges::none_of(ends, contains_it)) ends.push_back(std::move(log));
+  }
+  std::ranges::sort(ends, std::greater(), date_of_log);
+  return ends;
+}
+
+// The upload clock moves on with a history that is kept whole, as its take-downs also cover what was sent
+// after the backup.
+Result<> keep_later_rules(CommittedLog& log, const ingest::Ledger& given_up,
+                          std::optional<WallTime> only_after, WallTime now, Incarnation author) {
   const timeline::StreamClock clock = log.state().clock();
-  ingest::Decision decision = ingest::decide(log.ledger(), rules, clock, now,
-                                             log.ledger().clocks().moved_on(clock, later.upload_time()));
+  const LaterRules rules = later_rules(log.ledger(), given_up, only_after, author + log.position());
+  const ingest::UploadTime time = (only_after ? log.ledger() : given_up).upload_time();
+  ingest::Decision decision =
+      ingest::decide(log.ledger(), rules.facts, clock, now, log.ledger().clocks().moved_on(clock, time));
   for (const ingest::Verdict& verdict : decision.verdicts) {
     if (verdict.kind != ingest::Verdict::Kind::kDone)
       return fail("a later rule cannot be kept ({}); use --undo-rules", verdict.message);
   }
-  return decision.record ? append_record(log, *std::move(decision.record), author) : Result<>();
+  if (!decision.record) return {};
+  return append_record(log, *std::move(decision.record), author).and_then([&] {
+    return append_record(log, {log.state().next_entry(clock, now, {}), ingest::encode_notes(rules.dates)},
+                         author);
+  });
 }
 
 }  // namespace
@@ -61,24 +81,34 @@ Result<CommittedLog> log_in(std::string_view journal, const JournalHeader& heade
 }
 
 Result<RestoredJournal> restored_journal(std::string_view backup, const JournalHeader& header, WallTime now,
-                                         Incarnation author, const CommittedLog& given_up) {
+                                         Incarnation author, std::vector<CommittedLog> given_up) {
   auto log = log_in(backup, header);
   if (!log) return fail(log.error());
-  const auto rules = later_rules(log->ledger(), given_up.ledger(), last_shared(*log, given_up), author);
+  RestoredJournal restored{.backup_date = date_of_log(*log)};
+  std::vector<CommittedLog> others = ends_of_histories(std::move(given_up), *log);
+  const auto sequel =
+      std::ranges::find_if(others, [&](const CommittedLog& other) { return goes_on_from(other, *log); });
   const timeline::Entry renaming{.position = log->position() + 1,
                                  .previous = log->state().chain(),
                                  .clock = log->state().clock(),
                                  .wall_time = now,
                                  .names_history = true};
-  // Unlike positions and the stream clock, the upload clock does not go back at a restore.
-  const bool has_later_rules = given_up.ledger().upload_time() > log->ledger().upload_time();
-  return append_record(*log, {.entry = codec::encode(renaming), .notes = ingest::encode_notes({})}, author)
-      .and_then([&] {
-        return has_later_rules ? keep_later_rules(*log, given_up.ledger(), rules, now, author) : Result<>();
-      })
-      .map([&] {
-        return RestoredJournal{encode_journal(header, log->checkpoint({})), log->ledger(), has_later_rules};
-      });
+  Result<> written =
+      append_record(*log, {.entry = codec::encode(renaming), .notes = ingest::encode_notes({})}, author);
+  const auto keep = [&](const CommittedLog& other, std::optional<WallTime> only_after) {
+    if (written) written = keep_later_rules(*log, other.ledger(), only_after, now, author);
+  };
+  if (sequel != others.end()) {
+    keep(*sequel, std::nullopt);
+    restored.rules_until = date_of_log(*sequel);
+    others.erase(sequel);
+  }
+  for (const CommittedLog& other : others) keep(other, restored.backup_date);
+  if (!written) return fail(written.error());
+  restored.met_other_history = !others.empty();
+  restored.bytes = encode_journal(header, log->checkpoint({}));
+  restored.ledger = log->ledger();
+  return restored;
 }
 
 }  // namespace tidewave::origin

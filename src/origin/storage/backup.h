@@ -9,7 +9,10 @@ namespace tidewave::origin {
 struct RestoredJournal {
   std::string bytes;
   ingest::Ledger ledger;
-  bool has_later_rules = false;
+  WallTime backup_date;  // Of its last entry.
+  // The last date of a history that went on from the backup, and whose rules were all kept.
+  std::optional<WallTime> rules_until;
+  bool met_other_history = false;  // Of which only rules that were given after `backup_date` were kept.
 };
 
 // What any origin's journal holds. Fails if it is damaged, or is another cluster's.
@@ -17,8 +20,8 @@ Result<CommittedLog> log_in(std::string_view journal, const JournalHeader& heade
 
 // The journal of the origin that `header` names, with one more entry. That renames the timeline's history, so
 // that edges refuse older sessions, and origins tell older folders from this one. `author` must be random.
-// If `given_up` is later than the backup, its rules stay in force (later_rules.h). Fails as log_in() does.
+// The later rules of the logs that are `given_up` stay in force (later_rules.h). Fails as log_in() does.
 Result<RestoredJournal> restored_journal(std::string_view backup, const JournalHeader& header, WallTime now,
-                                         Incarnation author, const CommittedLog& given_up = CommittedLog(0));
+                                         Incarnation author, std::vector<CommittedLog> given_up = {});
 
 }  // namespace tidewave::origin

@@ -15,9 +15,9 @@ class RestoredRules : public testing::Test {
               decltype(ingest::Fact::what) what) {
     const ingest::Fact fact{channel, std::move(what), {.boot = leader, .serial = ++facts_}};
     const timeline::StreamClock clock = log.state().clock() + 1s;
-    const auto clocks =
-        log.ledger().clocks().moved_on(clock, ingest::UploadTime() + static_cast<int>(facts_) * 1min);
-    auto decision = ingest::decide(log.ledger(), {&fact, 1}, clock, {}, clocks);
+    const Duration time = static_cast<int>(facts_) * 1min;
+    const ingest::ClockNote clocks{.lost = time - clock, .wall_offsets = {0s, 0s, 0s}};
+    auto decision = ingest::decide(log.ledger(), {&fact, 1}, clock, WallTime(time), clocks);
     LogEntry entry{.record = std::move(decision.record).value(), .leader = leader};
     entry.record.clocks = clocks;
     ASSERT_TRUE(log.append(Bytes(codec::encode(entry))));
@@ -46,7 +46,7 @@ TEST_F(RestoredRules, OfAnOlderDiskThatRanAgainAreOnlyThoseGivenSince) {
   store(older, 3, "other", "new");
   commit(older, 3, "pirate", ingest::Order::kTakeDown);
 
-  const ingest::Ledger restored = restored_journal(journal_of(log), header, {}, 5, older).value().ledger;
+  const ingest::Ledger restored = restored_journal(journal_of(log), header, {}, 5, {older}).value().ledger;
   const auto& settings = restored.state().stored_settings().channels;
   EXPECT_EQ(settings.at("final").json.view(), "paid");
   EXPECT_EQ(settings.at("other").json.view(), "new");

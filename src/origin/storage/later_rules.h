@@ -1,4 +1,4 @@
-// What a restore keeps of the history that it gives up: the rules on who may watch, upload and join.
+// What a restore keeps of a history that it gives up: the rules on who may watch, upload and join.
 #pragma once
 
 #include <vector>
@@ -8,10 +8,16 @@
 
 namespace tidewave::origin {
 
-// The facts that give `backup` the revocations, blackouts, take-downs, stored settings and join tokens of
-// `later`. They lift none of the backup's revocations, blackouts or take-downs. `boot` must be random.
-// The two have the same entries up to `shared`. What `later` has from those is the backup's own past.
-std::vector<ingest::Fact> later_rules(const ingest::Ledger& backup, const ingest::Ledger& later,
-                                      timeline::Position shared, std::uint64_t boot);
+struct LaterRules {
+  std::vector<ingest::Fact> facts;
+  ingest::NoteEdits dates;  // To apply after the facts, so that each rule keeps the date that it had.
+};
+
+// What gives `restored` the revocations, blackouts, take-downs, stored settings and join tokens of
+// `given_up`. If that descends from the backup, all its rules hold, and what it lacks is lifted. Otherwise
+// pass the backup's date as `only_after`: then just the rules that were given later hold.
+// `boot` must be random, and new for each call.
+LaterRules later_rules(const ingest::Ledger& restored, const ingest::Ledger& given_up,
+                       std::optional<WallTime> only_after, std::uint64_t boot);
 
 }  // namespace tidewave::origin

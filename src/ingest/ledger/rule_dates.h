@@ -1,0 +1,20 @@
+// When the operator gave each rule on who may watch. Only a restore reads these dates, to tell which rules of
+// another history are later than its backup.
+#pragma once
+
+#include "ingest/fact.h"
+#include "ingest/ledger/notes.h"
+
+namespace tidewave::ingest {
+
+// Keys of Tables::rule_dates. Revocations are too many for a date each.
+constexpr const char* kRevocationsRule = "revocations";
+std::string blackout_rule(const std::string& channel);
+std::string settings_rule(const std::string& channel);
+// The channel's name follows. This date outlasts `allow` and the channel's other notes.
+constexpr const char* kTakeDownRule = "take-down ";
+
+// For a fact that has been carried out. Does nothing unless it is such a rule.
+void date_rule(NoteEdits& edits, const Fact& fact, WallTime now);
+
+}  // namespace tidewave::ingest

@@ -1,0 +1,138 @@
+// Which rules a restore keeps of the histories that it gives up.
+#include <gtest/gtest.h>
+
+#include "base/codec.h"
+#include "ingest/ledger/decide.h"
+#include "origin/storage/backup.h"
+
+namespace tidewave::origin {
+namespace {
+
+class RulesAtARestore : public testing::Test {
+ protected:
+  using Order = ingest::Order;
+
+  // One entry by a new leader, a day after the last in any history.
+  template <class... What>
+  CommittedLog after(CommittedLog log, What... what) {
+    now_ += 24h;
+    const std::vector<ingest::Fact> facts{ingest::Fact{
+        .channel = "match", .what = std::move(what), .stamp = {.boot = 1, .serial = ++serial_}}...};
+    const timeline::StreamClock clock = log.state().clock() + 2h;
+    const ingest::ClockNote clocks{.lost = now_.time_since_epoch() - clock, .wall_offsets = {0s, 0s, 0s}};
+    LogEntry entry{.record = ingest::decide(log.ledger(), facts, clock, now_, clocks)
+                                 .record.value_or(ingest::empty_record(log.ledger(), clock, now_)),
+                   .leader = ++serial_};
+    entry.record.clocks = clocks;
+    EXPECT_TRUE(log.append(Bytes(codec::encode(entry))));
+    return log;
+  }
+
+  CommittedLog restored(const CommittedLog& backup, std::vector<CommittedLog> given_up) {
+    const JournalHeader header{.cluster_id = "cluster", .origin = "origin-0"};
+    const auto journal = restored_journal(encode_journal(header, backup.checkpoint({})), header, now_ += 1h,
+                                          serial_ += 100, std::move(given_up));
+    return log_in(journal.value().bytes, header).value();
+  }
+
+  CommittedLog denied(const CommittedLog& log) {
+    return after(log, Order::kTakeDown, timeline::Restrict{timeline::Revoke{{{kPirate, 1000h}}}},
+                 blackout({"PT"}), settings(log, "strict"));
+  }
+
+  CommittedLog allowed(const CommittedLog& log) {
+    return after(log, Order::kAllow, timeline::Restrict{timeline::LiftRevocation{{kPirate}}}, blackout({}),
+                 settings(log, ""));
+  }
+
+  static timeline::Restrict blackout(std::vector<std::string> countries) {
+    return {timeline::SetBlackout{std::move(countries)}};
+  }
+
+  static timeline::StoreSettings settings(const CommittedLog& log, std::string json) {
+    return {Bytes(std::move(json)), log.state().stored_settings().version_of("match")};
+  }
+
+  static const ingest::ChannelNote* note_in(const CommittedLog& log) {
+    return ingest::find_note(log.ledger().notes().tables().channels, "match");
+  }
+
+  static std::string rules_in(const CommittedLog& log) {
+    const timeline::State& state = log.state();
+    std::string rules;
+    if (note_in(log) != nullptr && note_in(log)->taken_down) rules += "down ";
+    if (state.restrictions().is_revoked(kPirate, state.clock())) rules += "revoked ";
+    for (const auto& [channel, countries] : state.restrictions().blackouts) rules += countries.at(0) + ' ';
+    for (const auto& [channel, stored] : state.stored_settings().channels) rules += stored.json.view();
+    return rules;
+  }
+
+  CommittedLog begun() { return after(CommittedLog(0)); }
+
+  static constexpr const char* kAllDenied = "down revoked PT strict";
+
+ private:
+  static constexpr timeline::RevocationKey kPirate = 7;
+  WallTime now_{};
+  std::uint64_t serial_ = 0;
+};
+
+TEST_F(RulesAtARestore, LaterDenialsStayAndSoDoLaterLifts) {
+  const CommittedLog sunday = begun();
+  const CommittedLog monday = denied(sunday);
+  EXPECT_EQ(rules_in(restored(sunday, {monday})), kAllDenied);
+  EXPECT_EQ(rules_in(restored(monday, {allowed(monday)})), "");
+}
+
+TEST_F(RulesAtARestore, AnOldDiskBringsNoOldRulesBackHoweverLongItRan) {
+  const CommittedLog monday = denied(begun());
+  const CommittedLog tuesday = allowed(monday);
+  EXPECT_EQ(rules_in(restored(tuesday, {monday})), "");
+  EXPECT_EQ(rules_in(restored(tuesday, {after(after(monday))})), "");
+  EXPECT_EQ(rules_in(restored(tuesday, {after(restored(monday, {}))})), "");
+}
+
+TEST_F(RulesAtARestore, AnotherHistoryAddsOnlyWhatItWasGivenAfterTheBackup) {
+  const CommittedLog monday = denied(begun());
+  const CommittedLog tuesday = allowed(monday);
+  EXPECT_EQ(rules_in(restored(tuesday, {after(monday, blackout({"ES"}))})), "ES ");
+  EXPECT_EQ(rules_in(restored(tuesday, {denied(begun())})), kAllDenied);
+  EXPECT_EQ(rules_in(restored(monday, {after(after(begun()))})), kAllDenied);
+}
+
+TEST_F(RulesAtARestore, ARuleKeepsItsDateThroughARestore) {
+  const CommittedLog saturday = begun();
+  const CommittedLog sunday = after(saturday);
+  const CommittedLog monday = denied(sunday);
+  const CommittedLog tuesday = allowed(monday);
+  const CommittedLog mistake = after(restored(saturday, {monday}));
+  EXPECT_EQ(rules_in(restored(sunday, {mistake})), kAllDenied);
+  EXPECT_EQ(rules_in(restored(tuesday, {mistake})), "");
+}
+
+TEST_F(RulesAtARestore, NeitherALaggardNorAnOldDiskHidesWhatAnotherOriginKnows) {
+  const CommittedLog saturday = begun();
+  const CommittedLog sunday = after(saturday);
+  const CommittedLog monday = denied(sunday);
+  EXPECT_EQ(rules_in(restored(sunday, {monday, allowed(monday)})), "");
+  EXPECT_EQ(rules_in(restored(sunday, {sunday, after(after(after(saturday))), monday})), kAllDenied);
+}
+
+TEST_F(RulesAtARestore, ATakeDownIsRepeatedThoughItsChannelIsLongForgotten) {
+  const CommittedLog sunday = begun();
+  const CommittedLog later = after(after(allowed(denied(sunday))));
+  ASSERT_EQ(note_in(later), nullptr);
+  const CommittedLog result = restored(sunday, {later});
+  ASSERT_NE(note_in(result), nullptr);
+  EXPECT_GT(note_in(result)->cleared, sunday.ledger().upload_time());
+  EXPECT_EQ(rules_in(result), "");
+}
+
+TEST_F(RulesAtARestore, ATakeDownFromBeforeTheBackupIsNotRepeated) {
+  const CommittedLog backup = allowed(denied(begun()));
+  const CommittedLog result = restored(backup, {after(backup, Order::kAllow)});
+  EXPECT_EQ(note_in(result)->cleared, note_in(backup)->cleared);
+}
+
+}  // namespace
+}  // namespace tidewave::origin
