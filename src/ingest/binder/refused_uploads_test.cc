@@ -70,6 +70,22 @@ TEST_P(RefusedUploads, TheSameInitSegmentAgainCostsNothing) {
   EXPECT_THAT(inits_from(3), testing::ElementsAre("old"));
 }
 
+TEST_P(RefusedUploads, StayRefusedAtAnOriginThatGetsThemAfterAllow) {
+  order("take-down");
+  broadcast({encoder}, 3, 5);
+  wait(1s);
+  order("allow");
+  const Encoder lagging = encoder.at(2);
+  for (const int number : {3, 4}) {
+    next_age = 1100ms;
+    EXPECT_EQ(lagging.upload(number), 403);
+  }
+  next_age = 1100ms;
+  lagging.list(4);
+  broadcast({encoder}, 5, 8);
+  EXPECT_EQ(listed(0), "v5 v6 v7");
+}
+
 TEST_P(RefusedUploads, AnInitSegmentThatWasReplacedOverALimitIsNotListedAfterIt) {
   const auto& notes = publisher.ledger().notes().tables().channels;
   NoteEdits edits;

@@ -73,6 +73,7 @@ class FactTaker {
     } else if (order == Order::kAllow) {
       channel_.walker().allow();
       note_.operator_ended = kLongAgo;
+      if (note_.taken_down) note_.allowed = channel_.upload_time();
     } else {
       channel_.walker().take_down();
       binder::drop_waiting(channel_);
@@ -198,6 +199,14 @@ bool rests_on_current_settings(const Fact& fact, const timeline::StoredSettings&
          (playlist == nullptr || playlist->settings_version == stored.version_of(fact.channel));
 }
 
+// An origin that lags gets its copies of what the others refused only after `allow`. A master is no media,
+// and may come only once.
+bool falls_under_take_down(const Fact& fact, const ChannelNote& note) {
+  const Sender& sender = fact.sender;
+  return note.taken_down || (sender.times && !std::holds_alternative<MasterPlaylist>(fact.what) &&
+                             sender.times->done - sender.age + kSlack < note.allowed);
+}
+
 Verdict take_fact(Draft& draft, const Fact& fact) {
   if (!rests_on_current_settings(fact, draft.state.stored_settings()))
     return {Kind::kFailed, "this origin has yet to hear of the channel's new settings"};
@@ -217,7 +226,8 @@ Verdict take_fact(Draft& draft, const Fact& fact) {
     return {Kind::kFailed, "the fact names no channel, or no origin"};
   }
   if (std::holds_alternative<Order>(fact.what)) return take_order(draft, fact);
-  if (const ChannelNote* note = draft.note_of(fact.channel); note != nullptr && note->taken_down)
+  if (const ChannelNote* note = draft.note_of(fact.channel);
+      note != nullptr && falls_under_take_down(fact, *note))
     return refuse(draft, fact, {Kind::kTakenDown, "an operator has taken this channel down"});
   if (std::holds_alternative<Switch>(fact.what)) return take_order(draft, fact);
   const Verdict verdict = take_upload(draft, fact);

@@ -37,12 +37,14 @@ struct ChannelNote {
   Duration retention{};                              // The live event's, or else the next one's.
   std::map<timeline::EventId, Duration> retentions;  // Raised under 0.3.0 or earlier.
   UploadTime cleared = kLongAgo;                     // By its last take-down.
+  UploadTime allowed = kLongAgo;                     // After that.
 
   bool operator==(const ChannelNote&) const = default;
 
   TIDEWAVE_TAGS(ChannelNote, (1, taken_down), (2, last_orders), (3, last_run), (4, active), (5, due),
                 (6, is_behind), (7, is_live), (8, needs_place), (9, counting_since), (10, uploads_counted),
-                (11, weight_counted), (12, retention), (13, retentions), (14, cleared), (15, operator_ended));
+                (11, weight_counted), (12, retention), (13, retentions), (14, cleared), (15, operator_ended),
+                (16, allowed));
 };
 
 // The operator's last order for one channel or site.
