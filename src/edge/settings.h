@@ -213,6 +213,7 @@ struct Configuration {
   std::uint64_t stored_version = 0;    // Of those that `channels` has.
   bool expects_stored = false;         // The origins take settings over HTTP.
   bool leaves_entry_to_edges = false;  // As a router does until it has those.
+  bool follows_stored() const { return expects_stored || stored_version != 0; }
   // From the two databases. Empty for an address that is not known.
   std::function<std::string_view(const IpAddress&)> country_of = [](const IpAddress&) { return ""; };
   std::function<std::string_view(const IpAddress&)> isp_of = country_of;

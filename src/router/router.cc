@@ -36,7 +36,7 @@ Router::Router(const std::vector<Scheduler*>& loops, Transport& shields, edge::P
 
 // As a router does that has just started, or is cut off.
 bool Router::may_lack_settings(const edge::Configuration& configuration) {
-  return (configuration.expects_stored || configuration.stored_version != 0) &&
+  return configuration.follows_stored() &&
          (state().position() == 0 || loop_.now() > refreshed_at_ + kSettingsCurrentFor);
 }
 
@@ -69,6 +69,10 @@ void Router::guess_if_cut_off() {
 
 void Router::on_refresh() {
   follow_settings();
+  if (configuration_->follows_stored()) {
+    for (const auto& worker : workers_)
+      worker->loop().post([&worker = *worker, at = refreshed_at_] { worker.settle_denials(at); });
+  }
   balancer_.follow(follower_.places(), reachability_, loop_.random(), loop_.now());
 }
 

@@ -59,6 +59,33 @@ class CutOffRouter : public testing::Test, public http::Handler {
     return found;
   }
 
+  // From now on a channel needs an access token, until any settings are stored.
+  void require_entry() {
+    edge::Configuration paid = make_configuration();
+    paid.channel_defaults.require_entry = paid.expects_stored = true;
+    paid.channels_with = [](const timeline::StoredSettings& stored) {
+      edge::Configuration::Channels channels;
+      for (const auto& [name, channel] : stored.channels) channels[name].require_entry = false;
+      return channels;
+    };
+    router_.reconfigure(fleet_, paid);
+    store_settings("other");
+    world_.run_for(1s);
+  }
+
+  void store_settings(const std::string& channel) {
+    const Bytes entry(feed_.state().next_entry({}, {}, {{channel, timeline::StoreSettings{Bytes("{}")}}}));
+    feed_.append(entry, feed_.state().apply(entry.view()).value());
+  }
+
+  // Of one newcomer, who may have to wait.
+  std::string destination() {
+    const auto newcomer = std::make_shared<Newcomer>();
+    router_.worker(0).handle({.target = "/live/match/master.m3u8"}, http::Responder(newcomer, 0));
+    world_.run_until([&] { return !newcomer->sent_to.empty(); }, 1200ms);
+    return newcomer->sent_to;
+  }
+
   void cut_off_from(const sim::Host& other) { world_.cut_both_ways(host_, other); }
 
   sim::World world_;
@@ -75,21 +102,20 @@ class CutOffRouter : public testing::Test, public http::Handler {
     return fleet;
   }
 
+  static edge::Configuration make_configuration() {
+    return {.name = "router",
+            .keys = {kKeys, {"entry key"}},
+            .routers = 1,
+            .directory = std::make_shared<const overload::Directory>(
+                overload::Directory{{"north", {.edges = {{"a", "http://a"}, {"b", "http://b"}}}}})};
+  }
+
   sim::Host& host_ = world_.add_host("router");
   Fleet fleet_ = make_fleet();
   cache::Feed feed_;
   overload::PlacesTable table_{fleet_};
   metrics::Registry metrics_;
-  Router router_{{&host_},
-                 host_,
-                 {host_, host_},
-                 fleet_,
-                 {.name = "router",
-                  .keys = {kKeys, {"entry key"}},
-                  .routers = 1,
-                  .directory = std::make_shared<const overload::Directory>(
-                      overload::Directory{{"north", {.edges = {{"a", "http://a"}, {"b", "http://b"}}}}})},
-                 metrics_};
+  Router router_{{&host_}, host_, {host_, host_}, fleet_, make_configuration(), metrics_};
 };
 
 TEST(RouterWithoutStoredSettings, LeavesAnAccessTokenToTheEdge) {
@@ -129,6 +155,20 @@ TEST(RouterWithoutStoredSettings, LeavesAnAccessTokenToTheEdge) {
     EXPECT_EQ(edge::Grants(kKeys).read("match", grant.value_or(""), host.wall_time()).access_token,
               "for-a-stored-key");
   }
+}
+
+TEST_F(CutOffRouter, RefusesNobodyByARuleThatHasJustChanged) {
+  require_entry();
+  ASSERT_EQ(destination(), "refused");
+  cut_off_from(shield_);
+  store_settings("match");
+  EXPECT_THAT(destination(), testing::AnyOf("a", "b"));
+}
+
+TEST_F(CutOffRouter, NorDoesOneThatHearsOfTheChangeAMomentLater) {
+  require_entry();
+  store_settings("match");
+  EXPECT_THAT(destination(), testing::AnyOf("a", "b"));
 }
 
 TEST_F(CutOffRouter, GoesOnUsingEveryEdgeThatAnswers) {

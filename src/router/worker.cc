@@ -41,6 +41,7 @@ void Worker::reconfigure(std::shared_ptr<const edge::Configuration> configuratio
   configuration_ = std::move(configuration);
   redirector_.reconfigure(configuration_);
   tokens_ = edge::SessionTokens(configuration_->keys.session);
+  settle_denials(Instant::min());
 }
 
 double Worker::refused(metrics::Registry& registry) {
@@ -57,11 +58,37 @@ void Worker::handle(const http::Request& request, http::Responder responder) {
     return answer(exchange, fixed_reply(request, route));
 
   Result<edge::Join> join = redirector_.read_join(request, route.channel);
-  if (!join) return answer(exchange, edge::error_reply(403, join.error().message));
-  exchange.join = std::move(*join);
+  if (!join && !configuration_->follows_stored())
+    return answer(exchange, edge::error_reply(403, join.error().message));
   exchange.via_proxy = request.via_proxy;
   exchange.arrived = loop_.now();
-  place(std::move(exchange));
+  if (join) {
+    exchange.join = std::move(*join);
+    return place(std::move(exchange));
+  }
+  // A player gives up after a 403, and this router may have been cut off a moment ago.
+  exchange.join = redirector_.read_unchecked_join(request, route.channel);
+  denials_.push_back({exchange.arrived, configuration_->stored_version, join.error().message,
+                      http::Parked(std::move(exchange))});
+}
+
+void Worker::settle_denials(Instant current_at) {
+  const bool is_cut_off = configuration_->leaves_entry_to_edges;
+  while (!denials_.empty() && (is_cut_off || denials_.front().arrived <= current_at)) {
+    Denial denial = std::move(denials_.front());
+    denials_.pop_front();
+    const auto exchange = denial.exchange.get();
+    if (!exchange) continue;
+    if (is_cut_off || denial.stored_version != configuration_->stored_version) {
+      if (const Result<> allowed = redirector_.check_entry(exchange->join); !allowed) {
+        denial.reason = allowed.error().message;
+      } else {
+        place(std::move(*exchange));
+        continue;
+      }
+    }
+    answer(*exchange, edge::error_reply(403, denial.reason));
+  }
 }
 
 // For a player that resolves the master's lines against the URL that it first asked. The edge checks the rest

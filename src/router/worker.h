@@ -1,6 +1,7 @@
 // The part of a router that faces viewers on one loop.
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "base/parked.h"
@@ -21,6 +22,8 @@ class Worker final : public http::Handler {
 
   // Over all loops.
   static double refused(metrics::Registry& registry);
+  // Its stored settings were the newest at that time.
+  void settle_denials(Instant current_at);
 
  private:
   struct Exchange {
@@ -29,6 +32,14 @@ class Worker final : public http::Handler {
     edge::Join join;
     bool via_proxy = false;
     Instant arrived;
+  };
+
+  // It stands, unless the stored settings turn out to have been old.
+  struct Denial {
+    Instant arrived;
+    std::uint64_t stored_version = 0;
+    std::string reason;
+    http::Parked<Exchange> exchange;
   };
 
   http::Response fixed_reply(const http::Request& request, const edge::Route& route);
@@ -46,6 +57,7 @@ class Worker final : public http::Handler {
   edge::SessionTokens tokens_;
   edge::WatchPage watch_page_;
   std::multimap<Instant, http::Parked<Exchange>> waiting_;  // By their turn.
+  std::deque<Denial> denials_;
   Handle timer_;
 };
 

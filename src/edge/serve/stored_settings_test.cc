@@ -73,6 +73,20 @@ TEST_F(StoredSettingsAtEdge, AreAwaitedByAnEdgeThatIsCutOff) {
   EXPECT_EQ(held->response.value().status, 200);
 }
 
+TEST_F(StoredSettingsAtEdge, ALiftIsAwaitedLikewiseThoughThereAreNone) {
+  const std::string playlist = join();
+  shield.commit({timeline::Restrict{timeline::SetBlackout{{"ZZ"}}}});
+  world.run_for(1s);
+  ASSERT_EQ(get(playlist).status, 403);
+  shield_host.pause();
+  shield.commit({timeline::Restrict{timeline::SetBlackout{}}});
+  world.run_for(2s);
+  const auto held = ask(playlist);
+  shield_host.resume();
+  world.run_for(5s);
+  EXPECT_EQ(held->response.value().status, 200);
+}
+
 TEST_F(StoredSettingsAtEdge, ThatCannotBeUsedCloseTheChannel) {
   const std::string playlist = join();
   const std::string segment = newest_segment(playlist);

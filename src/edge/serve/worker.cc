@@ -166,10 +166,14 @@ bool Worker::is_current() const {
   return loop().now() <= context_.refreshed_at + kRulesCurrentFor;
 }
 
-// Whether settings that have yet to come might admit a request that was refused.
+// Whether rules that have yet to come might admit a request that was refused.
 bool Worker::may_relent(const Route& route, const PendingRequest& pending) const {
   const Configuration& configuration = *context_.configuration;
-  if (!configuration.expects_stored && configuration.stored_version == 0) return false;
+  const timeline::State& state = context_.barrier.newest();
+  const bool may_have_missed_a_lift =
+      !is_current() && (state.restrictions().last_expiry > state.clock() ||
+                        state.restrictions().blackouts.contains(pending.where.channel));
+  if (!configuration.follows_stored() && !may_have_missed_a_lift) return false;
   return pending.resource == Resource::kMaster ||
          SessionTokens(configuration.keys.session).read(route.channel, route.token).has_value();
 }
