@@ -61,5 +61,6 @@ The likely reason that few held requests freeze is that the kernel puts off ackn
 
 **Tests.** `DefaultPolicy.LetsNoEdgeTrustItsClock`, `Failover.WithADeltaOfZeroNoFrozenClockMatters`, `SoundLinks.HoldAViewerWhoFailsOverNoLongerWithADeltaOfZero`, and `simulate --zero-delta`.
 
-**Cost.** Every master, playlist and MPD waits for a trip to the origins and back. So where those are far, more requests are under way when a machine goes silent. A busy edge sends up to 60 probes a second to each parent, and not 20.
+**Cost.** Every master, playlist and MPD waits for a trip to the origins and back. So where those are far, more requests are under way when a machine goes silent. A busy edge sends up to 80 probes a second to each parent, and not 20.
+At first it was 60, with one early probe for each mark. CI then saw a wait of 91 ms, as the edge's pause and its relay's add up. Now the longest of 24 seeds is 77 ms.
 A segment is listed 0.36 s sooner. A channel keeps its `delta` until all its events have expired, as edges under two rules would disagree.

@@ -76,8 +76,8 @@ class Follower {
   void vouch_by(std::function<ReadySites()> ready) { ready_ = std::move(ready); }
   // Sends a probe at once, because there is news. News that follows closely shares the next one.
   void hurry() { news_.trigger(); }
-  // The same for a request that waits until a later probe is confirmed. Marks confirm those, so more than one
-  // for each mark would gain little.
+  // The same for a request that waits until a later probe is confirmed. Marks confirm those, so many
+  // for each mark would gain little. But an edge's pause and its relay's add up.
   void hurry_proof() { proofs_.trigger(); }
   // The best and the worst that its relays report. Both are kSilent if it follows none.
   std::pair<Uplink, Uplink> relays_uplinks() const;
@@ -137,7 +137,7 @@ class Follower {
   Handle timer_;
   Throttle news_{scheduler_, kNewsInterval,
                  [this] { send_probes(NeighbourChoice::of(ahead_, scheduler_.now())); }};
-  Throttle proofs_{scheduler_, kMarkInterval, [this] { probe_for_proof(); }};
+  Throttle proofs_{scheduler_, kMarkInterval * 2 / 3, [this] { probe_for_proof(); }};
 };
 
 }  // namespace tidewave::cache
