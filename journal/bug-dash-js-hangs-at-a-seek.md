@@ -8,7 +8,7 @@
 If the timer of `_startPlaybackEndedTimerInterval` fires in those 10 ms, it takes the old period for played out, and switches with no seek time. The seek's own switch is then dropped.
 No request is made in that time, and a restart needs a new period, so no server can help.
 
-**The test** now has its latecomers play through the first period and into the last, which they did not before, and only then seek. It no longer seeks across periods.
+**The test** now has dash.js play through the first period and into the last, which it did not before, and only then seek. Shaka Player still seeks across periods, as a second reader (a model) asked.
 
 **Also seen,** only with 96 pages on eight cores:
 

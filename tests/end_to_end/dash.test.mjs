@@ -161,7 +161,8 @@ test("DASH", { concurrency: true }, async (t) => {
         const latecomers = await startBoth(players, mpdUrl(edge, "restart"));
         await each(latecomers, (player) => player.shows("start", () => true));
         // On any server dash.js can hang at a seek into a later period: see docs/reference/playback.md.
-        await playUntil(latecomers, Number(/.* start="PT(.*?)S"/s.exec(ended)?.[1]) + 2);
+        const dashJs = latecomers[LIBRARIES.indexOf("dash.js")];
+        await playUntil([dashJs], Number(/.* start="PT(.*?)S"/s.exec(ended)?.[1]) + 2);
         await each(latecomers, ({ page }) =>
           page.evaluate(`document.querySelector("video").currentTime = ${end - 3}`),
         );

@@ -45,6 +45,8 @@ async function checkScenario(t, name, diskLag) {
     else assert.fail(`${miss}, with lags of ${lag} ms\n${output}`);
   }
   assert.ok(result.figures.segments_in_last_seconds > 0, output);
+  // Players have more to spare, but that is for a silent edge.
+  if (result.figures.parts_verified > 0) assert.ok(result.figures.part_delay_max_ms < 1150 + lag, output);
   if (unshown.length > 0) t.skip(unshown.join(" "));
 }
 
