@@ -398,7 +398,9 @@ The [manual](../README.md#manual) describes the present.
 
 - [Alerts missed routers' refusals, and a stall beside a cut-off origin](bug-alerts-that-stayed-silent.md)
 - [Under HS256, a new `entry_audience` ended no session](bug-audience-ends-no-session.md)
+- [Repair and rewinds filled the origins' links, and live viewers stalled](bug-background-fills-origins-links.md)
 - [A source went on air with its backlog](bug-backlog-goes-on-air.md)
+- [A backlog put audio a segment off its video](bug-backlog-shifts-a-copys-dates.md)
 - [`bind_session` left running sessions unbound](bug-binding-misses-running-sessions.md)
 - [An edge with no country database ignored a blackout](bug-blackout-fails-open.md)
 - [A change was decided twice after a snapshot](bug-change-made-twice.md)
@@ -427,6 +429,7 @@ The [manual](../README.md#manual) describes the present.
 - [A replay from disk doubled a cache's memory](bug-disk-reads-double-memory.md)
 - [A copy that had diverged was listed if it came first](bug-diverged-copy-listed-first.md)
 - [One downloader stalled start-over viewers and the watch page](bug-downloader-stalls-start-over.md)
+- [A dropped language left its listeners only gaps](bug-dropped-language.md)
 - [After a restart with another ladder, viewers got gaps for ever](bug-dropped-variant-gets-gaps.md)
 - [Two encoders at one URL were mixed](bug-encoders-mixed-at-one-url.md)
 - [`tidewave end` did not hold against an encoder that had just started](bug-end-before-a-first-playlist.md)
@@ -450,6 +453,7 @@ The [manual](../README.md#manual) describes the present.
 - [One client's HEADs fill the uplink, and stall start-over viewers](bug-heads-fill-the-uplink.md)
 - [Edges took healthy sites for dead](bug-healthy-sites-taken-for-dead.md)
 - [Strangers' held requests took all of a stale edge's connections](bug-held-refusals-take-connections.md)
+- [A hinted part gets 404 when the encoder restarts](bug-hint-at-a-restart.md)
 - [A hung cache disk stalled viewers of the past](bug-hung-cache-disk-stalls.md)
 - [With a hung cache disk, a node neither started nor restarted](bug-hung-cache-disk-stops-a-start.md)
 - [One hung shield made joined edges miss a reload for a minute](bug-hung-shield-stops-joined-reloads.md)
@@ -459,6 +463,7 @@ The [manual](../README.md#manual) describes the present.
 - [An expired join token could still read control ports](bug-invitation-reads-control-ports.md)
 - [A joined edge got retired keys](bug-joined-edge-gets-retired-keys.md)
 - [A joined edge went back to an older cluster.toml](bug-joined-edge-goes-back.md)
+- [A variant that joined at a restart stayed out of step with its ladder](bug-joiner-out-of-step.md)
 - [A key in a `data:` URI reached the cache disks](bug-keys-on-cache-disks.md)
 - [A variant that lags stays out of the MPD](bug-lagging-variant-leaves-mpd.md)
 - [One start-over through large pages killed an edge](bug-large-pages-kill-an-edge.md)
@@ -472,6 +477,7 @@ The [manual](../README.md#manual) describes the present.
 - [An edge's loops closed their ports apart](bug-loops-close-apart.md)
 - [A file that no origin had blocked every restart of an origin](bug-lost-file-blocks-restart.md)
 - [Low-latency viewers stall at three faults](bug-low-latency-stalls.md)
+- [A site was lowered when a cut healed](bug-lowered-after-a-cut.md)
 - [One session's made-up ranges got others' clips refused](bug-made-up-ranges-refuse-others.md)
 - [A new master rewrote listed periods](bug-master-rewrites-periods.md)
 - [A converted journal was checked only by numbers and checksums](bug-migration-verifies-little.md)
@@ -492,14 +498,17 @@ The [manual](../README.md#manual) describes the present.
 - [An outage that began between two renditions lost a segment](bug-outage-between-renditions.md)
 - [An overflow CDN's key opened paid channels](bug-overflow-key-opens-paid-channels.md)
 - [Pages that send credentials could not play from a CDN](bug-overflow-with-credentials.md)
+- [A start-over playlist got 503 as its oldest page expired](bug-page-expires-under-a-request.md)
 - [Eight things that the pages said or did wrongly](bug-pages-mislead.md)
 - [Shared caches could keep a paid channel's segments](bug-paid-segments-not-private.md)
 - [Parts were listed that are longer than PART-TARGET](bug-part-over-target.md)
 - [Viewers could fetch the past of a channel with no rewind](bug-past-by-guessed-numbers.md)
 - [The past was offered with the newest master](bug-past-has-the-newest-master.md)
 - [A player was left at an edge's own address](bug-player-left-at-a-loopback-address.md)
+- [Some players stop when their site dies](bug-players-with-no-way-out.md)
 - [A killed edge's port outlived its connections](bug-port-outlives-its-connections.md)
 - [`priority` did not help when the disks were short](bug-priority-at-the-disk.md)
+- [Probes of a nearly full link lowered its site](bug-probes-of-a-full-link.md)
 - [A cache that obeys RFC 9111 could reuse no pull](bug-pulls-not-storable.md)
 - [A running push kept calling a replaced origin's old address](bug-push-calls-a-replaced-origin.md)
 - [A clock that was set back kept push off the air](bug-push-clock-set-back.md)
@@ -514,12 +523,16 @@ The [manual](../README.md#manual) describes the present.
 - [A script that was slow to fail ended the event](bug-push-slow-failure-ended-event.md)
 - [What push held died with it](bug-push-spool-died-with-it.md)
 - [Push did not stop while its feed was silent](bug-push-stop-hung.md)
+- [Stopping push's service lost the last segment](bug-push-stop-signalled-twice.md)
 - [Push gave a segment the wrong key](bug-push-wrong-key.md)
 - [After `retention` was raised, older replays stopped when the origins did](bug-raised-retention-needs-origins.md)
 - [Playing by time listed what was about to expire](bug-range-about-to-expire.md)
 - [A range that was still to come began too early](bug-range-begins-early.md)
+- [Full edges that knew their links stalled with no fault](bug-rated-full-edges-stall.md)
 - [The manual's SRT and RTMP recipes put any stranger on air](bug-recipes-admit-strangers.md)
 - [Routers sent newcomers to a drained edge's closed port](bug-redirect-to-a-drained-edge.md)
+- [A router or edge that was cut off refused viewers by an old rule](bug-refused-by-an-old-rule.md)
+- [Segments that a take-down had refused went on air after `allow`](bug-refused-segments-after-allow.md)
 - [A playlist was refused, and then published](bug-refused-yet-published.md)
 - [`take-down` counted an edge behind a rejecting firewall as confirmed](bug-rejecting-edge-counts-as-confirmed.md)
 - [`remove` took an edge from a player that had just joined](bug-remove-misses-a-new-player.md)
@@ -531,8 +544,10 @@ The [manual](../README.md#manual) describes the present.
 - [`restart` went into a version that only the hosts had](bug-restart-into-another-version.md)
 - [`restart` stopped a joined edge that could not start again](bug-restart-strands-joined-edge.md)
 - [`restore` overlooked a paused joined edge](bug-restore-beside-a-paused-edge.md)
+- [A restore could not tell when a rule was given](bug-restore-has-no-dates-for-rules.md)
 - [`restore` left a disk full](bug-restore-leaves-a-full-disk.md)
 - [`restore` overlooked joined edges that still ran](bug-restore-misses-joined-edges.md)
+- [`restore` overlooked the edge that had joined last](bug-restore-misses-the-last-join.md)
 - [`restore` took a backup whose journal was cut short](bug-restore-takes-a-cut-journal.md)
 - [`restore` took a backup with damaged segments](bug-restore-takes-damaged-files.md)
 - [`restore` kept older rules, and claimed to keep some that it had not seen](bug-restore-takes-the-wrong-rules.md)
@@ -555,6 +570,7 @@ The [manual](../README.md#manual) describes the present.
 - [Shields reported their file for ever, and a dead one held the new file back](bug-shields-report-for-ever.md)
 - [Shields filled their places for rewinds waiting for each other](bug-shields-wait-for-each-other.md)
 - [A router with a slow clock locked out Bearer tokens](bug-slow-clock-locks-out-tokens.md)
+- [An idle edge rationed small replies](bug-small-replies-rationed.md)
 - [A snapshot of another history could leave old settings in force](bug-snapshot-with-other-settings.md)
 - [Uploads that push had spooled passed for new ones](bug-spooled-uploads-pass-for-new.md)
 - [A starting or cut-off node judged viewers by rules that it did not have](bug-stale-node-refuses-viewers.md)
@@ -564,6 +580,7 @@ The [manual](../README.md#manual) describes the present.
 - [A backup that was taken by the runbook could be refused](bug-stopped-origin-lacks-copies.md)
 - [Stored settings failed open](bug-stored-settings-fail-open.md)
 - [Another server at a former edge's address blocked `rotate everything`](bug-stranger-blocks-rotation.md)
+- [Long subtitles hid a short outage](bug-subtitles-hide-an-outage.md)
 - [Subtitles that were ahead turned the video into gaps](bug-subtitles-turn-video-into-gaps.md)
 - [A takeover opened an ad break again](bug-takeover-repeats-ad-break.md)
 - [Timestamps that went back at midnight got no discontinuity](bug-timestamps-at-midnight.md)
@@ -571,8 +588,10 @@ The [manual](../README.md#manual) describes the present.
 - [Two queues of a cache had no bound](bug-unbounded-queues.md)
 - [A stopped rendition kept undated ranges from ending](bug-undated-gaps-never-end.md)
 - [Uneven syncs, or a slow leader, put every channel ever further behind](bug-uneven-syncs.md)
+- [A ladder that could not be read, and had no master, was never offered](bug-unreadable-ladder-never-offered.md)
 - [After a low-latency event, origins missed parts that 0.3.0 had deleted](bug-upgrade-wants-deleted-parts.md)
 - [The manual's Varnish cached nothing for viewers with cookies](bug-varnish-cookies.md)
+- [Loss on viewers' own links closed an idle edge](bug-viewers-own-loss.md)
 - [Viewers waited for seconds beside greedy downloads](bug-waits-beside-downloads.md)
 - [Waits that held up no encoder put off takeovers by 30 s](bug-waits-that-put-off-takeovers.md)
 - [An origin that lagged obeyed withdrawn keys](bug-withdrawn-key-at-a-lagging-origin.md)
