@@ -87,7 +87,7 @@ void say_which_rules_hold(const origin::RestoredJournal& journal) {
           : "are the backup's");
   if (journal.met_other_history) {
     say("An origin had another history. The rules that it was given after {} stay in force too, but repeat "
-        "whatever was lifted, allowed or deleted in it.",
+        "whatever was lifted or allowed in it.",
         hls::date_text(journal.backup_date));
   }
 }

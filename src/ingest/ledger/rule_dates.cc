@@ -6,18 +6,13 @@ std::string blackout_rule(const std::string& channel) {
   return "blackout " + channel;
 }
 
-std::string settings_rule(const std::string& channel) {
-  return "settings " + channel;
-}
-
 void date_rule(NoteEdits& edits, const Fact& fact, WallTime now) {
   const auto date = [&](const std::string& rule, bool is_removed = false) {
     edits.rule_dates[rule] = is_removed ? std::nullopt : std::optional(RuleDate{now});
   };
   if (const auto* order = std::get_if<Order>(&fact.what); order != nullptr && *order == Order::kTakeDown)
     date(kTakeDownRule + fact.channel);
-  if (const auto* settings = std::get_if<timeline::StoreSettings>(&fact.what))
-    date(settings_rule(fact.channel), settings->json.empty());
+  if (std::holds_alternative<timeline::StoreSettings>(fact.what)) date(kSettingsRule + fact.channel);
   const auto* restriction = std::get_if<timeline::Restrict>(&fact.what);
   if (restriction == nullptr) return;
   if (const auto* blackout = std::get_if<timeline::SetBlackout>(&restriction->what))

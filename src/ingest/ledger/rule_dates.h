@@ -10,8 +10,9 @@ namespace tidewave::ingest {
 // Keys of Tables::rule_dates. Revocations are too many for a date each.
 constexpr const char* kRevocationsRule = "revocations";
 std::string blackout_rule(const std::string& channel);
-std::string settings_rule(const std::string& channel);
-// The channel's name follows. This date outlasts `allow` and the channel's other notes.
+// The channel's name follows. A deletion has a date too, as it can make a channel paid.
+constexpr const char* kSettingsRule = "settings ";
+// Likewise. This date outlasts `allow` and the channel's other notes.
 constexpr const char* kTakeDownRule = "take-down ";
 
 // For a fact that has been carried out. Does nothing unless it is such a rule.

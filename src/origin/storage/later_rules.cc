@@ -39,6 +39,14 @@ struct RuleKeeper {
     return true;
   }
 
+  // Adds the channels of which only such a rule's date is left.
+  std::set<std::string> with_dated(std::set<std::string> channels, std::string_view prefix) const {
+    for (const auto& [rule, date] : given_up.notes().tables().rule_dates) {
+      if (rule.starts_with(prefix)) channels.insert(rule.substr(prefix.size()));
+    }
+    return channels;
+  }
+
   void give(const std::string& channel, auto what) {
     kept.facts.push_back({.channel = channel,
                           .what = std::move(what),
@@ -75,8 +83,11 @@ struct RuleKeeper {
   void keep_settings() {
     const timeline::StoredSettings& earlier = restored.state().stored_settings();
     const auto& later = given_up.state().stored_settings().channels;
-    for (const std::string& channel : keys_of_either(earlier.channels, later)) {
-      if (!adopt(ingest::settings_rule(channel))) continue;
+    for (const std::string& channel :
+         with_dated(keys_of_either(earlier.channels, later), ingest::kSettingsRule)) {
+      if (!adopt(ingest::kSettingsRule + channel) ||
+          (!later.contains(channel) && !earlier.channels.contains(channel)))
+        continue;
       give(channel, timeline::StoreSettings{later.contains(channel) ? later.at(channel).json : Bytes(),
                                             earlier.version_of(channel)});
     }
@@ -107,12 +118,8 @@ struct RuleKeeper {
 
   void keep_take_downs() {
     const auto& later = given_up.notes().tables();
-    std::set<std::string> channels = keys_of_either(restored.notes().tables().channels, later.channels);
-    for (const auto& [rule, date] : later.rule_dates) {
-      const std::string_view prefix = ingest::kTakeDownRule;
-      if (rule.starts_with(prefix)) channels.insert(rule.substr(prefix.size()));
-    }
-    for (const std::string& channel : channels) {
+    const auto channels = keys_of_either(restored.notes().tables().channels, later.channels);
+    for (const std::string& channel : with_dated(channels, ingest::kTakeDownRule)) {
       const std::string rule = ingest::kTakeDownRule + channel;
       if (!adopt(rule)) continue;
       const ingest::ChannelNote was = note_or_blank(restored, channel);

@@ -110,6 +110,15 @@ TEST_F(RulesAtARestore, ARuleKeepsItsDateThroughARestore) {
   EXPECT_EQ(rules_in(restored(tuesday, {mistake})), "");
 }
 
+TEST_F(RulesAtARestore, SoDoesADeletionOfSettingsWhichMayHaveMadeAChannelPaid) {
+  const CommittedLog saturday = begun();
+  const CommittedLog sunday = after(saturday, settings(saturday, "free"));
+  const CommittedLog monday = after(sunday);
+  const CommittedLog tuesday = after(monday, settings(monday, ""));
+  for (const CommittedLog* older : {&saturday, &sunday})
+    EXPECT_EQ(rules_in(restored(monday, {restored(*older, {tuesday})})), "");
+}
+
 TEST_F(RulesAtARestore, NeitherALaggardNorAnOldDiskHidesWhatAnotherOriginKnows) {
   const CommittedLog saturday = begun();
   const CommittedLog sunday = after(saturday);
