@@ -20,6 +20,6 @@
 
 **Cost.** After a restart of all origins and all shields together, players get 403 and must load the master playlist again. So they must if no running shield reaches the starting origins within 3 s. A cold start with a shield down takes 3 s, not 1 s.
 
-**Limit.** A shield that was cut off from before the backup until after the start vouches wrongly, if every other shield was stopped.
+**Limit.** A shield that was cut off from before the backup until after the start vouches wrongly, if every other shield was stopped. That is the known issue `old-shield-vouches`.
 
 **Tests.** `tests/end_to_end/cold-start.test.mjs`, `Starting.WithNoShieldToVouch*` and `Starting.AShieldThatHasRunThroughout*`. The last sweeps of `simulate` and of the outside check follow a cold start, so they now fetch the same segments with a new session.

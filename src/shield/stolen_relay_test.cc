@@ -3,6 +3,7 @@
 
 #include "cache/replication/entry_signatures.h"
 #include "cache/tree.h"
+#include "support/known_issue.h"
 
 namespace tidewave::cache {
 namespace {
@@ -101,6 +102,22 @@ TEST(SignedEntries, AMemberThatStartsTakesItsSnapshotFromAShieldAndReturnsToItsR
   EXPECT_EQ(member.position, tree.broadcast.state().position());
   tree.world.run_for(1s);
   EXPECT_FALSE(member.follower.is_relay());
+}
+
+using StolenShield = StolenRelay;
+
+TEST_F(StolenShield, CannotAddEntries) {
+  sim::Host& shield = tree.shields.front().host;
+  forged.feed.sign_with([&shield](const Bytes& entry) { return sign_entry(shield, entry); });
+  forged.publish(0, 111);
+  shield.kill();
+  shield.start();
+  shield.serve(80, *this);
+  tree.world.run_for(3s);
+  const auto misled = std::ranges::count_if(tree.edges, [&](Tree::EdgeNode& edge) {
+    return edge.follower.feed().state().chain() == forged.state().chain();
+  });
+  EXPECT_KNOWN_ISSUE("stolen-shield-misleads-all", misled, /*wanted=*/0, /*today=*/12);
 }
 
 }  // namespace

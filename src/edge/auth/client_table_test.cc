@@ -1,4 +1,5 @@
 #include "edge/edge_fixture.h"
+#include "support/known_issue.h"
 
 namespace tidewave::edge {
 namespace {
@@ -69,6 +70,30 @@ TEST_F(Clients, ASharedSessionIsListedWithItsAddressesWhileItPlays) {
               testing::ElementsAre(Pair("shared:" + id + " ", 50), Pair("viewers", 2)));
   world.run_for(10s);
   EXPECT_FALSE(here().edge->status().channels["match"].contains("shared:" + id + " "));
+}
+
+TEST_F(Clients, SoIsOneWithAnAddressAtEachEdge) {
+  const std::string segment = newest_segment(start_from("192.0.2.0"));
+  const std::string figure = "shared:" + segment.substr(segment.find("/s/") + 3, 16) + " ";
+  double addresses = 0;
+  for (current = 0; current < edges.size(); ++current) {
+    client = IpAddress::parse(fmt::format("192.0.2.{}", current)).value();
+    ASSERT_EQ(get(segment).status, 200);
+    world.run_for(200ms);
+    addresses += here().edge->status().channels["match"][figure];
+  }
+  EXPECT_KNOWN_ISSUE("spread-sharing-unseen", addresses, /*wanted=*/3, /*today=*/0);
+}
+
+TEST_F(Clients, ManyThatKeepStartingAgainDoNotShutOthersOut) {
+  reconfigure([](Configuration& configuration) { configuration.settings.max_viewers = 20; });
+  int refused = 0;
+  for (int turn = 0; turn < 10; ++turn) {
+    for (int address = 0; address < 20; ++address) start_from(fmt::format("198.51.100.{}", address));
+    refused += start_from(fmt::format("192.0.2.{}", turn)).empty() ? 1 : 0;
+    world.run_for(10s);
+  }
+  EXPECT_KNOWN_ISSUE("places-held-by-strangers", refused, /*wanted=*/0, /*today=*/10);
 }
 
 }  // namespace

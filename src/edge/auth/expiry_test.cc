@@ -1,5 +1,6 @@
 // When a session stops working.
 #include "edge/edge_fixture.h"
+#include "support/known_issue.h"
 
 namespace tidewave::edge {
 namespace {
@@ -124,6 +125,17 @@ TEST_F(Expiring, NoEdgesWallClockEndsASession) {
   EXPECT_EQ(get(playlist).status, 200);
   here().host.wall_offset += 25h;
   EXPECT_EQ(get(playlist).status, 200);
+}
+
+TEST_F(Expiring, AnOutageCountsTowardsASessionsLifetime) {
+  reconfigure([](Configuration& changed) { changed.channels["match"].session_lifetime = 10s; });
+  const std::string playlist = join();
+  shield_host.kill();
+  world.run_for(1min);
+  shield_host.start();
+  shield_host.serve(80, shield);
+  world.run_for(3s);
+  EXPECT_KNOWN_ISSUE("sessions-outlast-their-end", get(playlist).status, /*wanted=*/403, /*today=*/200);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // An edge as another CDN's origin, and that CDN as overflow.
 #include "edge/auth/session.h"
 #include "edge/edge_fixture.h"
+#include "support/known_issue.h"
 
 namespace tidewave::edge {
 namespace {
@@ -184,6 +185,17 @@ TEST_F(OtherCdn, AShareOfNewcomersGoesThereAndSteeringFollowsAChangeOfIt) {
   set_share(1);
   EXPECT_THAT(priority(playlist, "main"), StartsWith(R"(["cdn")"));
   EXPECT_THAT(first_playlist({{"User-Agent", "Lavf/59"}}), Not(HasSubstr("cdn=")));
+}
+
+TEST_F(OtherCdn, ASegmentsUrlEndsWithItsSession) {
+  set_share(1);
+  const std::string playlist = first_playlist();
+  const std::string segment = uris(get(playlist)).at(0).substr(kUrl.size());
+  const std::string id = playlist.substr(playlist.find("/s/") + 3, 16);
+  shield.commit({timeline::Restrict{timeline::Revoke{{{timeline::session_keys("match", id).at(0), 1h}}}}});
+  world.run_for(2s);
+  ASSERT_EQ(get(playlist).status, 403);
+  EXPECT_KNOWN_ISSUE("revocation-is-outlived", get(segment, with_key).status, /*wanted=*/403, /*today=*/200);
 }
 
 }  // namespace

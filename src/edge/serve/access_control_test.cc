@@ -1,8 +1,10 @@
 #include "edge/auth/access_token.h"
 #include "edge/auth/grant.h"
+#include "edge/auth/networks.h"
 #include "edge/auth/session.h"
 #include "edge/edge_fixture.h"
 #include "edge/serve/route.h"
+#include "support/known_issue.h"
 
 namespace tidewave::edge {
 namespace {
@@ -253,6 +255,19 @@ TEST_F(PaidChannel, CountriesAndBlackoutsHoldForPlayingViewersToo) {
   expect({403, 200, 403, 403});
   commit({timeline::SetBlackout{}});
   expect({403, 200, 200, 403});
+}
+
+TEST_F(PaidChannel, AStolenEdgesKeysNeitherMoveASessionNorMakeOneUnderASharedSecret) {
+  configure_all(
+      [](Configuration& configuration) { configuration.channels["match"].bind_session = "network"; });
+  const std::string seen = join(master(token("fan")));
+  ASSERT_EQ(status_from("192.0.2.1", seen), 403);
+  const std::string moved =
+      forge(seen, [&](Session& session) { session.network = network_of(client, session.id); });
+  EXPECT_KNOWN_ISSUE("stolen-edge-makes-sessions", get(moved).status, /*wanted=*/403, /*today=*/200);
+  configure_all([](Configuration& configuration) { configuration.keys.access = {std::string(32, 's')}; });
+  const std::string made = forge(moved, [](Session& session) { session.access_token = ""; });
+  EXPECT_KNOWN_ISSUE("stolen-edge-makes-sessions", get(made).status, /*wanted=*/403, /*today=*/200);
 }
 
 }  // namespace

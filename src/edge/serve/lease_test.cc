@@ -1,6 +1,7 @@
 // What an edge serves while no fresh timeline comes.
 #include "edge/edge_fixture.h"
 #include "edge/serve/route.h"
+#include "support/known_issue.h"
 
 namespace tidewave::edge {
 namespace {
@@ -142,6 +143,15 @@ TEST_F(Lease, ARangeIsHeldOnceOtherEdgesMayListItShorter) {
   EXPECT_EQ(get(finished).status, 200);
   world.run_for(1min);
   EXPECT_TRUE(is_held(finished));
+}
+
+TEST_F(Lease, DoesNotOutliveATakeDown) {
+  const std::string finished = join(kRange);
+  shield_host.pause();
+  shield.commit({timeline::TakeDown{}});
+  world.run_for(1min);
+  EXPECT_KNOWN_ISSUE("revocation-is-outlived", get(finished).status, /*wanted=*/testing::Ne(200),
+                     /*today=*/200);
 }
 
 }  // namespace

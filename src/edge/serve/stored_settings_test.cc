@@ -1,6 +1,7 @@
 // Channels' settings that reach an edge in the timeline.
 #include "edge/auth/session_checker.h"
 #include "edge/edge_fixture.h"
+#include "support/known_issue.h"
 
 namespace tidewave::edge {
 namespace {
@@ -139,6 +140,21 @@ TEST(SessionChecker, VerifiesAgainOnlyTheSessionsWhoseRulesHaveChanged) {
   EXPECT_EQ(remembered_afterwards(), 1);
   configuration.keys.access = {"another key"};
   EXPECT_EQ(remembered_afterwards(), 0);
+}
+
+TEST_F(StoredSettingsAtEdge, AreAwaitedByAWholeCrowdInTheFirstSecondOfACut) {
+  reconfigure([](Configuration& configuration) { configuration.channels_with = paid_if_stored; });
+  shield.commit({timeline::StoreSettings{Bytes("{}")}});
+  world.run_for(1s);
+  shield_host.pause();
+  shield.commit({timeline::StoreSettings{{}, here().edge->state().stored_settings().version}});
+  int refused = 0;
+  for (int i = 0; i < 100; ++i) {
+    const auto answer = std::make_shared<Answer>();
+    here().edge->worker(0).handle({.target = kMaster}, http::Responder(answer, 0));
+    refused += answer->response.value_or(http::Response{}).status == 403 ? 1 : 0;
+  }
+  EXPECT_KNOWN_ISSUE("crowd-refused-by-an-old-rule", refused, /*wanted=*/0, /*today=*/68);
 }
 
 }  // namespace

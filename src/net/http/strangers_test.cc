@@ -4,6 +4,7 @@
 #include <list>
 
 #include "net/tls/tls_fixture.h"
+#include "support/known_issue.h"
 
 namespace tidewave::net {
 namespace {
@@ -193,6 +194,30 @@ TEST_F(Strangers, SurplusConnectionsOfAViewerMakeRoomForOthers) {
     }
     return std::ranges::count(handler.seen, "/last ") > 0;
   }));
+}
+
+TEST_F(Strangers, DoNotCloseAnOperatorsConnectionThatHasYetToAsk) {
+  options.use_reserve = true;
+  options.limits.head_time = 1h;
+  start();
+  RawClient& distant = arrive();
+  flood_under_limit(300, 200);
+  most_held();
+  EXPECT_KNOWN_ISSUE("control-port-flood", distant.ask(get("/")).status, /*wanted=*/200, /*today=*/0);
+}
+
+TEST_F(Strangers, WhoCostMuchGainNothingByHavingASession) {
+  start();
+  const std::vector<RawClient*> viewers = add_viewers(9);
+  for (RawClient* viewer : viewers)
+    viewer->socket().send(get(viewer == viewers.back() ? "/playing" : "/costly"));
+  costly_served_among(8, "/costly");
+  for (RawClient* viewer : viewers) viewer->reply();
+  // By now the server could know what each costs.
+  for (RawClient* viewer : viewers)
+    viewer->socket().send(get(viewer == viewers.back() ? "/playing" : "/costly"));
+  EXPECT_KNOWN_ISSUE("costly-requests-with-a-session", costly_served_among(1, "/playing"),
+                     /*wanted=*/testing::Le(2), /*today=*/testing::Le(8));
 }
 
 }  // namespace

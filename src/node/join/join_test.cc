@@ -8,6 +8,7 @@
 #include "edge/edge.h"
 #include "node/join/client.h"
 #include "node/join/servers.h"
+#include "support/known_issue.h"
 #include "support/origin_trio.h"
 
 namespace tidewave::node {
@@ -504,6 +505,23 @@ TEST_F(Joining, RevokingATokenEvictsItsEdgesAndNoOthers) {
   for (RunningShield& one : shields) one.cluster.admin_key = cluster.admin_key;
   EXPECT_THAT(members(), IsEmpty());
   EXPECT_THAT(join(machine("10.0.0.3", "second")), HasSubstr("not one of this cluster's"));
+}
+
+TEST_F(Joining, AFileThatIsRolledOutByRestartsReachesTheEdges) {
+  trio.world.run_for(2s);
+  for (RunningShield& one : shields) one.reload("free");
+  trio.world.run_for(2s);
+  for (RunningShield& one : shields) restart_with(one, "1");
+  EXPECT_KNOWN_ISSUE("joined-edge-keeps-old-file", given_by("shield-0", "free"), /*wanted=*/"1, keys",
+                     /*today=*/", keys");
+}
+
+TEST_F(Joining, SoDoesOneBesideADeadShield) {
+  trio.world.run_for(2s);
+  shields[1].host.pause();
+  restart_with(shields[0], "next");
+  EXPECT_KNOWN_ISSUE("joined-edge-keeps-old-file", given_by("shield-0", "1"), /*wanted=*/"next, keys",
+                     /*today=*/", keys");
 }
 
 }  // namespace

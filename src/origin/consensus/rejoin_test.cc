@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "origin/storage/backup.h"
+#include "support/known_issue.h"
 #include "support/origin_trio.h"
 
 namespace tidewave::origin {
@@ -286,6 +287,28 @@ TEST_F(Starting, TheOnlyOriginWithAcknowledgedEntriesKeepsThemAndIsNotToldToEmpt
   EXPECT_EQ(origin(0).state().channel("match")->newest().frontier(), published);
   EXPECT_THAT(summary(), HasSubstr("has another history than origin-1"));
   EXPECT_THAT(summary(), Not(HasSubstr("empty")));
+}
+
+TEST_F(Starting, OnFoldersThatWerePutBackRenamesTheHistoryThoughAShieldIsAsOld) {
+  const timeline::State before = origin(0).state();
+  const cache::Query old_shield{.from = "caller", .known = before.position(), .chain = before.chain()};
+  fleet.shields = {{"caller", {"caller", 1}}};
+  const std::array backups{host(0).disk().image(), host(1).disk().image(), host(2).disk().image()};
+  const auto backed_up = published;
+  for (int life = 0; life < 2; ++life) {
+    published = backed_up;
+    for (std::size_t at = 0; at < kOrigins; ++at) {
+      host(at).kill();
+      host(at).disk().restore(backups.at(at));
+      start(at);
+    }
+    world.run_for(2s);
+    ASSERT_TRUE(refresh(2, old_shield));
+    ASSERT_TRUE(repaired_within(10s)) << summary();
+    keep_publishing(0, 3s);
+  }
+  EXPECT_KNOWN_ISSUE("old-shield-vouches", origin(0).state().history() != before.history(), /*wanted=*/true,
+                     /*today=*/false);
 }
 
 }  // namespace

@@ -1,0 +1,11 @@
+# A shared session with one address at each edge is not reported (open)
+
+**Found by** a review of what the manual and the journal admit.
+
+**How it shows.** `status` misses a shared session that has only one address at each edge.
+
+**Cause.** An edge reports only the sessions that it has itself seen at several addresses.
+
+**Fix.** None was tried. Edges would have to report every session, or a sample that they agree on and change in turn.
+
+**Test.** The known issue `spread-sharing-unseen` in `src/edge/auth/client_table_test.cc`.
