@@ -1276,3 +1276,9 @@ The same check of c490831a had found 96 held, 28 broken and 3 unjudged.
 | Backup, upgrade and truthful reports, 10 | 35 | 10 | 0 |  |
 
 An earlier run had once seen `take-down` claim every edge while one was paused. By reading, the command left out any edge whose connection was refused. It now names those too, and this check's two tries held.
+
+## Changing keys and settings
+
+`--rules` was added after testers (models) had found nodes that went by old keys. Two runs of 55 s with cuts, one of them harsh, had 38 faults. None of 2,351 withdrawn or missing keys was taken, and none of 2,203 good ones got 401 or 403.
+One run was void: three newcomers were sent to the joined edge up to 1.07 s after its death, near a lag. That is within the known issue `dead-edge-counts-too-long`.
+It changes stored settings only, and neither `cluster.toml` nor the keys of `tidewave rotate`.

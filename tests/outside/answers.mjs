@@ -176,6 +176,7 @@ export function noErrors(history, expect) {
  */
 export function redirectsAreSound(history, expect) {
   const [edges, routers] = [history.names("edge"), history.names("router")];
+  edges.push(...history.setup.nodes.filter(({ joins }) => joins).map(({ name }) => name));
   for (const get of history.run.get.filter(({ to, edge }) => to || routers.includes(edge))) {
     const { to, what, status, follows, path, hop = 0 } = get;
     const allowed = follows && status === { master: 302, playlist: 307, segment: NaN }[what];
@@ -183,6 +184,38 @@ export function redirectsAreSound(history, expect) {
       ? allowed && edges.includes(to.edge) && to.path === path && hop < MOST_HOPS
       : status !== 200;
     expect(Boolean(sound), get.t, () => `${replyOf(get)}, hop ${hop} to ${to?.edge}${to?.path}`);
+  }
+}
+
+/** An edge or router may go by a rule for this long after the next, as after a revocation. */
+const RULES_SPREAD_MS = 2000;
+
+/** The rules that may have held at some moment of this time. @param {import("./types.js").Run} run @param {number} t @param {number} end */
+const rulesDuring = ({ rule: all }, t, end) =>
+  all.filter((rule, i) => rule.t <= end && !(all[i + 1]?.done && all[i + 1].end < t));
+
+/** @param {import("./types.js").Events["attempt"]} attempt */
+const admits = (attempt) => (/** @type {import("./types.js").Events["rule"]} */ rule) =>
+  rule.version === attempt.key || (attempt.what !== "upload" && !rule.paid);
+
+/** No node takes a withdrawn key, or a stranger on a paid channel, even if it lags, has just started or has just joined. @type {Check} */
+export function oldKeysFail({ run }, expect) {
+  for (const attempt of run.attempt.filter(({ status }) => status)) {
+    const { t, end, node, what, key, status } = attempt;
+    const rules = rulesDuring(run, what === "upload" ? t : t - RULES_SPREAD_MS, end);
+    if (rules.some(admits(attempt))) continue;
+    expect(status >= 300, t, () => `${node} took key ${key} for a ${what} under rule ${rules[0].version}`);
+  }
+}
+
+/** Nor does any refuse a good key for good. A session that began on a free channel ends when that becomes paid. @type {Check} */
+export function goodKeysWork({ run }, expect) {
+  for (const attempt of run.attempt.filter(({ status }) => status)) {
+    const { t, end, node, what, key, status, began } = attempt;
+    const rules = rulesDuring(run, t - RULES_SPREAD_MS, end);
+    const wasFree = began && rulesDuring(run, began.t - RULES_SPREAD_MS, began.end).some(({ paid }) => !paid);
+    if (!rules.every(admits(attempt)) || (wasFree && rules.some(({ paid }) => paid))) continue;
+    expect(status !== 401 && status !== 403, t, () => `${node} gave ${status} to key ${key} for a ${what}`);
   }
 }
 

@@ -12,14 +12,14 @@ import { Stage } from "./stage.mjs";
 const SHOWN_MS = 4000;
 const REVOKED_MS = 2000;
 /** Until the first fault, `originFetches` allows only as many fetches as there are recorded segments. */
-const AFTER_FIRST_FAULT_MS = 14_000;
+export const AFTER_FIRST_FAULT_MS = 14_000;
 const BY_TIME = "replayed";
 
 /**
  * Runs a packager and `act` on a stage whose requests are not recorded, as the checks of other channels do not fit them.
  * @param {Stage} stage @param {Random} random @param {string} channel @param {(aside: Stage) => Promise<unknown>} act
  */
-async function withChannel(stage, random, channel, act) {
+export async function withChannel(stage, random, channel, act) {
   const aside = new Stage({ add() {}, intern: () => "" }, stage.setup, stage.token, stage.left);
   const habits = {
     channel,

@@ -85,7 +85,7 @@ export class Client {
       if (status === 200 && what === "playlist") body = stage.record.intern(sha, reply.body);
       const digest = `sha-256=:${Buffer.from(sha, "hex").toString("base64")}:`;
       const location = headers.location ? new URL(headers.location, url) : undefined;
-      const next = location && stage.all("edge").find((node) => this.urlOf(node) === location.origin);
+      const next = location && stage.setup.nodes.find((node) => this.urlOf(node) === location.origin);
       stage.record.add("get", {
         ...{ t, end, who, session, edge: edge.name, channel, rendition, what, status, body, awaited },
         awaitedPart,

@@ -149,7 +149,7 @@ export class History {
 
   /** @param {string} role */
   names(role) {
-    return this.setup.nodes.filter((node) => node.role === role).map((node) => node.name);
+    return this.setup.nodes.filter((node) => node.role === role && !node.joins).map((node) => node.name);
   }
 
   /** @param {string} [sha] A whole SHA-256, or the part of it in a URL. */

@@ -56,6 +56,8 @@ export function emptyRun() {
     partGet: [],
     bar: [],
     revocation: [],
+    rule: [],
+    attempt: [],
     range: [],
     form: [],
     comeback: [],

@@ -15,6 +15,7 @@ import { keepSwitching, Packager } from "./packager.mjs";
 import { probeChannel } from "./probes.mjs";
 import { Random } from "./random.mjs";
 import { now, RecordWriter } from "./record.mjs";
+import { enableApi, invite, keepChangingRules } from "./rules.mjs";
 import { Stage } from "./stage.mjs";
 import { playAudience } from "./stand.mjs";
 import { sweep } from "./sweep.mjs";
@@ -101,7 +102,7 @@ function openRecord(out) {
 
 /**
  * Starts a cluster and causes the faults. `cuts` and `fullDisks` need namespaces of the run's own.
- * @param {Options & { program: string, cuts?: boolean, harsh?: boolean, clocks?: boolean, orders?: boolean, fullDisks?: boolean, beyond: number, upgradeFrom?: string }} options
+ * @param {Options & { program: string, cuts?: boolean, harsh?: boolean, clocks?: boolean, orders?: boolean, rules?: boolean, fullDisks?: boolean, beyond: number, upgradeFrom?: string }} options
  */
 export async function recordLocal(options) {
   const { out, seed, duration, viewers, retention, soak, program, cuts, clocks, fullDisks, beyond } = options;
@@ -118,6 +119,7 @@ export async function recordLocal(options) {
   if (options.parts)
     fs.appendFileSync(join(cluster.dir, "cluster.toml"), `\n[channels.${LOW_LATENCY}]\nlow_latency = true\n`);
   if (harsh) cluster.vary(random.fork("settings"));
+  if (options.rules) enableApi(cluster);
   if (relentless) cluster.fitSlowDisks(random.fork("syncs").pick([0, 10, 30, 30]));
   const network = cuts ? new Network(cluster) : undefined;
   try {
@@ -130,7 +132,9 @@ export async function recordLocal(options) {
     cluster.nodes.forEach((node) => cluster.start(node));
     if (!(await cluster.ready(cluster.nodes)))
       throw new Error(`The cluster did not start: see ${cluster.dir}`);
-    const [nodes, authority] = [cluster.nodes.map(outline), authorityIn(cluster.dir)];
+    const joining = options.rules && (await invite(cluster));
+    const nodes = [...cluster.nodes.map(outline), ...(joining ? [{ ...outline(joining), joins: true }] : [])];
+    const authority = authorityIn(cluster.dir);
     const setup = { nodes, retention, maxViewers, soak, pooled: true, fullSize, authority };
     const stage = new Stage(record, setup, cluster.token, duration);
     const origins = cluster.all("origin");
@@ -150,12 +154,14 @@ export async function recordLocal(options) {
         relentless ? runLanes(causes, random.fork("lanes")) : causes.run(random.fork("faults"), beyond),
         relentless && keepComparingForms(stage, random.fork("forms")),
         options.orders && keepLowering(stage, cluster, random.fork("ceilings")),
+        joining && keepChangingRules(stage, cluster, joining, random.fork("rules")),
         harsh && keepBarring(stage, cluster, random.fork("bars")),
         harsh && keepRevoking(stage, cluster, random.fork("revocations")),
         harsh && keepPlayingByTime(stage, random.fork("ranges")),
         harsh && keepLookingCold(stage, random.fork("idle")),
       ]);
     const lowLatency = await perform(stage, random, options, { cluster, faults, prelude });
+    if (joining) await cluster.stop(joining);
 
     // All nodes die at once, and one origin loses its disk: any two must hold everything. They need a word from the
     // third in order to start, and it then stays away.

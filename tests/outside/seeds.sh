@@ -8,7 +8,7 @@ here=$(dirname "$0") folder=$1
 options() {
   case $(($1 % 8)) in
     0 | 4) echo --full-size --beyond 0 ;;
-    1) echo --rough 4 --orders ;;
+    1) echo --rough 4 --orders --rules ;;
     2) echo --rough 4 --full-disks ;;
     3) echo --rough 4 --clocks ;;
     5) echo --beyond 0 --viewers 200 --seconds 110 ${OLD:+--upgrade-from "$OLD"} ;;

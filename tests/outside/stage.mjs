@@ -74,7 +74,7 @@ export class Stage {
   }
 
   /** @param {Node["role"]} role */
-  all(role) {
-    return this.setup.nodes.filter((node) => node.role === role);
+  all(role, { withJoined = false } = {}) {
+    return this.setup.nodes.filter((node) => node.role === role && (withJoined || !node.joins));
   }
 }

@@ -7,6 +7,8 @@ export interface Node {
   tls_url?: string;
   site?: string;
   admin_url?: string;
+  /** An edge that joins in mid-run. Players come to it only by redirects. */
+  joins?: boolean;
 }
 
 export type Protocol = "plain" | "tls" | "http2";
@@ -153,6 +155,16 @@ export interface Events {
   bar: Span & { order: string; done: boolean; defiant: string[]; taken: number };
   /** From the success of a `revoke` to an edge's reply to a request sent 2 s later, in that session or another. */
   revocation: Span & { edge: string; revoked: boolean; status: number };
+  /** The channel API gave a channel the keys of this version, and made it paid or free. A change that is not `done` may still have arrived. */
+  rule: Span & { version: number; paid: boolean; done: boolean };
+  /** A request for that channel with the key of a version, or with -1 for none. `began` is a playlist's session's master. */
+  attempt: Span & {
+    node: string;
+    what: "upload" | "master" | "playlist";
+    key: number;
+    status: number;
+    began?: Span;
+  };
   /** A reply to a session that plays by time, or with no `from` to a live one beside it. They are asked one at a time. `body` is a text's id. */
   range: { t: number; edge: string; from?: number; to?: number; status: number; body: string };
   /** How a range, a compressed playlist or a delta differed from the plain reply, if it did. */

@@ -45,7 +45,7 @@ async function enter(client, addresses) {
 export async function play(stage, random, client, until, addresses) {
   const joined = await enter(client, addresses);
   if (!joined?.variants.length) return;
-  const edges = stage.all("edge");
+  const edges = stage.all("edge", { withJoined: true });
   let at = edges.indexOf(joined.edge);
   let reloadAt = at;
   let variant = random.pick(joined.variants);
