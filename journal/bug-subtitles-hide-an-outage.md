@@ -6,6 +6,8 @@
 
 **Cause.** Audio that came first after an outage began the wait anew only if every rendition was overdue, and subtitles of 6 s were not.
 
-**Fix.** It is enough that the audio and all variants are overdue, and that the run has been silent.
+**Fix.** Any overdue playlist that ends 2.5 s of silence in the whole run begins the wait anew.
+
+**Tried.** Asking only that the variants be overdue too. In 82000935 they lacked 7 ms for that, and subtitles got a gap.
 
 **Test.** `BroadcastsThatWentWrong.HaveNoFinding`.

@@ -190,6 +190,8 @@ constexpr auto kFixedCases = std::to_array<FixedCase>({
      "a variant's gaps are not cut like the segments of one that has just joined"},
     {Naming::kNumbered, "outage", 82000445, "a backlog's windows make two copies' clocks seem to differ"},
     {Naming::kPush, "uplink", 82000559, "audio ends an outage in which long subtitles were not yet due"},
+    {Naming::kPush, "uplink", 82000935, "nor was the video"},
+    {Naming::kNumbered, "own_numbers", 82010294, "dated audio returns with an earlier ad's timestamps"},
     {Naming::kPush, "uplink", 36, "an outage begins between renditions whose segments are long"},
     {Naming::kPush, "uplink", 78, "a main's first video comes in a backlog"},
     {Naming::kPush, "ladders", 357, "a switch brings a dropped variant back before its last stand-in"},
@@ -337,6 +339,13 @@ TEST(BroadcastsThatWentWrong, AreListedWholeAndRightThoughSlowly) {
   }
 }
 
+Lines kinds_in(std::string_view setting, std::uint64_t seed, Naming naming = Naming::kNumbered) {
+  const Findings findings = findings_of({seed, naming, setting_named(setting)});
+  Lines kinds;
+  for (const auto& [kind, example] : findings.examples) kinds.insert(kind);
+  return kinds;
+}
+
 // The encoder stops between two variants. In the last seed, a restart also adds a variant ahead of its
 // master.
 TEST(BroadcastsThatGoWrong, OnlyGetTheirLastStandInLate) {
@@ -347,11 +356,18 @@ TEST(BroadcastsThatGoWrong, OnlyGetTheirLastStandInLate) {
                                               {Naming::kPush, "rare_cues", 1000461U},
                                               {Naming::kPush, "rare_cues", 1000481U},
                                               {Naming::kPush, "ladders", 71000001U}}) {
-    const Findings findings = findings_of({seed, naming, setting_named(setting)});
-    Lines kinds;
-    for (const auto& [kind, example] : findings.examples) kinds.insert(kind);
-    EXPECT_KNOWN_ISSUE("last-stand-in-late", kinds, IsEmpty(), Lines{"flaw:slow-stand-in"}) << seed;
+    EXPECT_KNOWN_ISSUE("last-stand-in-late", kinds_in(setting, seed, naming), IsEmpty(),
+                       Lines{"flaw:slow-stand-in"})
+        << seed;
   }
+}
+
+TEST(BroadcastsThatGoWrong, InASweepOfFreshSeeds) {
+  EXPECT_KNOWN_ISSUE("subtitles-slip", kinds_in("rare_cues", 82000933), IsEmpty(), Lines{"wrong:slip"});
+  EXPECT_KNOWN_ISSUE("late-or-gone", kinds_in("backup", 82000064), IsEmpty(), Lines{"lost:s"});
+  EXPECT_KNOWN_ISSUE("late-or-gone", kinds_in("backup", 82000485), IsEmpty(), Lines{"lost:a"});
+  EXPECT_KNOWN_ISSUE("late-or-gone", kinds_in("takeovers", 82000486), IsEmpty(), Lines{"lost:v"});
+  EXPECT_KNOWN_ISSUE("changes-at-once", kinds_in("bad_link", 82010016), IsEmpty(), Lines{"lost:a"});
 }
 
 class Erratic : public testing::TestWithParam<Numbers> {};

@@ -359,7 +359,13 @@ class Placer {
         by_clock(by_timestamps_since_tag, mark, earliest, dated.value_or(expected), range);
     // At a tag they can only refine: an equal one elsewhere is another ad's.
     const Duration error = std::max(half(), std::min(range, kPatience));
-    const bool is_meant = stamped && (!is_tagged || abs(*stamped - dated.value_or(expected)) <= error);
+    // So it is in a period that has ended, if the date fits what was expected.
+    const auto has_ended = [&](const Period& period) {
+      return period.run == run_.start.id && stamped < period.end;
+    };
+    const bool may_recur = is_tagged || (dated && abs(*dated - expected) <= error &&
+                                         std::ranges::any_of(context_.program.periods, has_ended));
+    const bool is_meant = stamped && (!may_recur || abs(*stamped - dated.value_or(expected)) <= error);
     return is_meant ? stamped : dated;
   }
 

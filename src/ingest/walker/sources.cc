@@ -398,12 +398,11 @@ void backdate_oldest(Feed& feed) {
 
 void note_lateness(const Context& context, Run& run, std::string_view path) {
   const Health health = health_of(context.state, run);
-  // Long subtitles need not be overdue for the link to have failed.
-  const StreamClock link_silent =
-      std::min(health.all_silent, std::max(health.variants_silent, last_fed(context.state, run) + kSilence));
-  const StreamClock silent = context.role(run.start.id, path).is_main ? health.variants_silent : link_silent;
-  // Its link may have failed between its first audio and its first video.
-  if (health.all_silent < context.now()) run.steady_since = context.now();
+  const StreamClock silent =
+      context.role(run.start.id, path).is_main ? health.variants_silent : health.all_silent;
+  // Its link may have failed before its first video, or before renditions with longer segments were overdue.
+  if (std::min(health.all_silent, last_fed(context.state, run) + kPatience) < context.now())
+    run.steady_since = context.now();
   if (health.supplied == kLongAgo || silent >= context.now()) return;
   run.steady_since = context.now();
   run.was_overdue = context.now() - health.variants_silent;
