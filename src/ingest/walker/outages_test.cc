@@ -37,6 +37,17 @@ TEST_F(Outages, AudioThatReturnsFirstFromAHoleInTheFeedComesBackIntoStep) {
   }
 }
 
+TEST_F(Outages, AVariantThatMissesKeyFramesListsNoTimeTwice) {
+  for (const int length : {4, 6, 8, 10, 12, 14}) {
+    channel = fmt::format("for{}", length);
+    play("main.1", 0,
+         {{"a", "2*20"}, {"v1", "2*20"}, {"v2", fmt::format("2*5 {} 2*{}", length, 15 - length / 2)}});
+    finish();
+    EXPECT_EQ(entries("v2").back().text, "main.1:v2:38");
+    EXPECT_EQ(entries("v2").back().start, 38) << listing("v2");
+  }
+}
+
 TEST_F(Outages, OneThatBeginsBetweenTwoRenditionsLosesNothing) {
   for (const int length : {5, 7, 17, 25, 70}) {
     for (const double behind : {0.0, 1.5}) {

@@ -118,6 +118,10 @@ class Cursor {
   }
 
   bool is_old(const Mark& mark) const {
+    // Viewers have seen its start in a stand-in, and the same variant has the rest.
+    if (!is_at_start_ && context_.slots(*track_).newest().kind == Slot::Kind::kStandIn &&
+        mark.start + 2 * kTolerance < reach_)
+      return true;
     // Players add up lengths, so one that overlaps a gap would shift all that follows it. That is
     // borne only for a segment that was long, and not late.
     if (!is_at_start_ && context_.slots(*track_).newest().kind == Slot::Kind::kGap &&
