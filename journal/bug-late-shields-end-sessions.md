@@ -17,6 +17,6 @@ If a shield vouches by then, on the same evidence as at the start, one more entr
 
 **Cost.** One optional field in an entry, and two in the origins' messages. If the origins start long before the shields, and one shield stays down, the others get the timeline 3 s later.
 
-**Limit.** Sessions still end if an origin restarts a second time before any shield has called.
+**Limit.** Sessions still ended if an origin joined late or restarted again, so the doubt is now [kept in the log](bug-staggered-origins-end-sessions.md).
 
 **Tests.** `CutOffFromOne.*` and `CutOffAtTheStart.*`.

@@ -332,13 +332,14 @@ struct Entry {
   Position position = 0;
   Digest previous;  // SHA-256 of the previous entry as encoded. All zero before the first.
   StreamClock clock{};
-  WallTime wall_time{};                      // By the proposer's clock, unless its peers outvote that.
-  std::vector<Change> changes;               // May be empty.
-  bool names_history = false;                // Its checksum gives State::history().
-  std::optional<HistoryId> resumes_history;  // Takes a renaming back.
+  WallTime wall_time{};                 // By the proposer's clock, unless its peers outvote that.
+  std::vector<Change> changes;          // May be empty.
+  bool names_history = false;           // Its checksum gives State::history().
+  std::optional<HistoryId> final_name;  // Ends a provisional renaming, with either name.
+  bool is_provisional = false;          // The naming can be taken back: see State::former_history().
 
   TIDEWAVE_TAGS(Entry, (1, position), (2, previous), (3, clock), (4, wall_time), (5, changes),
-                (6, names_history), (7, resumes_history));
+                (6, names_history), (7, final_name), (8, is_provisional));
 };
 
 }  // namespace tidewave::timeline

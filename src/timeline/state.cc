@@ -56,9 +56,12 @@ Result<State> State::apply(std::string_view encoded_entry) const {
   data.chain = Digest::of(encoded_entry);
   data.clock = entry->clock;
   drop_expired(data.restrictions, data.clock);
-  if (entry->names_history)
-    data.history = std::max<HistoryId>(static_cast<HistoryId>(data.chain.prefix()), 1);
-  data.history = entry->resumes_history.value_or(data.history);
+  if (entry->names_history || entry->final_name) {
+    data.history =
+        entry->final_name.value_or(std::max<HistoryId>(static_cast<HistoryId>(data.chain.prefix()), 1));
+    data.former_history = data.former_history.value_or(FormerHistory{history(), position(), chain()});
+    if (!entry->is_provisional) data.former_history.reset();
+  }
   for (const Change& change : entry->changes) {
     const Result<> applied = apply_change(data, {entry->position, entry->clock, entry->wall_time}, change);
     if (!applied) return fail("entry {}: {}", entry->position, applied.error().message);

@@ -18,6 +18,15 @@
 
 namespace tidewave::timeline {
 
+// A history's name, and its last entry under that name.
+struct FormerHistory {
+  HistoryId name = 0;
+  Position position = 0;
+  Digest chain;
+
+  TIDEWAVE_TAGS(FormerHistory, (1, name), (2, position), (3, chain));
+};
+
 struct Ceiling {
   std::uint64_t automatic = 0;  // In bit/s. Zero: none.
   std::uint64_t by_operator = 0;
@@ -47,10 +56,11 @@ class State {
     std::shared_ptr<const Restrictions> restrictions = std::make_shared<Restrictions>();
     std::shared_ptr<const Membership> membership = std::make_shared<Membership>();
     std::shared_ptr<const StoredSettings> stored_settings = std::make_shared<StoredSettings>();
+    std::optional<FormerHistory> former_history;
 
     TIDEWAVE_TAGS(Data, (1, position), (2, chain), (3, clock), (4, channels), (5, ceilings), (6, history),
                   (7, ceiling_steps), (9, released), (20, restrictions), (50, membership),
-                  (51, stored_settings));
+                  (51, stored_settings), (52, former_history));
   };
 
   State();
@@ -62,6 +72,8 @@ class State {
   // Tells this timeline from one that was begun afresh. Zero until an event opens, and in the first releases'
   // timelines.
   HistoryId history() const { return data_->history; }
+  // While that name is provisional, the last one that shields may have been given.
+  const std::optional<FormerHistory>& former_history() const { return data_->former_history; }
   const Channels& channels() const { return data_->channels; }
   const Ceilings& ceilings() const { return *data_->ceilings; }
   const CeilingSteps& ceiling_steps() const { return *data_->ceiling_steps; }

@@ -2,31 +2,23 @@
 
 namespace tidewave::origin {
 
-void LateWitness::renamed(const timeline::State& before) {
-  former_ = {before.history(), before.position(), before.chain()};
-}
-
-void LateWitness::hear_shield(timeline::Position position, const Digest& chain, bool has_heard_all,
-                              Instant now) {
+void LateWitness::hear_shield(timeline::Position position, const Digest& chain, Instant now) {
   if (!first_call_) first_call_ = now;
-  if (!former_) return;
-  const bool knows_more =
-      position > former_->position || (position == former_->position && chain != former_->chain);
-  has_come_ = has_come_ || position > 0;
-  if (knows_more || (has_heard_all && !has_come_)) stop();
+  position_ = position;
+  chain_ = chain;
 }
 
-// It may have told shields of the new name, and sessions may have begun under that.
-void LateWitness::hear_none_awaited(timeline::Position position) {
-  if (former_ && position > former_->position) stop();
-}
-
-void LateWitness::tick(Instant now) {
-  if (first_call_ && now - *first_call_ >= kWaitForWitness) stop();
-}
-
-std::optional<timeline::HistoryId> LateWitness::name_to_resume() const {
-  return former_ && has_come_ ? std::optional(former_->name) : std::nullopt;
+std::optional<timeline::HistoryId> LateWitness::final_name(const timeline::State& state, bool has_heard_all,
+                                                           Instant now) const {
+  const auto& former = state.former_history();
+  if (!former) return std::nullopt;
+  if (position_ > 0) {
+    const bool vouches =
+        position_ < former->position || (position_ == former->position && chain_ == former->chain);
+    return vouches ? former->name : state.history();
+  }
+  const bool has_waited = has_heard_all || (first_call_ && now - *first_call_ >= kWaitForWitness);
+  return has_waited ? std::optional(state.history()) : std::nullopt;
 }
 
 }  // namespace tidewave::origin

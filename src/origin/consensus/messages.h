@@ -108,8 +108,7 @@ struct Message {
   LogEnd began_at;                       // Where the sender's log ended when it started.
   bool parts_from_both_folders = false;  // Its log continues neither of those with which its peers started.
   bool doubts_history = false;           // As Replica::doubts_history().
-  bool awaits_witness = false;           // These two as in LateWitness.
-  bool has_witness = false;
+  std::optional<timeline::HistoryId> final_name;  // As LateWitness::final_name().
 };
 
 // What is too large for a message. It may come before or after the messages that leave it out.

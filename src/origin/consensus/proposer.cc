@@ -73,14 +73,21 @@ std::optional<Bytes> Proposer::next_entry(std::span<const Backlog> backlogs, con
   return Bytes(std::move(encoded));
 }
 
-Bytes Proposer::renaming_entry(std::optional<timeline::HistoryId> former, Instant now, WallTime wall_time) {
+Bytes Proposer::renaming_entry(bool is_provisional, Instant now, WallTime wall_time) {
+  return without_changes({.names_history = true, .is_provisional = is_provisional}, now, wall_time);
+}
+
+Bytes Proposer::final_name_entry(timeline::HistoryId name, Instant now, WallTime wall_time) {
+  return without_changes({.final_name = name}, now, wall_time);
+}
+
+Bytes Proposer::without_changes(timeline::Entry naming, Instant now, WallTime wall_time) {
+  naming.position = ledger_.state().position() + 1;
+  naming.previous = ledger_.state().chain();
+  naming.clock = clock(now);
+  naming.wall_time = wall_time;
   LogEntry entry{.leader = self_};
-  entry.record.entry = codec::encode(timeline::Entry{.position = ledger_.state().position() + 1,
-                                                     .previous = ledger_.state().chain(),
-                                                     .clock = clock(now),
-                                                     .wall_time = wall_time,
-                                                     .names_history = !former,
-                                                     .resumes_history = former});
+  entry.record.entry = codec::encode(naming);
   entry.record.clocks = upload_clock_.note(clock(now), now, wall_time);
   made_ = Made{entry.record.entry, now};
   return Bytes(codec::encode(entry));

@@ -45,8 +45,9 @@ class Proposer {
   std::optional<Bytes> next_entry(std::span<const Backlog> backlogs, const ingest::Delays& delays,
                                   bool forced, Instant now, WallTime wall_time);
   // One that changes nothing but the history's name, which ends all sessions.
-  // With a `former` name it gives that back instead.
-  Bytes renaming_entry(std::optional<timeline::HistoryId> former, Instant now, WallTime wall_time);
+  Bytes renaming_entry(bool is_provisional, Instant now, WallTime wall_time);
+  // One that follows a provisional renaming, and confirms it or takes it back.
+  Bytes final_name_entry(timeline::HistoryId name, Instant now, WallTime wall_time);
 
   // Call once the ledger has applied `entry`. Gives its notices, if it was made here.
   std::vector<ingest::Notice> committed(const LogEntry& entry, Instant now);
@@ -68,6 +69,8 @@ class Proposer {
   }
 
  private:
+  Bytes without_changes(timeline::Entry naming, Instant now, WallTime wall_time);
+
   struct Made {
     std::string entry;  // The timeline's.
     Instant at;

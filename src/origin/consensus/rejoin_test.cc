@@ -146,9 +146,13 @@ class CutOffAtTheStart : public Starting {
     Starting::SetUp();
     before_ = origin(0).state();
     fleet.shields = {{"caller", {"caller", 1}}, {"dead", {"dead", 1}}};
-    for (std::size_t at = 0; at < kOrigins; ++at) start(at);
+    start_origins();
     world.run_for(20s);
     ASSERT_LT(keep_publishing(0, 3s), 1s);
+  }
+
+  virtual void start_origins() {
+    for (std::size_t at = 0; at < kOrigins; ++at) start(at);
   }
 
   // The history's name when a shield that keeps calling is first answered.
@@ -170,6 +174,51 @@ TEST_P(CutOffFromOne, AShieldThatHasRunThroughoutNeverSeesAnotherName) {
   EXPECT_EQ(name_given(GetParam(), before_.position(), before_.chain()), before_.history());
   ASSERT_LT(keep_publishing(0, 5s), 1s);
   for (std::size_t at = 0; at < kOrigins; ++at) EXPECT_EQ(name_given(at, 0, {}), before_.history());
+}
+
+TEST_P(CutOffFromOne, NorIfAnOriginHasStartedAgain) {
+  for (const bool is_emptied : {false, true}) {
+    host(GetParam()).kill();
+    if (is_emptied) host(GetParam()).disk().restore({});
+    start(GetParam());
+    world.run_for(10s);
+  }
+  EXPECT_EQ(name_given(GetParam(), before_.position(), before_.chain()), before_.history());
+}
+
+TEST_P(CutOffFromOne, NorIfAllHaveStartedAgain) {
+  for (std::size_t at = 0; at < kOrigins; ++at) host(at).kill();
+  start_origins();
+  world.run_for(10s);
+  EXPECT_EQ(name_given(GetParam(), before_.position(), before_.chain()), before_.history());
+}
+
+TEST_P(CutOffFromOne, AnOriginAloneGivesNoNameThatTheOthersCouldTakeBack) {
+  for (const int other : {1, 2}) host((GetParam() + other) % kOrigins).kill();
+  EXPECT_EQ(name_given(GetParam(), 0, {}), std::nullopt);
+}
+
+class CutOffAndStaggered : public CutOffAtTheStart {
+  // The last learns of the renaming before it votes.
+  void start_origins() override {
+    start(0);
+    start(1);
+    world.run_for(4s);
+    host(2).disk().restore({});
+    for (const std::size_t at : {0, 1}) world.link(host(at), host(2)).delay = 50ms;
+    start(2);
+  }
+};
+
+TEST_F(CutOffAndStaggered, AShieldThatHasRunThroughoutNeverSeesAnotherName) {
+  EXPECT_EQ(name_given(2, before_.position(), before_.chain()), before_.history());
+}
+
+TEST_F(CutOffAtTheStart, FoldersThatHaveGrownPastAShieldAreNotVouchedForAtTheNextStart) {
+  for (std::size_t at = 0; at < kOrigins; ++at) host(at).kill();
+  start_origins();
+  EXPECT_THAT(name_given(0, before_.position() + 5, Digest::of("lost")), Not(before_.history()));
+  EXPECT_NE(origin(0).state().history(), before_.history());
 }
 
 TEST_F(CutOffAtTheStart, ANameThatAnEmptyShieldWasGivenIsFinal) {

@@ -68,8 +68,7 @@ void Replica::hear_shield(Position position, const Digest& chain) {
   if (position > known_to_shields_.first) known_to_shields_ = {position, chain};
   if (!paxos_.voting() && lacks_timeline(position, chain)) shield_knew_more_at_ = scheduler_.now();
   if (paxos_.voting() && !is_vouched_for_) is_vouched_for_ = shields_vouch();
-  late_witness_.hear_shield(known_to_shields_.first, known_to_shields_.second, shields_.has_heard_all(),
-                            scheduler_.now());
+  late_witness_.hear_shield(known_to_shields_.first, known_to_shields_.second, scheduler_.now());
 }
 
 Result<> Replica::joined() const {
@@ -80,7 +79,7 @@ Result<> Replica::joined() const {
 }
 
 Result<> Replica::may_feed_shields() const {
-  if (late_witness_.is_awaited()) return fail("finding out whether older sessions can go on");
+  if (log_.state().former_history()) return fail("finding out whether older sessions can go on");
   return joined();
 }
 
@@ -187,8 +186,7 @@ Message Replica::compose(std::size_t peer) {
                   .began_at = {position_at_start_, log_.term_history().at(position_at_start_)},
                   .parts_from_both_folders = parts_from_both_folders(),
                   .doubts_history = doubts_history(),
-                  .awaits_witness = late_witness_.is_awaited(),
-                  .has_witness = late_witness_.name_to_resume().has_value()};
+                  .final_name = final_name()};
   sender_.pack(peer, message);
   return message;
 }
@@ -280,11 +278,7 @@ void Replica::deliver(std::size_t peer, Message message) {
   if (message.delays && is_partner && !heard.forked) delays_.hear(peer, std::move(*message.delays), now);
   if (heard.votes && !heard.forked && !message.doubts_history && heard.committed <= log_.position())
     is_vouched_for_ = true;
-  if (heard.votes && !heard.forked && !message.doubts_history) {
-    if (message.has_witness) late_witness_.hear_of_one();
-    if (!message.awaits_witness && heard.committed <= log_.position())
-      late_witness_.hear_none_awaited(heard.committed);
-  }
+  heard.final_name = heard.votes && !heard.forked ? message.final_name : std::nullopt;
   const bool first_word = !paxos_.peer_states()[peer];
   heard.submissions = std::move(message.submissions);
   heard.batched_from = message.batched_from;
@@ -398,12 +392,8 @@ CommittedLog::Needs Replica::needs() const {
 
 Result<> Replica::commit(const Bytes& entry) {
   log_.keep(needs());
-  const timeline::State before = log_.state();
-  const bool doubted = paxos_.voting() && doubts_history();
   const auto applied = log_.append(entry);
   if (!applied) return fail(applied.error());
-  if (log_.state().history() != before.history())
-    doubted && !doubts_history() ? late_witness_.renamed(before) : late_witness_.stop();
   paxos_.learn(log_.position());
   if (applied->patch) {
     proposer_.jumped(scheduler_.now());
@@ -421,7 +411,6 @@ void Replica::tick() {
   tick_ = scheduler_.after(kHeartbeat, [this] { tick(); });
   const Instant now = scheduler_.now();
   submissions_.expire();
-  late_witness_.tick(now);
   load_.measure(now);
   delays_.measured(observer_.measure_delays(), now);
   if (now - scrubbed_at_ >= kJournalScrub) {
@@ -519,14 +508,30 @@ bool Replica::shields_vouch() const {
   return position > 0 && !lacks_timeline(position, chain);
 }
 
+std::optional<timeline::HistoryId> Replica::final_name() const {
+  return late_witness_.final_name(log_.state(), shields_.has_heard_all(), scheduler_.now());
+}
+
+// Shields may have called any origin. If those disagree, the new name is the safe one.
+std::optional<timeline::HistoryId> Replica::final_name_to_propose() const {
+  const auto& former = log_.state().former_history();
+  if (!former) return std::nullopt;
+  for (const timeline::HistoryId name : {log_.state().history(), former->name}) {
+    const auto wants_it = [&](const Heard& heard) { return heard.final_name == name; };
+    if (final_name() == name || std::ranges::any_of(heard_, wants_it)) return name;
+  }
+  return std::nullopt;
+}
+
 void Replica::propose() {
   if (doubts_history()) {
     if (shields_.has_heard_all() || scheduler_.now() - started_at_ >= kWaitForWitness)
-      paxos_.propose(proposer_.renaming_entry(std::nullopt, scheduler_.now(), scheduler_.wall_time()));
+      paxos_.propose(proposer_.renaming_entry(/*is_provisional=*/!shields_.has_heard_all(), scheduler_.now(),
+                                              scheduler_.wall_time()));
     return;
   }
-  if (const auto former = late_witness_.name_to_resume()) {
-    paxos_.propose(proposer_.renaming_entry(former, scheduler_.now(), scheduler_.wall_time()));
+  if (const auto name = final_name_to_propose()) {
+    paxos_.propose(proposer_.final_name_entry(*name, scheduler_.now(), scheduler_.wall_time()));
     return;
   }
   const std::vector<Submission> own = submissions_.batch();

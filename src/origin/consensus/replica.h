@@ -102,6 +102,7 @@ class Replica : private Peers::Listener {
     Position misfit = 0;                 // Of the last entry in a batch that did not apply.
     Position goal = 0;  // What the peer had committed at `goal_since`. It stays until it is reached here.
     Instant goal_since;
+    std::optional<timeline::HistoryId> final_name;
   };
 
   bool contradicts(const Heard& heard) const;
@@ -113,6 +114,8 @@ class Replica : private Peers::Listener {
   // Where all nodes start, all three folders may be old, and sessions may have seen entries that they lack.
   // So unless a node that knows the timeline vouches for them, the next entry must rename the history.
   bool doubts_history() const { return !is_vouched_for_ && log_.position() <= accepted_at_join_; }
+  std::optional<timeline::HistoryId> final_name() const;
+  std::optional<timeline::HistoryId> final_name_to_propose() const;
 
   Message compose(std::size_t peer) override;
   void deliver(std::size_t peer, Message message) override;
