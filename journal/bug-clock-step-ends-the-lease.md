@@ -6,4 +6,4 @@
 
 **Fix.** The lease then goes by the calendar, which bounds the time lost.
 
-**Test.** `Lease.AStepOfTheCalendarShortensItOnlyByThatStep`.
+That left [longer steps](bug-long-clock-step-ends-the-lease.md), whose fix and test replace these.

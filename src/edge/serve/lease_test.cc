@@ -66,13 +66,27 @@ TEST_F(Lease, ASessionThatBeginsInACutHasItsWholeLifetime) {
   EXPECT_TRUE(is_held(segment));
 }
 
-TEST_F(Lease, AStepOfTheCalendarShortensItOnlyByThatStep) {
+TEST_F(Lease, NoStepOfTheCalendarShortensOrLengthensIt) {
+  reconfigure([](Configuration& configuration) { configuration.channel_defaults.lease = 1min; });
   const std::string finished = join(kRange);
   lose_quorum();
-  here().host.wall_offset += 200ms;
-  EXPECT_EQ(get(finished).status, 200);
-  here().host.wall_offset += 1h;
+  for (const Duration step : std::initializer_list<Duration>{200ms, 1h, 48h, -100h}) {
+    here().host.wall_offset += step;
+    world.run_for(14s);
+    EXPECT_EQ(get(finished).status, 200) << step / 1ms;
+    EXPECT_EQ(get(kRange).status, 200) << step / 1ms;
+  }
+  world.run_for(3s);
   EXPECT_TRUE(is_held(finished));
+}
+
+// Its monotonic clock has stood still for an hour, so by that the lease has hardly begun.
+TEST_F(Lease, AThawedEdgeAsksItsParentsBeforeItServes) {
+  const std::string finished = join(kRange);
+  world.link(shield_host, here().host).delay = 100ms;
+  shield.commit({timeline::TakeDown{}});
+  here().host.wall_offset += 1h;
+  EXPECT_EQ(get(finished).status, 404);
 }
 
 TEST_F(Lease, OldSegmentsThatCannotComeTurnNoNewcomerAway) {

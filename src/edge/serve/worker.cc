@@ -354,8 +354,6 @@ void Worker::refresh(const cache::Refresh& refresh) {
   context_.barrier.add(refresh.state, refresh.began, refresh.received);
   context_.barrier.prove(refresh.proven);
   context_.held.wake_for_proof(refresh.proven);
-  if (refresh.began > std::max(context_.refreshed_at, freezes_.last_thaw()))
-    context_.refreshed_on = context_.loop.wall_time() - (context_.loop.now() - refresh.began);
   context_.refreshed_at = std::max(context_.refreshed_at, refresh.began);
   context_.session_clock.hear(context_.barrier.newest(), refresh.began, refresh.received);
   context_.held.wake_for_mark(context_.barrier.newest_mark());

@@ -123,18 +123,11 @@ bool WorkerContext::is_beyond_lease(std::string_view channel, Instant now) const
 const timeline::State* WorkerContext::under_lease(const PendingRequest& pending, Instant now) const {
   const std::string& channel = pending.where.channel;
   if (now <= refreshed_at + kLeaseUsedAfter && !actions.evacuating) return nullptr;
-  // The barrier also knows whether this machine's clock may have stood still, and the calendar for how long.
-  const Duration lease = configuration->channel(channel).lease;
-  const Duration age = loop.wall_time() - refreshed_on;
-  const bool may_have_frozen = barrier.floor(lease, now) == nullptr;
-  if (may_have_frozen && (refreshed_on == WallTime() || age > lease || now > refreshed_at + lease))
-    return nullptr;
-  const Duration frozen = may_have_frozen ? std::max<Duration>(age - (now - refreshed_at), 0s) : 0s;
+  if (now > refreshed_at + configuration->channel(channel).lease) return nullptr;
   const timeline::State* state = barrier.settled(delta(channel), now);
   if (state == nullptr) return nullptr;
   const timeline::StreamClock known = barrier.newest().clock();
-  const timeline::StreamClock latest =
-      known + allowing_for_slew(session_clock.if_it_ran_on(now) + frozen - known);
+  const timeline::StreamClock latest = known + allowing_for_slew(session_clock.if_it_ran_on(now) - known);
   const auto check = pending.resource == Resource::kMaster ? is_finished_master : is_finished;
   return check(*state, pending.where, latest) ? state : nullptr;
 }

@@ -77,7 +77,6 @@ class WorkerContext {
   HeldRequests held;
   ReadBarrier barrier;
   Instant refreshed_at = Instant::min();  // When the newest refresh began.
-  WallTime refreshed_on{};                // The same by the calendar, which runs on in a frozen machine.
   SessionClock session_clock;
   OverloadActions actions;
   std::vector<ClientTable::Sighting> sightings;  // Both since the last tick.
