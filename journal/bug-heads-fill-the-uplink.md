@@ -6,7 +6,7 @@
 
 **Cause.** Fills for requests beyond a share stand in one queue with the players'. Spare capacity knows only the link to the viewers.
 
-**Fix.** A session has at most two such fills under way at an edge. The rest wait outside the queue, so they no longer count as late rewinds either. Nobody ran dry in three runs of three.
+**Fix.** A session has at most two such fills under way at an edge. The rest wait outside the queue, so they no longer count as late rewinds either. Nobody ran dry in three runs of three. [Many sessions still did it](bug-many-sessions-fill-the-uplink.md).
 
 **A first try was withdrawn.** It stalled viewers in one run of two on a very busy machine, which was not traced. It also failed `Site.WhileOldSegmentsComeLateOnlyLiveViewersAreAdmitted`, which demanded this very bug: that one session's 60 requests get start-overs refused.
 Twenty sessions now make them. Its refusal for the link came from the rig, whose sockets acknowledge nothing, so that any delivered segment looks like a queue.

@@ -32,6 +32,7 @@ Worst first. Each name links to a test that shows the bug, and fails if it goes 
 | --- | --- |
 | [`request-to-a-silent-machine`](../tests/known_issues/silent-machine.test.mjs) | A request that is under way when an edge's machine goes silent freezes ffmpeg for ever, and other players for 3 to 45 s. [What was tried](bug-request-to-a-silent-machine.md). |
 | [`narrow-uplink`](../src/shield/node_faults_test.cc) | If a site's uplink suddenly falls below half of the stream's bitrate, the higher renditions arrive later than the promised 4 s. Only players that cannot be lowered wait for them. [Figures](bug-halved-links-stall.md). |
+| [`many-sessions-fill-the-uplink`](../tests/sim/archive/downloads_test.cc) | One client that downloads old segments in many sessions, each within its share, can [fill a narrow uplink](bug-many-sessions-fill-the-uplink.md) and stall start-over viewers. |
 | [`many-narrow-shields`](../tests/long/many-narrow-shields.test.mjs) | If a few sites use many shields, and each shield's link falls to half of what it was carrying, some are left almost nothing, and viewers stall even on the lowest rendition. That happened in 4 of 7 real runs with twelve shields and four cells of edges, and in none of 6 with equally narrow links. [Figures](shield-send-window.md). |
 | [`too-many-guests`](../tests/sim/load/known_issues_test.cc) | If a lost site's viewers suddenly ask a backup for 170% of its link, lowering comes too late for some of them in 31% of runs. At 120% nobody stalls. [Leave room](../docs/failover.md#room-for-a-lost-site). |
 | [`cannot-be-lowered`](../tests/sim/load/known_issues_test.cc) | [Some players cannot be moved to a lower rendition](../docs/players.md), and stall when the link no longer carries theirs. [Figures](bug-guests-not-lowered.md). |

@@ -442,7 +442,7 @@ class RunningEdge final : public Edge {
 
   cache::Follower follower_;
   cache::SegmentCache segments_;
-  ExcessFills excess_fills_{segments_.filler()};
+  ExcessFills excess_fills_{*ports_.loops.front(), segments_.filler()};
   cache::CellServer cell_;
   bool late_fills_ = false;
   Instant rewinds_late_until_ = Instant::min();

@@ -440,17 +440,21 @@ bool Filler::make_room(std::uint64_t size) {
   return true;
 }
 
-// On a full link, more would only wait in its queue, ahead of the live end.
 bool Filler::has_rewind_place(Queue queue) const {
   const Rewinds& rewinds = rewinds_.at(queue);
   if (queue == Queue::kDisk || queue == Queue::kSite) return rewinds.bytes_running <= spare_memory_ / 4;
+  return uplink_takes_more_than(rewinds.running, rewinds.bytes_running);
+}
+
+// On a full link, more would only wait in its queue, ahead of the live end.
+bool Filler::uplink_takes_more_than(std::size_t rewinds, std::uint64_t bytes) const {
   const Duration round_trip =
       std::max(context_.links.usual_round_trip().value_or(0s), context_.origins_distance);
   const std::size_t shares =
       context_.congested(context_.scheduler.now())
           ? 1
           : std::min<std::size_t>(1 + round_trip / kRewindRoundTrip, kMostRewindShares);
-  return rewinds.running < shares * policy_.rewind_places && rewinds.bytes_running < shares * kRewindBytes;
+  return rewinds < shares * policy_.rewind_places && bytes < shares * kRewindBytes;
 }
 
 void Filler::queue_after(Duration wait, Fetch& fetch) {

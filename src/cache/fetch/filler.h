@@ -114,6 +114,8 @@ class Filler {
   bool late() const;
   // Whether many rewinds take so long that more viewers of them would stall.
   bool rewinds_are_late() const;
+  // Whether a further rewind would begin at once while these were under way.
+  bool uplink_takes_more_than(std::size_t rewinds, std::uint64_t bytes) const;
   // If the live end is about to be late: how a neighbour can tell whether it would do better.
   std::optional<ProbeRequest> falls_behind() const;
   // The same, if a live fetch has taken long on a link that seems to lose packets, whose rate is no guide.

@@ -1,6 +1,6 @@
-// Lets each session have few fills under way for what it asks beyond its share. Fills queue for the site's
-// uplink in order of arrival, so one download would otherwise stand before every player's next segment.
-// Belongs to the edge's first loop.
+// Keeps few fills under way for what sessions ask beyond their shares, and lets the sessions take turns.
+// Fills queue for the site's uplink in order of arrival, so downloads would otherwise stand before every
+// player's next segment. Belongs to the edge's first loop.
 #pragma once
 
 #include <deque>
@@ -13,7 +13,7 @@ namespace tidewave::edge {
 
 class ExcessFills {
  public:
-  explicit ExcessFills(cache::Filler& filler) : filler_(filler) {}
+  ExcessFills(const Scheduler& scheduler, cache::Filler& filler) : scheduler_(scheduler), filler_(filler) {}
 
   // As Filler::get(). What the edge has waits for nothing.
   void get(overload::SessionId session, const cache::ObjectRef& ref, cache::SegmentCache::Done done);
@@ -21,15 +21,25 @@ class ExcessFills {
  private:
   struct Fills {
     std::size_t running = 0;
-    bool is_starting = false;
     std::deque<std::pair<cache::ObjectRef, cache::SegmentCache::Done>> waiting;
   };
 
-  void start_waiting(overload::SessionId session);
+  using Sessions = std::map<overload::SessionId, Fills>;
 
+  bool has_room() const;
+  Sessions::iterator next_in_turn();
+  void start_waiting();
+  void start(Sessions::iterator session);
+
+  const Scheduler& scheduler_;
   cache::Filler& filler_;
-  std::map<overload::SessionId, Fills> sessions_;
+  Sessions sessions_;  // Those with a fill that runs or waits.
+  overload::SessionId last_turn_ = 0;
   std::size_t waiting_ = 0;
+  std::size_t running_ = 0;
+  std::uint64_t bytes_running_ = 0;
+  std::size_t added_places_ = 0;
+  bool is_starting_ = false;
 };
 
 }  // namespace tidewave::edge

@@ -135,8 +135,9 @@ overload::Grant ObjectHandler::charge(const PendingRequest& pending, const timel
 
 void ObjectHandler::await(PendingRequest& pending, const timeline::Located& located) {
   const cache::ObjectRef ref{pending.where.channel, pending.where.event, pending.object, located};
-  const overload::SessionId excess_of =
-      !ref.live() && pending.grant && pending.grant->is_excess ? pending.session : 0;
+  // No player waits for a HEAD.
+  const bool is_excess = pending.options.head_only || (pending.grant && pending.grant->is_excess);
+  const overload::SessionId excess_of = !ref.live() && is_excess ? pending.session : 0;
   const auto [entry, is_new] = awaited_.try_emplace({ref.digest(), excess_of});
   entry->second.emplace_back(std::move(pending));
   if (!is_new) return;
