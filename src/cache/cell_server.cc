@@ -42,9 +42,10 @@ std::optional<http::Response> CellServer::screen(const http::Request& head) {
 void CellServer::handle(const http::Request& request, http::Responder responder) {
   if (auto refusal = screen(request)) return responder.send(*std::move(refusal));
   if (request.path() == kRefreshPath) return answer_refresh(request, responder);
+  if (request.path() == kSnapshotPath) return follower_.snapshots().serve(std::move(responder));
   if (request.path() == kProbePath) return probe_.serve(request, std::move(responder));
   if (auto fill = ShieldFill::parse(request)) return fills_.serve(*std::move(fill), std::move(responder));
-  responder.send(http::text_response(404, "an edge serves refreshes, probes and fills here"));
+  responder.send(http::text_response(404, "an edge serves refreshes, snapshots, probes and fills here"));
 }
 
 void CellServer::answer_refresh(const http::Request& request, const http::Responder& responder) {

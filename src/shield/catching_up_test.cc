@@ -102,7 +102,7 @@ TEST(Snapshots, AreLimitedAboveWhatTheSettingsAllow) {
   Broadcast broadcast;
   for (std::size_t i = 0; i < kSegments; ++i) broadcast.publish();
   constexpr std::size_t kInADay = std::size_t{1000} * 6 * (24h / 2s);
-  EXPECT_LT(broadcast.state().snapshot().size() / kSegments * kInADay, CatchUp::kLargestSnapshot / 2);
+  EXPECT_LT(broadcast.state().snapshot().size() / kSegments * kInADay, SnapshotDownload::kLargest / 2);
 }
 
 // The key changes every 100 segments, and one such run has none.
@@ -184,7 +184,7 @@ TEST(Snapshots, ThatAreTooLargeAreRefusedAndNotAskedForAtEveryPoll) {
     EXPECT_TRUE(replica.absorb({.position = 5000}, {"relay", 80}));
     world.run_for(kRefreshInterval);
   }
-  EXPECT_THAT(parent.limits, testing::Each(testing::Le(CatchUp::kLargestSnapshot)));
+  EXPECT_THAT(parent.limits, testing::Each(testing::Le(SnapshotDownload::kLargest)));
   EXPECT_THAT(parent.limits.size(), testing::AllOf(testing::Ge(4), testing::Le(10)));
 }
 

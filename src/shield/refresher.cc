@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/log.h"
-#include "cache/replication/entry_signatures.h"
 
 namespace tidewave::shield {
 namespace {
@@ -25,7 +24,7 @@ Refresher::Refresher(Scheduler& scheduler, Transport& transport, metrics::Regist
       name_(std::move(shield_name)),
       advanced_(std::move(advanced)),
       replica_(scheduler, transport, metrics, std::bind_front(&Refresher::on_step, this)) {
-  feed_.sign_with([this](const Bytes& entry) { return cache::sign_entry(transport_, entry); });
+  feed_.sign_with(transport_);
   reconfigure(fleet);
   timer_ = scheduler_.after(0us, [this] { probe_origins(); });
 }

@@ -71,7 +71,8 @@ void Shield::handle(const http::Request& request, http::Responder responder) {
   if (auto refusal = screen(request)) return responder.send(*std::move(refusal));
   if (request.path() == cache::kRefreshPath) return answer_refresh(request, responder);
   if (request.path() == cache::kSnapshotPath)
-    return refresher_.feed().send_snapshot(scheduler_, std::move(responder));
+    return refresher_.feed().send_snapshot(scheduler_, std::move(responder),
+                                           request.target == cache::kSnapshotIfSmall);
   if (request.path() == cache::kGreetingPath) return responder.send({.status = 204});
   if (auto fill = cache::ShieldFill::parse(request))
     return fills_.serve(*std::move(fill), std::move(responder));

@@ -48,7 +48,7 @@ TEST_F(StolenRelay, CannotAddEntries) {
 }
 
 TEST_F(StolenRelay, CannotSignThemItself) {
-  forged.feed.sign_with([this](const Bytes& entry) { return sign_entry(thief, entry); });
+  forged.feed.sign_with(thief);
   expect_nobody_is_misled();
 }
 

@@ -36,8 +36,7 @@ test("a node's token is good under its own name, at one receiver, while it is li
   const [origin, neighbour] = ["origin-0", "edge-3"].map(
     (wanted) => `http://127.0.0.1:${nodes.find(({ name }) => name === wanted)?.peer_port}`,
   );
-  // An edge has no snapshot to give, but says so only to its own site.
-  assert.equal(await status(await credential(cluster, "edge-2", "edge-3"), neighbour), 404);
+  assert.equal(await status(await credential(cluster, "edge-2", "edge-3"), neighbour), 200);
   assert.equal(await status(await credential(cluster, "edge-0", "edge-3"), neighbour), 401);
   assert.equal(await status(await credential(cluster, "shield-0", "origin-0"), origin), 200);
   assert.equal(await status(await credential(cluster, "edge-2", "origin-0"), origin), 401);

@@ -1,34 +1,39 @@
 // Gets a snapshot of the timeline for a cache that is too far behind for entries, however long
 // it takes. A parent keeps entries only for a time, so those that follow the snapshot are
-// collected meanwhile.
+// collected meanwhile. An edge gets a large one through a relay, or directly if none will do.
 //
 // Destroying it cancels all of that. Belongs to one loop.
 #pragma once
 
 #include <deque>
 #include <functional>
-#include <map>
 #include <memory>
+#include <optional>
+#include <set>
 
-#include "cache/replication/refresh.h"
+#include "cache/replication/snapshot_download.h"
 #include "timeline/state.h"
 
 namespace tidewave::cache {
 
 class CatchUp {
  public:
-  // More than 1,000 channels of six renditions need for a day. The transport also keeps it to what fits in
-  // this machine's memory.
-  static constexpr std::size_t kLargestSnapshot = std::size_t{64} << 30;
   // The entries collected may take this much more than has come of the snapshot. Then it fails.
   static constexpr std::size_t kMostExtraEntryBytes = 64 << 20;
 
   // The encoded entries that follow on the snapshot come with it. The callee may destroy this object.
   using Done = std::function<void(Result<timeline::State> snapshot, std::deque<Bytes> entries)>;
 
+  // The neighbours that answer now. All edges of a cell rank them alike.
+  using Relays = std::function<std::vector<Address>()>;
+
   // Collects the entries after `from`.
-  CatchUp(Scheduler& scheduler, Transport& transport, timeline::Position from, Done done)
-      : scheduler_(scheduler), transport_(transport), collected_(from), done_(std::move(done)) {}
+  CatchUp(Scheduler& scheduler, Transport& transport, timeline::Position from, Done done, Relays relays = {})
+      : scheduler_(scheduler),
+        transport_(transport),
+        collected_(from),
+        done_(std::move(done)),
+        relays_(std::move(relays)) {}
 
   // The newest entry collected.
   timeline::Position collected() const { return collected_; }
@@ -37,15 +42,20 @@ class CatchUp {
   void hear(const Update& update, const Address& sender);
 
  private:
-  struct Download {
+  struct Relayed {
+    Address relay;
+    SnapshotOutline outline;
     Handle call;
-    Instant moved_at = Instant::min();
   };
 
+  std::vector<Address> usable_relays() const;
   void give_up();
-  void download(const Address& parent);
-  void await_bytes();
-  void on_response(const Address& parent, const Result<http::Response>& response);
+  void on_download(const Result<http::Response>& response);
+  void ask_relay(const SnapshotOutline& outline);
+  void pass_over_relay(std::string_view reason);
+  void decode(const Bytes& body);
+  void check_relayed(const Result<http::Response>& response);
+  void on_decoded(const Result<timeline::State>& snapshot);
   void finish(Result<timeline::State> snapshot);
 
   Scheduler& scheduler_;
@@ -53,12 +63,15 @@ class CatchUp {
   timeline::Position collected_;
   std::deque<Bytes> entries_;  // The last is at collected_.
   std::size_t entry_bytes_ = 0;
-  std::size_t snapshot_bytes_ = 0;  // Of the download that has got furthest.
+  std::size_t snapshot_bytes_ = 0;  // As outlined, or of the download that has got furthest.
   Done done_;
-  std::map<Address, Download> downloads_;
-  Handle silence_;
-  Instant next_download_ = Instant::min();
-  std::shared_ptr<CatchUp*> decoding_;  // Set while a snapshot is decoded off the loop.
+  Relays relays_;
+  std::optional<SnapshotDownload> download_;
+  std::optional<Relayed> relayed_;
+  std::set<Address> failed_relays_;
+  Instant relays_until_ = Instant::max();
+  Handle failure_;
+  std::shared_ptr<CatchUp*> decoding_;  // Set while a snapshot is checked or decoded off the loop.
 };
 
 }  // namespace tidewave::cache

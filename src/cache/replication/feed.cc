@@ -3,6 +3,9 @@
 #include <cassert>
 #include <utility>
 
+#include "base/codec.h"
+#include "cache/replication/entry_signatures.h"
+
 namespace tidewave::cache {
 
 void Feed::reset(timeline::State state) {
@@ -65,7 +68,8 @@ Update Feed::next(Cursor& cursor) const {
 }
 
 void Feed::end_with_signature(Update& update, timeline::Position& sent) const {
-  if (sign_ && !signatures_.contains(sent)) signatures_[sent] = sign_(update.entries.back());
+  if (signer_ != nullptr && !signatures_.contains(sent))
+    signatures_[sent] = sign_entry(*signer_, update.entries.back());
   const auto next = signatures_.lower_bound(sent);
   if (next == signatures_.end() || next->first > state_.position()) return;
   while (sent < next->first) update.entries.push_back(entries_[sent++ - kept_after()].entry);
@@ -78,19 +82,35 @@ Update Feed::since(const Query& query) const {
   return next(cursor);
 }
 
-void Feed::send_snapshot(Scheduler& scheduler, http::Responder responder) {
+void Feed::send_snapshot(Scheduler& scheduler, http::Responder responder, bool if_small) {
   if (!snapshot_) {
-    snapshot_ = std::make_shared<Snapshot>(Snapshot{state_.position()});
-    scheduler.offload(Scheduler::Lane::kLong, [state = state_, snapshot = snapshot_]() mutable {
-      return [bytes = Bytes(state.snapshot()), snapshot = std::move(snapshot)] {
-        snapshot->bytes = bytes;
-        for (const http::Responder& waiting : std::exchange(snapshot->waiting, {}))
-          waiting.send({.body = bytes});
+    snapshot_ = std::make_shared<Snapshot>(
+        Snapshot{state_.position(), {.history = state_.history(), .oldest = kept_after()}});
+    scheduler.offload(Scheduler::Lane::kLong, [state = state_, snapshot = snapshot_,
+                                               signer = signer_]() mutable {
+      const Bytes bytes(state.snapshot());
+      std::optional<Digest> to_sign;
+      if (signer != nullptr && bytes.size() > kSmallSnapshot) to_sign = Digest::of(bytes.view());
+      return [bytes, to_sign, signer, snapshot = std::move(snapshot)] {
+        snapshot->outline.size = bytes.size();
+        snapshot->whole = {.headers = to_sign ? signature_line(sign_snapshot(*signer, *to_sign)) : Bytes(),
+                           .body = bytes};
+        for (const auto& [waiting, only_small] : std::exchange(snapshot->waiting, {}))
+          snapshot->send(waiting, only_small);
       };
     });
   }
-  if (const std::optional<Bytes>& bytes = snapshot_->bytes) return responder.send({.body = *bytes});
-  snapshot_->waiting.push_back(std::move(responder));
+  snapshot_->send(std::move(responder), if_small);
+}
+
+void Feed::Snapshot::send(http::Responder responder, bool if_small) {
+  if (!whole) {
+    waiting.emplace_back(std::move(responder), if_small);
+  } else if (if_small && outline.size > kSmallSnapshot) {
+    responder.send({.status = kSnapshotIsLarge, .body = Bytes(codec::encode(outline))});
+  } else {
+    responder.send(*whole);
+  }
 }
 
 }  // namespace tidewave::cache

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <deque>
-#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -25,6 +24,8 @@ class Feed {
   // What a cache may have been sent and not have acknowledged, and the size of a frame. One entry more fits.
   static constexpr std::size_t kWindow = 256 << 10;
   static constexpr std::size_t kFrameSize = 16 << 10;
+  // A cell shares one download of a larger snapshot.
+  static constexpr std::size_t kSmallSnapshot = 256 << 10;
 
   // How far one cache has been served.
   class Cursor {
@@ -50,7 +51,8 @@ class Feed {
   void append(Bytes encoded_entry, timeline::State after);
 
   // A shield signs the last entry of each frame. An edge cannot, so it ends its frames where shields did.
-  void sign_with(std::function<std::string(const Bytes& entry)> sign) { sign_ = std::move(sign); }
+  // `signer` must outlive this. It signs large snapshots too.
+  void sign_with(const Transport& signer) { signer_ = &signer; }
   // The entry may be appended later.
   void add_signature(timeline::Position position, std::string signature);
 
@@ -60,13 +62,16 @@ class Feed {
   Update since(const Query& query) const;
   // Answers a GET of kSnapshotPath. The snapshot may be a little old: next() leads on from it. It is encoded
   // off the loop, as hundreds of channels take a second.
-  void send_snapshot(Scheduler& scheduler, http::Responder responder);
+  void send_snapshot(Scheduler& scheduler, http::Responder responder, bool if_small = false);
 
  private:
   struct Snapshot {
     timeline::Position position = 0;
-    std::optional<Bytes> bytes;
-    std::vector<http::Responder> waiting;  // Until there are bytes.
+    SnapshotOutline outline;
+    std::optional<http::Response> whole;
+    std::vector<std::pair<http::Responder, bool>> waiting;  // Until it is whole. With `if_small`.
+
+    void send(http::Responder responder, bool if_small);
   };
 
   struct Kept {
@@ -88,7 +93,7 @@ class Feed {
   std::deque<Kept> entries_;    // The last is at state_'s position.
   std::uint64_t appended_ = 0;  // In bytes.
   std::shared_ptr<Snapshot> snapshot_;
-  std::function<std::string(const Bytes&)> sign_;
+  const Transport* signer_ = nullptr;
   mutable std::map<timeline::Position, std::string> signatures_;  // A shield makes each on first use.
 };
 

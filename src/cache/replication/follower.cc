@@ -15,6 +15,8 @@ constexpr Duration kUsefulFor = 400ms;
 constexpr Duration kQueueAllowance = 1s;
 // Each parent sends much the same marks. One that adds less than this is not worth waking every loop for.
 constexpr Duration kLeastNewsInMark = 5ms;
+// One that is not followed is probed only about once a second.
+constexpr Duration kNeighbourIsGone = 2s;
 
 const metrics::CounterDef kRefreshFailures{
     "tidewave_edge_refresh_failures_total",
@@ -22,6 +24,14 @@ const metrics::CounterDef kRefreshFailures{
 const metrics::GaugeDef kRelay{
     "tidewave_edge_relay",
     "1 while this edge follows the shields, and 0 while it follows its cell's relays."};
+
+std::vector<Address> answered_since(const KnownParents& parents, Instant time) {
+  std::vector<Address> addresses;
+  for (const auto& parent : parents) {
+    if (parent->link.answered_at() > time) addresses.push_back(parent->link.parent().address);
+  }
+  return addresses;
+}
 
 }  // namespace
 
@@ -37,9 +47,13 @@ Follower::Follower(Scheduler& scheduler, Transport& transport, metrics::Registry
                  entry ? feed_.append(*entry, state) : feed_.reset(state);
                  server_.on_entries();
                }),
+      snapshots_(scheduler, transport,
+                 [this] { return answered_since(shields_, scheduler_.now() - kUsefulFor); }),
       failures_(metrics.counter(kRefreshFailures)),
       relay_gauge_(metrics.gauge(kRelay)) {
   reconfigure(fleet);
+  replica_.take_snapshots_through(
+      [this] { return answered_since(ahead_, scheduler_.now() - kNeighbourIsGone); });
   timer_ = scheduler_.after(0us, [this] { tick(); });
 }
 
@@ -232,7 +246,7 @@ Result<> Follower::absorb(bool is_shield, KnownParent& parent, const Update& upd
   const bool has_news = !update.entries.empty() && update.last() > replica_.state().position();
   if (!is_shield && replica_.needs_snapshot_for(update)) {
     parent.trial_until = Instant::min();
-    return fail("this edge needs a snapshot, which only a shield can give");
+    return fail("this edge needs a snapshot, for which it must follow a shield");
   }
   if (!is_shield && has_news) {
     if (Result<> genuine = check_signature(transport_, update); !genuine) return genuine;

@@ -1,6 +1,6 @@
 // An edge's side of the refresh protocol: follows two parents, and looks for others when those fail it. A
-// cell's relays follow shields, and the other edges follow the relays. From a neighbour it takes only entries
-// that a shield has signed, and no snapshot.
+// cell's relays follow shields, and the other edges follow the relays. From a neighbour it takes only what
+// a shield has signed.
 //
 // Invariant: a Refresh's state holds everything that was committed before its `began`.
 // Refreshes are handed on as they arrive, so neither their positions nor their `began` always rise.
@@ -17,6 +17,7 @@
 #include "cache/replication/feed_server.h"
 #include "cache/replication/parent_choice.h"
 #include "cache/replication/replica.h"
+#include "cache/replication/snapshot_relay.h"
 #include "cache/replication/throttle.h"
 
 namespace tidewave::cache {
@@ -50,6 +51,7 @@ class Follower {
   Feed& feed() { return feed_; }
   std::optional<Duration> age() const;
   FeedServer& server() { return server_; }
+  SnapshotRelay& snapshots() { return snapshots_; }
   // A probe that carries no news.
   Call plain_probe() const { return to_call(replica_.query(cluster_id_, name_)); }
 
@@ -109,6 +111,7 @@ class Follower {
   Feed feed_;
   FeedServer server_{scheduler_, feed_, [this] { return mark(); }};
   Replica replica_;
+  SnapshotRelay snapshots_;
   metrics::Counter& failures_;
   metrics::Gauge& relay_gauge_;
 

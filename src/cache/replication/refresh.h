@@ -4,7 +4,7 @@
 // rate, and at once when there is news. Frames (Reply) come down whenever the parent has new entries or a
 // fresher mark. A mark says how late the parent's timeline was complete. Clocks of two nodes cannot be
 // compared, so it is dated relative to the newest probe. A cache that the kept entries do not reach GETs
-// kSnapshotPath, though not from an edge. All tiers use the same messages (base/codec.h: add fields last).
+// kSnapshotPath. All tiers use the same messages (base/codec.h: add fields last).
 #pragma once
 
 #include <span>
@@ -22,6 +22,10 @@ namespace tidewave::cache {
 
 inline constexpr std::string_view kRefreshPath = "/refresh";
 inline constexpr std::string_view kSnapshotPath = "/snapshot";
+// For an edge that would get a large one through a relay. That is answered with a SnapshotOutline.
+inline constexpr std::string_view kSnapshotIfSmall = "/snapshot?if-small=1";
+inline constexpr int kSnapshotIsLarge = 412;
+inline constexpr std::string_view kSnapshotSignature = "Tidewave-Snapshot-Signature";
 // Between an edge's probes.
 inline constexpr Duration kRefreshInterval = 50ms;
 // Between a shield's probes, each of which makes a mark for all below it.
@@ -107,5 +111,16 @@ Result<Reply> read_frame(const Bytes& frame);
 // For a probe that is a call of its own.
 http::Response to_response(const Reply& reply);
 Result<Reply> read_reply(const Result<http::Response>& response);
+
+// What a shield says of a large snapshot, by which an edge judges the one that a relay passes on.
+struct SnapshotOutline {
+  std::uint64_t size = 0;
+  timeline::HistoryId history = 0;
+  timeline::Position oldest = 0;  // The shield's entries lead on from any that is at least here.
+};
+
+inline Bytes signature_line(std::string_view signature) {
+  return Bytes(fmt::format("{}: {}\r\n", kSnapshotSignature, signature));
+}
 
 }  // namespace tidewave::cache

@@ -1,0 +1,34 @@
+// Passes a shield's signed snapshot on to all neighbours that ask while it is under way, so that they do not
+// each pull one over the site's uplink. It keeps nothing. Belongs to one loop.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "cache/replication/snapshot_download.h"
+
+namespace tidewave::cache {
+
+class SnapshotRelay {
+ public:
+  // `shields` gives those that work now, the best first.
+  SnapshotRelay(Scheduler& scheduler, Transport& transport, std::function<std::vector<Address>()> shields)
+      : scheduler_(scheduler), transport_(transport), shields_(std::move(shields)) {}
+
+  void serve(http::Responder responder);
+
+ private:
+  void tick();
+  void finish(const Result<http::Response>& response);
+
+  Scheduler& scheduler_;
+  Transport& transport_;
+  std::function<std::vector<Address>()> shields_;
+  std::vector<http::Responder> waiting_;
+  std::optional<SnapshotDownload> download_;
+  std::size_t received_ = 0;  // At the last tick.
+  Instant gives_up_at_;
+  Handle timer_;
+};
+
+}  // namespace tidewave::cache
