@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "cache/store/object_ref.h"
 #include "origin/consensus/messages.h"
+#include "support/known_issue.h"
 #include "support/origin_trio.h"
 
 namespace tidewave::origin {
@@ -50,6 +51,7 @@ class OriginsLink : public testing::Test {
   std::shared_ptr<ReplyConnection> connect() {
     connections_.push_back(std::make_shared<ReplyConnection>());
     connections_.back()->round_trip = round_trip;
+    connections_.back()->most_in_a_step = most_in_a_step;
     return connections_.back();
   }
   std::shared_ptr<ReplyConnection> send_in_background(const std::string& receiver) {
@@ -77,6 +79,7 @@ class OriginsLink : public testing::Test {
   bool is_publishing = false;
   std::size_t megabits = 100;
   Duration round_trip{};
+  std::size_t most_in_a_step = SIZE_MAX / 2;  // For each connection.
   std::size_t replies_at_once = 16;
   Duration longest_silence{};
 
@@ -144,6 +147,14 @@ TEST_F(OriginsLink, YieldingCostsAWideOneLittleAtAnyDistance) {
     const double plain = run_for(30s);
     EXPECT_GT(yielding, 0.9 * plain) << each;
   }
+}
+
+TEST_F(OriginsLink, AWideOneIsUsedThoughLossSlowsEachConnection) {
+  megabits = 1000;
+  most_in_a_step = 2000;
+  const double yielding = run_for(30s);
+  yields = false;
+  EXPECT_KNOWN_ISSUE("lossy-link-looks-full", yielding / run_for(30s), testing::Gt(0.9), testing::Gt(0.05));
 }
 
 TEST_F(OriginsLink, SlowHungAndClosedReceiversHoldUpNobody) {
