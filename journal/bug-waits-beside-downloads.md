@@ -23,7 +23,7 @@
 **Cost.** Somebody is refused in 4 of those 600 simulated runs, and was in none of the 100 before.
 
 **The tail of 3.6 s had a third cause.** A session could run nine segments of the top rendition ahead of its share, and got them at once. They kept the link's queue full for a second, in which a player lost the same bytes again and again.
-It now gets four. The link then overflowed more briefly, and was measured in the lull after that. So while downloads wait, it is at least 95% of its best half second.
+Of the live ones it now gets four. The link then overflowed more briefly, and was measured in the lull after that. So while downloads wait, it is at least 95% of its best half second.
 
 | 400 or 600 simulated runs | Longest wait: median, 99th percentile, most, ms | Over 2 s | Somebody refused |
 |---|---|---|---|
@@ -32,7 +32,7 @@ It now gets four. The link then overflowed more briefly, and was measured in the
 | Four at once | 418, 903, 1,855 | 0 of 400 | 13 |
 | And the best half second | 455, 1,028, 1,856 | 0 of 600 | 0 |
 
-A viewer who rewinds also gets only four segments at once, and more as capacity is spare. The model overstates such waits: it doubles its timeout for each lost burst, even if three are lost at one instant.
+At first rewinds were held to four too. That halved the buffer with which they wait for spare capacity, so they keep their nine. The model overstates such waits: it doubles its timeout for each lost burst, even if three are lost at one instant.
 
 **Still open,** as `slow-when-full`. An unknown link must overflow once to be measured, and TCP's timeouts then decide the longest wait.
 

@@ -16,8 +16,8 @@ Grant FairShare::charge(SessionId session, const Segment& segment, bool is_start
     account.next_alternative = std::exchange(account.next, 0);
   const bool is_beside = segment.is_alternative && account.has_variant;
   const bool is_new = segment.number >= (is_beside ? account.next_alternative : account.next);
-  // More at once would lie in the link's queue, ahead of the players.
-  if (!(is_new && segment.is_live) && ahead + cost > burst / 2) {
+  // No player wants many copies of the live segments. One that rewinds needs all the buffer that it can get.
+  if (!(is_new && segment.is_live) && ahead + cost > (segment.is_live ? burst / 2 : burst)) {
     account.took_excess = true;
     return {.is_excess = true};
   }

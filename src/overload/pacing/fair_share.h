@@ -41,7 +41,7 @@ class FairShare {
 
  private:
   // A session's share is this many times the top rendition, enough to watch and replay at once. It may run
-  // this far ahead of that, and half as far with segments that are not live and new to it.
+  // this far ahead of that, and half as far with live segments that it has had.
   static constexpr double kShare = 2.25;
   static constexpr Duration kShareBurst = 8s;
 

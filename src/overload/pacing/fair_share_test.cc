@@ -9,6 +9,7 @@ class FairShareTest : public testing::Test {
  protected:
   Grant video(std::uint64_t number) { return shares_.charge(1, {number, 2s, 1, true}, false, now); }
   Grant audio(std::uint64_t number) { return shares_.charge(1, {number, 2s, 0.02, true, true}, false, now); }
+  Grant rewound(std::uint64_t number) { return shares_.charge(1, {number, 2s, 1, false}, false, now); }
 
   Instant now{1h};
 
@@ -46,6 +47,10 @@ TEST_F(FairShareTest, ASessionGetsFourSegmentsAtOnceAndNoVoteForAskingMore) {
   EXPECT_FALSE(next.is_excess || next.votes);
   now += 2s;
   EXPECT_TRUE(video(2).votes);
+}
+
+TEST_F(FairShareTest, ASessionThatRewindsGetsEight) {
+  for (std::uint64_t number = 0; number < 8; ++number) EXPECT_FALSE(rewound(number).is_excess);
 }
 
 TEST_F(FairShareTest, OnlyASessionThatHasFetchedInRealTimeKeepsUp) {
