@@ -119,7 +119,8 @@ struct Rates {
   // whenever fewer than so many connections are ready, so the loop is never idle.
   double work = kUnlimited;
   std::size_t least_ready = 0;
-  double link = kUnlimited;  // As declared. No single segment goes faster.
+  double link = kUnlimited;          // As declared. No single segment goes faster.
+  double excess_bytes = kUnlimited;  // Without the requests, which take next to nothing of the link.
 };
 
 }  // namespace tidewave::overload

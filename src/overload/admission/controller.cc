@@ -272,8 +272,9 @@ void Controller::share_out(const Situation& situation, const Supply& processor, 
     const double excess = work_of(loop.excess);
     const double step = excess + kStep * (excess + work_of(loop.asked)) + first_step;
     const double trickle = kRequestBytes / to_seconds(kTick);
-    rates.excess =
-        std::max(trickle, has_no_spare || loop.paced_bytes > 0 ? 0 : std::min({on_processor, on_link, step}));
+    const double left = has_no_spare || loop.paced_bytes > 0 ? 0 : std::min({on_processor, on_link, step});
+    rates.excess = std::max(trickle, left);
+    rates.excess_bytes = std::max(std::min(trickle, (1 - kFullShare) * link_.capacity() / loops), left);
   }
 }
 

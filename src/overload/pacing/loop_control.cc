@@ -24,6 +24,7 @@ LoopControl::LoopControl(Scheduler& loop, SessionTable& sessions, std::function<
       pacer_(loop),
       slicer_(loop),
       spare_(loop),
+      spare_link_(loop),
       ticked_at_(loop.now()) {}
 
 // A player that restarts gets its own place back. Only one that has had the connection to itself is believed,
@@ -84,7 +85,8 @@ void LoopControl::count_excess(double bytes) {
 }
 
 bool LoopControl::take_spare(double bytes, Instant now) {
-  if (!spare_.take(bytes + kRequestBytes, now)) return false;
+  if ((bytes > 0 && !spare_link_.take(0, now)) || !spare_.take(bytes + kRequestBytes, now)) return false;
+  spare_link_.charge(bytes);
   count_excess(bytes);
   return true;
 }
@@ -97,11 +99,15 @@ void LoopControl::await_spare(const http::Responder& responder, double bytes, st
   Instant& last = spare_turns_[{Connection::of(responder).session, bytes == 0}];
   last = std::max(last, spare_turn_) + Duration(static_cast<Duration::rep>(bytes + kRequestBytes));
   const auto release = [this, bytes, turn = last, answer = std::move(answer)] {
-    spare_turn_ = turn;
+    spare_turn_ = std::max(spare_turn_, turn);
     count_excess(bytes);
     answer();
   };
-  spare_.wait(last, {bytes + kRequestBytes, now, is_wanted, release});
+  const auto await_link = [=, this, turn = last] {
+    if (bytes == 0 || spare_link_.take(bytes, spare_link_.now())) return release();
+    spare_link_.wait(turn, {bytes, now, is_wanted, release});
+  };
+  spare_.wait(last, {bytes + kRequestBytes, now, is_wanted, await_link});
 }
 
 void LoopControl::count_segment(double bytes, const Grant& grant) {
@@ -197,6 +203,7 @@ void LoopControl::apply(const Rates& rates) {
   turns_.set_rate(rates.work);
   least_ready_ = rates.least_ready;
   spare_.set_rate(rates.excess);
+  spare_link_.set_rate(rates.excess_bytes);
 }
 
 Usage LoopControl::tick(const LoopTotals& totals, Instant now) {
@@ -206,10 +213,11 @@ Usage LoopControl::tick(const LoopTotals& totals, Instant now) {
   usage_.paced_for = pacer_.tick(kLinger, now);
   turns_.tick(kLinger, now);
   spare_.tick(Duration::max(), now);
+  spare_link_.tick(Duration::max(), now);
   std::erase_if(spare_turns_,
-                [this](const auto& each) { return spare_.waiting() == 0 || each.second <= spare_turn_; });
+                [this](const auto& each) { return waiting_for_spare() == 0 || each.second <= spare_turn_; });
   usage_.paced_bytes = pacer_.waiting_bytes();
-  usage_.waiting_excess = spare_.waiting_bytes();
+  usage_.waiting_excess = spare_.waiting_bytes() + spare_link_.waiting_bytes();
   sampler_.tick(usage_, now);
   usage_.totals = totals;
   usage_.elapsed = now - std::exchange(ticked_at_, now);

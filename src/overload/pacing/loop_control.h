@@ -48,7 +48,7 @@ class LoopControl {
 
   void apply(const Rates& rates);
   Usage tick(const LoopTotals& totals, Instant now);
-  std::size_t waiting() const { return turns_.waiting() + pacer_.waiting() + spare_.waiting(); }
+  std::size_t waiting() const { return turns_.waiting() + pacer_.waiting() + waiting_for_spare(); }
 
  private:
   struct Reply {
@@ -67,6 +67,7 @@ class LoopControl {
   void vacate(Connection& connection, Instant now);
   void count_segment(double bytes, const Grant& grant);
   void count_excess(double bytes);
+  std::size_t waiting_for_spare() const { return spare_.waiting() + spare_link_.waiting(); }
   void flush_activity(Instant now);
 
   SessionTable& sessions_;
@@ -78,7 +79,8 @@ class LoopControl {
   RateLimiter pacer_;  // Of the link.
   Slicer slicer_;
   RateLimiter spare_;
-  // Its queue is in order of a clock that counts bytes: where that stands, and each session's last turn.
+  RateLimiter spare_link_;  // Then this, if the reply has a size.
+  // Their queues are in order of a clock that counts bytes: where that stands, and each session's last turn.
   Instant spare_turn_;
   std::map<std::pair<SessionId, bool>, Instant> spare_turns_;
   std::vector<SessionActivity> activities_;

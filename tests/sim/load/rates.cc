@@ -81,6 +81,7 @@ const std::map<std::string_view, Counts> kRecorded{
     {"link-widens", {1000, 80, 0, 3, 0}},
     {"greedy-token", {600, 0, 0, 0, 0}},
     {"greedy-on-small-edge", {600, 573, 0, 0, 0}},
+    {"greedy-on-narrow-link", {200, 0, 0, 50, 0}},
     {"slow-readers", {600, 2, 0, 0, 0}},
     {"repeated-masters", {600, 0, 0, 0, 0}},
     {"behind-proxy", {600, 0, 0, 0, 0}},
