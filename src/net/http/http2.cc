@@ -131,10 +131,12 @@ class Http2 final : public Protocol {
     return std::ranges::any_of(streams_, [](const auto& stream) { return stream.second.limit.has_value(); });
   }
 
-  // Also counts what is free to go but is not framed yet.
+  // Also counts what is not framed yet, of replies that are free to go whole or in slices.
   http::SocketCounters socket_counters() const override {
     http::SocketCounters counters = Protocol::socket_counters();
-    for (const auto& [id, stream] : streams_) counters.backlog += stream.limit ? 0 : stream.unsent.size();
+    for (const auto& [id, stream] : streams_) {
+      if (stream.limit != 0) counters.backlog += stream.unsent.size();
+    }
     return counters;
   }
 
