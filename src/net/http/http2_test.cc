@@ -128,6 +128,19 @@ TEST_F(Http2Test, APacedReplyHoldsUpNoOtherAndIsReleasedAlone) {
   EXPECT_TRUE(client.bodies[1] == random_bytes(20'000));
 }
 
+TEST_F(Http2Test, AReplyThatLeavesInSlicesCountsInTheBacklog) {
+  start_tls();
+  FrameClient client = connect2();
+  client.send(head(1, "/hold"));
+  ASSERT_TRUE(eventually([&] { return !handler.held.empty(); }));
+  const http::Responder& responder = handler.held[0];
+  responder.limit_output(0);
+  responder.send({.body = Bytes(random_bytes(20'000))});
+  EXPECT_LT(responder.socket_counters().backlog, 10'000);
+  responder.limit_output(100);
+  EXPECT_GE(responder.socket_counters().backlog, 19'900);
+}
+
 TEST_F(Http2Test, RepliesGoByTheirUrgencyAndOtherwiseTakeTurns) {
   start_tls();
   const auto first_to_end = [&](const Fields& of_large, const Fields& of_small) {
