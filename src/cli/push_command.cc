@@ -6,6 +6,7 @@
 #include "config/files.h"
 #include "config/secrets.h"
 #include "net/io/signals.h"
+#include "ops/background_backlog.h"
 #include "ops/origins_watch.h"
 #include "ops/progress.h"
 #include "ops/pusher.h"
@@ -62,7 +63,8 @@ void push(Arguments arguments) {
   check(ops::Pusher::check_options(options));
   const std::unique_ptr<ops::SpoolFolder> spool =
       open_spool(arguments, cluster ? cluster->id : fmt::to_string(fmt::join(options.origins, " ")));
-  options.backlog = spool.get();
+  std::optional<ops::BackgroundBacklog> backlog;
+  if (spool) options.backlog = &backlog.emplace(*spool);
 
   net::Loop loop;
   std::unique_ptr<ops::Pusher> pusher;
@@ -89,6 +91,7 @@ void push(Arguments arguments) {
   };
   poll();
   loop.run();
+  backlog.reset();
   if (spool) spool->discard();
   check(outcome.value_or(fail("stopped before all was delivered")));
 }

@@ -28,7 +28,7 @@ class Backlog {
   virtual ~Backlog() = default;
 
   virtual std::map<std::uint64_t, KeptUpload> load() = 0;
-  // Replaces any with that serial number, before it returns.
+  // Replaces any with that serial number.
   virtual Result<> keep(std::uint64_t serial, const KeptUpload& upload) = 0;
   virtual void drop(std::uint64_t serial) = 0;
 };
