@@ -70,4 +70,17 @@ test("the watch page between events", async (t) => {
     await scripted.getByText("Go live").click();
     await say(/Playing/, [scripted]);
   });
+
+  await t.test("plays the next event after a start-over, and promises none after a clip", async () => {
+    const start = Date.now() / 1000;
+    const page = `${cluster.edges[0].url}/watch/${CHANNEL}?start=${start}`;
+    const ofClip = await newPage();
+    await Promise.all([scripted.goto(page), ofClip.goto(`${page}&end=${start + 3}`)]);
+    await say(/Playing/, [scripted]);
+    await cluster.command("end", CHANNEL);
+    await say(/will play the next/, [scripted]);
+    await say(/^The clip has ended$/, [ofClip]);
+    await cluster.command("allow", CHANNEL);
+    await say(/Playing/, [scripted]);
+  });
 });

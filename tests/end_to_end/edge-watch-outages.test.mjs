@@ -73,6 +73,23 @@ test("the watch page through outages", async (t) => {
     await shows("state", /Playing/);
   });
 
+  for (const query of ["start=0", "rewind"]) {
+    await t.test(`goes on where a viewer of ?${query} was when its edge comes back`, async () => {
+      await page.goto(`${edge.url}/watch/match?${query}`);
+      await shows("state", /Playing/);
+      await page.$eval("video", (video) => (video.currentTime = 9));
+      const position = () => page.$eval("video", (video) => video.currentTime);
+      await until("it to play there", async () => (await position()) > 10);
+      await page.$eval("video", (video) => video.pause());
+      const before = await position();
+      await edge.kill();
+      await shows("state", /Playback failed/);
+      await edge.restart();
+      await shows("state", /Paused/);
+      await until(`it to be at ${before} s`, async () => Math.abs((await position()) - before) < 1);
+    });
+  }
+
   await t.test("says that a channel was taken off the air", async () => {
     await cluster.command("take-down", "match");
     await shows("state", /air/);

@@ -11,7 +11,18 @@ const quality = /** @type {HTMLSelectElement} */ (document.getElementById("quali
 const goLive = /** @type {HTMLButtonElement} */ (document.getElementById("live"));
 const encodedChannel = location.pathname.split("/").pop() ?? "";
 const channel = decoded(encodedChannel);
+const query = new URLSearchParams(location.search);
+const isClip = Boolean(query.get("end"));
 
+/**
+ * Where a viewer was: so many seconds into a rendition's segment, or with the browser's own player into the range.
+ * @typedef {{event?: string, seconds: number, level?: number, number?: number}} Place
+ */
+
+/** Where to go on after a failure. @type {Place | undefined} */
+let place;
+/** @type {() => Place | undefined} */
+let findPlace = () => undefined;
 let hasPlayed = false;
 /** The event that is being played. @type {string | undefined} */
 let event;
@@ -43,11 +54,10 @@ function show(id, text) {
   /** @type {HTMLElement} */ (document.getElementById(id)).textContent = text;
 }
 
-function masterUrl() {
-  const query = new URLSearchParams(location.search);
+function masterUrl(passedOn = ["entry", "start", "end"]) {
   const kind = ["rewind", "low-latency"].find((name) => query.has(name)) ?? "master";
   const url = new URL(`../live/${encodedChannel}/${kind}.m3u8`, location.href);
-  for (const name of ["entry", "start", "end"]) {
+  for (const name of passedOn) {
     // In a time zone, a plus is no space.
     const value = query.get(name)?.replace(" ", "+");
     if (value) url.searchParams.set(name, value);
@@ -125,9 +135,9 @@ function showPlayback() {
 const [UNREACHABLE, TIMED_OUT] = [0, 504];
 
 /** @returns {Promise<Reply>} */
-async function askForMaster() {
+async function askForMaster(url = masterUrl()) {
   try {
-    const reply = await fetch(masterUrl(), { signal: AbortSignal.timeout(10_000) });
+    const reply = await fetch(url, { signal: AbortSignal.timeout(10_000) });
     return { status: reply.status, text: await reply.text(), retryAfter: reply.headers.get("Retry-After") };
   } catch (error) {
     return { status: error instanceof TypeError ? UNREACHABLE : TIMED_OUT, text: "" };
@@ -169,6 +179,7 @@ function failAndRetry(reply, seconds = Number(reply.retryAfter) || 3) {
   // Only a picture that is there can have been paused by the viewer.
   if (video.readyState > HTMLMediaElement.HAVE_NOTHING && hasPlayed && !video.error)
     video.autoplay = !video.paused;
+  if (video.readyState > HTMLMediaElement.HAVE_NOTHING) place = findPlace() ?? place;
   leaveEvent();
   show("state", explain(reply));
   for (const figure of ["rendition", "buffer", "delay"]) show(figure, "–");
@@ -185,6 +196,7 @@ function leaveEvent() {
 }
 
 function playNextEvent() {
+  query.delete("start");
   leaveEvent();
   video.autoplay = true;
   show("state", "Connecting");
@@ -193,8 +205,9 @@ function playNextEvent() {
 
 /** A whole audience reaches the end together, so each page asks at its own times. */
 function awaitNextEvent() {
+  if (isClip) return;
   const look = async () => {
-    const offered = eventIn((await askForMaster()).text);
+    const offered = eventIn((await askForMaster(masterUrl(["entry"]))).text);
     if (nextLook !== thisLook) return;
     if (!offered || offered === event) return awaitNextEvent();
     if (video.ended) return playNextEvent();
@@ -218,7 +231,9 @@ async function playNatively() {
   video.onerror = async () => failAndRetry(await askForMaster());
   video.ondurationchange = () => video.src && noteEnd(Number.isFinite(video.duration));
   catchUp = () => video.load();
+  findPlace = () => (query.get("start") ? { event, seconds: video.currentTime } : undefined);
   video.src = masterUrl();
+  if (place && place.event === event) video.currentTime = place.seconds;
   // With autoplay alone, Chromium often fails to start a live stream.
   if (video.autoplay) resume();
 }
@@ -226,6 +241,16 @@ async function playNatively() {
 /** A failure shows as an error event, or as a picture that stays paused. */
 function resume() {
   video.play().catch(() => {});
+}
+
+/**
+ * A place that has expired gives the playlist's beginning.
+ * @param {Place} place
+ * @param {import("hls.js").LevelDetails} playlist
+ */
+function timeOf({ number = 0, seconds }, { fragments }) {
+  const segment = fragments.filter(({ sn }) => sn <= number).at(-1);
+  return segment ? Math.max(segment.start + seconds, 0) : 0;
 }
 
 function playWithHlsJs() {
@@ -238,9 +263,23 @@ function playWithHlsJs() {
     player.destroy();
   };
   catchUp = () => (video.currentTime = player.liveSyncPosition ?? video.currentTime);
+  /** @type {import("hls.js").Fragment | undefined} */
+  let playing;
+  findPlace = () =>
+    playing && (query.has("rewind") || query.get("start"))
+      ? {
+          event,
+          level: playing.level,
+          number: Number(playing.sn),
+          seconds: video.currentTime - playing.start,
+        }
+      : undefined;
   quality.onchange = () => (player.nextLevel = Number(quality.value));
   player.on(Hls.Events.MANIFEST_PARSED, () => {
     event = eventIn(player.levels[0].uri);
+    if (place?.event !== event) place = undefined;
+    // Renditions may number their segments differently.
+    if (place?.level !== undefined) player.startLevel = place.level;
     const levels = player.levels.map((level, index) => new Option(describe(level), String(index)));
     quality.replaceChildren(new Option("Automatic", "-1"), ...levels);
   });
@@ -250,7 +289,10 @@ function playWithHlsJs() {
     const offset = date ? Date.parse(date) + 500 - Date.now() : 0;
     if (Math.abs(offset - clockOffset) > 1500) clockOffset = offset;
   });
-  player.on(Hls.Events.FRAG_CHANGED, (_, { frag }) => show("rendition", describePlaying(player, frag)));
+  player.on(Hls.Events.FRAG_CHANGED, (_, { frag }) => {
+    playing = frag;
+    show("rendition", describePlaying(player, frag));
+  });
   player.on(Hls.Events.LEVEL_UPDATED, (_, { details }) => {
     // hls.js never ends a stream while its buffer has a gap that is shorter than this setting.
     if (!details.live) player.config.maxBufferHole = 0;
@@ -274,7 +316,11 @@ function playWithHlsJs() {
   // An event that has just begun is too short to fill the buffer, and a player never gains what it starts without.
   player.once(Hls.Events.LEVEL_UPDATED, (_, { details }) => {
     const lacking = details.live ? (player.targetLatency ?? 0) - details.totalduration : 0;
-    setTimeout(() => stopped.signal.aborted || player.attachMedia(video), 1000 * lacking);
+    setTimeout(() => {
+      if (stopped.signal.aborted) return;
+      if (place) player.startLoad((player.config.startPosition = timeOf(place, details)));
+      player.attachMedia(video);
+    }, 1000 * lacking);
   });
   player.loadSource(masterUrl());
 }
@@ -299,7 +345,7 @@ video.onplay = () => (video.autoplay = true);
 video.onended = () => {
   if (isNextEventOn) return playNextEvent();
   goLive.hidden = true;
-  show("state", "The stream has ended. This page will play the next one");
+  show("state", isClip ? "The clip has ended" : "The stream has ended. This page will play the next one");
   awaitNextEvent();
 };
 play();
