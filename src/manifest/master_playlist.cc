@@ -45,6 +45,17 @@ const media::Stream* video_with_key_frames(const timeline::Track& track) {
   return nullptr;
 }
 
+// Of its newest segment. False if they are not all known.
+bool add_codecs(const timeline::Track& track, std::vector<std::string>& codecs) {
+  const auto decoding = track.first < track.next ? track.newest().tracks_decoding() : nullptr;
+  if (!decoding || decoding->streams.empty()) return false;
+  for (const media::Stream& stream : decoding->streams) {
+    if (stream.kind != media::Kind::kSubtitles && std::ranges::count(codecs, stream.codec) == 0)
+      codecs.push_back(stream.codec);
+  }
+  return std::ranges::all_of(decoding->streams, &media::Stream::has_profile);
+}
+
 }  // namespace
 
 std::shared_ptr<const Master> offered_master(const Event& event, bool rewind) {
@@ -57,6 +68,25 @@ std::shared_ptr<const Master> offered_master(const Event& event, bool rewind) {
     cover(*master, earlier);
   }
   return master;
+}
+
+std::optional<Master> with_all_codecs(const Event& event, const Master& master) {
+  const auto names_none = [](const Variant& variant) { return variant.codecs.empty(); };
+  if (std::ranges::none_of(master.variants, names_none) || std::ranges::all_of(master.variants, names_none))
+    return std::nullopt;
+  Master whole = master;
+  for (Variant& variant : whole.variants) {
+    if (!names_none(variant)) continue;
+    bool is_known = add_codecs(*event.tracks[variant.track], variant.codecs);
+    const auto audio = variant.groups.find(timeline::GroupType::kAudio);
+    for (const Alternative& each : master.alternatives) {
+      if (each.track && audio != variant.groups.end() && each.type == audio->first &&
+          each.group == audio->second)
+        is_known &= add_codecs(*event.tracks[*each.track], variant.codecs);
+    }
+    if (!is_known) variant.codecs.clear();
+  }
+  return whole;
 }
 
 // The variant's own BANDWIDTH is the only bound that holds for the key frames in pages, and those to come.

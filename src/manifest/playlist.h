@@ -105,6 +105,10 @@ struct Offer {
 // The event's master, with the highest BANDWIDTH and codec profiles of what its playlists still list.
 std::shared_ptr<const Master> offered_master(const Event& event, bool rewind);
 
+// Names the codecs of the variants that have none, from their media, if another variant has. hls.js would
+// take them for more of that one's kind, such as audio alone. None: there is nothing to add.
+std::optional<Master> with_all_codecs(const Event& event, const Master& master);
+
 // For scrubbing: of each codec, the lowest variant whose segments begin with key frames. A cache fetches the
 // whole segment for each, so higher ones would cost far more.
 std::vector<timeline::Variant> i_frame_variants(const Event& event, const Master& master);

@@ -30,6 +30,9 @@ struct Stream {
   // The codec, whatever its profile, level and sample entry: "h264", "hevc", "aac", "mp3", "ac-3" and so on.
   std::string_view codec_family() const;
 
+  // MPEG-TS can declare a stream of which a segment has no frame.
+  bool has_profile() const { return codec != "avc1" && codec != "hvc1" && codec != "mp4a"; }
+
   bool operator==(const Stream&) const = default;
 
   TIDEWAVE_TAGS(Stream, (1, kind), (2, codec), (3, width), (4, height), (5, sample_rate), (6, channels),

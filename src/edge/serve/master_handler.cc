@@ -268,7 +268,8 @@ std::string MasterHandler::master_playlist(const PendingRequest& pending, const 
     // A CDN gives one text to all players, and a range's media playlists have the tag too.
     offer.omits_start = pending.is_pull ? pending.where.range.has_value() : pending.player == Player::kFfmpeg;
     if (pending.where.rewind) offer.i_frame_variants = manifest::i_frame_variants(event, master);
-    return manifest::write_master_playlist(master, offer);
+    const auto completed = manifest::with_all_codecs(event, master);
+    return manifest::write_master_playlist(completed ? *completed : master, offer);
   };
   if (pending.is_pull) return write({.pathways = {session_pathway(session)}});
   const Configuration& configuration = *context_.configuration;

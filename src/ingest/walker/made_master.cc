@@ -27,11 +27,8 @@ timeline::Format format_of(const timeline::Event& event, const Rendition& rendit
   return event.tracks[rendition.track]->newest().object.format;
 }
 
-// MPEG-TS can declare a stream of which a segment has no frame.
 bool has_profiles(const std::vector<media::Stream>& streams) {
-  return std::ranges::none_of(streams, [](const media::Stream& stream) {
-    return stream.codec == "avc1" || stream.codec == "hvc1" || stream.codec == "mp4a";
-  });
+  return std::ranges::all_of(streams, &media::Stream::has_profile);
 }
 
 // With the peak bit rate of its segments. One of under half the target duration, which may be little more

@@ -137,12 +137,24 @@ bool is_audio_variant(const auto& variant) {
   return variant.ladder.starts_with('/');
 }
 
+// A variant that names no codecs may hold sound.
+bool lacks_sound(const timeline::Master& master) {
+  return std::ranges::all_of(master.variants, [](const timeline::Variant& variant) {
+    std::string_view after_video = variant.ladder;
+    take_until(after_video, '/');
+    return !variant.codecs.empty() && after_video.starts_with('/') &&
+           !variant.groups.contains(timeline::GroupType::kAudio);
+  });
+}
+
 // Shaka Packager begins each run with masters that name only the streams that it has seen so far. It has seen
-// them all when a variant has gone on by two segments. Audio can do so before the first key frame.
+// them all when a variant has gone on by two segments. Audio can do so before the first key frame, and video
+// before the sound of another input.
 bool may_still_grow(const Context& context, const timeline::Master& part, const Master& master) {
   const timeline::Event& event = *context.event();
   if (event.master ? rendition_count(part) >= rendition_count(*event.master) : !master.playlist->grows)
     return false;
+  if (!event.master && lacks_sound(part)) return true;
   return std::ranges::none_of(part.variants, [&](const timeline::Variant& variant) {
     if (is_audio_variant(variant) && master.playlist->grows &&
         !context.reached(context.air()->heard + kAudioOnlyWait))

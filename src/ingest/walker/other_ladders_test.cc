@@ -140,6 +140,27 @@ TEST_F(FirstMaster, IsNotOfferedWhileOnlyItsAudioHasCome) {
   EXPECT_KNOWN_ISSUE("event-never-offered", variants_offered_first(), 1U, 0U);
 }
 
+TEST_F(FirstMaster, OfShakaPackagerWaitsForSoundThatBeginsLate) {
+  const std::string head =
+      "#EXTM3U\n## Generated with https://github.com/shaka-project/shaka-packager version v3\n";
+  const std::string mute = head + "#EXT-X-STREAM-INF:BANDWIDTH=2000,CODECS=\"avc1.64001f\"\nv.m3u8\n";
+  master = mute;
+  play("main.1", 0, {{"v", "2*10"}});
+  master = head + R"(#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="a",URI="a.m3u8"
+#EXT-X-STREAM-INF:BANDWIDTH=3000,CODECS="avc1.64001f,mp4a.40.2",AUDIO="a"
+v.m3u8
+)";
+  play("main.1", 5.5, {{"a", "0.5 2*7"}});
+  EXPECT_EQ(variants_offered_first(), 1);
+  EXPECT_EQ(event().master->alternatives.size(), 1);
+  finish();
+  channel = "mute";
+  master = mute;
+  play("main.1", 0, {{"v", "2*10"}});
+  wait(2s + kMasterPatience + 500ms);
+  EXPECT_TRUE(event().master);
+}
+
 TEST_F(FirstMaster, OfShakaPackagerWaitsForTheVideoOfAFeedThatRuns) {
   const std::string audio_only =
       "#EXTM3U\n## Generated with https://github.com/shaka-project/shaka-packager version v3\n"
