@@ -9,3 +9,5 @@ and ffmpeg goes on to the next (`hls.c`). Neither resets its demuxer, which read
 Handing each whole segment to the kernel let both play on after a killed process, but costs a segment of memory for each download and cannot help when the machine dies.
 
 MPEG-TS is not affected.
+
+**Test.** `tests/long/players-after-failover.test.mjs` expects ffmpeg's failure. `playbin3` played on in its one run there, where a proxy cuts the reply and the edge lives. That is untraced.

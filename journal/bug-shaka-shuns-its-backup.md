@@ -11,3 +11,5 @@ Steering is applied before the bans, so no reply can lift one.
 | Name the backup | It stops in the opposite case, and other players would start at the backup |
 | Name both, with a comma, or neither | Shaka Player would try both. HLS demands the name of one variant's pathway, and its requests do not tell it from stricter players |
 | Clone the backup's pathway | Bans go by host, so each site would need further names and certificates |
+
+**Test.** `tests/long/players-after-failover.test.mjs` expects the failure.
