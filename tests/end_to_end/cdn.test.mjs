@@ -74,6 +74,12 @@ async function serveAsOrigin(t, language) {
   const cache = await startCache(cluster, language, address, "/cdn/");
   const master = `http://${address}/cdn/match/master.m3u8`;
   await until("three segments", async () => (await listed((await listed(master))[0])).length === 3);
+  // Chromium asks so, and cannot parse a playlist that comes with 206.
+  const [variant] = await listed(master);
+  const ranged = [master, variant, (await listed(variant))[0]].map(
+    async (url) => (await ask(url, { headers: { Range: "bytes=0-" } })).status,
+  );
+  assert.deepEqual(await Promise.all(ranged), [200, 200, 206]);
 
   const agent = new Agent({ keepAlive: true, maxSockets: 50 });
   const asked = new Set();
