@@ -113,6 +113,16 @@ TEST_F(OtherCdn, APullOfATimeRangeListsOnlyThatRange) {
   ASSERT_EQ(clip.size(), 3);
   const std::string playlist = uris(get("/cdn/match/master.m3u8" + range, with_key)).at(0);
   EXPECT_EQ(uris(get("/cdn/match/" + playlist, with_key)), clip);
+
+  // A start-over tells scripts, and no other player, that it keeps its beginning.
+  for (const bool is_script : {false, true}) {
+    Headers headers = with_key;
+    headers.push_back({"User-Agent", is_script ? "Mozilla/5.0" : "ExoPlayer"});
+    const auto master = get("/cdn/match/master.m3u8?start=1000000000", headers);
+    EXPECT_THAT(master.headers.view(), testing::HasSubstr("Vary: User-Agent\r\n"));
+    const auto listed = get("/cdn/match/" + uris(master).at(0), with_key);
+    EXPECT_EQ(listed.body.view().find("PLAYLIST-TYPE:EVENT") != std::string_view::npos, is_script);
+  }
 }
 
 TEST_F(OtherCdn, AFullEdgeGivesNewcomersItsSegmentsOnlyWhileItWorks) {

@@ -206,8 +206,9 @@ void MasterHandler::offer(PendingRequest& pending, const timeline::Event& event,
     }
   }
   if (pending.where.is_dash) return start_dash(pending, event, master);
+  const std::string_view vary = pending.is_pull && pending.where.rewind ? "Vary: User-Agent\r\n" : "";
   context_.answer(pending, private_reply(kPlaylistType, master_playlist(pending, event, master) + comments,
-                                         pending.options.gzip));
+                                         pending.options.gzip, vary));
 }
 
 // An MPD is reloaded from where it was found, so the token must be in its own URL.
@@ -262,7 +263,8 @@ std::string MasterHandler::master_playlist(const PendingRequest& pending, const 
                 .rewind = pending.where.rewind,
                 .range = pending.where.range,
                 .is_replay = pending.where.is_replay,
-                .is_pull = pending.is_pull};
+                .is_pull = pending.is_pull,
+                .for_script = pending.where.for_script};
   const auto write = [&](manifest::Offer offer) {
     // With that tag, ffmpeg 9 takes the master for one more rendition, and stops when it reaches live.
     // A CDN gives one text to all players, and a range's media playlists have the tag too.

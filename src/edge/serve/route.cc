@@ -11,6 +11,7 @@ namespace {
 constexpr std::string_view kLiveEnding = ".m3u8";
 constexpr std::string_view kRewindEnding = "-rewind.m3u8";
 constexpr std::string_view kMpdEnding = ".mpd";
+constexpr std::string_view kScriptPrefix = "script-";
 constexpr std::string_view kSteeringFile = "steering.json";
 
 // What follows the track in a media playlist's name.
@@ -66,12 +67,14 @@ Resource parse_event_file(std::string_view file, Route& route) {
     route.object = *object;
     return Resource::kObject;
   }
+  route.for_script = route.is_pull && take_prefix(file, kScriptPrefix);
   const std::size_t ending = file.find_first_of("-.");
   const auto track = parse_number<timeline::TrackId>(file.substr(0, ending));
   file.remove_prefix(ending);
   route.i_frames_only = take_prefix(file, manifest::kIFramesInfix);
   if (!track || !parse_playlist_ending(file, route)) return Resource::kUnknown;
-  if (route.i_frames_only && (route.is_dash || !route.rewind)) return Resource::kUnknown;
+  if ((route.i_frames_only || route.for_script) && (route.is_dash || !route.rewind))
+    return Resource::kUnknown;
   route.track = *track;
   return route.is_dash && !route.is_replay ? Resource::kUnknown : Resource::kPlaylist;
 }
@@ -139,8 +142,9 @@ manifest::Pathway session_pathway(const Route& session, std::string_view base_ur
   if (base_url.ends_with('/')) base_url.remove_suffix(1);
   const std::string channel_url =
       base_url.empty() ? "" : fmt::format("{}/live/{}/", base_url, session.channel);
-  return {.before = session.is_pull ? fmt::format("{}/", session.event)
-                                    : fmt::format("{}s/{}/{}/", channel_url, session.token, session.event),
+  return {.before = session.is_pull
+                        ? fmt::format("{}/{}", session.event, session.for_script ? kScriptPrefix : "")
+                        : fmt::format("{}s/{}/{}/", channel_url, session.token, session.event),
           .after = playlist_ending(session)};
 }
 

@@ -17,6 +17,7 @@
 //   /live/<channel>/s/<token>/<event>/<track>-replay-<ms>-<ms>.mpd     that track's segments bound the range
 //   /live/<channel>/s/<token>/<event>/<track>-<number>.m4s
 //   /cdn/<channel>/...                                     for another CDN: as /live/, without "s/<token>/"
+//   /cdn/<channel>/<event>/script-<track>-...              a long playlist for a player in a web page
 //   /overflow/<channel>/<pass>/<event>/<segment name>      for another CDN, as playlists list them
 //   /overflow/site/standing                                asked through that CDN
 //   /watch/<channel>, /assets/<file>                       the watch page
@@ -68,6 +69,7 @@ struct Route {
   bool is_low_latency = false;        // Of a master.
   std::optional<std::uint32_t> part;  // With `track` and the object's number.
   bool i_frames_only = false;
+  bool for_script = false;  // Of a pull that rewinds, as it has no session to say so.
 };
 
 // The views refer to `path`.

@@ -254,6 +254,10 @@ void Worker::serve_pull(const http::Request& request, const Route& route, Pendin
     return context_.answer(pending, fixed_reply(request, route, pending.options));
   // Until then neither the channel's settings nor the stream clock is known.
   if (is_starting()) return await_rules(std::make_shared<KeptRequest>(request), pending);
+  // Only long playlists differ by player, so a CDN can share the live master among all.
+  pending.where.for_script = route.resource == Resource::kMaster
+                                 ? pending.where.rewind && player_of(request) == Player::kScript
+                                 : route.for_script;
   context_.meters.pulled();
   pending.responder.favour_connection();
   pending.grant.emplace();
