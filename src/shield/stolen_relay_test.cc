@@ -108,7 +108,7 @@ using StolenShield = StolenRelay;
 
 TEST_F(StolenShield, CannotAddEntries) {
   sim::Host& shield = tree.shields.front().host;
-  forged.feed.sign_with([&shield](const Bytes& entry) { return sign_entry(shield, entry); });
+  forged.feed.sign_with(shield);
   forged.publish(0, 111);
   shield.kill();
   shield.start();
