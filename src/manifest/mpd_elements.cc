@@ -5,6 +5,7 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/locale/encoding_utf.hpp>
 #include <cmath>
+#include <set>
 
 #include "base/text.h"
 #include "hls/attributes.h"
@@ -126,13 +127,19 @@ std::string event_element(const Cue& cue, const timeline::Slot& slot, Duration s
 }
 
 // Renditions carry the same markers, so one is enough.
-const timeline::Slot* marked_slot(const timeline::Event& event, const timeline::Interval& interval) {
-  if (interval.lead->markers) return interval.lead;
+const timeline::Slot& marked_slot(const timeline::Event& event, const timeline::Interval& interval,
+                                  const timeline::Slot& own) {
+  if (own.markers) return own;
   for (const auto& member : interval.members) {
-    const timeline::Slot& slot = event.tracks[member.track]->at(member.last);
-    if (slot.markers && slot.placement.is_level_with(interval.lead->placement)) return &slot;
+    const timeline::Track& track = *event.tracks[member.track];
+    for (timeline::Number number = member.last;
+         track.has(number) && !lies_before(track.at(number), own.placement); --number) {
+      const timeline::Slot& slot = track.at(number);
+      if (slot.markers && slot.placement.is_level_with(own.placement) && !lies_before(own, slot.placement))
+        return slot;
+    }
   }
-  return nullptr;
+  return own;
 }
 
 // An event must stand in the period of its time. So one that is announced ahead waits for that time's
@@ -140,29 +147,39 @@ const timeline::Slot* marked_slot(const timeline::Event& event, const timeline::
 std::vector<Cue> cues_due(const timeline::Event& event, const timeline::Interval& interval,
                           const timeline::Slot& slot) {
   constexpr Duration kDateError = 50ms;
-  const auto is_ahead = [&](const Cue& cue) { return cue.offset + kDateError >= slot.duration; };
+  const auto is_ahead = [&](const Cue& cue) {
+    return cue.offset > 0s && cue.offset + kDateError >= slot.duration;
+  };
   std::vector<Cue> cues = slot.markers ? cues_of(slot) : std::vector<Cue>();
   std::erase_if(cues, [&](const Cue& cue) {
     return is_ahead(cue) || (interval.covered > 0s && cue.offset < interval.covered);
   });
   std::vector<Cue> announced;
   for (const timeline::Interval::Member& member : interval.members) {
-    const auto& ranges = event.tracks[member.track]->date_ranges;
-    if (!ranges || !slot.date) continue;
-    for (const auto& [number, marker, nth] : *ranges) {
+    const timeline::Track& track = *event.tracks[member.track];
+    if (!track.date_ranges || !slot.date) continue;
+    for (const auto& [number, marker, nth] : *track.date_ranges) {
+      const bool is_earlier =
+          number < member.first || (number < member.last && lies_before(track.at(number), slot.placement));
       std::string_view value = marker.line;
-      if (number >= member.first || marker.until < *slot.date - kDateError ||
-          !take_prefix(value, "#EXT-X-DATERANGE:") || value.find("SCTE35-") == std::string_view::npos)
+      if (!is_earlier || marker.until < *slot.date - kDateError || !take_prefix(value, "#EXT-X-DATERANGE:") ||
+          value.find("SCTE35-") == std::string_view::npos)
         continue;
       add_date_range(hls::Attributes::parse(value).value_or(hls::Attributes()), slot, announced);
     }
   }
   for (Cue& cue : announced) {
-    if (cue.offset + kDateError >= interval.covered && !is_ahead(cue) &&
+    if (cue.offset + kDateError >= std::max<Duration>(interval.covered, 0s) && !is_ahead(cue) &&
         std::ranges::count(cues, cue.section, &Cue::section) == 0)
       cues.push_back(std::move(cue));
   }
   return cues;
+}
+
+bool is_left_out(const timeline::Slot& slot, const timeline::Interval& interval) {
+  timeline::Placement start = interval.lead->placement;
+  start.start += interval.covered;
+  return &slot != interval.lead && lies_before(slot, start);
 }
 
 std::string event_stream(std::string_view scheme, std::string_view events) {
@@ -205,11 +222,21 @@ std::string content_protection(const std::vector<timeline::Key>& keys) {
 std::string event_streams(const timeline::Event& event, const timeline::Period& period) {
   std::multimap<Duration, std::pair<bool, std::string>> by_time;
   for (const timeline::Interval& interval : period.intervals) {
-    const timeline::Slot* marked = marked_slot(event, interval);
-    const timeline::Slot& slot = marked == nullptr ? *interval.lead : *marked;
-    const Duration start = interval.start - interval.covered - period.start.presentation_time;
-    for (const Cue& cue : cues_due(event, interval, slot))
-      by_time.emplace(start + cue.offset, std::pair(cue.section.empty(), event_element(cue, slot, start)));
+    std::set<std::string> sections;
+    const auto add = [&](const timeline::Slot& own) {
+      const timeline::Slot& slot = marked_slot(event, interval, own);
+      const Duration first = interval.start - period.start.presentation_time;
+      for (const Cue& cue : cues_due(event, interval, slot)) {
+        if (!cue.section.empty() && !sections.insert(cue.section).second) continue;
+        // A cue whose time is left out takes effect where the presentation goes on.
+        const Duration start = is_left_out(own, interval)
+                                   ? first - cue.offset
+                                   : first + own.timing.start_time() - interval.media_time();
+        by_time.emplace(start + cue.offset, std::pair(cue.section.empty(), event_element(cue, slot, start)));
+      }
+    };
+    for (const timeline::Slot* slot : interval.passed) add(*slot);
+    add(*interval.lead);
   }
   std::string binary;
   std::string plain;

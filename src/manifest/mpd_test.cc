@@ -231,6 +231,68 @@ TEST(Mpd, KeepsTheTimeOfALongSegmentOfSoundThoughTheNextOnesTimestampsStepBack) 
   EXPECT_THAT(match.mpd(), HasSubstr(R"(mediaPresentationDuration="PT1004.749000S")"));
 }
 
+// From 2 s on, audio has segments of 6 s. Its discontinuity is at 14 s.
+Fmp4Broadcast with_long_audio(Number video_breaks_at) {
+  Fmp4Broadcast match;
+  for (Number number = 1; number <= 12; ++number) {
+    match.clock += 2s;
+    for (TrackId track = 0; track < (number % 3 == 0 ? Fmp4Broadcast::kTracks : Fmp4Broadcast::kEnglish);
+         ++track) {
+      AddSegment each = match.next_segment(track);
+      each.placement.discontinuity_sequence = number >= video_breaks_at ? 1 : 0;
+      if (track >= Fmp4Broadcast::kEnglish) {
+        const Duration start = (number - 2) * 2s;
+        each.duration = 6s;
+        each.date = WallTime(start);
+        each.placement = {.family = 1, .discontinuity_sequence = start >= 14s ? 1U : 0U, .start = start};
+        each.timing = {start / 1s * 48'000, 288'000, 48'000};
+      }
+      match.commit({each});
+    }
+  }
+  return match;
+}
+
+TEST(Mpd, LongAudioSegmentsCostNoTimeBetweenUnequalDiscontinuities) {
+  for (const Number video_breaks_at : {5, 6, 8, 9}) {
+    EXPECT_EQ(outline(with_long_audio(video_breaks_at).live()).back(),
+              fmt::format("{}-1026 01234", 1000 + 2 * video_breaks_at));
+  }
+}
+
+TEST(Mpd, ClipsBetweenUnequalDiscontinuitiesAreWhole) {
+  int faulty = 0;
+  for (const Number video_breaks_at : {5, 6, 8, 9}) {
+    Fmp4Broadcast match = with_long_audio(video_breaks_at);
+    match.commit({EndEvent{}});
+    for (Duration start = 6s; start < 20s; start += 2s) {
+      const auto clip = manifest::replay_excerpt(match.event(), {WallTime(start), WallTime(start + 4s)},
+                                                 match.archive.source());
+      faulty +=
+          clip && outline(manifest::replay_presentation(clip->event)).back().ends_with("-4 01234") ? 0 : 1;
+    }
+  }
+  EXPECT_KNOWN_ISSUE("clip-between-discontinuities", faulty, 0, testing::Le(6));
+}
+
+TEST(Mpd, EachPeriodHasSoundOnceLateSoundHasCome) {
+  Fmp4Broadcast match;
+  match.commit({EndEvent{}});
+  match.commit({OpenEvent{}, AddTrack{0}, AddTrack{1}, AddTrack{2}});
+  const auto send = [&](TrackId tracks) {
+    match.clock += 2s;
+    for (TrackId track = 0; track < tracks; ++track) match.commit({match.next_segment(track)});
+  };
+  send(3);
+  match.commit({SetMaster{{.variants = {{0, 1'000'000}}}}});
+  match.commit({AddTrack{Fmp4Broadcast::kEnglish}});
+  match.commit({match.next_gap(Fmp4Broadcast::kEnglish)});
+  for (int round = 0; round < 5; ++round) send(4);
+  const auto is_mute = [](const std::string& period) { return !period.ends_with('3'); };
+  EXPECT_KNOWN_ISSUE("sound-after-the-master", std::ranges::count_if(outline(match.live()), is_mute), 0, 1);
+  EXPECT_FALSE(is_mute(outline(match.live()).back()));
+}
+
 TEST(Mpd, ANewMasterDescribesOnlyNewPeriods) {
   Fmp4Broadcast match;
   const std::string before = match.mpd();
@@ -372,6 +434,62 @@ TEST(Mpd, ABreakThatIsAnnouncedAheadStandsInItsOwnPeriod) {
   EXPECT_EQ(count_of("<Event ", match.mpd()), 2);
   EXPECT_THAT(match.mpd().substr(match.mpd().rfind("<Period")),
               AllOf(HasSubstr(R"(presentationTime="0")"), HasSubstr(R"(presentationTime="270000")")));
+}
+
+// The next 2 s of each track, cut that long before their end. One track has a marker at the cut.
+void splice(Fmp4Broadcast& match, Duration rest, TrackId marked, const Marker& marker) {
+  match.publish(2, [&](AddSegment& each) {
+    const auto ticks = static_cast<std::uint32_t>(rest * each.timing.timescale / 1s);
+    if (each.number == 1) {
+      each.duration -= rest;
+      each.timing.length -= ticks;
+      return;
+    }
+    each.duration = rest;
+    each.date = WallTime(4s - rest);
+    each.placement.start -= rest;
+    each.timing = {each.timing.start - ticks, ticks, each.timing.timescale};
+    if (each.track == marked) each.markers = {marker};
+  });
+}
+
+TEST(Mpd, ASegmentOfAFewFramesIsListedWithItsCue) {
+  for (const Duration rest : {40ms, 80ms, 160ms, 200ms, 400ms, 1840ms, 1960ms}) {
+    const std::string range =
+        fmt::format(R"(#EXT-X-DATERANGE:ID="7",START-DATE="1970-01-01T00:00:0{:.3f}Z",SCTE35-OUT=0xFC3020)",
+                    to_seconds(4s - rest));
+    for (const Marker& marker : {Marker{"#EXT-X-CUE-OUT:6"}, Marker{range, WallTime(4s - rest), "7"}}) {
+      for (const TrackId marked : {0, 2}) {
+        SCOPED_TRACE(fmt::format("{} ms, track {}, {}", rest / 1ms, marked, marker.line));
+        Fmp4Broadcast match;
+        splice(match, rest, marked, marker);
+        match.publish(2, [&](AddSegment& each) {
+          const media::Timing& last = match.event().tracks[each.track]->newest().timing;
+          each.timing.start = last.start + last.length;
+          each.placement.start -= 2s;
+          each.date = WallTime(each.placement.start);
+        });
+        EXPECT_THAT(outline(match.live()), ElementsAre("1000-1008 01234"));
+        EXPECT_EQ(count_of("<Event ", match.mpd()), 1);
+        EXPECT_EQ(count_of(fmt::format(R"(presentationTime="{}")", (4s - rest) * 90 / 1ms), match.mpd()), 1);
+      }
+    }
+  }
+}
+
+TEST(Mpd, ACueWhoseTimeIsLeftOutStandsWhereTheNextPeriodBegins) {
+  Fmp4Broadcast match;
+  match.clock += 2s;
+  for (TrackId track = 0; track < Fmp4Broadcast::kEnglish; ++track) {
+    AddSegment segment = match.next_segment(track);
+    segment.markers = {{"#EXT-X-CUE-IN"}};
+    match.commit({segment});
+  }
+  match.commit({match.next_gap(Fmp4Broadcast::kEnglish), match.next_gap(Fmp4Broadcast::kFrench)});
+  lose(match, {Fmp4Broadcast::kEnglish, Fmp4Broadcast::kFrench});
+  match.publish(2);
+  EXPECT_EQ(count_of("<Event ", match.mpd()), 1);
+  EXPECT_EQ(count_of(R"(presentationTime="0")", match.mpd().substr(match.mpd().rfind("<Period"))), 1);
 }
 
 TEST(Mpd, StereoAndSurroundSoundOfOneNameAreTwoSets) {

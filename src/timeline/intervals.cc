@@ -20,6 +20,15 @@ bool is_dash_segment(const Slot& slot) {
   return slot.kind == Slot::Kind::kSegment && dash_obstacle(slot).empty();
 }
 
+// Its end cannot be told from its start, within the tolerance.
+bool is_short(const Slot& slot) {
+  return slot.timing.duration() <= 2 * kCutTolerance;
+}
+
+Placement place_of(const IntervalEnd& end) {
+  return {.discontinuity_sequence = end.discontinuity_sequence, .start = end.placement_time};
+}
+
 bool holds_kind(const Slot& slot, media::Kind kind) {
   return slot.decoding && has_kind(slot.decoding->streams, kind);
 }
@@ -50,6 +59,23 @@ bool runs_on(const Track& track, Number number) {
   if (!is_dash_segment(before) || !is_dash_segment(slot)) return false;
   const Duration step = slot.timing.start_time() - before.timing.start_time() - before.timing.duration();
   return before.decoding->init == slot.decoding->init && std::chrono::abs(step) <= kCutTolerance;
+}
+
+bool follows_short_segment(const Track& track, Number number) {
+  const Slot& before = track.at(number - 1);
+  return is_short(before) && runs_on(track, number) &&
+         before.placement.discontinuity_sequence == track.at(number).placement.discontinuity_sequence;
+}
+
+// Whether a segment from beyond a discontinuity has most of the interval's time. Timestamps alone could agree
+// by chance, as each run may begin them again.
+bool spans(const Slot& slot, const Interval& interval) {
+  const Slot& lead = *interval.lead;
+  if (!is_dash_segment(slot) || !slot.date || !lead.date) return false;
+  const Duration start = slot.timing.start_time();
+  const Duration middle = (interval.media_time() + interval.end.media_time) / 2;
+  return start < middle && middle < start + slot.timing.duration() &&
+         std::chrono::abs(*slot.date - *lead.date - (start - lead.timing.start_time())) <= kCutTolerance;
 }
 
 // The IV is left out: it may change with each segment, and no MPD states it.
@@ -105,6 +131,11 @@ std::uint64_t followers_of(const Event& event, const Slot& slot) {
   return followers;
 }
 
+bool lies_before(const Slot& slot, const Placement& place) {
+  return std::pair(slot.placement.discontinuity_sequence, slot.placement.start + slot.duration / 2) <
+         std::pair(place.discontinuity_sequence, place.start);
+}
+
 std::string_view dash_obstacle(const Slot& slot) {
   if (slot.object.format != Format::kMp4 || !slot.decoding || !slot.decoding->init) return "are not fMP4";
   const Decoding& decoding = *slot.decoding;
@@ -130,6 +161,7 @@ IntervalReader::IntervalReader(const Event& event) : event_(event) {
     return;
   }
   end_ = event.period_checkpoint->end;
+  listed_until_ = place_of(end_);
   for (Cursor& cursor : cursors_) cursor.reached = first_reaching(*cursor.track, cursor.reached, end_);
 }
 
@@ -152,24 +184,56 @@ void IntervalReader::note_kinds() {
   }
 }
 
-const Slot* IntervalReader::find_lead() {
+// The cursor whose candidate leads the next interval.
+const IntervalReader::Cursor* IntervalReader::find_lead() {
   const auto can_lead = [&](const Slot& slot) {
-    if (!is_dash_segment(slot) || slot.timing.duration() <= 2 * kCutTolerance) return false;
+    if (!is_dash_segment(slot) || is_short(slot)) return false;
     // The rest of one that began in an earlier interval may be all that is known of that time so far.
     if (media_end(slot, end_) <= MediaPoint(end_.discontinuity_sequence, end_.media_time + kCutTolerance))
       return false;
     return !end_.has_video || (holds_kind(slot, media::Kind::kVideo) &&
                                variant_bandwidth(event_, slot.source, slot.position) != 0);
   };
-  const Slot* lead = nullptr;
+  const Cursor* leader = nullptr;
+  Position earliest = kUndecided;
   for (Cursor& cursor : cursors_) {
     const Track& track = *cursor.track;
     while (cursor.candidate < track.next && !can_lead(track.at(cursor.candidate))) ++cursor.candidate;
     if (cursor.candidate == track.next) continue;
     const Slot& slot = track.at(cursor.candidate);
-    if (lead == nullptr || slot.position < lead->position) lead = &slot;
+    if (slot.position < earliest) std::tie(leader, earliest) = std::pair(&cursor, slot.position);
   }
-  return lead;
+  return leader;
+}
+
+// In media time, with the short segments before the lead that no interval has covered.
+Duration IntervalReader::start_of(const Cursor& leader) const {
+  const Track& track = *leader.track;
+  Number first = leader.candidate;
+  while (first > leader.reached && follows_short_segment(track, first) &&
+         !(listed_until_ && lies_before(track.at(first - 1), place_of(end_))))
+    --first;
+  return track.at(first).timing.start_time();
+}
+
+std::vector<const Slot*> IntervalReader::passed_by(const Cursor& leader) const {
+  const Track& track = *leader.track;
+  Number number = leader.candidate;
+  while (number > track.first && !(listed_until_ && lies_before(track.at(number - 1), *listed_until_)))
+    --number;
+  std::vector<const Slot*> passed;
+  for (; number < leader.candidate; ++number) passed.push_back(&track.at(number));
+  return passed;
+}
+
+// A long segment may last for several intervals beyond the lead's discontinuity.
+Number IntervalReader::oldest_needed(const Cursor& cursor) const {
+  if (!cursor.track->has(cursor.reached - 1)) return cursor.reached;
+  const Slot& slot = cursor.track->at(cursor.reached - 1);
+  const bool lasts = slot.placement.discontinuity_sequence + 1 == end_.discontinuity_sequence &&
+                     is_dash_segment(slot) && slot.timing.start_time() < end_.media_time &&
+                     end_.media_time < media_end(slot, end_).second;
+  return cursor.reached - (lasts ? 1 : 0);
 }
 
 // The first slot that was added from then on.
@@ -223,29 +287,38 @@ std::optional<Interval::Member> IntervalReader::member_of(const Cursor& cursor,
     return is_dash_segment(slot) && slot.placement.discontinuity_sequence == end.discontinuity_sequence &&
            slot.decoding->init == track.at(first).decoding->init;
   };
-  if (!is_usable(first)) return std::nullopt;
+  const auto member = [&](Number from, Number last) {
+    const bool is_offered = holds_kind(track.at(last), media::Kind::kAudio) ||
+                            variant_bandwidth(event_, cursor.id, track.at(last).position) != 0;
+    return is_offered ? std::optional(Interval::Member{cursor.id, from, last}) : std::nullopt;
+  };
+  if (!is_usable(first)) {
+    for (Number number = oldest_needed(cursor); number <= first && has_come(number); ++number) {
+      if (spans(track.at(number), interval)) return member(number, number);
+    }
+    return std::nullopt;
+  }
   const Number wanted = first_reaching(track, first, end);
   Number last = first;
   while (last < wanted && is_usable(last + 1)) ++last;
   // A track that is cut at other times than the lead has its discontinuities at other times too.
   const auto late_by = [&] { return track.at(first).timing.start_time() - start; };
-  if (late_by() > kCutTolerance && first > cursor.reached && runs_on(track, first)) --first;
+  if (late_by() > kCutTolerance && first > oldest_needed(cursor) && runs_on(track, first)) --first;
+  while (first > cursor.reached && follows_short_segment(track, first)) --first;
   if (last < wanted && has_come(last + 1) && runs_on(track, last + 1)) ++last;
   Duration end_to_end = track.at(first).timing.start_time();
   for (Number number = first; number <= last; ++number) end_to_end += track.at(number).timing.duration();
   if (late_by() >= slack ||
       std::max(furthest_media_time(track, first, last), end_to_end) <= end.media_time - slack)
     return std::nullopt;
-  const bool is_offered = holds_kind(track.at(last), media::Kind::kAudio) ||
-                          variant_bandwidth(event_, cursor.id, track.at(last).position) != 0;
-  return is_offered ? std::optional(Interval::Member{cursor.id, first, last}) : std::nullopt;
+  return member(first, last);
 }
 
 // Gives an interval that is not left out its presentation time and its representations.
 void IntervalReader::place(Interval& interval) const {
   const Slot& lead = *interval.lead;
   IntervalEnd& end = interval.end;
-  const Duration jump = lead.timing.start_time() - end_.media_time;
+  const Duration jump = interval.media_time() - end_.media_time;
   const bool follows = end_.representations && end_.discontinuity_sequence == end.discontinuity_sequence &&
                        jump <= kCutTolerance;
   if (end_.presentation_time) end.lag += lead.added - end_.added;
@@ -253,7 +326,7 @@ void IntervalReader::place(Interval& interval) const {
     interval.start =
         std::clamp(lead.published - lead.timing.duration(), WallTime(), WallTime(24h * 365 * 1000));
   } else if (follows) {
-    interval.start = *end_.presentation_time + jump + interval.covered;
+    interval.start = *end_.presentation_time + jump;
   } else {
     // Players wait out a gap between periods, so an outage leaves none.
     interval.start = *end_.presentation_time;
@@ -288,17 +361,19 @@ void IntervalReader::place(Interval& interval) const {
 }
 
 std::optional<Interval> IntervalReader::next() {
-  const Slot* lead = event_.master ? find_lead() : nullptr;
-  if (lead == nullptr) return std::nullopt;
+  const Cursor* leader = event_.master ? find_lead() : nullptr;
+  if (leader == nullptr) return std::nullopt;
+  const Slot* lead = &leader->track->at(leader->candidate);
   Interval interval{.lead = lead, .end = end_};
   IntervalEnd& end = interval.end;
   end.discontinuity_sequence = lead->placement.discontinuity_sequence;
   end.media_time = lead->timing.start_time() + lead->timing.duration();
   end.placement_time = lead->placement.start + lead->duration;
-  const Duration overlap = end_.media_time - lead->timing.start_time();
+  Duration start = start_of(*leader);
   if (end_.representations && end_.discontinuity_sequence == end.discontinuity_sequence &&
-      overlap > kCutTolerance)
-    interval.covered = overlap;
+      end_.media_time - start > kCutTolerance)
+    start = end_.media_time;
+  interval.covered = start - lead->timing.start_time();
   end.representations = nullptr;
   end.decided = std::max(end.decided, lead->position);
   // A track that catches up while others are waited for is waited for too.
@@ -317,7 +392,11 @@ std::optional<Interval> IntervalReader::next() {
   };
   if ((end.has_video && lacks(media::Kind::kVideo)) || (end.has_audio && lacks(media::Kind::kAudio)))
     interval.members.clear();
-  if (!interval.members.empty()) place(interval);
+  if (!interval.members.empty()) {
+    place(interval);
+    interval.passed = passed_by(*leader);
+    listed_until_ = place_of(end);
+  }
 
   end_ = end;
   for (Cursor& cursor : cursors_) cursor.reached = first_reaching(*cursor.track, cursor.reached, end_);
@@ -325,8 +404,9 @@ std::optional<Interval> IntervalReader::next() {
 }
 
 bool IntervalReader::needs_more_than(const Event& trimmed) const {
-  return std::ranges::any_of(
-      cursors_, [&](const Cursor& cursor) { return cursor.reached < trimmed.tracks[cursor.id]->first; });
+  return std::ranges::any_of(cursors_, [&](const Cursor& cursor) {
+    return oldest_needed(cursor) < trimmed.tracks[cursor.id]->first;
+  });
 }
 
 }  // namespace tidewave::timeline

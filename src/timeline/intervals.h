@@ -19,8 +19,12 @@ Duration furthest_media_time(const Track& track, Number first, Number last);
 // those that show it can leave the state first.
 std::uint64_t followers_of(const Event& event, const Slot& slot);
 
+// Whether most of the slot does.
+bool lies_before(const Slot& slot, const Placement& place);
+
 // The time that one video segment covers, or one audio segment in an event without video. Where variants are
-// cut at different times, it is only what lies beyond the interval before.
+// cut at different times, it is only what lies beyond the interval before. A segment of a few frames belongs
+// to the interval of the next.
 struct Interval {
   // A track's numbers [first, last], which overlap the interval.
   struct Member {
@@ -34,7 +38,10 @@ struct Interval {
   WallTime start{};             // In presentation time.
   std::uint64_t continued = 0;  // Bit i: track i goes on unchanged from the interval before.
   IntervalEnd end;
-  Duration covered{};  // So much of the lead's beginning belongs to earlier intervals.
+  // So much of the lead's beginning belongs to earlier intervals. Negative: short segments come before it.
+  Duration covered{};
+  // The slots of the lead's track between the last interval that was not left out and the lead, in order.
+  std::vector<const Slot*> passed;
 
   Duration media_time() const { return lead->timing.start_time() + covered; }
   WallTime end_time() const { return start + lead->timing.duration() - covered; }
@@ -59,7 +66,10 @@ class IntervalReader {
   };
 
   void note_kinds();
-  const Slot* find_lead();
+  const Cursor* find_lead();
+  Duration start_of(const Cursor& leader) const;
+  std::vector<const Slot*> passed_by(const Cursor& leader) const;
+  Number oldest_needed(const Cursor& cursor) const;
   Position first_added_since(StreamClock time, Position before) const;
   Position completed_at(const Slot& lead, const IntervalEnd& end, Position opened) const;
   std::optional<Interval::Member> member_of(const Cursor& cursor, const Interval& interval) const;
@@ -68,6 +78,7 @@ class IntervalReader {
   const Event& event_;
   std::vector<Cursor> cursors_;
   IntervalEnd end_;
+  std::optional<Placement> listed_until_;  // The end of the last interval that was not left out.
 };
 
 }  // namespace tidewave::timeline
