@@ -398,6 +398,7 @@ The [manual](../README.md#manual) describes the present.
 
 - [Alerts missed routers' refusals, and a stall beside a cut-off origin](bug-alerts-that-stayed-silent.md)
 - [Under HS256, a new `entry_audience` ended no session](bug-audience-ends-no-session.md)
+- [Audio that returned in an ad was listed in the ad before](bug-audio-returns-in-an-earlier-ad.md)
 - [Repair and rewinds filled the origins' links, and live viewers stalled](bug-background-fills-origins-links.md)
 - [A source went on air with its backlog](bug-backlog-goes-on-air.md)
 - [A backlog put audio a segment off its video](bug-backlog-shifts-a-copys-dates.md)
@@ -410,6 +411,8 @@ The [manual](../README.md#manual) describes the present.
 - [A pause cut a body after `Connection: close`](bug-close-cuts-a-body.md)
 - [An edge that closed its port cut HTTP/2 bodies](bug-closing-port-cuts-http2-bodies.md)
 - [Commands forgot joined edges](bug-commands-forget-joined-edges.md)
+- [A flood can close the operator's handshake (open)](bug-control-port-flood.md)
+- [A session is not limited by what its requests cost (open)](bug-costly-requests-with-a-session.md)
 - [dash.js waited 28 s if it joined as an event began](bug-dash-at-kick-off.md)
 - [DASH dropped a segment at the end of a clear lead](bug-dash-clear-lead.md)
 - [One request for a DASH clip killed an edge](bug-dash-clip-kills-edge.md)
@@ -417,11 +420,13 @@ The [manual](../README.md#manual) describes the present.
 - [A DASH clip lost its video where the sound had dropped out](bug-dash-clip-of-a-dropout.md)
 - [DASH players froze after an outage](bug-dash-clock-after-an-outage.md)
 - [A break that was announced ahead stood in the wrong period](bug-dash-cue-in-the-wrong-period.md)
+- [DASH lost an ad cue that stood on a short segment](bug-dash-cue-on-a-short-segment.md)
 - [One ad break became an event for each of its segments](bug-dash-cue-repeated.md)
 - [No player could play an MPD whose timestamps began late](bug-dash-empty-edit.md)
 - [A test sought where dash.js can hang](bug-dash-js-hangs-at-a-seek.md)
 - [dash.js went back and paused, where it should have ended](bug-dash-js-pauses-at-the-end.md)
 - [A period names the wrong key for its first audio segment](bug-dash-key-of-the-period.md)
+- [DASH left out seconds between the video's discontinuity and the audio's](bug-dash-long-audio-at-a-discontinuity.md)
 - [DASH players did not report an event's end](bug-dash-never-ends.md)
 - [Stereo and 5.1 shared an adaptation set](bug-dash-surround-with-stereo.md)
 - [A segment timeline had overlaps and gaps of 1 ms](bug-dash-timeline-overlaps.md)
@@ -448,6 +453,7 @@ The [manual](../README.md#manual) describes the present.
 - [A fresh range had no audio if that lagged](bug-fresh-range-lacks-audio.md)
 - [A restart at a fixed URL went unseen if its dates went on](bug-gapless-restart.md)
 - [A given-up folder and an old backup outvoted the kept history](bug-given-up-history-wins.md)
+- [One greedy session stalled everybody on a narrow link](bug-greedy-on-a-narrow-link.md)
 - [`reload` applied a bad file on the nodes that accepted it](bug-half-a-reload.md)
 - [Half a segment of fMP4 stops ffmpeg and playbin3](bug-half-a-segment.md)
 - [One client's HEADs fill the uplink, and stall start-over viewers](bug-heads-fill-the-uplink.md)
@@ -463,6 +469,7 @@ The [manual](../README.md#manual) describes the present.
 - [An expired join token could still read control ports](bug-invitation-reads-control-ports.md)
 - [A joined edge got retired keys](bug-joined-edge-gets-retired-keys.md)
 - [A joined edge went back to an older cluster.toml](bug-joined-edge-goes-back.md)
+- [Joined edges keep an old file when a change comes by restarts (open)](bug-joined-edge-keeps-old-file.md)
 - [A variant that joined at a restart stayed out of step with its ladder](bug-joiner-out-of-step.md)
 - [A key in a `data:` URI reached the cache disks](bug-keys-on-cache-disks.md)
 - [A variant that lags stays out of the MPD](bug-lagging-variant-leaves-mpd.md)
@@ -471,14 +478,19 @@ The [manual](../README.md#manual) describes the present.
 - [The last stand-in of a run that has stopped is late](bug-last-stand-in-late.md)
 - [A retention that was raised after the last upload was ignored](bug-late-retention-ignored.md)
 - [Sessions ended when the origins restarted and their link to the shields was late](bug-late-shields-end-sessions.md)
+- [Sound that began late left the first viewers silent](bug-late-sound.md)
 - [`revoke --lift` missed a revocation by id that 0.3.0 had stored](bug-lift-misses-old-revocation.md)
 - [A switch between locked encoders tore a segment and repeated it](bug-locked-switch-tears.md)
+- [A step of an edge's clock that was longer than the lease stopped its replays](bug-long-clock-step-ends-the-lease.md)
 - [A long segment was taken for a jump of the clock](bug-long-segment-shifts-clips.md)
+- [A variant's long segment repeated its stand-ins](bug-long-variant-repeats.md)
 - [An edge's loops closed their ports apart](bug-loops-close-apart.md)
+- [An origin takes a lossy link for a full one](bug-lossy-link-looks-full.md)
 - [A file that no origin had blocked every restart of an origin](bug-lost-file-blocks-restart.md)
 - [Low-latency viewers stall at three faults](bug-low-latency-stalls.md)
 - [A site was lowered when a cut healed](bug-lowered-after-a-cut.md)
 - [One session's made-up ranges got others' clips refused](bug-made-up-ranges-refuse-others.md)
+- [One client's many sessions fill the uplink, and stall start-over viewers](bug-many-sessions-fill-the-uplink.md)
 - [A new master rewrote listed periods](bug-master-rewrites-periods.md)
 - [A converted journal was checked only by numbers and checksums](bug-migration-verifies-little.md)
 - [The MPD's property test failed by chance](bug-mpd-property-fails-by-chance.md)
@@ -486,6 +498,7 @@ The [manual](../README.md#manual) describes the present.
 - [A restart under one number was listed with the old init segment](bug-new-list-keeps-the-old-init.md)
 - [Behind the manual's nginx, a crowd waited 5 s for a key](bug-nginx-key-queue.md)
 - [The manual's nginx served old playlists](bug-nginx-old-playlists.md)
+- [A stream that runs through the upgrade from 0.2.0 gets no DASH (open)](bug-no-dash-after-upgrade.md)
 - [Fresh sweeps listed five numbered broadcasts wrongly](bug-numbered-runs-in-fresh-sweeps.md)
 - [A packager that numbered anew was told that it was too late](bug-numbers-that-begin-again.md)
 - [A shield's old disk made its file the newest](bug-old-disk-becomes-newest.md)
@@ -504,6 +517,7 @@ The [manual](../README.md#manual) describes the present.
 - [Parts were listed that are longer than PART-TARGET](bug-part-over-target.md)
 - [Viewers could fetch the past of a channel with no rewind](bug-past-by-guessed-numbers.md)
 - [The past was offered with the newest master](bug-past-has-the-newest-master.md)
+- [Strangers at many addresses can hold newcomers' places (open)](bug-places-held-by-strangers.md)
 - [A player was left at an edge's own address](bug-player-left-at-a-loopback-address.md)
 - [Some players stop when their site dies](bug-players-with-no-way-out.md)
 - [A killed edge's port outlived its connections](bug-port-outlives-its-connections.md)
@@ -515,6 +529,7 @@ The [manual](../README.md#manual) describes the present.
 - [Push dropped uploads that were named in the query](bug-push-dropped-file-queries.md)
 - [Push forgot init segments during an ad break](bug-push-forgot-init-segments.md)
 - [Push exited with 0 after a loss](bug-push-hid-losses.md)
+- [A hung disk under push's spool stopped the stream](bug-push-hung-disk.md)
 - [Push went on with a retired token](bug-push-kept-retired-token.md)
 - [Push lost the last segment of GStreamer's hlssink](bug-push-lost-hlssinks-last-segment.md)
 - [Push hid one loss behind another, and reported one that was none](bug-push-misreports-losses.md)
@@ -554,6 +569,7 @@ The [manual](../README.md#manual) describes the present.
 - [A restore undid revocations, take-downs and paid settings](bug-restore-undoes-denials.md)
 - [A retired ingest token still published what was waiting](bug-retired-token-publishes.md)
 - [The runbook's rotation of `entry` threw out every paying viewer](bug-retirement-ends-sessions.md)
+- [Overflow URLs and cut-off edges outlive a revocation (open)](bug-revocation-is-outlived.md)
 - [One channel's key revoked another's viewers](bug-revocation-reaches-other-channels.md)
 - [Revocations took 32 times their stated memory](bug-revocations-fill-caches.md)
 - [A revoked session came back when `session_lifetime` was raised again](bug-revoked-sessions-revive.md)
@@ -561,26 +577,36 @@ The [manual](../README.md#manual) describes the present.
 - [One origin's hung disk stalled all who played the past](bug-rewinds-wait-for-a-hung-origin.md)
 - [Routers closed idle connections after 3 s](bug-routers-close-early.md)
 - [A name's second address was never tried](bug-second-address-never-tried.md)
+- [A second restore made a paid channel free](bug-second-restore-frees-a-channel.md)
 - [A session that began at a cut-off edge lost the length of the cut](bug-session-begun-in-a-cut.md)
 - [On an upgraded cluster, `restore` did not end sessions](bug-sessions-of-an-unnamed-history.md)
+- [Sessions do not age while the origins are down (open)](bug-sessions-outlast-their-end.md)
 - [Sessions outlived folders that were put back by hand](bug-sessions-outlive-a-restore.md)
 - [Shaka Player shuns its backup for a minute](bug-shaka-shuns-its-backup.md)
 - [`status` missed sharers on an overflow CDN, and listed honest viewers](bug-sharers-miscounted.md)
 - [A shield exited if its file was replaced while it started](bug-shield-reads-its-file-twice.md)
 - [Shields reported their file for ever, and a dead one held the new file back](bug-shields-report-for-ever.md)
 - [Shields filled their places for rewinds waiting for each other](bug-shields-wait-for-each-other.md)
+- [Over HTTP/2 an edge noticed a narrowed link seconds late](bug-slices-hide-a-backlog.md)
 - [A router with a slow clock locked out Bearer tokens](bug-slow-clock-locks-out-tokens.md)
 - [An idle edge rationed small replies](bug-small-replies-rationed.md)
+- [Restarted edges each pulled their own snapshots over the uplink](bug-snapshot-herd.md)
 - [A snapshot of another history could leave old settings in force](bug-snapshot-with-other-settings.md)
 - [Uploads that push had spooled passed for new ones](bug-spooled-uploads-pass-for-new.md)
+- [A shared session with one address at each edge is not reported (open)](bug-spread-sharing-unseen.md)
+- [Sessions ended when one origin joined after the others had renamed the history](bug-staggered-origins-end-sessions.md)
 - [A starting or cut-off node judged viewers by rules that it did not have](bug-stale-node-refuses-viewers.md)
 - [A rehearsal passed though its viewers stalled](bug-stalls-not-counted.md)
 - [Shaka Player skipped 5 s of a start-over](bug-start-over-skips.md)
+- [Shaka Player skipped 5 s of a start-over through another CDN](bug-start-over-through-a-cdn.md)
+- [A stolen edge can copy sessions, and under HS256 make them (open)](bug-stolen-edge-makes-sessions.md)
 - [A stolen relay could give its cell a false timeline](bug-stolen-relay.md)
+- [A stolen shield can mislead every edge (open)](bug-stolen-shield-misleads-all.md)
 - [A backup that was taken by the runbook could be refused](bug-stopped-origin-lacks-copies.md)
 - [Stored settings failed open](bug-stored-settings-fail-open.md)
 - [Another server at a former edge's address blocked `rotate everything`](bug-stranger-blocks-rotation.md)
 - [Long subtitles hid a short outage](bug-subtitles-hide-an-outage.md)
+- [Late subtitles can overlap their last gap](bug-subtitles-slip.md)
 - [Subtitles that were ahead turned the video into gaps](bug-subtitles-turn-video-into-gaps.md)
 - [A takeover opened an ad break again](bug-takeover-repeats-ad-break.md)
 - [Timestamps that went back at midnight got no discontinuity](bug-timestamps-at-midnight.md)
@@ -590,10 +616,14 @@ The [manual](../README.md#manual) describes the present.
 - [Uneven syncs, or a slow leader, put every channel ever further behind](bug-uneven-syncs.md)
 - [A ladder that could not be read, and had no master, was never offered](bug-unreadable-ladder-never-offered.md)
 - [After a low-latency event, origins missed parts that 0.3.0 had deleted](bug-upgrade-wants-deleted-parts.md)
+- [Chromium could not play through the manual's Varnish](bug-varnish-answers-playlists-with-206.md)
 - [The manual's Varnish cached nothing for viewers with cookies](bug-varnish-cookies.md)
+- [hls.js died on a master that named only its audio's codec](bug-video-without-codecs.md)
 - [Loss on viewers' own links closed an idle edge](bug-viewers-own-loss.md)
 - [Viewers waited for seconds beside greedy downloads](bug-waits-beside-downloads.md)
 - [Waits that held up no encoder put off takeovers by 30 s](bug-waits-that-put-off-takeovers.md)
+- [The watch page lost a viewer's place when its edge restarted](bug-watch-page-loses-its-place.md)
+- [After a start-over, the watch page promised the next event and did not play it](bug-watch-page-never-plays-the-next.md)
 - [An origin that lagged obeyed withdrawn keys](bug-withdrawn-key-at-a-lagging-origin.md)
 - [A withdrawn ingest key read a playlist back from an origin that lagged](bug-withdrawn-key-reads-back.md)
 - [A wrong clock cut ranges short](bug-wrong-clock-cuts-ranges.md)
