@@ -34,10 +34,14 @@ test("the watch page between events", async (t) => {
   await t.test("says why there is no picture, on the screen, and keeps trying", async () => {
     await say(/No channel named/, [scripted]);
     const box = await scripted.locator("#state").boundingBox();
+    await native.$eval("video", (video) =>
+      video.addEventListener("error", () => (video.dataset.error = video.error.message)),
+    );
     await say(/No channel named/).finally(() => encode(1));
     assert.ok(box && box.x + box.width <= 360, JSON.stringify(box));
     await say(/Playing/);
     assert.match(await native.$eval("video", (video) => video.src), /^http.*master\.m3u8$/);
+    assert.equal(await native.$eval("video", (video) => video.dataset.error), undefined);
   });
 
   await t.test("goes live after a pause", async () => {

@@ -129,16 +129,24 @@ function showPlayback() {
   else show("state", hasEventEnded ? recording : "Playing");
 }
 
-/** @typedef {{status: number, text: string, retryAfter?: string | null}} Reply */
+/** @typedef {{status: number, text: string, retryAfter?: string | null, url?: string}} Reply */
 
 /** The statuses of a reply that never came. */
 const [UNREACHABLE, TIMED_OUT] = [0, 504];
 
-/** @returns {Promise<Reply>} */
-async function askForMaster(url = masterUrl()) {
+/**
+ * @param {string} url
+ * @returns {Promise<Reply>}
+ */
+async function askFor(url) {
   try {
     const reply = await fetch(url, { signal: AbortSignal.timeout(10_000) });
-    return { status: reply.status, text: await reply.text(), retryAfter: reply.headers.get("Retry-After") };
+    return {
+      status: reply.status,
+      text: await reply.text(),
+      retryAfter: reply.headers.get("Retry-After"),
+      url: reply.url,
+    };
   } catch (error) {
     return { status: error instanceof TypeError ? UNREACHABLE : TIMED_OUT, text: "" };
   }
@@ -207,7 +215,7 @@ function playNextEvent() {
 function awaitNextEvent() {
   if (isClip) return;
   const look = async () => {
-    const offered = eventIn((await askForMaster(masterUrl(["entry"]))).text);
+    const offered = eventIn((await askFor(masterUrl(["entry"]))).text);
     if (nextLook !== thisLook) return;
     if (!offered || offered === event) return awaitNextEvent();
     if (video.ended) return playNextEvent();
@@ -219,16 +227,31 @@ function awaitNextEvent() {
   const thisLook = (nextLook = setTimeout(look, 5000 * (1 + Math.random())));
 }
 
+/**
+ * Chromium's own player fails on a live playlist of under three segments, as at an event's start.
+ * @param {Reply} master
+ */
+async function awaitThreeSegments(master) {
+  const playlist = new URL(/^[^#\s].*/m.exec(master.text)?.[0] ?? "", master.url).href;
+  for (;;) {
+    const { status, text } = await askFor(playlist);
+    if (status !== 200 || text.includes("#EXT-X-ENDLIST") || text.split("#EXTINF").length > 3) return;
+    show("state", "Buffering");
+    await new Promise((resolve) => setTimeout(resolve, 1000));
+  }
+}
+
 /** A browser's own player tells no status, so the page asks for itself. */
 async function playNatively() {
-  const reply = await askForMaster();
+  const reply = await askFor(masterUrl());
   if (reply.status !== 200) return failAndRetry(reply);
+  await awaitThreeSegments(reply);
   event = eventIn(reply.text);
   stop = () => {
     video.removeAttribute("src");
     video.load();
   };
-  video.onerror = async () => failAndRetry(await askForMaster());
+  video.onerror = async () => failAndRetry(await askFor(masterUrl()));
   video.ondurationchange = () => video.src && noteEnd(Number.isFinite(video.duration));
   catchUp = () => video.load();
   findPlace = () => (query.get("start") ? { event, seconds: video.currentTime } : undefined);
