@@ -472,6 +472,7 @@ The [manual](../README.md#manual) describes the present.
 - [Joined edges keep an old file when a change comes by restarts (open)](bug-joined-edge-keeps-old-file.md)
 - [A variant that joined at a restart stayed out of step with its ladder](bug-joiner-out-of-step.md)
 - [A key in a `data:` URI reached the cache disks](bug-keys-on-cache-disks.md)
+- [A lagging variant shifted clips after a takeover with a wrong clock](bug-lag-shifts-a-wrong-clock.md)
 - [A variant that lags stays out of the MPD](bug-lagging-variant-leaves-mpd.md)
 - [One start-over through large pages killed an edge](bug-large-pages-kill-an-edge.md)
 - [A low-latency event's end gave Shaka Player a fatal error](bug-last-hint-fails-shaka.md)
@@ -495,6 +496,7 @@ The [manual](../README.md#manual) describes the present.
 - [A converted journal was checked only by numbers and checksums](bug-migration-verifies-little.md)
 - [The MPD's property test failed by chance](bug-mpd-property-fails-by-chance.md)
 - [The MPD stopped for good once audio had been 6 s late](bug-mpd-stops-when-audio-lags.md)
+- [The watch page's native player failed at an event's start](bug-native-player-at-kick-off.md)
 - [A restart under one number was listed with the old init segment](bug-new-list-keeps-the-old-init.md)
 - [Behind the manual's nginx, a crowd waited 5 s for a key](bug-nginx-key-queue.md)
 - [The manual's nginx served old playlists](bug-nginx-old-playlists.md)

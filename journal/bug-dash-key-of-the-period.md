@@ -9,6 +9,7 @@
 | Name the first segment's key | It is wrong for all the others |
 | Begin another period where the audio's key changes | That is within a video segment. Browsers drop frames up to the next key frame, here 1.6 s at each rotation |
 | Leave the old segment out | 0.4 s of sound is lost, and players skip |
+| Name both, in one `default_KID` or in two elements | By its source, Shaka Player 5.3.8 refuses the whole MPD, with `DASH_MULTIPLE_KEY_IDS_NOT_SUPPORTED` or `DASH_CONFLICTING_KEY_IDS` |
 | Name no key | ClearKey players need it, and nearly every period would lack it |
 
 So an exact name costs picture or sound. An encoder that cuts both alike avoids it.

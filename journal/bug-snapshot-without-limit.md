@@ -18,3 +18,10 @@ What stays is that a cache needs the memory for its timeline, as an origin does.
 **Left.** A stolen relay can still fill its cell's memory with a snapshot just under the limit, or with entries: `stolen-edge-misleads-its-site`.
 
 **Cost.** Up to 400 ms more after a download that broke.
+
+## A timeline that does not fit
+
+This is open, as `timeline-outgrows-a-cache`. No cure was built. A cache checks each entry against the whole state, so it cannot keep only some channels. That would take a log and marks for each channel.
+The other cure, a limit at ingest, is rejected above.
+
+**Test.** `ASmallCache.FollowsATimelineThatIsLargerThanItsMemory`, which is expected to fail.

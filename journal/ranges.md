@@ -27,6 +27,17 @@ and one that jumps forward just at a discontinuity. So [its peers now outvote it
 The event keeps a replaced master only if the renditions differ, as some packagers send new bandwidths with every segment. A master comes after its run's first segments, so it holds from a discontinuity up to 30 s before it.
 Finding the renditions from the slots would have needed no new state, but every newcomer to a start-over would have read all of its pages.
 
+## The check
+
+`UnevenBroadcasts` holds a range to the cuts that the code chose, so it cannot see a wrong cut. `PacedBroadcasts` knows when each segment was on air. Under lags, outages, takeovers, wrong encoder clocks, long segments
+and changing ladders, it reads the playlists that `save` takes, and the MPD. They must hold that time's segments to within a second, every segment in the playlists must be found, and nothing finished may change.
+
+Its first judge failed 17 of 100 seeds, as without dates the end of a backlog goes by its publication, up to 5 s late. That is what the manual says, so the judge allows it there, and where a variant that lags is the first to publish.
+It then found [one bug](bug-lag-shifts-a-wrong-clock.md).
+
+**Open and untraced,** as `range-lacks-a-segment`. In seeds 6000729, 6001282, 6001872 and 6003931 of the first test, a range's audio playlist loses its last entry. In seed 7002754 of the second, a DASH clip lacks a segment or its sound.
+7,753 other fresh seeds of the second passed.
+
 ## Cost
 
 A slot is 8 bytes larger in memory. It stores its time only where that differs from its date or its publication. An event that was live during the upgrade knows no master from before it.

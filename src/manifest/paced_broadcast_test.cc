@@ -110,6 +110,9 @@ class JudgedBroadcast : PacedBroadcast {
     const Duration usual = std::exchange(feeds[id].length, kLongestSegment);
     for (const Duration start = feeds[id].time; feeds[id].time == start;) run_for(500ms);
     feeds[id].length = usual;
+    // Meanwhile a variant that lags was the first to publish that time.
+    const auto is_lagging_variant = [](const Feed& feed) { return feed.is_video && feed.lag > 0s; };
+    if (id == kVideo && std::ranges::any_of(feeds, is_lagging_variant)) backlogs_.push_back(now);
   }
 
   void lose_some(Feed& feed) {

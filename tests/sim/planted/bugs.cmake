@@ -16,12 +16,13 @@ function(edit_copy name file find put)
   set(edited ${edited} PARENT_SCOPE)
 endfunction()
 
+# The simulator is also given `simulate_options`, if that is set.
 function(plant name file find put expected)
   edit_copy(${name} ${file} "${find}" "${put}" ${ARGN})
   add_executable(simulate_${name} EXCLUDE_FROM_ALL ${edited} $<TARGET_OBJECTS:simulate>)
   target_compile_options(simulate_${name} PRIVATE -w)
   target_link_libraries(simulate_${name} PRIVATE simulator)
-  add_custom_target(catch_${name} VERBATIM COMMAND simulate_${name} --seeds 2000 --expect ${expected})
+  add_custom_target(catch_${name} VERBATIM COMMAND simulate_${name} ${simulate_options} --seeds 2000 --expect ${expected})
   add_dependencies(planted catch_${name})
 endfunction()
 
@@ -63,6 +64,9 @@ plant(clock_is_cached edge/serve/worker.cc ".arrived = context_.loop.now()"
   backwards)
 plant(no_margin_for_clocks edge/serve/read_barrier.cc "receipt.at + settling_time(delta) > now" "receipt.at + delta > now"
   backwards)
+set(simulate_options --zero-delta)
+plant(served_without_proof edge/serve/read_barrier.cc "proven_ >= arrived" "proven_ > Instant::min()" backwards)
+unset(simulate_options)
 plant(checksum_not_checked base/digest.cc "Digest::of(bytes.view()) != published" "false" "wrong bytes")
 
 # Likewise for overload control: with one rule taken out, the case that needs it must fail.
