@@ -611,6 +611,7 @@ The [manual](../README.md#manual) describes the present.
 - [Late subtitles can overlap their last gap](bug-subtitles-slip.md)
 - [Subtitles that were ahead turned the video into gaps](bug-subtitles-turn-video-into-gaps.md)
 - [A takeover opened an ad break again](bug-takeover-repeats-ad-break.md)
+- [Some tests guessed their ports](bug-tests-guess-their-ports.md)
 - [Timestamps that went back at midnight got no discontinuity](bug-timestamps-at-midnight.md)
 - [A torn segment is listed longer than it is](bug-torn-segment-overstated.md)
 - [Two queues of a cache had no bound](bug-unbounded-queues.md)

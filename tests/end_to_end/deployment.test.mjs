@@ -1,6 +1,5 @@
 // What a real deployment brings: IPv6, chosen ports, a neighbour's cluster, and a wrong clock.
 import assert from "node:assert/strict";
-import { randomInt } from "node:crypto";
 import { readFile, writeFile } from "node:fs/promises";
 import { dirname, join } from "node:path";
 import { test } from "node:test";
@@ -8,7 +7,7 @@ import { test } from "node:test";
 import { Cluster } from "./support/cluster.mjs";
 import { ask } from "./support/edge.mjs";
 import { Operator } from "./support/operator.mjs";
-import { TIDEWAVE, Workspace, until } from "./support/process.mjs";
+import { TIDEWAVE, Workspace, freePorts, until } from "./support/process.mjs";
 
 const hasIpv6 = (await readFile("/proc/net/if_inet6", "utf8").catch(() => "")).includes(" lo\n");
 const sanitized = Boolean(process.env.ASAN_OPTIONS);
@@ -18,8 +17,8 @@ const sanitized = Boolean(process.env.ASAN_OPTIONS);
  * @param {Operator} operator
  */
 async function initOnIpv6(operator) {
-  const base = randomInt(20_000, 30_000);
-  const [port, tlsPort] = [base - 80, base - 443];
+  const base = await freePorts();
+  const [port, tlsPort] = [base + 80, base + 43];
   await writeFile(
     operator.path("hosts.toml"),
     `base_port = ${base}\ntls = true\n[[hosts]]\nnames = "::1"\norigins = 3\nshields = 1\nedges = 1\n` +
@@ -96,7 +95,7 @@ test("an edge to which routers could send nobody is neither added nor passed", a
     `[[hosts]]\nnames = "::ffff:127.0.7.${hosts}"\n${nodes}\n`;
   await writeFile(
     operator.path("hosts.toml"),
-    `base_port = ${randomInt(20_000, 30_000)}\n` +
+    `base_port = ${await freePorts()}\n` +
       group("1", "origins = 3\nshields = 1\nrouters = 1") +
       group("{2..3}", 'edges = 1\nfloating_addresses = "127.0.8.{2..3}"'),
   );

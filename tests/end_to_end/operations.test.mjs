@@ -10,7 +10,7 @@ import { promisify } from "node:util";
 
 import { Cluster } from "./support/cluster.mjs";
 import { Operator, printed } from "./support/operator.mjs";
-import { TIDEWAVE, Workspace, until } from "./support/process.mjs";
+import { TIDEWAVE, Workspace, freePorts, until } from "./support/process.mjs";
 import { Session } from "./support/viewer.mjs";
 
 /** @param {Cluster} cluster */
@@ -260,7 +260,7 @@ test("hosts run from their own folders, and speak only mutual TLS to each other"
   const operator = await Operator.begin(t);
   const net = `127.${randomInt(1, 255)}.${randomInt(1, 255)}`;
   const hosts = `[[hosts]]\nnames = "${net}.{1..3}"\norigins = 1\n[[hosts]]\nnames = "${net}.{3..4}"\nshields = 1\nedges = 4\n`;
-  await writeFile(operator.path("hosts.toml"), `base_port = ${randomInt(20_000, 30_000)}\n${hosts}`);
+  await writeFile(operator.path("hosts.toml"), `base_port = ${await freePorts()}\n${hosts}`);
   await operator.run("tidewave init --dir fleet --hosts hosts.toml");
   const fleet = "--config fleet/cluster.toml";
   const numbers = [1, 2, 3, 4];

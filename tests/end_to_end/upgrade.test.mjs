@@ -1,7 +1,7 @@
 // The changelog's steps, on what earlier releases left behind. src/migration/from_0_2_0_test.cc says what
 // tests/data/cluster-0.2.0 holds.
 import assert from "node:assert/strict";
-import { createHash, randomInt } from "node:crypto";
+import { createHash } from "node:crypto";
 import { copyFile, cp, readFile, readdir, rename, rm, writeFile } from "node:fs/promises";
 import { dirname } from "node:path";
 import { test } from "node:test";
@@ -9,7 +9,7 @@ import { fileURLToPath } from "node:url";
 
 import { Fleet, Stream, nodesIn } from "./support/fleet.mjs";
 import { Packager } from "./support/packager.mjs";
-import { TIDEWAVE, Workspace, until } from "./support/process.mjs";
+import { TIDEWAVE, Workspace, freePorts, until } from "./support/process.mjs";
 
 const RELEASED = fileURLToPath(new URL("../data/cluster-0.2.0", import.meta.url));
 const SHARED_TOKEN = "0123456789abcdef".repeat(4);
@@ -32,7 +32,7 @@ async function putInPlace({ operator, config }, released = RELEASED) {
   await cp(`${released}/secrets`, operator.path("fleet/secrets"), { recursive: true });
   await operator.run("chmod -R go= fleet/secrets");
   await copyFile(`${released}/cluster.toml`, config);
-  let port = randomInt(20_000, 30_000);
+  let port = await freePorts();
   await edit(config, (text) => text.replace(/(?<=port = )\d+/g, () => `${port++}`));
   for (const name of ["origin-0", "origin-1", "origin-2"]) {
     await cp(`${released}/objects`, operator.path(`fleet/data/${name}/objects`), { recursive: true });

@@ -6,7 +6,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { Operator } from "./operator.mjs";
 import { Packager } from "./packager.mjs";
-import { until } from "./process.mjs";
+import { freePorts, until } from "./process.mjs";
 import { Rendition, Session } from "./viewer.mjs";
 
 /**
@@ -39,7 +39,7 @@ export class Fleet {
       `[[hosts]]\nnames = "${this.net}.{${range}}"\n${nodes}\n`;
     await writeFile(
       this.operator.path("hosts.toml"),
-      `base_port = ${randomInt(20_000, 30_000)}\ntls = true\n[edge]\nloops = 1\n` +
+      `base_port = ${await freePorts()}\ntls = true\n[edge]\nloops = 1\n` +
         group("1..3", "origins = 1") +
         group("4..5", "shields = 1") +
         group("6..7", 'edges = 1\nsites = "north"') +

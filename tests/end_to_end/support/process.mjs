@@ -1,7 +1,7 @@
 // Child processes that end with their test, and waiting for things to come true.
-import { spawn } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtemp, rm } from "node:fs/promises";
+import { mkdtemp, readFile, rm } from "node:fs/promises";
 import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -115,4 +115,13 @@ export async function freePort() {
   const { port } = /** @type {import("node:net").AddressInfo} */ (server.address());
   await once(server.close(), "close");
   return port;
+}
+
+/** The first of 100 ports in a row, which `tidewave init` then gives to no other test. */
+export async function freePorts() {
+  const folder = await mkdtemp(join(tmpdir(), "tidewave-ports-"));
+  execFileSync(TIDEWAVE, ["init", "--dir", folder, "--edges", "24", "--base-port", "0"]);
+  const config = await readFile(join(folder, "cluster.toml"), "utf8");
+  await rm(folder, { recursive: true });
+  return Number(/^port = (\d+)/m.exec(config)?.[1]);
 }
