@@ -52,3 +52,5 @@ So a quarter of its length now counts too, if the session has been falling behin
 **What is left.** The proof comes only as buffers run out, so somebody still stalls in nearly every run. A site with under four late viewers is not lowered.
 
 **Tests.** The cases `halve-tiny-site`, `delay-tiny-site` and `slow-few-beside-many`, `Governor.AddsUpTheLateViewersOfEdgesThatHaveFew` and `Tables.AnEdgeThatAsksLearnsTheViewersOfItsSite`.
+
+**What the rule for tiny edges costs.** It counts sessions, not clients. An independent tester (a model) got five sound viewers lowered with six slow sessions from one machine, which 0.3.0 withstood. With 27 among 90, 0.3.0 was lowered too. That is open.

@@ -27,3 +27,5 @@ One match in 32 of `simulate` now has uneven syncs, 80 side channels and a slow 
 
 **The scenario `uneven-syncs`** plays it on real processes. In its small form 0.3.0's uploads took up to 22 s, with 795 stalls. Now they took 0.4 to 0.5 s in nine runs.
 In four more, which ran side by side at one time on a busy machine, they took 1.9 to 3.2 s, with no stall. We did not measure the machine's own disk then.
+
+**Still open.** An independent tester (a model) of the fixes sent 40 channels with segments of 300 kB. Viewers fell 12 to 19 s behind in four runs of four, while origins used 0.3 cores, and 0.5 s with no slow syncs. The rule for being busy is the likely cause.
