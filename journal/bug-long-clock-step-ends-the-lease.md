@@ -11,3 +11,5 @@
 **Cost.** If an edge's monotonic clock stands still, and the edge then gets no fresh timeline, it serves finished playlists for the rest of its lease. One that reaches a parent still refreshes before it answers.
 
 **Tests.** `Lease.NoStepOfTheCalendarShortensOrLengthensIt` failed before. It replaces a test that demanded this bug. `Lease.AThawedEdgeAsksItsParentsBeforeItServes` passes with and without the fix.
+
+That cost was a regression, and [is mended](bug-thawed-edge-outlives-its-lease.md).

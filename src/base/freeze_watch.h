@@ -17,11 +17,16 @@ class FreezeWatch {
   Instant last_thaw() const {
     const Instant now = scheduler_.now();
     const WallTime calendar = scheduler_.wall_time();
-    if (calendar - calendar_ > allowing_for_slew(now - looked_at_) + kTolerance) last_thaw_ = now;
+    if (calendar - calendar_ > allowing_for_slew(now - looked_at_) + kTolerance) {
+      last_thaw_ = now;
+      time_lost_ += (calendar - calendar_) - (now - looked_at_);
+    }
     looked_at_ = now;
     calendar_ = calendar;
     return last_thaw_;
   }
+  // In all the freezes that last_thaw() has noticed.
+  Duration time_lost() const { return time_lost_; }
 
  private:
   // Far above the time between reading two clocks, and a small part of the read barrier's margin.
@@ -31,6 +36,7 @@ class FreezeWatch {
   mutable Instant looked_at_;
   mutable WallTime calendar_;
   mutable Instant last_thaw_ = Instant::min();
+  mutable Duration time_lost_{};
 };
 
 }  // namespace tidewave

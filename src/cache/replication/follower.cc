@@ -281,7 +281,9 @@ void Follower::take_mark(bool is_shield, const Member& parent, const Frame& fram
   const bool is_news = proves_more || state->position() > last_refresh_.state.position() ||
                        began >= last_refresh_.began + kLeastNewsInMark || !frame.reply.places.empty() ||
                        frame.received >= last_refresh_.received + kMarkInterval;
-  if (is_news) refreshed_(last_refresh_ = {*state, began, frame.received, frame.proven});
+  if (!is_news) return;
+  const Instant began_by_parent = frame.received - frame.round_trip - frame.reply.age;
+  refreshed_(last_refresh_ = {*state, began, frame.received, frame.proven, frame.asked, began_by_parent});
 }
 
 }  // namespace tidewave::cache

@@ -28,6 +28,9 @@ struct Refresh {
   Instant began;           // The mark was made at this time or later.
   Instant received;        // Read after the frame had come.
   Instant proven = began;  // As in Mark.
+  Instant asked = began;   // When the probe left.
+  // As `began`, with no margin for the rate of the parent's clock.
+  Instant began_by_parent = began;
 };
 
 class Follower {

@@ -126,7 +126,7 @@ void Subscription::deliver(Reply reply, Probe& probe) {
   }
   const Instant proven = proven_by(reply, probe);
   heard_(Frame{std::move(reply), std::min(marked_at, received), received, later < 0s ? 0 : probe.known,
-               round_trip, is_first_echo, proven});
+               round_trip, is_first_echo, proven, probe.sent});
 }
 
 }  // namespace tidewave::cache

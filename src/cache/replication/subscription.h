@@ -26,6 +26,7 @@ struct Frame {
   bool is_first_echo = false;
   // When the newest probe left that reached the parent before its Mark::proven. Zero if none did.
   Instant proven;
+  Instant asked;  // When the probe that it echoes left.
 };
 
 class Subscription {

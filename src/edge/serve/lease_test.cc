@@ -35,6 +35,11 @@ class Lease : public EdgeFixture {
     world.run_for(1s);
   }
 
+  void cut_off() {
+    shield_host.kill();
+    world.run_for(3s);
+  }
+
   bool is_held(std::string_view target) { return get(target).status == 0; }
 };
 
@@ -87,6 +92,61 @@ TEST_F(Lease, AThawedEdgeAsksItsParentsBeforeItServes) {
   shield.commit({timeline::TakeDown{}});
   here().host.wall_offset += 1h;
   EXPECT_EQ(get(finished).status, 404);
+}
+
+TEST_F(Lease, AFreezeCountsTowardsItOnAnEdgeThatIsCutOff) {
+  reconfigure([](Configuration& configuration) { configuration.channel_defaults.lease = 1min; });
+  const std::string finished = join(kRange);
+  cut_off();
+  here().host.wall_offset += 40s;
+  EXPECT_EQ(get(finished).status, 200);
+  here().host.wall_offset -= 1h;
+  world.run_for(1s);
+  here().host.wall_offset += 20s;
+  for (const std::string_view target : {std::string_view(finished), kRange})
+    EXPECT_TRUE(is_held(target)) << target;
+}
+
+TEST_F(Lease, AStaleParentTellsAThawedEdgeHowMuchOfItIsLeft) {
+  reconfigure([](Configuration& configuration) { configuration.channel_defaults.lease = 5min; });
+  const std::string finished = join(kRange);
+  lose_quorum();
+  shield.age = [before = shield.age] { return before() + 4min; };
+  for (const auto& edge : edges) edge->host.wall_offset += 1h;
+  world.run_for(55s);
+  EXPECT_EQ(get(finished).status, 200);
+  world.run_for(5s);
+  EXPECT_TRUE(is_held(finished));
+}
+
+TEST_F(Lease, AThawedEdgeHoldsARangeThatMayHaveExpiredMeanwhile) {
+  const std::string finished = join(kRange);
+  cut_off();
+  here().host.wall_offset += 11min;
+  EXPECT_TRUE(is_held(finished));
+}
+
+TEST_F(Lease, AStepOfTheCalendarStopsNoReplayOnAnEdgeThatIsCutOff) {
+  const std::string finished = join(kRange);
+  const std::string segment = newest_segment(finished);
+  ASSERT_EQ(get(segment).status, 200);
+  lose_quorum();
+  cut_off();
+  here().host.wall_offset += 1h;
+  EXPECT_EQ(get(segment).status, 200);
+  EXPECT_KNOWN_ISSUE("clock-step-in-a-cut", get(finished).status, /*wanted=*/200, /*today=*/0);
+  shield_host.start();
+  shield_host.serve(80, shield);
+  EXPECT_EQ(get(finished).status, 200);
+}
+
+// To the edge, this is the same as the test above.
+TEST_F(Lease, AThawedEdgeThatIsCutOffServesNoSegmentBeyondIt) {
+  const std::string segment = newest_segment(join(kRange));
+  ASSERT_EQ(get(segment).status, 200);
+  cut_off();
+  here().host.wall_offset += 1h;
+  EXPECT_KNOWN_ISSUE("frozen-machine", get(segment).status, /*wanted=*/0, /*today=*/200);
 }
 
 TEST_F(Lease, OldSegmentsThatCannotComeTurnNoNewcomerAway) {

@@ -328,7 +328,7 @@ void Worker::charge_and_dispatch(PendingRequest& pending) {
 }
 
 void Worker::dispatch(PendingRequest& pending, Instant now) {
-  context_.barrier.distrust_until(freezes_.last_thaw());
+  context_.barrier.distrust_until(context_.freezes.last_thaw());
   if (!context_.configuration->channel(pending.where.channel).why_closed.empty())
     return context_.answer(pending, error_reply(503, "this edge cannot use the channel's stored settings",
                                                 "Retry-After: 1\r\n"));
@@ -359,6 +359,7 @@ void Worker::refresh(const cache::Refresh& refresh) {
   context_.barrier.prove(refresh.proven);
   context_.held.wake_for_proof(refresh.proven);
   context_.refreshed_at = std::max(context_.refreshed_at, refresh.began);
+  context_.lease_clock.hear(refresh);
   context_.session_clock.hear(context_.barrier.newest(), refresh.began, refresh.received);
   context_.held.wake_for_mark(context_.barrier.newest_mark());
   is_new ? on_settled() : context_.held.retry_woken();
@@ -397,7 +398,7 @@ void Worker::tick() {
   const Instant now = context_.loop.now();
   tick_timer_ = context_.loop.after(kTick, [this] { tick(); });
 
-  context_.barrier.distrust_until(freezes_.last_thaw());
+  context_.barrier.distrust_until(context_.freezes.last_thaw());
   context_.wake_for_admission();
   // Which sites can take a viewer changes from tick to tick.
   if (context_.actions.evacuating) context_.held.wake_all();

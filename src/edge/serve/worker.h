@@ -8,7 +8,6 @@
 #include <functional>
 #include <memory>
 
-#include "base/freeze_watch.h"
 #include "edge/serve/access_control.h"
 #include "edge/serve/dash_handler.h"
 #include "edge/serve/master_handler.h"
@@ -80,7 +79,6 @@ class Worker final : public http::Handler {
 
   WorkerContext context_;
   std::shared_ptr<const int> put_off_ = std::make_shared<int>();  // Shared with each refusal that waits.
-  FreezeWatch freezes_{context_.loop};
   AccessControl access_;
   Experience& experience_;
   Redirector redirector_;

@@ -123,11 +123,15 @@ bool WorkerContext::is_beyond_lease(std::string_view channel, Instant now) const
 const timeline::State* WorkerContext::under_lease(const PendingRequest& pending, Instant now) const {
   const std::string& channel = pending.where.channel;
   if (now <= refreshed_at + kLeaseUsedAfter && !actions.evacuating) return nullptr;
-  if (now > refreshed_at + configuration->channel(channel).lease) return nullptr;
+  const std::optional<Duration> age = lease_clock.longest_age(now);
+  if (!age) return nullptr;
+  const Instant latest_now = std::max(now, refreshed_at + *age);
+  if (latest_now > refreshed_at + configuration->channel(channel).lease) return nullptr;
   const timeline::State* state = barrier.settled(delta(channel), now);
   if (state == nullptr) return nullptr;
   const timeline::StreamClock known = barrier.newest().clock();
-  const timeline::StreamClock latest = known + allowing_for_slew(session_clock.if_it_ran_on(now) - known);
+  const timeline::StreamClock latest =
+      known + allowing_for_slew(session_clock.if_it_ran_on(latest_now) - known);
   const auto check = pending.resource == Resource::kMaster ? is_finished_master : is_finished;
   return check(*state, pending.where, latest) ? state : nullptr;
 }

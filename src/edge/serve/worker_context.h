@@ -13,6 +13,7 @@
 #include "edge/cdn/overflow_urls.h"
 #include "edge/experience.h"
 #include "edge/serve/held_requests.h"
+#include "edge/serve/lease_clock.h"
 #include "edge/serve/meters.h"
 #include "edge/serve/read_barrier.h"
 #include "edge/settings.h"
@@ -55,7 +56,8 @@ class WorkerContext {
   // Parts cannot wait to settle. A blocking reload's mark comes while it waits for its part anyway.
   Duration delta(const PlaylistId& id) const { return id.is_low_latency ? 0s : delta(id.channel); }
 
-  // Whether this edge has been stale for too long to serve anything of the channel.
+  // Whether this edge has been stale for too long to serve anything of the channel. The calendar has no say,
+  // so that no step of it stops those who are playing.
   bool is_beyond_lease(std::string_view channel, Instant now) const;
   // For a master or playlist that the barrier holds: the state to serve it from if it is finished, or else
   // null.
@@ -77,6 +79,8 @@ class WorkerContext {
   HeldRequests held;
   ReadBarrier barrier;
   Instant refreshed_at = Instant::min();  // When the newest refresh began.
+  FreezeWatch freezes{loop};
+  LeaseClock lease_clock{freezes};
   SessionClock session_clock;
   OverloadActions actions;
   std::vector<ClientTable::Sighting> sightings;  // Both since the last tick.
