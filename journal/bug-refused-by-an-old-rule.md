@@ -15,6 +15,6 @@
 
 **Cost.** With the channel API on, a router's 403 waits for one refresh.
 
-**What is left.** Each loop of an edge holds only 32 such requests, as anybody can make them. In the first second of a cut, further ones get 403: the known issue `crowd-refused-by-an-old-rule`.
+That left [crowds at an edge](bug-crowd-refused-by-an-old-rule.md).
 
 **Tests.** `CutOffRouter.RefusesNobodyByARuleThatHasJustChanged`, the test after it, and `StoredSettingsAtEdge.ALiftIsAwaitedLikewiseThoughThereAreNone`.

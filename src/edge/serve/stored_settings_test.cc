@@ -1,7 +1,6 @@
 // Channels' settings that reach an edge in the timeline.
 #include "edge/auth/session_checker.h"
 #include "edge/edge_fixture.h"
-#include "support/known_issue.h"
 
 namespace tidewave::edge {
 namespace {
@@ -142,19 +141,62 @@ TEST(SessionChecker, VerifiesAgainOnlyTheSessionsWhoseRulesHaveChanged) {
   EXPECT_EQ(remembered_afterwards(), 0);
 }
 
-TEST_F(StoredSettingsAtEdge, AreAwaitedByAWholeCrowdInTheFirstSecondOfACut) {
-  reconfigure([](Configuration& configuration) { configuration.channels_with = paid_if_stored; });
-  shield.commit({timeline::StoreSettings{Bytes("{}")}});
-  world.run_for(1s);
-  shield_host.pause();
-  shield.commit({timeline::StoreSettings{{}, here().edge->state().stored_settings().version}});
-  int refused = 0;
-  for (int i = 0; i < 100; ++i) {
-    const auto answer = std::make_shared<Answer>();
-    here().edge->worker(0).handle({.target = kMaster}, http::Responder(answer, 0));
-    refused += answer->response.value_or(http::Response{}).status == 403 ? 1 : 0;
+// The channel is paid, by the last settings that the edge has heard of.
+class CrowdAtEdge : public StoredSettingsAtEdge {
+ protected:
+  using Tally = std::map<int, int>;
+
+  CrowdAtEdge() {
+    reconfigure([](Configuration& configuration) { configuration.channels_with = paid_if_stored; });
+    shield.commit({timeline::StoreSettings{Bytes("{}")}});
+    world.run_for(1s);
   }
-  EXPECT_KNOWN_ISSUE("crowd-refused-by-an-old-rule", refused, /*wanted=*/0, /*today=*/68);
+
+  void free_the_channel_in_a_cut() {
+    shield_host.pause();
+    shield.commit({timeline::StoreSettings{{}, here().edge->state().stored_settings().version}});
+  }
+
+  void arrive(int viewers) {
+    for (int i = 0; i < viewers; ++i) {
+      answers_.push_back(std::make_shared<Answer>());
+      here().edge->worker(0).handle({.target = kMaster}, http::Responder(answers_.back(), 0));
+    }
+  }
+
+  // Those that wait have 0.
+  Tally statuses() const {
+    Tally tally;
+    for (const auto& answer : answers_) ++tally[answer->response.value_or(http::Response{0}).status];
+    return tally;
+  }
+
+ private:
+  std::vector<std::shared_ptr<Answer>> answers_;
+};
+
+TEST_F(CrowdAtEdge, AwaitsTheSettingsInTheFirstSecondOfACut) {
+  free_the_channel_in_a_cut();
+  arrive(100);
+  world.run_for(500ms);
+  EXPECT_EQ(statuses(), (Tally{{0, 100}}));
+  shield_host.resume();
+  world.run_for(10s);
+  EXPECT_EQ(statuses(), (Tally{{200, 100}}));
+}
+
+TEST_F(CrowdAtEdge, IsToldToAskAgainIfItIsHugeOrTheCutLasts) {
+  free_the_channel_in_a_cut();
+  arrive(2000);
+  EXPECT_EQ(statuses(), (Tally{{0, 1056}, {503, 944}}));
+  world.run_for(1100ms);
+  EXPECT_EQ(statuses(), (Tally{{0, 32}, {503, 1968}}));
+}
+
+TEST_F(CrowdAtEdge, IsSoonRefusedByARuleThatStands) {
+  arrive(1000);
+  world.run_for(300ms);
+  EXPECT_EQ(statuses(), (Tally{{403, 1000}}));
 }
 
 }  // namespace

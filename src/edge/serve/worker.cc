@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kRulesCurrentFor = 1s;
 // They are not rationed, and anybody can make them.
 constexpr long kMostPutOff = 32;
+// Further ones wait only while the edge is current, and so for a second at most.
+constexpr long kMostPutOffBriefly = 1024;
 
 bool same_ceilings(const timeline::State& a, const timeline::State& b) {
   return std::ranges::equal(a.ceilings(), b.ceilings(), [](const auto& one, const auto& other) {
@@ -190,15 +192,18 @@ void Worker::put_off(const http::Request& request, const Route& route, PendingRe
       pending.visit = redirector_.read_visit(request);
   }
   // An edge that is starting serves nobody whom they could crowd out.
-  if (put_off_.use_count() > kMostPutOff && !is_starting()) {
-    if (is_current()) return take(request, std::move(pending.responder), true);
-    if (context_.actions.has_fresh_refuge && evacuate(pending)) return;
-    return context_.answer(
-        pending, error_reply(503, "this edge may lack the channel's newest settings", "Retry-After: 1\r\n"));
-  }
+  const bool may_wait_long = put_off_.use_count() <= kMostPutOff || is_starting();
+  if (!may_wait_long && (!is_current() || put_off_briefly_.use_count() > kMostPutOffBriefly))
+    return send_away_unjudged(pending);
   const auto kept = std::make_shared<KeptRequest>(request);
-  kept->tally = put_off_;
+  kept->tally = may_wait_long ? put_off_ : put_off_briefly_;
   await_rules(kept, pending);
+}
+
+void Worker::send_away_unjudged(PendingRequest& pending) {
+  if (context_.actions.has_fresh_refuge && evacuate(pending)) return;
+  context_.answer(pending,
+                  error_reply(503, "this edge may lack the channel's newest settings", "Retry-After: 1\r\n"));
 }
 
 void Worker::await_rules(std::shared_ptr<const KeptRequest> kept, PendingRequest& pending) {
@@ -208,6 +213,9 @@ void Worker::await_rules(std::shared_ptr<const KeptRequest> kept, PendingRequest
     // It tells only where else to ask.
     if (!is_current()) return steer(kept->request, pending);
     wake.deadline = loop().now() + kRulesCurrentFor;
+  } else if (kept->tally == put_off_briefly_) {
+    if (!is_current()) return send_away_unjudged(pending);
+    wake.deadline = context_.refreshed_at + kRulesCurrentFor + 1us;
   }
   pending.resume = [this, kept = std::move(kept)](PendingRequest& later) {
     if (later.is_pull ? is_starting() : context_.refreshed_at < later.arrived)

@@ -60,6 +60,7 @@ class Worker final : public http::Handler {
   Result<> check_again(PendingRequest& pending);
   bool may_relent(const Route& route, const PendingRequest& pending) const;
   void put_off(const http::Request& request, const Route& route, PendingRequest& pending);
+  void send_away_unjudged(PendingRequest& pending);
   // Handles the request anew once this edge has a timeline that is no older than it, unless another site
   // takes it first.
   void await_rules(std::shared_ptr<const KeptRequest> kept, PendingRequest& pending);
@@ -78,7 +79,9 @@ class Worker final : public http::Handler {
   void tick();
 
   WorkerContext context_;
-  std::shared_ptr<const int> put_off_ = std::make_shared<int>();  // Shared with each refusal that waits.
+  // Each refusal that waits shares one of these.
+  std::shared_ptr<const int> put_off_ = std::make_shared<int>();
+  std::shared_ptr<const int> put_off_briefly_ = std::make_shared<int>();
   AccessControl access_;
   Experience& experience_;
   Redirector redirector_;
