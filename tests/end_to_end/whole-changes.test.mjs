@@ -50,10 +50,13 @@ test("the only shield that an edge reaches is not taken away", async (t) => {
   );
   for (const command of ["drain", "remove", "restart"]) {
     // On a busy machine shield-1 can be unready for a moment, which is a reason to refuse too.
-    assert.match(
-      await operator.run(`tidewave ${command} shield-0`, 1),
-      /edge-0 can reach no ready shield but shield-0|no other shield is ready/,
-    );
+    const refuse = () => operator.run(`tidewave ${command} shield-0`, 1);
+    let refusal = await refuse();
+    for (let tries = 1; tries < 20 && /no other shield is ready/.test(refusal); ++tries) {
+      await cluster.shields[1].ready();
+      refusal = await refuse();
+    }
+    assert.match(refusal, /edge-0 can reach no ready shield but shield-0/);
   }
   await cluster.shields[0].ready();
   await operator.run("tidewave drain shield-1");
