@@ -39,7 +39,8 @@ class ShieldService final : public Service {
   Result<> reload(const Setup& setup) override {
     return read_shield_settings(setup).map([&](const shield::Settings& settings) {
       settings_ = settings;
-      joins_.set_file(std::string(setup.cluster.text.view()), key_rotations(setup.cluster));
+      joins_.set_file(std::string(setup.cluster.text.view()), key_rotations(setup.cluster),
+                      edition_number(setup.cluster));
       change_fleet(setup);
     });
   }

@@ -223,7 +223,12 @@ Result<> update_invitations(Orders& orders, const Cluster& cluster, const timeli
 }
 
 Result<> declare_newest_file(Orders& orders, const Cluster& cluster, const timeline::Membership& membership) {
-  const timeline::FileReport report{.revision = cluster.revision, .after = membership.file.revision};
+  // This file outranks all that were exported so far. A number from the future would outrank later ones too.
+  const std::uint64_t now = config::edition_number_at(std::chrono::system_clock::now());
+  const timeline::FileReport report{
+      .revision = cluster.revision,
+      .after = membership.file.revision,
+      .edition = std::max(last_edition(cluster).number, std::min(membership.file.edition, now))};
   const auto has_it = [&](const NodeReport& shield) { return shield.revision == cluster.revision; };
   if (!report.is_news_to(membership.file) ||
       orders.those_that(cluster.with_role(Role::kShield), has_it).empty())

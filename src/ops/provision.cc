@@ -131,11 +131,27 @@ std::map<std::string, Machine> machines_of(const Cluster& cluster) {
   return machines;
 }
 
+Result<> hand_out_edition(const Cluster& cluster, const std::map<std::string, Machine>& machines,
+                          const std::string& revision) {
+  config::Edition edition = last_edition(cluster);
+  if (edition.revision != revision)
+    edition.number =
+        std::max(edition.number + 1, config::edition_number_at(std::chrono::system_clock::now()));
+  const std::string line = fmt::format("{} {}\n", edition.number, revision);
+  auto done = config::write_file(cluster.resolve(config::kEditionFile), line);
+  for (const auto& [host, machine] : machines) {
+    if (done && machine.roles.contains(Role::kShield))
+      done = config::write_file(host_folders(cluster) / host / config::kEditionFile, line);
+  }
+  return done;
+}
+
 // Copies for 20,000 hosts would fill 100 GB, so a large fleet's are hard links to the first.
 Result<> hand_out_configuration(const Cluster& cluster, const std::map<std::string, Machine>& machines) {
   constexpr std::size_t kMostInCopies = std::size_t{256} << 20;
   const auto text = config::read_file(cluster.file);
   if (!text) return fail(text.error());
+  if (auto dated = hand_out_edition(cluster, machines, config::revision_of(*text)); !dated) return dated;
   fs::path first;
   for (const auto& [host, machine] : machines) {
     const fs::path path = host_folders(cluster) / host / "cluster.toml";

@@ -107,8 +107,10 @@ class MembershipEditor {
       std::erase(outdated, report.revision);
       if (outdated.size() >= kMostOutdated) outdated.erase(outdated.begin());
       if (!all_.file.revision.empty()) outdated.push_back(all_.file.revision);
-      all_.file = {.revision = report.revision, .outdated = std::move(outdated)};
+      all_.file = {
+          .revision = report.revision, .outdated = std::move(outdated), .edition = all_.file.edition};
     }
+    if (report.shield.empty() || report.edition > all_.file.edition) all_.file.edition = report.edition;
     if (!report.shield.empty()) all_.file.shields.insert(report.shield);
   }
 
@@ -176,6 +178,7 @@ bool FileReport::is_news_to(const NewestFile& newest) const {
   if (after != newest.revision) return false;
   // With no revision, a shield says that it has lost the newest. The last to do so has to name its own.
   if (revision.empty()) return newest.shields.contains(shield) && newest.shields.size() > 1;
+  if (shield.empty() ? edition != newest.edition : edition > newest.edition) return true;
   if (revision == newest.revision) return !shield.empty() && !newest.shields.contains(shield);
   return shield.empty() || newest.revision.empty() || newest.shields.contains(shield);
 }

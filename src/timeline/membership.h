@@ -72,24 +72,26 @@ struct JoinedEdge {
   static constexpr codec::Tag kAlternativeTag = 2;
 };
 
-// The cluster.toml that joined edges get. Files carry no date, so this puts them in order: a file is newer
-// once a shield that had this one has moved on to it, or when the operator says so.
+// The cluster.toml that joined edges get. A file is newer if it has a higher config::Edition, once a shield
+// that had this one has moved on to it, or when the operator says so.
 struct NewestFile {
   std::string revision;               // Empty until one has been reported.
   std::set<std::string> shields;      // Those that have had it.
   std::vector<std::string> outdated;  // The last revisions that were the newest before it, the oldest first.
+  std::uint64_t edition = 0;          // No file with this number or a lower one is newer.
 
-  TIDEWAVE_TAGS(NewestFile, (1, revision), (2, shields), (3, outdated));
+  TIDEWAVE_TAGS(NewestFile, (1, revision), (2, shields), (3, outdated), (4, edition));
 };
 
 struct FileReport {
   std::string shield;  // Which has `revision`. Empty: the operator.
   std::string revision;
   std::string after;  // The newest revision that the sender knew. If that is outdated, so is the report.
+  std::uint64_t edition = 0;  // Of `revision`, if it has one. Only the operator's can lower the newest's.
 
   bool is_news_to(const NewestFile& newest) const;
 
-  TIDEWAVE_TAGS(FileReport, (1, shield), (2, revision), (3, after));
+  TIDEWAVE_TAGS(FileReport, (1, shield), (2, revision), (3, after), (4, edition));
 };
 
 // Changes what joined edges are given: the keys of one invitation, or the cluster.toml of all.

@@ -218,6 +218,52 @@ test("edges join a fleet under mutual TLS", async (t) => {
   });
 });
 
+test("an edit that is undone in a stopped fleet reaches its joined edge, and old disks do not", async (t) => {
+  const fleet = new Fleet(await Workspace.open(t));
+  const { operator, net } = fleet;
+  await fleet.init();
+  const text = await readFile(fleet.config, "utf8");
+  const setPaid = (/** @type {boolean} */ paid) =>
+    writeFile(fleet.config, `${text}[channels.final]\nrequire_entry = ${paid}\n`);
+  await setPaid(true);
+  await fleet.run("export");
+  await fleet.start();
+  await operator.run(`tidewave invite --config ${fleet.config} --site north --networks 127.0.0.0/8 > token`);
+  const shields = [await fleet.node("shield-0"), await fleet.node("shield-1")];
+  const port = Number((await fleet.node("edge-0")).port);
+  const join = async () => {
+    const edge = operator.start(
+      `tidewave edge --join https://${shields[0].host}:${shields[0].port} --token-file token --host ${net}.21 --base-port ${port}`,
+    );
+    await until("it to join", async () => (await ask(`http://${net}.21:${port + 1}/readyz`)).status === 200);
+    return edge;
+  };
+  const isPaid = async () =>
+    (await ask(`http://${net}.21:${port}/live/final/master.m3u8?stay`)).status === 403;
+  let edge = await join();
+  await setPaid(false);
+  await fleet.apply("export");
+  assert.ok(!(await isPaid()));
+  await operator.run("cp -r fleet/hosts old");
+
+  for (const child of [edge, ...fleet.running.values()]) await child.stop();
+  await setPaid(true);
+  await fleet.run("export");
+  await fleet.copyOut();
+  for (const node of await nodesIn(fleet.config)) fleet.startNode(node);
+  edge = await join();
+  await until("the channel to be paid", isPaid, 10);
+
+  await edge.stop();
+  for (const shield of shields) {
+    await fleet.running.get(shield.name)?.stop();
+    await operator.run(`cp -r old/${shield.host}/. ${shield.host}`);
+    fleet.startNode(shield);
+  }
+  await join();
+  await until("the channel to be paid still", isPaid, 10);
+});
+
 test("a joined edge keeps a restore from running", async (t) => {
   const fleet = new Fleet(await Workspace.open(t));
   await fleet.init();

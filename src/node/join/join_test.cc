@@ -35,8 +35,8 @@ class Joining : public testing::Test {
     }
 
     // A file's text is also its revision.
-    void reload(const std::string& file, std::uint64_t key_rotations = 0) {
-      joins.set_file(file, key_rotations);
+    void reload(const std::string& file, std::uint64_t key_rotations = 0, std::uint64_t edition = 0) {
+      joins.set_file(file, key_rotations, edition);
       cluster.revision = file;
     }
 
@@ -139,10 +139,10 @@ class Joining : public testing::Test {
     return one;
   }
 
-  void restart_with(RunningShield& one, const std::string& file) {
+  void restart_with(RunningShield& one, const std::string& file, std::uint64_t edition = 0) {
     std::destroy_at(&one.joins);
     std::construct_at(&one.joins, one.host, one.host, one.cluster, one.host.name(), one.shield, one.shield);
-    one.reload(file);
+    one.reload(file, 0, edition);
     trio.world.run_for(2s);
   }
 
@@ -507,7 +507,40 @@ TEST_F(Joining, RevokingATokenEvictsItsEdgesAndNoOthers) {
   EXPECT_THAT(join(machine("10.0.0.3", "second")), HasSubstr("not one of this cluster's"));
 }
 
-TEST_F(Joining, AFileThatIsRolledOutByRestartsReachesTheEdges) {
+TEST_F(Joining, ALaterEditionIsTheNewestEvenIfItUndoesAnEditBesideADeadShield) {
+  for (RunningShield& one : shields) restart_with(one, "paid", 1);
+  for (RunningShield& one : shields) restart_with(one, "free", 2);
+  shields[1].host.pause();
+  restart_with(shields[0], "paid", 3);
+  EXPECT_EQ(given_by("shield-0", "free"), "paid, keys");
+  shields[1].host.resume();
+  trio.world.run_for(5s);
+  EXPECT_EQ(given_by("shield-0", "free"), "paid, keys");
+  EXPECT_THAT(given_by("shield-1", "free"), HasSubstr("is not the newest"));
+}
+
+TEST_F(Joining, AnEarlierEditionThatTheLogNeverSawIsNotTheNewest) {
+  for (RunningShield& one : shields) restart_with(one, "paid", 2);
+  for (RunningShield& one : shields) restart_with(one, "free", 1);
+  for (const char* shield : {"shield-0", "shield-1"}) {
+    EXPECT_THAT(given_by(shield), HasSubstr("is not the newest"));
+    EXPECT_EQ(given_by(shield, "paid"), ", keys");
+  }
+}
+
+TEST_F(Joining, TheOperatorOutranksAnEditionThatNeverRanAndOneFromTheFuture) {
+  restart_with(shields[0], "1", 1000);
+  shields[0].reload("paid");
+  trio.world.run_for(2s);
+  order({timeline::ReplaceFiles{
+      .cluster_toml = timeline::FileReport{.revision = "paid", .after = "paid", .edition = 2}}});
+  restart_with(shields[1], "free", 2);
+  EXPECT_EQ(given_by("shield-0"), "paid, keys");
+  restart_with(shields[1], "next", 3);
+  EXPECT_EQ(given_by("shield-1"), "next, keys");
+}
+
+TEST_F(Joining, AFileWithNoEditionThatIsRolledOutByRestartsReachesTheEdges) {
   trio.world.run_for(2s);
   for (RunningShield& one : shields) one.reload("free");
   trio.world.run_for(2s);

@@ -10,10 +10,6 @@ constexpr std::size_t kMostForwardedJoins = 256;
 constexpr Duration kFileReportPeriod = 250ms;
 constexpr Duration kFileReportTimeout = 1500ms;
 
-bool is_outdated(const std::string& revision, const timeline::NewestFile& newest) {
-  return std::ranges::count(newest.outdated, revision) > 0;
-}
-
 bool is_abandoned(const timeline::NewestFile& newest, const config::Cluster& cluster) {
   return !newest.shields.empty() && std::ranges::none_of(newest.shields, [&](const std::string& shield) {
     return cluster.find(shield).has_value();
@@ -22,10 +18,16 @@ bool is_abandoned(const timeline::NewestFile& newest, const config::Cluster& clu
 
 }  // namespace
 
-void ShieldJoins::set_file(std::string text, std::uint64_t key_rotations) {
+void ShieldJoins::set_file(std::string text, std::uint64_t key_rotations, std::uint64_t edition) {
   file_ = Bytes(std::move(text));
   key_rotations_ = key_rotations;
+  edition_ = edition;
   report_file_after(0s);
+}
+
+bool ShieldJoins::is_outdated(const timeline::NewestFile& newest) const {
+  return edition_ != 0 ? edition_ <= newest.edition
+                       : std::ranges::count(newest.outdated, cluster_.revision) > 0;
 }
 
 void ShieldJoins::report_file_after(Duration pause) {
@@ -36,13 +38,16 @@ void ShieldJoins::report_file() {
   revisions_run_.insert(cluster_.revision);
   const timeline::Membership& membership = *shield_.state().membership();
   const timeline::NewestFile& newest = membership.file;
-  timeline::FileReport report{name_, cluster_.revision, newest.revision};
+  timeline::FileReport report{name_, cluster_.revision, newest.revision, edition_};
   // A file that was found at the start may be that of an old disk.
   const bool has_no_holder = is_abandoned(newest, cluster_);
   const bool is_doubtful =
-      (newest.shields.size() > 1 && !has_no_holder) || is_outdated(report.revision, newest);
+      (edition_ == 0 && newest.shields.size() > 1 && !has_no_holder) || is_outdated(newest);
   if (!revisions_run_.contains(newest.revision) && is_doubtful) report.revision.clear();
-  if (has_no_holder) report.shield.clear();
+  if (has_no_holder) {
+    report.shield.clear();
+    report.edition = std::max(edition_, newest.edition);
+  }
   const bool is_wanted = !membership.invitations.empty() || !membership.file.revision.empty();
   if (!is_wanted || !report.is_news_to(membership.file) || !shield_.ready())
     return report_file_after(kFileReportPeriod);
@@ -63,7 +68,7 @@ Result<> ShieldJoins::can_supply(const timeline::Invitation& invitation, const S
     return fail("this shield is behind the one that last answered");
   const timeline::NewestFile& newest = shield_.state().membership()->file;
   if (!newest.revision.empty() && newest.revision != cluster_.revision) {
-    if (newest.shields.contains(name_) && !is_outdated(cluster_.revision, newest))
+    if ((edition_ != 0 || newest.shields.contains(name_)) && !is_outdated(newest))
       return fail("the origins do not know this shield's new cluster.toml yet");
     if (newest.revision != join.revision)
       return fail("this shield's cluster.toml is not the newest: copy that there, and run `tidewave reload`");

@@ -23,8 +23,9 @@ class ShieldJoins final : public http::Handler {
     report_file_after(0s);
   }
 
-  // The text of the cluster.toml in force, and the folder's config::key_rotations().
-  void set_file(std::string text, std::uint64_t key_rotations = 0);
+  // The text of the cluster.toml in force, the folder's config::key_rotations(), and
+  // config::edition_number().
+  void set_file(std::string text, std::uint64_t key_rotations = 0, std::uint64_t edition = 0);
 
   std::optional<http::Response> screen(const http::Request& head) override;
   std::size_t largest_body(const http::Request& head) const override;
@@ -39,6 +40,8 @@ class ShieldJoins final : public http::Handler {
     Handle call;
   };
 
+  // Whether this shield's file is known to be older than the newest.
+  bool is_outdated(const timeline::NewestFile& newest) const;
   void report_file_after(Duration pause);
   void report_file();
   // Fails if the edge would get an older file or older keys than the cluster has.
@@ -55,6 +58,7 @@ class ShieldJoins final : public http::Handler {
   Bytes file_;
   std::set<std::string> revisions_run_;  // By this process.
   std::uint64_t key_rotations_ = 0;
+  std::uint64_t edition_ = 0;
   Handle report_;  // The call, or the wait before it.
   std::list<Forwarded> forwarded_;
   std::size_t working_origin_ = 0;  // The last that answered.
