@@ -190,9 +190,11 @@ export function redirectsAreSound(history, expect) {
 /** An edge or router may go by a rule for this long after the next, as after a revocation. */
 const RULES_SPREAD_MS = 2000;
 
-/** The rules that may have held at some moment of this time. @param {import("./types.js").Run} run @param {number} t @param {number} end */
-const rulesDuring = ({ rule: all }, t, end) =>
-  all.filter((rule, i) => rule.t <= end && !(all[i + 1]?.done && all[i + 1].end < t));
+/** A channel's rules that may have held at some moment of this time. @param {import("./types.js").Run} run @param {string} channel @param {number} t @param {number} end */
+const rulesDuring = (run, channel, t, end) =>
+  run.rule
+    .filter((rule) => rule.channel === channel)
+    .filter((rule, i, all) => rule.t <= end && !(all[i + 1]?.done && all[i + 1].end < t));
 
 /** @param {import("./types.js").Events["attempt"]} attempt */
 const admits = (attempt) => (/** @type {import("./types.js").Events["rule"]} */ rule) =>
@@ -201,21 +203,30 @@ const admits = (attempt) => (/** @type {import("./types.js").Events["rule"]} */ 
 /** No node takes a withdrawn key, or a stranger on a paid channel, even if it lags, has just started or has just joined. @type {Check} */
 export function oldKeysFail({ run }, expect) {
   for (const attempt of run.attempt.filter(({ status }) => status)) {
-    const { t, end, node, what, key, status } = attempt;
-    const rules = rulesDuring(run, what === "upload" ? t : t - RULES_SPREAD_MS, end);
+    const { t, end, node, channel, what, key, status } = attempt;
+    const rules = rulesDuring(run, channel, what === "upload" ? t : t - RULES_SPREAD_MS, end);
     if (rules.some(admits(attempt))) continue;
-    expect(status >= 300, t, () => `${node} took key ${key} for a ${what} under rule ${rules[0].version}`);
+    expect(
+      status >= 300,
+      t,
+      () => `${node} took key ${key} for a ${what} of ${channel} under rule ${rules[0].version}`,
+    );
   }
 }
 
 /** Nor does any refuse a good key for good. A session that began on a free channel ends when that becomes paid. @type {Check} */
 export function goodKeysWork({ run }, expect) {
   for (const attempt of run.attempt.filter(({ status }) => status)) {
-    const { t, end, node, what, key, status, began } = attempt;
-    const rules = rulesDuring(run, t - RULES_SPREAD_MS, end);
-    const wasFree = began && rulesDuring(run, began.t - RULES_SPREAD_MS, began.end).some(({ paid }) => !paid);
+    const { t, end, node, channel, what, key, status, began } = attempt;
+    const rules = rulesDuring(run, channel, t - RULES_SPREAD_MS, end);
+    const wasFree =
+      began && rulesDuring(run, channel, began.t - RULES_SPREAD_MS, began.end).some(({ paid }) => !paid);
     if (!rules.every(admits(attempt)) || (wasFree && rules.some(({ paid }) => paid))) continue;
-    expect(status !== 401 && status !== 403, t, () => `${node} gave ${status} to key ${key} for a ${what}`);
+    expect(
+      status !== 401 && status !== 403,
+      t,
+      () => `${node} gave ${status} to key ${key} for a ${what} of ${channel}`,
+    );
   }
 }
 

@@ -60,6 +60,8 @@ export class LocalCluster {
   #running = new Map();
   /** @type {Map<string, number>} */
   #fetches = new Map();
+  /** The orders that are under way. @type {Set<string[]>} */
+  orders = new Set();
 
   /** @param {string} dir @param {import("./record.mjs").RecordWriter} record */
   constructor(dir, record) {
@@ -143,9 +145,11 @@ export class LocalCluster {
   /** Gives an operator's order, and says whether it was done. @param {string[]} words @returns {Promise<boolean>} */
   order(...words) {
     const config = ["--config", join(this.dir, "cluster.toml")];
+    this.orders.add(words);
     return new Promise((resolve) =>
       execFile(this.nodes[0].command[0], [...words, ...config], (error, said, complaint) => {
         fs.appendFileSync(join(this.dir, "orders.log"), `${now()} ${words.join(" ")}\n${said}${complaint}`);
+        this.orders.delete(words);
         resolve(!error);
       }),
     );

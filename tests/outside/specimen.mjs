@@ -144,11 +144,18 @@ export function specimen() {
   run.revocation.push({ t: 5000, end: 7005, edge, revoked: true, status: 403 });
   run.revocation.push({ t: 5000, end: 7005, edge, revoked: false, status: 200 });
   run.rule.push(
-    ...[0, 1].map((version) => ({ t: version, end: version + 1, version, paid: true, done: true })),
+    ...[0, 1].map((version) => ({
+      t: version,
+      end: version + 1,
+      channel: "paid",
+      version,
+      paid: true,
+      done: true,
+    })),
   );
-  const attempt = { t: 3000, end: 3005, node: edge, what: /** @type {const} */ ("master") };
+  const attempt = { t: 3000, end: 3005, node: edge, channel: "paid", what: /** @type {const} */ ("master") };
   run.attempt.push({ ...attempt, key: 0, status: 403 }, { ...attempt, key: 1, status: 200 });
-  run.attempt.push({ t: 3, end: 5, node: origin, what: "upload", key: 0, status: 401 });
+  run.attempt.push({ t: 3, end: 5, node: origin, channel: "paid", what: "upload", key: 0, status: 401 });
   run.text.push(
     { id: "live", text: datedPlaylist(0, 6, false) },
     { id: "clip", text: datedPlaylist(1, 3, true) },

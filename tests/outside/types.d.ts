@@ -155,11 +155,12 @@ export interface Events {
   bar: Span & { order: string; done: boolean; defiant: string[]; taken: number };
   /** From the success of a `revoke` to an edge's reply to a request sent 2 s later, in that session or another. */
   revocation: Span & { edge: string; revoked: boolean; status: number };
-  /** The channel API gave a channel the keys of this version, and made it paid or free. A change that is not `done` may still have arrived. */
-  rule: Span & { version: number; paid: boolean; done: boolean };
+  /** The backend or operator gave a channel the keys of this version, and made it paid or free. A change that is not `done` may still have arrived. */
+  rule: Span & { channel: string; version: number; paid: boolean; done: boolean };
   /** A request for that channel with the key of a version, or with -1 for none. `began` is a playlist's session's master. */
   attempt: Span & {
     node: string;
+    channel: string;
     what: "upload" | "master" | "playlist";
     key: number;
     status: number;
