@@ -33,7 +33,9 @@ struct NodeReport {
   std::uint16_t role_port = 0;  // Which it opened at its start. Zero from an earlier release.
   std::uint64_t reloads = 0;    // That this process has finished, with or without success.
   std::string reload_error;     // Why the last of them failed, if it did.
+  std::string key_proof;        // Its key's signature of kKeyProof. Empty from an earlier release.
 };
+inline constexpr std::string_view kKeyProof = "tidewave: this node holds its key";
 
 // A command for one process, good once. A node answers with kOrderLapsed if it was overtaken or came late.
 struct SignedOrder {

@@ -57,7 +57,11 @@ void AdminRoutes::read(std::string_view path, const http::Responder& responder) 
 http::Response AdminRoutes::read_own(std::string_view path) {
   if (path == "/metrics") return document("text/plain; version=0.0.4; charset=utf-8", node_.metrics_text());
   if (path == kStatusPath) return document("application/json", encode_report(node_.report()));
-  if (path != "/readyz") return http::text_response(404, "this port serves /readyz, /metrics and /status");
+  if (path == "/livez")
+    return node_.is_listening() ? http::text_response(200, "live")
+                                : http::text_response(503, "its port is closed");
+  if (path != "/readyz")
+    return http::text_response(404, "this port serves /livez, /readyz, /metrics and /status");
   const auto ready = node_.ready();
   return ready ? http::text_response(200, "ready") : http::text_response(503, ready.error().message);
 }

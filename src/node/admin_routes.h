@@ -17,6 +17,8 @@ class Administered {
   virtual ~Administered() = default;
 
   virtual Result<> ready() = 0;
+  // Whether its role's port is open, ready or not.
+  virtual bool is_listening() = 0;
   virtual std::string metrics_text() = 0;
   virtual NodeReport report() = 0;
   // Null for any other role.

@@ -167,6 +167,7 @@ class EdgeService final : public Service, public Node {
 
   Node& node() override { return *this; }
   Result<> ready() const override { return edge_->ready(); }
+  bool is_listening() const override { return is_listening_; }
   void command(const Command& command, CommandDone done) override {
     edge_->command(command, std::move(done));
   }
@@ -229,6 +230,7 @@ class EdgeService final : public Service, public Node {
 
   void set_ports_closed(edge::CloseReason close_reason) {
     if (stopping_) return;
+    is_listening_ = close_reason == edge::CloseReason::kNone;
     // A player that loses its connection tries once more at once, and only a refusal sends it to another
     // edge.
     const auto listening = std::make_shared<std::atomic<std::size_t>>(listeners_.size());
@@ -262,6 +264,7 @@ class EdgeService final : public Service, public Node {
   std::deque<Listeners> listeners_;
   std::vector<std::jthread> threads_;
   const std::vector<std::string> missing_tuning_ = net::missing_tuning();
+  bool is_listening_ = true;
   bool stopping_ = false;
   Handle farewell_timer_;
 };

@@ -68,6 +68,8 @@ class Service {
   virtual void change_fleet(const Setup& setup) = 0;
   // The newest timeline that it has.
   virtual const timeline::State& state() = 0;
+  // Whether its role's port is open.
+  virtual bool is_listening() const { return true; }
   // Brings metrics up to date, just before they are read.
   virtual void collect_metrics() {}
   // On SIGINT or SIGTERM. The process ends when `done` is called, or on a second signal.

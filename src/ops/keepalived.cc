@@ -14,6 +14,10 @@ using config::NodeConfig;
 using config::NodeList;
 
 constexpr std::size_t kHolders = 3;
+constexpr std::size_t kOwnersPriority = 250;
+constexpr std::size_t kPriorityStep = 50;
+// Puts a node that is not ready behind every holder that is, and leaves its priority above 0.
+constexpr std::size_t kUnreadyPenalty = (kHolders - 1) * kPriorityStep + kPriorityStep / 2;
 
 // VRRP tells the addresses of one network apart by a number from 1 to 255. This is the address's last byte.
 int router_id(const NodeConfig& node) {
@@ -44,16 +48,17 @@ vrrp_instance {0} {{
   virtual_router_id {2}
   priority {3}
   advert_int 0.2
-  preempt_delay 3
   virtual_ipaddress {{
     {4} dev {1}
   }}
   track_script {{
+    live
     ready
   }}
 }}
 )",
-                     owner.name, interface, router_id(owner), 250 - 50 * place, owner.floating_address);
+                     owner.name, interface, router_id(owner), kOwnersPriority - kPriorityStep * place,
+                     owner.floating_address);
 }
 
 }  // namespace
@@ -84,6 +89,9 @@ Result<std::string> keepalived_configuration(const config::Cluster& cluster,
       self.admin_port};
   const std::string ports =
       self.tls_port == 0 ? std::to_string(self.port) : fmt::format("{},{}", self.port, self.tls_port);
+  const std::string curl =
+      "/usr/bin/curl --silent --fail --noproxy * --max-time 1 --output /dev/null http://" +
+      config::to_string(admin);
   return fmt::format(R"(# For the machine of {0}. Written by `tidewave keepalived`.
 global_defs {{
   vrrp_version 3
@@ -91,15 +99,25 @@ global_defs {{
   startup_script "{1} {2}{3}"
 }}
 
-vrrp_script ready {{
-  script "/usr/bin/curl --silent --fail --noproxy * --max-time 1 --output /dev/null http://{4}/readyz"
+# A node whose port is closed holds no address.
+vrrp_script live {{
+  script "{4}/livez"
   interval 1
   timeout 2
   init_fail
 }}
+
+# One that is stale or draining holds it only if no other is ready.
+vrrp_script ready {{
+  script "{4}/readyz"
+  interval 1
+  timeout 2
+  rise 4
+  weight -{6}
+  init_fail
+}}
 {5})",
-                     self.name, options.script.string(), ports, addresses, config::to_string(admin),
-                     instances);
+                     self.name, options.script.string(), ports, addresses, curl, instances, kUnreadyPenalty);
 }
 
 }  // namespace tidewave::ops

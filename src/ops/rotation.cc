@@ -15,6 +15,7 @@
 #include "ops/progress.h"
 #include "ops/provision.h"
 #include "ops/running.h"
+#include "ops/survey.h"
 
 namespace tidewave::ops {
 namespace {
@@ -44,11 +45,24 @@ bool has_next_key(const Cluster& cluster, std::string_view file) {
   return config::read_file(list).value_or("").find(kNextMark) != std::string::npos;
 }
 
+// A rekeyed node is shut out once the rest are up to date. Before an upgrade, no node proves its key.
+NodeList running_and_trusted(Orders& orders, const Cluster& cluster) {
+  const auto gives_proof = [](const NodeReport& report) { return !report.key_proof.empty(); };
+  const bool can_tell = !orders.those_that(cluster.with_role(Role::kOrigin), gives_proof).empty();
+  const NodeList all = cluster.all();
+  const auto reports = orders.reports(all);
+  NodeList trusted;
+  for (std::size_t i = 0; i < all.size(); ++i) {
+    if (reports[i] && (!can_tell || !lacks_its_key(cluster, *all[i], *reports[i]))) trusted.push_back(all[i]);
+  }
+  return trusted;
+}
+
 Result<> all_are_up_to_date(const Cluster& cluster) {
   if (auto same = config::check_operator_tokens(cluster); !same) return same;
   auto orders = Orders::open(cluster);
   if (!orders) return fail(orders.error());
-  NodeList running = orders->running(cluster.all());
+  NodeList running = running_and_trusted(*orders, cluster);
   const std::size_t silent = cluster.nodes.size() - running.size();
   const auto membership = orders->membership(only(running, Role::kOrigin));
   if (!membership) return fail(membership.error());
@@ -67,7 +81,7 @@ Result<> all_are_up_to_date(const Cluster& cluster) {
                 spans_machines(cluster) ? "run `tidewave export`, copy hosts/ out, and " : "");
   }
   if (silent > 0 && spans_machines(cluster))
-    say("{} nodes do not answer. Copy their folders before they start again.", silent);
+    say("{} nodes do not answer, or are shut out. Copy their folders before they start again.", silent);
   return {};
 }
 

@@ -95,6 +95,11 @@ bool is_shut_out(const Error& error) {
   return error.message.ends_with("certificate revoked");
 }
 
+bool lacks_its_key(const config::Cluster& cluster, const config::NodeConfig& node, const NodeReport& report) {
+  return !cluster.mutual_tls && faces_viewers(node.role) && node.public_key &&
+         !node.public_key->verifies(kKeyProof, report.key_proof);
+}
+
 bool is_out_of_reach(const Error& error) {
   return error.message == kNoAnswer || (error.message.starts_with("cannot connect") && !is_stopped(error));
 }

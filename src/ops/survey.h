@@ -28,6 +28,10 @@ bool is_stopped(const Error& error);
 bool is_shut_out(const Error& error);
 bool is_out_of_reach(const Error& error);
 
+// Without mutual TLS, an edge or router still answers after `tidewave rekey`. What it says may be a thief's
+// word.
+bool lacks_its_key(const config::Cluster& cluster, const config::NodeConfig& node, const NodeReport& report);
+
 // `keys` is the config::keys_revision() of the node's role.
 inline bool has_other_keys(const NodeReport& report, const std::string& keys) {
   return !report.keys_revision.empty() && report.keys_revision != keys;

@@ -5,7 +5,7 @@ import { test } from "node:test";
 
 import { Cluster } from "./support/cluster.mjs";
 import { editAndReload } from "./support/edge.mjs";
-import { FLOATING, UNSHARE, canMakeNetworks, layOut, startKeepalived } from "./support/floating.mjs";
+import { FLOATING, canMakeNetworks, layOut, runInOwnNetwork, startKeepalived } from "./support/floating.mjs";
 import { Machine } from "./support/lan.mjs";
 import { LossyUplink } from "./support/lossy-uplink.mjs";
 import { each, openPlayers, timeFreezes } from "./support/players.mjs";
@@ -84,9 +84,7 @@ if (process.env.TIDEWAVE_OWN_NETWORK) {
 } else {
   const skip = !canMakeNetworks() && "it needs root, network namespaces and nftables";
   test("players survive failures, in a network of their own", { skip }, async (t) => {
-    const command = [...UNSHARE, process.execPath, "--test-reporter=tap", new URL(import.meta.url).pathname];
-    const env = { TIDEWAVE_OWN_NETWORK: "1", NODE_TEST_CONTEXT: "" };
-    const output = await (await Workspace.open(t)).start(command, env).finished();
+    const output = await runInOwnNetwork(t, import.meta.url);
     assert.match(output, /^# pass 6$/m);
     for (const line of output.match(/(?<=# )longest freeze.*/g) ?? []) t.diagnostic(line);
   });

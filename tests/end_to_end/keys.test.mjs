@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import { once } from "node:events";
 import { appendFile, readFile, rm, writeFile } from "node:fs/promises";
+import { createServer } from "node:http";
 import { connect } from "node:net";
 import { describe, test } from "node:test";
 
@@ -51,6 +52,30 @@ describe("keys", { concurrency: 3 }, () => {
     await fleet.copyOut(host);
     await fleet.run("reload", 1);
     assert.match(await fleet.run("status --check", 1), /edge-1: admits .* by other keys or rules/);
+  });
+
+  test("without mutual TLS, a rekeyed edge that still answers holds up no rotation", async (t) => {
+    const fleet = new Fleet(await Workspace.open(t));
+    await fleet.init("tidewave", "mutual_tls = false\n");
+    await fleet.start();
+    const [stolen, late] = [await fleet.node("edge-0"), await fleet.node("edge-2")];
+    await fleet.run(`rekey ${stolen.host}`);
+    await fleet.copyOut(stolen.host, late.host);
+    await fleet.run("reload --partly", 1);
+    assert.match(await fleet.run("rotate session", 1), /: edge-2 must take the last change first/);
+
+    // It now claims another port, and an old release.
+    const report = await (await fetch(`http://${stolen.host}:${stolen.admin_port}/status`)).json();
+    await fleet.running.get("edge-0")?.stop();
+    const lie = JSON.stringify(Object.assign({}, report, { role_port: 1, keys_revision: "" }));
+    const thief = createServer((_, reply) => reply.end(lie)).listen(Number(stolen.admin_port), stolen.host);
+    t.after(() => thief.close());
+    await once(thief, "listening");
+    for (const step of ["", "", " --retire"]) {
+      await fleet.copyOut(stolen.host);
+      await fleet.run("reload --partly", 1);
+      await fleet.run(`rotate session${step}`);
+    }
   });
 
   test("a hung edge holds up a rotation, and fails a retirement that the others take", async (t) => {

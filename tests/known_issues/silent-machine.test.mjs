@@ -6,9 +6,9 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Cluster } from "../end_to_end/support/cluster.mjs";
 import {
   FLOATING,
-  UNSHARE,
   canMakeNetworks,
   layOut,
+  runInOwnNetwork,
   startKeepalived,
 } from "../end_to_end/support/floating.mjs";
 import { expectKnownIssue } from "../end_to_end/support/known_issue.mjs";
@@ -26,7 +26,7 @@ async function playIntoSilence(t) {
   const machines = [await Machine.plugIn(network, 11), await Machine.plugIn(network, 12)];
   const cluster = await Cluster.start(t, { shields: 1, edges: 2, prepare: (made) => layOut(made, machines) });
   const card = new TestCard(cluster, await LossyUplink.open(t, cluster));
-  // keepalived would give the address up while the shield is paused below, perhaps before a request has come.
+  // keepalived could move the address when the shield is paused below, perhaps before a request has come.
   await network.start([...machines[0].prefix, "ip", "address", "add", FLOATING[0], "dev", "eth0"]).finished();
   const session = await until("the channel", () => Session.join(cluster.masterUrl("ts")));
   await session.watchUntil("four segments", ({ entries }) => entries.length >= 4);
@@ -53,9 +53,7 @@ if (process.env.TIDEWAVE_OWN_NETWORK) {
 } else {
   const skip = !canMakeNetworks() && "it needs root, network namespaces and nftables";
   test("ffmpeg plays on when a machine goes silent, in a network of its own", { skip }, async (t) => {
-    const command = [...UNSHARE, process.execPath, "--test-reporter=tap", new URL(import.meta.url).pathname];
-    const env = { TIDEWAVE_OWN_NETWORK: "1", NODE_TEST_CONTEXT: "" };
-    const output = await (await Workspace.open(t)).start(command, env).finished();
+    const output = await runInOwnNetwork(t, import.meta.url);
     expectKnownIssue(t, "request-to-a-silent-machine", /it (played on|froze)/.exec(output)?.[1], {
       wanted: (fate) => fate === "played on",
       today: (fate) => fate === "froze",

@@ -34,12 +34,12 @@ export class Fleet {
   }
 
   /** Three origins, two shields, and the sites north and south with two edges each. One node to a host. */
-  async init(program = "tidewave") {
+  async init(program = "tidewave", settings = "") {
     const group = (/** @type {string} */ range, /** @type {string} */ nodes) =>
       `[[hosts]]\nnames = "${this.net}.{${range}}"\n${nodes}\n`;
     await writeFile(
       this.operator.path("hosts.toml"),
-      `base_port = ${await freePorts()}\ntls = true\n[edge]\nloops = 1\n` +
+      `${settings}base_port = ${await freePorts()}\ntls = true\n[edge]\nloops = 1\n` +
         group("1..3", "origins = 1") +
         group("4..5", "shields = 1") +
         group("6..7", 'edges = 1\nsites = "north"') +

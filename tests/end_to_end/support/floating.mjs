@@ -4,7 +4,7 @@ import { writeFile } from "node:fs/promises";
 import { join } from "node:path";
 
 import { BRIDGE_ADDRESS } from "./lan.mjs";
-import { ROOT } from "./process.mjs";
+import { ROOT, Workspace } from "./process.mjs";
 import { configure } from "./site.mjs";
 
 /** @typedef {import("./cluster.mjs").Cluster} Cluster */
@@ -63,6 +63,17 @@ export async function startKeepalived(cluster, name, machine) {
   child.process.on("exit", () =>
     [child.process.stdout, child.process.stderr].forEach((pipe) => pipe.destroy()),
   );
+}
+
+/**
+ * Runs a file of tests again, with TIDEWAVE_OWN_NETWORK set, and gives its output.
+ * @param {import("node:test").TestContext} t
+ * @param {string} url
+ */
+export async function runInOwnNetwork(t, url) {
+  const command = [...UNSHARE, process.execPath, "--test-reporter=tap", new URL(url).pathname];
+  const env = { TIDEWAVE_OWN_NETWORK: "1", NODE_TEST_CONTEXT: "" };
+  return (await Workspace.open(t)).start(command, env).finished();
 }
 
 export function canMakeNetworks() {
