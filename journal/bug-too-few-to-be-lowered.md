@@ -53,4 +53,4 @@ So a quarter of its length now counts too, if the session has been falling behin
 
 **Tests.** The cases `halve-tiny-site`, `delay-tiny-site` and `slow-few-beside-many`, `Governor.AddsUpTheLateViewersOfEdgesThatHaveFew` and `Tables.AnEdgeThatAsksLearnsTheViewersOfItsSite`.
 
-**What the rule for tiny edges costs.** It counts sessions, not clients. An independent tester (a model) got five sound viewers lowered with six slow sessions from one machine, which 0.3.0 withstood. With 27 among 90, 0.3.0 was lowered too. That is open.
+**What the rule for tiny edges costs.** It first counted sessions, so [one machine could lower a tiny site](bug-one-slow-address.md).

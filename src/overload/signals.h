@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 #include <limits>
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -56,9 +57,13 @@ struct Votes {
   }
 };
 
+// Stands for one address, or one IPv6 prefix, whose sessions share a link of their own.
+using Subscriber = std::uint64_t;
+
 // A verdict on one session's segment.
 struct Delivery {
   std::uint64_t session = 0;
+  Subscriber subscriber = 0;
   bool is_late = false;
   bool is_starved = false;  // The session loses buffer over it, though it once kept up.
 };
@@ -119,8 +124,9 @@ struct Rates {
   // whenever fewer than so many connections are ready, so the loop is never idle.
   double work = kUnlimited;
   std::size_t least_ready = 0;
-  double link = kUnlimited;          // As declared. No single segment goes faster.
-  double excess_bytes = kUnlimited;  // Without the requests, which take next to nothing of the link.
+  double link = kUnlimited;                   // As declared. No single segment goes faster.
+  double excess_bytes = kUnlimited;           // Without the requests, which take next to nothing of the link.
+  std::optional<Subscriber> slow_subscriber;  // Its deliveries say nothing of the edge's link.
 };
 
 }  // namespace tidewave::overload

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "edge/auth/networks.h"
 #include "timeline/parts.h"
 
 namespace tidewave::edge {
@@ -130,7 +131,8 @@ overload::Grant ObjectHandler::charge(const PendingRequest& pending, const timel
   segment.is_live = near_live(located);
   segment.is_alternative =
       event.master && std::ranges::count(event.master->alternatives, own, &timeline::Alternative::track) > 0;
-  return context_.control.charge_segment(pending.responder, pending.session, segment, now);
+  return context_.control.charge_segment(pending.responder, pending.session, subscriber_of(pending.client),
+                                         segment, now);
 }
 
 void ObjectHandler::await(PendingRequest& pending, const timeline::Located& located) {

@@ -55,6 +55,7 @@ void Controller::add(std::size_t index, const Usage& usage, Instant now) {
   processor_.add(index, usage, now);
   link_.add(usage, now);
   late_viewers_.add(usage.deliveries, now);
+  slow_subscriber_.add(usage.deliveries, now);
   relief_.note_reloads(usage.reloads);
   taken_.bytes += usage.needed_bytes;
   taken_.requests += usage.requests;
@@ -88,6 +89,8 @@ Decision Controller::decide(const Situation& situation, Instant now) {
   decision.spare = decision.allowance.places == 0 ? 0 : spare(situation, now);
   relieve(situation, processor, decision, now);
   share_out(situation, processor, decision, now);
+  const std::optional<Subscriber> slow = slow_subscriber_.find(now);
+  for (Rates& rates : decision.rates) rates.slow_subscriber = slow;
   return decision;
 }
 

@@ -14,6 +14,7 @@
 #include "overload/admission/processor.h"
 #include "overload/admission/relief.h"
 #include "overload/admission/session_table.h"
+#include "overload/admission/slow_subscriber.h"
 
 namespace tidewave::overload {
 
@@ -81,6 +82,7 @@ class Controller {
   Processor processor_;
   Link link_;
   LateViewers late_viewers_;
+  SlowSubscriber slow_subscriber_;
   Relief relief_;
 
   // Sums that fade, and give what one viewer costs.

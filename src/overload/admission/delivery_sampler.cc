@@ -53,6 +53,7 @@ void DeliverySampler::sending(const http::Responder& responder, double bytes, co
     Sample sample{responder, counters, now};
     sample.end = static_cast<double>(counters.acknowledged + counters.backlog) + (is_queued ? 0 : bytes);
     sample.owed = sample.left = sample.bytes = bytes;
+    sample.subscriber = connection.subscriber;
     stratum.unsampled = 0;
     sample.weight = std::exchange(stratum.unsampled_bytes, 0) / bytes;
     released_ += sample.weight * bytes;
@@ -95,7 +96,7 @@ void DeliverySampler::tick(Usage& usage, Instant now) {
   });
 }
 
-bool DeliverySampler::follow(Sample& sample, Usage& usage, Instant now) {
+bool DeliverySampler::follow(Sample& sample, Usage& usage, Instant now) const {
   const http::SocketCounters counters = sample.responder.socket_counters();
   if (counters.is_closed) {
     // Some players close the connection as soon as they have the segment. Others have given up on it.
@@ -111,7 +112,8 @@ bool DeliverySampler::follow(Sample& sample, Usage& usage, Instant now) {
   const Duration taken = time_on_link(counters) - time_on_link(sample.at_start) -
                          (left == 0 && counters.backlog != 0 ? kTick : 0s);
   const Duration unread = counters.held_by_receiver - sample.at_start.held_by_receiver;
-  const double owed = 2 * unread > now - sample.began ? 0 : left;
+  const bool is_apart = sample.subscriber == apart_;
+  const double owed = is_apart || 2 * unread > now - sample.began ? 0 : left;
   usage.released_bytes += sample.weight * (arrived + owed - std::exchange(sample.owed, owed));
   // What this machine's own queue has dropped is otherwise sent again only after a timeout.
   if (left > 0 && arrived == 0 && taken >= kTick && 2 * taken > now - sample.began)
@@ -122,14 +124,14 @@ bool DeliverySampler::follow(Sample& sample, Usage& usage, Instant now) {
                            std::max(0.0, left - (taken > sample.usual ? 0 : kLargestPacket)) / sample.bytes);
   if (sample.late_after && (at_best > *sample.late_after || left == 0)) {
     const bool is_late = at_best > *std::exchange(sample.late_after, std::nullopt);
-    usage.on_link.cast(is_late);
-    if (sample.starves_after) usage.deliveries.push_back({sample.session, is_late});
+    if (!is_apart) usage.on_link.cast(is_late);
+    if (sample.starves_after) usage.deliveries.push_back({sample.session, sample.subscriber, is_late});
   }
   if (sample.starves_after && taken > *sample.starves_after) {
     sample.starves_after.reset();
-    usage.deliveries.push_back({sample.session, true, sample.kept_up});
+    usage.deliveries.push_back({sample.session, sample.subscriber, true, sample.kept_up});
   }
-  if (sample.usual_loss) {  // One vote in all, divided as its bytes were lost and not.
+  if (sample.usual_loss && !is_apart) {  // One vote in all, divided as its bytes were lost and not.
     const double resent =
         static_cast<std::int32_t>(counters.retransmitted - sample.at_start.retransmitted) / sample.bytes;
     const double lost = std::clamp(resent - *sample.usual_loss, sample.lost, 1.0);

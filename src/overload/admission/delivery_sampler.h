@@ -21,6 +21,8 @@ class DeliverySampler {
                Duration held, Instant now);
   // Adds what has been learnt since the last tick.
   void tick(Usage& usage, Instant now);
+  // What is late, lost or owed on the way to this one is not laid to the link.
+  void set_apart(std::optional<Subscriber> subscriber) { apart_ = subscriber; }
 
  private:
   struct Sample {
@@ -39,6 +41,7 @@ class DeliverySampler {
     double owed = 0;                        // What is left, unless the receiver holds it back.
     std::optional<Duration> starves_after;  // Until it has taken longer.
     SessionId session = 0;
+    Subscriber subscriber = 0;
     bool kept_up = false;
   };
 
@@ -51,13 +54,14 @@ class DeliverySampler {
   };
 
   // Says whether the sample is finished with.
-  static bool follow(Sample& sample, Usage& usage, Instant now);
+  bool follow(Sample& sample, Usage& usage, Instant now) const;
 
   std::vector<Sample> samples_;
   Votes in_loop_;
   double released_ = 0;
   Stratum advancing_;
   Stratum others_;
+  std::optional<Subscriber> apart_;
 };
 
 }  // namespace tidewave::overload

@@ -1,6 +1,7 @@
 #include "overload/admission/late_viewers.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "overload/tuning.h"
 
@@ -9,22 +10,28 @@ namespace tidewave::overload {
 void LateViewers::add(const std::vector<Delivery>& deliveries, Instant now) {
   if (!are_few_) return;
   for (const Delivery& delivery : deliveries) {
-    if (!delivery.is_late) {
-      sessions_.erase(delivery.session);
-      continue;
-    }
-    Late& late = sessions_[delivery.session];
-    late = {now, late.is_starved || delivery.is_starved};
+    Last& last = sessions_[delivery.session];
+    const bool still_starves = delivery.is_late && last.is_starved;
+    last = {delivery, now};
+    last.is_starved |= still_starves;
   }
 }
 
 FewLate LateViewers::count(double viewers, Instant now) {
   are_few_ = viewers < kFewestVotes;
   std::erase_if(sessions_, [&](const auto& each) { return !are_few_ || now - each.second.at >= kLinger; });
-  const double late = std::min(viewers, static_cast<double>(sessions_.size()));
+  std::map<Subscriber, int> late_sessions;
+  bool any_starves = false;
+  for (const auto& [session, last] : sessions_) {
+    late_sessions[last.subscriber] += last.is_late ? 1 : 0;
+    any_starves |= last.is_starved;
+  }
+  const bool is_any_well = std::ranges::count(late_sessions | std::views::values, 0) > 0;
+  double late = 0;
+  for (const int sessions : late_sessions | std::views::values)
+    late += is_any_well ? std::min(sessions, 1) : sessions;
   if (2 * late < viewers) return {};
-  return {static_cast<std::uint32_t>(late),
-          std::ranges::any_of(sessions_, [](const auto& each) { return each.second.is_starved; })};
+  return {static_cast<std::uint32_t>(std::min(viewers, late)), any_starves};
 }
 
 }  // namespace tidewave::overload

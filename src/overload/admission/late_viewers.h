@@ -13,16 +13,16 @@ namespace tidewave::overload {
 class LateViewers {
  public:
   void add(const std::vector<Delivery>& deliveries, Instant now);
-  // Call every tick. Counts none unless they are half of the edge's viewers.
+  // Call every tick. Counts none unless they are half of the edge's viewers. While some subscriber has no
+  // late session, each of the others counts once, as it may have a slow link of its own.
   FewLate count(double viewers, Instant now);
 
  private:
-  struct Late {
+  struct Last : Delivery {
     Instant at;
-    bool is_starved = false;
   };
 
-  std::map<std::uint64_t, Late> sessions_;
+  std::map<std::uint64_t, Last> sessions_;
   bool are_few_ = true;
 };
 

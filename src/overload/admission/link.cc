@@ -7,9 +7,7 @@ namespace {
 
 // A link is congested when connections lose this much more of their bytes than they usually do.
 constexpr double kLossyShare = 0.04;
-// Shares of late deliveries. A link with a short queue may show only the first, and a slow provider does not
-// reach the second.
-constexpr double kSomeLate = 0.25;
+// A slow provider does not make this share of the deliveries late.
 constexpr double kMostLate = 0.65;
 // Lengths of queue. A path that grows longer gives the first, but seldom the second.
 constexpr Duration kShortQueue = 150ms;

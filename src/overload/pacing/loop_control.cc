@@ -65,11 +65,12 @@ bool LoopControl::charge_request(const http::Responder& responder, SessionId ses
   return is_within_share;
 }
 
-Grant LoopControl::charge_segment(const http::Responder& responder, SessionId session, const Segment& segment,
-                                  Instant now) {
+Grant LoopControl::charge_segment(const http::Responder& responder, SessionId session, Subscriber subscriber,
+                                  const Segment& segment, Instant now) {
   Connection& connection = carry(responder, session, now);
   connection.is_alone = now - connection.session_since >= segment.duration / 2;
   connection.booked = 0;
+  connection.subscriber = subscriber;
   const bool is_starting = std::exchange(connection.awaits_playing, false);
   const Grant grant = shares_.charge(session, segment, is_starting, now);
   usage_.joins += is_starting ? 1 : 0;
@@ -204,6 +205,7 @@ void LoopControl::apply(const Rates& rates) {
   least_ready_ = rates.least_ready;
   spare_.set_rate(rates.excess);
   spare_link_.set_rate(rates.excess_bytes);
+  sampler_.set_apart(rates.slow_subscriber);
 }
 
 Usage LoopControl::tick(const LoopTotals& totals, Instant now) {

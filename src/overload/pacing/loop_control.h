@@ -24,8 +24,8 @@ class LoopControl {
   // Call one of these three for each request. The first two say whether it is within a share.
   bool charge_master(const http::Responder& responder, Instant now);
   bool charge_request(const http::Responder& responder, SessionId session, Instant now);
-  Grant charge_segment(const http::Responder& responder, SessionId session, const Segment& segment,
-                       Instant now);
+  Grant charge_segment(const http::Responder& responder, SessionId session, Subscriber subscriber,
+                       const Segment& segment, Instant now);
 
   // Call when its master has been given a place.
   void note_booking(const http::Responder& responder, SessionId session);

@@ -212,6 +212,10 @@ TEST(NobodyIsLowered, BecauseSomeHaveASlowProvider) {
   EXPECT_KNOWN_ISSUE("slow-provider", lowerings("throttled-provider"), Never(), AsRecorded());
 }
 
+TEST(NobodyIsLowered, BecauseOneAddressHasASlowLink) {
+  EXPECT_KNOWN_ISSUE("slow-provider", lowerings("slow-subscriber"), Never(), AsRecorded());
+}
+
 TEST(NobodyIsRefused, WhoComesInASuddenCrowdThatFits) {
   EXPECT_THAT(sample("sudden-crowd", &Counts::missed, kSeeds), Never());
 }
