@@ -51,6 +51,8 @@ I first set the figures a few hundred ms above these runs, plus the lag that eac
 took 2,269 ms with a lag of 222, against a figure of 1,900. Five runs say little of a tail. The four scenarios that have ever passed 2 s now get 3 s. The figures will miss a small
 regression, but not a lost round of 2 s. Six of the nineteen missed no guard in the table's runs, and with more runs could perhaps lose their excuse.
 
+A review called that an eased test, and the four have their first figures again. In two later runs of CI, three of them stayed under 1 s, and `site-uplink` under 1.4 s.
+
 ## Overload's rates
 
 The allowances of `simulate_overload` had been fitted to seeds 1 to 200. I played each case on 150 to 1,000 seeds from 10,001, and `tests/sim/load/rates.cc` records the counts.
