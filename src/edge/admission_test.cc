@@ -224,6 +224,22 @@ TEST_F(Admission, TheLinksRateLimitsTheViewers) {
   EXPECT_THAT(get(kMaster).body.view(), HasSubstr("(link)"));
 }
 
+TEST_F(Admission, SmallRangesWaitForAFullLinkBehindThePlayers) {
+  std::vector<std::string> segments(20);
+  for (std::string& segment : segments) segment = newest_segment(join());
+  const std::string players = newest_segment(join());
+  reconfigure([](Configuration& configuration) { configuration.settings.link_rate = "2 kbit/s"; });
+  world.run_for(2 * kTick);
+
+  std::shared_ptr<Answer> last;
+  for (const std::string& segment : segments) last = ask(segment, {{"Range", "bytes=0-14"}});
+  ask("/");  // The next request then comes to the same loop.
+  const std::shared_ptr<Answer> whole = ask(players);
+  world.run_for(500ms);
+  EXPECT_TRUE(whole->response && !whole->limit);
+  EXPECT_TRUE(last->limit);
+}
+
 TEST(LinkRate, NeedsANumberAndAUnit) {
   EXPECT_EQ(parse_link_rate("10 Gbit/s"), 10e9);
   EXPECT_EQ(parse_link_rate(" 2.5Mbit/s "), 2.5e6);

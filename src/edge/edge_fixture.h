@@ -52,8 +52,10 @@ class StandInShield : public http::Handler {
 struct Answer : http::ReplySink {
   void reply(std::uint64_t /*ticket*/, http::Response given) override { response = std::move(given); }
   bool wants(std::uint64_t /*ticket*/) const override { return !response; }
+  void limit_output(std::uint64_t /*ticket*/, std::optional<std::size_t> bytes) override { limit = bytes; }
 
   std::optional<http::Response> response;
+  std::optional<std::size_t> limit;
 };
 
 class EdgeFixture : public testing::Test {

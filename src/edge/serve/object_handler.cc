@@ -51,6 +51,17 @@ overload::Segment as_charged(const timeline::Event& event, timeline::TrackId id,
           track.has(whole) ? share_of_top(event, whole, track.at(whole).object.size) : 1};
 }
 
+// It is no playing, but takes its turn on the link. Only for a segment's end does a player wait, after a
+// broken connection.
+overload::Grant for_small_range(const PendingRequest& pending, const timeline::Located& located,
+                                Instant now) {
+  const overload::Grant whole = pending.grant.value_or(overload::Grant());
+  const ByteRange range = pending.options.range.value_or(ByteRange());
+  if (range.first && range.last && *range.last < located.object.size - 1)
+    return {.is_excess = whole.is_excess, .needed_by = now + overload::kLinger};
+  return {.is_excess = whole.is_excess, .is_needed = whole.is_needed, .needed_by = whole.needed_by};
+}
+
 }  // namespace
 
 void ObjectHandler::serve(PendingRequest& pending, Instant now) {
@@ -178,10 +189,12 @@ void ObjectHandler::on_fetched(const timeline::Located& located, overload::Sessi
 
 void ObjectHandler::send(PendingRequest& pending, http::Response response, const timeline::Located& located,
                          Instant now) {
-  // A HEAD, a 304 or a small range does not count as playing.
-  if (pending.object.number && !pending.options.head_only && 2 * response.body.size() > located.object.size) {
+  if (pending.object.number && !pending.options.head_only && response.status < 300 &&
+      response.body.size() > 0) {
+    const bool is_playing = 2 * response.body.size() > located.object.size;
+    if (!is_playing) pending.grant = for_small_range(pending, located, now);
     const timeline::Event* event =
-        context_.barrier.newest().event(pending.where.channel, pending.where.event);
+        is_playing ? context_.barrier.newest().event(pending.where.channel, pending.where.event) : nullptr;
     if (event != nullptr) context_.note_activity(pending, *event);
     const bool is_throttled =
         event != nullptr && throttle(pending, *event, located, response.body.size(), now);

@@ -21,7 +21,7 @@ struct Segment {
 
 struct Grant {
   bool is_excess = false;
-  bool advances = false;      // The session has not had a segment of this number, or a later one.
+  bool advances = false;      // It is later than all that the session has had, or another old one.
   bool is_needed = false;     // It is a part of what a player needs for that number.
   bool votes = false;         // Its delivery may be sampled for queueing: it advances a real player.
   bool keeps_up = false;      // The session has been seen to fetch such segments in real time.
@@ -44,21 +44,40 @@ class FairShare {
   // this far ahead of that, and half as far with live segments that it has had.
   static constexpr double kShare = 2.25;
   static constexpr Duration kShareBurst = 8s;
+  static constexpr int kMostAlternatives = 4;  // That a player follows at once.
 
-  struct Account {
-    Instant charged_until;  // The allowance is used up to this time.
+  // Playing time that is handed out no faster than it passes.
+  struct RealTime {
+    bool take(Duration time, Duration burst, Instant now);
+
+    Instant until;
+  };
+  // Where a session plays its variants.
+  struct Playhead {
+    std::uint64_t next = 0;
     Instant buffer_end;
+    double taken = 0;  // Of the last number, as a share of the top rendition.
+    RealTime given;
+    bool is_far_ahead = false;  // Of real time, with the last number.
+  };
+  struct Account {
+    Instant charged_until;         // The allowance is used up to this time.
     Duration burst = kShareBurst;  // More with long segments.
     Instant advanced_at = Instant::min();
     Duration behind{};         // Of real time, less a tenth.
     double kept_up_with = 0;   // The most that it has taken in real time, as a share of the top rendition.
     bool took_excess = false;  // Since it last advanced.
     Instant began = Instant::max();
-    std::uint64_t next = 0;
+    Playhead front;  // At the highest number that it has had.
+    Playhead back;   // After a seek, or in a replay beside the live stream.
+    RealTime media;
+    RealTime alternatives;
     std::uint64_t next_alternative = 0;
     bool has_variant = false;  // If not, as for a listener, its alternatives stand for one.
-    double taken = 0;          // Of the last number, as a share of the top rendition.
   };
+
+  static void judge_progress(Account& account, double taken, const Segment& segment, Grant& grant,
+                             Instant now);
 
   boost::unordered_flat_map<SessionId, Account> accounts_;
   Instant swept_at_;

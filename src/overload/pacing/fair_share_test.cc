@@ -53,6 +53,45 @@ TEST_F(FairShareTest, ASessionThatRewindsGetsEight) {
   for (std::uint64_t number = 0; number < 8; ++number) EXPECT_FALSE(rewound(number).is_excess);
 }
 
+TEST_F(FairShareTest, ASessionThatHasSoughtBackIsAViewerLikeAnother) {
+  video(100);
+  for (std::uint64_t number = 0; number < 20; ++number) {
+    now += 2s;
+    const Grant grant = rewound(number);
+    EXPECT_GE(grant.needed_by, now) << number;
+    EXPECT_TRUE(grant.is_needed) << number;
+    EXPECT_EQ(grant.media, 2s) << number;
+  }
+}
+
+TEST_F(FairShareTest, OneOldSegmentOverAndOverComesAfterEveryPlayer) {
+  rewound(0);
+  for (int nth = 0; nth < 20; ++nth, now += 1s) rewound(0);
+  EXPECT_GT(rewound(0).needed_by, now + 4s);
+}
+
+TEST_F(FairShareTest, WhatFillsALongBufferComesAfterEveryPlayer) {
+  for (std::uint64_t number = 0; number < 6; ++number) rewound(number);
+  EXPECT_GT(rewound(6).needed_by, now + 4s);
+}
+
+TEST_F(FairShareTest, ADownloadCountsAsOneViewer) {
+  Duration media{};
+  for (std::uint64_t number = 0; number < 100; ++number, now += 1s) media += rewound(number).media;
+  EXPECT_NEAR(to_seconds(media), 100, 10);
+}
+
+TEST_F(FairShareTest, AReplayBesideTheLiveStreamDoublesWhatTheViewerCosts) {
+  Duration media{};
+  for (std::uint64_t number = 0; number < 50; ++number, now += 2s) {
+    for (const Grant& grant : {video(100 + number), rewound(number)}) {
+      EXPECT_TRUE(grant.is_needed) << number;
+      media += grant.media;
+    }
+  }
+  EXPECT_NEAR(to_seconds(media), 100, 10);
+}
+
 TEST_F(FairShareTest, OnlyASessionThatHasFetchedInRealTimeKeepsUp) {
   for (std::uint64_t number = 0; number < 10; ++number, now += 2600ms) EXPECT_FALSE(video(number).keeps_up);
   video(10);
