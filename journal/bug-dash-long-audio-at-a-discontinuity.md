@@ -9,5 +9,22 @@ Where the timestamps begin again, a period cannot hold both, and the time is sti
 
 **Test.** `Mpd.LongAudioSegmentsCostNoTimeBetweenUnequalDiscontinuities`. The tester left no script, so this was not rerun on the real programs.
 
-**What is left** is `clip-between-discontinuities`. The fix was expected to mend clips too, but 6 of 28 in `Mpd.ClipsBetweenUnequalDiscontinuitiesAreWhole` are still short or mute.
-`ClipFinder` orders slots by discontinuity sequence, so such a clip never holds the audio segment. HLS shares that choice, and its players align renditions by that sequence, so a change needs trials with them.
+## Clips
+
+That fix was expected to mend clips too, but 6 of 28 were still short or mute. `ClipFinder` orders slots by discontinuity sequence, so a clip that began or ended between the two tags never held the audio segment.
+
+**Fix.** A clip takes one segment from beyond a track's discontinuity, if the track's timestamps and init segment run on there and the segment has some of the clip's time.
+HLS players align renditions by that sequence, and the video has no segment in it. So the clip puts the segment in its neighbour's sequence and leaves the tag out, which unbroken timestamps allow.
+Without dates, the times of publication now stand in for them, to within half the audio segment.
+
+Real players played six such clips, with 2 s video and 6 s audio, once each. Four were fMP4, and two MPEG-TS.
+
+| All pictures were shown, and there was sound | Before | After |
+|---|---|---|
+| hls.js | 3 of 6, whose audio playlists were short | 6 of 6 |
+| Shaka Player, HLS | 0 of 6 | 4 of 6. On MPEG-TS it stopped 0.8 s early |
+| Shaka Player and dash.js, DASH | 0 of 8 | 8 of 8 |
+
+**Tests.** `Mpd.ClipsBetweenUnequalDiscontinuitiesAreWhole` and `ClipPlaylists.BetweenUnequalDiscontinuities...`.
+
+**Cost.** That segment's discontinuity sequence differs between the clip and the live playlist. The time was not measured. It reads two more slots at each end of a track that is cut unlike the video.

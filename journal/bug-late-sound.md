@@ -11,4 +11,16 @@ The master lacked audio for 2 s, and so did the MPD's first period. Shaka Player
 
 **Test.** `FirstMaster.OfShakaPackagerWaitsForSoundThatBeginsLate`.
 
-**What is left** is `sound-after-the-master`: sound that is later still. A longer wait would break the promise of 7 s, and dropping the mute period would take listed segments from those who play them.
+## Sound that is later still
+
+A longer wait would break the promise of 7 s, so the MPD begins with a mute period. Shaka Player then stayed silent if it joined at any time within the live window.
+
+**Fix.** The mute period leaves the MPD once sound has followed it for longer than the hold-back. Dropping it at once would take segments from those who play them, but by then live viewers have passed it.
+
+With audio 14 s late, in one run each, a Shaka Player that joined 8 s after the sound was silent before, and had sound after. Shaka Player and dash.js that had joined earlier played through with no freeze.
+
+**Cost.** DASH viewers cannot seek back into that time, though its URLs still work.
+
+**Test.** `Mpd.EachPeriodHasSoundOnceLateSoundHasCome`.
+
+**What is left** is `sound-after-the-master`: those who joined earlier stay silent. HLS players never reload a master, and neither DASH player took up audio that a later period added.

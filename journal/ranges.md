@@ -35,8 +35,7 @@ and changing ladders, it reads the playlists that `save` takes, and the MPD. The
 Its first judge failed 17 of 100 seeds, as without dates the end of a backlog goes by its publication, up to 5 s late. That is what the manual says, so the judge allows it there, and where a variant that lags is the first to publish.
 It then found [one bug](bug-lag-shifts-a-wrong-clock.md).
 
-**Open and untraced,** as `range-lacks-a-segment`. In seeds 6000729, 6001282, 6001872 and 6003931 of the first test, a range's audio playlist loses its last entry. In seed 7002754 of the second, a DASH clip lacks a segment or its sound.
-7,753 other fresh seeds of the second passed.
+Longer sweeps of both found [three more](bug-range-lacks-a-segment.md).
 
 ## Cost
 

@@ -104,6 +104,33 @@ TEST_F(Clips, CountAnOutageBeforeAWrongClockFromTheVariantThatWasOnTime) {
   EXPECT_EQ(listed(16s, 20s), "5-6. 5-6. 5-6.");
 }
 
+TEST_F(Clips, DoubtAWrongClockWhoseFirstPicturesAreLost) {
+  run_for(8s);
+  encoders_error = 1h;
+  restart();
+  now += 2s;
+  publish(kAudio);
+  feeds[kVideo].has_stopped = true;
+  publish(kVideo);
+  feeds[kVideo].has_stopped = false;
+  run_for(12s);
+  EXPECT_EQ(listed(12s, 16s), "6-7. 6-7.");
+}
+
+TEST_F(Clips, HaveTheirPartOfALongSegmentInDashThoughAGapMadeTheCut) {
+  feeds.push_back({.is_video = true});
+  run_for(4s);
+  offer({0, 1, 2});
+  feeds[2].has_stopped = true;
+  run_for(6s);
+  feeds[kVideo].length = 10s;
+  run_for(10s);
+  feeds[kVideo].length = 2s;
+  run_for(10s);
+  EXPECT_THAT(mpd(8s, 12s), AllOf(HasSubstr("Duration=\"PT4.0"), HasSubstr("audio/mp4")));
+  EXPECT_THAT(mpd(16s, 22s), AllOf(HasSubstr("Duration=\"PT6.0"), HasSubstr("audio/mp4")));
+}
+
 TEST_F(Clips, GoByTheRightClockOnceAnEncoderHasIt) {
   encoders_error = 2h;
   run_for(8s);

@@ -50,9 +50,10 @@ std::optional<Excerpt> excerpt_for(const Event& event, View view,
                       std::min(numbers.next, listed), numbers.settled_by <= listed};
   if (bounds.first >= bounds.next) return std::nullopt;
   view.bounds = bounds;
-  return Excerpt{
-      excerpt(event, view.track, bounds.first, bounds.is_closed ? bounds.next : timeline::kNoEnd, pages),
-      view};
+  Event part =
+      excerpt(event, view.track, bounds.first, bounds.is_closed ? bounds.next : timeline::kNoEnd, pages);
+  move_slots(part, *clip);
+  return Excerpt{std::move(part), view};
 }
 
 bool may_list(const Event& event, TrackId track, const timeline::TimeRange& range, const PageSource& pages) {

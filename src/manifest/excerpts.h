@@ -3,13 +3,15 @@
 
 #include "manifest/playlist.h"
 #include "timeline/clip.h"
+#include "timeline/intervals.h"
 
 namespace tidewave::manifest {
 
-// Give both to write_media_playlist().
+// Give its event and view to write_media_playlist().
 struct Excerpt {
   Event event;
   View view;
+  timeline::Cuts cuts;  // Only for an MPD.
 };
 
 // For the rewind window, or else for `range`. None if the track lists nothing in that range. It must exist.

@@ -30,8 +30,8 @@ Event replay_event(const Event& event, const timeline::Clip& clip, const timelin
 // That of the range. None unless it is over, and has something that DASH can list.
 std::optional<Excerpt> replay_excerpt(const Event& event, const timeline::TimeRange& range,
                                       const timeline::PageSource& pages);
-// Of a replay_event(). Its time begins at zero, and it is not lowered.
-Presentation replay_presentation(const Event& excerpt);
+// Of a replay_excerpt(). Its time begins at zero, and it is not lowered.
+Presentation replay_presentation(const Excerpt& excerpt);
 
 // The presentation must have a period.
 std::string write_mpd(const Event& event, const Presentation& presentation);

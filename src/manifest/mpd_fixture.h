@@ -14,7 +14,7 @@ class Fmp4Broadcast {
   static constexpr TrackId kFrench = 4;
   static constexpr TrackId kTracks = 5;
 
-  explicit Fmp4Broadcast(Policy policy = {}) {
+  explicit Fmp4Broadcast(Policy policy = {}, bool is_dated = true) : is_dated(is_dated) {
     commit({OpenEvent{policy}, AddTrack{0}, AddTrack{1}, AddTrack{2}, AddTrack{3}, AddTrack{4}});
     publish();
     commit({SetMaster{
@@ -36,7 +36,7 @@ class Fmp4Broadcast {
     const auto run = std::prev(std::ranges::upper_bound(restarts, number));
     const auto nth = static_cast<std::int64_t>(number - *run);
     AddSegment segment{track, number, object_of(fmt::format("{}/{}", track, number), Format::kMp4), 2s,
-                       WallTime(number * 2s)};
+                       is_dated ? std::optional(WallTime(number * 2s)) : std::nullopt};
     segment.placement = {.discontinuity_sequence = static_cast<Number>(run - restarts.begin()),
                          .start = nth * 2s};
     segment.decoding.init = object_of(fmt::format("init {}", track), Format::kInit);
@@ -77,6 +77,7 @@ class Fmp4Broadcast {
   }
   std::string mpd(std::string_view site = "north") const { return manifest::write_mpd(event(), live(site)); }
 
+  bool is_dated;
   State state;
   StreamClock clock{};
   TestArchive archive;

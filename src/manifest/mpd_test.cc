@@ -231,10 +231,11 @@ TEST(Mpd, KeepsTheTimeOfALongSegmentOfSoundThoughTheNextOnesTimestampsStepBack) 
   EXPECT_THAT(match.mpd(), HasSubstr(R"(mediaPresentationDuration="PT1004.749000S")"));
 }
 
-// From 2 s on, audio has segments of 6 s. Its discontinuity is at 14 s.
-Fmp4Broadcast with_long_audio(Number video_breaks_at) {
-  Fmp4Broadcast match;
-  for (Number number = 1; number <= 12; ++number) {
+// From 2 s on, audio has segments of 6 s.
+Fmp4Broadcast with_long_audio(Number video_breaks_at, Number last = 12, Duration audio_breaks_at = 14s,
+                              bool is_dated = true) {
+  Fmp4Broadcast match({}, is_dated);
+  for (Number number = 1; number <= last; ++number) {
     match.clock += 2s;
     for (TrackId track = 0; track < (number % 3 == 0 ? Fmp4Broadcast::kTracks : Fmp4Broadcast::kEnglish);
          ++track) {
@@ -243,8 +244,9 @@ Fmp4Broadcast with_long_audio(Number video_breaks_at) {
       if (track >= Fmp4Broadcast::kEnglish) {
         const Duration start = (number - 2) * 2s;
         each.duration = 6s;
-        each.date = WallTime(start);
-        each.placement = {.family = 1, .discontinuity_sequence = start >= 14s ? 1U : 0U, .start = start};
+        if (is_dated) each.date = WallTime(start);
+        each.placement = {
+            .family = 1, .discontinuity_sequence = start >= audio_breaks_at ? 1U : 0U, .start = start};
         each.timing = {start / 1s * 48'000, 288'000, 48'000};
       }
       match.commit({each});
@@ -260,19 +262,64 @@ TEST(Mpd, LongAudioSegmentsCostNoTimeBetweenUnequalDiscontinuities) {
   }
 }
 
-TEST(Mpd, ClipsBetweenUnequalDiscontinuitiesAreWhole) {
-  int faulty = 0;
-  for (const Number video_breaks_at : {5, 6, 8, 9}) {
-    Fmp4Broadcast match = with_long_audio(video_breaks_at);
+TEST(Mpd, EndsInOnePeriodIfTheLastAudioSegmentSpansTheVideosDiscontinuity) {
+  for (const Number audio_segments : {Number{4}, Track::kBlockSize}) {
+    const Number last = 3 * (audio_segments - 1);
+    Fmp4Broadcast match = with_long_audio(last - 1, last, 1h);
     match.commit({EndEvent{}});
-    for (Duration start = 6s; start < 20s; start += 2s) {
-      const auto clip = manifest::replay_excerpt(match.event(), {WallTime(start), WallTime(start + 4s)},
-                                                 match.archive.source());
-      faulty +=
-          clip && outline(manifest::replay_presentation(clip->event)).back().ends_with("-4 01234") ? 0 : 1;
+    EXPECT_EQ(outline(match.live()).back(), fmt::format("{}-{} 01234", 998 + 2 * last, 1002 + 2 * last));
+  }
+}
+
+TEST(Mpd, ClipsBetweenUnequalDiscontinuitiesAreWhole) {
+  for (const bool is_dated : {true, false}) {
+    for (const Number video_breaks_at : {5, 6, 8, 9}) {
+      Fmp4Broadcast match = with_long_audio(video_breaks_at, 12, 14s, is_dated);
+      match.commit({EndEvent{}});
+      for (Duration start = 6s; start < 20s; start += 2s) {
+        const WallTime time = times_of(match.event()).start + start;
+        const auto clip = manifest::replay_excerpt(match.event(), {time, time + 4s}, match.archive.source());
+        EXPECT_THAT(clip ? outline(manifest::replay_presentation(*clip)).back() : "",
+                    testing::EndsWith("-4 01234"))
+            << is_dated << " " << video_breaks_at << " " << to_seconds(start);
+      }
     }
   }
-  EXPECT_KNOWN_ISSUE("clip-between-discontinuities", faulty, 0, testing::Le(6));
+}
+
+// The discontinuity sequences of a playlist's first and last entries.
+std::pair<Number, Number> sequences_of(std::string_view text) {
+  std::vector<Number> all;
+  for (Number sequence = 0; !text.empty();) {
+    std::string_view line = take_until(text, '\n');
+    if (line == "#EXT-X-DISCONTINUITY") ++sequence;
+    if (line.starts_with("#EXTINF")) all.push_back(sequence);
+    if (take_prefix(line, "#EXT-X-DISCONTINUITY-SEQUENCE:"))
+      sequence = parse_number<Number>(line).value_or(0);
+  }
+  return {all.front(), all.back()};
+}
+
+TEST(ClipPlaylists, BetweenUnequalDiscontinuitiesHaveAllTheirSoundInTheSequencesOfTheirPictures) {
+  for (const Number video_breaks_at : {5, 6, 8, 9}) {
+    Fmp4Broadcast match = with_long_audio(video_breaks_at);
+    for (Duration start = 6s; start < 20s; start += 2s) {
+      SCOPED_TRACE(fmt::format("{} {}", video_breaks_at, to_seconds(start)));
+      const auto part_of = [&](TrackId track) {
+        return manifest::excerpt_for(match.event(), {track}, TimeRange{WallTime(start), WallTime(start + 4s)},
+                                     match.archive.source());
+      };
+      const auto video = part_of(0);
+      const auto audio = part_of(Fmp4Broadcast::kEnglish);
+      if (!video || !audio) FAIL() << "a rendition is missing";
+      const auto number_at = [](Duration time) { return static_cast<Number>((time + 4s) / 6s); };
+      EXPECT_EQ(audio->view.bounds, (manifest::Bounds{number_at(start), number_at(start + 3s) + 1, true}));
+      const auto pictures = sequences_of(write_media_playlist(video->event, video->view));
+      const auto sound = sequences_of(write_media_playlist(audio->event, audio->view));
+      EXPECT_GE(sound.first, pictures.first);
+      EXPECT_LE(sound.second, pictures.second);
+    }
+  }
 }
 
 TEST(Mpd, EachPeriodHasSoundOnceLateSoundHasCome) {
@@ -287,10 +334,15 @@ TEST(Mpd, EachPeriodHasSoundOnceLateSoundHasCome) {
   match.commit({SetMaster{{.variants = {{0, 1'000'000}}}}});
   match.commit({AddTrack{Fmp4Broadcast::kEnglish}});
   match.commit({match.next_gap(Fmp4Broadcast::kEnglish)});
-  for (int round = 0; round < 5; ++round) send(4);
+  for (int round = 0; round < 3; ++round) send(4);
   const auto is_mute = [](const std::string& period) { return !period.ends_with('3'); };
   EXPECT_KNOWN_ISSUE("sound-after-the-master", std::ranges::count_if(outline(match.live()), is_mute), 0, 1);
   EXPECT_FALSE(is_mute(outline(match.live()).back()));
+  // From the next segment on, live viewers have passed the mute period.
+  for (int round = 0; round < 30; ++round) {
+    send(4);
+    EXPECT_EQ(std::ranges::count_if(outline(match.live()), is_mute), 0);
+  }
 }
 
 TEST(Mpd, ANewMasterDescribesOnlyNewPeriods) {
@@ -326,7 +378,7 @@ TEST(Mpd, AReplayBeginsAtZeroAndIsTheSameOnceSealed) {
     const TimeRange range{WallTime(131s), WallTime(150s)};
     const auto part = manifest::replay_excerpt(match.event(), range, match.archive.source());
     if (!part) return std::string();
-    const manifest::Presentation presentation = manifest::replay_presentation(part->event);
+    const manifest::Presentation presentation = manifest::replay_presentation(*part);
     EXPECT_THAT(outline(presentation), ElementsAre("0-10 01234", "10-20 01234"));
     return manifest::write_mpd(part->event, presentation);
   };

@@ -118,7 +118,7 @@ class PacedBroadcast {
 
   std::string mpd(Duration start, Duration end) {
     const auto part = manifest::replay_excerpt(event(), range(start, end), archive.source());
-    return part ? manifest::write_mpd(part->event, manifest::replay_presentation(part->event)) : "";
+    return part ? manifest::write_mpd(part->event, manifest::replay_presentation(*part)) : "";
   }
 
   State state;

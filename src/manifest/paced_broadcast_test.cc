@@ -254,5 +254,9 @@ TEST(PacedBroadcasts, AnyRangeGivesWhatWasOnAirInHlsAndDashAndNeverChangesOnceFi
   }
 }
 
+TEST(PacedBroadcasts, DashKeepsALongSegmentThatLiesMostlyBeforeTheRange) {
+  JudgedBroadcast(7002754).play();
+}
+
 }  // namespace
 }  // namespace tidewave::timeline

@@ -16,6 +16,23 @@ void erase_intervals(std::vector<Period>& periods, const Predicate& is_unwanted)
   std::erase_if(periods, [](const Period& period) { return period.intervals.empty(); });
 }
 
+// Shaka Player plays no sound at all if the MPD that it begins with has a period without any. So such a
+// period leaves as soon as live viewers have passed it.
+WallTime end_of_passed_silence(const Event& event, const std::vector<Period>& periods) {
+  const auto has_sound = [&](const Period& period) {
+    return std::ranges::any_of(period.intervals.front().members, [&](const Interval::Member& member) {
+      return has_kind(event.tracks[member.track]->at(member.last).decoding->streams, media::Kind::kAudio);
+    });
+  };
+  for (std::size_t index = periods.size(); index-- > 1;) {
+    const WallTime start = periods[index].start.presentation_time;
+    if (has_sound(periods[index]) && !has_sound(periods[index - 1]) &&
+        periods.back().intervals.back().end_time() - start > event.policy.effective_hold_back())
+      return start;
+  }
+  return {};
+}
+
 // That of its newest segment.
 std::string_view obstacle_of(const timeline::Track& track) {
   for (Number number = track.next; number-- > track.first;) {
@@ -82,6 +99,7 @@ Presentation live_presentation(const timeline::State& state, const Event& event,
       span -= interval->end_time() - interval->start;
     }
   }
+  first = std::max(first, end_of_passed_silence(event, periods));
   erase_intervals(periods, [&](const Interval& interval) { return interval.start < first; });
   return {std::move(periods), event.ended.has_value()};
 }
@@ -93,6 +111,7 @@ Event replay_event(const Event& event, const timeline::Clip& clip, const timelin
     if (master->names(id)) wanted[id] = {clip.tracks[id].first, clip.tracks[id].next};
   }
   Event part = excerpt(event, wanted, pages);
+  move_slots(part, clip);
   auto splices = std::make_shared<std::vector<timeline::Splices>>(wanted.size());
   for (std::size_t id = 0; id < wanted.size(); ++id)
     part.tracks[id] = narrowed(*part.tracks[id], {wanted[id].first, wanted[id].next});
@@ -120,16 +139,16 @@ std::optional<Excerpt> replay_excerpt(const Event& event, const timeline::TimeRa
                                       const timeline::PageSource& pages) {
   const std::optional<timeline::Clip> clip = clip_of(event, range, pages);
   if (!clip || progress_of(event, range) != timeline::Progress::kOver) return std::nullopt;
-  const Event part = replay_event(event, *clip, pages);
-  timeline::IntervalReader reader(part);
+  Excerpt part{.event = replay_event(event, *clip, pages), .cuts = {clip->from, clip->until}};
+  timeline::IntervalReader reader(part.event, part.cuts);
   while (const std::optional<Interval> interval = reader.next()) {
-    if (!interval->members.empty()) return Excerpt{part};
+    if (!interval->members.empty()) return part;
   }
   return std::nullopt;
 }
 
-Presentation replay_presentation(const Event& excerpt) {
-  std::vector<Period> periods = periods_of(excerpt, {}, {});
+Presentation replay_presentation(const Excerpt& excerpt) {
+  std::vector<Period> periods = periods_of(excerpt.event, {}, {}, excerpt.cuts);
   WallTime next;
   for (Period& period : periods) {
     const Duration shift = next - period.intervals.front().start;

@@ -190,7 +190,7 @@ class UnevenBroadcast {
       check_media(*clip, range, id, now);
     }
     const auto part = manifest::replay_excerpt(event(), range, archive_.source());
-    const std::string mpd = part ? check_mpd(part->event, manifest::replay_presentation(part->event)) : "";
+    const std::string mpd = part ? check_mpd(part->event, manifest::replay_presentation(*part)) : "";
     // A master may follow its run's first segments.
     if (std::exchange(watched.master, master) == master && !watched.mpd.empty())
       require(mpd == watched.mpd, "a replay's MPD has changed from\n" + watched.mpd, mpd);

@@ -22,7 +22,7 @@ class AirTimer {
 
   std::optional<WallTime> time() {
     const std::optional<WallTime> claimed = slot_.claimed_time();
-    if (slot_.date && claimed && slot_.kind != Slot::Kind::kGap) return by_date(*claimed);
+    if (slot_.date && claimed && (slot_.kind != Slot::Kind::kGap || begins_run())) return by_date(*claimed);
     if (twin_ != nullptr) return counted_from(*twin_);
     if (newest_ != nullptr && slot_.date && claimed) return *claimed + correction_of(*newest_);
     if (newest_ != nullptr && (!claimed || (!is_lead_ && shares_axis(*newest_))))
@@ -57,6 +57,12 @@ class AirTimer {
 
   bool shares_axis(const Slot& other) const {
     return other.placement.discontinuity_sequence == slot_.placement.discontinuity_sequence;
+  }
+
+  // No lead track has passed its discontinuity, so none has judged its dates.
+  bool begins_run() const {
+    return newest_ != nullptr &&
+           newest_->placement.discontinuity_sequence < slot_.placement.discontinuity_sequence;
   }
 
   WallTime counted_from(const Slot& other) const {

@@ -21,6 +21,20 @@ bool leaves_media_to_next(Slot slot, MediaPlace place) {
   return !slot.reaches(place);
 }
 
+void move_to(Slot& slot, MediaPlace place) {
+  slot.placement.discontinuity_sequence = place.discontinuity_sequence;
+  slot.placement.start = place.time;
+}
+
+Slot& own_slot(std::shared_ptr<const Track>& shared, Number number) {
+  const auto track = std::make_shared<Track>(*shared);
+  const Number index = number - track->first_of_blocks;
+  const auto block = std::make_shared<Track::Block>(*track->blocks[index / Track::kBlockSize]);
+  track->blocks[index / Track::kBlockSize] = block;
+  shared = track;
+  return (*block)[index % Track::kBlockSize];
+}
+
 class ClipFinder {
  public:
   ClipFinder(const Event& event, const TimeRange& range, const PageSource& pages)
@@ -36,9 +50,13 @@ class ClipFinder {
     for (TrackId id = 0; std::size_t{id} < event_.tracks.size(); ++id)
       clip.tracks.push_back(begin_at(*start, id));
     const std::optional<Cut> closing = closing_cut(clip);
-    const Cut end = furthest_cut(clip, closing.value_or(*start), closing ? closing->position : kNoEnd);
-    if (closing) clip.until = end.place;
+    Cut end = furthest_cut(clip, closing.value_or(*start), closing ? closing->position : kNoEnd);
     clip.times = {start->time, end.time};
+    if (closing) {
+      for (TrackId id = 0; std::size_t{id} < event_.tracks.size(); ++id)
+        end = after_those_listed(end, id, clip.tracks[id].first, closing->position);
+      clip.until = end.place;
+    }
     for (TrackId id = 0; std::size_t{id} < event_.tracks.size(); ++id)
       end_at(end, closing.has_value(), id, clip.tracks[id]);
     return slots_.has_missed() ? std::nullopt : std::optional(std::move(clip));
@@ -125,6 +143,19 @@ class ClipFinder {
     return furthest;
   }
 
+  // While a range is on air, a track that is ahead of the leads goes by its own times. The leads may then
+  // give that media a time beyond the range, but what has been listed stays.
+  Cut after_those_listed(const Cut& cut, TrackId id, Number first, Position before) {
+    const Number beyond = std::max(first, first_beyond(cut, id));
+    const auto came_early = [&](const Slot& slot) {
+      return slot.position < before && slot.end_time() < surely_within(range_);
+    };
+    Number next = beyond;
+    while (next < event_.tracks[id]->next && !slots_.has_missed() && came_early(slots_.at(id, next))) ++next;
+    if (next > beyond) next = std::min(next, first_reaching(id, first, surely_within(range_)).value_or(next));
+    return next > beyond ? cut_at({id}, next - 1, true) : cut;
+  }
+
   Number search_near(const Cut& cut, TrackId id, const std::function<bool(const Slot&)>& is_beyond) {
     Number number = slots_.number_beside(cut.track, cut.number, id);
     while (number < event_.tracks[id]->next && !slots_.has_missed() && !is_beyond(slots_.at(id, number)))
@@ -145,6 +176,11 @@ class ClipFinder {
     return std::clamp(cut.number + (cut.is_after ? 1 : 0), oldest, next);
   }
 
+  Number first_beyond(const Cut& cut, TrackId id) {
+    if (const std::optional<Number> level = level_number(cut, id)) return *level;
+    return search_near(cut, id, [&](const Slot& slot) { return !slot.begins_before(cut.place); });
+  }
+
   Clip::Numbers begin_at(const Cut& cut, TrackId id) {
     const std::optional<Number> level = level_number(cut, id);
     const Number first =
@@ -152,15 +188,27 @@ class ClipFinder {
     const MediaPlace second = slots_.at(cut.track, cut.number).end_place();
     const bool joins_late = first < event_.tracks[id]->next && first == event_.oldest_number(id) &&
                             (level ? first > cut.number : !slots_.at(id, first).begins_before(second));
+    if (!level && runs_through_break(id, first)) {
+      const MediaPlace after = slots_.at(id, first).place();
+      Slot before = slots_.at(id, first - 1);
+      move_to(before, {after.discontinuity_sequence, after.time - before.duration});
+      if (after.discontinuity_sequence == cut.place.discontinuity_sequence && before.goes_beyond(cut.place))
+        return {.first = first - 1, .moved = {{first - 1, before.place()}}};
+    }
     return {.first = first, .joins_late = joins_late};
+  }
+
+  // As where a clear lead ends, which each track marks at a cut of its own.
+  bool runs_through_break(TrackId id, Number number) {
+    if (number <= event_.oldest_number(id) || number >= event_.tracks[id]->next) return false;
+    const Slot& slot = slots_.at(id, number);
+    return slot.breaks && slot.runs_on_from(slots_.at(id, number - 1));
   }
 
   void end_at(const Cut& cut, bool is_final, TrackId id, Clip::Numbers& numbers) {
     const Number published = event_.tracks[id]->next;
     const std::optional<Number> level = level_number(cut, id);
-    Number next =
-        level ? *level
-              : search_near(cut, id, [&](const Slot& slot) { return !slot.begins_before(cut.place); });
+    Number next = first_beyond(cut, id);
     if (!is_final) {
       const std::optional<Number> beyond =
           event_.ended ? slots_.first_overlapping(id, next, {range_.end, WallTime::max()})
@@ -174,6 +222,10 @@ class ClipFinder {
           level ? cut.is_after
                 : next > event_.oldest_number(id) && slots_.at(id, next - 1).reaches(cut.place);
       numbers.settled_by = is_whole ? next : std::min(next + 1, published);
+      if (!level && !is_whole && runs_through_break(id, next)) {
+        const MediaPlace place = slots_.at(id, next - 1).end_place();
+        if (place.discontinuity_sequence == cut.place.discontinuity_sequence) numbers.moved[next++] = place;
+      }
     }
     numbers.next = std::max(next, numbers.first);
     if (numbers.next >= numbers.first + kMostInRange)
@@ -201,6 +253,20 @@ std::optional<Clip> clip_of(const Event& event, const TimeRange& range, const Pa
 std::optional<Clip> unsealed_clip_of(Event event, const TimeRange& range) {
   event.archive = nullptr;
   return clip_of(event, range, {});
+}
+
+void move_slots(Event& excerpt, const Clip& clip) {
+  for (std::size_t id = 0; id < excerpt.tracks.size(); ++id) {
+    std::shared_ptr<const Track>& track = excerpt.tracks[id];
+    for (const auto& [number, place] : clip.tracks[id].moved) {
+      if (!track->has(number)) continue;
+      Slot& slot = own_slot(track, number);
+      const bool joins_next = slot.place().discontinuity_sequence < place.discontinuity_sequence;
+      move_to(slot, place);
+      slot.breaks = false;
+      if (joins_next && track->has(number + 1)) own_slot(track, number + 1).breaks = false;
+    }
+  }
 }
 
 Progress progress_of(const Event& event, const TimeRange& range) {

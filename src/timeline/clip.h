@@ -17,6 +17,9 @@ struct Clip {
     // Once the track has listed the numbers below this, no more are to come. kNoEnd: that is not known yet.
     Number settled_by = kNoEnd;
     bool joins_late = false;  // It lacks the clip's first segment.
+    // Its first or last slot, if that runs on across a discontinuity that the leads have outside the clip.
+    // It is placed beside its neighbour, as players align renditions by their discontinuity sequences.
+    std::map<Number, MediaPlace> moved;
 
     bool stays_empty(const Event& event) const {
       return first == next && (settled_by != kNoEnd || event.ended);
@@ -33,6 +36,9 @@ struct Clip {
 std::optional<Clip> clip_of(const Event& event, const TimeRange& range, const PageSource& pages);
 // Of the slots that are in no page. That is enough to tell how far each track has come.
 std::optional<Clip> unsealed_clip_of(Event event, const TimeRange& range);
+
+// Gives an excerpt's slots the places that they have in the clip.
+void move_slots(Event& excerpt, const Clip& clip);
 
 enum class Progress : std::uint8_t {
   kToCome,

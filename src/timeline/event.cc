@@ -98,6 +98,15 @@ bool Slot::goes_beyond(MediaPlace other) const {
   return moved(end_place(), -kFewFrames) > other;
 }
 
+bool Slot::runs_on_from(const Slot& before) const {
+  if (kind != Kind::kSegment || before.kind != Kind::kSegment || !timing.is_known() ||
+      !before.timing.is_known())
+    return false;
+  const auto init = [](const Slot& slot) { return slot.decoding ? slot.decoding->init : std::nullopt; };
+  const Duration step = timing.start_time() - before.timing.start_time() - before.timing.duration();
+  return init(*this) == init(before) && std::chrono::abs(step) <= kFewFrames;
+}
+
 std::optional<WallTime> Slot::end_time() const {
   const std::optional<WallTime> begin = time();
   return begin ? std::optional(*begin + listed_duration()) : std::nullopt;

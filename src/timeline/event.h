@@ -73,6 +73,8 @@ struct Slot {
   bool begins_before(MediaPlace other) const;
   bool reaches(MediaPlace other) const;
   bool goes_beyond(MediaPlace other) const;
+  // Whether its media goes on unbroken from the slot before, though a discontinuity may lie between.
+  bool runs_on_from(const Slot& before) const;
   // What it takes up of a playlist's window. Never nothing, or segments of no length would pile up for ever.
   Duration span() const { return std::max<Duration>(duration, 10ms); }
 

@@ -52,13 +52,10 @@ Number first_reaching(const Track& track, Number from, const IntervalEnd& end) {
   return first_reaching(track, from, end, end.media_time - kCutTolerance);
 }
 
-// Whether the track's media goes on unbroken from the slot before, though a discontinuity may lie between.
 bool runs_on(const Track& track, Number number) {
   const Slot& before = track.at(number - 1);
   const Slot& slot = track.at(number);
-  if (!is_dash_segment(before) || !is_dash_segment(slot)) return false;
-  const Duration step = slot.timing.start_time() - before.timing.start_time() - before.timing.duration();
-  return before.decoding->init == slot.decoding->init && std::chrono::abs(step) <= kCutTolerance;
+  return is_dash_segment(before) && is_dash_segment(slot) && slot.runs_on_from(before);
 }
 
 bool follows_short_segment(const Track& track, Number number) {
@@ -68,14 +65,18 @@ bool follows_short_segment(const Track& track, Number number) {
 }
 
 // Whether a segment from beyond a discontinuity has most of the interval's time. Timestamps alone could agree
-// by chance, as each run may begin them again.
+// by chance, as each run may begin them again. Without dates, publication tells the time only roughly.
 bool spans(const Slot& slot, const Interval& interval) {
   const Slot& lead = *interval.lead;
-  if (!is_dash_segment(slot) || !slot.date || !lead.date) return false;
+  const bool are_dated = slot.date && lead.date;
+  const std::optional<WallTime> time = are_dated ? slot.date : slot.time();
+  const std::optional<WallTime> leads_time = are_dated ? lead.date : lead.time();
+  if (!is_dash_segment(slot) || !time || !leads_time) return false;
+  const Duration tolerance = are_dated ? kCutTolerance : slot.timing.duration() / 2;
   const Duration start = slot.timing.start_time();
   const Duration middle = (interval.media_time() + interval.end.media_time) / 2;
   return start < middle && middle < start + slot.timing.duration() &&
-         std::chrono::abs(*slot.date - *lead.date - (start - lead.timing.start_time())) <= kCutTolerance;
+         std::chrono::abs(*time - *leads_time - (start - lead.timing.start_time())) <= tolerance;
 }
 
 // The IV is left out: it may change with each segment, and no MPD states it.
@@ -148,7 +149,7 @@ std::string_view dash_obstacle(const Slot& slot) {
   return {};
 }
 
-IntervalReader::IntervalReader(const Event& event) : event_(event) {
+IntervalReader::IntervalReader(const Event& event, Cuts cuts) : event_(event), cuts_(cuts) {
   for (TrackId id = 0; std::size_t{id} < event.tracks.size(); ++id) {
     const Track& track = *event.tracks[id];
     if (track.first < track.next && track.newest().object.format == Format::kMp4 &&
@@ -314,6 +315,44 @@ std::optional<Interval::Member> IntervalReader::member_of(const Cursor& cursor,
   return member(first, last);
 }
 
+std::vector<Interval::Member> IntervalReader::members_of(const Interval& interval) const {
+  std::vector<Interval::Member> members;
+  for (const Cursor& cursor : cursors_) {
+    if (const auto member = member_of(cursor, interval)) members.push_back(*member);
+  }
+  const auto lacks = [&](media::Kind kind) {
+    return std::ranges::none_of(members, [&](const Interval::Member& member) {
+      return holds_kind(event_.tracks[member.track]->at(member.last), kind);
+    });
+  };
+  const IntervalEnd& end = interval.end;
+  if ((end.has_video && lacks(media::Kind::kVideo)) || (end.has_audio && lacks(media::Kind::kAudio)))
+    members.clear();
+  return members;
+}
+
+// A long segment can lie mostly outside a clip, where the sound is cut off. This is the rest of its interval,
+// if that can be listed.
+std::optional<Interval> IntervalReader::within_cuts(Interval interval) const {
+  const Slot& lead = *interval.lead;
+  const auto offset_of = [&](const std::optional<MediaPlace>& cut) {
+    return cut && lead.begins_before(*cut) && lead.goes_beyond(*cut)
+               ? std::optional(cut->time - lead.place().time)
+               : std::nullopt;
+  };
+  const std::optional<Duration> from = offset_of(cuts_.from);
+  const std::optional<Duration> until = offset_of(cuts_.until);
+  if (!from && !until) return std::nullopt;
+  if (from) interval.covered = std::max(interval.covered, *from);
+  if (until && *until < lead.timing.duration()) {
+    interval.end.media_time = lead.timing.start_time() + *until;
+    interval.end.placement_time = lead.placement.start + *until;
+  }
+  if (interval.end.media_time - interval.media_time() <= 2 * kCutTolerance) return std::nullopt;
+  interval.members = members_of(interval);
+  return interval.members.empty() ? std::nullopt : std::optional(std::move(interval));
+}
+
 // Gives an interval that is not left out its presentation time and its representations.
 void IntervalReader::place(Interval& interval) const {
   const Slot& lead = *interval.lead;
@@ -344,7 +383,8 @@ void IntervalReader::place(Interval& interval) const {
     const std::uint64_t decoding = decoding_checksum(*slot.decoding);
     // A timeline's numbers are consecutive, so a slot that was passed over ends it.
     const Number reached = std::ranges::find(cursors_, id, &Cursor::id)->reached;
-    if (decoding == before[id].decoding && first <= reached + 1 && is_dash_segment(track.at(reached))) {
+    if (decoding == before[id].decoding && first <= reached + 1 &&
+        is_dash_segment(track.at(std::min(reached, last)))) {
       now[id] = before[id];
       interval.continued |= std::uint64_t{1} << id;
     } else {
@@ -382,16 +422,8 @@ std::optional<Interval> IntervalReader::next() {
     if (end.decided == kUndecided) return std::nullopt;
   }
 
-  for (const Cursor& cursor : cursors_) {
-    if (const auto member = member_of(cursor, interval)) interval.members.push_back(*member);
-  }
-  const auto lacks = [&](media::Kind kind) {
-    return std::ranges::none_of(interval.members, [&](const Interval::Member& member) {
-      return holds_kind(event_.tracks[member.track]->at(member.last), kind);
-    });
-  };
-  if ((end.has_video && lacks(media::Kind::kVideo)) || (end.has_audio && lacks(media::Kind::kAudio)))
-    interval.members.clear();
+  interval.members = members_of(interval);
+  if (interval.members.empty()) interval = within_cuts(interval).value_or(interval);
   if (!interval.members.empty()) {
     place(interval);
     interval.passed = passed_by(*leader);

@@ -44,13 +44,19 @@ struct Interval {
   std::vector<const Slot*> passed;
 
   Duration media_time() const { return lead->timing.start_time() + covered; }
-  WallTime end_time() const { return start + lead->timing.duration() - covered; }
+  WallTime end_time() const { return start + (end.media_time - media_time()); }
+};
+
+// Of a clip, whose tracks may have nothing beyond them. None: the event is not cut there.
+struct Cuts {
+  std::optional<MediaPlace> from;
+  std::optional<MediaPlace> until;
 };
 
 class IntervalReader {
  public:
   // From the event's checkpoint, or else from its first slots.
-  explicit IntervalReader(const Event& event);
+  explicit IntervalReader(const Event& event, Cuts cuts = {});
 
   // None until later entries decide it.
   std::optional<Interval> next();
@@ -73,9 +79,12 @@ class IntervalReader {
   Position first_added_since(StreamClock time, Position before) const;
   Position completed_at(const Slot& lead, const IntervalEnd& end, Position opened) const;
   std::optional<Interval::Member> member_of(const Cursor& cursor, const Interval& interval) const;
+  std::vector<Interval::Member> members_of(const Interval& interval) const;
+  std::optional<Interval> within_cuts(Interval interval) const;
   void place(Interval& interval) const;
 
   const Event& event_;
+  Cuts cuts_;
   std::vector<Cursor> cursors_;
   IntervalEnd end_;
   std::optional<Placement> listed_until_;  // The end of the last interval that was not left out.

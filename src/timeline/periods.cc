@@ -35,11 +35,12 @@ PeriodStart period_at_checkpoint(const Event& event, std::string_view site) {
 
 }  // namespace
 
-std::vector<Period> periods_of(const Event& event, const Site& site, std::string_view site_name) {
+std::vector<Period> periods_of(const Event& event, const Site& site, std::string_view site_name,
+                               const Cuts& cuts) {
   std::vector<Period> periods;
   const Position released = released_through(event, site);
   PeriodStart open = period_at_checkpoint(event, site_name);
-  IntervalReader reader(event);
+  IntervalReader reader(event, cuts);
   for (auto interval = reader.next(); interval && interval->end.decided <= released;
        interval = reader.next()) {
     open = period_after(open, event, site, *interval);

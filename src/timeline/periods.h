@@ -16,7 +16,8 @@ struct Period {
 };
 
 // From the checkpoint to the last interval that is released to the site.
-std::vector<Period> periods_of(const Event& event, const Site& site, std::string_view site_name);
+std::vector<Period> periods_of(const Event& event, const Site& site, std::string_view site_name,
+                               const Cuts& cuts = {});
 
 // The checkpoint for `trimmed`, which is `event` without some of its oldest slots.
 std::shared_ptr<const PeriodCheckpoint> checkpoint_for(const Event& trimmed, const Event& event,

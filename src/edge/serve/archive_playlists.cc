@@ -77,7 +77,7 @@ void ArchivePlaylists::on_pages_read(const std::shared_ptr<Job>& job, const Resu
   if (job->may_come) return put_off(job->key, "a rendition has not reached that time yet");
   if (!job->excerpt)
     return refuse(job->key, error_reply(404, "this rendition has nothing left from that time"));
-  const auto& [event, view] = *job->excerpt;
+  const auto& [event, view, cuts] = *job->excerpt;
   const bool is_short = job->key.is_delta && !event.ended && !(view.bounds && view.bounds->is_closed);
   if (is_short) return finish(job->key, job->write());
   if (!is_writing_) return write_off_the_loop(job);
@@ -88,9 +88,9 @@ void ArchivePlaylists::on_pages_read(const std::shared_ptr<Job>& job, const Resu
 
 ArchivePlaylists::Text ArchivePlaylists::Job::write() const {
   if (!excerpt) return {};
-  const auto& [event, view] = *excerpt;
+  const auto& [event, view, cuts] = *excerpt;
   const Bytes bytes(key.id.is_dash && key.id.range
-                        ? manifest::write_mpd(event, manifest::replay_presentation(event))
+                        ? manifest::write_mpd(event, manifest::replay_presentation(*excerpt))
                         : manifest::write_media_playlist(event, view, key.is_delta));
   Text text{
       .replies = std::make_shared<TextReplies>(key.id.is_dash ? kMpdType : kPlaylistType, bytes, headers),
