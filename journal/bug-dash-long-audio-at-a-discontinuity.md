@@ -25,6 +25,8 @@ Real players played six such clips, with 2 s video and 6 s audio, once each. Fou
 | Shaka Player, HLS | 0 of 6 | 4 of 6. On MPEG-TS it stopped 0.8 s early |
 | Shaka Player and dash.js, DASH | 0 of 8 | 8 of 8 |
 
+The same clips with no discontinuity played just as these do now. In both, Shaka Player reported no end in HLS if the audio playlist began before the video's.
+
 **Tests.** `Mpd.ClipsBetweenUnequalDiscontinuitiesAreWhole` and `ClipPlaylists.BetweenUnequalDiscontinuities...`.
 
 **Cost.** That segment's discontinuity sequence differs between the clip and the live playlist. The time was not measured. It reads two more slots at each end of a track that is cut unlike the video.

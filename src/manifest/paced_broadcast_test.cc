@@ -258,5 +258,9 @@ TEST(PacedBroadcasts, DashKeepsALongSegmentThatLiesMostlyBeforeTheRange) {
   JudgedBroadcast(7002754).play();
 }
 
+TEST(PacedBroadcasts, ARangeThatALaggingVariantsTimesSkipHasTheOthersSegment) {
+  for (const std::uint64_t seed : {9001132, 9005220}) JudgedBroadcast(seed).play();
+}
+
 }  // namespace
 }  // namespace tidewave::timeline

@@ -51,6 +51,9 @@ class ClipFinder {
       clip.tracks.push_back(begin_at(*start, id));
     const std::optional<Cut> closing = closing_cut(clip);
     Cut end = furthest_cut(clip, closing.value_or(*start), closing ? closing->position : kNoEnd);
+    // One lead's times may skip the whole range, though another's slot is in it.
+    if (!end.is_after && !slots_.at(start->track, start->number).begins_before(end.place))
+      end = cut_at({start->track}, start->number, true);
     clip.times = {start->time, end.time};
     if (closing) {
       for (TrackId id = 0; std::size_t{id} < event_.tracks.size(); ++id)
