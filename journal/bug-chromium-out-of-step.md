@@ -17,3 +17,22 @@ Listing a number in all tracks together would have delayed every player by the s
 **Tests.** `Starting.ChromiumStartsWhenThePlaylistsAreLevel`, `Starting.WithSeparateSound...` and `Starting.ChromiumGetsTheLastSegmentAgainForAGap`.
 
 **Cost.** With an audio group Chromium starts half a segment later on average, and 3 s at most. It repeats 2 s where others skip them.
+
+## A slow start
+
+**Open,** as `chromium-starts-out-of-step`. With 18 players on three busy cores, some Chromium viewers still had their sound 2 to 4 s ahead. The lost segment in that script was first blamed, but it is not needed.
+Between its first two playlist requests Chromium downloads a whole video segment to learn its codecs. If the next segment is published meanwhile, the audio playlist ends later.
+
+A proxy held single requests for 2.5 s, for two viewers each.
+
+| Held | Sound ahead by |
+|---|---|
+| Nothing, or the first video playlist | 0 |
+| The first video segment, or the first audio playlist | 2 s |
+| The first video segment, and the audio playlist got an earlier `EXT-X-START` and a longer `HOLD-BACK` | 2 s. Chromium ignores both |
+| The first video segment, and the first audio playlist lost its last entry | 0 |
+
+So only an older playlist cures it. An edge would have to know that a request is the session's first for that URL, and all that tells is a missing `If-None-Match`.
+A later request without that header would get a playlist that goes backwards, against promise 3. So that was not built. Muxed audio avoids the fault.
+
+**Test.** `Starting.ChromiumsFirstTwoPlaylistsEndAlikeThoughItsFirstSegmentIsSlow`, which is expected to fail.

@@ -107,6 +107,16 @@ TEST_F(Starting, WithSeparateSoundChromiumStartsJustAfterASegment) {
   EXPECT_TRUE(is_answered_soon(answer));
 }
 
+TEST_F(Starting, ChromiumsFirstTwoPlaylistsEndAlikeThoughItsFirstSegmentIsSlow) {
+  separate_the_sound();
+  const std::string pictures = join(kMaster, chromium);
+  const std::string sound = beside(pictures, "2.m3u8");
+  const std::size_t entries = uris(get(pictures)).size();
+  ASSERT_EQ(entries, next);
+  round();
+  EXPECT_KNOWN_ISSUE("chromium-starts-out-of-step", uris(get(sound)).size() - entries, 0U, 1U);
+}
+
 TEST_F(Starting, ChromiumNeverSwitchesToAShorterPlaylist) {
   const std::string highest = join(kMaster, chromium);
   const std::string of_another_player = join(kMaster, script);
