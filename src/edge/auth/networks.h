@@ -1,15 +1,14 @@
-// How much of an address stands for one subscriber, and for the network that a session is bound to.
+// Checksums of an address that stand for one subscriber, and for the network that a session is bound to.
 #pragma once
 
 #include <xxhash.h>
 
-#include "base/ip.h"
+#include "base/subscriber.h"
 
 namespace tidewave::edge {
 
 inline std::uint64_t hash_of_prefix(const IpAddress& address, int v4_bits, std::uint64_t seed) {
-  constexpr int kV6Bits = 56;  // What providers give a home, in which devices change their addresses.
-  const IpAddress prefix = address.first_bits(address.is_v4() ? IpNetwork::kBitsBeforeV4 + v4_bits : kV6Bits);
+  const IpAddress prefix = subscriber_prefix(address, v4_bits);
   return XXH64(prefix.bytes.data(), prefix.bytes.size(), seed);
 }
 

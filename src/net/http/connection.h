@@ -36,6 +36,7 @@ class Connection final : private Protocol::Carrier {
   [[nodiscard]] bool take_proxy_header();
 
   const Socket& socket() const { return socket_; }
+  const IpAddress& peer() const override { return peer_; }
   bool handshaking() const { return !protocol_; }
   bool is_urgent() const { return protocol_ && protocol_->is_urgent(); }
   bool handshake_begun() const { return handshake_begun_; }
@@ -74,7 +75,6 @@ class Connection final : private Protocol::Carrier {
   void limit_output(std::optional<std::size_t> bytes) override;
   // Taking the cork out makes the kernel send what it may, also if there was none.
   void retry_output() override { socket_.cork(false); }
-  const IpAddress& peer() const override { return peer_; }
 
   bool is_stranger() const;
 

@@ -13,6 +13,7 @@
 #include <boost/asio/post.hpp>
 
 #include "net/http/connection.h"
+#include "net/http/crowding.h"
 #include "net/http/first_bytes.h"
 #include "net/io/listen_queue.h"
 #include "net/io/memory_budget.h"
@@ -324,10 +325,13 @@ class EpollServer final : public Server, private Connection::Owner {
     stop_awaiting(connection);
     connection.awaited_since = loop_.now();
     unproven_.push_back(connection);
+    if (service_.options.use_reserve) crowding_.add(connection);
   }
 
   void stop_awaiting(Connection& connection) {
-    if (connection.unproven_hook.is_linked()) unproven_.erase(unproven_.iterator_to(connection));
+    if (!connection.unproven_hook.is_linked()) return;
+    unproven_.erase(unproven_.iterator_to(connection));
+    if (service_.options.use_reserve) crowding_.remove(connection);
   }
 
   // Gives false if the connection must go.
@@ -451,10 +455,11 @@ class EpollServer final : public Server, private Connection::Owner {
   }
 
   // Closes the connection that has been awaited longest, if that is at least `time` and the fault is its own.
-  bool close_oldest_unproven(Duration time) {
+  template <class Connections>
+  bool close_oldest(Connections&& unproven, Duration time) {
     constexpr int kMostLooks = 16;
     int looks = 0;
-    for (Connection& connection : unproven_) {
+    for (Connection& connection : std::forward<Connections>(unproven)) {
       if (++looks > kMostLooks || loop_.now() - connection.awaited_since < time) break;
       if (connection.queue_hook.is_linked()) continue;
       ++service_.stats.timeouts;
@@ -468,7 +473,7 @@ class EpollServer final : public Server, private Connection::Owner {
   bool make_room_in_reserve() {
     may_accept_ = listener_.queued() > 0;
     if (!may_accept_) return false;
-    if (close_oldest_unproven(0s)) return true;
+    if (close_oldest(crowding_.of_largest(), 0s)) return true;
     const auto idle = std::ranges::find_if(connections_, [](const auto& connection) {
       return connection->is_idle() && !connection->queue_hook.is_linked();
     });
@@ -481,7 +486,7 @@ class EpollServer final : public Server, private Connection::Owner {
   // the last tenth. Says whether another may come.
   bool keep_strangers_to_their_share(double allowed) {
     const double share = allowed / 2 / std::max(1.0, static_cast<double>(servers_facing_strangers));
-    return static_cast<double>(unproven_.size()) < share || close_oldest_unproven(kTimeToAsk) ||
+    return static_cast<double>(unproven_.size()) < share || close_oldest(unproven_, kTimeToAsk) ||
            !service_.crowded;
   }
 
@@ -566,6 +571,7 @@ class EpollServer final : public Server, private Connection::Owner {
   Queue newcomers_;
   Queue costly_;
   Unproven unproven_;                     // By `awaited_since`.
+  Crowding crowding_;                     // Of those, on a port that uses the reserve.
   std::optional<Instant> backlog_since_;  // No round since has served all that were ready.
   Instant yielded_at_;
   Handle sweep_timer_;

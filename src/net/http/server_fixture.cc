@@ -31,11 +31,15 @@ std::string get(std::string_view target, std::string_view headers) {
   return fmt::format("GET {} HTTP/1.1\r\nHost: a\r\n{}\r\n", target, headers);
 }
 
-RawClient::RawClient(Loop& loop, std::uint16_t port)
+RawClient::RawClient(Loop& loop, std::uint16_t port, std::uint8_t host)
     : loop_(loop), socket_(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)) {
   const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
   const int on = 1;
   setsockopt(socket_.descriptor(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+  if (host != 1) {
+    const sockaddr_in own{AF_INET, 0, {htonl(INADDR_LOOPBACK - 1 + host)}};
+    EXPECT_EQ(bind(socket_.descriptor(), reinterpret_cast<const sockaddr*>(&own), sizeof own), 0);
+  }
   ended_ = connect(socket_.descriptor(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0;
   fcntl(socket_.descriptor(), F_SETFL, O_NONBLOCK);
 }

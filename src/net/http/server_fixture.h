@@ -42,7 +42,8 @@ class RawClient {
  public:
   static constexpr Duration kPatience = 30s;
 
-  RawClient(Loop& loop, std::uint16_t port);
+  // From 127.0.0.`host`.
+  RawClient(Loop& loop, std::uint16_t port, std::uint8_t host = 1);
   virtual ~RawClient() = default;
 
   const Socket& socket() const { return socket_; }

@@ -206,6 +206,16 @@ TEST_F(Strangers, DoNotCloseAnOperatorsConnectionThatHasYetToAsk) {
   EXPECT_KNOWN_ISSUE("control-port-flood", distant.ask(get("/")).status, /*wanted=*/200, /*today=*/0);
 }
 
+TEST_F(Strangers, DoNotCloseItIfItIsFromAnotherAddress) {
+  options.use_reserve = true;
+  options.limits.head_time = 1h;
+  start();
+  RawClient distant(loop, server->port(), 2);
+  flood_under_limit(300, 200);
+  EXPECT_LE(most_held(), 12);
+  EXPECT_EQ(distant.ask(get("/")).status, 200);
+}
+
 TEST_F(Strangers, WhoCostMuchGainNothingByHavingASession) {
   start();
   const std::vector<RawClient*> viewers = add_viewers(9);
