@@ -14,6 +14,11 @@ constexpr int kStepsPerTurn = 8;
 constexpr Duration kStrangersTurn = 1ms;
 // It may go on using this part of the time.
 constexpr int kStrangersPart = 1000;
+// A viewer's requests have the same turn and part. Beyond this in all, which few pauses reach, it is
+// demanding.
+constexpr Duration kViewersRequests = 20ms;
+// So it is while its requests have used up this many turns in a row.
+constexpr int kLongTurns = 2;
 // Closing over unread input sends a reset, which can destroy the last reply. So the client gets to close
 // first.
 constexpr Duration kLingerTime = 2s;
@@ -109,14 +114,17 @@ bool Connection::advance() {
   const std::uint64_t requests_before = service_.stats.requests;
   const bool was_handshaking = handshaking();
   const Instant began = is_stranger() ? service_.clock.now() : Instant();
+  const Duration spent_before = spent_;
   Duration used{};
   bool moved = true;
-  for (int step = 0; moved && step < kStepsPerTurn && used < kStrangersTurn; ++step) {
+  for (int step = 0; moved && step < kStepsPerTurn && used + spent_ - spent_before < kStrangersTurn; ++step) {
     moved = offer_held_input();
     moved |= read();
     moved |= write();
     used = is_stranger() ? service_.clock.now() - began : Duration();
   }
+  if (spent_ > spent_before)
+    long_turns_ = spent_ - spent_before < kStrangersTurn ? 0 : std::min(long_turns_ + 1, kLongTurns);
   if (!was_handshaking) spent_ += used;
   has_asked_ |= service_.stats.requests != requests_before || (protocol_ && protocol_->uploads());
   advancing_ = false;
@@ -132,6 +140,12 @@ bool Connection::is_stranger() const {
   return !options.trusted_proxies.contains(peer_);
 }
 
+bool Connection::is_viewer() const {
+  const ServerOptions& options = service_.options;
+  return options.faces_strangers && !options.screens_uploads && protocol_ && protocol_->favoured &&
+         !options.trusted_proxies.contains(peer_);
+}
+
 bool Connection::is_unproven() const {
   if (!has_asked_ || (phase_ != Phase::kAnswer && is_stranger())) return true;
   return service_.crowded && protocol_->surplus && !service_.options.trusted_proxies.contains(peer_);
@@ -139,6 +153,10 @@ bool Connection::is_unproven() const {
 
 bool Connection::is_costly() const {
   return spent_ > 2 * kStrangersTurn && is_stranger();
+}
+
+bool Connection::is_demanding() const {
+  return (long_turns_ >= kLongTurns || spent_ > kViewersRequests) && is_viewer();
 }
 
 // Reads ahead of the protocol by up to a whole request. A packager that pipelines and never reads its replies
@@ -174,7 +192,13 @@ bool Connection::offer_held_input() {
 // A client that does not take its replies gets no further ones.
 std::size_t Connection::offer(std::string_view input) {
   if (protocol_->phase() == Phase::kClose) return input.size();
-  return input.empty() || unsent() > 0 ? 0 : protocol_->receive(input);
+  if (input.empty() || unsent() > 0) return 0;
+  if (!is_viewer()) return protocol_->receive(input);
+  // Its replies are not timed, as its session's share limits those.
+  const Instant began = service_.clock.now();
+  const std::size_t taken = protocol_->receive(input);
+  spent_ += service_.clock.now() - began;
+  return taken;
 }
 
 bool Connection::write() {

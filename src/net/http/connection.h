@@ -46,7 +46,10 @@ class Connection final : private Protocol::Carrier {
   bool is_idle() const { return phase_ == Phase::kIdle; }
   // A stranger that has taken far more time than it needs to show a session or a credential.
   bool is_costly() const;
-  // What it has taken lately as a stranger, its handshake aside.
+  // A viewer whose requests have taken far more time than a player's do. A pause of the process looks the
+  // same.
+  bool is_demanding() const;
+  // What it has taken lately: as a stranger, its handshake aside, and as a viewer for its requests.
   Duration spent() const { return spent_; }
 
   Footprint footprint() const;
@@ -77,6 +80,7 @@ class Connection final : private Protocol::Carrier {
   void retry_output() override { socket_.cork(false); }
 
   bool is_stranger() const;
+  bool is_viewer() const;
 
   // Each says whether it made progress.
   bool read();
@@ -109,6 +113,7 @@ class Connection final : private Protocol::Carrier {
   std::optional<std::size_t> output_limit_;
   std::optional<Duration> close_announced_for_;
   std::size_t last_undelivered_ = SIZE_MAX;
+  int long_turns_ = 0;
   Phase phase_ = Phase::kHead;
   bool awaits_proxy_header_;
   bool unsent_is_limited_;

@@ -76,7 +76,7 @@ class EpollServer final : public Server, private Connection::Owner {
 
   std::uint16_t port() const override { return service_.options.address.port; }
   const ServerStats& stats() const override { return service_.stats; }
-  std::size_t count_ready() const override { return ready_.size(); }
+  std::size_t count_ready() const override { return ready_.size() + demanding_.size(); }
 
   void stop_listening() override {
     if (listener_.is_open()) watch(EPOLL_CTL_DEL, listener_, nullptr);
@@ -151,7 +151,7 @@ class EpollServer final : public Server, private Connection::Owner {
     } else if (connection.turn == Turn::kFirst || connection.is_urgent()) {
       urgent_.push_back(connection);
     } else if (!connection.handshaking()) {
-      ready_.push_back(connection);
+      (connection.is_demanding() ? demanding_ : ready_).push_back(connection);
     } else if (connection.handshake_begun()) {
       handshakes_.push_front(connection);  // Finishing is cheap, and frees tens of kilobytes.
     } else {
@@ -169,10 +169,11 @@ class EpollServer final : public Server, private Connection::Owner {
     serve_urgent();
     const Instant end = loop_.now() + slice();
     while (!ready_.empty() && loop_.now() < end) advance_first(ready_);
+    if (!demanding_.empty()) serve_demanding();
     if (service_.options.takes_half_the_loop) yielded_at_ = loop_.now();
     if (connections_.size() >= kCrowdToGather && service_.stats.requests > requests_before + 1)
       loop_.gather_work();
-    if (ready_.empty() && !more_events) {
+    if (!has_ready() && !more_events) {
       backlog_since_.reset();
     } else if (!backlog_since_) {
       backlog_since_ = loop_.now();
@@ -185,7 +186,7 @@ class EpollServer final : public Server, private Connection::Owner {
     if (is_connecting()) {
       within_share(spare.for_connecting, spare.servers_behind > 0, [&] {
         if (!handshakes_.empty()) return advance_first(handshakes_);
-        const bool has_spare_time = ready_.empty() && !more_events && !more_to_accept;
+        const bool has_spare_time = !has_ready() && !more_events && !more_to_accept;
         do {
           serve_newcomer();
         } while (has_spare_time && !newcomers_.empty() && loop_.now() < end);
@@ -204,7 +205,7 @@ class EpollServer final : public Server, private Connection::Owner {
     if (memory_.must_shed()) shed();
     note_who_waits();
     round_due_ = false;
-    if (more_to_accept || !urgent_.empty() || !ready_.empty() || is_connecting() || !costly_.empty()) {
+    if (more_to_accept || !urgent_.empty() || has_ready() || is_connecting() || !costly_.empty()) {
       serve_soon();
     } else {
       await_events();
@@ -216,11 +217,22 @@ class EpollServer final : public Server, private Connection::Owner {
     return std::clamp(loop_.now() - yielded_at_, kSlice, kLongestSlice);
   }
 
+  // Some are CDNs, or players that were being served during a pause, so they get half of the time.
+  void serve_demanding() {
+    within_share(for_the_demanding_, !ready_.empty(), [&] {
+      const Instant end = loop_.now() + kSlice;
+      do {
+        advance_first(demanding_);
+      } while (!demanding_.empty() && loop_.now() < end);
+    });
+  }
+
+  bool has_ready() const { return !ready_.empty() || !demanding_.empty(); }
   bool is_connecting() const { return !handshakes_.empty() || !newcomers_.empty(); }
 
   void note_who_waits() {
     const auto note = [](int& count, bool& was, bool is) { count += int{is} - int{std::exchange(was, is)}; };
-    note(loop_.spare_time().servers_behind, was_behind_, !ready_.empty() || !urgent_.empty());
+    note(loop_.spare_time().servers_behind, was_behind_, has_ready() || !urgent_.empty());
     note(loop_.spare_time().servers_connecting, was_connecting_, is_connecting());
   }
 
@@ -567,6 +579,8 @@ class EpollServer final : public Server, private Connection::Owner {
   std::vector<std::unique_ptr<Connection>> connections_;
   Queue urgent_;
   Queue ready_;
+  Queue demanding_;
+  TimeShare for_the_demanding_{2};
   Queue handshakes_;
   Queue newcomers_;
   Queue costly_;

@@ -226,8 +226,27 @@ TEST_F(Strangers, WhoCostMuchGainNothingByHavingASession) {
   // By now the server could know what each costs.
   for (RawClient* viewer : viewers)
     viewer->socket().send(get(viewer == viewers.back() ? "/playing" : "/costly"));
+  EXPECT_LE(costly_served_among(1, "/playing"), 2);
+}
+
+TEST_F(Strangers, WhoCostMuchGainNothingByUsingFreshConnections) {
+  start();
+  const std::vector<RawClient*> viewers = add_viewers(9);
+  for (RawClient* viewer : viewers)
+    viewer->socket().send(get(viewer == viewers.back() ? "/playing" : "/costly"));
   EXPECT_KNOWN_ISSUE("costly-requests-with-a-session", costly_served_among(1, "/playing"),
                      /*wanted=*/testing::Le(2), /*today=*/testing::Le(8));
+}
+
+TEST_F(Strangers, AViewerWhoseRequestOnceTookLongDoesNotWaitForAllOthers) {
+  start();
+  RawClient& unlucky = *add_viewers(1).front();
+  const std::vector<RawClient*> viewers = add_viewers(40);
+  ASSERT_EQ(unlucky.ask(get("/costly")).status, 200);
+  handler.cost = 2ms;
+  for (RawClient* viewer : viewers) viewer->socket().send(get("/playing"));
+  unlucky.socket().send(get("/costly"));
+  EXPECT_EQ(costly_served_among(40, "/playing"), 1);
 }
 
 }  // namespace
