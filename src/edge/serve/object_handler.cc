@@ -190,7 +190,7 @@ void ObjectHandler::on_fetched(const timeline::Located& located, overload::Sessi
 void ObjectHandler::send(PendingRequest& pending, http::Response response, const timeline::Located& located,
                          Instant now) {
   if (pending.object.number && !pending.options.head_only && response.status < 300 &&
-      response.body.size() > 0) {
+      !response.body.empty()) {
     const bool is_playing = 2 * response.body.size() > located.object.size;
     if (!is_playing) pending.grant = for_small_range(pending, located, now);
     const timeline::Event* event =
