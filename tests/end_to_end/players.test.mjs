@@ -197,13 +197,12 @@ test("real players", async (t) => {
   await t.test("play to the end", async () => {
     await dismiss([fmp4.shaka]);
     const url = `${site.url}/live/fmp4/master.m3u8`;
-    const latecomers = [
-      await players.browser("Shaka", url),
-      players.gstreamer("playbin3", url),
-      players.gstreamer("playbin", url),
-    ];
+    const shaka = await players.browser("Shaka", url);
+    const latecomers = [shaka, players.gstreamer("playbin3", url), players.gstreamer("playbin", url)];
     await each(latecomers, (player) => player.shows("start", () => true));
     everyone.push(...latecomers);
+    // A change of rendition just after the end makes it miss that on any server: see stock-players.test.mjs.
+    await each([undated, shaka], ({ page }) => page.evaluate('player.configure("abr.enabled", false)'));
 
     // Just after a segment, so that the last one is under a second: Chromium is apt to fail on such an end.
     const session = await Session.join(cluster.masterUrl("ts"));
