@@ -1,4 +1,4 @@
-# An origin takes a lossy link for a full one
+# An origin took a lossy link for a full one
 
 **Found by** an independent tester (a model) of [the fix that lets repair and rewinds yield](bug-background-fills-origins-links.md), which caused it.
 
@@ -6,6 +6,38 @@
 
 **Cause.** A connection that cannot reach 32 Mbit/s makes every slice late. The windows fall to zero, and all receivers share one slice.
 
-**Open.** No cure has been tried. We kept the fix, as the old bug stalled live viewers, and the package sets BBR. The sender could ask whether more slices at once make each slower, in place of a fixed pace.
+**Fix.** The sender measures each receiver's pace with one slice alone on the link. A slow slice is no longer late if slices keep two thirds of that pace beside two or more others, which on a full link they cannot.
+To find out, three more slices join a slow probe every 2 s, or every 6 s beside endless live traffic.
 
-**Test.** `OriginsLink.AWideOneIsUsedThoughLossSlowsEachConnection`.
+Probes also no longer overlap, and rest for at least as long as they took. On links under 30 Mbit/s several had been under way at once.
+
+| Real processes, origins 12 ms apart, on a busy machine | With the bug, by the tester | Now, one run | 0.3.0 |
+|---|---|---|---|
+| Repair of 216 MB, Reno, 0.5% loss | Unfinished after 40 s | 16 s | 13 s |
+| 24 rewinders, Reno, 1% loss | 76 stalls | None | 0 to 4, by the tester |
+| Repair at 50 Mbit/s, no loss | 36 s | 35 s | 22 s, by the tester |
+
+**Cost.** A joint probe puts about 0.6 MB more on a narrow link, and more on a long one. The mean time of a live segment beside 16 replies, in the tests' model of a link:
+
+| Mbit/s | Before | Now |
+|---|---|---|
+| 10 | 9.5 s | 2.7 s |
+| 20 | 1.8 | 1.3 |
+| 50 | 0.46 | 0.46 |
+| 100 | 0.34 | 0.36 |
+| 100, where loss holds each connection to 16 | 1.0 | 1.1, and at most 1.4 |
+
+**What failed.**
+
+- Comparing one slice with two. The end of the slice before slows a lone one by a third, so a link of 50 Mbit/s passed for a wide one.
+- Judging only by the mean. When a link narrowed, a second round of slices had begun before the mean showed it. One slice at a quarter of the pace now ends the excuse.
+- Looking for a queue in the round trip was only reasoned about. A link that drops what exceeds its rate has none.
+
+**Tests.** `OriginsLink.AWideOneIsUsedThoughLossSlowsEachConnection` and the one after it.
+
+## A live fetch that joined a repair
+
+The same tester read that a live viewer's fetch, at an origin that lacked the segment, joined a background fetch of it. If that had asked both peers, nobody was told to hurry.
+Such a fetch now begins again, as an urgent one. That costs the bytes which had come.
+
+**Test.** `BackgroundReplies.AreAskedForAgainOnceALiveViewerWaits`. It was not tried on real processes.

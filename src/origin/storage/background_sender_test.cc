@@ -5,7 +5,6 @@
 #include "base/codec.h"
 #include "cache/store/object_ref.h"
 #include "origin/consensus/messages.h"
-#include "support/known_issue.h"
 #include "support/origin_trio.h"
 
 namespace tidewave::origin {
@@ -154,7 +153,18 @@ TEST_F(OriginsLink, AWideOneIsUsedThoughLossSlowsEachConnection) {
   most_in_a_step = 2000;
   const double yielding = run_for(30s);
   yields = false;
-  EXPECT_KNOWN_ISSUE("lossy-link-looks-full", yielding / run_for(30s), testing::Gt(0.9), testing::Gt(0.05));
+  EXPECT_GT(yielding / run_for(30s), 0.9);
+}
+
+TEST_F(OriginsLink, ALossyOneIsUsedBesideEndlessPublishingAndLeftWhenItNarrows) {
+  is_publishing = true;
+  megabits = 1000;
+  most_in_a_step = 2000;
+  run_for(10s);
+  EXPECT_GT(run_for(10s), 230);  // Of 256.
+  megabits = 16;
+  run_for(3s);
+  EXPECT_LT(time_of_live_segment() / 1ms, 2000);  // Alone it takes 1 s.
 }
 
 TEST_F(OriginsLink, SlowHungAndClosedReceiversHoldUpNobody) {
@@ -198,6 +208,40 @@ TEST(BackgroundReplies, AreThoseToRepairAndRewinds) {
   EXPECT_TRUE(is_held_back(Role::kOrigin, fmt::format("{}{}", kCopyPath, digest.hex())));
   EXPECT_TRUE(
       is_held_back(Role::kOrigin, std::string(kObjectBatchPath), Bytes(codec::encode(std::vector{digest}))));
+}
+
+TEST(BackgroundReplies, AreAskedForAgainOnceALiveViewerWaits) {
+  struct HoldsThemBack : http::Handler {
+    void handle(const http::Request& request, http::Responder responder) override {
+      if (request.path().starts_with(kCopyPath) && !request.query("urgent")) return held.push_back(responder);
+      if (request.path() == kObjectBatchPath) return responder.send(http::text_response(503, "not now"));
+      next->handle(request, responder);
+    }
+    http::Handler* next = nullptr;
+    std::vector<http::Responder> held;
+  };
+  Trio trio;
+  ASSERT_TRUE(trio.form());
+  trio.host(2).kill();
+  ASSERT_EQ(trio.upload(0, "a.ts", "bytes").status, 200);
+  trio.world.run_for(4s);
+  std::array<HoldsThemBack, 2> ports;
+  for (const std::size_t at : {0, 1}) {
+    ports.at(at).next = &trio.origin(at).peer_handler();
+    trio.host(at).serve(Trio::kPeerPort, ports.at(at));
+  }
+  trio.start(2);
+  trio.world.run_for(1s);
+  const std::string target = "/segment/" + Digest::of("bytes").hex();
+  const Caller shield{"caller", Role::kShield};
+  const auto rewind = std::make_shared<ReplyConnection>();
+  trio.origin(2).peer_handler().handle({.target = target + "?rewind=1", .caller = &shield}, {rewind, 0});
+  ASSERT_TRUE(trio.world.run_until([&] { return !ports[0].held.empty() && !ports[1].held.empty(); }, 3s));
+
+  const Duration asked = trio.world.elapsed();
+  EXPECT_EQ(trio.call_as(Role::kShield, 2, {.target = target}).body.view(), "bytes");
+  EXPECT_LT((trio.world.elapsed() - asked) / 1ms, 100);
+  EXPECT_EQ(rewind->size, 5);
 }
 
 }  // namespace

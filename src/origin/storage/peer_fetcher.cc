@@ -24,9 +24,13 @@ void PeerFetcher::add_waiter(const Digest& digest, bool urgent, Sought sought) {
       fetches_.try_emplace(digest, Fetch{.order = sources(digest), .begun = scheduler_.now()});
   Fetch& fetch = at->second;
   fetch.waiters.push_back(std::move(sought));
-  if (urgent && !std::exchange(fetch.urgent, true)) hedge_after(digest, kUrgentHedge);
-  if (!is_new) return;
-  ask_next(digest);
+  const bool becomes_urgent = urgent && !fetch.urgent;
+  if (becomes_urgent) {
+    // The peers hold back their replies to the calls that are under way.
+    fetch = {.urgent = true, .order = sources(digest), .waiters = std::move(fetch.waiters)};
+    hedge_after(digest, kUrgentHedge);
+  }
+  if (is_new || becomes_urgent) ask_next(digest);
 }
 
 void PeerFetcher::hedge_after(const Digest& digest, Duration wait) {
