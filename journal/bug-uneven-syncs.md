@@ -20,12 +20,35 @@ At first it did so only in that quarter of a second. CI showed that wrong: starv
 
 **Cost.** None that a very busy machine could show. In `bench/origin.mjs --channels 256 --window 6 --seconds 10` on three shared cores, a publish beside spread channels and a restarting shield took a median of 117, 169 and 163 ms before, and 103, 99 and 137 ms after.
 
-**Limit.** Waiting for a core counts as busy, so a leader that is starved of processor time still narrows the windows.
-
 **Tests.** `KeepingUp.OnDisksWhoseSyncsAreUneven` and `KeepingUp.UnderASlowLeader`. The second passed without the fix at 40 channels, which a window of 12 just carries, so it has 80.
 One match in 32 of `simulate` now has uneven syncs, 80 side channels and a slow leader.
 
 **The scenario `uneven-syncs`** plays it on real processes. In its small form 0.3.0's uploads took up to 22 s, with 795 stalls. Now they took 0.4 to 0.5 s in nine runs.
 In four more, which ran side by side at one time on a busy machine, they took 1.9 to 3.2 s, with no stall. We did not measure the machine's own disk then.
 
-**Still open.** An independent tester (a model) of the fixes sent 40 channels with segments of 300 kB. Viewers fell 12 to 19 s behind in four runs of four, while origins used 0.3 cores, and 0.5 s with no slow syncs. The rule for being busy is the likely cause.
+## Busy origins still fell behind
+
+**Found by** an independent tester (a model) of the fixes. With 40 channels of six 300 kB segments, viewers fell 12 to 19 s behind, while origins used 0.3 cores.
+
+**Cause.** A trace of real origins showed them "busy" in 63 to 76% of their heartbeats. A busy origin counted by its least sync, 21 ms where 60 were usual.
+Commits of 120 ms then passed for queueing, and nearly half of the rounds ended with a window of 12. So the mistake was in the question: a busy loop does not show that fewer uploads would help.
+
+**Fix.** Two rules, each of which has a test that fails without it.
+
+- Syncs always count by their usual time. `SyncTimer` leaves out how late the loop is meanwhile, so a starved origin cannot take its own queue for a slow disk. Being busy now only chooses between least and usual round trips.
+- Slow commits narrow the window only if the loop *ran* in that round for longer than a usual commit and 25 ms. Fewer uploads save work, and shorten no wait for a disk, a peer or a core.
+
+| Not built | Why, by reasoning |
+|---|---|
+| Another threshold for being busy | Starved origins that take turns are awake for half the time, as are sound ones with an even load |
+| Halve the window, and see whether commits get shorter | Uneven syncs hide the answer, and the three windows affect each other |
+| Time the sync on the disk's own thread | More exact, but it changes the interface of every disk |
+
+| Real processes on three cores of a busy machine, one run each. Behind after 25 s | Before | After |
+|---|---|---|
+| The tester's case | 17.7 s | 0.3 s |
+| On tmpfs, beside six spinning processes | 29.2 s | 0.9 s |
+
+**Cost.** Each upload reads the thread's processor time, and a sync sets about four timers. That was not measured.
+
+**Tests.** `KeepingUp.OnUnevenDisksThoughTheLoopsAreNearlyFull` and `KeepingUp.OnUnevenDisksThoughTheLoopsWaitLongForCores`.

@@ -163,8 +163,9 @@ class OriginService final : public Service, public Node {
       return fail("{}: {}", folder.string(), migrated.error().message);
     const auto index =
         std::ranges::find(fleet.origins, setup.self.name, &Member::name) - fleet.origins.begin();
-    origin_ = origin::Origin::start({host_.loop(), host_.transport(), *disk_, host_.metrics(), time_awake},
-                                    fleet, index, *settings);
+    origin_ = origin::Origin::start(
+        {host_.loop(), host_.transport(), *disk_, host_.metrics(), time_awake, time_running}, fleet, index,
+        *settings);
     channel_api_.emplace(host_.loop(), host_.cluster(), *origin_);
     keep(*settings);
     host_.loop().run_until([&] { return origin_->opened().has_value(); }, 10min);

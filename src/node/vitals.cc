@@ -107,9 +107,13 @@ Duration time_awake() {
   file.clear();
   file.seekg(0) >> running >> waiting;
   // The file's first figure lags by up to a scheduler tick.
+  return time_running() + Duration(waiting / 1000);
+}
+
+Duration time_running() {
   timespec used{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
-  return std::chrono::seconds(used.tv_sec) + Duration((used.tv_nsec + waiting) / 1000);
+  return std::chrono::seconds(used.tv_sec) + Duration(used.tv_nsec / 1000);
 }
 
 VitalsReader::Times VitalsReader::read_times(Instant now) const {

@@ -27,6 +27,8 @@ struct Allotment {
 
 // For how long the calling thread has run, or has waited for a core.
 Duration time_awake();
+// The part of that in which it has run.
+Duration time_running();
 
 // Belongs to one loop.
 class VitalsReader {

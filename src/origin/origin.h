@@ -27,6 +27,8 @@ class Origin : public Node {
     metrics::Registry& metrics;
     // For how long the loop has run, or waited for a core.
     std::function<Duration()> time_awake = [] { return Duration(); };
+    // The part of that in which it has run.
+    std::function<Duration()> time_running = [] { return Duration(); };
   };
 
   // `index` is its place in `fleet.origins`. It begins to read its disk at once.

@@ -19,9 +19,11 @@ void Trio::start(std::size_t at) {
   process.origin.reset();
   process.metrics = std::make_unique<metrics::Registry>();
   host(at).start();
-  process.origin = Origin::start({host(at), host(at), host(at).disk(), *process.metrics,
-                                  [&host = host(at)] { return host.time_computed(); }},
-                                 fleet, at, settings);
+  process.origin = Origin::start(
+      {host(at), host(at), host(at).disk(), *process.metrics,
+       [this, &host = host(at)] { return shares_cores ? world.elapsed() : host.time_computed(); },
+       [&host = host(at)] { return host.time_computed(); }},
+      fleet, at, settings);
   host(at).serve(kPeerPort, process.origin->peer_handler());
   host(at).serve(kIngestPort, process.origin->ingest_handler());
 }

@@ -62,6 +62,7 @@ class Trio {
   Fleet fleet{.cluster_id = "harbor", .edges = {{"edge-0", {}, "pier"}}};
   Settings settings;
   std::size_t published = 0;
+  bool shares_cores = false;  // A loop that is not running counts as waiting for a core.
   bool to_all_three = false;  // Each upload also goes to the other origins, at their own pace.
   std::function<void()> between_events = [] {};  // Of the world, while a call is under way.
 

@@ -279,7 +279,8 @@ void Outbox::submit(Id id) {
                       if (const std::optional<Instant> since = decided.in_window_since; since && verdict) {
                         queue_of(decided.upload)
                             .window()
-                            .measure({*since, submitted, scheduler_.now(), publisher_.usual_commit_time()});
+                            .measure({*since, submitted, scheduler_.now(), publisher_.usual_commit_time(),
+                                      publisher_.time_running()});
                         last_failure_.clear();
                       }
                       note_wait(decided, scheduler_.now());

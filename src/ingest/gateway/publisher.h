@@ -32,8 +32,10 @@ class Publisher {
   // What a submission would now take on idle origins: a round trip and a sync. Zero with no quorum.
   virtual Duration least_commit_time() const = 0;
   // The same by their usual times, which uneven disks or a stuttering origin make far longer. A busy origin
-  // counts by its least times, as fewer uploads would shorten the others.
+  // counts by its least round trips, as fewer uploads would shorten the others.
   virtual Duration usual_commit_time() const { return least_commit_time(); }
+  // The processor time that this origin's loop has used so far.
+  virtual Duration time_running() const { return {}; }
   // What the upload clock showed at a past instant. None until this origin has been in touch since then.
   virtual std::optional<UploadTime> upload_time(Instant instant) const = 0;
   // What this origin knows to be committed. It may be behind.

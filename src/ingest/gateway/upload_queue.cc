@@ -11,6 +11,7 @@ constexpr std::size_t kAlwaysUseful = 64;
 // A commit may wait for the entry that is under way, and then for a sync that is. Beyond that it has queued.
 constexpr int kCommitTimes = 3;
 constexpr Duration kLongestQueueing = 50ms;
+constexpr Duration kLittleWork = kLongestQueueing / 2;
 constexpr Duration kLongestStoring = 1500ms;  // Half of the time after which copies are given up.
 // A request that comes this soon after a reply was waiting for it.
 constexpr Duration kFollowUp = 250ms;
@@ -24,20 +25,24 @@ void UploadWindow::measure(const Sample& upload) {
   ++round_.uploads;
   if (upload.admitted < round_.began) return;
 
-  is_congested_ =
-      round_.storing / round_.uploads > kLongestStoring ||
-      round_.committing / round_.uploads > kCommitTimes * upload.usual_commit_time + kLongestQueueing;
+  const bool stores_slowly = round_.storing / round_.uploads > kLongestStoring;
+  is_congested_ = stores_slowly || round_.committing / round_.uploads >
+                                       kCommitTimes * upload.usual_commit_time + kLongestQueueing;
+  // Fewer uploads save work. They shorten no wait for a disk, a peer or a core.
+  const bool holds_much_work =
+      upload.time_running - round_.time_running > upload.usual_commit_time + kLittleWork;
+  const bool narrows = stores_slowly || (is_congested_ && holds_much_work);
   const auto useful = static_cast<std::size_t>(kStepsPerSecond * to_seconds(upload.usual_commit_time));
-  size_ = std::clamp(is_congested_ ? size_ / 2 : size_ + size_ / 4, kSmallest,
+  size_ = std::clamp(narrows ? size_ / 2 : size_ + size_ / 4, kSmallest,
                      std::clamp(useful, kAlwaysUseful, kLargest));
-  round_ = {.began = upload.committed};
+  round_ = {.began = upload.committed, .time_running = upload.time_running};
 }
 
 void UploadWindow::note_timeout(Instant admitted, Instant now) {
   if (admitted < round_.began) return;
   is_congested_ = true;
   size_ = std::max(size_ / 2, kSmallest);
-  round_ = {.began = now};
+  round_ = {.began = now, .time_running = round_.time_running};
 }
 
 bool UploadQueue::Channel::is_active(Instant now) const {

@@ -19,6 +19,7 @@
 namespace tidewave::ingest {
 
 // Widens while that adds little delay, so it fits near and distant origins, and quick and slow disks.
+// Slow commits narrow it only while it holds enough work to be their cause.
 class UploadWindow {
  public:
   static constexpr std::size_t kSmallest = 12;
@@ -28,7 +29,8 @@ class UploadWindow {
     Instant admitted;
     Instant submitted;
     Instant committed;
-    Duration usual_commit_time{};  // As in Publisher.
+    Duration usual_commit_time{};  // These two as in Publisher.
+    Duration time_running{};
   };
 
   std::size_t size() const { return size_; }
@@ -41,6 +43,7 @@ class UploadWindow {
   // Lasts until an upload that was admitted in it is committed.
   struct Round {
     Instant began = Instant::min();
+    Duration time_running{};  // When it began.
     Duration storing{};
     Duration committing{};
     int uploads = 0;

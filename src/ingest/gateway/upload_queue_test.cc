@@ -11,10 +11,12 @@ namespace {
 std::size_t settled_window(Duration least_commit_time, Duration per_upload, Duration storing = {}) {
   UploadWindow window;
   Instant now;
+  Duration work{};
   for (int round = 0; round < 100; ++round) {
     const Instant admitted = now;
     now += storing + least_commit_time + per_upload * window.size();
-    window.measure({admitted, admitted + storing, now, least_commit_time});
+    work += per_upload * window.size();
+    window.measure({admitted, admitted + storing, now, least_commit_time, work});
   }
   return window.size();
 }

@@ -1,4 +1,4 @@
-// Whether an origin's loop has so little time to spare that its own work is what makes steps slow.
+// Whether an origin's loop has so little time to spare that its own work is what makes round trips slow.
 #pragma once
 
 #include <functional>

@@ -101,9 +101,10 @@ struct Message {
   bool rules_out_addressee = false;  // The sender knows that the addressee has another history.
   bool began_with_entries = false;   // The sender did not start on an empty folder.
 
-  std::optional<ingest::Delays> delays;     // Once in a heartbeat.
-  Duration sync_time{};                     // The least that the sender now needs to store a vote.
-  std::optional<Duration> usual_sync_time;  // None while its loop is busy, as that lengthens all its times.
+  std::optional<ingest::Delays> delays;  // Once in a heartbeat.
+  Duration sync_time{};                  // The least that the sender now needs to store a vote.
+  Duration usual_sync_time{};
+  bool is_busy = false;  // As LoopLoad::is_busy().
 
   LogEnd began_at;                       // Where the sender's log ended when it started.
   bool parts_from_both_folders = false;  // Its log continues neither of those with which its peers started.

@@ -119,12 +119,13 @@ bool Replica::lags_behind(std::size_t peer) const {
 Duration Replica::commit_time(bool usual) const {
   std::array<Duration, kOrigins> ways{};
   std::array<Duration, kOrigins> votes{};
-  votes[peers_.self()] = usual ? usual_sync_time().value_or(sync_time()) : sync_time();
+  votes[peers_.self()] = usual ? usual_sync_time() : sync_time();
   for (const std::size_t peer : peers_.others()) {
     const Heard& heard = heard_[peer];
-    const std::optional<Duration> usual_sync = usual ? heard.usual_sync_time : std::nullopt;
-    ways[peer] = usual_sync ? peers_.usual_round_trip(peer) : peers_.least_round_trip(peer);
-    votes[peer] = votes_within_reach(peer) ? ways[peer] + usual_sync.value_or(heard.sync_time) : kHungDisk;
+    const bool may_queue = load_.is_busy() || heard.is_busy;
+    ways[peer] = usual && !may_queue ? peers_.usual_round_trip(peer) : peers_.least_round_trip(peer);
+    votes[peer] =
+        votes_within_reach(peer) ? ways[peer] + (usual ? heard.usual_sync_time : heard.sync_time) : kHungDisk;
   }
   std::ranges::sort(votes);
   if (votes[kQuorum - 1] >= kHungDisk) return {};
@@ -132,12 +133,7 @@ Duration Replica::commit_time(bool usual) const {
 }
 
 Duration Replica::usual_commit_time() const {
-  return std::max(least_commit_time(), commit_time(/*usual=*/!load_.is_busy()));
-}
-
-std::optional<Duration> Replica::usual_sync_time() const {
-  if (load_.is_busy()) return std::nullopt;
-  return std::max(sync_time(), usual_sync_time_.value());
+  return std::max(least_commit_time(), commit_time(/*usual=*/true));
 }
 
 Result<> Replica::can_vote() const {
@@ -183,6 +179,7 @@ Message Replica::compose(std::size_t peer) {
                   .delays = delays_.take_news_for(peer),
                   .sync_time = sync_time(),
                   .usual_sync_time = usual_sync_time(),
+                  .is_busy = load_.is_busy(),
                   .began_at = {position_at_start_, log_.term_history().at(position_at_start_)},
                   .parts_from_both_folders = parts_from_both_folders(),
                   .doubts_history = doubts_history(),
@@ -233,6 +230,7 @@ void Replica::deliver(std::size_t peer, Message message) {
   heard.chain = message.chain;
   heard.sync_time = message.sync_time;
   heard.usual_sync_time = message.usual_sync_time;
+  heard.is_busy = message.is_busy;
   heard.leader = message.leader;
   heard.is_ruled_out =
       heard.lacks_what_was_stored || (heard.committed < log_.position() && contradicts(heard));
@@ -569,10 +567,10 @@ void Replica::store() {
 
   const HardState hard_state = paxos_.to_store();
   const auto finish = [this, hard_state](const Result<>& result) {
+    sync_timer_.end();
     if (result) {
       disk_trouble_.reset();
       least_sync_time_.add(scheduler_.now() - stored_at_, scheduler_.now());
-      usual_sync_time_.add(scheduler_.now() - stored_at_);
       synced_position_ = stored_position_;
       paxos_.synced(hard_state);
       peers_.tell_all();
@@ -589,6 +587,7 @@ void Replica::store() {
   }
   stored_position_ = log_.position();
   stored_at_ = scheduler_.now();
+  sync_timer_.begin();
 }
 
 }  // namespace tidewave::origin

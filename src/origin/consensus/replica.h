@@ -14,6 +14,7 @@
 #include "origin/consensus/shield_contact.h"
 #include "origin/consensus/snapshot_fetch.h"
 #include "origin/consensus/submissions.h"
+#include "origin/consensus/sync_timer.h"
 #include "origin/storage/journal.h"
 
 namespace tidewave::origin {
@@ -92,7 +93,8 @@ class Replica : private Peers::Listener {
     bool is_ruled_out = false;  // By what this origin knows, which the peer may not.
     bool votes = false;
     Duration sync_time{};
-    std::optional<Duration> usual_sync_time;
+    Duration usual_sync_time{};
+    bool is_busy = false;
     bool began_with_entries = false;
     std::optional<LogEnd> began_at;
     bool parts_from_both_folders = false;
@@ -135,7 +137,7 @@ class Replica : private Peers::Listener {
   bool lags_behind(std::size_t peer) const;
   Result<> can_vote() const;
   Duration sync_time() const { return can_vote() ? least_sync_time_.value() : kHungDisk; }
-  std::optional<Duration> usual_sync_time() const;
+  Duration usual_sync_time() const { return std::max(sync_time(), sync_timer_.usual()); }
   Duration commit_time(bool usual) const;
   bool lacks_timeline(Position position, const Digest& chain) const;
   bool shields_vouch() const;
@@ -181,7 +183,7 @@ class Replica : private Peers::Listener {
   Position synced_position_ = 0;
   Instant stored_at_;
   RecentMinimum least_sync_time_;
-  UsualTime usual_sync_time_;
+  SyncTimer sync_timer_{scheduler_};
   LoopLoad load_;
   Instant scrubbed_at_;
   std::optional<Error> disk_trouble_;

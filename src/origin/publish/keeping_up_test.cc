@@ -100,6 +100,26 @@ TEST_F(KeepingUp, UnderASlowLeader) {
   recover();
 }
 
+TEST_F(KeepingUp, OnUnevenDisksThoughTheLoopsAreNearlyFull) {
+  for (std::size_t at = 0; at < kOrigins; ++at) host(at).disk().sync_spread = 100ms;
+  ASSERT_TRUE(form());
+  for (std::size_t at = 0; at < kOrigins; ++at) {
+    for (Duration time = world.between(0ms, 5ms); time < 21s; time += 5ms)
+      world.schedule(time, [this, at] { host(at).compute(4500us); });
+  }
+  expect_to_keep_up(40);
+}
+
+TEST_F(KeepingUp, OnUnevenDisksThoughTheLoopsWaitLongForCores) {
+  shares_cores = true;
+  for (std::size_t at = 0; at < kOrigins; ++at) host(at).disk().sync_spread = 30ms;
+  ASSERT_TRUE(form());
+  const std::array recoveries{host(0).stutter(40ms, 47ms), host(1).stutter(45ms, 53ms),
+                              host(2).stutter(50ms, 59ms)};
+  expect_to_keep_up(60);
+  for (const auto& recover : recoveries) recover();
+}
+
 TEST_F(KeepingUp, AChannelWithPriorityDoesOnDisksThatAreShort) {
   settings.ingest.channels["match"].priority = true;
   for (std::size_t at = 0; at < kOrigins; ++at) {
