@@ -11,6 +11,10 @@
 **Tests.** `EmptyQueue.EqualMastersShareACommitAndKeepTheirOrderWithOthers`. In `FarOrigins.OneThatSendsToOneLosesNothing` the longest waits fell from 1,670 to 2,278 ms to 1,076 to 1,306 ms, of which 600 are the packager's own timeout. Its limit is now 1.5 s, not 2.5.
 
 On real processes the slowest upload then took 1.7 s, with no stall, in one run. Another, on three cores that browsers and stress tests also filled, fell ever further behind.
-We take that for publishes that needed more than the packager's 0.6 s with no fault, but did not trace it.
+That did not recur in one run beside 15 spinning processes, after [the second fix for uneven syncs](bug-uneven-syncs.md#busy-origins-still-fell-behind): the slowest upload took 1.2 s.
+
+Virtual time shows one way to it that remains. If every publish needs over 0.6 s, the rehearsal's packager spends 0.6 s at each origin for every segment before it waits longer.
+With syncs of up to 300 ms it was 65 s behind after 30 segments, while one that sends to all three stayed under 2 s. `OriginsThatNeedLongerThanTheTimeout.*` is expected to fail.
+A packager could remember its longer timeout. We left ours, as it is the workload of the fault tests.
 
 **Left,** under the same name: the move still takes over the 1 s of the guard.

@@ -21,5 +21,13 @@
 **Cost.** After a restart of all origins and all shields together, players get 403 and must load the master playlist again. So they must if no running shield reaches the starting origins within 3 s. A cold start with a shield down takes 3 s, not 1 s.
 
 **Limit.** A shield that was cut off from before the backup until after the start vouches wrongly, if every other shield was stopped. That is the known issue `old-shield-vouches`.
+The origins then have the same folders, and get the same calls, as after a power cut that took them and the other shields. So any rule treats both alike. We weighed two, and built neither:
+
+| Rule | Outcome, by reasoning |
+|---|---|
+| Every shield must vouch | Sound. But a power cut of the origins and one shield would end every session, which `CutOffFromOne.*` forbids. That needs no operator's mistake |
+| The shield must have heard the origins lately | Every longer outage would end the sessions, and a quick swap of folders would still pass |
+
+`tidewave restore` does not depend on a shield.
 
 **Tests.** `tests/end_to_end/cold-start.test.mjs`, `Starting.WithNoShieldToVouch*` and `Starting.AShieldThatHasRunThroughout*`. The last sweeps of `simulate` and of the outside check follow a cold start, so they now fetch the same segments with a new session.

@@ -71,6 +71,9 @@ The last was not kept. It takes a connection for each rendition, which are opene
 
 **What 0.2.0 left** was `many-channels-at-once`, which [a later entry](origin-overload.md) takes up. Only faster origins or a lower `max_channels` would end it, and a lower one would refuse channels that publish in time whenever their encoders are not in step.
 
+**It is still open.** In virtual time, a leader that hangs adds about 0.2 s to the work. Work of 0.7 s then ends after 917 ms, and work of 0.9 s, the most that free cores took above, misses the second.
+`AtOneInstantOnBusyOrigins.*` shows that, and is expected to fail.
+
 **Test.** `ManyChannels.*`, `AtOneInstant.*` and `ServerTest.OneThatTakesHalfTheLoop*`. The survey's pace shows only in the benchmark.
 
 **Cost.** A cluster with more channels must raise the setting, and then has no deadline for them. A large store deletes its files up to 3% later. An origin may keep up to 384 connections to a distant peer, and twice that with `priority`.

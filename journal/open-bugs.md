@@ -70,7 +70,7 @@ Worst first. Each name links to a test that shows the bug, and fails if it goes 
 ## Seen, but without a test of their own
 
 - Seed 119 of `halve-uneven-site` has one stall on an edge of 12 viewers.
-- When all of 256 channels upload at one instant and the leading origin fails, publishing has paused for 0.9 to 2.7 s on busy cores. With origins 60 to 80 ms apart, a few uploads take just over 1 s during a fault.
+- With origins 60 to 80 ms apart, a few uploads take just over 1 s during a fault.
 - A few misses in [real runs](outside-check.md#the-check-of-230f95c) have no known cause, such as two masters that got no answer for 2 s in a crowd.
 - With 1,000 far sites and 256 channels, on shared cores, the leading origin's loop is 65 to 72% busy. Uploads then time out when cores or the disk are short. [Figures](releases.md#a-thousand-sites-and-256-channels).
 - While 3,000 start-over viewers arrived at a site on three busy cores, live viewers stalled too. [Whether the cores were the cause](site-pool.md) is not known.

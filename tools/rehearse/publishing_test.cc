@@ -114,6 +114,21 @@ TEST_P(FarOrigins, OneThatSendsToOneLosesNothing) {
   }
 }
 
+// Each segment then spends 0.6 s at each origin in vain, before it is given longer.
+TEST(OriginsThatNeedLongerThanTheTimeout, LeaveNoPackagerEverFurtherBehind) {
+  const auto longest_wait = [](bool send_to_all) {
+    Broadcast run(1);
+    for (std::size_t at = 0; at < kOrigins; ++at) run.host(at).disk().sync_time = 300ms;
+    EXPECT_TRUE(run.form());
+    run.begin(1, send_to_all, 60s);
+    run.world.run_for(2min);
+    return run.longest_wait([](const Acknowledgement& one) { return one.number >= 20; }) / 1ms;
+  };
+  EXPECT_LT(longest_wait(/*send_to_all=*/true), 2000);
+  EXPECT_KNOWN_ISSUE("packager-moves-late", longest_wait(/*send_to_all=*/false), testing::Lt(2000),
+                     testing::Lt(70'000));
+}
+
 // Origins on slow processors, of which 40 channels take nearly half. For 10 s they are four times as slow.
 class StarvedOrigins : public testing::TestWithParam<int>, public Broadcast {
  protected:

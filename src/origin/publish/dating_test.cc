@@ -1,6 +1,7 @@
 // A run is listed whole, and with its own files, whatever times the origins give its uploads.
 #include <gtest/gtest.h>
 
+#include "support/known_issue.h"
 #include "support/origin_trio.h"
 #include "timeline/clip.h"
 
@@ -86,6 +87,21 @@ TEST(Dating, ALeaderWhoseClockIsWrongForLongCutsNoClipShortAlsoBesideADeadPeer) 
     const WallTime end = live_end_of(trio.origin(leader).state().channel("match")->newest());
     EXPECT_LT(std::chrono::abs(end - trio.host((leader + 2) % kOrigins).wall_time()) / 1s, 3);
   }
+}
+
+TEST(Dating, TwoClocksThatAreWrongAlikeForAWhileCutNoClipShort) {
+  Trio trio;
+  ASSERT_TRUE(trio.form());
+  const WallTime start = trio.client.wall_time();
+  ASSERT_LT(trio.keep_publishing(0, 30s, 2s), 1h);
+  for (const Duration jump : {48h, -48h}) {
+    for (const std::size_t at : {0, 1}) trio.host(at).wall_offset += jump;
+    ASSERT_LT(trio.keep_publishing(0, 90s, 2s), 1h);
+  }
+  const timeline::Event& event = trio.origin(0).state().channel("match")->newest();
+  EXPECT_KNOWN_ISSUE("two-wrong-clocks",
+                     progress_of(event, {start, start + 1h}) == timeline::Progress::kOnAir,
+                     /*wanted=*/true, /*today=*/false);
 }
 
 }  // namespace
