@@ -13,9 +13,11 @@ Where the timestamps begin again, a period cannot hold both, and the time is sti
 
 That fix was expected to mend clips too, but 6 of 28 were still short or mute. `ClipFinder` orders slots by discontinuity sequence, so a clip that began or ended between the two tags never held the audio segment.
 
-**Fix.** A clip takes one segment from beyond a track's discontinuity, if the track's timestamps and init segment run on there and the segment has some of the clip's time.
-HLS players align renditions by that sequence, and the video has no segment in it. So the clip puts the segment in its neighbour's sequence and leaves the tag out, which unbroken timestamps allow.
+**Fix.** A clip takes up to 15 s from beyond a track's discontinuity, if the track's timestamps and init segment run on there.
+HLS players align renditions by that sequence, and the video has no segment in it. So the clip puts those segments in the video's sequence and leaves the tag out, which unbroken timestamps allow.
 Without dates, the times of publication now stand in for them, to within half the audio segment.
+
+A first version took only one segment, which is too few where audio is cut more often than video. A second also moved the end of a clip back, and took entries from a playlist. `UnevenBroadcasts`, now run with unbroken timestamps too, showed both.
 
 Real players played six such clips, with 2 s video and 6 s audio, once each. Four were fMP4, and two MPEG-TS.
 
@@ -29,4 +31,4 @@ The same clips with no discontinuity played just as these do now. In both, Shaka
 
 **Tests.** `Mpd.ClipsBetweenUnequalDiscontinuitiesAreWhole` and `ClipPlaylists.BetweenUnequalDiscontinuities...`.
 
-**Cost.** That segment's discontinuity sequence differs between the clip and the live playlist. The time was not measured. It reads two more slots at each end of a track that is cut unlike the video.
+**Cost.** Those segments' discontinuity sequence differs between the clip and the live playlist. The time was not measured. It searches up to three more times near each end of a track that is cut unlike the video.

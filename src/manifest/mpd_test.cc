@@ -322,6 +322,26 @@ TEST(ClipPlaylists, BetweenUnequalDiscontinuitiesHaveAllTheirSoundInTheSequences
   }
 }
 
+TEST(ClipPlaylists, HaveTheirSoundThoughItsDiscontinuityIsSeveralSegmentsAway) {
+  for (const Number audio_breaks_at : {2, 10}) {
+    Fmp4Broadcast match;
+    match.publish(14, [&](AddSegment& each) {
+      const bool is_audio = each.track >= Fmp4Broadcast::kEnglish;
+      each.placement.family = is_audio ? 1 : 0;
+      each.placement.discontinuity_sequence = each.number < (is_audio ? audio_breaks_at : 6) ? 0 : 1;
+    });
+    const Number first = audio_breaks_at < 6 ? 3 : 7;
+    const TimeRange range{WallTime(first * 2s), WallTime(first * 2s + 6s)};
+    const auto audio =
+        manifest::excerpt_for(match.event(), {Fmp4Broadcast::kEnglish}, range, match.archive.source());
+    const auto dash = manifest::replay_excerpt(match.event(), range, match.archive.source());
+    if (!audio || !dash) FAIL() << "it has no sound";
+    EXPECT_EQ(audio->view.bounds, (manifest::Bounds{first, first + 3, true}));
+    EXPECT_EQ(sequences_of(write_media_playlist(audio->event, audio->view)), std::pair(first / 6, first / 6));
+    EXPECT_THAT(outline(manifest::replay_presentation(*dash)), ElementsAre("0-6 01234"));
+  }
+}
+
 TEST(Mpd, EachPeriodHasSoundOnceLateSoundHasCome) {
   Fmp4Broadcast match;
   match.commit({EndEvent{}});

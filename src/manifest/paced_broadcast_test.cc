@@ -262,5 +262,9 @@ TEST(PacedBroadcasts, ARangeThatALaggingVariantsTimesSkipHasTheOthersSegment) {
   for (const std::uint64_t seed : {9001132, 9005220}) JudgedBroadcast(seed).play();
 }
 
+TEST(PacedBroadcasts, AwaitARenditionThatOnlyARangesSealedBeginningHas) {
+  JudgedBroadcast(10005021).play();
+}
+
 }  // namespace
 }  // namespace tidewave::timeline

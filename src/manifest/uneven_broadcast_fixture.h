@@ -18,7 +18,8 @@ class UnevenBroadcast {
   // Gives a number below the one that it is given.
   using Pick = std::function<std::size_t(std::size_t)>;
 
-  explicit UnevenBroadcast(Pick pick) : pick_(std::move(pick)) {
+  // With `runs_on`, timestamps and dates go on through discontinuities, which each track has at its own time.
+  explicit UnevenBroadcast(Pick pick, bool runs_on = false) : pick_(std::move(pick)), runs_on_(runs_on) {
     archive_.rule = {.margin = 4s, .pages = 1};
     commit(OpenEvent{{.target_duration = any_of({2U, 7U}),
                       .live_window = any_of({6s, 30s}),
@@ -39,7 +40,7 @@ class UnevenBroadcast {
     if (once_in(60) && encoders_.size() < 6) return join(once_in(2));
     if (once_in(40)) return offer();
     if (once_in(30)) return commit(SetCeiling{"north", any_of({0UL, 1UL, 2'000'000UL})});
-    if (once_in(50)) return runs_.push_back(kDawn + clock_ + any_of({0s, -20s, 100s}));
+    if (once_in(50)) return runs_.push_back(runs_on_ ? kDawn : kDawn + clock_ + any_of({0s, -20s, 100s}));
     const auto last = std::ranges::min_element(
         encoders_, {}, [](const Encoder& each) { return std::pair(each.run, each.time); });
     publish(once_in(3) ? track : static_cast<TrackId>(last - encoders_.begin()));
@@ -101,7 +102,8 @@ class UnevenBroadcast {
 
   void publish(TrackId track) {
     Encoder& encoder = encoders_[track];
-    if (encoder.run + 1 < runs_.size()) encoder = {encoder.is_video, encoder.date_error, encoder.run + 1};
+    if (encoder.run + 1 < runs_.size())
+      encoder = {encoder.is_video, encoder.date_error, encoder.run + 1, runs_on_ ? encoder.time : 0s};
     const Number number = event().tracks[track]->next;
     const Duration length = is_cut_unequally_ ? any_of({2000ms, 6000ms, 7000ms, 1960ms, 500ms, 150ms}) : 2s;
     const Duration start = std::exchange(encoder.time, encoder.time + length);
@@ -206,6 +208,13 @@ class UnevenBroadcast {
       // The event has ended with its variants short of the range's end.
       if (!clip.until && number >= bounds.next && slot.end_time() > range.end) break;
       const bool belongs = slot.goes_beyond(clip.from) && (!clip.until || slot.begins_before(*clip.until));
+      // Where tracks' tags differ, it must list what belongs by its timestamps too, and may list more.
+      const auto beside = [&](MediaPlace cut) {
+        return MediaPlace{slot.place().discontinuity_sequence, cut.time};
+      };
+      const bool is_in_time =
+          slot.goes_beyond(beside(clip.from)) && (!clip.until || slot.begins_before(beside(*clip.until)));
+      if (runs_on_ && !(belongs && is_in_time)) continue;
       require(
           slot.kind == Slot::Kind::kGap || belongs == (bounds.first <= number && number < bounds.next),
           fmt::format("track {} lists {}-{}, which is wrong of {}", id, bounds.first, bounds.next, number));
@@ -237,6 +246,7 @@ class UnevenBroadcast {
   }
 
   Pick pick_;
+  const bool runs_on_;
   const bool is_dated_ = once_in(2);
   const bool is_cut_unequally_ = !once_in(4);
   State state_;

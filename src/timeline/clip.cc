@@ -9,6 +9,10 @@ namespace {
 // A day of half-second segments. Dates that stand still would otherwise put a whole archive into one range.
 constexpr Number kMostInRange = TimeRange::kLongest / 500ms;
 
+// Between two tracks' tags for one discontinuity. A slot that is so near a range's end was not surely within
+// it.
+constexpr Duration kMostBetweenBreaks = kMostRenditionLag / 2;
+
 // A slot that ends before this is within the range, wherever the lead tracks will cut it.
 WallTime surely_within(const TimeRange& range) {
   return range.end - kMostRenditionLag;
@@ -48,11 +52,11 @@ class ClipFinder {
     if (!start) return std::nullopt;
     Clip clip{start->place};
     for (TrackId id = 0; std::size_t{id} < event_.tracks.size(); ++id)
-      clip.tracks.push_back(begin_at(*start, id));
+      clip.tracks.push_back(begin_at(cut_in(id, *start), id));
     const std::optional<Cut> closing = closing_cut(clip);
     Cut end = furthest_cut(clip, closing.value_or(*start), closing ? closing->position : kNoEnd);
     // One lead's times may skip the whole range, though another's slot is in it.
-    if (!end.is_after && !slots_.at(start->track, start->number).begins_before(end.place))
+    if (!end.is_after && first_beyond(end, start->track) <= start->number)
       end = cut_at({start->track}, start->number, true);
     clip.times = {start->time, end.time};
     if (closing) {
@@ -60,8 +64,11 @@ class ClipFinder {
         end = after_those_listed(end, id, clip.tracks[id].first, closing->position);
       clip.until = end.place;
     }
-    for (TrackId id = 0; std::size_t{id} < event_.tracks.size(); ++id)
-      end_at(end, closing.has_value(), id, clip.tracks[id]);
+    for (TrackId id = 0; std::size_t{id} < event_.tracks.size(); ++id) {
+      end_at(closing ? closing_cut_in(id, end) : end, closing.has_value(), id, clip.tracks[id]);
+      note_moved(*start, false, id, clip.tracks[id]);
+      if (closing) note_moved(end, true, id, clip.tracks[id]);
+    }
     return slots_.has_missed() ? std::nullopt : std::optional(std::move(clip));
   }
 
@@ -149,7 +156,7 @@ class ClipFinder {
   // While a range is on air, a track that is ahead of the leads goes by its own times. The leads may then
   // give that media a time beyond the range, but what has been listed stays.
   Cut after_those_listed(const Cut& cut, TrackId id, Number first, Position before) {
-    const Number beyond = std::max(first, first_beyond(cut, id));
+    const Number beyond = std::max(first, first_beyond(closing_cut_in(id, cut), id));
     const auto came_early = [&](const Slot& slot) {
       return slot.position < before && slot.end_time() < surely_within(range_);
     };
@@ -184,6 +191,51 @@ class ClipFinder {
     return search_near(cut, id, [&](const Slot& slot) { return !slot.begins_before(cut.place); });
   }
 
+  // A track may run on through a discontinuity that it has at another time than the leads, as where a clear
+  // lead ends. If the cut lies between the two, this is the number that the track's tag stands before.
+  std::optional<Number> break_beside(const Cut& cut, TrackId id) {
+    if (cut.place.time == Duration::min() || level_number(cut, id)) return std::nullopt;
+    const Number number = search_near(cut, id, [&](const Slot& slot) { return slot.reaches(cut.place); });
+    if (number <= event_.oldest_number(id) || number >= event_.tracks[id]->next) return std::nullopt;
+    const Slot& before = slots_.at(id, number - 1);
+    const Slot& after = slots_.at(id, number);
+    if (!after.breaks || !after.runs_on_from(before)) return std::nullopt;
+    const Duration apart = before.place().discontinuity_sequence == cut.place.discontinuity_sequence
+                               ? cut.place.time - before.end_place().time
+                               : after.place().time - cut.place.time;
+    return apart > 0s && apart <= kMostBetweenBreaks ? std::optional(number) : std::nullopt;
+  }
+
+  // The same instant on the other side of the discontinuity before that number.
+  MediaPlace across_break(TrackId id, Number number, MediaPlace place) {
+    MediaPlace from = slots_.at(id, number - 1).end_place();
+    MediaPlace to = slots_.at(id, number).place();
+    if (place.discontinuity_sequence != from.discontinuity_sequence) std::swap(from, to);
+    return {to.discontinuity_sequence, to.time + (place.time - from.time)};
+  }
+
+  Cut cut_in(TrackId id, Cut cut) {
+    if (const auto number = break_beside(cut, id)) cut.place = across_break(id, *number, cut.place);
+    return cut;
+  }
+
+  // It only moves on, as the track's slots before its tag may have been listed.
+  Cut closing_cut_in(TrackId id, Cut cut) {
+    cut.place = std::max(cut.place, cut_in(id, cut).place);
+    return cut;
+  }
+
+  void note_moved(const Cut& cut, bool is_end, TrackId id, Clip::Numbers& numbers) {
+    const std::optional<Number> tag = break_beside(cut, id);
+    if (!tag) return;
+    const Number next = is_end ? numbers.next : std::min(*tag, numbers.next);
+    for (Number number = is_end ? std::max(*tag, numbers.first) : numbers.first; number < next; ++number) {
+      const MediaPlace place = slots_.at(id, number).place();
+      if (place.discontinuity_sequence == cut.place.discontinuity_sequence || slots_.has_missed()) return;
+      numbers.moved[number] = across_break(id, *tag, place);
+    }
+  }
+
   Clip::Numbers begin_at(const Cut& cut, TrackId id) {
     const std::optional<Number> level = level_number(cut, id);
     const Number first =
@@ -191,21 +243,7 @@ class ClipFinder {
     const MediaPlace second = slots_.at(cut.track, cut.number).end_place();
     const bool joins_late = first < event_.tracks[id]->next && first == event_.oldest_number(id) &&
                             (level ? first > cut.number : !slots_.at(id, first).begins_before(second));
-    if (!level && runs_through_break(id, first)) {
-      const MediaPlace after = slots_.at(id, first).place();
-      Slot before = slots_.at(id, first - 1);
-      move_to(before, {after.discontinuity_sequence, after.time - before.duration});
-      if (after.discontinuity_sequence == cut.place.discontinuity_sequence && before.goes_beyond(cut.place))
-        return {.first = first - 1, .moved = {{first - 1, before.place()}}};
-    }
     return {.first = first, .joins_late = joins_late};
-  }
-
-  // As where a clear lead ends, which each track marks at a cut of its own.
-  bool runs_through_break(TrackId id, Number number) {
-    if (number <= event_.oldest_number(id) || number >= event_.tracks[id]->next) return false;
-    const Slot& slot = slots_.at(id, number);
-    return slot.breaks && slot.runs_on_from(slots_.at(id, number - 1));
   }
 
   void end_at(const Cut& cut, bool is_final, TrackId id, Clip::Numbers& numbers) {
@@ -225,10 +263,6 @@ class ClipFinder {
           level ? cut.is_after
                 : next > event_.oldest_number(id) && slots_.at(id, next - 1).reaches(cut.place);
       numbers.settled_by = is_whole ? next : std::min(next + 1, published);
-      if (!level && !is_whole && runs_through_break(id, next)) {
-        const MediaPlace place = slots_.at(id, next - 1).end_place();
-        if (place.discontinuity_sequence == cut.place.discontinuity_sequence) numbers.moved[next++] = place;
-      }
     }
     numbers.next = std::max(next, numbers.first);
     if (numbers.next >= numbers.first + kMostInRange)
@@ -277,7 +311,10 @@ Progress progress_of(const Event& event, const TimeRange& range) {
   const std::optional<Clip> clip = unsealed_clip_of(event, range);
   if (!clip) return range.start >= live_end_of(event) ? Progress::kToCome : Progress::kOver;
   if (!clip->until) return Progress::kOnAir;
-  for (const auto& [master, ended] : masters_between(event, clip->from, clip->until)) {
+  // Its beginning may be in a page, and have renditions that were dropped since.
+  const WallTime start = range.start - std::chrono::seconds(event.policy.target_duration);
+  const MediaPlace from = std::min(clip->from, start_of_master_at(event, start));
+  for (const auto& [master, ended] : masters_between(event, from, clip->until)) {
     for (TrackId id = 0; std::size_t{id} < event.tracks.size(); ++id) {
       if (master->names(id) && clip->tracks[id].settled_by > listable_end(event, id))
         return Progress::kSettling;

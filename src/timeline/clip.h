@@ -17,8 +17,8 @@ struct Clip {
     // Once the track has listed the numbers below this, no more are to come. kNoEnd: that is not known yet.
     Number settled_by = kNoEnd;
     bool joins_late = false;  // It lacks the clip's first segment.
-    // Its first or last slot, if that runs on across a discontinuity that the leads have outside the clip.
-    // It is placed beside its neighbour, as players align renditions by their discontinuity sequences.
+    // Its first or last slots, if they run on across a discontinuity that the leads have outside the clip.
+    // They are put on the clip's side of it, as players align renditions by their discontinuity sequences.
     std::map<Number, MediaPlace> moved;
 
     bool stays_empty(const Event& event) const {

@@ -79,6 +79,15 @@ std::vector<MasterOnAir> masters_between(const Event& event, MediaPlace from,
   return masters;
 }
 
+MediaPlace start_of_master_at(const Event& event, WallTime time) {
+  MediaPlace start{0, Duration::min()};
+  for (const EarlierMaster& earlier : earlier_masters_of(event)) {
+    if (earlier.ended > time) break;
+    start = earlier.until;
+  }
+  return start;
+}
+
 const Master& master_at(const Event& event, Position position) {
   const std::span<const EarlierMaster> all = earlier_masters_of(event);
   const auto found = std::ranges::upper_bound(all, position, {}, &EarlierMaster::replaced_at);

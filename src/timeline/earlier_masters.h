@@ -21,6 +21,8 @@ struct MasterOnAir {
 // master.
 std::vector<MasterOnAir> masters_between(const Event& event, MediaPlace from,
                                          std::optional<MediaPlace> until);
+// Where the master that was on air then began.
+MediaPlace start_of_master_at(const Event& event, WallTime time);
 // The one that newcomers got after the entry of that position.
 const Master& master_at(const Event& event, Position position);
 
