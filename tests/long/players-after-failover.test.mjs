@@ -1,4 +1,5 @@
-// Two faults of stock players, after which they stop although an edge could serve them.
+// Faults of stock players, after which they stop although an edge could serve them.
+import { createHash } from "node:crypto";
 import { once } from "node:events";
 import { createServer, get } from "node:http";
 import { test } from "node:test";
@@ -85,6 +86,40 @@ test("Shaka Player fails over to a backup at which one request has failed", asyn
   expectKnownIssue(t, "shaka-shuns-its-backup", await fateOf(shaka, card), {
     wanted,
     // That is Shaka's HTTP_ERROR.
+    today: (fate) => fate.includes(": 1002 "),
+  });
+});
+
+test("Shaka Player asks the edge for a segment of its only audio that a CDN died before sending", async (t) => {
+  const port = await freePort();
+  const url = `http://127.0.0.2:${port}`;
+  const key = createHash("sha256").update("key").digest("hex");
+  const toml = `[cdns.big]\nkey_sha256 = "${key}"\nurl = "${url}"\nshare = 1.0\n`;
+  const cluster = await Cluster.start(t, { shields: 1, edges: 1, toml });
+  let diesAt = "";
+  const cdn = createServer((request, response) => {
+    if (diesAt && request.url?.includes(diesAt)) return cdn.close().closeAllConnections();
+    get(cluster.edges[0].url + request.url, { headers: { Authorization: "Bearer key" } }, (reply) =>
+      reply.pipe(response.writeHead(Number(reply.statusCode), reply.headers)),
+    ).on("error", () => response.destroy());
+  });
+  await once(cdn.listen(port, "127.0.0.2"), "listening");
+  t.after(() => cdn.close().closeAllConnections());
+  const card = new TestCard(cluster, await LossyUplink.open(t, cluster));
+  const open = await openPlayers(t, cluster.workspace, []);
+  await awaitStream(cluster.masterUrl("fmp4"));
+  const master = await until("the CDN to be offered", async () => {
+    const text = await (await fetch(cluster.masterUrl("fmp4"))).text();
+    return text.includes("CONTENT-STEERING") && text;
+  });
+  const sound = `/${/TYPE=AUDIO.*\/(\d+)\.m3u8/.exec(master)?.[1]}-`;
+  const shaka = await open.browser("Shaka", cluster.masterUrl("fmp4"));
+  await shaka.shows("start", () => true);
+  await shaka.until("move to the CDN", () => shaka.source === url);
+  diesAt = sound;
+  await until("the CDN's death", () => !cdn.listening);
+  expectKnownIssue(t, "shaka-clings-to-a-dead-cdn", await fateOf(shaka, card), {
+    wanted,
     today: (fate) => fate.includes(": 1002 "),
   });
 });
