@@ -26,6 +26,6 @@
 
 **Cost.** One small note for each blackout, and each channel that ever had stored settings or was taken down. A fleet's restore needs one more option.
 
-**Limits.** Revocations share one date. If another history revoked anybody after the backup, all its revocations are kept. Its lifts are not, and `restore` says so. Rules from 0.3.0 have no date, so they count only in a history that goes on from the backup.
+**Limits.** Revocations share one date. If another history revoked anybody after the backup, all its revocations are kept. Its lifts are not, and `restore` says so. Rules from 0.3.0 have no date, so they count only in a history that goes on from the backup, or [has the rules of one](bug-second-restore-after-an-upgrade.md).
 
 **Tests.** `RulesAtARestore.*`, and "on a fleet, a restore asks for the other origins' rules" in `tests/end_to_end/restore.test.mjs`.

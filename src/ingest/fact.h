@@ -234,9 +234,10 @@ struct Fact {
       what;
   Stamp stamp;  // Those two need none.
   Sender sender;
-  std::optional<OrderMark> order;      // None for uploads, and from an earlier release.
-  SettingsVersions settings_versions;  // It has no effect unless these are still the newest.
-  std::optional<Digest> key;           // Of the ingest key that an upload came with.
+  std::optional<OrderMark> order;           // None for uploads, and from an earlier release.
+  SettingsVersions settings_versions;       // It has no effect unless these are still the newest.
+  std::optional<Digest> key;                // Of the ingest key that an upload came with.
+  std::vector<std::string> settings_given;  // The names of those that a StoreSettings sets or removes.
 };
 
 // What became of a fact. It holds once the decision's record, and every record before it, is committed.

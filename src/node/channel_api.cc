@@ -169,8 +169,16 @@ tl::expected<config::Values, http::Response> ChannelApi::wanted_by(const Waiting
 void ChannelApi::store(const Waiting& request, const config::Values& values) {
   const timeline::StoreSettings change{Bytes(values.empty() ? "" : config::values_json(values).dump()),
                                        version_of(request.channel)};
+  ingest::Fact fact{request.channel, change};
+  for (const auto& [name, value] :
+       config::patched({}, request.method == Method::kDelete ? "{}" : request.body.view()).value_or(values))
+    fact.settings_given.push_back(name);
+  for (const auto& [name, value] :
+       config::stored_values(origin_.state().stored_settings(), request.channel)) {
+    if (!values.contains(name)) fact.settings_given.push_back(name);
+  }
   changing_.insert(request.channel);
-  origin_.commit(ingest::Fact{request.channel, change}, [=, this](const Result<ingest::Verdict>& verdict) {
+  origin_.commit(std::move(fact), [=, this](const Result<ingest::Verdict>& verdict) {
     changing_.erase(request.channel);
     if (!verdict)
       return request.responder.send(json_error(503, verdict.error().message, "Retry-After: 1\r\n"));

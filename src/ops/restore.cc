@@ -27,6 +27,8 @@ namespace fs = std::filesystem;
 using config::Cluster;
 
 constexpr const char* kObjects = "objects";
+constexpr const char* kDraft = "restoring";
+constexpr const char* kSetAside = "before-restore-";  // The time follows.
 constexpr std::size_t kLargestJournalMib = 4096;
 constexpr std::size_t kLargestPageMib = 1024;
 
@@ -51,6 +53,18 @@ Result<StoredJournal> journal_in(const fs::path& folder, const origin::JournalHe
   });
 }
 
+// A restore that was cut short may have set the folder's journal aside already.
+fs::path last_place_of_journal(const fs::path& folder) {
+  fs::path last = folder;
+  std::error_code error;
+  if (fs::exists(folder / origin::kJournalPath, error)) return last;
+  for (const fs::path& one : fs::directory_iterator(folder, error)) {
+    if (one.filename().string().starts_with(kSetAside) && fs::exists(one / origin::kJournalPath, error))
+      last = std::max(last, one);
+  }
+  return last;
+}
+
 // A local journal that cannot be read may be the very reason for the restore. Each rule is on two origins, so
 // only two journals are sure to have them all.
 Result<std::vector<origin::CommittedLog>> logs_given_up(const Cluster& cluster, const NodeList& local,
@@ -63,7 +77,12 @@ Result<std::vector<origin::CommittedLog>> logs_given_up(const Cluster& cluster, 
         .and_then([&](const StoredJournal& one) { return origin::log_in(one.bytes.view(), header); })
         .map([&](origin::CommittedLog log) { logs.push_back(std::move(log)); });
   };
-  for (const auto* node : local) std::ignore = read(cluster.resolve(node->data_dir));
+  std::error_code error;
+  const bool was_cut_short = fs::exists(cluster.resolve(local.front()->data_dir) / kDraft, error);
+  for (const auto* node : local) {
+    const fs::path folder = cluster.resolve(node->data_dir);
+    std::ignore = read(was_cut_short ? last_place_of_journal(folder) : folder);
+  }
   if (logs.size() < origin::kQuorum && !remote.empty() && options.rules_from.empty()) {
     return fail(
         "nothing was changed, as {} may have revocations, take-downs or settings that this machine lacks. "
@@ -203,11 +222,17 @@ Result<> restore(const Cluster& cluster, const fs::path& backup, const RestoreOp
   }
 
   const fs::path folder = cluster.resolve(local.front()->data_dir);
-  const fs::path draft = folder / "restoring";
-  fs::remove_all(draft);
+  const fs::path draft = folder / kDraft;
+  // Its presence shows that a restore was cut short, until one has finished.
+  const bool had_draft = fs::exists(draft);
+  const auto empty_draft = [&] {
+    for (const fs::path& one : fs::directory_iterator(draft)) fs::remove_all(one);
+  };
+  if (had_draft) empty_draft();
   if (const auto written = write_draft(backup, journal->bytes, draft); !written) {
     const std::uintmax_t free = fs::space(folder).available;
-    fs::remove_all(draft);
+    if (fs::exists(draft)) empty_draft();
+    if (!had_draft) fs::remove(draft);
     return fail(
         "nothing was changed, as the backup could not be copied into {}, which needs room for it beside "
         "the old files: {}, with {} MiB free",

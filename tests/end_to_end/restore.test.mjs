@@ -1,7 +1,7 @@
 // `tidewave restore` takes a cluster back to a backup, and no session sees an entry change.
 import assert from "node:assert/strict";
 import { createHash, randomBytes } from "node:crypto";
-import { cp, readFile, readdir, rm, writeFile } from "node:fs/promises";
+import { cp, mkdir, readFile, readdir, rm, writeFile } from "node:fs/promises";
 import { test } from "node:test";
 
 import { Cluster } from "./support/cluster.mjs";
@@ -229,6 +229,15 @@ test("what was denied after the backup stays denied, unless --undo-rules is give
   const invitations = await cluster.command("invite", "--list");
   assert.ok(invitations.includes(replacement) && !invitations.includes(stolen), invitations);
 
+  // As a restore leaves the folders that is killed just before it puts its draft in place.
+  await stop(cluster);
+  await mkdir(`${cluster.origins[0].entry.data_dir}/restoring`);
+  for (const { entry } of cluster.origins) {
+    await cp(`${entry.data_dir}/journal`, `${entry.data_dir}/before-restore-${Date.now()}/journal`);
+    await rm(`${entry.data_dir}/journal`);
+  }
+  assert.deepEqual(await restored(), [200, 403, 404, 404, 403, 200]);
+
   await stop(cluster);
   const elsewhere = cluster.workspace.path("elsewhere");
   await cp(`${cluster.origins[0].entry.data_dir}/journal`, `${elsewhere}/journal`);
@@ -247,8 +256,10 @@ test("what was denied after the backup stays denied, unless --undo-rules is give
   const enough = performance.now() + ageOfBackup;
   for (let count = 0; count < 100 || performance.now() < enough; ++count)
     await api("PUT", "other", `{"session_lifetime": "${1000 + count}s"}`);
+  await api("PATCH", "free", '{"lease": "888s"}');
   await restored();
   await api("GET", "other");
+  assert.match(await api("GET", "free"), /888/);
   assert.match(await api("GET", "free"), /777/);
 });
 

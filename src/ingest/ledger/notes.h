@@ -62,10 +62,12 @@ struct OrderNote {
 
 struct RuleDate {
   WallTime given{};
+  std::optional<UploadTime> cleared;  // For a take-down from 0.3.0 or earlier, which has no other date.
+  timeline::Position last = 0;        // For a term.
 
   bool operator==(const RuleDate&) const = default;
 
-  TIDEWAVE_TAGS(RuleDate, (1, given));
+  TIDEWAVE_TAGS(RuleDate, (1, given), (2, cleared), (3, last));
 };
 
 // Every key but a channel's own, an order's and a rule's begins with the channel's name and a slash.

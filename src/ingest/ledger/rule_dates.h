@@ -10,10 +10,14 @@ namespace tidewave::ingest {
 // Keys of Tables::rule_dates. Revocations are too many for a date each.
 constexpr const char* kRevocationsRule = "revocations";
 std::string blackout_rule(const std::string& channel);
-// The channel's name follows. A deletion has a date too, as it can make a channel paid.
-constexpr const char* kSettingsRule = "settings ";
-// Likewise. This date outlasts `allow` and the channel's other notes.
+// A removal has a date too, as it can make a channel paid.
+std::string setting_rule(const std::string& channel, const std::string& setting);
+constexpr const char* kSettingRules = "setting ";
+// The channel's name follows. This date outlasts `allow` and the channel's other notes.
 constexpr const char* kTakeDownRule = "take-down ";
+// A leader's stretch of a history that was given up, all of whose rules this one has taken over.
+std::string term_rule(std::uint64_t leader);
+constexpr const char* kTermRules = "term ";
 
 // For a fact that has been carried out. Does nothing unless it is such a rule.
 void date_rule(NoteEdits& edits, const Fact& fact, WallTime now);

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "ingest/ledger/decide.h"
+#include "ingest/ledger/rule_dates.h"
 #include "origin/storage/later_rules.h"
 
 namespace tidewave::origin {
@@ -29,6 +30,25 @@ bool goes_on_from(const CommittedLog& log, const CommittedLog& earlier) {
           log.term_history().at(earlier.position()) == leader);
 }
 
+// Also if an earlier restore gave it the rules of a history that went on from there.
+bool has_rules_of(const CommittedLog& log, const CommittedLog& earlier) {
+  const std::string rule = ingest::term_rule(earlier.term_history().at(earlier.position()));
+  const ingest::RuleDate* term = ingest::find_note(log.ledger().notes().tables().rule_dates, rule);
+  return goes_on_from(log, earlier) || (term != nullptr && term->last >= earlier.position());
+}
+
+void inherit_terms(ingest::NoteEdits& edits, const CommittedLog& heir, const CommittedLog& given_up) {
+  for (const auto& [rule, date] : given_up.ledger().notes().tables().rule_dates) {
+    if (rule.starts_with(ingest::kTermRules)) edits.rule_dates[rule] = date;
+  }
+  const auto& terms = given_up.term_history().terms;
+  for (std::size_t nth = 0; nth < terms.size(); ++nth) {
+    const Position last = nth + 1 < terms.size() ? terms[nth + 1].from - 1 : given_up.position();
+    if (last > heir.position() || heir.term_history().at(last) != terms[nth].leader)
+      edits.rule_dates[ingest::term_rule(terms[nth].leader)] = ingest::RuleDate{.last = last};
+  }
+}
+
 // Leaves out each log that is only a part of the backup or of another. The latest comes first.
 std::vector<CommittedLog> ends_of_histories(std::vector<CommittedLog> logs, const CommittedLog& backup) {
   std::ranges::sort(logs, std::greater(), &CommittedLog::position);
@@ -43,11 +63,12 @@ std::vector<CommittedLog> ends_of_histories(std::vector<CommittedLog> logs, cons
 
 // The upload clock moves on with a history that is kept whole, as its take-downs also cover what was sent
 // after the backup.
-Result<> keep_later_rules(CommittedLog& log, const ingest::Ledger& given_up,
-                          std::optional<WallTime> only_after, WallTime now, Incarnation author) {
+Result<> keep_later_rules(CommittedLog& log, const CommittedLog& given_up, std::optional<WallTime> only_after,
+                          WallTime now, Incarnation author) {
   const timeline::StreamClock clock = log.state().clock();
-  const LaterRules rules = later_rules(log.ledger(), given_up, only_after, author + log.position());
-  const ingest::UploadTime time = (only_after ? log.ledger() : given_up).upload_time();
+  LaterRules rules = later_rules(log.ledger(), given_up.ledger(), only_after, author + log.position());
+  if (!only_after) inherit_terms(rules.dates, log, given_up);
+  const ingest::UploadTime time = (only_after ? log : given_up).ledger().upload_time();
   ingest::Decision decision =
       ingest::decide(log.ledger(), rules.facts, clock, now, log.ledger().clocks().moved_on(clock, time));
   for (const ingest::Verdict& verdict : decision.verdicts) {
@@ -87,7 +108,7 @@ Result<RestoredJournal> restored_journal(std::string_view backup, const JournalH
   RestoredJournal restored{.backup_date = date_of_log(*log)};
   std::vector<CommittedLog> others = ends_of_histories(std::move(given_up), *log);
   const auto sequel =
-      std::ranges::find_if(others, [&](const CommittedLog& other) { return goes_on_from(other, *log); });
+      std::ranges::find_if(others, [&](const CommittedLog& other) { return has_rules_of(other, *log); });
   const timeline::Entry renaming{.position = log->position() + 1,
                                  .previous = log->state().chain(),
                                  .clock = log->state().clock(),
@@ -96,7 +117,7 @@ Result<RestoredJournal> restored_journal(std::string_view backup, const JournalH
   Result<> written =
       append_record(*log, {.entry = codec::encode(renaming), .notes = ingest::encode_notes({})}, author);
   const auto keep = [&](const CommittedLog& other, std::optional<WallTime> only_after) {
-    if (written) written = keep_later_rules(*log, other.ledger(), only_after, now, author);
+    if (written) written = keep_later_rules(*log, other, only_after, now, author);
   };
   if (sequel != others.end()) {
     keep(*sequel, std::nullopt);

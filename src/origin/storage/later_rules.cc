@@ -1,13 +1,22 @@
 #include "origin/storage/later_rules.h"
 
+#include <nlohmann/json.hpp>
+
 #include "ingest/ledger/rule_dates.h"
 
 namespace tidewave::origin {
 namespace {
 
-WallTime date_of_rule(const ingest::Ledger& ledger, const std::string& rule) {
+std::optional<ingest::RuleDate> date_of_rule(const ingest::Ledger& ledger, const std::string& rule) {
   const ingest::RuleDate* date = ingest::find_note(ledger.notes().tables().rule_dates, rule);
-  return date == nullptr ? WallTime::min() : date->given;
+  return date == nullptr ? std::nullopt : std::optional(*date);
+}
+
+nlohmann::json settings_in(const timeline::StoredSettings& stored, const std::string& channel) {
+  const auto found = stored.channels.find(channel);
+  auto parsed =
+      nlohmann::json::parse(found == stored.channels.end() ? "" : found->second.json.view(), nullptr, false);
+  return parsed.is_object() ? parsed : nlohmann::json::object();
 }
 
 ingest::ChannelNote note_or_blank(const ingest::Ledger& ledger, const std::string& channel) {
@@ -32,19 +41,19 @@ struct RuleKeeper {
 
   // Whether `given_up` has the last word on a rule. If so, its date is kept.
   bool adopt(const std::string& rule) {
-    const WallTime date = date_of_rule(given_up, rule);
-    if (only_after && date <= std::max(*only_after, date_of_rule(restored, rule))) return false;
-    kept.dates.rule_dates[rule] =
-        date == WallTime::min() ? std::nullopt : std::optional(ingest::RuleDate{date});
+    const auto date = date_of_rule(given_up, rule);
+    const WallTime known = date_of_rule(restored, rule).value_or(ingest::RuleDate()).given;
+    if (only_after && (!date || date->given <= std::max(*only_after, known))) return false;
+    kept.dates.rule_dates[rule] = date;
     return true;
   }
 
-  // Adds the channels of which only such a rule's date is left.
-  std::set<std::string> with_dated(std::set<std::string> channels, std::string_view prefix) const {
+  // Adds the names of which only such a rule's date is left.
+  std::set<std::string> with_dated(std::set<std::string> names, std::string_view prefix) const {
     for (const auto& [rule, date] : given_up.notes().tables().rule_dates) {
-      if (rule.starts_with(prefix)) channels.insert(rule.substr(prefix.size()));
+      if (rule.starts_with(prefix)) names.insert(rule.substr(prefix.size()));
     }
-    return channels;
+    return names;
   }
 
   void give(const std::string& channel, auto what) {
@@ -80,16 +89,25 @@ struct RuleKeeper {
     }
   }
 
+  // Setting by setting, as another history may never have known those of the backup.
   void keep_settings() {
     const timeline::StoredSettings& earlier = restored.state().stored_settings();
-    const auto& later = given_up.state().stored_settings().channels;
-    for (const std::string& channel :
-         with_dated(keys_of_either(earlier.channels, later), ingest::kSettingsRule)) {
-      if (!adopt(ingest::kSettingsRule + channel) ||
-          (!later.contains(channel) && !earlier.channels.contains(channel)))
-        continue;
-      give(channel, timeline::StoreSettings{later.contains(channel) ? later.at(channel).json : Bytes(),
-                                            earlier.version_of(channel)});
+    const timeline::StoredSettings& later = given_up.state().stored_settings();
+    std::set<std::string> channels = keys_of_either(earlier.channels, later.channels);
+    for (const std::string& name : with_dated({}, ingest::kSettingRules))
+      channels.insert(name.substr(0, name.find('/')));
+    for (const std::string& channel : channels) {
+      const nlohmann::json was = settings_in(earlier, channel);
+      const nlohmann::json is = settings_in(later, channel);
+      nlohmann::json merged = only_after ? was : is;
+      for (const std::string& name : with_dated({}, ingest::setting_rule(channel, ""))) {
+        if (!adopt(ingest::setting_rule(channel, name))) continue;
+        merged.erase(name);
+        if (is.contains(name)) merged[name] = is[name];
+      }
+      if (merged != was)
+        give(channel, timeline::StoreSettings{Bytes(merged.empty() ? "" : merged.dump()),
+                                              earlier.version_of(channel)});
     }
   }
 
@@ -124,10 +142,12 @@ struct RuleKeeper {
       if (!adopt(rule)) continue;
       const ingest::ChannelNote was = note_or_blank(restored, channel);
       const ingest::ChannelNote is = note_or_blank(given_up, channel);
+      std::optional<ingest::RuleDate>& date = kept.dates.rule_dates[rule];
       // 0.3.0 gave no dates.
-      const bool is_new =
-          date_of_rule(given_up, rule) != date_of_rule(restored, rule) || is.cleared > was.cleared;
-      if (is_new) give(channel, ingest::Order::kTakeDown);
+      if (!date && is.cleared > was.cleared) date = ingest::RuleDate{.cleared = is.cleared};
+      const bool is_new = date && date != date_of_rule(restored, rule) &&
+                          (!date->cleared || *date->cleared > std::max(was.cleared, restored.upload_time()));
+      if (is_new || (is.taken_down && !was.taken_down)) give(channel, ingest::Order::kTakeDown);
       if ((is_new || was.taken_down) && !is.taken_down) give(channel, ingest::Order::kAllow);
     }
   }

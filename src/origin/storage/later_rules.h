@@ -14,9 +14,9 @@ struct LaterRules {
 };
 
 // What gives `restored` the revocations, blackouts, take-downs, stored settings and join tokens of
-// `given_up`. If that descends from the backup, all its rules hold, and what it lacks is lifted. Otherwise
-// pass the backup's date as `only_after`: then just the rules that were given later hold.
-// `boot` must be random, and new for each call.
+// `given_up`. If that descends from the backup, or has the rules of one that does, all its rules hold, and
+// what it lacks is lifted. Otherwise pass the backup's date as `only_after`: then just the rules that were
+// given later hold. `boot` must be random, and new for each call.
 LaterRules later_rules(const ingest::Ledger& restored, const ingest::Ledger& given_up,
                        std::optional<WallTime> only_after, std::uint64_t boot);
 

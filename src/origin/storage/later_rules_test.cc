@@ -1,6 +1,8 @@
 // Which rules a restore keeps of the histories that it gives up.
 #include <gtest/gtest.h>
 
+#include <nlohmann/json.hpp>
+
 #include "base/codec.h"
 #include "ingest/ledger/decide.h"
 #include "origin/storage/backup.h"
@@ -16,8 +18,8 @@ class RulesAtARestore : public testing::Test {
   template <class... What>
   CommittedLog after(CommittedLog log, What... what) {
     now_ += 24h;
-    const std::vector<ingest::Fact> facts{ingest::Fact{
-        .channel = "match", .what = std::move(what), .stamp = {.boot = 1, .serial = ++serial_}}...};
+    std::vector<ingest::Fact> facts{fact_of(std::move(what))...};
+    for (ingest::Fact& fact : facts) fact.stamp = {.boot = 1, .serial = ++serial_};
     const timeline::StreamClock clock = log.state().clock() + 2h;
     const ingest::ClockNote clocks{.lost = now_.time_since_epoch() - clock, .wall_offsets = {0s, 0s, 0s}};
     LogEntry entry{.record = ingest::decide(log.ledger(), facts, clock, now_, clocks)
@@ -49,8 +51,24 @@ class RulesAtARestore : public testing::Test {
     return {timeline::SetBlackout{std::move(countries)}};
   }
 
-  static timeline::StoreSettings settings(const CommittedLog& log, std::string json) {
-    return {Bytes(std::move(json)), log.state().stored_settings().version_of("match")};
+  static ingest::Fact fact_of(auto what) { return {.channel = "match", .what = std::move(what)}; }
+  static ingest::Fact fact_of(ingest::Fact fact) { return fact; }
+
+  static nlohmann::json stored_in(const CommittedLog& log) {
+    const auto& channels = log.state().stored_settings().channels;
+    return nlohmann::json::parse(channels.empty() ? "{}" : channels.at("match").json.view());
+  }
+
+  // Patches one setting. An empty value removes it.
+  static ingest::Fact settings(const CommittedLog& log, const std::string& value,
+                               const std::string& name = "access") {
+    nlohmann::json all = stored_in(log);
+    all[name] = value;
+    if (value.empty()) all.erase(name);
+    ingest::Fact fact = fact_of(timeline::StoreSettings{Bytes(all.empty() ? "" : all.dump()),
+                                                        log.state().stored_settings().version_of("match")});
+    fact.settings_given = {name};
+    return fact;
   }
 
   static const ingest::ChannelNote* note_in(const CommittedLog& log) {
@@ -63,8 +81,19 @@ class RulesAtARestore : public testing::Test {
     if (note_in(log) != nullptr && note_in(log)->taken_down) rules += "down ";
     if (state.restrictions().is_revoked(kPirate, state.clock())) rules += "revoked ";
     for (const auto& [channel, countries] : state.restrictions().blackouts) rules += countries.at(0) + ' ';
-    for (const auto& [channel, stored] : state.stored_settings().channels) rules += stored.json.view();
+    for (const nlohmann::json& value : stored_in(log)) rules += value.get<std::string>();
     return rules;
+  }
+
+  // As 0.3.0 would have left it.
+  CommittedLog undated(CommittedLog log) {
+    ingest::NoteEdits edits;
+    for (const auto& [rule, date] : log.ledger().notes().tables().rule_dates) edits.rule_dates[rule];
+    const LogEntry entry{
+        .record = {log.state().next_entry(log.state().clock(), now_, {}), ingest::encode_notes(edits)},
+        .leader = ++serial_};
+    EXPECT_TRUE(log.append(Bytes(codec::encode(entry))));
+    return log;
   }
 
   CommittedLog begun() { return after(CommittedLog(0)); }
@@ -117,6 +146,44 @@ TEST_F(RulesAtARestore, SoDoesADeletionOfSettingsWhichMayHaveMadeAChannelPaid) {
   const CommittedLog tuesday = after(monday, settings(monday, ""));
   for (const CommittedLog* older : {&saturday, &sunday})
     EXPECT_EQ(rules_in(restored(monday, {restored(*older, {tuesday})})), "");
+}
+
+TEST_F(RulesAtARestore, AnotherHistoryChangesOnlyTheSettingsThatItWasGiven) {
+  const CommittedLog saturday = begun();
+  const CommittedLog sunday = after(saturday, settings(saturday, "free"));
+  const CommittedLog monday = after(sunday, settings(sunday, "paid"));
+  for (const CommittedLog& other : {begun(), sunday}) {
+    const CommittedLog patched = after(other, settings(other, " 24h", "retention"));
+    EXPECT_EQ(rules_in(restored(monday, {patched})), "paid 24h");
+    EXPECT_EQ(rules_in(restored(monday, {after(patched, settings(patched, "", "retention"))})), "paid");
+  }
+  EXPECT_EQ(rules_in(restored(monday, {after(sunday, settings(sunday, ""))})), "");
+}
+
+TEST_F(RulesAtARestore, RulesWithoutADateLastThroughAnyNumberOfRestores) {
+  const CommittedLog friday = begun();
+  const CommittedLog saturday = after(friday);
+  const CommittedLog sunday = after(saturday);
+  CommittedLog log = undated(denied(sunday));
+  for (const CommittedLog* backup : {&saturday, &friday, &sunday}) {
+    log = after(restored(*backup, {log}));
+    EXPECT_EQ(rules_in(log), kAllDenied);
+  }
+}
+
+TEST_F(RulesAtARestore, ASecondRestoreRepeatsATakeDownOnlyForABackupFromBeforeIt) {
+  for (const bool is_dated : {true, false}) {
+    const CommittedLog saturday = begun();
+    const CommittedLog sunday = after(saturday);
+    CommittedLog monday = allowed(denied(sunday));
+    if (!is_dated) monday = undated(monday);
+    const CommittedLog mistake = after(after(restored(saturday, {after(monday, Order::kAllow)})));
+    const auto cleared_in = [](const CommittedLog& log) {
+      return note_in(log) == nullptr ? ingest::kLongAgo : note_in(log)->cleared;
+    };
+    EXPECT_GT(cleared_in(restored(sunday, {mistake})), sunday.ledger().upload_time());
+    EXPECT_EQ(cleared_in(restored(monday, {mistake})), cleared_in(monday));
+  }
 }
 
 TEST_F(RulesAtARestore, NeitherALaggardNorAnOldDiskHidesWhatAnotherOriginKnows) {
