@@ -41,7 +41,7 @@ std::vector<std::string> ingest_urls(const config::Cluster& cluster) {
 }
 
 Pusher::Pusher(net::Loop& loop, Options options)
-    : loop_(loop), options_(std::move(options)), plain_(loop, "") {}
+    : loop_(loop), options_(std::move(options)), plain_(loop, "", {.reset_on_close = true}) {}
 
 Result<> Pusher::check_options(const Options& options) {
   const auto where =
@@ -90,7 +90,7 @@ Result<push::Destination> Pusher::destination(const std::string& url) {
   if (secure_) return over(*secure_);
   return net::TlsClient::load({}).map([&](std::shared_ptr<net::TlsClient> tls) {
     tls_ = std::move(tls);
-    return over(secure_.emplace(loop_, "", net::ClientOptions{.tls = tls_.get()}));
+    return over(secure_.emplace(loop_, "", net::ClientOptions{.tls = tls_.get(), .reset_on_close = true}));
   });
 }
 

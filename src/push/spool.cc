@@ -195,7 +195,8 @@ void Spool::trim() {
   const auto is_finished = [&](const Queue& queue) {
     const auto has_answered = [&](const Cursor& cursor) { return cursor.first_unanswered() > queue.first; };
     const std::optional<Instant>& decided = queue.items.front().decided;
-    return std::ranges::all_of(queue.cursors, has_answered) || (decided && now >= *decided + kCopyTime);
+    return queue.items.front().is_forbidden || std::ranges::all_of(queue.cursors, has_answered) ||
+           (decided && now >= *decided + kCopyTime);
   };
   while (true) {
     Queue* oldest = nullptr;
@@ -245,7 +246,10 @@ void Spool::drop_front(Queue& queue) {
   bytes_ -= item.upload.file.body.size();
   for (std::size_t origin = 0; origin < origins_.size(); ++origin) {
     Cursor& cursor = queue.cursors[origin];
-    if (cursor.calls.contains(queue.first)) note_failure(origin, "it has fallen behind");
+    if (item.is_forbidden)
+      cursor.has.clear();
+    else if (cursor.calls.contains(queue.first))
+      note_failure(origin, "it has fallen behind");
     cursor.calls.erase(queue.first);
     cursor.next = std::max(cursor.next, queue.first + 1);
   }
@@ -346,8 +350,10 @@ void Spool::on_reply(Queue& queue, std::size_t origin, std::size_t index, const 
   item.is_accepted |= is_accepted;
   if (is_accepted) settle(queue, item.upload);
   if (!is_accepted) item.refused_by.insert(origin);
-  if (!item.decided && (is_accepted || 2 * item.refused_by.size() > origins_.size()))
+  if (!item.decided && (is_accepted || 2 * item.refused_by.size() > origins_.size())) {
     item.decided = scheduler_.now();
+    item.is_forbidden = reply->status == 403;
+  }
   // After a refusal, as during a take-down, the origin may have none of them.
   std::erase_if(cursor.has, [&](const std::string& had) {
     return !is_accepted || (item.upload.kind == Kind::kSegment &&

@@ -63,6 +63,8 @@ class Spool {
     std::optional<Instant> decided;  // When one origin had accepted it, or most had refused it.
     bool is_accepted = false;
     std::set<std::size_t> refused_by;
+    // Most origins gave 403. A copy that is held up on its way must not arrive once a take-down has ended.
+    bool is_forbidden = false;
   };
   // One origin's progress through a queue.
   struct Cursor {

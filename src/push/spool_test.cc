@@ -198,6 +198,17 @@ TEST_F(Spooling, AnInitSegmentThatATakeDownRefusedIsSentAgainButNoSegmentIs) {
   EXPECT_EQ(listed(), "s6+i4 s7+i4 s8+i4");
 }
 
+TEST_F(Spooling, WhatATakeDownRefusedIsOfferedToNoFurtherOrigin) {
+  broadcast(0, 2);
+  wait(1s);
+  order("take-down");
+  cut_off(2);
+  broadcast(2, 3);
+  wait(100ms);
+  EXPECT_EQ(spool->bytes(), 0U);
+  EXPECT_THAT(reports, testing::Each(HasSubstr("403")));
+}
+
 TEST_F(Spooling, RunsAreNumberedByTheClockAndAlwaysRise) {
   wait(1s);
   const std::uint64_t first = spool->begin_run();

@@ -86,6 +86,14 @@ TEST_P(RefusedUploads, StayRefusedAtAnOriginThatGetsThemAfterAllow) {
   EXPECT_EQ(listed(0), "v5 v6 v7");
 }
 
+TEST_P(RefusedUploads, StayRefusedIfTheNetworkHoldsACopyUpUntilAfterAllow) {
+  order("take-down");
+  broadcast({encoder}, 3, 4);
+  wait(2s);
+  order("allow");
+  EXPECT_KNOWN_ISSUE("sent-before-allow", encoder.at(2).upload(3), /*wanted=*/403, /*today=*/200);
+}
+
 TEST_P(RefusedUploads, AnInitSegmentThatWasReplacedOverALimitIsNotListedAfterIt) {
   const auto& notes = publisher.ledger().notes().tables().channels;
   NoteEdits edits;

@@ -174,7 +174,7 @@ void PeerPool::on_reply(Job& job, tl::expected<http::Response, ClientFailure> re
 Transport::Done PeerPool::give_up(Job& job) {
   Transport::Done done = std::exchange(job.done, {});
   const auto given_up = [](const auto& other) { return !other->done; };
-  if (job.connection && job.worth_finishing() &&
+  if (job.connection && !options_.reset_on_close && job.worth_finishing() &&
       std::ranges::count_if(running_, given_up) <= kCallsWorthFinishing) {
     job.timer = loop_.after(kTimeWorthFinishing, [this, &job] { remove(job); });
   } else {

@@ -134,6 +134,15 @@ TEST_F(TransportTest, AHeldCallDelaysNoOtherAndCanBeCancelled) {
   EXPECT_EQ(server->stats().connections, 2);
 }
 
+TEST_F(TransportTest, OneThatDropsWhatIsUnsentFinishesNoCancelledCall) {
+  PooledTransport resetting(loop, "", {.reset_on_close = true});
+  Handle held =
+      resetting.send(address, {.target = "/never", .timeout = 60s}, [](const auto&) { ADD_FAILURE(); });
+  ASSERT_TRUE(loop.run_until([&] { return !handler.held.empty(); }, 60s));
+  held.reset();
+  EXPECT_TRUE(loop.run_until([&] { return handler.held[0].client_gone(); }, 10s));
+}
+
 TEST_F(TransportTest, ALateReplyGoesToNobody) {
   EXPECT_THAT(call({.target = "/never", .timeout = 20ms}), testing::StartsWith("no reply"));
   ASSERT_TRUE(loop.run_until([&] { return !handler.held.empty(); }, 60s));
