@@ -92,6 +92,11 @@ void add_sources(const std::string& name, const ingest::Ledger& ledger, NodeStat
   NodeStatus::Figures& figures = status.channels[name];
   double& backups = figures["backups"] = 0;
   for (const auto& [source, state] : sources.sources) {
+    // The last source stays on air when it stops.
+    if (state == State::kOnAir && !source.empty() && figure(figures, "stalled") != 0) {
+      figures["source:" + source] = static_cast<double>(State::kSilent);
+      continue;
+    }
     figures["source:" + source] = static_cast<double>(state);
     backups += state == State::kStandingBy ? 1 : 0;
     if (state == State::kSilent) {

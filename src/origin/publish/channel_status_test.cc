@@ -60,6 +60,22 @@ TEST(ChannelStatus, WarnsOfASourceThatHasDiedUntilItSendsAgain) {
   EXPECT_EQ(warnings(), "");
 }
 
+TEST(ChannelStatus, CallsItsOnlySourceSilentOnceThatHasDied) {
+  ingest::Rig rig;
+  const ingest::Encoder main{.rig = &rig, .label = "@main.1"};
+  const auto state = [&] {
+    NodeStatus status;
+    add_channels(rig.publisher.ledger(), {}, status);
+    return status.channels.at("match").at("source:main");
+  };
+  broadcast({main}, 0, 4);
+  EXPECT_EQ(state(), 2);
+  rig.wait(20s);
+  EXPECT_EQ(state(), 0);
+  broadcast({main.as("@main.2")}, 0, 2);
+  EXPECT_EQ(state(), 2);
+}
+
 TEST(ChannelStatus, IsStalledThoughItsSoundIsAVariantToo) {
   expect_stall_while_only_sound_goes_on(kGroup + "#EXT-X-STREAM-INF:BANDWIDTH=1,AUDIO=\"a\"\na.m3u8\n");
   expect_stall_while_only_sound_goes_on(
