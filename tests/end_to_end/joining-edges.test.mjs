@@ -242,8 +242,10 @@ test("an edit that is undone in a stopped fleet reaches its joined edge, and old
     (await ask(`http://${net}.21:${port}/live/final/master.m3u8?stay`)).status === 403;
   let edge = await join();
   await setPaid(false);
-  await fleet.apply("export");
-  assert.ok(!(await isPaid()));
+  await fleet.run("export");
+  await fleet.copyOut();
+  await fleet.run("reload shield");
+  await until("the edge to catch up on a reload that it missed", async () => !(await isPaid()), 20);
   await operator.run("cp -r fleet/hosts old");
 
   for (const child of [edge, ...fleet.running.values()]) await child.stop();

@@ -58,6 +58,15 @@ test("the only shield that an edge reaches is not taken away", async (t) => {
     }
     assert.match(refusal, /edge-0 can reach no ready shield but shield-0/);
   }
+  // The operator now calls a port at which shield-0 does not answer.
+  const text = await readFile(cluster.config, "utf8");
+  const admin = new URL(cluster.shields[0].entry.admin_url).port;
+  await writeFile(cluster.config, text.replace(`admin_port = ${admin}\n`, `admin_port = ${port}\n`));
+  assert.match(
+    await operator.run("tidewave drain shield-0", 1),
+    /edge-0 can reach no ready shield but shield-0/,
+  );
+  await writeFile(cluster.config, text);
   await cluster.shields[0].ready();
   await operator.run("tidewave drain shield-1");
 });

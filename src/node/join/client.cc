@@ -8,13 +8,20 @@ namespace {
 
 // One shield may lag behind a new token, or have a wrong clock.
 constexpr int kRefusalsThatCount = 3;
+// A shield that has been shut out, or stolen, goes on offering the file from before its revocation.
+constexpr std::size_t kMostSecondOpinions = 2;
 constexpr Duration kLongestJoinPause = 1s;
 // A shield may have to pass over two origins that hang.
 constexpr Duration kJoinTimeout = 12s;
 
 }  // namespace
 
-void JoinClient::ask(std::vector<Address> shields, const SignedJoin& join, Duration limit, Done done) {
+void JoinClient::ask(std::vector<Address> shields, const SignedJoin& join, Duration limit, Done done,
+                     std::string wanted) {
+  own_revision_ = join.revision;
+  wanted_ = std::move(wanted);
+  second_opinions_ = wanted_.empty() ? 0 : std::min(shields.size() - 1, kMostSecondOpinions);
+  last_welcome_.reset();
   shields_ = std::move(shields);
   body_ = Bytes(codec::encode(join));
   deadline_ = loop_.now() + limit;
@@ -43,9 +50,15 @@ void JoinClient::on_reply(const Address& shield, const Result<http::Response>& r
   silence_ = {};
   const auto welcome =
       http::body_of(reply).and_then([](const Bytes& body) { return codec::decode<Welcome>(body.view()); });
-  if (welcome) {
+  if (welcome) last_welcome_ = *welcome;
+  if (last_welcome_) {
     was_welcomed_ = true;
-    return finish(*welcome);
+    const std::string_view text = last_welcome_->cluster_toml.view();
+    if (second_opinions_ == 0 || (text.empty() ? own_revision_ : config::revision_of(text)) == wanted_)
+      return finish(*std::exchange(last_welcome_, {}));
+    --second_opinions_;
+    ++turn_;
+    return send();
   }
   JoinFailure failure{welcome.error().message};
   const auto says = [&](std::string_view words) { return failure.message.find(words) != std::string::npos; };

@@ -18,8 +18,10 @@ class JoinClient {
   JoinClient(Scheduler& loop, Transport& transport) : loop_(loop), transport_(transport) {}
 
   // Begins no attempt after `limit`. It takes the place of any request under way, whose `done` then gets the
-  // same answer.
-  void ask(std::vector<Address> shields, const SignedJoin& join, Duration limit, Done done);
+  // same answer. If a revision is `wanted`, a welcome with another file counts only if the next shields lack
+  // it too.
+  void ask(std::vector<Address> shields, const SignedJoin& join, Duration limit, Done done,
+           std::string wanted = "");
   bool is_asking() const { return !waiting_.empty(); }
 
   // Told why the first welcome has not come yet.
@@ -35,6 +37,10 @@ class JoinClient {
   std::vector<Address> shields_;
   std::uint32_t turn_ = loop_.random();  // Stays with a shield that answers.
   Bytes body_;
+  std::string own_revision_;
+  std::string wanted_;
+  std::size_t second_opinions_ = 0;  // That may still be asked for.
+  std::optional<Welcome> last_welcome_;
   Instant deadline_;
   Duration patience_{};
   std::size_t untried_ = 0;  // With the one that is being asked.

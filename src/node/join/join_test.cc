@@ -383,6 +383,25 @@ TEST_F(Joining, AnEdgeInAHurryPassesOverAShieldThatHangs) {
   }
 }
 
+TEST_F(Joining, AnEdgePassesOverAShieldThatVouchesForAnotherFileThanItIsToldToGet) {
+  Newcomer& one = machine("10.0.0.1");
+  ASSERT_EQ(join(one), "welcome");
+  for (const std::size_t stolen : {0, 1, 0}) {
+    shields[stolen].joins.set_file("before the revocation");
+    shields[1 - stolen].joins.set_file("after it");
+    const auto given_for = [&](std::string_view wanted) {
+      one.answer.reset();
+      one.client.ask(
+          {{"shield-0", 80}, {"shield-1", 80}}, sign_join(one.request, one.token, one.secret), 4s,
+          [&](const auto& answer) { one.answer = answer; }, config::revision_of(wanted));
+      return outcome_of(one) == "welcome" ? one.answer->value().cluster_toml.view() : "";
+    };
+    EXPECT_NE(given_for("one that no shield has"), "");
+    EXPECT_EQ(given_for("after it"), "after it");
+    EXPECT_EQ(given_for("before the revocation"), "before the revocation");
+  }
+}
+
 TEST_F(Joining, AFileFoundAtAStartIsNewestOnlyOnceNoShieldHasTheLast) {
   trio.world.run_for(2s);
   for (RunningShield& one : shields) one.reload("paid");

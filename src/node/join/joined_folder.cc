@@ -21,6 +21,7 @@ constexpr Duration kFirstJoinLimit = 60s;
 // Within the time for which `tidewave reload` waits.
 constexpr Duration kSyncLimit = 4s;
 constexpr Duration kSyncWhenShutOut = 3s;
+constexpr Duration kSyncWhenBehind = 500ms;
 constexpr Duration kSyncPeriod = 30s;  // And up to as much again.
 
 timeline::EdgePorts ports_from(const JoinOptions& options, const config::JoinToken& token) {
@@ -75,7 +76,7 @@ Result<std::unique_ptr<JoinedFolder>> JoinedFolder::join(net::Loop& loop, const 
                           .and_then([&] { return folder->open_transport(); });
   if (!opened) return fail(opened.error());
   tl::expected<bool, JoinFailure> outcome = tl::unexpected(JoinFailure{"no shield answered"});
-  folder->ask(kFirstJoinLimit, [&](const auto& synced) { outcome = synced; });
+  folder->ask(kFirstJoinLimit, "", [&](const auto& synced) { outcome = synced; });
   loop.run_until([&] { return !folder->client_->is_asking(); }, 2 * kFirstJoinLimit);
   if (!outcome) return fail("cannot join: {}", outcome.error().message);
   return folder;
@@ -158,16 +159,17 @@ Result<> JoinedFolder::open_transport() {
   return {};
 }
 
-void JoinedFolder::sync(Synced done) {
-  ask(kSyncLimit, std::move(done));
+void JoinedFolder::sync(const std::string& revision, Synced done) {
+  ask(kSyncLimit, revision, std::move(done));
 }
 
-bool JoinedFolder::is_due(bool is_served) const {
+bool JoinedFolder::is_due(const timeline::Membership& newest, bool is_served) const {
+  const Duration usual = has_files_of(newest) ? period_ : kSyncWhenBehind;
   return !client_->is_asking() &&
-         loop_.now() - asked_at_ >= (is_served && !has_failed_ ? period_ : kSyncWhenShutOut);
+         loop_.now() - asked_at_ >= (is_served && !has_failed_ ? usual : kSyncWhenShutOut);
 }
 
-void JoinedFolder::ask(Duration limit, Synced done) {
+void JoinedFolder::ask(Duration limit, const std::string& revision, Synced done) {
   std::vector<Address> shields;
   for (const config::NodeConfig* shield : cluster_.with_role(Role::kShield)) {
     if (!shield->drained) shields.push_back(shield->address());
@@ -187,7 +189,8 @@ void JoinedFolder::ask(Duration limit, Synced done) {
         done(answer.and_then([this](const Welcome& welcome) {
           return write(welcome).map_error([](const Error& error) { return JoinFailure{error.message}; });
         }));
-      });
+      },
+      revision);
 }
 
 Result<bool> JoinedFolder::write(const Welcome& welcome) {
@@ -227,6 +230,12 @@ bool JoinedFolder::is_listed_in(const timeline::Membership& membership) const {
   const timeline::JoinedEdge* listed = membership.edge(welcome_.invitation.site, name());
   return listed != nullptr && listed->key == request_.key && listed->invitation == token_.invitation &&
          listed->ports == request_.ports;
+}
+
+bool JoinedFolder::has_files_of(const timeline::Membership& membership) const {
+  const timeline::Invitation* invitation = membership.invitation(token_.invitation);
+  return (membership.file.revision.empty() || membership.file.revision == revision_) &&
+         (invitation == nullptr || invitation->files.view() == welcome_.invitation.files.view());
 }
 
 bool JoinedFolder::is_revoked_in(const timeline::Membership& membership) const {

@@ -19,10 +19,11 @@ class JoinedFolder {
   static Result<std::unique_ptr<JoinedFolder>> join(net::Loop& loop, const JoinOptions& options,
                                                     const config::Cluster& cluster);
 
-  // Brings the files up to date, and joins again if the lease has expired.
-  void sync(Synced done);
-  // Whether it is time for that. It is soon if the edge seems to be shut out.
-  bool is_due(bool is_served) const;
+  // Brings the files up to date, and joins again if the lease has expired. If `revision` is given and one
+  // shield offers another cluster.toml, others are asked.
+  void sync(const std::string& revision, Synced done);
+  // Whether it is time for that. It is soon if the edge seems to be shut out, or has missed a change.
+  bool is_due(const timeline::Membership& newest, bool is_served) const;
 
   std::filesystem::path file() const { return options_.dir / "cluster.toml"; }
   const std::string& name() const { return welcome_.edge.name; }
@@ -44,7 +45,8 @@ class JoinedFolder {
   Result<> open_folder();
   void read_last_file();
   Result<> open_transport();
-  void ask(Duration limit, Synced done);
+  bool has_files_of(const timeline::Membership& membership) const;
+  void ask(Duration limit, const std::string& revision, Synced done);
   Result<bool> write(const Welcome& welcome);
   Result<> write_secrets(const config::JoinToken::Files& files) const;
 
