@@ -12,4 +12,7 @@ Holding every marker until the exit was rejected: a packager that lives on could
 
 **Test.** `Receiving.TheEndMarkerOfAScriptWaitsAMinuteForItsExitCode`, and "a script that is slow to fail does not end the event" in `push.test.mjs`.
 
-**Cost.** A script that lives on after a true end ends the event after a minute, not 3 s. A script that takes over a minute to fail still ends it, as does a lone process that takes over 3 s.
+**Cost.** A script that lives on after a true end ends the event after a minute, not 3 s.
+
+**Left.** A script that takes over a minute to fail still ends it, as does a lone process that takes over 3 s. That is `slow-failure-ends-the-event`, and `Receiving.TheEndMarkerOfAnEncoderThatIsSlowToFailEndsNothing` is its expected failure.
+Its twin, `TheEndMarkerOfAnEncoderThatLivesOnEndsTheEvent`, does the same for 7 s and needs the end, so a longer wait only moves the limit.

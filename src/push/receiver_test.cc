@@ -2,6 +2,7 @@
 #include "push/push_fixture.h"
 #include "push/window.h"
 #include "support/encrypted.h"
+#include "support/known_issue.h"
 
 namespace tidewave::push {
 namespace {
@@ -112,12 +113,43 @@ TEST_F(Receiving, TheEndMarkerOfAnEncoderThatLivesOnEndsTheEvent) {
   EXPECT_TRUE(event().ended);
 }
 
+// Until it exits, it has done just what the one above has.
+TEST_F(Receiving, TheEndMarkerOfAnEncoderThatIsSlowToFailEndsNothing) {
+  broadcast(0, 2);
+  list(1, {"1.ts"}, "#EXT-X-ENDLIST\n");
+  wait(7s);
+  const auto id = event().id;
+  receiver->finish(false);
+  start_encoder();
+  broadcast(0, 2, "t");
+  EXPECT_EQ(loss(), "");
+  EXPECT_THAT(listed(), testing::EndsWith("t0 t1"));
+  EXPECT_KNOWN_ISSUE("slow-failure-ends-the-event", event().id == id, true, false);
+}
+
 TEST_F(Receiving, ARestartWithinOneCommandIsANewRunEvenWithTheSameBytes) {
   broadcast(0, 3);
   broadcast(0, 1);
   broadcast(0, 2, "t");
   EXPECT_TRUE(drain());
   EXPECT_EQ(listed(), "s0 s1 s2 | s0 | t0 t1");
+}
+
+TEST_F(Receiving, ARestartWithinOneCommandIsANewRunAlsoWithNumbersFromTheClock) {
+  std::set<std::string> runs;
+  trio.world.on_request = [&](const sim::Host& from, const sim::Host&, const http::Request& request) {
+    if (&from == &host) runs.emplace(ingest::folder_of(request.target));
+  };
+  // The first is killed, and the second is stopped after one segment.
+  broadcast(1000, 1002);
+  list(1000, {"1000.ts", "1001.ts"});
+  broadcast(1005, 1006);
+  list(1005, {"1005.ts"}, "#EXT-X-ENDLIST\n");
+  broadcast(1008, 1009);
+  wait(100ms);
+  EXPECT_EQ(listed(), "s1000 s1001 | s1005 | s1008");
+  EXPECT_EQ(loss(), "");
+  EXPECT_EQ(runs.size(), 3U);
 }
 
 TEST_F(Receiving, UploadsThatComeTwiceOrOutOfTurnAreNoRestart) {
