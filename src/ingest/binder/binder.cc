@@ -70,6 +70,22 @@ bool add_file(ChannelDraft& channel, const Arrival& arrival, std::string_view pa
   return true;
 }
 
+// Of a file that was converted from release 0.2.0. Uses are bound to the checksum that it has had.
+void complete_reading(ChannelDraft& channel, const Label& label, const Uploaded& uploaded) {
+  const auto lacks_it = [&](const File& file) {
+    return file.object.digest == uploaded.object.digest && file.checksum() == file.object.digest.prefix() &&
+           file.reading.tracks.empty();
+  };
+  if (uploaded.reading.tracks.empty() ||
+      std::ranges::none_of(channel.name(label, uploaded.path).files, lacks_it))
+    return;
+  media::Reading reading = uploaded.reading;
+  reading.content = uploaded.object.digest.prefix();
+  for (File& file : channel.edit_name(name_key(label, uploaded.path)).files) {
+    if (lacks_it(file)) file.reading = reading;
+  }
+}
+
 // What comes after an end marker may be the first of the next process.
 void put_off_end(ChannelDraft& channel, const Arrival& arrival) {
   const auto has_just_ended = [&](const auto& each) {
@@ -153,6 +169,7 @@ Verdict place(ChannelDraft& channel, Run& run, const Arrival& arrival, const Med
 
 Verdict take_file(ChannelDraft& channel, const Arrival& arrival, const Uploaded& uploaded) {
   const bool is_first = channel.name(arrival.label, uploaded.path).files.empty();
+  if (!is_first) complete_reading(channel, arrival.label, uploaded);
   const bool is_added = add_file(channel, arrival, uploaded.path, file_of(channel, arrival, uploaded));
   channel.note.uploads_counted += is_added ? 1 : 0;
   const NameNote& name = channel.name(arrival.label, uploaded.path);
