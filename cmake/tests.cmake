@@ -97,7 +97,7 @@ tidewave_long_test(archive simulate --archive --seed 2000001 --seeds 300)
 tidewave_long_test(unnamed_runs simulate --unnamed --seed 1000001 --seeds 1000)
 tidewave_long_test(push ${CMAKE_COMMAND} -E env TIDEWAVE_SEEDS=2000 $<TARGET_FILE:push_test>)
 tidewave_long_test(ingest simulate_ingest "^(numbered|push)/"
-  --seed 1000001 --seeds 500 --forbid "^(wrong|untrue)")
+  --seed 1000001 --seeds 2000 --forbid "^(wrong|untrue)")
 tidewave_long_test(parts ${CMAKE_COMMAND} -E env TIDEWAVE_SEEDS=1000 $<TARGET_FILE:parts_test>)
 tidewave_long_test(pool simulate --pool --seeds 500)
 tidewave_long_test(overload simulate_overload)

@@ -1,9 +1,15 @@
-# Late subtitles can overlap their last gap
+# Late subtitles overlapped their gaps by more than is allowed
 
-**Found by** `simulate_ingest`, in `rare_cues` 82000933. It is still open.
+**Found by** `simulate_ingest`, in `rare_cues` 82000933.
 
-**Cause.** Subtitles were 30 s late, and got gaps of their usual length beside uneven video. The first to be listed again began 0.19 s before the last gap's end.
+**How it showed.** Subtitles were 30 s late, and got gaps. After those, the playlist's lengths added up to just over 0.2 s too much.
 
-**Not done.** Allowing less overlap would leave that segment out, and its cues with it. Cues carry their own times, so that would be the worse fault.
+**Cause.** A late segment may overlap gaps by 0.2 s, as cuts differ by a few frames. That was measured from the last gap's place. But a gap takes its start from another track, here 0.01 s early, and players add up lengths.
 
-**Test.** `BroadcastsThatGoWrong.InASweepOfFreshSeeds`, as an expected failure.
+**Fix.** The overlap is measured from the sum of the gaps' lengths.
+
+**A wrong guess.** The limit itself was first thought too wide. A narrower one would leave out more cues.
+
+**Test.** That seed, in `BroadcastsThatWentWrong.HaveNoFinding`.
+
+**Cost.** A late segment that is that near the limit is refused, like those before it.

@@ -51,7 +51,7 @@ Worst first. Each name links to a test that shows the bug, and fails if it goes 
 
 | Needless costs | What you see, and when |
 | --- | --- |
-| [`changes-at-once`](../tests/packager/packager_test.cc) | When a restart meets lost or held uploads, even a numbered run can get a gap in every rendition where a discontinuity would do, wait over 5 s, or end late. A run of one segment can lose its audio. A variant that joins then can still get other numbers than its ladder, so that it is not lowered or stood in for. That is 40 of 10,000 such broadcasts. [Figures](ingest-numbered-runs.md#what-is-left). |
+| [`changes-at-once`](../tests/packager/packager_test.cc) | When a restart meets lost or held uploads, even a numbered run can get a gap in every rendition where a discontinuity would do, wait over 5 s, or end late. The old run's last segment is lost if it is still held as the new run goes on air. A variant that joins then can still get other numbers than its ladder, so that it is not lowered or stood in for. That is 40 of 10,000 such broadcasts. [Figures](ingest-numbered-runs.md#what-is-left). |
 | [`delay-looks-like-a-full-link`](../tests/sim/load/known_issues_test.cc) | A sudden rise in the round trip to all of an edge's viewers can be taken for a full link, and lower the site's bitrate for some seconds: in 3% of runs, in 6% on an edge with a few dozen viewers, and in two thirds for a rise of 300 ms. |
 | [`crowd-refused-with-room`](../tests/sim/load/known_issues_test.cc) | Routers refuse part of a crowd that fits, if it comes within about a second. Under a processor quota that an edge cannot read, a crowd fills only 54 to 75% of it. |
 | [`channel-change-refused`](../src/router/channel_change_test.cc) | When all viewers of a fleet that is 80% full change channel within 2 s, nine in ten are refused, as their old sessions count for 7 s more. [Holding them meanwhile kept other newcomers waiting too long](channel-change.md). |

@@ -130,6 +130,19 @@ class ListingJudge {
     }
   }
 
+  // Whether most of its time is a gap that its run declared in the video, and the video begins the entry's
+  // period with a gap of that length.
+  bool is_beside_declared_gap(const Entry& entry, const Listing& video) const {
+    const Duration middle = (entry.segment->start + entry.segment->end) / 2;
+    const auto first = std::ranges::find(video, entry.period, &Entry::period);
+    return first != video.end() && first->bytes.empty() &&
+           std::ranges::any_of(broadcast_.segments, [&](const Segment& made) {
+             return made.gap && made.run == entry.segment->run && made.rendition == "v0" &&
+                    Interval{made.start, made.end}.has(middle) &&
+                    std::chrono::abs(first->length - made.length()) <= 3ms;
+           });
+  }
+
   // Against the first variant.
   void judge_alignment(const Listing& listing, const Listing& video) {
     std::optional<Duration> first_offset;
@@ -145,6 +158,10 @@ class ListingJudge {
           continue;
         // A run that comes back on air may go on in a time that a longer segment covered before it left.
         if (entry.period < other.period && shows_another_run(video, *segment.run, entry.period, other.period))
+          continue;
+        // It may come back with a declared gap, which no segment stands for.
+        if (shows_another_run(listing, *segment.run, other.period, entry.period) &&
+            is_beside_declared_gap(entry, video))
           continue;
         if (beside == nullptr || beside->period != entry.period) beside = &other;
       }

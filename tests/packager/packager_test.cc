@@ -192,6 +192,13 @@ constexpr auto kFixedCases = std::to_array<FixedCase>({
     {Naming::kPush, "uplink", 82000559, "audio ends an outage in which long subtitles were not yet due"},
     {Naming::kPush, "uplink", 82000935, "nor was the video"},
     {Naming::kNumbered, "own_numbers", 82010294, "dated audio returns with an earlier ad's timestamps"},
+    {Naming::kNumbered, "rare_cues", 82000933, "gaps begin early, and late subtitles overlap the last"},
+    {Naming::kNumbered, "bad_link", 82010016, "a restart's audio joins while the last run's waits to"},
+    {Naming::kPush, "uplink", 1000846, "only its audio shows that a main's first video is a backlog"},
+    {Naming::kPush, "hidden_proxy", 1001931, "a joiner's backlog pauses after its second entry"},
+    {Naming::kPush, "stall", 1000644, "a variant joins in the run before its sibling's first"},
+    {Naming::kNumbered, "stall", 1001636, "one joins two runs ahead of its sibling"},
+    {Naming::kNumbered, "all_at_once", 1001070, "a backup comes back on air with a declared gap"},
     {Naming::kPush, "uplink", 36, "an outage begins between renditions whose segments are long"},
     {Naming::kPush, "uplink", 78, "a main's first video comes in a backlog"},
     {Naming::kPush, "ladders", 357, "a switch brings a dropped variant back before its last stand-in"},
@@ -363,11 +370,9 @@ TEST(BroadcastsThatGoWrong, OnlyGetTheirLastStandInLate) {
 }
 
 TEST(BroadcastsThatGoWrong, InASweepOfFreshSeeds) {
-  EXPECT_KNOWN_ISSUE("subtitles-slip", kinds_in("rare_cues", 82000933), IsEmpty(), Lines{"wrong:slip"});
   EXPECT_KNOWN_ISSUE("late-or-gone", kinds_in("backup", 82000064), IsEmpty(), Lines{"lost:s"});
   EXPECT_KNOWN_ISSUE("late-or-gone", kinds_in("backup", 82000485), IsEmpty(), Lines{"lost:a"});
   EXPECT_KNOWN_ISSUE("late-or-gone", kinds_in("takeovers", 82000486), IsEmpty(), Lines{"lost:v"});
-  EXPECT_KNOWN_ISSUE("changes-at-once", kinds_in("bad_link", 82010016), IsEmpty(), Lines{"lost:a"});
 }
 
 class Erratic : public testing::TestWithParam<Numbers> {};

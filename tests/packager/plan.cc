@@ -75,6 +75,11 @@ Setting rough(std::string_view name, const Network& network, const List& always 
   return {name, always + List{kCrashes, kJitter}, any + sometimes, network, 40s, Setting::Topic::kFaults};
 }
 
+Setting with_ages(Setting setting) {
+  setting.network.gives_ages = true;
+  return setting;
+}
+
 Setting over_narrow_uplink(Setting setting) {
   setting.network.fault = Fault::kUplink;
   return setting;
@@ -138,6 +143,8 @@ std::span<const Setting> settings() {
       varied("ladders", {kVariants, kRestarts, kLadders}, cuts + List{kAds, kBackup, kSwitches, kClocks}),
       varied("rare_cues", {kSubtitles, kRareCues}, {kAudioCuts, kUneven, kDelays}),
       over_narrow_uplink(varied("uplink", {}, cuts + List{kDelays, kAds, kUneven, kBackup, kClocks})),
+      with_ages(over_narrow_uplink(varied("aged_uplink", {kBackup}, cuts + List{kDelays, kAds, kUneven}))),
+      with_ages(varied("aged_switches", {kBackup}, cuts + List{kDelays, kUneven, kRestarts, kSwitches})),
       rough("crashes", {}),
       rough("read_back", {}, {kReadBack}),
       rough("frozen", {.fault = Fault::kFreeze, .loss = 5, .lags = true}),
@@ -168,7 +175,8 @@ const Setting& setting_named(std::string_view name) {
 bool suits(Naming naming, const Setting& setting) {
   // Only push keeps a backlog.
   return !overlap(setting.always, impossible_with(naming)) &&
-         (setting.network.fault != Fault::kUplink || naming == Naming::kPush);
+         ((setting.network.fault != Fault::kUplink && !setting.network.gives_ages) ||
+          naming == Naming::kPush);
 }
 
 Plan::Plan(std::uint64_t seed, Naming naming, const Setting& setting)

@@ -121,6 +121,7 @@ struct Network {
   bool lags = false;           // One copy may be sent seconds late.
   bool closes_late = false;    // A dead process's close follows its held request by a round trip.
   Proxy proxy = Proxy::kNone;  // Behind one, origins see only when a request arrives.
+  bool gives_ages = false;     // Push says for how long it has had each upload.
 
   bool is_healthy() const { return fault == Fault::kNone && loss == 0 && hold == 0; }
 };

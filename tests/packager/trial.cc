@@ -122,9 +122,13 @@ class Trial::Player {
     };
     const std::string target =
         fmt::format("/ingest/{}{}/{}", rig_.channel, request.label, request.upload->path);
+    const std::string age =
+        std::to_string(std::max<Duration>(request.sent - request.upload->ready, 1ms) / 1ms);
+    std::vector<http::Header> headers = headers_;
+    if (plan_.network.gives_ages) headers.push_back({"Tidewave-Age", age});
     const http::Request put{http::Method::kPut,
                             target,
-                            headers_,
+                            headers,
                             Bytes(request.upload->body),
                             nullptr,
                             IpAddress::from_bytes(request.address),

@@ -99,8 +99,7 @@ Run& begin_run(ChannelDraft& channel, const Arrival& arrival, const MediaPlaylis
        .source = run.source,
        .continues = before != nullptr && before->bar == walker::Run::Bar::kOffAir ? continues : 0,
        .predates_end = predates_end(channel, run, playlist, arrival.age),
-       .is_one_process = arrival.is_unique},
-      arrival.age > 0s ? channel.on_stream_clock(arrival.times.sent - arrival.age) : kNever);
+       .is_one_process = arrival.is_unique});
   return run;
 }
 

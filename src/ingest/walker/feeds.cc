@@ -124,8 +124,9 @@ std::optional<Sequence> newest_sequence(const Feed& feed) {
 }
 
 Mark mark_of(Sequence sequence, const Pending& pending) {
-  Mark mark{sequence,     pending.start.value_or(0s),          pending.entry.duration, {}, pending.entry.date,
-            pending.made, pending.entry.discontinuity_sequence};
+  Mark mark{
+      sequence,     pending.start.value_or(0s),           pending.entry.duration, {}, pending.entry.date,
+      pending.made, pending.entry.discontinuity_sequence, pending.spooled};
   if (pending.segment && pending.segment->timing.is_known())
     mark.timestamp = pending.segment->timing.start_time();
   return mark;

@@ -26,6 +26,11 @@ inline bool is_sending(const Context& context, const Feed& feed) {
   return !feed.ended && !context.reached(next_due(feed) + kSilence);
 }
 
+// Whether its sender had an entry for longer than it takes on an uplink that keeps up, however full that is.
+inline bool was_in_backlog(const Feed& feed, StreamClock spooled, StreamClock came) {
+  return spooled + feed.usual + kSilence < came;
+}
+
 // Whether it may give and get stand-ins, and be lowered. `feed` may be null.
 inline bool may_splice(const Feed* feed) {
   return feed == nullptr || (!feed->doubted && !feed->is_shifted);

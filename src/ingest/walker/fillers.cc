@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "ingest/walker/feeds.h"
+#include "ingest/walker/masters.h"
 #include "timeline/splicing.h"
 
 namespace tidewave::ingest::walker {
@@ -18,6 +19,27 @@ void for_each_media(const timeline::Track& slots, const Period& period, Duration
         (slot.kind != Slot::Kind::kGap || slot.declared))
       visit(slot);
   }
+}
+
+// How long after the quickest variant a track listed its segments, late in a period that has ended. It is the
+// median, as uploads can be held up, and an encoder that stops flushes its last ones early.
+Duration usual_lag(const Context& context, const std::string& path, const Period& period) {
+  constexpr std::size_t kMostSamples = 32;
+  std::vector<Duration> lags;
+  const auto measure = [&](const Slot& own) {
+    if (own.kind != Slot::Kind::kSegment || lags.size() == kMostSamples) return;
+    StreamClock first = own.added;
+    for (const auto& [other, track] : context.program.tracks) {
+      if (!context.role(period.run, other).is_main) continue;
+      for_each_media(context.slots(track), period, end_of(own) - kTolerance,
+                     [&](const Slot& slot) { first = std::min(first, slot.added); });
+    }
+    lags.push_back(own.added - first);
+  };
+  for_each_media(context.slots(context.program.tracks.at(path)), period,
+                 period.end.value_or(0s) - 2 * kMostLag, measure);
+  std::ranges::sort(lags);
+  return lags.empty() ? 0s : lags[lags.size() / 2];
 }
 
 // One track's wait for the time at its end.
@@ -151,8 +173,10 @@ class Wait {
     if (missing_ != nullptr) return std::max(listed, missing_->since) + kPatience;
     if (later_)
       return feed_->done && feed_->done->sequence + 1 == later_->sequence ? kLongAgo : listed + kPatience;
-    if (feed_ == nullptr)
-      return std::max(needed, has_lender ? kLongAgo : context_.air()->heard + kLongestAwaited) + kPatience;
+    if (feed_ == nullptr) {
+      const StreamClock expected = needed + lag_before_restart();
+      return std::max(expected, has_lender ? kLongAgo : context_.air()->heard + kLongestAwaited) + kPatience;
+    }
     // It lists segments whose files do not come, so their time is unknown until a later one's do.
     if (!feed_->pending.empty())
       return std::max(listed, feed_->pending.begin()->second.since + (has_lender ? 0s : feed_->promised)) +
@@ -171,6 +195,19 @@ class Wait {
     // If it was not due with the others', the encoder may as well have died before it.
     const bool was_made = feed_->fed + spot_.duration <= needed + kTolerance;
     return was_made || may_be_in_backlog() ? kNever : std::max(due, needed + 2 * kLongestAwaited);
+  }
+
+  // Its lag in the run that has restarted, if it kept coming for as long as that did. The same encoder will
+  // be as slow with it again.
+  Duration lag_before_restart() const {
+    const Period* before = context_.period(period_.id - 1);
+    if (period_.cause != Period::Cause::kStart || before == nullptr) return 0s;
+    const Feed* own = context_.feed(before->run, spot_.path);
+    if (own == nullptr || has_dropped(context_.state, *context_.air(), spot_.path)) return 0s;
+    const auto outlived_it = [&](const auto& each) { return each.second.fed > next_due(*own) + kPatience; };
+    return std::ranges::any_of(context_.state.feeds.at(before->run), outlived_it)
+               ? 0s
+               : usual_lag(context_, spot_.path, *before);
   }
 
   // By when a variant of its ladder should have brought this time.

@@ -337,7 +337,9 @@ bool has_dropped(const State& state, const Run& run, std::string_view path) {
   if (state.feeds.at(run.start.id).contains(path)) return false;
   const Master* master = master_of(state, run);
   const auto is_it = [&](const ListedRendition& each) { return path_in(state.program.tracks, each) == path; };
+  // A master that grows also lacks one that is only late.
   return master != nullptr && master->label == run.start.label &&
+         (!master->playlist->grows || newest_entry_at(state.feeds.at(run.start.id)) > run.heard + kMostLag) &&
          std::ranges::none_of(master->playlist->variants, is_it) &&
          std::ranges::none_of(master->playlist->alternatives, is_it);
 }

@@ -67,6 +67,25 @@ TEST_F(OtherLadder, ThatDropsALanguageGivesItsListenersAnother) {
   }
 }
 
+TEST_F(OtherLadder, OfShakaPackagerDropsNoLanguageThatMayOnlyBeLate) {
+  has_media = true;
+  for (const int late : {8, 60}) {
+    channel = fmt::format("by{}", late);
+    master.reset();
+    play("main.1", 0, {{"v", "2*3"}, {"a1", "2*3"}, {"a2", "2*3"}});
+    master = R"(#EXTM3U
+## Generated with https://github.com/shaka-project/shaka-packager version v3
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="a1",URI="a1.m3u8"
+#EXT-X-STREAM-INF:BANDWIDTH=1000,AUDIO="a"
+v.m3u8
+)";
+    play("main.2", 7, {{"v", "2*35"}, {"a1", "2*35"}, {"a2", "2*5", static_cast<double>(late)}});
+    finish();
+    EXPECT_THAT(listing("a2"), HasSubstr(fmt::format("main.2:a2:{} ", 7 + late)));
+    EXPECT_EQ(listing("a2").find(":a1:") != std::string::npos, late > 30) << listing("a2");
+  }
+}
+
 TEST_F(OtherLadder, ThatBringsALanguageBackGivesItToItsListeners) {
   has_media = true;
   play("main.1", 0, {{"v", "2*3"}, {"a1", "2*3"}, {"a2", "2*3"}});

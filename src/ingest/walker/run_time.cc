@@ -217,8 +217,13 @@ class Placer {
   }
 
   // Whether the feed's next entry may yet come early, and show that those before it are overdue.
+  // After two that came at once, only a whole segment's silence shows that no more were held up.
   bool awaits_backlog() const {
-    return !context_.reached(feed_.fed + std::min(feed_.usual * 3 / 4, kPatience - kDoubt));
+    const auto newest = feed_.pending.rbegin();
+    const bool came_at_once =
+        feed_.pending.size() > 1 && abs(newest->second.since - std::next(newest)->second.since) < kOnTime;
+    return !context_.reached(feed_.fed +
+                             std::min(came_at_once ? feed_.usual : feed_.usual * 3 / 4, kPatience - kDoubt));
   }
 
   // For consecutive entries that follow none: the feed's first, or those after playlists that were lost.

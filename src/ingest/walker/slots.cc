@@ -61,6 +61,17 @@ struct Joining {
   Duration shortfall{};
 };
 
+// How many slots of this length a track has in the periods between two others. None is left empty.
+std::int64_t slots_between(const Context& context, const Period& earlier, const Period& later,
+                           Duration length) {
+  std::int64_t count = 0;
+  for (std::uint64_t id = earlier.id + 1; id < later.id; ++id) {
+    const Period& period = *context.period(id);
+    count += std::max<std::int64_t>((period.end.value_or(0s) - period.start + length / 2) / length, 1);
+  }
+  return count;
+}
+
 // The number of the slot that covers the spot, or will. Its ladder counts first, then tracks that are
 // cut alike. One that has that slot outweighs one that lags, which may have whole periods to come.
 Joining joining_at(const Context& context, const Spot& spot) {
@@ -86,9 +97,15 @@ Joining joining_at(const Context& context, const Spot& spot) {
       const auto between = (early + length / 2) / length;
       is_alike = is_sibling && agree(early, between * length);
       number -= is_alike ? between : 0;
+    } else if (is_sibling && its != nullptr && its->id > spot.period.id) {
+      // It has joined in a later period, as its uploads overtook this one's.
+      const Duration apart = spot.period.end.value_or(0s) - spot.start + slot.placement.start - its->start;
+      const auto between = (apart + length / 2) / length + slots_between(context, spot.period, *its, length);
+      is_alike = 0 < between && between <= number;
+      number -= is_alike ? between : 0;
     } else if (!is_alike && beyond >= -kTolerance) {
       const auto between = (beyond + length / 2) / length;
-      number += 1 + between;
+      number += 1 + between + (its == nullptr ? 0 : slots_between(context, *its, spot.period, length));
       is_alike = agree(beyond, between * length) &&
                  (agree(slot.duration, spot.duration) || (between == 0 && is_sibling));
     }

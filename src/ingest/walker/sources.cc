@@ -64,8 +64,7 @@ bool keeps_real_time(const Feed& feed) {
 // When a pending entry was made. Arrivals say nothing of that while a backlog is being sent, so an overdue
 // entry is then dated by its sender, or else by those before it.
 StreamClock made_at(const Feed& feed, const Mark& mark) {
-  const StreamClock spooled = feed.pending.at(mark.sequence).spooled;
-  if (spooled + kSilence < mark.made) return spooled;
+  if (was_in_backlog(feed, mark.spooled, feed.pending.at(mark.sequence).since)) return mark.spooled;
   if (keeps_real_time(feed)) return mark.made;
   StreamClock due = mark.made;
   const auto follow = [&](const Mark& earlier) {
@@ -85,6 +84,18 @@ bool is_catching_up(const Feed& feed) {
   if (lateness(feed) < -std::max(kOnTime, newest.entry.duration / 3)) return true;
   return newest.start && made_at(feed, mark_of(sequence, newest)) < newest.made;
 }
+
+// When a segment was made. Its arrival includes its upload, and its sender's word does not, so sources are
+// compared by that word only if both give it.
+struct Moment {
+  StreamClock made{};
+  StreamClock spooled = kNever;
+
+  Moment operator+(Duration span) const { return {made + span, std::min(spooled + span, kNever)}; }
+  bool is_after(const Moment& other) const {
+    return spooled < kNever && other.spooled < kNever ? spooled > other.spooled : made > other.made;
+  }
+};
 
 struct Choice {
   Run* run = nullptr;
@@ -114,7 +125,7 @@ class Chooser {
     // has to catch up.
     if (run->rules.locked_encoders && locked_edge(*run))
       return !context_.reached(given_up_at() + kLongestAwaited);
-    return (is_near_a_cut(*run) || first_made_after(*run, listed_at() + kNewer, true)) &&
+    return (is_near_a_cut(*run) || first_made_after(*run, {listed_at() + kNewer}, true)) &&
            !context_.reached(given_up_at());
   }
 
@@ -150,13 +161,17 @@ class Chooser {
 
   // When the live edge came in the promptest variant that `run` has too. Its own segments are dated by their
   // promptest variant, so a slower one here would have it skip a time that was never listed.
-  StreamClock edge_made_at(const Run& run) const {
-    StreamClock first = listed_at();
+  Moment edge_made_at(const Run& run) const {
+    Moment first{listed_at()};
     for (const auto& [path, feed] : feeds_of(*air_)) {
       const Feed* its = context_.feed(run.start.id, path);
       if (feed.done && is_main(*air_, path) && agree(feed.done->end(), context_.live_edge(true)) &&
-          its != nullptr && first_ready(*its))
-        first = std::min(first, feed.done->made);
+          its != nullptr && first_ready(*its)) {
+        const Mark& edge = *feed.done;
+        first = {
+            std::min(first.made, was_in_backlog(feed, edge.spooled, edge.made) ? edge.spooled : edge.made),
+            std::min(first.spooled, edge.spooled)};
+      }
     }
     return first;
   }
@@ -222,7 +237,7 @@ class Chooser {
       if (has_successor(*run) || (may_be_late && !has_outlived_variants(*run))) continue;
       std::optional<Duration> start = continuation(*run);
       if (!start && had_no_variants && !may_be_late)
-        start = first_made_after(*run, last_fed(state_, *air_), false);
+        start = first_made_after(*run, {last_fed(state_, *air_)}, false);
       if (start) return Choice{run, Cause::kTakeover, *start};
       if (!context_.reached(std::min(alive_until(state_, *run), health_.variants_silent + kPatience)))
         awaited = rank_of(*run);
@@ -230,12 +245,24 @@ class Chooser {
     return std::nullopt;
   }
 
+  // A variant's first segment has no pace of its own, but the audio beside it has.
+  bool began_in_backlog(const Run& run) const {
+    bool is_behind = false;
+    for (const auto& [path, feed] : feeds_of(run)) {
+      if (is_main(run, path) && (feed.done || feed.pending.size() > 1)) return false;
+      is_behind |=
+          is_catching_up(feed) && feed.pending.begin()->second.entry.format != timeline::Format::kVtt;
+    }
+    return is_behind;
+  }
+
   // Whether its variants have gone on since those on air were due. If they were late too, those get as long.
   bool has_outlived_variants(const Run& run) const {
+    if (began_in_backlog(run)) return false;
     const Health its = health_of(state_, run);
     // What was held up may be all that is left of it.
     if (its.supplied + kSilence <= health_.variants_silent ||
-        !first_made_after(run, context_.now() - its.target - kSilence, true))
+        !first_made_after(run, {context_.now() - its.target - kSilence}, true))
       return false;
     return run.was_overdue == 0s || health_.supplied > run.steady_since ||
            context_.reached(std::min(health_.variants_silent + run.was_overdue + kPatience,
@@ -263,10 +290,12 @@ class Chooser {
     const StreamClock last = listed_at();
     // A source that is giving way has gone on meanwhile.
     const StreamClock held = health_.variants_silent > context_.now() ? health_.supplied : last;
-    const auto clearly_newer = first_made_after(run, edge_made_at(run) + half, true);
+    const Moment edge = edge_made_at(run);
+    const auto clearly_newer = first_made_after(run, edge + half, true);
     return clearly_newer || !context_.reached(last + health_.target + kSilence)
                ? clearly_newer
-               : first_made_after(run, std::max(last + kNewer, held - half), true);
+               : first_made_after(run, Moment{last, edge.spooled} + std::max(kNewer, held - half - last),
+                                  true);
   }
 
   // Its playlist may have been held up, and that of a rendition which still lacks its files may show that.
@@ -280,13 +309,13 @@ class Chooser {
     return made;
   }
 
-  std::optional<Duration> first_made_after(const Run& run, StreamClock time, bool only_main) const {
+  std::optional<Duration> first_made_after(const Run& run, const Moment& time, bool only_main) const {
     // A variant that lags must not bring back a time that another has shown to be old.
     Duration from = Duration::min();
     for (const auto& [path, feed] : feeds_of(run)) {
       if (feed.done && feed.is_done_placed && is_main(run, path)) from = std::max(from, feed.done->end());
       for (const auto& [sequence, pending] : feed.pending) {
-        if (pending.start && made_by(run, feed, sequence, pending) <= time &&
+        if (pending.start && !Moment{made_by(run, feed, sequence, pending), pending.spooled}.is_after(time) &&
             (!only_main || is_main(run, path)))
           from = std::max(from, *pending.start + pending.entry.duration);
       }
@@ -355,6 +384,16 @@ Health health_of(const State& state, const Run& run) {
   if (health.variants_silent == kLongAgo)
     health.variants_silent = std::min(health.all_silent, run.heard + kLongestAwaited + kSilence);
   return health;
+}
+
+StreamClock shown_until(const Context& context) {
+  StreamClock until = health_of(context.state, *context.air()).supplied;
+  for (const auto& [path, feed] : context.state.feeds.at(context.program.air)) {
+    if (feed.done && was_in_backlog(feed, feed.done->spooled, feed.done->made) &&
+        context.role(context.program.air, path).is_main && agree(feed.done->end(), context.live_edge(true)))
+      until = std::min(until, feed.done->spooled);
+  }
+  return until;
 }
 
 bool follows(const Run& run, const Run& other) {

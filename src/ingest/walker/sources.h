@@ -16,6 +16,9 @@ struct Health {
 };
 Health health_of(const State& state, const Run& run);
 
+// When the newest segment of the variants on air came, or was made if it came in a backlog.
+StreamClock shown_until(const Context& context);
+
 // Whether `run` is a later start of the same source.
 bool follows(const Run& run, const Run& other);
 // Whether a later run of its source has been on air.

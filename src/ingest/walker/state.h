@@ -28,13 +28,14 @@ struct Mark {
   std::optional<WallTime> date;
   StreamClock made{};                        // As in Pending.
   std::uint64_t discontinuity_sequence = 0;  // As in Entry.
+  StreamClock spooled = kNever;              // As in Pending.
 
   Duration middle() const { return start + duration / 2; }
   Duration end() const { return start + duration; }
   bool operator==(const Mark&) const = default;
 
   TIDEWAVE_TAGS(Mark, (1, sequence), (2, start), (3, duration), (4, timestamp), (5, date), (6, made),
-                (7, discontinuity_sequence));
+                (7, discontinuity_sequence), (8, spooled));
 };
 
 // An entry that is neither listed nor passed.

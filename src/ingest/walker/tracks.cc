@@ -117,6 +117,17 @@ class Cursor {
            context_.role(period_->run, path_).is_main;
   }
 
+  // How far players, who add up lengths, have come after its last gaps. Each may have another track's start.
+  Duration reach_of_gaps() const {
+    const timeline::Track& slots = context_.slots(*track_);
+    Number number = slots.next - 1;
+    Duration gaps{};
+    while (slots.at(number).kind == Slot::Kind::kGap && !slots.at(number).breaks && slots.has(number - 1))
+      gaps += slots.at(number--).duration;
+    // A greater difference is not mended by one more gap, so it must not keep all segments out.
+    return std::clamp(end_of(slots.at(number)) + gaps, reach_, reach_ + kTolerance);
+  }
+
   bool is_old(const Mark& mark) const {
     // Viewers have seen its start in a stand-in, and the same variant has the rest.
     if (!is_at_start_ && context_.slots(*track_).newest().kind == Slot::Kind::kStandIn &&
@@ -125,7 +136,7 @@ class Cursor {
     // Players add up lengths, so one that overlaps a gap would shift all that follows it. That is
     // borne only for a segment that was long, and not late.
     if (!is_at_start_ && context_.slots(*track_).newest().kind == Slot::Kind::kGap &&
-        mark.start + 2 * kTolerance < reach_ &&
+        mark.start + 2 * kTolerance < reach_of_gaps() &&
         (is_listed_elsewhere(context_, *period_, mark.end(), mark.end() + mark.duration) ||
          is_listed_elsewhere(context_, *period_, mark.end() - 2 * kTolerance, mark.end(),
                              front()->since - kPatience)))
@@ -437,6 +448,17 @@ bool must_wait(const Context& context, const std::string& path, const Period& pe
          !context.reached(since + kLongestAwaited);
 }
 
+// Once a later run has made it a track, the earlier one's segments would have no place.
+bool waits_in_earlier_run(const Context& context, const std::string& path, const Period& period) {
+  return std::ranges::any_of(context.program.periods, [&](const Period& earlier) {
+    if (earlier.id >= period.id || earlier.run == period.run) return false;
+    const Feed* feed = context.feed(earlier.run, path);
+    const std::optional<Mark> first = feed == nullptr ? std::nullopt : first_ready(*feed);
+    return first && period_for(context, earlier.run, *feed, *first) == &earlier &&
+           must_wait(context, path, earlier, *first);
+  });
+}
+
 // For a playlist of a run that is or was on air, and that is no track yet.
 bool join(Context& context, RunId run, const std::string& path, Feed& feed, bool may_fill) {
   const Period* period = nullptr;
@@ -453,7 +475,7 @@ bool join(Context& context, RunId run, const std::string& path, Feed& feed, bool
       return false;
     pop_entry(feed, Fate::kPassed, true);
   }
-  if (must_wait(context, path, *period, *first)) return false;
+  if (must_wait(context, path, *period, *first) || waits_in_earlier_run(context, path, *period)) return false;
   if (may_precede_tag(*period, feed, *first) && feed.pending.size() == 1 && is_sending(context, feed))
     return false;
   if (is_outside_ladder(context, {path, *period, first->start, first->duration})) {

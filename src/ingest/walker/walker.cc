@@ -46,6 +46,19 @@ void pass_stragglers(const Program& program, const Run& run, Feed& feed) {
   }
 }
 
+// Nor must another source's backlog from before that end. What it has made since may.
+void pass_backlog(const Context& context, const Run& run, Feed& feed) {
+  const timeline::Event* last = context.output.last_event();
+  if (last == nullptr || !context.program.periods.empty() || run.start.source == context.program.air_source)
+    return;
+  while (!feed.pending.empty()) {
+    const Pending& oldest = feed.pending.begin()->second;
+    if (oldest.spooled >= last->ended || !(feed.done || was_in_backlog(feed, oldest.spooled, oldest.since)))
+      return;
+    pop_entry(feed, is_closed(context.program, run) ? Fate::kEnded : Fate::kPassed, false);
+  }
+}
+
 // A tag may have been waiting for what another track has just listed. True if one has its place now.
 bool place_waiting_tags(const Context& context) {
   if (context.program.periods.empty()) return false;
@@ -76,7 +89,7 @@ void forget_entries(Context& context, const Run& run) {
   if (stands_by && run.heard + kLongestAwaited < context.now()) {
     Duration kept = run.rules.locked_encoders ? kMostLag : 0s;
     for (const auto& [path, feed] : feeds) kept = std::max(kept, 2 * feed.promised);
-    spare_before = health_of(context.state, *context.air()).supplied - kept;
+    spare_before = shown_until(context) - kept;
   }
   for (auto& [path, feed] : feeds) {
     const Track* track = find(program.tracks, path);
@@ -102,14 +115,10 @@ void forget_entries(Context& context, const Run& run) {
 
 }  // namespace
 
-void Walker::begin_run(const RunStart& start, StreamClock spooled) {
+void Walker::begin_run(const RunStart& start) {
   if (state_.runs.contains(start.id)) return;
   Run run{.start = start, .heard = output_.now(), .steady_since = output_.now()};
   if (const Run* before = find(state_.runs, start.continues)) run.bar = before->bar;
-  // The end marker would have barred it, had it been heard in time.
-  const timeline::Event* event = output_.last_event();
-  if (event != nullptr && event->ended > spooled && start.source != state_.program.air_source)
-    run.bar = std::max(run.bar, Run::Bar::kNoNewEvent);
   if (start.predates_end) run.bar = Run::Bar::kOffAir;
   run.start.is_one_process |= std::ranges::any_of(state_.runs, [&](const auto& each) {
     const RunStart& other = each.second.start;
@@ -224,6 +233,7 @@ bool Walker::advance() {
     for (auto& [path, feed] : feeds) {
       place_entries(context, state_.runs.at(id), feed);
       pass_stragglers(state_.program, state_.runs.at(id), feed);
+      pass_backlog(context, state_.runs.at(id), feed);
     }
     if (id != state_.program.air) note_backlog(context, state_.runs.at(id));
   }

@@ -38,8 +38,8 @@ class Walker {
  public:
   Walker(State& state, Output& output) : state_(state), output_(output) {}
 
-  // Before any other call that names the run. Its sender has had its first playlist since `spooled`.
-  void begin_run(const RunStart& start, StreamClock spooled = kNever);
+  // Before any other call that names the run.
+  void begin_run(const RunStart& start);
   // A playlist that belongs to the run. It takes the entries and date ranges that are new.
   void add_listing(RunId run, const std::string& path, const Listing& listing);
   // The feed's newest playlist has come again, and no longer says that its sender has more.

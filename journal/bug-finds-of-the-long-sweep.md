@@ -1,0 +1,18 @@
+# What the long sweep found with 2,000 seeds again
+
+**Found by** `simulate_ingest`. A review (by a model) had shown that `long_ingest` was cut from 2,000 seeds of each setting to 500. It has them again. `BroadcastsThatWentWrong.HaveNoFinding` plays the seeds below.
+
+| Seed | How it showed | Cause | Fix |
+|---|---|---|---|
+| `push/uplink` 1000846 | A main took over with video that was 6 s old | A variant's first segment has no pace that could show a backlog | The audio beside it shows that |
+| `hidden_proxy` 1001931 | An unreadable joiner was placed 11 s late | Its backlog paused for 1.53 s after two entries, and the wait was 1.5 s | After two entries at once, it waits a segment's length, up to 2 s |
+| `bad_link` 82010016 | A short run lost its audio | That waited to join, and the next run's audio made the track first | The later run waits too, up to 2.5 s |
+| `stall` 1000644 | Two variants were a number apart for good | One joined in the run before its sibling's first, and took that slot's number | It counts back |
+| `stall` 1001636 | The same | It was numbered by a sibling two periods behind, without the period between | Those periods count |
+
+**Tried, and taken back.** For 1001931, placing a joiner anew when more of its backlog came. Its tag had begun a period by then.
+
+**The judge was wrong once.** In `all_at_once` 1001070 a backup came back on air with a gap that it had declared in its video. Its audio of that time was listed beside the gap, rightly.
+The judge knew no time for a gap, and compared the audio with the video before, which it overlaps by 0.18 s. It now accepts just that: another run lies between, the encoder declared a gap for most of the audio's time, and the video begins that period with a gap of that length.
+
+**Cost.** The waits in the table.

@@ -1,0 +1,120 @@
+// Sources under push, which says for how long it has had each playlist. That includes its segment's upload.
+#include <gmock/gmock.h>
+
+#include "support/ingest_rig.h"
+
+namespace tidewave::ingest {
+namespace {
+
+using testing::EndsWith;
+
+class SlowUplinks : public testing::Test, public Rig {
+ protected:
+  // Segment `number` is made at `start` from now and 2 s for each so far, and takes `upload` to send.
+  void play(const Encoder& encoder, int count, Duration start, Duration upload) {
+    for (int number = 0; number < count; ++number) {
+      const Duration made = start + (number + 1) * 2s;
+      const bool is_held = made > outage.first && made < outage.second;
+      const Duration sent = (is_held ? outage.second + number * 20ms : made) + upload;
+      world.schedule(sent, [=, this] {
+        const std::string age = std::to_string(encoder.label == direct ? 0 : (sent - made) / 1ms);
+        for (const auto& [path, body] : {std::pair(encoder.segment_path(number), encoder.body(number)),
+                                         {encoder.path(), encoder.playlist(number)}})
+          replies_.push_back(send(http::Method::kPut,
+                                  fmt::format("/ingest/{}{}/{}", channel, encoder.label, path), body, 0,
+                                  {{"Tidewave-Run", "unique"}, {"Tidewave-Age", age}}));
+      });
+    }
+  }
+
+  // From the last number before the change of source to the first after it.
+  int step_at_change() {
+    const std::string all = listed(0);
+    const std::size_t change = all.find(" | ");
+    return std::stoi(all.substr(change).substr(4)) - std::stoi(all.substr(all.rfind(' ', change - 1) + 2));
+  }
+
+  Encoder main{.rig = this, .content = "m", .label = "@main.1"};
+  Encoder backup{.rig = this, .content = "b", .label = "@backup.1"};
+  std::pair<Duration, Duration> outage;
+  std::string direct;  // The label of an encoder that gives no ages.
+
+ private:
+  std::vector<std::shared_ptr<Reply>> replies_;
+};
+
+TEST_F(SlowUplinks, DoNotKeepAMainFromReturning) {
+  settings.defaults.sources = {"main", "backup"};
+  reconfigure();
+  for (const Duration upload : {100ms, 900ms, 1400ms, 1900ms}) {
+    channel = fmt::format("in{}", upload / 1ms);
+    play(backup, 15, 0s, 10ms);
+    play(main, 15, 100ms, upload);
+    wait(33s);
+    EXPECT_THAT(listed(0), EndsWith("m10 m11 m12 m13 m14")) << channel;
+  }
+}
+
+TEST_F(SlowUplinks, MakeASwitchNeitherSkipNorRepeat) {
+  for (const Duration of_main : {10ms, 1400ms}) {
+    for (const Duration of_backup : {10ms, 1400ms}) {
+      for (const Duration at : {10'300ms, 11'000ms, 11'700ms}) {
+        channel = fmt::format("in{}-{}-at{}", of_main / 1ms, of_backup / 1ms, at / 1ms);
+        play(main, 10, 0s, of_main);
+        play(backup, 9, 2100ms, of_backup);  // So its numbers are one lower.
+        wait(at);
+        ASSERT_TRUE(command({"switch", {{"channel", channel}, {"source", "backup"}}}));
+        wait(12s);
+        EXPECT_EQ(step_at_change(), 0) << channel << ": " << listed(0);
+      }
+    }
+  }
+}
+
+TEST_F(SlowUplinks, AreComparedByArrivalsIfOneSourceGivesNoAges) {
+  for (const Encoder& encoder : {main, backup}) {
+    channel = encoder.content;
+    direct = encoder.label;
+    play(main, 10, 0s, 1400ms);
+    play(backup, 10, 100ms, 1400ms);
+    wait(10s);
+    ASSERT_TRUE(command({"switch", {{"channel", channel}, {"source", "backup"}}}));
+    wait(12s);
+    EXPECT_EQ(step_at_change(), 1) << listed(0);
+  }
+}
+
+TEST_F(SlowUplinks, LoseNothingAtATakeoverAfterAnOutageOfBoth) {
+  outage = {13s, 33s};
+  for (const Duration of_main : {10ms, 500ms}) {
+    channel = fmt::format("in{}", of_main / 1ms);
+    play(main, 8, 0s, of_main);
+    play(backup, 22, 500ms, 100ms);
+    wait(46s);
+    EXPECT_EQ(step_at_change(), 1) << listed(0);
+    EXPECT_THAT(listed(0), EndsWith("b8 b9 b10 b11 b12 b13 b14 b15 b16 b17 b18 b19 b20 b21"));
+  }
+}
+
+TEST_F(SlowUplinks, DoNotBarASourceThatBeginsAsTheEventEnds) {
+  for (Duration start = -1s; start < 3s; start += 400ms) {
+    channel = fmt::format("at{}", start / 1ms);
+    broadcast({main}, 0, 3);
+    main.end(2);
+    play(backup, 5, start, 1s);
+    wait(14s);
+    EXPECT_THAT(listed(0), EndsWith("b1 b2 b3 b4")) << channel;
+  }
+}
+
+TEST_F(SlowUplinks, BeginAnEventOnlyWithWhatWasMadeAfterTheLastOne) {
+  broadcast({main}, 0, 3);
+  main.end(2);
+  outage = {-1s, 9s};
+  play(backup, 7, -2s, 100ms);
+  wait(13s);
+  EXPECT_EQ(listed(0), "b2 b3 b4 b5 b6");
+}
+
+}  // namespace
+}  // namespace tidewave::ingest
