@@ -9,10 +9,15 @@
 | `bad_link` 82010016 | A short run lost its audio | That waited to join, and the next run's audio made the track first | The later run waits too, up to 2.5 s |
 | `stall` 1000644 | Two variants were a number apart for good | One joined in the run before its sibling's first, and took that slot's number | It counts back |
 | `stall` 1001636 | The same | It was numbered by a sibling two periods behind, without the period between | Those periods count |
+| `joiners` 93000544 | Unreadable audio was placed 4 s late | Its segments of 1.92 s passed for the video's of 2 s, so its numbers counted | They do not if they put it over 2.5 s into the future |
+| `ladders` 93001375 | A dropped variant got a gap at a switch | Its lender's playlist was 3 ms ahead of its file | It waits up to 2.5 s for that file |
 
 **Tried, and taken back.** For 1001931, placing a joiner anew when more of its backlog came. Its tag had begun a period by then.
 
 **The judge was wrong once.** In `all_at_once` 1001070 a backup came back on air with a gap that it had declared in its video. Its audio of that time was listed beside the gap, rightly.
 The judge knew no time for a gap, and compared the audio with the video before, which it overlaps by 0.18 s. It now accepts just that: another run lies between, the encoder declared a gap for most of the audio's time, and the video begins that period with a gap of that length.
+
+**Left,** under `unreadable-media`. In `all_at_once` 93000382 such audio returns beside uneven video, and its number puts it 0.4 s off, which its arrival cannot refute. Two tries did not mend that.
+In `joiners` 93000839 undated subtitles join between two discontinuities, a period late. No fix was tried.
 
 **Cost.** The waits in the table.

@@ -199,6 +199,8 @@ constexpr auto kFixedCases = std::to_array<FixedCase>({
     {Naming::kPush, "stall", 1000644, "a variant joins in the run before its sibling's first"},
     {Naming::kNumbered, "stall", 1001636, "one joins two runs ahead of its sibling"},
     {Naming::kNumbered, "all_at_once", 1001070, "a backup comes back on air with a declared gap"},
+    {Naming::kNumbered, "joiners", 93000544, "audio of 1.92 s joins beside video of 2 s"},
+    {Naming::kNumbered, "ladders", 93001375, "at a switch, a lender's playlist is ahead of its file"},
     {Naming::kPush, "uplink", 36, "an outage begins between renditions whose segments are long"},
     {Naming::kPush, "uplink", 78, "a main's first video comes in a backlog"},
     {Naming::kPush, "ladders", 357, "a switch brings a dropped variant back before its last stand-in"},
@@ -370,6 +372,9 @@ TEST(BroadcastsThatGoWrong, OnlyGetTheirLastStandInLate) {
 }
 
 TEST(BroadcastsThatGoWrong, InASweepOfFreshSeeds) {
+  EXPECT_KNOWN_ISSUE("unreadable-media", kinds_in("joiners", 93000839), IsEmpty(),
+                     Lines{"flaw:needless-discontinuity", "flaw:slow", "wrong:period-a", "wrong:period-s"});
+  EXPECT_KNOWN_ISSUE("unreadable-media", kinds_in("all_at_once", 93000382), IsEmpty(), Lines{"wrong:slip"});
   EXPECT_KNOWN_ISSUE("late-or-gone", kinds_in("backup", 82000064), IsEmpty(), Lines{"lost:s"});
   EXPECT_KNOWN_ISSUE("late-or-gone", kinds_in("backup", 82000485), IsEmpty(), Lines{"lost:a"});
   EXPECT_KNOWN_ISSUE("late-or-gone", kinds_in("takeovers", 82000486), IsEmpty(), Lines{"lost:v"});

@@ -215,9 +215,11 @@ class Wait {
     StreamClock due = kLongAgo;
     for (const auto& [path, feed] : context_.state.feeds.at(period_.run)) {
       const std::optional<Mark> newest = newest_mark(feed);
-      if (newest && !feed.ended && agree(newest->end(), spot_.start) &&
-          share_ladder(context_, period_.run, spot_.path, path))
-        due = std::max(due, next_due(feed) + kSilence);
+      if (!newest || !share_ladder(context_, period_.run, spot_.path, path)) continue;
+      if (!feed.ended && agree(newest->end(), spot_.start)) due = std::max(due, next_due(feed) + kSilence);
+      // Its playlist may be ahead of its file.
+      if (!feed.pending.empty() && agree(newest->start, spot_.start))
+        due = std::max(due, feed.fed + kPatience);
     }
     return due;
   }

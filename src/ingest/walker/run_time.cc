@@ -245,7 +245,12 @@ class Placer {
     const Mark front = mark_of(first->first, first->second);
     const bool begins_run = feed_.begins_run && !feed_.done && first == feed_.pending.begin();
     const bool is_like_first = begins_run || front.sequence == run_.first->sequence;
-    const std::optional<Duration> by_number = is_like_first ? before : by_numbers(mark);
+    std::optional<Duration> by_number = is_like_first ? before : by_numbers(mark);
+    if (!is_like_first && by_number && *by_number > arrived + kPatience && is_cut_shorter(mark, *by_number)) {
+      by_number.reset();
+      if (last && mark.sequence - last->sequence <= Sequence{kMostAwaited})
+        by_number = last->end() + (mark.sequence - last->sequence - 1) * mark.duration;
+    }
     const Duration numbered = by_number.value_or(arrived);
     const Duration most_lag =
         last || (is_like_first && (is_track() || run_.ended_at)) ? kMostLag : kLongestAwaited;
@@ -290,6 +295,15 @@ class Placer {
       feed_.doubted = !is_numbered || !is_level(start, arrived);
     }
     first->second.start = start - before;
+  }
+
+  // Audio of 1.92 s passes for being cut like video of 2 s, but its numbers run ahead. `numbered` is where
+  // the others have its number.
+  bool is_cut_shorter(const Mark& mark, Duration numbered) const {
+    constexpr Duration kLongestFrame = 65ms;
+    const Sequence count = mark.sequence - run_.first.value_or(mark).sequence;
+    return count > 0 && mark.duration + kLongestFrame < numbered / count &&
+           !context_.role(run_.start.id, own_path()).is_main;
   }
 
   // Whether another feed may yet bring the segment of the same time, as from an ad that none has shown so

@@ -182,12 +182,26 @@ class Cursor {
     if (needs_period(*front())) return false;
     if (next->cause == Cause::kTag)
       return mark.start + kTolerance < next->start || mark.end() <= next->start + half() ||
-             is_before_own_tag();
+             is_before_own_tag() || is_at_cut_before_tag(mark);
     const Duration end = period_->end.value_or(0s);
     // The next source's video takes up at that end, so more of this one's would show a time twice.
     const bool is_continued = next->cause == Cause::kTakeover && context_.role(period_->run, path_).is_main;
     const Duration owed = is_continued ? std::min<Duration>(shortfall_, 0s) : shortfall_;
     return mark.end() <= end + kTolerance || (mark.start + kTolerance < end && mark.middle() < end + owed);
+  }
+
+  // A splice can lie within the tolerance of a usual cut. Another track then has a short segment between
+  // them.
+  bool is_at_cut_before_tag(const Mark& mark) const {
+    return std::ranges::any_of(context_.program.tracks, [&](const auto& each) {
+      const timeline::Track& other = context_.slots(each.second);
+      Number number = other.next - 1;
+      while (other.has(number) && other.at(number).placement.discontinuity_sequence > period_->id) --number;
+      if (!other.has(number) || other.at(number).placement.discontinuity_sequence != period_->id)
+        return false;
+      return std::chrono::abs(other.at(number).placement.start - mark.start) <
+             next_period()->start - mark.start;
+    });
   }
 
   // Whether the entry after the first has the tag for the last period, as when it has one segment more than
