@@ -20,6 +20,7 @@ A download did the opposite: it added 25 cheap seconds of media each second, as 
 A session adds no more media than one viewer does.
 
 **What failed.** One playhead that follows every seek. A replay beside the live stream then counted as a second cheap viewer, the ceiling came late, and 90 still stalled.
+Then we forgot that a seek empties the buffer. A tester of the fix (a model) had 70 rewinders seek every 12 s, and 64 stalled just after starting. A seek now renews the allowance, and none did.
 
 **Cost.** About 60 bytes for each session. On a full link a long buffer fills more slowly. No case of the overload sweep became worse.
 

@@ -224,21 +224,30 @@ TEST_F(Admission, TheLinksRateLimitsTheViewers) {
   EXPECT_THAT(get(kMaster).body.view(), HasSubstr("(link)"));
 }
 
-TEST_F(Admission, SmallRangesWaitForAFullLinkBehindThePlayers) {
+class SmallRanges : public Admission, public testing::WithParamInterface<bool> {};
+
+TEST_P(SmallRanges, WaitForAFullLinkAndOldOnesBehindThePlayers) {
+  const bool are_old = GetParam();
   std::vector<std::string> segments(20);
   for (std::string& segment : segments) segment = newest_segment(join());
+  if (are_old) publish(4);
   const std::string players = newest_segment(join());
   reconfigure([](Configuration& configuration) { configuration.settings.link_rate = "2 kbit/s"; });
   world.run_for(2 * kTick);
 
   std::shared_ptr<Answer> last;
   for (const std::string& segment : segments) last = ask(segment, {{"Range", "bytes=0-14"}});
+  world.run_for(kTick);
   ask("/");  // The next request then comes to the same loop.
   const std::shared_ptr<Answer> whole = ask(players);
-  world.run_for(500ms);
-  EXPECT_TRUE(whole->response && !whole->limit);
-  EXPECT_TRUE(last->limit);
+  const auto has_left = [](const auto& answer) { return answer->response && !answer->limit; };
+  EXPECT_FALSE(has_left(last));
+  world.run_until([&] { return has_left(whole); }, 5s);
+  EXPECT_TRUE(has_left(whole));
+  EXPECT_EQ(has_left(last), !are_old);
 }
+
+INSTANTIATE_TEST_SUITE_P(LiveAndOld, SmallRanges, testing::Bool());
 
 TEST(LinkRate, NeedsANumberAndAUnit) {
   EXPECT_EQ(parse_link_rate("10 Gbit/s"), 10e9);

@@ -51,13 +51,14 @@ overload::Segment as_charged(const timeline::Event& event, timeline::TrackId id,
           track.has(whole) ? share_of_top(event, whole, track.at(whole).object.size) : 1};
 }
 
-// It is no playing, but takes its turn on the link. Only for a segment's end does a player wait, after a
-// broken connection.
+// It is no playing, but takes its turn on the link. Viewers wait for it if a cache fetches in slices, or if
+// it is the rest of a download that broke off.
 overload::Grant for_small_range(const PendingRequest& pending, const timeline::Located& located,
                                 Instant now) {
   const overload::Grant whole = pending.grant.value_or(overload::Grant());
   const ByteRange range = pending.options.range.value_or(ByteRange());
-  if (range.first && range.last && *range.last < located.object.size - 1)
+  const bool is_the_rest = !range.first || !range.last || *range.last >= located.object.size - 1;
+  if (!pending.is_pull && !near_live(located) && !is_the_rest)
     return {.is_excess = whole.is_excess, .needed_by = now + overload::kLinger};
   return {.is_excess = whole.is_excess, .is_needed = whole.is_needed, .needed_by = whole.needed_by};
 }
@@ -140,6 +141,7 @@ overload::Grant ObjectHandler::charge(const PendingRequest& pending, const timel
   const timeline::TrackId own = pending.object.track;
   overload::Segment segment = as_charged(event, own, *number, located);
   segment.is_live = near_live(located);
+  segment.stride = timeline::kMaxParts;
   segment.is_alternative =
       event.master && std::ranges::count(event.master->alternatives, own, &timeline::Alternative::track) > 0;
   return context_.control.charge_segment(pending.responder, pending.session, subscriber_of(pending.client),

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <ranges>
 
 #include "overload/tuning.h"
 
@@ -11,12 +10,11 @@ namespace {
 
 constexpr auto kMostVerdicts = static_cast<std::size_t>(10 * kFewestVotes);
 
-// Whether each session has had a late delivery.
 using Sessions = boost::unordered_flat_map<std::uint64_t, bool>;
 
 Votes votes_of(const Sessions& sessions) {
   Votes votes;
-  for (const auto& [session, is_late] : sessions) votes.cast(is_late);
+  for (const auto& [session, vote] : sessions) votes.cast(vote);
   return votes;
 }
 
@@ -37,12 +35,12 @@ std::optional<Subscriber> SlowSubscriber::find(Instant now) {
   const Subscriber worst =
       std::ranges::max_element(late, {}, [](const auto& each) { return each.second; })->first;
 
-  Sessions own;  // These two begin with its first late delivery.
+  Sessions own;  // These two say who has been late since its first late delivery.
   Sessions others;
-  double witnesses = 0;
+  Sessions all;  // Whether each is its own.
   for (const Verdict& verdict : verdicts_) {
     const bool is_own = verdict.subscriber == worst;
-    if (!is_own && !verdict.is_late) ++witnesses;
+    all[verdict.session] = is_own;
     if (!own.empty() || (is_own && verdict.is_late))
       (is_own ? own : others)[verdict.session] |= verdict.is_late;
   }
@@ -51,8 +49,9 @@ std::optional<Subscriber> SlowSubscriber::find(Instant now) {
   const double share = its.queued / its.count();
   const bool is_alone =
       its.queued > 1 && share > kSomeLate && theirs.queued <= kSomeLate * share * theirs.count();
-  // A few others can be lucky on a full link, and must not outvote a crowd behind one address.
-  if (!is_alone || witnesses < std::min(its.queued, kFewestVotes)) return std::nullopt;
+  // A few others must not outvote a crowd behind one address.
+  const Votes audience = votes_of(all);
+  if (!is_alone || audience.queued > audience.clear) return std::nullopt;
   return worst;
 }
 

@@ -45,6 +45,9 @@ Grant FairShare::charge(SessionId session, const Segment& segment, bool is_start
     judge_progress(account, std::exchange(head.taken, 0), segment, grant, now);
     // No player is taken to hold more than the three segments that it begins with.
     head.buffer_end = std::clamp(head.buffer_end, now, now + 2 * segment.duration) + segment.duration;
+    // A seek empties the buffer that it has been given.
+    if (segment.number < head.next || segment.number >= head.next + segment.stride)
+      head.given = account.alternatives = {};
     head.next = segment.number + 1;
     head.is_far_ahead = !head.given.take(segment.duration, burst, now) && !segment.is_live;
     // A viewer's first audio may come before its video, and would make it seem a listener.

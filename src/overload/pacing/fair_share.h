@@ -17,6 +17,7 @@ struct Segment {
   double share_of_top = 1;  // Its size, beside the largest rendition's.
   bool is_live = false;
   bool is_alternative = false;  // Audio or subtitles, which a player fetches beside its variant.
+  std::uint64_t stride = 1;     // By how much its number can exceed that of the one before.
 };
 
 struct Grant {

@@ -75,6 +75,11 @@ TEST_F(FairShareTest, WhatFillsALongBufferComesAfterEveryPlayer) {
   EXPECT_GT(rewound(6).needed_by, now + 4s);
 }
 
+TEST_F(FairShareTest, AfterAnotherSeekItsFirstSegmentsAreAPlayersAgain) {
+  for (std::uint64_t number = 0; number < 15; ++number, now += 1s) rewound(number);
+  for (std::uint64_t number = 50; number < 53; ++number) EXPECT_LE(rewound(number).needed_by, now + 4s);
+}
+
 TEST_F(FairShareTest, ADownloadCountsAsOneViewer) {
   Duration media{};
   for (std::uint64_t number = 0; number < 100; ++number, now += 1s) media += rewound(number).media;

@@ -216,6 +216,10 @@ TEST(NobodyIsLowered, BecauseOneAddressHasASlowLink) {
   EXPECT_KNOWN_ISSUE("slow-provider", lowerings("slow-subscriber"), Never(), AsRecorded());
 }
 
+TEST(NobodyStalls, BecauseMostOfTheOthersShareASlowPath) {
+  EXPECT_KNOWN_ISSUE("slow-provider", stalls("slow-path-to-a-nat"), Never(), AsRecorded());
+}
+
 TEST(NobodyIsRefused, WhoComesInASuddenCrowdThatFits) {
   EXPECT_THAT(sample("sudden-crowd", &Counts::missed, kSeeds), Never());
 }

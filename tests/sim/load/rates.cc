@@ -42,6 +42,7 @@ const std::map<std::string_view, Counts> kRecorded{
     {"slow-few-beside-many", {1000, 0, 0, 0, 0}},
     {"slow-subscriber", {600, 5, 0, 5, 0}},
     {"slow-subscriber-tiny", {600, 0, 0, 0, 0}},
+    {"slow-path-to-a-nat", {600, 0, 600, 600, 17950}},
     {"halve-behind-a-nat", {600, 1, 1, 600, 1}},
     {"halve-uneven-site", {1000, 0, 0, 1000, 0}},
     {"link-returns", {600, 0, 0, 600, 0}},
