@@ -18,7 +18,7 @@ Seeds are of `reused_names`, unless another naming is given.
 | `intruder` 24000022 | It repeated one just after the run had sent it, and got 200. | Refused: only the first counts. |
 | `new_names/intruder` 9 | Other names counted only at the newest number. | Fixed. |
 | `intruder` 62 | The rival was first with the run's second number. Later the two swapped files. | Dates tell the playlists apart, and a swap is refused by clause 1. With no dates, the first half has a twin in `binder/turns_test.cc`. |
-| `intruder` 24000087 | The two are 18 ms apart, with equal numbers. | Dates tell the playlists. **Proved** for the file that follows a playlist, as the media cannot be read: `NoReceiverCanTellWhoseFileFollowsAPlaylist`. |
+| `intruder` 24000087 | The two are 18 ms apart, with equal numbers. | Dates tell the playlists. **Proved** for the file that follows a playlist, as the media cannot be read: a run that has shown two encoders is now closed first, in `TheFirstsPlaylistDoesNotListTheSecondsFileThatFollowsIt`. |
 | `intruder` 31000165 | The same, 0.1 s apart, with no dates. | **Proved**: `NoReceiverCanTellEncodersThatAreInStep`. Where timestamps can be read and step back, they now tell. |
 | `divergence` 24000070, 24000103, 31000106 | A copy's playlist passed for a restart's. | Fixed: its connection had been open while the run went on. |
 | `divergence` 24000092 | A restart's rendition joined a diverged copy, which so seemed to outlive the run. | Fixed. |

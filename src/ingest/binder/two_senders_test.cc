@@ -10,6 +10,11 @@ namespace {
 
 class TwoSenders : public MishapFixture {
  protected:
+  struct Outcome {
+    std::string listed;
+    std::map<char, http::Response> last_reply;  // By sender.
+  };
+
   TwoSenders() { a.window = b.window = 5; }
 
   // As start_push(), and expect_unmixed() judges what became of it.
@@ -42,7 +47,8 @@ class TwoSenders : public MishapFixture {
 
   // Plays with a second encoder that is another start, and with one that passes for the first's start.
   // Either way, a discontinuity parts their segments, and each has its sender's init segment.
-  void expect_unmixed(const std::function<void(const Encoder&)>& play) {
+  std::vector<Outcome> expect_unmixed(const std::function<void(const Encoder&)>& play) {
+    std::vector<Outcome> outcomes;
     for (const Encoder& second : {b, odd}) {
       channel = fmt::format("play{}", plays_++);
       offers.clear();
@@ -51,7 +57,37 @@ class TwoSenders : public MishapFixture {
       EXPECT_THAT(listed(0), testing::Not(mixes())) << channel;
       EXPECT_THAT(with_inits(), testing::Not(testing::ContainsRegex("a[0-9]+:b|b[0-9]+:a"))) << channel;
       judge_offers(second.label == odd.label);
+      Outcome& outcome = outcomes.emplace_back(listed(0));
+      for (const auto& [body, reply] : offers) outcome.last_reply[body[0]] = reply->response;
     }
+    return outcomes;
+  }
+
+  static void expect_refusal(const http::Response& reply, const std::string& cause) {
+    EXPECT_EQ(reply.status, 409);
+    EXPECT_THAT(reply.body.view(), testing::HasSubstr(cause));
+  }
+
+  // A second encoder with a higher number takes over. Any other closes the run.
+  void expect_first_stopped_after_one_segment(const std::function<void(const Encoder&)>& play) {
+    const std::vector<Outcome> outcomes = expect_unmixed(play);
+    const Outcome& two_starts = outcomes.front();
+    if (is_appliance()) {
+      EXPECT_EQ(two_starts.listed, "a0 | b0");
+      expect_refusal(two_starts.last_reply.at('a'), "clause 2");
+      expect_refusal(two_starts.last_reply.at('b'), "at the same time (ingest contract, clause 4)");
+    } else {
+      std::string all = "a0 |";
+      for (const auto& [body, reply] : offers) all += body.starts_with('b') ? ' ' + body : "";
+      EXPECT_EQ(two_starts.listed, all);
+      expect_refusal(two_starts.last_reply.at('a'), "clause 6");
+      EXPECT_EQ(two_starts.last_reply.at('b').status, 200);
+    }
+    const Outcome& one_start = outcomes.back();
+    EXPECT_EQ(one_start.listed, "a0");
+    for (const char sender : {'a', 'b'})
+      expect_refusal(one_start.last_reply.at(sender),
+                     "v0.ts has had two contents (ingest contract, clause 4)");
   }
 
   // The first process dies with its second playlist still on the way.
@@ -123,7 +159,10 @@ TEST_P(TwoSenders, AreNotMixedIfTheSecondTakesTheNumberThatIsDueFromTheClock) {
       offer(second, second.first + index);
     }
   };
-  if (!is_appliance()) return expect_unmixed(play);
+  if (!is_appliance()) {
+    expect_unmixed(play);
+    return;
+  }
   expect_unmixed([&](const Encoder& second) { play(second.as("@main").restarted("b")); });
   // Here its dates are a second ahead, and so go on from the first's.
   for (const Encoder& second : {b, odd}) {
@@ -185,7 +224,7 @@ TEST_P(TwoSenders, AreNotMixedIfTheSecondBeginsAgainAtAnotherOrigin) {
 }
 
 TEST_P(TwoSenders, AreNotMixedIfTheSecondOnceUsesTheFirstsOrigin) {
-  expect_unmixed([&](const Encoder& second) {
+  expect_first_stopped_after_one_segment([&](const Encoder& second) {
     for (int number = 0; number < 8; ++number) {
       wait(1400ms);
       offer(a, number);
@@ -196,7 +235,7 @@ TEST_P(TwoSenders, AreNotMixedIfTheSecondOnceUsesTheFirstsOrigin) {
 }
 
 TEST_P(TwoSenders, TheSecondsFileDoesNotStandForOneThatTheFirstHasLost) {
-  expect_unmixed([&](const Encoder& second) {
+  expect_first_stopped_after_one_segment([&](const Encoder& second) {
     for (int number = 0; number < 7; ++number) {
       wait(1400ms);
       if (number != 3) a.upload(number);
@@ -244,19 +283,42 @@ TEST_P(TwoSenders, DoNotSwapFiles) {
       wait(1800ms);
       second.start_push(number);
       wait(200ms);
-      a.push(number);
+      EXPECT_EQ(a.push(number), 409);
     }
     wait(1800ms);
     second.list(5);
     wait(200ms);
-    a.start_push(5);
+    const auto reply = a.start_push(5);
     second.upload(5);
     wait(5s);
-    EXPECT_THAT(listed(0), testing::AllOf(testing::StartsWith("a0 a1 a2"), testing::Not(mixes())));
+    const bool takes_over = second.label == b.label;
+    EXPECT_EQ(listed(0), takes_over ? "a0 a1 a2 | b3 b4 b5" : "a0 a1 a2");
+    const std::string closed_by = is_appliance() ? "two encoders" : "two lists of segments";
+    expect_refusal(await(reply), takes_over ? "clause 6" : closed_by);
   };
   play(b);
   channel = "one-start";
   play(odd);
+}
+
+// The two are in step, and the first's playlist has overtaken its file. The next upload is either's.
+TEST_P(TwoSenders, TheFirstsPlaylistDoesNotListTheSecondsFileThatFollowsIt) {
+  for (const Encoder& second : {b, odd}) {
+    const bool share_a_start = second.label == odd.label;
+    for (const bool is_own : {true, false}) {
+      channel = fmt::format("{}-{}", share_a_start ? "one" : "two", is_own ? "own" : "other");
+      SCOPED_TRACE(channel);
+      broadcast({a}, 0, 3);
+      EXPECT_EQ(second.push(2), share_a_start ? 409 : 202);
+      wait(2s);
+      const auto reply = start_list(a, 3);
+      (is_own ? a : second).upload(3);
+      (is_own ? second : a).upload(3);
+      wait(5s);
+      EXPECT_EQ(listed(0), share_a_start ? "a0 a1 a2" : "a0 a1 a2 | b2");
+      EXPECT_EQ(await(reply).status, share_a_start || is_appliance() ? 409 : 202);
+    }
+  }
 }
 
 TEST_P(TwoSenders, ThatAreInStepUnderOneNumberAreToldApartByTimestamps) {
@@ -321,12 +383,15 @@ TEST_P(TwoSenders, ARenditionsLateFirstSegmentIsNotTakenForARestarts) {
 }
 
 TEST_P(TwoSenders, APlaylistThatWasOvertakenDoesNotHoldARestartUp) {
-  broadcast({a}, 0, 3);
-  wait(1s);
-  a.list(1);
-  wait(4s);
-  EXPECT_EQ(await(b.start_push(0)).status, 200);
-  EXPECT_EQ(listed(0), "a0 a1 a2 | b0");
+  for (const bool is_overtaken : {false, true}) {
+    channel = is_overtaken ? "proxied" : "direct";
+    broadcast({a}, 0, 3);
+    wait(1s);
+    if (is_overtaken) a.list(1);
+    wait(4s);
+    EXPECT_EQ(await(b.start_push(0)).status, 200);
+    EXPECT_EQ(listed(0), "a0 a1 a2 | b0");
+  }
 }
 
 TEST_P(TwoSenders, ADeadProcesssEndMarkerDoesNotEndTheNext) {
@@ -388,10 +453,11 @@ TEST_P(TwoSenders, ADeadProcesssFirstPlaylistDoesNotListARestartsFile) {
     wait(3s);
     dead.upload(0);
     wait(4s);
-    start_put(sender.path(), sender.playlist(0), 0, sender.label);
+    const auto reply = start_put(sender.path(), sender.playlist(0), 0, sender.label);
     wait(100ms);
     b.upload(0);
     wait(1s);
+    EXPECT_EQ(await(reply).status, channel == "b" ? 202 : 200);
     EXPECT_EQ(listed(0), "a0 | " + sender.body(0));
   }
 }
@@ -532,7 +598,7 @@ TEST_P(TwoSenders, ALaggingCopyThatGoesBackGetsNo200AheadOfItsFile) {
   EXPECT_EQ(a.at(2).push(0), 200);
   EXPECT_EQ(a.at(2).push(1), 200);
   wait(20ms);
-  EXPECT_KNOWN_ISSUE("unseen-breaches", odd.at(2).list(1), /*wanted=*/202, /*today=*/200);
+  EXPECT_EQ(odd.at(2).list(1), 202);
   EXPECT_EQ(odd.at(2).list(0), 202);
 }
 

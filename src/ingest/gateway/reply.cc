@@ -203,7 +203,9 @@ class Reading {
         std::ranges::find(name.files, origin_, [](const File& file) { return file.stamp.origin; });
     if (own == name.files.end()) return use->origin == origin_ && times_.sent <= use->bound + kOnTime;
     const Progress& reached = feed_.origins.at(origin_);
-    if (whole_.next() < reached.next && own->times.done < reached.sent && reached.sent < times_.sent)
+    // Behind the feed, an upload vouches only for the first playlist that follows it.
+    if (whole_.next() < std::max(reached.next, feed_.next) && own->times.done < reached.sent &&
+        reached.sent < times_.sent)
       return false;
     return whole_.ended || times_.sent <= std::max(use->bound, own->times.done) + kOnTime;
   }
