@@ -229,6 +229,38 @@ test("`save` names the other events in its range, and fails", async (t) => {
   );
 });
 
+test("`save` fails if an event of its range has expired whole", async (t) => {
+  const toml = '[channels.match]\nretention = "1s"\nlive_window = "6s"\nrewind_window = "6s"\n';
+  const cluster = await Cluster.start(t, { toml, edges: 1 });
+  const broadcast = async (/** @type {number} */ run) => {
+    const tags = () => [`#EXT-X-PROGRAM-DATE-TIME:${date(100 * run)}`];
+    const packager = cluster.packager(`match@main.${run}`, { tags });
+    await packager.putMaster({ video: 1000 });
+    await packager.publish("video", 0, `${run}`);
+    await cluster.command("end", "match");
+  };
+  const masterGets = (/** @type {number} */ status) =>
+    until(`a ${status}`, async () => (await fetch(cluster.masterUrl("match"))).status === status, 120);
+  const save = (/** @type {number} */ start) =>
+    cluster.command(
+      "save",
+      "match",
+      "--start",
+      date(start),
+      "--end",
+      date(300),
+      "--out",
+      cluster.workspace.path(`${start}`),
+    );
+  await broadcast(1);
+  await masterGets(200);
+  await masterGets(404);
+  await broadcast(2);
+  await masterGets(200);
+  await assert.rejects(save(0), /Saved 2 s[^]*has expired/);
+  assert.match(await save(150), /Saved 2 s/);
+});
+
 test("`save` has the renditions of its time", async (t) => {
   const cluster = await Cluster.start(t, { shields: 1 });
   const run = (/** @type {number} */ nth) =>

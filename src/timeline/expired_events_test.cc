@@ -1,0 +1,31 @@
+#include "timeline/expired_events.h"
+
+#include <gtest/gtest.h>
+
+namespace tidewave::timeline {
+namespace {
+
+TimeRange between(Duration start, Duration end) {
+  return {WallTime(start), WallTime(end)};
+}
+
+TEST(ExpiredEvents, OneChannelsEventsDisplaceNoOthers) {
+  ExpiredEvents expired;
+  expired.add("match", between(10s, 20s));
+  for (Duration start = 0s; start < 2000s; start += 1s) expired.add("test", between(start, start + 1s));
+  EXPECT_EQ(expired.last.size(), 2U);
+  EXPECT_TRUE(expired.has_any_in("match", between(19s, 60s)));
+  EXPECT_FALSE(expired.has_any_in("match", between(20s, 60s)));
+  EXPECT_FALSE(expired.has_any_in("match", between(0s, 10s)));
+}
+
+TEST(ExpiredEvents, AreBounded) {
+  ExpiredEvents expired;
+  for (std::size_t nth = 0; nth <= ExpiredEvents::kMostChannels; ++nth)
+    expired.add(std::to_string(nth), between(10s, 20s));
+  EXPECT_FALSE(expired.has_any_in("0", between(0s, 60s)));
+  EXPECT_TRUE(expired.has_any_in("1", between(0s, 60s)));
+}
+
+}  // namespace
+}  // namespace tidewave::timeline
