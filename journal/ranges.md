@@ -35,7 +35,7 @@ and changing ladders, it reads the playlists that `save` takes, and the MPD. The
 Its first judge failed 17 of 100 seeds, as without dates the end of a backlog goes by its publication, up to 5 s late. That is what the manual says, so the judge allows it there, and where a variant that lags is the first to publish.
 It then found [one bug](bug-lag-shifts-a-wrong-clock.md).
 
-Longer sweeps of both found [five more](bug-range-lacks-a-segment.md).
+Longer sweeps of both found [five more](bug-range-lacks-a-segment.md). With those fixed, 10,000 fresh seeds of the second test and 3,000 of the first passed. One line of the fourth fix was corrected after that sweep.
 
 ## Cost
 
