@@ -7,7 +7,7 @@
 **Cause.** [A connection's turns were timed](bug-repeated-header.md) only until it showed a session.
 
 **Fix.** From then on the reading of its requests is timed, but not its replies. A turn ends after 1 ms of that. After two such turns in a row, or 20 ms in all, the connection waits in a queue of its own. It earns back 1 ms a second.
-That queue gets half of the time while other viewers wait, and not the strangers' eighth, since a CDN or a player that met a pause of the process can be in it.
+That queue gets up to half of the time while other viewers wait, and not the strangers' eighth, since a CDN or a player that met a pause of the process can be in it.
 
 | The viewer's playlists, on real processes | Time |
 |---|---|
@@ -18,7 +18,7 @@ That queue gets half of the time while other viewers wait, and not the strangers
 
 The third row failed because an empty turn follows each long one. Our first trial showed no harm at all, as its viewer used another port, which has its own share of the loop.
 
-**Tests.** `Strangers.WhoCostMuchGainNothingByHavingASession` was the expected failure. `AViewerWhoseRequestOnceTookLongDoesNotWaitForAllOthers` guards the half.
+**Tests.** `Strangers.WhoCostMuchGainNothingByHavingASession` was the expected failure. The fix had [a bug of its own](bug-demanding-was-a-promotion.md).
 
 **Cost.** Two readings of the clock for each read. In three alternating runs on a busy machine, a playlist took 15.5, 12.8 and 14.5 µs of processor time before, and 15.7, 14.4 and 14.0 after.
 

@@ -151,7 +151,7 @@ class EpollServer final : public Server, private Connection::Owner {
     } else if (connection.turn == Turn::kFirst || connection.is_urgent()) {
       urgent_.push_back(connection);
     } else if (!connection.handshaking()) {
-      (connection.is_demanding() ? demanding_ : ready_).push_back(connection);
+      ready_.push_back(connection);
     } else if (connection.handshake_begun()) {
       handshakes_.push_front(connection);  // Finishing is cheap, and frees tens of kilobytes.
     } else {
@@ -168,7 +168,7 @@ class EpollServer final : public Server, private Connection::Owner {
     const std::uint64_t requests_before = service_.stats.requests;
     serve_urgent();
     const Instant end = loop_.now() + slice();
-    while (!ready_.empty() && loop_.now() < end) advance_first(ready_);
+    while (!ready_.empty() && loop_.now() < end) serve_first_ready();
     if (!demanding_.empty()) serve_demanding();
     if (service_.options.takes_half_the_loop) yielded_at_ = loop_.now();
     if (connections_.size() >= kCrowdToGather && service_.stats.requests > requests_before + 1)
@@ -217,7 +217,13 @@ class EpollServer final : public Server, private Connection::Owner {
     return std::clamp(loop_.now() - yielded_at_, kSlice, kLongestSlice);
   }
 
-  // Some are CDNs, or players that were being served during a pause, so they get half of the time.
+  // One that is demanding waits with the others first, or a short queue would give it more turns than them.
+  void serve_first_ready() {
+    if (!ready_.front().is_demanding()) return advance_first(ready_);
+    demanding_.splice(demanding_.end(), ready_, ready_.begin());
+  }
+
+  // Some are CDNs, or players that were being served during a pause, so they get up to half of the time.
   void serve_demanding() {
     within_share(for_the_demanding_, !ready_.empty(), [&] {
       const Instant end = loop_.now() + kSlice;

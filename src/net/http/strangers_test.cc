@@ -238,15 +238,29 @@ TEST_F(Strangers, WhoCostMuchGainNothingByUsingFreshConnections) {
                      /*wanted=*/testing::Le(2), /*today=*/testing::Le(8));
 }
 
-TEST_F(Strangers, AViewerWhoseRequestOnceTookLongDoesNotWaitForAllOthers) {
+TEST_F(Strangers, AViewerWhoseRequestOnceTookLongDoesNotWaitForAllWhoCameLater) {
   start();
   RawClient& unlucky = *add_viewers(1).front();
   const std::vector<RawClient*> viewers = add_viewers(40);
   ASSERT_EQ(unlucky.ask(get("/costly")).status, 200);
   handler.cost = 2ms;
-  for (RawClient* viewer : viewers) viewer->socket().send(get("/playing"));
   unlucky.socket().send(get("/costly"));
+  for (RawClient* viewer : viewers) viewer->socket().send(get("/playing"));
   EXPECT_EQ(costly_served_among(40, "/playing"), 1);
+}
+
+TEST_F(Strangers, WhoCostMuchGetNoMoreTurnsThanAViewer) {
+  start();
+  RawClient& greedy = *add_viewers(1).front();
+  const std::vector<RawClient*> viewers = add_viewers(40);
+  ASSERT_EQ(greedy.ask(get("/costly")).status, 200);
+  cost_ = 0s;
+  handler.cost = 2ms;
+  std::string requests;
+  for (int i = 0; i < 100; ++i) requests += get("/costly");
+  greedy.socket().send(requests);
+  for (RawClient* viewer : viewers) viewer->socket().send(get("/playing"));
+  EXPECT_LE(costly_served_among(40, "/playing"), 3);
 }
 
 }  // namespace
