@@ -141,7 +141,7 @@ void BackgroundSender::end_slices(Receiver& receiver, bool knows_paces, Instant 
   const std::size_t under_way = receiver.slices.size();
   for (Slice& slice : std::exchange(receiver.slices, {})) {
     const http::SocketCounters socket = slice.reply.responder.socket_counters();
-    if (socket.is_closed) continue;
+    if (let_go_if_abandoned(slice.reply, socket)) continue;
     const bool has_arrived = socket.acknowledged >= slice.end;
     slice.is_slow |= !has_arrived && now > slice.due;
     if (!has_arrived && now < slice.due + kHungAfter) {
@@ -169,7 +169,7 @@ Instant BackgroundSender::begin_slice(Receiver& receiver, Instant now) {
   Reply reply = std::move(receiver.waiting.front());
   receiver.waiting.pop_front();
   const http::SocketCounters socket = reply.responder.socket_counters();
-  if (socket.is_closed) return now;
+  if (let_go_if_abandoned(reply, socket)) return now;
   const Duration distance = kRoundTripsForSlice * socket.round_trip;
   const auto size = static_cast<std::size_t>(kBriskPace * to_seconds(kSliceTime + distance));
   release(reply, size + kUnacknowledgedTail);
@@ -179,8 +179,15 @@ Instant BackgroundSender::begin_slice(Receiver& receiver, Instant now) {
   return due;
 }
 
+// A caller that has got the segment elsewhere stops reading, which says nothing about the link.
+bool BackgroundSender::let_go_if_abandoned(Reply& reply, const http::SocketCounters& socket) {
+  if (socket.peer_closed) release(reply, reply.held_back);
+  return socket.peer_closed || socket.is_closed;
+}
+
 void BackgroundSender::keep_alive(Receiver& receiver) {
-  for (Reply& reply : receiver.waiting) release(reply, kKeepAliveBytes);
+  for (Reply& reply : receiver.waiting)
+    release(reply, reply.responder.socket_counters().peer_closed ? reply.held_back : kKeepAliveBytes);
   std::erase_if(receiver.waiting, [](const Reply& reply) { return reply.held_back == 0; });
 }
 

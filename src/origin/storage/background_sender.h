@@ -73,6 +73,7 @@ class BackgroundSender {
   void forget_old_live_replies(Instant now);
   static void end_slices(Receiver& receiver, bool knows_paces, Instant now);
   static Instant begin_slice(Receiver& receiver, Instant now);
+  static bool let_go_if_abandoned(Reply& reply, const http::SocketCounters& socket);
   static void keep_alive(Receiver& receiver);
   static void release(Reply& reply, std::size_t bytes);
 

@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "cache/store/object_ref.h"
 #include "origin/consensus/messages.h"
+#include "support/known_issue.h"
 #include "support/origin_trio.h"
 
 namespace tidewave::origin {
@@ -21,11 +22,12 @@ struct ReplyConnection : http::ReplySink {
     return {.is_closed = is_closed,
             .acknowledged = acknowledged,
             .backlog = size - acknowledged,
+            .peer_closed = is_abandoned,
             .round_trip = round_trip};
   }
   std::size_t sendable() const {
     constexpr std::size_t kFirstWindow = 14'600;
-    return is_hung || is_closed
+    return is_hung || is_closed || is_abandoned
                ? 0
                : std::min({size, allowed, sent + most_in_a_step, 2 * acknowledged + kFirstWindow}) - sent;
   }
@@ -33,6 +35,7 @@ struct ReplyConnection : http::ReplySink {
   Duration round_trip{};
   bool is_hung = false;
   bool is_closed = false;
+  bool is_abandoned = false;
   std::size_t most_in_a_step = SIZE_MAX / 2;
   std::size_t size = 0;
   std::size_t allowed = SIZE_MAX;
@@ -72,6 +75,18 @@ class OriginsLink : public testing::Test {
     Duration time{};
     for (; live->acknowledged < kSegment; time += 1ms) step();
     return time;
+  }
+  // Of eight, in 4 s.
+  std::ptrdiff_t replies_that_end_beside_others(const std::string& receiver, std::size_t bytes_in_a_step) {
+    run_for(1s);
+    most_in_a_step = bytes_in_a_step;
+    replies_at_once = 16;
+    run_for(3s);
+    std::array<std::shared_ptr<ReplyConnection>, 8> replies;
+    replies_at_once += replies.size();
+    for (auto& reply : replies) reply = send_in_background(receiver);
+    run_for(4s);
+    return std::ranges::count(replies, kSegment, &ReplyConnection::acknowledged);
   }
 
   bool yields = true;
@@ -165,6 +180,28 @@ TEST_F(OriginsLink, ALossyOneIsUsedBesideEndlessPublishingAndLeftWhenItNarrows) 
   megabits = 16;
   run_for(3s);
   EXPECT_LT(time_of_live_segment() / 1ms, 2000);  // Alone it takes 1 s.
+}
+
+TEST_F(OriginsLink, ALossyOneIsUsedThoughCallersGiveRepliesUp) {
+  megabits = 1000;
+  most_in_a_step = 2000;
+  run_for(5s);
+  double used = 0;
+  for (int second = 0; second < 20; ++second) {
+    replies_at_once += 4;  // Those that are given up never end.
+    for (const char* receiver : {"0", "1", "2", "3"}) send_in_background(receiver)->is_abandoned = true;
+    used += run_for(1s) / 20;
+  }
+  EXPECT_GT(used, 250);  // Of 256.
+}
+
+TEST_F(OriginsLink, ALossyOneServesAReceiverWhoseFirstReplyWasLucky) {
+  megabits = 1000;
+  replies_at_once = 0;
+  send_in_background("lucky")->most_in_a_step = 8000;
+  EXPECT_KNOWN_ISSUE("lossy-link-looks-full",
+                     replies_that_end_beside_others("lucky", /*bytes_in_a_step=*/2000), testing::Eq(8),
+                     testing::Ge(1));
 }
 
 TEST_F(OriginsLink, SlowHungAndClosedReceiversHoldUpNobody) {
