@@ -9,3 +9,6 @@
 **Test.** `Mpd.GoesOnWithSoundThatLagsFarBehind`.
 
 **Cost.** A language that lags delays the MPD for viewers of the others.
+
+**Left.** That delay can outlast their buffers, as a second reader (a model) pointed out. It is `mpd-waits-for-audio`, with `Mpd.GoesOnWhileOneLanguageLags` as its expected failure.
+All viewers share the periods, so going on would leave the late language out of that time for good, also in replays. That was not built.

@@ -16,3 +16,6 @@ Holding every marker until the exit was rejected: a packager that lives on could
 
 **Left.** A script that takes over a minute to fail still ends it, as does a lone process that takes over 3 s. That is `slow-failure-ends-the-event`, and `Receiving.TheEndMarkerOfAnEncoderThatIsSlowToFailEndsNothing` is its expected failure.
 Its twin, `TheEndMarkerOfAnEncoderThatLivesOnEndsTheEvent`, does the same for 7 s and needs the end, so a longer wait only moves the limit.
+
+The cost breaks the bound of 4 s on an end, so it is a known issue too: `script-ends-late`, with `Receiving.TheEndMarkerOfAScriptThatLivesOnEndsTheEventInTime`.
+No wait suits both scripts. A late end is the lesser fault, since a false one cannot be taken back. `tidewave end` does not wait.

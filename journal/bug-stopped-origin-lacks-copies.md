@@ -10,4 +10,6 @@
 
 **Cost.** A stop takes up to 3 s longer while copies are missing. After that it logs an error and stops.
 
-**Test.** `Repaired.AStoppingOriginFirstGetsTheCopiesThatItsJournalLists`.
+**Test.** `StoppingOrigin.FirstGetsTheCopiesThatItsJournalLists`.
+
+**Left.** A stop must end, so copies that take longer are still missing. That is `backup-lacks-copies`, and the next test is its expected failure.

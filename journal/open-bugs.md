@@ -47,7 +47,7 @@ Worst first. Each name links to a test that shows the bug, and fails if it goes 
 | [`slow-provider`](../tests/sim/load/known_issues_test.cc) | When a third or half of an edge's viewers suddenly become very slow, that is taken for a full link in about 2% of runs. The site is then lowered, and the others can stall too. |
 | [`hung-edge-in-full-site`](../tests/sim/load/known_issues_test.cc) | When one of seven small, full edges hangs, a few of its viewers stall in up to 5% of runs. |
 | [`failover-handshakes`](../tests/known_issues/failover-handshakes.test.mjs) | Viewers of a silent edge stall if their TLS handshakes take the next edge over a second. An idle core manages 1,800 in that time, or 290 of clients that ask for P-384, and admission keeps at most half of the processor for them. [Spread failovers over the site](bug-failover-handshakes.md). |
-| [`stock-players`](../tests/known_issues/stock-players.test.mjs) | With their default settings some players fail after certain losses and restarts, such as Shaka Player at the fourth lost audio segment in a row. [Each has a remedy](../docs/players.md). |
+| [`stock-players`](../tests/known_issues/stock-players.test.mjs) | With their default settings some players fail after certain losses and restarts, such as Shaka Player at the fourth lost audio segment in a row. dash.js can fail to start, skip or hang where a period ends, as when a site is lowered, hang at a seek, or pause just before an end. In an event's first seconds Chromium can fail, and a DASH player can freeze. Only Shaka Player's faults have an expected failure. [Each has a remedy](../docs/players.md). |
 
 | Needless costs | What you see, and when |
 | --- | --- |

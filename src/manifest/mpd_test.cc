@@ -149,6 +149,19 @@ TEST(Mpd, GoesOnWithSoundThatLagsFarBehind) {
   EXPECT_THAT(outline(match.live()), ElementsAre("1000-1042 01234"));
 }
 
+TEST(Mpd, GoesOnWhileOneLanguageLags) {
+  Fmp4Broadcast match;
+  const std::vector<std::string> before = outline(match.live());
+  Duration waited{};
+  while (outline(match.live()) == before && waited < 1min) {
+    match.clock += 2s;
+    waited += 2s;
+    const TrackId sent = waited < kMostRenditionLag ? Fmp4Broadcast::kFrench : Fmp4Broadcast::kTracks;
+    for (TrackId track = 0; track < sent; ++track) match.commit({match.next_segment(track)});
+  }
+  EXPECT_KNOWN_ISSUE("mpd-waits-for-audio", waited / 1s, /*wanted=*/testing::Le(8), /*today=*/30);
+}
+
 TEST(Mpd, SuggestsNoStartBeforeItsBeginning) {
   Fmp4Broadcast match;
   EXPECT_THAT(match.mpd(), HasSubstr("suggestedPresentationDelay=\"PT1.9"));

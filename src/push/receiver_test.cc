@@ -302,6 +302,15 @@ TEST(Window, WhatIsLeftKeepsItsNumbersAndDates) {
             "#EXT-X-PROGRAM-DATE-TIME:2027-01-01T00:00:02.000Z\n#EXTINF:2,\n1.ts\n");
 }
 
+TEST_F(Receiving, TheEndMarkerOfAScriptThatLivesOnEndsTheEventInTime) {
+  is_script = true;
+  broadcast(0, 2);
+  list(1, {"1.ts"}, "#EXT-X-ENDLIST\n");
+  int seconds = 0;
+  for (; !event().ended && seconds < 120; ++seconds) wait(1s);
+  EXPECT_KNOWN_ISSUE("script-ends-late", seconds, /*wanted=*/testing::Le(4), /*today=*/testing::Le(64));
+}
+
 TEST_F(Receiving, TheEndMarkerOfAScriptWaitsAMinuteForItsExitCode) {
   is_script = true;
   broadcast(0, 2);

@@ -192,7 +192,8 @@ TEST_F(Lease, APlaylistThatLagsBehindItsRangeIsWaitedFor) {
   world.run_for(1s);
   std::string playlist = join("/live/match/master.m3u8?start=1000000018&end=1000000020");
   playlist[playlist.rfind('/') + 1] = '1';
-  EXPECT_NE(get(playlist).status, 404);
+  constexpr int kStillHeld = 0;
+  EXPECT_KNOWN_ISSUE("playlist-refused", get(playlist).status, /*wanted=*/kStillHeld, /*today=*/503);
   add(9);
   EXPECT_THAT(get(playlist).body.view(), HasSubstr("#EXT-X-ENDLIST"));
 }

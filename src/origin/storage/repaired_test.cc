@@ -4,6 +4,7 @@
 
 #include "origin/consensus/committed_log.h"
 #include "origin/consensus/messages.h"
+#include "support/known_issue.h"
 #include "support/origin_trio.h"
 
 namespace tidewave::origin {
@@ -42,30 +43,55 @@ TEST_F(Repaired, NotAfterACutUntilItHasWhatItMissed) {
   }
 }
 
-TEST_F(Repaired, AStoppingOriginFirstGetsTheCopiesThatItsJournalLists) {
-  struct TakesNoCopies : http::Handler {
-    void handle(const http::Request& request, http::Responder responder) override {
-      if (request.method == http::Method::kPut) return responder.send(http::text_response(503, "not now"));
-      next->handle(request, responder);
-    }
-    http::Handler* next = nullptr;
-  } port;
-  port.next = &origin(2).peer_handler();
-  host(2).serve(kPeerPort, port);
-  ASSERT_LT(keep_publishing(0, 500ms), 1s);
-  std::optional<sim::MemoryDisk::Image> backup;
-  origin(2).stop([&] { backup = host(2).disk().image(); });
-  ASSERT_LT(keep_publishing(0, 2s), 1s);
-  ASSERT_TRUE(backup);
+// The third origin is sent no copies, and must fetch them.
+class StoppingOrigin : public Repaired, http::Handler {
+ protected:
+  void SetUp() override {
+    Repaired::SetUp();
+    host(2).serve(kPeerPort, *this);
+    ASSERT_LT(keep_publishing(0, 500ms), 1s);
+  }
 
-  const JournalContent journal =
-      decode_journal(backup->at("journal"), {.cluster_id = "harbor", .origin = "origin-2"}).value();
-  CommittedLog log(0);
-  ASSERT_TRUE(log.load(journal));
-  std::ignore = log.append(journal.hard_state.proposal);
-  log.state().for_each_object([&](const timeline::Object& object) {
-    EXPECT_TRUE(backup->contains("objects/" + object.digest.hex()));
-  });
+  void stop() {
+    origin(2).stop([this] { backup_ = host(2).disk().image(); });
+  }
+
+  int files_that_its_backup_lacks() const {
+    const JournalContent journal =
+        decode_journal(backup_.at("journal"), {.cluster_id = "harbor", .origin = "origin-2"}).value();
+    CommittedLog log(0);
+    EXPECT_TRUE(log.load(journal));
+    std::ignore = log.append(journal.hard_state.proposal);
+    int lacking = 0;
+    log.state().for_each_object([&](const timeline::Object& object) {
+      lacking += backup_.contains("objects/" + object.digest.hex()) ? 0 : 1;
+    });
+    return lacking;
+  }
+
+ private:
+  void handle(const http::Request& request, http::Responder responder) override {
+    if (request.method == http::Method::kPut) return responder.send(http::text_response(503, "not now"));
+    origin(2).peer_handler().handle(request, responder);
+  }
+
+  sim::MemoryDisk::Image backup_;
+};
+
+TEST_F(StoppingOrigin, FirstGetsTheCopiesThatItsJournalLists) {
+  stop();
+  ASSERT_LT(keep_publishing(0, 2s), 1s);
+  EXPECT_EQ(files_that_its_backup_lacks(), 0);
+}
+
+TEST_F(StoppingOrigin, GetsThemAlsoIfTheOthersAreSlow) {
+  stop();
+  for (const int other : {0, 1}) host(other).pause();
+  world.run_for(4s);
+  for (const int other : {0, 1}) host(other).resume();
+  world.run_for(4s);
+  EXPECT_KNOWN_ISSUE("backup-lacks-copies", files_that_its_backup_lacks(), /*wanted=*/0,
+                     /*today=*/testing::Le(9));
 }
 
 TEST_F(Repaired, AFileThatAllHaveLostIsACriticalProblemButOneThatIsRepairedIsNone) {
