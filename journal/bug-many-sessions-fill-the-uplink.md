@@ -22,6 +22,19 @@ Each fill that takes under 0.5 s adds a place, up to half of what the uplink is 
 ## What is left
 
 GETs that each keep within their session's share still queue with the players': the four segments take 19.7 s. `Downloads.NorDoGetsThatEachKeepWithinTheirSessionsShare` is expected to fail.
-They look like 50 viewers behind one address, whom a fixed limit for each address would starve on a wide uplink too. The cure is a queue in which addresses take turns. It must reach the edge that fetches for the site, which is not told the address, and is not built.
+They look like 50 viewers behind one address, whom a fixed limit for each address would starve on a wide uplink too.
 
-By reading, 128 sessions can likewise take [the places that are kept for ranges](bug-made-up-ranges-refuse-others.md).
+We expected a queue in which clients take turns to cure it, and built one. Each fill carried a checksum of its account or address to the site's owner and the shields, and clients took turns at each cache's places and in its window.
+
+| Beside GETs in 50 sessions from another address | Without turns | With them |
+|---|---|---|
+| Four segments, simulated | 19.7 s | 14.6 s |
+| Two viewers ran dry for, in 30 s on real processes | 6.2 and 0.8 s | 5.8 and 0 s |
+| The same again | 2.4 and 7.9 s | 0.3 and 0 s |
+
+A start-over newcomer got 503 in all four runs. The change is left out, as it is no cure, and a crowd behind one address would get only one turn. The simulation shows two further causes:
+
+- An owner that has never fetched from a shield has no limit on its window. It asks for dozens of whole segments at once, which hold the link for 9 s.
+- The download has a turn at each of the site's owners, and the player only at one.
+
+Many sessions could likewise [take the places for ranges](bug-many-sessions-take-the-ranges.md), which is fixed.

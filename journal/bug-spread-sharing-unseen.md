@@ -6,6 +6,6 @@
 
 **Cause.** An edge reports only the sessions that it has itself seen at several addresses.
 
-**Fix.** None was tried. Edges would have to report every session, or a sample that they agree on and change in turn.
+**Fix.** None was tried. Edges would have to report every session, or a sample that they agree on and change in turn. Reporting only paid sessions that are seen outside their first network was considered, but roaming viewers would fill that list.
 
 **Test.** The known issue `spread-sharing-unseen` in `src/edge/auth/client_table_test.cc`.

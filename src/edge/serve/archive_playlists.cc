@@ -16,6 +16,8 @@ constexpr std::size_t kMostTextKept = 32 << 20;
 constexpr std::size_t kMostUnwritten = 1024;
 // As many again are kept for sessions that have fewer than this, so that one cannot shut the others out.
 constexpr std::size_t kFewUnwritten = 8;
+// A client can have any number of sessions. So for each of those places that it has, it leaves this many.
+constexpr std::size_t kLeftToOthers = 8;
 
 }  // namespace
 
@@ -38,15 +40,27 @@ void ArchivePlaylists::serve(const timeline::State& state, PendingRequest& pendi
     return context_.answer(pending, manifest_reply(*replies, pending.options));
 
   const bool gzip = pending.options.gzip;
-  if (is_new) unwritten_.insert(text->second.asked_by = pending.session);
+  const ClientTable::ClientId client = pending.client_id();
+  if (is_new) take_place(text->second, pending);
   text->second.waiting.emplace_back(std::move(pending));
   if (!is_new) return;
-  read_pages(std::make_shared<Job>(Job{key, state, std::move(headers), gzip}));
+  read_pages(std::make_shared<Job>(Job{key, state, std::move(headers), gzip, client}));
 }
 
 bool ArchivePlaylists::may_add_range(const PendingRequest& pending) const {
-  return unwritten_.size() < kMostUnwritten ||
-         (unwritten_.size() < 2 * kMostUnwritten && unwritten_.count(pending.session) < kFewUnwritten);
+  if (unwritten_.size() < kMostUnwritten) return true;
+  return unwritten_.count(pending.session) < kFewUnwritten &&
+         unwritten_.size() + kLeftToOthers * in_reserve_.count(pending.client_id()) < 2 * kMostUnwritten;
+}
+
+void ArchivePlaylists::take_place(Text& text, const PendingRequest& pending) {
+  if (unwritten_.size() >= kMostUnwritten) in_reserve_.insert(text.reserve_of.emplace(pending.client_id()));
+  unwritten_.insert(text.asked_by = pending.session);
+}
+
+void ArchivePlaylists::leave_place(const Text& text) {
+  unwritten_.extract(text.asked_by);
+  if (text.reserve_of) in_reserve_.extract(*text.reserve_of);
 }
 
 void ArchivePlaylists::read_pages(const std::shared_ptr<Job>& job) {
@@ -83,7 +97,7 @@ void ArchivePlaylists::on_pages_read(const std::shared_ptr<Job>& job, const Resu
   if (!is_writing_) return write_off_the_loop(job);
   // It would keep its pages' slots, which the page cache counts only while it has them.
   job->excerpt.reset();
-  to_write_.push_back(job);
+  to_write_.push(job->client, job);
 }
 
 ArchivePlaylists::Text ArchivePlaylists::Job::write() const {
@@ -115,7 +129,7 @@ void ArchivePlaylists::write_off_the_loop(const std::shared_ptr<const Job>& job)
 
 void ArchivePlaylists::write_next() {
   while (!is_writing_ && !to_write_.empty()) {
-    const std::shared_ptr<Job> job = std::move(to_write_.front());
+    const std::shared_ptr<Job> job = to_write_.front();
     to_write_.pop_front();
     const bool is_unwanted = std::ranges::all_of(texts_.at(job->key).waiting, &ParkedRequest::is_over);
     is_unwanted ? refuse(job->key, {}) : read_pages(job);
@@ -127,7 +141,7 @@ void ArchivePlaylists::finish(const Key& key, Text written) {
   const std::shared_ptr<TextReplies> replies = written.replies;
   written.asked_at = context_.loop.now();
   bytes_ += written.size;
-  unwritten_.extract(text->second.asked_by);
+  leave_place(text->second);
   const std::vector<ParkedRequest> waiting = std::exchange(text->second, std::move(written)).waiting;
   for (auto older = texts_.lower_bound({key.id, key.is_delta}); older != text;)
     older = older->second.replies ? forget(older) : std::next(older);
@@ -139,7 +153,7 @@ void ArchivePlaylists::finish(const Key& key, Text written) {
 }
 
 std::vector<ParkedRequest> ArchivePlaylists::give_up(const Key& key) {
-  unwritten_.extract(texts_.at(key).asked_by);
+  leave_place(texts_.at(key));
   return std::move(texts_.extract(key).mapped().waiting);
 }
 

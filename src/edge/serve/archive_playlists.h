@@ -4,10 +4,10 @@
 // is written and compressed off the loop, one at a time, and live viewers never wait for it.
 #pragma once
 
-#include <deque>
 #include <map>
 #include <set>
 
+#include "base/fair_queue.h"
 #include "cache/store/page_cache.h"
 #include "edge/serve/replies.h"
 #include "edge/serve/worker_context.h"
@@ -45,7 +45,8 @@ class ArchivePlaylists {
     std::optional<timeline::Number>
         closed_from;  // A closed range's first number. It holds until that expires.
     std::size_t size = 0;
-    SessionId asked_by = 0;  // First.
+    SessionId asked_by = 0;                           // First.
+    std::optional<ClientTable::ClientId> reserve_of;  // If it waits in one of the places that are kept.
     Instant asked_at;
   };
   using Texts = std::map<Key, Text>;
@@ -55,6 +56,7 @@ class ArchivePlaylists {
     timeline::State state;
     std::string headers;
     bool gzip = false;
+    ClientTable::ClientId client = 0;
     std::optional<manifest::Excerpt> excerpt;
     bool may_come = false;  // It has no excerpt only because a rendition lags.
 
@@ -62,6 +64,8 @@ class ArchivePlaylists {
   };
 
   bool may_add_range(const PendingRequest& pending) const;
+  void take_place(Text& text, const PendingRequest& pending);
+  void leave_place(const Text& text);
   Texts::iterator find(const Key& key);
   void read_pages(const std::shared_ptr<Job>& job);
   void on_pages_read(const std::shared_ptr<Job>& job, const Result<>& read);
@@ -77,8 +81,9 @@ class ArchivePlaylists {
   cache::PageReader& pages_;
   Texts texts_;
   std::size_t bytes_ = 0;
-  std::multiset<SessionId> unwritten_;         // The `asked_by` of each text that is not yet written.
-  std::deque<std::shared_ptr<Job>> to_write_;  // Without their excerpts.
+  std::multiset<SessionId> unwritten_;               // The `asked_by` of each text that is not yet written.
+  std::multiset<ClientTable::ClientId> in_reserve_;  // And their `reserve_of`.
+  FairQueue<std::shared_ptr<Job>> to_write_;         // Without their excerpts.
   bool is_writing_ = false;
 };
 

@@ -224,6 +224,30 @@ TEST_F(Sealed, ADeltaSkipsAnAdBreakInTheFormThatItsPlayerReads) {
               HasSubstr("DISCONTINUITY-SEQUENCE:1\n" + skip));
 }
 
+TEST_F(Sealed, OneClientsManySessionsNeitherRefuseNorHoldUpAnothersRange) {
+  start();
+  publish(100);
+  std::vector<std::string> playlists(300);
+  for (std::string& playlist : playlists) playlist = join(between(20, 30));
+  const std::string another_viewers = join(between(40, 50));
+  Host& greedy = world.add_host("greedy");
+  greedy.address = IpAddress::parse("198.51.100.1").value();
+  int written = 0;
+  std::vector<Handle> calls;
+  for (std::size_t nth = 0; nth < 8 * playlists.size(); ++nth) {
+    std::string target = playlists[nth / 8];
+    target.replace(target.rfind("000") - 1, 4, fmt::format("{:04}", nth));
+    calls.push_back(greedy.send(
+        {"edge-0", 80}, {.target = target, .timeout = 30s},
+        [&](const Result<http::Response>& reply) { written += reply.value().status == 200 ? 1 : 0; }));
+  }
+  world.run_for(world.usual_link.jitter);
+  EXPECT_EQ(get("edge-0", another_viewers).status, 200);
+  EXPECT_LT(written, 100);
+  world.run_for(20s);
+  EXPECT_GE(written, 1024);
+}
+
 TEST_F(Sealed, MadeUpRangesDoNotQueueWithoutLimit) {
   start();
   publish(100);
