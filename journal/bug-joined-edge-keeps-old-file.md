@@ -6,10 +6,11 @@
 
 **Cause.** Nothing in a file told which of two is the later, so a shield that started with another looked like one with an old disk.
 
-**Fix.** `export` numbers each new text, by the operator's clock and never lower than the last, and writes the number and the text's checksum to `edition` in each shield's folder.
+**Fix.** `export` numbers the text, by the operator's clock and never lower than the last, and writes the number and the text's checksum to `edition` in each shield's folder.
 The log keeps the highest. A shield with a higher number names the newest file at once, and one that starts with a lower one never does, even if the log has not seen that file.
 On one machine there are no copies, so the number is the time of the file's last change.
 `reload` raises the log's number to that of the last export, so an export that never ran cannot return, and lowers one that lies in the future.
+At first the same text kept its number. An independent tester (a model) of the fix found that it then could not undo an edit that was never exported.
 
 **Not chosen.** [Believing every start](bug-joined-edge-goes-back.md) was built first, and [let an old disk free a paid channel](bug-old-disk-becomes-newest.md).
 Taking a file that all shields report trusts old disks at all of them, and fails beside a dead one. A copy's own date is new when an old file is copied back.

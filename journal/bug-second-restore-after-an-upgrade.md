@@ -8,6 +8,7 @@
 
 **Fix.** A restore that takes over all of a history's rules also notes that history's terms: each leader, and its last position. For a backup from one of those terms, the result again has the last word on every rule, with no dates compared.
 A take-down without a date keeps its time on the upload clock, so that it is not repeated for a backup from after it. That would delete what was published after `allow`.
+An independent tester (a model) of the fix found that a third restore could shorten a noted term. The longer note now stays.
 
 **Not chosen.** Dating old rules at the first restore would miss what those releases had removed.
 

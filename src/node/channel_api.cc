@@ -170,6 +170,8 @@ void ChannelApi::store(const Waiting& request, const config::Values& values) {
   const timeline::StoreSettings change{Bytes(values.empty() ? "" : config::values_json(values).dump()),
                                        version_of(request.channel)};
   ingest::Fact fact{request.channel, change};
+  // The empty name stands for all settings, also those that only a backup has.
+  if (request.method != Method::kPatch) fact.settings_given.emplace_back();
   for (const auto& [name, value] :
        config::patched({}, request.method == Method::kDelete ? "{}" : request.body.view()).value_or(values))
     fact.settings_given.push_back(name);

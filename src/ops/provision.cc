@@ -133,11 +133,10 @@ std::map<std::string, Machine> machines_of(const Cluster& cluster) {
 
 Result<> hand_out_edition(const Cluster& cluster, const std::map<std::string, Machine>& machines,
                           const std::string& revision) {
-  config::Edition edition = last_edition(cluster);
-  if (edition.revision != revision)
-    edition.number =
-        std::max(edition.number + 1, config::edition_number_at(std::chrono::system_clock::now()));
-  const std::string line = fmt::format("{} {}\n", edition.number, revision);
+  // Also for the same text, as another may have been put in force without an export since.
+  const std::uint64_t number =
+      std::max(last_edition(cluster).number + 1, config::edition_number_at(std::chrono::system_clock::now()));
+  const std::string line = fmt::format("{} {}\n", number, revision);
   auto done = config::write_file(cluster.resolve(config::kEditionFile), line);
   for (const auto& [host, machine] : machines) {
     if (done && machine.roles.contains(Role::kShield))

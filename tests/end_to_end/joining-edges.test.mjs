@@ -223,6 +223,14 @@ test("an edit that is undone in a stopped fleet reaches its joined edge, and old
   const { operator, net } = fleet;
   await fleet.init();
   const text = await readFile(fleet.config, "utf8");
+  const exported = async () => {
+    await fleet.run("export");
+    return parseInt(await readFile(operator.path("fleet/edition"), "utf8"));
+  };
+  assert.ok(
+    (await exported()) < (await exported()),
+    "the same text may undo an edit that was never exported",
+  );
   const setPaid = (/** @type {boolean} */ paid) =>
     writeFile(fleet.config, `${text}[channels.final]\nrequire_entry = ${paid}\n`);
   await setPaid(true);

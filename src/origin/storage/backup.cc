@@ -38,14 +38,21 @@ bool has_rules_of(const CommittedLog& log, const CommittedLog& earlier) {
 }
 
 void inherit_terms(ingest::NoteEdits& edits, const CommittedLog& heir, const CommittedLog& given_up) {
-  for (const auto& [rule, date] : given_up.ledger().notes().tables().rule_dates) {
-    if (rule.starts_with(ingest::kTermRules)) edits.rule_dates[rule] = date;
+  // A backup from within a term ends that term early.
+  const auto extend = [&](const std::string& rule, Position last) {
+    std::optional<ingest::RuleDate>& term = edits.rule_dates[rule];
+    if (!term || term->last < last) term = ingest::RuleDate{.last = last};
+  };
+  for (const CommittedLog* log : {&heir, &given_up}) {
+    for (const auto& [rule, date] : log->ledger().notes().tables().rule_dates) {
+      if (rule.starts_with(ingest::kTermRules)) extend(rule, date.last);
+    }
   }
   const auto& terms = given_up.term_history().terms;
   for (std::size_t nth = 0; nth < terms.size(); ++nth) {
     const Position last = nth + 1 < terms.size() ? terms[nth + 1].from - 1 : given_up.position();
     if (last > heir.position() || heir.term_history().at(last) != terms[nth].leader)
-      edits.rule_dates[ingest::term_rule(terms[nth].leader)] = ingest::RuleDate{.last = last};
+      extend(ingest::term_rule(terms[nth].leader), last);
   }
 }
 

@@ -100,10 +100,20 @@ struct RuleKeeper {
       const nlohmann::json was = settings_in(earlier, channel);
       const nlohmann::json is = settings_in(later, channel);
       nlohmann::json merged = only_after ? was : is;
-      for (const std::string& name : with_dated({}, ingest::setting_rule(channel, ""))) {
-        if (!adopt(ingest::setting_rule(channel, name))) continue;
+      const auto take = [&](const std::string& name) {
         merged.erase(name);
         if (is.contains(name)) merged[name] = is[name];
+      };
+      const std::string all = ingest::setting_rule(channel, "");
+      for (const std::string& name : with_dated({}, all)) {
+        if (adopt(all + name)) take(name);
+      }
+      // A request that replaced them all has also removed those that it never knew.
+      if (const auto replaced = date_of_rule(given_up, all); replaced && adopt(all)) {
+        for (const auto& [name, value] : was.items()) {
+          if (date_of_rule(restored, all + name).value_or(ingest::RuleDate()).given < replaced->given)
+            take(name);
+        }
       }
       if (merged != was)
         give(channel, timeline::StoreSettings{Bytes(merged.empty() ? "" : merged.dump()),

@@ -24,7 +24,7 @@ class RulesAtARestore : public testing::Test {
     const ingest::ClockNote clocks{.lost = now_.time_since_epoch() - clock, .wall_offsets = {0s, 0s, 0s}};
     LogEntry entry{.record = ingest::decide(log.ledger(), facts, clock, now_, clocks)
                                  .record.value_or(ingest::empty_record(log.ledger(), clock, now_)),
-                   .leader = ++serial_};
+                   .leader = lasting_leader.value_or(++serial_)};
     entry.record.clocks = clocks;
     EXPECT_TRUE(log.append(Bytes(codec::encode(entry))));
     return log;
@@ -99,6 +99,7 @@ class RulesAtARestore : public testing::Test {
   CommittedLog begun() { return after(CommittedLog(0)); }
 
   static constexpr const char* kAllDenied = "down revoked PT strict";
+  std::optional<Incarnation> lasting_leader;
 
  private:
   static constexpr timeline::RevocationKey kPirate = 7;
@@ -169,6 +170,25 @@ TEST_F(RulesAtARestore, RulesWithoutADateLastThroughAnyNumberOfRestores) {
     log = after(restored(*backup, {log}));
     EXPECT_EQ(rules_in(log), kAllDenied);
   }
+}
+
+TEST_F(RulesAtARestore, AlsoIfAllBackupsAreOfOneTerm) {
+  lasting_leader = 1000000;
+  const CommittedLog friday = begun();
+  const CommittedLog saturday = after(friday);
+  const CommittedLog sunday = after(saturday);
+  CommittedLog log = undated(denied(sunday));
+  for (const CommittedLog* backup : {&saturday, &friday, &sunday}) log = restored(*backup, {log});
+  EXPECT_EQ(rules_in(log), kAllDenied);
+}
+
+TEST_F(RulesAtARestore, ReplacingAllSettingsAlsoRemovesThoseThatOnlyTheBackupHas) {
+  const CommittedLog saturday = begun();
+  const CommittedLog sunday = after(saturday, settings(saturday, "free"));
+  const CommittedLog afresh = begun();
+  ingest::Fact put = settings(afresh, "24h", "retention");
+  put.settings_given.emplace_back();
+  EXPECT_EQ(rules_in(restored(sunday, {after(afresh, put)})), "24h");
 }
 
 TEST_F(RulesAtARestore, ASecondRestoreRepeatsATakeDownOnlyForABackupFromBeforeIt) {
