@@ -8,9 +8,11 @@ import { Agent } from "node:https";
 import { test } from "node:test";
 
 import { HlsJs, openPage } from "./support/browser.mjs";
+import { Cluster } from "./support/cluster.mjs";
 import { ask, listed } from "./support/edge.mjs";
 import { Fleet, nodesIn } from "./support/fleet.mjs";
-import { Workspace, until } from "./support/process.mjs";
+import { Operator } from "./support/operator.mjs";
+import { Workspace, freePorts, until } from "./support/process.mjs";
 import { testCardCommand } from "./support/test-card.mjs";
 
 const KEY_CHECKSUM = createHash("sha256").update("backend").digest("hex");
@@ -272,6 +274,18 @@ test("an edit that is undone in a stopped fleet reaches its joined edge, and old
   }
   await join();
   await until("the channel to be paid still", isPaid, 10);
+});
+
+test("on one machine, a rotation waits for a joined edge whose shield hears of the keys late", async (t) => {
+  const cluster = await Cluster.start(t);
+  const operator = new Operator(cluster.workspace, "cluster");
+  await operator.run("tidewave invite --site site-0 > token");
+  const port = await freePorts();
+  operator.start(`tidewave edge --join ${cluster.shields[0].url} --token-file token --base-port ${port}`);
+  await until("it to join", async () => (await ask(`http://127.0.0.1:${port + 1}/readyz`)).status === 200);
+  for (let round = 0; round < 8; ++round) {
+    for (const step of ["", " --retire"]) await operator.run(`tidewave rotate session${step}`);
+  }
 });
 
 test("a joined edge keeps a restore from running", async (t) => {
