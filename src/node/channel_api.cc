@@ -135,7 +135,9 @@ void ChannelApi::serve(const Waiting& request) {
   if (only_reads(request.method)) return request.responder.send(describe(request.channel));
   const auto wanted = wanted_by(request);
   if (!wanted) return request.responder.send(wanted.error());
-  if (*wanted == config::stored_values(stored, request.channel))
+  // Removing all settings is noted even if there are none, as a backup may have some.
+  const bool removes_all = wanted->empty() && request.method != Method::kPatch;
+  if (!removes_all && *wanted == config::stored_values(stored, request.channel))
     return request.responder.send(describe(request.channel));
   store(request, *wanted);
 }

@@ -257,8 +257,10 @@ test("what was denied after the backup stays denied, unless --undo-rules is give
   for (let count = 0; count < 100 || performance.now() < enough; ++count)
     await api("PUT", "other", `{"session_lifetime": "${1000 + count}s"}`);
   await api("PATCH", "free", '{"lease": "888s"}');
+  await api("DELETE", "paid");
   await restored();
   await api("GET", "other");
+  assert.deepEqual(JSON.parse(await api("GET", "paid")).stored, {});
   assert.match(await api("GET", "free"), /888/);
   assert.match(await api("GET", "free"), /777/);
 });
