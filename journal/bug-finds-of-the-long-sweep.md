@@ -21,3 +21,14 @@ The judge knew no time for a gap, and compared the audio with the video before, 
 In `joiners` 93000839 undated subtitles join between two discontinuities, a period late. No fix was tried.
 
 **Cost.** The waits in the table.
+
+## Figures
+
+Broadcasts that kept the contract, with 2,000 seeds of each setting. Both sweeps were stopped early.
+
+| First seed | Code | Settings, of 54 | Broadcasts | Wrong | Untrue | Segments lost |
+|---|---|---|---|---|---|---|
+| 1,000,001 | Before the fixes for these seeds | 40 | 77,388 | 5, two of them the judge's mistake | 0 | 28 of 5.8 million |
+| 93,000,001 | After those, and before its own | 27, all but one numbered | 53,550 | 4, of which two are left | 0 | 6 of 4.3 million |
+
+Those four were wrong before any of these fixes too. The aim, 100,000 fresh broadcasts with no wrong listing, is not met, and no sweep has followed the last fixes.

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "support/ingest_rig.h"
+#include "support/known_issue.h"
 
 namespace tidewave::ingest {
 namespace {
@@ -107,13 +108,41 @@ TEST_F(SlowUplinks, DoNotBarASourceThatBeginsAsTheEventEnds) {
   }
 }
 
-TEST_F(SlowUplinks, BeginAnEventOnlyWithWhatWasMadeAfterTheLastOne) {
+TEST_F(SlowUplinks, LetASourceFromBeforeTheEndBeginAnEventOnceItHasCaughtUp) {
   broadcast({main}, 0, 3);
   main.end(2);
   outage = {-1s, 9s};
   play(backup, 7, -2s, 100ms);
   wait(13s);
-  EXPECT_EQ(listed(0), "b2 b3 b4 b5 b6");
+  EXPECT_EQ(listed(0), "b4 b5 b6");
+}
+
+TEST_F(SlowUplinks, LetNoBackupThatHasStoppedBeginAnEvent) {
+  broadcast({main}, 0, 3);
+  main.end(2);
+  outage = {-1s, 20s};
+  play(backup, 5, -2s, 100ms);
+  wait(30s);
+  EXPECT_EQ(listed(0), "m0 m1 m2");
+}
+
+TEST_F(SlowUplinks, LoseNothingOfASourceThatBeganAfterTheEnd) {
+  broadcast({main}, 0, 3);
+  main.end(2);
+  outage = {0s, 20s};
+  play(backup, 5, 3s, 100ms);
+  wait(30s);
+  EXPECT_EQ(listed(0), "b0 b1 b2 b3 b4");
+}
+
+TEST_F(SlowUplinks, LoseNothingAtATakeoverAfterAnOutageOfTheOrigins) {
+  outage = {13s, 33s};
+  play(main, 8, 0s, 10ms);
+  play(backup, 22, 500ms, 100ms);
+  wait(13s);
+  publisher.stand_still(20s);
+  wait(33s);
+  EXPECT_KNOWN_ISSUE("takeover-after-an-outage", step_at_change(), 1, 9);
 }
 
 }  // namespace

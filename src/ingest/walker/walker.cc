@@ -46,15 +46,20 @@ void pass_stragglers(const Program& program, const Run& run, Feed& feed) {
   }
 }
 
-// Nor must another source's backlog from before that end. What it has made since may.
+// Nor must the backlog of another source that began before that end, and is first heard after it. If it lives
+// on, it may begin one once it has caught up.
 void pass_backlog(const Context& context, const Run& run, Feed& feed) {
   const timeline::Event* last = context.output.last_event();
-  if (last == nullptr || !context.program.periods.empty() || run.start.source == context.program.air_source)
+  if (last == nullptr || !context.program.periods.empty() || run.start.source == context.program.air_source ||
+      run.heard < last->ended)
     return;
+  const auto has_passed_some = [](const auto& each) { return each.second.done.has_value(); };
   while (!feed.pending.empty()) {
     const Pending& oldest = feed.pending.begin()->second;
-    if (oldest.spooled >= last->ended || !(feed.done || was_in_backlog(feed, oldest.spooled, oldest.since)))
-      return;
+    const bool is_old = oldest.spooled < last->ended;
+    const bool is_late = was_in_backlog(feed, oldest.spooled, oldest.since);
+    const bool is_behind = std::ranges::any_of(context.state.feeds.at(run.start.id), has_passed_some);
+    if (is_behind ? !is_old && !is_late : !is_old || !is_late) return;
     pop_entry(feed, is_closed(context.program, run) ? Fate::kEnded : Fate::kPassed, false);
   }
 }
