@@ -237,12 +237,12 @@ TEST_P(SmallRanges, WaitForAFullLinkAndOldOnesBehindThePlayers) {
 
   std::shared_ptr<Answer> last;
   for (const std::string& segment : segments) last = ask(segment, {{"Range", "bytes=0-14"}});
-  world.run_for(kTick);
+  if (!are_old) world.run_for(kTick);
   ask("/");  // The next request then comes to the same loop.
   const std::shared_ptr<Answer> whole = ask(players);
   const auto has_left = [](const auto& answer) { return answer->response && !answer->limit; };
   EXPECT_FALSE(has_left(last));
-  world.run_until([&] { return has_left(whole); }, 5s);
+  world.run_until([&] { return has_left(whole); }, are_old ? 500ms : 5000ms);
   EXPECT_TRUE(has_left(whole));
   EXPECT_EQ(has_left(last), !are_old);
 }

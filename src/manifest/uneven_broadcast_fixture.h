@@ -208,13 +208,14 @@ class UnevenBroadcast {
       // The event has ended with its variants short of the range's end.
       if (!clip.until && number >= bounds.next && slot.end_time() > range.end) break;
       const bool belongs = slot.goes_beyond(clip.from) && (!clip.until || slot.begins_before(*clip.until));
-      // Where tracks' tags differ, it must list what belongs by its timestamps too, and may list more.
+      // Where tracks' tags differ, a slot can belong by its tag and not by its timestamps, or the other way
+      // round.
       const auto beside = [&](MediaPlace cut) {
         return MediaPlace{slot.place().discontinuity_sequence, cut.time};
       };
       const bool is_in_time =
           slot.goes_beyond(beside(clip.from)) && (!clip.until || slot.begins_before(beside(*clip.until)));
-      if (runs_on_ && !(belongs && is_in_time)) continue;
+      if (runs_on_ && belongs != is_in_time) continue;
       require(
           slot.kind == Slot::Kind::kGap || belongs == (bounds.first <= number && number < bounds.next),
           fmt::format("track {} lists {}-{}, which is wrong of {}", id, bounds.first, bounds.next, number));

@@ -6,7 +6,6 @@
 
 #include "base/text.h"
 #include "ingest/binder/key_trial.h"
-#include "ingest/limits.h"
 #include "ingest/parts/name_series.h"
 #include "ingest/playlist/slide.h"
 #include "push/window.h"
@@ -93,18 +92,9 @@ void Rendition::correct_sequence(hls::MediaPlaylist& playlist) const {
   for (hls::Segment& entry : playlist.segments) entry.number = number++;
 }
 
-// Numbers from the clock leap at a restart. They do after lost playlists too, but no end marker comes before
-// those, and the window stays as long.
-bool Rendition::begins_later(const Playlist& playlist) const {
-  const std::size_t count = finished_entries(playlist.parsed);
-  return count > 0 && playlist.parsed.media_sequence > next_ &&
-         (has_ended_ || count < std::min<std::size_t>(numbers_.size(), ingest::kShortestWindow));
-}
-
 bool Rendition::begins_again(const Playlist& playlist) const {
   const std::size_t count = finished_entries(playlist.parsed);
   if (count == 0) return false;
-  if (begins_later(playlist)) return true;
   const hls::Segment& newest = playlist.parsed.segments[count - 1];
   const VersionPtr version = folder_.find(where_, newest.uri);
   if (newest.number >= next_ || !is_new(version)) return false;
@@ -115,8 +105,7 @@ bool Rendition::begins_again(const Playlist& playlist) const {
 
 bool Rendition::goes_on(const Playlist& playlist) const {
   const auto last = std::ranges::find(playlist.parsed.segments, next_ - 1, &hls::Segment::number);
-  if (last == playlist.parsed.segments.end())
-    return playlist.parsed.media_sequence >= next_ && !begins_later(playlist);
+  if (last == playlist.parsed.segments.end()) return playlist.parsed.media_sequence >= next_;
   // In a ring, its next turn may have begun.
   const VersionPtr version = folder_.find(where_, last->uri);
   return numbers_.contains(last->uri) && (!is_new(version) || version->is_open());

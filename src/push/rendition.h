@@ -30,7 +30,7 @@ class Rendition {
 
   // Call it before the others see a playlist.
   void correct_sequence(hls::MediaPlaylist& playlist) const;
-  // Whether the playlist gives an old number to a new upload, or begins a new list, as after a restart.
+  // Whether the playlist gives an old number to a new upload, as after a restart.
   bool begins_again(const Playlist& playlist) const;
   void add(Playlist playlist);
   // Begins to send an upload that is still open, if its name marks it as the next segment. Null otherwise.
@@ -71,7 +71,6 @@ class Rendition {
   };
 
   bool is_new(const VersionPtr& version) const;
-  bool begins_later(const Playlist& playlist) const;
   void apply(const hls::Tag& tag, std::vector<DecodingTag>& in_force) const;
   Instant find_files(Held& held);
   void stop_waiting(bool for_open_uploads);
