@@ -559,6 +559,16 @@ TEST_F(Joining, TheOperatorOutranksAnEditionThatNeverRanAndOneFromTheFuture) {
   EXPECT_EQ(given_by("shield-1"), "next, keys");
 }
 
+TEST_F(Joining, AnEdgeJoinsThoughTheOnlyShieldThatRanALaterEditionIsDead) {
+  for (RunningShield& one : shields) restart_with(one, "1", 1);
+  restart_with(shields[0], "staged", 2);
+  shields[0].host.pause();
+  const std::string given = given_by("shield-1");
+  const bool is_welcome = given.ends_with(", keys");
+  ASSERT_TRUE(is_welcome || given.find("is not the newest") != std::string::npos) << given;
+  EXPECT_KNOWN_ISSUE("staged-file-stops-joins", is_welcome, /*wanted=*/true, /*today=*/false);
+}
+
 TEST_F(Joining, AFileWithNoEditionThatIsRolledOutByRestartsReachesTheEdges) {
   trio.world.run_for(2s);
   for (RunningShield& one : shields) one.reload("free");
