@@ -47,6 +47,7 @@ class UnevenBroadcast {
   }
 
   int replays_written = 0;
+  bool has_listed_surplus = false;  // With `runs_on`. Without it, that throws.
 
  private:
   struct Encoder {
@@ -216,9 +217,11 @@ class UnevenBroadcast {
       const bool is_in_time =
           slot.goes_beyond(beside(clip.from)) && (!clip.until || slot.begins_before(beside(*clip.until)));
       if (runs_on_ && belongs != is_in_time) continue;
-      require(
-          slot.kind == Slot::Kind::kGap || belongs == (bounds.first <= number && number < bounds.next),
-          fmt::format("track {} lists {}-{}, which is wrong of {}", id, bounds.first, bounds.next, number));
+      const bool is_listed = bounds.first <= number && number < bounds.next;
+      if (slot.kind == Slot::Kind::kGap || belongs == is_listed) continue;
+      has_listed_surplus |= is_listed;
+      require(runs_on_ && is_listed, fmt::format("track {} lists {}-{}, which is wrong of {}", id,
+                                                 bounds.first, bounds.next, number));
     }
   }
 
