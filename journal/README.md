@@ -411,8 +411,9 @@ The [manual](../README.md#manual) describes the present.
 - [A pause cut a body after `Connection: close`](bug-close-cuts-a-body.md)
 - [An edge that closed its port cut HTTP/2 bodies](bug-closing-port-cuts-http2-bodies.md)
 - [Commands forgot joined edges](bug-commands-forget-joined-edges.md)
-- [A flood can close the operator's handshake (open)](bug-control-port-flood.md)
-- [A session is not limited by what its requests cost (open)](bug-costly-requests-with-a-session.md)
+- [A flood can close the operator's handshake](bug-control-port-flood.md)
+- [A session was not limited by what its requests cost](bug-costly-requests-with-a-session.md)
+- [In the first second of a cut, an edge refused a crowd by an old rule](bug-crowd-refused-by-an-old-rule.md)
 - [dash.js waited 28 s if it joined as an event began](bug-dash-at-kick-off.md)
 - [DASH dropped a segment at the end of a clear lead](bug-dash-clear-lead.md)
 - [One request for a DASH clip killed an edge](bug-dash-clip-kills-edge.md)
@@ -431,9 +432,11 @@ The [manual](../README.md#manual) describes the present.
 - [Stereo and 5.1 shared an adaptation set](bug-dash-surround-with-stereo.md)
 - [A segment timeline had overlaps and gaps of 1 ms](bug-dash-timeline-overlaps.md)
 - [DASH left out time where variants were cut unequally](bug-dash-unequal-cuts.md)
+- [One demanding connection took half of a busy loop](bug-demanding-was-a-promotion.md)
 - [A replay from disk doubled a cache's memory](bug-disk-reads-double-memory.md)
 - [A copy that had diverged was listed if it came first](bug-diverged-copy-listed-first.md)
 - [One downloader stalled start-over viewers and the watch page](bug-downloader-stalls-start-over.md)
+- [`drain` took the edges' only shield if the operator could not reach it](bug-drain-of-an-unheard-shield.md)
 - [A dropped language left its listeners only gaps](bug-dropped-language.md)
 - [After a restart with another ladder, viewers got gaps for ever](bug-dropped-variant-gets-gaps.md)
 - [Two encoders at one URL were mixed](bug-encoders-mixed-at-one-url.md)
@@ -447,7 +450,9 @@ The [manual](../README.md#manual) describes the present.
 - [After a hole in the feed, the audio was gaps for good](bug-feed-hole-leaves-audio-behind.md)
 - [ffmpeg could not play DASH](bug-ffmpeg-cannot-play-dash.md)
 - [What fresh seeds of the generator found](bug-finds-of-fresh-seeds.md)
+- [What the long sweep found with 2,000 seeds again](bug-finds-of-the-long-sweep.md)
 - [The first viewers got a master with no video, or with one variant](bug-first-master-lacks-video.md)
+- [A site whose edges were all stale or draining held no floating address](bug-floating-addresses-vanish.md)
 - [A fresh clip's playlist got 404](bug-fresh-clip-gets-404.md)
 - [A fresh DASH clip lacked its last segment](bug-fresh-dash-clip-is-short.md)
 - [A fresh range had no audio if that lagged](bug-fresh-range-lacks-audio.md)
@@ -469,14 +474,20 @@ The [manual](../README.md#manual) describes the present.
 - [An expired join token could still read control ports](bug-invitation-reads-control-ports.md)
 - [A joined edge got retired keys](bug-joined-edge-gets-retired-keys.md)
 - [A joined edge went back to an older cluster.toml](bug-joined-edge-goes-back.md)
-- [Joined edges keep an old file when a change comes by restarts (open)](bug-joined-edge-keeps-old-file.md)
+- [Joined edges kept an old file when a change came by restarts (partly open)](bug-joined-edge-keeps-old-file.md)
+- [A joined edge went on asking a shield that had been revoked](bug-joined-edge-misses-a-rekey.md)
 - [A variant that joined at a restart stayed out of step with its ladder](bug-joiner-out-of-step.md)
 - [A key in a `data:` URI reached the cache disks](bug-keys-on-cache-disks.md)
+- [A restore that was killed and run again forgot later rules](bug-killed-restore-forgets-rules.md)
+- [A rendition that lagged lost its first segments at each restart](bug-lag-at-a-restart.md)
 - [A lagging variant shifted clips after a takeover with a wrong clock](bug-lag-shifts-a-wrong-clock.md)
+- [A lagging copy that went back got 200 ahead of its file](bug-lagging-copy-goes-back.md)
 - [A variant that lags stays out of the MPD](bug-lagging-variant-leaves-mpd.md)
 - [One start-over through large pages killed an edge](bug-large-pages-kill-an-edge.md)
 - [A low-latency event's end gave Shaka Player a fatal error](bug-last-hint-fails-shaka.md)
+- [`SourceDied` never fired for a channel's last source](bug-last-source-dies-unseen.md)
 - [The last stand-in of a run that has stopped is late](bug-last-stand-in-late.md)
+- [A late language was replaced by another](bug-late-language-replaced.md)
 - [A retention that was raised after the last upload was ignored](bug-late-retention-ignored.md)
 - [Sessions ended when the origins restarted and their link to the shields was late](bug-late-shields-end-sessions.md)
 - [Sound that began late left the first viewers silent](bug-late-sound.md)
@@ -492,21 +503,24 @@ The [manual](../README.md#manual) describes the present.
 - [A site was lowered when a cut healed](bug-lowered-after-a-cut.md)
 - [One session's made-up ranges got others' clips refused](bug-made-up-ranges-refuse-others.md)
 - [One client's many sessions fill the uplink, and stall start-over viewers](bug-many-sessions-fill-the-uplink.md)
+- [One client's many sessions took all places for ranges](bug-many-sessions-take-the-ranges.md)
 - [A new master rewrote listed periods](bug-master-rewrites-periods.md)
 - [A converted journal was checked only by numbers and checksums](bug-migration-verifies-little.md)
 - [The MPD's property test failed by chance](bug-mpd-property-fails-by-chance.md)
+- [A request for an MPD crashed edges](bug-mpd-reads-past-a-track.md)
 - [The MPD stopped for good once audio had been 6 s late](bug-mpd-stops-when-audio-lags.md)
 - [The watch page's native player failed at an event's start](bug-native-player-at-kick-off.md)
 - [A restart under one number was listed with the old init segment](bug-new-list-keeps-the-old-init.md)
 - [Behind the manual's nginx, a crowd waited 5 s for a key](bug-nginx-key-queue.md)
 - [The manual's nginx served old playlists](bug-nginx-old-playlists.md)
-- [A stream that runs through the upgrade from 0.2.0 gets no DASH (open)](bug-no-dash-after-upgrade.md)
+- [A stream that ran through the upgrade from 0.2.0 got no DASH](bug-no-dash-after-upgrade.md)
 - [Fresh sweeps listed five numbered broadcasts wrongly](bug-numbered-runs-in-fresh-sweeps.md)
 - [A packager that numbered anew was told that it was too late](bug-numbers-that-begin-again.md)
 - [A shield's old disk made its file the newest](bug-old-disk-becomes-newest.md)
 - [`status` missed a node with an old `session_lifetime`](bug-old-lifetime-unnoticed.md)
 - [One faulty origin evicted live edges](bug-one-origin-evicts-edges.md)
 - [One session took all of an edge's connections](bug-one-session-takes-all-connections.md)
+- [One machine's slow link lowered everybody else](bug-one-slow-address.md)
 - [`drain` took the only shield that the edges reached](bug-only-reachable-shield.md)
 - [Origins that caught up delayed the channel with priority again](bug-origins-take-queueing-for-usual.md)
 - [After a restore, origins waited for a shield that had stopped](bug-origins-wait-for-a-dead-shield.md)
@@ -522,6 +536,7 @@ The [manual](../README.md#manual) describes the present.
 - [Strangers at many addresses can hold newcomers' places (open)](bug-places-held-by-strangers.md)
 - [A player was left at an edge's own address](bug-player-left-at-a-loopback-address.md)
 - [Some players stop when their site dies](bug-players-with-no-way-out.md)
+- [An admitted viewer's playlist can get 503](bug-playlist-refused.md)
 - [A killed edge's port outlived its connections](bug-port-outlives-its-connections.md)
 - [`priority` did not help when the disks were short](bug-priority-at-the-disk.md)
 - [Probes of a nearly full link lowered its site](bug-probes-of-a-full-link.md)
@@ -535,6 +550,7 @@ The [manual](../README.md#manual) describes the present.
 - [Push went on with a retired token](bug-push-kept-retired-token.md)
 - [Push lost the last segment of GStreamer's hlssink](bug-push-lost-hlssinks-last-segment.md)
 - [Push hid one loss behind another, and reported one that was none](bug-push-misreports-losses.md)
+- [Push misses a restart with numbers from the clock](bug-push-missed-a-restart.md)
 - [Push repeated one encoder's video when another restarted](bug-push-repeated-a-living-rendition.md)
 - [Another local user can upload through a bare {url} (open)](bug-push-secret-in-process-list.md)
 - [A script that was slow to fail ended the event](bug-push-slow-failure-ended-event.md)
@@ -545,6 +561,8 @@ The [manual](../README.md#manual) describes the present.
 - [After `retention` was raised, older replays stopped when the origins did](bug-raised-retention-needs-origins.md)
 - [Playing by time listed what was about to expire](bug-range-about-to-expire.md)
 - [A range that was still to come began too early](bug-range-begins-early.md)
+- [A range lost a segment](bug-range-lacks-a-segment.md)
+- [A range can list segments outside it](bug-range-runs-over.md)
 - [Full edges that knew their links stalled with no fault](bug-rated-full-edges-stall.md)
 - [The manual's SRT and RTMP recipes put any stranger on air](bug-recipes-admit-strangers.md)
 - [Routers sent newcomers to a drained edge's closed port](bug-redirect-to-a-drained-edge.md)
@@ -561,6 +579,7 @@ The [manual](../README.md#manual) describes the present.
 - [`restart` went into a version that only the hosts had](bug-restart-into-another-version.md)
 - [`restart` stopped a joined edge that could not start again](bug-restart-strands-joined-edge.md)
 - [`restore` overlooked a paused joined edge](bug-restore-beside-a-paused-edge.md)
+- [A restore dropped the backup's stored settings](bug-restore-drops-the-backups-settings.md)
 - [A restore could not tell when a rule was given](bug-restore-has-no-dates-for-rules.md)
 - [`restore` left a disk full](bug-restore-leaves-a-full-disk.md)
 - [`restore` overlooked joined edges that still ran](bug-restore-misses-joined-edges.md)
@@ -576,14 +595,22 @@ The [manual](../README.md#manual) describes the present.
 - [Revocations took 32 times their stated memory](bug-revocations-fill-caches.md)
 - [A revoked session came back when `session_lifetime` was raised again](bug-revoked-sessions-revive.md)
 - [Viewers who rewound killed an edge](bug-rewinders-abort-an-edge.md)
+- [Viewers who sought back outranked all live viewers](bug-rewinders-outrank-live.md)
 - [One origin's hung disk stalled all who played the past](bug-rewinds-wait-for-a-hung-origin.md)
+- [On one machine, `rotate` often failed beside joined edges](bug-rotation-outruns-a-shield.md)
 - [Routers closed idle connections after 3 s](bug-routers-close-early.md)
+- [The RTMP recipe stayed off the air after a sender went silent](bug-rtmp-sender-goes-silent.md)
+- [`save` exited with 0 though an event of its range had expired](bug-save-misses-an-expired-event.md)
 - [A name's second address was never tried](bug-second-address-never-tried.md)
+- [A second restore undid a take-down from before an upgrade](bug-second-restore-after-an-upgrade.md)
 - [A second restore made a paid channel free](bug-second-restore-frees-a-channel.md)
+- [An upload that the network held up went on air after `allow` (partly open)](bug-sent-before-allow.md)
 - [A session that began at a cut-off edge lost the length of the cut](bug-session-begun-in-a-cut.md)
 - [On an upgraded cluster, `restore` did not end sessions](bug-sessions-of-an-unnamed-history.md)
 - [Sessions do not age while the origins are down (open)](bug-sessions-outlast-their-end.md)
 - [Sessions outlived folders that were put back by hand](bug-sessions-outlive-a-restore.md)
+- [Shaka Player keeps asking a dead CDN for one segment](bug-shaka-clings-to-a-dead-cdn.md)
+- [Shaka Player can miss the end of an event](bug-shaka-misses-the-end.md)
 - [Shaka Player shuns its backup for a minute](bug-shaka-shuns-its-backup.md)
 - [`status` missed sharers on an overflow CDN, and listed honest viewers](bug-sharers-miscounted.md)
 - [A shield exited if its file was replaced while it started](bug-shield-reads-its-file-twice.md)
@@ -591,16 +618,21 @@ The [manual](../README.md#manual) describes the present.
 - [Shields filled their places for rewinds waiting for each other](bug-shields-wait-for-each-other.md)
 - [Over HTTP/2 an edge noticed a narrowed link seconds late](bug-slices-hide-a-backlog.md)
 - [A router with a slow clock locked out Bearer tokens](bug-slow-clock-locks-out-tokens.md)
+- [A slow uplink was taken for a backlog](bug-slow-uplink-taken-for-a-backlog.md)
+- [Ranges of under half a segment passed the pacer](bug-small-ranges-pass-the-pacer.md)
 - [An idle edge rationed small replies](bug-small-replies-rationed.md)
 - [Restarted edges each pulled their own snapshots over the uplink](bug-snapshot-herd.md)
 - [A snapshot of another history could leave old settings in force](bug-snapshot-with-other-settings.md)
+- [A splice just after a cut got two discontinuities](bug-splice-after-a-cut.md)
 - [Uploads that push had spooled passed for new ones](bug-spooled-uploads-pass-for-new.md)
 - [A shared session with one address at each edge is not reported (open)](bug-spread-sharing-unseen.md)
+- [A file that is copied out early can stop joins (open)](bug-staged-file-stops-joins.md)
 - [Sessions ended when one origin joined after the others had renamed the history](bug-staggered-origins-end-sessions.md)
 - [A starting or cut-off node judged viewers by rules that it did not have](bug-stale-node-refuses-viewers.md)
 - [A rehearsal passed though its viewers stalled](bug-stalls-not-counted.md)
 - [Shaka Player skipped 5 s of a start-over](bug-start-over-skips.md)
 - [Shaka Player skipped 5 s of a start-over through another CDN](bug-start-over-through-a-cdn.md)
+- [A stolen edge could block the rotation of the keys that it held](bug-stolen-edge-blocks-rotation.md)
 - [A stolen edge can copy sessions, and under HS256 make them (open)](bug-stolen-edge-makes-sessions.md)
 - [A stolen relay could give its cell a false timeline](bug-stolen-relay.md)
 - [A stolen shield can mislead every edge (open)](bug-stolen-shield-misleads-all.md)
@@ -608,10 +640,12 @@ The [manual](../README.md#manual) describes the present.
 - [Stored settings failed open](bug-stored-settings-fail-open.md)
 - [Another server at a former edge's address blocked `rotate everything`](bug-stranger-blocks-rotation.md)
 - [Long subtitles hid a short outage](bug-subtitles-hide-an-outage.md)
-- [Late subtitles can overlap their last gap](bug-subtitles-slip.md)
+- [Late subtitles overlapped their gaps by more than is allowed](bug-subtitles-slip.md)
 - [Subtitles that were ahead turned the video into gaps](bug-subtitles-turn-video-into-gaps.md)
+- [A takeover after an outage of all origins skips the backup's backlog (open)](bug-takeover-after-an-outage.md)
 - [A takeover opened an ad break again](bug-takeover-repeats-ad-break.md)
 - [Some tests guessed their ports](bug-tests-guess-their-ports.md)
+- [A thawed edge that was cut off served replays beyond its lease](bug-thawed-edge-outlives-its-lease.md)
 - [Timestamps that went back at midnight got no discontinuity](bug-timestamps-at-midnight.md)
 - [A torn segment is listed longer than it is](bug-torn-segment-overstated.md)
 - [Two queues of a cache had no bound](bug-unbounded-queues.md)
