@@ -97,6 +97,25 @@ TEST_F(SlowUplinks, LoseNothingAtATakeoverAfterAnOutageOfBoth) {
   }
 }
 
+TEST_F(SlowUplinks, ShowEachSegmentInALivePlaylistAfterALongOutage) {
+  outage = {13s, 46s};
+  const auto never_shown = [&](int of_main) {
+    channel = fmt::format("of{}", of_main);
+    play(main, of_main, 0s, 10ms);
+    play(backup, 30, 500ms, 100ms);
+    wait(12s);
+    Number missed = 0;
+    for (Duration waited{}; waited < 50s; waited += 10ms) {
+      const Number next = event().tracks[0]->next;
+      wait(10ms);
+      missed += std::max(manifest::first_listed(event(), {0}), next) - next;
+    }
+    return missed;
+  };
+  EXPECT_EQ(never_shown(30), 0U);
+  EXPECT_KNOWN_ISSUE("takeover-outruns-the-window", never_shown(8), /*wanted=*/0U, /*today=*/1U);
+}
+
 TEST_F(SlowUplinks, DoNotBarASourceThatBeginsAsTheEventEnds) {
   for (Duration start = -1s; start < 3s; start += 400ms) {
     channel = fmt::format("at{}", start / 1ms);

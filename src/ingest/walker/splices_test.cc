@@ -1,7 +1,10 @@
 // A packager cuts its video at a splice, and its audio only at the usual times.
 #include <gmock/gmock.h>
 
+#include "manifest/mpd.h"
+#include "support/known_issue.h"
 #include "support/scripted_runs.h"
+#include "timeline/clip.h"
 
 namespace tidewave::ingest {
 namespace {
@@ -24,6 +27,45 @@ TEST_F(Splices, OneJustAfterACutIsOneDiscontinuity) {
     }
   }
   EXPECT_THAT(refusals, testing::IsEmpty());
+}
+
+// Dated fMP4 segments of 2 s, whose timestamps run on through a discontinuity before the segment `tagged`.
+Encoder spliced(Rig& rig, const std::string& name, segments::Codec codec, int tagged) {
+  rig.put(name + ".mp4", segments::fmp4_init({.codecs = {codec}}));
+  Encoder encoder{.rig = &rig, .name = name, .head = fmt::format("#EXT-X-MAP:URI=\"{}.mp4\"\n", name)};
+  encoder.tags[tagged] = "#EXT-X-DISCONTINUITY\n";
+  for (int number = 0; number < 30; ++number)
+    encoder.tags[number] += fmt::format("#EXT-X-PROGRAM-DATE-TIME:2027-01-01T00:00:{:02}Z\n", 2 * number);
+  encoder.bytes_of = [codec](int number) {
+    return segments::fmp4_segment({.codecs = {codec}, .start = number * 2s, .length = 2s});
+  };
+  return encoder;
+}
+
+TEST_F(Splices, OneThatTheAudioHasFirstLeavesLaterClipsTheirSound) {
+  rewrite_put = [](std::string& /*label*/, std::string& path, std::string& body) {
+    std::string& text = path.ends_with(".m3u8") ? body : path;
+    while (text.find(".ts") != std::string::npos) text.replace(text.find(".ts"), 3, ".m4s");
+  };
+  // Of a clip within segment 15: its first audio segment, and whether it has an MPD.
+  const auto clip_after = [&](int audio_tagged) {
+    channel = fmt::format("at{}", audio_tagged);
+    put("master.m3u8",
+        "#EXTM3U\n#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"a\",NAME=\"a\",URI=\"a.m3u8\"\n"
+        "#EXT-X-STREAM-INF:BANDWIDTH=1000,AUDIO=\"a\"\nv.m3u8\n");
+    EXPECT_TRUE(broadcast({spliced(*this, "v", segments::Codec::kH264, 7),
+                           spliced(*this, "a", segments::Codec::kAac, audio_tagged)},
+                          0, 20));
+    const auto start = times_of(event()).start + 30'500ms;
+    const timeline::TimeRange range{start, start + 1s};
+    const timeline::TrackId audio = event().master->variants[0].track == 0 ? 1 : 0;
+    const auto clip = clip_of(event(), range, {});
+    return std::pair(clip ? clip->tracks[audio].first : 0,
+                     manifest::replay_excerpt(event(), range, {}).has_value());
+  };
+  EXPECT_THAT(clip_after(7), testing::Pair(15U, true));
+  EXPECT_KNOWN_ISSUE("audio-discontinuity-first", clip_after(6), /*wanted=*/testing::Pair(15U, true),
+                     /*today=*/testing::Pair(14U, false));
 }
 
 }  // namespace

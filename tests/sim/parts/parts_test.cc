@@ -197,6 +197,24 @@ TEST(Parts, ThatASwitchTearsGetTheirEncoderNoRefusal) {
   EXPECT_THAT(main->refusals(), testing::IsEmpty());
 }
 
+TEST(Parts, AddNoTimeOverManySwitches) {
+  PartsRig rig;
+  const Duration began = rig.world.elapsed();
+  const auto main = rig.start(rig.direct());
+  rig.world.run_for(1s);
+  const auto backup = rig.start(rig.direct(Way::kCopies, "backup"));
+  rig.world.run_for(8s);
+  for (int nth = 0; nth < 7; ++nth) {
+    order(rig, {"switch", {{"channel", "match"}, {"source", nth % 2 == 0 ? "backup" : "main"}}});
+    rig.world.run_for(5900ms);
+  }
+  Duration surplus = began - rig.world.elapsed();
+  const timeline::Track& track = *rig.event().tracks[0];
+  for (auto number = track.first; number < track.next; ++number) surplus += track.at(number).duration;
+  EXPECT_KNOWN_ISSUE("switches-repeat-parts", surplus / 1ms, /*wanted=*/testing::Le(2000),
+                     /*today=*/testing::Le(9700));
+}
+
 TEST(Parts, BecomeTheLastSegmentWhenAnOperatorEndsTheEvent) {
   PartsRig rig;
   const auto encoder = rig.start(rig.direct());

@@ -1,0 +1,12 @@
+# A takeover after a long outage outruns the live window (open)
+
+**Found by** an independent tester (a model) of the fixes to ingest, on the real programs.
+
+**How it shows.** Both sources' uplinks fail for 33 s, and the main's encoder hangs 3 s into that. The takeover lists 16 segments of 2 s at once, and the live window holds 15, so no live playlist shows the first.
+In virtual time, outages of 30, 40 and 50 s hid 0, 4 and 9 segments. The event keeps them all.
+
+**Cause,** from reading the code. The backup's backlog arrives while the main, which has just delivered its own, still counts as alive. All of it is ready when the main falls silent.
+
+**Fix.** None was tried.
+
+**Test.** `SlowUplinks.ShowEachSegmentInALivePlaylistAfterALongOutage`, as an expected failure.
