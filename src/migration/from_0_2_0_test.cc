@@ -5,6 +5,7 @@
 // of "studio" whose upload was acknowledged. origin-1 had died at entry 209.
 #include <gmock/gmock.h>
 
+#include "base/codec.h"
 #include "manifest/playlist.h"
 #include "migration/compare.h"
 #include "migration/evening_fixture.h"
@@ -383,6 +384,22 @@ TEST(ConvertedTimeline, IsRefusedIfASegmentWouldPlayDifferently) {
               HasSubstr("init segment"));
   EXPECT_THAT(error_after_decoding([](v2::Decoding& needs) { needs.keys.emplace_back(); }),
               HasSubstr("keys"));
+}
+
+// 0.2.0 and then 0.3.0 each took a short event. The journal still has the patch that the conversion made.
+TEST(AJournalThatAnEarlierReleaseConverted, Replays) {
+  const std::string file = read_data_folder("converted-by-0.3.0").at("journal");
+  std::string_view rest = file;
+  const auto header = codec::decode<origin::JournalHeader>(origin::take_frame(rest).value_or("")).value();
+  const origin::JournalContent content = origin::decode_journal(file, header).value();
+  ASSERT_TRUE(codec::decode<origin::LogEntry>(content.committed.at(0).view()).value().patch);
+
+  origin::CommittedLog log(0);
+  EXPECT_TRUE(log.load(content) == origin::CommittedLog::Loaded::kAll);
+  for (const char* name : {"a", "b"}) {
+    ASSERT_NE(log.state().channel(name), nullptr) << name;
+    EXPECT_EQ(log.state().channel(name)->newest().tracks.at(0)->next, 4U) << name;
+  }
 }
 
 }  // namespace

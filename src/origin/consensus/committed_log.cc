@@ -17,10 +17,15 @@ constexpr std::uint64_t kQuickSnapshot = 4 << 20;
 Result<LogEntry> CommittedLog::append(const Bytes& entry) {
   auto decoded = codec::decode<LogEntry>(entry.view());
   if (!decoded) return decoded;
-  const auto replace = [this](ingest::Ledger next) { ledger_ = std::move(next); };
-  const auto applied =
-      decoded->patch ? decoded->patch->apply_to(ledger_).map(replace) : ledger_.apply(decoded->record);
-  if (!applied) return fail(applied.error());
+  if (decoded->patch) {
+    auto patched = decoded->patch->apply_to(ledger_, snapshot().view());
+    if (!patched) return fail(patched.error());
+    ledger_ = std::move(patched->ledger);
+    as_read_ = patched->snapshot;
+  } else {
+    if (const auto applied = ledger_.apply(decoded->record); !applied) return fail(applied.error());
+    as_read_ = {};
+  }
   term_history_.add(position(), decoded->leader);
   history_.push_back({entry, state().clock()});
   history_size_ += entry.size();
@@ -46,6 +51,7 @@ Result<CommittedLog::Loaded> CommittedLog::load(const JournalContent& journal) {
   auto ledger = ingest::Ledger::from_snapshot(journal.snapshot.view());
   if (!ledger) return fail(ledger.error());
   ledger_ = std::move(*ledger);
+  as_read_ = journal.snapshot;
   term_history_ = journal.term_history;
   history_.clear();
   history_size_ = 0;

@@ -30,9 +30,7 @@ class CommittedLog {
   // snapshot cannot be read.
   enum class Loaded { kAll, kUpToOneOutOfPlace, kUpToOneUnreadable };
   Result<Loaded> load(const JournalContent& journal);
-  Checkpoint checkpoint(const HardState& hard_state) const {
-    return {Bytes(ledger_.snapshot()), hard_state, term_history_};
-  }
+  Checkpoint checkpoint(const HardState& hard_state) const { return {snapshot(), hard_state, term_history_}; }
 
   // What others still lack. The history keeps that beyond its limits, within reason.
   struct Needs {
@@ -52,9 +50,12 @@ class CommittedLog {
   };
 
   bool keeps_oldest() const;
+  Bytes snapshot() const { return as_read_.empty() ? Bytes(ledger_.snapshot()) : as_read_; }
   bool is_out_of_place(const Bytes& entry) const;
 
   ingest::Ledger ledger_;
+  Bytes as_read_;  // Its snapshot, until it changes. A patch needs these bytes, and releases encode
+                   // differently.
   TermHistory term_history_;
   std::deque<Past> history_;
   std::uint64_t history_size_ = 0;

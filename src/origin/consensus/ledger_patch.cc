@@ -27,9 +27,9 @@ Result<LedgerPatch> LedgerPatch::between(const ingest::Ledger& before, const ing
   return LedgerPatch{before.state().chain(), after.state().chain(), delta.substr(0, size)};
 }
 
-Result<ingest::Ledger> LedgerPatch::apply_to(const ingest::Ledger& before) const {
+Result<LedgerPatch::Patched> LedgerPatch::apply_to(const ingest::Ledger& before,
+                                                   std::string_view base) const {
   if (previous != before.state().chain()) return fail("the patch belongs to a fork of this timeline");
-  const std::string base = before.snapshot();
   const std::uint64_t size = ZSTD_getFrameContentSize(delta.data(), delta.size());
   if (size > base.size() + kMostGrowth) return fail("the patch has no sensible size");
   const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
@@ -39,10 +39,10 @@ Result<ingest::Ledger> LedgerPatch::apply_to(const ingest::Ledger& before) const
   if (ZSTD_isError(made) != 0) return fail("the patch cannot be read: {}", ZSTD_getErrorName(made));
   // A snapshot carries its own checksum.
   auto after = ingest::Ledger::from_snapshot(next);
-  if (after &&
-      (after->state().position() != before.state().position() + 1 || after->state().chain() != chain))
+  if (!after) return fail(after.error());
+  if (after->state().position() != before.state().position() + 1 || after->state().chain() != chain)
     return fail("the patch does not lead to the next position");
-  return after;
+  return Patched{std::move(*after), Bytes(std::move(next))};
 }
 
 }  // namespace tidewave::origin

@@ -13,8 +13,13 @@ struct LedgerPatch {
   std::string delta;  // The next snapshot, compressed with the last one as the dictionary.
 
   static Result<LedgerPatch> between(const ingest::Ledger& before, const ingest::Ledger& after);
-  // Fails unless `before` is the ledger that it was made from. Takes as long as to copy a snapshot.
-  Result<ingest::Ledger> apply_to(const ingest::Ledger& before) const;
+  struct Patched {
+    ingest::Ledger ledger;
+    Bytes snapshot;
+  };
+  // Fails unless `before` is the ledger that it was made from, and `base` its snapshot as that release wrote
+  // it. Takes as long as to copy a snapshot.
+  Result<Patched> apply_to(const ingest::Ledger& before, std::string_view base) const;
 
   TIDEWAVE_TAGS(LedgerPatch, (1, previous), (2, chain), (3, delta));
 };
