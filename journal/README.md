@@ -398,6 +398,7 @@ The [manual](../README.md#manual) describes the present.
 
 - [Alerts missed routers' refusals, and a stall beside a cut-off origin](bug-alerts-that-stayed-silent.md)
 - [Under HS256, a new `entry_audience` ended no session](bug-audience-ends-no-session.md)
+- [Clips lack sound after a discontinuity that the audio has first (open)](bug-audio-discontinuity-first.md)
 - [Audio that returned in an ad was listed in the ad before](bug-audio-returns-in-an-earlier-ad.md)
 - [Repair and rewinds filled the origins' links, and live viewers stalled](bug-background-fills-origins-links.md)
 - [A source went on air with its backlog](bug-backlog-goes-on-air.md)
@@ -412,6 +413,7 @@ The [manual](../README.md#manual) describes the present.
 - [An edge that closed its port cut HTTP/2 bodies](bug-closing-port-cuts-http2-bodies.md)
 - [Commands forgot joined edges](bug-commands-forget-joined-edges.md)
 - [A flood can close the operator's handshake](bug-control-port-flood.md)
+- [A journal that 0.3.0 had converted did not open](bug-converted-journal-does-not-open.md)
 - [A session was not limited by what its requests cost](bug-costly-requests-with-a-session.md)
 - [In the first second of a cut, an edge refused a crowd by an old rule](bug-crowd-refused-by-an-old-rule.md)
 - [dash.js waited 28 s if it joined as an event began](bug-dash-at-kick-off.md)
@@ -642,7 +644,9 @@ The [manual](../README.md#manual) describes the present.
 - [Long subtitles hid a short outage](bug-subtitles-hide-an-outage.md)
 - [Late subtitles overlapped their gaps by more than is allowed](bug-subtitles-slip.md)
 - [Subtitles that were ahead turned the video into gaps](bug-subtitles-turn-video-into-gaps.md)
+- [Low-latency switches repeat what parts have shown (open)](bug-switches-repeat-parts.md)
 - [A takeover after an outage of all origins skips the backup's backlog (open)](bug-takeover-after-an-outage.md)
+- [A takeover after a long outage outruns the live window (open)](bug-takeover-outruns-the-window.md)
 - [A takeover opened an ad break again](bug-takeover-repeats-ad-break.md)
 - [Some tests guessed their ports](bug-tests-guess-their-ports.md)
 - [A thawed edge that was cut off served replays beyond its lease](bug-thawed-edge-outlives-its-lease.md)

@@ -1281,4 +1281,4 @@ An earlier run had once seen `take-down` claim every edge while one was paused. 
 
 `--rules` was added after testers (models) had found nodes that went by old keys. Two runs of 55 s with cuts, one of them harsh, had 38 faults. None of 2,351 withdrawn or missing keys was taken, and none of 2,203 good ones got 401 or 403.
 One run was void: three newcomers were sent to the joined edge up to 1.07 s after its death, near a lag. That is within the known issue `dead-edge-counts-too-long`.
-It changes stored settings only, and neither `cluster.toml` nor the keys of `tidewave rotate`.
+It has since learnt to change `cluster.toml` and the keys of `tidewave rotate` too, and so caught a joined edge that took a retired key.
