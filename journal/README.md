@@ -582,6 +582,7 @@ The [manual](../README.md#manual) describes the present.
 - [`restart` stopped a joined edge that could not start again](bug-restart-strands-joined-edge.md)
 - [`restore` overlooked a paused joined edge](bug-restore-beside-a-paused-edge.md)
 - [A restore dropped the backup's stored settings](bug-restore-drops-the-backups-settings.md)
+- [Two more ways for a restore to undo a setting](bug-restore-forgets-a-repeat.md)
 - [A restore could not tell when a rule was given](bug-restore-has-no-dates-for-rules.md)
 - [`restore` left a disk full](bug-restore-leaves-a-full-disk.md)
 - [`restore` overlooked joined edges that still ran](bug-restore-misses-joined-edges.md)

@@ -147,8 +147,10 @@ TEST_F(Receiving, ARestartWithinOneCommandIsANewRunAlsoWithNumbersFromTheClock) 
   list(1005, {"1005.ts"}, "#EXT-X-ENDLIST\n");
   broadcast(1008, 1009);
   wait(100ms);
-  EXPECT_KNOWN_ISSUE("push-misses-a-restart", runs.size(), /*wanted=*/3U, /*today=*/testing::Lt(3U));
-  wait(6s);
+  EXPECT_KNOWN_ISSUE("push-misses-a-restart", runs.size(), /*wanted=*/3U, /*today=*/1U);
+  Duration waited = 100ms;
+  for (; listed() != "s1000 s1001 | s1005 | s1008" && waited < 10s; waited += 100ms) wait(100ms);
+  EXPECT_KNOWN_ISSUE("push-misses-a-restart", waited / 1ms, /*wanted=*/100, /*today=*/testing::Le(2600));
   EXPECT_EQ(listed(), "s1000 s1001 | s1005 | s1008");
   EXPECT_EQ(loss(), "");
 }

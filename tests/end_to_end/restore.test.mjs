@@ -7,6 +7,7 @@ import { test } from "node:test";
 import { Cluster } from "./support/cluster.mjs";
 import { RandomChannel, ask, listed } from "./support/edge.mjs";
 import { Fleet } from "./support/fleet.mjs";
+import { expectKnownIssue } from "./support/known_issue.mjs";
 import { TIDEWAVE, Workspace, until } from "./support/process.mjs";
 import { download } from "./support/viewer.mjs";
 
@@ -193,6 +194,7 @@ test("what was denied after the backup stays denied, unless --undo-rules is give
     return new Set(await Promise.all(copies)).size === 1;
   });
   await api("PUT", "paid", '{"require_entry": false}');
+  await api("PUT", "repeated", '{"require_entry": false}');
   await stop(cluster);
   const ageOfBackup = performance.now() - began;
   await cp(`${cluster.origins[0].entry.data_dir}`, backup, { recursive: true });
@@ -258,7 +260,17 @@ test("what was denied after the backup stays denied, unless --undo-rules is give
     await api("PUT", "other", `{"session_lifetime": "${1000 + count}s"}`);
   await api("PATCH", "free", '{"lease": "888s"}');
   await api("DELETE", "paid");
+  await api("PATCH", "repeated", '{"require_entry": null}');
   await restored();
+  expectKnownIssue(
+    t,
+    "restore-forgets-a-repeat",
+    JSON.parse(await api("GET", "repeated")).stored.require_entry,
+    {
+      wanted: (value) => value === undefined,
+      today: (value) => value === false,
+    },
+  );
   await api("GET", "other");
   assert.deepEqual(JSON.parse(await api("GET", "paid")).stored, {});
   assert.match(await api("GET", "free"), /888/);

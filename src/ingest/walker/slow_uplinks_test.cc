@@ -133,7 +133,7 @@ TEST_F(SlowUplinks, LetASourceFromBeforeTheEndBeginAnEventOnceItHasCaughtUp) {
   outage = {-1s, 9s};
   play(backup, 7, -2s, 100ms);
   wait(13s);
-  EXPECT_EQ(listed(0), "b4 b5 b6");
+  EXPECT_KNOWN_ISSUE("backlog-across-an-end", listed(0), /*wanted=*/"b2 b3 b4 b5 b6", /*today=*/"b4 b5 b6");
 }
 
 TEST_F(SlowUplinks, LetNoBackupThatHasStoppedBeginAnEvent) {

@@ -105,7 +105,10 @@ struct RuleKeeper {
         if (is.contains(name)) merged[name] = is[name];
       };
       const std::string all = ingest::setting_rule(channel, "");
+      const auto cleared = date_of_rule(restored, all);
       for (const std::string& name : with_dated({}, all)) {
+        const ingest::RuleDate date = date_of_rule(given_up, all + name).value_or(ingest::RuleDate());
+        if (only_after && cleared && date.given <= cleared->given) continue;
         if (adopt(all + name)) take(name);
       }
       // A request that replaced them all has also removed those that it never knew.

@@ -191,6 +191,15 @@ TEST_F(RulesAtARestore, ReplacingAllSettingsAlsoRemovesThoseThatOnlyTheBackupHas
   EXPECT_EQ(rules_in(restored(sunday, {after(afresh, put)})), "24h");
 }
 
+TEST_F(RulesAtARestore, ReplacingAllSettingsAlsoRemovesThoseOfAnotherHistory) {
+  const CommittedLog sunday = after(begun());
+  const CommittedLog afresh = begun();
+  const CommittedLog other = after(afresh, settings(afresh, "free"));
+  ingest::Fact put = settings(sunday, "24h", "retention");
+  put.settings_given.emplace_back();
+  EXPECT_EQ(rules_in(restored(sunday, {after(sunday, put), other})), "24h");
+}
+
 TEST_F(RulesAtARestore, ASecondRestoreRepeatsATakeDownOnlyForABackupFromBeforeIt) {
   for (const bool is_dated : {true, false}) {
     const CommittedLog saturday = begun();
