@@ -10,12 +10,8 @@
 |---|---|
 | Fail if the range begins before the retention | Needs no state, but a generous `--start` would fail where nothing is missing |
 | Note it in the channel | The channel goes with its last event, so a long break would hide it |
-| **Note each channel's last expired event in the timeline** | Chosen, and the only one built |
+| **Note each channel's last expired event in the timeline** | Built, and undone |
 
-**Fix.** The master tells `save` if the range meets that event. It writes the rest, and exits with 1.
+**Why it was undone.** It worked, but the notes outlived their channels, and CI's `NothingIsKeptOfEventsAndChannelsThatAreLongOver` rightly failed. They need an expiry of their own. Commit 31b1b45a has the rest.
 
-**Tests.** `Saving.LearnsOfAnEventThatHasExpiredWhole`, `ExpiredEvents.*`, and "`save` fails if an event of its range has expired whole" in `replay.test.mjs`.
-
-**Cost.** A stored field of under 100 bytes a channel, for at most 1,024 channels. Each entry copies one more pointer, which was not timed.
-
-**Not covered.** Events that expired under 0.3.0 or were taken down. Also a later event that a shorter `retention` expired first, if the range ends before what it had left.
+**It is open,** as `save-misses-an-expired-event`. `replay.test.mjs` expects the failure.

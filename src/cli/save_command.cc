@@ -80,7 +80,6 @@ void save(Arguments arguments) {
     give_up({fmt::format("the range's beginning is not saved, as all before {:.3f} has expired",
                          to_seconds(saved.expired_until->time_since_epoch()))});
   }
-  if (saved.lacks_expired_event) give_up({"another event of the range is not saved, as it has expired"});
   if (!saved.left_out.empty())
     give_up({fmt::format("{:.0f} s of the range are not saved", to_seconds(left_out))});
 }

@@ -22,7 +22,6 @@ struct SaveProgress {
   std::uint64_t bytes = 0;  // Fetched by this try.
   Duration length{};        // Of the longest rendition.
   bool has_keys = false;
-  bool lacks_expired_event = false;
   std::vector<timeline::TimeRange> left_out;  // The parts of the range that belong to other events.
   std::optional<WallTime> expired_until;      // If the range's beginning was gone.
   std::map<std::string, Duration> media;      // By playlist, without its gaps.

@@ -14,7 +14,6 @@
 #include "base/result.h"
 #include "base/tags.h"
 #include "timeline/event.h"
-#include "timeline/expired_events.h"
 #include "timeline/site.h"
 
 namespace tidewave::timeline {
@@ -58,11 +57,10 @@ class State {
     std::shared_ptr<const Membership> membership = std::make_shared<Membership>();
     std::shared_ptr<const StoredSettings> stored_settings = std::make_shared<StoredSettings>();
     std::optional<FormerHistory> former_history;
-    std::shared_ptr<const ExpiredEvents> expired_events;  // Null: none.
 
     TIDEWAVE_TAGS(Data, (1, position), (2, chain), (3, clock), (4, channels), (5, ceilings), (6, history),
                   (7, ceiling_steps), (9, released), (20, restrictions), (50, membership),
-                  (51, stored_settings), (52, former_history), (53, expired_events));
+                  (51, stored_settings), (52, former_history));
   };
 
   State();
@@ -84,10 +82,6 @@ class State {
   // The pointer changes only when the value may have.
   const std::shared_ptr<const Membership>& membership() const { return data_->membership; }
   const StoredSettings& stored_settings() const { return *data_->stored_settings; }
-  // Whether the channel had an event in that range which has expired whole.
-  bool has_expired_event(std::string_view channel, const TimeRange& range) const {
-    return data_->expired_events && data_->expired_events->has_any_in(channel, range);
-  }
   // A site with no name is never held or lowered.
   Site site(std::string_view name) const;
 

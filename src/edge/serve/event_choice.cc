@@ -126,14 +126,13 @@ Result<> fit_range(const timeline::State& state, const Event& event, PlaylistId&
   return {};
 }
 
-std::string notes_for_saving(const timeline::State& state, const Event& event, const TimeRange& asked,
-                             const TimeRange& fitted, const timeline::Clip& clip) {
+std::string notes_for_saving(const Event& event, const TimeRange& asked, const TimeRange& fitted,
+                             const timeline::Clip& clip) {
   std::string lines(kFirstNumbers);
   for (const timeline::Clip::Numbers& numbers : clip.tracks) lines += fmt::format(" {}", numbers.first);
   lines += '\n';
   if (asked.start < event.expired_until)
     lines += fmt::format("{}{:.3f}\n", kExpiredUntil, to_seconds(fitted.start.time_since_epoch()));
-  if (state.has_expired_event(event.channel, asked)) (lines += kExpiredEvent) += '\n';
   if (progress_of(event, fitted) == timeline::Progress::kSettling) (lines += kStillSettling) += '\n';
   return lines;
 }
