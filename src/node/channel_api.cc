@@ -135,10 +135,6 @@ void ChannelApi::serve(const Waiting& request) {
   if (only_reads(request.method)) return request.responder.send(describe(request.channel));
   const auto wanted = wanted_by(request);
   if (!wanted) return request.responder.send(wanted.error());
-  // Removing all settings is noted even if there are none, as a backup may have some.
-  const bool removes_all = wanted->empty() && request.method != Method::kPatch;
-  if (!removes_all && *wanted == config::stored_values(stored, request.channel))
-    return request.responder.send(describe(request.channel));
   store(request, *wanted);
 }
 
@@ -177,16 +173,20 @@ void ChannelApi::store(const Waiting& request, const config::Values& values) {
   for (const auto& [name, value] :
        config::patched({}, request.method == Method::kDelete ? "{}" : request.body.view()).value_or(values))
     fact.settings_given.push_back(name);
-  for (const auto& [name, value] :
-       config::stored_values(origin_.state().stored_settings(), request.channel)) {
+  const config::Values before = config::stored_values(origin_.state().stored_settings(), request.channel);
+  for (const auto& [name, value] : before) {
     if (!values.contains(name)) fact.settings_given.push_back(name);
   }
-  changing_.insert(request.channel);
+  // A repeat is committed only for its date, as a backup may have other values. No request waits for it, so a
+  // change may follow it in the same entry.
+  const auto unchanged = values == before ? std::optional(describe(request.channel)) : std::nullopt;
+  if (!unchanged) changing_.insert(request.channel);
   origin_.commit(std::move(fact), [=, this](const Result<ingest::Verdict>& verdict) {
-    changing_.erase(request.channel);
+    if (!unchanged) changing_.erase(request.channel);
     if (!verdict)
       return request.responder.send(json_error(503, verdict.error().message, "Retry-After: 1\r\n"));
     if (verdict->kind == ingest::Verdict::Kind::kDone) {
+      if (unchanged) return request.responder.send(*unchanged);
       log::info("stored a channel's settings",
                 {{"channel", request.channel}, {"settings", change.json.view()}});
       return request.responder.send(describe(request.channel));

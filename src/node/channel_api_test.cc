@@ -8,6 +8,7 @@
 
 #include "config/schema.h"
 #include "config/stored_settings.h"
+#include "origin/storage/backup.h"
 #include "support/origin_trio.h"
 
 namespace tidewave::node {
@@ -50,6 +51,11 @@ class ChannelApiTest : public testing::Test {
 
   json read(std::size_t at, const char* part = "stored") {
     return json::parse(ask(at, kGet).body.view()).at(part);
+  }
+
+  std::string journal() {
+    trio.world.run_for(1s);
+    return trio.host(0).disk().image().at("journal");
   }
 
   Trio trio;
@@ -171,6 +177,44 @@ TEST_F(ChannelApiTest, ChangesAtThreeOriginsAtOnceLoseNothing) {
               testing::ElementsAre(200, 412, 412));
   const json stored = read(0);
   EXPECT_EQ(std::count(stored.begin(), stored.end(), "3h"), 1);
+}
+
+TEST_F(ChannelApiTest, RepeatsKeepTheETagAndDoNotWaitForEachOther) {
+  const std::string body = R"({"retention": "4h"})";
+  const std::string tag(ask(0, kPut, body).header("ETag"));
+  std::multiset<std::string> tags;
+  std::vector<Handle> calls;
+  for (int nth = 0; nth < 90; ++nth) {
+    const Call call{nth % 2 == 0 ? kPut : kPatch, "/channels/final", bearer_header("key"), Bytes(body)};
+    calls.push_back(trio.client.send({trio.host(nth % origin::kOrigins).name(), Trio::kIngestPort}, call,
+                                     [&](const auto& reply) { tags.emplace(reply.value().header("ETag")); }));
+  }
+  trio.world.run_for(1s);
+  EXPECT_EQ(tags.count(tag), calls.size());
+}
+
+TEST_F(ChannelApiTest, ARepeatOnOldDisksOutlastsARestore) {
+  cluster.channels.clear();
+  ASSERT_EQ(ask(0, kPut, R"({"require_entry": true})").status, 200);
+  const std::array old{trio.host(0).disk().image(), trio.host(1).disk().image(), trio.host(2).disk().image()};
+  for (const http::Method method : {kPut, kPatch}) {
+    ASSERT_EQ(ask(0, kPut, R"({"require_entry": false})").status, 200);
+    const std::string backup = journal();
+    for (std::size_t at = 0; at < origin::kOrigins; ++at) {
+      trio.host(at).kill();
+      trio.host(at).disk().restore(old.at(at));
+    }
+    trio.world.run_for(1min);
+    start_all();
+    ASSERT_EQ(read(0)["require_entry"], true);
+    ASSERT_EQ(ask(0, method, R"({"require_entry": true})").status, 200);
+
+    const origin::JournalHeader header{.cluster_id = trio.fleet.cluster_id, .origin = trio.host(0).name()};
+    const auto restored = origin::restored_journal(backup, header, trio.client.wall_time(), 1,
+                                                   {origin::log_in(journal(), header).value()});
+    EXPECT_EQ(restored.value().ledger.state().stored_settings().channels.at("final").json.view(),
+              R"({"require_entry":true})");
+  }
 }
 
 TEST_F(ChannelApiTest, ConfirmsOnlyWhatTwoOriginsHaveStored) {

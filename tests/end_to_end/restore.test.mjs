@@ -7,7 +7,6 @@ import { test } from "node:test";
 import { Cluster } from "./support/cluster.mjs";
 import { RandomChannel, ask, listed } from "./support/edge.mjs";
 import { Fleet } from "./support/fleet.mjs";
-import { expectKnownIssue } from "./support/known_issue.mjs";
 import { TIDEWAVE, Workspace, until } from "./support/process.mjs";
 import { download } from "./support/viewer.mjs";
 
@@ -262,15 +261,7 @@ test("what was denied after the backup stays denied, unless --undo-rules is give
   await api("DELETE", "paid");
   await api("PATCH", "repeated", '{"require_entry": null}');
   await restored();
-  expectKnownIssue(
-    t,
-    "restore-forgets-a-repeat",
-    JSON.parse(await api("GET", "repeated")).stored.require_entry,
-    {
-      wanted: (value) => value === undefined,
-      today: (value) => value === false,
-    },
-  );
+  assert.deepEqual(JSON.parse(await api("GET", "repeated")).stored, {});
   await api("GET", "other");
   assert.deepEqual(JSON.parse(await api("GET", "paid")).stored, {});
   assert.match(await api("GET", "free"), /888/);

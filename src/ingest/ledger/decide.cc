@@ -144,6 +144,14 @@ Verdict set_ceiling(Draft& draft, const timeline::SetCeiling& change) {
   return add_change(draft, {"", change});
 }
 
+// A repeat keeps the version, which is the channel's ETag, and on which uploads under way rest.
+Verdict store_settings(Draft& draft, const std::string& channel, const timeline::StoreSettings& change) {
+  const auto* known = find_note(draft.state.stored_settings().channels, channel);
+  const auto before = known == nullptr ? timeline::StoredSettings::Channel{} : *known;
+  if (change.replaces == before.version && change.json.view() == before.json.view()) return {};
+  return add_change(draft, {channel, change});
+}
+
 Verdict take_upload(Draft& draft, const Fact& fact) {
   const std::size_t most = fact.sender.max_channels.value_or(kMostChannels);
   if (!has_room_for_channel(draft, fact.channel, most))
@@ -217,7 +225,7 @@ Verdict take_fact(Draft& draft, const Fact& fact) {
   if (const auto* restriction = std::get_if<timeline::Restrict>(&fact.what))
     return add_change(draft, {fact.channel, *restriction});
   if (const auto* settings = std::get_if<timeline::StoreSettings>(&fact.what))
-    return add_change(draft, {fact.channel, *settings});
+    return store_settings(draft, fact.channel, *settings);
   if (const auto* change = std::get_if<timeline::ChangeMembership>(&fact.what))
     return add_change(draft, {"", *change});
   if (const auto* seal = std::get_if<timeline::Seal>(&fact.what))
