@@ -1,4 +1,5 @@
 // Wires a Shield to its process.
+#include "config/files.h"
 #include "config/folder.h"
 #include "net/io/loop.h"
 #include "node/cache_disk.h"
@@ -21,6 +22,11 @@ Result<shield::Settings> read_shield_settings(const Setup& setup) {
   });
 }
 
+ShieldJoins::Folder read_shield_folder(const std::filesystem::path& file) {
+  const Bytes text(config::read_file(file).value_or(""));
+  return {text, config::revision_of(text.view()), config::key_rotations({.file = file})};
+}
+
 class ShieldService final : public Service {
  public:
   ShieldService(Host& host, const Setup& setup, const shield::Settings& settings)
@@ -28,7 +34,8 @@ class ShieldService final : public Service {
         shield_(host.loop(), host.transport(), host.metrics(), setup.cluster.fleet(), setup.self.name,
                 settings),
         ticket_keys_(host.loop(), shield_),
-        joins_(host.loop(), host.transport(), host.cluster(), setup.self.name, shield_, ticket_keys_),
+        joins_(host.loop(), host.transport(), host.cluster(), setup.self.name, shield_, ticket_keys_,
+               std::bind_front(read_shield_folder, setup.cluster.file)),
         disk_(open_cache_disk(host, setup, settings.disk)) {
     if (disk_) shield_.use_disk(*disk_, settings.disk.cache_disk.bytes);
   }

@@ -276,6 +276,32 @@ test("an edit that is undone in a stopped fleet reaches its joined edge, and old
   await until("the channel to be paid still", isPaid, 10);
 });
 
+test("an edge joins though the only shield that ran a copied-out file is dead", async (t) => {
+  const fleet = new Fleet(await Workspace.open(t));
+  const { operator, net } = fleet;
+  await fleet.init();
+  await fleet.run("export");
+  await fleet.start();
+  await operator.run(`tidewave invite --config ${fleet.config} --site north --networks 127.0.0.0/8 > token`);
+  const [first, second] = [await fleet.node("shield-0"), await fleet.node("shield-1")];
+  const port = Number((await fleet.node("edge-0")).port);
+  const joinsAsPaid = (/** @type {number} */ host) => {
+    operator.start(
+      `tidewave edge --join https://${first.host}:${first.port},https://${second.host}:${second.port} --token-file token --host ${net}.${host} --base-port ${port}`,
+    );
+    const master = `http://${net}.${host}:${port}/live/final/master.m3u8?stay`;
+    return until(`edge ${host} to ask for a token`, async () => (await ask(master)).status === 403);
+  };
+  await writeFile(fleet.config, "[channels.final]\nrequire_entry = true\n", { flag: "a" });
+  await fleet.run("export");
+  await fleet.copyOut();
+  await fleet.running.get(first.name)?.stop();
+  fleet.startNode(first);
+  await joinsAsPaid(21);
+  await fleet.running.get(first.name)?.stop();
+  await joinsAsPaid(22);
+});
+
 test("on one machine, a rotation waits for a joined edge whose shield hears of the keys late", async (t) => {
   const cluster = await Cluster.start(t);
   const operator = new Operator(cluster.workspace, "cluster");

@@ -28,7 +28,7 @@ class Joining : public testing::Test {
         : host(host),
           cluster(first),
           shield(host, host, metrics, cluster.fleet(), host.name(), {}),
-          joins(host, host, cluster, host.name(), shield, shield) {
+          joins(host, host, cluster, host.name(), shield, shield, [this] { return folder; }) {
       host.identity = {host.name(), Role::kShield};
       joins.set_file("the file");
       host.serve(80, joins);
@@ -36,14 +36,20 @@ class Joining : public testing::Test {
 
     // A file's text is also its revision.
     void reload(const std::string& file, std::uint64_t key_rotations = 0, std::uint64_t edition = 0) {
+      copy_in(file, key_rotations);
       joins.set_file(file, key_rotations, edition);
       cluster.revision = file;
+    }
+
+    void copy_in(const std::string& file, std::uint64_t key_rotations = 0) {
+      folder = {Bytes(file), file, key_rotations};
     }
 
     sim::Host& host;
     config::Cluster cluster;
     metrics::Registry metrics;
     shield::Shield shield;
+    ShieldJoins::Folder folder;
     ShieldJoins joins;
   };
   struct Newcomer {
@@ -141,7 +147,8 @@ class Joining : public testing::Test {
 
   void restart_with(RunningShield& one, const std::string& file, std::uint64_t edition = 0) {
     std::destroy_at(&one.joins);
-    std::construct_at(&one.joins, one.host, one.host, one.cluster, one.host.name(), one.shield, one.shield);
+    std::construct_at(&one.joins, one.host, one.host, one.cluster, one.host.name(), one.shield, one.shield,
+                      [&one] { return one.folder; });
     one.reload(file, 0, edition);
     trio.world.run_for(2s);
   }
@@ -557,6 +564,23 @@ TEST_F(Joining, TheOperatorOutranksAnEditionThatNeverRanAndOneFromTheFuture) {
   EXPECT_EQ(given_by("shield-0"), "paid, keys");
   restart_with(shields[1], "next", 3);
   EXPECT_EQ(given_by("shield-1"), "next, keys");
+}
+
+TEST_F(Joining, AShieldHandsOutAFileThatItHasNotLoadedOnlyIfThatIsTheNewest) {
+  for (RunningShield& one : shields) restart_with(one, "free", 1);
+  for (RunningShield& one : shields) restart_with(one, "paid", 2);
+  const auto given_with = [&](const std::string& file, std::uint64_t key_rotations = 0) {
+    shields[1].copy_in(file, key_rotations);
+    trio.world.run_for(1s);
+    return given_by("shield-1");
+  };
+  EXPECT_EQ(given_with("staged"), "paid, keys");
+  restart_with(shields[0], "staged", 3);
+  shields[0].host.pause();
+  EXPECT_EQ(given_with("staged"), "staged, keys");
+  EXPECT_THAT(given_with("staged", 1), HasSubstr("from before a rotation"));
+  for (const char* other : {"free", "paid", "unknown"})
+    EXPECT_THAT(given_with(other), HasSubstr("is not the newest"));
 }
 
 TEST_F(Joining, AnEdgeJoinsThoughTheOnlyShieldThatRanALaterEditionIsDead) {

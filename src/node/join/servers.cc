@@ -38,6 +38,7 @@ void ShieldJoins::report_file() {
   revisions_run_.insert(cluster_.revision);
   const timeline::Membership& membership = *shield_.state().membership();
   const timeline::NewestFile& newest = membership.file;
+  if (!newest.revision.empty() && newest.revision != cluster_.revision) look_at_folder();
   timeline::FileReport report{name_, cluster_.revision, newest.revision, edition_};
   // A file that was found at the start may be that of an old disk.
   const bool has_no_holder = is_abandoned(newest, cluster_);
@@ -63,6 +64,21 @@ void ShieldJoins::report_file() {
                             });
 }
 
+void ShieldJoins::look_at_folder() {
+  if (std::exchange(is_reading_, true)) return;
+  loop_.offload(Scheduler::Lane::kShort, [this, read = read_folder_] {
+    return [this, folder = read()] {
+      folder_ = folder;
+      is_reading_ = false;
+    };
+  });
+}
+
+bool ShieldJoins::is_newest_staged() const {
+  const std::string& newest = shield_.state().membership()->file.revision;
+  return !newest.empty() && newest != cluster_.revision && newest == folder_.revision;
+}
+
 Result<> ShieldJoins::can_supply(const timeline::Invitation& invitation, const SignedJoin& join) const {
   if (shield_.state().position() < join.position)
     return fail("this shield is behind the one that last answered");
@@ -70,11 +86,12 @@ Result<> ShieldJoins::can_supply(const timeline::Invitation& invitation, const S
   if (!newest.revision.empty() && newest.revision != cluster_.revision) {
     if ((edition_ != 0 || newest.shields.contains(name_)) && !is_outdated(newest))
       return fail("the origins do not know this shield's new cluster.toml yet");
-    if (newest.revision != join.revision)
+    if (newest.revision != join.revision && !is_newest_staged())
       return fail("this shield's cluster.toml is not the newest: copy that there, and run `tidewave reload`");
   }
+  const std::uint64_t rotations = std::max(key_rotations_, is_newest_staged() ? folder_.key_rotations : 0);
   // One that runs has those keys already, and still needs the file.
-  if (join.position == 0 && invitation.rotations < key_rotations_)
+  if (join.position == 0 && invitation.rotations < rotations)
     return fail("the keys for joined edges are from before a rotation: run `tidewave reload`");
   return {};
 }
@@ -137,7 +154,8 @@ http::Response ShieldJoins::welcome(Welcome welcome, const SignedJoin& join) con
     return http::text_response(503, able.error().message);
   welcome.position = shield_.state().position();
   const std::string& newest = shield_.state().membership()->file.revision;
-  if (join.revision != (newest.empty() ? cluster_.revision : newest)) welcome.cluster_toml = file_;
+  if (join.revision != (newest.empty() ? cluster_.revision : newest))
+    welcome.cluster_toml = is_newest_staged() ? folder_.cluster_toml : file_;
   return {.body = Bytes(codec::encode(welcome))};
 }
 

@@ -12,14 +12,23 @@ namespace tidewave::node {
 
 class ShieldJoins final : public http::Handler {
  public:
+  // What the shield's folder holds, which may not be in force yet.
+  struct Folder {
+    Bytes cluster_toml;
+    std::string revision;
+    std::uint64_t key_rotations = 0;
+  };
+
+  // Copies of `read_folder` are called off the loop.
   ShieldJoins(Scheduler& loop, Transport& transport, const config::Cluster& cluster, std::string name,
-              const shield::Shield& shield, http::Handler& others)
+              const shield::Shield& shield, http::Handler& others, std::function<Folder()> read_folder)
       : loop_(loop),
         transport_(transport),
         cluster_(cluster),
         name_(std::move(name)),
         shield_(shield),
-        others_(others) {
+        others_(others),
+        read_folder_(std::move(read_folder)) {
     report_file_after(0s);
   }
 
@@ -44,6 +53,9 @@ class ShieldJoins final : public http::Handler {
   bool is_outdated(const timeline::NewestFile& newest) const;
   void report_file_after(Duration pause);
   void report_file();
+  void look_at_folder();
+  // Whether the newest file has been copied here, and only waits for a reload.
+  bool is_newest_staged() const;
   // Fails if the edge would get an older file or older keys than the cluster has.
   Result<> can_supply(const timeline::Invitation& invitation, const SignedJoin& join) const;
   void ask_origin(std::list<Forwarded>::iterator forwarded);
@@ -55,6 +67,9 @@ class ShieldJoins final : public http::Handler {
   std::string name_;
   const shield::Shield& shield_;
   http::Handler& others_;
+  std::function<Folder()> read_folder_;
+  Folder folder_;  // Kept fresh only while the file in force is not the newest.
+  bool is_reading_ = false;
   Bytes file_;
   std::set<std::string> revisions_run_;  // By this process.
   std::uint64_t key_rotations_ = 0;
