@@ -7,7 +7,7 @@
 
 **The second.** Origins on old or empty disks were told to make a channel paid, which it was there already. A restore then put the backup's `require_entry = false` back.
 
-**Cause.** A request that changed nothing was not committed, and so had no date.
+**Cause.** A request that changed nothing was not committed, and so had no date. Nor was a `null` dated if its setting was not stored. The first fix missed that, which the end-to-end test showed.
 
 **Fix.** Every request is committed. The ledger dates a repeat, but leaves the settings' version alone. So the ETag stays, as in 0.3.0, and no upload or edge has to take the settings anew.
 A channel takes one change in each round of 0.1 s. Repeats do not count as that one, or many at once would queue up.

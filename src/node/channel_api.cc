@@ -95,7 +95,8 @@ void ChannelApi::handle(const http::Request& request, http::Responder responder)
         429, fmt::format("{} requests are waiting already", kMostWaitingRequests), "Retry-After: 1\r\n"));
   }
   responder.favour_connection();
-  waiting_.push_back({request.method, std::string(*channel), request.body,
+  waiting_.push_back({request.method, std::string(*channel),
+                      request.method == Method::kDelete ? Bytes("{}") : request.body,
                       std::string(request.header("If-Match")), std::move(responder)});
   schedule_round();
 }
@@ -147,8 +148,8 @@ tl::expected<config::Values, http::Response> ChannelApi::wanted_by(const Waiting
     return refuse(412, fmt::format("If-Match does not have the channel's ETag, which is {} now", tag));
 
   const config::Values before = config::stored_values(origin_.state().stored_settings(), request.channel);
-  const auto wanted = config::patched(request.method == Method::kPatch ? before : config::Values(),
-                                      request.method == Method::kDelete ? "{}" : request.body.view());
+  const auto wanted =
+      config::patched(request.method == Method::kPatch ? before : config::Values(), request.body.view());
   if (!wanted) return refuse(400, wanted.error().message);
   if (const auto valid = check_stored_values(cluster_, request.channel, *wanted); !valid)
     return refuse(400, valid.error().message);
@@ -170,9 +171,8 @@ void ChannelApi::store(const Waiting& request, const config::Values& values) {
   ingest::Fact fact{request.channel, change};
   // The empty name stands for all settings, also those that only a backup has.
   if (request.method != Method::kPatch) fact.settings_given.emplace_back();
-  for (const auto& [name, value] :
-       config::patched({}, request.method == Method::kDelete ? "{}" : request.body.view()).value_or(values))
-    fact.settings_given.push_back(name);
+  const auto named = nlohmann::json::parse(request.body.view(), nullptr, false);
+  for (const auto& [name, value] : named.items()) fact.settings_given.push_back(name);
   const config::Values before = config::stored_values(origin_.state().stored_settings(), request.channel);
   for (const auto& [name, value] : before) {
     if (!values.contains(name)) fact.settings_given.push_back(name);
