@@ -276,9 +276,26 @@ function timeOf({ number = 0, seconds }, { fragments }) {
   return segment ? Math.max(segment.start + seconds, 0) : 0;
 }
 
+/**
+ * hls.js never ends a stream whose last segment it takes for a gap, as it does one of a frame or two.
+ * @param {import("hls.js").default} player
+ */
+function endIfNothingIsLeft(player) {
+  const playlist = player.latestLevelDetails;
+  if (!playlist || playlist.live || playlist.edge - video.currentTime > playlist.targetduration) return;
+  const hasRunDry = video.readyState < HTMLMediaElement.HAVE_FUTURE_DATA && !video.ended;
+  const isIdle = Object.values(player.inFlightFragments).every(({ state }) =>
+    ["IDLE", "ENDED", "STOPPED"].includes(state),
+  );
+  if (video.played.length > 0 && hasRunDry && isIdle) player.trigger(Hls.Events.BUFFER_EOS, { type: null });
+}
+
 function playWithHlsJs() {
   const player = new Hls({ cmcd: {} });
-  const meter = setInterval(() => showFigures(player), 500);
+  const meter = setInterval(() => {
+    showFigures(player);
+    endIfNothingIsLeft(player);
+  }, 500);
   const stopped = new AbortController();
   stop = () => {
     clearInterval(meter);
