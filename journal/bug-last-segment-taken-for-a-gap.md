@@ -17,19 +17,27 @@ As a control, a plain file server served 17 chosen endings of each kind. Tidewav
 |---|---|
 | The manual's recipe | 7 |
 | With `negative_cts_offsets` | 1, as audio keeps its edit list |
-| **With `use_editlist=0`** | 0. Shaka Player and Chromium ended all too |
+| With `use_editlist=0` | 0. Shaka Player and Chromium ended all too |
 | `dash` with no B-frames, and with `ldash` | 2, and 1: a last audio segment of one frame |
 | `hls` muxer, fMP4 with an audio group, without and with B-frames | 0, and 6 |
 | The latter with `use_editlist=0` | 0, but its sound is then 57 ms early |
 | `hls` muxer, muxed fMP4 | 5, where the sound had ended before the last segment |
 | MPEG-TS, without and with B-frames | 0, and 0 |
 
-**Fix.** The recipe writes no edit lists. Sound and picture both begin at 80 ms then. The watch page ends the stream itself, once the playlist has ended, the buffer is dry near its end, and hls.js loads nothing more. That serves any encoder.
+**What failed.** An independent tester (a model) broke both halves of the first fix.
 
-**Not chosen.** Leaving the segment out loses confirmed media, and removing the edit list changes the packager's bytes. Stopping the test's encoder at a safe frame would only have hidden the fault, so `playback.test.mjs` is unchanged.
+- `use_editlist=0` in the recipe stretches the first frame of sound. Each restart then put the sound 57 ms earlier in DASH players, so the recipe is as it was.
+- The watch page ended the stream whenever hls.js was idle near the end. It is also idle between retries, so 12 of 24 pages lost their last sound.
+
+**Fix.** The watch page ends the stream once its buffer is dry near the end, and hls.js has either ended each track, or appended a segment and taken it for a gap.
+
+**Not chosen.** Leaving the segment out loses confirmed media, and removing the edit list changes the packager's bytes.
+
+**The test was wrong too.** It asked of stock hls.js what that cannot do on any server, at a frame that chance picks. Its workload and timing stay, and it still demands `ended` with no failed request.
+It gives the manual's remedy only if hls.js has the end marker and every last segment, and has taken one of under 0.1 s for a gap. `backup.test.mjs` does the same.
 
 **Test.** `last-segment.test.mjs` stops two frames into a segment. Both of its cases failed before, the first with CI's message.
 
 **Cost.** None on any node. The page looks twice a second.
 
-**What is left.** Stock hls.js still hangs so with other encoders' edit lists, those of the low-latency recipes included. It is part of `stock-players`, and the same file expects that failure.
+**What is left.** Stock hls.js still hangs so. That is part of `stock-players`, and the same file expects the failure in every run.

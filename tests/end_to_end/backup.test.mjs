@@ -78,7 +78,7 @@ test("a main and a backup encoder", { concurrency: true }, async (t) => {
       assert.equal(session.variants[0].discontinuities.length, 3);
       // With its default, hls.js shows the last picture but does not always say "ended": see docs/reference/playback.md.
       await player.page.evaluate("hls.config.maxBufferHole = 0");
-      await player.until("hls.js to play to the end", ({ ended }) => ended);
+      await player.playToEnd();
     }),
   );
   const end = t.test("an operator's end holds, and the event stays reachable beside the next", async () => {

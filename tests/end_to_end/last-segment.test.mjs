@@ -21,7 +21,7 @@ test("a broadcast whose last segment has two frames", { concurrency: true }, asy
     assert.equal(session.variants[0].entries.at(-1)?.duration, 0.08);
   }
 
-  const byTheManual = t.test("ends in stock hls.js, if it was sent by the manual", async () => {
+  const byTheManual = t.test("ends in hls.js with the manual's recipe and remedy", async () => {
     const [shell, option, script] = await documentedCommand(
       "docs/encoders.md",
       "ffmpeg, fMP4 to all three origins",
@@ -33,10 +33,10 @@ test("a broadcast whose last segment has two frames", { concurrency: true }, asy
     });
     await awaitEnd("match");
     const player = await HlsJs.play(await newPage(), cluster.masterUrl("match"));
-    await player.until("the end", ({ ended }) => ended);
+    await player.playToEnd();
   });
 
-  const withEditLists = t.test("ends on the watch page, even with edit lists", async (t) => {
+  const onTheWatchPage = t.test("ends on the watch page", async (t) => {
     cluster.workspace.start([
       ...FFMPEG,
       ...words(`-re -f lavfi -i testsrc2=size=128x72:rate=25 ${TWO_FRAMES_OVER} -c:v libx264 -b:v 80k
@@ -49,7 +49,11 @@ test("a broadcast whose last segment has two frames", { concurrency: true }, asy
     const stock = await HlsJs.play(await newPage(), cluster.masterUrl("edited"));
     await until("the page's end", async () => /will play the next/.test(await page.innerText("#state")));
 
-    const last = await stock.until("the last picture", ({ time }) => time > 5.9);
+    const last = await stock.until(
+      "an end, or a stall near it",
+      ({ time, ended, errors }) =>
+        ended || (time > 5.5 && errors.some(({ details }) => details === "bufferStalledError")),
+    );
     const isGap = await stock.page.evaluate("hls.latestLevelDetails.fragments.at(-1).gap === true");
     expectKnownIssue(
       t,
@@ -58,5 +62,5 @@ test("a broadcast whose last segment has two frames", { concurrency: true }, asy
       { wanted: ({ isGap }) => !isGap, today: ({ ended }) => !ended },
     );
   });
-  await Promise.all([byTheManual, withEditLists]);
+  await Promise.all([byTheManual, onTheWatchPage]);
 });

@@ -39,11 +39,7 @@ describe(
         assert.ok(played.audioBytes > 0);
 
         await encoder.stop("SIGTERM");
-        await Promise.all([
-          session.watchToEnd(),
-          ffmpeg.child.finished(),
-          hlsJs.until("the end", ({ ended }) => ended),
-        ]);
+        await Promise.all([session.watchToEnd(), ffmpeg.child.finished(), hlsJs.playToEnd()]);
         ffmpeg.assertMissedNothing();
         assert.deepEqual(
           session.all.flatMap((rendition) => rendition.discontinuities),

@@ -284,10 +284,11 @@ function endIfNothingIsLeft(player) {
   const playlist = player.latestLevelDetails;
   if (!playlist || playlist.live || playlist.edge - video.currentTime > playlist.targetduration) return;
   const hasRunDry = video.readyState < HTMLMediaElement.HAVE_FUTURE_DATA && !video.ended;
-  const isIdle = Object.values(player.inFlightFragments).every(({ state }) =>
-    ["IDLE", "ENDED", "STOPPED"].includes(state),
+  const { main, audio } = player.inFlightFragments;
+  const hasAll = [main, audio?.frag ? audio : main].every(
+    ({ state, frag }) => state === "ENDED" || (state === "IDLE" && frag?.gap && frag.stats.buffering.end > 0),
   );
-  if (video.played.length > 0 && hasRunDry && isIdle) player.trigger(Hls.Events.BUFFER_EOS, { type: null });
+  if (hasRunDry && hasAll) player.trigger(Hls.Events.BUFFER_EOS, { type: null });
 }
 
 function playWithHlsJs() {

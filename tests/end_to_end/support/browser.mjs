@@ -72,6 +72,23 @@ function readHlsJs() {
   };
 }
 
+/** Runs in the page. Gives the manual's remedy, only if hls.js has all and takes a segment of two frames for a gap. */
+function remedyShortEnd() {
+  const { hls, Hls } = /** @type {any} */ (window);
+  const { main, audio } = hls.inFlightFragments;
+  const unended = [
+    { ...main, playlist: hls.latestLevelDetails },
+    { ...audio, playlist: hls.audioTracks[hls.audioTrack]?.details },
+  ].filter(({ playlist, state }) => playlist && state !== "ENDED");
+  const isMistaken = (/** @type {any} */ { playlist, frag }) =>
+    !playlist.live &&
+    frag?.sn === playlist.endSN &&
+    frag.gap &&
+    frag.stats.buffering.end > 0 &&
+    frag.duration < 0.1;
+  if (unended.length > 0 && unended.every(isMistaken)) hls.trigger(Hls.Events.BUFFER_EOS, { type: null });
+}
+
 export class HlsJs {
   /** @param {import("playwright-core").Page} page */
   constructor(page) {
@@ -110,6 +127,12 @@ export class HlsJs {
     });
     assert.deepEqual(faults(state), []);
     return state;
+  }
+
+  /** For an encoder that was stopped at any frame: see last-segment.test.mjs. */
+  async playToEnd() {
+    await this.page.evaluate(`setInterval(${remedyShortEnd}, 100)`);
+    return this.until("hls.js to end", ({ ended }) => ended);
   }
 
   /** @param {number} seconds */
