@@ -45,6 +45,10 @@ std::optional<Duration> by_dates(const Mark& from, const Mark& to) {
   return from.date && to.date ? std::optional<Duration>(*to.date - *from.date) : std::nullopt;
 }
 
+std::optional<Duration> by_either_between_tags(const Mark& from, const Mark& to) {
+  return from.discontinuity_sequence == to.discontinuity_sequence ? clock_distance(from, to) : std::nullopt;
+}
+
 bool has_tag(const Entries::value_type& each) {
   return each.second.entry.discontinuity;
 }
@@ -70,6 +74,14 @@ class Placer {
   }
 
   Duration start_by_arrival(const Mark& mark) const { return by_arrival(mark, mark); }
+
+  bool runs_through_tag(const Mark& last, const Mark& mark) {
+    const std::optional<Duration> step = clock_distance(last, mark);
+    if (!step || !agree(*step, last.duration)) return false;
+    const std::optional<Duration> shared =
+        by_clock(by_either_between_tags, mark, Duration::min(), last.end(), mark.duration);
+    return shared && agree(*shared, last.end());
+  }
 
  private:
   Duration half() const { return feed_.usual / 2; }
@@ -141,7 +153,7 @@ class Placer {
     };
     const bool is_near =
         start <= last.end() + half() && std::ranges::none_of(context_.program.periods, is_missed);
-    if (is_near || is_guess(start, last)) start = last.end();
+    if (is_near || is_guess(start, last) || runs_through_tag(last, mark)) start = last.end();
     return by_clocks(mark, true, start - half(), start, 0s).value_or(start);
   }
 
@@ -539,6 +551,10 @@ void place_entries(const Context& context, Run& run, Feed& feed) {
 
 Duration start_by_arrival(const Context& context, Run& run, Feed& feed, const Mark& mark) {
   return Placer(context, run, feed).start_by_arrival(mark);
+}
+
+bool runs_through_tag(const Context& context, Run& run, Feed& feed, const Mark& last, const Mark& mark) {
+  return Placer(context, run, feed).runs_through_tag(last, mark);
 }
 
 std::optional<Duration> clock_distance(const Mark& from, const Mark& to) {

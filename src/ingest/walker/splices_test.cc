@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "manifest/mpd.h"
-#include "support/known_issue.h"
 #include "support/scripted_runs.h"
 #include "timeline/clip.h"
 
@@ -64,8 +63,37 @@ TEST_F(Splices, OneThatTheAudioHasFirstLeavesLaterClipsTheirSound) {
                      manifest::replay_excerpt(event(), range, {}).has_value());
   };
   EXPECT_THAT(clip_after(7), testing::Pair(15U, true));
-  EXPECT_KNOWN_ISSUE("audio-discontinuity-first", clip_after(6), /*wanted=*/testing::Pair(15U, true),
-                     /*today=*/testing::Pair(14U, false));
+  EXPECT_THAT(clip_after(6), testing::Pair(15U, true));
+}
+
+TEST_F(Splices, ThatTimestampsRunThroughMoveNoRendition) {
+  has_media = true;
+  for (const bool is_dated : {true, false}) {
+    has_dates = is_dated;
+    for (const int audio : {1, 2, 3, 4, 6}) {
+      // The audio has its tag at 12 s.
+      for (const int video_tag : {8, 10, 12, 14, 16}) {
+        for (const double lag : {0.0, 0.2}) {
+          channel = fmt::format("{}-of{}-at{}-{}", is_dated, audio, video_tag, lag * 1000);
+          play("main.1", 0,
+               {{.name = "v",
+                 .lengths = fmt::format("2*{} |2*{}", video_tag / 2, 18 - video_tag / 2),
+                 .delay = 0.1},
+                {.name = "a",
+                 .lengths = fmt::format("{0}*{1} |{0}*{2}", audio, 12 / audio, 24 / audio),
+                 .delay = lag}});
+          finish();
+          for (const auto& track : event().tracks) {
+            const timeline::Slot& last = track->newest();
+            EXPECT_NEAR(to_seconds(last.placement.start), to_seconds(last.timing.start_time()), 0.1)
+                << channel << "\n" << listing("v") << "\n" << listing("a");
+          }
+          EXPECT_THAT(listing("v") + listing("a"), testing::Not(testing::HasSubstr("gap"))) << channel;
+        }
+      }
+    }
+  }
+  EXPECT_THAT(refusals, testing::IsEmpty());
 }
 
 }  // namespace

@@ -315,15 +315,14 @@ class Cursor {
   }
 
   // Whether the feed's first entry is put at the start of the packager's discontinuity, which is the one
-  // moment that
-  // renditions are known to share: if it has no clock, or comes after a segment that the others lack.
+  // moment that renditions are known to share: if it has no clock, or comes after a segment that the others lack.
   bool begins_with_period() const {
     if (!is_at_start_ || period_->cause != Cause::kTag || !front()->entry.discontinuity) return false;
     const Mark mark = front_mark();
     const std::optional<Mark>& done = feed_->done;
     if (done && done->sequence + 1 == mark.sequence && agree(done->start, period_->start) &&
         done->discontinuity_sequence < mark.discontinuity_sequence && !period_->end)
-      return true;
+      return !runs_through_tag(context_, context_.state.runs.at(period_->run), *feed_, *done, mark);
     // A track that begins the period itself learns nothing from it.
     if (is_sequel() && !period_->end && context_.is_last_period_empty()) return false;
     return !mark.timestamp && !mark.date &&
