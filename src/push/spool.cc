@@ -306,8 +306,9 @@ void Spool::send(Queue& queue, std::size_t origin) {
   if (upload.kind == Kind::kMediaPlaylist && &file == &upload.file &&
       ((expects_more_ && queue.run == runs_.current()) || std::ranges::any_of(queues_, has_more)))
     call.body = Bytes(fmt::format("{}\n#{}\n", file.body.view(), ingest::kMoreTag));
-  call.headers +=
-      fmt::format("{}: {}\r\n", ingest::kAgeHeader, (scheduler_.now() - queue.at(index).added) / 1ms);
+  // An age of zero counts as none.
+  const Duration age = std::max<Duration>(scheduler_.now() - queue.at(index).added, 1ms);
+  call.headers += fmt::format("{}: {}\r\n", ingest::kAgeHeader, age / 1ms);
   const auto done = [this, &queue, origin, index, path = file.path](const Result<http::Response>& reply) {
     // A copy, as the reply ends the call that owns this function.
     on_reply(queue, origin, index, std::string(path), reply);

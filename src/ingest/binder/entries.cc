@@ -291,7 +291,8 @@ void enter(ChannelDraft& channel, Run& run, const Arrival& arrival, const MediaP
   listing.ended &= is_current;
   listing.own_numbers = feed.floor > 0;
   listing.came = channel.on_stream_clock(arrival.times.sent);
-  listing.spooled = channel.on_stream_clock(arrival.times.sent - arrival.age);
+  listing.sender = {arrival.times.sent - arrival.age, arrival.age};
+  listing.spooled = channel.on_stream_clock(listing.sender->had);
   for (walker::Entry& entry : listing.entries) {
     if (entry.date) *entry.date += correction;
   }

@@ -211,6 +211,8 @@ class Reading {
   }
 
   Verdict standby(std::string_view path) const {
+    if (walked_run_ != nullptr && walked_run_->is_held_back)
+      return {Kind::kStandby, "standby: this source begins a new event once it has caught up"};
     if (program_->air_source != run_.source)
       return {Kind::kStandby, fmt::format("standby: {} is on air", program_->air_source)};
     if (program_->wanted && program_->wanted != run_.source)

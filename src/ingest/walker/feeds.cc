@@ -97,6 +97,7 @@ void take_listing(const Context& context, Feed& feed, const Listing& listing) {
       Pending& added =
           feed.pending[sequence] = {.entry = entry, .made = came - after, .since = context.now()};
       if (listing.spooled < came) added.spooled = listing.spooled - after;
+      if (listing.sender) added.sender = {listing.sender->had - after, listing.sender->age};
       ranges.keep_in(added.entry.markers);
       if (entry.gap) feed.supplied = context.now();
     } else if (is_current) {
@@ -124,9 +125,15 @@ std::optional<Sequence> newest_sequence(const Feed& feed) {
 }
 
 Mark mark_of(Sequence sequence, const Pending& pending) {
-  Mark mark{
-      sequence,     pending.start.value_or(0s),           pending.entry.duration, {}, pending.entry.date,
-      pending.made, pending.entry.discontinuity_sequence, pending.spooled};
+  Mark mark{sequence,
+            pending.start.value_or(0s),
+            pending.entry.duration,
+            {},
+            pending.entry.date,
+            pending.made,
+            pending.entry.discontinuity_sequence,
+            pending.spooled,
+            pending.sender};
   if (pending.segment && pending.segment->timing.is_known())
     mark.timestamp = pending.segment->timing.start_time();
   return mark;

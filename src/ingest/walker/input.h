@@ -55,6 +55,16 @@ struct Rules {
   TIDEWAVE_TAGS(Rules, (1, policy), (2, operator_ends), (3, locked_encoders), (4, sources));
 };
 
+// When a sender had something. Only the upload clock tells apart what was made while the origins were down.
+struct SenderTime {
+  UploadTime had{};
+  Duration age{};  // As in Sender.
+
+  bool operator==(const SenderTime&) const = default;
+
+  TIDEWAVE_TAGS(SenderTime, (1, had), (2, age));
+};
+
 // A media playlist, less its file names.
 struct Listing {
   Sequence first = 0;
@@ -69,6 +79,7 @@ struct Listing {
 
   // When its sender had it, if that has said so.
   timeline::StreamClock spooled = timeline::StreamClock::max();
+  std::optional<SenderTime> sender;
 
   Sequence next() const { return first + std::ssize(entries); }
 };

@@ -133,7 +133,7 @@ TEST_F(SlowUplinks, LetASourceFromBeforeTheEndBeginAnEventOnceItHasCaughtUp) {
   outage = {-1s, 9s};
   play(backup, 7, -2s, 100ms);
   wait(13s);
-  EXPECT_KNOWN_ISSUE("backlog-across-an-end", listed(0), /*wanted=*/"b2 b3 b4 b5 b6", /*today=*/"b4 b5 b6");
+  EXPECT_EQ(listed(0), "b2 b3 b4 b5 b6");
 }
 
 TEST_F(SlowUplinks, LetNoBackupThatHasStoppedBeginAnEvent) {
@@ -156,12 +156,33 @@ TEST_F(SlowUplinks, LoseNothingOfASourceThatBeganAfterTheEnd) {
 
 TEST_F(SlowUplinks, LoseNothingAtATakeoverAfterAnOutageOfTheOrigins) {
   outage = {13s, 33s};
-  play(main, 8, 0s, 10ms);
+  for (const int window : {3, 20}) {
+    main.window = backup.window = window;
+    for (const int of_main : {6, 8, 15}) {
+      for (const Duration upload : {10ms, 1500ms}) {
+        channel = fmt::format("of{}-{}-in{}", window, of_main, upload / 1ms);
+        play(main, of_main, 0s, 10ms);
+        play(backup, 22, 1100ms, upload);
+        wait(13s);
+        publisher.stand_still(20s);
+        wait(33s);
+        // The backup cuts 1.1 s later, so its segment of the same number is mostly new.
+        EXPECT_EQ(step_at_change(), 0) << channel << ": " << listed(0);
+        EXPECT_THAT(listed(0), EndsWith("b14 b15 b16 b17 b18 b19 b20 b21")) << channel;
+      }
+    }
+  }
+}
+
+TEST_F(SlowUplinks, LoseNothingAfterAnOutageOfTheOriginsIfTheMainGaveNoAges) {
+  outage = {13s, 33s};
+  direct = main.label;
+  play(main, 6, 0s, 10ms);
   play(backup, 22, 500ms, 100ms);
   wait(13s);
   publisher.stand_still(20s);
   wait(33s);
-  EXPECT_KNOWN_ISSUE("takeover-after-an-outage", step_at_change(), 1, 9);
+  EXPECT_EQ(step_at_change(), 1) << listed(0);
 }
 
 }  // namespace

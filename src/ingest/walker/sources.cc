@@ -85,18 +85,6 @@ bool is_catching_up(const Feed& feed) {
   return newest.start && made_at(feed, mark_of(sequence, newest)) < newest.made;
 }
 
-// When a segment was made. Its arrival includes its upload, and its sender's word does not, so sources are
-// compared by that word only if both give it.
-struct Moment {
-  StreamClock made{};
-  StreamClock spooled = kNever;
-
-  Moment operator+(Duration span) const { return {made + span, std::min(spooled + span, kNever)}; }
-  bool is_after(const Moment& other) const {
-    return spooled < kNever && other.spooled < kNever ? spooled > other.spooled : made > other.made;
-  }
-};
-
 struct Choice {
   Run* run = nullptr;
   Cause cause = Cause::kStart;
@@ -110,7 +98,7 @@ class Chooser {
       const auto has_entries = [](const auto& each) { return !each.second.pending.empty(); };
       if ((&run != air_ || context.program.periods.empty()) &&
           std::ranges::any_of(feeds_of(run), has_entries) && !is_closed(context.program, run) &&
-          !is_superseded(state_, run) && !awaits_master(context, run))
+          !run.is_held_back && !is_superseded(state_, run) && !awaits_master(context, run))
         candidates_.push_back(&run);
     }
     std::ranges::stable_sort(
@@ -167,10 +155,8 @@ class Chooser {
       const Feed* its = context_.feed(run.start.id, path);
       if (feed.done && is_main(*air_, path) && agree(feed.done->end(), context_.live_edge(true)) &&
           its != nullptr && first_ready(*its)) {
-        const Mark& edge = *feed.done;
-        first = {
-            std::min(first.made, was_in_backlog(feed, edge.spooled, edge.made) ? edge.spooled : edge.made),
-            std::min(first.spooled, edge.spooled)};
+        first.made = std::min(first.made, feed.done->made);
+        first.move_back_to(feed, *feed.done);
       }
     }
     return first;
@@ -294,7 +280,7 @@ class Chooser {
     const auto clearly_newer = first_made_after(run, edge + half, true);
     return clearly_newer || !context_.reached(last + health_.target + kSilence)
                ? clearly_newer
-               : first_made_after(run, Moment{last, edge.spooled} + std::max(kNewer, held - half - last),
+               : first_made_after(run, Moment{last, edge.sender} + std::max(kNewer, held - half - last),
                                   true);
   }
 
@@ -315,7 +301,7 @@ class Chooser {
     for (const auto& [path, feed] : feeds_of(run)) {
       if (feed.done && feed.is_done_placed && is_main(run, path)) from = std::max(from, feed.done->end());
       for (const auto& [sequence, pending] : feed.pending) {
-        if (pending.start && !Moment{made_by(run, feed, sequence, pending), pending.spooled}.is_after(time) &&
+        if (pending.start && !time.is_before(pending, made_by(run, feed, sequence, pending)) &&
             (!only_main || is_main(run, path)))
           from = std::max(from, *pending.start + pending.entry.duration);
       }
@@ -386,12 +372,29 @@ Health health_of(const State& state, const Run& run) {
   return health;
 }
 
-StreamClock shown_until(const Context& context) {
-  StreamClock until = health_of(context.state, *context.air()).supplied;
+Moment Moment::operator+(Duration span) const {
+  Moment later{made + span, sender};
+  if (later.sender) later.sender->had += span;
+  return later;
+}
+
+void Moment::move_back_to(const Feed& feed, const Mark& mark) {
+  if (was_in_backlog(feed, mark.spooled, mark.made)) made = std::min(made, mark.spooled);
+  if (mark.sender && (!sender || mark.sender->had < sender->had)) sender = mark.sender;
+}
+
+bool Moment::is_before(const Pending& pending, StreamClock arrived) const {
+  const std::optional<SenderTime>& its = pending.sender;
+  if (!sender || !its || its->age == 0s) return made < arrived;
+  return sender->had < its->had || (sender->age == 0s && made < arrived);
+}
+
+Moment shown_until(const Context& context) {
+  Moment until{health_of(context.state, *context.air()).supplied};
   for (const auto& [path, feed] : context.state.feeds.at(context.program.air)) {
-    if (feed.done && was_in_backlog(feed, feed.done->spooled, feed.done->made) &&
-        context.role(context.program.air, path).is_main && agree(feed.done->end(), context.live_edge(true)))
-      until = std::min(until, feed.done->spooled);
+    if (feed.done && context.role(context.program.air, path).is_main &&
+        agree(feed.done->end(), context.live_edge(true)))
+      until.move_back_to(feed, *feed.done);
   }
   return until;
 }

@@ -16,8 +16,21 @@ struct Health {
 };
 Health health_of(const State& state, const Run& run);
 
+// A time in the run on air, with which a standby's segments are compared.
+struct Moment {
+  StreamClock made{};
+  std::optional<SenderTime> sender;
+
+  Moment operator+(Duration span) const;
+  // To when the sender had that entry, if that is earlier.
+  void move_back_to(const Feed& feed, const Mark& mark);
+  // An arrival includes the upload, and a sender's word does not. So that word can show that the entry is
+  // older only if both sources give it.
+  bool is_before(const Pending& pending, StreamClock arrived) const;
+};
+
 // When the newest segment of the variants on air came, or was made if it came in a backlog.
-StreamClock shown_until(const Context& context);
+Moment shown_until(const Context& context);
 
 // Whether `run` is a later start of the same source.
 bool follows(const Run& run, const Run& other);

@@ -86,7 +86,9 @@ TEST_F(Splices, ThatTimestampsRunThroughMoveNoRendition) {
           for (const auto& track : event().tracks) {
             const timeline::Slot& last = track->newest();
             EXPECT_NEAR(to_seconds(last.placement.start), to_seconds(last.timing.start_time()), 0.1)
-                << channel << "\n" << listing("v") << "\n" << listing("a");
+                << channel << "\n"
+                << listing("v") << "\n"
+                << listing("a");
           }
           EXPECT_THAT(listing("v") + listing("a"), testing::Not(testing::HasSubstr("gap"))) << channel;
         }

@@ -29,13 +29,14 @@ struct Mark {
   StreamClock made{};                        // As in Pending.
   std::uint64_t discontinuity_sequence = 0;  // As in Entry.
   StreamClock spooled = kNever;              // As in Pending.
+  std::optional<SenderTime> sender;          // Likewise.
 
   Duration middle() const { return start + duration / 2; }
   Duration end() const { return start + duration; }
   bool operator==(const Mark&) const = default;
 
   TIDEWAVE_TAGS(Mark, (1, sequence), (2, start), (3, duration), (4, timestamp), (5, date), (6, made),
-                (7, discontinuity_sequence), (8, spooled));
+                (7, discontinuity_sequence), (8, spooled), (9, sender));
 };
 
 // An entry that is neither listed nor passed.
@@ -47,13 +48,14 @@ struct Pending {
   StreamClock since{};                     // When its files came, or else its playlist.
   bool last = false;                       // Before an end marker.
   StreamClock spooled = kNever;            // As `made`, by when its sender had the playlist.
+  std::optional<SenderTime> sender;        // The same on the upload clock.
 
   bool is_whole() const { return segment || entry.gap; }
   bool is_ready() const { return start && is_whole(); }
   bool operator==(const Pending&) const = default;
 
   TIDEWAVE_TAGS(Pending, (1, entry), (2, segment), (3, start), (4, made), (5, since), (6, last),
-                (10, spooled));
+                (10, spooled), (11, sender));
 };
 
 struct Feed {
@@ -105,11 +107,13 @@ struct Run {
   Duration was_overdue{};            // and were overdue by so much until then.
   bool sender_has_more = false;      // As in the last Listing that had a new entry.
   StreamClock caught_up = kLongAgo;  // When it last sent part of a backlog while it stood by.
+  bool is_held_back = false;         // It is sending a backlog that began before the last event ended.
 
   bool operator==(const Run&) const = default;
 
   TIDEWAVE_TAGS(Run, (1, start), (2, rules), (3, heard), (4, first), (5, turn), (6, bar), (7, steady_since),
-                (8, was_overdue), (9, edit_offset), (10, ended_at), (11, sender_has_more), (12, caught_up));
+                (8, was_overdue), (9, edit_offset), (10, ended_at), (11, sender_has_more), (12, caught_up),
+                (13, is_held_back));
 };
 
 struct Period {

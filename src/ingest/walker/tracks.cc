@@ -315,7 +315,8 @@ class Cursor {
   }
 
   // Whether the feed's first entry is put at the start of the packager's discontinuity, which is the one
-  // moment that renditions are known to share: if it has no clock, or comes after a segment that the others lack.
+  // moment that renditions are known to share: if it has no clock, or comes after a segment that the others
+  // lack.
   bool begins_with_period() const {
     if (!is_at_start_ || period_->cause != Cause::kTag || !front()->entry.discontinuity) return false;
     const Mark mark = front_mark();

@@ -46,21 +46,31 @@ void pass_stragglers(const Program& program, const Run& run, Feed& feed) {
   }
 }
 
-// Nor must the backlog of another source that began before that end, and is first heard after it. If it lives
-// on, it may begin one once it has caught up.
-void pass_backlog(const Context& context, const Run& run, Feed& feed) {
+// Nor must the backlog of another source that began before that end, and is first heard after it. What it
+// made after the end is kept, and begins one if it lives on and catches up.
+void hold_backlog(const Context& context, Run& run) {
+  run.is_held_back = false;
   const timeline::Event* last = context.output.last_event();
   if (last == nullptr || !context.program.periods.empty() || run.start.source == context.program.air_source ||
       run.heard < last->ended)
     return;
-  const auto has_passed_some = [](const auto& each) { return each.second.done.has_value(); };
-  while (!feed.pending.empty()) {
-    const Pending& oldest = feed.pending.begin()->second;
-    const bool is_old = oldest.spooled < last->ended;
-    const bool is_late = was_in_backlog(feed, oldest.spooled, oldest.since);
-    const bool is_behind = std::ranges::any_of(context.state.feeds.at(run.start.id), has_passed_some);
-    if (is_behind ? !is_old && !is_late : !is_old || !is_late) return;
-    pop_entry(feed, is_closed(context.program, run) ? Fate::kEnded : Fate::kPassed, false);
+  Feeds& feeds = context.state.feeds.at(run.start.id);
+  const auto is_late = [](const Feed& feed, const Pending& pending) {
+    return was_in_backlog(feed, pending.spooled, pending.since);
+  };
+  const auto has_old = [&](const Feed& feed) {
+    return !feed.pending.empty() && feed.pending.begin()->second.spooled < last->ended;
+  };
+  const auto was_behind = [&](const auto& each) {
+    const Feed& feed = each.second;
+    return feed.done || (has_old(feed) && is_late(feed, feed.pending.begin()->second));
+  };
+  if (std::ranges::none_of(feeds, was_behind)) return;
+  run.is_held_back = true;
+  for (auto& [path, feed] : feeds) {
+    while (has_old(feed))
+      pop_entry(feed, is_closed(context.program, run) ? Fate::kEnded : Fate::kPassed, false);
+    if (!feed.pending.empty() && !is_late(feed, feed.pending.rbegin()->second)) run.is_held_back = false;
   }
 }
 
@@ -90,11 +100,11 @@ void forget_entries(Context& context, const Run& run) {
   const bool stands_by = !program.periods.empty() && run.start.source != program.air_source;
   const Fate fate = is_closed(program, run) ? Fate::kEnded : stands_by ? Fate::kStandingBy : Fate::kPassed;
   // It would take over at the start of its longest segment, which is unknown until all have had time to come.
-  StreamClock spare_before = kLongAgo;
+  Moment spare_until{kLongAgo};
   if (stands_by && run.heard + kLongestAwaited < context.now()) {
     Duration kept = run.rules.locked_encoders ? kMostLag : 0s;
     for (const auto& [path, feed] : feeds) kept = std::max(kept, 2 * feed.promised);
-    spare_before = shown_until(context) - kept;
+    spare_until = shown_until(context) + -kept;
   }
   for (auto& [path, feed] : feeds) {
     const Track* track = find(program.tracks, path);
@@ -106,8 +116,8 @@ void forget_entries(Context& context, const Run& run) {
       const Pending& oldest = feed.pending.begin()->second;
       const Period* period = closed_period_of(program, id, oldest);
       const bool is_awaited = (id == program.air && !is_over) || (period != nullptr && period->id >= at);
-      const bool is_useless =
-          is_over || oldest.made < spare_before || oldest.since + 2 * kMostLag < context.now();
+      const bool is_useless = is_over || !spare_until.is_before(oldest, oldest.made) ||
+                              oldest.since + 2 * kMostLag < context.now();
       const bool is_crowded =
           feed.pending.size() > kMostAwaited || (!oldest.is_whole() && missing > kMostMissing);
       if (!is_crowded && (is_awaited || !is_useless)) break;
@@ -238,8 +248,8 @@ bool Walker::advance() {
     for (auto& [path, feed] : feeds) {
       place_entries(context, state_.runs.at(id), feed);
       pass_stragglers(state_.program, state_.runs.at(id), feed);
-      pass_backlog(context, state_.runs.at(id), feed);
     }
+    hold_backlog(context, state_.runs.at(id));
     if (id != state_.program.air) note_backlog(context, state_.runs.at(id));
   }
   bool is_done = false;
@@ -259,7 +269,8 @@ bool Walker::advance() {
 }
 
 Fate fate_of(const Program& program, const Run& run, const Feed& feed, Sequence sequence) {
-  const bool stands_by = !program.periods.empty() && run.start.source != program.air_source;
+  const bool stands_by =
+      run.is_held_back || (!program.periods.empty() && run.start.source != program.air_source);
   if (feed.done && sequence <= feed.done->sequence) {
     const auto after = feed.fates.upper_bound(sequence);
     if (after != feed.fates.begin()) return std::prev(after)->second;

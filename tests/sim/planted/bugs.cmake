@@ -105,7 +105,7 @@ mislist(hole_is_unmarked walker/tracks.cc "list_filler(context_, spot)" "if (!mi
 mislist(tag_is_ignored walker/tracks.cc "if (!is_tagged(pending))" "if (true)" numbered/delays wrong:no-discontinuity)
 mislist(any_marker_ends walker/ending.cc "&run == &air || follows(run, air)" true numbered/stall wrong:false-end)
 mislist(end_is_not_held walker/ending.cc "if (!context.output.reached(due))" "if (false)" numbered/crashes wrong:false-end)
-mislist(backup_from_its_start walker/sources.cc "!Moment{made_by(run, feed, sequence, pending), pending.spooled}.is_after(time)" false numbered/takeovers wrong:stale-takeover)
+mislist(backup_from_its_start walker/sources.cc "!time.is_before(pending, made_by(run, feed, sequence, pending))" false numbered/takeovers wrong:stale-takeover)
 mislist(timestamps_never_wrap walker/run_time.cc "abs(abs(distance) - kWrap) > kWrap / 2" true
   numbered/own_cuts flaw:needless-discontinuity)
 mislist(any_bytes_will_do binder/binder.cc "check_contents(channel, run->id, path, true)" "void()"
