@@ -171,6 +171,16 @@ bool has_open_segments(const Context& context) {
                              [&](const auto& each) { return is_open(context, each.first); });
 }
 
+Duration shown_in_parts(const Context& context) {
+  Duration shown{};
+  for (const auto& [path, track] : context.program.tracks) {
+    const timeline::SegmentParts* open = timeline::open_segment(context.slots(track));
+    if (open != nullptr && context.role(context.program.air, path).is_main)
+      shown = std::max(shown, open->duration());
+  }
+  return shown;
+}
+
 bool close_open_segments(Context& context, Fate if_torn) {
   bool has_closed = false;
   for (const auto& [path, track] : context.program.tracks) has_closed |= close_whole_segment(context, path);

@@ -34,5 +34,7 @@ bool close_open_segments(Context& context, Fate if_torn);
 
 // Whether any track has listed parts of a segment that is not whole yet.
 bool has_open_segments(const Context& context);
+// How long those parts last in the variant that has most.
+Duration shown_in_parts(const Context& context);
 
 }  // namespace tidewave::ingest::walker

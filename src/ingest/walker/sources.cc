@@ -277,7 +277,8 @@ class Chooser {
     // A source that is giving way has gone on meanwhile.
     const StreamClock held = health_.variants_silent > context_.now() ? health_.supplied : last;
     const Moment edge = edge_made_at(run);
-    const auto clearly_newer = first_made_after(run, edge + half, true);
+    // Listed parts stay, so a segment that ends before they do has nothing new.
+    const auto clearly_newer = first_made_after(run, edge + std::max(half, shown_in_parts(context_)), true);
     return clearly_newer || !context_.reached(last + health_.target + kSilence)
                ? clearly_newer
                : first_made_after(run, Moment{last, edge.sender} + std::max(kNewer, held - half - last),

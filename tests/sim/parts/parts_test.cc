@@ -197,6 +197,20 @@ TEST(Parts, ThatASwitchTearsGetTheirEncoderNoRefusal) {
   EXPECT_THAT(main->refusals(), testing::IsEmpty());
 }
 
+TEST(Parts, MakeASwitchRepeatNoMoreThanASegment) {
+  PartsRig rig;
+  const auto main = rig.start(rig.direct());
+  rig.world.run_for(1200ms);
+  const auto backup = rig.start(rig.direct(Way::kCopies, "backup"));
+  rig.world.run_for(6600ms);
+  // Parts have shown up to 7.5 s, and the backup's 8-11 lasts from 5.2 s to 7.2 s.
+  order(rig, {"switch", {{"channel", "match"}, {"source", "backup"}}});
+  rig.world.run_for(5s);
+  main->finish();
+  finish(rig, *backup, 0s);
+  EXPECT_THAT(rig.listed(0), testing::StartsWith("0-3 4-7 8-11* 12-15* | 12-15"));
+}
+
 TEST(Parts, AddNoTimeOverManySwitches) {
   PartsRig rig;
   const Duration began = rig.world.elapsed();
@@ -212,7 +226,7 @@ TEST(Parts, AddNoTimeOverManySwitches) {
   const timeline::Track& track = *rig.event().tracks[0];
   for (auto number = track.first; number < track.next; ++number) surplus += track.at(number).duration;
   EXPECT_KNOWN_ISSUE("switches-repeat-parts", surplus / 1ms, /*wanted=*/testing::Le(2000),
-                     /*today=*/testing::Le(9700));
+                     /*today=*/testing::Le(4700));
 }
 
 TEST(Parts, BecomeTheLastSegmentWhenAnOperatorEndsTheEvent) {
