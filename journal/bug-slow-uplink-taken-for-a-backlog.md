@@ -13,7 +13,7 @@
 
 **A wrong turn.** A backlog was first told by `Pending::made`. Later playlists move that back, so an entry stopped counting as one, and was played twice. It goes by the entry's own arrival.
 
-**A second.** At first only the part of a backlog from before the end was refused. Another tester (a model) showed that the last 2 s of a backup that had exited then began an event, which replaced the match. Now all of it is.
+**A second.** At first only the part of a backlog from before the end was refused. Another tester (a model) showed that the last 2 s of a backup that had exited then began an event, which replaced the match. Refusing all of it [lost too much](bug-backlog-across-an-end.md).
 
 **Test.** `SlowUplinks.*`. The tester's four scripts pass on the real programs.
 

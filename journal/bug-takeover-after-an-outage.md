@@ -1,4 +1,4 @@
-# A takeover after an outage of all origins skips the backup's backlog (open)
+# A takeover after an outage of all origins skips the backup's backlog
 
 **Found by** an independent tester (a model) of the fixes to ingest.
 
@@ -6,6 +6,11 @@
 
 **Cause.** The stream clock stands still in an outage, so all that was made in it counts as made at its end. None of the backup's backlog is then newer than the main's last segment.
 
-**Fix.** None was built. Sources would have to be compared on the upload clock, which the walker does not have. [An outage of the uplink](bug-slow-uplink-taken-for-a-backlog.md) loses nothing.
+**Fix.** Each entry also keeps when its sender had it, on the upload clock, which runs through an outage. `Moment::is_before` compares by that, both to choose a takeover's first segment and to drop a standby's old ones.
+Push gives an age of at least 1 ms, as zero counts as none.
 
-**Test.** `SlowUplinks.LoseNothingAtATakeoverAfterAnOutageOfTheOrigins`, as an expected failure.
+**What failed.** Beside a main that gives no ages, at first only a backlog was compared on the upload clock. The backup's first prompt segment then counted as old, and so did all before it.
+
+**Test.** `SlowUplinks.LoseNothingAtATakeoverAfterAnOutageOfTheOrigins` and `SlowUplinks.LoseNothingAfterAnOutageOfTheOriginsIfTheMainGaveNoAges`. The real programs skipped eight segments before, and none now.
+
+**Cost.** A stored field, `sender`, in `Pending` and `Mark`. A backup that gives no ages is still compared by arrivals.
