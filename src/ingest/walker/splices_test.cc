@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "manifest/mpd.h"
+#include "support/known_issue.h"
 #include "support/scripted_runs.h"
 #include "timeline/clip.h"
 
@@ -96,6 +97,31 @@ TEST_F(Splices, ThatTimestampsRunThroughMoveNoRendition) {
     }
   }
   EXPECT_THAT(refusals, testing::IsEmpty());
+}
+
+// Shaka Packager counts a leap in its feed's timestamps into one video segment, and skips it in the audio.
+TEST_F(Splices, ALeapLeavesTheRenditionsEquallyLong) {
+  for (int number = 0; number < 12; ++number) {
+    wait(2s);
+    for (const std::string name : {"v", "a"}) {
+      const Duration start = number * 2s + (number > 4 ? 3000s : 0s);
+      put(fmt::format("{}{}.ts", name, number),
+          segments::ts_segment({.codecs = {name == "v" ? segments::Codec::kH264 : segments::Codec::kAac},
+                                .start = start,
+                                .length = 2s}));
+      std::string text = "#EXTM3U\n#EXT-X-TARGETDURATION:2\n";
+      for (int each = 0; each <= number; ++each)
+        text += fmt::format("#EXTINF:{},\n{}{}.ts\n", name == "v" && each == 4 ? 3002 : 2, name, each);
+      ASSERT_EQ(put(name + ".m3u8", text), 200);
+    }
+  }
+  const auto length = [&](timeline::TrackId id) {
+    const timeline::Track& track = *event().tracks[id];
+    Duration sum{};
+    for (Number number = track.first; number < track.next; ++number) sum += track.at(number).duration;
+    return sum / 1s;
+  };
+  EXPECT_KNOWN_ISSUE("leap-in-one-segment", length(0) - length(1), /*wanted=*/0, /*today=*/2998);
 }
 
 }  // namespace
