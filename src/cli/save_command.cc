@@ -76,9 +76,17 @@ void save(Arguments arguments) {
               to_seconds(other.start.time_since_epoch()), to_seconds(other.end.time_since_epoch()));
     left_out += other.end - other.start;
   }
+  if (saved.may_lack_event_kept_less)
+    ops::warn(
+        "If this channel had an earlier event in the range, with a shorter retention, that has expired.");
   if (saved.expired_until) {
     give_up({fmt::format("the range's beginning is not saved, as all before {:.3f} has expired",
                          to_seconds(saved.expired_until->time_since_epoch()))});
+  }
+  if (saved.may_lack_expired_event) {
+    give_up(
+        {"the range reaches into a time that has expired, so any event from then is not saved: "
+         "if there was none, give a narrower range"});
   }
   if (!saved.left_out.empty())
     give_up({fmt::format("{:.0f} s of the range are not saved", to_seconds(left_out))});

@@ -131,6 +131,10 @@ class Saver {
       progress_.left_out.push_back({start, hls::parse_time(line).value_or(options_.range.end)});
     } else if (take_prefix(line, edge::kExpiredUntil)) {
       progress_.expired_until = hls::parse_time(line).value_or(options_.range.start);
+    } else if (line == edge::kExpiredEvent) {
+      progress_.may_lack_expired_event = true;
+    } else if (line == edge::kExpiredIfKeptLess) {
+      progress_.may_lack_event_kept_less = true;
     } else if (take_prefix(line, edge::kFirstNumbers)) {
       for (line = trim(line); !line.empty();)
         first_numbers_.push_back(parse_number<timeline::Number>(take_until(line, ' ')).value_or(0));

@@ -235,11 +235,14 @@ struct Event {
 
 struct Channel {
   std::vector<std::shared_ptr<const Event>> events;  // Oldest first. Never empty.
+  WallTime expired_until{};  // The latest end of its events that have expired whole. Zero: none has.
+  // The state's, when the channel began. Until then it may have had other events.
+  WallTime forgotten_until{};
 
   const Event& newest() const { return *events.back(); }
   const Event* event(EventId id) const;
 
-  TIDEWAVE_TAGS(Channel, (1, events));
+  TIDEWAVE_TAGS(Channel, (1, events), (2, expired_until), (3, forgotten_until));
 };
 
 }  // namespace tidewave::timeline

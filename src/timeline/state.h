@@ -57,10 +57,12 @@ class State {
     std::shared_ptr<const Membership> membership = std::make_shared<Membership>();
     std::shared_ptr<const StoredSettings> stored_settings = std::make_shared<StoredSettings>();
     std::optional<FormerHistory> former_history;
+    // All that is kept of the channels that have expired whole: the latest end of their events.
+    WallTime forgotten_until{};
 
     TIDEWAVE_TAGS(Data, (1, position), (2, chain), (3, clock), (4, channels), (5, ceilings), (6, history),
                   (7, ceiling_steps), (9, released), (20, restrictions), (50, membership),
-                  (51, stored_settings), (52, former_history));
+                  (51, stored_settings), (52, former_history), (53, forgotten_until));
   };
 
   State();

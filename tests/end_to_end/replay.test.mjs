@@ -6,7 +6,6 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { Cluster } from "./support/cluster.mjs";
-import { expectKnownIssue } from "./support/known_issue.mjs";
 import { each, openPlayers, timeFreezes } from "./support/players.mjs";
 import { until } from "./support/process.mjs";
 import { FRAME_RATE, testCardCommand } from "./support/test-card.mjs";
@@ -258,11 +257,7 @@ test("`save` fails if an event of its range has expired whole", async (t) => {
   await masterGets(404);
   await broadcast(2);
   await masterGets(200);
-  const outcome = await save(0).then((said) => `Succeeded: ${said}`, String);
-  expectKnownIssue(t, "save-misses-an-expired-event", outcome, {
-    wanted: (text) => !text.startsWith("Succeeded") && /Saved 2 s[^]*has expired/.test(text),
-    today: (text) => /^Succeeded[^]*Saved 2 s/.test(text),
-  });
+  await assert.rejects(save(0), /Saved 2 s[^]*has expired/);
   assert.match(await save(150), /Saved 2 s/);
 });
 

@@ -66,6 +66,22 @@ WallTime playable_from(const Event& event, const TimeRange& times, timeline::Str
   return std::max(event.expired_until, std::min(from, times.end - event.policy.listed_span(true)));
 }
 
+std::string note_of_expired_events(const timeline::Channel& channel, const Event& event,
+                                   const TimeRange& asked) {
+  const TimeRange times = times_of(event);
+  const auto asks_beside_event_before = [&](WallTime until) {
+    return overlap(asked, {WallTime(), std::min(until, times.start)}) >= 1ms ||
+           overlap(asked, {times.end, until}) >= 1ms;
+  };
+  // An event that the channel has forgotten had outlived its retention before this one began.
+  const auto forgotten_until = [&](Duration retention) {
+    return std::min(channel.forgotten_until, times.start - retention);
+  };
+  if (asks_beside_event_before(std::max(channel.expired_until, forgotten_until(event.policy.retention))))
+    return fmt::format("{}\n", kExpiredEvent);
+  return asks_beside_event_before(forgotten_until(0s)) ? fmt::format("{}\n", kExpiredIfKeptLess) : "";
+}
+
 }  // namespace
 
 Result<std::optional<TimeRange>> read_time_range(const http::Request& request) {
@@ -126,13 +142,15 @@ Result<> fit_range(const timeline::State& state, const Event& event, PlaylistId&
   return {};
 }
 
-std::string notes_for_saving(const Event& event, const TimeRange& asked, const TimeRange& fitted,
-                             const timeline::Clip& clip) {
+std::string notes_for_saving(const timeline::State& state, const Event& event, const TimeRange& asked,
+                             const TimeRange& fitted, const timeline::Clip& clip) {
   std::string lines(kFirstNumbers);
   for (const timeline::Clip::Numbers& numbers : clip.tracks) lines += fmt::format(" {}", numbers.first);
   lines += '\n';
   if (asked.start < event.expired_until)
     lines += fmt::format("{}{:.3f}\n", kExpiredUntil, to_seconds(fitted.start.time_since_epoch()));
+  if (const timeline::Channel* channel = state.channel(event.channel))
+    lines += note_of_expired_events(*channel, event, asked);
   if (progress_of(event, fitted) == timeline::Progress::kSettling) (lines += kStillSettling) += '\n';
   return lines;
 }

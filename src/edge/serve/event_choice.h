@@ -29,12 +29,16 @@ Result<> fit_range(const timeline::State& state, const timeline::Event& event, P
 inline constexpr std::string_view kNothingFromThen = "this channel has nothing to play from that time";
 
 // Comments for the master, by which `tidewave save` knows whether it gets all that it asked for.
-std::string notes_for_saving(const timeline::Event& event, const timeline::TimeRange& asked,
-                             const timeline::TimeRange& fitted, const timeline::Clip& clip);
+std::string notes_for_saving(const timeline::State& state, const timeline::Event& event,
+                             const timeline::TimeRange& asked, const timeline::TimeRange& fitted,
+                             const timeline::Clip& clip);
 // A media sequence number follows for each track.
 inline constexpr std::string_view kFirstNumbers = "# The playlists begin at:";
 // Seconds since 1970 follow.
 inline constexpr std::string_view kExpiredUntil = "# The range has expired until: ";
+inline constexpr std::string_view kExpiredEvent = "# Another event of the range may have expired";
+inline constexpr std::string_view kExpiredIfKeptLess =
+    "# Another event of the range may have expired, if its retention was shorter";
 inline constexpr std::string_view kStillSettling = "# The range's end has not yet come in every rendition";
 
 }  // namespace tidewave::edge

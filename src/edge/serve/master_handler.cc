@@ -181,7 +181,8 @@ void MasterHandler::start_in_range(PendingRequest& pending, const timeline::Stat
     if (!clip) return start(*waiting, nullptr);
     if (!search->offered) return context_.answer(*waiting, error_reply(404, search->offered.error().message));
     std::string comments = other_events(search->state, event, asked);
-    if (is_saved) comments += notes_for_saving(event, asked.range.value_or(range), range, *clip);
+    if (is_saved)
+      comments += notes_for_saving(search->state, event, asked.range.value_or(range), range, *clip);
     offer(*waiting, event, (is_saved ? manifest::whole_clip_master : manifest::clip_master)(event, *clip),
           std::move(comments));
   });
