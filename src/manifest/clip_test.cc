@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "manifest/paced_broadcast_fixture.h"
+#include "support/known_issue.h"
 
 namespace tidewave::timeline {
 namespace {
@@ -177,6 +178,25 @@ TEST_F(Clips, BeginTheirSoundWithTheirPictures) {
   feeds[kAudio].time = 16ms;
   run_for(20s);
   EXPECT_EQ(listed(4s, 12s), "2-5. 2-5.");
+}
+
+TEST_F(Clips, OfUnderASecondLackOnlySoundThatWasLost) {
+  encoders_error.reset();
+  feeds[kAudio].length = 6100ms;
+  run_for(14s);
+  feeds[kAudio].has_stopped = true;
+  run_for(6s);
+  feeds[kAudio].has_stopped = false;
+  run_for(20s);
+  // The sound from 12.2 to 18.3 s is lost.
+  EXPECT_EQ(listed(11s, 11400ms), "5-5. 1-1.");
+  EXPECT_EQ(listed(15s, 15400ms), "7-7. 2-2.");
+  EXPECT_EQ(listed(19s, 19400ms), "9-9. 2-3.");
+  EXPECT_THAT(mpd(11s, 11400ms), HasSubstr("audio/mp4"));
+  EXPECT_THAT(mpd(15s, 15400ms), AllOf(HasSubstr("video/mp4"), Not(HasSubstr("audio/mp4"))));
+  EXPECT_THAT(mpd(21s, 21400ms), HasSubstr("audio/mp4"));
+  EXPECT_KNOWN_ISSUE("dash-resumes-late", mpd(19s, 19400ms), /*wanted=*/HasSubstr("audio/mp4"),
+                     /*today=*/testing::IsEmpty());
 }
 
 TEST_F(Clips, AreOverOnlyWhenSoundThatLagsHasCome) {

@@ -237,6 +237,7 @@ std::string event_streams(const timeline::Event& event, const timeline::Period& 
     };
     for (const timeline::Slot* slot : interval.passed) add(*slot);
     add(*interval.lead);
+    for (const timeline::Slot* slot : interval.trailing) add(*slot);
   }
   std::string binary;
   std::string plain;

@@ -355,6 +355,37 @@ TEST(ClipPlaylists, HaveTheirSoundThoughItsDiscontinuityIsSeveralSegmentsAway) {
   }
 }
 
+TEST(ClipPlaylists, ThatEndWellBeforeTheirSoundsDiscontinuityNeverListTheSoundUpToIt) {
+  Fmp4Broadcast match;
+  std::optional<manifest::Bounds> bounds;
+  for (int round = 0; round < 14; ++round) {
+    match.publish(1, [&](AddSegment& each) {
+      const bool is_audio = each.track >= Fmp4Broadcast::kEnglish;
+      each.placement.family = is_audio ? 1 : 0;
+      each.placement.discontinuity_sequence = each.number < (is_audio ? 12U : 6U) ? 0 : 1;
+    });
+    const auto audio = manifest::excerpt_for(match.event(), {Fmp4Broadcast::kEnglish},
+                                             TimeRange{WallTime(14s), WallTime(18s)}, match.archive.source());
+    if (audio) bounds = audio->view.bounds;
+    EXPECT_LE(bounds.value_or(manifest::Bounds()).next, 9U);
+  }
+  EXPECT_EQ(bounds, (manifest::Bounds{7, 9, true}));
+}
+
+TEST(ClipPlaylists, EndWithTheirPicturesThoughTheirSoundIsTwoDiscontinuitiesBehind) {
+  Fmp4Broadcast match;
+  match.publish(16, [&](AddSegment& each) {
+    const bool is_audio = each.track >= Fmp4Broadcast::kEnglish;
+    const Number first_tag = is_audio ? 12 : 6;
+    each.placement.family = is_audio ? 1 : 0;
+    each.placement.discontinuity_sequence = each.number < first_tag ? 0 : each.number < first_tag + 2 ? 1 : 2;
+  });
+  const auto clip = clip_of(match.event(), {WallTime(14s), WallTime(18s)}, match.archive.source());
+  if (!clip) FAIL() << "there is no clip";
+  const Clip::Numbers& audio = clip->tracks[Fmp4Broadcast::kEnglish];
+  EXPECT_KNOWN_ISSUE("range-runs-over", audio.next - audio.first, /*wanted=*/2U, /*today=*/7U);
+}
+
 TEST(Mpd, EachPeriodHasSoundOnceLateSoundHasCome) {
   Fmp4Broadcast match;
   match.commit({EndEvent{}});
@@ -558,6 +589,26 @@ TEST(Mpd, ASegmentOfAFewFramesIsListedWithItsCue) {
         EXPECT_EQ(count_of("<Event ", match.mpd()), 1);
         EXPECT_EQ(count_of(fmt::format(R"(presentationTime="{}")", (4s - rest) * 90 / 1ms), match.mpd()), 1);
       }
+    }
+  }
+}
+
+TEST(Mpd, AClipThatEndsInASegmentOfAFewFramesHasItAndItsCue) {
+  for (const Duration rest : {40ms, 80ms, 160ms, 200ms, 400ms}) {
+    for (const TrackId marked : {0, 2}) {
+      SCOPED_TRACE(fmt::format("{} ms, track {}", rest / 1ms, marked));
+      Fmp4Broadcast match;
+      splice(match, rest, marked, {"#EXT-X-CUE-OUT:6"});
+      const auto clip =
+          manifest::replay_excerpt(match.event(), {WallTime(1s), WallTime(4s)}, match.archive.source());
+      if (!clip) FAIL() << "there is no MPD";
+      const manifest::Presentation presentation = manifest::replay_presentation(*clip);
+      ASSERT_THAT(outline(presentation), ElementsAre(testing::EndsWith(" 01234")));
+      EXPECT_EQ(presentation.periods.back().intervals.back().members[marked].last, 2U);
+      const std::string text = manifest::write_mpd(clip->event, presentation);
+      EXPECT_EQ(count_of(R"(mediaPresentationDuration="PT4.000000S")", text), 1);
+      EXPECT_EQ(count_of("<Event ", text), 1);
+      EXPECT_EQ(count_of(fmt::format(R"(presentationTime="{}")", (4s - rest) * 90 / 1ms), text), 1);
     }
   }
 }

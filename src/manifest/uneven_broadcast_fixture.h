@@ -10,6 +10,7 @@
 #include "manifest/mpd.h"
 #include "timeline/archive_fixture.h"
 #include "timeline/broadcast_fixture.h"
+#include "timeline/earlier_masters.h"
 
 namespace tidewave::timeline {
 
@@ -201,9 +202,28 @@ class UnevenBroadcast {
     replays_written += part ? 1 : 0;
   }
 
+  // A clip that ends at a discontinuity names no timestamp. It is that of the first lead's slot to tell of
+  // it.
+  MediaPlace with_timestamp(MediaPlace until, const TimeRange& range) {
+    if (until.time != Duration::min()) return until;
+    Position oldest = kNoEnd;
+    for (const LeadTrack& lead : lead_tracks(event())) {
+      const auto track = excerpt(event(), lead.track, 0, kNoEnd, archive_.source()).tracks[lead.track];
+      for (Number number = track->first; number < track->next; ++number) {
+        const Slot& slot = track->at(number);
+        const Position position = std::max(slot.position, lead.since);
+        if (slot.breaks && slot.place().discontinuity_sequence == until.discontinuity_sequence &&
+            slot.time() >= range.end && position < oldest)
+          std::tie(oldest, until) = std::pair(position, slot.place());
+      }
+    }
+    return until;
+  }
+
   // It lists all of the track's segments between the cuts, and no other.
   void check_media(const Clip& clip, const TimeRange& range, TrackId id, const manifest::Bounds& bounds) {
     const Event whole = excerpt(event(), id, 0, kNoEnd, archive_.source());
+    const MediaPlace until = with_timestamp(clip.until.value_or(MediaPlace()), range);
     for (Number number = whole.tracks[id]->first; number < whole.tracks[id]->next; ++number) {
       const Slot& slot = whole.tracks[id]->at(number);
       // The event has ended with its variants short of the range's end.
@@ -215,7 +235,7 @@ class UnevenBroadcast {
         return MediaPlace{slot.place().discontinuity_sequence, cut.time};
       };
       const bool is_in_time =
-          slot.goes_beyond(beside(clip.from)) && (!clip.until || slot.begins_before(beside(*clip.until)));
+          slot.goes_beyond(beside(clip.from)) && (!clip.until || slot.begins_before(beside(until)));
       if (runs_on_ && belongs != is_in_time) continue;
       const bool is_listed = bounds.first <= number && number < bounds.next;
       if (slot.kind == Slot::Kind::kGap || belongs == is_listed) continue;

@@ -35,7 +35,7 @@ TEST(UnevenBroadcasts, ListNothingOutsideARangeThereEither) {
   int with_surplus = 0;
   for (std::uint64_t seed = 1; seed <= 100; ++seed)
     with_surplus += play(seed, true).has_listed_surplus ? 1 : 0;
-  EXPECT_KNOWN_ISSUE("range-runs-over", with_surplus, /*wanted=*/0, /*today=*/testing::Le(5));
+  EXPECT_KNOWN_ISSUE("range-runs-over", with_surplus, /*wanted=*/0, /*today=*/testing::Le(1));
 }
 
 TEST(UnevenBroadcasts, KeepTheLastEntryOfARangesSound) {

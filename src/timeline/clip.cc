@@ -66,6 +66,7 @@ class ClipFinder {
     }
     for (TrackId id = 0; std::size_t{id} < event_.tracks.size(); ++id) {
       end_at(closing ? closing_cut_in(id, end) : end, closing.has_value(), id, clip.tracks[id]);
+      if (closing || !event_.ended) end_short_of_break(*start, end, id, clip);
       note_moved(*start, false, id, clip.tracks[id]);
       if (closing) note_moved(end, true, id, clip.tracks[id]);
     }
@@ -223,6 +224,28 @@ class ClipFinder {
   Cut closing_cut_in(TrackId id, Cut cut) {
     cut.place = std::max(cut.place, cut_in(id, cut).place);
     return cut;
+  }
+
+  // A cut at a discontinuity has no timestamp. This is where the leads' media ends before it.
+  Cut with_timestamp(const Cut& end, const Cut& start, const Clip& clip) {
+    if (end.place.time != Duration::min()) return end;
+    return furthest_cut(clip,
+                        end.number > clip.tracks[end.track].first ? cut_at({end.track}, end.number - 1, true)
+                                                                  : cut_at({start.track}, start.number, true),
+                        end.position);
+  }
+
+  // If both cuts lie between the leads' tag and the track's later one, it had listed nothing until that came.
+  // So there its end can move back as its beginning did.
+  void end_short_of_break(const Cut& start, const Cut& end, TrackId id, Clip& clip) {
+    const std::optional<Number> tag = break_beside(start, id);
+    if (!tag || slots_.at(id, *tag).place().discontinuity_sequence != start.place.discontinuity_sequence)
+      return;
+    const Cut last = with_timestamp(end, start, clip);
+    if (break_beside(last, id) != tag) return;
+    Clip::Numbers& numbers = clip.tracks[id];
+    const Number by_own_times = first_reaching(id, numbers.first, surely_within(range_)).value_or(kNoEnd);
+    numbers.next = std::min(numbers.next, std::max(first_beyond(cut_in(id, last), id), by_own_times));
   }
 
   void note_moved(const Cut& cut, bool is_end, TrackId id, Clip::Numbers& numbers) {

@@ -353,6 +353,32 @@ std::optional<Interval> IntervalReader::within_cuts(Interval interval) const {
   return interval.members.empty() ? std::nullopt : std::optional(std::move(interval));
 }
 
+// No later interval can take in the short segments that a clip ends with.
+void IntervalReader::add_short_end(Interval& interval, const Cursor& leader) const {
+  const Track& leads = *leader.track;
+  const auto goes_on = [&](const Track& track, Number number) {
+    return number < track.next && runs_on(track, number) && !track.at(number).breaks &&
+           decoding_checksum(*track.at(number).decoding) == decoding_checksum(*track.at(number - 1).decoding);
+  };
+  std::vector<const Slot*> trailing;
+  for (Number number = leader.candidate + 1; number < leads.next; ++number) {
+    if (!is_short(leads.at(number)) || !goes_on(leads, number)) return;
+    trailing.push_back(&leads.at(number));
+  }
+  if (trailing.empty()) return;
+  const Duration end = furthest_media_time(leads, leader.candidate, leads.next - 1);
+  std::vector<Interval::Member> members = interval.members;
+  for (auto& [id, first, last] : members) {
+    const Track& track = *event_.tracks[id];
+    while (goes_on(track, last + 1) && track.at(last + 1).timing.start_time() < end) ++last;
+    if (furthest_media_time(track, first, last) < end - kCutTolerance) return;
+  }
+  interval.members = std::move(members);
+  interval.end.media_time = end;
+  interval.end.placement_time = trailing.back()->placement.start + trailing.back()->duration;
+  interval.trailing = std::move(trailing);
+}
+
 // Gives an interval that is not left out its presentation time and its representations.
 void IntervalReader::place(Interval& interval) const {
   const Slot& lead = *interval.lead;
@@ -425,6 +451,7 @@ std::optional<Interval> IntervalReader::next() {
   interval.members = members_of(interval);
   if (interval.members.empty()) interval = within_cuts(interval).value_or(interval);
   if (!interval.members.empty()) {
+    if (cuts_.from) add_short_end(interval, *leader);
     place(interval);
     interval.passed = passed_by(*leader);
     listed_until_ = place_of(end);

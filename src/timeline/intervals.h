@@ -42,6 +42,7 @@ struct Interval {
   Duration covered{};
   // The slots of the lead's track between the last interval that was not left out and the lead, in order.
   std::vector<const Slot*> passed;
+  std::vector<const Slot*> trailing;  // The short ones after the lead, at a clip's end.
 
   Duration media_time() const { return lead->timing.start_time() + covered; }
   WallTime end_time() const { return start + (end.media_time - media_time()); }
@@ -81,6 +82,7 @@ class IntervalReader {
   std::optional<Interval::Member> member_of(const Cursor& cursor, const Interval& interval) const;
   std::vector<Interval::Member> members_of(const Interval& interval) const;
   std::optional<Interval> within_cuts(Interval interval) const;
+  void add_short_end(Interval& interval, const Cursor& leader) const;
   void place(Interval& interval) const;
 
   const Event& event_;
