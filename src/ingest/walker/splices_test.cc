@@ -64,8 +64,64 @@ TEST_F(Splices, OneThatTheAudioHasFirstLeavesLaterClipsTheirSound) {
                      manifest::replay_excerpt(event(), range, {}).has_value());
   };
   EXPECT_THAT(clip_after(7), testing::Pair(15U, true));
-  EXPECT_KNOWN_ISSUE("audio-discontinuity-first", clip_after(6), /*wanted=*/testing::Pair(15U, true),
-                     /*today=*/testing::Pair(14U, false));
+  EXPECT_THAT(clip_after(6), testing::Pair(15U, true));
+}
+
+TEST_F(Splices, ThatTimestampsRunThroughMoveNoRendition) {
+  has_media = true;
+  for (const bool is_dated : {true, false}) {
+    has_dates = is_dated;
+    for (const int audio : {1, 2, 3, 4, 6}) {
+      // The audio has its tag at 12 s.
+      for (const int video_tag : {8, 10, 12, 14, 16}) {
+        for (const double lag : {0.0, 0.2}) {
+          channel = fmt::format("{}-of{}-at{}-{}", is_dated, audio, video_tag, lag * 1000);
+          play("main.1", 0,
+               {{.name = "v",
+                 .lengths = fmt::format("2*{} |2*{}", video_tag / 2, 18 - video_tag / 2),
+                 .delay = 0.1},
+                {.name = "a",
+                 .lengths = fmt::format("{0}*{1} |{0}*{2}", audio, 12 / audio, 24 / audio),
+                 .delay = lag}});
+          finish();
+          for (const auto& track : event().tracks) {
+            const timeline::Slot& last = track->newest();
+            EXPECT_NEAR(to_seconds(last.placement.start), to_seconds(last.timing.start_time()), 0.1)
+                << channel << "\n"
+                << listing("v") << "\n"
+                << listing("a");
+          }
+          EXPECT_THAT(listing("v") + listing("a"), testing::Not(testing::HasSubstr("gap"))) << channel;
+        }
+      }
+    }
+  }
+  EXPECT_THAT(refusals, testing::IsEmpty());
+}
+
+// Shaka Packager counts a leap in its feed's timestamps into one video segment, and skips it in the audio.
+TEST_F(Splices, ALeapLeavesTheRenditionsEquallyLong) {
+  for (int number = 0; number < 12; ++number) {
+    wait(2s);
+    for (const std::string name : {"v", "a"}) {
+      const Duration start = number * 2s + (number > 4 ? 3000s : 0s);
+      put(fmt::format("{}{}.ts", name, number),
+          segments::ts_segment({.codecs = {name == "v" ? segments::Codec::kH264 : segments::Codec::kAac},
+                                .start = start,
+                                .length = 2s}));
+      std::string text = "#EXTM3U\n#EXT-X-TARGETDURATION:2\n";
+      for (int each = 0; each <= number; ++each)
+        text += fmt::format("#EXTINF:{},\n{}{}.ts\n", name == "v" && each == 4 ? 3002 : 2, name, each);
+      ASSERT_EQ(put(name + ".m3u8", text), 200);
+    }
+  }
+  const auto length = [&](timeline::TrackId id) {
+    const timeline::Track& track = *event().tracks[id];
+    Duration sum{};
+    for (Number number = track.first; number < track.next; ++number) sum += track.at(number).duration;
+    return sum / 1s;
+  };
+  EXPECT_KNOWN_ISSUE("leap-in-one-segment", length(0) - length(1), /*wanted=*/0, /*today=*/2998);
 }
 
 }  // namespace
