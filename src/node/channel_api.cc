@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/text.h"
 #include "config/stored_settings.h"
+#include "ingest/ledger/notes.h"
 
 namespace tidewave::node {
 namespace {
@@ -143,7 +144,7 @@ tl::expected<config::Values, http::Response> ChannelApi::wanted_by(const Waiting
   const auto refuse = [](int status, std::string_view why) {
     return tl::unexpected(json_error(status, why));
   };
-  const std::string tag = fmt::format("\"{}\"", version_of(request.channel));
+  const std::string tag = tag_of(request.channel);
   if (!request.if_match.empty() && request.if_match != "*" && request.if_match.find(tag) == std::string::npos)
     return refuse(412, fmt::format("If-Match does not have the channel's ETag, which is {} now", tag));
 
@@ -202,12 +203,19 @@ std::uint64_t ChannelApi::version_of(const std::string& channel) const {
   return origin_.state().stored_settings().version_of(channel);
 }
 
+// A version is a position, which a restore may give to other settings.
+std::string ChannelApi::tag_of(const std::string& channel) const {
+  const auto* stored = ingest::find_note(origin_.state().stored_settings().channels, channel);
+  if (stored == nullptr) return R"("0")";
+  return fmt::format(R"("{}-{:016x}")", stored->version, Digest::of(stored->json.view()).prefix());
+}
+
 http::Response ChannelApi::describe(const std::string& channel) const {
   const config::Values stored = config::stored_values(origin_.state().stored_settings(), channel);
   const nlohmann::json body{{"stored", config::values_json(stored)},
                             {"file", config::values_json(table_in_file(cluster_, channel))},
                             {"effective", effective_json(cluster_, channel, stored)}};
-  return json_response(200, body.dump(2) + "\n", fmt::format("ETag: \"{}\"\r\n", version_of(channel)));
+  return json_response(200, body.dump(2) + "\n", fmt::format("ETag: {}\r\n", tag_of(channel)));
 }
 
 }  // namespace tidewave::node

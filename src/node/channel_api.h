@@ -44,6 +44,7 @@ class ChannelApi final : public http::Handler {
   tl::expected<config::Values, http::Response> wanted_by(const Waiting& request) const;
   void store(const Waiting& request, const config::Values& values);
   std::uint64_t version_of(const std::string& channel) const;
+  std::string tag_of(const std::string& channel) const;
   http::Response describe(const std::string& channel) const;
 
   Scheduler& loop_;

@@ -217,6 +217,28 @@ TEST_F(ChannelApiTest, ARepeatOnOldDisksOutlastsARestore) {
   }
 }
 
+TEST_F(ChannelApiTest, OtherSettingsAtTheSamePositionOfAnotherHistoryHaveAnotherETag) {
+  cluster.channels.clear();
+  std::map<std::uint64_t, std::string> outdated;  // By position.
+  const auto store = [&](bool is_paid, int nth) {
+    return std::string(
+        ask(0, kPut, json{{"require_entry", is_paid}, {"max_sites", nth}}.dump()).header("ETag"));
+  };
+  const auto version = [&] { return trio.origin(0).state().stored_settings().version; };
+  for (int nth = 1; nth <= 10; ++nth) {
+    const std::string tag = store(false, nth);
+    outdated[version()] = tag;
+    read(0);
+  }
+  for (std::size_t at = 0; at < origin::kOrigins; ++at) {
+    trio.host(at).kill();
+    trio.host(at).disk().restore({});
+  }
+  start_all();
+  for (int nth = 1; nth <= 10 && !outdated.contains(version()); ++nth) store(true, nth);
+  EXPECT_EQ(ask(0, kDelete, "", fmt::format("If-Match: {}\r\n", outdated.at(version()))).status, 412);
+}
+
 TEST_F(ChannelApiTest, ConfirmsOnlyWhatTwoOriginsHaveStored) {
   trio.host(2).cut_power();
   ASSERT_EQ(ask(0, kPut, R"({"retention": "4h"})").status, 200);
