@@ -75,7 +75,8 @@ Result<> keep_later_rules(CommittedLog& log, const CommittedLog& given_up, std::
   const timeline::StreamClock clock = log.state().clock();
   LaterRules rules = later_rules(log.ledger(), given_up.ledger(), only_after, author + log.position());
   if (!only_after) inherit_terms(rules.dates, log, given_up);
-  const ingest::UploadTime time = (only_after ? log : given_up).ledger().upload_time();
+  const ingest::UploadTime time =
+      std::max(log.ledger().upload_time(), (only_after ? log : given_up).ledger().upload_time());
   ingest::Decision decision =
       ingest::decide(log.ledger(), rules.facts, clock, now, log.ledger().clocks().moved_on(clock, time));
   for (const ingest::Verdict& verdict : decision.verdicts) {
@@ -89,9 +90,14 @@ Result<> keep_later_rules(CommittedLog& log, const CommittedLog& given_up, std::
   });
 }
 
-}  // namespace
+// A last vote may have been for an entry that was acknowledged. Or another was chosen, and the log then looks
+// like another history with it.
+struct VotedLog {
+  CommittedLog whole;
+  CommittedLog for_rules;  // Without the vote, unless that changes a rule.
+};
 
-Result<CommittedLog> log_in(std::string_view journal, const JournalHeader& header) {
+Result<VotedLog> voted_log_in(std::string_view journal, const JournalHeader& header) {
   // Any origin's folder will do, so it is read as its own origin would read it.
   std::string_view frames = journal;
   JournalHeader own = codec::decode<JournalHeader>(take_frame(frames).value_or("")).value_or(header);
@@ -103,28 +109,38 @@ Result<CommittedLog> log_in(std::string_view journal, const JournalHeader& heade
   if (!content->whole || log.load(*content) != CommittedLog::Loaded::kAll)
     return fail("its journal is damaged; use another origin's backup");
 
-  // Its last vote may have been for an entry that was acknowledged. One that does not follow changes nothing.
-  if (!content->hard_state.proposal.empty()) std::ignore = log.append(content->hard_state.proposal);
-  return log;
+  CommittedLog whole = log;
+  // One that does not follow changes nothing.
+  if (!content->hard_state.proposal.empty()) std::ignore = whole.append(content->hard_state.proposal);
+  if (!changed_no_rule(log.ledger(), whole.ledger())) log = whole;
+  return VotedLog{std::move(whole), std::move(log)};
+}
+
+}  // namespace
+
+Result<CommittedLog> log_in(std::string_view journal, const JournalHeader& header) {
+  return voted_log_in(journal, header).map([](VotedLog read) { return std::move(read.for_rules); });
 }
 
 Result<RestoredJournal> restored_journal(std::string_view backup, const JournalHeader& header, WallTime now,
                                          Incarnation author, std::vector<CommittedLog> given_up) {
-  auto log = log_in(backup, header);
-  if (!log) return fail(log.error());
-  RestoredJournal restored{.backup_date = date_of_log(*log)};
-  std::vector<CommittedLog> others = ends_of_histories(std::move(given_up), *log);
-  const auto sequel =
-      std::ranges::find_if(others, [&](const CommittedLog& other) { return has_rules_of(other, *log); });
-  const timeline::Entry renaming{.position = log->position() + 1,
-                                 .previous = log->state().chain(),
-                                 .clock = log->state().clock(),
+  auto read = voted_log_in(backup, header);
+  if (!read) return fail(read.error());
+  CommittedLog& log = read->whole;
+  RestoredJournal restored{.backup_date = date_of_log(log)};
+  std::vector<CommittedLog> others = ends_of_histories(std::move(given_up), log);
+  const auto sequel = std::ranges::find_if(others, [&](const CommittedLog& other) {
+    return has_rules_of(other, log) || has_rules_of(other, read->for_rules);
+  });
+  const timeline::Entry renaming{.position = log.position() + 1,
+                                 .previous = log.state().chain(),
+                                 .clock = log.state().clock(),
                                  .wall_time = now,
                                  .names_history = true};
   Result<> written =
-      append_record(*log, {.entry = codec::encode(renaming), .notes = ingest::encode_notes({})}, author);
+      append_record(log, {.entry = codec::encode(renaming), .notes = ingest::encode_notes({})}, author);
   const auto keep = [&](const CommittedLog& other, std::optional<WallTime> only_after) {
-    if (written) written = keep_later_rules(*log, other, only_after, now, author);
+    if (written) written = keep_later_rules(log, other, only_after, now, author);
   };
   if (sequel != others.end()) {
     keep(*sequel, std::nullopt);
@@ -134,8 +150,8 @@ Result<RestoredJournal> restored_journal(std::string_view backup, const JournalH
   for (const CommittedLog& other : others) keep(other, restored.backup_date);
   if (!written) return fail(written.error());
   restored.met_other_history = !others.empty();
-  restored.bytes = encode_journal(header, log->checkpoint({}));
-  restored.ledger = log->ledger();
+  restored.bytes = encode_journal(header, log.checkpoint({}));
+  restored.ledger = log.ledger();
   return restored;
 }
 

@@ -15,7 +15,8 @@ struct RestoredJournal {
   bool met_other_history = false;  // Of which only rules that were given after `backup_date` were kept.
 };
 
-// What any origin's journal holds. Fails if it is damaged, or is another cluster's.
+// What any origin's journal holds, with its last vote only if that changes a rule. Fails if it is damaged,
+// or is another cluster's.
 Result<CommittedLog> log_in(std::string_view journal, const JournalHeader& header);
 
 // The journal of the origin that `header` names, with one more entry. That renames the timeline's history, so

@@ -96,6 +96,7 @@ struct RuleKeeper {
     std::set<std::string> channels = keys_of_either(earlier.channels, later.channels);
     for (const std::string& name : with_dated({}, ingest::kSettingRules))
       channels.insert(name.substr(0, name.find('/')));
+    std::map<std::string, Bytes> changed;
     for (const std::string& channel : channels) {
       const nlohmann::json was = settings_in(earlier, channel);
       const nlohmann::json is = settings_in(later, channel);
@@ -118,10 +119,15 @@ struct RuleKeeper {
             take(name);
         }
       }
-      if (merged != was)
-        give(channel, timeline::StoreSettings{Bytes(merged.empty() ? "" : merged.dump()),
-                                              earlier.version_of(channel)});
+      if (merged == was) continue;
+      // Removals go first, and make room.
+      if (merged.empty())
+        give(channel, timeline::StoreSettings{{}, earlier.version_of(channel)});
+      else
+        changed[channel] = Bytes(merged.dump());
     }
+    for (const auto& [channel, json] : changed)
+      give(channel, timeline::StoreSettings{json, earlier.version_of(channel)});
   }
 
   // These need no dates: a revoked one is never forgotten, and keys count their rotations.
@@ -129,8 +135,12 @@ struct RuleKeeper {
     const timeline::Membership& earlier = *restored.state().membership();
     const timeline::Membership& later = *given_up.state().membership();
     const auto change = [&](auto what) { give("", timeline::ChangeMembership{std::move(what)}); };
+    // These make room for the others.
+    for (const auto& [id, invitation] : earlier.invitations) {
+      if (later.revoked->contains(id)) change(timeline::RevokeInvitation{.id = id});
+    }
     for (const auto& [id, serial] : *later.revoked) {
-      if (earlier.revoked->contains(id)) continue;
+      if (earlier.revoked->contains(id) || earlier.invitations.contains(id)) continue;
       // Its certificate must stay revoked even if the backup never knew it.
       change(timeline::Invitation{
           .id = id, .site = id, .serial = serial, .lease = timeline::Membership::kShortestLease});
@@ -167,6 +177,22 @@ struct RuleKeeper {
 };
 
 }  // namespace
+
+bool changed_no_rule(const ingest::Ledger& before, const ingest::Ledger& after) {
+  // A state shares with the last one whatever the entry has not touched.
+  const auto parts_of = [](const timeline::State& state) {
+    return std::tuple(&state.restrictions(), &state.stored_settings(), state.membership());
+  };
+  const auto& earlier = before.notes().tables();
+  const auto& later = after.notes().tables();
+  return parts_of(before.state()) == parts_of(after.state()) && earlier.rule_dates == later.rule_dates &&
+         std::ranges::all_of(keys_of_either(earlier.channels, later.channels),
+                             [&](const std::string& channel) {
+                               const ingest::ChannelNote was = note_or_blank(before, channel);
+                               const ingest::ChannelNote is = note_or_blank(after, channel);
+                               return was.taken_down == is.taken_down && was.cleared == is.cleared;
+                             });
+}
 
 LaterRules later_rules(const ingest::Ledger& restored, const ingest::Ledger& given_up,
                        std::optional<WallTime> only_after, std::uint64_t boot) {

@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "ingest/ledger/decide.h"
 #include "origin/storage/backup.h"
+#include "support/known_issue.h"
 
 namespace tidewave::origin {
 namespace {
@@ -26,15 +27,27 @@ class RulesAtARestore : public testing::Test {
                                  .record.value_or(ingest::empty_record(log.ledger(), clock, now_)),
                    .leader = lasting_leader.value_or(++serial_)};
     entry.record.clocks = clocks;
-    EXPECT_TRUE(log.append(Bytes(codec::encode(entry))));
+    last_entry_ = Bytes(codec::encode(entry));
+    EXPECT_TRUE(log.append(last_entry_));
     return log;
   }
 
+  // The journal of an origin that has only voted for that next entry.
+  template <class... What>
+  std::string with_vote(const CommittedLog& log, What... what) {
+    after(log, std::move(what)...);
+    return encode_journal(header_, log.checkpoint({.proposal = last_entry_}));
+  }
+
+  CommittedLog read(const std::string& journal) const { return log_in(journal, header_).value(); }
+
+  CommittedLog restored(const std::string& backup, std::vector<CommittedLog> given_up) {
+    return read(
+        restored_journal(backup, header_, now_ += 1h, serial_ += 100, std::move(given_up)).value().bytes);
+  }
+
   CommittedLog restored(const CommittedLog& backup, std::vector<CommittedLog> given_up) {
-    const JournalHeader header{.cluster_id = "cluster", .origin = "origin-0"};
-    const auto journal = restored_journal(encode_journal(header, backup.checkpoint({})), header, now_ += 1h,
-                                          serial_ += 100, std::move(given_up));
-    return log_in(journal.value().bytes, header).value();
+    return restored(encode_journal(header_, backup.checkpoint({})), std::move(given_up));
   }
 
   CommittedLog denied(const CommittedLog& log) {
@@ -103,6 +116,8 @@ class RulesAtARestore : public testing::Test {
 
  private:
   static constexpr timeline::RevocationKey kPirate = 7;
+  const JournalHeader header_{.cluster_id = "cluster", .origin = "origin-0"};
+  Bytes last_entry_;
   WallTime now_{};
   std::uint64_t serial_ = 0;
 };
@@ -221,6 +236,61 @@ TEST_F(RulesAtARestore, NeitherALaggardNorAnOldDiskHidesWhatAnotherOriginKnows) 
   const CommittedLog monday = denied(sunday);
   EXPECT_EQ(rules_in(restored(sunday, {monday, allowed(monday)})), "");
   EXPECT_EQ(rules_in(restored(sunday, {sunday, after(after(after(saturday))), monday})), kAllDenied);
+}
+
+TEST_F(RulesAtARestore, AVoteThatWasNeverChosenUndoesNoLift) {
+  const CommittedLog sunday = begun();
+  const CommittedLog monday = denied(sunday);
+  const std::string cut_off = with_vote(monday);
+  const CommittedLog later = allowed(after(monday));
+  EXPECT_EQ(rules_in(restored(cut_off, {later})), "");
+  EXPECT_EQ(rules_in(restored(cut_off, {restored(cut_off, {later})})), "");
+  EXPECT_EQ(rules_in(restored(cut_off, {restored(sunday, {later})})), "");
+  EXPECT_EQ(rules_in(restored(sunday, {read(cut_off), later})), "");
+}
+
+TEST_F(RulesAtARestore, AVoteForARuleCountsAsItMayHaveBeenAcknowledged) {
+  const CommittedLog sunday = begun();
+  const std::vector<ingest::Fact> rules{fact_of(Order::kTakeDown), fact_of(blackout({"PT"})),
+                                        settings(sunday, "strict")};
+  for (const ingest::Fact& rule : rules) {
+    const std::string voter = with_vote(sunday, rule);
+    const std::string wanted = rules_in(after(sunday, rule));
+    EXPECT_EQ(rules_in(restored(sunday, {sunday, read(voter)})), wanted);
+    EXPECT_EQ(rules_in(restored(voter, {after(restored(sunday, {}))})), wanted);
+  }
+}
+
+TEST_F(RulesAtARestore, AVoteForARuleThatWasNeverChosenUndoesNoLift) {
+  const CommittedLog monday = denied(begun());
+  const std::string cut_off = with_vote(monday, blackout({"ES"}));
+  EXPECT_KNOWN_ISSUE("unchosen-rule-undoes-lifts", rules_in(restored(cut_off, {allowed(after(monday))})),
+                     /*wanted=*/"", /*today=*/"down revoked ES ");
+}
+
+TEST_F(RulesAtARestore, RemovalsMakeRoomInFullTables) {
+  const auto store = [](const std::string& name) {
+    return ingest::Fact{name, timeline::StoreSettings{Bytes(R"({"access":"paid"})")}};
+  };
+  const auto invite = [](const std::string& id) {
+    return timeline::ChangeMembership{timeline::Invitation{.id = id, .site = "pier", .lease = 1min}};
+  };
+  const auto revoke = [](const std::string& id) {
+    return timeline::ChangeMembership{timeline::RevokeInvitation{id}};
+  };
+  CommittedLog full = begun();
+  for (std::size_t nth = 0; nth < timeline::StoredSettings::kMostChannels; ++nth)
+    full = after(std::move(full), store(fmt::format("old-{}", nth)));
+  const ingest::Fact removal{"old-7",
+                             timeline::StoreSettings{{}, full.state().stored_settings().version_of("old-7")}};
+  EXPECT_NE(restored(full, {after(full, removal, store("new"))}).state().stored_settings().version_of("new"),
+            0);
+
+  full = begun();
+  for (std::size_t nth = 0; nth < timeline::Membership::kMostInvitations; ++nth)
+    full = after(std::move(full), invite(fmt::format("old-{}", nth)));
+  const CommittedLog later = after(full, revoke("old-7"), invite("new"), revoke("new"));
+  EXPECT_EQ(restored(full, {later}).state().membership()->revoked->size(), 2);
 }
 
 TEST_F(RulesAtARestore, ATakeDownIsRepeatedThoughItsChannelIsLongForgotten) {
