@@ -6,6 +6,8 @@
 
 **Cause.** A new run's first segments have no parts, so the part that was hinted never exists. Shaka Player reports the 404 as critical error 1001.
 
+A later tester also saw it after push's uplink had stalled for 10 s, in 6 of 13 stalls. Most likely the hinted segment then comes whole from the backlog.
+
 **The attempt.** A trial build answered it with a part that has no media, as [at an event's end](bug-last-hint-fails-shaka.md). Real players watched ffmpeg be killed and started again, three times in each run.
 
 | Longest freeze | 404, one run | No media, two runs |

@@ -34,6 +34,12 @@ void StandInShield::commit(const std::vector<What>& whats) {
   feed_.append(entry, feed_.state().apply(entry.view()).value());
 }
 
+void StandInShield::rename_history() {
+  const Bytes entry(codec::encode(timeline::Entry{
+      state().position() + 1, state().chain(), clock, wall_time, {}, /*names_history=*/true}));
+  feed_.append(entry, state().apply(entry.view()).value());
+}
+
 void StandInShield::publish(int rounds, const timeline::Decoding& decoding) {
   for (; rounds > 0; --rounds, ++next_) {
     for (timeline::TrackId track = 0; track < kTracks; ++track) {

@@ -25,6 +25,7 @@ class StandInShield : public http::Handler {
   static std::string content(timeline::TrackId track, timeline::Number number);
 
   void commit(const std::vector<What>& whats);
+  void rename_history();
 
   timeline::EventId newest_event() const { return feed_.state().channel("match")->newest().id; }
 

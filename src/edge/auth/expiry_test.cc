@@ -119,6 +119,23 @@ TEST_F(Expiring, ASessionOfAnUnnamedHistoryOutlivesANewEventButNotAnotherHistory
   EXPECT_EQ(get(playlist).status, 403);
 }
 
+TEST_F(Expiring, AnEdgeThatHasMissedARenamingRefusesOnlyTheOlderSessions) {
+  for (const Duration lag : {Duration(200ms), Duration(1500ms)}) {
+    const std::string older = join();
+    edges[1]->host.pause();
+    shield.rename_history();
+    world.run_for(lag);
+    const std::string newer = join();
+    current = 1;
+    const auto answer = ask(newer);
+    here().host.resume();
+    world.run_for(3s);
+    EXPECT_EQ(answer->response.value_or(http::Response{0}).status, 200);
+    EXPECT_EQ(get(older).status, 403);
+    current = 0;
+  }
+}
+
 TEST_F(Expiring, NoEdgesWallClockEndsASession) {
   const std::string playlist = join();
   current = 1;

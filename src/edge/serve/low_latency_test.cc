@@ -1,4 +1,5 @@
 #include "edge/edge_fixture.h"
+#include "edge/serve/worker.h"
 #include "support/known_issue.h"
 
 namespace tidewave::edge {
@@ -150,6 +151,28 @@ TEST_F(LowLatency, AnEdgeWithEveryClockFrozenDoesNotGoBackwards) {
     world.run_for(1s);
     EXPECT_THAT(body(answer), HasSubstr(fmt::format("p1-{}.1.m4s", number)));
   }
+}
+
+TEST_F(LowLatency, AThawedEdgeJudgesABlockingReloadByAFreshTimeline) {
+  begin();
+  const std::string playlist = join(kLowLatency);
+  sim::Host& frozen = here().host;
+  const timeline::State old = shield.state();
+  const Instant proven = frozen.now();
+  frozen.pause();
+  for (int closed = 0; closed < 4; ++closed) close_segment();
+  add_part();
+  const auto next = ask(playlist + "?_HLS_msn=5&_HLS_part=0");
+  const auto repeated = ask(playlist + "?_HLS_msn=0");
+  // A frame that has waited through the freeze seems new by the clock.
+  for (const std::size_t loop : {0, 1})
+    dynamic_cast<Worker&>(here().edge->worker(loop)).refresh({old, frozen.now(), frozen.now(), proven});
+  frozen.resume();
+  world.run_for(1s);
+  EXPECT_THAT(body(next), HasSubstr("p1-5.1.m4s"));
+  ASSERT_THAT(body(repeated), HasSubstr("#EXTM3U"));
+  const bool went_back = body(repeated).find("p1-5.1.m4s") == std::string::npos;
+  EXPECT_KNOWN_ISSUE("frozen-reload-goes-back", went_back, /*wanted=*/false, /*today=*/true);
 }
 
 TEST_F(LowLatency, TheLastHintOfAnEventGetsAPartWithNoMedia) {

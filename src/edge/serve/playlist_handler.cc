@@ -81,7 +81,13 @@ void PlaylistHandler::serve_from(const timeline::State& state, const timeline::E
     pending.options.block_until = version.next;
 
   const Result<bool> blocks = must_block(event, view, version, pending.options);
-  if (!blocks) return context_.answer(pending, error_reply(400, blocks.error().message));
+  if (!blocks) {
+    // After a freeze it may be this edge that is far behind.
+    const Duration delta = context_.delta(pending.where);
+    if (context_.barrier.floor(delta, pending.arrived) == nullptr)
+      return context_.hold_at_barrier(pending, delta);
+    return context_.answer(pending, error_reply(400, blocks.error().message));
+  }
   if (*blocks) {
     const Instant deadline = end_of_blocking(pending, event);
     if (now < deadline)

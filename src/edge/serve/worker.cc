@@ -175,7 +175,8 @@ bool Worker::may_relent(const Route& route, const PendingRequest& pending) const
   const bool may_have_missed_a_lift =
       !is_current() && (state.restrictions().last_expiry > state.clock() ||
                         state.restrictions().blackouts.contains(pending.where.channel));
-  if (!configuration.follows_stored() && !may_have_missed_a_lift) return false;
+  const bool may_have_missed_a_renaming = pending.expiry && context_.is_of_another_history(*pending.expiry);
+  if (!configuration.follows_stored() && !may_have_missed_a_lift && !may_have_missed_a_renaming) return false;
   return pending.resource == Resource::kMaster ||
          SessionTokens(configuration.keys.session).read(route.channel, route.token).has_value();
 }

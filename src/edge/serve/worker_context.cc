@@ -142,9 +142,13 @@ Expiry WorkerContext::expiry_after(Duration lifetime) const {
           barrier.newest().history()};
 }
 
-Result<> WorkerContext::check(const Expiry& expiry, Instant now) const {
+bool WorkerContext::is_of_another_history(const Expiry& expiry) const {
   const timeline::HistoryId history = barrier.newest().history();
-  if (history != 0 && expiry.history != history)
+  return history != 0 && expiry.history != history;
+}
+
+Result<> WorkerContext::check(const Expiry& expiry, Instant now) const {
+  if (is_of_another_history(expiry))
     return fail("the origins have begun afresh since the session began: start from master.m3u8");
   if (expiry.time <= session_clock.read(now)) return fail("the session has expired: start from master.m3u8");
   return {};

@@ -66,6 +66,7 @@ class WorkerContext {
   Expiry expiry_after(Duration lifetime) const;
   // Fails if the session is over.
   Result<> check(const Expiry& expiry, Instant now) const;
+  bool is_of_another_history(const Expiry& expiry) const;
   // Also true if this edge has been out of touch for too long to tell.
   bool may_have_passed(const Expiry& expiry, Instant now) const;
 
