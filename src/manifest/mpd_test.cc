@@ -647,6 +647,72 @@ TEST(Mpd, RoundedTimestampsLeaveNoOverlapAndNoGap) {
   EXPECT_EQ(count_of("<S t=", match.mpd()), Fmp4Broadcast::kTracks);
 }
 
+TEST(Mpd, AnUndatedLeapDoesNotMoveTheEventsStart) {
+  Fmp4Broadcast match({}, /*is_dated=*/false);
+  const WallTime start = times_of(match.event()).start;
+  match.publish(1, [](AddSegment& each) { each.duration = 300s; });
+  EXPECT_KNOWN_ISSUE("leap-hides-an-event", (start - times_of(match.event()).start) / 1s, 0, 296);
+}
+
+TEST(Mpd, AnUndatedBacklogKeepsItsTimes) {
+  Fmp4Broadcast match({}, /*is_dated=*/false);
+  for (int round = 0; round < 15; ++round) {
+    match.clock = 30s;
+    match.publish();
+  }
+  const WallTime time = match.event().tracks[0]->at(1).time().value_or(WallTime());
+  EXPECT_KNOWN_ISSUE("backlog-has-one-time", (time - WallTime(1002s)) / 1s, 0, 28);
+}
+
+TEST(Mpd, ListsNoShortGapOfTheSound) {
+  Fmp4Broadcast match;
+  match.publish(1, [](AddSegment& each) {
+    if (each.track == Fmp4Broadcast::kEnglish) each.timing.length = 72'000;
+  });
+  AddStandIn gap = match.next_gap(Fmp4Broadcast::kEnglish);
+  gap.placement.start = 3500ms;
+  gap.duration = 300ms;
+  match.commit({gap});
+  match.publish(1, [](AddSegment& each) {
+    if (each.track != Fmp4Broadcast::kEnglish) return;
+    each.placement.start = 4s;
+    each.timing.start = 192'000;
+  });
+  EXPECT_KNOWN_ISSUE("mpd-lists-a-gap", count_of(R"( d="1"/>)", match.mpd()), 0U, 1U);
+}
+
+TEST(Mpd, KeepsWhatItListedBeforeALeap) {
+  Fmp4Broadcast match;
+  match.archive.rule = {.margin = 10s, .slots = 4};
+  match.publish(5);
+  for (int round = 0; round < 150; ++round) {
+    for (TrackId track = 0; track < Fmp4Broadcast::kTracks; ++track) match.commit({match.next_gap(track)});
+  }
+  ASSERT_EQ(match.live().periods.size(), 1);
+  match.seal();
+  EXPECT_KNOWN_ISSUE("leap-empties-the-mpd", match.live().periods.size(), 1U, 0U);
+}
+
+TEST(Mpd, ItsBufferIsDeepEnoughDuringALongOutage) {
+  Fmp4Broadcast match;
+  match.publish(20);
+  match.clock += 100s;
+  match.commit({});
+  const std::string text = match.mpd();
+  const std::string_view name = "timeShiftBufferDepth=\"PT";
+  const int depth = std::stoi(text.substr(text.find(name) + name.size()));
+  EXPECT_KNOWN_ISSUE("dash-frozen-after-an-outage", depth, testing::Ge(100), 30);
+}
+
+TEST(Mpd, HasNoHoleInAPeriodsSound) {
+  Fmp4Broadcast match;
+  match.publish(3, [](AddSegment& each) {
+    if (each.track == Fmp4Broadcast::kEnglish) each.timing.start += 9'600;
+  });
+  const std::size_t holes = count_of("<S t=", match.mpd()) - count_of("<SegmentTimeline>", match.mpd());
+  EXPECT_KNOWN_ISSUE("hole-within-a-period", holes, 0U, 1U);
+}
+
 TEST(Mpd, UsersTextStaysText) {
   Fmp4Broadcast match;
   Master master = *match.event().master;
