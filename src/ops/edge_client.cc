@@ -71,6 +71,7 @@ void EdgeClient::on_reply(Place request, const boost::urls::url& server,
                           const Result<http::Response>& reply) {
   const Handle ended = std::move(request->call);
   const int kind = reply ? reply->status / 100 : 0;
+  if (!reply && ++request->unanswered < servers_.size()) request->deadline = loop_.now() + kEdgesTriedFor;
   const bool has_time = loop_.now() < request->deadline;
   if (const auto moved = kind == 3 && has_time ? web_url(reply->header("Location")) : std::nullopt) {
     server_ = *moved;

@@ -18,7 +18,8 @@ class EdgeClient {
   // `servers` are base URLs. `loop` must outlive the result.
   static Result<std::unique_ptr<EdgeClient>> open(net::Loop& loop, const std::vector<std::string>& servers);
 
-  // Gives up at once on a 4xx, and on anything else after half a minute.
+  // Gives up at once on a 4xx, and on anything else after half a minute. That begins anew when a server
+  // does not answer and another is left to try.
   void get(std::string target, Check check, Done done);
 
  private:
@@ -29,6 +30,7 @@ class EdgeClient {
     Instant deadline;
     Handle call;
     Handle timer;
+    std::size_t unanswered = 0;
   };
   using Place = std::list<Request>::iterator;
 

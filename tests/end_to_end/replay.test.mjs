@@ -1,7 +1,9 @@
 // Real players start over, and replay a clip from the archive, after an edge, a shield and an origin have died.
 // Then the clip is saved, and played from its folder.
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { mkdir, readFile, readdir, rm, writeFile } from "node:fs/promises";
+import { createServer } from "node:net";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -259,6 +261,22 @@ test("`save` fails if an event of its range has expired whole", async (t) => {
   await masterGets(200);
   await assert.rejects(save(0), /Saved 2 s[^]*has expired/);
   assert.match(await save(150), /Saved 2 s/);
+});
+
+test("`save` gets past three silent edges", async (t) => {
+  const cluster = await Cluster.start(t, { edges: 1 });
+  const packager = cluster.packager("match@main.1", { tags: () => [`#EXT-X-PROGRAM-DATE-TIME:${date(0)}`] });
+  await packager.putMaster({ video: 1000 });
+  await packager.publish("video", 0, "goal");
+  await cluster.command("end", "match");
+  await until("the master", async () => (await fetch(cluster.masterUrl("match"))).ok);
+  const silent = createServer((socket) => socket.resume().on("error", () => {}));
+  t.after(() => void silent.close());
+  await once(silent.listen(0, "127.0.0.1"), "listening");
+  const { port } = /** @type {import("node:net").AddressInfo} */ (silent.address());
+  const urls = `http://127.0.0.1:${port},`.repeat(3) + new URL(cluster.masterUrl("match")).origin;
+  const options = ["--start", date(0), "--end", date(2), "--out", cluster.workspace.path("saved")];
+  assert.match(await cluster.command("save", "match", ...options, "--url", urls), /Saved 2 s/);
 });
 
 test("`save` has the renditions of its time", async (t) => {

@@ -71,7 +71,7 @@ TEST_F(OtherCdn, APageThatSendsCredentialsMayReadAPull) {
   headers.push_back({"Origin", "https://tv.test"});
   const http::Response reply = get("/cdn/match/master.m3u8", headers);
   EXPECT_EQ(reply.header("Access-Control-Allow-Origin"), "https://tv.test");
-  EXPECT_THAT(reply.headers.view(), testing::HasSubstr("Vary: Origin"));
+  EXPECT_EQ(reply.header("Vary"), "Origin, Accept-Encoding");
 }
 
 TEST_F(OtherCdn, PullsNeedTheKeyAndNoSessionOrPlaceAndMayBeCached) {
@@ -119,7 +119,7 @@ TEST_F(OtherCdn, APullOfATimeRangeListsOnlyThatRange) {
     Headers headers = with_key;
     headers.push_back({"User-Agent", is_script ? "Mozilla/5.0" : "ExoPlayer"});
     const auto master = get("/cdn/match/master.m3u8?start=1000000000", headers);
-    EXPECT_THAT(master.headers.view(), testing::HasSubstr("Vary: User-Agent\r\n"));
+    EXPECT_EQ(master.header("Vary"), "User-Agent, Accept-Encoding");
     const auto listed = get("/cdn/match/" + uris(master).at(0), with_key);
     EXPECT_EQ(listed.body.view().find("PLAYLIST-TYPE:EVENT") != std::string_view::npos, is_script);
   }

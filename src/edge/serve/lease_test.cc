@@ -58,6 +58,18 @@ TEST_F(Lease, AnEndedEventPlaysUntilTheLeaseEnds) {
     EXPECT_TRUE(is_held(target)) << target;
 }
 
+TEST_F(Lease, ARangeIsSavedOnlyIfItWasOverBeforeTheCut) {
+  shield.commit({timeline::EndEvent{}});
+  here().host.wall_offset += WallTime(1'000'000'100s) - here().host.wall_time();
+  world.run_for(5s);
+  cut_off();
+  world.run_for(1min);
+  EXPECT_EQ(get("/live/match/master.m3u8?start=1000000000&end=1000000100&all_variants=1").status, 200);
+  const std::string into_the_cut = "/live/match/master.m3u8?start=1000000000&end=1000000130";
+  EXPECT_EQ(get(into_the_cut).status, 200);
+  EXPECT_TRUE(is_held(into_the_cut + "&all_variants=1"));
+}
+
 TEST_F(Lease, ASessionThatBeginsInACutHasItsWholeLifetime) {
   reconfigure([](Configuration& configuration) { configuration.channel_defaults.session_lifetime = 20s; });
   shield.commit({timeline::EndEvent{}});

@@ -68,12 +68,23 @@ http::Response absent_reply(const timeline::Event* event, const timeline::Object
                        digest_header(Digest::of(*body)));
 }
 
+std::string with_one_vary(std::string headers) {
+  constexpr std::string_view kVary = "\r\nVary: ";
+  const std::size_t first = headers.find(kVary);
+  const std::size_t last = headers.rfind(kVary);
+  if (first == last) return headers;
+  const std::string line = headers.substr(last, headers.find('\r', last + 1) - last);
+  headers.erase(last, line.size()).insert(first + kVary.size(), line.substr(kVary.size()) + ", ");
+  return headers;
+}
+
 http::Response private_reply(std::string_view content_type, std::string text, bool gzip,
                              std::string_view headers) {
-  return {200,
-          Bytes(fmt::format("{}{}Content-Type: {}\r\nVary: Accept-Encoding\r\n{}{}", kCorsHeaders,
-                            kNoStoreHeader, content_type, gzip ? kGzipHeader : "", headers)),
-          Bytes(gzip ? gzipped(text) : std::move(text))};
+  return {
+      200,
+      Bytes(with_one_vary(fmt::format("{}{}Content-Type: {}\r\nVary: Accept-Encoding\r\n{}{}", kCorsHeaders,
+                                      kNoStoreHeader, content_type, gzip ? kGzipHeader : "", headers))),
+      Bytes(gzip ? gzipped(text) : std::move(text))};
 }
 
 void let_cdn_cache(http::Response& response) {

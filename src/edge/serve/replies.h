@@ -77,4 +77,7 @@ class ObjectReplies {
   Bytes validators_;  // The start of the whole's head: what a 304 repeats.
 };
 
+// Joins a second Vary line to the first, since nginx before 1.23 obeys only the last.
+std::string with_one_vary(std::string headers);
+
 }  // namespace tidewave::edge

@@ -57,7 +57,7 @@ void replace_cors_headers(http::Response& response, std::string_view lines) {
   for (const std::string_view usual : {kCorsHeaders, kAnyHeader}) {
     if (const std::size_t at = headers.find(usual); at != std::string::npos) headers.erase(at, usual.size());
   }
-  response.headers = Bytes(headers.append(lines));
+  response.headers = Bytes(with_one_vary(headers.append(lines)));
 }
 
 }  // namespace tidewave::edge

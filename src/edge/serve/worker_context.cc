@@ -127,6 +127,9 @@ const timeline::State* WorkerContext::under_lease(const PendingRequest& pending,
   if (!age) return nullptr;
   const Instant latest_now = std::max(now, refreshed_at + *age);
   if (latest_now > refreshed_at + configuration->channel(channel).lease) return nullptr;
+  // A master for saving names the range's other events, and one may have begun since the last timeline.
+  const auto& range = pending.where.range;
+  if (pending.options.all_variants && range && range->end > loop.wall_time() - *age) return nullptr;
   const timeline::State* state = barrier.settled(delta(channel), now);
   if (state == nullptr) return nullptr;
   const timeline::StreamClock known = barrier.newest().clock();
