@@ -4,4 +4,6 @@
 
 **Cause.** ffmpeg seems to wait out `-rw_timeout` twice.
 
-**Fix.** The recipe has half the timeout. It was checked by hand, with a paused sender, and has no test.
+**Fix.** The manual says 10 s. This was checked by hand, with a paused sender, and has no test.
+
+**What failed.** Half the timeout gave 5.3 s, but then a pause of 3.5 s damaged the stream and lost a frame.

@@ -10,8 +10,8 @@ test("one file keeps sound and pictures together over a restart", async (t) => {
   const run = (/** @type {string} */ command) => workspace.start(["sh", "-c", command]).finished();
   await mkdir(workspace.path("final"));
   await run(
-    "ffmpeg -f lavfi -i testsrc=s=160x90:d=10 -f lavfi -i sine=d=10 -map 0 -map 1 -c:v libx264 -g 50 -c:a aac " +
-      "-hls_segment_type fmp4 -hls_playlist_type vod -master_pl_name master.m3u8 " +
+    "ffmpeg -f lavfi -i testsrc=s=160x90:d=10 -f lavfi -i sine=d=10:r=48000 -map 0 -map 1 -c:v libx264 -g 50 -c:a aac " +
+      "-hls_segment_type fmp4 -hls_segment_options movflags=+frag_discont -hls_playlist_type vod -master_pl_name master.m3u8 " +
       "-var_stream_map 'v:0,agroup:a a:0,agroup:a' final/v%v.m3u8",
   );
   for (const path of ["final/v0.m3u8", "final/v1.m3u8"].map((name) => workspace.path(name))) {
