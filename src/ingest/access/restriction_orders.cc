@@ -47,11 +47,6 @@ Result<Fact> restriction_fact(const Command& command) {
   return Fact{channel, timeline::Restrict{revoke}};
 }
 
-bool is_revocation(const Fact& fact) {
-  const auto* change = std::get_if<timeline::Restrict>(&fact.what);
-  return change != nullptr && std::holds_alternative<timeline::Revoke>(change->what);
-}
-
 void add_restrictions(const timeline::State& state, NodeStatus& status) {
   constexpr std::size_t kMost = timeline::Restrictions::kMostRevocations;
   const std::size_t revocations = state.restrictions().count_revocations(state.clock());

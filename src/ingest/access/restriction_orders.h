@@ -18,9 +18,6 @@ void outlast_sessions(timeline::Revoke& revoke, std::string_view channel);
 bool is_restriction_order(const Command& command);
 Result<Fact> restriction_fact(const Command& command);
 
-// Revocations have the same effect in any order, so many may be given at once.
-bool is_revocation(const Fact& fact);
-
 void add_restrictions(const timeline::State& state, NodeStatus& status);
 
 }  // namespace tidewave::ingest

@@ -387,7 +387,7 @@ void Gateway::command(const Command& command, Node::CommandDone done) {
     if (error != nullptr && (ceiling == nullptr || ceiling->by_operator == 0))
       return done(fail(Error{*error}));
   }
-  if (command.arguments.contains("order") && !is_revocation(*fact)) {
+  if (command.arguments.contains("order")) {
     const auto mark = mark_of(command, parts_->publisher.upload_time(parts_->scheduler.now()));
     if (!mark) return done(fail(mark.error()));
     fact->order = *mark;

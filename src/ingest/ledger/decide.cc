@@ -274,7 +274,7 @@ Decision decide(const Ledger& ledger, std::span<const Fact> facts, StreamClock c
       if (verdict.kind == Kind::kDone) date_rule(draft.edits, fact, wall_time);
       return verdict;
     };
-    decision.verdicts.push_back(fact.order ? obey_once(draft, fact, take) : take());
+    decision.verdicts.push_back(obey_once(draft, fact, std::cref(take)));
   }
   for (const auto& [due, name] : ledger.notes().channels_due()) {
     if (due > clock) break;

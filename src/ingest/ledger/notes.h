@@ -47,17 +47,18 @@ struct ChannelNote {
                 (16, allowed));
 };
 
-// The operator's last order for one channel or site.
+// The operator's last order for one channel or site, or else the revocations or the lifts of one entry.
 struct OrderNote {
   std::string id;
   timeline::Position position = 0;  // Of the entry that decided it.
   StreamClock decided{};
   Verdict::Kind verdict = Verdict::Kind::kDone;
   std::string message;
+  std::vector<timeline::RevocationKey> keys;
 
   bool operator==(const OrderNote&) const = default;
 
-  TIDEWAVE_TAGS(OrderNote, (1, id), (2, position), (3, decided), (4, verdict), (5, message));
+  TIDEWAVE_TAGS(OrderNote, (1, id), (2, position), (3, decided), (4, verdict), (5, message), (6, keys));
 };
 
 struct RuleDate {

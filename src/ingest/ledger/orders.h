@@ -9,7 +9,9 @@
 namespace tidewave::ingest {
 
 // Calls `obey` for an order that is new, still in time, and was given after the last one for its channel or
-// site. A repeat gets the first verdict again. `fact.order` must be set.
+// site. A repeat gets the first verdict again. A revocation or a lift yields only to a later opposite for
+// the same name. A fact with no `order` is always obeyed, though a backend's revocation counts as such an
+// opposite.
 Verdict obey_once(Draft& draft, const Fact& fact, const std::function<Verdict()>& obey);
 
 }  // namespace tidewave::ingest

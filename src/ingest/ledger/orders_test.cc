@@ -29,6 +29,22 @@ class Orders : public testing::Test {
     ASSERT_TRUE(broadcast({encoder}, 0, 2));
   }
 
+  Command revocation_of(const std::string& subject, const std::string& seconds = "600") {
+    return word("revoke", {{"subject", subject}, {"seconds", seconds}});
+  }
+  Command lift_of(const std::string& subject) { return revocation_of(subject, "0"); }
+
+  void revoke_as_backend(std::string_view subject) {
+    const Fact fact{.what = timeline::Restrict{
+                        timeline::Revoke{{{timeline::subject_key(rig_.channel, subject), 10min}}}}};
+    ASSERT_EQ(rig_.publisher.commit({&fact, 1}).front().kind, Verdict::Kind::kDone);
+  }
+
+  bool is_revoked(std::string_view subject) {
+    return rig_.state().restrictions().is_revoked(timeline::subject_key(rig_.channel, subject),
+                                                  rig_.state().clock());
+  }
+
   Rig rig_;
   int orders_ = 0;
   int events_ = 0;
@@ -96,6 +112,41 @@ TEST_F(Orders, OneThatWasHeldUpOnItsWayToTheLeaderLapses) {
   begin_event();
   EXPECT_EQ(rig_.publisher.commit({&held, 1}).front().kind, Verdict::Kind::kFailed);
   EXPECT_EQ(rig_.listed(0), "v0 v1");
+}
+
+TEST_F(Orders, ALateLiftLeavesALaterRevocation) {
+  const Command ann = lift_of("ann");
+  const Command bob = lift_of("bob");
+  revoke_as_backend("ann");
+  EXPECT_EQ(give(revocation_of("bob"), 1), "done");
+  rig_.publisher.reload();
+  EXPECT_THAT(give(ann, 0), HasSubstr("came in between"));
+  EXPECT_THAT(give(bob, 0), HasSubstr("came in between"));
+  EXPECT_TRUE(is_revoked("ann") && is_revoked("bob"));
+  EXPECT_EQ(give(lift_of("ann"), 0), "done");
+  EXPECT_FALSE(is_revoked("ann"));
+}
+
+TEST_F(Orders, ALateRevocationLeavesALaterLift) {
+  const Command revocation = revocation_of("ann");
+  EXPECT_EQ(give(revocation, 1), "done");
+  EXPECT_EQ(give(lift_of("ann"), 1), "done");
+  EXPECT_THAT(give(revocation, 0), HasSubstr("came in between"));
+  EXPECT_FALSE(is_revoked("ann"));
+}
+
+TEST_F(Orders, ARevocationHoldsUpNothingButItsOwnLift) {
+  const std::vector commands{lift_of("bob"), revocation_of("ann"), word("take-down")};
+  revoke_as_backend("ann");
+  for (const Command& command : commands) EXPECT_EQ(give(command, 0), "done");
+}
+
+TEST_F(Orders, TheNotesOfRevocationsDoNotPileUp) {
+  for (int second = 0; second < 100; ++second) {
+    revoke_as_backend(std::to_string(second));
+    rig_.wait(1s);
+  }
+  EXPECT_LE(rig_.publisher.ledger().notes().tables().orders.size(), 31);
 }
 
 TEST_F(Orders, AreForgottenOnceTheyCannotComeAgain) {
