@@ -17,12 +17,25 @@ constexpr Duration kTimeToConfirm = 2s;
 // Until then an edge that has left may still get the timeline, from a node that has not taken the change.
 constexpr Duration kTimeToShutOut = 10s;
 
+struct TakenOrder {
+  std::chrono::steady_clock::time_point time;  // It had been committed by then,
+  double position = 0;                         // and by this entry.
+};
+
+// The position alone may be one of another history. But such an edge accepts no refresh.
+bool has_order(const NodeStatus::Figures& edge, double position, Duration since_order) {
+  const auto age = edge.find("refresh_age_seconds");
+  return position > 0 && figure(edge, "position") >= position && age != edge.end() &&
+         age->second <= to_seconds(since_order);
+}
+
 // Those whose ports are closed are added to `closed` instead, as there is no use in waiting for them.
-NodeList those_behind(Orders& orders, const NodeList& edges, double position, NodeList& closed) {
+NodeList those_behind(Orders& orders, const NodeList& edges, const TakenOrder& order, NodeList& closed) {
+  const auto since_order = std::chrono::floor<Duration>(std::chrono::steady_clock::now() - order.time);
   const auto reports = orders.reports(edges);
   NodeList behind;
   for (std::size_t i = 0; i < edges.size(); ++i) {
-    if (reports[i] && position > 0 && figure(reports[i]->status.figures, "position") >= position) continue;
+    if (reports[i] && has_order(reports[i]->status.figures, order.position, since_order)) continue;
     (!reports[i] && is_stopped(reports[i].error()) ? closed : behind).push_back(edges[i]);
   }
   return behind;
@@ -32,10 +45,10 @@ NodeList those_behind(Orders& orders, const NodeList& edges, double position, No
 
 void confirm_at_edges(Orders& orders, const config::Cluster& cluster, const std::string& channel) {
   const auto ordered_at = std::chrono::system_clock::now();
-  double position = 0;
+  TakenOrder order{std::chrono::steady_clock::now()};
   const NodeList origins =
       orders.those_that(cluster.with_role(config::Role::kOrigin), [&](const NodeReport& report) {
-        position = std::max(position, figure(report.status.figures, "position"));
+        order.position = std::max(order.position, figure(report.status.figures, "position"));
         return true;
       });
   config::Cluster running = orders.as_running(origins);
@@ -49,12 +62,12 @@ void confirm_at_edges(Orders& orders, const config::Cluster& cluster, const std:
   const auto lease_end = ordered_at + lease;
   const auto deadline = std::chrono::steady_clock::now() + kTimeToConfirm;
   NodeList closed;
-  NodeList behind = those_behind(orders, running.with_role(config::Role::kEdge), position, closed);
+  NodeList behind = those_behind(orders, running.with_role(config::Role::kEdge), order, closed);
   // A hung edge can make one round outlast the deadline, and the others' answers are then out of date.
   for (bool is_last = false; !behind.empty() && !is_last;) {
     std::this_thread::sleep_for(100ms);
     is_last = std::chrono::steady_clock::now() >= deadline;
-    behind = those_behind(orders, behind, position, closed);
+    behind = those_behind(orders, behind, order, closed);
   }
   const bool knows_all = membership && !origins.empty();
   if (!knows_all) say("Not confirmed by any joined edges, as no origin has listed them.");

@@ -2,6 +2,8 @@
 
 #include "base/program.h"
 #include "ops/cluster_fixture.h"
+#include "ops/confirmation.h"
+#include "support/known_issue.h"
 
 namespace tidewave::ops {
 namespace {
@@ -125,6 +127,36 @@ TEST_F(AskingFirst, AJoinedEdgeJudgesTheOperatorsFile) {
                        [](const Command& check) { return check.arguments.contains("file") ? "bad" : ""; });
   EXPECT_THAT(error_of(orders.reload({&joined}, {}, Orders::Refusal::kStopsAll)),
               HasSubstr("no node was reloaded. joined: bad"));
+}
+
+using Confirming = Waiting;
+
+TEST_F(Confirming, AnEdgeOfAnotherHistoryDoesNotCountThoughItIsFurtherAhead) {
+  Orders orders = with([](NodeReport& report) {
+    const bool is_forked = report.name == "edge-0";
+    report.status.figures = {{"position", is_forked ? 90 : 50},
+                             {"refresh_age_seconds", is_forked ? 3600 : 0}};
+  });
+  testing::internal::CaptureStdout();
+  confirm_at_edges(orders, cluster_, "match");
+  EXPECT_THAT(testing::internal::GetCapturedStdout(), HasSubstr("Not confirmed by edge-0."));
+}
+
+TEST_F(Confirming, TheTimeNamedAllowsForALeaseThatWasLoweredDuringTheCut) {
+  Orders orders = with([](NodeReport& report) {
+    if (report.name != "edge-0") report.status.figures = {{"position", 50}, {"refresh_age_seconds", 0}};
+  });
+  const std::string before = must(config::read_file(cluster_.file));
+  ASSERT_TRUE(config::write_file(cluster_.file, before + "\n[channels.match]\nlease = \"10s\"\n"));
+  cluster_ = must(config::load(cluster_.file));
+  const std::time_t cut = std::time(nullptr);
+  testing::internal::CaptureStdout();
+  confirm_at_edges(orders, cluster_, "match");
+  const std::string said = testing::internal::GetCapturedStdout();
+  std::tm named{};
+  ASSERT_TRUE(strptime(said.substr(said.rfind("by ")).c_str(), "by %F %T", &named) != nullptr) << said;
+  EXPECT_KNOWN_ISSUE("lease-lowered-in-a-cut", timegm(&named) - cut, testing::Ge(30min / 1s),
+                     testing::Ge(10));
 }
 
 using Listening = Waiting;

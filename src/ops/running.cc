@@ -76,14 +76,18 @@ std::string still_running(const config::Cluster& cluster, std::vector<std::files
   NodeList nodes = plain.all();
   const auto replies = AdminClient::open(plain).value()->get(nodes, kStatusPath, 3s);
   const bool may_be_off = spans_machines(cluster);
+  NodeList silent;
   std::erase_if(nodes, [&](const config::NodeConfig* node) {
     const auto& reply = replies[node - plain.nodes.data()];
-    if (!reply)
-      return is_stopped(reply.error()) ||
-             ((may_be_off || node->joined_cell) && is_out_of_reach(reply.error()));
+    if (!reply && (may_be_off || node->joined_cell) && is_out_of_reach(reply.error())) {
+      if (!former.contains(node->name)) silent.push_back(node);
+      return true;
+    }
+    if (!reply) return is_stopped(reply.error());
     const auto report = decode_report(*reply);
     return report && report->cluster_id != cluster.id;
   });
+  std::ranges::copy(listening_among(silent), std::back_inserter(nodes));
   std::ranges::copy_if(hung, std::back_inserter(nodes),
                        [&](const config::NodeConfig* edge) { return !former.contains(edge->name); });
   return nodes.empty() ? "" : names_of(nodes);

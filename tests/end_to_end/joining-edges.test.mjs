@@ -314,6 +314,18 @@ test("on one machine, a rotation waits for a joined edge whose shield hears of t
   }
 });
 
+test("a paused edge of cluster.toml keeps a restore from running", async (t) => {
+  const fleet = new Fleet(await Workspace.open(t));
+  await fleet.init();
+  await fleet.start();
+  const edge = fleet.running.get("edge-0") ?? assert.fail();
+  await Promise.all([...fleet.running.values()].filter((node) => node !== edge).map((node) => node.stop()));
+  const origin = await fleet.node("origin-0");
+  edge.process.kill("SIGSTOP");
+  assert.match(await fleet.run(`restore ${origin.host}/data/origin-0`, 1), /still running: edge-0$/m);
+  edge.process.kill("SIGCONT");
+});
+
 test("a joined edge keeps a restore from running", async (t) => {
   const fleet = new Fleet(await Workspace.open(t));
   await fleet.init();
