@@ -28,6 +28,8 @@ void SpanKeeper::tick() {
     if (span != state.restrictions().session_span(channel).of_new) change.session_spans[channel] = span;
   };
   compare("");
+  // Also before it goes on air, or it would then seem to have had sessions of the default's length.
+  for (const auto& [name, rule] : rules_.channels) compare(name);
   for (const auto& [name, channel] : state.channels()) compare(name);
   for (const auto& [name, span] : state.restrictions().session_spans) compare(name);
   if (change.session_spans.empty()) return;

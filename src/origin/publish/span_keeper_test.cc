@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "support/known_issue.h"
 #include "support/origin_trio.h"
 
 namespace tidewave::origin {
@@ -27,6 +28,42 @@ TEST(SpanKeeper, ARevocationOutlastsSessionsFromBeforeTheLifetimeWasLowered) {
   EXPECT_TRUE(is_revoked("pirate", 5h + 30min));
   EXPECT_FALSE(is_revoked("pirate", 5h + 32min));
   EXPECT_FALSE(is_revoked("fan", 12s));
+}
+
+// "match" goes on air, and "final" does not.
+class ChannelNotYetOnAir : public testing::Test {
+ protected:
+  void begin_the_other() {
+    trio_.settings.revocation.defaults = {std::nullopt, 24h, 30min};
+    ASSERT_TRUE(trio_.form());
+    ASSERT_LT(trio_.publish(0).status, 300);
+    trio_.world.run_for(2s);
+  }
+
+  void shorten_sessions() { trio_.settings.revocation.channels["final"] = {std::nullopt, 5s, 10s}; }
+
+  Duration length_of_revocations() {
+    const timeline::State& state = trio_.origin(0).state();
+    return state.restrictions().session_span("final").longest_from(state.clock());
+  }
+
+  Trio trio_;
+};
+
+TEST_F(ChannelNotYetOnAir, HasItsOwnSpanAndNotTheDefault) {
+  shorten_sessions();
+  begin_the_other();
+  EXPECT_EQ(length_of_revocations(), 75s);
+}
+
+TEST_F(ChannelNotYetOnAir, HadNoSessionsBeforeItGotItsSettings) {
+  begin_the_other();
+  shorten_sessions();
+  for (std::size_t at = 0; at < kOrigins; ++at) trio_.host(at).cut_power();
+  ASSERT_TRUE(trio_.form());
+  trio_.world.run_for(2s);
+  EXPECT_KNOWN_ISSUE("first-revocations-last-long", length_of_revocations(), testing::Eq(75s),
+                     testing::AllOf(testing::Gt(75s), testing::Le(24h + 31min)));
 }
 
 }  // namespace
