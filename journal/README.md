@@ -398,10 +398,12 @@ The [manual](../README.md#manual) describes the present.
 
 - [Alerts missed routers' refusals, and a stall beside a cut-off origin](bug-alerts-that-stayed-silent.md)
 - [Under HS256, a new `entry_audience` ended no session](bug-audience-ends-no-session.md)
-- [Clips lack sound after a discontinuity that the audio has first (open)](bug-audio-discontinuity-first.md)
+- [Clips lack sound after a discontinuity that the audio has first](bug-audio-discontinuity-first.md)
 - [Audio that returned in an ad was listed in the ad before](bug-audio-returns-in-an-earlier-ad.md)
 - [Repair and rewinds filled the origins' links, and live viewers stalled](bug-background-fills-origins-links.md)
+- [A backlog that began before an end was lost whole](bug-backlog-across-an-end.md)
 - [A source went on air with its backlog](bug-backlog-goes-on-air.md)
+- [Backlog has one time (open)](bug-backlog-has-one-time.md)
 - [A backlog put audio a segment off its video](bug-backlog-shifts-a-copys-dates.md)
 - [`bind_session` left running sessions unbound](bug-binding-misses-running-sessions.md)
 - [An edge with no country database ignored a blackout](bug-blackout-fails-open.md)
@@ -420,17 +422,20 @@ The [manual](../README.md#manual) describes the present.
 - [DASH dropped a segment at the end of a clear lead](bug-dash-clear-lead.md)
 - [One request for a DASH clip killed an edge](bug-dash-clip-kills-edge.md)
 - [DASH clips lacked audio, were short, or got 404](bug-dash-clip-lacks-audio.md)
+- [A DASH clip lacked a last segment of a few frames, and its ad cue](bug-dash-clip-lacks-short-end.md)
 - [A DASH clip lost its video where the sound had dropped out](bug-dash-clip-of-a-dropout.md)
 - [DASH players froze after an outage](bug-dash-clock-after-an-outage.md)
 - [A break that was announced ahead stood in the wrong period](bug-dash-cue-in-the-wrong-period.md)
 - [DASH lost an ad cue that stood on a short segment](bug-dash-cue-on-a-short-segment.md)
 - [One ad break became an event for each of its segments](bug-dash-cue-repeated.md)
 - [No player could play an MPD whose timestamps began late](bug-dash-empty-edit.md)
+- [DASH frozen after an outage (open)](bug-dash-frozen-after-an-outage.md)
 - [A test sought where dash.js can hang](bug-dash-js-hangs-at-a-seek.md)
 - [dash.js went back and paused, where it should have ended](bug-dash-js-pauses-at-the-end.md)
 - [A period names the wrong key for its first audio segment](bug-dash-key-of-the-period.md)
 - [DASH left out seconds between the video's discontinuity and the audio's](bug-dash-long-audio-at-a-discontinuity.md)
 - [DASH players did not report an event's end](bug-dash-never-ends.md)
+- [After lost audio, DASH leaves out a segment that has most of its sound](bug-dash-resumes-late.md)
 - [Stereo and 5.1 shared an adaptation set](bug-dash-surround-with-stereo.md)
 - [A segment timeline had overlaps and gaps of 1 ms](bug-dash-timeline-overlaps.md)
 - [DASH left out time where variants were cut unequally](bug-dash-unequal-cuts.md)
@@ -447,6 +452,7 @@ The [manual](../README.md#manual) describes the present.
 - [A listed entry changed when a page expired](bug-entry-changes-at-expiry.md)
 - [A packager took up to 5 s to move between distant origins](bug-equal-masters-queue.md)
 - [An escaped time got 400](bug-escaped-time.md)
+- [An ETag came back after a restore](bug-etag-recurs-after-a-restore.md)
 - [A file that could not be deleted was forgotten](bug-failed-deletions-forgotten.md)
 - [Failed fetches counted as proof that a page was lost](bug-failed-fetch-loses-a-page.md)
 - [After a hole in the feed, the audio was gaps for good](bug-feed-hole-leaves-audio-behind.md)
@@ -454,10 +460,13 @@ The [manual](../README.md#manual) describes the present.
 - [What fresh seeds of the generator found](bug-finds-of-fresh-seeds.md)
 - [What the long sweep found with 2,000 seeds again](bug-finds-of-the-long-sweep.md)
 - [The first viewers got a master with no video, or with one variant](bug-first-master-lacks-video.md)
+- [A new channel's revocations lasted a day (partly open)](bug-first-revocations-last-long.md)
 - [A site whose edges were all stale or draining held no floating address](bug-floating-addresses-vanish.md)
+- [An edge of a history that was given up counted as having confirmed an order](bug-forked-edge-confirms.md)
 - [A fresh clip's playlist got 404](bug-fresh-clip-gets-404.md)
 - [A fresh DASH clip lacked its last segment](bug-fresh-dash-clip-is-short.md)
 - [A fresh range had no audio if that lagged](bug-fresh-range-lacks-audio.md)
+- [A thawed edge answered blocking reloads from its old timeline (partly open)](bug-frozen-blocking-reload.md)
 - [A restart at a fixed URL went unseen if its dates went on](bug-gapless-restart.md)
 - [A given-up folder and an old backup outvoted the kept history](bug-given-up-history-wins.md)
 - [One greedy session stalled everybody on a narrow link](bug-greedy-on-a-narrow-link.md)
@@ -467,6 +476,7 @@ The [manual](../README.md#manual) describes the present.
 - [Edges took healthy sites for dead](bug-healthy-sites-taken-for-dead.md)
 - [Strangers' held requests took all of a stale edge's connections](bug-held-refusals-take-connections.md)
 - [A hinted part gets 404 when the encoder restarts](bug-hint-at-a-restart.md)
+- [Hole within a period (open)](bug-hole-within-a-period.md)
 - [A hung cache disk stalled viewers of the past](bug-hung-cache-disk-stalls.md)
 - [With a hung cache disk, a node neither started nor restarted](bug-hung-cache-disk-stops-a-start.md)
 - [One hung shield made joined edges miss a reload for a minute](bug-hung-shield-stops-joined-reloads.md)
@@ -487,12 +497,18 @@ The [manual](../README.md#manual) describes the present.
 - [A variant that lags stays out of the MPD](bug-lagging-variant-leaves-mpd.md)
 - [One start-over through large pages killed an edge](bug-large-pages-kill-an-edge.md)
 - [A low-latency event's end gave Shaka Player a fatal error](bug-last-hint-fails-shaka.md)
+- [hls.js never ended a stream whose last segment had a frame or two](bug-last-segment-taken-for-a-gap.md)
 - [`SourceDied` never fired for a channel's last source](bug-last-source-dies-unseen.md)
 - [The last stand-in of a run that has stopped is late](bug-last-stand-in-late.md)
 - [A late language was replaced by another](bug-late-language-replaced.md)
+- [An interrupted `revoke --lift` undid a later revocation](bug-late-lift-undoes-a-revocation.md)
 - [A retention that was raised after the last upload was ignored](bug-late-retention-ignored.md)
 - [Sessions ended when the origins restarted and their link to the shields was late](bug-late-shields-end-sessions.md)
 - [Sound that began late left the first viewers silent](bug-late-sound.md)
+- [Leap empties the MPD (open)](bug-leap-empties-the-mpd.md)
+- [Leap hides an event (open)](bug-leap-hides-an-event.md)
+- [A leap in the timestamps is listed as one long segment (open)](bug-leap-in-one-segment.md)
+- [`take-down` names too early a time if `lease` was just lowered (open)](bug-lease-lowered-in-a-cut.md)
 - [`revoke --lift` missed a revocation by id that 0.3.0 had stored](bug-lift-misses-old-revocation.md)
 - [A switch between locked encoders tore a segment and repeated it](bug-locked-switch-tears.md)
 - [A step of an edge's clock that was longer than the lease stopped its replays](bug-long-clock-step-ends-the-lease.md)
@@ -508,11 +524,13 @@ The [manual](../README.md#manual) describes the present.
 - [One client's many sessions took all places for ranges](bug-many-sessions-take-the-ranges.md)
 - [A new master rewrote listed periods](bug-master-rewrites-periods.md)
 - [A converted journal was checked only by numbers and checksums](bug-migration-verifies-little.md)
+- [The MPD lists a gap (open)](bug-mpd-lists-a-gap.md)
 - [The MPD's property test failed by chance](bug-mpd-property-fails-by-chance.md)
 - [A request for an MPD crashed edges](bug-mpd-reads-past-a-track.md)
 - [The MPD stopped for good once audio had been 6 s late](bug-mpd-stops-when-audio-lags.md)
 - [The watch page's native player failed at an event's start](bug-native-player-at-kick-off.md)
 - [A restart under one number was listed with the old init segment](bug-new-list-keeps-the-old-init.md)
+- [Edges refused new sessions after a cold start](bug-new-session-refused.md)
 - [Behind the manual's nginx, a crowd waited 5 s for a key](bug-nginx-key-queue.md)
 - [The manual's nginx served old playlists](bug-nginx-old-playlists.md)
 - [A stream that ran through the upgrade from 0.2.0 got no DASH](bug-no-dash-after-upgrade.md)
@@ -520,6 +538,7 @@ The [manual](../README.md#manual) describes the present.
 - [A packager that numbered anew was told that it was too late](bug-numbers-that-begin-again.md)
 - [A shield's old disk made its file the newest](bug-old-disk-becomes-newest.md)
 - [`status` missed a node with an old `session_lifetime`](bug-old-lifetime-unnoticed.md)
+- [Bug: the command for one file puts the sound late](bug-one-file-out-of-step.md)
 - [One faulty origin evicted live edges](bug-one-origin-evicts-edges.md)
 - [One session took all of an edge's connections](bug-one-session-takes-all-connections.md)
 - [One machine's slow link lowered everybody else](bug-one-slow-address.md)
@@ -591,6 +610,7 @@ The [manual](../README.md#manual) describes the present.
 - [`restore` took a backup with damaged segments](bug-restore-takes-damaged-files.md)
 - [`restore` kept older rules, and claimed to keep some that it had not seen](bug-restore-takes-the-wrong-rules.md)
 - [A restore undid revocations, take-downs and paid settings](bug-restore-undoes-denials.md)
+- [`restore` refused a backup with 2,000 stored channels](bug-restore-with-full-tables.md)
 - [A retired ingest token still published what was waiting](bug-retired-token-publishes.md)
 - [The runbook's rotation of `entry` threw out every paying viewer](bug-retirement-ends-sessions.md)
 - [Overflow URLs and cut-off edges outlive a revocation (open)](bug-revocation-is-outlived.md)
@@ -602,7 +622,10 @@ The [manual](../README.md#manual) describes the present.
 - [One origin's hung disk stalled all who played the past](bug-rewinds-wait-for-a-hung-origin.md)
 - [On one machine, `rotate` often failed beside joined edges](bug-rotation-outruns-a-shield.md)
 - [Routers closed idle connections after 3 s](bug-routers-close-early.md)
+- [Bug: the RTMP recipe gave up after 10 s, not 5](bug-rtmp-gives-up-late.md)
 - [The RTMP recipe stayed off the air after a sender went silent](bug-rtmp-sender-goes-silent.md)
+- [Bug: `save` never got past a silent site](bug-save-beside-a-silent-site.md)
+- [Bug: `save` exited with 0 and half the match](bug-save-from-a-stale-edge.md)
 - [`save` exited with 0 though an event of its range had expired](bug-save-misses-an-expired-event.md)
 - [A name's second address was never tried](bug-second-address-never-tried.md)
 - [A second restore undid a take-down from before an upgrade](bug-second-restore-after-an-upgrade.md)
@@ -629,7 +652,7 @@ The [manual](../README.md#manual) describes the present.
 - [A splice just after a cut got two discontinuities](bug-splice-after-a-cut.md)
 - [Uploads that push had spooled passed for new ones](bug-spooled-uploads-pass-for-new.md)
 - [A shared session with one address at each edge is not reported (open)](bug-spread-sharing-unseen.md)
-- [A file that is copied out early can stop joins (open)](bug-staged-file-stops-joins.md)
+- [A file that was copied out early stopped joins (partly open)](bug-staged-file-stops-joins.md)
 - [Sessions ended when one origin joined after the others had renamed the history](bug-staggered-origins-end-sessions.md)
 - [A starting or cut-off node judged viewers by rules that it did not have](bug-stale-node-refuses-viewers.md)
 - [A rehearsal passed though its viewers stalled](bug-stalls-not-counted.md)
@@ -646,17 +669,20 @@ The [manual](../README.md#manual) describes the present.
 - [Late subtitles overlapped their gaps by more than is allowed](bug-subtitles-slip.md)
 - [Subtitles that were ahead turned the video into gaps](bug-subtitles-turn-video-into-gaps.md)
 - [Low-latency switches repeat what parts have shown (open)](bug-switches-repeat-parts.md)
-- [A takeover after an outage of all origins skips the backup's backlog (open)](bug-takeover-after-an-outage.md)
+- [A takeover after an outage of all origins skips the backup's backlog](bug-takeover-after-an-outage.md)
 - [A takeover after a long outage outruns the live window (open)](bug-takeover-outruns-the-window.md)
 - [A takeover opened an ad break again](bug-takeover-repeats-ad-break.md)
 - [Some tests guessed their ports](bug-tests-guess-their-ports.md)
 - [A thawed edge that was cut off served replays beyond its lease](bug-thawed-edge-outlives-its-lease.md)
 - [Timestamps that went back at midnight got no discontinuity](bug-timestamps-at-midnight.md)
 - [A torn segment is listed longer than it is](bug-torn-segment-overstated.md)
+- [Bug: nginx gave gzip to clients that had not asked for it](bug-two-vary-lines.md)
 - [Two queues of a cache had no bound](bug-unbounded-queues.md)
+- [A vote that was never chosen made a restore undo lifts (partly open)](bug-unchosen-vote-undoes-lifts.md)
 - [A stopped rendition kept undated ranges from ending](bug-undated-gaps-never-end.md)
 - [Uneven syncs, or a slow leader, put every channel ever further behind](bug-uneven-syncs.md)
 - [A ladder that could not be read, and had no master, was never offered](bug-unreadable-ladder-never-offered.md)
+- [After an upgrade from 0.3.0, origins can differ about an older event (open)](bug-upgrade-parts-the-origins.md)
 - [After a low-latency event, origins missed parts that 0.3.0 had deleted](bug-upgrade-wants-deleted-parts.md)
 - [Chromium could not play through the manual's Varnish](bug-varnish-answers-playlists-with-206.md)
 - [The manual's Varnish cached nothing for viewers with cookies](bug-varnish-cookies.md)
