@@ -80,6 +80,11 @@ Worst first. Each name links to a test that shows the bug, and fails if it goes 
 - By HLS, Shaka Player reports no end of a clip whose 6 s audio begins before its video.
 - Without dates, a late segment leaves a hole in the times of publication. In simulation, a range of 0.4 s within such a hole had no clip.
 - Once each: steering named a dead site first as an origin paused, one of 300 channels had not caught up after slow disks, and a few masters went unanswered in seed 9 of `--rules`.
+- With the SRT recipe, ffmpeg writes the passphrase to push's log at each dropout.
+- ffmpeg reads only one period of a DASH clip, and exits with 0.
+- Chromium's own player puts the sound of fMP4 53 ms further off at each restart.
+- By reading, a restore forgets edges that joined after the backup, and they cannot return once their token has expired.
+- Once each: a second encoder at one fixed URL was listed on overloaded cores, a shield got three requests where two are allowed, and a DASH replay gained a period at the upgrade.
 - Once each, on overloaded cores: dash.js never started, Shaka Packager's fMP4 playlists got 409 and 412 for 77 s, and the test `RoamingPackager` failed. None has been traced or has recurred.
 
 Since then `packager-moves-late` has stopped showing between near origins: three runs took 631 to 635 ms, where 750 are wanted. Which change did it was not traced. Its test is now a plain one.

@@ -1282,3 +1282,33 @@ An earlier run had once seen `take-down` claim every edge while one was paused. 
 `--rules` was added after testers (models) had found nodes that went by old keys. Two runs of 55 s with cuts, one of them harsh, had 38 faults. None of 2,351 withdrawn or missing keys was taken, and none of 2,203 good ones got 401 or 403.
 One run was void: three newcomers were sent to the joined edge up to 1.07 s after its death, near a lag. That is within the known issue `dead-edge-counts-too-long`.
 It has since learnt to change `cluster.toml` and the keys of `tidewave rotate` too, and so caught a joined edge that took a retired key.
+
+## All 127 promises on 28f6bc1e
+
+An independent tester (a model) made 42 runs on fresh seeds, with 2,912 faults. 106 rows held, 21 broke, and none went unjudged. Nobody else has checked its judge, which noticed 26 or 27 of 28 spoilings.
+The machine was busy, and about 1,000 misses while the clients lagged were not judged. P24 and P29 held here, but broke in other runs, by [a thawed edge](bug-frozen-blocking-reload.md) and by `lossy-relays`.
+Power cuts, browsers, stolen nodes, floods and long soaks were not tried.
+
+| Broken row | Cases | By (broken cases) |
+|---|---|---|
+| P7 | 174,413 | changed on purpose: a restart of all ends sessions (15) |
+| P8 | 50,037 | an upload of 1.6 s on busy cores, untraced (1) |
+| P11 | 7,763 | changed on purpose: second-restart-stops-publishing (1) |
+| P12 | 181,321 | changed on purpose: uploads must identify their start (1); outage-between-variants (1) |
+| P13 | 378,260 | late-or-gone (1); repeat-for-a-gap (5); entry-over-target (79) |
+| P19 | 246,609 | frozen-machine (10) |
+| P22 | 751,259 | changed on purpose: a restart of all ends sessions (53) |
+| P25 | 2,492 | silent-site-stalls-all (26) |
+| P30 | 51,882 | cut-off-router-guesses (5) |
+| P43 | 178,151 | [new sessions refused](bug-new-session-refused.md) (1); sessions-outlast-their-end (1); changed on purpose: a restart of all ends sessions (19) |
+| P53 | 10 | changed on purpose: an upgrade ends sessions (2) |
+| P54 | 3,631 | unheard-encoder-outlives-an-end (1) |
+| P59 | 6 | replacement-never-came (1) |
+| P60 | 6 | diverged-copy-first (1); restart-unseen (1) |
+| P78 | 2,086 | players-with-no-way-out (1) |
+| P86 | 15,825 | revocation-is-outlived (1) |
+| P95 | 350 | save-misses-an-expired-event (1) |
+| P98 | 3 | spread-sharing-unseen (1) |
+| P113 | 22,912 | hinted-part-404 (72); the same after a stalled uplink (2) |
+| P116 | 23,829 | torn-segment-overstated (1) |
+| P124 | 5 | a mistake of the check, since mended (1) |
