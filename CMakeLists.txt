@@ -21,18 +21,18 @@ endif()
 # Asserts stay on in a release.
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
+# Most of a file's compile time goes to templates that its neighbours use too, so files are compiled in batches.
+# File-local names must therefore differ within a library. See journal/build-time.md.
+option(CMAKE_UNITY_BUILD "Compile files in batches. Turn it off to recompile less after a small edit" ON)
+set(CMAKE_UNITY_BUILD_BATCH_SIZE 16)
+add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-subobject-linkage>")
+# Their system headers clash with <netinet/tcp.h> and with OpenSSL's.
+set_source_files_properties(src/net/io/socket.cc src/net/tls/aead.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 if(TIDEWAVE_SANITIZE)
   add_compile_options(-fsanitize=${TIDEWAVE_SANITIZE} -fno-sanitize-recover=all -O1)
-  # GCC gives these warnings for its own standard library, for Asio, and for files that are compiled as one.
-  add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized;-Wno-tsan;-Wno-subobject-linkage>")
+  # GCC gives these warnings for its own standard library, and for Asio.
+  add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized;-Wno-tsan>")
   add_link_options(-fsanitize=${TIDEWAVE_SANITIZE})
-  # Most of a file's compile time goes to templates that its neighbours use too, so these builds compile a dozen
-  # files as one. File-local names must therefore differ within a library. See journal/ci.md.
-  set(CMAKE_UNITY_BUILD ON)
-  set(CMAKE_UNITY_BUILD_BATCH_SIZE 12)
-  # Their system headers clash with <netinet/tcp.h> and with OpenSSL's.
-  set_source_files_properties(src/net/io/socket.cc src/net/tls/aead.cc
-    PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 endif()
 if(TIDEWAVE_FUZZ)
   add_compile_options(-fsanitize=fuzzer-no-link)
@@ -89,8 +89,6 @@ list(FILTER commands EXCLUDE REGEX "/(commands|main)\\.cc$")
 add_executable(tidewave ${commands})
 target_link_libraries(tidewave PRIVATE command_line tidewave_node tidewave_ops)
 add_dependencies(tidewave tidewave-tools)
-# Every command's file uses the same local names.
-set_target_properties(tidewave tidewave-tools PROPERTIES UNITY_BUILD OFF)
 include(packaging/package.cmake)
 
 if(TIDEWAVE_TESTS)

@@ -62,8 +62,10 @@ test-long: test-programs
 fuzzers fuzz: configure
 	cmake --build $(BUILD) -j $(JOBS) --target $@
 
-lint: needs-lint configure
-	@BUILD=$(BUILD) JOBS=$(JOBS) .ci/lint
+# clang-tidy needs a command for each file, and not for each batch.
+lint: needs-lint
+	@$(MAKE) --no-print-directory configure BUILD=build-files CMAKE_FLAGS=-DCMAKE_UNITY_BUILD=OFF
+	@JOBS=$(JOBS) .ci/lint
 
 format: needs-lint node_modules/.complete
 	@clang-format -i $(CXX_FILES)

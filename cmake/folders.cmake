@@ -1,6 +1,6 @@
 # Stops if a file of the folder, its tests aside, includes one from a folder that is not among the others given.
 function(tidewave_check_includes path)
-  file(GLOB files ${path}/*.cc ${path}/*.h)
+  file(GLOB_RECURSE files ${path}/*.cc ${path}/*.h)
   list(FILTER files EXCLUDE REGEX "(_test|_fixture)\\.[a-z]+$")
   list(JOIN ARGN "|" allowed)
   foreach(file IN LISTS files)

@@ -50,9 +50,11 @@ constexpr Field<Struct, Value> field(Tag tag, std::string_view name, Value Struc
                                               &Struct::BOOST_PP_TUPLE_ELEM(1, pair))
 // NOLINTEND(bugprone-macro-parentheses)
 
-#define TIDEWAVE_TAGS(Struct, ...)                                                                      \
-  static constexpr auto tagged_fields() {                                                               \
-    return std::make_tuple(BOOST_PP_SEQ_ENUM(                                                           \
-        BOOST_PP_SEQ_TRANSFORM(TIDEWAVE_TAGGED_FIELD, Struct, BOOST_PP_VARIADIC_TO_SEQ(__VA_ARGS__)))); \
-  }                                                                                                     \
+// A template, so that only the files that encode a struct pay for compiling its tuple.
+#define TIDEWAVE_TAGS(Struct, ...)                                                                    \
+  template <class Self = Struct>                                                                      \
+  static constexpr auto tagged_fields() {                                                             \
+    return std::make_tuple(BOOST_PP_SEQ_ENUM(                                                         \
+        BOOST_PP_SEQ_TRANSFORM(TIDEWAVE_TAGGED_FIELD, Self, BOOST_PP_VARIADIC_TO_SEQ(__VA_ARGS__)))); \
+  }                                                                                                   \
   static_assert(true)

@@ -14,7 +14,7 @@
 namespace tidewave::cli {
 namespace {
 
-struct Options {
+struct AccessTokenArguments {
   std::filesystem::path config;
   std::string channel;
   std::int64_t seconds = 600;
@@ -24,7 +24,7 @@ struct Options {
   std::string sid;
 };
 
-edge::JwsKey signing_key(const Options& options, const config::Cluster& cluster,
+edge::JwsKey signing_key(const AccessTokenArguments& options, const config::Cluster& cluster,
                          const edge::ChannelSettings& settings) {
   std::filesystem::path file = options.private_key;
   if (file.empty()) {
@@ -38,7 +38,7 @@ edge::JwsKey signing_key(const Options& options, const config::Cluster& cluster,
   return *key;
 }
 
-void print_token(const Options& options) {
+void print_token(const AccessTokenArguments& options) {
   if (!timeline::is_channel_name(options.channel)) {
     give_up({"a channel's name is 1 to 64 letters, digits, '-', '_' and '.'"});
   }
@@ -60,8 +60,8 @@ void print_token(const Options& options) {
   }
 }
 
-void add_commands(CLI::App& app) {
-  const auto options = std::make_shared<Options>();
+void add_access_token(CLI::App& app) {
+  const auto options = std::make_shared<AccessTokenArguments>();
   CLI::App* command = app.add_subcommand("entry", "Print an access token for a paid channel");
   add_config_option(*command, options->config);
   command->add_option("channel", options->channel, "The channel")->required();
@@ -76,7 +76,7 @@ void add_commands(CLI::App& app) {
   command->callback([options] { print_token(*options); });
 }
 
-const Registration kRegistration{Section::kOperate, add_commands};
+const Registration kAccessRegistration{Section::kOperate, add_access_token};
 
 }  // namespace
 }  // namespace tidewave::cli

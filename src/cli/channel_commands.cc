@@ -10,7 +10,7 @@
 namespace tidewave::cli {
 namespace {
 
-struct Arguments {
+struct ChannelArguments {
   std::filesystem::path config;
   std::string channel;
   std::string source;
@@ -18,7 +18,7 @@ struct Arguments {
   double bandwidth = 0;
 };
 
-void order_for_channel(const std::string& name, const Arguments& arguments) {
+void order_for_channel(const std::string& name, const ChannelArguments& arguments) {
   const auto cluster = check(config::load(arguments.config));
   ops::Orders orders = check(ops::Orders::open(cluster));
   orders.warn_if_unknown(arguments.channel);
@@ -29,7 +29,7 @@ void order_for_channel(const std::string& name, const Arguments& arguments) {
 }
 
 void add_channel_command(CLI::App& app, const std::string& name, const std::string& help) {
-  const auto arguments = std::make_shared<Arguments>();
+  const auto arguments = std::make_shared<ChannelArguments>();
   CLI::App& command = *app.add_subcommand(name, help);
   add_config_option(command, arguments->config);
   command.add_option("channel", arguments->channel, "The channel")->required()->type_name("NAME");
@@ -41,7 +41,7 @@ void add_channel_command(CLI::App& app, const std::string& name, const std::stri
   command.callback([arguments, name] { order_for_channel(name, *arguments); });
 }
 
-void set_ceiling(const Arguments& arguments) {
+void set_ceiling(const ChannelArguments& arguments) {
   const auto cluster = ops::as_running(check(config::load(arguments.config)));
   Command command{
       "ceiling",
@@ -58,7 +58,7 @@ void set_ceiling(const Arguments& arguments) {
 }
 
 void add_ceiling(CLI::App& app) {
-  const auto arguments = std::make_shared<Arguments>();
+  const auto arguments = std::make_shared<ChannelArguments>();
   CLI::App& command =
       *app.add_subcommand("ceiling", "Limit the renditions that a site's viewers get, playing ones too");
   add_config_option(command, arguments->config);
@@ -82,7 +82,7 @@ void add_channel_commands(CLI::App& app) {
   add_ceiling(app);
 }
 
-const Registration kRegistration{Section::kChannels, add_channel_commands};
+const Registration kChannelRegistration{Section::kChannels, add_channel_commands};
 
 }  // namespace
 }  // namespace tidewave::cli

@@ -6,7 +6,7 @@
 namespace tidewave::cli {
 namespace {
 
-struct Arguments {
+struct InviteArguments {
   std::filesystem::path config;
   timeline::Invitation wish{.max_edges = 100};
   std::string expires = "24h";
@@ -23,7 +23,7 @@ Duration duration_of(const char* option, const std::string& text, Range<Duration
                           config::format_duration(range.least), config::format_duration(range.most)));
 }
 
-void invite(const Arguments& arguments) {
+void invite(const InviteArguments& arguments) {
   timeline::Invitation wish = arguments.wish;
   wish.lease = duration_of("--lease", arguments.lease, {timeline::Membership::kShortestLease, 24h});
   wish.expires = std::chrono::floor<Duration>(std::chrono::system_clock::now()) +
@@ -35,7 +35,7 @@ void invite(const Arguments& arguments) {
 }
 
 void add_invite(CLI::App& app) {
-  const auto arguments = std::make_shared<Arguments>();
+  const auto arguments = std::make_shared<InviteArguments>();
   CLI::App& command =
       *app.add_subcommand("invite", "Print a token with which edges join a site by themselves");
   add_config_option(command, arguments->config);
@@ -63,7 +63,7 @@ void add_invite(CLI::App& app) {
   command.callback([arguments] { invite(*arguments); });
 }
 
-const Registration kRegistration{Section::kChange, add_invite};
+const Registration kInviteRegistration{Section::kChange, add_invite};
 
 }  // namespace
 }  // namespace tidewave::cli

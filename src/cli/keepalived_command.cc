@@ -5,13 +5,13 @@
 namespace tidewave::cli {
 namespace {
 
-struct Arguments {
+struct KeepalivedArguments {
   std::filesystem::path config;
   ops::KeepalivedOptions options;
 };
 
 void add_keepalived(CLI::App& app) {
-  const auto arguments = std::make_shared<Arguments>();
+  const auto arguments = std::make_shared<KeepalivedArguments>();
   ops::KeepalivedOptions& options = arguments->options;
   CLI::App& command = *app.add_subcommand(
       "keepalived", "Print the keepalived.conf that moves floating addresses to and from one node's machine");
@@ -35,7 +35,7 @@ void add_keepalived(CLI::App& app) {
   });
 }
 
-const Registration kRegistration{Section::kSetUp, add_keepalived};
+const Registration kKeepalivedRegistration{Section::kSetUp, add_keepalived};
 
 }  // namespace
 }  // namespace tidewave::cli

@@ -4,7 +4,7 @@
 namespace tidewave::cli {
 namespace {
 
-struct Arguments {
+struct NodeArguments {
   std::filesystem::path config;
   std::string name;
   node::JoinOptions join;
@@ -38,7 +38,7 @@ CLI::Option* add_join_options(CLI::App& command, node::JoinOptions& options) {
 }
 
 void add_role(CLI::App& app, config::Role role, const std::string& help) {
-  const auto arguments = std::make_shared<Arguments>();
+  const auto arguments = std::make_shared<NodeArguments>();
   CLI::App& command = *app.add_subcommand(std::string(to_string(role)), help);
   add_config_option(command, arguments->config);
   CLI::Option* name = command.add_option("--name", arguments->name, "The node's name in the configuration")
@@ -59,7 +59,7 @@ void add_roles(CLI::App& app) {
   add_role(app, config::Role::kRouter, "Run one router, which sends newcomers to edges with room");
 }
 
-const Registration kRegistration{Section::kRun, add_roles};
+const Registration kNodeRegistration{Section::kRun, add_roles};
 
 }  // namespace
 }  // namespace tidewave::cli

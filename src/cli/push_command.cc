@@ -15,7 +15,7 @@
 namespace tidewave::cli {
 namespace {
 
-struct Arguments {
+struct PushArguments {
   ops::Pusher::Options options;
   std::filesystem::path config;
   std::filesystem::path token_file;
@@ -35,7 +35,8 @@ Result<std::string> read_token(const std::filesystem::path& file) {
 }
 
 // Null if the usual folder cannot be used: that must not keep a stream off the air.
-std::unique_ptr<ops::SpoolFolder> open_spool(const Arguments& arguments, const std::string& cluster_name) {
+std::unique_ptr<ops::SpoolFolder> open_spool(const PushArguments& arguments,
+                                             const std::string& cluster_name) {
   const Digest cluster = Digest::of(
       fmt::format("{} {}", cluster_name, absolute(arguments.token_file).lexically_normal().string()));
   auto folder = ops::SpoolFolder::open(arguments.spool,
@@ -45,7 +46,7 @@ std::unique_ptr<ops::SpoolFolder> open_spool(const Arguments& arguments, const s
   return nullptr;
 }
 
-void push(Arguments arguments) {
+void push(PushArguments arguments) {
   ops::Pusher::Options& options = arguments.options;
   std::optional<config::Cluster> cluster;
   if (options.origins.empty()) {
@@ -97,7 +98,7 @@ void push(Arguments arguments) {
 }
 
 void add_push(CLI::App& app) {
-  const auto arguments = std::make_shared<Arguments>();
+  const auto arguments = std::make_shared<PushArguments>();
   CLI::App& command = *app.add_subcommand("push",
                                           "Run an encoder, again if it fails, and deliver its uploads to all "
                                           "origins. Exit 0: it ended well, and all was delivered");
@@ -128,7 +129,7 @@ void add_push(CLI::App& app) {
   command.callback([arguments] { push(*arguments); });
 }
 
-const Registration kRegistration{Section::kRun, add_push};
+const Registration kPushRegistration{Section::kRun, add_push};
 
 }  // namespace
 }  // namespace tidewave::cli

@@ -68,7 +68,7 @@ void add_reference(CLI::App& app) {
   });
 }
 
-const Registration kRegistration{Section::kLearn, add_reference};
+const Registration kReferenceRegistration{Section::kLearn, add_reference};
 
 }  // namespace
 }  // namespace tidewave::cli

@@ -4,7 +4,7 @@
 namespace tidewave::cli {
 namespace {
 
-struct Arguments {
+struct RestoreArguments {
   std::filesystem::path config;
   std::filesystem::path backup;
   // Saves what is left of the only backup. Off, as what it lacks is then lost for good. See
@@ -13,7 +13,7 @@ struct Arguments {
 };
 
 void add_restore(CLI::App& app) {
-  const auto arguments = std::make_shared<Arguments>();
+  const auto arguments = std::make_shared<RestoreArguments>();
   CLI::App& command =
       *app.add_subcommand("restore", "Take a stopped cluster back to a backup, and end all sessions");
   add_config_option(command, arguments->config);
@@ -36,7 +36,7 @@ void add_restore(CLI::App& app) {
   });
 }
 
-const Registration kRegistration{Section::kChange, add_restore};
+const Registration kRestoreRegistration{Section::kChange, add_restore};
 
 }  // namespace
 }  // namespace tidewave::cli

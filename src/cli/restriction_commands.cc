@@ -13,7 +13,7 @@
 namespace tidewave::cli {
 namespace {
 
-struct Arguments {
+struct RestrictionArguments {
   std::filesystem::path config;
   std::string channel;
   std::string subject;
@@ -31,7 +31,7 @@ void give_order(const config::Cluster& cluster, const Command& command) {
   ops::confirm_at_edges(orders, cluster, command.arguments.at("channel"));
 }
 
-void revoke(const Arguments& arguments) {
+void revoke(const RestrictionArguments& arguments) {
   const auto cluster = ops::as_running(check(config::load(arguments.config)));
   const auto settings = config::settings_of_channel<edge::ChannelSettings>(cluster, arguments.channel);
   if (!arguments.subject.empty() && !arguments.lift && !settings.require_entry)
@@ -47,7 +47,7 @@ void revoke(const Arguments& arguments) {
                         {"seconds", std::to_string(arguments.lift ? 0 : seconds)}}});
 }
 
-void black_out(const Arguments& arguments) {
+void black_out(const RestrictionArguments& arguments) {
   const auto cluster = ops::as_running(check(config::load(arguments.config)));
   config::NodeList blind = cluster.with_role(config::Role::kEdge);
   std::erase_if(blind, [&](const config::NodeConfig* node) {
@@ -62,7 +62,8 @@ void black_out(const Arguments& arguments) {
                         {"countries", fmt::format("{}", fmt::join(arguments.countries, ","))}}});
 }
 
-CLI::App& add_command(CLI::App& app, const std::string& name, const std::string& help, Arguments& arguments) {
+CLI::App& add_command(CLI::App& app, const std::string& name, const std::string& help,
+                      RestrictionArguments& arguments) {
   CLI::App& command = *app.add_subcommand(name, help);
   add_config_option(command, arguments.config);
   command.add_option("channel", arguments.channel, "The channel")->required()->type_name("NAME");
@@ -70,7 +71,7 @@ CLI::App& add_command(CLI::App& app, const std::string& name, const std::string&
 }
 
 void add_revoke(CLI::App& app) {
-  const auto arguments = std::make_shared<Arguments>();
+  const auto arguments = std::make_shared<RestrictionArguments>();
   CLI::App& command =
       add_command(app, "revoke", "End a session, or all of an account's, on every edge", *arguments);
   CLI::App& who = *command.add_option_group("Who")->require_option(1);
@@ -87,7 +88,7 @@ void add_revoke(CLI::App& app) {
 }
 
 void add_blackout(CLI::App& app) {
-  const auto arguments = std::make_shared<Arguments>();
+  const auto arguments = std::make_shared<RestrictionArguments>();
   CLI::App& command = add_command(
       app, "blackout", "Keep a channel from some countries, also from playing viewers", *arguments);
   CLI::App& where = *command.add_option_group("Where")->require_option(1);
@@ -99,12 +100,12 @@ void add_blackout(CLI::App& app) {
   command.callback([arguments] { black_out(*arguments); });
 }
 
-void add_commands(CLI::App& app) {
+void add_restrictions(CLI::App& app) {
   add_revoke(app);
   add_blackout(app);
 }
 
-const Registration kRegistration{Section::kChannels, add_commands};
+const Registration kRestrictionRegistration{Section::kChannels, add_restrictions};
 
 }  // namespace
 }  // namespace tidewave::cli

@@ -14,7 +14,7 @@ namespace {
 // Whole renditions differ in length by a segment at each end.
 constexpr Duration kUnequalCuts = 12s;
 
-struct Arguments {
+struct SaveArguments {
   ops::SaveOptions options;
   std::filesystem::path config;
   std::string start;
@@ -52,7 +52,7 @@ void show(const ops::SaveProgress& progress) {
              figures, progress.saved == progress.files ? "\n" : "");
 }
 
-void save(Arguments arguments) {
+void save(SaveArguments arguments) {
   ops::SaveOptions& options = arguments.options;
   if (!timeline::is_channel_name(options.channel))
     give_up({"a channel's name is 1 to 64 letters, digits, '-', '_' and '.'"});
@@ -93,7 +93,7 @@ void save(Arguments arguments) {
 }
 
 void add_save(CLI::App& app) {
-  const auto arguments = std::make_shared<Arguments>();
+  const auto arguments = std::make_shared<SaveArguments>();
   ops::SaveOptions& options = arguments->options;
   CLI::App& command = *app.add_subcommand(
       "save", "Write a range of a channel as plain HLS, for a web server or an object store");
@@ -115,7 +115,7 @@ void add_save(CLI::App& app) {
   command.callback([arguments] { save(*arguments); });
 }
 
-const Registration kRegistration{Section::kChannels, add_save};
+const Registration kSaveRegistration{Section::kChannels, add_save};
 
 }  // namespace
 }  // namespace tidewave::cli

@@ -12,7 +12,7 @@
 namespace tidewave::cli {
 namespace {
 
-struct Arguments {
+struct StatusArguments {
   std::filesystem::path config;
   double timeout_seconds = 0;  // By the size of the fleet.
   bool json = false;
@@ -21,7 +21,7 @@ struct Arguments {
   Address listen{"127.0.0.1", 8800};
 };
 
-void print_status(const Arguments& arguments) {
+void print_status(const StatusArguments& arguments) {
   const auto cluster = check(config::load(arguments.config));
   const auto client = check(ops::AdminClient::open(cluster));
   const Duration timeout =
@@ -31,7 +31,7 @@ void print_status(const Arguments& arguments) {
   if (arguments.fail_if_critical && status.critical()) throw CLI::RuntimeError(1);
 }
 
-void serve_page(const Arguments& arguments) {
+void serve_page(const StatusArguments& arguments) {
   net::Loop loop;
   const Handle signals = net::watch_signals(loop, {SIGINT, SIGTERM}, [&](int) { loop.stop(); });
   const auto page = check(ops::StatusPage::open(loop, arguments.config, arguments.listen));
@@ -39,7 +39,7 @@ void serve_page(const Arguments& arguments) {
   loop.run();
 }
 
-void print_targets(const Arguments& arguments) {
+void print_targets(const StatusArguments& arguments) {
   auto cluster = check(config::load(arguments.config));
   if (!arguments.joined_in.empty()) {
     cluster = ops::as_running(cluster);
@@ -61,7 +61,7 @@ void print_targets(const Arguments& arguments) {
 }
 
 void add_status(CLI::App& app) {
-  const auto arguments = std::make_shared<Arguments>();
+  const auto arguments = std::make_shared<StatusArguments>();
   CLI::App& status =
       *app.add_subcommand("status", "Show the state of the whole cluster, worst problem first");
   add_config_option(status, arguments->config);
@@ -97,7 +97,7 @@ void add_status(CLI::App& app) {
   targets.callback([arguments] { print_targets(*arguments); });
 }
 
-const Registration kRegistration{Section::kOperate, add_status};
+const Registration kStatusRegistration{Section::kOperate, add_status};
 
 }  // namespace
 }  // namespace tidewave::cli

@@ -5,7 +5,7 @@
 namespace tidewave::cli {
 namespace {
 
-void add_commands(CLI::App& app) {
+void add_tool_commands(CLI::App& app) {
   for (const ToolCommand& tool : {kBench, kBenchFleet, kRehearse}) {
     CLI::App& command = *app.add_subcommand(tool.name, tool.description)->prefix_command();
     command.set_help_flag();
@@ -17,7 +17,7 @@ void add_commands(CLI::App& app) {
   }
 }
 
-const Registration kRegistration{Section::kRehearse, add_commands};
+const Registration kToolRegistration{Section::kRehearse, add_tool_commands};
 
 }  // namespace
 

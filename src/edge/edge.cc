@@ -233,18 +233,18 @@ class RunningEdge final : public Edge {
     }
 
     const bool draining = draining_since_.has_value();
-    std::vector<overload::Destination> refuges = evacuation_.update(freshness_);
+    std::vector<overload::Destination> backup_sites = evacuation_.update(freshness_);
     if (segments_.filler().rewinds_are_late()) rewinds_late_until_ = now + kLateRewindsCountFor;
     const OverloadActions actions{.overloaded = decision_.excess > 0,
                                   .draining = draining,
                                   .steady = !draining && freshness_.fresh_for(kSteadyAfter, now) &&
                                             freshness_.is_within(kSteadyWithin, now),
-                                  .evacuating = !refuges.empty(),
+                                  .evacuating = !backup_sites.empty(),
                                   .rewinds_are_late = now < rewinds_late_until_,
                                   .takes_cdn_viewers = !draining && has_room_for_playlists(),
-                                  .has_fresh_refuge = !refuges.empty() && evacuation_.has_answers(),
+                                  .has_fresh_backup_site = !backup_sites.empty() && evacuation_.has_answers(),
                                   .is_too_full_for_low_latency = decision_.level() > kLowLatencyShare};
-    balancer_.set_refuges(std::move(refuges));
+    balancer_.set_backup_sites(std::move(backup_sites));
     if (actions.evacuating && !actions_.evacuating)
       log::warn("sending viewers to other sites, as this one is cut off");
     if (std::exchange(actions_, actions) != actions)

@@ -5,10 +5,10 @@
 namespace tidewave::edge {
 
 StandInShield::StandInShield(timeline::StreamClock begins_at, bool names_history) : clock(begins_at) {
-  timeline::Entry first{.position = 1,
-                        .clock = clock,
-                        .changes = {{"match", timeline::OpenEvent{}}},
-                        .names_history = names_history};
+  timeline::TimelineEntry first{.position = 1,
+                                .clock = clock,
+                                .changes = {{"match", timeline::OpenEvent{}}},
+                                .names_history = names_history};
   for (timeline::TrackId track = 0; track < kTracks; ++track)
     first.changes.push_back({"match", timeline::AddTrack{track}});
   const Bytes entry(codec::encode(first));
@@ -35,7 +35,7 @@ void StandInShield::commit(const std::vector<What>& whats) {
 }
 
 void StandInShield::rename_history() {
-  const Bytes entry(codec::encode(timeline::Entry{
+  const Bytes entry(codec::encode(timeline::TimelineEntry{
       state().position() + 1, state().chain(), clock, wall_time, {}, /*names_history=*/true}));
   feed_.append(entry, state().apply(entry.view()).value());
 }

@@ -7,7 +7,7 @@
 #include <deque>
 
 #include "base/text.h"
-#include "cache/replication/feed.h"
+#include "cache/replication/log_publisher.h"
 #include "cache/store/object_ref.h"
 #include "edge/edge.h"
 #include "sim/world/world.h"
@@ -46,7 +46,7 @@ class StandInShield : public http::Handler {
   std::vector<overload::Report> reports;
 
  private:
-  cache::Feed feed_;
+  cache::LogPublisher feed_;
   timeline::Number next_ = 0;
 };
 

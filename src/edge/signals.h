@@ -71,11 +71,11 @@ struct Observation {
 struct OverloadActions {
   bool overloaded = false;  // Some viewers must move.
   bool draining = false;
-  bool steady = false;             // It could take over another edge's viewers.
-  bool evacuating = false;         // Its site is cut off, and requests that would wait go to another.
-  bool rewinds_are_late = false;   // So it takes no newcomers who start over.
-  bool takes_cdn_viewers = false;  // Whatever its link, it has room to serve more playlists.
-  bool has_fresh_refuge = false;   // It is evacuating to sites that have answered.
+  bool steady = false;                 // It could take over another edge's viewers.
+  bool evacuating = false;             // Its site is cut off, and requests that would wait go to another.
+  bool rewinds_are_late = false;       // So it takes no newcomers who start over.
+  bool takes_cdn_viewers = false;      // Whatever its link, it has room to serve more playlists.
+  bool has_fresh_backup_site = false;  // It is evacuating to sites that have answered.
   bool is_too_full_for_low_latency = false;
 
   bool operator==(const OverloadActions&) const = default;

@@ -8,7 +8,7 @@
 namespace tidewave::ingest {
 
 // For bytes that hold up a playlist. Players start three segments behind, so they ride this out.
-inline constexpr Duration kPatience = 2500ms;
+inline constexpr Duration kTimeout = 2500ms;
 // For an upload that would be a better match for a name.
 inline constexpr Duration kDoubt = 500ms;
 // How far from its due time a live encoder's upload may be sent.
@@ -22,7 +22,7 @@ inline constexpr Duration kSilence = 800ms;
 // How long a playlist's reply waits for its segments to be published, unless they only await their turn.
 inline constexpr Duration kReplyBy = 3500ms;
 // For renditions that hold up the master.
-inline constexpr Duration kMasterPatience = 7s;
+inline constexpr Duration kMasterTimeout = 7s;
 // How far a rendition that keeps coming may fall behind the others.
 inline constexpr Duration kMostLag = 30s;
 // How long a segment may be, and still be awaited before its rendition has shown any so long.

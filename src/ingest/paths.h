@@ -6,7 +6,7 @@
 #include <string_view>
 
 #include "base/result.h"
-#include "ingest/fact.h"
+#include "ingest/request.h"
 
 namespace tidewave::ingest {
 

@@ -62,7 +62,7 @@ AdaptationSet set_for(const Rendition& rendition) {
   return set;
 }
 
-std::vector<AdaptationSet> adaptation_sets(const Event& event, const timeline::Period& period) {
+std::vector<AdaptationSet> adaptation_sets(const Event& event, const timeline::DashPeriod& period) {
   std::vector<AdaptationSet> sets;
   const timeline::Interval& oldest = period.intervals.front();
   for (std::size_t index = 0; index < oldest.members.size(); ++index) {
@@ -92,7 +92,7 @@ struct Ending {
   WallTime of_period;
 };
 
-Ending ending_of(const Event& event, const timeline::Period& period) {
+Ending ending_of(const Event& event, const timeline::DashPeriod& period) {
   // dash.js takes no period for the last that ends a second or more from the presentation.
   constexpr Duration kMostApart = 900ms;
   const timeline::Interval& last = period.intervals.back();
@@ -133,7 +133,7 @@ class MpdWriter {
     head(end);
     if (!presentation_.static_location.empty())
       line("<Location>{}</Location>", presentation_.static_location);
-    for (const timeline::Period& each : presentation_.periods) period(each);
+    for (const timeline::DashPeriod& each : presentation_.periods) period(each);
     // Players take their clock from the newest segment, so no clock of an encoder, edge or viewer matters.
     if (!is_static())
       line(R"(<UTCTiming schemeIdUri="urn:mpeg:dash:utc:direct:2014" value="{}"/>)", xml_date(end));
@@ -176,7 +176,7 @@ class MpdWriter {
          xml_duration(delay));
   }
 
-  std::optional<WallTime> stated_end(const timeline::Period& period) const {
+  std::optional<WallTime> stated_end(const timeline::DashPeriod& period) const {
     const WallTime end = period.intervals.back().end_time();
     if (presentation_.is_replay) return end;
     const bool is_last = &period == &presentation_.periods.back();
@@ -187,7 +187,7 @@ class MpdWriter {
     return &period == &presentation_.periods.front() ? std::nullopt : std::optional(end);
   }
 
-  void period(const timeline::Period& period) {
+  void period(const timeline::DashPeriod& period) {
     const WallTime start = period.start.presentation_time;
     const std::optional<WallTime> end = stated_end(period);
     line(R"(<Period id="{}" start="{}"{}>)", start.time_since_epoch() / 1ms,

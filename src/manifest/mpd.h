@@ -11,7 +11,7 @@ Result<> check_dash(const Event& event, const Master& master);
 
 // What one MPD lists. It points into the slots of its event.
 struct Presentation {
-  std::vector<timeline::Period> periods;
+  std::vector<timeline::DashPeriod> periods;
   bool is_finished = false;
   bool is_replay = false;
   // For an event that has ended: where its static MPD is. If this is empty, it is that MPD.

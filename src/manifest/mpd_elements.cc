@@ -219,7 +219,7 @@ std::string content_protection(const std::vector<timeline::Key>& keys) {
   return text;
 }
 
-std::string event_streams(const timeline::Event& event, const timeline::Period& period) {
+std::string event_streams(const timeline::Event& event, const timeline::DashPeriod& period) {
   std::multimap<Duration, std::pair<bool, std::string>> by_time;
   for (const timeline::Interval& interval : period.intervals) {
     std::set<std::string> sections;

@@ -12,6 +12,6 @@ std::string xml_text(std::string_view text);
 std::string content_protection(const std::vector<timeline::Key>& keys);
 
 // EventStream elements for the period's ad markers.
-std::string event_streams(const timeline::Event& event, const timeline::Period& period);
+std::string event_streams(const timeline::Event& event, const timeline::DashPeriod& period);
 
 }  // namespace tidewave::manifest

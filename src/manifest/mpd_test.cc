@@ -15,7 +15,7 @@ using testing::Not;
 // Of each period: "<start>-<end> <tracks>", in seconds.
 std::vector<std::string> outline(const manifest::Presentation& presentation) {
   std::vector<std::string> lines;
-  for (const Period& period : presentation.periods) {
+  for (const DashPeriod& period : presentation.periods) {
     lines.push_back(fmt::format("{}-{} ", period.start.presentation_time.time_since_epoch() / 1s,
                                 period.intervals.back().end_time().time_since_epoch() / 1s));
     for (const auto& member : period.intervals.back().members) lines.back() += std::to_string(member.track);
@@ -730,7 +730,7 @@ class MpdHistory {
  public:
   void see(const Event& event, const manifest::Presentation& presentation) {
     RC_ASSERT(presentation.version() >= version_);
-    for (const Period& period : presentation.periods) {
+    for (const DashPeriod& period : presentation.periods) {
       for (const Interval& interval : period.intervals) {
         const bool is_new = interval.end_time() > WallTime(Duration(version_.next));
         if (is_new) periods_[interval.start] = period.start;
@@ -770,8 +770,8 @@ void assert_same_mpd(const Fmp4Broadcast& trimmed, const Fmp4Broadcast& whole, s
       return each.end_time() <= checkpoint->end.presentation_time &&
              each.lead->added + whole.event().policy.retention <= whole.clock;
     };
-    for (Period& period : expected.periods) std::erase_if(period.intervals, has_expired);
-    std::erase_if(expected.periods, [](const Period& period) { return period.intervals.empty(); });
+    for (DashPeriod& period : expected.periods) std::erase_if(period.intervals, has_expired);
+    std::erase_if(expected.periods, [](const DashPeriod& period) { return period.intervals.empty(); });
   }
   RC_ASSERT(outline(trimmed.live(site)) == outline(expected));
   if (!expected.periods.empty()) RC_ASSERT(trimmed.mpd(site) == manifest::write_mpd(whole.event(), expected));

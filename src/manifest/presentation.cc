@@ -7,19 +7,19 @@
 namespace tidewave::manifest {
 namespace {
 
+using timeline::DashPeriod;
 using timeline::Interval;
-using timeline::Period;
 
 template <class Predicate>
-void erase_intervals(std::vector<Period>& periods, const Predicate& is_unwanted) {
-  for (Period& period : periods) std::erase_if(period.intervals, is_unwanted);
-  std::erase_if(periods, [](const Period& period) { return period.intervals.empty(); });
+void erase_intervals(std::vector<DashPeriod>& periods, const Predicate& is_unwanted) {
+  for (DashPeriod& period : periods) std::erase_if(period.intervals, is_unwanted);
+  std::erase_if(periods, [](const DashPeriod& period) { return period.intervals.empty(); });
 }
 
 // Shaka Player plays no sound at all if the MPD that it begins with has a period without any. So such a
 // period leaves as soon as live viewers have passed it.
-WallTime end_of_passed_silence(const Event& event, const std::vector<Period>& periods) {
-  const auto has_sound = [&](const Period& period) {
+WallTime end_of_passed_silence(const Event& event, const std::vector<DashPeriod>& periods) {
+  const auto has_sound = [&](const DashPeriod& period) {
     return std::ranges::any_of(period.intervals.front().members, [&](const Interval::Member& member) {
       return has_kind(event.tracks[member.track]->at(member.last).decoding->streams, media::Kind::kAudio);
     });
@@ -89,10 +89,10 @@ PlaylistVersion Presentation::version() const {
 }
 
 Presentation live_presentation(const timeline::State& state, const Event& event, std::string_view site) {
-  std::vector<Period> periods = periods_of(event, state.site(site), site);
+  std::vector<DashPeriod> periods = periods_of(event, state.site(site), site);
   Duration span = event.policy.listed_span(false);
   WallTime first;
-  for (const Period& period : boost::adaptors::reverse(periods)) {
+  for (const DashPeriod& period : boost::adaptors::reverse(periods)) {
     for (auto interval = period.intervals.rbegin(); interval != period.intervals.rend() && span > 0s;
          ++interval) {
       first = interval->start;
@@ -148,9 +148,9 @@ std::optional<Excerpt> replay_excerpt(const Event& event, const timeline::TimeRa
 }
 
 Presentation replay_presentation(const Excerpt& excerpt) {
-  std::vector<Period> periods = periods_of(excerpt.event, {}, {}, excerpt.cuts);
+  std::vector<DashPeriod> periods = periods_of(excerpt.event, {}, {}, excerpt.cuts);
   WallTime next;
-  for (Period& period : periods) {
+  for (DashPeriod& period : periods) {
     const Duration shift = next - period.intervals.front().start;
     period.start.presentation_time = next;
     period.start.media_time = period.intervals.front().media_time();

@@ -260,7 +260,7 @@ class UnevenBroadcast {
     require(!presentation.periods.empty(), "an MPD has no period");
     std::string text = manifest::write_mpd(event, presentation);
     for (std::size_t index = 1; index < presentation.periods.size(); ++index) {
-      const Period& before = presentation.periods[index - 1];
+      const DashPeriod& before = presentation.periods[index - 1];
       const WallTime start = presentation.periods[index].start.presentation_time;
       require(start >= before.start.presentation_time + 1ms, "two periods have one id", text);
       require(start >= before.intervals.back().end_time() - 100ms, "periods overlap", text);

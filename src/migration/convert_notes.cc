@@ -29,7 +29,7 @@ ingest::OrderNote order_of(const old::OrderNote& was) {
   return {.id = was.id,
           .position = was.position,
           .decided = was.decided,
-          .verdict = static_cast<ingest::Verdict::Kind>(was.verdict),
+          .verdict = static_cast<ingest::IngestResult::Kind>(was.verdict),
           .message = was.message};
 }
 
@@ -53,8 +53,8 @@ ingest::NoteEdits convert_notes(const old::Tables<v2::Table>& tables, const time
     const OldChannel channel(tables, name);
     ChannelTables converted;
     add_names(converted, name, tables.names);
-    add_binder_runs(converted, channel, state.clock());
-    add_walker_state(converted, channel, live);
+    add_resolve_runs(converted, channel, state.clock());
+    add_sequencer_state(converted, channel, live);
     add_channel(notes, name, std::move(converted));
   }
   return notes;

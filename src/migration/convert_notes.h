@@ -18,8 +18,8 @@ inline ingest::Stamp convert(const old::Stamp& stamp) {
 
 // Which bytes each name stands for, and which run sent them.
 void add_names(ChannelTables& tables, const std::string& name, const v2::Table<old::NameNote>& names);
-void add_binder_runs(ChannelTables& tables, const OldChannel& channel, timeline::StreamClock now);
+void add_resolve_runs(ChannelTables& tables, const OldChannel& channel, timeline::StreamClock now);
 // What is on air, and where each playlist stands. `event` is the live one, if any.
-void add_walker_state(ChannelTables& tables, const OldChannel& channel, const timeline::Event* event);
+void add_sequencer_state(ChannelTables& tables, const OldChannel& channel, const timeline::Event* event);
 
 }  // namespace tidewave::migration

@@ -89,7 +89,7 @@ TEST(TodaysFormat, HasThePinnedTagsAndTypes) {
   schema.add<origin::LogEntry>();
   schema.add<ingest::Ledger::Snapshot>();
   schema.add<ingest::NoteEdits>();
-  schema.add<timeline::Entry>();
+  schema.add<timeline::TimelineEntry>();
   schema.add<timeline::State::Data>();
   schema.add<timeline::Page>();
 
@@ -119,14 +119,14 @@ TEST(TodaysFormat, HasThePinnedEnumValues) {
   EXPECT_TRUE(count_from_zero({Container::kUnknown, Container::kTs, Container::kFmp4, Container::kFmp4Init,
                                Container::kPackedAudio, Container::kWebVtt}));
   EXPECT_EQ(static_cast<int>(ingest::Run::Status::kAdmitted), 3);
-  using Bar = ingest::walker::Run::Bar;
+  using Bar = ingest::sequencer::Run::Bar;
   EXPECT_TRUE(count_from_zero({Bar::kNone, Bar::kNoNewEvent, Bar::kOffAir}));
-  using Cause = ingest::walker::Period::Cause;
+  using Cause = ingest::sequencer::Period::Cause;
   EXPECT_TRUE(count_from_zero({Cause::kStart, Cause::kTakeover, Cause::kTag, Cause::kOutage}));
-  using ingest::walker::Fate;
+  using ingest::sequencer::Fate;
   EXPECT_TRUE(
       count_from_zero({Fate::kListed, Fate::kWaiting, Fate::kStandingBy, Fate::kPassed, Fate::kEnded}));
-  using enum ingest::Verdict::Kind;
+  using enum ingest::IngestResult::Kind;
   EXPECT_TRUE(count_from_zero({kDone, kAwaitingBytes, kUndecided, kDiverged, kLate, kIncomplete, kTakenDown,
                                kOverLimit, kNoSuchEvent, kFailed, kPlaced, kStandby, kClosed, kEnded,
                                kOutOfOrder, kInLine}));

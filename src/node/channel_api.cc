@@ -107,21 +107,22 @@ void ChannelApi::schedule_round() {
 }
 
 void ChannelApi::begin_round() {
-  origin_.commit(std::nullopt, [this, count = waiting_.size()](const Result<ingest::Verdict>& caught_up) {
-    std::vector<Waiting> all = std::exchange(waiting_, {});
-    for (std::size_t nth = 0; nth < all.size(); ++nth) {
-      Waiting& request = all[nth];
-      if (nth < count && !caught_up) {
-        request.responder.send(json_error(503, caught_up.error().message, "Retry-After: 1\r\n"));
-      } else if (nth < count && !changing_.contains(request.channel)) {
-        serve(request);
-      } else {
-        waiting_.push_back(std::move(request));
-      }
-    }
-    round_.reset();
-    schedule_round();
-  });
+  origin_.commit(
+      std::nullopt, [this, count = waiting_.size()](const Result<ingest::IngestResult>& caught_up) {
+        std::vector<Waiting> all = std::exchange(waiting_, {});
+        for (std::size_t nth = 0; nth < all.size(); ++nth) {
+          Waiting& request = all[nth];
+          if (nth < count && !caught_up) {
+            request.responder.send(json_error(503, caught_up.error().message, "Retry-After: 1\r\n"));
+          } else if (nth < count && !changing_.contains(request.channel)) {
+            serve(request);
+          } else {
+            waiting_.push_back(std::move(request));
+          }
+        }
+        round_.reset();
+        schedule_round();
+      });
 }
 
 void ChannelApi::serve(const Waiting& request) {
@@ -169,7 +170,7 @@ tl::expected<config::Values, http::Response> ChannelApi::wanted_by(const Waiting
 void ChannelApi::store(const Waiting& request, const config::Values& values) {
   const timeline::StoreSettings change{Bytes(values.empty() ? "" : config::values_json(values).dump()),
                                        version_of(request.channel)};
-  ingest::Fact fact{request.channel, change};
+  ingest::IngestRequest fact{request.channel, change};
   // The empty name stands for all settings, also those that only a backup has.
   if (request.method != Method::kPatch) fact.settings_given.emplace_back();
   const auto named = nlohmann::json::parse(request.body.view(), nullptr, false);
@@ -182,11 +183,11 @@ void ChannelApi::store(const Waiting& request, const config::Values& values) {
   // change may follow it in the same entry.
   const auto unchanged = values == before ? std::optional(describe(request.channel)) : std::nullopt;
   if (!unchanged) changing_.insert(request.channel);
-  origin_.commit(std::move(fact), [=, this](const Result<ingest::Verdict>& verdict) {
+  origin_.commit(std::move(fact), [=, this](const Result<ingest::IngestResult>& verdict) {
     if (!unchanged) changing_.erase(request.channel);
     if (!verdict)
       return request.responder.send(json_error(503, verdict.error().message, "Retry-After: 1\r\n"));
-    if (verdict->kind == ingest::Verdict::Kind::kDone) {
+    if (verdict->kind == ingest::IngestResult::Kind::kDone) {
       if (unchanged) return request.responder.send(*unchanged);
       log::info("stored a channel's settings",
                 {{"channel", request.channel}, {"settings", change.json.view()}});

@@ -15,7 +15,7 @@
 namespace tidewave::node {
 
 std::optional<std::string> installed_version(const std::string& program) {
-  constexpr int kPatienceMs = 4000;
+  constexpr int kTimeoutMs = 4000;
   std::array<int, 2> ends{};
   if (pipe2(ends.data(), O_CLOEXEC) != 0) return std::nullopt;
   posix_spawn_file_actions_t actions;
@@ -29,7 +29,7 @@ std::optional<std::string> installed_version(const std::string& program) {
   close(ends[1]);
   std::array<char, 4096> text{};
   std::size_t size = 0;
-  for (pollfd output{.fd = ends[0], .events = POLLIN}; runs && poll(&output, 1, kPatienceMs) == 1;) {
+  for (pollfd output{.fd = ends[0], .events = POLLIN}; runs && poll(&output, 1, kTimeoutMs) == 1;) {
     const ssize_t more = read(ends[0], text.data() + size, text.size() - size);
     if (more <= 0) break;
     size += more;

@@ -176,7 +176,7 @@ class OriginService final : public Service, public Node {
   Result<> serve_packagers(const Address& address, std::shared_ptr<const net::TlsServer> tls) {
     net::ServerOptions options{
         .address = address,
-        .faces_strangers = true,
+        .is_public = true,
         .screens_uploads = true,
         .takes_half_the_loop = true,
         .tls = std::move(tls),

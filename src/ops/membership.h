@@ -35,10 +35,9 @@ Result<> add_nodes(const config::Cluster& cluster, config::Role role, int count,
 // A draining edge admits nobody and sends its viewers elsewhere. A drained shield is not called.
 Result<> set_draining(const config::Cluster& cluster, const NodeList& nodes, bool draining);
 
-// Drains edges and shields, waits up to `patience` for the viewers to leave, and stops them. With none it
+// Drains edges and shields, waits up to `timeout` for the viewers to leave, and stops them. With none it
 // waits 30 s, and then fails if those who remain could not fail over.
-Result<> remove_nodes(const config::Cluster& cluster, const NodeList& nodes,
-                      std::optional<Duration> patience);
+Result<> remove_nodes(const config::Cluster& cluster, const NodeList& nodes, std::optional<Duration> timeout);
 
 // Gives an origin a new machine or new ports, and an empty folder, which the other two fill.
 Result<> replace_origin(const config::Cluster& cluster, const config::NodeConfig& origin,

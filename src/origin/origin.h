@@ -47,8 +47,8 @@ class Origin : public Node {
   virtual const timeline::State& state() const = 0;
   // Once `done` has a verdict, state() has the fact's effect, and all that was committed before this call.
   // That also holds with no fact.
-  using Decided = std::function<void(Result<ingest::Verdict>)>;
-  virtual void commit(const std::optional<ingest::Fact>& fact, Decided done) = 0;
+  using Decided = std::function<void(Result<ingest::IngestResult>)>;
+  virtual void commit(const std::optional<ingest::IngestRequest>& fact, Decided done) = 0;
 
   // Stores no further entries, and gets the copies that the stored ones list, so that its folder is a whole
   // backup. `done` runs within a few seconds, whether or not they have come.

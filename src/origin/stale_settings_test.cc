@@ -30,11 +30,12 @@ class StaleSettings : public testing::Test, public Trio {
     for (std::size_t other = 0; other < kOrigins; ++other) world.link(host(other), host(stale)).cut = is_cut;
   }
 
-  std::optional<Result<ingest::Verdict>>& store(std::size_t at, const char* key) {
+  std::optional<Result<ingest::IngestResult>>& store(std::size_t at, const char* key) {
     auto& outcome = outcomes_.emplace_back();
     const timeline::StoreSettings change{Bytes(key),
                                          origin(at).state().stored_settings().version_of("match")};
-    origin(at).commit(ingest::Fact{"match", change}, [&](const auto& verdict) { outcome = verdict; });
+    origin(at).commit(ingest::IngestRequest{"match", change},
+                      [&](const auto& verdict) { outcome = verdict; });
     return outcome;
   }
 
@@ -71,7 +72,7 @@ class StaleSettings : public testing::Test, public Trio {
   std::size_t stale = 0;
 
  private:
-  std::deque<std::optional<Result<ingest::Verdict>>> outcomes_;
+  std::deque<std::optional<Result<ingest::IngestResult>>> outcomes_;
   std::deque<int> statuses_;
   std::vector<Handle> calls_;
 };

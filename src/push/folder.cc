@@ -1,7 +1,7 @@
 #include "push/folder.h"
 
 #include "base/text.h"
-#include "ingest/binder/key_trial.h"
+#include "ingest/resolve/key_trial.h"
 
 namespace tidewave::push {
 namespace {

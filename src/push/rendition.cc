@@ -5,9 +5,9 @@
 #include <boost/url/rfc/unreserved_chars.hpp>
 
 #include "base/text.h"
-#include "ingest/binder/key_trial.h"
 #include "ingest/parts/name_series.h"
 #include "ingest/playlist/slide.h"
+#include "ingest/resolve/key_trial.h"
 #include "push/window.h"
 
 namespace tidewave::push {

@@ -40,14 +40,14 @@ void RunNumbers::ask(std::size_t origin) {
     const auto highest = parse_number<std::uint64_t>(reply->header(ingest::kLastRunHeader));
     if (highest >= first_) shift_ = std::max(shift_, *highest - first_ + 1);
     if (2 * ++answers_ > origins_.size()) return conclude();
-    patience_ = scheduler_.after(kSecondAnswerWait, [this] { conclude(); });
+    timeout_ = scheduler_.after(kSecondAnswerWait, [this] { conclude(); });
   };
   asking_[origin] = origins_[origin].transport->send(origins_[origin].address,
                                                      {.target = target_, .max_reply_size = 64 << 10}, done);
 }
 
 void RunNumbers::conclude() {
-  const Handle running = std::move(patience_);
+  const Handle running = std::move(timeout_);
   asking_.clear();
   then_();
 }

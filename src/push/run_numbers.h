@@ -49,7 +49,7 @@ class RunNumbers {
   std::function<void()> then_;
   std::map<std::size_t, Handle> asking_;  // A call or a timer, by origin.
   std::size_t answers_ = 0;
-  Handle patience_;
+  Handle timeout_;
 };
 
 }  // namespace tidewave::push

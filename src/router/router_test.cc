@@ -5,7 +5,7 @@
 
 #include <set>
 
-#include "cache/replication/feed.h"
+#include "cache/replication/log_publisher.h"
 #include "edge/redirect/site_watch.h"
 #include "sim/world/world.h"
 #include "support/known_issue.h"
@@ -112,7 +112,7 @@ class CutOffRouter : public testing::Test, public http::Handler {
 
   sim::Host& host_ = world_.add_host("router");
   Fleet fleet_ = make_fleet();
-  cache::Feed feed_;
+  cache::LogPublisher feed_;
   overload::PlacesTable table_{fleet_};
   metrics::Registry metrics_;
   Router router_{{&host_}, host_, {host_, host_}, fleet_, make_configuration(), metrics_};

@@ -11,7 +11,7 @@ class CatchingUp : public testing::Test {
  protected:
   CatchingUp() {
     tree.shields[0].host.kill();
-    for (std::size_t i = 0; i < Feed::kFewEntries + 10; ++i) tree.broadcast.publish();
+    for (std::size_t i = 0; i < LogPublisher::kFewEntries + 10; ++i) tree.broadcast.publish();
   }
 
   bool is_ready_within(Duration limit, Duration between_entries) {
@@ -47,7 +47,7 @@ TEST_F(CatchingUp, ASnapshotMayTakeLongerThanTheParentKeepsEntries) {
 
 TEST_F(CatchingUp, ASnapshotMayTakeAsLongAsItMoves) {
   pad_timeline(4'000'000);
-  for (std::size_t i = 0; i < Feed::kFewEntries; ++i) tree.broadcast.commit({});
+  for (std::size_t i = 0; i < LogPublisher::kFewEntries; ++i) tree.broadcast.commit({});
   for (Parent& origin : tree.origins) origin.host.egress_bytes_per_second = 100'000;
   EXPECT_TRUE(is_ready_within(50s, 20ms));
   EXPECT_LE(snapshots(), 2);
@@ -63,7 +63,7 @@ TEST(ARestartedShield, PrefetchesOnlyTheNewestOfABacklogThatTakesManyFrames) {
   Tree tree(1, 1, 0);
   tree.shields[0].host.kill();
   std::vector<ObjectRef> segments;
-  while (segments.size() < Feed::kFewEntries - 10) segments.push_back(tree.broadcast.publish());
+  while (segments.size() < LogPublisher::kFewEntries - 10) segments.push_back(tree.broadcast.publish());
   tree.restart(tree.shields[0]);
   tree.world.run_for(3s);
   std::vector<std::size_t> fetched_ages;
@@ -144,7 +144,7 @@ TEST_F(KeyedTimeline, IsCopiedInFewerBytesThanItTakesInMemory) {
   Counter counter;
   counter.next = &host;
   metrics::Registry metrics;
-  Replica replica(host, counter, metrics);
+  CachedTimeline replica(host, counter, metrics);
   ASSERT_TRUE(replica.absorb(broadcast.feed.since({}), parent.member().address));
   world.run_for(1s);
   EXPECT_TRUE(replica.state().snapshot() == broadcast.state().snapshot());
@@ -179,7 +179,7 @@ TEST(Snapshots, ThatAreTooLargeAreRefusedAndNotAskedForAtEveryPoll) {
   sim::Host& host = world.add_host("edge");
   EndlessParent parent(host);
   metrics::Registry metrics;
-  Replica replica(host, parent, metrics);
+  CachedTimeline replica(host, parent, metrics);
   for (Duration at{}; at < 4s; at += kRefreshInterval) {
     EXPECT_TRUE(replica.absorb({.position = 5000}, {"relay", 80}));
     world.run_for(kRefreshInterval);

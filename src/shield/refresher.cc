@@ -45,8 +45,8 @@ std::optional<Duration> Refresher::age() const {
   return scheduler_.now() - marked_at_;
 }
 
-std::optional<cache::Mark> Refresher::mark() const {
-  return age() ? std::optional(cache::Mark{.at = marked_at_, .proven = proven_}) : std::nullopt;
+std::optional<cache::FreshnessMark> Refresher::mark() const {
+  return age() ? std::optional(cache::FreshnessMark{.at = marked_at_, .proven = proven_}) : std::nullopt;
 }
 
 bool Refresher::cut_off() const {
@@ -140,7 +140,7 @@ void Refresher::on_step(const std::optional<Bytes>& entry, const timeline::State
   if (entry) {
     feed_.append(*entry, state);
     new_entries_.push_back(*entry);
-    if (new_entries_.size() > cache::Feed::kFewEntries) new_entries_.pop_front();
+    if (new_entries_.size() > cache::LogPublisher::kFewEntries) new_entries_.pop_front();
     return;
   }
   feed_.reset(state);

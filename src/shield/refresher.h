@@ -17,8 +17,8 @@
 #include <vector>
 
 #include "base/freeze_watch.h"
+#include "cache/replication/cached_timeline.h"
 #include "cache/replication/feed_server.h"
-#include "cache/replication/replica.h"
 #include "cache/replication/subscription.h"
 #include "cache/replication/throttle.h"
 
@@ -36,7 +36,7 @@ class Refresher {
   void reconfigure(const Fleet& fleet);
 
   overload::PlacesTable& places() { return places_; }
-  cache::Feed& feed() { return feed_; }
+  cache::LogPublisher& feed() { return feed_; }
   cache::FeedServer& server() { return server_; }
   const timeline::State& state() const { return feed_.state(); }
   // Of the newest mark. None before the first, also after a freeze.
@@ -75,7 +75,7 @@ class Refresher {
     std::string error;
   };
 
-  std::optional<cache::Mark> mark() const;
+  std::optional<cache::FreshnessMark> mark() const;
   void probe_origins();
   void on_frame(std::size_t index, const Result<cache::Frame>& frame);
   void on_step(const std::optional<Bytes>& entry, const timeline::State& state);
@@ -87,9 +87,9 @@ class Refresher {
   std::string cluster_id_;
   std::string name_;
   Advanced advanced_;
-  cache::Feed feed_;
+  cache::LogPublisher feed_;
   cache::FeedServer server_{scheduler_, feed_, [this] { return mark(); }};
-  cache::Replica replica_;
+  cache::CachedTimeline replica_;
   std::deque<Bytes> new_entries_;
 
   std::vector<Origin> origins_;

@@ -56,7 +56,7 @@ TEST_F(RefresherTest, ALaggingOriginHoldsNothingBack) {
   cache::Broadcast behind;
   a.broadcast = &behind;
   c.host.kill();
-  for (std::size_t i = 0; i < cache::Feed::kFewEntries + 1; ++i) broadcast.publish();
+  for (std::size_t i = 0; i < cache::LogPublisher::kFewEntries + 1; ++i) broadcast.publish();
   EXPECT_TRUE(refreshes());
   EXPECT_EQ(refresher.state().chain(), broadcast.state().chain());
 }

@@ -12,7 +12,7 @@ namespace {
 // A shield's hedge costs an origin fetch, so it waits for as long as it can: a segment is to be listed and
 // fetched within a second.
 constexpr cache::FillPolicy kPolicy{
-    .patience = 300ms, .prefetch_patience = 300ms, .pause = 500ms, .rewind_places = 8};
+    .timeout = 300ms, .prefetch_timeout = 300ms, .pause = 500ms, .rewind_places = 8};
 // A shield that catches up does not prefetch what the edges have long had.
 constexpr Duration kPrefetchHorizon = 2s;
 // The edges go first. If a link has just become narrow, the second copy then meets their queue, and stays
@@ -117,7 +117,7 @@ bool Shield::is_mostly_lowered(const timeline::Event& event, timeline::TrackId t
   return 2 * lowered > sites_.size();
 }
 
-void Shield::prefetch_new_segments(const timeline::Entry& entry) {
+void Shield::prefetch_new_segments(const timeline::TimelineEntry& entry) {
   // The second copies can be half of what the shields send, and no viewer needs them.
   if (filler_.congested()) no_second_copies_until_ = scheduler_.now() + kSecondCopyPause;
   const std::size_t copies = scheduler_.now() < no_second_copies_until_ ? 1 : cache::kKeepers;

@@ -42,7 +42,7 @@ class Shield final : public http::Handler, public Node {
   // If this shield is among the object's first `copies` keepers.
   void prefetch(const std::string& channel_name, timeline::TrackId track, timeline::Number number,
                 const timeline::Object& object, std::size_t copies);
-  void prefetch_new_segments(const timeline::Entry& entry);
+  void prefetch_new_segments(const timeline::TimelineEntry& entry);
 
   Scheduler& scheduler_;
   std::string name_;

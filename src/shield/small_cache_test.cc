@@ -21,7 +21,7 @@ struct LimitedTransport : Transport {
 
 TEST(ASmallCache, FollowsATimelineThatIsLargerThanItsMemory) {
   Tree tree(1, 1, 0);
-  for (std::size_t i = 0; i < Feed::kFewEntries + 10; ++i) tree.broadcast.publish();
+  for (std::size_t i = 0; i < LogPublisher::kFewEntries + 10; ++i) tree.broadcast.publish();
   const timeline::Master master{
       .variants = {{.bandwidth = 1, .other_attributes = std::string(1 << 20, 'x')}}};
   tree.broadcast.commit({{std::string(Broadcast::kChannel), timeline::SetMaster{master}}});
@@ -29,7 +29,7 @@ TEST(ASmallCache, FollowsATimelineThatIsLargerThanItsMemory) {
   const auto catches_up_within = [&](std::size_t limit) {
     LimitedTransport transport(host, limit);
     metrics::Registry metrics;
-    Replica replica(host, transport, metrics);
+    CachedTimeline replica(host, transport, metrics);
     EXPECT_TRUE(
         replica.absorb({.position = tree.broadcast.state().position()}, tree.origins[0].member().address));
     tree.world.run_for(5s);

@@ -94,7 +94,7 @@ TEST(SignedEntries, ABacklogOfManyFramesComesThroughTheRelays) {
 
 TEST(SignedEntries, AMemberThatStartsTakesItsSnapshotFromAShieldAndReturnsToItsRelays) {
   Tree tree(1, 2, 12, 1, true);
-  for (std::size_t i = 0; i < 2 * Feed::kFewEntries; ++i) tree.broadcast.commit({}, 1ms);
+  for (std::size_t i = 0; i < 2 * LogPublisher::kFewEntries; ++i) tree.broadcast.commit({}, 1ms);
   tree.world.run_for(2s);
   Tree::EdgeNode& member = tree.ranked_edge(11);
   tree.restart(member);

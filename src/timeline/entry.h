@@ -328,7 +328,7 @@ struct Change {
   TIDEWAVE_TAGS(Change, (1, channel), (2, what));
 };
 
-struct Entry {
+struct TimelineEntry {
   Position position = 0;
   Digest previous;  // SHA-256 of the previous entry as encoded. All zero before the first.
   StreamClock clock{};
@@ -338,7 +338,7 @@ struct Entry {
   std::optional<HistoryId> final_name;  // Ends a provisional renaming, with either name.
   bool is_provisional = false;          // The naming can be taken back: see State::former_history().
 
-  TIDEWAVE_TAGS(Entry, (1, position), (2, previous), (3, clock), (4, wall_time), (5, changes),
+  TIDEWAVE_TAGS(TimelineEntry, (1, position), (2, previous), (3, clock), (4, wall_time), (5, changes),
                 (6, names_history), (7, final_name), (8, is_provisional));
 };
 

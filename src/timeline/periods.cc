@@ -35,9 +35,9 @@ PeriodStart period_at_checkpoint(const Event& event, std::string_view site) {
 
 }  // namespace
 
-std::vector<Period> periods_of(const Event& event, const Site& site, std::string_view site_name,
-                               const Cuts& cuts) {
-  std::vector<Period> periods;
+std::vector<DashPeriod> periods_of(const Event& event, const Site& site, std::string_view site_name,
+                                   const Cuts& cuts) {
+  std::vector<DashPeriod> periods;
   const Position released = released_through(event, site);
   PeriodStart open = period_at_checkpoint(event, site_name);
   IntervalReader reader(event, cuts);

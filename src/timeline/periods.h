@@ -10,14 +10,14 @@
 
 namespace tidewave::timeline {
 
-struct Period {
+struct DashPeriod {
   PeriodStart start;
   std::vector<Interval> intervals;  // Never empty. Their members are the period's tracks, in order.
 };
 
 // From the checkpoint to the last interval that is released to the site.
-std::vector<Period> periods_of(const Event& event, const Site& site, std::string_view site_name,
-                               const Cuts& cuts = {});
+std::vector<DashPeriod> periods_of(const Event& event, const Site& site, std::string_view site_name,
+                                   const Cuts& cuts = {});
 
 // The checkpoint for `trimmed`, which is `event` without some of its oldest slots.
 std::shared_ptr<const PeriodCheckpoint> checkpoint_for(const Event& trimmed, const Event& event,

@@ -40,7 +40,8 @@ std::string State::next_entry(StreamClock clock, WallTime wall_time, std::vector
       history() == 0 && channels().empty() && std::ranges::any_of(changes, [](const Change& change) {
         return std::holds_alternative<OpenEvent>(change.what);
       });
-  return codec::encode(Entry{position() + 1, chain(), clock, wall_time, std::move(changes), names_history});
+  return codec::encode(
+      TimelineEntry{position() + 1, chain(), clock, wall_time, std::move(changes), names_history});
 }
 
 Result<State> State::apply(std::string_view encoded_entry) const {
@@ -106,8 +107,8 @@ void State::for_each_object(std::string_view name, const std::function<void(cons
   }
 }
 
-Result<Entry> decode_entry(std::string_view encoded_entry) {
-  return codec::decode<Entry>(encoded_entry);
+Result<TimelineEntry> decode_entry(std::string_view encoded_entry) {
+  return codec::decode<TimelineEntry>(encoded_entry);
 }
 
 }  // namespace tidewave::timeline

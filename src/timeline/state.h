@@ -117,6 +117,6 @@ class State {
 };
 
 // Reads an entry without applying it, to see what is new.
-Result<Entry> decode_entry(std::string_view encoded_entry);
+Result<TimelineEntry> decode_entry(std::string_view encoded_entry);
 
 }  // namespace tidewave::timeline

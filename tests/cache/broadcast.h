@@ -29,7 +29,7 @@ class Broadcast {
 
   VerifiedBody body(const ObjectRef& ref) const;
 
-  Feed feed;
+  LogPublisher feed;
   std::vector<std::weak_ptr<FeedServer>> servers;  // Told of each commit.
   std::map<Digest, Bytes> bodies;
 

@@ -27,9 +27,9 @@ void Parent::answer_refresh(const http::Request& request, const http::Responder&
   if (!query) return responder.send(http::text_response(400, query.error().message));
   queries.push_back(*query);
   if (std::exchange(served_, broadcast) != broadcast) {
-    server_ = std::make_shared<FeedServer>(host, broadcast->feed, [this]() -> std::optional<Mark> {
+    server_ = std::make_shared<FeedServer>(host, broadcast->feed, [this]() -> std::optional<FreshnessMark> {
       if (served_ != broadcast) return std::nullopt;
-      return Mark{host.now() - age, accepted.value_or(broadcast->state().position())};
+      return FreshnessMark{host.now() - age, accepted.value_or(broadcast->state().position())};
     });
     broadcast->servers.push_back(server_);
   }

@@ -2,7 +2,7 @@
 #include <cstdint>
 
 #include "cache/fetch/path_probe.h"
-#include "cache/replication/feed.h"
+#include "cache/replication/log_publisher.h"
 #include "cache/store/object_ref.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
@@ -11,7 +11,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const Bytes input(std::string(reinterpret_cast<const char*>(data), size));
 
   if (const auto query = read_query({.body = input}, "")) {
-    if (!read_reply(to_response({Feed().since(*query)}))) __builtin_trap();
+    if (!read_reply(to_response({LogPublisher().since(*query)}))) __builtin_trap();
   }
   if (const auto reply = read_reply(http::Response{.body = input})) {
     if (!read_reply(to_response(*reply))) __builtin_trap();

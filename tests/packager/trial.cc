@@ -6,7 +6,7 @@ namespace tidewave::packager {
 namespace {
 
 constexpr Duration kStart = 1min;  // Of the broadcast, in the rig's time.
-constexpr Duration kStoring = 3ms;
+constexpr Duration kTimeToStore = 3ms;
 constexpr Duration kRoundTrip = 40ms;
 constexpr Duration kLookEvery = 5s;
 
@@ -102,7 +102,7 @@ class Trial::Player {
 
   void send(const Request& request) {
     for (; outage_ != broadcast_.outages.end() && outage_->to <= request.came; ++outage_) {
-      wait_until(std::max(outage_->from + 2 * kStoring, now() + kStoring));
+      wait_until(std::max(outage_->from + 2 * kTimeToStore, now() + kStoring));
       if (now() < outage_->to) rig_.publisher.stand_still(outage_->to - now());
       busy_since_ = kNever;
     }

@@ -11,7 +11,7 @@ namespace {
 
 constexpr Duration kSegmentLength = 2s;
 constexpr std::size_t kListed = 6;
-constexpr Duration kPatience = 1200ms;
+constexpr Duration kTimeout = 1200ms;
 constexpr Duration kStartUp = 200ms;
 constexpr Duration kLongestPause = 1s;
 constexpr Duration kOriginsWait = 2500ms;  // For a segment that holds up a playlist.
@@ -105,7 +105,7 @@ void Packager::send_next(Lane& lane) {
   const Put& put = lane.queue.front();
   const std::string label = names_runs_ ? fmt::format("@main.{}", starts_) : "@main";
   Call call{http::Method::kPut, fmt::format("/ingest/{}{}/{}", kChannel, label, put.path), "", put.body,
-            kPatience};
+            kTimeout};
   lane.pending = host_.send(
       {origin_name(lane.origin), kIngestPort}, std::move(call),
       [this, &lane, sent = tree_.world().elapsed()](const auto& reply) { on_reply(lane, sent, reply); });

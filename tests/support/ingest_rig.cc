@@ -13,13 +13,13 @@ void LocalPublisher::store(std::string_view /*channel*/, VerifiedBody body,
   });
 }
 
-void LocalPublisher::submit(Fact fact, std::function<void(Result<Verdict>)> done) {
+void LocalPublisher::submit(IngestRequest fact, std::function<void(Result<IngestResult>)> done) {
   const Duration outage = clock() + lost_ - world_.elapsed();
   world_.schedule(outage + 1ms, [this, encoded = codec::encode(fact), done = std::move(done)] {
     if (down) return done(fail("only one origin answers"));
-    facts.push_back(codec::decode<Fact>(encoded).value());
-    const Verdict first = commit({&facts.back(), 1}).front();
-    const Verdict second = decides_twice ? commit({&facts.back(), 1}).front() : first;
+    facts.push_back(codec::decode<IngestRequest>(encoded).value());
+    const IngestResult first = commit({&facts.back(), 1}).front();
+    const IngestResult second = decides_twice ? commit({&facts.back(), 1}).front() : first;
     const auto& what = facts.back().what;
     done(std::holds_alternative<Order>(what) || std::holds_alternative<Switch>(what) ? first : second);
   });
@@ -29,7 +29,7 @@ std::optional<UploadTime> LocalPublisher::upload_time(Instant instant) const {
   return world_.elapsed() - (host_.now() - instant);
 }
 
-std::vector<Verdict> LocalPublisher::commit(std::span<const Fact> batch) {
+std::vector<IngestResult> LocalPublisher::commit(std::span<const IngestRequest> batch) {
   Decision decision =
       decide(ledger_, batch, clock(), {}, ledger_.clocks().moved_on(clock(), world_.elapsed()));
   if (decision.record) apply(*decision.record);
@@ -37,8 +37,8 @@ std::vector<Verdict> LocalPublisher::commit(std::span<const Fact> batch) {
     if (notice.kind == Notice::Kind::kFailed && !may_fail) throw std::logic_error(notice.detail);
     notices.push_back(notice.kind);
   }
-  for (const Verdict& verdict : decision.verdicts) {
-    if (verdict.kind == Verdict::Kind::kFailed) failures.push_back(verdict.message);
+  for (const IngestResult& verdict : decision.verdicts) {
+    if (verdict.kind == IngestResult::Kind::kFailed) failures.push_back(verdict.message);
   }
   if (!decision.record) watch_deadline();
   return decision.verdicts;

@@ -23,7 +23,7 @@ class LocalPublisher : public Publisher {
   void store(std::string_view channel, VerifiedBody body, const std::vector<Digest>& parts,
              std::function<void(Result<std::uint8_t>)> done) override;
 
-  void submit(Fact fact, std::function<void(Result<Verdict>)> done) override;
+  void submit(IngestRequest fact, std::function<void(Result<IngestResult>)> done) override;
 
   void catch_up(std::function<void(Result<>)> done) override {
     host_.post([done = std::move(done)] { done({}); });
@@ -34,7 +34,7 @@ class LocalPublisher : public Publisher {
   Duration least_commit_time() const override { return 100ms; }
   const Ledger& ledger() const override { return ledger_; }
 
-  std::vector<Verdict> commit(std::span<const Fact> batch);
+  std::vector<IngestResult> commit(std::span<const IngestRequest> batch);
 
   void apply(const Record& record);
 
@@ -54,7 +54,7 @@ class LocalPublisher : public Publisher {
   bool may_fail = false;  // At a deadline.
   Duration store_time = 1ms;
   std::map<Digest, std::string> contents;
-  std::vector<Fact> facts;
+  std::vector<IngestRequest> facts;
   std::vector<Notice::Kind> notices;
   std::vector<std::string> failures;
   std::size_t last_record_size = 0;

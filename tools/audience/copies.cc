@@ -21,7 +21,7 @@ class Copies::Copy final : public net::ReplyReader {
     }
     if (!connection_ || !connection_->usable()) connection_ = owner_.dialer_.dial(to_);
     connection_->send({.target = target}, *this);
-    deadline_ = owner_.scheduler_.after(Session::kPatience, [this] { end(); });
+    deadline_ = owner_.scheduler_.after(Session::kTimeout, [this] { end(); });
   }
 
   void on_head(const net::ReplyHead& /*head*/) override {}

@@ -40,7 +40,7 @@ enum class Following : std::uint8_t {
 
 class Session {
  public:
-  static constexpr Duration kPatience = 2s;
+  static constexpr Duration kTimeout = 2s;
 
   // Takes the best rendition on offer up to `wanted`, a place in the ladder.
   Session(SharedState& shared, Link& link, std::size_t channel, std::size_t wanted, std::size_t edge,
@@ -76,7 +76,7 @@ class Session {
 
   bool busy() const { return asked_ != Asked::kNothing; }
   // When the request in progress will have made no progress for too long.
-  Duration deadline() const { return progressed_ + kPatience; }
+  Duration deadline() const { return progressed_ + kTimeout; }
   Duration asked_at() const { return asked_at_; }
   Duration retry_after() const { return retry_after_; }
   // Of the request in progress.

@@ -20,7 +20,7 @@ const std::map<std::string, bench::Measure> kMeasures{{"viewers", bench::Measure
                                                       {"carried", bench::Measure::kCarried},
                                                       {"players", bench::Measure::kPlayers}};
 
-struct Arguments {
+struct BenchArguments {
   bench::Options options;
   std::string edge = "tidewave";
   std::vector<std::string> beside;
@@ -41,7 +41,7 @@ struct Arguments {
 using Words = std::vector<std::string>;
 
 // What is not named is what the headline figures use.
-std::vector<bench::Cell> cells_of(const Arguments& arguments) {
+std::vector<bench::Cell> cells_of(const BenchArguments& arguments) {
   const auto either = [](const Words& given, const Words& otherwise) {
     return given.empty() ? otherwise : given;
   };
@@ -61,7 +61,7 @@ std::vector<bench::Cell> cells_of(const Arguments& arguments) {
   return cells;
 }
 
-void run_bench(const Arguments& arguments) {
+void run_bench(const BenchArguments& arguments) {
   bench::Options options = arguments.options;
   options.contenders = {check(bench::parse_contender(arguments.edge))};
   for (const std::string& text : arguments.beside)
@@ -90,7 +90,7 @@ void run_bench(const Arguments& arguments) {
 }
 
 void add_bench(CLI::App& app) {
-  const auto arguments = std::make_shared<Arguments>();
+  const auto arguments = std::make_shared<BenchArguments>();
   bench::Options& options = arguments->options;
   CLI::App& command = *app.add_subcommand(kBench.name, kBench.description);
   const auto add = [&](const char* name, auto& value, const char* type, const char* help) {
@@ -179,7 +179,7 @@ void add_bench(CLI::App& app) {
   command.callback([arguments] { run_bench(*arguments); });
 }
 
-const Registration kRegistration{Section::kRehearse, add_bench};
+const Registration kBenchRegistration{Section::kRehearse, add_bench};
 
 }  // namespace
 }  // namespace tidewave::cli

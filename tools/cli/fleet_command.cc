@@ -7,13 +7,13 @@
 namespace tidewave::cli {
 namespace {
 
-struct Arguments {
+struct FleetArguments {
   fleet::Size size;
   int seconds = 20;
 };
 
 void add_bench_fleet(CLI::App& app) {
-  const auto arguments = std::make_shared<Arguments>();
+  const auto arguments = std::make_shared<FleetArguments>();
   CLI::App& command = *app.add_subcommand(kBenchFleet.name, kBenchFleet.description);
   const auto add = [&](const std::string& name, int& value, const std::string& help, int least, int most) {
     command.add_option(name, value, help)
@@ -36,7 +36,7 @@ void add_bench_fleet(CLI::App& app) {
   });
 }
 
-const Registration kRegistration{Section::kRehearse, add_bench_fleet};
+const Registration kFleetRegistration{Section::kRehearse, add_bench_fleet};
 
 }  // namespace
 }  // namespace tidewave::cli

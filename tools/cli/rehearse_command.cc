@@ -21,7 +21,7 @@ constexpr Duration kEmptyCachesAfter = 3s;
 constexpr Duration kSweepAfter = 8s;
 constexpr Duration kStopNodesAfter = 3min;
 
-struct Arguments {
+struct RehearseArguments {
   std::string scenario;
   Size size;
   std::string software = kSoftwareNames[0];
@@ -49,7 +49,7 @@ void exit_with(Result<Outcome> result) {
   if (outcome != Outcome::kHeld) throw CLI::RuntimeError(static_cast<int>(outcome));
 }
 
-Run prepare(const Arguments& arguments) {
+Run prepare(const RehearseArguments& arguments) {
   for (const int signal : {SIGINT, SIGTERM, SIGHUP}) std::signal(signal, [](int) { abandon_run(); });
 
   const bool named = !arguments.scenario.empty();
@@ -70,7 +70,7 @@ Run prepare(const Arguments& arguments) {
           .results = std::filesystem::absolute(results)};
 }
 
-Run prepare_part(const Arguments& arguments) {
+Run prepare_part(const RehearseArguments& arguments) {
   Run run = prepare(arguments);
   run.cluster = or_no_verdict(config::load(arguments.config));
   run.start = WallTime(std::chrono::seconds(arguments.start));
@@ -81,14 +81,14 @@ Run prepare_part(const Arguments& arguments) {
   return run;
 }
 
-Run prepare_part_before_start(const Arguments& arguments) {
+Run prepare_part_before_start(const RehearseArguments& arguments) {
   Run run = prepare_part(arguments);
   if (run.now() > 0s)
     or_no_verdict<void>(fail("--start was {} s ago; give all parts a later one", run.now() / 1s));
   return run;
 }
 
-void run_nodes(const Arguments& arguments) {
+void run_nodes(const RehearseArguments& arguments) {
   const Run run = prepare_part_before_start(arguments);
   const Duration end = run.scenario.length;
   NodeRunner runner(run, arguments.host);
@@ -100,12 +100,12 @@ void run_nodes(const Arguments& arguments) {
   runner.supervise_until([&] { return run.now() > end + kStopNodesAfter; });
 }
 
-void run_packager(const Arguments& arguments) {
+void run_packager(const RehearseArguments& arguments) {
   const Run run = prepare_part_before_start(arguments);
   or_no_verdict(play_packager(run, [&] { run.sleep_until(run.scenario.length + kSweepAfter); }));
 }
 
-void add_scenario_options(CLI::App& command, Arguments& arguments) {
+void add_scenario_options(CLI::App& command, RehearseArguments& arguments) {
   command.add_option("--viewers", arguments.size.viewers, "Scale the audience to this peak")
       ->check(CLI::Range(1, 100'000'000));
   // Plays a scenario in 40 s on a few cores. Off, as so small a run says nothing about capacity. Give it in
@@ -114,7 +114,8 @@ void add_scenario_options(CLI::App& command, Arguments& arguments) {
   command.add_option("--out", arguments.results, "The folder for results (default: out/NAME)");
 }
 
-CLI::App& add_part(CLI::App& parent, const char* name, const char* description, Arguments& arguments) {
+CLI::App& add_part(CLI::App& parent, const char* name, const char* description,
+                   RehearseArguments& arguments) {
   CLI::App& command = *parent.add_subcommand(name, description);
   command.add_option("scenario", arguments.scenario, "The same scenario for every part")->required();
   add_config_option(command, arguments.config);
@@ -127,7 +128,7 @@ CLI::App& add_part(CLI::App& parent, const char* name, const char* description, 
   return command;
 }
 
-void add_parts(CLI::App& command, Arguments& arguments) {
+void add_parts(CLI::App& command, RehearseArguments& arguments) {
   const auto add_host = [&](CLI::App& part) -> CLI::App& {
     part.add_option("--host", arguments.host, "A machine, as the configuration names it")->required();
     return part;
@@ -152,7 +153,7 @@ void add_parts(CLI::App& command, Arguments& arguments) {
 }
 
 void add_commands(CLI::App& app) {
-  const auto arguments = std::make_shared<Arguments>();
+  const auto arguments = std::make_shared<RehearseArguments>();
   CLI::App& command = *app.add_subcommand(kRehearse.name, kRehearse.description);
   command.add_option("scenario", arguments->scenario,
                      "A file, or a built-in scenario's name (default: the kick-off, sized to this machine)");
@@ -177,7 +178,7 @@ void add_commands(CLI::App& app) {
   });
 }
 
-const Registration kRegistration{Section::kRehearse, add_commands};
+const Registration kRehearseRegistration{Section::kRehearse, add_commands};
 
 }  // namespace
 }  // namespace tidewave::cli

@@ -12,7 +12,7 @@ namespace {
 // Ten minutes, less the time that a fetch may take.
 constexpr Duration kWindow = 595s;
 // The caches have only just been started. For this long, a fetch that finds none ready is tried again.
-constexpr Duration kPatience = 30s;
+constexpr Duration kTimeout = 30s;
 constexpr int kTries = 3;
 constexpr Duration kRetryAfter = 250ms;
 constexpr std::int64_t kMostGuesses = 2 * kWindow / Programme::kSegmentLength;
@@ -38,7 +38,7 @@ Sweeper::Sweeper(Scheduler& scheduler, Transport& transport, const Run& run,
       channels_(run.scenario.channels()),
       edges_(run.cluster.fleet().edges),
       segments_(std::move(acknowledged)),
-      patient_until_(scheduler.now() + kPatience),
+      patient_until_(scheduler.now() + kTimeout),
       unsettled_(segments_.size()) {
   for (Worker& worker : workers_) take_next(worker);
 }

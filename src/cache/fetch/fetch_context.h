@@ -30,8 +30,8 @@ struct Source {
   Tier tier = Tier::kShield;
   When when = When::kSlow;
   bool peek = false;  // As in FillOptions.
-  // For a route's first source: the least patience while the cache does not know how long such fetches take.
-  Duration first_patience{};
+  // For a route's first source: the least timeout while the cache does not know how long such fetches take.
+  Duration first_timeout{};
   // While an earlier source may still deliver, this one is not asked before the fetch is this old.
   Duration not_before{};
   // That passes a link which loses large packets. If it comes, no origin after this source is asked.

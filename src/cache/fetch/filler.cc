@@ -558,7 +558,7 @@ void Filler::on_failure(Fetch& fetch, const Error& error) {
 }
 
 HedgedFetch::Urgency Filler::urgency_of(const Fetch& fetch) const {
-  return {fetch.want.awaited ? policy_.patience : policy_.prefetch_patience, fetch.want.awaited,
+  return {fetch.want.awaited ? policy_.timeout : policy_.prefetch_timeout, fetch.want.awaited,
           fetch.last.value_or(false), fetch.began, fetch.want.insists};
 }
 

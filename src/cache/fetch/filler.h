@@ -29,8 +29,8 @@ enum class Lookup : std::uint8_t { kHit, kMiss, kCollapsed };
 
 struct FillPolicy {
   // How long a source may be silent on a quick network, while a request waits and while none does.
-  Duration patience{};
-  Duration prefetch_patience{};
+  Duration timeout{};
+  Duration prefetch_timeout{};
   // After every source has failed, the next try starts no sooner than this. It doubles each time.
   Duration pause{};
   // Waiters sit through failed hedged fetches for this long. If zero, they are refused during the pause too.

@@ -35,7 +35,7 @@ class FillerDiskTest : public testing::Test {
   Filler filler{host,
                 host,
                 metrics,
-                {.patience = 30ms, .prefetch_patience = 150ms, .pause = 100ms, .rewind_places = 2},
+                {.timeout = 30ms, .prefetch_timeout = 150ms, .pause = 100ms, .rewind_places = 2},
                 [this](const ObjectRef&) {
                   return Filler::Plan{.route = {{parent.member().address, Source::Tier::kOrigin}}};
                 },

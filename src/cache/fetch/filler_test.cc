@@ -7,8 +7,7 @@
 namespace tidewave::cache {
 namespace {
 
-constexpr FillPolicy kPolicy{
-    .patience = 30ms, .prefetch_patience = 150ms, .pause = 100ms, .rewind_places = 2};
+constexpr FillPolicy kPolicy{.timeout = 30ms, .prefetch_timeout = 150ms, .pause = 100ms, .rewind_places = 2};
 
 class FillerTest : public testing::Test {
  protected:
@@ -151,7 +150,7 @@ TEST_F(FillerTest, APrefetchGrowsImpatientWhenSomebodyWaits) {
   EXPECT_LT(time_to_get(ref), 5ms);
 }
 
-TEST_F(FillerTest, PatienceGrowsWithDistance) {
+TEST_F(FillerTest, TimeoutGrowsWithDistance) {
   world.usual_link = {.delay = 40ms, .jitter = 10ms};
   for (int i = 0; i < 100; ++i) time_to_get(broadcast.publish());
   EXPECT_LE(hedges(), 1);

@@ -18,10 +18,10 @@ constexpr Duration kCheckAfter = ParentLinks::kQueueTarget;
 constexpr Duration kBudgetRetry = 20ms;
 // A fetch that is all of the demand lets those go first that begin this much later.
 constexpr Duration kLongestYield = 1s;
-constexpr Duration kLeastOriginPatience = 30ms;
-constexpr Duration kPatienceWithMute = 5ms;
+constexpr Duration kLeastOriginTimeout = 30ms;
+constexpr Duration kTimeoutWithMute = 5ms;
 // On congested links a piece is repeated only when none of it has come for this long.
-constexpr Duration kCongestedPatience = ParentLinks::kLongestGap;
+constexpr Duration kCongestedTimeout = ParentLinks::kLongestGap;
 // The keepers, and the next in rank, which goes to an origin when their links are full.
 constexpr std::size_t kUsefulShields = 3;
 constexpr Duration kHeardCountsFor = 1min;
@@ -108,7 +108,7 @@ bool HedgedFetch::waits_for_neighbour() const {
 
 void HedgedFetch::count_in(WindowUse& use, Instant now) const {
   const Instant overdue =
-      now - (context_.links.congested(now) ? 2 * kCongestedPatience : ParentLinks::kQueueTarget);
+      now - (context_.links.congested(now) ? 2 * kCongestedTimeout : ParentLinks::kQueueTarget);
   for (const Attempt& attempt : attempts_) {
     const std::optional<Request>& request = attempt.request;
     if (!request || !request->range || request->held) continue;
@@ -301,7 +301,7 @@ void HedgedFetch::advance() {
   const Instant now = context_.scheduler.now();
   for (Attempt& attempt : attempts_) {
     if (attempt.request && attempt.request->range &&
-        context_.stalls.running_since(attempt.request->progress.last_heard) > kCongestedPatience)
+        context_.stalls.running_since(attempt.request->progress.last_heard) > kCongestedTimeout)
       context_.links.note_silence(attempt.source.address);
     if (attempt.request && now >= context_.links.last_heard(attempt.source.address) + kCheckAfter &&
         now >= attempt.request->sent + kCheckAfter && !std::exchange(attempt.request->is_checked, true))
@@ -379,7 +379,7 @@ bool HedgedFetch::shields_are_silent(Instant now) const {
   int silent = 0;
   for (const Attempt& attempt : attempts_) {
     if (attempt.source.tier != Tier::kShield) continue;
-    if (context_.links.last_heard(attempt.source.address) > now - kCongestedPatience) return false;
+    if (context_.links.last_heard(attempt.source.address) > now - kCongestedTimeout) return false;
     silent += attempt.request || attempt.failed ? 1 : 0;
   }
   return silent >= 2;
@@ -398,7 +398,7 @@ bool HedgedFetch::is_unanswered(Instant now) const {
   return !(context_.links.has_just_queued(now) && context_.links.congested(now)) &&
          std::ranges::all_of(attempts_, [now](const Attempt& attempt) {
            return attempt.failed ||
-                  (attempt.request && now - attempt.progress.last_heard > kCongestedPatience);
+                  (attempt.request && now - attempt.progress.last_heard > kCongestedTimeout);
          });
 }
 
@@ -441,7 +441,7 @@ void HedgedFetch::set_timer(Instant now) {
     const Duration stall = context_.scheduler.now() - wake;
     // After a stall of its own, a reply may lie unread in its socket.
     if (stall < OwnStalls::kLeast || std::exchange(excused_, true)) return advance();
-    timer_ = context_.scheduler.after(std::min(stall, urgency_.patience), [this] { advance(); });
+    timer_ = context_.scheduler.after(std::min(stall, urgency_.timeout), [this] { advance(); });
   });
 }
 
@@ -449,22 +449,22 @@ bool HedgedFetch::running() const {
   return std::ranges::any_of(attempts_, [](const Attempt& attempt) { return !attempt.failed; });
 }
 
-Duration HedgedFetch::patience_with(const Attempt& attempt) const {
+Duration HedgedFetch::timeout_with(const Attempt& attempt) const {
   // Rewinds share a few places, so waiting afresh for a hung source each time would cap their rate.
-  if (!ref_.live() && context_.links.is_mute(attempt.source.address)) return kPatienceWithMute;
+  if (!ref_.live() && context_.links.is_mute(attempt.source.address)) return kTimeoutWithMute;
   const UsualTime& usual = context_.usual_time(ref_);
   const Duration distance = context_.origins_distance;
   if (attempt.source.tier == Tier::kOrigin) {
-    // A shield's patience is the time until edges list the segment, so an origin gets what is left of it.
+    // A shield's timeout is the time until edges list the segment, so an origin gets what is left of it.
     // On full links that time is lost anyway, and three shields may be asking.
     if (context_.congested(attempt.progress.began) || attempt.progress.began < context_.silence_excused_until)
-      return usual.patience(2 * urgency_.patience, distance);
-    const Duration left = urgency_.patience - (attempt.progress.began - attempts_.front().progress.began);
-    return usual.patience(std::max(left, kLeastOriginPatience), distance);
+      return usual.timeout(2 * urgency_.timeout, distance);
+    const Duration left = urgency_.timeout - (attempt.progress.began - attempts_.front().progress.began);
+    return usual.timeout(std::max(left, kLeastOriginTimeout), distance);
   }
   // A neighbour is given the time for a hedge of its own.
-  const Duration least = urgency_.patience * (attempt.source.tier == Tier::kNeighbour ? 2 : 1);
-  return std::max(usual.patience(least, distance), usual.known() ? 0s : route_.front().first_patience);
+  const Duration least = urgency_.timeout * (attempt.source.tier == Tier::kNeighbour ? 2 : 1);
+  return std::max(usual.timeout(least, distance), usual.known() ? 0s : route_.front().first_timeout);
 }
 
 // The time from which its silence means that the request is lost.
@@ -485,8 +485,8 @@ std::optional<std::pair<Instant, ByteRange>> HedgedFetch::first_stuck(Instant no
     const bool rival =
         attempt.delivered < std::ranges::max_element(attempts_, {}, &Attempt::delivered)->delivered;
     Instant at = request->progress.slow_at(
-        rival ? context_.usual_time(ref_).patience(ParentLinks::kQueueTarget / 2) : patience_with(attempt));
-    if (context_.congested(now)) at = std::max(at, request->moved_at + kCongestedPatience);
+        rival ? context_.usual_time(ref_).timeout(ParentLinks::kQueueTarget / 2) : timeout_with(attempt));
+    if (context_.congested(now)) at = std::max(at, request->moved_at + kCongestedTimeout);
     Instant& latest = stuck_at.try_emplace(*request->range, at).first->second;
     latest = std::max(latest, at);
   }
@@ -525,8 +525,8 @@ std::optional<Instant> HedgedFetch::next_source_due(Instant now) const {
     const bool spares_link = congested && next.when != Source::When::kEmptyHanded &&
                              next.tier == Tier::kOrigin && attempt.source.tier == Tier::kShield;
     const Instant slow_at = spares_link ? attempts_.front().progress.began +
-                                              (context_.shields_links_are_full(now) ? 0s : urgency_.patience)
-                                        : attempt.progress.slow_at(patience_with(attempt));
+                                              (context_.shields_links_are_full(now) ? 0s : urgency_.timeout)
+                                        : attempt.progress.slow_at(timeout_with(attempt));
     due = std::max({due, slow_at, budget_retry_at_, attempts_.front().progress.began + next.not_before});
   }
   if (next.tier != Tier::kShield || assembly_.has_unclaimed()) return due;

@@ -24,7 +24,7 @@ class HedgedFetch {
   // Called once, never from the constructor. It may destroy the fetch.
   using Done = std::function<void(Result<VerifiedBody>)>;
   struct Urgency {
-    Duration patience{};  // How long a source may keep us waiting on a quick network.
+    Duration timeout{};  // How long a source may keep us waiting on a quick network.
     bool awaited = false;
     bool last = false;  // As in Filler::Plan.
     Instant wanted_since;
@@ -106,7 +106,7 @@ class HedgedFetch {
   bool is_unanswered(Instant now) const;
   bool is_only_way_left(const Source& source, Instant now) const;
   bool is_from_shields(Instant now) const;
-  Duration patience_with(const Attempt& attempt) const;
+  Duration timeout_with(const Attempt& attempt) const;
   Instant gone_at(const Attempt& attempt, Instant now) const;
   std::optional<std::pair<Instant, ByteRange>> first_stuck(Instant now) const;
   Instant next_piece_due(const Attempt& attempt, Instant now) const;

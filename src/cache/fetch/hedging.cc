@@ -14,17 +14,17 @@ void UsualTime::add(Duration sample) {
   usual_ = *quartile;
 }
 
-Duration UsualTime::patience(Duration least, Duration distance) const {
+Duration UsualTime::timeout(Duration least, Duration distance) const {
   // A small fetch takes one round trip, and three on a new TLS connection.
   constexpr int kTimesUsual = 3;
   constexpr Duration kMostExtra = 2s;
   return least + std::min(kTimesUsual * std::max(usual_, distance), kMostExtra);
 }
 
-Instant Progress::slow_at(Duration patience) const {
-  constexpr double kPatiencesForBody = 4;
-  const Duration earned = from_seconds(to_seconds(patience) * kPatiencesForBody * share_received);
-  return std::min(began + earned, last_heard) + patience;
+Instant Progress::slow_at(Duration timeout) const {
+  constexpr double kTimeoutsForBody = 4;
+  const Duration earned = from_seconds(to_seconds(timeout) * kTimeoutsForBody * share_received);
+  return std::min(began + earned, last_heard) + timeout;
 }
 
 bool HedgeBudget::spend(bool live, Instant now) {

@@ -15,7 +15,7 @@ class UsualTime {
   void add(Duration sample);
   // How long to wait for a parent: `least` on a quick network, and more with distance, size or load.
   // `distance` is a round trip that such a fetch is known to take.
-  Duration patience(Duration least, Duration distance = {}) const;
+  Duration timeout(Duration least, Duration distance = {}) const;
   bool known() const { return added_ > 0; }
 
  private:
@@ -32,7 +32,7 @@ struct Progress {
 
   // The time from which it is slow: it has gone silent, or its body is coming too slowly to be worth the
   // wait.
-  Instant slow_at(Duration patience) const;
+  Instant slow_at(Duration timeout) const;
 };
 
 // Hedges and retries draw on one allowance, which fills with the number of fetches and with time.

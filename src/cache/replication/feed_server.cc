@@ -22,7 +22,7 @@ constexpr Duration kGapPerStream = 25us;
 void FeedServer::serve(const Query& query, Bytes places, const http::Responder& responder) {
   const Instant now = scheduler_.now();
   const std::shared_ptr<Subscriber> subscriber = subscriber_of(responder);
-  const std::optional<Mark> mark = mark_();
+  const std::optional<FreshnessMark> mark = mark_();
   if (mark && !subscriber->places.empty()) push(*subscriber, *mark, true);
   // The next mark can carry the echo, which saves a third of the frames.
   const bool can_wait =
@@ -54,7 +54,7 @@ void FeedServer::on_entries() {
   if (!streams_.empty()) pushes_.trigger();
 }
 
-void FeedServer::on_last_mark(const std::optional<Mark>& mark) {
+void FeedServer::on_last_mark(const std::optional<FreshnessMark>& mark) {
   if (!mark || last_mark_ || streams_.empty()) return;
   last_mark_.emplace(feed_.state().position(), *mark);
   pushes_.trigger();
@@ -70,7 +70,7 @@ void FeedServer::on_mark(Instant at) {
 void FeedServer::push_to_all() {
   pushes_.set_gap(std::max<Duration>(kShortestGap, kGapPerStream * std::ssize(streams_)));
   const auto last_mark = std::exchange(last_mark_, std::nullopt);
-  const std::optional<Mark> mark = mark_();
+  const std::optional<FreshnessMark> mark = mark_();
   if (!mark) return;
   const Instant now = scheduler_.now();
   const bool is_fresher = std::exchange(has_fresher_mark_, false);
@@ -84,7 +84,7 @@ void FeedServer::push_to_all() {
   }
 }
 
-void FeedServer::push(Subscriber& subscriber, const Mark& mark, bool even_without_entries) {
+void FeedServer::push(Subscriber& subscriber, const FreshnessMark& mark, bool even_without_entries) {
   do {
     Update update = feed_.next(subscriber.cursor);
     if (!std::exchange(even_without_entries, false) && update.entries.empty()) return;
@@ -96,7 +96,7 @@ void FeedServer::push(Subscriber& subscriber, const Mark& mark, bool even_withou
   } while (subscriber.responder.is_stream());
 }
 
-void FeedServer::send(Subscriber& subscriber, const Mark& mark, Reply frame) {
+void FeedServer::send(Subscriber& subscriber, const FreshnessMark& mark, Reply frame) {
   // Both spans end at one reading of the clock, so a pause here cannot move the mark.
   const Instant now = scheduler_.now();
   frame.age = now - mark.at;

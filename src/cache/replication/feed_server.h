@@ -6,13 +6,13 @@
 #include <memory>
 #include <vector>
 
-#include "cache/replication/feed.h"
+#include "cache/replication/log_publisher.h"
 #include "cache/replication/throttle.h"
 
 namespace tidewave::cache {
 
 // What a parent can vouch for.
-struct Mark {
+struct FreshnessMark {
   // From a cache: its feed holds everything that was committed before this time. From an origin: it had
   // synced nothing beyond `accepted` at this time.
   Instant at;
@@ -25,7 +25,8 @@ struct Mark {
 class FeedServer {
  public:
   // `feed` must outlive it. Nothing is sent while `mark` gives none.
-  FeedServer(Scheduler& scheduler, const Feed& feed, std::function<std::optional<Mark>()> mark)
+  FeedServer(Scheduler& scheduler, const LogPublisher& feed,
+             std::function<std::optional<FreshnessMark>()> mark)
       : scheduler_(scheduler), feed_(feed), mark_(std::move(mark)) {}
 
   // Takes a probe that has passed the owner's checks. `places` goes out in the frame that echoes it.
@@ -34,14 +35,14 @@ class FeedServer {
   void on_entries();
   // Call with the last mark of a position, before the position rises. It goes out ahead of the entries: the
   // later the old version is known to have been current, the fewer requests wait for the new one to settle.
-  void on_last_mark(const std::optional<Mark>& mark);
+  void on_last_mark(const std::optional<FreshnessMark>& mark);
   // Call when a cache has a new mark. An origin's is always new, so it answers each probe at once.
   void on_mark(Instant at);
 
  private:
   struct Subscriber {
     http::Responder responder;
-    Feed::Cursor cursor;
+    LogPublisher::Cursor cursor;
     std::uint64_t probe = 0;  // The newest.
     Instant probed_at;
     bool is_echoed = false;
@@ -51,17 +52,17 @@ class FeedServer {
 
   std::shared_ptr<Subscriber> subscriber_of(const http::Responder& responder);
   void push_to_all();
-  void push(Subscriber& subscriber, const Mark& mark, bool even_without_entries);
-  void send(Subscriber& subscriber, const Mark& mark, Reply frame);
+  void push(Subscriber& subscriber, const FreshnessMark& mark, bool even_without_entries);
+  void send(Subscriber& subscriber, const FreshnessMark& mark, Reply frame);
 
   Scheduler& scheduler_;
-  const Feed& feed_;
-  std::function<std::optional<Mark>()> mark_;
+  const LogPublisher& feed_;
+  std::function<std::optional<FreshnessMark>()> mark_;
   std::vector<std::shared_ptr<Subscriber>> streams_;
   Instant pushed_mark_ = Instant::min();
   Instant marks_flow_until_ = Instant::min();
   bool has_fresher_mark_ = false;
-  std::optional<std::pair<timeline::Position, Mark>>
+  std::optional<std::pair<timeline::Position, FreshnessMark>>
       last_mark_;  // Not yet sent, with the feed's position then.
   Throttle pushes_{scheduler_, 0s, [this] { push_to_all(); }};
 };

@@ -99,9 +99,10 @@ std::optional<Duration> Follower::age() const {
   return scheduler_.now() - newest_began_;
 }
 
-std::optional<Mark> Follower::mark() const {
-  return age() ? std::optional(Mark{.at = newest_began_, .uplink = uplink(), .proven = newest_proven_})
-               : std::nullopt;
+std::optional<FreshnessMark> Follower::mark() const {
+  return age()
+             ? std::optional(FreshnessMark{.at = newest_began_, .uplink = uplink(), .proven = newest_proven_})
+             : std::nullopt;
 }
 
 void Follower::lean_on(const std::optional<Member>& helper) {

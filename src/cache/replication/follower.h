@@ -14,9 +14,9 @@
 #include <vector>
 
 #include "base/freeze_watch.h"
+#include "cache/replication/cached_timeline.h"
 #include "cache/replication/feed_server.h"
 #include "cache/replication/parent_choice.h"
-#include "cache/replication/replica.h"
 #include "cache/replication/snapshot_relay.h"
 #include "cache/replication/throttle.h"
 
@@ -27,7 +27,7 @@ struct Refresh {
   timeline::State state;
   Instant began;           // The mark was made at this time or later.
   Instant received;        // Read after the frame had come.
-  Instant proven = began;  // As in Mark.
+  Instant proven = began;  // As in FreshnessMark.
   Instant asked = began;   // When the probe left.
   // As `began`, with no margin for the rate of the parent's clock.
   Instant began_by_parent = began;
@@ -51,7 +51,7 @@ class Follower {
   Bytes answer_places(const overload::PlacesQuery& query) { return places_.answer(query, scheduler_.now()); }
 
   // What this edge offers its neighbours: the feed holds everything committed longer ago than age().
-  Feed& feed() { return feed_; }
+  LogPublisher& feed() { return feed_; }
   std::optional<Duration> age() const;
   FeedServer& server() { return server_; }
   SnapshotRelay& snapshots() { return snapshots_; }
@@ -95,7 +95,7 @@ class Follower {
  private:
   KnownParents with_links(const std::vector<const Member*>& members, bool are_shields, KnownParents before);
   std::vector<const KnownParent*> working_relays() const;
-  std::optional<Mark> mark() const;
+  std::optional<FreshnessMark> mark() const;
   void tick();
   void choose_shields(Instant now);
   void send_probes(const NeighbourChoice& neighbours, bool awaits_proof = false);
@@ -111,9 +111,9 @@ class Follower {
   std::string cluster_id_;
   std::string name_;
   Refreshed refreshed_;
-  Feed feed_;
+  LogPublisher feed_;
   FeedServer server_{scheduler_, feed_, [this] { return mark(); }};
-  Replica replica_;
+  CachedTimeline replica_;
   SnapshotRelay snapshots_;
   metrics::Counter& failures_;
   metrics::Gauge& relay_gauge_;

@@ -134,7 +134,7 @@ TEST_F(FollowerTest, ARelayThatLeansOnAHelperAsksItAndTheShieldsForPlaces) {
 }
 
 TEST_F(FollowerTest, AColdEdgeTakesOneSnapshot) {
-  for (std::size_t i = 0; i < Feed::kFewEntries + 10; ++i) broadcast.publish();
+  for (std::size_t i = 0; i < LogPublisher::kFewEntries + 10; ++i) broadcast.publish();
   start(4);
   world.run_for(200ms);
   broadcast.publish();

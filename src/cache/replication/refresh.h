@@ -99,7 +99,7 @@ struct Reply {
   bool is_bare = false;
   // These two give an order of events at the parent, which holds even if its clock has stood still.
   Duration made{};       // Its clock when the frame was made.
-  Duration proof_age{};  // Before that, of Mark::proven.
+  Duration proof_age{};  // Before that, of FreshnessMark::proven.
 };
 
 Call to_call(const Query& query);

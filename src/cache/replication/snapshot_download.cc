@@ -8,7 +8,7 @@ namespace tidewave::cache {
 namespace {
 
 // A snapshot is large, so another parent is asked only when the first is slow, and a third when one is stuck.
-constexpr Duration kPatience = 400ms;
+constexpr Duration kTimeout = 400ms;
 constexpr std::ptrdiff_t kMostMoving = 2;
 constexpr Duration kMovingFor = 5s;
 // This includes the time that the parent takes to encode it.
@@ -22,7 +22,7 @@ void SnapshotDownload::offer(const Address& parent, std::string_view target) {
   const auto moving = std::ranges::count_if(
       downloads_, [&](const auto& one) { return one.second.moved_at > now - kMovingFor; });
   if (downloads_.contains(parent) || now < next_download_ || moving >= kMostMoving) return;
-  next_download_ = now + kPatience * (1 + 4 * downloads_.size());
+  next_download_ = now + kTimeout * (1 + 4 * downloads_.size());
   download(parent, target);
 }
 

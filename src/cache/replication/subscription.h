@@ -24,7 +24,7 @@ struct Frame {
   // The rest is about the probe that it echoes.
   Duration round_trip{};  // Without the time at the parent.
   bool is_first_echo = false;
-  // When the newest probe left that reached the parent before its Mark::proven. Zero if none did.
+  // When the newest probe left that reached the parent before its FreshnessMark::proven. Zero if none did.
   Instant proven;
   Instant asked;  // When the probe that it echoes left.
 };

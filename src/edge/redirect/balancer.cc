@@ -124,16 +124,16 @@ CdnHealth Balancer::cdn_health() {
   return cdn_health_;
 }
 
-void Balancer::set_refuges(std::vector<overload::Destination> refuges) {
+void Balancer::set_backup_sites(std::vector<overload::Destination> backup_sites) {
   const std::lock_guard lock(mutex_);
-  refuges_ = std::move(refuges);
+  backup_sites_ = std::move(backup_sites);
 }
 
 // Each of a session's requests goes to the same one.
-std::optional<overload::Destination> Balancer::refuge(const overload::Guest& guest) {
+std::optional<overload::Destination> Balancer::backup_site(const overload::Guest& guest) {
   const std::lock_guard lock(mutex_);
-  for (std::size_t i = 0; i < refuges_.size(); ++i) {
-    const overload::Destination& to = refuges_[(guest.lot + i) % refuges_.size()];
+  for (std::size_t i = 0; i < backup_sites_.size(); ++i) {
+    const overload::Destination& to = backup_sites_[(guest.lot + i) % backup_sites_.size()];
     const bool fits = to.edge != nullptr
                           ? guest.constraints.allow(*to.edge, to.id)
                           : guest.constraints.secure != true || overload::is_https(to.site->settings.url);

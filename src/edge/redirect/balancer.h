@@ -57,8 +57,8 @@ class Balancer {
   void forget(SessionId session);
 
   // Where this edge sends all who wait while its site is cut off. Empty while they stay.
-  void set_refuges(std::vector<overload::Destination> refuges);
-  std::optional<overload::Destination> refuge(const overload::Guest& guest);
+  void set_backup_sites(std::vector<overload::Destination> backup_sites);
+  std::optional<overload::Destination> backup_site(const overload::Guest& guest);
 
   void set_cdn_health(CdnHealth health);
   CdnHealth cdn_health();
@@ -92,7 +92,7 @@ class Balancer {
   bool is_over_max_viewers_ = false;
   boost::unordered_flat_map<SessionId, Move> moves_;
   Instant swept_at_;
-  std::vector<overload::Destination> refuges_;
+  std::vector<overload::Destination> backup_sites_;
   CdnHealth cdn_health_;
   std::atomic<bool> was_asked_about_cdns_ = false;
 };

@@ -76,11 +76,11 @@ std::vector<overload::Destination> Evacuation::verdict(Duration waited) const {
   const auto is_well_here = [](const Asked& one) { return !one.backup && one.is_steady == true; };
   if (waited < kTimeToClose && std::ranges::any_of(asked_, is_well_here)) return {};
   const bool is_isolated = waited >= kIsolatedAfter && !has_answers();
-  std::vector<overload::Destination> refuges;
+  std::vector<overload::Destination> backup_sites;
   for (const Asked& asked : asked_) {
-    if (asked.backup && (is_isolated || asked.is_steady == true)) refuges.push_back(*asked.backup);
+    if (asked.backup && (is_isolated || asked.is_steady == true)) backup_sites.push_back(*asked.backup);
   }
-  return refuges;
+  return backup_sites;
 }
 
 }  // namespace tidewave::edge

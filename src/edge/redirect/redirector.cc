@@ -279,14 +279,14 @@ std::optional<Visit> Redirector::read_visit(const http::Request& request) const 
 
 std::optional<http::Response> Redirector::evacuate(Join& join) {
   if (join.stays || join.grant.hops.size() >= kMostHops) return std::nullopt;
-  const auto to = balancer_.refuge(guest(loop_.random(), join.channel, join.approach));
+  const auto to = balancer_.backup_site(guest(loop_.random(), join.channel, join.approach));
   if (!to) return std::nullopt;
   evacuated_.Increment();
   return send_newcomer(join, *to);
 }
 
 std::optional<http::Response> Redirector::evacuate(const Visit& visit, SessionId session) {
-  const auto to = balancer_.refuge(guest(session, {}, visit.approach));
+  const auto to = balancer_.backup_site(guest(session, {}, visit.approach));
   if (!to) return std::nullopt;
   evacuated_.Increment();
   return send_viewer(visit, *to);

@@ -108,7 +108,7 @@ void Worker::take(const http::Request& request, http::Responder responder, bool 
           route.resource == Resource::kMaster
               ? check_access(request, pending)
               : check_session(route, pending).and_then([&] { return check_ticket(request, pending); });
-      if (!allowed && !has_awaited_rules && may_relent(route, pending))
+      if (!allowed && !has_awaited_rules && may_pass_with_newer_rules(route, pending))
         return put_off(request, route, pending);
       if (!allowed) return context_.answer(pending, error_reply(403, allowed.error().message));
       if (route.resource == Resource::kPlaylist) {
@@ -118,10 +118,10 @@ void Worker::take(const http::Request& request, http::Responder responder, bool 
       if (route.resource == Resource::kSteering) return steer(request, pending);
       if (route.resource == Resource::kPlaylist) pending.visit = redirector_.read_visit(request);
       // A segment that has not reached a site that is cut off never will.
-      if (route.resource == Resource::kObject && context_.actions.has_fresh_refuge &&
+      if (route.resource == Resource::kObject && context_.actions.has_fresh_backup_site &&
           !pending.where.for_chromium)
         pending.visit = redirector_.read_visit(request);
-      if (context_.actions.has_fresh_refuge && evacuate(pending)) return;
+      if (context_.actions.has_fresh_backup_site && evacuate(pending)) return;
       return charge_and_dispatch(pending);
     }
     default:
@@ -169,7 +169,7 @@ bool Worker::is_current() const {
 }
 
 // Whether rules that have yet to come might admit a request that was refused.
-bool Worker::may_relent(const Route& route, const PendingRequest& pending) const {
+bool Worker::may_pass_with_newer_rules(const Route& route, const PendingRequest& pending) const {
   const Configuration& configuration = *context_.configuration;
   const timeline::State& state = context_.barrier.newest();
   const bool may_have_missed_a_lift =
@@ -195,27 +195,27 @@ void Worker::put_off(const http::Request& request, const Route& route, PendingRe
   // An edge that is starting serves nobody whom they could crowd out.
   const bool may_wait_long = put_off_.use_count() <= kMostPutOff || is_starting();
   if (!may_wait_long && (!is_current() || put_off_briefly_.use_count() > kMostPutOffBriefly))
-    return send_away_unjudged(pending);
+    return reject_until_fresh(pending);
   const auto kept = std::make_shared<KeptRequest>(request);
   kept->tally = may_wait_long ? put_off_ : put_off_briefly_;
   await_rules(kept, pending);
 }
 
-void Worker::send_away_unjudged(PendingRequest& pending) {
-  if (context_.actions.has_fresh_refuge && evacuate(pending)) return;
+void Worker::reject_until_fresh(PendingRequest& pending) {
+  if (context_.actions.has_fresh_backup_site && evacuate(pending)) return;
   context_.answer(pending,
                   error_reply(503, "this edge may lack the channel's newest settings", "Retry-After: 1\r\n"));
 }
 
 void Worker::await_rules(std::shared_ptr<const KeptRequest> kept, PendingRequest& pending) {
-  if (context_.actions.has_fresh_refuge && evacuate(pending)) return;
+  if (context_.actions.has_fresh_backup_site && evacuate(pending)) return;
   Wake wake{.mark = context_.barrier.newest_mark() + 1us};
   if (pending.resource == Resource::kSteering && !pending.is_pull) {
     // It tells only where else to ask.
     if (!is_current()) return steer(kept->request, pending);
     wake.deadline = loop().now() + kRulesCurrentFor;
   } else if (kept->tally == put_off_briefly_) {
-    if (!is_current()) return send_away_unjudged(pending);
+    if (!is_current()) return reject_until_fresh(pending);
     wake.deadline = context_.refreshed_at + kRulesCurrentFor + 1us;
   }
   pending.resume = [this, kept = std::move(kept)](PendingRequest& later) {
@@ -313,7 +313,7 @@ void Worker::steer(const http::Request& request, PendingRequest& pending) {
 bool Worker::evacuate(PendingRequest& pending) {
   if (!context_.actions.evacuating) return false;
   // Sites that do not answer may be dead, so only those who would wait here are staked on them.
-  if (!context_.actions.has_fresh_refuge && context_.under_lease(pending, loop().now()) != nullptr)
+  if (!context_.actions.has_fresh_backup_site && context_.under_lease(pending, loop().now()) != nullptr)
     return false;
   std::optional<http::Response> redirect;
   if (pending.join) redirect = redirector_.evacuate(*pending.join);

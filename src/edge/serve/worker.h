@@ -58,9 +58,9 @@ class Worker final : public http::Handler {
   void serve_pull(const http::Request& request, const Route& route, PendingRequest& pending);
   // For a request that has waited.
   Result<> check_again(PendingRequest& pending);
-  bool may_relent(const Route& route, const PendingRequest& pending) const;
+  bool may_pass_with_newer_rules(const Route& route, const PendingRequest& pending) const;
   void put_off(const http::Request& request, const Route& route, PendingRequest& pending);
-  void send_away_unjudged(PendingRequest& pending);
+  void reject_until_fresh(PendingRequest& pending);
   // Handles the request anew once this edge has a timeline that is no older than it, unless another site
   // takes it first.
   void await_rules(std::shared_ptr<const KeptRequest> kept, PendingRequest& pending);

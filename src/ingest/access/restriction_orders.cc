@@ -16,7 +16,7 @@ bool is_restriction_order(const Command& command) {
   return command.name == "revoke" || command.name == "blackout";
 }
 
-Result<Fact> restriction_fact(const Command& command) {
+Result<IngestRequest> restriction_fact(const Command& command) {
   auto arguments = command.arguments;
   const std::string& channel = arguments["channel"];
   if (!timeline::is_channel_name(channel)) return fail("\"{}\" is no channel's name", channel);
@@ -26,7 +26,7 @@ Result<Fact> restriction_fact(const Command& command) {
     for (std::string_view code; !(code = take_list_item(list)).empty();)
       blackout.countries.emplace_back(code);
     return timeline::check_countries(blackout.countries).map([&] {
-      return Fact{channel, timeline::Restrict{blackout}};
+      return IngestRequest{channel, timeline::Restrict{blackout}};
     });
   }
 
@@ -40,11 +40,11 @@ Result<Fact> restriction_fact(const Command& command) {
   // The data folders of 0.3.0 have revocations by id under this key.
   if (const auto id = parse_number<std::uint64_t>(session, 16); id && *seconds == 0)
     keys.push_back(timeline::session_key(channel, *id));
-  if (*seconds == 0) return Fact{channel, timeline::Restrict{timeline::LiftRevocation{keys}}};
+  if (*seconds == 0) return IngestRequest{channel, timeline::Restrict{timeline::LiftRevocation{keys}}};
   timeline::Revoke revoke;
   for (const timeline::RevocationKey key : keys) revoke.durations[key] = std::chrono::seconds(*seconds);
   if (arguments["outlast"] == "true") outlast_sessions(revoke, channel);
-  return Fact{channel, timeline::Restrict{revoke}};
+  return IngestRequest{channel, timeline::Restrict{revoke}};
 }
 
 void add_restrictions(const timeline::State& state, NodeStatus& status) {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/node.h"
-#include "ingest/fact.h"
+#include "ingest/request.h"
 #include "timeline/state.h"
 
 namespace tidewave::ingest {
@@ -16,7 +16,7 @@ void outlast_sessions(timeline::Revoke& revoke, std::string_view channel);
 // If `outlast` is "true" it lasts longer if a session of the channel can.
 // "blackout" takes `channel` and `countries`.
 bool is_restriction_order(const Command& command);
-Result<Fact> restriction_fact(const Command& command);
+Result<IngestRequest> restriction_fact(const Command& command);
 
 void add_restrictions(const timeline::State& state, NodeStatus& status);
 

@@ -6,7 +6,7 @@ namespace tidewave::ingest {
 namespace {
 
 TEST(RestrictionOrders, ALiftReachesARevocationThatWasStoredUnderTheBareId) {
-  const Fact fact =
+  const IngestRequest fact =
       restriction_fact({"revoke", {{"channel", "match"}, {"session", "0000000000000abc"}, {"seconds", "0"}}})
           .value();
   EXPECT_THAT(std::get<timeline::LiftRevocation>(std::get<timeline::Restrict>(fact.what).what).keys,

@@ -146,12 +146,12 @@ void RevocationApi::submit(const Batch& requests) {
     taken.push_back(request);
   }
   if (taken.empty()) return;
-  const Fact fact{.what = timeline::Restrict{std::move(all)}, .settings_versions = versions};
-  publisher_.submit(fact, [this, versions, taken = std::move(taken)](const Result<Verdict>& verdict) {
+  const IngestRequest fact{.what = timeline::Restrict{std::move(all)}, .settings_versions = versions};
+  publisher_.submit(fact, [this, versions, taken = std::move(taken)](const Result<IngestResult>& verdict) {
     http::Response response = http::text_response(200, "revoked");
     if (!verdict) {
       response = http::text_response(503, verdict.error().message, "Retry-After: 1\r\n");
-    } else if (verdict->kind != Verdict::Kind::kDone) {
+    } else if (verdict->kind != IngestResult::Kind::kDone) {
       if (!are_current(versions, publisher_.ledger().state().stored_settings()))
         return submit_again(taken, versions);
       response = http::text_response(409, verdict->message);

@@ -11,7 +11,7 @@
 #include "base/fleet.h"
 #include "base/http.h"
 #include "base/ports.h"
-#include "ingest/fact.h"
+#include "ingest/request.h"
 
 namespace tidewave::ingest {
 

@@ -13,7 +13,7 @@ struct Base {
   std::string_view folder;
 };
 
-std::optional<Base> base_of(std::string_view url, std::string_view playlist, const Fact& fact,
+std::optional<Base> base_of(std::string_view url, std::string_view playlist, const IngestRequest& fact,
                             const Notes& notes) {
   constexpr int kDeepest = 8;
   const auto has_come = [&](std::string_view folder, std::string_view tail) {
@@ -34,7 +34,8 @@ std::optional<Base> base_of(std::string_view url, std::string_view playlist, con
 
 // Whether the name's upload has only been listed under other URLs. Hosts that are known to stand for the
 // packager's uploads are all one.
-bool is_another_sites(const ListedSegment& segment, bool is_own_host, const Fact& fact, const Notes& notes) {
+bool is_another_sites(const ListedSegment& segment, bool is_own_host, const IngestRequest& fact,
+                      const Notes& notes) {
   const NameNote* name = notes.name(fact.channel, fact.sender.label, segment.path);
   if (name == nullptr || name->files.empty()) return false;
   const auto is_here = [&](const Use& use) {
@@ -52,7 +53,7 @@ bool follow(const std::optional<Base>& base, std::string_view url, std::string& 
 
 }  // namespace
 
-bool follow_base_urls(MediaPlaylist& playlist, const Fact& fact, const Notes& notes) {
+bool follow_base_urls(MediaPlaylist& playlist, const IngestRequest& fact, const Notes& notes) {
   // Files that have not come are where the others of their folder are, or else of their host.
   std::map<Site, std::optional<Base>> by_site;
   std::map<std::uint32_t, std::optional<Base>> by_host;

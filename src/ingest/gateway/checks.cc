@@ -57,7 +57,7 @@ bool may_publish(std::string_view credential, std::string_view channel, const Se
   return may_publish(Digest::of(credential), channel, settings);
 }
 
-bool renew_admission(Fact& fact, std::string_view credential, const Settings& settings,
+bool renew_admission(IngestRequest& fact, std::string_view credential, const Settings& settings,
                      const timeline::StoredSettings& stored) {
   fact.key = Digest::of(credential);
   if (!may_publish(*fact.key, fact.channel, settings)) return false;

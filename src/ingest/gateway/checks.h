@@ -7,7 +7,7 @@
 #include "base/digest.h"
 #include "base/http.h"
 #include "base/result.h"
-#include "ingest/fact.h"
+#include "ingest/request.h"
 #include "ingest/settings.h"
 
 namespace tidewave::ingest {
@@ -20,7 +20,7 @@ bool may_publish(const Digest& key, std::string_view channel, const Settings& se
 
 // Call before each submission of an upload's fact. Checks its key again, and makes the fact rest on the
 // channel's stored settings of now. False if those, or a reload, have shut its sender out.
-bool renew_admission(Fact& fact, std::string_view credential, const Settings& settings,
+bool renew_admission(IngestRequest& fact, std::string_view credential, const Settings& settings,
                      const timeline::StoredSettings& stored);
 
 // Checks Content-Digest and Repr-Digest, where the request has them. `sha256` is its body's.

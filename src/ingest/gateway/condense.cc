@@ -42,7 +42,7 @@ void drop_oldest(MediaPlaylist& playlist) {
   playlist.segments.shrink_to_fit();
 }
 
-void drop_settled(MediaPlaylist& playlist, const Fact& fact, const Notes& notes) {
+void drop_settled(MediaPlaylist& playlist, const IngestRequest& fact, const Notes& notes) {
   const Sequence oldest = playlist.first;
   Sequence first = std::max(oldest, playlist.next() - kKeptSegments);
   for (std::size_t missing = kKeptSegments; first > oldest; --first) {
@@ -52,7 +52,7 @@ void drop_settled(MediaPlaylist& playlist, const Fact& fact, const Notes& notes)
   drop_before(playlist, first);
 }
 
-bool is_listed_through_another_origin(const Fact& fact, const Notes& notes) {
+bool is_listed_through_another_origin(const IngestRequest& fact, const Notes& notes) {
   const auto* file = std::get_if<Uploaded>(&fact.what);
   const auto* playlist = std::get_if<MediaPlaylist>(&fact.what);
   if (file == nullptr && (playlist == nullptr || playlist->segments.empty())) return false;
@@ -65,7 +65,7 @@ bool is_listed_through_another_origin(const Fact& fact, const Notes& notes) {
          });
 }
 
-void correct_sequence(MediaPlaylist& playlist, const Fact& fact, const Notes& notes) {
+void correct_sequence(MediaPlaylist& playlist, const IngestRequest& fact, const Notes& notes) {
   const std::uint32_t track = short_checksum(playlist.path);
   const Use* last = nullptr;
   std::vector<Sequence> known;
@@ -81,7 +81,7 @@ void correct_sequence(MediaPlaylist& playlist, const Fact& fact, const Notes& no
   }
   if (last == nullptr) return;
   // Only a window that has slid reaches the newest entry.
-  const Feed* feed =
+  const UploadedPlaylist* feed =
       find_note(notes.tables().feeds, fmt::format("{}/{}", fact.channel, feed_key(last->run, playlist.path)));
   if (feed != nullptr) playlist.first = true_first(playlist.first, known, feed->next);
 }

@@ -1,8 +1,8 @@
 // Fits a playlist to what the ledger knows, before it becomes a fact.
 #pragma once
 
-#include "ingest/fact.h"
 #include "ingest/ledger/notes.h"
+#include "ingest/request.h"
 
 namespace tidewave::ingest {
 
@@ -11,13 +11,13 @@ void drop_oldest(MediaPlaylist& playlist);
 
 // Drops the older segments that are already dealt with, so that a fact's size does not grow with the
 // packager's window. `notes` may be behind.
-void drop_settled(MediaPlaylist& playlist, const Fact& fact, const Notes& notes);
+void drop_settled(MediaPlaylist& playlist, const IngestRequest& fact, const Notes& notes);
 
 // Whether a playlist that came to another origin has listed this file, or this playlist's last segment.
-bool is_listed_through_another_origin(const Fact& fact, const Notes& notes);
+bool is_listed_through_another_origin(const IngestRequest& fact, const Notes& notes);
 
 // GStreamer's hlssink slides its last playlist's window without raising EXT-X-MEDIA-SEQUENCE. A name has one
 // number, so the names show by how much.
-void correct_sequence(MediaPlaylist& playlist, const Fact& fact, const Notes& notes);
+void correct_sequence(MediaPlaylist& playlist, const IngestRequest& fact, const Notes& notes);
 
 }  // namespace tidewave::ingest

@@ -3,7 +3,6 @@
 #include "base/text.h"
 #include "hls/parse.h"
 #include "ingest/access/restriction_orders.h"
-#include "ingest/binder/key_trial.h"
 #include "ingest/gateway/checks.h"
 #include "ingest/gateway/condense.h"
 #include "ingest/gateway/gzip.h"
@@ -18,7 +17,8 @@
 #include "ingest/parts/part_outbox.h"
 #include "ingest/parts/take_parts.h"
 #include "ingest/playlist/read_playlist.h"
-#include "ingest/walker/made_master.h"
+#include "ingest/resolve/key_trial.h"
+#include "ingest/sequencer/made_master.h"
 #include "media/key_frame.h"
 #include "timeline/names.h"
 
@@ -88,7 +88,7 @@ struct PlaylistUpload {
   std::uint64_t settings_version = 0;
 };
 
-Result<decltype(Fact::what)> read_playlist(const PlaylistUpload& upload, LeftOut& left_out) {
+Result<decltype(IngestRequest::what)> read_playlist(const PlaylistUpload& upload, LeftOut& left_out) {
   const Source source{upload.where, upload.host, upload.credential};
   const std::string_view text = upload.text.view();
   if (hls::is_master(text)) return read_master_playlist(text, source, left_out);
@@ -99,7 +99,7 @@ Result<decltype(Fact::what)> read_playlist(const PlaylistUpload& upload, LeftOut
   return playlist;
 }
 
-Result<Fact> fact_for(const Command& command) {
+Result<IngestRequest> fact_for(const Command& command) {
   if (is_restriction_order(command)) return restriction_fact(command);
   const auto argument = [&](const std::string& name) {
     const auto found = command.arguments.find(name);
@@ -110,7 +110,7 @@ Result<Fact> fact_for(const Command& command) {
     if (!timeline::is_channel_name(argument("site")))
       return fail("\"{}\" is no site's name", argument("site"));
     if (!bandwidth) return fail("the bandwidth must be a whole number of bit/s, or 0 to lift the ceiling");
-    return Fact{.what = timeline::SetCeiling{argument("site"), *bandwidth, true}};
+    return IngestRequest{.what = timeline::SetCeiling{argument("site"), *bandwidth, true}};
   }
   static const std::map<std::string, Order> orders = {
       {"end", Order::kEnd}, {"take-down", Order::kTakeDown}, {"allow", Order::kAllow}};
@@ -119,8 +119,8 @@ Result<Fact> fact_for(const Command& command) {
     return fail("an origin has no command \"{}\"", command.name);
   if (!timeline::is_channel_name(argument("channel")))
     return fail("\"{}\" is no channel's name", argument("channel"));
-  if (order == orders.end()) return Fact{argument("channel"), Switch{argument("source")}};
-  return Fact{argument("channel"), order->second};
+  if (order == orders.end()) return IngestRequest{argument("channel"), Switch{argument("source")}};
+  return IngestRequest{argument("channel"), order->second};
 }
 
 Result<OrderMark> mark_of(const Command& command, std::optional<UploadTime> now) {
@@ -283,7 +283,7 @@ class Gateway::Parts {
   }
 
   PartOutbox::Start start_of_parts(const Location& where, const http::Request& head) const {
-    const Fact fact{
+    const IngestRequest fact{
         where.channel,
         UploadedParts{where.path},
         stamp_,
@@ -393,9 +393,9 @@ void Gateway::command(const Command& command, Node::CommandDone done) {
     fact->order = *mark;
   }
   fact->stamp = parts_->next_stamp();
-  parts_->publisher.submit(std::move(*fact), [done = std::move(done)](Result<Verdict> verdict) {
+  parts_->publisher.submit(std::move(*fact), [done = std::move(done)](Result<IngestResult> verdict) {
     if (!verdict) return done(fail(verdict.error()));
-    if (verdict->kind != Verdict::Kind::kDone) return done(fail(Error{verdict->message}));
+    if (verdict->kind != IngestResult::Kind::kDone) return done(fail(Error{verdict->message}));
     done("done");
   });
 }
@@ -413,7 +413,7 @@ void Gateway::add_problems(NodeStatus& status) const {
   std::ranges::move(missing_parts(ledger), std::back_inserter(status.problems));
   std::ranges::move(unclaimed_uploads(ledger), std::back_inserter(status.problems));
   for (const auto& [name, channel] : ledger.state().channels()) {
-    const walker::Program* program = find_note(ledger.notes().tables().programs, name + '/');
+    const sequencer::Program* program = find_note(ledger.notes().tables().programs, name + '/');
     const timeline::Event& event = channel->newest();
     if (event.ended || program == nullptr || program->master_stale) continue;
     if (!event.master) {

@@ -334,7 +334,7 @@ TEST_F(GatewayTest, AChannelMayReserveItsEndForTheOperator) {
 TEST_F(GatewayTest, AChannelThatIsTakenDownStaysDownUntilItIsAllowed) {
   broadcast({v}, 0, 2);
   EXPECT_TRUE(command({"take-down", {{"channel", "match"}}}));
-  const Fact take_down = publisher.facts.back();
+  const IngestRequest take_down = publisher.facts.back();
   wait(2h);
   EXPECT_EQ(v.push(2), 403);
   EXPECT_FALSE(has_event());

@@ -162,9 +162,9 @@ void Monitor::follow(const Ledger& ledger) {
     const auto& [channel, kind] = trouble.first;
     const ChannelNote* note = find_note(ledger.notes().tables().channels, channel);
     if (kind == reply_to({Refusal::Reason::kEnded}).label) {
-      const auto is_free = [](const auto& run) { return run.second.bar == walker::Run::Bar::kNone; };
+      const auto is_free = [](const auto& run) { return run.second.bar == sequencer::Run::Bar::kNone; };
       return note != nullptr && note->is_live &&
-             std::ranges::all_of(of_channel(ledger.notes().tables().walker_runs, channel), is_free);
+             std::ranges::all_of(of_channel(ledger.notes().tables().sequencer_runs, channel), is_free);
     }
     return kind == reply_to({Refusal::Reason::kTakenDown}).label && (note == nullptr || !note->taken_down);
   });

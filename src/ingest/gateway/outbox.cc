@@ -56,23 +56,23 @@ bool is_sent_once(const PendingUpload& upload) {
   return bytes.size() == kKeySize || bytes.substr(0, 8).ends_with("ftyp");
 }
 
-std::optional<Reason> reason_for(Verdict::Kind kind) {
+std::optional<Reason> reason_for(IngestResult::Kind kind) {
   switch (kind) {
-    case Verdict::Kind::kDiverged:
+    case IngestResult::Kind::kDiverged:
       return Reason::kDiverged;
-    case Verdict::Kind::kLate:
+    case IngestResult::Kind::kLate:
       return Reason::kLate;
-    case Verdict::Kind::kIncomplete:
+    case IngestResult::Kind::kIncomplete:
       return Reason::kIncomplete;
-    case Verdict::Kind::kTakenDown:
+    case IngestResult::Kind::kTakenDown:
       return Reason::kTakenDown;
-    case Verdict::Kind::kOverLimit:
+    case IngestResult::Kind::kOverLimit:
       return Reason::kOverLimit;
-    case Verdict::Kind::kEnded:
+    case IngestResult::Kind::kEnded:
       return Reason::kEnded;
-    case Verdict::Kind::kClosed:
+    case IngestResult::Kind::kClosed:
       return Reason::kClosed;
-    case Verdict::Kind::kInLine:
+    case IngestResult::Kind::kInLine:
       return Reason::kUnavailable;
     default:
       return std::nullopt;
@@ -115,7 +115,7 @@ Outbox::Id Outbox::reserve(PendingUpload upload, const http::Responder& responde
   return id;
 }
 
-void Outbox::send(Id id, decltype(Fact::what) what, std::size_t size, std::vector<Digest> parts) {
+void Outbox::send(Id id, decltype(IngestRequest::what) what, std::size_t size, std::vector<Digest> parts) {
   Job& job = jobs_.at(id);
   job.upload.parts = std::move(parts);
   job.upload.fact.what = std::move(what);
@@ -166,7 +166,7 @@ void Outbox::wait_for_earlier(Id id, Job& job) {
 
 void Outbox::begin(Id id) {
   Job& job = jobs_.at(id);
-  Fact& fact = job.upload.fact;
+  IngestRequest& fact = job.upload.fact;
   if (auto* playlist = std::get_if<MediaPlaylist>(&fact.what)) {
     const Duration doubt = job.received + kDoubt - scheduler_.now();
     job.whole = *playlist;
@@ -178,7 +178,7 @@ void Outbox::begin(Id id) {
     *playlist = job.whole;
     drop_settled(*playlist, fact, publisher_.ledger().notes());
     if (weigh(*playlist) > kHeaviestNotes) {
-      return conclude(id, {Verdict::Kind::kOverLimit,
+      return conclude(id, {IngestResult::Kind::kOverLimit,
                            fmt::format("a playlist's newest and unpublished segments may have {} MiB of tags",
                                        kHeaviestNotes >> 20)});
     }
@@ -274,7 +274,7 @@ void Outbox::submit(Id id) {
   const std::size_t weight = kJobOverhead + weigh(job.upload.fact);
   lanes.submitted += weight;
   publisher_.submit(job.upload.fact,
-                    [this, id, weight, submitted = scheduler_.now()](Result<Verdict> verdict) {
+                    [this, id, weight, submitted = scheduler_.now()](Result<IngestResult> verdict) {
                       Job& decided = jobs_.at(id);
                       if (const std::optional<Instant> since = decided.in_window_since; since && verdict) {
                         queue_of(decided.upload)
@@ -287,11 +287,11 @@ void Outbox::submit(Id id) {
                       leave_window(decided);
                       end_submission(decided.upload.where.channel, weight);
                       if (!verdict) return retry(id, verdict.error().message);
-                      if (verdict->kind == Verdict::Kind::kOutOfOrder) {
+                      if (verdict->kind == IngestResult::Kind::kOutOfOrder) {
                         release(id);
-                        verdict->kind = Verdict::Kind::kUndecided;
+                        verdict->kind = IngestResult::Kind::kUndecided;
                       }
-                      if (verdict->kind != Verdict::Kind::kPlaced) return conclude(id, *verdict);
+                      if (verdict->kind != IngestResult::Kind::kPlaced) return conclude(id, *verdict);
                       release(id);
                       jobs_.at(id).reply_deadline = nullptr;
                       await_reply(id, *verdict, scheduler_.now());
@@ -332,23 +332,24 @@ bool Outbox::date(Job& job) const {
   return true;
 }
 
-void Outbox::await_reply(Id id, const Verdict& placed, Instant since) {
+void Outbox::await_reply(Id id, const IngestResult& placed, Instant since) {
   Job& job = jobs_.at(id);
   const Ledger& ledger = publisher_.ledger();
   job.longest_delay = std::max(job.longest_delay, delays_.of(job.upload.where.channel));
   const Duration waited = scheduler_.now() - since - job.longest_delay;
-  const Verdict reply = reply_to(ledger, job.upload.fact, job.whole, placed, std::max(waited, Duration()));
+  const IngestResult reply =
+      reply_to(ledger, job.upload.fact, job.whole, placed, std::max(waited, Duration()));
   const ChannelNote* note = find_note(ledger.notes().tables().channels, job.upload.where.channel);
-  if ((reply.kind == Verdict::Kind::kLate || reply.kind == Verdict::Kind::kInLine) && note != nullptr &&
-      note->is_behind)
-    return conclude(id, {Verdict::Kind::kAwaitingBytes, "earlier segments are still being published"});
-  if (reply.kind != Verdict::Kind::kUndecided) return conclude(id, reply);
+  if ((reply.kind == IngestResult::Kind::kLate || reply.kind == IngestResult::Kind::kInLine) &&
+      note != nullptr && note->is_behind)
+    return conclude(id, {IngestResult::Kind::kAwaitingBytes, "earlier segments are still being published"});
+  if (reply.kind != IngestResult::Kind::kUndecided) return conclude(id, reply);
   job.retry = scheduler_.after(pause_after_reading(job.upload.fact),
                                [this, id, placed, since] { await_reply(id, placed, since); });
 }
 
 // So that one channel's waiting replies take about a quarter of the loop at most.
-Duration Outbox::pause_after_reading(const Fact& fact) {
+Duration Outbox::pause_after_reading(const IngestRequest& fact) {
   const Ledger& ledger = publisher_.ledger();
   const Draft draft{ledger.notes(), ledger.state().clock(), ledger.state()};
   const Work work = work_of_bytes(draft.weight_of_notes(fact.channel) + weigh(fact));
@@ -371,18 +372,19 @@ void Outbox::store(Id id, VerifiedBody body) {
                    });
 }
 
-void Outbox::conclude(Id id, const Verdict& verdict) {
+void Outbox::conclude(Id id, const IngestResult& verdict) {
   Job& job = jobs_.at(id);
-  if (verdict.kind == Verdict::Kind::kUndecided) answer_by(id, kReplyDeadline);
-  if (verdict.kind == Verdict::Kind::kUndecided || verdict.kind == Verdict::Kind::kFailed) {
+  if (verdict.kind == IngestResult::Kind::kUndecided) answer_by(id, kReplyDeadline);
+  if (verdict.kind == IngestResult::Kind::kUndecided || verdict.kind == IngestResult::Kind::kFailed) {
     return retry(id, verdict.message);
   }
   if (const auto reason = reason_for(verdict.kind)) {
     http::Response response = monitor_.refuse(job.upload.where, {*reason, verdict.message});
-    if (verdict.kind == Verdict::Kind::kInLine)
+    if (verdict.kind == IngestResult::Kind::kInLine)
       response.headers = Bytes(fmt::format("{}{}: 1\r\n", response.headers.view(), kInLineHeader));
     answer(job, response);
-  } else if (verdict.kind == Verdict::Kind::kAwaitingBytes || verdict.kind == Verdict::Kind::kStandby) {
+  } else if (verdict.kind == IngestResult::Kind::kAwaitingBytes ||
+             verdict.kind == IngestResult::Kind::kStandby) {
     answer(job, http::text_response(202, verdict.message));
   } else if (const auto* playlist = std::get_if<MediaPlaylist>(&job.upload.fact.what);
              playlist && playlist->is_making) {

@@ -21,7 +21,7 @@ namespace tidewave::ingest {
 
 struct PendingUpload {
   Location where;
-  Fact fact;
+  IngestRequest fact;
   std::optional<VerifiedBody> body;  // To store before the fact is submitted.
   std::size_t size = 0;
   LocalTimes times;
@@ -47,7 +47,7 @@ class Outbox {
   // Gives an upload its place in line, in the order of the stamps. One of the next two calls must follow.
   Id reserve(PendingUpload upload, const http::Responder& responder);
   // `size` is the memory that the upload holds from now on.
-  void send(Id id, decltype(Fact::what) what, std::size_t size, std::vector<Digest> parts = {});
+  void send(Id id, decltype(IngestRequest::what) what, std::size_t size, std::vector<Digest> parts = {});
   // Ends it with no fact: refused, or with nothing to publish.
   void dismiss(Id id, const std::optional<Refusal>& refusal);
 
@@ -101,9 +101,9 @@ class Outbox {
   void store(Id id, VerifiedBody body);
   bool follow_settings(Job& job) const;
   bool date(Job& job) const;
-  void await_reply(Id id, const Verdict& placed, Instant since);
-  Duration pause_after_reading(const Fact& fact);
-  void conclude(Id id, const Verdict& verdict);
+  void await_reply(Id id, const IngestResult& placed, Instant since);
+  Duration pause_after_reading(const IngestRequest& fact);
+  void conclude(Id id, const IngestResult& verdict);
   void release(Id id);
   void retry(Id id, std::string obstacle);
   void answer_by(Id id, Duration wait);

@@ -6,8 +6,8 @@
 
 #include "base/digest.h"
 #include "base/result.h"
-#include "ingest/fact.h"
 #include "ingest/ledger/ledger.h"
+#include "ingest/request.h"
 
 namespace tidewave::ingest {
 
@@ -26,7 +26,7 @@ class Publisher {
   virtual void store(std::string_view channel, VerifiedBody body, const std::vector<Digest>& parts,
                      std::function<void(Result<std::uint8_t>)> done) = 0;
   // Succeeds once the fact has been decided on, and the verdict holds.
-  virtual void submit(Fact fact, std::function<void(Result<Verdict>)> done) = 0;
+  virtual void submit(IngestRequest fact, std::function<void(Result<IngestResult>)> done) = 0;
   // Succeeds once ledger() has all that was committed before the call.
   virtual void catch_up(std::function<void(Result<>)> done) = 0;
   // What a submission would now take on idle origins: a round trip and a sync. Zero with no quorum.

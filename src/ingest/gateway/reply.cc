@@ -2,20 +2,20 @@
 
 #include <algorithm>
 
-#include "ingest/binder/copies.h"
-#include "ingest/binder/lookup.h"
 #include "ingest/limits.h"
 #include "ingest/paths.h"
+#include "ingest/resolve/copies.h"
+#include "ingest/resolve/lookup.h"
 
 namespace tidewave::ingest {
 namespace {
 
-using binder::Lookup;
-using walker::Fate;
-using Kind = Verdict::Kind;
+using resolve::Lookup;
+using sequencer::Fate;
+using Kind = IngestResult::Kind;
 using Outcome = Lookup::Outcome;
 
-int weight(const Verdict& verdict) {
+int weight(const IngestResult& verdict) {
   if (verdict.kind == Kind::kDone) return 0;
   if (verdict.kind == Kind::kAwaitingBytes) return 1;
   if (verdict.kind == Kind::kStandby) return 2;
@@ -23,11 +23,11 @@ int weight(const Verdict& verdict) {
 }
 
 // The clauses are those of the contract in docs/reference/ingest.md.
-Verdict breach(Kind kind, std::string_view what, int clause, std::string_view remedy) {
+IngestResult breach(Kind kind, std::string_view what, int clause, std::string_view remedy) {
   return {kind, fmt::format("{} (ingest contract, clause {}): {}", what, clause, remedy)};
 }
 
-Verdict unproved(std::string_view path) {
+IngestResult unproved(std::string_view path) {
   return {Kind::kAwaitingBytes,
           fmt::format("{} is published, but nothing shows that this sender uploaded it", path)};
 }
@@ -35,8 +35,8 @@ Verdict unproved(std::string_view path) {
 // One playlist, as the ledger has it.
 class Reading {
  public:
-  Reading(const ChannelDraft& channel, const Fact& fact, const MediaPlaylist& whole, const Run& run,
-          const Feed& feed, StreamClock came, StreamClock now)
+  Reading(const ChannelDraft& channel, const IngestRequest& fact, const MediaPlaylist& whole, const Run& run,
+          const UploadedPlaylist& feed, StreamClock came, StreamClock now)
       : channel_(channel),
         playlist_(std::get<MediaPlaylist>(fact.what)),
         whole_(whole),
@@ -45,22 +45,22 @@ class Reading {
         is_unique_(fact.sender.is_unique),
         run_(run),
         feed_(feed),
-        program_(channel.find<walker::Program>("")),
-        walked_run_(channel.find<walker::Run>(run_key(run.id))),
-        walked_feed_(channel.find<walker::Feed>(feed_key(run.id, whole.path))),
+        program_(channel.find<sequencer::Program>("")),
+        walked_run_(channel.find<sequencer::Run>(run_key(run.id))),
+        walked_feed_(channel.find<sequencer::InputPlaylist>(feed_key(run.id, whole.path))),
         came_(came),
         now_(now) {}
 
   // The newest of the weightiest verdicts on its entries.
-  Verdict read() const {
+  IngestResult read() const {
     if (has_numbered_anew()) {
       return breach(Kind::kClosed,
                     fmt::format("the numbers of {} have gone back, as at a new start", whole_.path), 3,
                     fmt::format("give each start a new number, as in {}, or use `tidewave push`",
                                 named_url(channel_.channel_name(), run_.label.source)));
     }
-    Verdict verdict;
-    const auto weigh = [&](Verdict one) {
+    IngestResult verdict;
+    const auto weigh = [&](IngestResult one) {
       if (weight(one) > weight(verdict)) verdict = std::move(one);
     };
     Duration age{};
@@ -91,7 +91,7 @@ class Reading {
     if (walked_feed_ == nullptr && channel_.event() != nullptr && program_->air_source != run_.source)
       return Fate::kStandingBy;
     return walked_feed_ == nullptr ? Fate::kWaiting
-                                   : walker::fate_of(*program_, *walked_run_, *walked_feed_, sequence);
+                                   : sequencer::fate_of(*program_, *walked_run_, *walked_feed_, sequence);
   }
 
   // What it lists before that is an earlier start's.
@@ -100,9 +100,9 @@ class Reading {
   // By a run before this one at its fixed URL.
   bool was_listed_earlier(Sequence sequence) const {
     return std::ranges::any_of(name_at(sequence).uses, [&](const Use& use) {
-      const auto* run = channel_.find<walker::Run>(run_key(use.run));
-      const auto* feed = channel_.find<walker::Feed>(feed_key(use.run, whole_.path));
-      return feed != nullptr && walker::fate_of(*program_, *run, *feed, use.sequence) == Fate::kListed;
+      const auto* run = channel_.find<sequencer::Run>(run_key(use.run));
+      const auto* feed = channel_.find<sequencer::InputPlaylist>(feed_key(use.run, whole_.path));
+      return feed != nullptr && sequencer::fate_of(*program_, *run, *feed, use.sequence) == Fate::kListed;
     });
   }
 
@@ -115,12 +115,12 @@ class Reading {
     return change == walked_feed_->fates.end() || change->first >= end;
   }
 
-  Verdict read(Sequence sequence) const {
+  IngestResult read(Sequence sequence) const {
     const ListedSegment& segment = whole_.at(sequence);
     if (segment.gap || (sequence < feed_.floor && (begins_at_tag() || was_listed_earlier(sequence))))
       return {};
     const Fate its = fate(sequence);
-    if (its == Fate::kListed) return is_this_senders(sequence) ? Verdict{} : unproved(segment.path);
+    if (its == Fate::kListed) return is_this_senders(sequence) ? IngestResult{} : unproved(segment.path);
     if (its == Fate::kEnded) return ended(segment.path);
     if (sequence < feed_.floor) {
       return {name_at(sequence).files.empty() ? Kind::kAwaitingBytes : Kind::kLate,
@@ -128,10 +128,10 @@ class Reading {
     }
 
     const Use* use = use_at(sequence);
-    const Entry* waiting = find_note(feed_.waiting, sequence);
-    const Entry entry = waiting != nullptr ? *waiting : Entry{segment, times_, came_};
+    const WaitingEntry* waiting = find_note(feed_.waiting, sequence);
+    const WaitingEntry entry = waiting != nullptr ? *waiting : WaitingEntry{segment, times_, came_};
     if (waiting != nullptr || use == nullptr || use->checksum == 0) {
-      const Lookup lookup = binder::look_up(channel_, {run_, whole_.path, feed_, sequence, entry});
+      const Lookup lookup = resolve::look_up(channel_, {run_, whole_.path, feed_, sequence, entry});
       if (lookup.outcome != Outcome::kFound && lookup.outcome != Outcome::kInDoubt)
         return read_unbound(entry, lookup, its);
     }
@@ -147,7 +147,7 @@ class Reading {
     return {Kind::kInLine, fmt::format("{} is not yet published: it waits for its turn", segment.path)};
   }
 
-  Verdict read_unbound(const Entry& entry, const Lookup& lookup, Fate its) const {
+  IngestResult read_unbound(const WaitingEntry& entry, const Lookup& lookup, Fate its) const {
     constexpr std::string_view kRename = "give each content a name of its own, or use `tidewave push`";
     const std::string& path = entry.segment.path;
     switch (lookup.outcome) {
@@ -167,7 +167,7 @@ class Reading {
     }
   }
 
-  Verdict lacks_shared(std::string_view path, const Lookup& lookup) const {
+  IngestResult lacks_shared(std::string_view path, const Lookup& lookup) const {
     if (lookup.outcome == Outcome::kWrongKey) {
       return breach(Kind::kIncomplete, fmt::format("{} is opened by no upload of {}", path, lookup.culprit),
                     5, "upload its key, and pad it as PKCS7 says");
@@ -177,13 +177,13 @@ class Reading {
                   "upload it to this URL under that path, or restart the encoder");
   }
 
-  Verdict missing(const Entry& entry) const {
+  IngestResult missing(const WaitingEntry& entry) const {
     const std::string& path = entry.segment.path;
     const StreamClock supplied = walked_feed_ == nullptr ? kLongAgo : walked_feed_->supplied;
     // Files that come under other paths than those listed show sooner than files that are lost.
     const auto* label = channel_.find<LabelNote>(text_of(run_.label));
     const bool is_misnamed =
-        !run_.has_segments && label != nullptr && label->active > std::max(run_.heard, supplied) + kPatience;
+        !run_.has_segments && label != nullptr && label->active > std::max(run_.heard, supplied) + kTimeout;
     if (!is_misnamed &&
         now_ < std::max(std::min(entry.listed, oldest_waiting()), supplied) + 3 * (run_.target + 1s))
       return {Kind::kAwaitingBytes, fmt::format("waiting for {}", path)};
@@ -210,7 +210,7 @@ class Reading {
     return whole_.ended || times_.sent <= std::max(use->bound, own->times.done) + kOnTime;
   }
 
-  Verdict standby(std::string_view path) const {
+  IngestResult standby(std::string_view path) const {
     if (walked_run_ != nullptr && walked_run_->is_held_back)
       return {Kind::kStandby, "standby: this source begins a new event once it has caught up"};
     if (program_->air_source != run_.source)
@@ -220,8 +220,8 @@ class Reading {
     return {Kind::kStandby, fmt::format("standby: {} is from before this source went on air", path)};
   }
 
-  Verdict ended(std::string_view path) const {
-    const bool by_operator = walked_run_->bar == walker::Run::Bar::kOffAir;
+  IngestResult ended(std::string_view path) const {
+    const bool by_operator = walked_run_->bar == sequencer::Run::Bar::kOffAir;
     return breach(Kind::kEnded,
                   fmt::format("{} is left out, as {} has ended this event", path,
                               by_operator ? "an operator" : "another run's end marker"),
@@ -247,24 +247,24 @@ class Reading {
   const Times times_;
   const bool is_unique_;
   const Run& run_;
-  const Feed& feed_;
-  const walker::Program* const program_;
-  const walker::Run* const walked_run_;
-  const walker::Feed* const walked_feed_;
+  const UploadedPlaylist& feed_;
+  const sequencer::Program* const program_;
+  const sequencer::Run* const walked_run_;
+  const sequencer::InputPlaylist* const walked_feed_;
   const StreamClock came_;
   const StreamClock now_;
 };
 
 }  // namespace
 
-Verdict reply_to(const Ledger& ledger, const Fact& fact, const MediaPlaylist& whole, const Verdict& placed,
-                 Duration waited) {
+IngestResult reply_to(const Ledger& ledger, const IngestRequest& fact, const MediaPlaylist& whole,
+                      const IngestResult& placed, Duration waited) {
   Draft draft{ledger.notes(), ledger.state().clock(), ledger.state(), ledger.clocks()};
   const ChannelDraft channel(draft, fact.channel);
   const Run* run = channel.run(placed.run);
-  const Feed* feed = channel.feed(placed.run, whole.path);
+  const UploadedPlaylist* feed = channel.feed(placed.run, whole.path);
   if (run == nullptr || feed == nullptr) return {Kind::kInLine, "its run has been forgotten: send it again"};
-  if (auto refusal = binder::refusal_of(channel, *run, fact.stamp.origin)) return *refusal;
+  if (auto refusal = resolve::refusal_of(channel, *run, fact.stamp.origin)) return *refusal;
   return Reading(channel, fact, whole, *run, *feed, placed.clock, placed.clock + waited).read();
 }
 

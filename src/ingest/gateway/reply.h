@@ -2,14 +2,14 @@
 // about the future.
 #pragma once
 
-#include "ingest/fact.h"
 #include "ingest/ledger/ledger.h"
+#include "ingest/request.h"
 
 namespace tidewave::ingest {
 
 // The fact holds the newer part of `whole`. `placed` is the verdict on it, and `waited` the time since then.
 // Gives kUndecided while a file that came before the playlist may yet be published.
-Verdict reply_to(const Ledger& ledger, const Fact& fact, const MediaPlaylist& whole, const Verdict& placed,
-                 Duration waited);
+IngestResult reply_to(const Ledger& ledger, const IngestRequest& fact, const MediaPlaylist& whole,
+                      const IngestResult& placed, Duration waited);
 
 }  // namespace tidewave::ingest

@@ -1,7 +1,7 @@
 #include "ingest/gateway/segment_reader.h"
 
-#include "ingest/binder/key_trial.h"
 #include "ingest/limits.h"
+#include "ingest/resolve/key_trial.h"
 
 namespace tidewave::ingest {
 

@@ -58,7 +58,7 @@ TEST_F(FullQueue, ARetryJoinsTheUploadThatItRepeatsAndOtherBytesDoNot) {
   for (const char* body : {"first", "first", "first", "second", "first"})
     replies.push_back(start("match@main.1/0.ts", body));
   for (const auto& reply : replies) EXPECT_EQ(await(reply).status, 200);
-  EXPECT_EQ(std::ranges::count(publisher.facts, "match", &Fact::channel), 3);
+  EXPECT_EQ(std::ranges::count(publisher.facts, "match", &IngestRequest::channel), 3);
 }
 
 using EmptyQueue = FullQueue;
@@ -70,7 +70,7 @@ TEST_F(EmptyQueue, EqualMastersShareACommitAndKeepTheirOrderWithOthers) {
                             fmt::format("#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH={}\nv.m3u8\n", rate)));
   }
   for (const auto& reply : replies) EXPECT_EQ(await(reply).status, 200);
-  EXPECT_EQ(std::ranges::count(publisher.facts, "match", &Fact::channel), 3);
+  EXPECT_EQ(std::ranges::count(publisher.facts, "match", &IngestRequest::channel), 3);
 }
 
 TEST_F(FullQueue, ChannelsWithoutPriorityAreRefusedFirst) {

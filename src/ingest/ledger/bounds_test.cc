@@ -130,20 +130,21 @@ TEST_F(Bounds, AChannelHasFewFactsInTheLineToTheProposer) {
   for (int at = 0; at < 2000; ++at) replies.push_back(start_put(fmt::format("{}.ts", at), "x", 0, v.label));
   send(http::Method::kPut, "/ingest/another@main.1/0.ts", "x");
   for (const auto& reply : replies) ASSERT_EQ(await(reply).status, 200);
-  EXPECT_LT(std::ranges::find(publisher.facts, "another", &Fact::channel) - publisher.facts.begin(), 200);
+  EXPECT_LT(std::ranges::find(publisher.facts, "another", &IngestRequest::channel) - publisher.facts.begin(),
+            200);
 }
 
 TEST_F(Bounds, AChannelThatHasHadItsShareOfARecordWaitsAndOthersDoNot) {
   for (const char* path : {"a", "b"}) list_waiting(path);
   upload("other.ts", "x");
-  std::vector<Fact> batch(100, publisher.facts.back());
+  std::vector<IngestRequest> batch(100, publisher.facts.back());
   batch.back().channel = "another";
   batch.push_back({channel, Order::kTakeDown, {.serial = 1}});
-  const std::vector<Verdict> verdicts = publisher.commit(batch);
-  EXPECT_EQ(verdicts[0].kind, Verdict::Kind::kDone);
-  EXPECT_GT(std::ranges::count(verdicts, Verdict::Kind::kUndecided, &Verdict::kind), 90);
-  EXPECT_EQ(verdicts[99].kind, Verdict::Kind::kDone);
-  EXPECT_EQ(verdicts[100].kind, Verdict::Kind::kDone);
+  const std::vector<IngestResult> verdicts = publisher.commit(batch);
+  EXPECT_EQ(verdicts[0].kind, IngestResult::Kind::kDone);
+  EXPECT_GT(std::ranges::count(verdicts, IngestResult::Kind::kUndecided, &IngestResult::kind), 90);
+  EXPECT_EQ(verdicts[99].kind, IngestResult::Kind::kDone);
+  EXPECT_EQ(verdicts[100].kind, IngestResult::Kind::kDone);
 }
 
 TEST_F(Bounds, HeavyChannelsTakeTurnsAtTheirDeadlines) {
@@ -202,7 +203,7 @@ TEST_F(Bounds, NotesThatAnEarlierReleaseLeftTooHeavyAreShed) {
   ASSERT_TRUE(broadcast({v}, 0, 2));
   list_waiting("a");
   plant([&](NoteEdits& edits) {
-    for (auto& [sequence, pending] : edits.walker_feeds.at("match/" + feed_key(1, "a.m3u8"))->pending)
+    for (auto& [sequence, pending] : edits.sequencer_feeds.at("match/" + feed_key(1, "a.m3u8"))->pending)
       pending.entry.markers.resize(64, pending.entry.markers.front());
   });
   EXPECT_TRUE(broadcast({v}, 2, 4));

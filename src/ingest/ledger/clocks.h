@@ -6,7 +6,7 @@
 #include <algorithm>
 
 #include "base/tags.h"
-#include "ingest/fact.h"
+#include "ingest/request.h"
 
 namespace tidewave::ingest {
 

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "ingest/binder/binder.h"
 #include "ingest/ledger/draft.h"
 #include "ingest/ledger/keeping.h"
 #include "ingest/ledger/orders.h"
@@ -14,17 +13,18 @@
 #include "ingest/ledger/turn.h"
 #include "ingest/limits.h"
 #include "ingest/parts/take_parts.h"
+#include "ingest/resolve/resolve.h"
 #include "timeline/expiry.h"
 #include "timeline/names.h"
 
 namespace tidewave::ingest {
 namespace {
 
-using binder::Arrival;
-using Kind = Verdict::Kind;
+using resolve::Arrival;
+using Kind = IngestResult::Kind;
 
 // An origin's count of the upload clock may be a little ahead of the leader's.
-Arrival arrival_of(const ChannelDraft& channel, const Fact& fact) {
+Arrival arrival_of(const ChannelDraft& channel, const IngestRequest& fact) {
   const UploadTime now = channel.upload_time();
   Times times = fact.sender.times.value_or(Times{now, now});
   for (UploadTime* time : {&times.sent, &times.done}) *time = std::clamp(*time, kLongAgo, now + kSlack);
@@ -34,33 +34,33 @@ Arrival arrival_of(const ChannelDraft& channel, const Fact& fact) {
 // Applies one fact to its channel, and settles the channel.
 class FactTaker {
  public:
-  FactTaker(ChannelDraft& channel, const Fact& fact)
+  FactTaker(ChannelDraft& channel, const IngestRequest& fact)
       : channel_(channel), note_(channel.note), stamp_(fact.stamp), arrival_(arrival_of(channel, fact)) {}
 
-  Verdict operator()(const Uploaded& uploaded) {
+  IngestResult operator()(const Uploaded& uploaded) {
     if (note_.uploads_counted >= kMostUploads) {
       return {Kind::kOverLimit, fmt::format("a channel takes {} uploads in 10 minutes", kMostUploads)};
     }
-    return settled(binder::take_file(channel_, arrival_, uploaded));
+    return settled(resolve::take_file(channel_, arrival_, uploaded));
   }
 
-  Verdict operator()(const UploadedParts& upload) {
+  IngestResult operator()(const UploadedParts& upload) {
     const Kind verdict = take_parts(channel_, arrival_.label, stamp_.origin, upload);
     settled();
     return {verdict};
   }
 
-  Verdict operator()(const MediaPlaylist& playlist) {
+  IngestResult operator()(const MediaPlaylist& playlist) {
     if (channel_.event() == nullptr) note_.retention = playlist.policy.retention;
     raise_live_windows(channel_, {playlist.policy.retention, playlist.policy.rewind_window});
-    return settled(binder::take_playlist(channel_, arrival_, playlist));
+    return settled(resolve::take_playlist(channel_, arrival_, playlist));
   }
 
-  Verdict operator()(const MasterPlaylist& playlist) {
-    return settled(binder::take_master(channel_, arrival_, playlist));
+  IngestResult operator()(const MasterPlaylist& playlist) {
+    return settled(resolve::take_master(channel_, arrival_, playlist));
   }
 
-  Verdict operator()(Order order) {
+  IngestResult operator()(Order order) {
     if (!is_new_order()) return {};
     if (order == Order::kEnd && channel_.event() == nullptr) {
       settled();
@@ -68,52 +68,54 @@ class FactTaker {
     }
     if (order == Order::kEnd) {
       channel_.allow_work(kMostEnding);
-      channel_.walker().end_event();
+      channel_.sequencer().end_event();
       note_.operator_ended = channel_.upload_time();
     } else if (order == Order::kAllow) {
-      channel_.walker().allow();
+      channel_.sequencer().allow();
       note_.operator_ended = kLongAgo;
       if (note_.taken_down) note_.allowed = channel_.upload_time();
     } else {
-      channel_.walker().take_down();
-      binder::drop_waiting(channel_);
+      channel_.sequencer().take_down();
+      resolve::drop_waiting(channel_);
       note_.cleared = channel_.upload_time() + 1us;
     }
     note_.taken_down = order == Order::kTakeDown;
     return settled();
   }
 
-  Verdict operator()(const Switch& order) {
+  IngestResult operator()(const Switch& order) {
     if (!is_new_order()) return {};
-    const Result<> switched = channel_.walker().switch_to(order.source);
+    const Result<> switched = channel_.sequencer().switch_to(order.source);
     settled();
-    return switched ? Verdict{} : Verdict{Kind::kNoSuchEvent, switched.error().message};
+    return switched ? IngestResult{} : IngestResult{Kind::kNoSuchEvent, switched.error().message};
   }
 
-  Verdict operator()(const timeline::SetCeiling& /*ceiling*/) {
+  IngestResult operator()(const timeline::SetCeiling& /*ceiling*/) {
     return {Kind::kFailed, "a ceiling has no channel"};
   }
 
-  Verdict operator()(const timeline::Release& /*release*/) {
+  IngestResult operator()(const timeline::Release& /*release*/) {
     return {Kind::kFailed, "a release has no channel"};
   }
 
-  Verdict operator()(const timeline::Seal& /*seal*/) { return {Kind::kFailed, "a page is not an upload"}; }
+  IngestResult operator()(const timeline::Seal& /*seal*/) {
+    return {Kind::kFailed, "a page is not an upload"};
+  }
 
-  Verdict operator()(const timeline::Restrict& /*restriction*/) {
+  IngestResult operator()(const timeline::Restrict& /*restriction*/) {
     return {Kind::kFailed, "a restriction is no upload"};
   }
 
-  Verdict operator()(const timeline::StoreSettings& /*settings*/) {
+  IngestResult operator()(const timeline::StoreSettings& /*settings*/) {
     return {Kind::kFailed, "settings are no upload"};
   }
 
-  Verdict operator()(const timeline::ChangeMembership& /*change*/) {
+  IngestResult operator()(const timeline::ChangeMembership& /*change*/) {
     return {Kind::kFailed, "a change of membership has no channel"};
   }
 
  private:
-  Verdict settled(Verdict verdict = {}) {
+  IngestResult settled(IngestResult verdict = {}) {
     note_.active = channel_.now();
     settle(channel_);
     return verdict;
@@ -132,12 +134,12 @@ class FactTaker {
   const Arrival arrival_;
 };
 
-Verdict add_change(Draft& draft, timeline::Change change) {
+IngestResult add_change(Draft& draft, timeline::Change change) {
   const Result<> added = draft.add(std::move(change));
-  return added ? Verdict{} : Verdict{Kind::kFailed, added.error().message};
+  return added ? IngestResult{} : IngestResult{Kind::kFailed, added.error().message};
 }
 
-Verdict set_ceiling(Draft& draft, const timeline::SetCeiling& change) {
+IngestResult set_ceiling(Draft& draft, const timeline::SetCeiling& change) {
   const timeline::Ceiling* known = find_note(draft.state.ceilings(), change.site);
   const timeline::Ceiling before = known == nullptr ? timeline::Ceiling{} : *known;
   if (change.bandwidth == (change.by_operator ? before.by_operator : before.automatic)) return {};
@@ -145,20 +147,20 @@ Verdict set_ceiling(Draft& draft, const timeline::SetCeiling& change) {
 }
 
 // A repeat keeps the version, which is the channel's ETag, and on which uploads under way rest.
-Verdict store_settings(Draft& draft, const std::string& channel, const timeline::StoreSettings& change) {
+IngestResult store_settings(Draft& draft, const std::string& channel, const timeline::StoreSettings& change) {
   const auto* known = find_note(draft.state.stored_settings().channels, channel);
   const auto before = known == nullptr ? timeline::StoredSettings::Channel{} : *known;
   if (change.replaces == before.version && change.json.view() == before.json.view()) return {};
   return add_change(draft, {channel, change});
 }
 
-Verdict take_upload(Draft& draft, const Fact& fact) {
+IngestResult take_upload(Draft& draft, const IngestRequest& fact) {
   const std::size_t most = fact.sender.max_channels.value_or(kMostChannels);
   if (!has_room_for_channel(draft, fact.channel, most))
     return {Kind::kOverLimit, fmt::format("this cluster has at most {} channels (`max_channels`)", most)};
   const std::size_t limit =
       std::holds_alternative<Uploaded>(fact.what) ? kHeaviestNotesForFiles : kHeaviestNotes;
-  return take_turn(draft, fact.channel, limit, [&](ChannelDraft& channel) -> Verdict {
+  return take_turn(draft, fact.channel, limit, [&](ChannelDraft& channel) -> IngestResult {
     if (channel.note.weight_counted >= kMostAdded) {
       return {
           Kind::kOverLimit,
@@ -171,28 +173,28 @@ Verdict take_upload(Draft& draft, const Fact& fact) {
 
 // A refused file may have replaced a content that playlists go on to name. And a run whose master is refused
 // would be given another run's, once the channel takes uploads again.
-Verdict refuse(Draft& draft, const Fact& fact, const Verdict& refusal) {
+IngestResult refuse(Draft& draft, const IngestRequest& fact, const IngestResult& refusal) {
   const auto* uploaded = std::get_if<Uploaded>(&fact.what);
   const auto* master = gave_place_away(*draft.note_of(fact.channel), draft.clock)
                            ? std::get_if<MasterPlaylist>(&fact.what)
                            : nullptr;
   if (uploaded == nullptr && master == nullptr) return refusal;
-  const Verdict noted = take_turn(draft, fact.channel, SIZE_MAX, [&](ChannelDraft& channel) {
+  const IngestResult noted = take_turn(draft, fact.channel, SIZE_MAX, [&](ChannelDraft& channel) {
     const Arrival arrival = arrival_of(channel, fact);
-    uploaded != nullptr ? binder::note_refused(channel, arrival, *uploaded)
-                        : binder::note_refused(channel, arrival, *master);
-    return Verdict{};
+    uploaded != nullptr ? resolve::note_refused(channel, arrival, *uploaded)
+                        : resolve::note_refused(channel, arrival, *master);
+    return IngestResult{};
   });
   return noted.kind == Kind::kUndecided ? noted : refusal;
 }
 
-Verdict take_order(Draft& draft, const Fact& fact) {
+IngestResult take_order(Draft& draft, const IngestRequest& fact) {
   const auto obey = [&](ChannelDraft& channel) {
     // An order counts as activity, but must not bring a place back.
     channel.note.needs_place = gave_place_away(channel.note, channel.now());
     return std::visit(FactTaker(channel, fact), fact.what);
   };
-  Verdict verdict = take_turn(draft, fact.channel, std::nullopt, obey);
+  IngestResult verdict = take_turn(draft, fact.channel, std::nullopt, obey);
   const auto* order = std::get_if<Order>(&fact.what);
   if (verdict.kind != Kind::kFailed || order == nullptr || *order != Order::kTakeDown) return verdict;
   // It is the operator's way out of whatever is wrong with a channel.
@@ -201,7 +203,7 @@ Verdict take_order(Draft& draft, const Fact& fact) {
 }
 
 // A playlist also carries its channel's settings, some of which an event keeps for good.
-bool rests_on_current_settings(const Fact& fact, const timeline::StoredSettings& stored) {
+bool rests_on_current_settings(const IngestRequest& fact, const timeline::StoredSettings& stored) {
   const auto* playlist = std::get_if<MediaPlaylist>(&fact.what);
   return are_current(fact.settings_versions, stored) &&
          (playlist == nullptr || playlist->settings_version == stored.version_of(fact.channel));
@@ -209,13 +211,13 @@ bool rests_on_current_settings(const Fact& fact, const timeline::StoredSettings&
 
 // An origin that lags gets its copies of what the others refused only after `allow`. A master is no media,
 // and may come only once.
-bool falls_under_take_down(const Fact& fact, const ChannelNote& note) {
+bool falls_under_take_down(const IngestRequest& fact, const ChannelNote& note) {
   const Sender& sender = fact.sender;
   return note.taken_down || (sender.times && !std::holds_alternative<MasterPlaylist>(fact.what) &&
                              sender.times->done - sender.age + kSlack < note.allowed);
 }
 
-Verdict take_fact(Draft& draft, const Fact& fact) {
+IngestResult take_fact(Draft& draft, const IngestRequest& fact) {
   if (!rests_on_current_settings(fact, draft.state.stored_settings()))
     return {Kind::kFailed, "this origin has yet to hear of the channel's new settings"};
   if (const auto* ceiling = std::get_if<timeline::SetCeiling>(&fact.what))
@@ -238,7 +240,7 @@ Verdict take_fact(Draft& draft, const Fact& fact) {
       note != nullptr && falls_under_take_down(fact, *note))
     return refuse(draft, fact, {Kind::kTakenDown, "an operator has taken this channel down"});
   if (std::holds_alternative<Switch>(fact.what)) return take_order(draft, fact);
-  const Verdict verdict = take_upload(draft, fact);
+  const IngestResult verdict = take_upload(draft, fact);
   const bool is_refused = verdict.kind == Kind::kOverLimit && draft.note_of(fact.channel) != nullptr;
   return is_refused ? refuse(draft, fact, verdict) : verdict;
 }
@@ -246,9 +248,9 @@ Verdict take_fact(Draft& draft, const Fact& fact) {
 void meet_deadline(Draft& draft, const std::string& name) {
   const ChannelNote* note = draft.note_of(name);
   if (note == nullptr || note->due.value_or(kNever) > draft.clock) return;
-  const Verdict verdict = take_turn(draft, name, SIZE_MAX, [](ChannelDraft& channel) {
+  const IngestResult verdict = take_turn(draft, name, SIZE_MAX, [](ChannelDraft& channel) {
     settle(channel);
-    return Verdict{};
+    return IngestResult{};
   });
   if (verdict.kind == Kind::kDone) return;
   if (verdict.kind == Kind::kOverLimit) return start_afresh(draft, name);
@@ -261,16 +263,17 @@ void meet_deadline(Draft& draft, const std::string& name) {
 
 }  // namespace
 
-Decision decide(const Ledger& ledger, std::span<const Fact> facts, StreamClock clock, WallTime wall_time,
-                const ClockNote& clocks, const Delays& delays, const WantedWindows& wanted) {
+Decision decide(const Ledger& ledger, std::span<const IngestRequest> facts, StreamClock clock,
+                WallTime wall_time, const ClockNote& clocks, const Delays& delays,
+                const WantedWindows& wanted) {
   Draft draft{ledger.notes(), clock, ledger.state(), clocks, delays};
   Decision decision;
-  for (const Fact& fact : facts) {
+  for (const IngestRequest& fact : facts) {
     // An event's rewind window cannot grow once it has ended.
     if (wanted && std::holds_alternative<Order>(fact.what))
       raise_windows(draft, fact.channel, wanted(fact.channel));
     const auto take = [&] {
-      Verdict verdict = take_fact(draft, fact);
+      IngestResult verdict = take_fact(draft, fact);
       if (verdict.kind == Kind::kDone) date_rule(draft.edits, fact, wall_time);
       return verdict;
     };

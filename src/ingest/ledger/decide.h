@@ -6,11 +6,11 @@
 #include <string>
 #include <vector>
 
-#include "ingest/fact.h"
 #include "ingest/ledger/delays.h"
 #include "ingest/ledger/ledger.h"
 #include "ingest/ledger/notice.h"
 #include "ingest/ledger/windows.h"
+#include "ingest/request.h"
 
 namespace tidewave::ingest {
 
@@ -18,12 +18,12 @@ struct Decision {
   // None if nothing changes. The verdicts then hold only if `ledger` was the newest committed one: commit an
   // empty record to be sure of that.
   std::optional<Record> record;
-  std::vector<Verdict> verdicts;  // One for each fact.
-  std::vector<Notice> notices;    // For Gateway::report(), once the record is committed.
+  std::vector<IngestResult> verdicts;  // One for each fact.
+  std::vector<Notice> notices;         // For Gateway::report(), once the record is committed.
 };
 
 // `clock` must not be below the ledger's. Gives a record whenever the ledger's deadline has come.
-Decision decide(const Ledger& ledger, std::span<const Fact> facts, timeline::StreamClock clock,
+Decision decide(const Ledger& ledger, std::span<const IngestRequest> facts, timeline::StreamClock clock,
                 WallTime wall_time, const ClockNote& clocks, const Delays& delays = {},
                 const WantedWindows& wanted = nullptr);
 

@@ -104,7 +104,7 @@ NoteList<Note> ChannelDraft::all(std::string_view key_prefix) const {
 template NoteList<NameNote> ChannelDraft::all(std::string_view) const;
 template NoteList<LabelNote> ChannelDraft::all(std::string_view) const;
 template NoteList<Run> ChannelDraft::all(std::string_view) const;
-template NoteList<Feed> ChannelDraft::all(std::string_view) const;
+template NoteList<UploadedPlaylist> ChannelDraft::all(std::string_view) const;
 
 bool ChannelDraft::reached(StreamClock time) {
   if (time > now() && time < note.due.value_or(kNever)) note.due = time;
@@ -170,16 +170,16 @@ bool ChannelDraft::has_unlisted_file(RunId id) const {
   });
 }
 
-walker::State& ChannelDraft::walker_state() {
-  if (walker_) return *walker_;
-  walker::State& state = walker_.emplace();
-  if (const auto* program = find<walker::Program>("")) state.program = *program;
-  for (const auto& [label, master] : all<walker::Master>()) state.masters.emplace(label, *master);
-  for (const auto& [key, run] : all<walker::Run>()) {
+sequencer::State& ChannelDraft::sequencer_state() {
+  if (sequencer_) return *sequencer_;
+  sequencer::State& state = sequencer_.emplace();
+  if (const auto* program = find<sequencer::Program>("")) state.program = *program;
+  for (const auto& [label, master] : all<sequencer::Master>()) state.masters.emplace(label, *master);
+  for (const auto& [key, run] : all<sequencer::Run>()) {
     state.runs.emplace(run->start.id, *run);
     state.feeds.try_emplace(run->start.id);
   }
-  for (const auto& [key, feed] : all<walker::Feed>()) {
+  for (const auto& [key, feed] : all<sequencer::InputPlaylist>()) {
     const auto [run, path] = split_feed_key(key);
     state.feeds.at(run).emplace(path, *feed);
   }
@@ -200,14 +200,14 @@ void ChannelDraft::save(Table<Note> notes) {
   for (auto& [key, changed] : notes) table_of<Edits<Note>>(own_.edits)[prefix_ + key] = std::move(changed);
 }
 
-void ChannelDraft::save_walker(walker::State state) {
-  Table<walker::Run> runs;
-  Table<walker::Feed> feeds;
+void ChannelDraft::save_sequencer(sequencer::State state) {
+  Table<sequencer::Run> runs;
+  Table<sequencer::InputPlaylist> feeds;
   for (auto& [id, run] : state.runs) runs.emplace(run_key(id), std::move(run));
   for (auto& [id, of_run] : state.feeds) {
     for (auto& [path, feed] : of_run) feeds.emplace(feed_key(id, path), std::move(feed));
   }
-  Table<walker::Program> programs;
+  Table<sequencer::Program> programs;
   programs.emplace("", std::move(state.program));
   save(std::move(programs));
   save(std::move(state.masters));
@@ -216,7 +216,7 @@ void ChannelDraft::save_walker(walker::State state) {
 }
 
 void ChannelDraft::clear() {
-  walker_.reset();
+  sequencer_.reset();
   boost::pfr::for_each_field(own_.edits, [&]<class Note>(const Edits<Note>& /*table*/) {
     if constexpr (kIsWeighed<Note>) save<Note>({});
   });
@@ -228,7 +228,7 @@ ChannelDraft::Effect ChannelDraft::stage() {
     clear();
     save<NameNote>({});
   }
-  if (auto state = std::exchange(walker_, {})) save_walker(std::move(*state));
+  if (auto state = std::exchange(sequencer_, {})) save_sequencer(std::move(*state));
   Effect effect;
   boost::pfr::for_each_field(own_.edits, [&]<class Note>(Edits<Note>& table) {
     if constexpr (kIsWeighed<Note>) effect.growth += prune(table, parent_);

@@ -9,7 +9,7 @@
 #include "ingest/ledger/budget.h"
 #include "ingest/ledger/decide.h"
 #include "ingest/ledger/notes.h"
-#include "ingest/walker/walker.h"
+#include "ingest/sequencer/sequencer.h"
 
 namespace tidewave::ingest {
 
@@ -49,7 +49,7 @@ struct Draft {
 
 // Changes reach the draft only by commit(), so a fact has all of its effect or none. A note is copied when it
 // is first edited, and goes into the record only if it then differs.
-class ChannelDraft : public walker::Output {
+class ChannelDraft : public sequencer::Output {
  public:
   ChannelDraft(Draft& parent, std::string name);
 
@@ -94,7 +94,9 @@ class ChannelDraft : public walker::Output {
   }
 
   const Run* run(RunId id) const { return find<Run>(run_key(id)); }
-  const Feed* feed(RunId id, std::string_view path) const { return find<Feed>(feed_key(id, path)); }
+  const UploadedPlaylist* feed(RunId id, std::string_view path) const {
+    return find<UploadedPlaylist>(feed_key(id, path));
+  }
   // An empty note if there is none.
   const NameNote& name(const Label& label, std::string_view path) const;
   // Also renews it.
@@ -102,10 +104,10 @@ class ChannelDraft : public walker::Output {
   bool has_unlisted_file(RunId id) const override;
   bool is_cut_off(RunId id) const override;
 
-  // The walker's notes are copied when either of these is first called.
-  walker::Walker walker() { return {walker_state(), *this}; }
-  walker::State& walker_state();
-  bool has_walker() const { return walker_.has_value(); }
+  // The sequencer's notes are copied when either of these is first called.
+  sequencer::Sequencer sequencer() { return {sequencer_state(), *this}; }
+  sequencer::State& sequencer_state();
+  bool has_sequencer() const { return sequencer_.has_value(); }
 
   bool may_step(std::size_t tracks) override;
   void allow_work(Work most) { most_work_ = most; }
@@ -130,13 +132,13 @@ class ChannelDraft : public walker::Output {
  private:
   template <class Note>
   void save(Table<Note> notes);
-  void save_walker(walker::State state);
+  void save_sequencer(sequencer::State state);
 
   Draft& parent_;
   Draft own_;
   std::string name_;
   std::string prefix_;
-  std::optional<walker::State> walker_;
+  std::optional<sequencer::State> sequencer_;
   Result<> emitted_;
   bool forgotten_ = false;
   std::optional<Effect> staged_;

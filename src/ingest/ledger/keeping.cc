@@ -24,8 +24,8 @@ bool is_in_timeline(const ChannelDraft& channel, const Digest& digest) {
 }
 
 // Marks the segments since the playlist's last discontinuity, if they are few enough to be an ad.
-void note_long_break(ChannelDraft& channel, const Run& run, const Feed& feed, std::string_view path,
-                     Sequence sequence) {
+void note_long_break(ChannelDraft& channel, const Run& run, const UploadedPlaylist& feed,
+                     std::string_view path, Sequence sequence) {
   constexpr Duration kLongest = 5min;
   constexpr Sequence kMost = kMostLasting / 4;
   const Sequence began = feed.tag.value_or(feed.first);
@@ -182,8 +182,8 @@ void keep_for_retention(const ChannelDraft& channel, NameNote& name, const Diges
   }
 }
 
-void note_break(ChannelDraft& channel, const Run& run, const Feed& feed, const MediaPlaylist& playlist,
-                Sequence sequence) {
+void note_break(ChannelDraft& channel, const Run& run, const UploadedPlaylist& feed,
+                const MediaPlaylist& playlist, Sequence sequence) {
   // The packager may go back to these.
   for (const std::string& path : feed.shared) channel.edit_name(name_key(run.label, path)).at_break = true;
   // The most that a playlist shows of what is already published.

@@ -27,8 +27,8 @@ void keep_for_retention(const ChannelDraft& channel, NameNote& name, const Diges
 
 // Keeps what may be a slate or an ad: the playlist's segment that follows a discontinuity, and those between
 // that and the feed's last one.
-void note_break(ChannelDraft& channel, const Run& run, const Feed& feed, const MediaPlaylist& playlist,
-                Sequence sequence);
+void note_break(ChannelDraft& channel, const Run& run, const UploadedPlaylist& feed,
+                const MediaPlaylist& playlist, Sequence sequence);
 
 // Renews the names that would be forgotten with this record and are to last.
 void renew_names(Draft& draft);

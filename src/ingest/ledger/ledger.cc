@@ -17,7 +17,7 @@ void visit_objects(const Notes& notes, const std::string& channel, StreamClock n
       if (is_kept(note, name, file, now)) visit(file.object);
     }
   }
-  for (const auto& [key, feed] : of_channel(notes.tables().walker_feeds, channel)) {
+  for (const auto& [key, feed] : of_channel(notes.tables().sequencer_feeds, channel)) {
     for (const auto& [sequence, pending] : feed.pending) {
       if (!pending.segment) continue;
       visit(pending.segment->object);

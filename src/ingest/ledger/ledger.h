@@ -20,7 +20,7 @@ namespace tidewave::ingest {
 
 // One step of the origins' log.
 struct Record {
-  std::string entry;                // An encoded timeline::Entry, for the caches.
+  std::string entry;                // An encoded timeline::TimelineEntry, for the caches.
   std::string notes;                // The notes that change with it. They never leave the origins.
   std::optional<ClockNote> clocks;  // None: they stay as they are.
 

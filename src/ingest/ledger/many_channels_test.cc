@@ -112,13 +112,13 @@ TEST_F(ManyChannels, OneThatWasEndedLongAgoNeedsAFreePlace) {
 }
 
 TEST(ManyChannelsInOneRecord, DoNotPassTheLimit) {
-  std::vector<Fact> facts;
+  std::vector<IngestRequest> facts;
   facts.reserve(5);
   for (int nth = 0; nth < 5; ++nth)
     facts.push_back(
         {.channel = fmt::format("side-{}", nth), .what = Uploaded{"0.ts"}, .sender = {.max_channels = 3}});
   const Decision decision = decide(Ledger(), facts, 1s, {}, {});
-  EXPECT_EQ(std::ranges::count(decision.verdicts, Verdict::Kind::kOverLimit, &Verdict::kind), 2);
+  EXPECT_EQ(std::ranges::count(decision.verdicts, IngestResult::Kind::kOverLimit, &IngestResult::kind), 2);
 }
 
 }  // namespace

@@ -9,8 +9,8 @@
 #include <string_view>
 
 #include "base/tags.h"
-#include "ingest/binder/state.h"
-#include "ingest/walker/state.h"
+#include "ingest/resolve/state.h"
+#include "ingest/sequencer/state.h"
 
 namespace tidewave::ingest {
 
@@ -52,7 +52,7 @@ struct OrderNote {
   std::string id;
   timeline::Position position = 0;  // Of the entry that decided it.
   StreamClock decided{};
-  Verdict::Kind verdict = Verdict::Kind::kDone;
+  IngestResult::Kind verdict = IngestResult::Kind::kDone;
   std::string message;
   std::vector<timeline::RevocationKey> keys;
 
@@ -76,19 +76,19 @@ template <template <class> class Of>
 struct Tables {
   Of<ChannelNote> channels;
   Of<OrderNote> orders;
-  Of<NameNote> names;    // By name_key().
-  Of<LabelNote> labels;  // By the label's text.
-  Of<Run> runs;          // By run_key().
-  Of<Feed> feeds;        // By feed_key().
-  // The parts of walker::State, by an empty key and then likewise.
-  Of<walker::Program> programs;
-  Of<walker::Master> masters;
-  Of<walker::Run> walker_runs;
-  Of<walker::Feed> walker_feeds;
+  Of<NameNote> names;          // By name_key().
+  Of<LabelNote> labels;        // By the label's text.
+  Of<Run> runs;                // By run_key().
+  Of<UploadedPlaylist> feeds;  // By feed_key().
+  // The parts of sequencer::State, by an empty key and then likewise.
+  Of<sequencer::Program> programs;
+  Of<sequencer::Master> masters;
+  Of<sequencer::Run> sequencer_runs;
+  Of<sequencer::InputPlaylist> sequencer_feeds;
   Of<RuleDate> rule_dates;  // See rule_dates.h.
 
   TIDEWAVE_TAGS(Tables, (1, channels), (2, orders), (3, names), (4, labels), (5, runs), (6, feeds),
-                (7, programs), (8, masters), (9, walker_runs), (10, walker_feeds), (11, rule_dates));
+                (7, programs), (8, masters), (9, sequencer_runs), (10, sequencer_feeds), (11, rule_dates));
 };
 
 // Whole notes to replace, or to remove where they have no value.

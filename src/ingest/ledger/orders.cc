@@ -13,7 +13,7 @@ constexpr Duration kRevocationMemory = 30s;
 constexpr std::string_view kRevokedIn = "revoked ";
 constexpr std::string_view kLiftedIn = "lifted ";
 
-std::string subject_of(const Fact& fact) {
+std::string subject_of(const IngestRequest& fact) {
   const auto* ceiling = std::get_if<timeline::SetCeiling>(&fact.what);
   return ceiling == nullptr ? "channel " + fact.channel : "site " + ceiling->site;
 }
@@ -23,15 +23,16 @@ const OrderNote* last_order(const Draft& draft, const std::string& subject) {
   return find_note(draft.committed.tables().orders, subject);
 }
 
-Verdict overtaken_order(std::string_view subject) {
+IngestResult overtaken_order(std::string_view subject) {
   return {
-      Verdict::Kind::kFailed,
+      IngestResult::Kind::kFailed,
       fmt::format("another order for {} came in between; give this one again if it still holds", subject)};
 }
 
-std::optional<Verdict> refusal_if_lapsed(const Draft& draft, const OrderMark& order) {
+std::optional<IngestResult> refusal_if_lapsed(const Draft& draft, const OrderMark& order) {
   if (draft.clock + draft.clocks.lost <= order.lapses) return std::nullopt;
-  return Verdict{Verdict::Kind::kFailed, "the order came too late to the origin that leads; give it again"};
+  return IngestResult{IngestResult::Kind::kFailed,
+                      "the order came too late to the origin that leads; give it again"};
 }
 
 void note_order(Draft& draft, const std::string& subject, OrderNote note) {
@@ -49,7 +50,7 @@ struct ChangedRevocations {
   bool are_lifted = false;
 };
 
-ChangedRevocations revocations_changed_by(const Fact& fact) {
+ChangedRevocations revocations_changed_by(const IngestRequest& fact) {
   const auto* change = std::get_if<timeline::Restrict>(&fact.what);
   if (change == nullptr) return {};
   if (const auto* lift = std::get_if<timeline::LiftRevocation>(&change->what)) return {lift->keys, true};
@@ -72,14 +73,14 @@ bool opposite_came_after(const Draft& draft, const ChangedRevocations& changed, 
 }
 
 // A repeat is harmless, so only a revocation and a lift of the same name can overtake each other.
-Verdict obey_unless_opposed(Draft& draft, const std::optional<OrderMark>& order, ChangedRevocations changed,
-                            const std::function<Verdict()>& obey) {
+IngestResult obey_unless_opposed(Draft& draft, const std::optional<OrderMark>& order,
+                                 ChangedRevocations changed, const std::function<IngestResult()>& obey) {
   if (order) {
     if (opposite_came_after(draft, changed, order->seen)) return overtaken_order("this account or session");
     if (auto refusal = refusal_if_lapsed(draft, *order)) return *std::move(refusal);
   }
-  Verdict verdict = obey();
-  if (verdict.kind != Verdict::Kind::kDone) return verdict;
+  IngestResult verdict = obey();
+  if (verdict.kind != IngestResult::Kind::kDone) return verdict;
   const std::string subject =
       fmt::format("{}{}", changed.are_lifted ? kLiftedIn : kRevokedIn, draft.state.position() + 1);
   if (const OrderNote* others = last_order(draft, subject))
@@ -90,7 +91,7 @@ Verdict obey_unless_opposed(Draft& draft, const std::optional<OrderMark>& order,
 
 }  // namespace
 
-Verdict obey_once(Draft& draft, const Fact& fact, const std::function<Verdict()>& obey) {
+IngestResult obey_once(Draft& draft, const IngestRequest& fact, const std::function<IngestResult()>& obey) {
   if (ChangedRevocations changed = revocations_changed_by(fact); !changed.keys.empty())
     return obey_unless_opposed(draft, fact.order, std::move(changed), obey);
   if (!fact.order) return obey();
@@ -102,7 +103,7 @@ Verdict obey_once(Draft& draft, const Fact& fact, const std::function<Verdict()>
   }
   if (auto refusal = refusal_if_lapsed(draft, order)) return *std::move(refusal);
 
-  Verdict verdict = obey();
+  IngestResult verdict = obey();
   note_order(draft, subject, {.id = order.id, .verdict = verdict.kind, .message = verdict.message});
   return verdict;
 }

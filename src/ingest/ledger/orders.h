@@ -12,6 +12,6 @@ namespace tidewave::ingest {
 // site. A repeat gets the first verdict again. A revocation or a lift yields only to a later opposite for
 // the same name. A fact with no `order` is always obeyed, though a backend's revocation counts as such an
 // opposite.
-Verdict obey_once(Draft& draft, const Fact& fact, const std::function<Verdict()>& obey);
+IngestResult obey_once(Draft& draft, const IngestRequest& fact, const std::function<IngestResult()>& obey);
 
 }  // namespace tidewave::ingest

@@ -35,9 +35,9 @@ class Orders : public testing::Test {
   Command lift_of(const std::string& subject) { return revocation_of(subject, "0"); }
 
   void revoke_as_backend(std::string_view subject) {
-    const Fact fact{.what = timeline::Restrict{
-                        timeline::Revoke{{{timeline::subject_key(rig_.channel, subject), 10min}}}}};
-    ASSERT_EQ(rig_.publisher.commit({&fact, 1}).front().kind, Verdict::Kind::kDone);
+    const IngestRequest fact{.what = timeline::Restrict{
+                                 timeline::Revoke{{{timeline::subject_key(rig_.channel, subject), 10min}}}}};
+    ASSERT_EQ(rig_.publisher.commit({&fact, 1}).front().kind, IngestResult::Kind::kDone);
   }
 
   bool is_revoked(std::string_view subject) {
@@ -103,14 +103,14 @@ TEST_F(Orders, AnOldCeilingDoesNotReturnAndOtherSitesAreApart) {
 
 TEST_F(Orders, OneThatWasHeldUpOnItsWayToTheLeaderLapses) {
   give(word("allow"), 0);
-  Fact held = rig_.publisher.facts.back();
+  IngestRequest held = rig_.publisher.facts.back();
   held.what = Order::kTakeDown;
   held.stamp.origin = 1;
   held.order->id = "held";
   held.order->seen = rig_.state().position();
   rig_.wait(7s);
   begin_event();
-  EXPECT_EQ(rig_.publisher.commit({&held, 1}).front().kind, Verdict::Kind::kFailed);
+  EXPECT_EQ(rig_.publisher.commit({&held, 1}).front().kind, IngestResult::Kind::kFailed);
   EXPECT_EQ(rig_.listed(0), "v0 v1");
 }
 

@@ -14,7 +14,7 @@ std::string term_rule(std::uint64_t leader) {
   return fmt::format("{}{}", kTermRules, leader);
 }
 
-void date_rule(NoteEdits& edits, const Fact& fact, WallTime now) {
+void date_rule(NoteEdits& edits, const IngestRequest& fact, WallTime now) {
   const auto date = [&](const std::string& rule, bool is_removed = false) {
     edits.rule_dates[rule] = is_removed ? std::nullopt : std::optional(RuleDate{now});
   };

@@ -2,8 +2,8 @@
 // another history are later than its backup.
 #pragma once
 
-#include "ingest/fact.h"
 #include "ingest/ledger/notes.h"
+#include "ingest/request.h"
 
 namespace tidewave::ingest {
 
@@ -20,6 +20,6 @@ std::string term_rule(std::uint64_t leader);
 constexpr const char* kTermRules = "term ";
 
 // For a fact that has been carried out. Does nothing unless it is such a rule.
-void date_rule(NoteEdits& edits, const Fact& fact, WallTime now);
+void date_rule(NoteEdits& edits, const IngestRequest& fact, WallTime now);
 
 }  // namespace tidewave::ingest

@@ -10,7 +10,7 @@ SourceStatus source_status(const Ledger& ledger, const std::string& name) {
   Draft draft{ledger.notes(), ledger.state().clock(), ledger.state(), ledger.clocks()};
   ChannelDraft channel(draft, name);
   if (channel.event() == nullptr) return {};
-  return {walker::source_states(channel.walker_state(), channel.now())};
+  return {sequencer::source_states(channel.sequencer_state(), channel.now())};
 }
 
 std::vector<Problem> unclaimed_uploads(const Ledger& ledger) {
@@ -39,7 +39,7 @@ std::vector<Problem> unclaimed_uploads(const Ledger& ledger) {
 
 std::uint64_t highest_run_number(const Ledger& ledger, const std::string& channel, std::string_view source) {
   std::uint64_t highest = 0;
-  for (const auto& [key, run] : of_channel(ledger.notes().tables().walker_runs, channel)) {
+  for (const auto& [key, run] : of_channel(ledger.notes().tables().sequencer_runs, channel)) {
     if (run.start.label.source == source) highest = std::max(highest, run.start.label.start.value_or(0));
   }
   return highest;

@@ -6,12 +6,12 @@
 
 #include "base/node.h"
 #include "ingest/ledger/ledger.h"
-#include "ingest/walker/walker.h"
+#include "ingest/sequencer/sequencer.h"
 
 namespace tidewave::ingest {
 
 struct SourceStatus {
-  using State = walker::SourceState;
+  using State = sequencer::SourceState;
 
   std::map<std::string, State> sources;  // By the name that `tidewave switch` takes.
 };

@@ -2,17 +2,17 @@
 
 #include <fmt/format.h>
 
-#include "ingest/binder/binder.h"
 #include "ingest/limits.h"
+#include "ingest/resolve/resolve.h"
 
 namespace tidewave::ingest {
 namespace {
 
-using Kind = Verdict::Kind;
+using Kind = IngestResult::Kind;
 
 // Forgets the segments that have been listed for `age` and have not come, with their tags.
 void drop_missing(ChannelDraft& channel, Duration age) {
-  for (auto& [run, feeds] : channel.walker_state().feeds) {
+  for (auto& [run, feeds] : channel.sequencer_state().feeds) {
     for (auto& [path, feed] : feeds) {
       std::erase_if(feed.pending, [&](const auto& each) {
         return !each.second.is_whole() && each.second.since + age <= channel.now();
@@ -27,7 +27,7 @@ void drop_missing(ChannelDraft& channel, Duration age) {
 void shed(Draft& draft, const std::string& name, std::size_t weight) {
   ChannelDraft channel(draft, name);
   drop_missing(channel, 0s);
-  binder::drop_waiting(channel);
+  resolve::drop_waiting(channel);
   if (weight + channel.stage().growth > kHeaviestNotesForFiles || !channel.commit())
     start_afresh(draft, name);
 }
@@ -41,10 +41,11 @@ void restart_counts(ChannelDraft& channel) {
   }
 }
 
-std::optional<Verdict> excess(const ChannelDraft::Effect& effect, std::size_t weight, std::size_t heaviest) {
+std::optional<IngestResult> excess(const ChannelDraft::Effect& effect, std::size_t weight,
+                                   std::size_t heaviest) {
   if (effect.weight <= kHeaviestDecision && (effect.growth <= 0 || weight + effect.growth <= heaviest))
     return std::nullopt;
-  return Verdict{
+  return IngestResult{
       Kind::kOverLimit,
       fmt::format("a channel may have {} MiB of masters, and of tags and names that wait to be published",
                   kHeaviestNotes >> 20)};
@@ -52,10 +53,12 @@ std::optional<Verdict> excess(const ChannelDraft::Effect& effect, std::size_t we
 
 }  // namespace
 
-Verdict take_turn(Draft& draft, const std::string& name, std::optional<std::size_t> heaviest,
-                  const std::function<Verdict(ChannelDraft&)>& act) {
+IngestResult take_turn(Draft& draft, const std::string& name, std::optional<std::size_t> heaviest,
+                       const std::function<IngestResult(ChannelDraft&)>& act) {
   Budget& budget = draft.budget;
-  const auto later = [] { return Verdict{Kind::kUndecided, "the origins are busy with earlier uploads"}; };
+  const auto later = [] {
+    return IngestResult{Kind::kUndecided, "the origins are busy with earlier uploads"};
+  };
   if (heaviest && budget.has_had_its_share(name)) return later();
   std::size_t weight = draft.weight_of_notes(name);
   if (heaviest && !budget.has_room_for(work_of_bytes(weight))) return later();
@@ -65,7 +68,7 @@ Verdict take_turn(Draft& draft, const std::string& name, std::optional<std::size
   }
 
   ChannelDraft channel(draft, name);
-  Verdict verdict;
+  IngestResult verdict;
   try {
     restart_counts(channel);
     if (weight > kHeaviestNotes / 2) drop_missing(channel, 2 * kMostLag);
@@ -84,7 +87,7 @@ Verdict take_turn(Draft& draft, const std::string& name, std::optional<std::size
   budget.spend(name, channel.work() + work_of_bytes(std::max(weight, effect.weight)));
   if (auto refusal = heaviest ? excess(effect, weight, *heaviest) : std::nullopt) return std::move(*refusal);
   const Result<> committed = channel.commit();
-  return committed ? verdict : Verdict{Kind::kFailed, committed.error().message};
+  return committed ? verdict : IngestResult{Kind::kFailed, committed.error().message};
 }
 
 void start_afresh(Draft& draft, const std::string& name) {

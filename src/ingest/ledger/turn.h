@@ -12,8 +12,8 @@ namespace tidewave::ingest {
 // - kOverLimit, if its notes would grow beyond `heaviest`, or the record by too much;
 // - kFailed, if `act` throws, or the timeline refuses a change.
 // With no `heaviest` it is an operator's order, which never waits and is never over a limit.
-Verdict take_turn(Draft& draft, const std::string& name, std::optional<std::size_t> heaviest,
-                  const std::function<Verdict(ChannelDraft&)>& act);
+IngestResult take_turn(Draft& draft, const std::string& name, std::optional<std::size_t> heaviest,
+                       const std::function<IngestResult(ChannelDraft&)>& act);
 
 // Ends the channel's event where it stands, and forgets its runs. It needs none of their notes to be sound.
 void start_afresh(Draft& draft, const std::string& name);

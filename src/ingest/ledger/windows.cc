@@ -34,7 +34,7 @@ void raise_windows(Draft& draft, const std::string& name, const Windows& wanted)
     raise_live_windows(channel, wanted);
     // The note may be a new one, which only a deadline can end.
     channel.reached(next_sweep(channel.now()));
-    return Verdict{};
+    return IngestResult{};
   });
 }
 

@@ -7,7 +7,7 @@
 #include <memory>
 #include <vector>
 
-#include "ingest/fact.h"
+#include "ingest/request.h"
 #include "media/chunks.h"
 
 struct evp_md_ctx_st;  // NOLINT(readability-identifier-naming): OpenSSL's.

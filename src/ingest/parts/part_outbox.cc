@@ -48,9 +48,9 @@ class PartOutbox::Upload : public std::enable_shared_from_this<Upload> {
     return !cuts.empty();
   }
 
-  // The walker waits as long for the last parts of a segment that has come whole.
+  // The sequencer waits as long for the last parts of a segment that has come whole.
   void start() {
-    give_up_at_ = now() + kPatience;
+    give_up_at_ = now() + kTimeout;
     if (outbox_.busy_.insert(shared_from_this()).second || timer_) attempt();
   }
 
@@ -65,8 +65,8 @@ class PartOutbox::Upload : public std::enable_shared_from_this<Upload> {
     is_refused_ = !renew_admission(fact_, credential_, outbox_.settings_, stored);
     if (is_refused_) return rest();
     in_flight_ = told().parts.size();
-    outbox_.publisher_.submit(fact_, [this, closed = segments_closed()](const Result<Verdict>& verdict) {
-      decided(verdict ? verdict->kind : Verdict::Kind::kFailed, std::exchange(in_flight_, 0), closed);
+    outbox_.publisher_.submit(fact_, [this, closed = segments_closed()](const Result<IngestResult>& verdict) {
+      decided(verdict ? verdict->kind : IngestResult::Kind::kFailed, std::exchange(in_flight_, 0), closed);
     });
     release();
   }
@@ -84,8 +84,8 @@ class PartOutbox::Upload : public std::enable_shared_from_this<Upload> {
     outbox_.publisher_.store(fact_.channel, unlisted_.at(index).body, {}, stored);
   }
 
-  void decided(Verdict::Kind verdict, std::size_t submitted, Number closed) {
-    using enum Verdict::Kind;
+  void decided(IngestResult::Kind verdict, std::size_t submitted, Number closed) {
+    using enum IngestResult::Kind;
     if (verdict == kUndecided || verdict == kFailed) return retry();
     if (verdict == kOutOfOrder) return await_close(closed);
     if (verdict == kDone) unlisted_.erase(unlisted_.begin(), unlisted_.lower_bound(submitted));
@@ -133,7 +133,7 @@ class PartOutbox::Upload : public std::enable_shared_from_this<Upload> {
   }
 
   PartOutbox& outbox_;
-  Fact fact_;
+  IngestRequest fact_;
   std::string credential_;
   PartCutter cutter_;
   std::map<std::size_t, Unlisted> unlisted_;  // By index.

@@ -17,7 +17,7 @@ class PartOutbox {
   class Upload;
 
   struct Start {
-    Fact fact;  // Says whose upload it is, and holds UploadedParts with only a path.
+    IngestRequest fact;  // Says whose upload it is, and holds UploadedParts with only a path.
     std::string credential;
   };
 

@@ -4,14 +4,14 @@
 
 #include "ingest/parts/name_series.h"
 #include "ingest/paths.h"
-#include "ingest/walker/open_segments.h"
+#include "ingest/sequencer/open_segments.h"
 #include "timeline/parts.h"
 
 namespace tidewave::ingest {
 namespace {
 
-const media::Reading* init_reading(const ChannelDraft& channel, const Label& label, const Feed& feed,
-                                   const timeline::Slot& slot) {
+const media::Reading* init_reading(const ChannelDraft& channel, const Label& label,
+                                   const UploadedPlaylist& feed, const timeline::Slot& slot) {
   for (const std::string& path : feed.shared) {
     for (const File& file : channel.name(label, path).files) {
       if (slot.decoding && slot.decoding->init && file.object.digest == slot.decoding->init->digest)
@@ -21,8 +21,8 @@ const media::Reading* init_reading(const ChannelDraft& channel, const Label& lab
   return nullptr;
 }
 
-walker::Parts timed(const UploadedParts& upload, const media::Reading& init) {
-  walker::Parts timed;
+sequencer::Parts timed(const UploadedParts& upload, const media::Reading& init) {
+  sequencer::Parts timed;
   for (const UploadedPart& part : upload.parts) {
     const media::Description read = media::describe({.samples = part.samples}, &init);
     const bool is_first = timed.parts.empty();
@@ -58,7 +58,7 @@ std::string why_no_parts(const timeline::Event& event, const Run& run, const tim
         "each start of its encoder needs a number of its own: use `tidewave push`, or send to {}",
         named_url(event.channel, run.label.source));
   }
-  if (!walker::may_precede_parts(newest)) return "only fMP4 that is not encrypted can be cut";
+  if (!sequencer::may_precede_parts(newest)) return "only fMP4 that is not encrypted can be cut";
   const Duration target = event.policy.part_target;
   return fmt::format(
       "its segments must come in CMAF chunks of {} to {} ms (see `part_target`), and their names may differ "
@@ -69,29 +69,30 @@ std::string why_no_parts(const timeline::Event& event, const Run& run, const tim
 
 }  // namespace
 
-Verdict::Kind take_parts(ChannelDraft& channel, const Label& label, OriginIndex origin,
-                         const UploadedParts& upload) {
+IngestResult::Kind take_parts(ChannelDraft& channel, const Label& label, OriginIndex origin,
+                              const UploadedParts& upload) {
   const timeline::Event* event = channel.event();
-  if (event == nullptr) return Verdict::Kind::kStandby;
-  if (event->policy.part_target == 0s || upload.parts.empty()) return Verdict::Kind::kLate;
-  walker::Context context(channel.walker_state(), channel);
+  if (event == nullptr) return IngestResult::Kind::kStandby;
+  if (event->policy.part_target == 0s || upload.parts.empty()) return IngestResult::Kind::kLate;
+  sequencer::Context context(channel.sequencer_state(), channel);
   std::vector<std::pair<std::string, const media::Reading*>> candidates;
   for (const auto& [path, track] : context.program.tracks) {
     const timeline::Slot& newest = context.slots(track).newest();
     const Run* run = channel.run(context.period(newest.placement.discontinuity_sequence)->run);
-    const Feed* feed = run != nullptr && run->label == label && !run->is_closed() && run->odd_origin != origin
-                           ? channel.feed(run->id, path)
-                           : nullptr;
+    const UploadedPlaylist* feed =
+        run != nullptr && run->label == label && !run->is_closed() && run->odd_origin != origin
+            ? channel.feed(run->id, path)
+            : nullptr;
     if (feed != nullptr && is_of_series(feed->previous_path, feed->newest_path, upload.path))
       candidates.emplace_back(path, init_reading(channel, label, *feed, newest));
   }
-  if (candidates.size() != 1 || candidates.front().second == nullptr) return Verdict::Kind::kStandby;
+  if (candidates.size() != 1 || candidates.front().second == nullptr) return IngestResult::Kind::kStandby;
   const auto& [path, init] = candidates.front();
-  walker::Parts parts = timed(upload, *init);
+  sequencer::Parts parts = timed(upload, *init);
   // An origin that has acknowledged the whole segment owes its parts no longer.
   const NameNote& name = channel.name(label, upload.path);
   parts.may_open = upload.is_complete || name.files.empty() || name.is_bound();
-  return walker::add_parts(context, path, parts);
+  return sequencer::add_parts(context, path, parts);
 }
 
 std::vector<Problem> missing_parts(const Ledger& ledger) {
@@ -99,7 +100,7 @@ std::vector<Problem> missing_parts(const Ledger& ledger) {
   for (const auto& [name, channel] : ledger.state().channels()) {
     const timeline::Event& event = channel->newest();
     if (event.policy.part_target == 0s || event.ended) continue;
-    const walker::Program* program = find_note(ledger.notes().tables().programs, name + '/');
+    const sequencer::Program* program = find_note(ledger.notes().tables().programs, name + '/');
     const Run* run = program == nullptr
                          ? nullptr
                          : find_note(ledger.notes().tables().runs, name + '/' + run_key(program->air));

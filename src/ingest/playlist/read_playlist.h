@@ -6,9 +6,9 @@
 #include <string_view>
 
 #include "base/result.h"
-#include "ingest/fact.h"
 #include "ingest/paths.h"
 #include "ingest/playlist/left_out.h"
+#include "ingest/request.h"
 #include "ingest/settings.h"
 
 namespace tidewave::ingest {

@@ -3,7 +3,7 @@
 
 #include <span>
 
-#include "ingest/fact.h"
+#include "ingest/request.h"
 
 namespace tidewave::ingest {
 

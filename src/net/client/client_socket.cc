@@ -20,7 +20,7 @@ using Kind = ClientFailure::Kind;
 // Several records a system call. OpenSSL frees the buffer whenever it is empty.
 constexpr std::size_t kTlsReadAhead = 96 << 10;
 // For one of a name's several addresses. It is less than a pool waits before it dials afresh.
-constexpr Duration kPatienceWithAddress = 1s;
+constexpr Duration kTimeoutWithAddress = 1s;
 
 Kind kind_of(const error_code& error) {
   constexpr std::array kShortages{EMFILE, ENFILE, ENOBUFS, ENOMEM, EADDRNOTAVAIL, EADDRINUSE};
@@ -56,7 +56,7 @@ struct ClientSocket::Attempt {
   std::deque<Tcp::endpoint> addresses;
   error_code last_error;
   std::size_t hurried_tries = 0;  // After one round, each address gets as long as TCP gives it.
-  std::optional<asio::steady_timer> patience;
+  std::optional<asio::steady_timer> timeout;
 
   void fail(Kind kind, std::string_view why) const {
     done(tl::unexpected(
@@ -91,9 +91,9 @@ void ClientSocket::try_next_address(std::shared_ptr<Attempt> attempt) {
   const Tcp::endpoint address = attempt->addresses.front();
   attempt->addresses.pop_front();
   const auto on_connect = [this, attempt](error_code error) {
-    attempt->patience.reset();
+    attempt->timeout.reset();
     if (closed_) return;
-    if (!error && !socket_.is_open()) error = asio::error::timed_out;  // It came just as patience ended.
+    if (!error && !socket_.is_open()) error = asio::error::timed_out;  // It came just as timeout ended.
     attempt->last_error = error;
     if (error) return try_next_address(attempt);
     if (attempt->options.tls) return begin_tls(attempt);
@@ -110,9 +110,9 @@ void ClientSocket::try_next_address(std::shared_ptr<Attempt> attempt) {
 // Closing the socket ends the wait for it.
 void ClientSocket::go_on_if_silent(const std::shared_ptr<Attempt>& attempt, const Tcp::endpoint& address) {
   const std::size_t tries_left = --attempt->hurried_tries;
-  attempt->patience.emplace(socket_.get_executor(), kPatienceWithAddress)
+  attempt->timeout.emplace(socket_.get_executor(), kTimeoutWithAddress)
       .async_wait([this, attempt, address, tries_left](error_code error) {
-        if (!attempt->patience || attempt->hurried_tries != tries_left || closed_) return;
+        if (!attempt->timeout || attempt->hurried_tries != tries_left || closed_) return;
         asio::use_service<Resolver>(socket_.get_executor().context())
             .put_last(attempt->to.host, address.address());
         attempt->addresses.push_back(address);

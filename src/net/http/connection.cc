@@ -11,9 +11,9 @@ namespace {
 // Reads or pipelined requests before other connections get their turn.
 constexpr int kStepsPerTurn = 8;
 // A stranger's turn ends after this, and beyond twice as much in all it is costly. A request takes a tenth.
-constexpr Duration kStrangersTurn = 1ms;
+constexpr Duration kUnauthenticatedTurn = 1ms;
 // It may go on using this part of the time.
-constexpr int kStrangersPart = 1000;
+constexpr int kUnauthenticatedPart = 1000;
 // A viewer's requests have the same turn and part. Beyond this in all, which few pauses reach, it is
 // demanding.
 constexpr Duration kViewersRequests = 20ms;
@@ -25,7 +25,7 @@ constexpr Duration kLingerTime = 2s;
 constexpr Duration kLongestRoundTrip = 500ms;
 constexpr std::size_t kSmallReply = 1200;
 // Players come back every segment, so this spares them.
-constexpr Duration kCrowdedPatience = 4s;
+constexpr Duration kCrowdedTimeout = 4s;
 // A connection's own objects.
 constexpr std::size_t kBaseMemory = 1 << 10;
 // A dozen open requests, with the state of TLS and HTTP/2.
@@ -113,18 +113,19 @@ bool Connection::advance() {
   kernel_is_clear_ = false;
   const std::uint64_t requests_before = service_.stats.requests;
   const bool was_handshaking = handshaking();
-  const Instant began = is_stranger() ? service_.clock.now() : Instant();
+  const Instant began = is_unauthenticated() ? service_.clock.now() : Instant();
   const Duration spent_before = spent_;
   Duration used{};
   bool moved = true;
-  for (int step = 0; moved && step < kStepsPerTurn && used + spent_ - spent_before < kStrangersTurn; ++step) {
+  for (int step = 0; moved && step < kStepsPerTurn && used + spent_ - spent_before < kUnauthenticatedTurn;
+       ++step) {
     moved = offer_held_input();
     moved |= read();
     moved |= write();
-    used = is_stranger() ? service_.clock.now() - began : Duration();
+    used = is_unauthenticated() ? service_.clock.now() - began : Duration();
   }
   if (spent_ > spent_before)
-    long_turns_ = spent_ - spent_before < kStrangersTurn ? 0 : std::min(long_turns_ + 1, kLongTurns);
+    long_turns_ = spent_ - spent_before < kUnauthenticatedTurn ? 0 : std::min(long_turns_ + 1, kLongTurns);
   if (!was_handshaking) spent_ += used;
   has_asked_ |= service_.stats.requests != requests_before || (protocol_ && protocol_->uploads());
   advancing_ = false;
@@ -133,26 +134,26 @@ bool Connection::advance() {
   return true;
 }
 
-bool Connection::is_stranger() const {
+bool Connection::is_unauthenticated() const {
   const ServerOptions& options = service_.options;
-  if (!options.faces_strangers) return false;
+  if (!options.is_public) return false;
   if (protocol_ && (protocol_->favoured || (options.screens_uploads && protocol_->uploads()))) return false;
   return !options.trusted_proxies.contains(peer_);
 }
 
 bool Connection::is_viewer() const {
   const ServerOptions& options = service_.options;
-  return options.faces_strangers && !options.screens_uploads && protocol_ && protocol_->favoured &&
+  return options.is_public && !options.screens_uploads && protocol_ && protocol_->favoured &&
          !options.trusted_proxies.contains(peer_);
 }
 
 bool Connection::is_unproven() const {
-  if (!has_asked_ || (phase_ != Phase::kAnswer && is_stranger())) return true;
+  if (!has_asked_ || (phase_ != Phase::kAnswer && is_unauthenticated())) return true;
   return service_.crowded && protocol_->surplus && !service_.options.trusted_proxies.contains(peer_);
 }
 
 bool Connection::is_costly() const {
-  return spent_ > 2 * kStrangersTurn && is_stranger();
+  return spent_ > 2 * kUnauthenticatedTurn && is_unauthenticated();
 }
 
 bool Connection::is_demanding() const {
@@ -278,14 +279,14 @@ void Connection::restart_wait() {
   last_undelivered_ = SIZE_MAX;
 }
 
-Duration Connection::patience() const {
+Duration Connection::timeout() const {
   const ServerLimits& limits = service_.options.limits;
-  const Duration cap = service_.crowded ? kCrowdedPatience : Duration::max();
+  const Duration cap = service_.crowded ? kCrowdedTimeout : Duration::max();
   switch (phase_) {
     case Phase::kIdle:
       // A proxy will use its connection again, and may lose a request that crosses the close.
       if (service_.has_many && !service_.options.trusted_proxies.contains(peer_))
-        return std::min(limits.idle_time, kCrowdedPatience);
+        return std::min(limits.idle_time, kCrowdedTimeout);
       return std::min(limits.idle_time, cap);
     case Phase::kHead:
       return std::min(limits.head_time, cap);
@@ -352,9 +353,9 @@ bool Connection::age(Duration elapsed) {
   if (close_announced_for_ &&
       std::exchange(*close_announced_for_, *close_announced_for_ + elapsed) >= kLongestRoundTrip)
     wind_down(drop_unanswered_ ? Unanswered::kDrop : Unanswered::kFinish);
-  spent_ -= std::min(spent_, elapsed / kStrangersPart);
+  spent_ -= std::min(spent_, elapsed / kUnauthenticatedPart);
   measure_pace(elapsed);
-  const bool within_limit = waited_ < patience();
+  const bool within_limit = waited_ < timeout();
   waited_ += elapsed;
   if (within_limit) return true;
 

@@ -79,7 +79,7 @@ class Connection final : private Protocol::Carrier {
   // Taking the cork out makes the kernel send what it may, also if there was none.
   void retry_output() override { socket_.cork(false); }
 
-  bool is_stranger() const;
+  bool is_unauthenticated() const;
   bool is_viewer() const;
 
   // Each says whether it made progress.
@@ -96,7 +96,7 @@ class Connection final : private Protocol::Carrier {
   bool settle();
   void restart_wait();
   void measure_pace(Duration elapsed);
-  Duration patience() const;
+  Duration timeout() const;
 
   Owner& owner_;
   Service& service_;

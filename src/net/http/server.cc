@@ -39,7 +39,7 @@ constexpr double kCrowded = 0.9;
 constexpr Duration kTimeToAsk = 2s;
 
 std::atomic<std::size_t> connections_in_process{0};
-std::atomic<std::size_t> servers_facing_strangers{0};
+std::atomic<std::size_t> public_servers{0};
 
 rlim_t descriptor_limit() {
   rlimit limit{};
@@ -62,7 +62,7 @@ class EpollServer final : public Server, private Connection::Owner {
  public:
   EpollServer(Loop& loop, http::Handler& handler, ServerOptions options, int epoll)
       : loop_(loop), service_{loop, handler, std::move(options)}, epoll_(loop.context(), epoll) {
-    if (service_.options.faces_strangers) ++servers_facing_strangers;
+    if (service_.options.is_public) ++public_servers;
     await_events();
     sweep();
   }
@@ -71,7 +71,7 @@ class EpollServer final : public Server, private Connection::Owner {
     service_.options.on_refusal = nullptr;
     while (!connections_.empty()) remove(*connections_.back());
     note_who_waits();
-    if (service_.options.faces_strangers) --servers_facing_strangers;
+    if (service_.options.is_public) --public_servers;
   }
 
   std::uint16_t port() const override { return service_.options.address.port; }
@@ -454,7 +454,7 @@ class EpollServer final : public Server, private Connection::Owner {
         if (accepted > 0) return true;  // Those are read first.
         if (!make_room_in_reserve()) return false;
       }
-      if (!service_.options.use_reserve && !keep_strangers_to_their_share(allowed)) return false;
+      if (!service_.options.use_reserve && !limit_unauthenticated(allowed)) return false;
       if (use >= 1) return false;
       IpAddress peer;
       Socket socket = listener_.accept(peer);
@@ -502,8 +502,8 @@ class EpollServer final : public Server, private Connection::Owner {
 
   // Unproven connections get half of the descriptors. More is lent to them, for a crowd, but never
   // the last tenth. Says whether another may come.
-  bool keep_strangers_to_their_share(double allowed) {
-    const double share = allowed / 2 / std::max(1.0, static_cast<double>(servers_facing_strangers));
+  bool limit_unauthenticated(double allowed) {
+    const double share = allowed / 2 / std::max(1.0, static_cast<double>(public_servers));
     return static_cast<double>(unproven_.size()) < share || close_oldest(unproven_, kTimeToAsk) ||
            !service_.crowded;
   }

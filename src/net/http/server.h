@@ -59,7 +59,7 @@ struct ServerOptions {
   bool use_reserve = false;
   // Anybody can reach it. A client is a stranger until the handler favours its connection.
   // Strangers get little beyond spare time.
-  bool faces_strangers = false;
+  bool is_public = false;
   bool screens_uploads = false;  // For a credential, so that one whose upload is taken is no stranger either.
   // While requests wait, it gets as much of the loop as all else does. For one whose requests make that work.
   bool takes_half_the_loop = false;

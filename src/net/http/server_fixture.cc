@@ -51,7 +51,7 @@ void RawClient::send(std::string_view bytes) {
         bytes.remove_prefix(sent.bytes);
         return bytes.empty() || sent.ended;
       },
-      kPatience));
+      kTimeout));
 }
 
 std::string RawClient::read(std::size_t size) {
@@ -87,7 +87,7 @@ void RawClient::read_until(const std::function<bool()>& enough) {
     }
     return true;
   };
-  EXPECT_TRUE(loop_.run_until(done, kPatience)) << "the server said nothing";
+  EXPECT_TRUE(loop_.run_until(done, kTimeout)) << "the server said nothing";
 }
 
 void ServerFixture::start() {
@@ -98,7 +98,7 @@ void ServerFixture::start() {
 }
 
 bool ServerFixture::eventually(const std::function<bool()>& condition) {
-  return loop.run_until(condition, RawClient::kPatience);
+  return loop.run_until(condition, RawClient::kTimeout);
 }
 
 void ServerFixture::idle_for(Duration time) {

@@ -40,7 +40,7 @@ std::string get(std::string_view target, std::string_view headers = {});
 
 class RawClient {
  public:
-  static constexpr Duration kPatience = 30s;
+  static constexpr Duration kTimeout = 30s;
 
   // From 127.0.0.`host`.
   RawClient(Loop& loop, std::uint16_t port, std::uint8_t host = 1);

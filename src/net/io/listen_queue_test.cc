@@ -46,7 +46,7 @@ TEST(Listener, KeepsNoMoreConnectionsThanItsQueueMayHold) {
       const Socket& client = clients.emplace_back(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0));
       std::ignore = connect(client.descriptor(), reinterpret_cast<const sockaddr*>(&address), sizeof address);
     }
-    return Loop().run_until([&] { return listener.queued() >= expected; }, RawClient::kPatience);
+    return Loop().run_until([&] { return listener.queued() >= expected; }, RawClient::kTimeout);
   };
   ASSERT_TRUE(listener.limit_queue(2));
   EXPECT_TRUE(queued_after_connecting(2));

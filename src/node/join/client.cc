@@ -25,7 +25,7 @@ void JoinClient::ask(std::vector<Address> shields, const SignedJoin& join, Durat
   shields_ = std::move(shields);
   body_ = Bytes(codec::encode(join));
   deadline_ = loop_.now() + limit;
-  patience_ = limit / 3;
+  timeout_ = limit / 3;
   untried_ = shields_.size();
   refusals_ = 0;
   waiting_.push_back(std::move(done));
@@ -38,9 +38,9 @@ void JoinClient::send() {
   call.on_progress = [this](std::size_t /*received*/) { silence_ = {}; };
   next_ = transport_.send(shield, std::move(call), std::bind_front(&JoinClient::on_reply, this, shield));
   // One that hangs must not use up the time of those that have not been asked.
-  if (untried_ <= 1 || loop_.now() + patience_ >= deadline_) return;
+  if (untried_ <= 1 || loop_.now() + timeout_ >= deadline_) return;
   --untried_;
-  silence_ = loop_.after(patience_, [this] {
+  silence_ = loop_.after(timeout_, [this] {
     ++turn_;
     send();
   });

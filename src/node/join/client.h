@@ -42,7 +42,7 @@ class JoinClient {
   std::size_t second_opinions_ = 0;  // That may still be asked for.
   std::optional<Welcome> last_welcome_;
   Instant deadline_;
-  Duration patience_{};
+  Duration timeout_{};
   std::size_t untried_ = 0;  // With the one that is being asked.
   int refusals_ = 0;
   bool was_welcomed_ = false;

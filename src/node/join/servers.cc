@@ -169,8 +169,9 @@ void OriginJoins::take_report(const http::Request& request, const http::Responde
   if (!report->shield.empty() || !is_abandoned(newest, cluster_)) report->shield = request.caller->name;
   if (!report->is_news_to(newest)) return responder.send(http::text_response(409, "that is no news here"));
   origin_.commit(
-      ingest::Fact{.what = timeline::ChangeMembership{timeline::ReplaceFiles{.cluster_toml = *report}}},
-      [responder](const Result<ingest::Verdict>& verdict) {
+      ingest::IngestRequest{.what =
+                                timeline::ChangeMembership{timeline::ReplaceFiles{.cluster_toml = *report}}},
+      [responder](const Result<ingest::IngestResult>& verdict) {
         responder.send(verdict ? http::text_response(200, "noted")
                                : http::text_response(503, verdict.error().message));
       });
@@ -188,14 +189,14 @@ void OriginJoins::handle(const http::Request& request, http::Responder responder
   const auto approval = review(*join, *origin_.state().membership(), cluster_, loop_.wall_time());
   if (!approval) return responder.send(approval.error());
 
-  const auto decided = [responder, welcome = approval->welcome](const Result<ingest::Verdict>& verdict) {
+  const auto decided = [responder, welcome = approval->welcome](const Result<ingest::IngestResult>& verdict) {
     if (!verdict) return responder.send(http::text_response(503, verdict.error().message));
-    if (verdict->kind != ingest::Verdict::Kind::kDone)
+    if (verdict->kind != ingest::IngestResult::Kind::kDone)
       return responder.send(http::text_response(409, verdict->message));
     log::info("an edge has joined", {{"edge", welcome.edge.name}, {"invitation", welcome.invitation.id}});
     responder.send({.body = Bytes(codec::encode(welcome))});
   };
-  origin_.commit(ingest::Fact{.what = timeline::ChangeMembership{approval->welcome.edge}}, decided);
+  origin_.commit(ingest::IngestRequest{.what = timeline::ChangeMembership{approval->welcome.edge}}, decided);
 }
 
 }  // namespace tidewave::node

@@ -8,9 +8,9 @@
 #include "base/digest.h"
 #include "base/tags.h"
 #include "base/time.h"
-#include "ingest/fact.h"
 #include "ingest/ledger/delays.h"
 #include "ingest/ledger/ledger.h"
+#include "ingest/request.h"
 #include "origin/consensus/ledger_patch.h"
 #include "origin/consensus/upload_clock.h"
 #include "origin/consensus/vote.h"
@@ -39,7 +39,7 @@ struct Receipt {
   std::uint8_t origin = 0;
   Incarnation incarnation = 0;
   std::uint64_t serial = 0;
-  ingest::Verdict verdict;
+  ingest::IngestResult verdict;
 
   TIDEWAVE_TAGS(Receipt, (1, origin), (2, incarnation), (3, serial), (4, verdict));
 };

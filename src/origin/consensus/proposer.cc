@@ -24,7 +24,7 @@ std::optional<Duration> Proposer::until_deadline(Instant now) const {
 std::optional<Bytes> Proposer::next_entry(std::span<const Backlog> backlogs, const ingest::Delays& delays,
                                           bool forced, Instant now, WallTime wall_time) {
   LogEntry entry{.leader = self_};
-  std::vector<ingest::Fact> facts;
+  std::vector<ingest::IngestRequest> facts;
   std::vector<std::size_t> receipt_of_fact;
   for (const Backlog& backlog : backlogs) {
     const Decided& decided = decided_.at(backlog.origin);
@@ -33,9 +33,9 @@ std::optional<Bytes> Proposer::next_entry(std::span<const Backlog> backlogs, con
       Receipt& receipt =
           entry.receipts.emplace_back(Receipt{backlog.origin, backlog.incarnation, submission.serial});
       if (!submission.fact) continue;
-      if (auto fact = codec::decode<ingest::Fact>(submission.fact->view())) {
+      if (auto fact = codec::decode<ingest::IngestRequest>(submission.fact->view())) {
         if (has_retired_key_(*fact)) {
-          receipt.verdict = {ingest::Verdict::Kind::kFailed,
+          receipt.verdict = {ingest::IngestResult::Kind::kFailed,
                              "the leading origin has retired this ingest key"};
           continue;
         }
@@ -50,7 +50,7 @@ std::optional<Bytes> Proposer::next_entry(std::span<const Backlog> backlogs, con
         receipt_of_fact.push_back(entry.receipts.size() - 1);
       } else {
         receipt.verdict = {
-            ingest::Verdict::Kind::kFailed,
+            ingest::IngestResult::Kind::kFailed,
             "the leading origin cannot read this upload's description: run one release on all three"};
       }
     }
@@ -81,7 +81,7 @@ Bytes Proposer::final_name_entry(timeline::HistoryId name, Instant now, WallTime
   return without_changes({.final_name = name}, now, wall_time);
 }
 
-Bytes Proposer::without_changes(timeline::Entry naming, Instant now, WallTime wall_time) {
+Bytes Proposer::without_changes(timeline::TimelineEntry naming, Instant now, WallTime wall_time) {
   naming.position = ledger_.state().position() + 1;
   naming.previous = ledger_.state().chain();
   naming.clock = clock(now);

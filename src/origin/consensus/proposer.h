@@ -26,7 +26,7 @@ struct Backlog {
 
 class Proposer {
  public:
-  using HasRetiredKey = std::function<bool(const ingest::Fact&)>;
+  using HasRetiredKey = std::function<bool(const ingest::IngestRequest&)>;
 
   // `ledger` and `upload_clock` must outlive this.
   Proposer(const ingest::Ledger& ledger, const UploadClock& upload_clock, Incarnation self, Instant now,
@@ -69,7 +69,7 @@ class Proposer {
   }
 
  private:
-  Bytes without_changes(timeline::Entry naming, Instant now, WallTime wall_time);
+  Bytes without_changes(timeline::TimelineEntry naming, Instant now, WallTime wall_time);
 
   struct Made {
     std::string entry;  // The timeline's.

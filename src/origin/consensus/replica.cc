@@ -52,7 +52,7 @@ Replica::Replica(const Context& context, const std::optional<HardState>& stored)
       scrubbed_at_(started_at_),
       tick_(scheduler_.after(0s, [this] { tick(); })) {}
 
-void Replica::submit(const std::optional<ingest::Fact>& fact, Submissions::Done done) {
+void Replica::submit(const std::optional<ingest::IngestRequest>& fact, Submissions::Done done) {
   submissions_.add(fact, std::move(done));
   const auto leader = election_.leader();
   if (!leader) return;

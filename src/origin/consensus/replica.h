@@ -33,7 +33,7 @@ class Replica : private Peers::Listener {
     virtual void joined() = 0;
     virtual ingest::Delays measure_delays() = 0;
     virtual ingest::Windows wanted_windows(std::string_view channel) const = 0;
-    virtual bool has_retired_key(const ingest::Fact& fact) const = 0;
+    virtual bool has_retired_key(const ingest::IngestRequest& fact) const = 0;
     // As in Peers::Listener.
     virtual void reconnected(std::size_t peer) = 0;
   };
@@ -58,7 +58,7 @@ class Replica : private Peers::Listener {
     return peers_.receive(message, caller);
   }
   Result<> receive_batch(std::string_view encoded_batch, std::string_view caller);
-  void submit(const std::optional<ingest::Fact>& fact, Submissions::Done done);
+  void submit(const std::optional<ingest::IngestRequest>& fact, Submissions::Done done);
   // A shield holds the timeline up to `position`, so it has been committed.
   void hear_shield(Position position, const Digest& chain);
   // For good. It goes on learning of commits, but no further vote of its own counts. Gives the uploads of the

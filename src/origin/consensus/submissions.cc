@@ -13,7 +13,7 @@ constexpr std::size_t kBatchFactBytes = 512 << 10;
 
 }  // namespace
 
-void Submissions::add(const std::optional<ingest::Fact>& fact, Done done) {
+void Submissions::add(const std::optional<ingest::IngestRequest>& fact, Done done) {
   if (waiting_.size() >= kMaxWaiting) {
     return finish(std::move(done), fail("{} uploads are already waiting to be committed", kMaxWaiting));
   }
@@ -60,7 +60,7 @@ void Submissions::give_up() {
            fail("this origin had fallen behind, and cannot tell whether this was committed"));
 }
 
-void Submissions::finish(Done done, Result<ingest::Verdict> result) {
+void Submissions::finish(Done done, Result<ingest::IngestResult> result) {
   scheduler_.post([done = std::move(done), result = std::move(result)] { done(result); });
 }
 

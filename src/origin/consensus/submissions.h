@@ -14,13 +14,13 @@ namespace tidewave::origin {
 
 class Submissions {
  public:
-  using Done = std::function<void(Result<ingest::Verdict>)>;
+  using Done = std::function<void(Result<ingest::IngestResult>)>;
 
   static constexpr Duration kDeadline = 3s;
 
   explicit Submissions(Scheduler& scheduler) : scheduler_(scheduler) {}
 
-  void add(const std::optional<ingest::Fact>& fact, Done done);
+  void add(const std::optional<ingest::IngestRequest>& fact, Done done);
   // The oldest, as many as one entry should answer.
   std::vector<Submission> batch() const;
   void answer(const Receipt& receipt);
@@ -38,7 +38,7 @@ class Submissions {
     Done done;
   };
 
-  void finish(Done done, Result<ingest::Verdict> result);
+  void finish(Done done, Result<ingest::IngestResult> result);
 
   Scheduler& scheduler_;
   std::deque<Waiting> waiting_;  // By serial.

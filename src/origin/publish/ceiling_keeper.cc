@@ -40,8 +40,8 @@ void CeilingKeeper::submit_changes() {
     log::info("changing a site's ceiling", {{"site", site}, {"bandwidth", bandwidth}});
     wishes_.erase(site);
     unanswered_.insert(site);
-    replica_.submit(ingest::Fact{.what = timeline::SetCeiling{.site = site, .bandwidth = bandwidth}},
-                    [this, site = site](const Result<ingest::Verdict>&) { unanswered_.erase(site); });
+    replica_.submit(ingest::IngestRequest{.what = timeline::SetCeiling{.site = site, .bandwidth = bandwidth}},
+                    [this, site = site](const Result<ingest::IngestResult>&) { unanswered_.erase(site); });
   }
 }
 

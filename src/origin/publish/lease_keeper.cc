@@ -95,8 +95,8 @@ void LeaseKeeper::follow(const timeline::Membership& membership) {
 
 void LeaseKeeper::submit(timeline::ChangeMembership change) {
   is_submitting_ = true;
-  replica_.submit(ingest::Fact{.what = std::move(change)},
-                  [this](const Result<ingest::Verdict>&) { is_submitting_ = false; });
+  replica_.submit(ingest::IngestRequest{.what = std::move(change)},
+                  [this](const Result<ingest::IngestResult>&) { is_submitting_ = false; });
 }
 
 }  // namespace tidewave::origin

@@ -104,9 +104,9 @@ Position Releaser::due_to_unheard_sites() const {
 }
 
 void Releaser::submit(const timeline::Release& change) {
-  replica_.submit(ingest::Fact{.what = change},
+  replica_.submit(ingest::IngestRequest{.what = change},
                   [this, place = unanswered_.insert(unanswered_.end(), change)](
-                      const Result<ingest::Verdict>&) { unanswered_.erase(place); });
+                      const Result<ingest::IngestResult>&) { unanswered_.erase(place); });
 }
 
 Position Releaser::committed_by(Instant time) const {

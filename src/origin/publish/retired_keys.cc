@@ -25,7 +25,7 @@ bool RetiredKeys::note_reload(ingest::Settings before) {
   return true;
 }
 
-bool RetiredKeys::include_that_of(const ingest::Fact& fact) const {
+bool RetiredKeys::include_that_of(const ingest::IngestRequest& fact) const {
   const auto takes_it = [&](const ingest::Settings& settings) {
     return fact.key && ingest::may_publish(*fact.key, fact.channel, settings);
   };

@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "ingest/fact.h"
+#include "ingest/request.h"
 #include "ingest/settings.h"
 
 namespace tidewave::origin {
@@ -16,7 +16,7 @@ class RetiredKeys {
 
   // True if it changed any key.
   bool note_reload(ingest::Settings before);
-  bool include_that_of(const ingest::Fact& fact) const;
+  bool include_that_of(const ingest::IngestRequest& fact) const;
 
  private:
   const ingest::Settings& current_;

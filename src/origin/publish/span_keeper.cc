@@ -33,8 +33,8 @@ void SpanKeeper::tick() {
   for (const auto& [name, channel] : state.channels()) compare(name);
   for (const auto& [name, span] : state.restrictions().session_spans) compare(name);
   if (change.session_spans.empty()) return;
-  replica_.submit(ingest::Fact{.what = timeline::Restrict{std::move(change)}},
-                  [](const Result<ingest::Verdict>&) {});
+  replica_.submit(ingest::IngestRequest{.what = timeline::Restrict{std::move(change)}},
+                  [](const Result<ingest::IngestResult>&) {});
 }
 
 }  // namespace tidewave::origin

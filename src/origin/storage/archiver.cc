@@ -51,9 +51,9 @@ void Archiver::store(const std::string& channel, const timeline::Event& event, t
   page.object = {body.digest(), static_cast<std::uint32_t>(body.bytes().size()), timeline::Format::kPage};
   sealing_.insert(channel);
 
-  const auto decided = [this, channel](const Result<ingest::Verdict>& verdict) {
+  const auto decided = [this, channel](const Result<ingest::IngestResult>& verdict) {
     sealing_.erase(channel);
-    if (!verdict || verdict->kind != ingest::Verdict::Kind::kDone) return;
+    if (!verdict || verdict->kind != ingest::IngestResult::Kind::kDone) return;
     sealed_.Increment();
     seal_next(channel);
   };
@@ -65,7 +65,7 @@ void Archiver::store(const std::string& channel, const timeline::Event& event, t
       return;
     }
     seal.page.object.holders = *holders;
-    context_.replica.submit(ingest::Fact{.channel = channel, .what = std::move(seal)}, decided);
+    context_.replica.submit(ingest::IngestRequest{.channel = channel, .what = std::move(seal)}, decided);
   };
   context_.replicator.replicate(body, /*has_priority=*/false, std::move(stored));
 }

@@ -79,8 +79,8 @@ Result<> keep_later_rules(CommittedLog& log, const CommittedLog& given_up, std::
       std::max(log.ledger().upload_time(), (only_after ? log : given_up).ledger().upload_time());
   ingest::Decision decision =
       ingest::decide(log.ledger(), rules.facts, clock, now, log.ledger().clocks().moved_on(clock, time));
-  for (const ingest::Verdict& verdict : decision.verdicts) {
-    if (verdict.kind != ingest::Verdict::Kind::kDone)
+  for (const ingest::IngestResult& verdict : decision.verdicts) {
+    if (verdict.kind != ingest::IngestResult::Kind::kDone)
       return fail("a later rule cannot be kept ({}); use --undo-rules", verdict.message);
   }
   if (!decision.record) return {};
@@ -132,11 +132,11 @@ Result<RestoredJournal> restored_journal(std::string_view backup, const JournalH
   const auto sequel = std::ranges::find_if(others, [&](const CommittedLog& other) {
     return has_rules_of(other, log) || has_rules_of(other, read->for_rules);
   });
-  const timeline::Entry renaming{.position = log.position() + 1,
-                                 .previous = log.state().chain(),
-                                 .clock = log.state().clock(),
-                                 .wall_time = now,
-                                 .names_history = true};
+  const timeline::TimelineEntry renaming{.position = log.position() + 1,
+                                         .previous = log.state().chain(),
+                                         .clock = log.state().clock(),
+                                         .wall_time = now,
+                                         .names_history = true};
   Result<> written =
       append_record(log, {.entry = codec::encode(renaming), .notes = ingest::encode_notes({})}, author);
   const auto keep = [&](const CommittedLog& other, std::optional<WallTime> only_after) {

@@ -12,8 +12,8 @@ class RestoredRules : public testing::Test {
  protected:
   // A minute after the last, in whichever history.
   void commit(CommittedLog& log, Incarnation leader, const std::string& channel,
-              decltype(ingest::Fact::what) what, std::vector<std::string> settings_given = {}) {
-    ingest::Fact fact{channel, std::move(what), {.boot = leader, .serial = ++facts_}};
+              decltype(ingest::IngestRequest::what) what, std::vector<std::string> settings_given = {}) {
+    ingest::IngestRequest fact{channel, std::move(what), {.boot = leader, .serial = ++facts_}};
     fact.settings_given = std::move(settings_given);
     const timeline::StreamClock clock = log.state().clock() + 1s;
     const Duration time = static_cast<int>(facts_) * 1min;

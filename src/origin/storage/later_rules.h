@@ -3,13 +3,13 @@
 
 #include <vector>
 
-#include "ingest/fact.h"
 #include "ingest/ledger/ledger.h"
+#include "ingest/request.h"
 
 namespace tidewave::origin {
 
 struct LaterRules {
-  std::vector<ingest::Fact> facts;
+  std::vector<ingest::IngestRequest> facts;
   ingest::NoteEdits dates;  // To apply after the facts, so that each rule keeps the date that it had.
 };
 

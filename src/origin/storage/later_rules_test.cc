@@ -19,8 +19,8 @@ class RulesAtARestore : public testing::Test {
   template <class... What>
   CommittedLog after(CommittedLog log, What... what) {
     now_ += 24h;
-    std::vector<ingest::Fact> facts{fact_of(std::move(what))...};
-    for (ingest::Fact& fact : facts) fact.stamp = {.boot = 1, .serial = ++serial_};
+    std::vector<ingest::IngestRequest> facts{fact_of(std::move(what))...};
+    for (ingest::IngestRequest& fact : facts) fact.stamp = {.boot = 1, .serial = ++serial_};
     const timeline::StreamClock clock = log.state().clock() + 2h;
     const ingest::ClockNote clocks{.lost = now_.time_since_epoch() - clock, .wall_offsets = {0s, 0s, 0s}};
     LogEntry entry{.record = ingest::decide(log.ledger(), facts, clock, now_, clocks)
@@ -64,8 +64,8 @@ class RulesAtARestore : public testing::Test {
     return {timeline::SetBlackout{std::move(countries)}};
   }
 
-  static ingest::Fact fact_of(auto what) { return {.channel = "match", .what = std::move(what)}; }
-  static ingest::Fact fact_of(ingest::Fact fact) { return fact; }
+  static ingest::IngestRequest fact_of(auto what) { return {.channel = "match", .what = std::move(what)}; }
+  static ingest::IngestRequest fact_of(ingest::IngestRequest fact) { return fact; }
 
   static nlohmann::json stored_in(const CommittedLog& log) {
     const auto& channels = log.state().stored_settings().channels;
@@ -73,13 +73,13 @@ class RulesAtARestore : public testing::Test {
   }
 
   // Patches one setting. An empty value removes it.
-  static ingest::Fact settings(const CommittedLog& log, const std::string& value,
-                               const std::string& name = "access") {
+  static ingest::IngestRequest settings(const CommittedLog& log, const std::string& value,
+                                        const std::string& name = "access") {
     nlohmann::json all = stored_in(log);
     all[name] = value;
     if (value.empty()) all.erase(name);
-    ingest::Fact fact = fact_of(timeline::StoreSettings{Bytes(all.empty() ? "" : all.dump()),
-                                                        log.state().stored_settings().version_of("match")});
+    ingest::IngestRequest fact = fact_of(timeline::StoreSettings{
+        Bytes(all.empty() ? "" : all.dump()), log.state().stored_settings().version_of("match")});
     fact.settings_given = {name};
     return fact;
   }
@@ -201,7 +201,7 @@ TEST_F(RulesAtARestore, ReplacingAllSettingsAlsoRemovesThoseThatOnlyTheBackupHas
   const CommittedLog saturday = begun();
   const CommittedLog sunday = after(saturday, settings(saturday, "free"));
   const CommittedLog afresh = begun();
-  ingest::Fact put = settings(afresh, "24h", "retention");
+  ingest::IngestRequest put = settings(afresh, "24h", "retention");
   put.settings_given.emplace_back();
   EXPECT_EQ(rules_in(restored(sunday, {after(afresh, put)})), "24h");
 }
@@ -210,7 +210,7 @@ TEST_F(RulesAtARestore, ReplacingAllSettingsAlsoRemovesThoseOfAnotherHistory) {
   const CommittedLog sunday = after(begun());
   const CommittedLog afresh = begun();
   const CommittedLog other = after(afresh, settings(afresh, "free"));
-  ingest::Fact put = settings(sunday, "24h", "retention");
+  ingest::IngestRequest put = settings(sunday, "24h", "retention");
   put.settings_given.emplace_back();
   EXPECT_EQ(rules_in(restored(sunday, {after(sunday, put), other})), "24h");
 }
@@ -251,9 +251,9 @@ TEST_F(RulesAtARestore, AVoteThatWasNeverChosenUndoesNoLift) {
 
 TEST_F(RulesAtARestore, AVoteForARuleCountsAsItMayHaveBeenAcknowledged) {
   const CommittedLog sunday = begun();
-  const std::vector<ingest::Fact> rules{fact_of(Order::kTakeDown), fact_of(blackout({"PT"})),
-                                        settings(sunday, "strict")};
-  for (const ingest::Fact& rule : rules) {
+  const std::vector<ingest::IngestRequest> rules{fact_of(Order::kTakeDown), fact_of(blackout({"PT"})),
+                                                 settings(sunday, "strict")};
+  for (const ingest::IngestRequest& rule : rules) {
     const std::string voter = with_vote(sunday, rule);
     const std::string wanted = rules_in(after(sunday, rule));
     EXPECT_EQ(rules_in(restored(sunday, {sunday, read(voter)})), wanted);
@@ -270,7 +270,7 @@ TEST_F(RulesAtARestore, AVoteForARuleThatWasNeverChosenUndoesNoLift) {
 
 TEST_F(RulesAtARestore, RemovalsMakeRoomInFullTables) {
   const auto store = [](const std::string& name) {
-    return ingest::Fact{name, timeline::StoreSettings{Bytes(R"({"access":"paid"})")}};
+    return ingest::IngestRequest{name, timeline::StoreSettings{Bytes(R"({"access":"paid"})")}};
   };
   const auto invite = [](const std::string& id) {
     return timeline::ChangeMembership{timeline::Invitation{.id = id, .site = "pier", .lease = 1min}};
@@ -281,8 +281,8 @@ TEST_F(RulesAtARestore, RemovalsMakeRoomInFullTables) {
   CommittedLog full = begun();
   for (std::size_t nth = 0; nth < timeline::StoredSettings::kMostChannels; ++nth)
     full = after(std::move(full), store(fmt::format("old-{}", nth)));
-  const ingest::Fact removal{"old-7",
-                             timeline::StoreSettings{{}, full.state().stored_settings().version_of("old-7")}};
+  const ingest::IngestRequest removal{
+      "old-7", timeline::StoreSettings{{}, full.state().stored_settings().version_of("old-7")}};
   EXPECT_NE(restored(full, {after(full, removal, store("new"))}).state().stored_settings().version_of("new"),
             0);
 

@@ -63,7 +63,8 @@ void Reconciler::follow(const LogEntry& entry) {
   expect(entry.uploaded);
   const timeline::State before = std::exchange(before_, ledger_.state());
   if (std::ranges::count(entry.uploaded, timeline::Format::kPage, &timeline::Object::format) == 0) return;
-  const timeline::Entry decoded = timeline::decode_entry(entry.record.entry).value_or(timeline::Entry());
+  const timeline::TimelineEntry decoded =
+      timeline::decode_entry(entry.record.entry).value_or(timeline::TimelineEntry());
   for (const timeline::Change& change : decoded.changes) {
     const auto* seal = std::get_if<timeline::Seal>(&change.what);
     const timeline::Event* event = seal == nullptr ? nullptr : before.event(change.channel, seal->event);
@@ -238,7 +239,7 @@ void Reconciler::delete_unused(std::uint8_t slice, std::span<const Digest> in_us
 
 void Reconciler::pass_barrier() {
   if (std::exchange(barrier_under_way_, true)) return;
-  replica_.submit(std::nullopt, [this, begun = scheduler_.now()](const Result<ingest::Verdict>& passed) {
+  replica_.submit(std::nullopt, [this, begun = scheduler_.now()](const Result<ingest::IngestResult>& passed) {
     barrier_under_way_ = false;
     if (passed) deletable_before_ = begun - kGrace;
   });

@@ -5,15 +5,15 @@ namespace {
 
 constexpr Duration kRetryPause = 5s;
 
-// As migration/convert_binder.cc leaves it.
+// As migration/convert_resolve.cc leaves it.
 bool is_unread(const ingest::File& file) {
   return file.reading.container == media::Container::kUnknown &&
          file.checksum() == file.object.digest.prefix() && !file.released;
 }
 
 // Of the init segments and keys that the runs of live events have listed.
-std::vector<ingest::Fact> unread_uploads(const ingest::Ledger& ledger) {
-  std::vector<ingest::Fact> uploads;
+std::vector<ingest::IngestRequest> unread_uploads(const ingest::Ledger& ledger) {
+  std::vector<ingest::IngestRequest> uploads;
   const auto& tables = ledger.notes().tables();
   for (const auto& [channel, events] : ledger.state().channels()) {
     if (events->newest().ended) continue;
@@ -38,10 +38,10 @@ std::vector<ingest::Fact> unread_uploads(const ingest::Ledger& ledger) {
 }  // namespace
 
 void UnreadInits::read_all() {
-  for (const ingest::Fact& upload : unread_uploads(ledger_)) read(upload);
+  for (const ingest::IngestRequest& upload : unread_uploads(ledger_)) read(upload);
 }
 
-void UnreadInits::read(const ingest::Fact& upload) {
+void UnreadInits::read(const ingest::IngestRequest& upload) {
   const Digest digest = std::get<ingest::Uploaded>(upload.what).object.digest;
   if (without_tracks_.contains(digest)) return;
   timer_ = scheduler_.after(kRetryPause, [this] {
@@ -54,14 +54,14 @@ void UnreadInits::read(const ingest::Fact& upload) {
   });
 }
 
-void UnreadInits::submit(ingest::Fact upload, const std::optional<VerifiedBody>& body) {
+void UnreadInits::submit(ingest::IngestRequest upload, const std::optional<VerifiedBody>& body) {
   if (!body) return;
   media::Reading& reading = std::get<ingest::Uploaded>(upload.what).reading;
   reading = media::read(body->bytes().view());
   if (reading.tracks.empty()) {
     without_tracks_.insert(body->digest());
   } else {
-    replica_.submit(upload, [](const Result<ingest::Verdict>&) {});
+    replica_.submit(upload, [](const Result<ingest::IngestResult>&) {});
   }
 }
 

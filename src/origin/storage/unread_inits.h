@@ -18,8 +18,8 @@ class UnreadInits {
   void read_all();
 
  private:
-  void read(const ingest::Fact& upload);
-  void submit(ingest::Fact upload, const std::optional<VerifiedBody>& body);
+  void read(const ingest::IngestRequest& upload);
+  void submit(ingest::IngestRequest upload, const std::optional<VerifiedBody>& body);
 
   Scheduler& scheduler_;
   const ingest::Ledger& ledger_;

@@ -14,15 +14,15 @@ class UnreadInit : public testing::Test, public Trio {
     EXPECT_EQ(upload(0, path, std::move(body)).status, 200) << path;
   }
 
-  // As migration/convert_binder.cc leaves it. Its bytes are stored under another name.
+  // As migration/convert_resolve.cc leaves it. Its bytes are stored under another name.
   void put_unread(const std::string& path, const std::string& body) {
     put("other.mp4", body);
     const timeline::Object object{
         .digest = Digest::of(body), .size = static_cast<std::uint32_t>(body.size()), .holders = 0b111};
     const ingest::Uploaded file{
         .path = path, .object = object, .reading = {.content = object.digest.prefix()}};
-    origin(0).commit(ingest::Fact{"match", file, {.boot = 1, .serial = 1}, {.label = {"main", 1}}},
-                     [](const Result<ingest::Verdict>& verdict) { EXPECT_TRUE(verdict); });
+    origin(0).commit(ingest::IngestRequest{"match", file, {.boot = 1, .serial = 1}, {.label = {"main", 1}}},
+                     [](const Result<ingest::IngestResult>& verdict) { EXPECT_TRUE(verdict); });
   }
 
   void add_segment(int number) {

@@ -13,7 +13,7 @@ namespace {
 // A newcomer waits this long for a site that it prefers, and this long for any.
 constexpr Duration kShortWait = 250ms;
 constexpr Duration kLongWait = 1s;
-// As a patience: it takes no turn, and asks again after kShortWait.
+// As a timeout: it takes no turn, and asks again after kShortWait.
 constexpr Duration kWithoutTurn = Duration::max();
 constexpr double kPlacesOfEdgeWithRoom = 30;
 constexpr Duration kOldestForMoves = 1200ms;
@@ -67,15 +67,15 @@ void Dispatcher::Budget::resize(double size, double rounding, Instant now) {
   left_ = std::clamp(left_ + growth, -size, depth());
 }
 
-std::optional<Duration> Dispatcher::Budget::next_token(Duration patience, Instant now) {
+std::optional<Duration> Dispatcher::Budget::next_token(Duration timeout, Instant now) {
   refill(now);
   if (size_ == 0) return std::nullopt;
   const Duration wait = from_seconds(std::max(0.0, (1 - left_) / size_));
-  return wait > patience ? std::nullopt : std::optional(wait);
+  return wait > timeout ? std::nullopt : std::optional(wait);
 }
 
-std::optional<Duration> Dispatcher::Budget::take(Duration patience, Instant now) {
-  const std::optional<Duration> wait = next_token(patience, now);
+std::optional<Duration> Dispatcher::Budget::take(Duration timeout, Instant now) {
+  const std::optional<Duration> wait = next_token(timeout, now);
   if (wait) --left_;
   return wait;
 }
@@ -262,15 +262,15 @@ Choice Dispatcher::place_newcomer(const Newcomer& newcomer, Instant now) {
     if (is_made(choice)) return choice;
   }
   for (const bool late : {false, true}) {
-    for (const Duration patience : {kShortWait, kLongWait}) {
-      if (Choice choice = try_sites(newcomer, patience, late, now); is_made(choice)) return choice;
+    for (const Duration timeout : {kShortWait, kLongWait}) {
+      if (Choice choice = try_sites(newcomer, timeout, late, now); is_made(choice)) return choice;
     }
   }
   return newcomer.may_wait_long ? try_sites(newcomer, kWithoutTurn, false, now) : Choice{};
 }
 
 // The home site first, and then those to which it overflows.
-Choice Dispatcher::try_sites(const Newcomer& newcomer, Duration patience, bool late, Instant now) {
+Choice Dispatcher::try_sites(const Newcomer& newcomer, Duration timeout, bool late, Instant now) {
   Site* const* by_address = networks_.find(newcomer.address);
   Site* home = by_address != nullptr ? *by_address : own_site_;
   const bool in_order = home != nullptr && home->overflow;
@@ -289,12 +289,12 @@ Choice Dispatcher::try_sites(const Newcomer& newcomer, Duration patience, bool l
   }
 
   if (home != nullptr && (few.empty() || home == own_site_ || std::ranges::count(few, home) > 0)) {
-    if (Choice choice = try_site(*home, newcomer, patience, late, now); is_made(choice)) return choice;
+    if (Choice choice = try_site(*home, newcomer, timeout, late, now); is_made(choice)) return choice;
   }
-  if (few.empty() && !in_order) return try_by_weight(others, newcomer, patience, late, now);
-  if (Choice choice = try_by_weight(few, newcomer, patience, late, now); is_made(choice)) return choice;
+  if (few.empty() && !in_order) return try_by_weight(others, newcomer, timeout, late, now);
+  if (Choice choice = try_by_weight(few, newcomer, timeout, late, now); is_made(choice)) return choice;
   for (Site* site : others) {
-    if (Choice choice = try_site(*site, newcomer, patience, late, now); is_made(choice)) return choice;
+    if (Choice choice = try_site(*site, newcomer, timeout, late, now); is_made(choice)) return choice;
   }
   return {};
 }
@@ -304,7 +304,7 @@ Choice Dispatcher::try_sites(const Newcomer& newcomer, Duration patience, bool l
 // site with the share f of the edges is thus drawn f * (2 - f) of the time at most, whatever it reports.
 // That favours sites that are nearly full, so a newcomer who is running out of hops goes by free places
 // alone.
-std::size_t Dispatcher::draw_site(std::span<Site* const> sites, const Newcomer& newcomer, Duration patience,
+std::size_t Dispatcher::draw_site(std::span<Site* const> sites, const Newcomer& newcomer, Duration timeout,
                                   bool late, Instant now) {
   // A site's last places are often gone by the time that a newcomer comes, so they count as fewer edges.
   const auto edges_of = [](const Site* site) {
@@ -314,7 +314,7 @@ std::size_t Dispatcher::draw_site(std::span<Site* const> sites, const Newcomer& 
   double edges = 0;
   for (Site* site : sites) {
     const bool has_token = newcomer.has_waited ? site->turns.next_token(0s, now).has_value()
-                                               : site->budget.next_token(patience, now).has_value();
+                                               : site->budget.next_token(timeout, now).has_value();
     site->weight = site->late == late && has_token ? site->free : 0;
     free += site->weight;
     edges += site->weight > 0 ? edges_of(site) : 0;
@@ -333,26 +333,26 @@ std::size_t Dispatcher::draw_site(std::span<Site* const> sites, const Newcomer& 
   return 0;
 }
 
-Choice Dispatcher::try_by_weight(std::span<Site* const> sites, const Newcomer& newcomer, Duration patience,
+Choice Dispatcher::try_by_weight(std::span<Site* const> sites, const Newcomer& newcomer, Duration timeout,
                                  bool late, Instant now) {
   if (sites.empty()) return {};
   const std::size_t first =
-      sites.size() == 1 || patience == kWithoutTurn ? 0 : draw_site(sites, newcomer, patience, late, now);
+      sites.size() == 1 || timeout == kWithoutTurn ? 0 : draw_site(sites, newcomer, timeout, late, now);
   for (std::size_t i = 0; i < sites.size(); ++i) {
     Site& site = *sites[(first + i) % sites.size()];
-    if (Choice choice = try_site(site, newcomer, patience, late, now); is_made(choice)) return choice;
+    if (Choice choice = try_site(site, newcomer, timeout, late, now); is_made(choice)) return choice;
   }
   return {};
 }
 
-Choice Dispatcher::try_site(Site& site, const Newcomer& newcomer, Duration patience, bool late, Instant now) {
-  if (patience == kWithoutTurn) return wait_without_turn(site, newcomer.constraints, now);
+Choice Dispatcher::try_site(Site& site, const Newcomer& newcomer, Duration timeout, bool late, Instant now) {
+  if (timeout == kWithoutTurn) return wait_without_turn(site, newcomer.constraints, now);
   if (site.free == 0 || site.late != late) return {};
   const double cursor = site.for_newcomers.cursor;
   const Target* target = site.for_newcomers.pick(newcomer.constraints);
   if (target == nullptr && !can_go_by_name(site, newcomer.constraints)) return {};
   const std::optional<Duration> wait =
-      newcomer.has_waited ? site.turns.take(0s, now) : site.budget.take(patience, now);
+      newcomer.has_waited ? site.turns.take(0s, now) : site.budget.take(timeout, now);
   if (wait == 0s) return {destination(site, target)};
   site.for_newcomers.cursor = cursor;
   site.queued_since = site.queued_since.value_or(now);

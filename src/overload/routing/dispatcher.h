@@ -122,10 +122,10 @@ class Dispatcher {
   class Budget {
    public:
     void resize(double size, double rounding, Instant now);
-    // How long until a token is due. None if that would be more than `patience`.
-    std::optional<Duration> next_token(Duration patience, Instant now);
+    // How long until a token is due. None if that would be more than `timeout`.
+    std::optional<Duration> next_token(Duration timeout, Instant now);
     // The same, and takes it.
-    std::optional<Duration> take(Duration patience, Instant now);
+    std::optional<Duration> take(Duration timeout, Instant now);
 
    private:
     void refill(Instant now);
@@ -191,12 +191,12 @@ class Dispatcher {
   void apply_places(std::uint64_t random);
   static void update_boost(Site& site, const SitePlaces& places, Instant now);
   void update_site(Site& site, const SitePlaces& places);
-  Choice try_sites(const Newcomer& newcomer, Duration patience, bool late, Instant now);
-  std::size_t draw_site(std::span<Site* const> sites, const Newcomer& newcomer, Duration patience, bool late,
+  Choice try_sites(const Newcomer& newcomer, Duration timeout, bool late, Instant now);
+  std::size_t draw_site(std::span<Site* const> sites, const Newcomer& newcomer, Duration timeout, bool late,
                         Instant now);
-  Choice try_by_weight(std::span<Site* const> sites, const Newcomer& newcomer, Duration patience, bool late,
+  Choice try_by_weight(std::span<Site* const> sites, const Newcomer& newcomer, Duration timeout, bool late,
                        Instant now);
-  Choice try_site(Site& site, const Newcomer& newcomer, Duration patience, bool late, Instant now);
+  Choice try_site(Site& site, const Newcomer& newcomer, Duration timeout, bool late, Instant now);
   Choice wait_without_turn(Site& site, const Constraints& constraints, Instant now) const;
   bool can_go_by_name(const Site& site, const Constraints& constraints) const;
   Destination destination(const Site& site, const Target* target) const;

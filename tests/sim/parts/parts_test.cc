@@ -66,7 +66,8 @@ TEST(Parts, AreNotTakenWithAWithdrawnKeyAtAnOriginThatLags) {
   for (const std::string& name : rig.tree.origins())
     rig.world.link(rig.tree.host(name), rig.tree.host(origin_name(follower))).cut = 1;
   dynamic_cast<origin::Origin&>(rig.tree.node(origin_name(2)))
-      .commit(ingest::Fact{std::string(kChannel), timeline::StoreSettings{Bytes("{}")}}, [](const auto&) {});
+      .commit(ingest::IngestRequest{std::string(kChannel), timeline::StoreSettings{Bytes("{}")}},
+              [](const auto&) {});
   rig.world.run_for(600ms);
   rig.world.heal();
   rig.world.run_for(5s);

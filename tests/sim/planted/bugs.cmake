@@ -100,20 +100,20 @@ endfunction()
 
 mislist(late_is_acknowledged gateway/reply.cc "if (its == Fate::kListed)" "if (its == Fate::kListed || its == Fate::kPassed)"
   numbered/stall untrue:200)
-mislist(hole_is_unmarked walker/tracks.cc "list_filler(context_, spot)" "if (!missing) list_filler(context_, spot)"
+mislist(hole_is_unmarked sequencer/tracks.cc "list_filler(context_, spot)" "if (!missing) list_filler(context_, spot)"
   numbered/lapses wrong:slip "if (has_hole) return nullptr" "if (has_hole) return front()")
-mislist(tag_is_ignored walker/tracks.cc "if (!is_tagged(pending))" "if (true)" numbered/delays wrong:no-discontinuity)
-mislist(any_marker_ends walker/ending.cc "&run == &air || follows(run, air)" true numbered/stall wrong:false-end)
-mislist(end_is_not_held walker/ending.cc "if (!context.output.reached(due))" "if (false)" numbered/crashes wrong:false-end)
-mislist(backup_from_its_start walker/sources.cc "!time.is_before(pending, made_by(run, feed, sequence, pending))" false numbered/takeovers wrong:stale-takeover)
-mislist(timestamps_never_wrap walker/run_time.cc "abs(abs(distance) - kWrap) > kWrap / 2" true
+mislist(tag_is_ignored sequencer/tracks.cc "if (!is_tagged(pending))" "if (true)" numbered/delays wrong:no-discontinuity)
+mislist(any_marker_ends sequencer/ending.cc "&run == &air || follows(run, air)" true numbered/stall wrong:false-end)
+mislist(end_is_not_held sequencer/ending.cc "if (!context.output.reached(due))" "if (false)" numbered/crashes wrong:false-end)
+mislist(backup_from_its_start sequencer/sources.cc "!time.is_before(pending, made_by(run, feed, sequence, pending))" false numbered/takeovers wrong:stale-takeover)
+mislist(timestamps_never_wrap sequencer/run_time.cc "abs(abs(distance) - kWrap) > kWrap / 2" true
   numbered/own_cuts flaw:needless-discontinuity)
-mislist(any_bytes_will_do binder/binder.cc "check_contents(channel, run->id, path, true)" "void()"
+mislist(any_bytes_will_do resolve/resolve.cc "check_contents(channel, run->id, path, true)" "void()"
   fixed_number/crashes wrong:no-discontinuity)
-mislist(any_init_will_do binder/copies.cc "if (contents.size() == 1)" "if (contents.size() == 1 || name.shared)"
+mislist(any_init_will_do resolve/copies.cc "if (contents.size() == 1)" "if (contents.size() == 1 || name.shared)"
   numbered/replacement wrong:init)
-mislist(any_key_opens binder/lookup.cc "trial == Trial::kFails" false fixed_number/frozen wrong:key)
-mislist(restart_goes_unseen binder/appliances.cc "if (fits(*dated, std::max(floor, first_)))" "if (true)"
+mislist(any_key_opens resolve/lookup.cc "trial == Trial::kFails" false fixed_number/frozen wrong:key)
+mislist(restart_goes_unseen resolve/appliances.cc "if (fits(*dated, std::max(floor, first_)))" "if (true)"
   new_names/restarts lost:v)
-mislist(encoders_are_one binder/binder.cc "if (awaits_old_list(channel, run, arrival, playlist))" "if (false)"
+mislist(encoders_are_one resolve/resolve.cc "if (awaits_old_list(channel, run, arrival, playlist))" "if (false)"
   numbered/intruder wrong)
