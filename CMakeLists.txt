@@ -8,7 +8,7 @@ option(TIDEWAVE_TESTS "Build the tests" ON)
 option(TIDEWAVE_FUZZ "Link the fuzz targets with libFuzzer (needs clang)" OFF)
 # Stops at memory errors, undefined behaviour and races that tests would pass over. Off, as it slows the
 # program, by an amount that was not measured. CI sets it; do so to trace a crash, and never for a release.
-# See journal/random-packager.md and journal/bug-distant-numbers-overflow.md.
+# See journal/random-packager.md and journal/bugs/distant-numbers-overflow.md.
 set(TIDEWAVE_SANITIZE "" CACHE STRING "A value for -fsanitize, such as address,undefined")
 
 set(CMAKE_CXX_STANDARD 20)

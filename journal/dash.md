@@ -56,7 +56,7 @@ dash.js 5.3 and Shaka Player 5.3 end only on a static MPD. We replayed one recor
 | Static at once | Not run | Not run. Its parser shifts all periods to its seek range, but only while its duration is still infinite |
 | Dynamic with a duration, and a `Location` that leads to the static MPD | Loops over the last half second | Ends if it joined after the end. Otherwise it waits for audio, which was 20 ms short |
 | The same, ending 1 ms before the shortest track | Loops | Ends |
-| **The same, with no `duration` on the last period** | Ends, [if it wins a race](bug-dash-js-pauses-at-the-end.md) | Ends |
+| **The same, with no `duration` on the last period** | Ends, [if it wins a race](bugs/dash-js-pauses-at-the-end.md) | Ends |
 
 dash.js replaces the duration by the sum of the periods', if all state one. With periods that start near UTC, it then takes none for the last.
 `Location` puts the two steps in order for each player, with no state or timer. The price is a static MPD whose first period is not at zero, which ISO 23009-1 allows and DASH-IF's timing model does not.

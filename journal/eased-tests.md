@@ -7,7 +7,7 @@ What had been eased between releases 919eca0 and 5c03064, and how each stands no
 
 | # | Test | State | Evidence |
 |---|---|---|---|
-| C1 | Eleven deleted restart cases | Ten restored, two of them with [other expectations](bug-restart-tests-deleted.md). One was wrong | `Backlogs.*`. `ARefusalThatNobodyWaitedForIsGivenAgain` demanded 200 for a playlist that lists a segment which was refused, and a 200 says that all are published |
+| C1 | Eleven deleted restart cases | Ten restored, two of them with [other expectations](bugs/restart-tests-deleted.md). One was wrong | `Backlogs.*`. `ARefusalThatNobodyWaitedForIsGivenAgain` demanded 200 for a playlist that lists a segment which was refused, and a 200 says that all are published |
 | C2 | A window that is sent once more | Strict | `Copies.UploadsSentOnceMoreAreANoOp` |
 | C3 | Facts that come again later | Both, `late-unnamed-run-gets-a-discontinuity` | `Copies.FactsThatComeAgain*` |
 | C4 | Replies that may be any 2xx | Pinned, but for one in `restarts_test.cc`. Both where the reply is still 202, `unnamed-replies-in-doubt` | `Copies.ARewrittenSegmentGets200`, `ARestartMayGoToAnotherOriginAtOnce` |
@@ -34,7 +34,7 @@ What had been eased between releases 919eca0 and 5c03064, and how each stands no
 | C25 | `backup.test.mjs` | Unchanged, with reason | hls.js does the same on a file server |
 | C26 | Void runs of the outside check | Strict | It fails if lags leave over half of a deadline's cases open, and else is a named skip |
 | C27 | Void rehearsals | A named skip, once the promises have held | `scenarios.test.mjs` |
-| C28 | The scenarios' guards | All are asserted. Both for the timed guards that some scenarios miss | [Figures](bug-guards-not-asserted.md) |
+| C28 | The scenarios' guards | All are asserted. Both for the timed guards that some scenarios miss | [Figures](bugs/guards-not-asserted.md) |
 | C29 | A loss or crash in a void rehearsal | Strict | `conclude` in `tools/rehearse/judge.cc` |
 | C30 | Skips without root or IPv6 | Counted and named | `.ci/run`. The upgrades from earlier programs are always among them |
 
@@ -66,10 +66,10 @@ The runs here are few. They show no rate.
 | Test | State |
 |---|---|
 | Small `lowering`, small `overload-link` | No stall in three runs each. `sudden-loss` and `unknown-link` are still open |
-| Small `halve-site-processor` | **Not cured** with under a core for each run, where [mostly the audience falls behind](bug-stalls-under-overload.md#the-third-attempt) |
+| Small `halve-site-processor` | **Not cured** with under a core for each run, where [mostly the audience falls behind](bugs/stalls-under-overload.md#the-third-attempt) |
 | Small `overload-link-tls` | Unchanged. CI asserts a refusal and the promises, and not how many were admitted |
-| Small `halve-edge-processor`, which was not on the list | [Four causes are fixed](bug-moves-end-in-lowering.md). With a core for each run, 2 of 24 were still lowered |
-| Chromium's start on fMP4 | [A cause that fits](bug-chromium-cannot-start.md) is fixed |
+| Small `halve-edge-processor`, which was not on the list | [Four causes are fixed](bugs/moves-end-in-lowering.md). With a core for each run, 2 of 24 were still lowered |
+| Chromium's start on fMP4 | [A cause that fits](bugs/chromium-cannot-start.md) is fixed |
 | The old `playbin` | Unchanged. `playbin.js` still sets `connection-speed` |
 | `backup.test.mjs` | As C25 |
 | `outside.test.mjs` | As C18 and C26 |

@@ -1,6 +1,6 @@
 # The home edge
 
-**Taken out again:** see [bug-failover-is-held.md](bug-failover-is-held.md).
+**Taken out again:** see [bugs/failover-is-held.md](bugs/failover-is-held.md).
 
 ## The problem
 

@@ -4,7 +4,7 @@ Testers (models) found losses on real encoders that the random broadcasts had mi
 
 | Setting | What it plays | What the judge now asks | Found in its first 400 seeds |
 |---|---|---|---|
-| `uplink` | Push's link is cut for up to 15 s at a time, and then carries twice real time. The main is preferred, and the backup's clock may be off | With no backup, every segment is owed, however late. A takeover is judged by when its segment was made | [Long segments were lost](bug-outage-between-renditions.md), and [a backlog went on air](bug-backlog-goes-on-air.md) |
+| `uplink` | Push's link is cut for up to 15 s at a time, and then carries twice real time. The main is preferred, and the backup's clock may be off | With no backup, every segment is owed, however late. A takeover is judged by when its segment was made | [Long segments were lost](bugs/outage-between-renditions.md), and [a backlog went on air](bugs/backlog-goes-on-air.md) |
 | `ladders` | Runs that lack the top variant | No gap where the first variant has media | At a switch, a dropped variant got a gap just before its stand-in came (357). It now waits for that |
 | `rare_cues` | Subtitles that pause for up to 50 s | Nothing new | A late segment that overlapped its gaps shifted the rest by 2.4 s (112). It is now refused |
 

@@ -55,6 +55,6 @@ Nine settings of numbered runs, 2,000 seeds each from 13,000,001. Four of the se
 The 14 are audio or subtitles, in 8 broadcasts with a backup. The first in each got "standby" or 409. The five settings with network faults have 40 of the flawed broadcasts.
 All settings that keep the contract, numbered and pushed, were also played on 300 seeds from 1,000,001, and no count rose. In 4,500 broadcasts with joiners, only `storm` 13002293 has a new finding: an event of nothing but subtitles has no master.
 
-**Tried, and taken back.** In `storm` 33 a variant joins at a restart, and gets another number than its ladder. Counting from its own start, and not the period's, did not mend that. [Its causes](bug-joiner-out-of-step.md) were found later.
+**Tried, and taken back.** In `storm` 33 a variant joins at a restart, and gets another number than its ladder. Counting from its own start, and not the period's, did not mend that. [Its causes](bugs/joiner-out-of-step.md) were found later.
 
 **The oracle was wrong twice** (`reused_names/storm` 24000143 and 24000092). Of two runs' segments with the same bytes, it took the later. It now first takes the one whose run has the period, and for a stand-in the one that was lent.

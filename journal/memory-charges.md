@@ -1,6 +1,6 @@
 # Bodies and pages carry their own charge
 
-**Problem.** Each limit counted what a container held, and memory lives as long as its last holder. So [replies](bug-rewinders-abort-an-edge.md) and [readings](bug-large-pages-kill-an-edge.md) killed edges that kept to every limit.
+**Problem.** Each limit counted what a container held, and memory lives as long as its last holder. So [replies](bugs/rewinders-abort-an-edge.md) and [readings](bugs/large-pages-kill-an-edge.md) killed edges that kept to every limit.
 
 | Option | Outcome |
 |---|---|

@@ -10,43 +10,43 @@ Worst first. Each name links to a test that shows the bug, and fails if it goes 
 | [`replacement-never-came`](../src/ingest/binder/key_changes_test.cc) | Replacing an init segment, a `SAMPLE-AES` key or a slate under one name breaks the contract, and closes the run. But until that upload comes, or if it reaches no origin or is undone by a restore, the old content is listed. A ring of names that first closes at a discontinuity can list one old segment. Give each content a new name, or use `tidewave push`. |
 | [`pause-like-a-restart`](../src/ingest/walker/twins_test.cc) | Until a source has used a second number, an undated discontinuity that is held up while all other renditions are silent [can be listed twice](ingest-placement.md#what-cannot-be-known). Send dates, or use `tidewave push`. |
 | [`diverged-copy-first`](../src/ingest/binder/identity_test.cc) | A copy that diverges is listed if it is over 0.5 s ahead of both others, or the run has only two copies. The run is closed when another copy's content comes. `tidewave push` sends equal copies. |
-| [`frozen-machine`](../src/edge/serve/failover_test.cc) | A playlist can go backwards once, when a virtual machine resumes and all of its clocks have stood still. The default `delta` of zero [prevents it](bug-frozen-clock.md). |
+| [`frozen-machine`](../src/edge/serve/failover_test.cc) | A playlist can go backwards once, when a virtual machine resumes and all of its clocks have stood still. The default `delta` of zero [prevents it](bugs/frozen-clock.md). |
 | [`unseen-breaches`](../tests/packager/packager_test.cc) | A playlist of a second start under one number, or of a copy that diverges, can get 200 or 202 before the file comes that shows the breach. Random broadcasts that break the contract also meet `restart-unseen` and `replacement-never-came`. [Figures](ingest-no-inference.md#figures). Give each encoder its own source name, and number each start. |
 | [`unreadable-media`](../src/ingest/walker/joiners_test.cc) | Where segments cannot be read, as under `AES-128` with a key server, numbers and masters are taken at their word. An undated variant that begins late is not lowered or stood in for, or is spliced a segment off. Undated audio or subtitles with cuts of their own can join or resume out of place. A restart with another codec or number of sizes can reach the old event, if its master is late. Audio that comes 7 s before its video and master is offered alone. [Only the media would tell](ingest-placement.md#what-cannot-be-known). Send dates, and send the master first. |
 | [`late-or-gone`](../src/ingest/walker/twins_test.cc) | A segment that comes after viewers have had to go on without it is left out, and its playlist gets 409 or "standby". That can be the last audio or subtitles of a source that leaves the air, an overlong segment of a silent rendition, or a backup that is silent at an end. [Waiting would stall viewers when nothing comes](ingest-placement.md#what-cannot-be-known). |
 | [`video-late-or-stopped`](../src/ingest/walker/stopped_variants_test.cc) | When the video of main and backup is late together while their audio goes on, as in one long GOP, a backup that is over a segment behind takes over, and its lag is repeated. When only the main's video stops, a backup that lags takes over that much later. A backup that falls behind and does not catch up looks like one whose input paused, so its lag is repeated too. [Late and dead video look alike at the deadline](ingest-placement.md#what-cannot-be-known). With `locked_encoders` a takeover repeats and loses nothing. |
-| [`outage-between-variants`](../src/ingest/walker/outages_test.cc) | If an uplink fails for over 20 s, after one variant's playlist has left and before the encoder has finished the next variant, that segment gets a stand-in and 409. [A dead encoder sends the same](bug-outage-between-renditions.md). |
-| [`dropped-rendition`](../src/ingest/walker/other_ladders_test.cc) | If a restart or backup drops a rendition for which [no other can stand in](bug-dropped-language.md), its viewers get gaps until they reload. Give all encoders the same renditions. |
+| [`outage-between-variants`](../src/ingest/walker/outages_test.cc) | If an uplink fails for over 20 s, after one variant's playlist has left and before the encoder has finished the next variant, that segment gets a stand-in and 409. [A dead encoder sends the same](bugs/outage-between-renditions.md). |
+| [`dropped-rendition`](../src/ingest/walker/other_ladders_test.cc) | If a restart or backup drops a rendition for which [no other can stand in](bugs/dropped-language.md), its viewers get gaps until they reload. Give all encoders the same renditions. |
 | [`event-never-offered`](../src/ingest/walker/other_ladders_test.cc) | An event of only subtitles or audio alternatives, or with no master and unreadable media beside other kinds, is published but cannot be watched. `status` says so. Send a master. |
-| [`torn-segment-overstated`](../tests/sim/parts/parts_test.cc) | With `low_latency`, a segment whose upload is lost midway is listed as long as the other renditions', though it holds only its first parts. [Why](bug-torn-segment-overstated.md). |
-| [`parts-withdrawn`](../src/manifest/low_latency_test.cc) | After dropped frames, a segment whose next part [may not be listed](bug-part-over-target.md) is listed whole, and its earlier parts leave the playlist at once. Their URLs still work. |
+| [`torn-segment-overstated`](../tests/sim/parts/parts_test.cc) | With `low_latency`, a segment whose upload is lost midway is listed as long as the other renditions', though it holds only its first parts. [Why](bugs/torn-segment-overstated.md). |
+| [`parts-withdrawn`](../src/manifest/low_latency_test.cc) | After dropped frames, a segment whose next part [may not be listed](bugs/part-over-target.md) is listed whole, and its earlier parts leave the playlist at once. Their URLs still work. |
 | [`low-latency-tags-late`](../tests/sim/parts/parts_test.cc) | With `low_latency`, a jump in dates, or a discontinuity with no jump in timestamps, is listed one segment late. The encoder tells of it only after the parts have been listed. |
-| [`entry-over-target`](../src/ingest/walker/entries_test.cc) | A segment that is longer than the target duration is listed, and the tag may rise once. RFC 8216 forbids both, and [the alternatives lose media](bug-entry-over-target.md). Set `target_duration`. |
+| [`entry-over-target`](../src/ingest/walker/entries_test.cc) | A segment that is longer than the target duration is listed, and the tag may rise once. RFC 8216 forbids both, and [the alternatives lose media](bugs/entry-over-target.md). Set `target_duration`. |
 
 | Security | What a thief can do |
 | --- | --- |
-| [`push-secret-in-process-list`](../tests/known_issues/push-secret.test.mjs) | If push's command has only a bare `{url}`, another user of that machine can read it in the list of processes, and [upload by closing at once](bug-push-secret-in-process-list.md). Use `{url}/PATH` there. |
-| [`stolen-edge-misleads-its-site`](../tests/known_issues/stolen-edge.test.mjs) | Until you run `tidewave rekey`, a stolen edge can get its site's bitrate lowered and attract newcomers. It can also [pass an old timeline off as fresh](bug-stolen-relay.md) to neighbours that hear no other relay. |
+| [`push-secret-in-process-list`](../tests/known_issues/push-secret.test.mjs) | If push's command has only a bare `{url}`, another user of that machine can read it in the list of processes, and [upload by closing at once](bugs/push-secret-in-process-list.md). Use `{url}/PATH` there. |
+| [`stolen-edge-misleads-its-site`](../tests/known_issues/stolen-edge.test.mjs) | Until you run `tidewave rekey`, a stolen edge can get its site's bitrate lowered and attract newcomers. It can also [pass an old timeline off as fresh](bugs/stolen-relay.md) to neighbours that hear no other relay. |
 
 | Stalls | What you see, and when |
 | --- | --- |
-| [`request-to-a-silent-machine`](../tests/known_issues/silent-machine.test.mjs) | A request that is under way when an edge's machine goes silent freezes ffmpeg for ever, and other players for 3 to 45 s. [What was tried](bug-request-to-a-silent-machine.md). |
-| [`narrow-uplink`](../src/shield/node_faults_test.cc) | If a site's uplink suddenly falls below half of the stream's bitrate, the higher renditions arrive later than the promised 4 s. Only players that cannot be lowered wait for them. [Figures](bug-halved-links-stall.md). |
-| [`many-sessions-fill-the-uplink`](../tests/sim/archive/downloads_test.cc) | One client that downloads old segments in many sessions, each within its share, can [fill a narrow uplink](bug-many-sessions-fill-the-uplink.md) and stall start-over viewers. |
+| [`request-to-a-silent-machine`](../tests/known_issues/silent-machine.test.mjs) | A request that is under way when an edge's machine goes silent freezes ffmpeg for ever, and other players for 3 to 45 s. [What was tried](bugs/request-to-a-silent-machine.md). |
+| [`narrow-uplink`](../src/shield/node_faults_test.cc) | If a site's uplink suddenly falls below half of the stream's bitrate, the higher renditions arrive later than the promised 4 s. Only players that cannot be lowered wait for them. [Figures](bugs/halved-links-stall.md). |
+| [`many-sessions-fill-the-uplink`](../tests/sim/archive/downloads_test.cc) | One client that downloads old segments in many sessions, each within its share, can [fill a narrow uplink](bugs/many-sessions-fill-the-uplink.md) and stall start-over viewers. |
 | [`many-narrow-shields`](../tests/long/many-narrow-shields.test.mjs) | If a few sites use many shields, and each shield's link falls to half of what it was carrying, some are left almost nothing, and viewers stall even on the lowest rendition. That happened in 4 of 7 real runs with twelve shields and four cells of edges, and in none of 6 with equally narrow links. [Figures](shield-send-window.md). |
 | [`too-many-guests`](../tests/sim/load/known_issues_test.cc) | If a lost site's viewers suddenly ask a backup for 170% of its link, lowering comes too late for some of them in 31% of runs. At 120% nobody stalls. [Leave room](../docs/failover.md#room-for-a-lost-site). |
-| [`cannot-be-lowered`](../tests/sim/load/known_issues_test.cc) | [Some players cannot be moved to a lower rendition](../docs/players.md), and stall when the link no longer carries theirs. [Figures](bug-guests-not-lowered.md). |
-| [`too-few-to-be-lowered`](../tests/sim/load/known_issues_test.cc) | Edges with under about ten viewers each do not see that their links are full, so their site is not lowered and stalls for as long as that lasts. [A few slow viewers look the same](bug-too-few-to-be-lowered.md). Use `tidewave ceiling`. |
-| [`lowering-saves-only-bytes`](../tests/sim/load/known_issues_test.cc) | Lower renditions save bytes, but no requests. So viewers stall when an edge loses capacity and its limit is packets, or a processor quota that it cannot read. [Figures](bug-lowering-saves-only-bytes.md). |
-| [`reconnecting-in-a-crowd`](../tests/sim/load/known_issues_test.cc) | A viewer who needs a new connection can stall while a crowd fills the edge's listen queue. [One port cannot tell them apart](bug-crowds.md), so put routers in front. |
-| [`too-little-buffered`](../tests/sim/load/known_issues_test.cc) | A player stalls if its edge hangs while it has only its first segment, or if it meets two faulty edges in a row. Each costs it up to 2 s, which its buffer does not cover. [Proof](bug-too-little-buffered.md). |
-| [`silent-site-stalls-all`](../tests/long/site-loss.test.mjs) | When a site or region goes silent, nearly all its viewers [stall before they reach a backup](bug-stalls-not-counted.md). |
+| [`cannot-be-lowered`](../tests/sim/load/known_issues_test.cc) | [Some players cannot be moved to a lower rendition](../docs/players.md), and stall when the link no longer carries theirs. [Figures](bugs/guests-not-lowered.md). |
+| [`too-few-to-be-lowered`](../tests/sim/load/known_issues_test.cc) | Edges with under about ten viewers each do not see that their links are full, so their site is not lowered and stalls for as long as that lasts. [A few slow viewers look the same](bugs/too-few-to-be-lowered.md). Use `tidewave ceiling`. |
+| [`lowering-saves-only-bytes`](../tests/sim/load/known_issues_test.cc) | Lower renditions save bytes, but no requests. So viewers stall when an edge loses capacity and its limit is packets, or a processor quota that it cannot read. [Figures](bugs/lowering-saves-only-bytes.md). |
+| [`reconnecting-in-a-crowd`](../tests/sim/load/known_issues_test.cc) | A viewer who needs a new connection can stall while a crowd fills the edge's listen queue. [One port cannot tell them apart](bugs/crowds.md), so put routers in front. |
+| [`too-little-buffered`](../tests/sim/load/known_issues_test.cc) | A player stalls if its edge hangs while it has only its first segment, or if it meets two faulty edges in a row. Each costs it up to 2 s, which its buffer does not cover. [Proof](bugs/too-little-buffered.md). |
+| [`silent-site-stalls-all`](../tests/long/site-loss.test.mjs) | When a site or region goes silent, nearly all its viewers [stall before they reach a backup](bugs/stalls-not-counted.md). |
 | [`sudden-loss`](../tests/sim/load/known_issues_test.cc) | When edges' links that are 80% full lose half, viewers stall once in up to 2% of runs: mostly a few, but nearly all if the edge underestimates what is left. A loss of three quarters is [beyond any buffer](../docs/sizing.md#limits). Under a processor quota that an edge cannot read, a slow ramp leaves only 5 to 11% in reserve. |
 | [`unknown-link`](../tests/sim/load/known_issues_test.cc) | Where neither `link_rate` nor a network card gives a link's speed, an edge has to fill the link to learn it. A viewer or two then stall once in up to 1.5% of runs, and in 2% a crowd is refused too soon. Set `link_rate`. |
 | [`rare-overload-misses`](../tests/sim/load/known_issues_test.cc) | A viewer stalls once in 0.2 to 0.3% of runs in which a link fills slowly, narrows or is halved, and a few do in 0.8% when most viewers' round trips grow. In 0.2 to 0.5%, an edge refuses newcomers that fit, or needs over 1 s to notice a halved link. [The ten cases](expected-failures.md#overloads-rates) have not been traced. |
 | [`slow-provider`](../tests/sim/load/known_issues_test.cc) | When a third or half of an edge's viewers suddenly become very slow, that is taken for a full link in about 2% of runs. The site is then lowered, and the others can stall too. |
 | [`hung-edge-in-full-site`](../tests/sim/load/known_issues_test.cc) | When one of seven small, full edges hangs, a few of its viewers stall in up to 5% of runs. |
-| [`failover-handshakes`](../tests/known_issues/failover-handshakes.test.mjs) | Viewers of a silent edge stall if their TLS handshakes take the next edge over a second. An idle core manages 1,800 in that time, or 290 of clients that ask for P-384, and admission keeps at most half of the processor for them. [Spread failovers over the site](bug-failover-handshakes.md). |
+| [`failover-handshakes`](../tests/known_issues/failover-handshakes.test.mjs) | Viewers of a silent edge stall if their TLS handshakes take the next edge over a second. An idle core manages 1,800 in that time, or 290 of clients that ask for P-384, and admission keeps at most half of the processor for them. [Spread failovers over the site](bugs/failover-handshakes.md). |
 | [`stock-players`](../tests/known_issues/stock-players.test.mjs) | With their default settings some players fail after certain losses and restarts, such as Shaka Player at the fourth lost audio segment in a row. dash.js can fail to start, skip or hang where a period ends, as when a site is lowered, hang at a seek, or pause just before an end. In an event's first seconds Chromium can fail, and a DASH player can freeze. Only Shaka Player's faults have an expected failure. [Each has a remedy](../docs/players.md). |
 
 | Needless costs | What you see, and when |
@@ -55,17 +55,17 @@ Worst first. Each name links to a test that shows the bug, and fails if it goes 
 | [`delay-looks-like-a-full-link`](../tests/sim/load/known_issues_test.cc) | A sudden rise in the round trip to all of an edge's viewers can be taken for a full link, and lower the site's bitrate for some seconds: in 3% of runs, in 6% on an edge with a few dozen viewers, and in two thirds for a rise of 300 ms. |
 | [`crowd-refused-with-room`](../tests/sim/load/known_issues_test.cc) | Routers refuse part of a crowd that fits, if it comes within about a second. Under a processor quota that an edge cannot read, a crowd fills only 54 to 75% of it. |
 | [`channel-change-refused`](../src/router/channel_change_test.cc) | When all viewers of a fleet that is 80% full change channel within 2 s, nine in ten are refused, as their old sessions count for 7 s more. [Holding them meanwhile kept other newcomers waiting too long](channel-change.md). |
-| [`crowd-starts-slowly`](../src/router/worker_test.cc) | A crowd that fits, but comes faster than the edges admit it, waits up to 8 s for its master and not 2. [Refusing it would be worse](bug-newcomer-held-twice.md). Near a full fleet, a newcomer who is redirected twice can need over 2 s as well. |
+| [`crowd-starts-slowly`](../src/router/worker_test.cc) | A crowd that fits, but comes faster than the edges admit it, waits up to 8 s for its master and not 2. [Refusing it would be worse](bugs/newcomer-held-twice.md). Near a full fleet, a newcomer who is redirected twice can need over 2 s as well. |
 | [`crowd-lowers-a-site`](../tests/sim/load/known_issues_test.cc) | A crowd can get its site lowered before it is refused: in 7% of runs on an edge with about a hundred viewers and no `link_rate`, and at times where TLS handshakes fill a core. |
-| [`lossy-relays`](../src/shield/node_faults_test.cc) | If the edge that fetches for its neighbours loses packets while most of those are faulty too, the site's bitrate can be lowered for up to a minute. That took place in 6 of 3,000 runs with constant faults in every tier, and in [1 of 1,000](bug-lacking-sample-lowers-a-site.md) with a lossy shield and a slow link. In 2 of the 3,000 a segment took up to 3 s to reach an edge. [Figures](bug-lossy-relay-keeps-its-cell.md). |
-| [`dead-edge-counts-too-long`](../src/overload/routing/places_test.cc) | Newcomers are sent to a dead edge for up to 1.15 s, where the aim is 1 s. From another site that has just become full, it can be 2 s. [Why](bug-redirects-to-a-dead-edge.md#what-is-left). |
-| [`cut-off-router-guesses`](../src/router/router_test.cc) | A router that reaches no shield and no live edge also sends newcomers to an edge that has hung or gone silent meanwhile. [It could only refuse everybody instead](bug-cut-off-router-guesses.md). |
-| [`slow-when-full`](../tests/sim/load/known_issues_test.cc) | Where a link or processor is overloaded, a new segment takes up to about 2 s to reach viewers, where the aim is 1 s. Beside [greedy downloads](bug-waits-beside-downloads.md), fetching one can take about 1 s, and rarely 3.6 s, where the aim is 0.5 s. |
-| [`backups-end-is-late`](../src/ingest/walker/sources_test.cc) | If the source on air dies with no end marker just before one that stands by sends its own, the event ends after 30 s and not 4. [It may only be late](bug-end-of-a-backup-that-stands-by.md). |
+| [`lossy-relays`](../src/shield/node_faults_test.cc) | If the edge that fetches for its neighbours loses packets while most of those are faulty too, the site's bitrate can be lowered for up to a minute. That took place in 6 of 3,000 runs with constant faults in every tier, and in [1 of 1,000](bugs/lacking-sample-lowers-a-site.md) with a lossy shield and a slow link. In 2 of the 3,000 a segment took up to 3 s to reach an edge. [Figures](bugs/lossy-relay-keeps-its-cell.md). |
+| [`dead-edge-counts-too-long`](../src/overload/routing/places_test.cc) | Newcomers are sent to a dead edge for up to 1.15 s, where the aim is 1 s. From another site that has just become full, it can be 2 s. [Why](bugs/redirects-to-a-dead-edge.md#what-is-left). |
+| [`cut-off-router-guesses`](../src/router/router_test.cc) | A router that reaches no shield and no live edge also sends newcomers to an edge that has hung or gone silent meanwhile. [It could only refuse everybody instead](bugs/cut-off-router-guesses.md). |
+| [`slow-when-full`](../tests/sim/load/known_issues_test.cc) | Where a link or processor is overloaded, a new segment takes up to about 2 s to reach viewers, where the aim is 1 s. Beside [greedy downloads](bugs/waits-beside-downloads.md), fetching one can take about 1 s, and rarely 3.6 s, where the aim is 0.5 s. |
+| [`backups-end-is-late`](../src/ingest/walker/sources_test.cc) | If the source on air dies with no end marker just before one that stands by sends its own, the event ends after 30 s and not 4. [It may only be late](bugs/end-of-a-backup-that-stands-by.md). |
 | [`slow-start`](../tests/known_issues/guards.test.mjs) | On home links a newcomer's first two segments of the top rendition take about 0.6 s, and not under 0.5. [TCP needs 0.49 s](home-edge.md) for them with no loss. |
 | [`packager-moves-late`](../tests/known_issues/guards.test.mjs) | A packager that sends to one origin, and leaves it after 0.6 s of silence, needs nearly the whole 1 s for that segment, and more on busy cores. Its renditions can then be published that far apart. With origins 70 ms apart it needs 2 to 5 s, and viewers can stall. Send to all three, as `tidewave push` does. |
-| [`small-shields`](../src/shield/origin_bound_test.cc) | Shields that cannot hold the window fetch a rewound segment more than four times, at most once a second each. [Size them](../docs/reference/caching.md#memory) for it. [Proof](bug-origin-bound-that-is-left.md). |
-| [`slow-counts-as-faulty`](../src/shield/origin_bound_test.cc) | A healthy origin or shield that answers 300 ms later than usual is taken for faulty, and another is asked too. That segment then costs up to four origin fetches and not one. Full links do the same. [Proof](bug-origin-bound-that-is-left.md). |
+| [`small-shields`](../src/shield/origin_bound_test.cc) | Shields that cannot hold the window fetch a rewound segment more than four times, at most once a second each. [Size them](../docs/reference/caching.md#memory) for it. [Proof](bugs/origin-bound-that-is-left.md). |
+| [`slow-counts-as-faulty`](../src/shield/origin_bound_test.cc) | A healthy origin or shield that answers 300 ms later than usual is taken for faulty, and another is asked too. That segment then costs up to four origin fetches and not one. Full links do the same. [Proof](bugs/origin-bound-that-is-left.md). |
 
 ## Seen, but without a test of their own
 

@@ -3,7 +3,7 @@
 **Problem.** In a recorded run one segment of 18,000 cost five origin fetches, against a bound of four. One shield was losing large packets.
 
 **How I knew the cause.** Five fetches in 19 s, three from one origin, fit a shield that asks twice, waits out its 10 s and asks twice more.
-[The fix before this one](bug-spent-requests-outlast-a-fault.md) had named that as its cost: any small segment counted as proof that the fault was over.
+[The fix before this one](bugs/spent-requests-outlast-a-fault.md) had named that as its cost: any small segment counted as proof that the fault was over.
 `ShieldThatLosesLargeReplies` plays it. It gave 5 to 17 fetches for a segment. The higher counts came from a second way in: an edge that reaches only
 that shield insists once a second.
 

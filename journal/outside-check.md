@@ -460,7 +460,7 @@ The second recorder's seeds 42073 to 42090, with 1,800 faults: 13 held and 5 bro
 
 | Row | What broke |
 |---|---|
-| P12, P13 | **A wrong listing** (42086). An unnamed packager died while it sent its third segments to two origins. Both then restarted, one on an old disk. As the next run's third number, two renditions listed the dead process's files, and the third the new one's. The new run's playlists for those two got 409. There was no proxy. [The cause](bug-restarted-origin-misdates.md) was found later |
+| P12, P13 | **A wrong listing** (42086). An unnamed packager died while it sent its third segments to two origins. Both then restarted, one on an old disk. As the next run's third number, two renditions listed the dead process's files, and the third the new one's. The new run's playlists for those two got 409. There was no proxy. [The cause](bugs/restarted-origin-misdates.md) was found later |
 | P22 | An edge that could reach only one shield took over 2 s for a segment (42090). A router gave one newcomer no answer in 2 s (44109). Neither was traced |
 | P29 | Node faults alone lowered a site (42080, 42083, 42088) |
 
@@ -482,7 +482,7 @@ The other 166 came in nine bursts. We read the longest stall of each, and in fiv
 | 101 | 796, 3462 | Two faulty edges in a row: a paused one and then one that was cut off, or one that was cut off and then one that stuttered (`too-little-buffered`). At 796 the third edge's handshakes added up to 1.2 s |
 | 27 | 354, 371, 1653, 3588 | A restart of their packager had used up their margin, and then their edge went silent or was cut off. The judge excuses only the time that the packager was down. At 354 and 371 they had also played through a round beyond the promises |
 | 35 | 2176 | A failover met an empty origin's repair, all seven cores were nearly full, and the clients ran up to 490 ms late. This burst shows the machine, and so do the 5 unanswered requests in it |
-| 3 | 200, 1206 | A silent edge cost 2 s, and the next one 0.7 to 1.1 s over a new connection ([`failover-handshakes`](bug-failover-handshakes.md)) |
+| 3 | 200, 1206 | A silent edge cost 2 s, and the next one 0.7 to 1.1 s over a new connection ([`failover-handshakes`](bugs/failover-handshakes.md)) |
 
 All of a failed edge's 330 viewers go to one other edge, which has one loop. So more cores did not end the stalls: at 796 that loop was full while other cores were idle.
 
@@ -576,7 +576,7 @@ These runs cannot tell the product's share from that of the missing cores.
 
 | Row | Seed | What broke | State |
 |---|---|---|---|
-| P13 | 46046 | **A wrong listing.** With two origins faulty, an unnamed packager without dates died with its uploads 6 s behind. Two renditions of its next run were listed one number apart, for both of that run's segments. Their first playlists had come in the same millisecond | They were in step: [a third repeated its segment](bug-repeat-at-a-restart.md) |
+| P13 | 46046 | **A wrong listing.** With two origins faulty, an unnamed packager without dates died with its uploads 6 s behind. Two renditions of its next run were listed one number apart, for both of that run's segments. Their first playlists had come in the same millisecond | They were in step: [a third repeated its segment](bugs/repeat-at-a-restart.md) |
 | P12 | 45114 | A restart's first playlist overtook its segment and got 409 after 0.5 s. The segment was then published | `unnamed-replies-in-doubt` |
 | P22 | 45114 | An edge gave a redirected newcomer no answer in 2 s. The clients lagged by up to 409 ms meanwhile | Open. Not traced |
 | P25 | 46033 | A viewer with one segment stalled for 1.6 s on an edge that stuttered | Like `too-little-buffered` |
@@ -586,7 +586,7 @@ These runs cannot tell the product's share from that of the missing cores.
 
 | Row | Seed | What broke |
 |---|---|---|
-| P8, P12 | 46020 | A restart [lost a rendition's first segments](bug-retried-first-playlist.md), three times. The seed held when run again on 198580a and d6f0491, and 170 scripted restarts without a faulty origin did not show it. d6f0491 had mended it |
+| P8, P12 | 46020 | A restart [lost a rendition's first segments](bugs/retried-first-playlist.md), three times. The seed held when run again on 198580a and d6f0491, and 170 scripted restarts without a faulty origin did not show it. d6f0491 had mended it |
 | P12 | 46007, 46021 | A dead process's file put the next run's in doubt, before d77619e. And a playlist that came 3.8 s after its segment was too late, while the clients lagged |
 | P1, P13 | 45103 | After all origins had been faulty, a variant without dates got three gaps in place of stand-ins. The three of P1 are those gaps' empty bodies, which this player fetches. That was before ff8c0cd |
 | P25 | 45106 | A viewer stalled for 1.1 s behind a link at 55% of the bitrate, on two cores |
@@ -799,7 +799,7 @@ Of the 137 repros of earlier bugs, 126 showed fixed on 89100fd, on two busy core
 
 ## The check of ea7f252
 
-By a tester who wrote none of the code. Two small fixes came after it, for what it found: [spent requests](bug-spent-requests-outlast-a-fault.md), and [a backup with no master](bug-sound-keeps-the-air.md).
+By a tester who wrote none of the code. Two small fixes came after it, for what it found: [spent requests](bugs/spent-requests-outlast-a-fault.md), and [a backup with no master](bugs/sound-keeps-the-air.md).
 
 | | Held | Broke | Void |
 |---|---|---|---|
@@ -965,7 +965,7 @@ The spot checks of P9, P28, P30, P33 and P52 were repeated where they broke, so 
 | P28 | Spot checks | `bookings-lapse`: 35 for 34 places |
 | P29 | 1101506 | One round took 96% of the uplink, which had 150% of the mean bitrate, and the site was lowered for 28 s: 4 of 4. Waiting for a second round would stall viewers on a link that has shrunk, so the manual now says to size for the largest round |
 | P30 | 1101513 | `dead-edge-counts-too-long`: other sites' figures do not age |
-| P30 | 1101517 | [Fixed](bug-redirects-to-a-dead-edge.md): old polls revive a dead edge |
+| P30 | 1101517 | [Fixed](bugs/redirects-to-a-dead-edge.md): old polls revive a dead edge |
 | P30 | 1101508, 1101515 | `dead-edge-counts-too-long` (1,028 and 1,090 ms) |
 | P30 | 1101017, 1101212 | The recorder's: an edge in a crash loop counts as dead from its first death, but had answered 0.7 and 0.2 s before |
 | P33 | Spot checks | `restart-loop-takes-places` in 6. Two more were not repeated or traced: 300 masters and playlists a second (2 of 24 newcomers refused, on a loaded machine), and slow readers just after a greedy download on a 40 Mbit/s link (13 of 24; alone on 60 Mbit/s, none) |
@@ -1286,7 +1286,7 @@ It has since learnt to change `cluster.toml` and the keys of `tidewave rotate` t
 ## All 127 promises on 28f6bc1e
 
 An independent tester (a model) made 42 runs on fresh seeds, with 2,912 faults. 106 rows held, 21 broke, and none went unjudged. Nobody else has checked its judge, which noticed 26 or 27 of 28 spoilings.
-The machine was busy, and about 1,000 misses while the clients lagged were not judged. P24 and P29 held here, but broke in other runs, by [a thawed edge](bug-frozen-blocking-reload.md) and by `lossy-relays`.
+The machine was busy, and about 1,000 misses while the clients lagged were not judged. P24 and P29 held here, but broke in other runs, by [a thawed edge](bugs/frozen-blocking-reload.md) and by `lossy-relays`.
 Power cuts, browsers, stolen nodes, floods and long soaks were not tried.
 
 | Broken row | Cases | By (broken cases) |
@@ -1300,7 +1300,7 @@ Power cuts, browsers, stolen nodes, floods and long soaks were not tried.
 | P22 | 751,259 | changed on purpose: a restart of all ends sessions (53) |
 | P25 | 2,492 | silent-site-stalls-all (26) |
 | P30 | 51,882 | cut-off-router-guesses (5) |
-| P43 | 178,151 | [new sessions refused](bug-new-session-refused.md) (1); sessions-outlast-their-end (1); changed on purpose: a restart of all ends sessions (19) |
+| P43 | 178,151 | [new sessions refused](bugs/new-session-refused.md) (1); sessions-outlast-their-end (1); changed on purpose: a restart of all ends sessions (19) |
 | P53 | 10 | changed on purpose: an upgrade ends sessions (2) |
 | P54 | 3,631 | unheard-encoder-outlives-an-end (1) |
 | P59 | 6 | replacement-never-came (1) |

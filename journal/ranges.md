@@ -20,7 +20,7 @@ Now `timeline/clip` resolves it for masters, playlists, MPDs and `save`. Only th
 | **Believe a clock unless it jumps, and then let another decide** | Chosen (`timeline/air_time`). Dates are judged by the stream clock and the leader's wall clock |
 
 Without dates there are only two clocks, so the one that has held longer wins. That left two cases that look like a right clock: a leader that is wrong for over an hour, or for longer than the event had run,
-and one that jumps forward just at a discontinuity. So [its peers now outvote it](bug-wrong-clock-cuts-ranges.md#a-leader-whose-clock-stayed-wrong).
+and one that jumps forward just at a discontinuity. So [its peers now outvote it](bugs/wrong-clock-cuts-ranges.md#a-leader-whose-clock-stayed-wrong).
 
 ## Which renditions
 
@@ -33,9 +33,9 @@ Finding the renditions from the slots would have needed no new state, but every 
 and changing ladders, it reads the playlists that `save` takes, and the MPD. They must hold that time's segments to within a second, every segment in the playlists must be found, and nothing finished may change.
 
 Its first judge failed 17 of 100 seeds, as without dates the end of a backlog goes by its publication, up to 5 s late. That is what the manual says, so the judge allows it there, and where a variant that lags is the first to publish.
-It then found [one bug](bug-lag-shifts-a-wrong-clock.md).
+It then found [one bug](bugs/lag-shifts-a-wrong-clock.md).
 
-Longer sweeps of both found [five more](bug-range-lacks-a-segment.md). With those fixed, 10,000 fresh seeds of the second test and 3,000 of the first passed. One line of the fourth fix was corrected after that sweep.
+Longer sweeps of both found [five more](bugs/range-lacks-a-segment.md). With those fixed, 10,000 fresh seeds of the second test and 3,000 of the first passed. One line of the fourth fix was corrected after that sweep.
 
 ## Cost
 

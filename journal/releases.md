@@ -1,6 +1,6 @@
 # Releasing segments to a thousand sites
 
-**Problem.** A site lists a segment only after a [release](bug-halved-links-stall.md). Each release named every site that was behind, at about 15 bytes each, and waited 200 ms so that near sites needed no mention.
+**Problem.** A site lists a segment only after a [release](bugs/halved-links-stall.md). Each release named every site that was behind, at about 15 bytes each, and waited 200 ms so that near sites needed no mention.
 So near sites paid 200 ms, and far ones filled the log. With 1,000 far sites and 250 channels, release 0.2.0 made two or three entries a second, and viewers waited 8 to 11 s.
 One position for all channels also let a side channel's slow fetch hold up the match.
 

@@ -1,7 +1,7 @@
 # Restored tests of the generator, and what they find
 
 A second reader (a model) found that the random broadcasts had been eased in five ways. Only tests changed here.
-Those in `storm` and `ladders` have since been [traced](bug-finds-of-fresh-seeds.md), and the slow stand-ins [pinned](bug-last-stand-in-late.md).
+Those in `storm` and `ladders` have since been [traced](bugs/finds-of-fresh-seeds.md), and the slow stand-ins [pinned](bugs/last-stand-in-late.md).
 `build/simulate_ingest NAMING/SETTING --seed N --explain .` shows one.
 
 | What had been eased | Now |

@@ -17,7 +17,7 @@ Sessions live wholly in their URLs, so every edge needs a list of those that no 
 | **1,024 sorted arrays of 64-bit checksums with their ends** | Chosen. A change copies one, of 24 KB at most in a full list, and a snapshot takes them as they are. |
 
 An origin gathers the requests of 100 ms into one entry. A revocation only ever lengthens another, so repeats and any order are harmless.
-Only [a revocation and a lift of the same name](bug-late-lift-undoes-a-revocation.md) need a guard, and the backend's key cannot lift.
+Only [a revocation and a lift of the same name](bugs/late-lift-undoes-a-revocation.md) need a guard, and the backend's key cannot lift.
 
 `bench/access.mjs`: three origins, two shields, two edges and the client on two cores, at a machine load of 100. One run. Single requests at 1,000 a second for 10 s, with the leading origin killed halfway:
 

@@ -1,6 +1,6 @@
 # Bounding what a shield has in flight
 
-**Problem.** Each cache has its own window, and [nothing bounded their sum at one shield](bug-halved-links-stall.md#twelve-shields-and-four-cells). On a link of 450 kbit/s the first pieces of a dozen caches were 3 s of queue.
+**Problem.** Each cache has its own window, and [nothing bounded their sum at one shield](bugs/halved-links-stall.md#twelve-shields-and-four-cells). On a link of 450 kbit/s the first pieces of a dozen caches were 3 s of queue.
 
 | Option | Verdict |
 |---|---|

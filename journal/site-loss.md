@@ -53,7 +53,7 @@ A first design had origins send a timestamp for each dead site. One origin that 
 believes the list only while all its parents agree for 200 ms. With 30,000 edges listed and four running, a real router's last redirect to a frozen site came after 1.17, 1.18 and 1.24 s. With only those four listed it was 0.9 to 1.1 s.
 Under 3,600 edges nothing is sent, as figures expire within 1.5 s anyway.
 
-**Guests are lowered through their home's ceiling,** as [a ceiling of the host's would change their entries](bug-guests-not-lowered.md). A host names up to four of its
+**Guests are lowered through their home's ceiling,** as [a ceiling of the host's would change their entries](bugs/guests-not-lowered.md). A host names up to four of its
 guests' sites in each report, and an origin counts the report for those that it has not heard for a second. Naming all would be 333 names from each of 20,000 edges after a region's loss.
 One strained host lowers all of that site's viewers, wherever they are.
 

@@ -2,7 +2,7 @@
 
 **The problem.** Every tier polled its parents each 50 ms. So an entry waited up to 150 ms on its way down, and a relay's word or an edge's alarm as long
 on its way up. A refresh was up to 200 ms old at the last tier, which is why δ was 300 ms. Overlapping polls each asked for the whole backlog, and
-[filled a narrow link](bug-backlog-fills-a-narrow-link.md). Parents kept 1,024 entries, which is 3 s with 250 channels.
+[filled a narrow link](bugs/backlog-fills-a-narrow-link.md). Parents kept 1,024 entries, which is 3 s with 250 channels.
 
 ## The transport
 

@@ -7,7 +7,7 @@ Two cases that allow no stall had begun to stall on seeds that CI did not reach,
 
 **The choice.** CI plays every case's own seeds, which took about a minute on 20 busy cores. The eleven rates are measured.
 
-**Open bugs that it shows.** The first and last were [traced later](bug-rated-full-edges-stall.md). Each got a test that is expected to fail on its seed, with its count of stalls.
+**Open bugs that it shows.** The first and last were [traced later](bugs/rated-full-edges-stall.md). Each got a test that is expected to fail on its seed, with its count of stalls.
 The first two were at first given allowances, but a second reader (a model) pointed out that any seed could then have stalled any number of viewers.
 
 | Case | Seed | Rate |

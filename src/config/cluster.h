@@ -54,7 +54,7 @@ struct NodeConfig {
 
   // Lets a redirect lead to a name, as a certificate needs. The gain was not measured. Off, as the name must
   // exist in DNS. Set it for an edge that serves HTTPS on a floating address. See journal/redirects.md and
-  // journal/bug-redirect-leaves-https.md.
+  // journal/bugs/redirect-leaves-https.md.
   std::string public_url;  // Edges only. Where redirects to this edge point.
   // Viewers who were redirected to this node outlive it: through a kill, a return and a move no picture stood
   // for over 0.2 s. Off, as it needs a spare address and keepalived. Set it wherever redirects lead between

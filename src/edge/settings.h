@@ -45,12 +45,12 @@ struct Settings {
   std::string backup_url;
   // Shows who asked for what, at a line for each request. Neither gain nor cost was measured. Off, as that is
   // two lines for each viewer and segment, with the viewer's address. Turn it on to trace a player or an
-  // account. See journal/access-tokens.md and journal/bug-tokens-in-access-log.md.
+  // account. See journal/access-tokens.md and journal/bugs/tokens-in-access-log.md.
   bool access_log = false;
   // Behind an HTTP proxy, tells viewers apart by their own addresses, and lets a crowd share one connection
   // to a router. The gain was not measured. Off, as any client can write X-Forwarded-For. Set it to your
   // proxies' networks alone. See journal/addresses-and-names.md and
-  // journal/bug-one-client-takes-routers-turns.md.
+  // journal/bugs/one-client-takes-routers-turns.md.
   std::string trusted_proxies;
   // Gives the viewers' own addresses behind a TCP balancer. The gain was not measured. Off, as a balancer
   // that sends no PROXY header would pass on a client's own. Set it for balancers that always send one. See
@@ -113,7 +113,7 @@ struct Settings {
 struct ChannelSettings {
   // Keeps the channel from all who have no access token. There is no figure to measure. Off, as it needs a
   // backend that hands tokens out. Turn it on for a paid channel. See journal/access-tokens.md and
-  // journal/bug-paid-channel-open.md.
+  // journal/bugs/paid-channel-open.md.
   bool require_entry = false;
   Duration session_lifetime = 24h;
   Duration lease = 30min;

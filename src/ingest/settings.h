@@ -31,11 +31,11 @@ struct ChannelSettings {
   // Keeps ExoPlayer from giving up when the first segments are shorter than the rest, as with ffmpeg's
   // -hls_init_time, and keeps entries within the tag. The gain was not measured. Off, as the packager's first
   // playlist is usually right. Set it to the longest segment if it is not. See journal/playlist-text.md and
-  // journal/bug-entry-over-target.md.
+  // journal/bugs/entry-over-target.md.
   Duration target_duration{};
   // An encoder that is stopped by mistake cannot end the event for every viewer. The gain was not measured.
   // Off, as viewers then wait for `tidewave end`, and so does a last segment under a second. Turn it on for
-  // an event that an operator watches. See journal/bug-short-last-loops.md.
+  // an event that an operator watches. See journal/bugs/short-last-loops.md.
   bool operator_ends = false;
   // Empty, as Tidewave cannot tell a slate from a backup. Set it where a channel has three sources, or where
   // the main should take the air back. See journal/ingest-placement.md.
@@ -59,7 +59,7 @@ struct ChannelSettings {
   bool prompt_proxy = false;
   // The channel's encoder then needs no token that is good for other channels. There is no figure to measure.
   // Off, as it needs a key to be made and handed out. Set it where channels have different owners. See
-  // journal/bug-empty-ingest-key.md.
+  // journal/bugs/empty-ingest-key.md.
   std::string ingest_key_sha256;
 
   void describe(SettingVisitor& visitor);

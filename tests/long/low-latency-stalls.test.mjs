@@ -40,7 +40,7 @@ test("no low-latency viewer stalls when a site's uplink halves", async (t) => {
   const shows = (stalls) => stalls > 0;
   expectKnownIssue(t, "low-latency-stalls", await playUntilShown(t, play, { shows, atMost: 8 }), {
     wanted: (runs) => !runs.some(shows),
-    // Twice the most that was seen. See journal/bug-low-latency-stalls.md.
+    // Twice the most that was seen. See journal/bugs/low-latency-stalls.md.
     today: (runs) => Math.max(...runs) <= 4.8,
   });
 });

@@ -88,7 +88,7 @@ int main(int argc, char** argv) try {
   app.add_flag("--archive", options.archive,
                "Every match is long enough to be sealed. Otherwise one in 16 is");
   // Tests the read barrier's default rule. Off, as its timed rules then go untested. CI gives it in a run of
-  // its own. See journal/bug-frozen-clock.md.
+  // its own. See journal/bugs/frozen-clock.md.
   app.add_flag("--zero-delta", options.zero_delta, "Every channel has a `delta` of zero. Otherwise none has");
   app.add_option("--expect", options.expect,
                  "For planted bugs: succeed at the first violation of this kind (a|b)");

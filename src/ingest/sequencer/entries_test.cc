@@ -376,7 +376,7 @@ TEST_F(Entries, AShortLastSegmentWaitsAlsoForAnOperatorsEnd) {
   EXPECT_THAT(values("#EXTINF:"), testing::SizeIs(3));
 }
 
-// RFC 8216, 4.3.3.1 and 6.2.1. journal/bug-entry-over-target.md shows why this cannot hold.
+// RFC 8216, 4.3.3.1 and 6.2.1. journal/bugs/entry-over-target.md shows why this cannot hold.
 TEST_F(Entries, NoneExceedsTheTargetDurationWhichNeverChanges) {
   std::vector<std::string> lengths;
   const auto add = [&](const char* length) {

@@ -1,24 +1,0 @@
-# Joined edges kept an old file when a change came by restarts (partly open)
-
-**Found by** independent testers (models) of the operator's tools.
-
-**How it showed.** A channel was made free by a reload, and paid again while the fleet was stopped. Joined edges went on serving it with no token, and no new edge could join. A restart beside a dead shield did the same.
-
-**Cause.** Nothing in a file told which of two is the later, so a shield that started with another looked like one with an old disk.
-
-**Fix.** `export` numbers the text, by the operator's clock and never lower than the last, and writes the number and the text's checksum to `edition` in each shield's folder.
-The log keeps the highest. A shield with a higher number names the newest file at once, and one that starts with a lower one never does, even if the log has not seen that file.
-On one machine there are no copies, so the number is the time of the file's last change.
-`reload` raises the log's number to that of the last export, so an export that never ran cannot return, and lowers one that lies in the future.
-At first the same text kept its number. An independent tester (a model) of the fix found that it then could not undo an edit that was never exported.
-
-**Not chosen.** [Believing every start](bug-joined-edge-goes-back.md) was built first, and [let an old disk free a paid channel](bug-old-disk-becomes-newest.md).
-Taking a file that all shields report trusts old disks at all of them, and fails beside a dead one. A copy's own date is new when an old file is copied back.
-
-**Tests.** The three tests of editions in `src/node/join/join_test.cc`, and "an edit that is undone in a stopped fleet" in `tests/end_to_end/joining-edges.test.mjs`.
-
-**Cost.** One small file for each shield, and a stored field. No request's path changes. Once folders are copied out, one shield's restart gives joined edges the new file ahead of the reload.
-
-## What is left
-
-If `cluster.toml` is put on shields without `tidewave export`, and they are restarted by hand beside a dead one or with a file that they had before, joined edges keep theirs, and so perhaps a paid channel free, until `tidewave reload`. Such a file has no number, and `status` reports the edges. The known issue `joined-edge-keeps-old-file` in `src/node/join/join_test.cc` shows it.

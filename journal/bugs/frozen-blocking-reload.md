@@ -1,0 +1,17 @@
+# A thawed edge answered blocking reloads from its old timeline (partly open)
+
+**Found by** an independent tester (a model) of the core.
+
+**How it showed.** An edge was frozen for 7 s with all its clocks. A reload for the session's very next number got 400 in 6 of 12 thaws. A repeat of an earlier reload went backwards in 5.
+
+**Cause.** Blocking reloads [keep the timed rule](frozen-clock.md), as they ask for more than their player has. That covers neither a refusal nor a repeat.
+
+**Fix.** The 400 waits for a refresh that is proven to be later than the request.
+
+**Test.** `LowLatency.AThawedEdgeJudgesABlockingReloadByAFreshTimeline`.
+
+**Cost.** Such a 400 comes a round trip later.
+
+## What is left
+
+If a virtual machine resumes with all its clocks stopped, a blocking reload for a number that its session has already seen can get an older playlist. An edge cannot tell a repeat from a first request. Holding every reload for the proof was tried before, and a part then took 125 ms where 50 are allowed. The same test has the known issue `frozen-reload-goes-back`.
