@@ -29,6 +29,8 @@ class Orders {
  public:
   using Condition = std::function<Result<>(const Result<NodeReport>&)>;
 
+  static constexpr Duration kReportTimeout = 3s;
+
   // Fails without the admin credential. `cluster` must outlive the result.
   static Result<Orders> open(const config::Cluster& cluster);
   Orders(const config::Cluster& cluster, std::unique_ptr<AdminClient> client)
@@ -85,6 +87,14 @@ class Orders {
   Result<> can_do_without(const NodeList& leaving, config::Role role);
 
  private:
+  static constexpr Duration kOrderTimeout = 10s;
+  static constexpr Duration kTrialTimeout = 5s;
+  static constexpr Duration kRecoveryLimit = 90s;
+
+  // Names the nodes that failed, with the first one's reason.
+  static Result<> all_succeeded(const NodeList& nodes, const AdminClient::Replies& replies);
+  static Result<> keep_trying(Duration limit, const std::function<Result<>()>& attempt);
+
   // Until `judge` accepts their reports.
   Result<> keep_asking(const NodeList& nodes, Duration limit, const std::function<Result<>(Reports)>& judge);
   void await_whole_segments(const config::NodeConfig& origin);
