@@ -92,7 +92,7 @@ include(tests/sim/planted/bugs.cmake)
 
 add_dependencies(long_tests planted)
 tidewave_long_test(faults simulate --seeds 2000)
-tidewave_long_test(zero_delta simulate --zero-delta --seed 3000001 --seeds 1000)
+tidewave_long_test(more_faults simulate --seed 3000001 --seeds 1000)
 tidewave_long_test(archive simulate --archive --seed 2000001 --seeds 300)
 tidewave_long_test(unnamed_runs simulate --unnamed --seed 1000001 --seeds 1000)
 tidewave_long_test(push ${CMAKE_COMMAND} -E env TIDEWAVE_SEEDS=2000 $<TARGET_FILE:push_test>)

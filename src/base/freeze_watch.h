@@ -29,7 +29,7 @@ class FreezeWatch {
   Duration time_lost() const { return time_lost_; }
 
  private:
-  // Far above the time between reading two clocks, and a small part of the read barrier's margin.
+  // Far above the time between reading two clocks.
   static constexpr Duration kTolerance = 10ms;
 
   const Scheduler& scheduler_;

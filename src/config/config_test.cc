@@ -8,6 +8,7 @@
 #include "config/edit.h"
 #include "config/files.h"
 #include "config/schema.h"
+#include "config/stored_settings.h"
 #include "config/units.h"
 #include "edge/settings.h"
 #include "ops/temporary_folder.h"
@@ -173,12 +174,16 @@ TEST(Config, AMistakeNamesTheFileTheLineTheSettingAndTheCure) {
       {"max_viewers = 100", "cache_memory = 512", "c.toml:5: `cache_memory` must be a size with its unit"},
       {"max_viewers = 100", "listen = \"localhost\"", "c.toml:5: `listen` must be an IP address"},
       {"max_viewers = 100", "max_viewers 100", "c.toml:5: not valid TOML"},
-      {"session_lifetime = \"90 min\"", "delta = \"601ms\"", "`delta` must be"},
+      {"session_lifetime = \"90 min\"", "delta = \"0s\"",
+       "c.toml:9: `delta` is not a setting of this table; 0.5.0 has removed it"},
+      {"session_lifetime = \"90 min\"", "prompt_proxy = true",
+       "c.toml:9: `prompt_proxy` is not a setting of this table; 0.5.0 has removed it"},
       {"\"90 min\"", "90", "c.toml:9: `session_lifetime` must be a time in ms, s, min or h"},
       {"\\[edge\\]", "[edges]", "c.toml:4: `edges` is not a setting of this table; did you mean `edge`?"},
       {"ingest = ", "edge = \"0\"\ningest = ",
        "c.toml:11: nodes no longer share a token for each role: delete the lines"},
-      {"mutual_tls = false", "format = 99", "c.toml:2: `format` must be a whole number from 1 to"},
+      {"mutual_tls = false", "format = 4",
+       "c.toml:2: `format` is not a setting of this table; 0.5.0 has removed it"},
       {"\"90 min\"", "\"90 min\"\nsources = \"main\"", "`sources` must be a list of texts"},
       {"\"90 min\"", "\"90 min\"\nsources = [\"main\", 2]", "`sources` must be a list of texts"},
       {"\"90 min\"", "\"90 min\"\nsources = [\"a\", \"a\"]", "`sources` has \"a\" twice"},
@@ -246,15 +251,16 @@ TEST_F(ConfigFile, SavingLosesNothing) {
   EXPECT_EQ(again.channel_defaults, cluster.channel_defaults);
 }
 
-TEST_F(ConfigFile, AnEarlierReleasesFormatChangesNothing) {
-  const auto saved = [&](const std::string& text) {
-    EXPECT_TRUE(save(load_text(text)));
-    return read_file(file_).value();
-  };
-  const std::string without = saved(sample());
-  EXPECT_THAT(without, Not(HasSubstr("format")));
-  for (int format = 1; format <= 4; ++format)
-    EXPECT_EQ(saved(fmt::format("format = {}\n{}", format, sample())), without);
+TEST_F(ConfigFile, RemovedSettingsAreIgnoredWhereTheyAreStoredAndRefusedWhereTheyAreGiven) {
+  const Cluster cluster = load_text(sample());
+  const std::string json = R"({"delta": "300ms", "live_window": "1min", "prompt_proxy": true})";
+  const timeline::StoredSettings stored{{{"old", {Bytes(json), 1}}}, 1};
+  EXPECT_EQ(stored_values(stored, "old"), (Values{{"live_window", std::string("1min")}}));
+  EXPECT_TRUE(check_says_who_may_watch(cluster, "old", json));
+  const Result<> given = check_stored_values(cluster, "old", patched({}, json).value());
+  ASSERT_FALSE(given);
+  EXPECT_THAT(given.error().message,
+              HasSubstr("`delta` is not a setting of a channel; 0.5.0 has removed it"));
 }
 
 TEST_F(ConfigFile, AnEditKeepsCommentsAndTheOriginsOrder) {

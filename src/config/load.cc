@@ -196,8 +196,6 @@ Result<Cluster> read_cluster(const std::filesystem::path& file, NodeBatches text
   cluster.file = std::filesystem::absolute(file).lexically_normal();
   cluster.id = read_name(root, "id");
   cluster.mutual_tls = root.flag("mutual_tls", true);
-  // Files of releases up to 0.2.0 name one of their playlist formats. It has no effect.
-  root.number("format", {1, 4}, 4);
   cluster.admin_key = read_public_key(root, "admin_public_key");
   read_revoked(root, cluster);
   read_settings_tables(root, cluster);

@@ -41,6 +41,14 @@ Result<> check_each_setting(const Values& values) {
   return {};
 }
 
+// What an earlier release stored may have settings that are gone.
+Result<Values> read_stored(std::string_view json_text) {
+  return patched({}, json_text).map([](Values values) {
+    std::erase_if(values, [](const auto& setting) { return is_removed_setting(setting.first); });
+    return values;
+  });
+}
+
 Values own_table(const Cluster& cluster, const std::string& channel, Values stored) {
   const auto listed = cluster.channels.find(channel);
   Values own = listed == cluster.channels.end() ? Values() : listed->second;
@@ -123,7 +131,7 @@ Result<Values> patched(Values values, std::string_view json_text) {
 Values stored_values(const timeline::StoredSettings& stored, std::string_view channel) {
   const auto found = stored.channels.find(channel);
   return found == stored.channels.end() ? Values()
-                                        : patched({}, found->second.json.view()).value_or(Values());
+                                        : read_stored(found->second.json.view()).value_or(Values());
 }
 
 json values_json(const Values& values) {
@@ -148,7 +156,7 @@ Result<> check_stored_values(const Cluster& cluster, const std::string& channel,
 
 Result<> check_says_who_may_watch(const Cluster& cluster, const std::string& channel,
                                   std::string_view json_text) {
-  return patched({}, json_text).and_then([&](const Values& values) {
+  return read_stored(json_text).and_then([&](const Values& values) {
     return check_each_setting(values).and_then([&] {
       const Values own = own_table(cluster, channel, values);
       return check_is_guarded(own,

@@ -46,7 +46,14 @@ bool has_overlong_line(std::string_view text) {
 
 }  // namespace
 
+bool is_removed_setting(std::string_view key) {
+  return key == "delta" || key == "prompt_proxy" || key == "format";
+}
+
 std::string cure_for_unknown(std::string_view key, const std::vector<std::string>& known) {
+  if (is_removed_setting(key))
+    return "0.5.0 has removed it, and nothing takes its place: delete it, as the upgrade steps in "
+           "CHANGELOG.md say";
   const auto distance = [&](const std::string& name) { return edit_distance(key.substr(0, 64), name); };
   const auto nearest = std::ranges::min_element(known, {}, distance);
   if (nearest != known.end() && distance(*nearest) <= 1 + key.size() / 3) {

@@ -70,6 +70,9 @@ class TableReader {
   std::vector<std::string> known_;
 };
 
+// Whether an earlier release had a setting of this name, and this one has not.
+bool is_removed_setting(std::string_view key);
+
 // What to do about a key that is none of `known`.
 std::string cure_for_unknown(std::string_view key, const std::vector<std::string>& known);
 

@@ -198,9 +198,8 @@ class RunningEdge final : public Edge {
       if (before == nullptr) continue;
       const timeline::Slot* last = timeline::newest_released(*before, site_before);
       if (newest == nullptr || (last != nullptr && last->position == newest->position)) continue;
-      const Duration travel =
+      last_publish_delay_ =
           std::max<Duration>(0s, loop_.wall_time() - timeline::published_at(event, *newest));
-      last_publish_delay_ = travel + ReadBarrier::settling_time(event.policy.delta);
       publish_delay_.Observe(to_seconds(*last_publish_delay_));
     }
     awaiting_release_ = std::move(awaiting);

@@ -9,11 +9,6 @@
 namespace tidewave::ingest {
 
 void ChannelSettings::describe(SettingVisitor& visitor) {
-  // An end marker is held for 3 s, then settles, and must show within 4 s.
-  visitor.duration("delta", delta, {0s, 600ms},
-                   "How stale a playlist may be. A segment is listed 1.2 times this long after it is "
-                   "released. Above zero most requests need not wait, but a frozen machine can send a "
-                   "playlist backwards. Fixed while the channel has any event.");
   visitor.duration("live_window", live_window, {1s, 1h}, "How much a live playlist lists.");
   visitor.duration("rewind_window", rewind_window, {0s, 6h},
                    "How much a rewind playlist lists. Zero: the channel has none, and cannot be played by "
@@ -49,8 +44,6 @@ void ChannelSettings::describe(SettingVisitor& visitor) {
       "priority", priority,
       "Store and publish this channel's uploads ahead of those of channels without it. Set it for the "
       "main event when hundreds of channels share the origins.");
-  visitor.flag("prompt_proxy", prompt_proxy,
-               "Has no effect. Release 0.3.0 needed it for encoders that restarted behind a proxy.");
   visitor.text(
       "ingest_key_sha256", ingest_key_sha256,
       "The SHA-256, in hex, of a key that uploads must present in place of the cluster's ingest token. "

@@ -14,7 +14,6 @@ namespace tidewave::ingest {
 // Those down to `target_duration` take effect when an event begins.
 struct ChannelSettings {
   bool awaits_release = false;  // Its origin's, so it is not described.
-  Duration delta = 0s;
   Duration live_window = 30s;
   Duration rewind_window = 600s;
   Duration retention = 600s;
@@ -52,11 +51,6 @@ struct ChannelSettings {
   // 1,070 ms without. Off, as an origin sees no audience, and so cannot tell which channel matters. Turn it
   // on for the main event among hundreds. See journal/channel-isolation.md.
   bool priority = false;
-  // An encoder that restarts behind an HTTP proxy, at a fixed URL and with the same file names, is back on
-  // air at once, and not after 30 s. Off, as a proxy that holds a request up across the restart would then
-  // put a dead process's segment on air. Turn it on if the proxy neither queues nor retries requests. See
-  // journal/ingest-contract.md.
-  bool prompt_proxy = false;
   // The channel's encoder then needs no token that is good for other channels. There is no figure to measure.
   // Off, as it needs a key to be made and handed out. Set it where channels have different owners. See
   // journal/bugs/empty-ingest-key.md.

@@ -193,8 +193,7 @@ timeline::Marker convert(const v2::Marker& marker) {
 }
 
 timeline::Policy convert(const v2::Policy& policy) {
-  return {.delta = policy.delta,
-          .target_duration = policy.target_duration,
+  return {.target_duration = policy.target_duration,
           .live_window = policy.live_window,
           .rewind_window = policy.rewind_window,
           .retention = policy.retention,

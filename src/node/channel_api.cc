@@ -181,7 +181,9 @@ void ChannelApi::store(const Waiting& request, const config::Values& values) {
   }
   // A repeat is committed only for its date, as a backup may have other values. No request waits for it, so a
   // change may follow it in the same entry.
-  const auto unchanged = values == before ? std::optional(describe(request.channel)) : std::nullopt;
+  const auto* stored = ingest::find_note(origin_.state().stored_settings().channels, request.channel);
+  const bool is_repeat = change.json.view() == (stored == nullptr ? "" : stored->json.view());
+  const auto unchanged = is_repeat ? std::optional(describe(request.channel)) : std::nullopt;
   if (!unchanged) changing_.insert(request.channel);
   origin_.commit(std::move(fact), [=, this](const Result<ingest::IngestResult>& verdict) {
     if (!unchanged) changing_.erase(request.channel);

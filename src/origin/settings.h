@@ -21,7 +21,7 @@ struct Settings {
   // Sets the channels of `ingest` and `revocation` as they are with the stored settings. Optional.
   std::function<void(const timeline::StoredSettings&, Settings&)> take_stored;
 
-  // With a change of leader and the settling, it must fit into the 4 s from publication to listing.
+  // With a change of leader, it must fit into the 4 s from publication to listing.
   static constexpr Duration kLongestHold = 2s;
 
   // As the gateway needs them.

@@ -135,7 +135,6 @@ void Refresher::on_frame(std::size_t index, const Result<cache::Frame>& frame) {
 }
 
 void Refresher::on_step(const std::optional<Bytes>& entry, const timeline::State& state) {
-  server_.on_last_mark(mark());
   server_.on_entries();
   if (entry) {
     feed_.append(*entry, state);

@@ -39,10 +39,8 @@ using StreamClock = Duration;
 inline constexpr std::size_t kMaxTracks = 64;
 inline constexpr Duration kLongestTarget = 60s;  // Of EXT-X-TARGETDURATION.
 
-// Fixed for an event's life, but that the target duration may rise once, and the rewind window may grow. All
-// events of a channel have the same delta.
+// Fixed for an event's life, but that the target duration may rise once, and the rewind window may grow.
 struct Policy {
-  Duration delta = 300ms;  // The bound on a playlist's staleness.
   std::uint32_t target_duration = 2;
   Duration live_window = 30s;
   Duration rewind_window = 600s;  // Zero: there is no rewind playlist.
@@ -57,8 +55,9 @@ struct Policy {
 
   bool operator==(const Policy&) const = default;
 
-  TIDEWAVE_TAGS(Policy, (1, delta), (2, target_duration), (3, live_window), (4, rewind_window),
-                (5, retention), (6, hold_back), (8, awaits_release), (9, part_target));
+  // Earlier releases have stored tags 1 and 7.
+  TIDEWAVE_TAGS(Policy, (2, target_duration), (3, live_window), (4, rewind_window), (5, retention),
+                (6, hold_back), (8, awaits_release), (9, part_target));
 };
 
 // Begins a new event, whose id is this entry's position. The channel's last event, if any, must have ended.

@@ -31,7 +31,6 @@ TEST(State, RefusesChangesThatWouldAlterAListedEntry) {
   EXPECT_FALSE(match.attempt({OpenEvent{}}));
   match.commit({EndEvent{}});
   EXPECT_FALSE(match.attempt({match.next_segment(0)}));
-  EXPECT_FALSE(match.attempt({OpenEvent{{.delta = 1s}}}));
   EXPECT_TRUE(match.attempt({OpenEvent{}}));
 }
 

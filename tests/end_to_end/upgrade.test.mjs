@@ -40,6 +40,12 @@ async function putInPlace({ operator, config }, released = RELEASED) {
   }
 }
 
+/** @param {Fleet} fleet */
+async function deleteFormat(fleet) {
+  assert.match(await fleet.run("check", 1), /:6: `format` .* 0\.5\.0 has removed it.* upgrade steps/);
+  await edit(fleet.config, (text) => text.replace(/^format = .*\n/m, ""));
+}
+
 /** Makes the folder one of the first releases, whose nodes had no keys. @param {string} config */
 async function shareTokens(config) {
   const roles = ["origin", "shield", "edge"];
@@ -47,7 +53,7 @@ async function shareTokens(config) {
   await rm(`${dirname(config)}/secrets/node.keys`);
   await edit(config, (text) =>
     text
-      .replace(/^(public_key|format) = .*\n/gm, "")
+      .replace(/^public_key = .*\n/gm, "")
       .replace(
         "[token_checksums]",
         `$&${roles.map((role) => `\n${role} = "${sha256(SHARED_TOKEN)}"`).join("")}`,
@@ -84,6 +90,7 @@ for (const sharesTokens of [false, true]) {
   test(`the folders of 0.2.0 serve what they did${sharesTokens ? ", once shared tokens are replaced" : ""}`, async (t) => {
     const fleet = new Fleet(await Workspace.open(t));
     await putInPlace(fleet);
+    await deleteFormat(fleet);
     if (sharesTokens) await shareTokens(fleet.config).then(() => doAsCheckSays(fleet));
     await fleet.run("check");
     fleet.operator.start("tidewave up --config fleet/cluster.toml");
@@ -154,6 +161,7 @@ test("the folders of 0.3.0 serve what they did, and deny what they did", async (
 test("a node of 0.2.0 is refused, and status says why", async (t) => {
   const fleet = new Fleet(await Workspace.open(t));
   await putInPlace(fleet);
+  await deleteFormat(fleet);
   fleet.operator.start("tidewave up --config fleet/cluster.toml");
   await fleet.ready();
   const headers = {

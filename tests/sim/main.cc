@@ -20,7 +20,6 @@ struct Options {
   bool unnamed = false;
   bool abrupt = false;
   bool archive = false;
-  bool zero_delta = false;
   std::string expect;
 };
 
@@ -39,9 +38,8 @@ Totals play_all(const Options& options) {
     for (std::uint64_t index = taken++; index < options.seeds; index = taken++) {
       const tidewave::sim::Outcome outcome =
           options.pool ? tidewave::sim::play_pool(options.first + index, options.verbose)
-                       : tidewave::sim::play_match(
-                             options.first + index, options.verbose,
-                             {!options.unnamed, options.abrupt, options.archive, options.zero_delta});
+                       : tidewave::sim::play_match(options.first + index, options.verbose,
+                                                   {!options.unnamed, options.abrupt, options.archive});
       const std::lock_guard lock(mutex);
       totals.sum.faults += outcome.faults;
       totals.sum.segments += outcome.segments;
@@ -87,9 +85,6 @@ int main(int argc, char** argv) try {
   // archive or the disk cache. See journal/archive.md.
   app.add_flag("--archive", options.archive,
                "Every match is long enough to be sealed. Otherwise one in 16 is");
-  // Tests the read barrier's default rule. Off, as its timed rules then go untested. CI gives it in a run of
-  // its own. See journal/bugs/frozen-clock.md.
-  app.add_flag("--zero-delta", options.zero_delta, "Every channel has a `delta` of zero. Otherwise none has");
   app.add_option("--expect", options.expect,
                  "For planted bugs: succeed at the first violation of this kind (a|b)");
   CLI11_PARSE(app, argc, argv);

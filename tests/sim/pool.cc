@@ -119,7 +119,7 @@ class KickOff {
       : world_(seed),
         judge_(world_, verbose),
         pool_{.sites = 1 + world_.below(3), .routers = world_.chance(0.5) ? 2U : 0U, .max_viewers = 40},
-        tree_(world_, 3, pool_.sites * (3 + world_.below(3)), 300ms, world_.chance(0.8), pool_) {}
+        tree_(world_, 3, pool_.sites * (3 + world_.below(3)), world_.chance(0.8), pool_) {}
 
   Outcome play() {
     world_.usual_link.delay = world_.chance(0.5) ? 200us : world_.between(1ms, 20ms);

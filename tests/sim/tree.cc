@@ -44,8 +44,8 @@ std::string disk_name(std::size_t index) {
   return fmt::format("disk-{}", index);
 }
 
-Tree::Tree(World& world, std::size_t shields, std::size_t edges, Duration delta, bool cells, Pool pool)
-    : world_(world), delta_(delta), pool_(pool) {
+Tree::Tree(World& world, std::size_t shields, std::size_t edges, bool cells, Pool pool)
+    : world_(world), pool_(pool) {
   fleet_.cluster_id = "simulated";
   const auto add = [&](std::string_view role, std::size_t count, std::uint16_t port,
                        std::vector<std::string>& names, std::vector<Member>& members, Role listed_as) {
@@ -157,7 +157,6 @@ void Tree::list_page(const timeline::PageRef& ref, std::set<Digest>& listed) {
 void Tree::start_origin(Host& host, Process& process) const {
   origin::Settings settings;
   settings.ingest.token.digest = Digest::of(kIngestToken);
-  settings.ingest.defaults.delta = delta_;
   if (archives_eagerly) settings.sealing = {.margin = 0s, .slots = 1, .pages = 1};
   edit_origin(settings);
   // Often too little for an origin that was away, which then copies a snapshot.

@@ -38,7 +38,7 @@ struct Pool {
 
 class Tree {
  public:
-  Tree(World& world, std::size_t shields, std::size_t edges, Duration delta, bool cells, Pool pool = {});
+  Tree(World& world, std::size_t shields, std::size_t edges, bool cells, Pool pool = {});
 
   World& world() const { return world_; }
   Host& host(const std::string& node) const { return *world_.find_host(node); }
@@ -93,7 +93,6 @@ class Tree {
   edge::Configuration configuration_of(const Host& host) const;
 
   World& world_;
-  Duration delta_;
   Pool pool_;
   Fleet fleet_;
   std::vector<std::string> origins_;

@@ -54,12 +54,6 @@ void FeedServer::on_entries() {
   if (!streams_.empty()) pushes_.trigger();
 }
 
-void FeedServer::on_last_mark(const std::optional<FreshnessMark>& mark) {
-  if (!mark || last_mark_ || streams_.empty()) return;
-  last_mark_.emplace(feed_.state().position(), *mark);
-  pushes_.trigger();
-}
-
 void FeedServer::on_mark(Instant at) {
   if (at < pushed_mark_ + kLeastGain) return;
   has_fresher_mark_ = true;
@@ -69,7 +63,6 @@ void FeedServer::on_mark(Instant at) {
 
 void FeedServer::push_to_all() {
   pushes_.set_gap(std::max<Duration>(kShortestGap, kGapPerStream * std::ssize(streams_)));
-  const auto last_mark = std::exchange(last_mark_, std::nullopt);
   const std::optional<FreshnessMark> mark = mark_();
   if (!mark) return;
   const Instant now = scheduler_.now();
@@ -77,10 +70,7 @@ void FeedServer::push_to_all() {
   if (is_fresher) pushed_mark_ = mark->at;
   std::erase_if(streams_, [](const auto& subscriber) { return subscriber->responder.client_gone(); });
   for (const auto& subscriber : streams_) {
-    if (now >= subscriber->probed_at + kLease) continue;
-    if (last_mark && subscriber->level_at == last_mark->first)
-      send(*subscriber, last_mark->second, {.is_bare = true});
-    push(*subscriber, *mark, is_fresher);
+    if (now < subscriber->probed_at + kLease) push(*subscriber, *mark, is_fresher);
   }
 }
 

@@ -33,9 +33,6 @@ class FeedServer {
   void serve(const Query& query, Bytes places, const http::Responder& responder);
   // Call when the feed has moved.
   void on_entries();
-  // Call with the last mark of a position, before the position rises. It goes out ahead of the entries: the
-  // later the old version is known to have been current, the fewer requests wait for the new one to settle.
-  void on_last_mark(const std::optional<FreshnessMark>& mark);
   // Call when a cache has a new mark. An origin's is always new, so it answers each probe at once.
   void on_mark(Instant at);
 
@@ -62,8 +59,6 @@ class FeedServer {
   Instant pushed_mark_ = Instant::min();
   Instant marks_flow_until_ = Instant::min();
   bool has_fresher_mark_ = false;
-  std::optional<std::pair<timeline::Position, FreshnessMark>>
-      last_mark_;  // Not yet sent, with the feed's position then.
   Throttle pushes_{scheduler_, 0s, [this] { push_to_all(); }};
 };
 

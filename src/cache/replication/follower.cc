@@ -43,7 +43,6 @@ Follower::Follower(Scheduler& scheduler, Transport& transport, metrics::Registry
       refreshed_(std::move(refreshed)),
       replica_(scheduler, transport, metrics,
                [this](const std::optional<Bytes>& entry, const timeline::State& state) {
-                 server_.on_last_mark(mark());
                  entry ? feed_.append(*entry, state) : feed_.reset(state);
                  server_.on_entries();
                }),

@@ -37,11 +37,10 @@ struct Session {
   std::string subject;       // That token's "sub", unless the token itself is carried.
   bool is_chromium = false;  // Its player is Chromium's own.
   bool is_gstreamer = false;
-  std::optional<std::chrono::milliseconds> delta;  // Its read barrier's staleness bound. None: the event's.
-  std::optional<std::uint32_t> network;            // The one that it is bound to: see networks.h.
-  std::string access_token;         // The one that it began with, as its proof: see session_checker.h.
-  bool is_script = false;           // Its player runs in a web page.
-  std::chrono::seconds lifetime{};  // The channel's `session_lifetime` when it began.
+  std::optional<std::uint32_t> network;  // The one that it is bound to: see networks.h.
+  std::string access_token;              // The one that it began with, as its proof: see session_checker.h.
+  bool is_script = false;                // Its player runs in a web page.
+  std::chrono::seconds lifetime{};       // The channel's `session_lifetime` when it began.
   bool is_low_latency = false;
   std::optional<std::uint32_t> audience;  // Of an access token that is not carried: see session_checker.h.
 
@@ -53,7 +52,7 @@ class SessionTokens {
  public:
   // Signed with each token. A release that changes the token, or what a session has been listed, takes a new
   // one.
-  static constexpr const char* kPurpose = "session 3";
+  static constexpr const char* kPurpose = "session 4";
 
   explicit SessionTokens(std::span<const std::string> keys) : signer_(keys, kPurpose), sealer_(keys) {}
 

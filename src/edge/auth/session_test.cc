@@ -13,16 +13,14 @@ namespace {
 const std::vector<std::string> kSessionKeys{"first", "second"};
 
 Session any_session() {
-  return {
-      .id = *rc::gen::arbitrary<SessionId>(),
-      .site = *rc::gen::container<std::string>(rc::gen::elementOf(std::string("ab09.-_"))),
-      .expiry = {std::chrono::seconds(*rc::gen::arbitrary<std::uint32_t>()),
-                 *rc::gen::arbitrary<timeline::HistoryId>()},
-      .has_access = *rc::gen::arbitrary<bool>(),
-      .subject = *rc::gen::arbitrary<std::string>(),
-      .is_chromium = *rc::gen::arbitrary<bool>(),
-      .is_gstreamer = *rc::gen::arbitrary<bool>(),
-      .delta = *rc::gen::elementOf(std::vector<std::optional<std::chrono::milliseconds>>{{}, 0ms, 2500ms})};
+  return {.id = *rc::gen::arbitrary<SessionId>(),
+          .site = *rc::gen::container<std::string>(rc::gen::elementOf(std::string("ab09.-_"))),
+          .expiry = {std::chrono::seconds(*rc::gen::arbitrary<std::uint32_t>()),
+                     *rc::gen::arbitrary<timeline::HistoryId>()},
+          .has_access = *rc::gen::arbitrary<bool>(),
+          .subject = *rc::gen::arbitrary<std::string>(),
+          .is_chromium = *rc::gen::arbitrary<bool>(),
+          .is_gstreamer = *rc::gen::arbitrary<bool>()};
 }
 
 RC_GTEST_PROP(SessionTokens, ASessionSurvivesItsUrlOnAnyEdgeThatHasTheKey,

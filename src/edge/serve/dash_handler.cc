@@ -60,18 +60,11 @@ Result<> check_dash_newcomer(const timeline::Event& event, const PendingRequest&
 
 void DashHandler::serve_mpd(PendingRequest& pending, Instant now) {
   const PlaylistId& id = pending.where;
-  const auto version_of = [&](const timeline::State& state) { return mpd_version(state, id); };
-  const timeline::State* state =
-      context_.barrier.pass(context_.delta(id.channel), pending.arrived, now, version_of);
-  if (state == nullptr) state = context_.under_lease(pending, now);
-  if (state == nullptr) return context_.hold_at_barrier(pending, context_.delta(id.channel));
+  const timeline::State* state = context_.pass_barrier(pending, now);
+  if (state == nullptr) return;
 
   const timeline::Event* event = offered_event(*state, id);
-  if (event == nullptr) {
-    if (offered_event(context_.barrier.newest(), id) != nullptr)
-      return context_.hold_at_barrier(pending, context_.delta(id.channel));
-    return context_.answer(pending, error_reply(404, "there is no such MPD"));
-  }
+  if (event == nullptr) return context_.answer(pending, error_reply(404, "there is no such MPD"));
   context_.note_activity(pending, *event);
   pending.options.delta_update = false;
   id.range ? replays_.serve(*state, pending, "", now) : serve_live(*state, *event, pending, now);
@@ -147,11 +140,10 @@ void DashHandler::serve_archived(PendingRequest& pending) {
               });
 }
 
-void DashHandler::on_settled(Instant now) {
+void DashHandler::on_new_state() {
   for (const auto& [id, mpd] : mpds_) {
-    if (!context_.held.has(&mpd)) continue;
-    const timeline::State* servable = context_.barrier.settled(context_.delta(id.channel), now);
-    if (servable != nullptr && mpd_version(*servable, id) != mpd.version) context_.held.wake(&mpd);
+    if (context_.held.has(&mpd) && mpd_version(context_.barrier.newest(), id) != mpd.version)
+      context_.held.wake(&mpd);
   }
 }
 

@@ -24,7 +24,7 @@ class DashHandler {
   void serve_mpd(PendingRequest& pending, Instant now);
   void serve_segment(PendingRequest& pending, Instant now);
   // Wakes the requests for MPDs that had nothing to list, and have changed.
-  void on_settled(Instant now);
+  void on_new_state();
   // Reports which tracks were played, and forgets the MPDs that nobody wants.
   void tick(Instant now, Observation& observation);
 

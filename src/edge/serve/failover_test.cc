@@ -2,7 +2,6 @@
 #include "edge/auth/signer.h"
 #include "edge/edge_fixture.h"
 #include "edge/serve/route.h"
-#include "support/known_issue.h"
 
 namespace tidewave::edge {
 namespace {
@@ -105,21 +104,9 @@ TEST_F(Failover, AnEdgeWhoseMonotonicClockWasFrozenDoesNotGoBackwards) {
 }
 
 TEST_F(Failover, AnEdgeWithEveryClockFrozenDoesNotGoBackwards) {
-  EXPECT_KNOWN_ISSUE("frozen-machine", segments_behind_after_a_freeze(false), /*wanted=*/0U,
-                     /*today=*/testing::Le(2U));
-}
-
-TEST_F(Failover, WithADeltaOfZeroNoFrozenClockMatters) {
-  shield.commit({timeline::TakeDown{}});
-  shield.commit({timeline::OpenEvent{{.delta = 0s}}});
-  for (timeline::TrackId track = 0; track < StandInShield::kTracks; ++track)
-    shield.commit({timeline::AddTrack{track, 1}});
-  shield.publish();
-  shield.commit({timeline::SetMaster{{.variants = {{0, 1'000'000}}}}});
-  world.run_for(1s);
-  playlist = join(kMaster, {{"Host", "a"}});
+  const std::size_t before = listed_at(0);
   EXPECT_EQ(segments_behind_after_a_freeze(false), 0U);
-  EXPECT_EQ(listed_at(0), 3U);
+  EXPECT_EQ(listed_at(0), before + 2);
 }
 
 // They were listed other entries, by other rules.

@@ -14,7 +14,10 @@ namespace tidewave::edge {
 
 class LeaseClock {
  public:
-  explicit LeaseClock(const FreezeWatch& freezes) : freezes_(freezes) {}
+  explicit LeaseClock(const Scheduler& loop) : freezes_(loop) {}
+
+  // Call often. Over a long span, the margin for the clocks' rates would hide a freeze.
+  void tick() { freezes_.last_thaw(); }
 
   void hear(const cache::Refresh& refresh) {
     if (refresh.asked > freezes_.last_thaw())
@@ -29,7 +32,7 @@ class LeaseClock {
   }
 
  private:
-  const FreezeWatch& freezes_;
+  FreezeWatch freezes_;
   Instant began_ = Instant::min();  // On the monotonic clock, plus the time that it may have lost.
 };
 

@@ -158,7 +158,7 @@ TEST_F(Lease, AThawedEdgeThatIsCutOffServesNoSegmentBeyondIt) {
   ASSERT_EQ(get(segment).status, 200);
   cut_off();
   here().host.wall_offset += 1h;
-  EXPECT_KNOWN_ISSUE("frozen-machine", get(segment).status, /*wanted=*/0, /*today=*/200);
+  EXPECT_KNOWN_ISSUE("revocation-is-outlived", get(segment).status, /*wanted=*/0, /*today=*/200);
 }
 
 TEST_F(Lease, OldSegmentsThatCannotComeTurnNoNewcomerAway) {

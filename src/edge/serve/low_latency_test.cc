@@ -170,9 +170,7 @@ TEST_F(LowLatency, AThawedEdgeJudgesABlockingReloadByAFreshTimeline) {
   frozen.resume();
   world.run_for(1s);
   EXPECT_THAT(body(next), HasSubstr("p1-5.1.m4s"));
-  ASSERT_THAT(body(repeated), HasSubstr("#EXTM3U"));
-  const bool went_back = body(repeated).find("p1-5.1.m4s") == std::string::npos;
-  EXPECT_KNOWN_ISSUE("frozen-reload-goes-back", went_back, /*wanted=*/false, /*today=*/true);
+  EXPECT_THAT(body(repeated), HasSubstr("p1-5.1.m4s"));
 }
 
 TEST_F(LowLatency, TheLastHintOfAnEventGetsAPartWithNoMedia) {

@@ -53,21 +53,10 @@ std::string_view why_ordinary(const timeline::Event& event, const PendingRequest
 
 void MasterHandler::serve(PendingRequest& pending, Instant now) {
   if (!pending.waiting_for && !pending.is_pull) context_.sessions.note_arrival(pending.queued, now);
-  const std::string& channel = pending.where.channel;
-  const auto version_of = [&](const timeline::State& state) {
-    const timeline::Event* event = open_event(state, pending.where);
-    return event == nullptr ? std::nullopt : std::optional(event->id);
-  };
-  const timeline::State* state =
-      context_.barrier.pass(context_.delta(channel), pending.arrived, now, version_of);
-  if (state == nullptr) state = context_.under_lease(pending, now);
-  if (const timeline::Event* event = state == nullptr ? nullptr : open_event(*state, pending.where)) {
-    admit(pending, *state, *event, now);
-  } else if (state == nullptr || open_event(context_.barrier.newest(), pending.where) != nullptr) {
-    context_.hold_at_barrier(pending, context_.delta(channel));
-  } else {
-    start(pending, nullptr);
-  }
+  const timeline::State* state = context_.pass_barrier(pending, now);
+  if (state == nullptr) return;
+  const timeline::Event* event = open_event(*state, pending.where);
+  event == nullptr ? start(pending, nullptr) : admit(pending, *state, *event, now);
 }
 
 void MasterHandler::admit(PendingRequest& pending, const timeline::State& state, const timeline::Event& event,

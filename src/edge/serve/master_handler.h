@@ -18,7 +18,7 @@ class MasterHandler {
 
   // Answers or holds the request.
   void serve(PendingRequest& pending, Instant now);
-  void on_settled(Instant now) { gate_.on_settled(now); }
+  void on_new_state() { gate_.on_new_state(); }
 
  private:
   void admit(PendingRequest& pending, const timeline::State& state, const timeline::Event& event,

@@ -121,9 +121,7 @@ void ObjectHandler::retry_later(PendingRequest& pending, Instant now) {
 void ObjectHandler::serve_unknown(PendingRequest& pending, const timeline::Event* event) {
   http::Response reply = absent_reply(event, pending.object);
   const bool is_gap = reply.status == 200;
-  if (!is_gap && context_.barrier.floor(0s, pending.arrived) == nullptr) {
-    return context_.hold_at_barrier(pending, 0s);
-  }
+  if (!is_gap && !context_.barrier.has_proof(pending.arrived)) return context_.hold_at_barrier(pending);
   context_.answer(pending, std::move(reply));
 }
 

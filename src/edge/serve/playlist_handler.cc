@@ -16,13 +16,13 @@ constexpr int kLongestBlockInTargetDurations = 3;
 constexpr Duration kLongestBlock = 100s;
 
 // Until an event has its master, a ceiling may still change what its playlists list.
-const timeline::Event* settled_event(const timeline::State& state, const PlaylistId& id) {
+const timeline::Event* event_with_master(const timeline::State& state, const PlaylistId& id) {
   const timeline::Event* event = state.event(id.channel, id.event);
   return event != nullptr && event->master ? event : nullptr;
 }
 
 std::optional<manifest::PlaylistVersion> version_in(const timeline::State& state, const PlaylistId& id) {
-  const timeline::Event* event = settled_event(state, id);
+  const timeline::Event* event = event_with_master(state, id);
   return event == nullptr ? std::nullopt : id.version(state, *event);
 }
 
@@ -51,19 +51,12 @@ Result<bool> must_block(const timeline::Event& event, const manifest::View& view
 
 void PlaylistHandler::serve(PendingRequest& pending, Instant now) {
   const PlaylistId& id = pending.where;
-  const auto version_of = [&](const timeline::State& state) { return version_in(state, id); };
-  const timeline::State* state = context_.barrier.pass(context_.delta(id), pending.arrived, now, version_of);
-  // What a reload waits for is beyond what its player has seen, so a clock that has stopped cannot set it
-  // back.
-  if (state == nullptr && pending.options.block_until && context_.delta(id) == 0s &&
-      context_.barrier.newest_mark() >= context_.barrier.mark_needed(0s, pending.arrived))
-    state = &context_.barrier.newest();
-  if (state == nullptr) state = context_.under_lease(pending, now);
-  if (state == nullptr) return context_.hold_at_barrier(pending, context_.delta(id));
+  // A blocking reload gets its proof first, while its segment or part is still to come.
+  const timeline::State* state = context_.pass_barrier(pending, now);
+  if (state == nullptr) return;
 
-  const timeline::Event* event = settled_event(*state, id);
+  const timeline::Event* event = event_with_master(*state, id);
   if (event != nullptr && id.track < event->tracks.size()) return serve_from(*state, *event, pending, now);
-  if (version_of(context_.barrier.newest())) return context_.hold_at_barrier(pending, context_.delta(id));
   context_.answer(pending, error_reply(404, "there is no such playlist"));
 }
 
@@ -81,13 +74,7 @@ void PlaylistHandler::serve_from(const timeline::State& state, const timeline::E
     pending.options.block_until = version.next;
 
   const Result<bool> blocks = must_block(event, view, version, pending.options);
-  if (!blocks) {
-    // After a freeze it may be this edge that is far behind.
-    const Duration delta = context_.delta(pending.where);
-    if (context_.barrier.floor(delta, pending.arrived) == nullptr)
-      return context_.hold_at_barrier(pending, delta);
-    return context_.answer(pending, error_reply(400, blocks.error().message));
-  }
+  if (!blocks) return context_.answer(pending, error_reply(400, blocks.error().message));
   if (*blocks) {
     const Instant deadline = end_of_blocking(pending, event);
     if (now < deadline)
@@ -113,7 +100,7 @@ bool PlaylistHandler::find_part(PendingRequest& pending, Instant now) {
   const timeline::State& state = context_.barrier.newest();
   const PlaylistId& id = pending.where;
   const timeline::Number number = pending.object.number.value_or(0);
-  const timeline::Event* event = settled_event(state, id);
+  const timeline::Event* event = event_with_master(state, id);
   const auto version = id.is_low_latency ? version_in(state, id) : std::nullopt;
   const manifest::FoundPart found =
       version ? manifest::find_part(*event, id.view(state), number, pending.part.value_or(0))
@@ -135,8 +122,8 @@ bool PlaylistHandler::find_part(PendingRequest& pending, Instant now) {
     set_version(playlist, *version);
     context_.hold(pending, Wait::kNextSegment,
                   {.key = &playlist, .deadline = end_of_blocking(pending, *event)});
-  } else if (context_.barrier.floor(0s, pending.arrived) == nullptr) {
-    context_.hold_at_barrier(pending, 0s);  // Another edge may have listed it.
+  } else if (!context_.barrier.has_proof(pending.arrived)) {
+    context_.hold_at_barrier(pending);  // Another edge may have listed it.
   } else {
     context_.answer(pending, is_next ? error_reply(503, "the stream has paused before that part")
                                      : error_reply(404, "there is no such part"));
@@ -175,11 +162,10 @@ std::string PlaylistHandler::server_data_header(std::string_view site) const {
                      under_duress ? ";du" : "");
 }
 
-void PlaylistHandler::on_settled(Instant now) {
+void PlaylistHandler::on_new_state() {
   for (auto& [id, playlist] : playlists_) {
-    if (!context_.held.has(&playlist)) continue;
-    const timeline::State* servable = context_.barrier.settled(context_.delta(id), now);
-    if (servable != nullptr && version_in(*servable, id) != playlist.version) context_.held.wake(&playlist);
+    if (context_.held.has(&playlist) && version_in(context_.barrier.newest(), id) != playlist.version)
+      context_.held.wake(&playlist);
   }
 }
 

@@ -22,7 +22,7 @@ class PlaylistHandler {
   // Makes a request for a part one for its object. False: it has answered or held the request instead.
   bool find_part(PendingRequest& pending, Instant now);
   // Wakes what waits for the playlists that have changed.
-  void on_settled(Instant now);
+  void on_new_state();
   // Reports what was asked for, and forgets the playlists that nobody wants.
   void tick(Instant now, Observation& observation);
   // Call when anything in the replies' heads may have changed.

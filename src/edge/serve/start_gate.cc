@@ -47,23 +47,16 @@ void StartGate::start_or_hold(PendingRequest& pending, const timeline::State& st
   const Duration longest = longest_hold(state, group);
   if (now >= since + longest) return start_(pending, state.event(group.channel, group.event));
   pending.resume = [this, group, since](PendingRequest& woken) {
-    const Instant later = context_.loop.now();
-    start_or_hold(woken, state_of(group, later), group, since, later);
+    start_or_hold(woken, context_.barrier.newest(), group, since, context_.loop.now());
   };
   Duration& hold = holds_[group];
   if (std::exchange(hold, longest) != longest) context_.held.wake(&hold);
   context_.hold(pending, Wait::kNextSegment, {.key = &hold, .deadline = since + longest});
 }
 
-const timeline::State& StartGate::state_of(const Group& group, Instant now) const {
-  const timeline::State* settled = context_.barrier.settled(context_.delta(group.channel), now);
-  const timeline::Event* event = settled == nullptr ? nullptr : settled->event(group.channel, group.event);
-  return event != nullptr && event->master ? *settled : context_.barrier.newest();
-}
-
-void StartGate::on_settled(Instant now) {
+void StartGate::on_new_state() {
   for (const auto& [group, hold] : holds_) {
-    if (longest_hold(state_of(group, now), group) != hold) context_.held.wake(&hold);
+    if (longest_hold(context_.barrier.newest(), group) != hold) context_.held.wake(&hold);
   }
   std::erase_if(holds_, [&](const auto& each) { return !context_.held.has(&each.second); });
 }

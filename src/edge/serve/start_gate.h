@@ -18,7 +18,7 @@ class StartGate {
   // Starts it now or later.
   void pass(PendingRequest& pending, const timeline::State& state, const timeline::Event& event, Instant now);
   // Wakes the newcomers for whom things have changed.
-  void on_settled(Instant now);
+  void on_new_state();
 
  private:
   struct Group {
@@ -33,8 +33,6 @@ class StartGate {
 
   // How long a newcomer may be held as things stand. Zero: it can start.
   Duration longest_hold(const timeline::State& state, const Group& group) const;
-  // The state that the group's playlists would now come from.
-  const timeline::State& state_of(const Group& group, Instant now) const;
   void start_or_hold(PendingRequest& pending, const timeline::State& state, const Group& group, Instant since,
                      Instant now);
 

@@ -209,7 +209,7 @@ void Worker::reject_until_fresh(PendingRequest& pending) {
 
 void Worker::await_rules(std::shared_ptr<const KeptRequest> kept, PendingRequest& pending) {
   if (context_.actions.has_fresh_backup_site && evacuate(pending)) return;
-  Wake wake{.mark = context_.barrier.newest_mark() + 1us};
+  Wake wake{.mark = context_.refreshed_at + 1us};
   if (pending.resource == Resource::kSteering && !pending.is_pull) {
     // It tells only where else to ask.
     if (!is_current()) return steer(kept->request, pending);
@@ -219,7 +219,7 @@ void Worker::await_rules(std::shared_ptr<const KeptRequest> kept, PendingRequest
     wake.deadline = context_.refreshed_at + kRulesCurrentFor + 1us;
   }
   pending.resume = [this, kept = std::move(kept)](PendingRequest& later) {
-    if (later.is_pull ? is_starting() : context_.refreshed_at < later.arrived)
+    if (later.is_pull ? is_starting() : !context_.barrier.has_proof(later.arrived))
       return await_rules(kept, later);
     context_.note_wait(later, std::nullopt);
     take(kept->request, std::move(later.responder), true);
@@ -337,7 +337,6 @@ void Worker::charge_and_dispatch(PendingRequest& pending) {
 }
 
 void Worker::dispatch(PendingRequest& pending, Instant now) {
-  context_.barrier.distrust_until(context_.freezes.last_thaw());
   if (!context_.configuration->channel(pending.where.channel).why_closed.empty())
     return context_.answer(pending, error_reply(503, "this edge cannot use the channel's stored settings",
                                                 "Retry-After: 1\r\n"));
@@ -353,7 +352,7 @@ void Worker::dispatch(PendingRequest& pending, Instant now) {
       // A playlist waits for a refresh anyway.
       if (context_.is_beyond_lease(pending.where.channel, now) ||
           (pending.expiry && context_.may_have_passed(*pending.expiry, pending.arrived)))
-        return context_.hold(pending, Wait::kBarrier, {.mark = context_.barrier.newest_mark() + 1us});
+        return context_.hold(pending, Wait::kBarrier, {.mark = context_.refreshed_at + 1us});
       if (pending.part && !playlists_.find_part(pending, now)) return;
       return pending.where.is_dash ? dash_.serve_segment(pending, now) : objects_.serve(pending, now);
     default:
@@ -364,23 +363,17 @@ void Worker::dispatch(PendingRequest& pending, Instant now) {
 void Worker::refresh(const cache::Refresh& refresh) {
   const bool is_new = refresh.state.position() > context_.barrier.newest().position();
   if (is_new && !same_ceilings(refresh.state, context_.barrier.newest())) playlists_.forget_replies();
-  context_.barrier.add(refresh.state, refresh.began, refresh.received);
-  context_.barrier.prove(refresh.proven);
+  context_.barrier.add(refresh.state, refresh.proven);
   context_.held.wake_for_proof(refresh.proven);
   context_.refreshed_at = std::max(context_.refreshed_at, refresh.began);
   context_.lease_clock.hear(refresh);
   context_.session_clock.hear(context_.barrier.newest(), refresh.began, refresh.received);
-  context_.held.wake_for_mark(context_.barrier.newest_mark());
-  is_new ? on_settled() : context_.held.retry_woken();
-}
-
-void Worker::on_settled() {
-  const Instant now = context_.loop.now();
-  if (const auto due = context_.barrier.next_settling(now))
-    settling_timer_ = context_.loop.after(*due - now, [this] { on_settled(); });
-  playlists_.on_settled(now);
-  dash_.on_settled(now);
-  masters_.on_settled(now);
+  context_.held.wake_for_mark(context_.refreshed_at);
+  if (is_new) {
+    playlists_.on_new_state();
+    dash_.on_new_state();
+    masters_.on_new_state();
+  }
   context_.held.retry_woken();
 }
 
@@ -407,7 +400,7 @@ void Worker::tick() {
   const Instant now = context_.loop.now();
   tick_timer_ = context_.loop.after(kTick, [this] { tick(); });
 
-  context_.barrier.distrust_until(context_.freezes.last_thaw());
+  context_.lease_clock.tick();
   context_.wake_for_admission();
   // Which sites can take a viewer changes from tick to tick.
   if (context_.actions.evacuating) context_.held.wake_all();

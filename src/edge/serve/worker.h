@@ -73,8 +73,6 @@ class Worker final : public http::Handler {
   void charge_and_dispatch(PendingRequest& pending);
   void send_fixed(PendingRequest& pending, http::Response response);
   void dispatch(PendingRequest& pending, Instant now);
-  // A state has come, or has settled for some channel.
-  void on_settled();
   void retry(PendingRequest& pending);
   void tick();
 
@@ -95,7 +93,6 @@ class Worker final : public http::Handler {
   std::function<void(Observation)> observe_;
   std::function<overload::LoopTotals()> read_totals_;
   Handle tick_timer_;
-  Handle settling_timer_;
 };
 
 }  // namespace tidewave::edge

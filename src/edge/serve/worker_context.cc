@@ -64,24 +64,20 @@ void WorkerContext::hold(PendingRequest& pending, Wait reason, const Wake& wake)
   held.add(ParkedRequest(std::move(pending)), wake);
 }
 
-void WorkerContext::hold_at_barrier(PendingRequest& pending, Duration delta) {
+void WorkerContext::hold_at_barrier(PendingRequest& pending) {
   const Instant now = loop.now();
-  // The lease may come to cover it, also later, through entries that come without a fresh mark.
+  // The lease may come to cover it, also later, through entries that come without a proof.
   const Instant lease_begins = refreshed_at + kLeaseUsedAfter + 1us;
-  Wake wake{.deadline = lease_begins > now ? lease_begins : now + kLeaseUsedAfter};
-  if (barrier.floor(delta, pending.arrived) == nullptr) {
-    if (delta == 0s) {
-      wake.proof = pending.arrived;
-      if (!pending.options.block_until) hurry_proof_.trigger();
-    }
-    if (const Instant needed = barrier.mark_needed(delta, pending.arrived); needed > barrier.newest_mark())
-      wake.mark = needed;
-  } else if (const auto settling = barrier.next_settling(delta, now)) {
-    wake.deadline = *settling;
-  } else {
-    wake.deadline = now;  // It has settled since the caller read the clock.
-  }
-  hold(pending, Wait::kBarrier, wake);
+  hurry_proof_.trigger();
+  hold(pending, Wait::kBarrier,
+       {.proof = pending.arrived, .deadline = lease_begins > now ? lease_begins : now + kLeaseUsedAfter});
+}
+
+const timeline::State* WorkerContext::pass_barrier(PendingRequest& pending, Instant now) {
+  if (barrier.has_proof(pending.arrived)) return &barrier.newest();
+  const timeline::State* leased = under_lease(pending, now);
+  if (leased == nullptr) hold_at_barrier(pending);
+  return leased;
 }
 
 void WorkerContext::hold_for_admission(PendingRequest& pending) {
@@ -111,11 +107,6 @@ void WorkerContext::note_wait(PendingRequest& pending, std::optional<Wait> reaso
   pending.waiting_for = reason;
 }
 
-Duration WorkerContext::delta(std::string_view channel) const {
-  const timeline::Channel* known = barrier.newest().channel(channel);
-  return known == nullptr ? 0s : known->newest().policy.delta;
-}
-
 bool WorkerContext::is_beyond_lease(std::string_view channel, Instant now) const {
   return now > refreshed_at + kLeaseUsedAfter && now > refreshed_at + configuration->channel(channel).lease;
 }
@@ -130,13 +121,12 @@ const timeline::State* WorkerContext::under_lease(const PendingRequest& pending,
   // A master for saving names the range's other events, and one may have begun since the last timeline.
   const auto& range = pending.where.range;
   if (pending.options.all_variants && range && range->end > loop.wall_time() - *age) return nullptr;
-  const timeline::State* state = barrier.settled(delta(channel), now);
-  if (state == nullptr) return nullptr;
-  const timeline::StreamClock known = barrier.newest().clock();
+  const timeline::State& state = barrier.newest();
+  const timeline::StreamClock known = state.clock();
   const timeline::StreamClock latest =
       known + allowing_for_slew(session_clock.if_it_ran_on(latest_now) - known);
   const auto check = pending.resource == Resource::kMaster ? is_finished_master : is_finished;
-  return check(*state, pending.where, latest) ? state : nullptr;
+  return check(state, pending.where, latest) ? &state : nullptr;
 }
 
 // If this edge alone is cut off, the others' clock has run on.

@@ -40,8 +40,8 @@ class WorkerContext {
   void answer(PendingRequest& pending, http::Response response);
   // These take the request, to be tried again at `wake`,
   void hold(PendingRequest& pending, Wait reason, const Wake& wake);
-  // when the mark that it lacks has come, or else the next state has settled,
-  void hold_at_barrier(PendingRequest& pending, Duration delta);
+  // when its proof has come,
+  void hold_at_barrier(PendingRequest& pending);
   // or at admission's next step.
   void hold_for_admission(PendingRequest& pending);
   void wake_for_admission();
@@ -51,10 +51,8 @@ class WorkerContext {
   // For a handler that keeps the request itself.
   void note_wait(PendingRequest& pending, std::optional<Wait> reason);
 
-  // The staleness bound. For an unknown channel it is zero, which is safe whatever the real one is.
-  Duration delta(std::string_view channel) const;
-  // Parts cannot wait to settle. A blocking reload's mark comes while it waits for its part anyway.
-  Duration delta(const PlaylistId& id) const { return id.is_low_latency ? 0s : delta(id.channel); }
+  // The state from which to answer for a master, a playlist or an MPD. Null: the request has been held.
+  const timeline::State* pass_barrier(PendingRequest& pending, Instant now);
 
   // Whether this edge has been stale for too long to serve anything of the channel. The calendar has no say,
   // so that no step of it stops those who are playing.
@@ -80,8 +78,7 @@ class WorkerContext {
   HeldRequests held;
   ReadBarrier barrier;
   Instant refreshed_at = Instant::min();  // When the newest refresh began.
-  FreezeWatch freezes{loop};
-  LeaseClock lease_clock{freezes};
+  LeaseClock lease_clock{loop};
   SessionClock session_clock;
   OverloadActions actions;
   std::vector<ClientTable::Sighting> sightings;  // Both since the last tick.

@@ -270,7 +270,6 @@ void mend_durations(hls::MediaPlaylist& playlist, LeftOut& left_out) {
 timeline::Policy policy_of(const ChannelSettings& settings, Duration packagers_target) {
   const Duration target = settings.target_duration > 0s ? settings.target_duration : packagers_target;
   return {
-      .delta = settings.delta,
       .target_duration = static_cast<std::uint32_t>(
           std::chrono::ceil<std::chrono::seconds>(std::clamp<Duration>(target, 1s, timeline::kLongestTarget))
               .count()),

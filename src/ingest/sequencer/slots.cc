@@ -171,9 +171,7 @@ class SlotWriter {
       return *known;
     }
     if (context_.event() == nullptr) {
-      timeline::Policy policy = context_.state.runs.at(spot_.period.run).rules.policy;
-      if (const timeline::Event* before = context_.output.last_event()) policy.delta = before->policy.delta;
-      context_.output.emit(timeline::OpenEvent{policy});
+      context_.output.emit(timeline::OpenEvent{context_.state.runs.at(spot_.period.run).rules.policy});
       context_.output.notify(Notice::Kind::kBegan, spot_.path);
       program.opened = context_.now();
     }

@@ -444,8 +444,6 @@ void Replica::advance() {
     paxos_.campaign();
   }
   if (paxos_.may_propose()) propose();
-  if (accepted_position() > observed_accepted_)
-    observer_.accepting(std::exchange(observed_accepted_, accepted_position()));
 
   // A follower's vote is news only once it is stored.
   const Vote& vote = paxos_.mine().hard_state.vote;

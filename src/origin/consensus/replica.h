@@ -26,8 +26,6 @@ class Replica : private Peers::Listener {
     virtual ~Observer() = default;
     // The ledger has applied an entry. Only its proposer gets the notices.
     virtual void committed(const LogEntry& entry, std::span<const ingest::Notice> notices) = 0;
-    // Replica::accepted_position() has risen from `before`. No vote beyond that has been stored yet.
-    virtual void accepting(Position before) = 0;
     // The ledger has been replaced by a later one.
     virtual void jumped() = 0;
     virtual void joined() = 0;
@@ -178,7 +176,6 @@ class Replica : private Peers::Listener {
   Position accepted_at_join_ = 0;
   bool is_vouched_for_ = false;
   LateWitness late_witness_;
-  Position observed_accepted_ = 0;
   Position stored_position_ = 0;  // As of the last write, which may be under way.
   Position synced_position_ = 0;
   Instant stored_at_;

@@ -28,13 +28,6 @@ class RaisedWindows : public testing::Test, public Trio {
   const timeline::Channel* channel() { return origin(0).state().channel("match"); }
 };
 
-using DefaultPolicy = RaisedWindows;
-
-TEST_F(DefaultPolicy, LetsNoEdgeTrustItsClock) {
-  broadcast(30s);
-  EXPECT_EQ(channel()->newest().policy.delta, 0s);
-}
-
 TEST_F(RaisedWindows, CountAfterTheLastUpload) {
   broadcast(30s);
   set(1h, 20s);

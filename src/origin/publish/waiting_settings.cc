@@ -24,8 +24,7 @@ void add_waiting_settings(const ingest::Ledger& ledger, const ingest::Settings& 
         {"`low_latency`", wanted.low_latency != (policy.part_target > 0s)},
         {"`part_target`", policy.part_target > 0s && wanted.part_target != policy.part_target},
         {"`target_duration`",
-         target != 0 && target != policy.target_duration && target != event.first_target_duration},
-        {"`delta` (once its earlier events have expired)", wanted.delta != policy.delta}};
+         target != 0 && target != policy.target_duration && target != event.first_target_duration}};
     std::vector<std::string_view> waiting;
     for (const auto& [setting, has_changed] : changes) {
       if (has_changed) waiting.push_back(setting);

@@ -12,7 +12,7 @@ class ArchiveRig : public testing::Test {
   // The date of segment 0, in seconds since 1970. Each lasts 2 s.
   static constexpr int kKickOff = 1'800'000'000;
 
-  explicit ArchiveRig(std::size_t edges = 4) : tree(world, 2, edges, 300ms, true) {}
+  explicit ArchiveRig(std::size_t edges = 4) : tree(world, 2, edges, true) {}
 
   void start();
   void restart(const std::string& node);

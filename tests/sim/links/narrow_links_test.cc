@@ -22,14 +22,13 @@ struct Shape {
   std::size_t sites = 1;
   std::size_t edges = 3;
   bool cells = true;
-  Duration delta = 300ms;
 };
 
 class Match {
  public:
   Match(std::uint64_t seed, const Shape& shape)
       : world(seed),
-        tree(world, shape.shields, shape.edges, shape.delta, shape.cells, {.sites = shape.sites}),
+        tree(world, shape.shields, shape.edges, shape.cells, {.sites = shape.sites}),
         seed_(seed) {
     // Each starts at its own time, so that their probes are not in step.
     for (const std::string& node : tree.nodes()) {
@@ -180,14 +179,11 @@ class Match {
 constexpr std::int64_t kStallsNobody = 3500;
 
 template <class Narrow>
-void expect_no_stall(Shape shape, Duration span, const Narrow& narrow) {
+void expect_no_stall(const Shape& shape, Duration span, const Narrow& narrow) {
   for (std::uint64_t seed = 0; seed < kSeeds; ++seed) {
-    for (const Duration delta : {300ms, 0ms}) {
-      shape.delta = delta;
-      Match match(seed, shape);
-      narrow(match, match.tree);
-      EXPECT_LE(match.play(span), kStallsNobody) << seed << " with a delta of " << delta / 1ms;
-    }
+    Match match(seed, shape);
+    narrow(match, match.tree);
+    EXPECT_LE(match.play(span), kStallsNobody) << seed;
   }
 }
 
@@ -215,16 +211,10 @@ TEST(SoundLinks, OfEightyMillisecondsGiveEverySegmentWithinASecond) {
   EXPECT_FALSE(match.tree.has_ceiling());
 }
 
-// The barrier's margin for clocks takes 60 ms. Players whose edge has gone silent can have as little as 140
-// ms left.
-TEST(SoundLinks, HoldAViewerWhoFailsOverForOneMarkBeyondTheClockMargin) {
+// Players whose edge has gone silent can have as little as 140 ms left.
+TEST(SoundLinks, HoldAViewerWhoFailsOverOnlyBriefly) {
   for (std::uint64_t seed = 0; seed < kSeeds; ++seed)
-    EXPECT_LE(Match(seed, {.edges = 6}).longest_failover(4s), 60 + 25) << seed;
-}
-
-TEST(SoundLinks, HoldAViewerWhoFailsOverNoLongerWithADeltaOfZero) {
-  for (std::uint64_t seed = 0; seed < kSeeds; ++seed)
-    EXPECT_LE(Match(seed, {.edges = 6, .delta = 0s}).longest_failover(4s), 60 + 25) << seed;
+    EXPECT_LE(Match(seed, {.edges = 6}).longest_failover(4s), 85) << seed;
 }
 
 // Long enough for the ceiling to be raised in vain.

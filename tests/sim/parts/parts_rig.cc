@@ -16,7 +16,7 @@ World& with_distance(World& world, Duration one_way) {
 }  // namespace
 
 PartsRig::PartsRig(const ingest::ChannelSettings& channel, std::uint64_t seed, Duration one_way)
-    : world(seed), judge(world, false), tree(with_distance(world, one_way), 4, 3, 300ms, true) {
+    : world(seed), judge(world, false), tree(with_distance(world, one_way), 4, 3, true) {
   encoders_.token = pusher_.token = kIngestToken;
   world.link(encoders_, pusher_) = world.link(pusher_, encoders_) = {.delay = 20us, .jitter = 0us};
   tree.edit_origin = [channel](origin::Settings& settings) { settings.ingest.defaults = channel; };

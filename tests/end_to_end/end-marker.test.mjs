@@ -6,8 +6,8 @@ import { RandomChannel, ask } from "./support/edge.mjs";
 import { Packager } from "./support/packager.mjs";
 import { until } from "./support/process.mjs";
 
-test("with the longest delta, an end marker still shows within 4 s", async (t) => {
-  const cluster = await Cluster.start(t, { toml: '[channels.match]\ndelta = "600ms"\n' });
+test("an end marker shows within 4 s", async (t) => {
+  const cluster = await Cluster.start(t);
   const { playlist } = await (await RandomChannel.start(cluster, "match", 1)).join();
   const ending = new Packager((file, body) => cluster.put(`match/${file}`, `${body}#EXT-X-ENDLIST\n`));
   await ending.putPlaylist("low", 0);
