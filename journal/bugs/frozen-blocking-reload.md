@@ -1,4 +1,4 @@
-# A thawed edge answered blocking reloads from its old timeline (partly open)
+# A thawed edge answered blocking reloads from its old timeline
 
 **Found by** an independent tester (a model) of the core.
 
@@ -12,6 +12,7 @@
 
 **Cost.** Such a 400 comes a round trip later.
 
-## What is left
+## Repeats
 
-If a virtual machine resumes with all its clocks stopped, a blocking reload for a number that its session has already seen can get an older playlist. An edge cannot tell a repeat from a first request. Holding every reload for the proof was tried before, and a part then took 125 ms where 50 are allowed. The same test has the known issue `frozen-reload-goes-back`.
+A blocking reload for a number that its session had already seen could still get an older playlist, as an edge cannot tell a repeat from a first request.
+Since 0.5.0 [every reload waits for its proof](../proof-for-every-answer.md). The same test now demands the newest playlist for the repeat.

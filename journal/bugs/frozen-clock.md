@@ -1,5 +1,7 @@
 # A thawed machine sent playlists backwards
 
+Since 0.5.0 [every answer waits for its proof](../proof-for-every-answer.md), and `delta` has gone. What follows is how it came to that.
+
 **Found by:** the review of release 5c03064.
 
 **How it showed.** An edge was frozen for 4 s together with its monotonic clock. Its first reply afterwards was two numbers behind what the session had read

@@ -13,4 +13,6 @@ Refusing a longer `delta` was the other way. But it is fixed for as long as a ch
 **Fix, in 0.3.0.** That release may ask for edits to `cluster.toml`, so a `delta` over 600 ms is now refused. By the figures above 600 ms shows an end after 3.8 s.
 A path that is too long for it makes some requests wait for a refresh, which breaks no promise. A stored event keeps its longer `delta`, and so does its channel until all of its events have expired.
 
-**Test.** The table of refused files in `config_test.cc`, and `tests/end_to_end/longest-delta.test.mjs`.
+**Test.** The table of refused files in `config_test.cc`, and `tests/end_to_end/end-marker.test.mjs`.
+
+In 0.5.0 [the setting has gone](../proof-for-every-answer.md).

@@ -21,4 +21,4 @@ An edge that hears no parent has the same state after a freeze as after a step, 
 Both remaining cases are as in 0.3.0, and have expected failures in `src/edge/serve/lease_test.cc`:
 
 - Playlists are held, though the clock was only set forward: `clock-step-in-a-cut`.
-- Cached segments go by the monotonic clock, so that no step stops a viewer who is playing. After a freeze they outlast the lease: `frozen-machine`.
+- Cached segments go by the monotonic clock, so that no step stops a viewer who is playing. After a freeze they outlast the lease: `revocation-is-outlived`.

@@ -433,7 +433,6 @@ void Replica::advance() {
     if (!caught_up()) return;
     log::info("joined the other origins", {{"position", log_.position()}});
     paxos_.rejoin();
-    observed_accepted_ = accepted_position();  // An earlier run may have voted for all of that.
     accepted_at_join_ = accepted_position();
     is_vouched_for_ = is_vouched_for_ || accepted_at_join_ == 0 || shields_vouch();
     observer_.joined();
