@@ -266,7 +266,13 @@ TEST_F(Admission, DescriptorsLimitTheViewersButIdleConnectionsCannotUseThemUp) {
   set_capacity(1000);  // So that all may come at once.
   here().vitals = {.connections = 95, .most_connections = 100};
   world.run_for(100ms);
-  EXPECT_EQ(admitted_of(100), 85);
+  std::vector<std::shared_ptr<Answer>> masters(100);
+  std::ranges::generate(masters, [this] { return ask(kMaster); });
+  world.run_for(100ms);
+  std::erase_if(masters, [](const auto& one) { return !one->response || one->response->status != 200; });
+  EXPECT_EQ(masters.size(), 85U);
+  for (const auto& master : masters)
+    EXPECT_EQ(get(newest_segment(beside(kMaster, uris(*master->response).back()))).status, 200);
 }
 
 TEST_F(Admission, APauseIsNotPressureAndClosesNothing) {

@@ -60,8 +60,11 @@ void StandInShield::handle(const http::Request& request, http::Responder respond
   }
   const cache::Query query = cache::read_query(request, "").value();
   reports.insert(reports.end(), query.reports.begin(), query.reports.end());
-  responder.send(cache::to_response(
-      {.update = feed_.since(query), .age = age(), .places = places.answer(query.places, now())}));
+  responder.send(cache::to_response({.update = feed_.since(query),
+                                     .age = age(),
+                                     .places = places.answer(query.places, now()),
+                                     .made = now().time_since_epoch(),
+                                     .proof_age = age()}));
 }
 
 EdgeFixture::EdgeFixture() {

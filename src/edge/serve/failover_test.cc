@@ -66,8 +66,9 @@ TEST_F(Failover, ASegmentIsListedWithinHalfASecondHoweverSlowItsFill) {
   const std::size_t before = listed_at(0);
   shield.gives_segments = false;
   shield.publish();
-  world.run_for(500ms);
+  world.run_for(400ms);
   const auto answer = ask(playlist);
+  world.run_for(100ms);
   EXPECT_EQ(uris(answer->response.value_or(http::Response{})).size(), before + 1);
 }
 
