@@ -112,8 +112,9 @@ TEST_F(Lease, AFreezeCountsTowardsItOnAnEdgeThatIsCutOff) {
   cut_off();
   here().host.wall_offset += 40s;
   EXPECT_EQ(get(finished).status, 200);
+  world.run_for(kTick);  // Each loop looks at the clocks for itself.
   here().host.wall_offset -= 1h;
-  world.run_for(1s);
+  world.run_for(1s - kTick);
   here().host.wall_offset += 20s;
   for (const std::string_view target : {std::string_view(finished), kRange})
     EXPECT_TRUE(is_held(target)) << target;
