@@ -107,7 +107,7 @@ http::Response Worker::fixed_reply(const http::Request& request, const edge::Rou
     return edge::error_reply(400, read.error().message);
   if (route.resource == Resource::kWatchPage) return watch_page_.page(options);
   if (route.resource == Resource::kAsset) return watch_page_.script(route.asset, options);
-  return edge::error_reply(404, "this is a router: a stream starts at /live/<channel>/master.m3u8");
+  return edge::error_reply(404, fmt::format("this is a router: {}", edge::kWhereToBegin));
 }
 
 void Worker::place(Exchange exchange) {

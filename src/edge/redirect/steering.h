@@ -33,6 +33,8 @@ class Steering {
   // `follows_backups`: the player uses a redundant variant only once the first has failed.
   manifest::Offer offer(const Route& session, SessionId id, const Join& join, bool follows_backups) const;
   http::Response manifest(const http::Request& request, SessionId id, Self self) const;
+  // The line that tells the client library where else the session's URLs work. Empty if there is nowhere.
+  std::string backups_header(SessionId id, std::string_view channel, const Approach& approach) const;
 
  private:
   struct Way {

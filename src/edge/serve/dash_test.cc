@@ -42,6 +42,14 @@ class Dash : public EdgeFixture {
   timeline::Number next_ = 0;
 };
 
+TEST_F(Dash, AnMpdNamesTheBackups) {
+  reconfigure([](Configuration& configuration) { configuration.settings.backup_url = "https://spare"; });
+  begin_fmp4();
+  const std::string mpd = join_dash();
+  EXPECT_EQ(get(mpd).header("Tidewave-Backups"), "https://spare");
+  EXPECT_EQ(get(beside(mpd, "1-0.m4s")).header("Tidewave-Backups"), "");
+}
+
 TEST_F(Dash, ASessionPlaysOnAnyEdgeAndANumberGivesItsOwnBytesUnderACeiling) {
   begin_fmp4();
   const std::string mpd = join_dash();

@@ -196,6 +196,9 @@ void MasterHandler::offer(PendingRequest& pending, const timeline::Event& event,
     }
   }
   if (pending.where.is_dash) return start_dash(pending, event, master);
+  if (!pending.is_pull && !pending.join->stays)
+    pending.backups_header =
+        steering_.backups_header(pending.session, pending.where.channel, pending.join->approach);
   const std::string_view vary = pending.is_pull && pending.where.rewind ? "Vary: User-Agent\r\n" : "";
   context_.answer(pending, private_reply(kPlaylistType, master_playlist(pending, event, master) + comments,
                                          pending.options.gzip, vary));

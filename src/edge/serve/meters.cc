@@ -37,7 +37,7 @@ constexpr std::array<std::string_view, sizeof...(Texts)> names(Texts... texts) {
 }
 
 constexpr auto kResourceNames =
-    names("unknown", "master", "playlist", "segment", "steering", "watch_page", "asset", "standing");
+    names("unknown", "master", "playlist", "segment", "steering", "watch_page", "asset", "standing", "ping");
 constexpr auto kWaitNames = names("gate", "next_segment", "fill", "rationing", "admission", "link");
 constexpr auto kErrorNames = names("400", "403", "404", "405", "416", "503", "other");
 

@@ -31,8 +31,9 @@ struct PendingRequest {
   SessionId session = 0;
   std::optional<Expiry> expiry;  // None for a newcomer.
   RequestOptions options;
-  std::string subject;       // The "sub" of the viewer's access token.
-  std::string cors_headers;  // In place of the usual ones, on a channel with web_origins.
+  std::string subject;         // The "sub" of the viewer's access token.
+  std::string cors_headers;    // In place of the usual ones, on a channel with web_origins.
+  std::string backups_header;  // For a master or an MPD, if it is given.
 
   Player player = Player::kOther;        // A newcomer's.
   std::shared_ptr<Join> join;            // A newcomer's.

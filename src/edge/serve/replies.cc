@@ -61,6 +61,11 @@ http::Response preflight_reply() {
                                  kCorsHeaders, kAnyHeader))};
 }
 
+http::Response ping_reply(bool is_fresh, bool has_room) {
+  return private_reply("application/json", fmt::format(R"({{"fresh":{},"room":{}}})", is_fresh, has_room),
+                       false);
+}
+
 http::Response absent_reply(const timeline::Event* event, const timeline::ObjectName& name) {
   const auto body = event == nullptr ? std::nullopt : timeline::gap_body(*event, name);
   if (!body) return error_reply(404, "there is no such segment");

@@ -26,6 +26,7 @@ http::Response error_reply(int status, std::string_view message, std::string_vie
 // The answer to any method but GET and HEAD.
 std::optional<http::Response> reply_unless_reading(const http::Request& request);
 http::Response preflight_reply();
+http::Response ping_reply(bool is_fresh, bool has_room);
 // An MP4 box that holds no media.
 http::Response empty_part_reply();
 // For a name that is no stored object: a gap's filler, or else 404.

@@ -131,6 +131,8 @@ Route parse_route(std::string_view path) {
     route = {.resource = Resource::kAsset, .asset = path};
   } else if (path == kSiteHealthPath) {
     route.resource = Resource::kSiteHealth;
+  } else if (path == "/ping") {
+    route.resource = Resource::kPing;
   }
   // A number names the same bytes only within a session.
   if (route.is_pull && (route.is_dash || route.part) && route.resource != Resource::kMaster)

@@ -20,7 +20,8 @@
 //   /cdn/<channel>/<event>/script-<track>-...              a long playlist for a player in a web page
 //   /overflow/<channel>/<pass>/<event>/<segment name>      for another CDN, as playlists list them
 //   /overflow/site/standing                                asked through that CDN
-//   /watch/<channel>, /assets/<file>                       the watch page
+//   /watch/<channel>, /assets/<file>                       the watch page, and the client library
+//   /ping                                                  asked by the client library
 //   /site/standing                                         asked by other edges, and by routers
 #pragma once
 
@@ -35,6 +36,9 @@
 namespace tidewave::edge {
 
 inline constexpr std::string_view kSiteHealthPath = "/site/standing";
+// For a 404.
+inline constexpr std::string_view kWhereToBegin =
+    "a stream starts at /live/<channel>/master.m3u8, and its page is /watch/<channel>";
 inline constexpr std::string_view kMpdFile = "manifest.mpd";
 inline constexpr std::string_view kOverflowRoot = "/overflow";
 
@@ -46,7 +50,8 @@ enum class Resource : std::uint8_t {
   kSteering,
   kWatchPage,
   kAsset,
-  kSiteHealth
+  kSiteHealth,
+  kPing
 };
 
 // The event id that previous.m3u8 asks for.

@@ -16,12 +16,16 @@ http::Response WatchPage::page(const RequestOptions& options) {
 http::Response WatchPage::script(std::string_view file, const RequestOptions& options) {
   if (file == "hls.min.js") return reply("hls.min.js", kScriptType, options);
   if (file == "watch.js") return reply("edge/watch.js", kScriptType, options);
+  if (file == "tidewave.js") return reply("tidewave.js", kScriptType, options);
+  if (file == "tidewave-worker.js") return reply("tidewave-worker.js", kScriptType, options);
   return error_reply(404, "there is no such file");
 }
 
 http::Response WatchPage::reply(std::string_view asset_name, std::string_view content_type,
                                 const RequestOptions& options) {
-  constexpr std::string_view kHeaders = "Referrer-Policy: no-referrer\r\nX-Content-Type-Options: nosniff\r\n";
+  // The last lets a page on this origin use the service worker, though it is not below /assets/.
+  constexpr std::string_view kHeaders =
+      "Referrer-Policy: no-referrer\r\nX-Content-Type-Options: nosniff\r\nService-Worker-Allowed: /\r\n";
   const auto made =
       replies_.try_emplace(asset_name, content_type, Bytes(nullptr, asset(asset_name)), kHeaders);
   return made.first->second.reply(options);

@@ -1,4 +1,4 @@
-// The page on which a browser can watch a channel, and the scripts that it loads.
+// The page on which a browser can watch a channel, the scripts that it loads, and the client library.
 #pragma once
 
 #include <map>

@@ -11,7 +11,8 @@ namespace {
 
 // With credentials, "*" is no wildcard in any of the headers.
 constexpr std::string_view kExposed =
-    "Accept-Ranges, Cache-Status, CMSD-Dynamic, Content-Range, Date, ETag, Repr-Digest, Retry-After";
+    "Accept-Ranges, Cache-Status, CMSD-Dynamic, Content-Range, Date, ETag, Repr-Digest, Retry-After, "
+    "Content-Encoding, Tidewave-Backups";
 
 // As a browser writes it: no path, and no port that is the scheme's own.
 bool is_origin(std::string_view text) {

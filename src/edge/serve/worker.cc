@@ -117,6 +117,10 @@ void Worker::take(const http::Request& request, http::Responder responder, bool 
       }
       if (route.resource == Resource::kSteering) return steer(request, pending);
       if (route.resource == Resource::kPlaylist) pending.visit = redirector_.read_visit(request);
+      if (route.resource == Resource::kPlaylist && route.is_dash) {
+        pending.backups_header =
+            steering_.backups_header(pending.session, route.channel, redirector_.approach_of(request));
+      }
       // A segment that has not reached a site that is cut off never will.
       if (route.resource == Resource::kObject && context_.actions.has_fresh_backup_site &&
           !pending.where.for_chromium)
@@ -282,8 +286,11 @@ http::Response Worker::fixed_reply(const http::Request& request, const Route& ro
       return watch_page_.script(route.asset, options);
     case Resource::kSiteHealth:
       return site_health_reply(request, context_.configuration->keys.session, context_.actions.steady);
+    case Resource::kPing:
+      return ping_reply(is_current(), !context_.actions.draining && !context_.actions.overloaded &&
+                                          context_.sessions.vacant_places() >= 1);
     default:
-      return error_reply(404, "there is nothing here: a stream starts at /live/<channel>/master.m3u8");
+      return error_reply(404, fmt::format("there is nothing here: {}", kWhereToBegin));
   }
 }
 

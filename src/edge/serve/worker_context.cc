@@ -44,6 +44,8 @@ void WorkerContext::answer(PendingRequest& pending, http::Response response) {
         barrier.newest().restrictions().blackouts.contains(pending.where.channel))
       keep_from_shared_caches(response);
   }
+  if (!pending.backups_header.empty() && response.status == 200)
+    response.headers = Bytes(std::string(response.headers.view()) + pending.backups_header);
   if (!pending.cors_headers.empty()) replace_cors_headers(response, pending.cors_headers);
   if (configuration->settings.access_log) response.log_note = log_note(pending, response);
   pending.responder.send(std::move(response));

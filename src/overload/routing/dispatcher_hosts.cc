@@ -81,6 +81,22 @@ std::vector<Destination> Dispatcher::backups(const Guest& guest, std::size_t cou
   return hosts_other_than(own_site_, guest, count);
 }
 
+std::vector<Destination> Dispatcher::siblings(const Guest& guest, std::size_t count) const {
+  const std::lock_guard lock(mutex_);
+  if (own_site_ == nullptr) return {};
+  std::vector<std::pair<double, const Target*>> drawn;
+  for (const Host& host : own_site_->hosts) {
+    if (guest.constraints.allow(*host.target.listing, host.target.id))
+      drawn.emplace_back(score(host.spare + 1, guest.lot, host.target.id), &host.target);
+  }
+  const auto last = drawn.begin() + static_cast<std::ptrdiff_t>(std::min(count, drawn.size()));
+  std::ranges::partial_sort(drawn, last, std::greater{});
+  std::vector<Destination> edges;
+  for (auto each = drawn.begin(); each != last; ++each)
+    edges.push_back(destination(*own_site_, each->second));
+  return edges;
+}
+
 const Dispatcher::Site* Dispatcher::site_named(std::string_view name) const {
   const auto found = sites_.find(name);
   return found == sites_.end() || found->second.listing == nullptr ? nullptr : &found->second;

@@ -1,4 +1,5 @@
 // Seven real players behind one interface. Each has its default settings and no recovery code, and watches a test card.
+// If a page has the client library as `window.tidewave`, its player uses that.
 import assert from "node:assert/strict";
 import { writeFile } from "node:fs/promises";
 import { join } from "node:path";
@@ -12,6 +13,8 @@ import { BARS, TOP, readPicture } from "./test-card.mjs";
 /** @typedef {import("./test-card.mjs").Picture} Picture */
 
 const LOOK_PERIOD_MS = 50;
+/** Leads to this machine, but a page there is no secure context. */
+export const INSECURE_HOST = "insecure.test";
 
 /**
  * Waits for all of them, so that a failure names every player that it concerns.
@@ -138,8 +141,9 @@ function startInPage({ library, url, bars, settings }) {
   // A machine that has only loopback counts as offline, and hls.js then waits where it would fail over.
   Object.defineProperty(navigator, "onLine", { value: true });
 
+  const { tidewave, client } = page;
   if (library === "hls.js") {
-    const hls = (page.player = new page.Hls());
+    const hls = (page.player = new page.Hls(tidewave && { loader: tidewave.hlsLoader(page.Hls, client) }));
     hls.on(page.Hls.Events.ERROR, (/** @type {string} */ _, /** @type {any} */ error) => {
       if (error.fatal) page.onFailure(error.details);
     });
@@ -148,6 +152,7 @@ function startInPage({ library, url, bars, settings }) {
     hls.loadSource(url);
     hls.attachMedia(video);
   } else if (library === "Shaka") {
+    tidewave?.installInShaka(page.shaka, client);
     const shaka = (page.player = new page.shaka.Player());
     shaka.configure(settings);
     const report = (/** @type {any} */ error) => {
@@ -169,6 +174,7 @@ function startInPage({ library, url, bars, settings }) {
       .catch(report);
   } else if (library === "dash.js") {
     const dash = (page.player = page.dashjs.MediaPlayer().create());
+    tidewave?.installInDashJs(dash, client);
     dash.on("error", (/** @type {any} */ { error }) => page.onFailure(`${error.code} ${error.message}`));
     dash.setProtectionData(settings);
     dash.initialize(video, url, true);
@@ -339,12 +345,23 @@ export async function openPlayers(test, workspace, prefix) {
   const quoted = [...prefix, CHROMIUM].map((word) => `'${word}'`).join(" ");
   await writeFile(executablePath, `#!/bin/sh\nexec ${quoted} "$@"\n`, { mode: 0o755 });
   // Chromium's built-in resolver does not try a name's second address.
-  const newPage = await openBrowser(test, { executablePath, args: ["--disable-features=AsyncDns"] });
+  const newPage = await openBrowser(test, {
+    executablePath,
+    args: ["--disable-features=AsyncDns", `--host-resolver-rules=MAP ${INSECURE_HOST} 127.0.0.1`],
+  });
   const start = (/** @type {string[]} */ command) => workspace.start([...prefix, ...command]);
   return {
-    /** @param {keyof typeof SCRIPTS} library @param {string} url @param {object} [settings] Shaka's, or dash.js's keys. */
-    browser: async (library, url, settings = {}) =>
-      new BrowserPlayer(`${library} on ${url}`, await newPage()).play(library, url, settings),
+    /**
+     * @param {keyof typeof SCRIPTS} library
+     * @param {string} url
+     * @param {object} [settings] Shaka's, or dash.js's keys.
+     * @param {(page: import("playwright-core").Page) => Promise<unknown>} [prepare]
+     */
+    browser: async (library, url, settings = {}, prepare = undefined) => {
+      const page = await newPage();
+      await prepare?.(page);
+      return new BrowserPlayer(`${library} on ${url}`, page).play(library, url, settings);
+    },
     /** @param {"playbin" | "playbin3"} element @param {string} url */
     gstreamer: (element, url) => new GStreamer(`${element} on ${url}`, start, element, url),
     /** @param {string} url @param {string[]} [options] */

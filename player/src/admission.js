@@ -1,0 +1,61 @@
+// Asks for a master playlist, which books a place. So it is never hedged, and never asked before its time.
+import { fetchWhole } from "./exchange.js";
+import { sleep } from "./platform.js";
+
+/** @import { LoadOptions, Reply } from "./exchange.js" */
+/** @import { Platform } from "./platform.js" */
+
+/**
+ * @param {Reply} reply
+ * @returns {number | undefined} None unless it says when to come back.
+ */
+function retryAfterMs({ status, headers }) {
+  const value = headers.get("Retry-After");
+  if (status !== 503 || !value) return undefined;
+  const ms = /^\d+$/.test(value)
+    ? 1000 * Number(value)
+    : Date.parse(value) - Date.parse(headers.get("Date") ?? "");
+  return Number.isNaN(ms) ? undefined : Math.max(1000, ms);
+}
+
+export class Admission {
+  /** By channel. It outlasts a request, so a player that gives up and tries again waits all the same. */
+  #notBefore = /** @type {Map<string, number>} */ (new Map());
+  #platform;
+  #onRefusal;
+
+  /**
+   * @param {Platform} platform
+   * @param {(reply: Reply, waitMs: number) => void} onRefusal
+   */
+  constructor(platform, onRefusal) {
+    this.#platform = platform;
+    this.#onRefusal = onRefusal;
+  }
+
+  /**
+   * @param {string} channel
+   * @param {(hasWaited: boolean) => string | Promise<string>} findUrl
+   * @param {LoadOptions} options
+   */
+  async join(channel, findUrl, options) {
+    const platform = this.#platform;
+    for (let hasWaited = false; ;) {
+      for (
+        let left;
+        (left = (this.#notBefore.get(channel) ?? -Infinity) - platform.now()) > 0;
+        hasWaited = true
+      ) {
+        options.onWait?.();
+        await sleep(platform, Math.min(left, 1000), options.signal);
+      }
+      const reply = await fetchWhole(platform, await findUrl(hasWaited), options);
+      const afterMs = retryAfterMs(reply);
+      if (afterMs === undefined) return reply;
+      // Retry-After has whole seconds, which would bring a crowd back in waves.
+      const waitMs = afterMs + 1000 * platform.random();
+      this.#notBefore.set(channel, platform.now() + waitMs);
+      this.#onRefusal(reply, waitMs);
+    }
+  }
+}

@@ -1,0 +1,205 @@
+// The core that every adapter uses: it loads one viewer's masters, playlists and segments. It knows no player.
+import { Admission } from "./admission.js";
+import { matchesChecksum } from "./checksum.js";
+import { isOk } from "./exchange.js";
+import { Failover } from "./failover.js";
+import { browserPlatform } from "./platform.js";
+import { RetryBudget } from "./retry-budget.js";
+import { Session, firstTargetOf, hasEndedSession } from "./session.js";
+import { SETTINGS } from "./settings.js";
+import { Transfer } from "./transfer.js";
+import { backupsIn, parseTarget, pathWithToken } from "./urls.js";
+
+/** @import { LoadOptions, Reply } from "./exchange.js" */
+/** @import { Platform } from "./platform.js" */
+/** @import { Target } from "./urls.js" */
+
+/**
+ * @typedef {object} ClientOptions
+ * @property {(masterUrl: string) => string | Promise<string>} [renew] Gives the master's URL with a new access
+ *   token. It is called after a wait for a place, and when a session has ended.
+ * @property {(reply: Reply, waitMs: number) => void} [onRefusal] The viewer has to wait for a place.
+ * @property {Platform} [platform]
+ */
+
+export class Client {
+  /** Since it was made. `retries` are all requests but pings that it added to the player's. */
+  counts = {
+    requests: 0,
+    retries: 0,
+    pings: 0,
+    failovers: 0,
+    failbacks: 0,
+    refusals: 0,
+    renewals: 0,
+    badPlaylists: 0,
+    badSegments: 0,
+    unverifiedSegments: 0,
+  };
+  /** By the token in the player's URLs, the most recently used last. @type {Map<string, Session>} */
+  #sessions = new Map();
+  #platform;
+  #failover;
+  #budget;
+  #admission;
+  #renewUrl;
+
+  /** @param {ClientOptions} [options] */
+  constructor({ renew = (url) => url, onRefusal, platform = browserPlatform() } = {}) {
+    this.#platform = platform;
+    this.#renewUrl = renew;
+    this.#failover = new Failover(platform, this.counts);
+    this.#budget = new RetryBudget(platform.now());
+    this.#admission = new Admission(platform, (reply, waitMs) => {
+      this.counts.refusals++;
+      onRefusal?.(reply, waitMs);
+    });
+  }
+
+  /** @param {string} url */
+  handles(url) {
+    return parseTarget(url) !== undefined;
+  }
+
+  /**
+   * Rejects if no site gave an answer that may be shown.
+   * @param {string} url One that it `handles`.
+   * @param {LoadOptions} [options]
+   * @returns {Promise<Reply>}
+   */
+  async load(url, options = {}) {
+    const target = parseTarget(url);
+    if (!target) throw new TypeError(`${url} is no master, playlist or segment of Tidewave's`);
+    this.counts.requests++;
+    this.#failover.checkEjected();
+    if (target.kind === "master") return this.#start(target, options);
+
+    const session = this.session(target.token);
+    const { token } = session;
+    let reply = await this.#transfer(session, target, options);
+    if (hasEndedSession(reply) && (await this.#renew(session, token, target, reply, options)))
+      reply = await this.#transfer(session, target, options);
+    // The player goes on with the URLs that it knows.
+    return { ...reply, url: target.base + target.path };
+  }
+
+  /**
+   * What is known of the session whose URLs have this token.
+   * @param {string} token
+   */
+  session(token) {
+    const session = this.#sessions.get(token) ?? new Session(token);
+    this.#sessions.delete(token);
+    this.#sessions.set(token, session);
+    if (this.#sessions.size > SETTINGS.keptSessions) this.#sessions.delete([...this.#sessions.keys()][0]);
+    return session;
+  }
+
+  /**
+   * @param {Target} target
+   * @param {LoadOptions} options
+   */
+  async #start(target, options) {
+    const url = target.base + target.path;
+    const findUrl = (/** @type {boolean} */ hasWaited) => (hasWaited ? this.#renewUrl(url) : url);
+    const reply = await this.#admission.join(target.channel, findUrl, options);
+    const first = isOk(reply) && firstTargetOf(reply);
+    if (first) {
+      const session = this.session(first.token);
+      session.master = { target, options: { headers: options.headers, credentials: options.credentials } };
+      session.backups = backupsIn(reply.headers);
+      if (first.file.endsWith(".mpd")) session.show(first, reply, this.#platform.now());
+    }
+    return reply;
+  }
+
+  /**
+   * @param {Session} session
+   * @param {Target} target
+   * @param {LoadOptions} options
+   */
+  #transfer(session, target, options) {
+    const plan = {
+      target,
+      path: pathWithToken(target, session.token),
+      backups: session.backups,
+      dueAt: session.dueAt(target, this.#platform.now()),
+      segmentMs: session.segmentMs,
+      mayRetry: (/** @type {boolean} */ isUrgent) => this.#mayRetry(isUrgent),
+      findFault: (/** @type {Reply} */ reply) =>
+        target.kind === "playlist"
+          ? this.#playlistFault(session, target, reply)
+          : this.#segmentFault(target, reply),
+    };
+    return new Transfer(this.#platform, this.#failover, plan, options).run();
+  }
+
+  /** @param {boolean} isUrgent */
+  #mayRetry(isUrgent) {
+    const may = this.#budget.take(isUrgent, this.#platform.now());
+    if (may) this.counts.retries++;
+    return may;
+  }
+
+  /**
+   * @param {Session} session
+   * @param {Target} target
+   * @param {Reply} reply
+   */
+  #playlistFault(session, target, reply) {
+    const fault = session.show(target, reply, this.#platform.now());
+    if (fault) this.counts.badPlaylists++;
+    // Each MPD names the backups of the site that gave it, which leave that site out.
+    else session.backups = [...new Set([...session.backups, ...backupsIn(reply.headers)])].slice(0, 4);
+    return fault;
+  }
+
+  /**
+   * @param {Target} target
+   * @param {Reply} reply
+   */
+  async #segmentFault({ file }, { status, headers, body }) {
+    const isPiece =
+      status === 206 && headers.get("Content-Range") !== `bytes 0-${body.length - 1}/${body.length}`;
+    const matches = isPiece ? undefined : await matchesChecksum(this.#platform, file, headers, body);
+    if (matches === undefined) this.counts.unverifiedSegments++;
+    if (matches !== false) return "";
+    this.counts.badSegments++;
+    return `${file} does not match its checksum`;
+  }
+
+  /**
+   * Puts a new session in the place of one that has ended. Requests that fail together share one renewal.
+   * @param {Session} session
+   * @param {string} endedToken
+   * @param {Target} target
+   * @param {Reply} refusal
+   * @param {LoadOptions} options
+   * @returns {Promise<boolean>} Whether the request is to be made again.
+   */
+  async #renew(session, endedToken, target, refusal, options) {
+    while (session.renewal) await session.renewal;
+    const { master } = session;
+    if (session.token !== endedToken) return this.#mayRetry(true);
+    if (!master || !this.#mayRetry(true)) return false;
+    // The site that refused is alive, and the one at which the session began may not be.
+    const url = (parseTarget(refusal.url) ?? target).base + master.target.path;
+    const { signal, onWait, timeoutMs = SETTINGS.requestTimeoutMs } = options;
+    const asked = { ...master.options, signal, onWait, timeoutMs };
+    const joining = this.#admission.join(target.channel, () => this.#renewUrl(url), asked);
+    session.renewal = joining.catch(() => {});
+    try {
+      const reply = await joining;
+      const first = isOk(reply) && firstTargetOf(reply);
+      // Another event is for the player to load.
+      if (!first || first.event !== target.event) return false;
+      this.counts.renewals++;
+      session.token = first.token;
+      session.backups = backupsIn(reply.headers);
+      if (first.base !== target.base) this.#failover.noteRedirect(target.base, first.base);
+      return this.#mayRetry(true);
+    } finally {
+      session.renewal = undefined;
+    }
+  }
+}

@@ -1,0 +1,265 @@
+// One request of a player, which gets one answer however many sites are asked.
+import { Attempt } from "./attempt.js";
+import { statedDigest } from "./checksum.js";
+import { isOk } from "./exchange.js";
+import { isLate, isOutrun, isOverdue, isUnanswered } from "./hedging.js";
+import { abortError, timeoutError } from "./platform.js";
+import { SETTINGS } from "./settings.js";
+import { parseTarget } from "./urls.js";
+
+/** @import { LoadOptions, Reply } from "./exchange.js" */
+/** @import { Failover } from "./failover.js" */
+/** @import { Site } from "./health-check.js" */
+/** @import { Timing } from "./hedging.js" */
+/** @import { Bytes, Platform } from "./platform.js" */
+/** @import { Target } from "./urls.js" */
+
+/**
+ * @typedef {object} Plan
+ * @property {Target} target
+ * @property {string} path
+ * @property {string[]} backups
+ * @property {number} dueAt
+ * @property {number} segmentMs
+ * @property {(isUrgent: boolean) => boolean} mayRetry Spends of the retry budget.
+ * @property {(reply: Reply) => string | Promise<string>} findFault Gives why the player must not see it, or "".
+ */
+
+export class Transfer {
+  /** @type {Attempt[]} */
+  #attempts = [];
+  /** The one that has got furthest with a segment. @type {Attempt | undefined} */
+  #leader;
+  /** The bytes of which the player has been told. */
+  #reported = 0;
+  /** The first site's refusal, which the player gets if no other does better. @type {Reply | undefined} */
+  #refusal;
+  #wasLate = false;
+  #hasSkippedTick = false;
+  #cancelTick = () => {};
+  /** @type {(reply: Reply) => void} */
+  #resolve = () => {};
+  /** @type {(error: unknown) => void} */
+  #reject = () => {};
+  #onAbort = () => this.#fail(abortError());
+  #platform;
+  #failover;
+  #plan;
+  #options;
+
+  /**
+   * @param {Platform} platform
+   * @param {Failover} failover
+   * @param {Plan} plan
+   * @param {LoadOptions} options
+   */
+  constructor(platform, failover, plan, options) {
+    this.#platform = platform;
+    this.#failover = failover;
+    this.#plan = plan;
+    this.#options = options;
+  }
+
+  /** @returns {Promise<Reply>} */
+  run() {
+    return new Promise((resolve, reject) => {
+      if (this.#options.signal?.aborted) return reject(abortError());
+      [this.#resolve, this.#reject] = [resolve, reject];
+      this.#options.signal?.addEventListener("abort", this.#onAbort);
+      this.#scheduleTick();
+      this.#begin(this.#candidates()[0]);
+    });
+  }
+
+  get #running() {
+    return this.#attempts.filter(({ isRunning }) => isRunning);
+  }
+
+  #candidates() {
+    const used = this.#attempts.filter((attempt) => attempt.isRunning || attempt.hasFailed);
+    const sites = this.#failover.order(this.#plan.target.base, this.#plan.backups);
+    return sites.filter((site) => !used.some((attempt) => attempt.site === site));
+  }
+
+  #scheduleTick() {
+    const at = this.#platform.now();
+    this.#cancelTick = this.#platform.after(SETTINGS.tickMs, () => {
+      this.#scheduleTick();
+      // After a pause of this device an answer may lie unread. But in a hidden tab every tick is late.
+      this.#hasSkippedTick = !this.#hasSkippedTick && this.#platform.now() - at > 4 * SETTINGS.tickMs;
+      if (!this.#hasSkippedTick) this.#tick();
+    });
+  }
+
+  #tick() {
+    const { dueAt, segmentMs } = this.#plan;
+    const timing = { now: this.#platform.now(), dueAt, segmentMs, timeoutMs: this.#failover.timeout.ms };
+    const { timeoutMs, firstByteTimeoutMs } = this.#options;
+    const hasHead = this.#attempts.some(({ headAt }) => headAt !== undefined);
+    const limit = Math.min(
+      timeoutMs || SETTINGS.requestTimeoutMs,
+      (!hasHead && firstByteTimeoutMs) || Infinity,
+    );
+    if (timing.now - this.#attempts[0].beganAt > limit)
+      return this.#fail(timeoutError(`no site answered within ${limit} ms`));
+    if (this.#running.some(({ isComplete }) => isComplete)) return;
+
+    for (const attempt of this.#running) {
+      if (this.#leader?.isRunning && isOutrun(attempt, this.#leader, timing)) attempt.stop();
+    }
+    // With nowhere else to go, a ping would tell nothing of use.
+    const [next] = this.#candidates();
+    if (!next) return;
+    const running = this.#running;
+    for (const attempt of running) {
+      const { site } = attempt;
+      if (isOverdue(attempt, timing) && timing.now - site.heardAt > timing.timeoutMs) site.ping();
+    }
+    if (running.every((attempt) => isUnanswered(attempt, timing))) this.#hedge(next, true);
+    else if (running.length === 1 && !this.#wasLate) this.#hedgeIfLate(running[0], next, timing);
+  }
+
+  /**
+   * @param {Attempt} attempt
+   * @param {Site} next
+   * @param {Timing} timing
+   */
+  #hedgeIfLate(attempt, next, timing) {
+    if (!isLate(attempt, timing)) return;
+    const { kind, isBlocking } = this.#plan.target;
+    const isUrgent = attempt.received === 0 && !isBlocking;
+    if (kind === "segment" && (!isBlocking || attempt.received > 0)) {
+      if (next.says("room") !== false) this.#wasLate = this.#hedge(next, isUrgent);
+    } else if (attempt.site.says("fresh") === false) {
+      next.ping();
+      if (next.says("fresh")) this.#wasLate = this.#hedge(next, true);
+    } else {
+      // What a fresh site holds, all sites hold. But the ping may have reached another of its edges.
+      this.#wasLate = this.#hedge(attempt.site, isUrgent);
+    }
+  }
+
+  /**
+   * @param {Site | undefined} site
+   * @param {boolean} isUrgent
+   */
+  #hedge(site, isUrgent) {
+    if (!site || !this.#plan.mayRetry(isUrgent)) return false;
+    this.#begin(site);
+    return true;
+  }
+
+  /** Bytes of two servers are joined only if a digest will vouch for the whole. */
+  #forerunner() {
+    const leader = this.#leader;
+    if (!leader?.headers || this.#options.asSent || new Headers(this.#options.headers).has("Range")) return;
+    return statedDigest(leader.headers) && leader.received < leader.total ? leader : undefined;
+  }
+
+  /** @param {Site} site */
+  async #begin(site) {
+    const attempt = new Attempt(this.#platform, site);
+    const isFirst = this.#attempts.push(attempt) === 1;
+    const { target, path, findFault } = this.#plan;
+    try {
+      const onChunk = (/** @type {Bytes} */ chunk) => this.#noteChunk(attempt, chunk);
+      const reply = await attempt.run(path, this.#options, this.#forerunner(), onChunk);
+      if (!attempt.isRunning) return;
+      if (!target.isBlocking) this.#failover.timeout.noteFirstByte(Number(attempt.headAt) - attempt.beganAt);
+      if (!isOk(reply)) {
+        // Every site would say the same of a bad token or name, and of an encoder that has paused.
+        const isSiteAtFault =
+          reply.status >= 500 && !(reply.status === 503 && target.isBlocking && this.#waited(attempt));
+        if (!isSiteAtFault && (isFirst || reply.status === 403 || this.#running.length === 1))
+          return this.#finish(reply);
+        this.#refusal ??= reply;
+        return this.#noteFailure(attempt, undefined, isSiteAtFault);
+      }
+      // A playlist is judged and shown in one step, so that no other can come between.
+      const found = findFault(reply);
+      const fault = typeof found === "string" ? found : await found;
+      if (!attempt.isRunning) return;
+      if (fault) {
+        this.#leader = undefined;
+        // The wrong bytes may be those that it took over.
+        return this.#noteFailure(attempt, new Error(fault), !attempt.isResumed);
+      }
+      this.#overtake(attempt);
+      this.#failover.noteSuccess(site);
+      const answeredAt = parseTarget(reply.url)?.base;
+      if (answeredAt && answeredAt !== site.base) this.#failover.noteRedirect(target.base, answeredAt);
+      this.#finish(reply);
+    } catch (error) {
+      if (attempt.isRunning) this.#noteFailure(attempt, error, true);
+    }
+  }
+
+  /**
+   * Whether the edge held it for as long as it holds any blocking request.
+   * @param {Attempt} attempt
+   */
+  #waited({ beganAt, headAt = 0 }) {
+    return headAt - beganAt > this.#plan.segmentMs;
+  }
+
+  /**
+   * @param {Attempt} attempt
+   * @param {Bytes} chunk
+   */
+  #noteChunk(attempt, chunk) {
+    if (this.#plan.target.kind !== "segment") return;
+    if (attempt.received > (this.#leader?.received ?? 0)) {
+      this.#leader = attempt;
+      this.#overtake(attempt);
+    }
+    const { received: loaded, total, headers } = attempt;
+    const news = loaded - this.#reported;
+    if (news <= 0 || !headers) return;
+    this.#reported = loaded;
+    this.#options.onProgress?.({ chunk: chunk.subarray(chunk.length - news), loaded, total, headers });
+  }
+
+  /**
+   * An attempt that gets ahead ends those that began before it, and the viewer leaves their sites.
+   * @param {Attempt} winner
+   */
+  #overtake(winner) {
+    for (const loser of this.#running) {
+      if (loser === winner) return;
+      loser.stop();
+      if (loser.site !== winner.site) this.#failover.eject(loser.site);
+    }
+  }
+
+  /**
+   * @param {Attempt} attempt
+   * @param {unknown} error
+   * @param {boolean} isSiteAtFault
+   */
+  #noteFailure(attempt, error, isSiteAtFault) {
+    attempt.stop();
+    attempt.hasFailed = isSiteAtFault || error === undefined;
+    if (isSiteAtFault) this.#failover.eject(attempt.site);
+    if (this.#running.length > 0 || this.#hedge(this.#candidates()[0], true)) return;
+    if (this.#refusal) this.#finish(this.#refusal);
+    else this.#fail(error);
+  }
+
+  /** @param {Reply} reply */
+  #finish(reply) {
+    this.#resolve(reply);
+    this.#close();
+  }
+
+  /** @param {unknown} error */
+  #fail(error) {
+    this.#reject(error);
+    this.#close();
+  }
+
+  #close() {
+    this.#cancelTick();
+    this.#options.signal?.removeEventListener("abort", this.#onAbort);
+    for (const attempt of this.#attempts) attempt.stop();
+  }
+}
