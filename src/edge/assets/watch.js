@@ -1,6 +1,8 @@
 // Plays the channel that the page's URL names. ?entry, ?start and ?end are passed on. ?rewind asks for the long
 // playlists, and ?low-latency for parts.
 
+import { Client, hlsLoader } from "./tidewave.js";
+
 /** @typedef {import("hls.js").default} Player */
 
 /** @type {typeof import("hls.js").default} */
@@ -13,6 +15,7 @@ const encodedChannel = location.pathname.split("/").pop() ?? "";
 const channel = decoded(encodedChannel);
 const query = new URLSearchParams(location.search);
 const isClip = Boolean(query.get("end"));
+const client = new Client({ onRefusal: (reply) => show("state", explain(asReply(reply))) });
 
 /**
  * Where a viewer was: so many seconds into a rendition's segment, or with the browser's own player into the range.
@@ -36,6 +39,8 @@ let stop = () => {};
 let catchUp = () => {};
 /** @type {ReturnType<typeof setTimeout> | undefined} */
 let nextLook;
+/** One of the session's media playlists, while a player runs. @type {() => string | undefined} */
+let ownPlaylist = () => undefined;
 
 /** @param {string} name */
 function decoded(name) {
@@ -135,6 +140,14 @@ function showPlayback() {
 const [UNREACHABLE, TIMED_OUT] = [0, 504];
 
 /**
+ * @param {import("./tidewave.js").Reply} reply
+ * @returns {Reply}
+ */
+function asReply({ status, body, headers }) {
+  return { status, text: new TextDecoder().decode(body), retryAfter: headers.get("Retry-After") };
+}
+
+/**
  * @param {string} url
  * @returns {Promise<Reply>}
  */
@@ -197,6 +210,7 @@ function failAndRetry(reply, seconds = Number(reply.retryAfter) || 3) {
 
 function leaveEvent() {
   stop();
+  ownPlaylist = () => undefined;
   clearTimeout(nextLook);
   nextLook = undefined;
   hasEventEnded = wasLive = isNextEventOn = false;
@@ -227,14 +241,45 @@ function awaitNextEvent() {
   const thisLook = (nextLook = setTimeout(look, 5000 * (1 + Math.random())));
 }
 
+const isStarved = () => !video.paused && !video.ended && video.readyState < HTMLMediaElement.HAVE_FUTURE_DATA;
+
+/**
+ * Reads the session's playlist whenever the player would tell nothing of the channel: no player reloads one that has
+ * ended, a browser's own reloads none while it is paused, and none says why it is buffering.
+ */
+async function watchChannel() {
+  let [text, since] = ["", 0];
+  for (;;) {
+    await new Promise((resolve) => setTimeout(resolve, (isStarved() ? 1000 : 3000) * (1 + Math.random())));
+    const asked = ownPlaylist;
+    const url = asked();
+    if (!url || !(hasEventEnded || isStarved() || (video.paused && play === playNatively))) continue;
+    const reply = await client.load(url, { timeoutMs: 10_000 }).then(asReply, () => undefined);
+    if (asked !== ownPlaylist || !reply) continue;
+    if (reply.status === 403 || reply.status === 404) failAndRetry(reply);
+    if (reply.status !== 200) continue;
+    if (reply.text.includes("#EXT-X-ENDLIST")) {
+      if (!hasEventEnded) noteEnd(true);
+      continue;
+    }
+    // An edge answers only with what is current, so a playlist that stands still is the encoder's doing.
+    if (reply.text !== text) [text, since] = [reply.text, performance.now()];
+    const targetMs = 1000 * Number(/TARGETDURATION:(\d+)/.exec(text)?.[1]);
+    if (isStarved() && performance.now() - since > 1.5 * targetMs)
+      show("state", "The stream has paused; it will go on by itself");
+  }
+}
+
+/** @param {Reply} master */
+const firstPlaylistOf = (master) => new URL(/^[^#\s].*/m.exec(master.text)?.[0] ?? "", master.url).href;
+
 /**
  * Chromium's own player fails on a live playlist of under three segments, as at an event's start.
  * @param {Reply} master
  */
 async function awaitThreeSegments(master) {
-  const playlist = new URL(/^[^#\s].*/m.exec(master.text)?.[0] ?? "", master.url).href;
   for (;;) {
-    const { status, text } = await askFor(playlist);
+    const { status, text } = await askFor(firstPlaylistOf(master));
     if (status !== 200 || text.includes("#EXT-X-ENDLIST") || text.split("#EXTINF").length > 3) return;
     show("state", "Buffering");
     await new Promise((resolve) => setTimeout(resolve, 1000));
@@ -247,12 +292,13 @@ async function playNatively() {
   if (reply.status !== 200) return failAndRetry(reply);
   await awaitThreeSegments(reply);
   event = eventIn(reply.text);
+  ownPlaylist = () => firstPlaylistOf(reply);
   stop = () => {
     video.removeAttribute("src");
     video.load();
   };
   video.onerror = async () => failAndRetry(await askFor(masterUrl()));
-  video.ondurationchange = () => video.src && noteEnd(Number.isFinite(video.duration));
+  video.ondurationchange = () => video.src && noteEnd(hasEventEnded || Number.isFinite(video.duration));
   catchUp = () => video.load();
   findPlace = () => (query.get("start") ? { event, seconds: video.currentTime } : undefined);
   video.src = masterUrl();
@@ -277,25 +323,32 @@ function timeOf({ number = 0, seconds }, { fragments }) {
 }
 
 /**
- * hls.js never ends a stream whose last segment it takes for a gap, as it does one of a frame or two.
- * @param {import("hls.js").default} player
+ * Whether it has run dry in the last segment of a stream that has ended, and is fetching nothing. hls.js then waits
+ * for ever if it takes that segment for a gap, as it does one of a frame or two, or if the tracks end in different parts.
+ * @param {Player} player
  */
-function endIfNothingIsLeft(player) {
+function isStuckAtEnd(player) {
   const playlist = player.latestLevelDetails;
-  if (!playlist || playlist.live || playlist.edge - video.currentTime > playlist.targetduration) return;
+  if (!playlist || playlist.live || playlist.edge - video.currentTime > playlist.targetduration) return false;
   const hasRunDry = video.readyState < HTMLMediaElement.HAVE_FUTURE_DATA && !video.ended;
   const { main, audio } = player.inFlightFragments;
-  const hasAll = [main, audio?.frag ? audio : main].every(
-    ({ state, frag }) => state === "ENDED" || (state === "IDLE" && frag?.gap && frag.stats.buffering.end > 0),
-  );
-  if (hasRunDry && hasAll) player.trigger(Hls.Events.BUFFER_EOS, { type: null });
+  return hasRunDry && [main, audio].every((track) => !/LOADING|WAITING|PARSING/.test(track?.state ?? ""));
 }
 
+/** @param {unknown} networkDetails Of an event of hls.js. */
+const answerIn = (networkDetails) =>
+  networkDetails instanceof XMLHttpRequest
+    ? undefined
+    : /** @type {import("./tidewave.js").Reply | undefined} */ (networkDetails);
+
 function playWithHlsJs() {
-  const player = new Hls({ cmcd: {} });
+  const player = new Hls({ cmcd: {}, loader: hlsLoader(Hls, client) });
+  let stuckLooks = 0;
   const meter = setInterval(() => {
     showFigures(player);
-    endIfNothingIsLeft(player);
+    // One look may fall between two requests.
+    stuckLooks = isStuckAtEnd(player) ? stuckLooks + 1 : 0;
+    if (stuckLooks >= 2) player.trigger(Hls.Events.BUFFER_EOS, { type: null });
   }, 500);
   const stopped = new AbortController();
   stop = () => {
@@ -318,6 +371,7 @@ function playWithHlsJs() {
   quality.onchange = () => (player.nextLevel = Number(quality.value));
   player.on(Hls.Events.MANIFEST_PARSED, () => {
     event = eventIn(player.levels[0].uri);
+    ownPlaylist = () => player.levels[Math.max(0, player.loadLevel)]?.uri;
     if (place?.event !== event) place = undefined;
     // Renditions may number their segments differently.
     if (place?.level !== undefined) player.startLevel = place.level;
@@ -325,7 +379,7 @@ function playWithHlsJs() {
     quality.replaceChildren(new Option("Automatic", "-1"), ...levels);
   });
   player.on(Hls.Events.LEVEL_LOADED, (_, { networkDetails }) => {
-    const date = networkDetails instanceof XMLHttpRequest && networkDetails.getResponseHeader("Date");
+    const date = answerIn(networkDetails)?.headers.get("Date");
     // It is given in whole seconds.
     const offset = date ? Date.parse(date) + 500 - Date.now() : 0;
     if (Math.abs(offset - clockOffset) > 1500) clockOffset = offset;
@@ -341,12 +395,11 @@ function playWithHlsJs() {
   });
   player.on(Hls.Events.ERROR, (_, error) => {
     if (!error.fatal) return;
-    const request = error.networkDetails instanceof XMLHttpRequest ? error.networkDetails : undefined;
+    const answer = answerIn(error.networkDetails);
     const unanswered = /TimeOut/.test(error.details) ? TIMED_OUT : UNREACHABLE;
     const reply = {
+      ...(answer ? asReply(answer) : { text: "" }),
       status: error.type === Hls.ErrorTypes.NETWORK_ERROR ? error.response?.code || unanswered : 200,
-      text: typeof request?.response === "string" ? request.response : "",
-      retryAfter: request?.getResponseHeader("Retry-After"),
     };
     // The buffer plays on through an outage, but not through a refusal.
     const isOutage = reply.status === UNREACHABLE || reply.status >= 500;
@@ -390,3 +443,4 @@ video.onended = () => {
   awaitNextEvent();
 };
 play();
+watchChannel();
