@@ -1,4 +1,4 @@
-# A vote that was never chosen made a restore undo lifts (partly open)
+# A vote that was never chosen made a restore undo lifts
 
 **Found by** an independent tester (a model) of the operator's tools.
 
@@ -14,6 +14,21 @@
 
 **Cost.** `restore` holds one more copy of the ledger's notes.
 
-## What is left
+## A vote for a rule
 
-If an origin was cut off and stopped with a vote for a rule that was never chosen, `restore` warns of another history, and can undo later lifts. The known issue `unchosen-rule-undoes-lifts` shows it.
+If the vote itself was for a rule, `restore` still warned of another history and undid later lifts.
+
+**Fix.** `restore` asks whether the origins chose another entry in the vote's place. If any journal shows that, nobody was told that the rule had taken effect, and the vote is dropped.
+A journal shows it by its committed entries alone: its list of terms has a later entry after the same leader's, and that entry is not the vote. A restore also adds entries, which nobody chose.
+So each restore now notes that its entries are its own, and carries over how far each leader's entries were followed in the history that it gives up.
+
+A vote that no journal contradicts may have been acknowledged, and counts as a committed entry does. So after an earlier restore that lacked it, it is another history, with that warning.
+
+**Not chosen.**
+
+- Giving the vote's rule a date, and letting a later lift overrule it. Lifts have no dates. Revocations share one, so a lift of any key would overrule an acknowledged revocation of another. And a lift that was never chosen would open a channel that the cluster had kept closed.
+- Telling a restore by the history's new name. That was the first idea, but a start of all nodes renames the history too.
+
+**Found on the way.** The new test failed with no vote involved. A journal whose rules an earlier restore had taken over counted as another history, and brought a lifted blackout back. It is now left out.
+
+**Tests.** `RulesAtARestore.AVoteForARuleThatWasNeverChosenUndoesNoLift`, `ARuleThatWasOutvotedStaysOutThroughRestartsAndRestores`, `NorDoesALiftCountThatWasNeverChosen` and `OneVoteDoesNotOutvoteAnother`.

@@ -67,15 +67,15 @@ fs::path last_place_of_journal(const fs::path& folder) {
 
 // A local journal that cannot be read may be the very reason for the restore. Each rule is on two origins, so
 // only two journals are sure to have them all.
-Result<std::vector<origin::CommittedLog>> logs_given_up(const Cluster& cluster, const NodeList& local,
-                                                        const NodeList& remote, const RestoreOptions& options,
-                                                        const origin::JournalHeader& header) {
-  std::vector<origin::CommittedLog> logs;
+Result<std::vector<origin::VotedLog>> logs_given_up(const Cluster& cluster, const NodeList& local,
+                                                    const NodeList& remote, const RestoreOptions& options,
+                                                    const origin::JournalHeader& header) {
+  std::vector<origin::VotedLog> logs;
   if (options.undo_rules) return logs;
   const auto read = [&](const fs::path& folder) {
     return journal_in(folder, header)
         .and_then([&](const StoredJournal& one) { return origin::log_in(one.bytes.view(), header); })
-        .map([&](origin::CommittedLog log) { logs.push_back(std::move(log)); });
+        .map([&](origin::VotedLog log) { logs.push_back(std::move(log)); });
   };
   std::error_code error;
   const bool was_cut_short = fs::exists(cluster.resolve(local.front()->data_dir) / kDraft, error);

@@ -14,6 +14,14 @@ std::string term_rule(std::uint64_t leader) {
   return fmt::format("{}{}", kTermRules, leader);
 }
 
+std::string chosen_after_rule(std::uint64_t leader) {
+  return term_rule(leader) + " followed";
+}
+
+std::string restore_rule(std::uint64_t author) {
+  return term_rule(author) + " restored";
+}
+
 void date_rule(NoteEdits& edits, const IngestRequest& fact, WallTime now) {
   const auto date = [&](const std::string& rule, bool is_removed = false) {
     edits.rule_dates[rule] = is_removed ? std::nullopt : std::optional(RuleDate{now});

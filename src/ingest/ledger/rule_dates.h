@@ -17,7 +17,11 @@ constexpr const char* kSettingRules = "setting ";
 constexpr const char* kTakeDownRule = "take-down ";
 // A leader's stretch of a history that was given up, all of whose rules this one has taken over.
 std::string term_rule(std::uint64_t leader);
-constexpr const char* kTermRules = "term ";
+// The last position of such a history at which an entry was chosen to follow one of that leader's.
+std::string chosen_after_rule(std::uint64_t leader);
+// The entries that name this leader were written by a restore, and not chosen.
+std::string restore_rule(std::uint64_t author);
+constexpr const char* kTermRules = "term ";  // All three begin with it.
 
 // For a fact that has been carried out. Does nothing unless it is such a rule.
 void date_rule(NoteEdits& edits, const IngestRequest& fact, WallTime now);

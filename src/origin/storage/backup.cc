@@ -1,5 +1,7 @@
 #include "origin/storage/backup.h"
 
+#include <map>
+
 #include "base/codec.h"
 #include "ingest/ledger/decide.h"
 #include "ingest/ledger/rule_dates.h"
@@ -30,14 +32,66 @@ bool goes_on_from(const CommittedLog& log, const CommittedLog& earlier) {
           log.term_history().at(earlier.position()) == leader);
 }
 
-// Also if an earlier restore gave it the rules of a history that went on from there.
-bool has_rules_of(const CommittedLog& log, const CommittedLog& earlier) {
-  const std::string rule = ingest::term_rule(earlier.term_history().at(earlier.position()));
-  const ingest::RuleDate* term = ingest::find_note(log.ledger().notes().tables().rule_dates, rule);
-  return goes_on_from(log, earlier) || (term != nullptr && term->last >= earlier.position());
+// Zero if the log has no such rule.
+Position last_under(const CommittedLog& log, const std::string& rule) {
+  const ingest::RuleDate* date = ingest::find_note(log.ledger().notes().tables().rule_dates, rule);
+  return date == nullptr ? 0 : date->last;
 }
 
-void inherit_terms(ingest::NoteEdits& edits, const CommittedLog& heir, const CommittedLog& given_up) {
+// Also if an earlier restore gave it the rules of a history that went on from there.
+bool has_rules_of(const CommittedLog& log, const CommittedLog& earlier) {
+  return goes_on_from(log, earlier) ||
+         last_under(log, ingest::term_rule(earlier.term_history().at(earlier.position()))) >=
+             earlier.position();
+}
+
+// By leader, the last position at which the origins chose an entry to follow one of that leader's.
+std::map<Incarnation, Position> chosen_after_leaders(const CommittedLog& log) {
+  std::map<Incarnation, Position> chosen;
+  const auto& terms = log.term_history().terms;
+  for (std::size_t nth = 0; nth < terms.size(); ++nth) {
+    Position last = log.position();
+    if (nth + 1 < terms.size()) {
+      const TermHistory::Term& next = terms[nth + 1];
+      last = last_under(log, ingest::restore_rule(next.leader)) == 0 ? next.from : next.from - 1;
+    }
+    if (terms[nth].leader != 0) chosen[terms[nth].leader] = last;
+  }
+  return chosen;
+}
+
+// Whether `witness` shows that the origins chose another entry in place of the vote, so that nobody was told
+// it had taken effect.
+bool was_outvoted(const CommittedLog& with_vote, const CommittedLog& witness) {
+  const Incarnation leader = with_vote.term_history().at(with_vote.position() - 1);
+  const Position chosen =
+      std::max(chosen_after_leaders(witness)[leader], last_under(witness, ingest::chosen_after_rule(leader)));
+  return chosen >= with_vote.position() && !has_rules_of(witness, with_vote);
+}
+
+bool votes_for_a_rule(const VotedLog& log) {
+  return log.with_vote && !changed_no_rule(log.committed.ledger(), log.with_vote->ledger());
+}
+
+// A vote would make its log look like another history than those that chose another entry. So it counts only
+// if it changes a rule.
+const CommittedLog& for_rules(const VotedLog& log) {
+  return votes_for_a_rule(log) ? *log.with_vote : log.committed;
+}
+
+void drop_outvoted_rules(VotedLog& backup, std::vector<VotedLog>& given_up) {
+  std::vector<VotedLog*> logs{&backup};
+  for (VotedLog& log : given_up) logs.push_back(&log);
+  for (VotedLog* log : logs) {
+    const auto outvotes = [&](const VotedLog* other) {
+      return was_outvoted(*log->with_vote, other->committed);
+    };
+    if (votes_for_a_rule(*log) && std::ranges::any_of(logs, outvotes)) log->with_vote.reset();
+  }
+}
+
+void inherit_terms(ingest::NoteEdits& edits, const CommittedLog& heir, const VotedLog& voted) {
+  const CommittedLog& given_up = for_rules(voted);
   // A backup from within a term ends that term early.
   const auto extend = [&](const std::string& rule, Position last) {
     std::optional<ingest::RuleDate>& term = edits.rule_dates[rule];
@@ -48,6 +102,10 @@ void inherit_terms(ingest::NoteEdits& edits, const CommittedLog& heir, const Com
       if (rule.starts_with(ingest::kTermRules)) extend(rule, date.last);
     }
   }
+  std::map<Incarnation, Position> known = chosen_after_leaders(heir);
+  for (const auto& [leader, last] : chosen_after_leaders(voted.committed)) {
+    if (last > known[leader]) extend(ingest::chosen_after_rule(leader), last);
+  }
   const auto& terms = given_up.term_history().terms;
   for (std::size_t nth = 0; nth < terms.size(); ++nth) {
     const Position last = nth + 1 < terms.size() ? terms[nth + 1].from - 1 : given_up.position();
@@ -56,25 +114,30 @@ void inherit_terms(ingest::NoteEdits& edits, const CommittedLog& heir, const Com
   }
 }
 
-// Leaves out each log that is only a part of the backup or of another. The latest comes first.
-std::vector<CommittedLog> ends_of_histories(std::vector<CommittedLog> logs, const CommittedLog& backup) {
-  std::ranges::sort(logs, std::greater(), &CommittedLog::position);
-  std::vector<CommittedLog> ends;
-  for (CommittedLog& log : logs) {
-    const auto contains_it = [&](const CommittedLog& other) { return goes_on_from(other, log); };
-    if (!contains_it(backup) && std::ranges::none_of(ends, contains_it)) ends.push_back(std::move(log));
+// Leaves out each log whose rules the backup or another has too. The latest comes first.
+std::vector<VotedLog> ends_of_histories(std::vector<VotedLog> logs, const CommittedLog& backup) {
+  // Of two that are the same but for a vote, the one that has committed it stays.
+  std::ranges::sort(logs, std::greater(), [](const VotedLog& log) { return log.committed.position(); });
+  std::vector<VotedLog> ends;
+  for (VotedLog& log : logs) {
+    const auto covers_it = [&](const CommittedLog& other) { return has_rules_of(other, for_rules(log)); };
+    if (covers_it(backup) || std::ranges::any_of(ends, covers_it, for_rules)) continue;
+    std::erase_if(ends,
+                  [&](const VotedLog& other) { return has_rules_of(for_rules(log), for_rules(other)); });
+    ends.push_back(std::move(log));
   }
-  std::ranges::sort(ends, std::greater(), date_of_log);
+  std::ranges::sort(ends, std::greater(), [](const VotedLog& log) { return date_of_log(for_rules(log)); });
   return ends;
 }
 
 // The upload clock moves on with a history that is kept whole, as its take-downs also cover what was sent
 // after the backup.
-Result<> keep_later_rules(CommittedLog& log, const CommittedLog& given_up, std::optional<WallTime> only_after,
+Result<> keep_later_rules(CommittedLog& log, const VotedLog& voted, std::optional<WallTime> only_after,
                           WallTime now, Incarnation author) {
+  const CommittedLog& given_up = for_rules(voted);
   const timeline::StreamClock clock = log.state().clock();
   LaterRules rules = later_rules(log.ledger(), given_up.ledger(), only_after, author + log.position());
-  if (!only_after) inherit_terms(rules.dates, log, given_up);
+  if (!only_after) inherit_terms(rules.dates, log, voted);
   const ingest::UploadTime time =
       std::max(log.ledger().upload_time(), (only_after ? log : given_up).ledger().upload_time());
   ingest::Decision decision =
@@ -90,14 +153,9 @@ Result<> keep_later_rules(CommittedLog& log, const CommittedLog& given_up, std::
   });
 }
 
-// A last vote may have been for an entry that was acknowledged. Or another was chosen, and the log then looks
-// like another history with it.
-struct VotedLog {
-  CommittedLog whole;
-  CommittedLog for_rules;  // Without the vote, unless that changes a rule.
-};
+}  // namespace
 
-Result<VotedLog> voted_log_in(std::string_view journal, const JournalHeader& header) {
+Result<VotedLog> log_in(std::string_view journal, const JournalHeader& header) {
   // Any origin's folder will do, so it is read as its own origin would read it.
   std::string_view frames = journal;
   JournalHeader own = codec::decode<JournalHeader>(take_frame(frames).value_or("")).value_or(header);
@@ -109,45 +167,44 @@ Result<VotedLog> voted_log_in(std::string_view journal, const JournalHeader& hea
   if (!content->whole || log.load(*content) != CommittedLog::Loaded::kAll)
     return fail("its journal is damaged; use another origin's backup");
 
-  CommittedLog whole = log;
-  // One that does not follow changes nothing.
-  if (!content->hard_state.proposal.empty()) std::ignore = whole.append(content->hard_state.proposal);
-  if (!changed_no_rule(log.ledger(), whole.ledger())) log = whole;
-  return VotedLog{std::move(whole), std::move(log)};
-}
-
-}  // namespace
-
-Result<CommittedLog> log_in(std::string_view journal, const JournalHeader& header) {
-  return voted_log_in(journal, header).map([](VotedLog read) { return std::move(read.for_rules); });
+  VotedLog voted{log, log};
+  if (content->hard_state.proposal.empty() || !voted.with_vote->append(content->hard_state.proposal))
+    voted.with_vote.reset();
+  return voted;
 }
 
 Result<RestoredJournal> restored_journal(std::string_view backup, const JournalHeader& header, WallTime now,
-                                         Incarnation author, std::vector<CommittedLog> given_up) {
-  auto read = voted_log_in(backup, header);
+                                         Incarnation author, std::vector<VotedLog> given_up) {
+  auto read = log_in(backup, header);
   if (!read) return fail(read.error());
-  CommittedLog& log = read->whole;
+  drop_outvoted_rules(*read, given_up);
+  CommittedLog log = read->with_vote.value_or(read->committed);
   RestoredJournal restored{.backup_date = date_of_log(log)};
-  std::vector<CommittedLog> others = ends_of_histories(std::move(given_up), log);
-  const auto sequel = std::ranges::find_if(others, [&](const CommittedLog& other) {
-    return has_rules_of(other, log) || has_rules_of(other, read->for_rules);
-  });
+  std::vector<VotedLog> others = ends_of_histories(std::move(given_up), log);
+  const auto sequel = std::ranges::find_if(
+      others,
+      [&](const CommittedLog& other) {
+        return has_rules_of(other, log) || has_rules_of(other, for_rules(*read));
+      },
+      for_rules);
   const timeline::TimelineEntry renaming{.position = log.position() + 1,
                                          .previous = log.state().chain(),
                                          .clock = log.state().clock(),
                                          .wall_time = now,
                                          .names_history = true};
+  ingest::NoteEdits notes;
+  notes.rule_dates[ingest::restore_rule(author)] = ingest::RuleDate{.last = renaming.position};
   Result<> written =
-      append_record(log, {.entry = codec::encode(renaming), .notes = ingest::encode_notes({})}, author);
-  const auto keep = [&](const CommittedLog& other, std::optional<WallTime> only_after) {
+      append_record(log, {.entry = codec::encode(renaming), .notes = ingest::encode_notes(notes)}, author);
+  const auto keep = [&](const VotedLog& other, std::optional<WallTime> only_after) {
     if (written) written = keep_later_rules(log, other, only_after, now, author);
   };
   if (sequel != others.end()) {
     keep(*sequel, std::nullopt);
-    restored.rules_until = date_of_log(*sequel);
+    restored.rules_until = date_of_log(for_rules(*sequel));
     others.erase(sequel);
   }
-  for (const CommittedLog& other : others) keep(other, restored.backup_date);
+  for (const VotedLog& other : others) keep(other, restored.backup_date);
   if (!written) return fail(written.error());
   restored.met_other_history = !others.empty();
   restored.bytes = encode_journal(header, log.checkpoint({}));

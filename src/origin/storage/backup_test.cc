@@ -41,14 +41,14 @@ TEST_F(RestoredRules, OfAnOlderDiskThatRanAgainAreOnlyThoseGivenSince) {
   store(log, 1, "final", R"({"access":"free"})");
   commit(log, 1, "final", timeline::Restrict{timeline::SetBlackout{{"ES"}}});
   commit(log, 1, "match", ingest::Order::kTakeDown);
-  CommittedLog older = log_in(journal_of(log), header).value();
+  CommittedLog older = log_in(journal_of(log), header).value().committed;
   store(log, 1, "final", R"({"access":"paid"})");
   commit(log, 2, "final", timeline::Restrict{timeline::SetBlackout{{"ES", "PT", "FR"}}});
   commit(log, 2, "match", ingest::Order::kAllow);
   store(older, 3, "other", R"({"access":"new"})");
   commit(older, 3, "pirate", ingest::Order::kTakeDown);
 
-  const ingest::Ledger restored = restored_journal(journal_of(log), header, {}, 5, {older}).value().ledger;
+  const ingest::Ledger restored = restored_journal(journal_of(log), header, {}, 5, {{older}}).value().ledger;
   const auto& settings = restored.state().stored_settings().channels;
   EXPECT_EQ(settings.at("final").json.view(), R"({"access":"paid"})");
   EXPECT_EQ(settings.at("other").json.view(), R"({"access":"new"})");

@@ -6,7 +6,6 @@
 #include "base/codec.h"
 #include "ingest/ledger/decide.h"
 #include "origin/storage/backup.h"
-#include "support/known_issue.h"
 
 namespace tidewave::origin {
 namespace {
@@ -39,15 +38,23 @@ class RulesAtARestore : public testing::Test {
     return encode_journal(header_, log.checkpoint({.proposal = last_entry_}));
   }
 
-  CommittedLog read(const std::string& journal) const { return log_in(journal, header_).value(); }
+  VotedLog read(const std::string& journal) const { return log_in(journal, header_).value(); }
 
-  CommittedLog restored(const std::string& backup, std::vector<CommittedLog> given_up) {
-    return read(
-        restored_journal(backup, header_, now_ += 1h, serial_ += 100, std::move(given_up)).value().bytes);
+  // An origin's log, with or without a vote.
+  struct GivenUp : VotedLog {
+    GivenUp(CommittedLog log) : VotedLog{std::move(log)} {}  // NOLINT(google-explicit-constructor)
+    GivenUp(VotedLog log) : VotedLog(std::move(log)) {}      // NOLINT(google-explicit-constructor)
+  };
+
+  CommittedLog restored(const std::string& backup, const std::vector<GivenUp>& given_up) {
+    const auto journal =
+        restored_journal(backup, header_, now_ += 1h, serial_ += 100, {given_up.begin(), given_up.end()});
+    met_other_history = journal.value().met_other_history;
+    return read(journal->bytes).committed;
   }
 
-  CommittedLog restored(const CommittedLog& backup, std::vector<CommittedLog> given_up) {
-    return restored(encode_journal(header_, backup.checkpoint({})), std::move(given_up));
+  CommittedLog restored(const CommittedLog& backup, const std::vector<GivenUp>& given_up) {
+    return restored(encode_journal(header_, backup.checkpoint({})), given_up);
   }
 
   CommittedLog denied(const CommittedLog& log) {
@@ -109,10 +116,20 @@ class RulesAtARestore : public testing::Test {
     return log;
   }
 
+  // As when all nodes have started, and no shield has vouched for the origins.
+  CommittedLog renamed(CommittedLog log) {
+    const timeline::TimelineEntry renaming{
+        log.position() + 1, log.state().chain(), log.state().clock(), now_, {}, /*names_history=*/true};
+    const LogEntry entry{.record = {codec::encode(renaming), ingest::encode_notes({})}, .leader = ++serial_};
+    EXPECT_TRUE(log.append(Bytes(codec::encode(entry))));
+    return log;
+  }
+
   CommittedLog begun() { return after(CommittedLog(0)); }
 
   static constexpr const char* kAllDenied = "down revoked PT strict";
   std::optional<Incarnation> lasting_leader;
+  bool met_other_history = false;  // At the last restore.
 
  private:
   static constexpr timeline::RevocationKey kPirate = 7;
@@ -264,8 +281,44 @@ TEST_F(RulesAtARestore, AVoteForARuleCountsAsItMayHaveBeenAcknowledged) {
 TEST_F(RulesAtARestore, AVoteForARuleThatWasNeverChosenUndoesNoLift) {
   const CommittedLog monday = denied(begun());
   const std::string cut_off = with_vote(monday, blackout({"ES"}));
-  EXPECT_KNOWN_ISSUE("unchosen-rule-undoes-lifts", rules_in(restored(cut_off, {allowed(after(monday))})),
-                     /*wanted=*/"", /*today=*/"down revoked ES ");
+  EXPECT_EQ(rules_in(restored(cut_off, {allowed(after(monday))})), "");
+  EXPECT_FALSE(met_other_history);
+}
+
+// The operator gave the rule again at the other origins, and later lifted it.
+TEST_F(RulesAtARestore, ARuleThatWasOutvotedStaysOutThroughRestartsAndRestores) {
+  const CommittedLog sunday = begun();
+  const CommittedLog monday = denied(sunday);
+  const std::vector<ingest::IngestRequest> rules{fact_of(Order::kTakeDown), fact_of(blackout({"ES"})),
+                                                 settings(monday, "stricter")};
+  for (const ingest::IngestRequest& rule : rules) {
+    const std::string cut_off = with_vote(monday, rule);
+    for (const CommittedLog& later : {allowed(after(monday, rule)), allowed(renamed(monday))}) {
+      for (const CommittedLog& live : {later, after(restored(sunday, {later})),
+                                       after(restored(monday, {later})), after(restored(cut_off, {later}))}) {
+        EXPECT_EQ(rules_in(restored(cut_off, {live})), "");
+        EXPECT_FALSE(met_other_history);
+        EXPECT_EQ(rules_in(restored(sunday, {read(cut_off), live})), "");
+        EXPECT_FALSE(met_other_history);
+        EXPECT_EQ(rules_in(restored(live, {read(cut_off)})), "");
+      }
+    }
+  }
+}
+
+TEST_F(RulesAtARestore, NorDoesALiftCountThatWasNeverChosen) {
+  const CommittedLog monday = denied(begun());
+  const std::string cut_off = with_vote(monday, Order::kAllow, blackout({}));
+  EXPECT_EQ(rules_in(restored(cut_off, {after(monday)})), kAllDenied);
+}
+
+// Either may have been acknowledged.
+TEST_F(RulesAtARestore, OneVoteDoesNotOutvoteAnother) {
+  const CommittedLog sunday = begun();
+  const std::string one = with_vote(sunday, Order::kTakeDown);
+  const std::string other = with_vote(sunday, blackout({"PT"}));
+  EXPECT_EQ(rules_in(restored(sunday, {read(one), read(other)})), "down PT ");
+  EXPECT_EQ(rules_in(restored(one, {after(restored(sunday, {read(other)}))})), "down PT ");
 }
 
 TEST_F(RulesAtARestore, RemovalsMakeRoomInFullTables) {
