@@ -1,6 +1,7 @@
 #include "cache/fetch/filler.h"
 
 #include <algorithm>
+#include <cassert>
 
 #include "base/log.h"
 #include "cache/fetch/join_parts.h"
@@ -11,25 +12,6 @@ namespace {
 
 constexpr Duration kLongestPause = 800ms;
 constexpr Duration kSweepInterval = 10s;
-// Soon enough for the site to be lowered before the next segment is published.
-constexpr Duration kJudgedAfter = 800ms;
-// That leaves the time to ask the neighbours first.
-constexpr Duration kSuspectedAfter = 400ms;
-constexpr Duration kLongestRound = 2s;
-constexpr Duration kSilenceExcusedFor = 5s;
-// Longer than a usual segment.
-constexpr Duration kInUseFor = 15s;
-constexpr Duration kLateCountsFor = 500ms;
-// Rewinds under way share the link with the live end, so they may add up to no more than this, plus one.
-constexpr std::uint64_t kRewindBytes = 8 << 20;
-// The limits on rewinds are granted again for each so much of the round trip, so that distance does not cap
-// their rate. This many times at most, as the bytes are held in memory.
-constexpr Duration kRewindRoundTrip = 10ms;
-constexpr std::size_t kMostRewindShares = 16;
-// A player that starts over has 2 s in which to get each segment.
-constexpr Duration kRewindIsLateAfter = 1s;
-// Replies end on other loops, which tell nobody.
-constexpr Duration kBetweenLooksForRoom = 20ms;
 
 const metrics::CounterDef kLookups{
     "tidewave_cache_requests_total",
@@ -132,10 +114,13 @@ void Filler::give_up_unless_asked(Fetch& fetch) {
   leave_rewind_place(fetch);
   fetch.queued = fetch.is_stopped = true;
   fetch.timer = context_.scheduler.after(2 * kLongestHold, [this, &fetch] {
-    const std::vector<Waiter> waiters = std::move(fetch.waiters);
-    fetches_.erase(fetches_.find(fetch.ref.digest()));
-    for (const Waiter& waiter : waiters) waiter.done(fail("the site has been lowered"));
+    for (const Waiter& waiter : remove_fetch(fetch)) waiter.done(fail("the site has been lowered"));
   });
+}
+
+std::vector<Filler::Waiter> Filler::remove_fetch(Fetch& fetch) {
+  assert(!fetch.place);
+  return std::move(fetches_.extract(Digest(fetch.ref.digest())).mapped().waiters);
 }
 
 void Filler::follow(const timeline::State& state) {
@@ -158,137 +143,12 @@ void Filler::drop_unlisted(const timeline::State& state) {
     if (state.position() > ref.located.position && !ref.is_listed_in(state)) unlisted.push_back(digest);
   }
   for (const Digest& digest : unlisted) {
-    leave_rewind_place(fetches_.at(digest));
-    const std::vector<Waiter> waiters = std::move(fetches_.extract(digest).mapped().waiters);
-    for (const Waiter& waiter : waiters) waiter.done(fail("the timeline no longer lists it under that name"));
+    Fetch& fetch = fetches_.at(digest);
+    leave_rewind_place(fetch);
+    for (const Waiter& waiter : remove_fetch(fetch))
+      waiter.done(fail("the timeline no longer lists it under that name"));
   }
   start_queued_rewinds();
-}
-
-bool Filler::late() const {
-  const Instant now = context_.scheduler.now();
-  const Fetch* oldest = congested() ? oldest_live_fetch() : nullptr;
-  return now < late_until_ || (oldest != nullptr && is_late(*oldest, now));
-}
-
-bool Filler::rewinds_are_late() const {
-  constexpr std::ptrdiff_t kTooMany = 4;
-  return std::ranges::count_if(
-             fetches_, [since = context_.scheduler.now() - kRewindIsLateAfter](const auto& one) {
-               const Fetch& fetch = one.second;
-               return !fetch.ref.live() && fetch.ref.name.format != timeline::Format::kPage &&
-                      fetch.began < since;
-             }) >= kTooMany;
-}
-
-std::optional<ProbeRequest> Filler::falls_behind() const {
-  const Instant now = context_.scheduler.now();
-  const Fetch* oldest = congested() ? oldest_live_fetch() : nullptr;
-  if (oldest == nullptr || now - oldest->began <= kSuspectedAfter ||
-      !round_takes_too_long(*oldest, oldest->began, now))
-    return std::nullopt;
-  return probe_for(*oldest, now);
-}
-
-std::optional<ProbeRequest> Filler::is_overdue() const {
-  const Instant now = context_.scheduler.now();
-  const Fetch* oldest = congested() ? oldest_live_fetch() : nullptr;
-  if (oldest == nullptr || oldest->last == true || now - oldest->began <= kJudgedAfter ||
-      context_.links.last_stood_still() < oldest->began)
-    return std::nullopt;
-  return probe_for(*oldest, now);
-}
-
-std::optional<ProbeRequest> Filler::probe_for(const Fetch& oldest, Instant now) const {
-  const Fetch* largest = nullptr;
-  for (const auto& [digest, fetch] : fetches_) {
-    if (!fetch.running || fetch.running->busiest_shields().empty()) continue;
-    if (largest == nullptr || fetch.ref.located.object.size > largest->ref.located.object.size)
-      largest = &fetch;
-  }
-  if (largest == nullptr) return std::nullopt;
-  const double rate =
-      static_cast<double>(context_.bytes_from_shields - oldest.bytes_before) / to_seconds(now - oldest.began);
-  const std::vector<Address> shields = largest->running->busiest_shields();
-  return ProbeRequest::of(shields, context_.links.usual_round_trip().value_or(0s), rate, largest->ref,
-                          shields.front());
-}
-
-bool Filler::trickles() const {
-  const Instant now = context_.scheduler.now();
-  return context_.links.has_just_queued(now) || std::ranges::any_of(fetches_, [now](const auto& one) {
-           return one.second.running && one.second.running->is_arriving(now);
-         });
-}
-
-Backlog Filler::backlog_after(timeline::Position position) const {
-  const Instant now = context_.scheduler.now();
-  Backlog backlog;
-  for (const auto& [digest, fetch] : fetches_) {
-    const timeline::Located& slot = fetch.ref.located;
-    // One that has taken longer is listed by now. If the link is to blame, later ones will show it.
-    if (!fetch.ref.live() || fetch.last == true || slot.position <= position ||
-        now - fetch.began > kLongestRound)
-      continue;
-    backlog.first = backlog.missing == 0 ? slot.position : std::min(backlog.first, slot.position);
-    timeline::Position& first =
-        backlog.first_by_channel.try_emplace(fetch.ref.channel, slot.position).first->second;
-    first = std::min(first, slot.position);
-    backlog.age = std::max(backlog.age, now - fetch.began);
-    backlog.received = std::max(backlog.received, context_.bytes_from_shields - fetch.bytes_before);
-    const std::size_t from_shields = fetch.running ? fetch.running->outstanding(now) : 0;
-    backlog.missing += from_shields == 0 ? slot.object.size : from_shields;
-  }
-  return backlog;
-}
-
-const std::map<std::string, Instant>& Filler::live_channels() {
-  const Instant oldest = context_.scheduler.now() - kInUseFor;
-  std::erase_if(live_channels_, [&](const auto& channel) { return channel.second <= oldest; });
-  return live_channels_;
-}
-
-const Filler::Fetch* Filler::oldest_live_fetch() const {
-  const Fetch* oldest = nullptr;
-  for (const auto& [digest, fetch] : fetches_) {
-    if (fetch.ref.live() && (oldest == nullptr || fetch.began < oldest->began)) oldest = &fetch;
-  }
-  return oldest;
-}
-
-// A link that is narrow but keeps up with the stream lowers nobody.
-bool Filler::is_late(const Fetch& fetch, Instant now) const {
-  const Duration judged_after = context_.window.growing(now) ? kLongestRound : kJudgedAfter;
-  const Instant since = std::max(fetch.began, context_.links.in_contact_since(now));
-  return congested() && fetch.ref.live() && context_.stalls.running_since(since) > judged_after &&
-         round_takes_too_long(fetch, since, now);
-}
-
-// From `since` until the live fetches are complete, at the rate seen since then.
-bool Filler::round_takes_too_long(const Fetch& fetch, Instant since, Instant now) const {
-  double outstanding = 0;
-  for (const auto& [digest, other] : fetches_) {
-    if (other.running && other.ref.live())
-      outstanding += static_cast<double>(other.running->outstanding(now));
-  }
-  const auto received = static_cast<double>(context_.bytes_from_shields - fetch.bytes_before);
-  return to_seconds(context_.stalls.running_since(since)) * (received + outstanding) >
-         to_seconds(kLongestRound) * received;
-}
-
-bool Filler::polls_have_queued(Duration within, int shields) const {
-  const Instant since = context_.scheduler.now() - within;
-  return std::ranges::count_if(context_.poll_queued_at, [since](const auto& one) {
-           return one.second > since;
-         }) >= (context_.links.has_one_shield() ? 1 : shields);
-}
-
-void Filler::excuse_silence() {
-  context_.silence_excused_until = context_.scheduler.now() + kSilenceExcusedFor;
-}
-
-void Filler::hear_of_congestion() {
-  context_.told_congested_until = context_.scheduler.now() + kLateCountsFor;
 }
 
 // NOLINTNEXTLINE(misc-no-recursion): a part has no parts.
@@ -378,12 +238,14 @@ void Filler::on_joined(const Digest& digest, const Result<VerifiedBody>& body) {
   if (body) return on_success(found->second, *body, planner_(found->second.ref).spare);
   // Each part has had all of its tries, unless the timeline has forgotten them meanwhile.
   Fetch failed = std::move(fetches_.extract(found).mapped());
+  assert(!failed.place && !failed.running);
   const bool may_come_whole = failed.ref.is_listed_in(state_) && parts_to_join(failed.ref).empty();
   for (Waiter& waiter : failed.waiters)
     may_come_whole ? join(failed.ref, std::move(waiter), failed.want) : waiter.done(body);
 }
 
 void Filler::read_from_disk(Fetch& fetch) {
+  assert(!fetch.running && !fetch.reads_disk && fetch.parts.empty());
   fetch.queued = false;
   fetch.reads_disk = true;
   disk_->read(fetch.ref.digest(),
@@ -413,24 +275,6 @@ void Filler::ask_parents(Fetch& fetch) {
   now < rested ? queue_after(rested - now, fetch) : queue_rewind(fetch);
 }
 
-void Filler::queue_rewind(Fetch& fetch) {
-  enqueue(fetch, planner_(fetch.ref).queue);
-}
-
-// A page is small, and a playlist waits for many.
-void Filler::enqueue(Fetch& fetch, Queue queue) {
-  fetch.queued = true;
-  std::deque<Digest>& waiting = rewinds_[queue].waiting;
-  const bool is_page = fetch.ref.name.format == timeline::Format::kPage;
-  waiting.insert(is_page ? waiting.begin() : waiting.end(), fetch.ref.digest());
-}
-
-std::size_t Filler::queued_rewinds() const {
-  std::size_t count = 0;
-  for (const auto& [queue, rewinds] : rewinds_) count += rewinds.waiting.size();
-  return count;
-}
-
 // Says whether there is room now. Evicting a body that is being sent frees nothing yet. When no other is
 // under way or in use, waiting would not help.
 bool Filler::make_room(std::uint64_t size) {
@@ -438,23 +282,6 @@ bool Filler::make_room(std::uint64_t size) {
     if (!store_.evict_one(context_.scheduler.now())) return bodies_.bytes() <= store_.bytes();
   }
   return true;
-}
-
-bool Filler::has_rewind_place(Queue queue) const {
-  const Rewinds& rewinds = rewinds_.at(queue);
-  if (queue == Queue::kDisk || queue == Queue::kSite) return rewinds.bytes_running <= spare_memory_ / 4;
-  return uplink_takes_more_than(rewinds.running, rewinds.bytes_running);
-}
-
-// On a full link, more would only wait in its queue, ahead of the live end.
-bool Filler::uplink_takes_more_than(std::size_t rewinds, std::uint64_t bytes) const {
-  const Duration round_trip =
-      std::max(context_.links.usual_round_trip().value_or(0s), context_.origins_distance);
-  const std::size_t shares =
-      context_.congested(context_.scheduler.now())
-          ? 1
-          : std::min<std::size_t>(1 + round_trip / kRewindRoundTrip, kMostRewindShares);
-  return rewinds < shares * policy_.rewind_places && bytes < shares * kRewindBytes;
 }
 
 void Filler::queue_after(Duration wait, Fetch& fetch) {
@@ -469,6 +296,7 @@ void Filler::queue_after(Duration wait, Fetch& fetch) {
 }
 
 void Filler::start_fetch(Fetch& fetch) {
+  assert(!fetch.reads_disk && fetch.parts.empty() && !fetch.failure);
   fetch.queued = false;
   fetch.timer.reset();
   if (fetch.want.insists) context_.origins.insist(fetch.ref.digest(), context_.scheduler.now());
@@ -484,44 +312,8 @@ void Filler::start_fetch(Fetch& fetch) {
       });
 }
 
-void Filler::start_queued_rewinds() {
-  const auto can_start = [this](const auto& each) {
-    return !each.second.waiting.empty() && has_rewind_place(each.first);
-  };
-  for (auto next = std::ranges::find_if(rewinds_, can_start); next != rewinds_.end();
-       next = std::ranges::find_if(rewinds_, can_start)) {
-    std::deque<Digest>& waiting = next->second.waiting;
-    const auto found = fetches_.find(waiting.front());
-    const bool still_waits = found != fetches_.end() && found->second.queued;
-    if (still_waits && !make_room(found->second.ref.located.object.size)) {
-      room_timer_ = context_.scheduler.after(kBetweenLooksForRoom, [this] { start_queued_rewinds(); });
-      return;
-    }
-    waiting.pop_front();
-    if (still_waits) take_rewind_place(found->second, next->first);
-  }
-}
-
-void Filler::take_rewind_place(Fetch& fetch, Queue queue) {
-  if (queue == Queue::kDisk && !disk_->can_read(fetch.ref.digest())) return ask_parents(fetch);
-  Rewinds& rewinds = rewinds_.at(queue);
-  ++rewinds.running;
-  rewinds.bytes_running += fetch.ref.located.object.size;
-  fetch.place = queue;
-  fetch.room = bodies_.charge(fetch.ref.located.object.size);
-  queue == Queue::kDisk ? read_from_disk(fetch) : start_fetch(fetch);
-}
-
-void Filler::leave_rewind_place(Fetch& fetch) {
-  const std::optional<Queue> place = std::exchange(fetch.place, std::nullopt);
-  if (!place) return;
-  Rewinds& rewinds = rewinds_.at(*place);
-  --rewinds.running;
-  rewinds.bytes_running -= fetch.ref.located.object.size;
-  fetch.room.reset();
-}
-
 void Filler::on_success(Fetch& fetch, const VerifiedBody& verified, bool spare) {
+  assert(verified.digest() == fetch.ref.digest());
   const Instant now = context_.scheduler.now();
   spare |= fetch.ref.located.is_part;
   make_room(verified.bytes().size());
@@ -532,11 +324,9 @@ void Filler::on_success(Fetch& fetch, const VerifiedBody& verified, bool spare) 
   // A key does not belong on the disk that has the segments which it opens.
   if (disk_ && !spare && !is_guest && !may_hold_a_key(fetch.ref, body))
     disk_->put(body, Listing::of(fetch.ref));
-  if (is_late(fetch, now)) late_until_ = now + kLateCountsFor;
+  note_if_late(fetch, now);
   fill_time_.Observe(to_seconds(now - fetch.began));
-  const std::vector<Waiter> waiters = std::move(fetch.waiters);
-  fetches_.erase(body.digest());
-  for (const Waiter& waiter : waiters) waiter.done(body);
+  for (const Waiter& waiter : remove_fetch(fetch)) waiter.done(body);
   fetched_();
 }
 
@@ -552,8 +342,10 @@ void Filler::on_failure(Fetch& fetch, const Error& error) {
   log::warn("a segment could not be fetched",
             {{"channel", fetch.ref.channel}, {"name", fetch.ref.name.text()}, {"reason", error.message}});
   fetch.failure = error;
-  fetch.timer =
-      context_.scheduler.after(pause, [this, digest = fetch.ref.digest()] { fetches_.erase(digest); });
+  fetch.timer = context_.scheduler.after(pause, [this, &fetch] {
+    assert(fetch.waiters.empty());
+    remove_fetch(fetch);
+  });
   for (const Waiter& waiter : std::exchange(fetch.waiters, {})) waiter.done(fail(error));
 }
 

@@ -159,7 +159,8 @@ class Filler {
     bool queued = false;      // It has yet to start, and is not waiting for its timer.
     bool is_stopped = false;  // By demote(). Only a player can start it again.
     std::optional<Queue> place;
-    MemoryTally::Charge room;  // While it has a place.
+    std::uint64_t place_size = 0;  // `ref` may be replaced meanwhile.
+    MemoryTally::Charge room;      // While it has a place.
     bool reads_disk = false;
     std::vector<ObjectRef> parts;  // If it waits for these, and asks no parent itself.
     std::optional<Error> failure;  // Set while it is kept only to refuse requests.
@@ -186,11 +187,14 @@ class Filler {
   bool make_room(std::uint64_t size);
   void queue_after(Duration wait, Fetch& fetch);
   void start_fetch(Fetch& fetch);
+  // Ends the fetch, which must have left its place. The caller answers the waiters.
+  std::vector<Waiter> remove_fetch(Fetch& fetch);
   void drop_unlisted(const timeline::State& state);
   void give_up_unless_asked(Fetch& fetch);
   const Fetch* oldest_live_fetch() const;
   std::optional<ProbeRequest> probe_for(const Fetch& oldest, Instant now) const;
   bool is_late(const Fetch& fetch, Instant now) const;
+  void note_if_late(const Fetch& fetch, Instant now);
   bool round_takes_too_long(const Fetch& fetch, Instant since, Instant now) const;
   void start_queued_rewinds();
   void take_rewind_place(Fetch& fetch, Queue queue);
