@@ -20,6 +20,7 @@ struct Options {
   bool unnamed = false;
   bool abrupt = false;
   bool archive = false;
+  bool frozen = false;
   std::string expect;
 };
 
@@ -38,8 +39,9 @@ Totals play_all(const Options& options) {
     for (std::uint64_t index = taken++; index < options.seeds; index = taken++) {
       const tidewave::sim::Outcome outcome =
           options.pool ? tidewave::sim::play_pool(options.first + index, options.verbose)
-                       : tidewave::sim::play_match(options.first + index, options.verbose,
-                                                   {!options.unnamed, options.abrupt, options.archive});
+                       : tidewave::sim::play_match(
+                             options.first + index, options.verbose,
+                             {!options.unnamed, options.abrupt, options.archive, options.frozen});
       const std::lock_guard lock(mutex);
       totals.sum.faults += outcome.faults;
       totals.sum.segments += outcome.segments;
@@ -85,6 +87,9 @@ int main(int argc, char** argv) try {
   // archive or the disk cache. See journal/archive.md.
   app.add_flag("--archive", options.archive,
                "Every match is long enough to be sealed. Otherwise one in 16 is");
+  // Shows that the read barrier trusts no clock. Off, as the pauses that clocks do show then go untested. CI
+  // gives it in a run of its own. See journal/proof-for-every-answer.md.
+  app.add_flag("--frozen", options.frozen, "A paused node's clocks stand still");
   app.add_option("--expect", options.expect,
                  "For planted bugs: succeed at the first violation of this kind (a|b)");
   CLI11_PARSE(app, argc, argv);

@@ -17,6 +17,7 @@ struct Habits {
   bool may_name_runs = true;
   bool restarts_at_once = false;  // Which no real process can.
   bool is_long = false;           // Enough for its start to be sealed into pages.
+  bool pauses_stop_clocks = false;
 };
 
 // If `verbose`, tells the story of the run on standard error.

@@ -108,7 +108,15 @@ void Host::run_waiting() {
   }
 }
 
+void Host::pause() {
+  if (!std::exchange(paused_, true)) paused_at_ = {now(), wall_time()};
+}
+
 void Host::resume() {
+  if (paused_ && pauses_stop_clocks) {
+    lose_time(now() - paused_at_.first);
+    wall_offset -= wall_time() - paused_at_.second;
+  }
   paused_ = false;
   world_.schedule(Duration::zero(), [this] { run_waiting(); });
 }

@@ -46,7 +46,7 @@ class Host : public Scheduler, public Transport {
   bool powered() const { return powered_; }
 
   // While paused its clock runs on, and its callbacks wait.
-  void pause() { paused_ = true; }
+  void pause();
   void resume();
   bool paused() const { return paused_; }
   // The task that is running takes this much processor time, for which all others wait.
@@ -65,6 +65,7 @@ class Host : public Scheduler, public Transport {
   IpAddress address;                   // Where they are from.
   double clock_rate = 1;               // Set it before the process reads the clock.
   Duration wall_offset{};              // Change it to make the calendar jump.
+  bool pauses_stop_clocks = false;     // As in some virtual machines. Neither clock then shows a pause.
   double egress_bytes_per_second = 0;  // Shared by the replies being sent. Zero: no limit.
 
  private:
@@ -90,6 +91,7 @@ class Host : public Scheduler, public Transport {
   bool running_ = true;
   bool powered_ = true;
   bool paused_ = false;
+  std::pair<Instant, WallTime> paused_at_;
 };
 
 }  // namespace tidewave::sim
