@@ -9,7 +9,15 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Problem::Severity, {{Problem::Severity::kNotice, "n
                                                  {Problem::Severity::kWarning, "warning"},
                                                  {Problem::Severity::kCritical, "critical"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Problem, severity, text)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, figures, channels, problems)
+NLOHMANN_JSON_SERIALIZE_ENUM(Hindrance::Kind, {{Hindrance::Kind::kUnknown, "unknown"},
+                                               {Hindrance::Kind::kNoContact, "no_contact"},
+                                               {Hindrance::Kind::kOtherHistory, "other_history"},
+                                               {Hindrance::Kind::kCannotVote, "cannot_vote"},
+                                               {Hindrance::Kind::kCannotStore, "cannot_store"},
+                                               {Hindrance::Kind::kAwaitsPeer, "awaits_peer"},
+                                               {Hindrance::Kind::kEmptyFolder, "empty_folder"}})
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Hindrance, kind, peer)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, figures, channels, problems, hindrances)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Command, name, arguments)
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeReport, name, cluster_id, version, revision, incarnation,

@@ -19,12 +19,32 @@ struct Problem {
   std::string text;
 };
 
+// What keeps an origin from publishing with the others. Commands decide by these, and never by the wording of
+// a Problem.
+struct Hindrance {
+  enum class Kind : std::uint8_t {
+    kUnknown,  // To this release.
+    kNoContact,
+    kOtherHistory,
+    kCannotVote,
+    kCannotStore,
+    kAwaitsPeer,   // It has started, and will join once it has heard that one peer.
+    kEmptyFolder,  // Its folder is empty, damaged or old, and it has not heard both peers.
+  };
+
+  Kind kind = Kind::kUnknown;
+  std::string peer;  // Empty unless it concerns one peer.
+
+  bool operator==(const Hindrance&) const = default;
+};
+
 struct NodeStatus {
   using Figures = std::map<std::string, double>;
 
   Figures figures;
   std::map<std::string, Figures> channels;
   std::vector<Problem> problems;
+  std::vector<Hindrance> hindrances;
 };
 
 // The prefix of figures that name missing host tuning, such as a sysctl. They are advice, not a Problem.

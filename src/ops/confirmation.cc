@@ -52,7 +52,10 @@ void confirm_at_edges(Orders& orders, const config::Cluster& cluster, const std:
         return true;
       });
   config::Cluster running = orders.as_running(origins);
-  const Duration lease = config::settings_of_channel<edge::ChannelSettings>(running, channel).lease;
+  // An edge that was cut off before `lease` was lowered keeps the old one, which only the origins remember.
+  const Duration lease =
+      std::max(config::settings_of_channel<edge::ChannelSettings>(running, channel).lease,
+               orders.longest_lease(origins, channel).value_or(timeline::Membership::kFormerEdgesKeptFor));
   const auto membership = orders.membership(origins);
   if (membership) {
     set_joined_edges(running, *membership);

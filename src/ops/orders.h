@@ -5,6 +5,7 @@
 #include <functional>
 #include <list>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -46,6 +47,8 @@ class Orders {
   // Both as those origins tell it. See ops/stored.h.
   Result<timeline::Membership> membership(const NodeList& origins);
   config::Cluster as_running(const NodeList& origins);
+  // Of the channel's `lease` and the earlier ones that an edge may still keep. None if no origin says.
+  std::optional<Duration> longest_lease(const NodeList& origins, const std::string& channel);
   // They stay valid for as long as this does.
   NodeList joined_edges(const timeline::Membership& membership);
   // Makes this folder's keys and cluster.toml those that joined edges get. See ops/invitations.h.

@@ -3,7 +3,6 @@
 #include "base/program.h"
 #include "ops/cluster_fixture.h"
 #include "ops/confirmation.h"
-#include "support/known_issue.h"
 
 namespace tidewave::ops {
 namespace {
@@ -143,9 +142,13 @@ TEST_F(Confirming, AnEdgeOfAnotherHistoryDoesNotCountThoughItIsFurtherAhead) {
 }
 
 TEST_F(Confirming, TheTimeNamedAllowsForALeaseThatWasLoweredDuringTheCut) {
-  Orders orders = with([](NodeReport& report) {
-    if (report.name != "edge-0") report.status.figures = {{"position", 50}, {"refresh_age_seconds", 0}};
-  });
+  Orders orders = with(
+      [](NodeReport& report) {
+        if (report.name != "edge-0") report.status.figures = {{"position", 50}, {"refresh_age_seconds", 0}};
+      },
+      [](const Command& asked) {
+        return asked.name == "longest-lease" && asked.arguments.at("channel") == "match" ? "1800" : "0";
+      });
   const std::string before = must(config::read_file(cluster_.file));
   ASSERT_TRUE(config::write_file(cluster_.file, before + "\n[channels.match]\nlease = \"10s\"\n"));
   cluster_ = must(config::load(cluster_.file));
@@ -155,8 +158,7 @@ TEST_F(Confirming, TheTimeNamedAllowsForALeaseThatWasLoweredDuringTheCut) {
   const std::string said = testing::internal::GetCapturedStdout();
   std::tm named{};
   ASSERT_TRUE(strptime(said.substr(said.rfind("by ")).c_str(), "by %F %T", &named) != nullptr) << said;
-  EXPECT_KNOWN_ISSUE("lease-lowered-in-a-cut", timegm(&named) - cut, testing::Ge(30min / 1s),
-                     testing::Ge(10));
+  EXPECT_THAT(timegm(&named) - cut, testing::AllOf(testing::Ge(30min / 1s), testing::Le(31min / 1s)));
 }
 
 using Listening = Waiting;

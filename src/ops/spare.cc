@@ -7,21 +7,24 @@ namespace {
 
 using config::NodeConfig;
 
-const std::string kNoContact = "has no contact with ";
+using enum Hindrance::Kind;
+
+bool is_hindered(const Result<NodeReport>& report, const Hindrance& hindrance) {
+  return report && std::ranges::count(report->status.hindrances, hindrance) > 0;
+}
 
 double position_of(const Result<NodeReport>& report) {
   return report ? figure(report->status.figures, "position") : 0;
 }
 
-// By the wording of its problems, which origins of every release share.
 Result<> can_publish_with(const Result<NodeReport>& report, const std::string& partner) {
   if (auto healthy = is_healthy(report); !healthy) return healthy;
-  for (const Problem& problem : report->status.problems) {
-    const std::string kind = problem.text.substr(0, problem.text.find(':'));
-    if (kind == kNoContact + partner || kind == "has another history than " + partner ||
-        kind == "cannot vote" || kind == "cannot store segments")
-      return fail("{}", kind);
-  }
+  if (is_hindered(report, {kNoContact, partner})) return fail("has no contact with {}", partner);
+  if (is_hindered(report, {kOtherHistory, partner})) return fail("has another history than {}", partner);
+  if (is_hindered(report, {kCannotVote})) return fail("cannot vote");
+  if (is_hindered(report, {kCannotStore})) return fail("cannot store segments");
+  if (std::ranges::count(report->status.hindrances, kUnknown, &Hindrance::kind) > 0)
+    return fail("has a problem that this release does not know");
   return {};
 }
 
@@ -39,15 +42,13 @@ Result<> can_spare_origin(const config::NodeList& origins, Reports reports, cons
   const std::size_t own = std::ranges::find(origins, &spared) - origins.begin();
   const std::size_t one = (own + 1) % 3;
   const std::size_t other = (own + 2) % 3;
-  const auto waits = [&](std::size_t at) {
-    return reports[at] && reports[at]->waiting_for.starts_with(fmt::format("waits for {},", spared.name));
-  };
+  const auto waits = [&](std::size_t at) { return is_hindered(reports[at], {kAwaitsPeer, spared.name}); };
   const auto is_ready = [&](std::size_t at) { return reports[at] && reports[at]->waiting_for.empty(); };
   const bool publishes = is_ready(own) && (is_ready(one) || is_ready(other));
   const bool is_awaited = !publishes && (waits(one) || waits(other));
   for (const auto& [at, partner] : {std::pair{one, other}, {other, one}}) {
     Result<> fit;
-    if (reports[at] && reports[at]->waiting_for.starts_with("its data folder is empty")) {
+    if (is_hindered(reports[at], {kEmptyFolder})) {
       fit = fail("its data folder is empty, so {} may hold the only copy of some segments", spared.name);
     } else if (!is_awaited || !reports[at]) {
       fit = can_publish_with(reports[at], origins[partner]->name);
@@ -64,9 +65,9 @@ Result<> can_restart_origin(const config::NodeList& origins, Reports reports, co
   const Result<NodeReport>& own = reports[std::ranges::find(origins, &spared) - origins.begin()];
   return can_spare_origin(origins, reports, spared).and_then([&]() -> Result<> {
     if (!own || !own->waiting_for.empty()) return {};
-    for (const Problem& problem : own->status.problems) {
-      if (problem.text.starts_with(kNoContact))
-        return fail("it {}, so it could not join again", problem.text);
+    for (const Hindrance& hindrance : own->status.hindrances) {
+      if (hindrance.kind == kNoContact)
+        return fail("it has no contact with {}, so it could not join again", hindrance.peer);
     }
     return {};
   });

@@ -6,14 +6,17 @@ namespace tidewave::ops {
 namespace {
 
 using testing::HasSubstr;
+using Kind = Hindrance::Kind;
 
 class SpareOrigin : public testing::Test {
  protected:
-  void report(std::size_t origin, const std::string& problem) {
-    reports_[origin]->status.problems.push_back({.text = problem});
+  void report(std::size_t origin, const Hindrance& hindrance) {
+    reports_[origin]->status.hindrances.push_back(hindrance);
+    reports_[origin] = decode_report(encode_report(*reports_[origin]));
   }
   void wait_for_origin_2(std::size_t origin, double position) {
-    reports_[origin]->waiting_for = "waits for origin-2, because its folder may be old";
+    reports_[origin]->waiting_for = "any words";
+    report(origin, {Kind::kAwaitsPeer, "origin-2"});
     reports_[origin]->status.figures["position"] = position;
   }
   std::string without(std::size_t origin) const {
@@ -25,23 +28,24 @@ class SpareOrigin : public testing::Test {
 };
 
 TEST_F(SpareOrigin, NotTheOnlyOneThatBothOthersReach) {
-  report(0, "has no contact with origin-1");
+  report(0, {Kind::kNoContact, "origin-1"});
   EXPECT_EQ(without(2), "origin-0: has no contact with origin-1");
   EXPECT_EQ(without(0), "no error");
   EXPECT_EQ(without(1), "no error");
 }
 
 TEST_F(SpareOrigin, OnlyTheOneThatIsStuckHalfWayThroughAnUpgrade) {
-  for (const char* other : {"origin-0", "origin-2"})
-    report(1, fmt::format("has another history than {}: some advice", other));
+  for (const char* other : {"origin-0", "origin-2"}) report(1, {Kind::kOtherHistory, other});
   EXPECT_THAT(without(0), HasSubstr("another history"));
   EXPECT_THAT(without(2), HasSubstr("another history"));
   EXPECT_EQ(without(1), "no error");
 }
 
 TEST_F(SpareOrigin, NotWhileAnotherCannotWrite) {
-  report(1, "cannot vote: no space left");
+  report(1, {Kind::kCannotVote});
   EXPECT_EQ(without(2), "origin-1: cannot vote");
+  report(0, {Kind::kCannotStore});
+  EXPECT_EQ(without(1), "origin-0: cannot store segments");
 }
 
 TEST_F(SpareOrigin, NotWhileAnotherLacksACopyUnlessNoOriginHasIt) {
@@ -61,7 +65,7 @@ TEST_F(SpareOrigin, ALostOneThatTheOthersWaitFor) {
   reports_[2] = NodeReport{.status = {.figures = {{"position", 71}}}};
   EXPECT_THAT(without(2), HasSubstr("ahead of both"));
   reports_[2] = fail("refused");
-  reports_[1]->waiting_for = "its data folder is empty, damaged or old, so it waits for origin-2";
+  reports_[1]->status.hindrances = {{Kind::kEmptyFolder}};
   EXPECT_THAT(without(2), HasSubstr("origin-1: its data folder is empty"));
   reports_[1] = fail("refused");
   EXPECT_EQ(without(2), "origin-1: refused");

@@ -110,6 +110,14 @@ Result<> set_expiry(Restrictions& restrictions, RevocationKey key, Duration expi
   return {};
 }
 
+// From a table in which "" stands for the channels that it does not name.
+template <class Table>
+auto own_or_usual(const Table& table, std::string_view channel) {
+  auto found = table.find(channel);
+  if (found == table.end()) found = table.find("");
+  return found == table.end() ? typename Table::mapped_type() : found->second;
+}
+
 struct RestrictionEditor {
   Restrictions& restrictions;
   const std::string& channel;
@@ -150,6 +158,26 @@ struct RestrictionEditor {
 
   Result<> operator()(const LiftRevocation& change) const {
     for (const RevocationKey key : change.keys) set_expiry(restrictions, key, 0s, clock);
+    return {};
+  }
+
+  Result<> operator()(const SetLeases& change) const {
+    auto leases = restrictions.leases;
+    for (const auto& [name, length] : change.leases) {
+      if (length < 0s || length > Restrictions::kLongestRevocation)
+        return fail("a lease lasts a year at most");
+      ChannelLease lease = restrictions.lease(name);
+      if (length < lease.current) {
+        lease.former = lease.longest_at(clock);
+        lease.former_end = std::max(lease.former_end, clock + lease.current + ChannelLease::kTimeToSpread);
+      }
+      lease.current = length;
+      leases[name] = lease;
+    }
+    std::erase_if(leases, [&, usual = leases[""].current](const auto& one) {
+      return !one.first.empty() && one.second.current == usual && one.second.former_end <= clock;
+    });
+    restrictions.leases = std::move(leases);
     return {};
   }
 
@@ -201,9 +229,11 @@ Result<> check_countries(const std::vector<std::string>& countries) {
 }
 
 SessionSpan Restrictions::session_span(std::string_view channel) const {
-  auto found = session_spans.find(channel);
-  if (found == session_spans.end()) found = session_spans.find("");
-  return found == session_spans.end() ? SessionSpan() : found->second;
+  return own_or_usual(session_spans, channel);
+}
+
+ChannelLease Restrictions::lease(std::string_view channel) const {
+  return own_or_usual(leases, channel);
 }
 
 bool Restrictions::is_revoked(RevocationKey key, Duration clock) const {
@@ -243,8 +273,9 @@ Result<> Restrictions::apply(const std::string& channel, const Restrict& change,
 
 void drop_expired(std::shared_ptr<const Restrictions>& restrictions, Duration clock) {
   if (!restrictions->buckets.empty() && restrictions->last_expiry <= clock)
-    restrictions = std::make_shared<Restrictions>(
-        Restrictions{.blackouts = restrictions->blackouts, .session_spans = restrictions->session_spans});
+    restrictions = std::make_shared<Restrictions>(Restrictions{.blackouts = restrictions->blackouts,
+                                                               .session_spans = restrictions->session_spans,
+                                                               .leases = restrictions->leases});
 }
 
 }  // namespace tidewave::timeline

@@ -57,8 +57,16 @@ struct SetBlackout {
   static constexpr codec::Tag kAlternativeTag = 3;
 };
 
+// Notes each channel's `lease` from now on. "" stands for the channels that are not named.
+struct SetLeases {
+  std::map<std::string, Duration> leases;
+
+  TIDEWAVE_TAGS(SetLeases, (1, leases));
+  static constexpr codec::Tag kAlternativeTag = 4;
+};
+
 struct Restrict {
-  std::variant<Revoke, LiftRevocation, SetBlackout> what;
+  std::variant<Revoke, LiftRevocation, SetBlackout, SetLeases> what;
 
   TIDEWAVE_TAGS(Restrict, (1, what));
   static constexpr codec::Tag kAlternativeTag = 20;
@@ -74,6 +82,22 @@ struct SessionSpan {
   TIDEWAVE_TAGS(SessionSpan, (1, of_new), (2, older_end));
 };
 
+// For how long an edge may miss a restriction. One that is cut off keeps the `lease` that it last heard of.
+struct ChannelLease {
+  // Edges take a new lease a little later than the origins.
+  static constexpr Duration kTimeToSpread = 1min;
+
+  Duration current{};
+  Duration former{};      // The longest of the earlier ones that may still be running,
+  Duration former_end{};  // and when they will all have run out, by the stream clock.
+
+  Duration longest_at(Duration clock) const {
+    return clock < former_end ? std::max(current, former) : current;
+  }
+
+  TIDEWAVE_TAGS(ChannelLease, (1, current), (2, former), (3, former_end));
+};
+
 // Each `clock` is the stream clock.
 struct Restrictions {
   // There is room for at least this many at once, at 12 bytes each on every node.
@@ -85,6 +109,7 @@ struct Restrictions {
   Duration last_expiry{};
   std::map<std::string, std::vector<std::string>, std::less<>> blackouts;  // By channel.
   std::map<std::string, SessionSpan, std::less<>> session_spans;  // Likewise. "" stands for all others.
+  std::map<std::string, ChannelLease, std::less<>> leases;        // Likewise.
   // Each bucket's latest changes, which override it. An entry of many names changes nearly every bucket, and
   // nodes keep dozens of states, so a change copies only these. None is stored: see folded().
   boost::container::flat_map<std::uint16_t, Bytes> recent;
@@ -92,6 +117,7 @@ struct Restrictions {
   // The same revocations, with none in `recent`.
   Restrictions folded() const;
   SessionSpan session_span(std::string_view channel) const;
+  ChannelLease lease(std::string_view channel) const;
   bool is_revoked(RevocationKey key, Duration clock) const;
   // Reads them all.
   std::size_t count_revocations(Duration clock) const;
@@ -102,7 +128,7 @@ struct Restrictions {
   // After a failure this value must be dropped.
   Result<> apply(const std::string& channel, const Restrict& change, Duration clock);
 
-  TIDEWAVE_TAGS(Restrictions, (1, buckets), (2, last_expiry), (3, blackouts), (4, session_spans),
+  TIDEWAVE_TAGS(Restrictions, (1, buckets), (2, last_expiry), (3, blackouts), (4, session_spans), (5, leases),
                 (15, recent));
 };
 

@@ -1,5 +1,6 @@
 // What plays without a quorum of origins, and what an operator learns of edges that may have missed an order.
 import assert from "node:assert/strict";
+import { appendFile } from "node:fs/promises";
 import { test } from "node:test";
 
 import { Cluster } from "./support/cluster.mjs";
@@ -40,6 +41,9 @@ test("take-down and revoke name the edges that have not confirmed", async (t) =>
   await cluster.edges[2].kill();
   assert.match(await cluster.command("revoke", "match", "--session", "tv-2"), /by edge-2\.[^]*firewall/);
   cluster.edges[1].pause();
+  // The paused edge keeps the 30 minutes.
+  await appendFile(cluster.config, '\n[channels.match]\nlease = "10s"\n');
+  await cluster.command("reload", "origin");
   const before = Date.now();
   const [, ends] =
     /Not confirmed by edge-1, edge-2\..* by (.*) UTC/.exec(await cluster.command("take-down", "match")) ??

@@ -27,6 +27,7 @@ Position Paxos::accepted_position() const {
 }
 
 void Paxos::hear(std::size_t peer, PeerState peer_state) {
+  assert(peer != self_);
   for (std::size_t other = 0; other < kOrigins; ++other) {
     std::uint64_t& known = own().hard_state.generations[other];
     const std::uint64_t told = peer_state.hard_state.generations[other];
@@ -44,6 +45,7 @@ void Paxos::hear(std::size_t peer, PeerState peer_state) {
 }
 
 void Paxos::learn(Position position) {
+  assert(position >= mine().committed);
   own().committed = position;
   if (mine().hard_state.vote.accepted <= position) own().hard_state.proposal = {};
   follow_peers();
@@ -65,6 +67,7 @@ std::optional<Bytes> Paxos::chosen() const {
 }
 
 void Paxos::rejoin() {
+  assert(!voting());
   own().hard_state.vote.promised = highest_promise();
   if (const HardState* best = best_proposal()) accept(best->vote.accepted_in, best->proposal);
   own().phase = Phase::kVoting;
@@ -78,6 +81,8 @@ HardState Paxos::to_store() const {
 }
 
 void Paxos::synced(const HardState& hard_state) {
+  // Writes do not overlap, so a disk never takes an earlier vote after a later one.
+  assert(voting() && hard_state.generations[self_] == mine().hard_state.generations[self_] + 1);
   own().synced = hard_state.vote;
   own().hard_state.generations[self_] = hard_state.generations[self_];
   follow_peers();

@@ -15,9 +15,13 @@ bool is_restored(const std::optional<PeerState>& origin) {
          origin->hard_state.vote == Vote{};
 }
 
+tl::unexpected<JoinDelay> delay_join(std::string reason, std::optional<Hindrance> hindrance = {}) {
+  return tl::unexpected(JoinDelay{std::move(reason), std::move(hindrance)});
+}
+
 }  // namespace
 
-Result<> may_rejoin(const Paxos& paxos, const StartUp& start_up) {
+tl::expected<void, JoinDelay> may_rejoin(const Paxos& paxos, const StartUp& start_up) {
   std::vector<std::string_view> silent;
   std::vector<std::string_view> blank;
   std::size_t voting = 0;
@@ -34,7 +38,7 @@ Result<> may_rejoin(const Paxos& paxos, const StartUp& start_up) {
   }
   // It may take no entries until it has heard both, so a silent one is what it waits for.
   const bool has_caught_up = paxos.has_caught_up();
-  if (!has_caught_up && silent.empty()) return fail("catching up with another origin");
+  if (!has_caught_up && silent.empty()) return delay_join("catching up with another origin");
   // A shield that has crashed looks like one that was stopped, so its word stands unless a restore gave the
   // entries up.
   const bool are_given_up =
@@ -45,31 +49,39 @@ Result<> may_rejoin(const Paxos& paxos, const StartUp& start_up) {
         silent.empty()
             ? "put back the data folder that has them, or give them up as the runbook says for a restore"
             : fmt::format("start {}, or mend the link", fmt::join(silent, " and "));
-    return fail("a shield knows entries that the origins heard so far lack: {}", cure);
+    return delay_join("a shield knows entries that the origins heard so far lack: " + cure);
   }
   if (!silent.empty() && paxos.mine().phase == Phase::kBlank) {
-    return fail(
-        "its data folder is empty, damaged or old, so it needs both other origins and waits for {0}: "
-        "start {0} on the same disk as before, or mend the link",
-        fmt::join(silent, " and "));
+    return delay_join(
+        fmt::format(
+            "its data folder is empty, damaged or old, so it needs both other origins and waits for {0}: "
+            "start {0} on the same disk as before, or mend the link",
+            fmt::join(silent, " and ")),
+        Hindrance{Hindrance::Kind::kEmptyFolder});
   }
+  std::optional<Hindrance> awaited;
+  if (silent.size() == 1) awaited = {Hindrance::Kind::kAwaitsPeer, std::string(silent.front())};
   if (!silent.empty() && !blank.empty()) {
-    return fail(
-        "waits for {0}, which may hold the only copy of what {1} has lost: start {0} on the same disk as "
-        "before, or mend the link",
-        silent.front(), blank.front());
+    return delay_join(
+        fmt::format(
+            "waits for {0}, which may hold the only copy of what {1} has lost: start {0} on the same disk as "
+            "before, or mend the link",
+            silent.front(), blank.front()),
+        awaited);
   }
   if (!silent.empty()) {
-    return fail(
-        "waits for {0}, as a starting origin's folder may be old and so it needs both other origins: "
-        "start {0}, or mend the link. Only if the data of {1} are lost for good, start it on an empty "
-        "folder or run `tidewave replace-origin {1}`",
-        fmt::join(silent, " and "), silent.size() == 1 ? silent.front() : "NAME");
+    return delay_join(
+        fmt::format(
+            "waits for {0}, as a starting origin's folder may be old and so it needs both other origins: "
+            "start {0}, or mend the link. Only if the data of {1} are lost for good, start it on an empty "
+            "folder or run `tidewave replace-origin {1}`",
+            fmt::join(silent, " and "), silent.size() == 1 ? silent.front() : "NAME"),
+        awaited);
   }
   // Where all three start, all three folders may be old or empty, and only a shield can tell.
   const bool has_witness = voting > 0 || start_up.has_heard_all_shields;
   const bool certain = has_witness && (kOrigins - blank.size() >= kQuorum || !any_history);
-  if (!certain && start_up.waited < kWaitForShields) return fail("waiting to hear the shields");
+  if (!certain && start_up.waited < kWaitForShields) return delay_join("waiting to hear the shields");
   return {};
 }
 

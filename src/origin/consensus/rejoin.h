@@ -2,6 +2,9 @@
 // entries which it once acknowledged, and which only one of its peers then has. So it waits for both.
 #pragma once
 
+#include <optional>
+
+#include "base/node.h"
 #include "base/result.h"
 #include "base/time.h"
 #include "origin/consensus/paxos.h"
@@ -16,8 +19,13 @@ struct StartUp {
   std::array<std::string_view, kOrigins> names;
 };
 
-// Each of the peers' states must have been sent after that peer had heard this process. The error says
-// what the origin is waiting for.
-Result<> may_rejoin(const Paxos& paxos, const StartUp& start_up);
+// What a starting origin is waiting for.
+struct JoinDelay {
+  std::string reason;
+  std::optional<Hindrance> hindrance;  // If it bears on whether another origin may be stopped.
+};
+
+// Each of the peers' states must have been sent after that peer had heard this process.
+tl::expected<void, JoinDelay> may_rejoin(const Paxos& paxos, const StartUp& start_up);
 
 }  // namespace tidewave::origin

@@ -35,6 +35,9 @@ class Starting : public testing::Test, public Trio {
       ASSERT_FALSE(ready);
       EXPECT_THAT(ready.error().message, HasSubstr("waits for origin-0"));
       EXPECT_THAT(ready.error().message, HasSubstr("tidewave replace-origin origin-0"));
+      EXPECT_THAT(origin(at).status().hindrances,
+                  testing::UnorderedElementsAre(Hindrance{Hindrance::Kind::kNoContact, "origin-0"},
+                                                Hindrance{Hindrance::Kind::kAwaitsPeer, "origin-0"}));
       EXPECT_FALSE(refresh(at));
     }
     EXPECT_EQ(upload(1, "other.ts", "other").status, 503);
@@ -268,6 +271,9 @@ TEST_F(Starting, NobodyOffersToGiveUpAFolderBesideOneThatIsLost) {
     EXPECT_THAT(text, HasSubstr("waits for origin-0"));
     EXPECT_THAT(text, Not(HasSubstr("replace-origin")));
   }
+  EXPECT_THAT(origin(1).status().hindrances, testing::Contains(Hindrance{Hindrance::Kind::kEmptyFolder}));
+  EXPECT_THAT(origin(2).status().hindrances,
+              testing::Contains(Hindrance{Hindrance::Kind::kAwaitsPeer, "origin-0"}));
   start(0);
   EXPECT_TRUE(repaired_within(10s)) << summary();
 }
@@ -336,6 +342,8 @@ TEST_F(Starting, TheOnlyOriginWithAcknowledgedEntriesKeepsThemAndIsNotToldToEmpt
   EXPECT_EQ(origin(0).state().channel("match")->newest().frontier(), published);
   EXPECT_THAT(summary(), HasSubstr("has another history than origin-1"));
   EXPECT_THAT(summary(), Not(HasSubstr("empty")));
+  EXPECT_THAT(origin(0).status().hindrances,
+              testing::Contains(Hindrance{Hindrance::Kind::kOtherHistory, "origin-1"}));
 }
 
 TEST_F(Starting, OnFoldersThatWerePutBackRenamesTheHistoryThoughAShieldIsAsOld) {

@@ -1,10 +1,10 @@
 #include "origin/consensus/replica.h"
 
 #include <algorithm>
+#include <cassert>
 
 #include "base/codec.h"
 #include "base/log.h"
-#include "origin/consensus/rejoin.h"
 
 namespace tidewave::origin {
 namespace {
@@ -75,7 +75,8 @@ Result<> Replica::joined() const {
   if (paxos_.voting())
     return doubts_history() ? fail("waiting for a running shield, or for the origins to end older sessions")
                             : Result<>();
-  return caught_up().and_then([]() -> Result<> { return fail("about to join the other origins"); });
+  const auto may_join = caught_up();
+  return fail(Error{may_join ? "about to join the other origins" : may_join.error().reason});
 }
 
 Result<> Replica::may_feed_shields() const {
@@ -154,8 +155,12 @@ void Replica::add_status(NodeStatus& status) const {
   const Severity silence = peers_.any_contact() ? Severity::kWarning : Severity::kCritical;
   for (const std::size_t peer : peers_.others()) {
     const std::string& name = peers_.member(peer).name;
-    if (!peers_.contact(peer)) report(silence, fmt::format("has no contact with {}", name));
+    if (!peers_.contact(peer)) {
+      report(silence, fmt::format("has no contact with {}", name));
+      status.hindrances.push_back({Hindrance::Kind::kNoContact, name});
+    }
     if (heard_[peer].forked) {
+      status.hindrances.push_back({Hindrance::Kind::kOtherHistory, name});
       report(Severity::kCritical,
              fmt::format("has another history than {}: one of them has lost acknowledged uploads. Keep every "
                          "data folder, and see the runbook",
@@ -164,7 +169,13 @@ void Replica::add_status(NodeStatus& status) const {
   }
   if (const auto& failure = snapshot_fetch_.failure())
     report(Severity::kWarning, fmt::format("could not copy a peer's journal: {}", failure->message));
-  if (const auto votes = can_vote(); !votes) report(Severity::kCritical, votes.error().message);
+  if (const auto votes = can_vote(); !votes) {
+    report(Severity::kCritical, votes.error().message);
+    status.hindrances.push_back({Hindrance::Kind::kCannotVote});
+  }
+  if (paxos_.voting()) return;
+  if (const auto may_join = caught_up(); !may_join && may_join.error().hindrance)
+    status.hindrances.push_back(*may_join.error().hindrance);
 }
 
 Message Replica::compose(std::size_t peer) {
@@ -186,38 +197,6 @@ Message Replica::compose(std::size_t peer) {
                   .final_name = final_name()};
   sender_.pack(peer, message);
   return message;
-}
-
-// Whether the end of a peer's log shows another history. Only one that is not behind can tell.
-bool Replica::contradicts(const Heard& heard) const {
-  if (heard.committed < log_.position()) return log_.term_history().rule_out(heard.committed, heard.leader);
-  return heard.committed == log_.position() && heard.chain != log_.state().chain();
-}
-
-// An empty or old folder fits every history, so it must get the likelier one first: the other then shows as a
-// fork. Waiting costs little, as an origin joins only once it has heard both peers.
-bool Replica::takes_entries_from(std::size_t peer) const {
-  const Heard& heard = heard_[peer];
-  if (paxos_.voting()) return heard.votes;
-  if (heard.votes) return true;
-  const std::size_t third = peers_.third(peer);
-  const auto& theirs = paxos_.peer_states()[third];
-  return theirs && (!heard_[third].votes || theirs->committed <= log_.position());
-}
-
-// Whether the other peer votes with another history, so that this one must be given nothing.
-bool Replica::is_outvoted(std::size_t peer) const {
-  const Heard& third = heard_[peers_.third(peer)];
-  return !paxos_.voting() && third.forked && third.votes;
-}
-
-// One of them would have accepted each entry of their history. This needs no term history.
-bool Replica::has_more_than_both_voters() const {
-  return !paxos_.voting() && std::ranges::all_of(peers_.others(), [&](std::size_t peer) {
-    const auto& theirs = paxos_.peer_states()[peer];
-    return theirs && theirs->phase == Phase::kVoting &&
-           std::max(theirs->committed, theirs->hard_state.vote.accepted) < position_at_start_;
-  });
 }
 
 void Replica::deliver(std::size_t peer, Message message) {
@@ -423,6 +402,7 @@ void Replica::tick() {
 }
 
 void Replica::advance() {
+  assert(paxos_.mine().committed == log_.position());
   while (const auto entry = paxos_.chosen()) {
     if (const auto committed = commit(*entry); !committed) {
       log::error("a chosen entry cannot be applied", {{"cause", committed.error().message}});
@@ -452,73 +432,8 @@ void Replica::advance() {
   store();
 }
 
-bool Replica::parts_from_both_folders() const {
-  return std::ranges::all_of(peers_.others(), [this](std::size_t peer) {
-    const std::optional<LogEnd>& end = heard_[peer].began_at;
-    return end && (end->position > log_.position() || log_.term_history().at(end->position) != end->leader);
-  });
-}
-
-// A folder that is empty, or from before the fork, agrees with whichever history it has met first.
-Result<> Replica::has_one_history() const {
-  const auto [one, other] = peers_.others();
-  if (heard_[one].forked && heard_[other].forked) return fail("has another history than both other origins");
-  const bool has_heard_both = paxos_.peer_states()[one] && paxos_.peer_states()[other];
-  if (!has_heard_both) return {};
-  // What has been copied since a peer's last message can show a fork, which its next one marks.
-  for (const std::size_t peer : {one, other}) {
-    if (!heard_[peer].forked && contradicts(heard_[peer]))
-      return fail("has another history than {}", peers_.member(peer).name);
-  }
-  if (!heard_[one].forked && !heard_[other].forked) return {};
-  const auto [differs, agrees] = heard_[one].forked ? std::pair(one, other) : std::pair(other, one);
-  const bool both_folders_tell =
-      position_at_start_ > 0 && heard_[agrees].began_with_entries && heard_[differs].parts_from_both_folders;
-  if (heard_[agrees].votes || (both_folders_tell && !is_outvoted(agrees))) return {};
-  return fail("has another history than {}, and {} cannot tell which to keep: see the runbook",
-              peers_.member(differs).name, peers_.member(agrees).name);
-}
-
-Result<> Replica::caught_up() const {
-  if (auto one = has_one_history(); !one) return one;
-  const StartUp start_up{
-      .waited = scheduler_.now() - started_at_,
-      .shields_know_more = lacks_timeline(known_to_shields_.first, known_to_shields_.second),
-      .shields_silent_for = scheduler_.now() - shield_knew_more_at_,
-      .has_heard_all_shields = shields_.has_heard_all(),
-      .names = {peers_.member(0).name, peers_.member(1).name, peers_.member(2).name}};
-  return may_rejoin(paxos_, start_up);
-}
-
-bool Replica::lacks_timeline(Position position, const Digest& chain) const {
-  if (position <= log_.position()) return position == log_.position() && chain != log_.state().chain();
-  // The last entry that was chosen may be known to nobody here as more than a proposal.
-  const HardState* best = paxos_.best_proposal();
-  return best == nullptr || chain_after(best->proposal.view()).value_or(Digest{}) != chain;
-}
-
-// A shield keeps the timeline only in memory, so one that has any has outlived the origins.
-bool Replica::shields_vouch() const {
-  const auto& [position, chain] = known_to_shields_;
-  return position > 0 && !lacks_timeline(position, chain);
-}
-
-std::optional<timeline::HistoryId> Replica::final_name() const {
-  return late_witness_.final_name(log_.state(), shields_.has_heard_all(), scheduler_.now());
-}
-
-// Shields may have called any origin. If those disagree, the new name is the safe one.
-std::optional<timeline::HistoryId> Replica::final_name_to_propose() const {
-  const auto& former = log_.state().former_history();
-  if (!former) return std::nullopt;
-  for (const timeline::HistoryId name : {log_.state().history(), former->name}) {
-    const auto wants_it = [&](const Heard& heard) { return heard.final_name == name; };
-    if (final_name() == name || std::ranges::any_of(heard_, wants_it)) return name;
-  }
-  return std::nullopt;
-}
-
 void Replica::propose() {
+  assert(leads() && paxos_.mine().committed == log_.position());
   if (doubts_history()) {
     if (shields_.has_heard_all() || scheduler_.now() - started_at_ >= kWaitForWitness)
       paxos_.propose(proposer_.renaming_entry(/*is_provisional=*/!shields_.has_heard_all(), scheduler_.now(),
@@ -557,6 +472,7 @@ std::vector<timeline::Object> Replica::close_journal() {
 
 void Replica::store() {
   if (journal_.busy() || is_journal_closed_) return;
+  assert(synced_position_ <= stored_position_ && stored_position_ <= log_.position());
   const PeerState& mine = paxos_.mine();
   const bool urgent = !disk_trouble_ && (mine.hard_state.vote != mine.synced || journal_.needs_checkpoint());
   const bool wanted = disk_trouble_ || stored_position_ < log_.position();

@@ -9,6 +9,7 @@
 #include "origin/consensus/late_witness.h"
 #include "origin/consensus/loop_load.h"
 #include "origin/consensus/proposer.h"
+#include "origin/consensus/rejoin.h"
 #include "origin/consensus/replication_sender.h"
 #include "origin/consensus/shared_delays.h"
 #include "origin/consensus/shield_contact.h"
@@ -130,7 +131,7 @@ class Replica : private Peers::Listener {
 
   void tick();
   void advance();
-  Result<> caught_up() const;
+  tl::expected<void, JoinDelay> caught_up() const;
   bool votes_within_reach(std::size_t peer) const;
   bool lags_behind(std::size_t peer) const;
   Result<> can_vote() const;

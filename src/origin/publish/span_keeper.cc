@@ -22,19 +22,27 @@ void SpanKeeper::tick() {
   tick_after(1s);
   const timeline::State& state = log_.state();
   if (!replica_.leads() || state.channels().empty()) return;
-  timeline::Revoke change;
+  const timeline::Restrictions& logged = state.restrictions();
+  timeline::Revoke spans;
+  timeline::SetLeases leases;
   const auto compare = [&](const std::string& channel) {
-    const Duration span = span_under(rules_.of(channel));
-    if (span != state.restrictions().session_span(channel).of_new) change.session_spans[channel] = span;
+    const ingest::RevocationRules::Rule& rule = rules_.of(channel);
+    const Duration span = span_under(rule);
+    if (span != logged.session_span(channel).of_new) spans.session_spans[channel] = span;
+    if (rule.lease != logged.lease(channel).current) leases.leases[channel] = rule.lease;
   };
   compare("");
   // Also before it goes on air, or it would then seem to have had sessions of the default's length.
   for (const auto& [name, rule] : rules_.channels) compare(name);
   for (const auto& [name, channel] : state.channels()) compare(name);
-  for (const auto& [name, span] : state.restrictions().session_spans) compare(name);
-  if (change.session_spans.empty()) return;
-  replica_.submit(ingest::IngestRequest{.what = timeline::Restrict{std::move(change)}},
-                  [](const Result<ingest::IngestResult>&) {});
+  for (const auto& [name, span] : logged.session_spans) compare(name);
+  for (const auto& [name, lease] : logged.leases) compare(name);
+  const auto submit = [this](timeline::Restrict change) {
+    replica_.submit(ingest::IngestRequest{.what = std::move(change)},
+                    [](const Result<ingest::IngestResult>&) {});
+  };
+  if (!spans.session_spans.empty()) submit({std::move(spans)});
+  if (!leases.leases.empty()) submit({std::move(leases)});
 }
 
 }  // namespace tidewave::origin

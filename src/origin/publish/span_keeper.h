@@ -1,5 +1,6 @@
-// Has the log say for how long each channel's sessions can last, so that revocations outlast them even after
-// the settings have been lowered. Only the leader acts.
+// Has the log say for how long each channel's sessions and leases can last. So revocations outlast the
+// former, and commands count with the latter, even after the settings have been lowered. Only the leader
+// acts.
 #pragma once
 
 #include "ingest/access/revocation_api.h"

@@ -30,6 +30,63 @@ TEST(SpanKeeper, ARevocationOutlastsSessionsFromBeforeTheLifetimeWasLowered) {
   EXPECT_FALSE(is_revoked("fan", 12s));
 }
 
+class LoweredLease : public testing::Test {
+ protected:
+  void SetUp() override {
+    rules_.defaults = {std::nullopt, 1h, 30min};
+    ASSERT_TRUE(trio_.form());
+    ASSERT_LT(trio_.publish(0).status, 300);
+    trio_.world.run_for(2s);
+  }
+
+  void restart() {
+    for (std::size_t at = 0; at < kOrigins; ++at) trio_.host(at).cut_power();
+    ASSERT_TRUE(trio_.form());
+    trio_.world.run_for(2s);
+  }
+
+  std::string longest_lease(const std::string& channel) {
+    std::string said;
+    trio_.origin(0).command({"longest-lease", {{"channel", channel}}},
+                            [&](const Result<std::string>& reply) { said = reply.value(); });
+    return said;
+  }
+
+  Duration logged_lease(Duration later) {
+    const timeline::State& state = trio_.origin(0).state();
+    return state.restrictions().lease("match").longest_at(state.clock() + later);
+  }
+
+  Trio trio_;
+  ingest::RevocationRules& rules_ = trio_.settings.revocation;
+};
+
+TEST_F(LoweredLease, CountsOnlyOnceTheOldOneHasRunOut) {
+  for (const Duration lease : {5min + 0s, 10s}) {
+    rules_.channels["match"] = {std::nullopt, 1h, lease};
+    restart();
+    EXPECT_EQ(longest_lease("match"), "1800");
+  }
+  EXPECT_EQ(logged_lease(30min), 30min);
+  EXPECT_EQ(logged_lease(31min), 10s);
+}
+
+TEST_F(LoweredLease, IsRememberedForAChannelThatGoesBackToTheDefault) {
+  rules_.channels["match"] = {std::nullopt, 1h, 2h};
+  restart();
+  rules_.channels.clear();
+  restart();
+  EXPECT_EQ(longest_lease("match"), "7200");
+  EXPECT_EQ(longest_lease("other"), "1800");
+}
+
+TEST_F(LoweredLease, IsRememberedForAllChannelsIfItIsTheDefault) {
+  rules_.defaults.lease = 10s;
+  restart();
+  EXPECT_EQ(longest_lease("match"), "1800");
+  EXPECT_EQ(longest_lease("other"), "1800");
+}
+
 // "match" goes on air, and "final" does not.
 class ChannelNotYetOnAir : public testing::Test {
  protected:

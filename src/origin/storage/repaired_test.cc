@@ -181,6 +181,9 @@ TEST_F(Repaired, NotWhileItsDiskHangs) {
   EXPECT_FALSE(origin(2).ready());
   EXPECT_THAT(summary(), HasSubstr("cannot vote"));
   EXPECT_THAT(summary(), HasSubstr("cannot store segments"));
+  EXPECT_THAT(origin(2).status().hindrances,
+              testing::UnorderedElementsAre(Hindrance{Hindrance::Kind::kCannotVote},
+                                            Hindrance{Hindrance::Kind::kCannotStore}));
 }
 
 TEST_F(Repaired, AgainOnceItsDiskWorksThoughNothingIsUploaded) {
