@@ -112,10 +112,10 @@ that lead would add up from switch to switch. This was only reasoned.
 
 ## What cannot be known
 
-`PlacementTwins.*` has twins for a late tag, a joiner at a tag, and the last three cases here.
+`PlacementTwins.*` has twins for a joiner at a tag, and the last three cases here.
 
 **A late tag in a silent run.** One variant has gone past a tag and fallen silent, and then another's tag comes. It is the same ad's, held up, or that of a restart which reads its playlists back. Only the first variant's next entry differs, and that
-can come after any wait. Dates, a second number in the URL, or `tidewave push` settle it.
+can come after any wait. Dates settle it, and so does a number in the URL, as [one number is one process](holes.md#one-number-is-one-process).
 
 **A joiner with no clock at a tag.** Half a second of audio that comes 1 s after an ad began is the programme's last and 1 s late, or the ad's and prompt. Its next entry tells, so [it waits for that](ingest-numbered-runs.md#the-seeds). Only one that never sends another is still a guess.
 

@@ -8,7 +8,6 @@ Worst first. Each name links to a test that shows the bug, and fails if it goes 
 | --- | --- |
 | [`restart-unseen`](../src/ingest/binder/fixed_number_test.cc) | An encoder that restarts under the same number, against the contract, is not noticed if it loses every request that would show a second content, makes the same bytes again, or numbers on from a clock or from its old playlists. The dead process's init segment, key or first segment is then listed with the other's, or a discontinuity is missing or out of place. Number each start, or use `tidewave push`. |
 | [`replacement-never-came`](../src/ingest/binder/key_changes_test.cc) | Replacing an init segment, a `SAMPLE-AES` key or a slate under one name breaks the contract, and closes the run. But until that upload comes, or if it reaches no origin or is undone by a restore, the old content is listed. A ring of names that first closes at a discontinuity can list one old segment. Give each content a new name, or use `tidewave push`. |
-| [`pause-like-a-restart`](../src/ingest/walker/twins_test.cc) | Until a source has used a second number, an undated discontinuity that is held up while all other renditions are silent [can be listed twice](ingest-placement.md#what-cannot-be-known). Send dates, or use `tidewave push`. |
 | [`diverged-copy-first`](../src/ingest/binder/identity_test.cc) | A copy that diverges is listed if it is over 0.5 s ahead of both others, or the run has only two copies. The run is closed when another copy's content comes. `tidewave push` sends equal copies. |
 | [`unseen-breaches`](../tests/packager/packager_test.cc) | A playlist of a second start under one number, or of a copy that diverges, can get 200 or 202 before the file comes that shows the breach. Random broadcasts that break the contract also meet `restart-unseen` and `replacement-never-came`. [Figures](ingest-no-inference.md#figures). Give each encoder its own source name, and number each start. |
 | [`unreadable-media`](../src/ingest/walker/joiners_test.cc) | Where segments cannot be read, as under `AES-128` with a key server, numbers and masters are taken at their word. An undated variant that begins late is not lowered or stood in for, or is spliced a segment off. Undated audio or subtitles with cuts of their own can join or resume out of place. A restart with another codec or number of sizes can reach the old event, if its master is late. Audio that comes 7 s before its video and master is offered alone. [Only the media would tell](ingest-placement.md#what-cannot-be-known). Send dates, and send the master first. |

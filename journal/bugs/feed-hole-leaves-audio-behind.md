@@ -11,3 +11,5 @@
 **Test.** `Outages.AudioThatReturnsFirst*`.
 
 **Cost.** One stored flag for each feed. The audio that came before the long video segment stays in front of the gaps.
+
+**Since then,** [holes are settled at ingest](../holes.md). The flag is gone, and no audio stands in front of its gaps.

@@ -1,4 +1,4 @@
-# A leap in the timestamps is listed as one long segment (open)
+# A leap in the timestamps was listed as one long segment
 
 **Found by** an independent tester (a model) of the clients, on the real programs.
 
@@ -7,6 +7,6 @@ With 3,000 s, the video's rewind playlist drops all before the leap, and lasts 3
 
 **Cause.** The walker lists an entry with the length that its packager states. The audio skips that time, and beyond `kLongestFill` one gap stands for it all.
 
-**Fix.** None was tried. The entry would need its true length and a discontinuity after it, in every rendition.
+**Fix.** Push mends the sample, the entry gets its true length, and the step after it is a discontinuity. See [holes and leaps](../holes.md).
 
-**Test.** `Splices.ALeapLeavesTheRenditionsEquallyLong`, as an expected failure. It shows the lengths, and not the freeze.
+**Test.** `Splices.ALeapLeavesTheRenditionsEquallyLong`, `Holes.*`, `Mending.*` and `PushMends.*`.

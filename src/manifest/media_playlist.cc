@@ -299,7 +299,7 @@ class MediaWriter {
       line("#EXT-X-GAP");
     }
     const bool is_elsewhere = segment_uri_ && slot.kind == Slot::Kind::kSegment;
-    line("#EXTINF:{:.3f},\n{}", to_seconds(slot.listed_duration()),
+    line("#EXTINF:{:.3f},\n{}", to_seconds(slot.listed_duration() + slot.padding),
          is_elsewhere ? segment_uri_(slot, name) : name.text());
   }
 

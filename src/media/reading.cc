@@ -12,14 +12,14 @@
 namespace tidewave::media {
 namespace {
 
-Timing timing_of(const Track& track, const Samples& samples) {
-  const std::uint64_t length =
-      samples.length + std::uint64_t{samples.of_default_duration} * track.default_duration;
-  std::int64_t start = 0;
-  if (track.timescale == 0 || __builtin_add_overflow(samples.start, track.edit_offset, &start)) return {};
-  return {.start = start,
-          .length = std::in_range<std::uint32_t>(length) ? static_cast<std::uint32_t>(length) : 0,
-          .timescale = track.timescale};
+Duration length_without_hole(const Track& track, const Samples& samples) {
+  Timing timing = timing_of(track, samples);
+  if (samples.count >= kFewestToCompare && 0 < samples.longest && samples.longest <= timing.length) {
+    const auto longest = static_cast<std::uint32_t>(samples.longest);
+    const std::uint32_t usual = (timing.length - longest) / (samples.count - 1);
+    if (has_swallowed_hole(longest, usual, track)) timing.length -= longest - usual;
+  }
+  return timing.duration();
 }
 
 Reading read_headers(std::string_view upload) {
@@ -39,6 +39,22 @@ bool is_headless_transport_stream(std::string_view bytes) {
 }
 
 }  // namespace
+
+Timing timing_of(const Track& track, const Samples& samples) {
+  const std::uint64_t length =
+      samples.length + std::uint64_t{samples.of_default_duration} * track.default_duration;
+  std::int64_t start = 0;
+  if (track.timescale == 0 || __builtin_add_overflow(samples.start, track.edit_offset, &start)) return {};
+  return {.start = start,
+          .length = std::in_range<std::uint32_t>(length) ? static_cast<std::uint32_t>(length) : 0,
+          .timescale = track.timescale};
+}
+
+// Pictures may come slowly on purpose. Sound has no pauses, though MPEG-TS times many of its frames as one.
+bool has_swallowed_hole(std::uint64_t duration, std::uint64_t usual, const Track& track) {
+  const std::uint64_t most = std::uint64_t{track.timescale} * (kLongestStep / 1s);
+  return usual > 0 && duration > usual + most && (track.stream.kind == Kind::kAudio || duration > 8 * usual);
+}
 
 Reading read(std::string_view upload) {
   Reading reading = read_headers(upload);
@@ -79,7 +95,13 @@ Description describe(const Reading& segment, const Reading* init) {
   for (const Track& track : tracks) {
     description.streams.push_back(track.stream);
     const auto samples = std::ranges::find(segment.samples, track.id, &Samples::track);
-    if (description.timing.is_known() || samples == segment.samples.end()) continue;
+    if (samples == segment.samples.end()) continue;
+    Lengths& lengths = description.lengths;
+    const Duration length = track.stream.kind <= Kind::kAudio ? length_without_hole(track, *samples) : 0s;
+    lengths.longest = std::max(lengths.longest, length);
+    if (description.timing.is_known()) continue;
+    lengths.lead = length;
+    lengths.may_hide_hole = samples->count < kFewestToCompare;
     description.timing = timing_of(track, *samples);
     description.edit_offset = Duration(rescale(track.edit_offset, track.timescale, Duration::period::den));
     if (track.stream.kind == Kind::kVideo) description.frames = samples->count;

@@ -43,11 +43,23 @@ struct Samples {
   std::int64_t length = 0;  // Without those of the default duration.
   std::uint32_t count = 0;
   std::uint32_t of_default_duration = 0;
+  std::int64_t longest = 0;  // Of those in `length`.
 
   bool operator==(const Samples&) const = default;
 
-  TIDEWAVE_TAGS(Samples, (1, track), (2, start), (3, length), (4, count), (5, of_default_duration));
+  TIDEWAVE_TAGS(Samples, (1, track), (2, start), (3, length), (4, count), (5, of_default_duration),
+                (6, longest));
 };
+
+Timing timing_of(const Track& track, const Samples& samples);
+
+// Timestamps that skip more than this have a hole or a leap, which players need to be told of.
+inline constexpr Duration kLongestStep = 1s;
+// Fewer samples do not show what their usual duration is.
+inline constexpr std::uint32_t kFewestToCompare = 3;
+
+// Whether a sample of this duration holds such a step. Both durations are in the track's ticks.
+bool has_swallowed_hole(std::uint64_t duration, std::uint64_t usual, const Track& track);
 
 struct Reading {
   Container container = Container::kUnknown;
@@ -74,6 +86,17 @@ bool is_headless_media(std::string_view start);
 // Reads such bytes. It gives no content checksum.
 Reading read_headless(std::string_view bytes);
 
+// How long a segment plays, without a hole that its longest sample has swallowed. Zero: unknown.
+struct Lengths {
+  Duration lead{};             // Of the stream that its timing is of.
+  Duration longest{};          // Of any video or audio stream.
+  bool may_hide_hole = false;  // It has too few samples to tell.
+
+  bool operator==(const Lengths&) const = default;
+
+  TIDEWAVE_TAGS(Lengths, (1, lead), (2, longest), (3, may_hide_hole));
+};
+
 // All that is known of a segment together with its init segment.
 struct Description {
   Container container = Container::kUnknown;
@@ -81,6 +104,7 @@ struct Description {
   Timing timing;                // Unknown for WebVTT.
   std::uint32_t frames = 0;     // Of its video.
   Duration edit_offset{};       // How much of its start comes from an edit list, which many players ignore.
+  Lengths lengths;
 
   // MPEG-TS and packed audio count in 33 bits, which wrap after 26.5 hours. For those, this is the timing
   // with as many wraps added or removed as bring its start closest to `expected`.
@@ -88,7 +112,8 @@ struct Description {
 
   bool operator==(const Description&) const = default;
 
-  TIDEWAVE_TAGS(Description, (1, container), (2, streams), (3, timing), (4, frames), (5, edit_offset));
+  TIDEWAVE_TAGS(Description, (1, container), (2, streams), (3, timing), (4, frames), (5, edit_offset),
+                (6, lengths));
 };
 
 // `init` is the reading of the segment's init segment, if it has one.

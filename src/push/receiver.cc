@@ -177,7 +177,7 @@ http::Response Receiver::take_playlist(const ingest::Location& where, const Byte
   }
   spool_master();
   const auto [at, is_new] =
-      renditions_.try_emplace(where.path, scheduler_, folder_, spool_, where, next_id_, is_script_);
+      renditions_.try_emplace(where.path, scheduler_, folder_, spool_, mender_, where, next_id_, is_script_);
   if (is_new) ++next_id_;
   if (parsed) {
     at->second.add(std::move(playlist));

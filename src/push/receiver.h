@@ -44,6 +44,7 @@ class Receiver final : public http::Handler {
   IsScript is_script_;
   Folder folder_;
   std::multimap<std::string, VersionPtr> open_;  // By path, in order of their heads.
+  media::Mender mender_;
   std::map<std::string, Rendition> renditions_;  // By path.
   std::size_t next_id_ = 0;
   std::optional<File> master_;

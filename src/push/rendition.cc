@@ -62,11 +62,12 @@ std::string escaped(std::string_view path) {
   return boost::urls::encode(path, boost::urls::unreserved_chars + '/');
 }
 
-Rendition::Rendition(Scheduler& scheduler, Folder& folder, Spool& spool, ingest::Location where,
-                     std::size_t id, IsScript is_script)
+Rendition::Rendition(Scheduler& scheduler, Folder& folder, Spool& spool, media::Mender& mender,
+                     ingest::Location where, std::size_t id, IsScript is_script)
     : scheduler_(scheduler),
       folder_(folder),
       spool_(spool),
+      mender_(mender),
       where_(std::move(where)),
       target_(escaped(where_.path)),
       id_(id),
@@ -316,9 +317,25 @@ void Rendition::spool_segment(const hls::Segment& entry, const NewSegment& segme
   upload.has_no_length = entry.duration == 0s && !entry.has_bad_duration;
   last_paths_ = {last_paths_[1], segment.file.version->path};
   upload.streamed = std::move(segment.file.version->streamed);
+  mend(segment, upload);
   folder_.note_use(segment.file.version,
                    break_left_ > 0s ? Folder::Reuse::kLikely : Folder::Reuse::kUnlikely);
   spool_.add(target_, std::move(upload));
+}
+
+// Origins fix a segment's checksum when it reaches them, so one whose parts have gone out must stay as it is.
+// Its EXTINF stays too: origins list the length of its media, and the difference tells them of the hole.
+void Rendition::mend(const NewSegment& segment, Upload& upload) {
+  const auto map =
+      std::ranges::find(segment.decoding, kMap, [](const DecodingTag& each) { return each.tag.name; });
+  if (map == segment.decoding.end()) return;
+  std::optional<std::string> mended =
+      mender_.mend(id_, upload.file.body.view(), media::read(body_of(map->file.version).view()));
+  if (!mended || upload.streamed) return;
+  upload.file.body = Bytes(std::move(*mended));
+  spool_.report_rarely(
+      "mended",
+      fmt::format("The encoder's input had a hole or a leap, which was taken out of {}.", upload.file.path));
 }
 
 // It ends with the encoder's own name, for the extension and for whoever reads a refusal.

@@ -8,6 +8,7 @@
 #include <unordered_map>
 
 #include "hls/parse.h"
+#include "media/mend.h"
 #include "push/folder.h"
 #include "push/spool.h"
 
@@ -25,8 +26,8 @@ using IsScript = std::function<bool()>;
 class Rendition {
  public:
   // `id` differs from that of the run's other renditions.
-  Rendition(Scheduler& scheduler, Folder& folder, Spool& spool, ingest::Location where, std::size_t id,
-            IsScript is_script);
+  Rendition(Scheduler& scheduler, Folder& folder, Spool& spool, media::Mender& mender, ingest::Location where,
+            std::size_t id, IsScript is_script);
 
   // Call it before the others see a playlist.
   void correct_sequence(hls::MediaPlaylist& playlist) const;
@@ -76,6 +77,7 @@ class Rendition {
   void stop_waiting(bool for_open_uploads);
   void release(const Held& held);
   void spool_segment(const hls::Segment& entry, const NewSegment& segment);
+  void mend(const NewSegment& segment, Upload& upload);
   std::string new_name(std::string_view role, std::uint64_t number, std::string_view uri) const;
   std::string rewrite(const Playlist& playlist) const;
   void hold_end();
@@ -85,6 +87,7 @@ class Rendition {
   Scheduler& scheduler_;
   Folder& folder_;
   Spool& spool_;
+  media::Mender& mender_;
   ingest::Location where_;
   std::string target_;  // Its path, as it stands in a request.
   std::size_t id_;

@@ -121,9 +121,11 @@ struct AddSegment {
   std::vector<Marker> markers;
   Placement placement;
   media::Timing timing;  // Unwrapped: it rises from one discontinuity to the next.
+  // Playlists add this to its length, for short holes in the timestamps before it. In whole milliseconds.
+  Duration padding{};
 
   TIDEWAVE_TAGS(AddSegment, (1, track), (2, number), (3, object), (4, duration), (5, date), (6, decoding),
-                (7, markers), (8, placement), (9, timing));
+                (7, markers), (8, placement), (9, timing), (12, padding));
   static constexpr codec::Tag kAlternativeTag = 4;
 };
 

@@ -49,6 +49,11 @@ struct Segment {
   bool is_skipped = false;   // It is listed, and never uploaded.
   bool is_owed = true;       // False if it breaks the contract, or its place had passed when it was sent.
   Duration sent{};           // With its playlist.
+  Duration skipped{};        // By its timestamps before it, in holes and leaps that media time leaves out.
+  Duration paused{};         // How much of that took time.
+  Duration hole{};           // That one of its frames has swallowed,
+  Duration hole_at{};        // so long after its start.
+  Duration overstated{};     // By its EXTINF.
 
   const File* file = nullptr;
   const File* init = nullptr;
@@ -124,6 +129,7 @@ struct Broadcast {
 void generate(Broadcast& broadcast);
 
 void encode(Broadcast& broadcast);
+void damage_input(Broadcast& broadcast);  // The last part of encode().
 void package(Broadcast& broadcast);
 void deliver(Broadcast& broadcast);
 

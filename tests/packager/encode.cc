@@ -233,6 +233,7 @@ bool makes(const Broadcast& broadcast, const Run& run, const std::string& rendit
 
 void encode(Broadcast& broadcast) {
   Encoders(broadcast).encode();
+  damage_input(broadcast);
 }
 
 }  // namespace tidewave::packager

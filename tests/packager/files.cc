@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "support/damaged_segments.h"
 #include "support/encrypted.h"
-#include "support/segments.h"
 
 namespace tidewave::packager {
 namespace {
@@ -71,6 +71,20 @@ void Files::write_key(Segment& segment) {
   segment.iv = states_iv_ ? 77'000 : segment.sequence;
 }
 
+// Push mends what it can read, with the code that the real one has.
+std::string Files::with_frames(Segment& segment, const segments::Clip& clip) {
+  const Duration length = segment.length() - (segment.hole <= 1s ? segment.hole : 0s);
+  const std::vector<segments::Frames> frames{
+      segments::frames_of(length, segment.hole, segment.hole_at, segment.kind() == 'a' ? 21'333us : 40ms)};
+  if (!plan_.has(kFmp4)) return segments::ts_frames(clip, frames);
+  std::string bytes = segments::fmp4_frames(clip, frames);
+  if (plan_.naming != Naming::kPush || (segment.key != nullptr && encrypts_whole_)) return bytes;
+  // It goes by rendition here, so it knows of no other's sound.
+  const auto mended = menders_[segment.rendition].mend(0, bytes, media::read(segment.init->bytes));
+  if (mended && segment.hole_at == 0s) segment.skipped += segment.hole;
+  return mended.value_or(bytes);
+}
+
 void Files::write(Segment& segment) {
   const bool is_text = segment.kind() == 's';
   if (plan_.has(kFmp4) && !is_text) write_init(segment);
@@ -80,7 +94,7 @@ void Files::write(Segment& segment) {
   }
   segment.is_owed &= !plan_.has(kRing) || segment.index < ring_;
 
-  const Duration start = timestamp(segment);
+  const Duration start = timestamp(segment) + segment.skipped;
   std::string name = std::to_string(plan_.has(kRing) ? segment.index % ring_ : segment.sequence);
   std::string label = fmt::format("{}/{}#{}{}", maker(segment), segment.rendition, segment.index,
                                   segment.original ? "'" : "");
@@ -91,10 +105,11 @@ void Files::write(Segment& segment) {
     payload = label = fmt::format("{}/{} {}", maker(segment), segment.rendition, name);
   }
   const segments::Clip clip = clip_of(segment, start, payload);
-  const bool is_packed = segment.kind() == 'a' && has_packed_audio_;
+  const bool is_packed = segment.kind() == 'a' && has_packed_audio_ && !plan_.has(kHoles);
   name += is_text ? ".vtt" : plan_.has(kFmp4) ? ".m4s" : is_packed ? ".aac" : ".ts";
   std::string bytes = !plan_.has(kReadable) ? payload
                       : is_text             ? fmt::format("WEBVTT\n\nNOTE {}\n", payload)
+                      : plan_.has(kHoles)   ? with_frames(segment, clip)
                       : plan_.has(kFmp4)    ? segments::fmp4_segment(clip)
                       : is_packed           ? segments::packed_audio(clip)
                                             : segments::ts_segment(clip);

@@ -3,7 +3,9 @@
 
 #include <map>
 
+#include "media/mend.h"
 #include "packager/broadcast.h"
+#include "support/segments.h"
 
 namespace tidewave::packager {
 
@@ -22,6 +24,7 @@ class Files {
                    const std::string& label);
   std::string maker(const Segment& segment) const;
   Duration timestamp(const Segment& segment) const;
+  std::string with_frames(Segment& segment, const segments::Clip& clip);
   void write_init(Segment& segment);
   void write_key(Segment& segment);
 
@@ -38,6 +41,7 @@ class Files {
   // Timestamps follow the input's, which wrap in MPEG-TS, and do not begin again at each start.
   const bool copies_timestamps_ = roll_.percent(30);
   const Duration wraps_at_ = roll_.between(0s, 120s);
+  std::map<std::string, media::Mender> menders_;  // By rendition.
   std::map<std::tuple<const Run*, std::string, std::string>, const File*> written_;
 };
 

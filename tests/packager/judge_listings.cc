@@ -40,6 +40,7 @@ class ListingJudge {
       judge_offer(event, name, *track);
     }
     judge_gaps(event);
+    if (plan_.has(kHoles)) judge_holes(tracks);
   }
 
  private:
@@ -60,17 +61,50 @@ class ListingJudge {
     if (entry.key != bytes_of(segment.key) ||
         (!entry.key.empty() && entry.iv != fmt::format("0x{:032X}", segment.iv)))
       add(kWrong, "key", entry);
-    if (std::chrono::abs(entry.length - segment.length()) > 3ms) add(kWrong, "length", entry);
     if (segment.run->intrudes) add(kWrong, "intruder", entry);
   }
 
-  void judge_step(const Entry& last, const Entry& entry) {
+  // `owed` is what the timestamps have skipped in short holes, and no length has had yet. It must be listed
+  // as soon as the target duration allows. Gives what is left of it.
+  Duration judge_length(const Entry& entry, Duration owed) {
+    const Duration padding = entry.length - entry.segment->length();
+    const bool is_full = (entry.length + 15ms + 500ms) / 1s > entry.target / 1s;
+    const bool is_over = padding > 3ms && (entry.length + 500ms) / 1s > entry.target / 1s;
+    if (padding < -3ms || padding > owed + 3ms || is_over || (owed - padding > kFrames + 3ms && !is_full))
+      add(kWrong, "length", entry);
+    return owed > 0s ? std::max<Duration>(owed - padding, 0s) : 0s;
+  }
+
+  // All renditions have lost the same time. So none has a gap, all are placed alike, and a period's
+  // timestamps are on one clock.
+  void judge_holes(const Evidence::Tracks& tracks) {
+    std::map<std::uint64_t, const Entry*> first_in_period;
+    for (const auto& [name, track] : tracks) {
+      for (const Entry& entry : track->listing) {
+        if (entry.segment == nullptr || !entry.is_own) {
+          // A run may die before it has sent one rendition's last segments.
+          if (std::any_of(&entry, &track->listing.back() + 1, std::mem_fn(&Entry::is_own)))
+            add(kWrong, "filler", entry);
+          continue;
+        }
+        const Entry& first = *first_in_period.try_emplace(entry.period, &entry).first->second;
+        if (first.segment->skipped != entry.segment->skipped) add(kWrong, "two-clocks", entry, &first);
+        if (std::chrono::abs(entry.placement.start - first.placement.start -
+                             (entry.segment->start - first.segment->start)) > kFrames)
+          add(kWrong, "misplaced", entry, &first);
+      }
+    }
+  }
+
+  // `newly_owed` is by how much judge_length() has let the lengths fall behind between the two.
+  void judge_step(const Entry& last, const Entry& entry, Duration newly_owed) {
     const Segment& before = *last.segment;
     const Segment& segment = *entry.segment;
-    const bool goes_on = before.run == segment.run && before.piece == segment.piece;
+    const bool goes_on =
+        before.run == segment.run && before.piece == segment.piece && before.skipped == segment.skipped;
     if (entry.period == last.period) {
       if (!goes_on) return add(kWrong, "no-discontinuity", entry, &last);
-      if (std::chrono::abs(entry.at - last.at - (segment.start - before.start)) > 2 * kFrames)
+      if (std::chrono::abs(entry.at - last.at + newly_owed - (segment.start - before.start)) > 2 * kFrames)
         add(kWrong, "slip", entry, &last);
       return;
     }
@@ -90,6 +124,8 @@ class ListingJudge {
   void judge_entries(const std::string& name, const Listing& listing, bool is_lowered) {
     const Entry* last = nullptr;
     std::set<std::string> markers;
+    Duration owed{};
+    Duration was_owed{};  // At the last segment's start.
     for (const Entry& entry : listing) {
       if (&entry != listing.data() && entry_at(listing, entry.number - 1) == nullptr)
         add(kWrong, "skipped", entry);
@@ -104,7 +140,11 @@ class ListingJudge {
         add(kWrong, "no-cue", entry);
       if (!is_lowered && !segment.range.empty() && !markers.contains(segment.range))
         add(kWrong, "no-date-range", entry);
-      if (last != nullptr) judge_step(*last, entry);
+      if (plan_.has(kHoles) && last != nullptr && last->number + 1 == entry.number)
+        owed += segment.start - last->segment->end;
+      if (last != nullptr) judge_step(*last, entry, owed - was_owed);
+      was_owed = owed;
+      owed = judge_length(entry, owed);
       last = &entry;
     }
   }
@@ -153,6 +193,7 @@ class ListingJudge {
       const Entry* beside = nullptr;
       for (const Entry& other : video) {
         if (other.segment == nullptr || other.segment->run != segment.run ||
+            other.segment->skipped != segment.skipped ||
             std::min(other.segment->end, segment.end) - std::max(other.segment->start, segment.start) <
                 kFrames)
           continue;

@@ -106,10 +106,10 @@ class Packagers {
             "#EXT-X-KEY:METHOD={},URI=\"{}\"{}\n", files_.key_method(), uri_of(each->key),
             std::cmp_equal(each->iv, each->sequence) ? "" : fmt::format(",IV=0x{:032X}", each->iv));
       }
-      if (has(kDates)) text += date_tag(each->start + clock_error(*each->run));
+      if (has(kDates)) text += date_tag(each->start + each->paused + clock_error(*each->run));
       for (const std::string& line : {each->range, each->cue}) text += line.empty() ? "" : line + '\n';
       text += fmt::format("{}#EXTINF:{:.6f},\n{}\n", each->gap ? "#EXT-X-GAP\n" : "",
-                          to_seconds(each->length()), uri_of(each->file));
+                          to_seconds(each->length() + each->overstated), uri_of(each->file));
       last = each;
     }
     return text;

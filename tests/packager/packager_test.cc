@@ -217,7 +217,7 @@ constexpr auto kFixedCases = std::to_array<FixedCase>({
     {Naming::kNumbered, "hidden_proxy", 7002808, "retries of two segments seem to keep a restart's pace"},
     {Naming::kReusedNames, "storm", 24000143, "a late segment has the bytes of a later run's"},
     {Naming::kNewNames, "storm", 24000116, "a restart's long subtitles come well after its video"},
-    {Naming::kFixedNumber, "storm", 24000188, "they have missed the whole of a short life"},
+    {Naming::kReusedNames, "storm", 24000188, "they have missed the whole of a short life"},
     {Naming::kNewNames, "outage", 9, "a playlist is retried through an outage"},
     {Naming::kNewNames, "proxy", 3, "a dead run's playlist comes late"},
     {Naming::kReusedNames, "crashes", 122, "a one-segment life's playlist overtakes its file"},

@@ -24,7 +24,7 @@ constexpr auto kFeatureNames = std::to_array<std::string_view>(
      "pool",        "retries",    "persistent",  "jitter",       "overtaking",   "late-files",
      "early-files", "reloads",    "ceiling",     "expiry",       "no-retention", "operator-ends",
      "divergence",  "ring",       "replacement", "intruder",     "ladders",      "rare-cues",
-     "clocks"});
+     "clocks",      "holes"});
 static_assert(kFeatureNames.size() == kFeatureCount);
 
 std::span<const Manner> manners() {
@@ -142,6 +142,7 @@ std::span<const Setting> settings() {
                          kBackup, kSwitches, kEnds, kRunLengths, kReturn, kOwnNumbers}),
       varied("ladders", {kVariants, kRestarts, kLadders}, cuts + List{kAds, kBackup, kSwitches, kClocks}),
       varied("rare_cues", {kSubtitles, kRareCues}, {kAudioCuts, kUneven, kDelays}),
+      varied("holes", {kHoles, kReadable}, {kAudio, kAudioCuts, kUneven, kDelays}),
       over_narrow_uplink(varied("uplink", {}, cuts + List{kDelays, kAds, kUneven, kBackup, kClocks})),
       with_ages(over_narrow_uplink(varied("aged_uplink", {kBackup}, cuts + List{kDelays, kAds, kUneven}))),
       with_ages(varied("aged_switches", {kBackup}, cuts + List{kDelays, kUneven, kRestarts, kSwitches})),

@@ -86,6 +86,7 @@ enum Feature : std::uint8_t {
   kLadders,   // A run may lack the top variant, in its master too.
   kRareCues,  // Subtitles pause for up to 50 s, and then come in a backlog.
   kClocks,    // The backup's clock is up to 1.5 s off.
+  kHoles,     // The encoder's input loses up to 50 s, or its timestamps leap. Only for one run.
   kFeatureCount
 };
 using Features = std::bitset<kFeatureCount>;
@@ -144,7 +145,8 @@ struct Plan {
   Plan(std::uint64_t seed, Naming naming, const Setting& setting);
 
   bool has(Feature feature) const {
-    return features[feature] || (feature == kDates && naming == Naming::kNewNames);
+    return features[feature] || (feature == kDates && naming == Naming::kNewNames) ||
+           (feature == kReadable && features[kHoles]);
   }
   bool is_numbered() const { return naming == Naming::kNumbered || naming == Naming::kPush; }
   bool has_new_names() const { return naming == Naming::kNewNames || naming == Naming::kPush; }

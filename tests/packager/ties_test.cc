@@ -91,7 +91,7 @@ TEST(Ties, AJoinerMayOvertakeItsFileWhereADeadProcessLeftOne) {
 
 TEST(Ties, LongSubtitlesStayInTheirVideosPeriod) {
   for (const Naming naming : {Naming::kReusedNames, Naming::kFixedNumber})
-    EXPECT_EQ(wrong_answers(naming, {{"storm", 25000110}, {"storm", 26000158}}), "");
+    EXPECT_EQ(wrong_answers(naming, {{"storm", 24000188}, {"storm", 25000110}, {"storm", 26000158}}), "");
 }
 
 TEST(Ties, NoFileFromBeforeAPauseIsListedBehindIt) {

@@ -102,7 +102,7 @@ class Trial::Player {
 
   void send(const Request& request) {
     for (; outage_ != broadcast_.outages.end() && outage_->to <= request.came; ++outage_) {
-      wait_until(std::max(outage_->from + 2 * kTimeToStore, now() + kStoring));
+      wait_until(std::max(outage_->from + 2 * kTimeToStore, now() + kTimeToStore));
       if (now() < outage_->to) rig_.publisher.stand_still(outage_->to - now());
       busy_since_ = kNever;
     }

@@ -107,6 +107,7 @@ Listing Viewer::read(const timeline::Event& event, timeline::TrackId track, std:
     entry.init = segment.map_uri.empty() ? "" : fetch(event, segment.map_uri);
     entry.date = segment.date;
     entry.length = segment.duration;
+    entry.target = playlist.target_duration;
     entry.period = segment.discontinuity_number;
     entry.is_own = slot.kind == Kind::kSegment;
     entry.placement = slot.placement;

@@ -23,6 +23,7 @@ struct Entry {
   std::vector<std::string> markers;
   Duration at{};  // The sum of the lengths before it.
   Duration length{};
+  Duration target{};         // The target duration when it was first seen.
   std::uint64_t period = 0;  // Its discontinuity sequence number.
   bool is_own = false;       // Neither a stand-in nor a gap.
   bool is_held = false;      // It is in the timeline, and waits for what follows it before it is listed.

@@ -24,11 +24,12 @@ const metrics::GaugeDef kBuffered{"tidewave_origin_upload_buffer_bytes",
                                   "Uploads that are not yet on two origins."};
 const metrics::HistogramDef kReplyTime{"tidewave_origin_upload_seconds",
                                        "Time from the last byte of an upload to its reply."};
-const metrics::CounterDef kStreamChanges{"tidewave_origin_stream_changes_total",
-                                         "What this origin decided about packagers' streams, by `kind`: "
-                                         "began, restarted, switched, ended; stood_in, gap and "
-                                         "left_out for segments that never came; torn for those that closed "
-                                         "with only some of their parts; failed."};
+const metrics::CounterDef kStreamChanges{
+    "tidewave_origin_stream_changes_total",
+    "What this origin decided about packagers' streams, by `kind`: "
+    "began, restarted, switched, ended; stood_in, gap and "
+    "left_out for segments that never came; torn for those that closed "
+    "with only some of their parts; long_sample for those with a hole within one sample; failed."};
 
 constexpr Duration kTroubleMemory = 30s;
 
@@ -63,7 +64,7 @@ struct Wording {
 };
 
 // In the order of Notice::Kind.
-constexpr std::array<Wording, 9> kWordings = {{
+constexpr std::array<Wording, 10> kWordings = {{
     {"began", "an event began", false},
     {"restarted", "the packager restarted", false},
     {"ended", "the event ended", false},
@@ -73,6 +74,11 @@ constexpr std::array<Wording, 9> kWordings = {{
     {"failed", "the timeline refused a change", true},
     {"switched", "another source went on air", false},
     {"torn", "a segment was closed with only some of its parts", true},
+    {"long_sample",
+     "the encoder's input had a hole or a leap, and one sample holds all of it, which can freeze players. "
+     "Run the encoder under `tidewave push`, which mends segments unless they are encrypted whole or sent in "
+     "parts",
+     true},
 }};
 
 const Reply& reply_to(const Refusal& refusal) {

@@ -16,7 +16,8 @@ struct Notice {
     kLeftOut,
     kFailed,
     kSwitched,
-    kTorn
+    kTorn,
+    kLongSample
   };
 
   Kind kind = Kind::kBegan;

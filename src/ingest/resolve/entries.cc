@@ -183,6 +183,7 @@ sequencer::Segment segment_of(const ListedSegment& listed, const File& file, con
   media::Description description = media::describe(file.reading, init == nullptr ? nullptr : &init->reading);
   segment.decoding.streams = std::move(description.streams);
   segment.timing = description.timing;
+  segment.lengths = description.lengths;
   segment.edit_offset = description.edit_offset;
   return segment;
 }

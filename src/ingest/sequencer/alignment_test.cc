@@ -154,10 +154,10 @@ TEST_F(Alignment, AVariantThatJoinsWithAShortSegmentIsStoodInFor) {
 }
 
 // Each process reads the playlists back. The second dies between the two variants' first segments.
-TEST_F(Alignment, VariantsGoOnTogetherAfterAPauseThoughOneLacksAWholeProcess) {
+// One number is one process, so the tag is no restart's.
+TEST_F(Alignment, ATagThatIsHeldUpWhileTheRunIsSilentIsListedOnce) {
   constexpr auto kTag = "#EXT-X-DISCONTINUITY";
-  const Encoder v1{
-      .rig = this, .name = "v1", .content = "a", .tags = {{6, kTag}, {7, kTag}}, .label = "@main.1"};
+  const Encoder v1{.rig = this, .name = "v1", .content = "a", .tags = {{6, kTag}}, .label = "@main.1"};
   const Encoder v2{.rig = this, .name = "v2", .content = "b", .tags = {{6, kTag}}, .label = "@main.1"};
   put("master.m3u8",
       "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nv1.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2\nv2.m3u8\n", 0,
@@ -167,8 +167,9 @@ TEST_F(Alignment, VariantsGoOnTogetherAfterAPauseThoughOneLacksAWholeProcess) {
   wait(5s);
   EXPECT_EQ(v2.push(6), 200);
   EXPECT_EQ(v1.push(7), 200);
-  EXPECT_THAT(listing("v1"), testing::EndsWith("a5 | a6 | a7"));
-  EXPECT_THAT(listing("v2"), testing::EndsWith("b5 | a6 | b6"));
+  EXPECT_EQ(v2.push(7), 200);
+  EXPECT_THAT(listing("v1"), testing::EndsWith("a4 a5 | a6 a7"));
+  EXPECT_THAT(listing("v2"), testing::EndsWith("b4 b5 | b6 b7"));
 }
 
 TEST_F(Alignment, ARestartMayMakeItsAudioSegmentsLonger) {

@@ -75,7 +75,16 @@ Listing listing_of(const MediaPlaylist& playlist) {
   return listing;
 }
 
-void take_listing(const Context& context, InputPlaylist& feed, const Listing& listing) {
+void take_listing(const Context& context, InputPlaylist& feed, const Listing& stated) {
+  std::optional<Listing> corrected;
+  feed.overstated.erase(feed.overstated.begin(), feed.overstated.lower_bound(stated.first));
+  for (const auto& [sequence, excess] : feed.overstated) {
+    if (sequence >= stated.next()) break;
+    if (!corrected) corrected = stated;
+    Duration& length = corrected->entries[sequence - stated.first].duration;
+    length = std::max<Duration>(length - excess, 0s);
+  }
+  const Listing& listing = corrected ? *corrected : stated;
   feed.own_numbers |= listing.own_numbers;
   feed.begins_run |= listing.begins_run;
   const std::optional<Sequence> newest = newest_sequence(feed);

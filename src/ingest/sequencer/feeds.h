@@ -6,7 +6,7 @@
 namespace tidewave::ingest::sequencer {
 
 // Takes the entries and date ranges that are new, and the end marker.
-void take_listing(const Context& context, InputPlaylist& feed, const Listing& listing);
+void take_listing(const Context& context, InputPlaylist& feed, const Listing& stated);
 
 std::optional<Sequence> newest_sequence(const InputPlaylist& feed);
 // The entry must have its start.

@@ -93,8 +93,10 @@ struct Segment {
   media::Timing timing;         // As read, so it may have wrapped.
   Duration edit_offset{};       // As in media::Description.
   bool unreadable = false;      // As in ListedSegment.
+  media::Lengths lengths;
 
-  TIDEWAVE_TAGS(Segment, (1, object), (2, decoding), (3, timing), (4, unreadable), (5, edit_offset));
+  TIDEWAVE_TAGS(Segment, (1, object), (2, decoding), (3, timing), (4, unreadable), (5, edit_offset),
+                (6, lengths));
 };
 
 // What became of an entry.

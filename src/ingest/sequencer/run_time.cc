@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "ingest/sequencer/feeds.h"
+#include "ingest/sequencer/holes.h"
 #include "ingest/sequencer/slots.h"
 
 namespace tidewave::ingest::sequencer {
@@ -37,10 +38,6 @@ std::optional<Duration> by_timestamps_since_tag(const SegmentTimes& from, const 
   return from.discontinuity_sequence < to.discontinuity_sequence ? std::nullopt : by_timestamps(from, to);
 }
 
-std::optional<Duration> by_timestamps_between_tags(const SegmentTimes& from, const SegmentTimes& to) {
-  return from.discontinuity_sequence == to.discontinuity_sequence ? by_timestamps(from, to) : std::nullopt;
-}
-
 std::optional<Duration> by_dates(const SegmentTimes& from, const SegmentTimes& to) {
   return from.date && to.date ? std::optional<Duration>(*to.date - *from.date) : std::nullopt;
 }
@@ -65,8 +62,13 @@ class Placer {
       });
       if (stop != feed_.pending.end()) ++stop;
       if (!at->second.start && (!last || last->sequence + 1 != at->first)) place_first(at, stop, last);
-      for (; at != stop; ++at) {
-        if (last && last->sequence + 1 == at->first) at->second.start = start_after(*last, at->second);
+      for (bool waits = false; at != stop; ++at) {
+        if (waits) {
+          at->second.start.reset();
+        } else if (last && last->sequence + 1 == at->first) {
+          at->second.start = start_after(*last, at->second);
+          waits = !at->second.start;
+        }
         if (at->second.start) last = mark_of(at->first, at->second);
       }
     }
@@ -92,16 +94,15 @@ class Placer {
     const SegmentTimes mark = mark_of(last.sequence + 1, pending);
     const std::optional<Duration> stamped = by_timestamps(last, mark);
     const Duration pause = mark.made - last.made - mark.duration;
+    if (std::exchange(pending.follows_hole, false)) pending.entry.discontinuity = false;
     pending.entry.discontinuity |= steps_back(last, mark, pending.entry.format, pause);
-    feed_.has_jumped &= !pending.entry.discontinuity;
     if (pending.entry.discontinuity) return start_at_tag(last, mark, pause > half());
-    const std::optional<Duration> step = clock_distance(last, mark);
-    if (!step) return pause > kMostLag ? start_after_pause(last, mark) : last.end();
-    const Duration jump = *step - last.duration;
-    feed_.has_jumped |= stamped && jump >= last.duration / 2;
-    if (jump <= half())
-      return back_in_step(mark,
-                          stamped && abs(jump) < last.duration / 2 ? last.start + *stamped : last.end());
+    if (stamped)
+      return start_by_timestamps({last.end(), last.start + *stamped, mark, pending.since}, last, pending);
+    const std::optional<Duration> dated = by_dates(last, mark);
+    if (!dated) return pause > kMostLag ? start_after_pause(last, mark) : last.end();
+    const Duration jump = *dated - last.duration;
+    if (jump <= half()) return last.end();
     if (const auto shared = by_clocks(mark, false, last.end() - half(), last.end(), 0s)) return shared;
     // Run time skips only what other feeds have had while this one was silent. Else it is the clock that has
     // jumped.
@@ -109,17 +110,41 @@ class Placer {
     return last.end() + (jump < pause + half() && std::ranges::any_of(others(), went_on) ? jump : 0s);
   }
 
-  // A hole in the input looks like a jump of the clock to the feed that shows it first. So a feed moves up
-  // once both its timestamps and its arrival put it beside another feed's later segment.
-  Duration back_in_step(const SegmentTimes& mark, Duration start) {
-    if (!feed_.has_jumped) return start;
-    const Duration arrived = by_arrival(mark, mark);
-    if (arrived <= start + half()) return start;
-    const std::optional<Duration> stamped =
-        by_clock(by_timestamps_between_tags, mark, start - half(), start, feed_.usual);
-    const bool is_behind = stamped && *stamped > start + half() &&
-                           abs(*stamped - arrived) < std::min(arrived - start, feed_.usual + kTimeout);
-    return is_behind ? *stamped : start;
+  std::optional<Duration> start_by_timestamps(const Step& step, const SegmentTimes& last, Pending& pending) {
+    // Timestamps that stand still are a slate's, which is played again and again.
+    if (step.to == last.start || step.to < step.from - std::max(last.duration / 2, media::kLongestStep))
+      return step.from;
+    if (step.to <= step.from + media::kLongestStep) return start_by_others(step).value_or(step.to);
+    std::vector<Witness> witnesses;
+    for (const auto& [path, other] : feeds()) {
+      if (&other != &feed_ && !other.doubted) add_marks(path, other, witnesses.emplace_back(&other).marks);
+    }
+    const std::optional<Duration> start = start_after_step(context_, feed_, step, witnesses);
+    pending.entry.discontinuity = pending.follows_hole = start && *start != step.to;
+    return start;
+  }
+
+  // A feed closes its hole if no other tells in time that it has had that time. One may do so afterwards.
+  std::optional<Duration> start_by_others(const Step& step) {
+    const Period* period = context_.program.periods.empty() ? nullptr : &context_.program.periods.back();
+    if (period == nullptr || !period->resumes_at || period->run != run_.start.id || step.to < period->start)
+      return std::nullopt;
+    const std::optional<Duration> start =
+        by_clock(timestamp_distance, step.mark, period->start, step.to, feed_.usual);
+    const Duration since = by_timestamps({.timestamp = period->resumes_at}, step.mark).value_or(0s);
+    return start > step.to + media::kLongestStep && agree(period->start + since, step.to) &&
+                   has_run_through(*period)
+               ? start
+               : std::nullopt;
+  }
+
+  // Whether another feed's newest entry is in the period, though it has had no step.
+  bool has_run_through(const Period& period) const {
+    return std::ranges::any_of(feeds(), [&](const auto& each) {
+      const std::optional<SegmentTimes> newest = newest_mark(each.second);
+      const auto since = newest ? by_timestamps({.timestamp = period.resumes_at}, *newest) : std::nullopt;
+      return since >= 0s && newest->start > period.start + *since + media::kLongestStep;
+    });
   }
 
   std::optional<Duration> start_at_tag(const SegmentTimes& last, const SegmentTimes& mark, bool has_paused) {
@@ -141,7 +166,8 @@ class Placer {
              next->cause != Period::Cause::kTakeover &&
              start + mark.duration - std::min(mark.duration, shortest()) / 2 > each.end;
     });
-    if ((has_paused || outlasts_it) && !run_.start.is_one_process)
+    // A number stands for one process. At a fixed URL, a restart may hide in the run.
+    if ((has_paused || outlasts_it) && !run_.start.label.start)
       start = start_of_resumption(last, mark).value_or(start);
     // It is that period's tag and was held up, or it is a restart's. The others' next entries will tell.
     if (period != nullptr && start > period->start && start >= context_.live_edge() &&
@@ -556,6 +582,10 @@ Duration start_by_arrival(const Context& context, Run& run, InputPlaylist& feed,
 bool runs_through_tag(const Context& context, Run& run, InputPlaylist& feed, const SegmentTimes& last,
                       const SegmentTimes& mark) {
   return Placer(context, run, feed).runs_through_tag(last, mark);
+}
+
+std::optional<Duration> timestamp_distance(const SegmentTimes& from, const SegmentTimes& to) {
+  return from.discontinuity_sequence == to.discontinuity_sequence ? by_timestamps(from, to) : std::nullopt;
 }
 
 std::optional<Duration> clock_distance(const SegmentTimes& from, const SegmentTimes& to) {

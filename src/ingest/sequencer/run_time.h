@@ -7,7 +7,7 @@
 
 namespace tidewave::ingest::sequencer {
 
-// Also marks a step back in the feed's timestamps as a discontinuity.
+// Also marks a discontinuity where the feed's timestamps step back, or where those of all feeds step forward.
 void place_entries(const Context& context, Run& run, InputPlaylist& feed);
 
 // Where an entry begins if it came as promptly as those of the run's other feeds.
@@ -17,6 +17,9 @@ Duration start_by_arrival(const Context& context, Run& run, InputPlaylist& feed,
 // The two may then have that tag at different times.
 bool runs_through_tag(const Context& context, Run& run, InputPlaylist& feed, const SegmentTimes& last,
                       const SegmentTimes& mark);
+
+// How much later `to` begins than `from`, by their timestamps. None if a discontinuity lies between them.
+std::optional<Duration> timestamp_distance(const SegmentTimes& from, const SegmentTimes& to);
 
 // How much later `to` begins than `from`, by their timestamps, or else by their dates.
 std::optional<Duration> clock_distance(const SegmentTimes& from, const SegmentTimes& to);

@@ -6,6 +6,7 @@
 
 #include "ingest/sequencer/ending.h"
 #include "ingest/sequencer/feeds.h"
+#include "ingest/sequencer/holes.h"
 #include "ingest/sequencer/masters.h"
 #include "ingest/sequencer/run_time.h"
 #include "ingest/sequencer/sources.h"
@@ -190,6 +191,8 @@ void Sequencer::add_segment(RunId run, const std::string& path, Sequence sequenc
           media::rescale(segment.edit_offset.count(), Duration::period::den, segment.timing.timescale);
     }
   }
+  if (!take_true_length(state_.feeds.at(run), *feed, sequence, segment))
+    output_.notify(Notice::Kind::kLongSample, path);
   pending->segment = std::make_shared<Segment>(std::move(segment));
   pending->since = feed->supplied = context.now();
   // The file was the ending run's own, and not the next one's.

@@ -140,6 +140,7 @@ class SlotWriter {
                                 .markers = take_markers(pending),
                                 .placement = place(),
                                 .timing = unwrapped(segment)};
+    change.padding = spot_.padding;
     change.placement.closing = pending.last && spot_.duration < 1s;
     context_.output.emit(std::move(change));
   }

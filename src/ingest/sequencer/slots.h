@@ -11,6 +11,7 @@ struct Spot {
   const Period& period;
   Duration start{};
   Duration duration{};
+  Duration padding{};  // As in timeline::AddSegment.
 };
 
 // Lists the feed's first pending entry, which must be whole. A new track joins the event, or begins it.

@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "manifest/mpd.h"
-#include "support/known_issue.h"
 #include "support/scripted_runs.h"
 #include "timeline/clip.h"
 
@@ -121,7 +120,9 @@ TEST_F(Splices, ALeapLeavesTheRenditionsEquallyLong) {
     for (Number number = track.first; number < track.next; ++number) sum += track.at(number).duration;
     return sum / 1s;
   };
-  EXPECT_KNOWN_ISSUE("leap-in-one-segment", length(0) - length(1), /*wanted=*/0, /*today=*/2998);
+  EXPECT_EQ(length(0), 24);
+  EXPECT_EQ(length(1), 24);
+  for (const auto& track : event().tracks) EXPECT_TRUE(track->at(5).breaks);
 }
 
 }  // namespace

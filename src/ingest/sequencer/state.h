@@ -49,13 +49,14 @@ struct Pending {
   bool last = false;                       // Before an end marker.
   StreamClock spooled = kNever;            // As `made`, by when its sender had the playlist.
   std::optional<SenderTime> sender;        // The same on the upload clock.
+  bool follows_hole = false;  // Its discontinuity is for a step in the timestamps, and not the packager's.
 
   bool is_whole() const { return segment || entry.gap; }
   bool is_ready() const { return start && is_whole(); }
   bool operator==(const Pending&) const = default;
 
   TIDEWAVE_TAGS(Pending, (1, entry), (2, segment), (3, start), (4, made), (5, since), (6, last),
-                (10, spooled), (11, sender));
+                (10, spooled), (11, sender), (12, follows_hole));
 };
 
 struct InputPlaylist {
@@ -75,17 +76,20 @@ struct InputPlaylist {
   bool is_shifted = false;   // Only an edit list, which many players ignore, puts it on the run's clock.
   bool own_numbers = false;  // As in Listing.
   bool begins_run = false;   // Likewise.
-  bool has_jumped = false;   // Its timestamps have leapt forward since its last discontinuity.
-  bool owes_discontinuity = false;        // The entry that had it was passed.
-  std::vector<timeline::Marker> carried;  // For its next slot.
-  std::set<std::uint64_t> date_ranges;    // Checksums of those that it has taken.
+  bool owes_discontinuity = false;          // The entry that had it was passed.
+  std::vector<timeline::Marker> carried;    // For its next slot.
+  std::set<std::uint64_t> date_ranges;      // Checksums of those that it has taken.
+  std::map<Sequence, Duration> overstated;  // By how much its playlist misstates these entries' lengths.
+  std::pair<Sequence, Duration>
+      foretold;         // The last entry that showed a hole, and the step that should follow.
+  Duration unlisted{};  // By how much the lengths that it has listed fall short of its timestamps.
 
   bool operator==(const InputPlaylist&) const = default;
 
   TIDEWAVE_TAGS(InputPlaylist, (1, pending), (2, done), (3, is_done_placed), (4, fates), (5, fed),
                 (6, supplied), (7, usual), (8, target), (9, promised), (10, ended), (11, kind), (12, doubted),
                 (13, owes_discontinuity), (14, carried), (15, date_ranges), (16, is_shifted),
-                (17, own_numbers), (18, begins_run), (19, has_jumped));
+                (17, own_numbers), (18, begins_run), (20, overstated), (21, unlisted), (22, foretold));
 };
 
 struct Run {
@@ -120,7 +124,7 @@ struct Period {
   enum class Cause : std::uint8_t {
     kStart,     // Of a run.
     kTakeover,  // By a run that was standing by.
-    kTag,       // The packager's discontinuity, or a step back in its timestamps.
+    kTag,       // The packager's discontinuity, or a step in its timestamps.
     kOutage,    // No rendition has the time before it.
   };
 
@@ -131,11 +135,12 @@ struct Period {
   std::optional<Duration> end;  // None: it is the last.
   StreamClock opened{};
   std::uint64_t packagers_sequence = 0;  // PlaylistEntry::discontinuity_sequence of the tag that began it.
+  std::optional<Duration> resumes_at;    // The timestamp after the hole that began it, if one did.
 
   bool operator==(const Period&) const = default;
 
   TIDEWAVE_TAGS(Period, (1, id), (2, run), (3, cause), (4, start), (5, end), (6, opened),
-                (7, packagers_sequence));
+                (7, packagers_sequence), (20, resumes_at));
 };
 
 // One of the live event's tracks.

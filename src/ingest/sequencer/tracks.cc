@@ -7,6 +7,7 @@
 #include "ingest/sequencer/date_ranges.h"
 #include "ingest/sequencer/feeds.h"
 #include "ingest/sequencer/fillers.h"
+#include "ingest/sequencer/holes.h"
 #include "ingest/sequencer/masters.h"
 #include "ingest/sequencer/open_segments.h"
 #include "ingest/sequencer/run_time.h"
@@ -159,14 +160,22 @@ class Cursor {
     return mark.end() <= reach_ + kTolerance || mark.middle() + owed < reach_;
   }
 
+  // Whether a hole between the track's last entry and the next needs a slot. One that lies within a variant's
+  // usual segment gets none, or its numbers would part from its ladder's.
+  bool is_beyond_padding(const SegmentTimes& mark) const {
+    if (!mark.timestamp) return mark.start > reach_ + half();
+    if (!context_.role(period_->run, path_).is_main) return mark.start > reach_ + media::kLongestStep;
+    return mark.start > std::max(reach_ + half(), feed_->done.value_or(mark).start + 2 * half() + kTolerance);
+  }
+
   // The entry for the track's next slot, if the feed has listed it. A pause of all renditions leaves no hole.
   Pending* entry_here() const {
     if (front() == nullptr || !front()->start) return nullptr;
     const SegmentTimes mark = front_mark();
     if (begins_with_period() && !period_->end) return front();
-    const bool has_hole = is_sequel() ? mark.start > reach_ + half() &&
-                                            is_listed_elsewhere(context_, *period_, reach_, mark.start)
-                                      : mark.start > reach_ + (is_at_start_ ? half() : kTolerance);
+    const bool has_hole =
+        is_sequel() ? is_beyond_padding(mark) && is_listed_elsewhere(context_, *period_, reach_, mark.start)
+                    : mark.start > reach_ + (is_at_start_ ? half() : kTolerance);
     if (has_hole) return nullptr;
     const Slot* twin =
         track_ == nullptr || is_sequel() ? nullptr : twin_of(context_, path_, *period_, reach_);
@@ -182,12 +191,18 @@ class Cursor {
     if (needs_period(*front())) return false;
     if (next->cause == Cause::kTag)
       return mark.start + kTolerance < next->start || mark.end() <= next->start + half() ||
-             is_before_own_tag() || is_at_cut_before_tag(mark);
+             is_before_own_tag() || is_at_cut_before_tag(mark) || is_before_hole(mark, *next);
     const Duration end = period_->end.value_or(0s);
     // The next source's video takes up at that end, so more of this one's would show a time twice.
     const bool is_continued = next->cause == Cause::kTakeover && context_.role(period_->run, path_).is_main;
     const Duration owed = is_continued ? std::min<Duration>(shortfall_, 0s) : shortfall_;
     return mark.end() <= end + kTolerance || (mark.start + kTolerance < end && mark.middle() < end + owed);
+  }
+
+  // A hole ends a rendition's period only with the segment that it lies in.
+  bool is_before_hole(const SegmentTimes& mark, const Period& next) const {
+    return !front()->entry.discontinuity && mark.start < next.start + 2 * half() + media::kLongestStep &&
+           clock_distance(mark, {.timestamp = next.resumes_at}) > kTolerance;
   }
 
   // A splice can lie within the tolerance of a usual cut. Another track then has a short segment between
@@ -228,7 +243,8 @@ class Cursor {
              !is_tag_of_period(pending.start.value_or(reach_));
     if (track_ == nullptr) return next_period() == nullptr;
     const Duration at = pending.start.value_or(reach_);
-    if (pending.entry.discontinuity && (at >= period_->start + half() || !is_tag_of_period(at))) return true;
+    const bool is_own_tag = at >= period_->start + half() || !is_tag_of_period(at);
+    if (pending.entry.discontinuity && is_own_tag && !pending.follows_hole) return true;
     // After nothing but gaps, the period's own discontinuity serves.
     const timeline::Track& slots = context_.slots(*track_);
     for (Number number = slots.next - 1; slots.has(number) && slots.at(number).kind == Slot::Kind::kGap;
@@ -294,6 +310,7 @@ class Cursor {
     if (feed_->doubted) at = std::max(at, start_by_arrival(context_, run, *feed_, mark));
     if (!context_.begin_period(period_->run, Cause::kTag, at, at)) return false;
     context_.program.periods.back().packagers_sequence = pending.entry.discontinuity_sequence;
+    if (pending.follows_hole) context_.program.periods.back().resumes_at = mark.timestamp;
     return true;
   }
 
@@ -308,6 +325,9 @@ class Cursor {
     Spot spot = spot_of(pending);
     const bool is_moved = begins_with_period();
     if (is_moved) spot.start = period_->start;
+    if (pending.segment && pending.segment->timing.is_known() && is_sequel() &&
+        (!is_at_start_ || pending.follows_hole))
+      spot.padding = take_padding(context_, *feed_, spot.start - reach_, spot.duration);
     leave_last_period(spot);
     list_entry(context_, spot, *feed_);
     if (is_moved) place_entries(context_, context_.state.runs.at(period_->run), *feed_);

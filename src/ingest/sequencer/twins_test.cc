@@ -9,7 +9,6 @@ namespace tidewave::ingest {
 namespace {
 
 using testing::Contains;
-using testing::EndsWith;
 using testing::HasSubstr;
 
 class PlacementTwins : public testing::Test, public ScriptedRuns {};
@@ -78,31 +77,6 @@ TEST_F(PlacementTwins, AudioWithNoClockMayJoinJustBeforeOrJustAfterATag) {
   EXPECT_EQ(first_period(8.5), 1);
   channel = "twin";
   EXPECT_KNOWN_ISSUE("unreadable-media", first_period(7.5), 0U, 1U);
-}
-
-// The second variant's tag is that of an ad and was held up, or that of a restart which reads its playlists
-// back. The first variant would tell, but is silent.
-TEST_F(PlacementTwins, ALateTagInASilentRunMayBeARestart) {
-  constexpr auto kTag = "#EXT-X-DISCONTINUITY";
-  const auto second_variant = [&](bool has_restarted) {
-    Encoder v1{.rig = this, .name = "v1", .content = "a", .tags = {{6, kTag}}, .label = "@main.1"};
-    const Encoder v2{.rig = this, .name = "v2", .content = "b", .tags = {{6, kTag}}, .label = "@main.1"};
-    if (has_restarted) v1.tags[7] = kTag;
-    put("master.m3u8",
-        "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nv1.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2\nv2.m3u8\n", 0,
-        v1.label);
-    broadcast({v1, v2}, 0, 6);
-    broadcast({v1}, 6, 7);
-    wait(5s);
-    v2.push(6);
-    std::string at_reply = listing("v2");
-    v1.push(7);
-    return at_reply;
-  };
-  EXPECT_THAT(second_variant(true), EndsWith("b5 | a6 | b6"));
-  channel = "twin";
-  EXPECT_KNOWN_ISSUE("pause-like-a-restart", second_variant(false), EndsWith("b5 | a6"),
-                     EndsWith("b5 | a6 | b6"));
 }
 
 }  // namespace

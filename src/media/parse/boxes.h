@@ -41,6 +41,20 @@ inline std::size_t time_size(std::string_view content) {
   return number_at(content, 0) == 0 ? 4 : 8;
 }
 
+// The content of a `trun`. One that is cut short has no samples.
+struct RunTable {
+  explicit RunTable(std::string_view run);
+
+  std::uint32_t count = 0;
+  std::string_view rows;       // One for each sample.
+  std::size_t stride = 0;      // The size of a row.
+  bool has_durations = false;  // In each row's first field.
+  bool has_offsets = false;    // Composition offsets, in its last.
+};
+
+// In the content of a `tfhd`. None: the duration is in the init segment.
+std::optional<std::size_t> place_of_default_duration(std::string_view header);
+
 // From the content of `moov`. It sets the tracks and the signature.
 void read_movie(std::string_view movie, Reading& reading);
 // From the content of a `traf`. It adds to the samples of the fragments before.

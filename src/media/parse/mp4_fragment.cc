@@ -19,35 +19,33 @@ std::size_t size_of_fields(std::uint64_t flags) {
 
 // From `tfhd`. None: it is in the init segment.
 std::optional<std::uint32_t> default_duration(std::string_view header) {
-  const std::uint64_t flags = number_at(header, 1, 3);
-  if ((flags & 8) == 0) return std::nullopt;
-  return number_at(header, 8 + 8 * (flags & 1) + size_of_fields(flags & 2), 4);
+  const std::optional<std::size_t> at = place_of_default_duration(header);
+  return at ? std::optional<std::uint32_t>(number_at(header, *at, 4)) : std::nullopt;
 }
 
 // Adds the samples of a `trun`. It gives their earliest presentation time, counted from the first's decode
 // time.
 std::optional<std::int64_t> add_run(std::string_view run, std::optional<std::uint32_t> duration,
                                     Samples& samples) {
-  const std::uint64_t flags = number_at(run, 1, 3);
-  const std::uint32_t count = number_at(run, 4, 4);
-  const std::string_view table = after(run, 8 + size_of_fields(flags & 5));
-  const std::size_t stride = size_of_fields(flags & 0xF00);
-  if (count == 0 || table.size() < stride * count) return std::nullopt;
-  const bool has_durations = (flags & 0x100) != 0;
+  const RunTable table(run);
+  if (table.count == 0) return std::nullopt;
   // Packagers write negative ones in either version of the box.
   const auto composition_offset = [&](std::size_t at) -> std::int64_t {
-    return (flags & 0x800) == 0 ? 0 : static_cast<std::int32_t>(number_at(table, at + stride - 4, 4));
+    return table.has_offsets ? static_cast<std::int32_t>(number_at(table.rows, at + table.stride - 4, 4)) : 0;
   };
-  samples.count += count;
+  samples.count += table.count;
   std::int64_t earliest = composition_offset(0);
-  if (!has_durations && !duration) {
-    samples.of_default_duration += count;
+  if (!table.has_durations && !duration) {
+    samples.of_default_duration += table.count;
     return earliest;
   }
-  std::uint64_t length = stride == 0 ? std::uint64_t{count} * duration.value_or(0) : 0;
-  for (std::size_t at = 0; at < stride * count; at += stride) {
+  std::uint64_t length = table.stride == 0 ? std::uint64_t{table.count} * duration.value_or(0) : 0;
+  if (!table.has_durations) samples.longest = std::max<std::int64_t>(samples.longest, duration.value_or(0));
+  for (std::size_t at = 0; at < table.stride * table.count; at += table.stride) {
     earliest = std::min(earliest, plus(composition_offset(at), length));
-    length += has_durations ? number_at(table, at, 4) : duration.value_or(0);
+    const std::uint32_t own = table.has_durations ? number_at(table.rows, at, 4) : duration.value_or(0);
+    samples.longest = std::max<std::int64_t>(samples.longest, own);
+    length += own;
   }
   samples.length = plus(samples.length, length);
   return earliest;
@@ -71,6 +69,21 @@ std::optional<bool> is_sync_sample(std::string_view fragment, std::size_t index)
 }
 
 }  // namespace
+
+RunTable::RunTable(std::string_view run) {
+  const std::uint64_t flags = number_at(run, 1, 3);
+  rows = after(run, 8 + size_of_fields(flags & 5));
+  stride = size_of_fields(flags & 0xF00);
+  has_durations = (flags & 0x100) != 0;
+  has_offsets = (flags & 0x800) != 0;
+  if (rows.size() >= stride * number_at(run, 4, 4)) count = number_at(run, 4, 4);
+}
+
+std::optional<std::size_t> place_of_default_duration(std::string_view header) {
+  const std::uint64_t flags = number_at(header, 1, 3);
+  if ((flags & 8) == 0) return std::nullopt;
+  return 8 + 8 * (flags & 1) + size_of_fields(flags & 2);
+}
 
 void read_track_fragment(std::string_view fragment, std::vector<Samples>& all) {
   const std::string_view header = box_at(fragment, {"tfhd"});

@@ -175,22 +175,29 @@ std::optional<Samples> samples_of(std::string_view packets, std::uint32_t pid) {
   }
   if (times.empty()) return std::nullopt;
   std::ranges::sort(times);
-  // No frame states its duration. The last of video is taken to be as long as the one before.
+  std::int64_t longest = 0;
+  for (std::size_t at = 1; at < times.size(); ++at) longest = std::max(longest, times[at] - times[at - 1]);
+  // No frame states its duration. The last of video is taken to be as long as the one before, or as the one
+  // before that if a hole lies between them.
   const bool is_video = number_at(units.head(4), 3) >> 4 == 0xE;
   std::int64_t last = times.size() > 1 ? times.back() - times[times.size() - 2] : 0;
+  if (last > kMpegTimescale && times.size() > 2) last = times[times.size() - 2] - times[times.size() - 3];
   if (!is_video) last = length_of_audio(data_of(units.head(kLongestPes)), kMpegTimescale);
   return Samples{.track = pid,
                  .start = unwrap(times.front(), kMpegWrap / 2),
                  .length = last == 0 ? 0 : times.back() + last - times.front(),
-                 .count = static_cast<std::uint32_t>(times.size())};
+                 .count = static_cast<std::uint32_t>(times.size()),
+                 .longest = longest};
 }
 
-// Only the stream that times the segment is read through.
+// Only the first video stream and the first audio stream are read through.
 void add_main_samples(std::string_view packets, Reading& reading) {
   for (const Kind kind : {Kind::kVideo, Kind::kAudio}) {
     for (const Track& track : reading.tracks) {
       const auto samples = track.stream.kind == kind ? samples_of(packets, track.id) : std::nullopt;
-      if (samples) return reading.samples.push_back(*samples);
+      if (!samples) continue;
+      reading.samples.push_back(*samples);
+      break;
     }
   }
 }
