@@ -125,6 +125,7 @@ export class Client {
       backups: session.backups,
       dueAt: session.dueAt(target, this.#platform.now()),
       segmentMs: session.segmentMs,
+      shownAt: () => session.shownAt(target) ?? -Infinity,
       mayRetry: (/** @type {boolean} */ isUrgent) => this.#mayRetry(isUrgent),
       findFault: (/** @type {Reply} */ reply) =>
         target.kind === "playlist"

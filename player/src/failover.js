@@ -57,8 +57,13 @@ export class Failover {
     this.#probation.set(site, { nextAt: now + this.#ejectionMs(), good: 0 });
   }
 
-  /** @param {Site} site It has given a whole, right answer. */
-  noteSuccess(site) {
+  /**
+   * The site has given a whole, right answer. One that was under way when it failed says nothing in its favour.
+   * @param {Site} site
+   * @param {number} askedAt
+   */
+  noteSuccess(site, askedAt) {
+    if (askedAt <= (site.ejectedAt ?? Infinity)) return;
     site.ejectedAt = undefined;
     this.#probation.delete(site);
   }
@@ -77,7 +82,7 @@ export class Failover {
         trial.nextAt = this.#platform.now() + (isGood ? SETTINGS.pingGapMs : this.#ejectionMs());
         if (trial.good < SETTINGS.healthyAfter) return;
         this.#counts.failbacks++;
-        this.noteSuccess(site);
+        this.noteSuccess(site, this.#platform.now());
       });
     }
   }

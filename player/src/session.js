@@ -30,9 +30,14 @@ export class Session {
    * @param {Target} target
    * @param {number} now
    */
-  dueAt({ isBlocking, event, file }, now) {
-    if (!isBlocking) return now;
-    return Math.max(now, (this.#shown.get(`${event}/${file}`)?.at ?? now) + (this.#partMs || this.segmentMs));
+  dueAt(target, now) {
+    if (!target.isBlocking) return now;
+    return Math.max(now, (this.shownAt(target) ?? now) + (this.#partMs || this.segmentMs));
+  }
+
+  /** @param {Target} target */
+  shownAt({ event, file }) {
+    return this.#shown.get(`${event}/${file}`)?.at;
   }
 
   /**

@@ -4,6 +4,7 @@ import { statedDigest } from "./checksum.js";
 import { isOk } from "./exchange.js";
 import { isLate, isOutrun, isOverdue, isUnanswered } from "./hedging.js";
 import { abortError, timeoutError } from "./platform.js";
+import { hasEndedSession } from "./session.js";
 import { SETTINGS } from "./settings.js";
 import { parseTarget } from "./urls.js";
 
@@ -23,6 +24,7 @@ import { parseTarget } from "./urls.js";
  * @property {number} segmentMs
  * @property {(isUrgent: boolean) => boolean} mayRetry Spends of the retry budget.
  * @property {(reply: Reply) => string | Promise<string>} findFault Gives why the player must not see it, or "".
+ * @property {() => number} shownAt When any request last showed the player this playlist.
  */
 
 export class Transfer {
@@ -170,7 +172,7 @@ export class Transfer {
         // Every site would say the same of a bad token or name, and of an encoder that has paused.
         const isSiteAtFault =
           reply.status >= 500 && !(reply.status === 503 && target.isBlocking && this.#waited(attempt));
-        if (!isSiteAtFault && (isFirst || reply.status === 403 || this.#running.length === 1))
+        if (!isSiteAtFault && (isFirst || hasEndedSession(reply) || this.#running.length === 1))
           return this.#finish(reply);
         this.#refusal ??= reply;
         return this.#noteFailure(attempt, undefined, isSiteAtFault);
@@ -181,11 +183,12 @@ export class Transfer {
       if (!attempt.isRunning) return;
       if (fault) {
         this.#leader = undefined;
-        // The wrong bytes may be those that it took over.
-        return this.#noteFailure(attempt, new Error(fault), !attempt.isResumed);
+        // The wrong bytes may be those that it took over, and a playlist may have been the newest when it was sent.
+        const isExcused = attempt.isResumed || this.#plan.shownAt() > attempt.beganAt;
+        return this.#noteFailure(attempt, new Error(fault), !isExcused);
       }
       this.#overtake(attempt);
-      this.#failover.noteSuccess(site);
+      this.#failover.noteSuccess(site, attempt.beganAt);
       const answeredAt = parseTarget(reply.url)?.base;
       if (answeredAt && answeredAt !== site.base) this.#failover.noteRedirect(target.base, answeredAt);
       this.#finish(reply);

@@ -96,6 +96,35 @@ test("a slow segment is raced from the byte that it has reached", async () => {
   assert.equal(world.requests("segment")[1].range, "bytes=3000-");
 });
 
+test("an answer that was already under way does not bring a viewer back to a slow site", async () => {
+  const { world, folder, load, route } = await playing();
+  await load("0.m3u8");
+  world.fault = ({ site, kind }) =>
+    site === HOME ? { chunkMs: 300, delayMs: kind === "playlist" ? 2000 : 0 } : {};
+  await world.run(
+    Promise.all(["0.m3u8?_HLS_msn=104", nameOf(7)].map((file) => world.client.load(folder + file))),
+  );
+  await load(nameOf(8));
+  assert.equal(route().at(-1), "segment east");
+  assert.equal(world.client.counts.failovers, 1);
+});
+
+test("a playlist that a later request has passed is asked for again, and its site is not blamed", async () => {
+  const { world, folder, load } = await playing();
+  world.fault = () => (world.log.length === 1 ? { behind: 1, delayMs: 200 } : {});
+  const [slow, quick] = await world.run(Promise.all([0, 1].map(() => world.client.load(`${folder}0.m3u8`))));
+  assert.equal(textOf(slow), textOf(quick));
+  await load(nameOf(8));
+  assert.ok(world.log.every(({ site }) => site === HOME));
+});
+
+test("a backup's refusal does not end a request that the first site goes on to answer", async () => {
+  const { world, load } = await playing();
+  world.fault = ({ site }) =>
+    site === HOME ? { delayMs: 1500 } : { status: 403, text: "this edge has no country_database" };
+  assert.equal((await load(nameOf(7))).status, 200);
+});
+
 test("on a narrow home link races add under 10% of bytes, and leave the reserve", async () => {
   const { world, folder, load } = await playing();
   world.linkMs = 230;
