@@ -8,8 +8,10 @@ import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 
 import { Fleet, Stream, nodesIn } from "./support/fleet.mjs";
+import { ipDatabase } from "./support/ip-database.mjs";
 import { Packager } from "./support/packager.mjs";
 import { TIDEWAVE, Workspace, freePorts, until } from "./support/process.mjs";
+import { servedAt } from "./support/served.mjs";
 
 const RELEASED = fileURLToPath(new URL("../data/cluster-0.2.0", import.meta.url));
 const SHARED_TOKEN = "0123456789abcdef".repeat(4);
@@ -156,6 +158,53 @@ test("the folders of 0.3.0 serve what they did, and deny what they did", async (
   assert.equal((await fetch(`${edge}/live/paid/master.m3u8`)).status, 403);
   assert.deepEqual([await statusFor("banned"), await statusFor("fan")], [403, 200]);
   assert.match(await fleet.run("invite --list"), /0 of \d+ edges/);
+});
+
+// Release 0.4.0 wrote these, and was then killed. origin-2 was killed some segments before the others.
+// - final: live and dated, with a date range, stand-ins, pages, and a second run without the top variant
+// - quiz: undated, with stored settings, an ended event and a live one
+// - radio: ended, with gaps in its audio rendition
+// - film: ended fMP4 from ffmpeg
+// - parts: chunked CMAF from ffmpeg, which was killed in mid-segment
+// - paid, gone and regional: a subject and a session revoked, a take-down, and a blackout of ES
+// site-0 had a ceiling of 500k for five segments, and has one of 5M. Each file in served/ has a path, and what
+// 0.4.0 gave for it.
+test("the folders of 0.4.0 serve what they did, and deny what they did", async (t) => {
+  const released = fileURLToPath(new URL("../data/cluster-0.4.0", import.meta.url));
+  const fleet = new Fleet(await Workspace.open(t));
+  await putInPlace(fleet, released);
+  const countries = ipDatabase({ "127.0.0.0/8": { country: { iso_code: "ES" } } });
+  await writeFile(fleet.operator.path("fleet/countries.mmdb"), countries);
+  fleet.operator.start("tidewave up --config fleet/cluster.toml");
+  await fleet.ready();
+
+  const edge = `http://127.0.0.1:${(await fleet.node("edge-0")).port}`;
+  const served = await readdir(`${released}/served`);
+  assert.equal(served.length, 12);
+  for (const name of served) {
+    await t.test(name, async () => {
+      const [path, ...before] = (await readFile(`${released}/served/${name}`, "utf8")).split("\n");
+      const { text, files } = await servedAt(edge + path);
+      assert.equal(text, before.join("\n"));
+      for (const file of files) {
+        const checksum = /-([0-9a-f]{16})\.\w+$/.exec(file.pathname)?.[1] ?? "";
+        assert.ok(sha256(await get(file)).startsWith(checksum), file.pathname);
+      }
+    });
+  }
+
+  const statusFor = async (/** @type {string} */ who) =>
+    (await fetch((await fleet.run(`entry paid ${who} --edge-url ${edge}`)).trim())).status;
+  assert.equal((await fetch(`${edge}/live/gone/master.m3u8`)).status, 404);
+  assert.equal((await fetch(`${edge}/live/paid/master.m3u8`)).status, 403);
+  assert.equal((await fetch(`${edge}/live/regional/master.m3u8`)).status, 403);
+  assert.equal(await statusFor("--subject banned"), 403);
+  assert.equal(await statusFor("--subject fan --sid stolen"), 403);
+  assert.equal(await statusFor("--subject fan"), 200);
+  assert.equal(
+    (await fleet.status()).nodes.find(({ name }) => name === "edge-0")?.figures.ceiling,
+    5_000_000,
+  );
 });
 
 test("a node of 0.2.0 is refused, and status says why", async (t) => {
