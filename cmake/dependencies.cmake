@@ -6,7 +6,7 @@ find_package(PkgConfig REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(Threads REQUIRED)
 pkg_check_modules(system REQUIRED IMPORTED_TARGET
-  libbpf libdeflate libmaxminddb libnghttp2 libsystemd libxxhash libzstd prometheus-cpp-core tomlplusplus)
+  libbpf libcares libdeflate libmaxminddb libnghttp2 libsystemd libxxhash libzstd prometheus-cpp-core tomlplusplus)
 
 add_library(dependencies INTERFACE)
 target_link_libraries(dependencies INTERFACE

@@ -30,3 +30,16 @@ others. A program that asks to share can still join later.
 ## Listening
 
 A hosts file now gives `listen = "::"`, dual-stack. Choosing by the hosts' spelling would miss a name that has only an AAAA record.
+
+## c-ares after all
+
+An edge at a container's limit of tasks exited when a shield died: the next lookup could not start its thread. Catching that failure would have left a node that never follows a moved host.
+So lookups now use c-ares on the loop, under the same cache, which had been the real cure for a dead resolver. The thread's race with `pthread_detach` went with it, and so did its test.
+Each lookup has a channel of its own, because c-ares 1.18 reads `resolv.conf` only when one is made. The price is as the table says: of `nsswitch.conf`, only `files` and `dns` count.
+
+The loop's two lanes and the disk's priority lane also started at first use. They now start with the node, where a limit gives an error at once.
+
+## The scheme behind a balancer
+
+A viewer whose TLS ended at a balancer was redirected to `http:`, which a page on HTTPS may not load. Only one spelling of `X-Forwarded-Proto` was known. The server now reads the PROXY protocol's TLS extension,
+`Forwarded` and the common headers, in one place. They are believed from anybody, unlike an address: a client that lies is only sent to HTTPS, by a reply that nobody caches.

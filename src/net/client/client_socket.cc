@@ -93,7 +93,7 @@ void ClientSocket::try_next_address(std::shared_ptr<Attempt> attempt) {
   const auto on_connect = [this, attempt](error_code error) {
     attempt->timeout.reset();
     if (closed_) return;
-    if (!error && !socket_.is_open()) error = asio::error::timed_out;  // It came just as timeout ended.
+    if (!error && !socket_.is_open()) error = asio::error::timed_out;  // It came just as the timeout ended.
     attempt->last_error = error;
     if (error) return try_next_address(attempt);
     if (attempt->options.tls) return begin_tls(attempt);

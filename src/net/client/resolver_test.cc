@@ -1,14 +1,9 @@
 #include "net/client/resolver.h"
 
-#include <dlfcn.h>
 #include <linux/filter.h>
-#include <unistd.h>
 
-#include <atomic>
-#include <csignal>
-#include <ctime>
-#include <future>
-#include <thread>
+#include <boost/asio/ip/udp.hpp>
+#include <filesystem>
 
 #include "net/client/transport.h"
 #include "net/http/server_fixture.h"
@@ -16,24 +11,56 @@
 namespace tidewave::net {
 namespace {
 
-// A name that begins with "slow" hangs until the test ends, and so does any once DNS is down.
+using namespace std::string_literals;
+
+// Answers questions for IPv4 addresses with 127.0.0.N. A name that begins with "slow" gets no answer, and nor
+// does any once it is down.
+class DnsServer {
+ public:
+  explicit DnsServer(Loop& loop) : socket_(loop.context(), {boost::asio::ip::address_v4::loopback(), 0}) {
+    receive();
+  }
+
+  std::string address() const { return fmt::format("127.0.0.1:{}", socket_.local_endpoint().port()); }
+
+  bool down = false;
+  int ignores_next = 0;              // Questions.
+  std::vector<char> last_octets{1};  // Empty: no such name.
+  int lookups = 0;
+
+ private:
+  void receive() {
+    socket_.async_receive_from(boost::asio::buffer(buffer_), client_, [this](auto error, std::size_t size) {
+      if (error) return;
+      answer({buffer_.data(), size});
+      receive();
+    });
+  }
+
+  // RFC 1035, section 4.1.
+  void answer(const std::string& query) {
+    const std::string question = query.substr(12, query.find('\0', 12) + 5 - 12);
+    const bool asks_for_ipv4 = question.ends_with("\0\1\0\1"s);
+    lookups += asks_for_ipv4 ? 1 : 0;
+    if (down || question.substr(1).starts_with("slow") || ignores_next-- > 0) return;
+    const std::vector<char> octets = asks_for_ipv4 ? last_octets : std::vector<char>();
+    std::string reply = query.substr(0, 2) + (last_octets.empty() ? "\x81\x83" : "\x81\x80") + "\0\1\0"s +
+                        static_cast<char>(octets.size()) + "\0\0\0\0"s + question;
+    for (const char octet : octets) reply += "\xc0\x0c\0\1\0\1\0\0\0\0\0\4\x7f\0\0"s + octet;
+    socket_.send_to(boost::asio::buffer(reply), client_);
+  }
+
+  boost::asio::ip::udp::socket socket_;
+  boost::asio::ip::udp::endpoint client_;
+  std::array<char, 512> buffer_{};
+};
+
+// Its names end in a dot, so that the machine's search domains play no part.
 class ResolverTest : public ServerFixture {
  protected:
-  struct Dns {
-    std::atomic<bool> down = false;
-    std::atomic<int> last_octet = 1;  // 0: no such name.
-    std::atomic<int> lookups = 0;
-  };
-
   ResolverTest() {
     resolver.fresh_for = {};
-    resolver.look_up = [dns = dns, ended = end.get_future().share()](const std::string& host) {
-      ++dns->lookups;
-      if (dns->down || host.starts_with("slow")) ended.wait();
-      const int octet = dns->last_octet;
-      if (octet == 0) return Resolver::Answer{.error = boost::asio::error::host_not_found};
-      return Resolver::Answer{{boost::asio::ip::make_address(fmt::format("127.0.0.{}", octet))}};
-    };
+    resolver.servers = dns.address();
   }
 
   std::string address_of(const std::string& host) {
@@ -46,25 +73,24 @@ class ResolverTest : public ServerFixture {
   }
 
   Resolver& resolver = boost::asio::use_service<Resolver>(loop.context());
-  std::shared_ptr<Dns> dns = std::make_shared<Dns>();
-  std::promise<void> end;
+  DnsServer dns{loop};
 };
 
 TEST_F(ResolverTest, ANameWaitsNeitherForOthersNorForItsSecondLookup) {
-  for (int i = 0; i < 100; ++i) resolver.resolve(fmt::format("slow{}", i % 10), [](const auto&) {});
-  EXPECT_EQ(address_of("shield"), "127.0.0.1");
-  dns->down = true;
-  for (int i = 0; i < 5; ++i) EXPECT_EQ(address_of("shield"), "127.0.0.1");
-  EXPECT_TRUE(eventually([&] { return dns->lookups == 12; }));
+  for (int i = 0; i < 100; ++i) resolver.resolve(fmt::format("slow{}.", i % 10), [](const auto&) {});
+  EXPECT_EQ(address_of("shield."), "127.0.0.1");
+  dns.down = true;
+  for (int i = 0; i < 5; ++i) EXPECT_EQ(address_of("shield."), "127.0.0.1");
+  EXPECT_TRUE(eventually([&] { return dns.lookups == 12; }));
 }
 
 TEST_F(ResolverTest, FollowsAChangeAndOutlastsAFailure) {
-  EXPECT_EQ(address_of("shield"), "127.0.0.1");
-  dns->last_octet = 2;
-  for (int tries = 0; address_of("shield") != "127.0.0.2" && tries < 3000; ++tries) idle_for(10ms);
-  dns->last_octet = 0;
-  EXPECT_EQ(address_of("unknown"), "none");
-  for (int i = 0; i < 5; ++i, idle_for(10ms)) EXPECT_EQ(address_of("shield"), "127.0.0.2");
+  EXPECT_EQ(address_of("shield."), "127.0.0.1");
+  dns.last_octets = {2};
+  for (int tries = 0; address_of("shield.") != "127.0.0.2" && tries < 3000; ++tries) idle_for(10ms);
+  dns.last_octets = {};
+  EXPECT_EQ(address_of("unknown."), "none");
+  for (int i = 0; i < 5; ++i, idle_for(10ms)) EXPECT_EQ(address_of("shield."), "127.0.0.2");
 }
 
 TEST_F(ResolverTest, ACallReachesANamesSecondAddressWhenTheFirstIsSilent) {
@@ -74,88 +100,40 @@ TEST_F(ResolverTest, ACallReachesANamesSecondAddressWhenTheFirstIsSilent) {
   sock_filter drop_all{BPF_RET | BPF_K, 0, 0, 0};
   const sock_fprog program{1, &drop_all};
   ASSERT_EQ(setsockopt(silent.descriptor(), SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program), 0);
-  resolver.look_up = [](const std::string&) {
-    return Resolver::Answer{
-        {boost::asio::ip::make_address("127.0.0.2"), boost::asio::ip::make_address("127.0.0.1")}};
-  };
+  dns.last_octets = {2, 1};
   PooledTransport transport(loop, "");
   std::optional<bool> is_answered;
   const Handle call =
-      transport.send({"shield", first.port}, {.target = "/", .timeout = 20s},
+      transport.send({"shield.", first.port}, {.target = "/", .timeout = 20s},
                      [&](const Result<http::Response>& reply) { is_answered = reply.has_value(); });
   EXPECT_TRUE(eventually([&] { return is_answered.has_value(); }));
   EXPECT_EQ(is_answered, true);
 }
 
-#ifdef __x86_64__
-// Interrupts the calling thread often. If it is then inside pthread_detach(), it stays there for a while, as
-// on a busy machine. Meanwhile other threads come and go, so that glibc unmaps the stacks of those that ended
-// earlier.
-class DetachPreempter {
- public:
-  DetachPreempter() {
-    struct sigaction action {};
-    action.sa_sigaction = interrupt;
-    action.sa_flags = SA_SIGINFO;
-    sigaction(SIGURG, &action, nullptr);
-    sigevent event{.sigev_signo = SIGURG, .sigev_notify = SIGEV_THREAD_ID};
-    event._sigev_un._tid = gettid();
-    EXPECT_EQ(timer_create(CLOCK_MONOTONIC, &event, &timer), 0);
-    set_timer();
-  }
-  ~DetachPreempter() {
-    std::signal(SIGURG, SIG_DFL);
-    timer_delete(timer);
-  }
-
- private:
-  static void set_timer() {
-    const itimerspec soon{.it_value = {.tv_nsec = 5'000 + ++interruptions * 7'919 % 20'000}};
-    timer_settime(timer, 0, &soon, nullptr);
-  }
-
-  static void interrupt(int /*number*/, siginfo_t* /*info*/, void* context) {
-    const int error = errno;
-    const std::uintptr_t offset = static_cast<ucontext_t*>(context)->uc_mcontext.gregs[REG_RIP] - kDetach;
-    if (offset > 0 && offset < 64) {
-      is_preempted = true;
-      std::this_thread::sleep_for(50ms);
-      is_preempted = false;
-    }
-    set_timer();
-    errno = error;
-  }
-
-  static void come_and_go(const std::stop_token& stop) {
-    for (; !stop.stop_requested(); std::this_thread::sleep_for(5ms)) {
-      std::vector<std::jthread> threads(is_preempted ? 32 : 0);
-      for (std::jthread& thread : threads) thread = std::jthread([] {});
-    }
-  }
-
-  inline static const auto kDetach =
-      reinterpret_cast<std::uintptr_t>(dlsym(dlopen("libc.so.6", RTLD_LAZY), "pthread_detach"));
-  inline static timer_t timer;
-  inline static std::atomic<long> interruptions;
-  inline static std::atomic<bool> is_preempted;
-  std::jthread others_{come_and_go};
-};
-
-TEST_F(ResolverTest, SurvivesALookupThatEndsWhileItsThreadIsBeingDetached) {
-  resolver.look_up = [](const std::string&) {
-    std::this_thread::sleep_for(1ms);
-    return Resolver::Answer{.error = boost::asio::error::host_not_found};
-  };
-  const DetachPreempter preempter;
-  int asked = 0;
-  int answered = 0;
-  for (const Instant end = loop.now() + 3s; loop.now() < end;) {
-    for (int shield = 0; shield < 40; ++shield, ++asked)
-      resolver.resolve(fmt::format("shield-{}", shield), [&](const auto&) { ++answered; });
-    ASSERT_TRUE(eventually([&] { return answered == asked; }));
-  }
+TEST_F(ResolverTest, AsksAgainWhenAQuestionIsLost) {
+  dns.ignores_next = 2;
+  EXPECT_EQ(address_of("shield."), "127.0.0.1");
+  EXPECT_EQ(dns.lookups, 2);
 }
-#endif
+
+TEST_F(ResolverTest, FindsLocalhostWhileDnsIsDown) {
+  dns.down = true;
+  EXPECT_THAT(address_of("localhost"), testing::AnyOf("127.0.0.1", "::1"));
+}
+
+TEST_F(ResolverTest, AnswersMoreNamesThanItAsksForAtOnceAndStartsNoThread) {
+  const auto threads = [] {
+    return std::distance(std::filesystem::directory_iterator("/proc/self/task"), {});
+  };
+  const auto before = threads();
+  int answered = 0;
+  for (int i = 0; i < 100; ++i) {
+    resolver.resolve(fmt::format("shield-{}.", i),
+                     [&](const Resolver::Answer& answer) { answered += answer.addresses.empty() ? 0 : 1; });
+  }
+  EXPECT_EQ(threads(), before);
+  EXPECT_TRUE(eventually([&] { return answered == 100; }));
+}
 
 }  // namespace
 }  // namespace tidewave::net

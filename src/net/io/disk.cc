@@ -186,14 +186,9 @@ class FolderDisk final : public Disk {
   // Syncs that wait side by side share one commit of the file system's own journal.
   static constexpr std::size_t kSyncsAtOnce = 32;
 
-  Pool& pool_of(Lane lane) {
-    if (lane != Lane::kPriority) return lanes_.at(static_cast<std::size_t>(lane));
-    return priority_lane_ ? *priority_lane_ : priority_lane_.emplace(kSyncsAtOnce);
-  }
-
   template <class Work>
   void on_thread(Lane lane, Work work) {
-    boost::asio::post(pool_of(lane), std::move(work));
+    boost::asio::post(lanes_.at(static_cast<std::size_t>(lane)), std::move(work));
   }
 
   template <class Callback, class Operation>
@@ -229,8 +224,7 @@ class FolderDisk final : public Disk {
   OpenFile lock_;
   std::mutex mutex_;
   std::map<Folder, std::vector<Done>> unsynced_names_;  // For each folder that is being synced.
-  std::array<Pool, 4> lanes_{Pool(kSyncsAtOnce), Pool(4), Pool(8), Pool(1)};
-  std::optional<Pool> priority_lane_;  // Most nodes never need it.
+  std::array<Pool, 5> lanes_{Pool(kSyncsAtOnce), Pool(4), Pool(8), Pool(1), Pool(kSyncsAtOnce)};
 };
 
 }  // namespace

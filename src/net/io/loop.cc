@@ -58,6 +58,7 @@ Loop::Loop() : context_(std::make_unique<asio::io_context>(1)), random_(fresh_se
 Loop::~Loop() = default;
 
 void Loop::run() {
+  for (const Lane lane : {Lane::kShort, Lane::kLong}) thread_of(lane);
   while (context_->run_one() > 0) {
     if (!gathering_) continue;
     context_->poll();
@@ -95,10 +96,14 @@ void Loop::post(std::function<void()> task) {
   asio::post(*context_, std::move(task));
 }
 
-void Loop::offload(Lane lane, Work work) {
+asio::thread_pool& Loop::thread_of(Lane lane) {
   std::unique_ptr<asio::thread_pool>& thread = lanes_.at(static_cast<std::size_t>(lane));
   if (!thread) thread = std::make_unique<asio::thread_pool>(1);
-  asio::post(*thread, [this, lane, work = std::move(work)]() mutable {
+  return *thread;
+}
+
+void Loop::offload(Lane lane, Work work) {
+  asio::post(thread_of(lane), [this, lane, work = std::move(work)]() mutable {
     post(std::exchange(work, nullptr)());
     // Long work, such as a second copy of the ledger, leaves this thread's arena large.
     if (lane == Lane::kLong) malloc_trim(0);

@@ -22,7 +22,8 @@ class Loop final : public Scheduler {
   Loop();
   ~Loop() override;
 
-  // Returns only after stop(), which may also come first.
+  // Returns only after stop(), which may also come first. It starts the lanes' threads at once, so that a
+  // limit of tasks that is reached later does no harm.
   void run();
   void stop();
   // Runs until `done` is true, and says whether that happened within `limit`. May be called again.
@@ -44,8 +45,10 @@ class Loop final : public Scheduler {
   boost::asio::io_context& context() { return *context_; }
 
  private:
+  boost::asio::thread_pool& thread_of(Lane lane);
+
   std::unique_ptr<boost::asio::io_context> context_;
-  std::array<std::unique_ptr<boost::asio::thread_pool>, 2> lanes_;  // Each is started when first used.
+  std::array<std::unique_ptr<boost::asio::thread_pool>, 2> lanes_;
   std::mt19937_64 random_;
   SpareTime spare_time_;
   bool gathering_ = false;
