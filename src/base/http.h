@@ -54,6 +54,8 @@ struct Request {
   const Caller* caller = nullptr;  // The listed node that sent it. Null for anybody else.
   IpAddress client;                // Behind a trusted balancer or proxy, the address that it reports.
   bool secure = false;             // It came over TLS.
+  // A balancer or proxy says that it ended TLS. Any client can say so too, and is then sent to HTTPS URLs.
+  bool secure_at_proxy = false;
   bool via_proxy = false;  // The connection is a trusted HTTP proxy's, and may carry many clients' requests.
   bool is_http10 = false;
   BodyWatcher* watcher = nullptr;  // What Handler::watch_body() gave for it.

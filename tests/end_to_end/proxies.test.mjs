@@ -74,6 +74,40 @@ test("the client's address comes through trusted proxies, and cannot be forged",
   assert.equal(await edge.metric("tidewave_edge_malformed_requests_total"), 0);
 });
 
+test("a viewer whose TLS ends at a balancer is not sent to plain HTTP", async (t) => {
+  const cluster = await Cluster.start(t, {
+    shields: 1,
+    init: ["--tls", "--routers", "1"],
+    prepare: async ({ config }) =>
+      writeFile(
+        config,
+        (await readFile(config, "utf8")).replace(
+          "[router]",
+          '[router]\nproxy_protocol_from = "127.0.0.3/32"',
+        ),
+      ),
+  });
+  await RandomChannel.start(cluster);
+  const { workspace } = cluster;
+  const router = cluster.routers[0].url;
+  const port = await freePort();
+  const certify =
+    "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=front -keyout front.pem.key -out front.pem";
+  await workspace.start(certify.split(" ")).finished();
+  await writeFile(
+    workspace.path("haproxy.cfg"),
+    `global\n maxconn 100\n nbthread 1\ndefaults\n mode tcp\n timeout connect 9s\n timeout client 9s\n timeout server 9s
+     listen front\n bind 127.0.0.1:${port} ssl crt front.pem\n server router ${new URL(router).host} source 127.0.0.3 send-proxy-v2-ssl\n`,
+  );
+  workspace.start(["/usr/sbin/haproxy", "-db", "-f", workspace.path("haproxy.cfg")]);
+
+  const sentTo = (base, options) =>
+    until(base, async () => (await ask(`${base}/live/match/master.m3u8`, options)).headers.location);
+  assert.match(await sentTo(router, {}), /^http:/);
+  assert.match(await sentTo(`https://127.0.0.1:${port}`, { rejectUnauthorized: false }), /^https:/);
+  assert.match(await sentTo(router, { headers: { Forwarded: "for=192.0.2.1;proto=https" } }), /^https:/);
+});
+
 test("behind nginx a numbered restart goes on air, and a URL with no number is refused", async (t) => {
   const cluster = await Cluster.start(t, { shields: 1 });
   const port = await freePort();

@@ -103,8 +103,9 @@ Approach Redirector::approach_of(const http::Request& request) const {
     port = parse_number<std::uint16_t>(host.substr(colon + 1));
     host = host.substr(0, colon);
   }
-  const bool proxied = request.via_proxy || !request.header("X-Forwarded-For").empty();
-  return {.secure = request.secure || (proxied && request.header("X-Forwarded-Proto") == "https"),
+  const bool proxied = request.via_proxy || request.secure_at_proxy || !request.header("Forwarded").empty() ||
+                       !request.header("X-Forwarded-For").empty();
+  return {.secure = request.secure || request.secure_at_proxy,
           .host = is_plain_host(host) ? std::string(host) : "",
           .direct = !proxied && port == (request.secure ? configuration_->tls_port : configuration_->port)};
 }

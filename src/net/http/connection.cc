@@ -73,6 +73,7 @@ bool Connection::take_proxy_header() {
   if (header->size == 0) return !hung_up_;
   socket_.receive(std::span(buffer).first(header->size));
   peer_ = header->client.value_or(peer_);
+  balancer_ended_tls_ = header->ended_tls;
   awaits_proxy_header_ = false;
   return true;
 }
@@ -307,10 +308,15 @@ Footprint Connection::footprint() const {
   return protocol_ ? own + protocol_->footprint() + Footprint{0, protocol_->output().memory()} : own;
 }
 
-// A body and the input read ahead of it may each have doubled their buffer.
+// A body and the input read ahead of it may each have doubled their buffer. A proxy's connection carries many
+// viewers, so it may use all the streams that it was offered. Each may hold its head, and its target for the
+// log.
 bool Connection::is_over_its_limit(const Footprint& footprint) const {
   const ServerLimits& limits = service_.options.limits;
-  return footprint.requests > limits.request_memory + 4 * limits.body_size;
+  const std::size_t own = limits.request_memory + 4 * limits.body_size;
+  if (footprint.requests <= own) return false;
+  return !service_.options.trusted_proxies.contains(peer_) ||
+         footprint.requests > own + 2 * limits.streams * limits.head_size;
 }
 
 bool Connection::is_playing(const Footprint& footprint) const {

@@ -37,6 +37,7 @@ class Connection final : private Protocol::Carrier {
 
   const Socket& socket() const { return socket_; }
   const IpAddress& peer() const override { return peer_; }
+  bool balancer_ended_tls() const override { return balancer_ended_tls_; }
   bool handshaking() const { return !protocol_; }
   bool is_urgent() const { return protocol_ && protocol_->is_urgent(); }
   bool handshake_begun() const { return handshake_begun_; }
@@ -116,6 +117,7 @@ class Connection final : private Protocol::Carrier {
   int long_turns_ = 0;
   Phase phase_ = Phase::kHead;
   bool awaits_proxy_header_;
+  bool balancer_ended_tls_ = false;
   bool unsent_is_limited_;
   bool readable_ = false;
   bool writable_ = true;

@@ -1,6 +1,7 @@
 #include "net/http/forwarding.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/text.h"
 
@@ -37,6 +38,31 @@ Result<ProxyHeader> read_text_header(std::string_view bytes) {
   return ProxyHeader{end + 2, client};
 }
 
+// Each extension has a type, two bytes of length, and a value. That of PP2_TYPE_SSL begins with
+// PP2_CLIENT_SSL.
+bool has_tls_extension(std::string_view extensions) {
+  constexpr char kSslType = 0x20;
+  constexpr unsigned kClientSsl = 0x01;
+  while (extensions.size() > 3) {
+    const auto octet = [&](std::size_t index) -> unsigned {
+      return static_cast<unsigned char>(extensions[index]);
+    };
+    const std::size_t size = octet(1) << 8 | octet(2);
+    if (extensions[0] == kSslType && size > 0) return (octet(3) & kClientSsl) != 0;
+    extensions.remove_prefix(std::min(3 + size, extensions.size()));
+  }
+  return false;
+}
+
+// RFC 7239: `for=192.0.2.1;proto=https`, where a value may be in quotes.
+bool has_https_proto(std::string_view element) {
+  while (!element.empty()) {
+    const std::string_view pair = trim(take_until(element, ';'));
+    if (equal_ignoring_case(pair, "proto=https") || equal_ignoring_case(pair, "proto=\"https\"")) return true;
+  }
+  return false;
+}
+
 // The signature, version and command, family and transport, the length of the rest, both addresses, both
 // ports, and extensions.
 Result<ProxyHeader> read_binary_header(std::string_view bytes) {
@@ -54,8 +80,10 @@ Result<ProxyHeader> read_binary_header(std::string_view bytes) {
   if (bytes.size() < size) return ProxyHeader{};
   if (octet(12) == kLocal || (octet(13) != kTcp4 && octet(13) != kTcp6)) return ProxyHeader{.size = size};
   const std::size_t width = octet(13) == kTcp4 ? 4 : 16;
-  if (size < kFixedSize + 2 * width + 4) return fail("the PROXY header is too short for its addresses");
-  return ProxyHeader{size, IpAddress::from_bytes(bytes.substr(kFixedSize, width))};
+  const std::size_t extensions = kFixedSize + 2 * width + 4;
+  if (size < extensions) return fail("the PROXY header is too short for its addresses");
+  return ProxyHeader{size, IpAddress::from_bytes(bytes.substr(kFixedSize, width)),
+                     has_tls_extension(bytes.substr(extensions, size - extensions))};
 }
 
 }  // namespace
@@ -74,6 +102,22 @@ IpAddress forwarded_client(IpAddress peer, std::span<const http::Header> headers
     }
   }
   return peer;
+}
+
+bool forwarded_https(std::span<const http::Header> headers) {
+  static constexpr std::array<http::Header, 5> kSigns{{{"X-Forwarded-Proto", "https"},
+                                                       {"X-Forwarded-Scheme", "https"},
+                                                       {"CloudFront-Forwarded-Proto", "https"},
+                                                       {"X-Forwarded-Ssl", "on"},
+                                                       {"Front-End-Https", "on"}}};
+  for (auto [name, value] : headers) {
+    const auto first = [](std::string_view list) { return trim(take_until(list, ',')); };
+    if (equal_ignoring_case(name, "Forwarded") && has_https_proto(first(value))) return true;
+    for (const http::Header& sign : kSigns) {
+      if (equal_ignoring_case(name, sign.name) && equal_ignoring_case(first(value), sign.value)) return true;
+    }
+  }
+  return false;
 }
 
 Result<ProxyHeader> read_proxy_header(std::string_view bytes) {

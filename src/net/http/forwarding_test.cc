@@ -45,6 +45,36 @@ TEST(ProxyHeader, IsReadOnlyOnceItIsWhole) {
     EXPECT_FALSE(read_proxy_header(bad)) << bad;
 }
 
+TEST(ProxyHeader, SaysWhetherTheBalancerEndedTls) {
+  const auto ended_tls = [](const std::string& extensions) {
+    const std::string rest = "\xc0\0\2\1\x0a\0\0\1\1\1\1\1"s + extensions;
+    return read_proxy_header(kBinary + "\x21\x11\0"s + static_cast<char>(rest.size()) + rest + "\x20\0\1\1"s)
+        .value()
+        .ended_tls;
+  };
+  EXPECT_TRUE(ended_tls("\x20\0\5\1\0\0\0\0"s));
+  EXPECT_TRUE(ended_tls("\1\0\2h2\4\0\0\x20\0\5\7\0\0\0\0"s));
+  EXPECT_FALSE(ended_tls(""));
+  EXPECT_FALSE(ended_tls("\x20\0\5\0\0\0\0\0"s));
+  EXPECT_FALSE(ended_tls("\1\0\4\x20\0\1\1"s));
+  EXPECT_FALSE(ended_tls("\1\xff\xff\x20\0\1\1"s));
+}
+
+TEST(ForwardedHttps, KnowsTheWaysInWhichProxiesSayIt) {
+  for (const http::Header& header :
+       std::vector<http::Header>{{"x-forwarded-proto", "HTTPS"},
+                                 {"X-Forwarded-Proto", "https, http"},
+                                 {"Forwarded", "for=192.0.2.1; Proto=https, proto=http"},
+                                 {"forwarded", R"(for="[::1]:80";proto="https")"},
+                                 {"X-Forwarded-Ssl", "on"}})
+    EXPECT_TRUE(forwarded_https({&header, 1})) << header.value;
+  for (const http::Header& header : std::vector<http::Header>{{"X-Forwarded-Proto", "http, https"},
+                                                              {"Forwarded", "proto=http, proto=https"},
+                                                              {"X-Forwarded-Ssl", "off"},
+                                                              {"Referer", "https"}})
+    EXPECT_FALSE(forwarded_https({&header, 1})) << header.value;
+}
+
 class ForwardingTest : public ServerFixture {
  protected:
   ForwardingTest() {

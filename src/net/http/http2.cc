@@ -160,6 +160,7 @@ class Http2 final : public Protocol {
     Phase phase = Phase::kHead;
     std::string head;  // Each name and each value, followed by a line feed, which neither can hold.
     std::size_t header_count = 0;
+    std::size_t end_of_cookies = 0;  // In `head`. Zero: it has none.
     bool head_too_large = false;
     std::size_t delivered_head = 0;  // Its size. The handler may keep any of it until it answers.
     std::string body;
@@ -203,11 +204,20 @@ class Http2 final : public Protocol {
     Stream* stream = find(id, Phase::kHead);
     if (stream == nullptr) return;  // A trailer. Uploads come only over HTTP/1.1.
     const ServerLimits& limits = service().options.limits;
-    stream->header_count += name.starts_with(':') ? 0 : 1;
+    // Browsers send each cookie as a field of its own. They are one header (RFC 9113, section 8.2.3).
+    const bool is_cookie = name == "cookie";
+    const bool joins = is_cookie && stream->end_of_cookies != 0;
+    stream->header_count += joins || name.starts_with(':') ? 0 : 1;
     stream->head_too_large |= stream->header_count > limits.header_count ||
                               stream->head.size() + name.size() + value.size() > limits.head_size;
     if (stream->head_too_large) return;
+    if (joins) {
+      stream->head.insert(stream->end_of_cookies, "; " + std::string(value));
+      stream->end_of_cookies += 2 + value.size();
+      return;
+    }
     stream->head.append(name).append(1, '\n').append(value).append(1, '\n');
+    if (is_cookie) stream->end_of_cookies = stream->head.size() - 1;
   }
 
   void on_frame(const nghttp2_frame_hd& frame) {

@@ -219,6 +219,28 @@ TEST_F(Http2Test, KeepsToAHandlersLimitForABody) {
   EXPECT_THAT(handler.seen, testing::IsEmpty());
 }
 
+TEST_F(Http2Test, CountsAllCookiesAsOneHeaderButStillLimitsTheirSize) {
+  start_tls();
+  FrameClient client = connect2();
+  Fields fields(500, {"cookie", "name=0123456789"});
+  fields.insert(fields.begin() + 200, 90, {"a", "b"});
+  client.send(head(1, "/", fields));
+  EXPECT_THAT(client.next(), HasSubstr("1 :status=200"));
+  client.send(head(3, "/", Fields(140, {"cookie", std::string(120, 'a')})));
+  EXPECT_THAT(client.next(), HasSubstr("3 :status=431"));
+}
+
+TEST_F(Http2Test, ATrustedProxyMayHoldEveryStreamWithTheLargestHead) {
+  options.trusted_proxies = *parse_networks("127.0.0.1");
+  start_tls();
+  FrameClient proxy = connect2();
+  for (int stream = 1; stream < 200; stream += 2)
+    proxy.send(head(stream, "/hold", Fields(130, {"cookie", std::string(120, 'a')})));
+  ASSERT_TRUE(eventually([&] { return handler.held.size() == 100; }));
+  handler.held.back().send({.status = 304});
+  EXPECT_THAT(proxy.next(), HasSubstr("199 :status=304"));
+}
+
 TEST_F(Http2Test, HasTheSameLimitsAndKeepsTheConnection) {
   start_tls();
   FrameClient client = connect2();

@@ -47,6 +47,8 @@ Protocol::Exchange Protocol::begin_exchange(http::Request& request) {
   const NetworkSet& proxies = service_.options.trusted_proxies;
   request.client = carrier_->peer();
   request.secure = service_.options.tls != nullptr;
+  request.secure_at_proxy =
+      !request.secure && (carrier_->balancer_ended_tls() || forwarded_https(request.headers));
   request.via_proxy = proxies.contains(request.client);
   if (request.via_proxy) request.client = forwarded_client(request.client, request.headers, proxies);
   is_urgent_ = service_.options.is_urgent && service_.options.is_urgent(request.path());

@@ -45,6 +45,7 @@ class Protocol : public http::ReplySink, public std::enable_shared_from_this<Pro
     // There is new output.
     virtual void wake() = 0;
     virtual const IpAddress& peer() const = 0;
+    virtual bool balancer_ended_tls() const { return false; }
     virtual http::SocketCounters socket_counters() const { return {}; }
     virtual void limit_output(std::optional<std::size_t> bytes) = 0;
     virtual void retry_output() {}
