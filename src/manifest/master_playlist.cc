@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include "hls/attributes.h"
 #include "manifest/attributes.h"
 #include "manifest/playlist.h"
 #include "timeline/earlier_variants.h"
@@ -10,20 +11,37 @@ namespace {
 using timeline::Alternative;
 using timeline::Variant;
 
+std::optional<hls::Attribute> find_attribute(std::string_view list, std::string_view name) {
+  const hls::Attributes attributes = hls::Attributes::parse(list).value_or(hls::Attributes());
+  for (const hls::Attribute& each : attributes.all) {
+    if (each.name == name) return each;
+  }
+  return std::nullopt;
+}
+
 std::string pathway_lines(const Master& master, const Offer& offer, std::size_t index) {
   const Pathway& pathway = offer.pathways[index];
   const auto uri = [&](TrackId track) { return fmt::format("{}{}{}", pathway.before, track, pathway.after); };
   // Each pathway after the first has rendition groups of its own.
   const std::string group_prefix = index == 0 ? "" : fmt::format("p{}-", index);
+  // ExoPlayer matches the pathways' playlists by their attributes, leaving groups aside. It refuses a master
+  // in which two of one pathway look the same.
+  const auto stable_id = [&](std::string_view name, TrackId track, std::string_view stated) {
+    const bool is_needed = !pathway.id.empty() && !find_attribute(stated, name);
+    return is_needed ? fmt::format(",{}=\"track-{}\"", name, track) : "";
+  };
   std::string text;
   for (const Alternative& alternative : master.alternatives) {
     text += "#EXT-X-MEDIA:" + attributes_of(alternative, group_prefix);
+    if (alternative.track)
+      text += stable_id("STABLE-RENDITION-ID", *alternative.track, alternative.other_attributes);
     text += alternative.track ? fmt::format(",URI=\"{}\"\n", uri(*alternative.track)) : "\n";
   }
   for (const Variant& variant : master.variants) {
     if (&master.within(variant, offer.max_bandwidth) != &variant) continue;
     text += "#EXT-X-STREAM-INF:" + attributes_of(variant, group_prefix);
     if (!pathway.id.empty()) text += fmt::format(",PATHWAY-ID=\"{}\"", pathway.id);
+    text += stable_id("STABLE-VARIANT-ID", variant.track, variant.other_attributes);
     text += fmt::format("\n{}\n", uri(variant.track));
   }
   for (const Variant& variant : offer.i_frame_variants) {
@@ -91,21 +109,24 @@ std::optional<Master> with_all_codecs(const Event& event, const Master& master) 
 
 // The variant's own BANDWIDTH is the only bound that holds for the key frames in pages, and those to come.
 std::vector<Variant> i_frame_variants(const Event& event, const Master& master) {
-  std::map<std::string_view, Variant> lowest;
+  std::map<std::pair<std::string_view, std::string_view>, Variant> lowest;
   for (const Variant& variant : master.variants) {
     const media::Stream* video = video_with_key_frames(*event.tracks[variant.track]);
     if (video == nullptr) continue;
-    Variant& chosen = lowest[video->codec_family()];
+    const hls::Attribute range =
+        find_attribute(variant.other_attributes, "VIDEO-RANGE").value_or(hls::Attribute{.value = "SDR"});
+    Variant& chosen = lowest[{video->codec_family(), range.value}];
     if (!chosen.codecs.empty() && chosen.bandwidth <= variant.peak_bandwidth()) continue;
     chosen = {.track = variant.track,
               .bandwidth = variant.peak_bandwidth(),
               .codecs = {video->codec},
               .width = video->width,
-              .height = video->height};
+              .height = video->height,
+              .other_attributes = std::string(range.text)};
   }
   std::vector<Variant> variants;
   variants.reserve(lowest.size());
-  for (auto& [codec, variant] : lowest) variants.push_back(std::move(variant));
+  for (auto& [kind, variant] : lowest) variants.push_back(std::move(variant));
   return variants;
 }
 

@@ -192,8 +192,11 @@ TEST(MasterPlaylist, ShortensTheLadderAndSeparatesPathways) {
   const Broadcast match;
   const std::string text =
       write_master_playlist(*match.event().master, {{{"A", "s/"}, {"B", "http://b/"}}, 1});
-  EXPECT_THAT(text, HasSubstr("BANDWIDTH=1000000,AUDIO=\"a\",PATHWAY-ID=\"A\"\ns/0.m3u8\n"));
-  EXPECT_THAT(text, HasSubstr("BANDWIDTH=1000000,AUDIO=\"p1-a\",PATHWAY-ID=\"B\"\nhttp://b/0.m3u8\n"));
+  EXPECT_THAT(
+      text,
+      HasSubstr("BANDWIDTH=1000000,AUDIO=\"a\",PATHWAY-ID=\"A\",STABLE-VARIANT-ID=\"track-0\"\ns/0.m3u8\n"));
+  EXPECT_THAT(text, HasSubstr("BANDWIDTH=1000000,AUDIO=\"p1-a\",PATHWAY-ID=\"B\",STABLE-VARIANT-ID=\"track-"
+                              "0\"\nhttp://b/0.m3u8\n"));
   EXPECT_THAT(text, Not(HasSubstr("BANDWIDTH=2")));
 }
 

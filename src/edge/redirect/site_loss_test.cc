@@ -145,6 +145,15 @@ TEST_F(SiteLoss, PlayersAreSteeredHomeByAndByAndOnlyWhileItHasRoom) {
   EXPECT_EQ(sent_home(), 0);
 }
 
+TEST_F(SiteLoss, APathwayMayBeNamedInQuotes) {
+  std::string url = steering_url();
+  for (const std::string_view pathway : {"%22backup2%22", "\"backup2\""}) {
+    int staying = 0;
+    for (int i = 0; i < 100; ++i) staying += steer(url, pathway).starts_with(R"(["backup2")") ? 1 : 0;
+    EXPECT_NEAR(staying, 75, 15) << pathway;
+  }
+}
+
 TEST_F(SiteLoss, ASteeringServerThatIsCutOffMovesNobodyAndHandsOver) {
   std::string url = steering_url();
   steer(url, "main");

@@ -25,6 +25,14 @@ constexpr double kMostReturning = 0.25;
 // so it can ask for steering more often at no extra cost.
 constexpr std::chrono::seconds kPeriodOnCdn = 2s;
 
+// RFC 8216bis writes it in quotes, and most players leave them out.
+std::string pathway_in_use(const http::Request& request) {
+  std::string pathway =
+      request.decoded_query("_HLS_pathway").value_or(std::string(request.query(kBeginsOn).value_or(kMain)));
+  std::erase(pathway, '"');
+  return pathway;
+}
+
 // From 0 to 1.
 double fraction_of(std::uint64_t random) {
   return std::ldexp(static_cast<double>(random >> 11), -53);
@@ -105,7 +113,7 @@ std::vector<Steering::Way> Steering::site_ways(const http::Request& request, Sel
   // `backup_url` stands in for this one edge, and only while it drains.
   if (!configuration.settings.backup_url.empty() && request.query(kBackups[0]).value_or("").empty()) {
     ways.front().is_down = self.is_draining;
-    ways.front().is_wanted |= request.query("_HLS_pathway") == kBackups[0];
+    ways.front().is_wanted |= pathway_in_use(request) == kBackups[0];
     ways.push_back({kBackups[0]});
     return ways;
   }
@@ -153,8 +161,7 @@ std::string Steering::next_server(const http::Request& request, const std::vecto
 }
 
 http::Response Steering::manifest(const http::Request& request, SessionId id, Self self) const {
-  const std::string_view current =
-      request.query("_HLS_pathway").value_or(request.query(kBeginsOn).value_or(kMain));
+  const std::string current = pathway_in_use(request);
   std::vector<Way> ways = site_ways(request, self);
   add_cdn_way(ways, request, id);
   std::ranges::stable_sort(ways, std::greater{}, [&](const Way& way) {
