@@ -83,6 +83,10 @@ async function checkPlanted(t, { against, steps, promises }) {
   const workspace = await workspaceWith(t, ...steps);
   const { code, output, result } = await rehearse(workspace, ["test.toml", "--against", against]);
   for (const promise of promises) assert.ok(brokenPromises(result).includes(promise), output);
+  const inProgressLines = [...output.matchAll(/(\d+) turned away +(\d+) stalls/g)];
+  const sum = (column) => inProgressLines.reduce((all, line) => all + Number(line[column]), 0);
+  assert.equal(sum(2), result.figures.stalls, output);
+  assert.equal(sum(1), Number(/(\d+) newcomers turned away/.exec(output)?.[1]), output);
   assert.ok(code === 1 || result.summary.includes("the audience ran late"), output);
   assert.ok(await nothingRunsIn(workspace));
 }

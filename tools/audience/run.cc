@@ -132,7 +132,7 @@ class AudienceDriver {
         ++figures.viewers;
         figures.playing += driver->player()->stalled() ? 0 : 1;
       }
-      if (progress_ && !progress_(closed_ / 1s, figures)) return false;
+      if (progress_ && !progress_(closed_ / 1s, tally_)) return false;
     }
     return true;
   }
@@ -206,7 +206,7 @@ Result<Tally> run(const Plan& plan, Part part, const Progress& progress) {
   // A probe needs three turns of its loop for a segment. Among busy viewers it would time them, not the tree.
   std::atomic<bool> goes_on = true;
   std::future<Result<Tally>> probing = std::async(std::launch::async, [&] {
-    return play(plan, part, {.probes = true}, [&](std::size_t, const Figures&) { return goes_on.load(); });
+    return play(plan, part, {.probes = true}, [&](std::size_t, const Tally&) { return goes_on.load(); });
   });
   Result<Tally> tally = play(plan, part, {.crowds = std::move(mixes)}, progress);
   goes_on = false;

@@ -19,8 +19,9 @@ struct Part {
 // How many processes the plan's peak needs, at 15,000 connections each or what the descriptor limit allows.
 std::size_t processes_needed(const Plan& plan);
 
-// Told the viewers' figures for each second when it ends. Returns false to end the run early.
-using Progress = std::function<bool(std::size_t second, const Figures& figures)>;
+// Told the viewers' tally as each second ends. Earlier seconds may still change, as a stall counts from when
+// it began. Returns false to end the run early.
+using Progress = std::function<bool(std::size_t second, const Tally& so_far)>;
 
 // Raises the descriptor limit, waits for the plan's start, and plays to its end on the calling thread, with
 // the probes on another. Fails only if the plan cannot be played, as when a crowd has no edge.

@@ -51,8 +51,8 @@ class Run : public testing::Test, public http::Handler {
     plan_.start = loop_.wall_time();
     thread_ = std::thread([this] { loop_.run(); });
     Figures seen;
-    const auto progress = [&](std::size_t /*second*/, const Figures& figures) {
-      seen.merge(figures);
+    const auto progress = [&](std::size_t second, const Tally& so_far) {
+      seen.merge(so_far.seconds.at(second));
       return !enough(seen);
     };
     tally_ = run(plan_, part, progress).value();

@@ -19,27 +19,53 @@ namespace fs = std::filesystem;
 
 constexpr std::size_t kSecondsPerLine = 5;
 
+// What the progress lines count, and the verdict too.
+struct Mishaps {
+  std::uint64_t turned_away = 0;
+  std::uint64_t stalls = 0;
+  std::uint64_t wrong_answers = 0;
+
+  static Mishaps in(const audience::Tally& tally) {
+    Mishaps all;
+    for (const audience::Figures& second : tally.seconds) {
+      all = all + Mishaps{second.turned_away, second.stalls,
+                          second.wrong_segments + second.lost_segments + second.bad_playlists};
+    }
+    return all;
+  }
+  Mishaps operator+(const Mishaps& other) const {
+    return {turned_away + other.turned_away, stalls + other.stalls, wrong_answers + other.wrong_answers};
+  }
+  Mishaps operator-(const Mishaps& other) const {
+    return {turned_away - other.turned_away, stalls - other.stalls, wrong_answers - other.wrong_answers};
+  }
+  bool operator==(const Mishaps&) const = default;
+
+  std::string text() const {
+    return fmt::format("{:>6} turned away  {:>5} stalls  {:>4} wrong answers", turned_away, stalls,
+                       wrong_answers);
+  }
+};
+
 // What a process reports each second. Small enough to pass through a pipe whole.
 struct Pulse {
   std::size_t second = 0;
   std::uint64_t viewers = 0;
-  std::uint64_t refusals = 0;
-  std::uint64_t stalls = 0;
-  std::uint64_t wrong_answers = 0;
+  Mishaps mishaps;  // Found since its last pulse.
   Duration longest_wait{};
 
   void add(const Pulse& other) {
     viewers += other.viewers;
-    refusals += other.refusals;
-    stalls += other.stalls;
-    wrong_answers += other.wrong_answers;
+    mishaps = mishaps + other.mishaps;
     longest_wait = std::max(longest_wait, other.longest_wait);
   }
 };
 
-// Prints a line for every few seconds, once all processes have reported them. Returns when all have ended.
-void print_progress(int pipe, std::size_t processes) {
+// Prints a line for every few seconds, once all processes have reported them. Returns when all have ended,
+// with the sum of its lines.
+Mishaps print_progress(int pipe, std::size_t processes) {
   std::map<std::size_t, std::pair<Pulse, std::size_t>> lines;
+  Mishaps printed;
   Pulse pulse;
   while (!run_abandoned() && read(pipe, &pulse, sizeof pulse) == sizeof pulse) {
     const std::size_t end = (pulse.second / kSecondsPerLine + 1) * kSecondsPerLine;
@@ -47,10 +73,11 @@ void print_progress(int pipe, std::size_t processes) {
     auto& [sum, reports] = lines[end];
     sum.add(pulse);
     if (++reports < processes * kSecondsPerLine) continue;
-    fmt::print(
-        "{:>5} s  {:>8} viewers  {:>6} refusals  {:>5} stalls  {:>4} wrong answers  longest wait {:.0f} ms\n",
-        end, sum.viewers, sum.refusals, sum.stalls, sum.wrong_answers, to_seconds(sum.longest_wait) * 1e3);
+    fmt::print("{:>5} s  {:>8} viewers  {}  longest wait {:.0f} ms\n", end, sum.viewers, sum.mishaps.text(),
+               to_seconds(sum.longest_wait) * 1e3);
+    printed = printed + sum.mishaps;
   }
+  return printed;
 }
 
 fs::path tally_file(const fs::path& plan_file, std::size_t index) {
@@ -74,7 +101,7 @@ Result<audience::Tally> play(const fs::path& plan_file, std::size_t count) {
   if (pipe2(ends, O_CLOEXEC) != 0) return fail("cannot make a pipe: {}", std::strerror(errno));
   auto players = start_players(plan_file, count, ends[1]);
   close(ends[1]);
-  if (players) print_progress(ends[0], count);
+  const Mishaps printed = players ? print_progress(ends[0], count) : Mishaps();
   close(ends[0]);
   if (!players) return fail(players.error());
   if (run_abandoned()) return interrupted();
@@ -89,6 +116,8 @@ Result<audience::Tally> play(const fs::path& plan_file, std::size_t count) {
     sum.merge(*tally);
     fs::remove(tally_file(plan_file, index));
   }
+  if (const Mishaps rest = Mishaps::in(sum)-printed; rest != Mishaps())
+    fmt::print("{:>25}  {}\n", "at the end", rest.text());
   return sum;
 }
 
@@ -110,12 +139,12 @@ Result<> play_audience(const Run& run, const std::string& host) {
 }
 
 Result<> play_viewers(const fs::path& plan_file, audience::Part part) {
-  const auto report = [](std::size_t second, const audience::Figures& figures) {
+  auto report = [reported = Mishaps()](std::size_t second, const audience::Tally& so_far) mutable {
+    const audience::Figures& figures = so_far.seconds.at(second);
+    const Mishaps all = Mishaps::in(so_far);
     const Pulse pulse{.second = second,
                       .viewers = figures.viewers,
-                      .refusals = figures.refusals,
-                      .stalls = figures.stalls,
-                      .wrong_answers = figures.wrong_segments + figures.lost_segments + figures.bad_playlists,
+                      .mishaps = all - std::exchange(reported, all),
                       .longest_wait = figures.segment_wait.max()};
     return write(STDOUT_FILENO, &pulse, sizeof pulse) == sizeof pulse;
   };

@@ -167,18 +167,19 @@ Check admission(const Findings& findings) {
 
 Check segment_wait(const Findings& findings, const std::vector<StepReport>& steps) {
   const Duration overall = findings.judged.segment_wait.quantile(0.999);
-  Duration worst{};
+  std::optional<Duration> worst;
   for (const StepReport& step : steps) {
-    if (!findings.excused(step.period.from)) worst = std::max(worst, step.wait_p999.value_or(0s));
+    if (!findings.excused(step.period.from)) worst = std::max(worst, step.wait_p999);
   }
   std::string measured = "p99.9 " + text_of(overall);
-  if (!steps.empty()) measured += ", in the worst step " + text_of(worst);
+  if (worst) measured += ", in the worst step " + text_of(*worst);
   if (const auto& apart = findings.judged.stopped_edge_wait; apart.count() > 0) {
     measured += fmt::format("; {} on stopped edges, at most {}", apart.count(), text_of(apart.max()));
   }
-  return {"Segment wait",
-          held_if(std::max(overall, worst) < kSegmentWaitP999, findings.judged.segment_wait.count()),
-          measured, "p99.9 under 500 ms"};
+  return {
+      "Segment wait",
+      held_if(std::max(overall, worst.value_or(0s)) < kSegmentWaitP999, findings.judged.segment_wait.count()),
+      measured, "p99.9 under 500 ms"};
 }
 
 std::vector<Check> viewers_guards(const Findings& findings, const std::vector<StepReport>& steps) {

@@ -183,6 +183,14 @@ TEST_F(Judge, AStepBeyondThePromisesExcusesStallsButNoWrongAnswer) {
   EXPECT_THAT(broken_promises(), ElementsAre(3, 5));
 }
 
+TEST_F(Judge, GivesNoWaitForStepsInWhichNoneWasMeasured) {
+  for (audience::Figures& second : records_.audience.seconds) second.segment_wait = {};
+  at(1).segment_wait.add(10ms, 100);
+  const std::vector<Check> guards = report().guards;
+  EXPECT_THAT(std::ranges::find(guards, "Segment wait", &Check::name)->measured,
+              testing::Not(HasSubstr("worst step")));
+}
+
 TEST_F(Judge, TheWaitIsJudgedInsideEachStep) {
   at(35).segment_wait.add(600ms, 100);
   EXPECT_LT(report().figures["segment_wait_p999_ms"], 500);

@@ -44,13 +44,13 @@ namespace {
 constexpr const char* kResultFile = "result.json";
 constexpr const char* kPageFile = "report.html";
 
-std::string lines_of(const std::vector<Check>& checks) {
-  constexpr const char* kMarks[] = {"held", "BROKEN", "-"};
+std::string lines_of(const std::vector<Check>& checks, const char* failed) {
+  const char* const marks[] = {"held", failed, "-"};
   std::string text;
   for (const Check& check : checks) {
     const bool broken = check.state == Check::State::kBroken;
     text +=
-        fmt::format("  {:<6}  {}: {}{}\n", kMarks[static_cast<int>(check.state)], check.name, check.measured,
+        fmt::format("  {:<6}  {}: {}{}\n", marks[static_cast<int>(check.state)], check.name, check.measured,
                     broken && !check.limit.empty() ? " (limit: " + check.limit + ")" : "");
     for (std::size_t i = 0; broken && i < check.examples.size(); ++i)
       text += fmt::format("{:12}{}\n", "", check.examples[i]);
@@ -62,7 +62,7 @@ std::string lines_of(const std::vector<Check>& checks) {
 
 std::string to_text(const Report& report) {
   return fmt::format("\n{}\n{}\n\nGuards\n{}\nPromises\n{}\n{}\n", report.title, report.setting,
-                     lines_of(report.guards), lines_of(report.promises), report.summary);
+                     lines_of(report.guards, "MISSED"), lines_of(report.promises, "BROKEN"), report.summary);
 }
 
 std::string to_json(const Report& report) {

@@ -39,13 +39,16 @@ const svg = (tag, attributes, ...children) =>
 /** @param {string[]} cells */
 const row = (...cells) => html("tr", {}, ...cells.map((cell) => html("td", {}, cell)));
 
-/** @param {Check} check */
-function checkRow(check) {
+/**
+ * @param {Check} check
+ * @param {Record<string, string>} marks By its state.
+ */
+function checkRow(check, marks) {
   const examples = check.examples.map((example) => html("small", {}, example));
   return html(
     "tr",
     {},
-    html("td", { class: `mark ${check.state}` }, MARKS[check.state]),
+    html("td", { class: `mark ${check.state}` }, marks[check.state]),
     html("td", {}, check.name),
     html("td", {}, check.measured, ...examples),
     html("td", { class: "limit" }, check.limit),
@@ -152,8 +155,8 @@ fill(byId("outcome"), { class: result.outcome === "held" && hasCaveat ? "caveat"
   result.summary,
   refused > 0 ? ` Refusals of newcomers: ${whole.format(refused)}, counting each repeated try.` : "",
 ]);
-byId("promises").append(...result.promises.map(checkRow));
-byId("guards").append(...result.guards.map(checkRow));
+byId("promises").append(...result.promises.map((promise) => checkRow(promise, MARKS)));
+byId("guards").append(...result.guards.map((guard) => checkRow(guard, { ...MARKS, broken: "✗ missed" })));
 byId("steps").append(...result.steps.map(stepRow));
 const measured = result.plots.filter((plot) => plot.lines.some((line) => line.values.length > 0));
 byId("plots").append(...measured.map((plot) => figure(plot, result.steps)));
