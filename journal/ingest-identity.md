@@ -1,5 +1,7 @@
 # Two processes at one URL
 
+The inference that this describes was deleted: see [what replaced it](ingest-no-inference.md).
+
 [Real clusters](outside-check.md) and [the comparison with 0.2.0](ingest-comparison.md) showed that the [binder](ingest-contract.md) mixed the requests of two processes where it could have told them apart.
 **Second encoders are now mostly kept out, and playlists that are read back are no longer the main cause of wrong listings. Crash loops with no number still go wrong when the network fails too.**
 

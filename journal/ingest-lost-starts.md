@@ -1,5 +1,7 @@
 # Starts that a fault has lost
 
+The inference that this describes was deleted: see [what replaced it](ingest-no-inference.md).
+
 In a crash loop with no new number, the network can lose or hold up a start's first requests. That breaks [the contract](ingest-contract.md) through no fault of the encoder.
 Of 807 such broadcasts, [27 were listed wrongly and 9 had an untrue reply](ingest-identity.md#cutting-off-what-is-read-back).
 **The wrong guess was that most of them had innocent twins. Once traced, all but three could be told.** [Two more blocks](#the-next-two-blocks) were traced later.

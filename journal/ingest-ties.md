@@ -1,5 +1,7 @@
 # Tying a playlist to its run
 
+The inference that this describes was deleted: see [what replaced it](ingest-no-inference.md).
+
 After [the cut of read-back playlists](ingest-identity.md), crash loops that kept the contract still went wrong. Every finding of the block from seed 24,000,001 was traced, with four older seeds and the two that CI pinned.
 **Most had one cause: a rendition with no entries to compare was given to a run, or began one, on timing alone.** `binder/ties.cc` now asks for evidence, and refuses without it.
 On fresh seeds a third as many broadcasts went wrong. Those were [traced in turn](#the-next-two-blocks).
