@@ -3,8 +3,8 @@
 BUILD ?= build
 CMAKE_FLAGS ?=
 JOBS ?= $(shell nproc)
-# An end-to-end test runs a cluster, and often an encoder and a browser too. On average that takes two thirds of a core.
-CLUSTERS_AT_ONCE ?= $(shell echo $$(( ($(JOBS) * 2 + 1) / 3 )))
+# An end-to-end test runs a cluster, and often an encoder and browsers too. Each file gets this many cores to itself.
+CORES_EACH ?= 4
 SEEDS ?= 200
 # The folders whose unit tests are built and run, such as "edge net". All, if empty.
 FOLDERS ?=
@@ -16,7 +16,7 @@ JS_FILES = 'src/**/*.js' 'tools/**/*.js' 'tests/**/*.mjs' 'player/src/*.js' 'pla
 NODE_TEST = TIDEWAVE=$(abspath $(BUILD))/tidewave node --test --test-reporter=spec
 
 .PHONY: all run demo bench test test-programs unit-test end-to-end-test scenarios-test test-long fuzzers fuzz
-.PHONY: lint format docs package configure clean
+.PHONY: lint format docs package planted configure configure-files clean
 .NOTPARALLEL:
 
 all: configure
@@ -43,7 +43,7 @@ unit-test: test-programs
 	$(BUILD)/simulate --jobs $(JOBS) --pool --seeds 20
 
 end-to-end-test: needs-test all
-	$(NODE_TEST) --test-concurrency=$(CLUSTERS_AT_ONCE) $(END_TO_END)
+	TIDEWAVE=$(abspath $(BUILD))/tidewave node tests/end_to_end/run.mjs $(CORES_EACH) $(END_TO_END)
 
 # Their guards are timed, so no other test runs beside them.
 scenarios-test: needs-test all
@@ -55,16 +55,21 @@ test-long: test-programs
 	status=0; \
 	cmake --build $(BUILD) -j $(JOBS) --target long_tests -- -k 0 || status=1; \
 	$(NODE_TEST) --test-concurrency=1 tests/long/*.test.mjs || status=1; \
+	$(MAKE) planted || status=1; \
 	.ci/run asan-sweeps || status=1; \
 	exit $$status
+
+# The simulators must catch each bug of tests/sim/planted. PLANTED=planted_promises takes those of promises 1 to 3.
+PLANTED ?= planted
+planted: configure-files
+	cmake --build build-files -j $(JOBS) --target $(PLANTED) -- -k 0
 
 # These need a build with TIDEWAVE_FUZZ, such as `.ci/run fuzz` makes.
 fuzzers fuzz: configure
 	cmake --build $(BUILD) -j $(JOBS) --target $@
 
 # clang-tidy needs a command for each file, and not for each batch.
-lint: needs-lint
-	@$(MAKE) --no-print-directory configure BUILD=build-files CMAKE_FLAGS=-DCMAKE_UNITY_BUILD=OFF
+lint: needs-lint configure-files
 	@JOBS=$(JOBS) .ci/lint
 
 format: needs-lint node_modules/.complete
@@ -80,6 +85,10 @@ package: needs-package all
 
 configure: needs-build node_modules/.complete
 	@test -f $(BUILD)/build.ninja || cmake -S . -B $(BUILD) -G Ninja $(CMAKE_FLAGS)
+
+# A second build, which compiles each file by itself.
+configure-files:
+	@$(MAKE) --no-print-directory configure BUILD=build-files CMAKE_FLAGS=-DCMAKE_UNITY_BUILD=OFF
 
 node_modules/.complete: package-lock.json | needs-build
 	npm ci --no-audit --no-fund

@@ -1,15 +1,12 @@
-# Stops if a file of the folder, its tests aside, includes one from a folder that is not among the others given.
-function(tidewave_check_includes path)
-  file(GLOB_RECURSE files ${path}/*.cc ${path}/*.h)
-  list(FILTER files EXCLUDE REGEX "(_test|_fixture)\\.[a-z]+$")
+# Makes the library's build check that its files include only the folders given, whenever one of them has changed.
+function(tidewave_check_includes library path)
+  file(GLOB_RECURSE files CONFIGURE_DEPENDS ${path}/*.cc ${path}/*.h)
   list(JOIN ARGN "|" allowed)
-  foreach(file IN LISTS files)
-    file(STRINGS ${file} includes REGEX "^#include \"")
-    list(FILTER includes EXCLUDE REGEX "\"(${allowed}|shim)/")
-    if(includes)
-      message(FATAL_ERROR "${file}: CMakeLists.txt does not let this folder ${includes}")
-    endif()
-  endforeach()
+  add_custom_command(OUTPUT ${library}.checked DEPENDS ${files} VERBATIM
+    COMMAND ${CMAKE_COMMAND} -DFOLDER=${PROJECT_SOURCE_DIR}/${path} -DALLOWED=${allowed}
+            -P ${CMAKE_CURRENT_FUNCTION_LIST_DIR}/check_includes.cmake
+    COMMAND ${CMAKE_COMMAND} -E touch ${library}.checked)
+  target_sources(${library} PRIVATE ${library}.checked)
 endfunction()
 
 # Makes src/<name> or tools/<name> the library tidewave_<name>. Its tests (*_test.cc) are left for tests.cmake.
@@ -35,5 +32,5 @@ function(tidewave_folder path)
   endforeach()
   get_property(reach GLOBAL PROPERTY tidewave_${name}_reach)
   list(REMOVE_DUPLICATES reach)
-  tidewave_check_includes(${path} ${reach})
+  tidewave_check_includes(tidewave_${name} ${path} ${reach})
 endfunction()

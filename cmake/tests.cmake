@@ -88,9 +88,11 @@ target_link_libraries(simulate_overload PRIVATE load_model)
 add_executable(load_test tests/sim/load/known_issues_test.cc)
 target_link_libraries(load_test PRIVATE load_model test_support)
 gtest_discover_tests(load_test DISCOVERY_MODE PRE_TEST TEST_PREFIX load. PROPERTIES TIMEOUT 600)
-include(tests/sim/planted/bugs.cmake)
+# A planted bug replaces one file's object, which a batch does not have.
+if(NOT CMAKE_UNITY_BUILD)
+  include(tests/sim/planted/bugs.cmake)
+endif()
 
-add_dependencies(long_tests planted)
 tidewave_long_test(faults simulate --seeds 2000)
 tidewave_long_test(more_faults simulate --seed 3000001 --seeds 1000)
 tidewave_long_test(frozen_clocks simulate --frozen --seed 5000001 --seeds 1000)

@@ -2,16 +2,16 @@
 // the recovery.
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { availableParallelism } from "node:os";
 import { test } from "node:test";
 
 import { NOT_UNDER_OVERLOAD, UPLOAD, WAIT, knownMiss, lagToMiss } from "./support/guards.mjs";
+import { CorePool } from "./support/isolation.mjs";
 import { watchDisk } from "./support/lags.mjs";
 import { TIDEWAVE, Workspace } from "./support/process.mjs";
 import { brokenPromises, rehearse, rehearseWithShare } from "./support/rehearse.mjs";
 
 // A small run takes half a core to a whole one.
-const AT_ONCE = Math.min(availableParallelism(), 16);
+const cores = new CorePool(2);
 
 const listing = execFileSync(TIDEWAVE, ["rehearse", "--list"], { encoding: "utf8" });
 const names = listing
@@ -26,7 +26,10 @@ const names = listing
  */
 async function checkScenario(t, name, diskLag) {
   const began = performance.now();
-  const { code, output, result, waitedForACore } = await rehearse(await Workspace.open(t), [name, "--small"]);
+  const workspace = await Workspace.open(t);
+  const { code, output, result, waitedForACore } = await cores.isolate((prefix) =>
+    rehearse(workspace, [name, "--small"], prefix),
+  );
   const lag = Math.round(diskLag(began) + waitedForACore);
   assert.deepEqual(brokenPromises(result), [], output);
   // A late audience on a busy machine can only have made the promises harder to keep.
@@ -38,8 +41,7 @@ async function checkScenario(t, name, diskLag) {
     assert.equal(guard.state, "broken", output);
     const miss = `${guard.name}: ${guard.measured}`;
     const issue = knownMiss(name, guard, lag);
-    // An audience that is late makes all that it times late.
-    const isExplained = lagToMiss(guard) <= (code === 0 ? lag : Number.MAX_VALUE);
+    const isExplained = lagToMiss(guard) <= lag;
     if (issue) t.diagnostic(`known issue ${issue}: ${miss}`);
     else if (isExplained) unshown.push(`The machine's lags explain ${miss}.`);
     else assert.fail(`${miss}, with lags of ${lag} ms\n${output}`);
@@ -52,12 +54,14 @@ async function checkScenario(t, name, diskLag) {
 
 /** @param {import("node:test").TestContext} t */
 async function checkNarrowUplink(t) {
-  const { output, result } = await rehearseWithShare(await Workspace.open(t), "site-uplink", 0.3);
+  const { output, result } = await cores.isolate(async (prefix) =>
+    rehearseWithShare(await Workspace.open(t), "site-uplink", 0.3, prefix),
+  );
   assert.deepEqual(brokenPromises(result), [], output);
   assert.ok(result.figures.substituted_segments > 0, output);
 }
 
-test("the built-in scenarios keep the promises and guards", { concurrency: AT_ONCE }, async (t) => {
+test("the built-in scenarios keep the promises and guards", { concurrency: cores.size }, async (t) => {
   assert.ok(names.includes("kick-off"));
   const diskLag = await watchDisk(t);
   await Promise.all([
@@ -77,7 +81,7 @@ test("a lag explains a miss that is no longer than itself, and no lost segment o
   assert.equal(lagToMiss(lost), Infinity);
   assert.equal(lagToMiss(guard("Crashes and failed commands", "1", "0")), Infinity);
   assert.equal(knownMiss("kick-off", slow, 0), undefined);
-  assert.equal(knownMiss("origin-links", lost, 0), undefined);
+  assert.equal(knownMiss("slow-origin", lost, 0), undefined);
   assert.equal(lagToMiss(guard("Viewers admitted", "0.00% of 35", "99.9%")), Infinity);
 });
 

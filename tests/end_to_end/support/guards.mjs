@@ -45,7 +45,7 @@ const KNOWN_MISSES = [
   ...[UPLOAD, PUBLISH].map((guard) => ({
     issue: "packager-moves-late",
     guard,
-    atMost: { "origin-links": 1300, "origin-stalls": 1200, "slow-both": 1400, "slow-origin": 1300 },
+    atMost: { "origin-stalls": 1200, "slow-both": 1400, "slow-origin": 1300 },
   })),
 ];
 

@@ -14,9 +14,10 @@ import { TIDEWAVE } from "./process.mjs";
  * Its cluster and its results go into the workspace.
  * @param {import("./process.mjs").Workspace} workspace
  * @param {string[]} args
+ * @param {string[]} prefix Goes before the command.
  */
-export function startRehearsal(workspace, args) {
-  return workspace.start([TIDEWAVE, "rehearse", ...args, "--out", workspace.folder], {
+export function startRehearsal(workspace, args, prefix = []) {
+  return workspace.start([...prefix, TIDEWAVE, "rehearse", ...args, "--out", workspace.folder], {
     TMPDIR: workspace.folder,
   });
 }
@@ -24,9 +25,10 @@ export function startRehearsal(workspace, args) {
 /**
  * @param {import("./process.mjs").Workspace} workspace
  * @param {string[]} args
+ * @param {string[]} prefix Goes before the command.
  */
-export async function rehearse(workspace, args) {
-  const child = startRehearsal(workspace, args);
+export async function rehearse(workspace, args, prefix = []) {
+  const child = startRehearsal(workspace, args, prefix);
   const [code, waitedForACore] = await Promise.all([child.ended, waitsForACore(child)]);
   const json = await readFile(workspace.path("result.json"), "utf8").catch(() => {
     throw new Error(`the rehearsal left no result:\n${child.output}`);
@@ -47,10 +49,11 @@ export function brokenPromises(result) {
  * @param {import("./process.mjs").Workspace} workspace
  * @param {"shield-links" | "site-uplink"} name
  * @param {number} share
+ * @param {string[]} prefix
  */
-export async function rehearseWithShare(workspace, name, share) {
+export async function rehearseWithShare(workspace, name, share, prefix = []) {
   const scenario = await readFile(new URL(`../../../scenarios/${name}.toml`, import.meta.url), "utf8");
   const file = workspace.path("scenario.toml");
   await writeFile(file, scenario.replace(/^share = .*$/m, `share = ${share}`));
-  return rehearse(workspace, [file, "--small"]);
+  return rehearse(workspace, [file, "--small"], prefix);
 }

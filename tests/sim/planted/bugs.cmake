@@ -1,6 +1,9 @@
 # Shows that the simulator catches bugs. The target `planted` builds it once for each bug below, with an edited copy
 # of one source file linked ahead of the real one, and fails unless some seed then breaks the expected promise.
 add_custom_target(planted)
+# Those of promises 1 to 3, which CI runs.
+add_custom_target(planted_promises)
+add_dependencies(planted planted_promises)
 
 # A further pair of texts is a second edit.
 function(edit_copy name file find put)
@@ -23,7 +26,7 @@ function(plant name file find put expected)
   target_compile_options(simulate_${name} PRIVATE -w)
   target_link_libraries(simulate_${name} PRIVATE simulator)
   add_custom_target(catch_${name} VERBATIM COMMAND simulate_${name} ${simulate_options} --seeds 2000 --expect ${expected})
-  add_dependencies(planted catch_${name})
+  add_dependencies(planted_promises catch_${name})
 endfunction()
 
 plant(ack_after_one_copy origin/storage/replicator.cc ">= kQuorum" ">= 1" "one copy")
