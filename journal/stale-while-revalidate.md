@@ -1,5 +1,7 @@
 # Stale-while-revalidate, and the choice of δ
 
+**The timed rules are gone:** see [proof-for-every-answer.md](proof-for-every-answer.md).
+
 **The problem.** A player that changes edge must never get an older playlist, and it does not say what it has seen. Caches that
 expire their copies each on its own break this with no fault at all.
 

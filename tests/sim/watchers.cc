@@ -86,6 +86,9 @@ void Watchers::on_playlist(Watcher& watcher, const Judge::Progress& floor, std::
     for (Watcher& other : watchers_) {
       if (other.rendition != watcher.rendition) continue;
       reload(other);
+      // A player may also go there for the segment, before that edge has listed it.
+      if (const auto& listed = judge_.listed(other.rendition); !listed.empty())
+        fetch(other, listed.rbegin()->first, listed.rbegin()->second);
       // And again very soon, for an edge that restarts just now.
       other.timer = host_.after(tree_.world().between(1ms, 3ms), [this, &other] { tick(other); });
     }

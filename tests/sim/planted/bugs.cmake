@@ -38,38 +38,37 @@ plant(sealed_segment_deleted origin/storage/reconciler.cc "done += list_page(pag
 plant(vote_not_synced origin/storage/journal.cc
   "then(finish, [this, finish] { disk_.sync(kLane, kJournalPath, finish)" "then(finish, [finish] { finish({})"
   "lost|backwards|changed")
-# The term history turns this loss into an origin that stays out, so it is planted with and without it.
-plant(vote_before_catching_up origin/consensus/replica.cc "return may_rejoin(" "return true ? Result<>() : may_rejoin("
+# The term history can turn this loss into an origin that stays out, so it is planted with and without it.
+plant(vote_before_catching_up origin/consensus/replica.cc "if (!caught_up())" "if (!has_one_history())"
   "lost|backwards|changed" "upload_clock_, peers_.incarnation(context.self)," "upload_clock_, 0,")
-plant(vote_before_catching_up_with_term_history origin/consensus/replica.cc "return may_rejoin("
-  "return true ? Result<>() : may_rejoin(" "not repaired")
-plant(refresh_skips_the_floor shield/refresher.cc "one.position <= state().position()" true backwards)
-plant(refresh_trusts_one_origin shield/refresher.cc "second = newest[1]" "second = newest[0]" backwards)
-plant(marks_timed_from_receipt cache/replication/subscription.cc "std::min(marked_at, received)"
-  "received - allowing_for_slew(reply.age)" backwards)
-plant(relay_hides_its_age cache/replication/follower.cc ".at = newest_began_" ".at = scheduler_.now()" backwards)
-plant(stale_playlist_served edge/serve/read_barrier.cc "refresh.at >= arrived - delta" "true" backwards)
-plant(version_served_unsettled edge/serve/read_barrier.cc "receipt.at + settling_time(delta) > now" "false" backwards)
-# With this arrival, any mark will do.
-set(barrier edge/serve/playlist_handler.cc "pending.arrived, now, version_of)")
-set(ancient "Instant() : pending.arrived, now, version_of)")
-set(settled "context_.barrier.settled(context_.delta(id.channel), now)")
-set(unmet "${settled} && pending.options.block_until >= version_of(*${settled}).value_or(manifest::PlaylistVersion()).next")
-plant(plain_request_skips_the_floor ${barrier} "!pending.options.block_until ? ${ancient}" backwards)
-plant(met_directive_skips_the_floor ${barrier} "pending.options.block_until && !(${unmet}) ? ${ancient}" backwards)
-plant(directive_that_waited_skips_the_floor ${barrier}
-  "${unmet} || pending.waiting_for == Wait::kNextSegment ? ${ancient}" backwards)
+plant(vote_before_catching_up_with_term_history origin/consensus/replica.cc "if (!caught_up())"
+  "if (!has_one_history())" "not repaired|lost|backwards|changed")
 plant(entry_pushed_before_commit origin/consensus/paxos.cc "quorum(peer_states_, agrees)" "agrees(mine())"
   "lost|backwards|changed")
+
+# Each rule of the read barrier's proof, from the origins down to a request.
+plant(shield_lacks_what_was_accepted shield/refresher.cc "one.position <= state().position()" true
+  "backwards|viewer refused")
+plant(shield_trusts_one_origin shield/refresher.cc "second = newest[1]" "second = newest[0]" backwards)
+plant(shield_takes_the_later_proof shield/refresher.cc "std::min(newest[0].proven, second.proven)"
+  "std::max(newest[0].proven, second.proven)" backwards)
+plant(shield_confirms_at_once shield/refresher.cc ".proven = proven_" ".proven = scheduler_.now()" backwards)
+plant(relay_confirms_at_once cache/replication/follower.cc ".proven = newest_proven_" ".proven = scheduler_.now()" backwards)
+plant(any_echo_is_a_proof cache/replication/subscription.cc "arrival.reached <= reply.made - reply.proof_age" true backwards)
 plant(another_probe_counts cache/replication/subscription.cc "probes.front())" "probes.back())" backwards)
-plant(clock_is_cached edge/serve/worker.cc ".arrived = context_.loop.now()"
-  ".arrived = std::max(context_.refreshed_at, Instant()) + 50ms"
+plant(arrival_is_backdated edge/serve/worker.cc ".arrived = context_.loop.now()" ".arrived = context_.loop.now() - 50ms"
   backwards)
-plant(no_margin_for_clocks edge/serve/read_barrier.cc "receipt.at + settling_time(delta) > now" "receipt.at + delta > now"
-  backwards)
-set(simulate_options --zero-delta)
-plant(served_without_proof edge/serve/read_barrier.cc "proven_ >= arrived" "proven_ > Instant::min()" backwards)
+set(barrier edge/serve/worker_context.cc "barrier.has_proof(pending.arrived)")
+plant(plain_request_needs_no_proof ${barrier}
+  "barrier.has_proof(pending.options.block_until ? pending.arrived : Instant())" backwards)
+plant(blocking_reload_needs_no_proof ${barrier}
+  "barrier.has_proof(pending.options.block_until ? Instant() : pending.arrived)" backwards)
+plant(unknown_segment_needs_no_proof edge/serve/object_handler.cc "!context_.barrier.has_proof(pending.arrived)" false
+  "viewer refused")
+set(simulate_options --frozen)
+plant(clock_is_trusted ${barrier} "refreshed_at >= pending.arrived || barrier.has_proof(pending.arrived)" backwards)
 unset(simulate_options)
+
 plant(checksum_not_checked base/digest.cc "Digest::of(bytes.view()) != published" "false" "wrong bytes")
 
 # Likewise for overload control: with one rule taken out, the case that needs it must fail.
