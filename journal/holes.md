@@ -58,6 +58,8 @@ One run each, on real processes, with the manual's recipes and players on defaul
 The random packager has the three shapes as its setting `holes`. It demands true lengths, no filler, one clock in each period, and the same place in every rendition.
 Its first 2,400 seeds found two faults. Without push, ffmpeg's long first sample did not foretell the step, as a false `EXTINF` did. And audio in segments of 1 s got a gap for a short hole.
 
+Of 2,000 fresh seeds, none then had a wrong listing under push. Without push one lost a video segment, in a hole of over 30 s: the audio had listed that time before the hole, so the video got a gap, as in any outage of that length.
+
 ## What is left
 
 - Without push the long sample is served, and a leap can freeze Shaka Player (`leap-without-push`). So it is with segments that are encrypted whole, or whose parts have gone out.

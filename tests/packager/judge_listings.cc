@@ -142,6 +142,9 @@ class ListingJudge {
         add(kWrong, "no-date-range", entry);
       if (plan_.has(kHoles) && last != nullptr && last->number + 1 == entry.number)
         owed += segment.start - last->segment->end;
+      // A lowered playlist is first seen midway.
+      if (!is_lowered) owed_at_[entry.number] = owed;
+      if (is_lowered && last == nullptr && plan_.has(kHoles)) owed = owed_at_[entry.number];
       if (last != nullptr) judge_step(*last, entry, owed - was_owed);
       was_owed = owed;
       owed = judge_length(entry, owed);
@@ -280,6 +283,7 @@ class ListingJudge {
   const Plan& plan_;
   const Evidence& evidence_;
   Findings& findings_;
+  std::map<timeline::Number, Duration> owed_at_;                         // In the track that is being judged.
   std::map<std::pair<std::string, std::string>, const Entry*> last_of_;  // By rendition and source.
 };
 
