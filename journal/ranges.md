@@ -19,6 +19,8 @@ Now `timeline/clip` resolves it for masters, playlists, MPDs and `save`. Only th
 | The stream clock alone | It stands while there is no leader, and users ask by dates |
 | **Believe a clock unless it jumps, and then let another decide** | Chosen (`timeline/air_time`). Dates are judged by the stream clock and the leader's wall clock |
 
+Times are now [decided at ingest](air-time.md), which also replaces the time of publication.
+
 Without dates there are only two clocks, so the one that has held longer wins. That left two cases that look like a right clock: a leader that is wrong for over an hour, or for longer than the event had run,
 and one that jumps forward just at a discontinuity. So [its peers now outvote it](bugs/wrong-clock-cuts-ranges.md#a-leader-whose-clock-stayed-wrong).
 

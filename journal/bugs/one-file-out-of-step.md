@@ -4,6 +4,7 @@
 
 **Cause.** The saved folder is right. ffmpeg 5.1 seems to correct the jump in timestamps twice for the sound. MPEG-TS and muxed fMP4 are not affected.
 
-**Open.** Each rendition's playlist alone converts to the right length. But separate inputs each begin at zero, and that was not shown to keep them in step when they begin at different times.
+**Fix.** The manual's commands convert each part between two discontinuities alone, and join the parts.
+Converting each rendition alone was not tried further: by reasoning, a run whose sound is shorter than its pictures would put all later sound early.
 
-**Test.** `one-file-out-of-step`, in `tests/known_issues/one-file.test.mjs`.
+**Test.** `tests/end_to_end/one-file.test.mjs` runs the manual's commands, also on such runs.

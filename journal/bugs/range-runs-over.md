@@ -18,4 +18,7 @@ By the mended check, 6 of 1,000 other broadcasts still have a surplus, where 15 
 
 **What is left** is open, as `range-runs-over`. If the video has a discontinuity within the clip or at its end, a rendition is listed up to its own tag for that.
 Mostly those entries are listed before the tag shows that timestamps run on. Holding them back would delay every range that ends near a restart, and was not tried.
+Times that [agree in all tracks](../air-time.md) were expected to cure it, and did not: 6 of about 400 generated broadcasts still had a surplus.
+In those that were traced, one cut goes by timestamps and the other by discontinuities, and the playlist has what lies between. The likely cure is to cut each track by its times alone, which was not built.
+The check fails on any surplus, so a sweep of fresh seeds meets this.
 `ClipPlaylists.EndWithTheirPictures...` and `UnevenBroadcasts.ListNothingOutsideARangeThereEither` expect the failure.

@@ -18,14 +18,15 @@
 The master tells `save` if the range reaches back before either. It writes the rest, and exits with 1.
 
 The shared time may be another channel's. But an event of this channel must have outlived its retention before the next began.
-So if the range begins less than `retention` before its event, `save` only warns. Otherwise a test channel in the morning would fail the save of the match.
+So at first `save` only warned if the range began less than `retention` before its event, lest a test channel in the morning fail the save of the match.
 
 **Tests.** `Saving.*`, and "`save` fails if an event of its range has expired whole" in `replay.test.mjs`.
 
-**Cost.** One stored time for the cluster, and two for each retained channel. Once any channel has expired whole, a start that is over `retention` early can fail though nothing is missing. The folder is whole then.
+**Cost.** One stored time for the cluster, and two for each retained channel. Once any channel has expired whole, a start before that channel's end can fail though nothing is missing. The folder is whole then.
 
-## What is left
+## After `retention` was raised
 
-If `retention` was raised after the channel had gone, an event can be missing where `save` only warns. That is open, as `save-only-warns`. Telling it from another channel's event needs the names, which are not kept.
+If `retention` was raised after the channel had gone, an event could be missing where `save` only warned. Telling it from another channel's event needs the names, which are not kept.
+So any such doubt now exits with 1, and `save` names a range that is free of it. `Saving.LearnsOfAnEventThatTodaysRetentionWouldHaveKept` tests that.
 
 Events that expired under 0.3.0, or were taken down, leave no note.

@@ -69,8 +69,10 @@ void add_access_token(CLI::App& app) {
       ->check(CLI::Range(1, 366 * 24 * 3600))
       ->capture_default_str();
   command->add_option("--edge-url", options->edge_url, "Print the master playlist's whole URL on this edge");
-  command->add_option("--private-key", options->private_key,
-                      "Sign with this P-256 or Ed25519 key in PEM, instead of the cluster's own");
+  command
+      ->add_option("--private-key", options->private_key,
+                   "Sign with this P-256 or Ed25519 key in PEM, instead of the cluster's own")
+      ->type_name("FILE");
   command->add_option("--subject", options->subject, "Who the viewer is, for the access log and `revoke`");
   command->add_option("--sid", options->sid, "A name for the one session that the token starts");
   command->callback([options] { print_token(*options); });

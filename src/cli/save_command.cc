@@ -76,17 +76,16 @@ void save(SaveArguments arguments) {
               to_seconds(other.start.time_since_epoch()), to_seconds(other.end.time_since_epoch()));
     left_out += other.end - other.start;
   }
-  if (saved.may_lack_event_kept_less)
-    ops::warn(
-        "If this channel had an earlier event in the range, with a shorter retention, that has expired.");
   if (saved.expired_until) {
     give_up({fmt::format("the range's beginning is not saved, as all before {:.3f} has expired",
                          to_seconds(saved.expired_until->time_since_epoch()))});
   }
-  if (saved.may_lack_expired_event) {
+  if (saved.safe_range) {
     give_up(
-        {"the range reaches into a time that has expired, so any event from then is not saved: "
-         "if there was none, give a narrower range"});
+        {fmt::format("the range reaches into a time that has expired, so any event from then is not saved: "
+                     "if there was none, give a narrower range, such as --start {:.3f} --end {:.3f}",
+                     to_seconds(saved.safe_range->start.time_since_epoch()),
+                     to_seconds(saved.safe_range->end.time_since_epoch()))});
   }
   if (!saved.left_out.empty())
     give_up({fmt::format("{:.0f} s of the range are not saved", to_seconds(left_out))});
@@ -96,7 +95,8 @@ void add_save(CLI::App& app) {
   const auto arguments = std::make_shared<SaveArguments>();
   ops::SaveOptions& options = arguments->options;
   CLI::App& command = *app.add_subcommand(
-      "save", "Write a range of a channel as plain HLS, for a web server or an object store");
+      "save",
+      "Write a range of a channel to a folder as plain HLS, which any web server or object store can serve");
   command.add_option("channel", options.channel, "The channel")->required();
   command.add_option("--start", arguments->start, "Like 2027-05-22T16:00:00Z, or seconds since 1970")
       ->type_name("TIME")

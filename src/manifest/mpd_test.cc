@@ -647,23 +647,6 @@ TEST(Mpd, RoundedTimestampsLeaveNoOverlapAndNoGap) {
   EXPECT_EQ(count_of("<S t=", match.mpd()), Fmp4Broadcast::kTracks);
 }
 
-TEST(Mpd, AnUndatedLeapDoesNotMoveTheEventsStart) {
-  Fmp4Broadcast match({}, /*is_dated=*/false);
-  const WallTime start = times_of(match.event()).start;
-  match.publish(1, [](AddSegment& each) { each.duration = 300s; });
-  EXPECT_KNOWN_ISSUE("leap-hides-an-event", (start - times_of(match.event()).start) / 1s, 0, 296);
-}
-
-TEST(Mpd, AnUndatedBacklogKeepsItsTimes) {
-  Fmp4Broadcast match({}, /*is_dated=*/false);
-  for (int round = 0; round < 15; ++round) {
-    match.clock = 30s;
-    match.publish();
-  }
-  const WallTime time = match.event().tracks[0]->at(1).time().value_or(WallTime());
-  EXPECT_KNOWN_ISSUE("backlog-has-one-time", (time - WallTime(1002s)) / 1s, 0, 28);
-}
-
 TEST(Mpd, ListsNoShortGapOfTheSound) {
   Fmp4Broadcast match;
   match.publish(1, [](AddSegment& each) {

@@ -4,6 +4,7 @@
 
 #include "manifest/clip_master.h"
 #include "manifest/mpd.h"
+#include "timeline/air_time.h"
 #include "timeline/archive_fixture.h"
 #include "timeline/broadcast_fixture.h"
 
@@ -30,9 +31,13 @@ class PacedBroadcast {
   PacedBroadcast() { commit(OpenEvent{{.retention = 1h}}); }
 
   const Event& event() const { return state.channel("match")->newest(); }
-  void commit(const Broadcast::What& what) {
-    const WallTime wall = kKickOff + now + leaders_error;
-    state = state.apply(state.next_entry(now - without_leader, wall, {{"match", what}})).value();
+  // No sender tells when it had a segment.
+  void commit(Broadcast::What what) {
+    const ClockReadings clocks{now - without_leader, now, kKickOff + now + leaders_error};
+    if (auto* segment = std::get_if<AddSegment>(&what))
+      segment->aired = air_time(event(), *segment, now, clocks, air_clock);
+    if (auto* gap = std::get_if<AddStandIn>(&what)) gap->aired = air_time(event(), *gap, clocks);
+    state = state.apply(state.next_entry(clocks.stream, clocks.wall, {{"match", what}})).value();
   }
 
   void offer(const std::vector<TrackId>& tracks) {
@@ -119,6 +124,7 @@ class PacedBroadcast {
 
   State state;
   TestArchive archive;
+  AirClock air_clock;
   std::vector<Feed> feeds{{true}, {false}};
   Duration now{};
   Duration began{};

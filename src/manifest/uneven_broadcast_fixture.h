@@ -8,6 +8,7 @@
 #include "manifest/clip_master.h"
 #include "manifest/low_latency.h"
 #include "manifest/mpd.h"
+#include "timeline/air_time.h"
 #include "timeline/archive_fixture.h"
 #include "timeline/broadcast_fixture.h"
 #include "timeline/earlier_masters.h"
@@ -20,7 +21,9 @@ class UnevenBroadcast {
   using Pick = std::function<std::size_t(std::size_t)>;
 
   // With `runs_on`, timestamps and dates go on through discontinuities, which each track has at its own time.
-  explicit UnevenBroadcast(Pick pick, bool runs_on = false) : pick_(std::move(pick)), runs_on_(runs_on) {
+  // Without `states_times`, its entries are as those of 0.4.0.
+  explicit UnevenBroadcast(Pick pick, bool runs_on = false, bool states_times = true)
+      : pick_(std::move(pick)), runs_on_(runs_on), states_times_(states_times) {
     archive_.rule = {.margin = 4s, .pages = 1};
     commit(OpenEvent{{.target_duration = any_of({2U, 7U}),
                       .live_window = any_of({6s, 30s}),
@@ -48,7 +51,6 @@ class UnevenBroadcast {
   }
 
   int replays_written = 0;
-  bool has_listed_surplus = false;  // With `runs_on`. Without it, that throws.
 
  private:
   struct Encoder {
@@ -76,7 +78,12 @@ class UnevenBroadcast {
   }
 
   const Event& event() const { return state_.channel("match")->newest(); }
-  void commit(const Broadcast::What& what) {
+  void commit(Broadcast::What what) {
+    const ClockReadings now{clock_, clock_, kDawn + clock_};
+    if (auto* segment = std::get_if<AddSegment>(&what); segment != nullptr && states_times_)
+      segment->aired = air_time(event(), *segment, clock_, now, air_clock_);
+    if (auto* gap = std::get_if<AddStandIn>(&what); gap != nullptr && states_times_)
+      gap->aired = air_time(event(), *gap, now);
     state_ = state_.apply(state_.next_entry(clock_, kDawn + clock_, {{"match", what}})).value();
   }
 
@@ -238,10 +245,9 @@ class UnevenBroadcast {
           slot.goes_beyond(beside(clip.from)) && (!clip.until || slot.begins_before(beside(until)));
       if (runs_on_ && belongs != is_in_time) continue;
       const bool is_listed = bounds.first <= number && number < bounds.next;
-      if (slot.kind == Slot::Kind::kGap || belongs == is_listed) continue;
-      has_listed_surplus |= is_listed;
-      require(runs_on_ && is_listed, fmt::format("track {} lists {}-{}, which is wrong of {}", id,
-                                                 bounds.first, bounds.next, number));
+      require(
+          slot.kind == Slot::Kind::kGap || belongs == is_listed,
+          fmt::format("track {} lists {}-{}, which is wrong of {}", id, bounds.first, bounds.next, number));
     }
   }
 
@@ -271,10 +277,12 @@ class UnevenBroadcast {
 
   Pick pick_;
   const bool runs_on_;
+  const bool states_times_;
   const bool is_dated_ = once_in(2);
   const bool is_cut_unequally_ = !once_in(4);
   State state_;
   StreamClock clock_{};
+  AirClock air_clock_;
   TestArchive archive_;
   std::vector<Encoder> encoders_;
   std::vector<Watched> watched_;

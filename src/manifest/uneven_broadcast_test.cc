@@ -9,41 +9,66 @@
 namespace tidewave::timeline {
 namespace {
 
-struct Played {
-  int replays = 0;
-  bool has_listed_surplus = false;
+struct Options {
+  bool runs_on = false;
+  bool states_times = true;
 };
 
-Played play(std::uint64_t seed, bool runs_on = false) {
+// Returns the number of replays that it has checked, or throws.
+int play_or_throw(std::uint64_t seed, Options options) {
   std::mt19937_64 random(seed);
-  UnevenBroadcast match([&](std::size_t below) { return random() % below; }, runs_on);
-  EXPECT_NO_THROW(for (int step = 0; step < 1000; ++step) match.step()) << "seed " << seed;
-  return {match.replays_written, match.has_listed_surplus};
+  UnevenBroadcast match([&](std::size_t below) { return random() % below; }, options.runs_on,
+                        options.states_times);
+  for (int step = 0; step < 1000; ++step) match.step();
+  return match.replays_written;
+}
+
+int play(std::uint64_t seed, Options options = {}) {
+  int replays = 0;
+  EXPECT_NO_THROW(replays = play_or_throw(seed, options)) << "seed " << seed;
+  return replays;
+}
+
+std::string fault_of(std::uint64_t seed, Options options) {
+  try {
+    play_or_throw(seed, options);
+    return "";
+  } catch (const std::logic_error& error) {
+    return fmt::format("seed {}: {}", seed, error.what());
+  }
 }
 
 TEST(UnevenBroadcasts, GiveSoundPlaylistsAndMpdsForAnyRange) {
   int replays = 0;
-  for (const std::uint64_t seed : seeds(100)) replays += play(seed).replays;
+  for (const std::uint64_t seed : seeds(100)) replays += play(seed);
   EXPECT_GT(replays, 0);
 }
 
+TEST(UnevenBroadcasts, DoSoFromEntriesThatStateNoTimes) {
+  for (const std::uint64_t seed : seeds(100)) play(seed, {.states_times = false});
+}
+
 TEST(UnevenBroadcasts, DoSoTooWhereTimestampsRunOnThroughDiscontinuities) {
-  for (const std::uint64_t seed : seeds(100)) play(seed, true);
+  for (const std::uint64_t seed : seeds(100)) play(seed, {.runs_on = true});
 }
 
 TEST(UnevenBroadcasts, ListNothingOutsideARangeThereEither) {
-  int with_surplus = 0;
+  std::string faults;
   for (std::uint64_t seed = 1; seed <= 100; ++seed)
-    with_surplus += play(seed, true).has_listed_surplus ? 1 : 0;
-  EXPECT_KNOWN_ISSUE("range-runs-over", with_surplus, /*wanted=*/0, /*today=*/testing::Le(1));
+    faults += fault_of(seed, {.runs_on = true, .states_times = false});
+  faults += fault_of(2100, {.runs_on = true});
+  EXPECT_KNOWN_ISSUE("range-runs-over", faults, /*wanted=*/"",
+                     /*today=*/
+                     "seed 66: track 3 lists 57-61, which is wrong of 59\n"
+                     "seed 2100: track 0 lists 7-12, which is wrong of 8\n");
 }
 
 TEST(UnevenBroadcasts, KeepTheLastEntryOfARangesSound) {
-  for (const std::uint64_t seed : {6000729, 6001282, 6001872, 6003931}) play(seed);
+  for (const std::uint64_t seed : {6000729, 6001282, 6001872, 6003931}) play(seed, {.states_times = false});
 }
 
 TEST(UnevenBroadcasts, AwaitARenditionThatOnlyARangesSealedBeginningHas) {
-  play(9005070);
+  play(9005070, {.states_times = false});
 }
 
 }  // namespace

@@ -125,16 +125,20 @@ class Saver {
     return {};
   }
 
+  timeline::TimeRange range_in(std::string_view text) const {
+    const WallTime start = hls::parse_time(take_until(text, ' ')).value_or(options_.range.start);
+    return {start, hls::parse_time(text).value_or(options_.range.end)};
+  }
+
   bool take_note(std::string_view line) {
     if (take_prefix(line, edge::kOtherEvent)) {
-      const WallTime start = hls::parse_time(take_until(line, ' ')).value_or(options_.range.start);
-      progress_.left_out.push_back({start, hls::parse_time(line).value_or(options_.range.end)});
+      progress_.left_out.push_back(range_in(line));
     } else if (take_prefix(line, edge::kExpiredUntil)) {
       progress_.expired_until = hls::parse_time(line).value_or(options_.range.start);
     } else if (line == edge::kExpiredEvent) {
-      progress_.may_lack_expired_event = true;
-    } else if (line == edge::kExpiredIfKeptLess) {
-      progress_.may_lack_event_kept_less = true;
+      progress_.safe_range = options_.range;
+    } else if (take_prefix(line, edge::kSafeRange)) {
+      progress_.safe_range = range_in(line);
     } else if (take_prefix(line, edge::kFirstNumbers)) {
       for (line = trim(line); !line.empty();)
         first_numbers_.push_back(parse_number<timeline::Number>(take_until(line, ' ')).value_or(0));

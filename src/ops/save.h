@@ -22,8 +22,8 @@ struct SaveProgress {
   std::uint64_t bytes = 0;  // Fetched by this try.
   Duration length{};        // Of the longest rendition.
   bool has_keys = false;
-  bool may_lack_expired_event = false;
-  bool may_lack_event_kept_less = false;      // Only if the channel's retention was shorter then.
+  // If another event of the range may have expired, the part of the range in which none has.
+  std::optional<timeline::TimeRange> safe_range;
   std::vector<timeline::TimeRange> left_out;  // The parts of the range that belong to other events.
   std::optional<WallTime> expired_until;      // If the range's beginning was gone.
   std::map<std::string, Duration> media;      // By playlist, without its gaps.

@@ -1,33 +1,90 @@
 #include "timeline/air_time.h"
 
 #include "timeline/earlier_masters.h"
+#include "timeline/edit.h"
 
 namespace tidewave::timeline {
 namespace {
 
 using std::chrono::abs;
 
-// Right clocks differ by less, and the stream clock loses less in an election.
-constexpr Duration kLeastClockJump = 5s;
-// Without dates no third clock can decide. So a clock that has jumped is believed once it has held for as
+// Packagers and uploads vary by less.
+constexpr Duration kLeastLateness = 1s;
+// Without dates no third clock can decide. So a clock that has stepped is believed once it has held for as
 // long as the one before it did, within these bounds.
-constexpr Duration kShortestDoubt = 1min;
-constexpr Duration kLongestDoubt = 1h;
+constexpr Duration kBriefestDoubt = 1min;
+constexpr Duration kMostDoubt = 1h;
+
+// Returns whether it has taken a new time of day.
+bool follow_wall_clock(AirClock& clock, const ClockReadings& now) {
+  const WallTime zero = now.wall - now.upload;
+  const Duration step = zero - clock.zero.value_or(zero);
+  if (clock.zero && abs(step) <= kLeastClockStep) {
+    clock.doubts_step = false;
+    if (abs(step) > kLeastLateness / 2) clock.zero = zero;
+    return false;
+  }
+  if (clock.zero) {
+    if (!std::exchange(clock.doubts_step, true))
+      std::tie(clock.step, clock.stepped) = std::pair(step, now.upload);
+    if (now.upload - clock.stepped <=
+        std::clamp(clock.stepped - clock.believed_since, kBriefestDoubt, kMostDoubt))
+      return false;
+  }
+  clock.zero = zero;
+  clock.believed_since = now.upload;
+  clock.doubts_step = false;
+  return true;
+}
 
 class AirTimer {
  public:
-  AirTimer(Event& event, TrackId id, const Slot& slot) : event_(event), id_(id), slot_(slot) {
-    for (const LeadTrack& lead : lead_tracks(event)) look_at(lead.track);
+  AirTimer(const Event& event, const auto& change, const ClockReadings& now)
+      : event_(event),
+        id_(change.track),
+        now_(now),
+        slot_{.added = now.stream,
+              .duration = change.duration,
+              .placement = change.placement,
+              .published = now.wall},
+        leads_(lead_tracks(event)) {
+    const Track& own = *event.tracks[id_];
+    if (!own.blocks.empty()) last_ = &own.newest();
+    if (change.date) slot_.date = listed_date_after(last_, *change.date);
+    for (const LeadTrack& lead : leads_) look_at(lead.track);
+    for (TrackId id = 0; beside_ == nullptr && std::size_t{id} < event.tracks.size(); ++id)
+      beside_ = nearest_in(*event.tracks[id]);
   }
 
-  std::optional<WallTime> time() {
-    const std::optional<WallTime> claimed = slot_.claimed_time();
-    if (slot_.date && claimed && (slot_.kind != Slot::Kind::kGap || begins_run())) return by_date(*claimed);
+  WallTime time_of_gap() const {
+    if (slot_.date && beside_ == nullptr) return by_date();
+    const Slot* known = twin_ != nullptr ? twin_ : beside_ != nullptr ? beside_ : newest_;
+    return known != nullptr ? counted_from(*known) : slot_.published_time();
+  }
+
+  WallTime time_of_segment(const AddSegment& change, Duration made, AirClock& clock) const {
+    if (newest_ == nullptr) clock = {};
+    const bool is_first_to_come = is_lead_ && twin_ == nullptr;
+    const bool has_new_time = (is_first_to_come || !clock.zero) && follow_wall_clock(clock, now_);
+    const WallTime seen = clock.zero.value_or(WallTime()) + made - slot_.duration;
+    if (slot_.date) {
+      if (is_first_to_come) note_lateness(seen - claimed(), clock);
+      return by_date();
+    }
     if (twin_ != nullptr) return counted_from(*twin_);
-    if (newest_ != nullptr && slot_.date && claimed) return *claimed + correction_of(*newest_);
-    if (newest_ != nullptr && (!claimed || (!is_lead_ && shares_axis(*newest_))))
-      return counted_from(*newest_);
-    return claimed && !slot_.date ? by_publication(*claimed + slot_.duration) - slot_.duration : claimed;
+    if (beside_ == nullptr || (is_lead_ && !has_period_begun_)) {
+      // A tag alone, as at an ad break, takes no time.
+      if (runs_on(change)) return counted_from(*last_);
+      if (is_lead_) note_lateness(0s, clock);
+      // A date may have come from a wrong clock.
+      return newest_ == nullptr || newest_->date || has_new_time || is_in_later_period(*newest_)
+                 ? seen
+                 : std::max(seen, counted_from(*newest_));
+    }
+    const WallTime counted = counted_from(*beside_);
+    if (!is_lead_) return counted;
+    if (has_new_time && seen < counted - kMostRenditionLag) return seen;
+    return counted + correction(seen - counted, clock);
   }
 
  private:
@@ -40,30 +97,43 @@ class AirTimer {
     };
     if (track.newest().time() && (newest_ == nullptr || progress(track.newest()) > progress(*newest_)))
       newest_ = &track.newest();
-    const Slot* twin = id == id_ ? nullptr : twin_in(track);
-    if (twin != nullptr && twin->time() && twin->kind != Slot::Kind::kGap &&
-        (twin_ == nullptr || twin->position < twin_->position))
-      twin_ = twin;
+    const Slot* near = nearest_in(track);
+    if (near == nullptr) return;
+    if (beside_ == nullptr || progress(*near) > progress(*beside_)) beside_ = near;
+    if (id != id_ && near->kind != Slot::Kind::kGap && near->reaches(slot_.end_place()) &&
+        (twin_ == nullptr || near->position < twin_->position))
+      twin_ = near;
+    for (Number number = track.next - 1;
+         !has_period_begun_ && track.has(number) && !is_in_earlier_period(track.at(number)); --number)
+      has_period_begun_ = track.at(number).kind != Slot::Kind::kGap && shares_axis(track.at(number));
   }
 
-  const Slot* twin_in(const Track& track) const {
-    const Number own = event_.tracks[id_]->next;
-    if ((track.has(own) ? track.at(own) : track.newest()).placement.is_level_with(slot_.placement))
-      return track.has(own) ? &track.at(own) : nullptr;
+  // The track's slot of this period that reaches this one's end, or else its last.
+  const Slot* nearest_in(const Track& track) const {
     Number number = track.next;
     while (track.has(number - 1) && track.at(number - 1).reaches(slot_.end_place())) --number;
-    return track.has(number) && shares_axis(track.at(number)) ? &track.at(number) : nullptr;
+    for (const Number each : {number, number - 1}) {
+      if (track.has(each) && shares_axis(track.at(each)) && track.at(each).time()) return &track.at(each);
+    }
+    return nullptr;
   }
 
+  bool is_in_earlier_period(const Slot& other) const {
+    return other.placement.discontinuity_sequence < slot_.placement.discontinuity_sequence;
+  }
+  bool is_in_later_period(const Slot& other) const {
+    return other.placement.discontinuity_sequence > slot_.placement.discontinuity_sequence;
+  }
   bool shares_axis(const Slot& other) const {
-    return other.placement.discontinuity_sequence == slot_.placement.discontinuity_sequence;
+    return !is_in_earlier_period(other) && !is_in_later_period(other);
   }
 
-  // No lead track has passed its discontinuity, so none has judged its dates.
-  bool begins_run() const {
-    return newest_ != nullptr &&
-           newest_->placement.discontinuity_sequence < slot_.placement.discontinuity_sequence;
+  bool runs_on(const AddSegment& change) const {
+    const Slot slot{.decoding = std::make_shared<Decoding>(change.decoding), .timing = change.timing};
+    return last_ != nullptr && !last_->date && slot.runs_on_from(*last_);
   }
+
+  WallTime claimed() const { return slot_.claimed_time().value_or(WallTime()); }
 
   WallTime counted_from(const Slot& other) const {
     return other.time().value_or(WallTime()) +
@@ -74,71 +144,84 @@ class AirTimer {
     return slot.date ? slot.time().value_or(WallTime()) - slot.claimed_time().value_or(WallTime()) : 0s;
   }
 
-  // Where the dates and the time that has passed disagree, the proposer's clock decides.
-  WallTime by_date(WallTime claimed) const {
-    if (twin_ != nullptr && twin_->date) return claimed + correction_of(*twin_);
-    if (newest_ == nullptr) return claimed;
+  // Where the dates and the time that has passed disagree, the origins' time decides.
+  WallTime by_date() const {
+    const WallTime date = claimed();
+    if (last_ != nullptr && last_->date && correction_of(*last_) == 0s && last_->end_time() == date)
+      return date;
+    if (twin_ != nullptr && twin_->date) return date + correction_of(*twin_);
+    if (newest_ == nullptr) return date;
     const WallTime next = counted_from(*newest_);
     const Duration passed = slot_.added - newest_->added;
     const Duration most_passed = std::max(passed, slot_.published_time() - newest_->published_time());
     const auto fits = [&](WallTime time) {
-      return next - kMostRenditionLag <= time && time <= next + most_passed + kLeastClockJump;
+      return next - kMostRenditionLag <= time && time <= next + most_passed + kLeastClockStep;
     };
     const WallTime witness = slot_.published_time();
-    WallTime counted = claimed + correction_of(*newest_);
+    WallTime counted = date + correction_of(*newest_);
     if (!fits(counted)) {
-      if (fits(claimed)) return claimed;
+      if (fits(date)) return date;
       counted = next + (shares_axis(*newest_) ? 0s : std::max<Duration>(passed - slot_.duration, 0s));
-      if (abs(counted - witness) > 2 * kMostRenditionLag) return claimed;  // It bears out neither.
+      if (abs(counted - witness) > 2 * kMostRenditionLag) return date;  // It bears out neither.
     }
-    return abs(claimed - witness) <= abs(counted - witness) + kLeastClockJump ? claimed : counted;
+    return abs(date - witness) <= abs(counted - witness) + kLeastClockStep ? date : counted;
   }
 
-  // Takes and gives the slot's end, which is when both clocks were read.
-  WallTime by_publication(WallTime claimed) {
-    const StreamClock now = slot_.added;
-    if (!event_.believed_clock || newest_ == nullptr) {
-      event_.believed_clock = {claimed - now, now, now};
-      return claimed;
-    }
-    BelievedClock& clock = *event_.believed_clock;
-    // The stream clock stands while there is no leader. A backlog then shows how long that was.
-    const WallTime counted =
-        std::max(clock.zero + now, std::min(counted_from(*newest_) + slot_.duration, claimed));
-    const Duration passed = now - newest_->added;
-    const Duration doubted = now - clock.until;
-    const bool agrees = abs(claimed - counted) <= kLeastClockJump + allowing_for_slew(passed) - passed;
-    const bool may_follow_outage =
-        claimed > counted && !shares_axis(*newest_) && doubted - passed <= kMostRenditionLag;
-    const bool has_held =
-        doubted - passed > std::clamp(clock.until - clock.since, kShortestDoubt, kLongestDoubt);
-    if (!agrees && !may_follow_outage && !has_held) {
-      clock.zero = counted - now;
-      return counted;
-    }
-    clock = {claimed - now, agrees ? clock.since : now, now};
-    return claimed;
+  // Returns the last one.
+  Duration note_lateness(Duration lateness, AirClock& clock) const {
+    const Duration before = clock.lateness;
+    const Duration jitter = slot_.duration / 10;
+    if (abs(lateness) <= kLeastLateness) lateness = 0s;
+    const bool goes_on = before != 0s && lateness != 0s && (before > 0s) == (lateness > 0s);
+    clock.is_steady = goes_on && lateness >= before - jitter;
+    if (!goes_on) clock.late_since = lateness == 0s ? StreamClock() : now_.stream;
+    if (!goes_on || abs(lateness - before) > jitter) clock.lateness = lateness;
+    return before;
   }
 
-  Event& event_;
+  // Media that is late and catches up was held up on its way. If it stays late, the input has paused.
+  Duration correction(Duration lateness, AirClock& clock) const {
+    const Duration before = note_lateness(lateness, clock);
+    if (!clock.is_steady || (lateness > 0s && awaits_a_lead(clock.late_since))) return 0s;
+    // Slots never begin before those that they follow.
+    const Duration most_back = std::min(slot_.duration, beside_->duration) / 2;
+    const Duration by = lateness > 0s ? std::min(lateness, before) : std::max(lateness, -most_back);
+    clock.lateness = lateness - by;
+    return by;
+  }
+
+  // One that is cutting a long segment may be on time, while this one lags.
+  bool awaits_a_lead(StreamClock since) const {
+    return std::ranges::any_of(leads_, [&](const LeadTrack& lead) {
+      const Track& track = *event_.tracks[lead.track];
+      return !track.blocks.empty() && track.newest().kind == Slot::Kind::kSegment &&
+             track.newest().added < since && now_.stream - since < kMostRenditionLag;
+    });
+  }
+
+  const Event& event_;
   const TrackId id_;
-  const Slot& slot_;
+  const ClockReadings now_;
+  Slot slot_;
+  const std::vector<LeadTrack> leads_;
   bool is_lead_ = false;
-  const Slot* newest_ = nullptr;  // The furthest of any lead track, and of those the first to come.
-  const Slot* twin_ = nullptr;    // The first of another lead track that had this media.
+  bool has_period_begun_ = false;  // A lead track has a segment in it.
+  const Slot* last_ = nullptr;     // Of its own track.
+  const Slot* newest_ = nullptr;   // The furthest of any lead track, and of those the first to come.
+  const Slot* twin_ = nullptr;     // The first of another lead track that had this media.
+  const Slot* beside_ = nullptr;   // The nearest in its period: of a lead track, if one has any.
 };
 
 }  // namespace
 
-void note_air_time(Event& event, TrackId track, Slot& slot) {
-  if (const Track& own = *event.tracks[track];
-      slot.date && slot.kind != Slot::Kind::kGap && !own.blocks.empty()) {
-    // Nearly always, believed dates just go on.
-    const Slot& last = own.newest();
-    if (last.date && last.aired == WallTime() && last.end_time() == slot.time()) return;
-  }
-  const std::optional<WallTime> time = AirTimer(event, track, slot).time();
-  if (time && time != slot.claimed_time()) slot.aired = *time;
+WallTime air_time(const Event& event, const AddSegment& change, Duration made, const ClockReadings& now,
+                  AirClock& clock) {
+  return AirTimer(event, change, now).time_of_segment(change, made, clock);
+}
+
+WallTime air_time(const Event& event, const AddStandIn& change, const ClockReadings& now) {
+  if (change.source) return event.tracks[*change.source]->at(change.number).time().value_or(now.wall);
+  return AirTimer(event, change, now).time_of_gap();
 }
 
 }  // namespace tidewave::timeline

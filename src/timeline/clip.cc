@@ -36,7 +36,7 @@ class ClipFinder {
  public:
   ClipFinder(const Event& event, const TimeRange& range, const PageSource& pages)
       : event_(event),
-        range_{std::max(range.start, event.expired_until), range.end},
+        range_{std::max(range.start, expired_until(event, range)), range.end},
         slots_(event, pages),
         leads_(lead_tracks(event)) {}
 
@@ -104,10 +104,17 @@ class ClipFinder {
   std::optional<Cut> start_cut() {
     std::optional<Cut> start;
     for (const LeadTrack& lead : leads_) {
-      if (const auto first = slots_.first_overlapping(lead.track, 0, range_))
-        keep_older(start, cut_at(lead, *first, false));
+      if (const auto first = first_in_range(lead.track)) keep_older(start, cut_at(lead, *first, false));
     }
     return start;
+  }
+
+  // It passes over slots that a wrong clock has dated far later, if those that follow have the range's start.
+  std::optional<Number> first_in_range(TrackId id) {
+    const std::optional<Number> first = slots_.first_overlapping(id, 0, range_);
+    if (!first || slots_.at(id, *first).time() <= range_.start + kMostRenditionLag) return first;
+    const auto earlier = slots_.first_overlapping(id, *first, {WallTime(), range_.start + 1ms});
+    return earlier ? slots_.first_overlapping(id, *earlier, range_).value_or(*first) : first;
   }
 
   std::optional<Number> first_reaching(TrackId id, Number from, WallTime time) {
@@ -322,7 +329,12 @@ void move_slots(Event& excerpt, const Clip& clip) {
 Progress progress_of(const Event& event, const TimeRange& range) {
   if (event.ended) return Progress::kOver;
   const std::optional<Clip> clip = unsealed_clip_of(event, range);
-  if (!clip) return range.start >= live_end_of(event) ? Progress::kToCome : Progress::kOver;
+  if (!clip) {
+    const WallTime live_end = live_end_of(event);
+    // A clock that was ahead may have given this time to slots that are in pages by now.
+    const bool is_in_pages = range.start > live_end + kMostRenditionLag && range.end <= times_of(event).end;
+    return range.start < live_end || is_in_pages ? Progress::kOver : Progress::kToCome;
+  }
   if (!clip->until) return Progress::kOnAir;
   // Its beginning may be in a page, and have renditions that were dropped since.
   const WallTime start = range.start - std::chrono::seconds(event.policy.target_duration);
@@ -358,6 +370,35 @@ TimeRange times_of(const Event& event) {
     }
   }
   return {std::min(times.start, times.end), times.end};
+}
+
+WallTime expired_until(const Event& event, const TimeRange& range) {
+  if (range.start >= std::min(event.expired_until, live_end_of(event))) return event.expired_until;
+  // What has expired may have gone by a clock that was ahead of the one that dated the rest.
+  WallTime kept_from;
+  for (std::size_t id = 0; id < (event.archive ? event.pages().front().tracks.size() : event.tracks.size());
+       ++id) {
+    WallTime earliest = extent_of(*event.tracks[id], event.tracks[id]->next).earliest;
+    for (const PageRef& page : event.pages()) {
+      if (id < page.tracks.size()) earliest = std::min(earliest, page.tracks[id].earliest);
+    }
+    if (earliest != WallTime::max()) kept_from = std::max(kept_from, earliest);
+  }
+  return std::min(event.expired_until, kept_from);
+}
+
+std::vector<WallTime> ends_of_pages(const Event& event) {
+  std::vector<WallTime> ends(event.pages().size());
+  for (std::size_t id = 0; event.archive && id < event.tracks.size(); ++id) {
+    WallTime later = extent_of(*event.tracks[id], event.tracks[id]->next).earliest;
+    for (std::size_t index = ends.size(); index-- > 0;) {
+      const std::vector<Extent>& extents = event.pages()[index].tracks;
+      if (id >= extents.size()) continue;
+      ends[index] = std::max(ends[index], std::min(extents[id].latest, later));
+      later = std::min(later, extents[id].earliest);
+    }
+  }
+  return ends;
 }
 
 WallTime live_end_of(const Event& event) {

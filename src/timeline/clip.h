@@ -53,7 +53,11 @@ Number clip_version(const Event& event, const TimeRange& range);
 
 // From the earliest slot of any lead track to the end of the latest, in a page or not.
 TimeRange times_of(const Event& event);
-// The end of the newest.
+// The time before which some track has lost the range's slots. Zero: none has.
+WallTime expired_until(const Event& event, const TimeRange& range);
+// For each page, the time from which later slots go on: its own end, unless the dates go back after it.
+std::vector<WallTime> ends_of_pages(const Event& event);
+// The end of the newest slot.
 WallTime live_end_of(const Event& event);
 
 }  // namespace tidewave::timeline

@@ -123,9 +123,10 @@ struct AddSegment {
   media::Timing timing;  // Unwrapped: it rises from one discontinuity to the next.
   // Playlists add this to its length, for short holes in the timestamps before it. In whole milliseconds.
   Duration padding{};
+  std::optional<WallTime> aired;  // See air_time.h. None in the entries of 0.4.0 and before.
 
   TIDEWAVE_TAGS(AddSegment, (1, track), (2, number), (3, object), (4, duration), (5, date), (6, decoding),
-                (7, markers), (8, placement), (9, timing), (12, padding));
+                (7, markers), (8, placement), (9, timing), (10, aired), (12, padding));
   static constexpr codec::Tag kAlternativeTag = 4;
 };
 
@@ -170,9 +171,10 @@ struct AddStandIn {
   std::vector<Marker> markers;
   Format format = Format::kTs;
   Placement placement;
+  std::optional<WallTime> aired;  // As in AddSegment.
 
   TIDEWAVE_TAGS(AddStandIn, (1, track), (2, number), (3, source), (4, duration), (5, declared), (6, date),
-                (7, markers), (8, format), (9, placement));
+                (7, markers), (8, format), (9, placement), (10, aired));
   static constexpr codec::Tag kAlternativeTag = 5;
 };
 

@@ -165,6 +165,16 @@ test("the archive", async (t) => {
   const save = (end = 40) =>
     cluster.command("save", "match", "--start", date(20), "--end", `${KICK_OFF + end}`, "--out", out);
 
+  await t.test("no option takes a URL for a path", async () => {
+    const url = "s3://archive/final";
+    const refusal = /takes a path on this machine, not a URL/;
+    await assert.rejects(
+      cluster.command("save", "match", "--start", "0", "--end", "1", "--out", url),
+      refusal,
+    );
+    await assert.rejects(cluster.command("entry", "match", "--private-key", url), refusal);
+  });
+
   await t.test("`save` writes plain HLS, and a second try mends what is wrong", async () => {
     await assert.rejects(save(3600), /has not reached --end/);
     assert.match(await save(), /Saved 20 s of match/);
@@ -259,7 +269,9 @@ test("`save` fails if an event of its range has expired whole", async (t) => {
   await masterGets(404);
   await broadcast(2);
   await masterGets(200);
-  await assert.rejects(save(0), /Saved 2 s[^]*has expired/);
+  const narrower = new RegExp(`Saved 2 s[^]*has expired.* --start ${KICK_OFF + 102}.000 `);
+  await assert.rejects(save(0), narrower);
+  assert.match(await save(102), /Saved 2 s/);
   assert.match(await save(150), /Saved 2 s/);
 });
 

@@ -30,8 +30,8 @@ std::optional<UploadTime> LocalPublisher::upload_time(Instant instant) const {
 }
 
 std::vector<IngestResult> LocalPublisher::commit(std::span<const IngestRequest> batch) {
-  Decision decision =
-      decide(ledger_, batch, clock(), {}, ledger_.clocks().moved_on(clock(), world_.elapsed()));
+  Decision decision = decide(ledger_, batch, clock(), host_.wall_time(),
+                             ledger_.clocks().moved_on(clock(), world_.elapsed()));
   if (decision.record) apply(*decision.record);
   for (const Notice& notice : decision.notices) {
     if (notice.kind == Notice::Kind::kFailed && !may_fail) throw std::logic_error(notice.detail);

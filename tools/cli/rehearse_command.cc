@@ -111,13 +111,16 @@ void add_scenario_options(CLI::App& command, RehearseArguments& arguments) {
   // Plays a scenario in 40 s on a few cores. Off, as so small a run says nothing about capacity. Give it in
   // tests and for a quick look. See journal/rehearsal.md.
   command.add_flag("--small", arguments.size.small, "Shrink the scenario to 40 s and a few hundred viewers");
-  command.add_option("--out", arguments.results, "The folder for results (default: out/NAME)");
+  command.add_option("--out", arguments.results, "The folder for results (default: out/NAME)")
+      ->type_name("DIR");
 }
 
 CLI::App& add_part(CLI::App& parent, const char* name, const char* description,
                    RehearseArguments& arguments) {
   CLI::App& command = *parent.add_subcommand(name, description);
-  command.add_option("scenario", arguments.scenario, "The same scenario for every part")->required();
+  command.add_option("scenario", arguments.scenario, "The same scenario for every part")
+      ->type_name("FILE")
+      ->required();
   add_config_option(command, arguments.config);
   command
       .add_option("--start", arguments.start,
@@ -155,8 +158,10 @@ void add_parts(CLI::App& command, RehearseArguments& arguments) {
 void add_commands(CLI::App& app) {
   const auto arguments = std::make_shared<RehearseArguments>();
   CLI::App& command = *app.add_subcommand(kRehearse.name, kRehearse.description);
-  command.add_option("scenario", arguments->scenario,
-                     "A file, or a built-in scenario's name (default: the kick-off, sized to this machine)");
+  command
+      .add_option("scenario", arguments->scenario,
+                  "A file, or a built-in scenario's name (default: the kick-off, sized to this machine)")
+      ->type_name("FILE");
   // Only lists, so it has no gain to measure, and is off as nothing is then played. Give it to choose a
   // scenario. No journal entry covers it.
   command.add_flag("--list", arguments->list, "Name the built-in scenarios");

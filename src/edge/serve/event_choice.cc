@@ -56,30 +56,40 @@ const Event* previous_event(const timeline::Channel& channel) {
 // A player that began earlier would be overtaken by expiry.
 WallTime playable_from(const Event& event, const TimeRange& times, timeline::StreamClock now) {
   const timeline::StreamClock horizon = now - playable_for(event.policy);
+  const std::vector<WallTime> ends = ends_of_pages(event);
   WallTime from;
-  for (const timeline::PageRef& page : event.pages()) {
-    WallTime latest;
-    for (const timeline::Extent& extent : page.tracks) latest = std::max(latest, extent.latest);
-    from = std::max(from, latest - std::max<Duration>(page.added - horizon, 0s));
-    if (page.added > horizon) break;
+  for (std::size_t index = 0; index < ends.size(); ++index) {
+    const timeline::StreamClock added = event.pages()[index].added;
+    from = std::max(from, ends[index] - std::max<Duration>(added - horizon, 0s));
+    if (added > horizon) break;
   }
-  return std::max(event.expired_until, std::min(from, times.end - event.policy.listed_span(true)));
+  return std::min(from, times.end - event.policy.listed_span(true));
+}
+
+// Whether its dates have gone far back, as when an encoder with the right time has replaced one that was
+// ahead.
+bool has_gone_back(const Event& event, const TimeRange& times) {
+  const std::vector<WallTime> ends = ends_of_pages(event);
+  for (std::size_t index = 0; index < ends.size(); ++index) {
+    for (const timeline::Extent& extent : event.pages()[index].tracks) {
+      if (extent.latest > ends[index] + timeline::kMostRenditionLag) return true;
+    }
+  }
+  return times.end > live_end_of(event) + timeline::kMostRenditionLag;
 }
 
 std::string note_of_expired_events(const timeline::Channel& channel, const Event& event,
                                    const TimeRange& asked) {
   const TimeRange times = times_of(event);
-  const auto asks_beside_event_before = [&](WallTime until) {
-    return overlap(asked, {WallTime(), std::min(until, times.start)}) >= 1ms ||
-           overlap(asked, {times.end, until}) >= 1ms;
-  };
-  // An event that the channel has forgotten had outlived its retention before this one began.
-  const auto forgotten_until = [&](Duration retention) {
-    return std::min(channel.forgotten_until, times.start - retention);
-  };
-  if (asks_beside_event_before(std::max(channel.expired_until, forgotten_until(event.policy.retention))))
-    return fmt::format("{}\n", kExpiredEvent);
-  return asks_beside_event_before(forgotten_until(0s)) ? fmt::format("{}\n", kExpiredIfKeptLess) : "";
+  // Any event that the state had forgotten when this channel began may have been the channel's.
+  const WallTime until = std::max(channel.expired_until, std::min(channel.forgotten_until, times.start));
+  TimeRange safe = asked;
+  if (overlap(asked, {WallTime(), std::min(until, times.start)}) >= 1ms)
+    safe.start = std::min(until, times.start);
+  if (overlap(asked, {times.end, until}) >= 1ms) safe.end = times.end;
+  if (safe.start == asked.start && safe.end == asked.end) return "";
+  return fmt::format("{}\n{}{:.3f} {:.3f}\n", kExpiredEvent, kSafeRange,
+                     to_seconds(safe.start.time_since_epoch()), to_seconds(safe.end.time_since_epoch()));
 }
 
 }  // namespace
@@ -131,10 +141,13 @@ Result<> fit_range(const timeline::State& state, const Event& event, PlaylistId&
   if (!where.range) return {};
   const TimeRange times = times_of(event);
   TimeRange& range = *where.range;
-  const WallTime oldest = is_saved ? event.expired_until : playable_from(event, times, state.clock());
+  const WallTime oldest = std::max(expired_until(event, range),
+                                   is_saved ? WallTime() : playable_from(event, times, state.clock()));
+  // The earliest time would name the slot that has it, which then is not the event's first.
+  const WallTime beginning = times.start - (has_gone_back(event, times) ? 1ms : 0ms);
   // As the playlists' names have them. Rounding must not reach back into what has expired.
   using std::chrono::milliseconds;
-  range.start = std::max(std::chrono::floor<milliseconds>(std::max(range.start, times.start)),
+  range.start = std::max(std::chrono::floor<milliseconds>(std::max(range.start, beginning)),
                          std::chrono::ceil<milliseconds>(oldest));
   range.end = std::chrono::floor<milliseconds>(std::min(range.end, range.start + TimeRange::kLongest));
   if (range.start >= range.end) return fail("{}", kNothingFromThen);
@@ -147,7 +160,7 @@ std::string notes_for_saving(const timeline::State& state, const Event& event, c
   std::string lines(kFirstNumbers);
   for (const timeline::Clip::Numbers& numbers : clip.tracks) lines += fmt::format(" {}", numbers.first);
   lines += '\n';
-  if (asked.start < event.expired_until)
+  if (asked.start < expired_until(event, asked))
     lines += fmt::format("{}{:.3f}\n", kExpiredUntil, to_seconds(fitted.start.time_since_epoch()));
   if (const timeline::Channel* channel = state.channel(event.channel))
     lines += note_of_expired_events(*channel, event, asked);

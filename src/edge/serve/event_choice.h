@@ -37,8 +37,8 @@ inline constexpr std::string_view kFirstNumbers = "# The playlists begin at:";
 // Seconds since 1970 follow.
 inline constexpr std::string_view kExpiredUntil = "# The range has expired until: ";
 inline constexpr std::string_view kExpiredEvent = "# Another event of the range may have expired";
-inline constexpr std::string_view kExpiredIfKeptLess =
-    "# Another event of the range may have expired, if its retention was shorter";
+// The start and the end of the range's other part follow.
+inline constexpr std::string_view kSafeRange = "# No other event has expired within: ";
 inline constexpr std::string_view kStillSettling = "# The range's end has not yet come in every rendition";
 
 }  // namespace tidewave::edge

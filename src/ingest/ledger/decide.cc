@@ -266,7 +266,7 @@ void meet_deadline(Draft& draft, const std::string& name) {
 Decision decide(const Ledger& ledger, std::span<const IngestRequest> facts, StreamClock clock,
                 WallTime wall_time, const ClockNote& clocks, const Delays& delays,
                 const WantedWindows& wanted) {
-  Draft draft{ledger.notes(), clock, ledger.state(), clocks, delays};
+  Draft draft{ledger.notes(), clock, ledger.state(), clocks, delays, wall_time};
   Decision decision;
   for (const IngestRequest& fact : facts) {
     // An event's rewind window cannot grow once it has ended.

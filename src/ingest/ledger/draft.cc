@@ -174,6 +174,7 @@ sequencer::State& ChannelDraft::sequencer_state() {
   if (sequencer_) return *sequencer_;
   sequencer::State& state = sequencer_.emplace();
   if (const auto* program = find<sequencer::Program>("")) state.program = *program;
+  if (const auto* clock = find<timeline::AirClock>("")) state.air_clock = *clock;
   for (const auto& [label, master] : all<sequencer::Master>()) state.masters.emplace(label, *master);
   for (const auto& [key, run] : all<sequencer::Run>()) {
     state.runs.emplace(run->start.id, *run);
@@ -210,6 +211,7 @@ void ChannelDraft::save_sequencer(sequencer::State state) {
   Table<sequencer::Program> programs;
   programs.emplace("", std::move(state.program));
   save(std::move(programs));
+  save(Table<timeline::AirClock>{{"", state.air_clock}});
   save(std::move(state.masters));
   save(std::move(runs));
   save(std::move(feeds));

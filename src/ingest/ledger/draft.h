@@ -29,6 +29,7 @@ struct Draft {
   timeline::State state;  // With `changes` made.
   ClockNote clocks;
   Delays delays;
+  WallTime wall_time{};
   std::vector<timeline::Change> changes;
   NoteEdits edits;
   std::vector<Notice> notices;
@@ -56,6 +57,7 @@ class ChannelDraft : public sequencer::Output {
   const std::string& channel_name() const { return name_; }
   StreamClock now() const override { return own_.clock; }
   UploadTime upload_time() const { return now() + own_.clocks.lost; }
+  timeline::ClockReadings read_clocks() const override { return {now(), upload_time(), parent_.wall_time}; }
   StreamClock on_stream_clock(UploadTime time) const { return own_.clocks.on_stream_clock(time); }
   bool reached(StreamClock time) override;
   bool is_overdue(StreamClock deadline) override;

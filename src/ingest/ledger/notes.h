@@ -85,10 +85,12 @@ struct Tables {
   Of<sequencer::Master> masters;
   Of<sequencer::Run> sequencer_runs;
   Of<sequencer::InputPlaylist> sequencer_feeds;
-  Of<RuleDate> rule_dates;  // See rule_dates.h.
+  Of<RuleDate> rule_dates;            // See rule_dates.h.
+  Of<timeline::AirClock> air_clocks;  // Of sequencer::State too, by an empty key.
 
   TIDEWAVE_TAGS(Tables, (1, channels), (2, orders), (3, names), (4, labels), (5, runs), (6, feeds),
-                (7, programs), (8, masters), (9, sequencer_runs), (10, sequencer_feeds), (11, rule_dates));
+                (7, programs), (8, masters), (9, sequencer_runs), (10, sequencer_feeds), (11, rule_dates),
+                (20, air_clocks));
 };
 
 // Whole notes to replace, or to remove where they have no value.

@@ -18,6 +18,7 @@ class Output {
   virtual ~Output() = default;
 
   virtual StreamClock now() const = 0;
+  virtual timeline::ClockReadings read_clocks() const = 0;
   // Whether that time has come. If not, advance() must be called again when it does.
   virtual bool reached(StreamClock time) = 0;
   // The same for an upload that is awaited, which also gets the time that the origins have lost.

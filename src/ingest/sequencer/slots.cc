@@ -142,6 +142,9 @@ class SlotWriter {
                                 .timing = unwrapped(segment)};
     change.padding = spot_.padding;
     change.placement.closing = pending.last && spot_.duration < 1s;
+    const timeline::ClockReadings now = context_.output.read_clocks();
+    const UploadTime made = pending.sender ? pending.sender->had : now.upload;
+    change.aired = air_time(*context_.event(), change, made, now, context_.state.air_clock);
     context_.output.emit(std::move(change));
   }
 
@@ -158,6 +161,7 @@ class SlotWriter {
       context_.output.notify(change.source ? Notice::Kind::kStoodIn : Notice::Kind::kGap,
                              fmt::format("{} at number {}", spot_.path, change.number));
     }
+    change.aired = air_time(*context_.event(), change, context_.output.read_clocks());
     context_.output.emit(std::move(change));
   }
 

@@ -11,6 +11,7 @@
 
 #include "base/tags.h"
 #include "ingest/sequencer/input.h"
+#include "timeline/air_time.h"
 
 namespace tidewave::ingest::sequencer {
 
@@ -193,6 +194,7 @@ using Feeds = std::map<std::string, InputPlaylist, std::less<>>;
 
 struct State {
   Program program;
+  timeline::AirClock air_clock;
   std::map<RunId, Run> runs;
   std::map<RunId, Feeds> feeds;                        // Has every run.
   std::map<std::string, Master, std::less<>> masters;  // By the label's text.

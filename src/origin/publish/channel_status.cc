@@ -79,6 +79,31 @@ void add_lowering_problem(const std::string& name, const timeline::Event& event,
                    name, stuck->bandwidth)});
 }
 
+void add_clock_problems(const std::string& name, const timeline::Event& event, const ingest::Ledger& ledger,
+                        NodeStatus& status) {
+  constexpr Duration kStepShownFor = 1h;
+  const auto* note = ingest::find_note(ledger.notes().tables().air_clocks, name + '/');
+  if (note == nullptr) return;
+  const timeline::AirClock& clock = *note;
+  if (clock.step != 0s && (clock.doubts_step || ledger.upload_time() - clock.stepped < kStepShownFor)) {
+    status.problems.push_back(
+        {Problem::Severity::kWarning,
+         fmt::format("{}: the origins' time stepped by {:+.0f} s, so clips may be off; check their clocks",
+                     name, to_seconds(clock.step))});
+  }
+  const auto is_dated = [](const auto& track) { return !track->blocks.empty() && track->newest().date; };
+  if (clock.is_steady && std::chrono::abs(clock.lateness) > timeline::kLeastClockStep &&
+      std::ranges::any_of(event.tracks, is_dated)) {
+    status.problems.push_back(
+        {Problem::Severity::kWarning,
+         fmt::format(
+             "{}: the encoder's dates are {:.0f} s {} its uploads, so clips may be off; correct its clock, "
+             "or send no dates",
+             name, to_seconds(std::chrono::abs(clock.lateness)),
+             clock.lateness > 0s ? "behind" : "ahead of")});
+  }
+}
+
 // Whether viewers of some variant get another's segments under this ceiling.
 bool lowers(const timeline::Event& event, std::uint64_t ceiling) {
   return event.master && std::ranges::any_of(event.master->variants, [&](const timeline::Variant& variant) {
@@ -137,6 +162,7 @@ void add_channels(const ingest::Ledger& ledger, WallTime now, NodeStatus& status
     if (event.ended || !event.master) continue;
     add_duration_problems(name, event, status);
     add_lowering_problem(name, event, status);
+    add_clock_problems(name, event, ledger, status);
   }
 }
 

@@ -1,5 +1,6 @@
 #include "origin/publish/channel_status.h"
 
+#include <fmt/chrono.h>
 #include <gtest/gtest.h>
 
 #include "support/ingest_rig.h"
@@ -58,6 +59,49 @@ TEST(ChannelStatus, WarnsOfASourceThatHasDiedUntilItSendsAgain) {
   EXPECT_EQ(warnings(), "match: source main was sending and has stopped, so it cannot take over");
   main.as("@main.2").push(0);
   EXPECT_EQ(warnings(), "");
+}
+
+std::string clock_warnings(const ingest::Rig& rig) {
+  NodeStatus status;
+  add_channels(rig.publisher.ledger(), {}, status);
+  std::string all;
+  for (const auto& [severity, text] : status.problems) {
+    if (severity == Problem::Severity::kWarning) all += text.substr(0, text.find(','));
+  }
+  return all;
+}
+
+TEST(ChannelStatus, WarnsForAnHourOfAStepInTheOriginsTime) {
+  ingest::Rig rig;
+  const ingest::Encoder main{.rig = &rig, .seconds = 20};
+  broadcast({main}, 0, 4);
+  EXPECT_EQ(clock_warnings(rig), "");
+  rig.host.wall_offset += 30s;
+  broadcast({main}, 4, 20);
+  EXPECT_EQ(clock_warnings(rig), "match: the origins' time stepped by +30 s");
+  broadcast({main}, 20, 190);
+  EXPECT_EQ(clock_warnings(rig), "");
+}
+
+TEST(ChannelStatus, WarnsOfDatesThatFallBehindButNotOfABacklog) {
+  ingest::Rig rig;
+  ingest::Encoder main{.rig = &rig};
+  for (int number = 0; number < 30; ++number) {
+    const auto date = std::chrono::floor<std::chrono::seconds>(rig.host.wall_time()) + number * 2s;
+    main.tags[number] =
+        fmt::format("#EXT-X-PROGRAM-DATE-TIME:{:%FT%T}Z", fmt::gmtime(date.time_since_epoch().count()));
+  }
+  broadcast({main}, 0, 4);
+  rig.wait(16s);
+  for (int number = 4; number < 12; ++number) {
+    main.push(number);
+    EXPECT_EQ(clock_warnings(rig), "");
+  }
+  broadcast({main}, 12, 16);
+  EXPECT_EQ(clock_warnings(rig), "");
+  rig.wait(15s);
+  broadcast({main}, 16, 20);
+  EXPECT_TRUE(clock_warnings(rig).starts_with("match: the encoder's dates are 1")) << clock_warnings(rig);
 }
 
 TEST(ChannelStatus, CallsItsOnlySourceSilentOnceThatHasDied) {

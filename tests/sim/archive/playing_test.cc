@@ -153,6 +153,35 @@ TEST_F(Sealed, WithoutDatesTheTimeIsThatOfPublication) {
   EXPECT_EQ(first_segment(fmt::format("master.m3u8?start={:.3f}", then - 1)), content(1, 10));
 }
 
+TEST_F(Sealed, ClipsOutliveAFirstEncoderWhoseClockWasAhead) {
+  tree.edit_origin = [](origin::Settings& settings) {
+    settings.ingest.defaults.rewind_window = 300s;
+    settings.ingest.defaults.retention = 600s;
+  };
+  start();
+  const auto broadcast = [&](int count) {
+    for (int round = 0; round < count; ++round) publish(1);
+  };
+  clock_error = 3600;
+  broadcast(200);
+  clock_error = 0;
+  restart_packager(0);
+  broadcast(60);
+  EXPECT_EQ(first_segment(from(-50)), content(1, 0));
+  EXPECT_EQ(first_segment(between(3620, 3630)), content(1, 10));
+  EXPECT_EQ(first_segment(from(400)), content(1, 200));
+  EXPECT_EQ(first_segment(from(420)), content(1, 210));
+  EXPECT_EQ(first_segment(between(420, 430)), content(1, 210));
+
+  // Some of the early dates have expired, and others have not.
+  const auto saved = [&](int start, int end) { return master(between(start, end) + "&all_variants=1"); };
+  for (int round = 0; round < 200 && saved(3600, 3602).status == 200; ++round) broadcast(1);
+  ASSERT_EQ(saved(3600, 3602).status, 404);
+  EXPECT_THAT(saved(3600, 4000).body.view(), HasSubstr("has expired until"));
+  EXPECT_THAT(saved(420, 430).body.view(), AllOf(HasSubstr("STREAM-INF"), Not(HasSubstr("expired"))));
+  EXPECT_EQ(first_segment(between(420, 430)), content(1, 210));
+}
+
 TEST_F(Sealed, ATimeThatMakesNoSenseIsExplained) {
   start();
   publish(5);

@@ -30,8 +30,8 @@ std::string ArchiveRig::content(int rendition, int number) const {
 std::string ArchiveRig::tags_before(int number) const {
   std::string tags = number == discontinuity_at ? "#EXT-X-DISCONTINUITY\n" : "";
   if (has_dates)
-    tags +=
-        fmt::format("#EXT-X-PROGRAM-DATE-TIME:{:%FT%T}Z\n", fmt::gmtime(std::time_t{kKickOff + 2 * number}));
+    tags += fmt::format("#EXT-X-PROGRAM-DATE-TIME:{:%FT%T}Z\n",
+                        fmt::gmtime(std::time_t{kKickOff + 2 * number + clock_error}));
   if (rotates_keys) tags += fmt::format("#EXT-X-KEY:METHOD=SAMPLE-AES,URI=\"{}.key\"\n", number / 10);
   return tags;
 }

@@ -36,6 +36,7 @@ class ArchiveRig : public testing::Test {
   Host& client = world.add_host("client");
   std::size_t segment_size = 100;
   bool has_dates = true;
+  int clock_error = 0;  // The packager's, in seconds.
   bool rotates_keys = false;
   int discontinuity_at = -1;
 

@@ -1,7 +1,6 @@
 // What a master tells `tidewave save` of events that have expired whole.
 #include "edge/serve/event_choice.h"
 #include "sim/archive/rig.h"
-#include "support/known_issue.h"
 
 namespace tidewave::sim {
 namespace {
@@ -27,7 +26,6 @@ class Saving : public ArchiveRig, public testing::WithParamInterface<int> {
     start();
     publish(100, true);
     EXPECT_FALSE(lacks_an_event_from(-5000));
-    EXPECT_FALSE(is_told(edge::kExpiredIfKeptLess, -5000));
     world.run_for(GetParam() * 1s);
     restart_packager(segments_apart);
     publish(10, true);
@@ -44,18 +42,17 @@ TEST_P(Saving, LearnsOfAnEventThatHasExpiredWhole) {
   EXPECT_TRUE(lacks_an_event_from(0));
   EXPECT_TRUE(lacks_an_event_from(199));
   EXPECT_FALSE(lacks_an_event_from(200));
-  EXPECT_FALSE(is_told(edge::kExpiredIfKeptLess, 200));
 }
 
 // To a channel that began again, so recent an event looks like another channel's.
-TEST_P(Saving, IsAtLeastWarnedOfAnEventThatTodaysRetentionWouldHaveKept) {
+TEST_P(Saving, LearnsOfAnEventThatTodaysRetentionWouldHaveKept) {
   publish_two_events(10);
   world.run_for(70s);
-  EXPECT_TRUE(is_told(GetParam() > 100 ? edge::kExpiredIfKeptLess : edge::kExpiredEvent, 150));
   EXPECT_TRUE(lacks_an_event_from(119));
-  if (GetParam() > 100) {
-    EXPECT_KNOWN_ISSUE("save-only-warns", lacks_an_event_from(150), /*wanted=*/true, /*today=*/false);
-  }
+  EXPECT_TRUE(lacks_an_event_from(150));
+  EXPECT_TRUE(
+      is_told(fmt::format("{}{}.000 {}.000", edge::kSafeRange, kKickOff + 200, kKickOff + 9000), 150));
+  EXPECT_FALSE(lacks_an_event_from(200));
 }
 
 INSTANTIATE_TEST_SUITE_P(, Saving, testing::Values(80, 200, 2000), testing::PrintToStringParamName());
