@@ -11,4 +11,4 @@ Letting keys imply it was dropped: keys under `[channels]` that only some channe
 
 **Test.** `safe-defaults.test.mjs`, "settings for access tokens...".
 
-**Cost.** Such a file needs one more line before the upgrade. A table whose name differs from a channel's in case is still another channel's.
+**Cost.** Such a file needs one more line before the upgrade. A table whose name differs from a channel's only in case [closes that channel](../safe-fleet-defaults.md).

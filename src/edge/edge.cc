@@ -95,6 +95,12 @@ class RunningEdge final : public Edge {
     }
     const auto viewers = sessions_.viewers_by_channel();
     for (const auto& [name, channel] : state_.channels()) {
+      const std::string& why_closed = configuration_->channel(name).why_closed;
+      if (!why_closed.empty() && !configuration_->channels.contains(name)) {
+        status.problems.push_back(
+            {Problem::Severity::kCritical,
+             fmt::format("keeps {} closed until it has settings of its own: {}", name, why_closed)});
+      }
       const auto count = viewers.find(overload::channel_mark(name));
       if (count != viewers.end()) status.channels[name]["viewers"] = static_cast<double>(count->second);
     }

@@ -199,6 +199,12 @@ struct Keys {
   bool operator==(const Keys&) const = default;
 };
 
+// An order of names in which those that differ only in case are neighbours.
+struct CaseVariantsTogether {
+  using is_transparent = void;
+  bool operator()(std::string_view a, std::string_view b) const;
+};
+
 // All that an edge or a router is configured with, apart from the fleet. A router has no site.
 struct Configuration {
   std::string name;
@@ -206,7 +212,7 @@ struct Configuration {
   Settings settings;
   Keys keys;
   ChannelSettings channel_defaults;
-  using Channels = std::map<std::string, ChannelSettings, std::less<>>;
+  using Channels = std::map<std::string, ChannelSettings, CaseVariantsTogether>;
   Channels channels;
   // Gives `channels` as they are with the settings that the origins store. Optional.
   std::function<Channels(const timeline::StoredSettings&)> channels_with;
@@ -228,10 +234,9 @@ struct Configuration {
 
   Configuration with(const timeline::StoredSettings& stored) const;
 
-  const ChannelSettings& channel(std::string_view channel_name) const {
-    const auto found = channels.find(channel_name);
-    return found == channels.end() ? channel_defaults : found->second;
-  }
+  // A channel with no settings is closed if its name has some in another case. They were probably meant for
+  // it, and the defaults might admit everybody.
+  const ChannelSettings& channel(std::string_view channel_name) const;
 };
 
 }  // namespace tidewave::edge

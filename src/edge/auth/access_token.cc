@@ -72,8 +72,8 @@ std::string make_access_token(const JwsKey& key, const AccessClaims& claims) {
   return write_jwt(key, written);
 }
 
-std::string_view access_token_of(const http::Request& request) {
-  return request.query("entry").value_or(bearer_token(request));
+std::string access_token_of(const http::Request& request) {
+  return request.decoded_query("entry").value_or(std::string(bearer_token(request)));
 }
 
 const std::vector<JwsKey>& AccessTokens::keys_of(const ChannelSettings& settings) const {

@@ -30,7 +30,7 @@ struct AccessClaims {
 std::string make_access_token(const JwsKey& key, const AccessClaims& claims);
 
 // From `?entry=`, or else the Authorization header.
-std::string_view access_token_of(const http::Request& request);
+std::string access_token_of(const http::Request& request);
 
 // Belongs to one thread.
 class AccessTokens {

@@ -95,6 +95,26 @@ TEST_F(OtherCdn, PullsNeedTheKeyAndNoSessionOrPlaceAndMayBeCached) {
     EXPECT_EQ(get(unknown, with_key).status, 404) << unknown;
 }
 
+TEST_F(OtherCdn, AnOverflowKeyOpensNoChannelThatIsRestrictedInAnyWay) {
+  std::vector<std::string> targets{"/cdn/match/master.m3u8"};
+  while (targets.size() < 3)
+    targets.push_back(beside(targets.back(), uris(get(targets.back(), with_key)).back()));
+  const auto expect = [&](int status) {
+    world.run_for(1s);
+    for (const std::string& target : targets) EXPECT_EQ(get(target, with_key).status, status) << target;
+  };
+  shield.commit({timeline::Restrict{timeline::SetBlackout{{"ES"}}}});
+  expect(403);
+  shield.commit({timeline::Restrict{timeline::SetBlackout{}}});
+  expect(200);
+  for (const ChannelSettings& settings :
+       {ChannelSettings{.require_entry = true}, ChannelSettings{.bind_session = "network"},
+        ChannelSettings{.countries = {"PT"}}}) {
+    reconfigure([&](Configuration& configuration) { configuration.channels["match"] = settings; });
+    expect(403);
+  }
+}
+
 TEST_F(OtherCdn, APullOfATimeRangeListsOnlyThatRange) {
   shield.commit({timeline::EndEvent{}});
   shield.commit({timeline::OpenEvent{}, timeline::AddTrack{0}});

@@ -125,6 +125,24 @@ TEST_F(PaidChannel, AnEdgeWithNoDatabaseKeepsABlackoutByServingNobody) {
   EXPECT_THAT(statuses_everywhere({playlist, master(token("fan"))}), Each(403));
 }
 
+TEST_F(PaidChannel, ATokenMayBePercentEscaped) {
+  std::string escaped;
+  for (const char letter : token("fan")) escaped += letter == '.' ? "%2E" : std::string(1, letter);
+  EXPECT_EQ(get(join(master(escaped))).status, 200);
+  EXPECT_EQ(get(master(escaped + "%2")).status, 403);
+}
+
+TEST_F(PaidChannel, SettingsUnderAnotherCaseCloseTheChannel) {
+  const std::string playlist = join(master(token("fan")));
+  configure_all([](Configuration& configuration) {
+    configuration.channels = {{"Match", {.require_entry = true}}, {"last", {}}, {"Next", {}}};
+    configuration.channel_defaults.require_entry = false;
+  });
+  EXPECT_THAT(statuses_everywhere({playlist, std::string(kMaster)}), Each(503));
+  configure_all([](Configuration& configuration) { configuration.channels["match"] = {}; });
+  EXPECT_EQ(get(playlist).status, 200);
+}
+
 TEST_F(PaidChannel, BindingHoldsForSessionsThatBeganBeforeIt) {
   client = IpAddress::parse("192.0.2.1").value();
   const std::string playlist = join(master(token("fan")));

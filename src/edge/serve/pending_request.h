@@ -43,6 +43,7 @@ struct PendingRequest {
   std::optional<Visit> visit;            // A playlist's, if it may be sent to another site.
   std::shared_ptr<const timeline::Archived> archived;  // An old object's, once its pages have been read.
   bool is_pull = false;                                // It comes from another CDN, and has no session.
+  bool has_only_overflow_key = false;                  // A pull's, which then gets no restricted channel.
   std::optional<Instant> put_off_until;
   std::optional<Wait> waiting_for;
   // Where it goes on when it is next woken, if not from the start.

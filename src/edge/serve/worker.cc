@@ -104,10 +104,7 @@ void Worker::take(const http::Request& request, http::Responder responder, bool 
     case Resource::kPlaylist:
     case Resource::kObject:
     case Resource::kSteering: {
-      const Result<> allowed =
-          route.resource == Resource::kMaster
-              ? check_access(request, pending)
-              : check_session(route, pending).and_then([&] { return check_ticket(request, pending); });
+      const Result<> allowed = checks_.check_viewer(request, route, pending);
       if (!allowed && !has_awaited_rules && may_pass_with_newer_rules(route, pending))
         return put_off(request, route, pending);
       if (!allowed) return context_.answer(pending, error_reply(403, allowed.error().message));
@@ -131,41 +128,6 @@ void Worker::take(const http::Request& request, http::Responder responder, bool 
     default:
       return send_fixed(pending, fixed_reply(request, route, pending.options));
   }
-}
-
-Result<> Worker::check_access(const http::Request& request, PendingRequest& pending) {
-  // What sets players apart concerns only HLS.
-  if (!pending.where.is_dash) pending.player = player_of(request);
-  return redirector_.read_join(request, pending.where.channel).and_then([&](Join join) {
-    pending.join = std::make_shared<Join>(std::move(join));
-    return access_.check_newcomer(*pending.join, pending);
-  });
-}
-
-Result<> Worker::check_session(const Route& route, PendingRequest& pending) {
-  Result<Session> session = access_.check_session(route.token, pending);
-  if (!session) return fail(session.error());
-  if (context_.barrier.newest().position() == 0) pending.early_token = route.token;
-  pending.where.site = std::move(session->site);
-  pending.where.for_chromium = session->is_chromium;
-  pending.where.for_gstreamer = session->is_gstreamer;
-  pending.where.for_script = session->is_script && route.rewind;
-  pending.where.is_low_latency = session->is_low_latency && !route.rewind && !route.is_dash;
-  return {};
-}
-
-Result<> Worker::check_again(PendingRequest& pending) {
-  const std::uint64_t version = context_.configuration->stored_version;
-  if (std::exchange(pending.stored_version, version) != version) {
-    if (pending.join) {
-      return redirector_.check_entry(*pending.join).and_then([&] {
-        return access_.check_newcomer(*pending.join, pending);
-      });
-    }
-    if (!pending.early_token.empty())
-      return access_.check_session(pending.early_token, pending).map([](const Session&) {});
-  }
-  return access_.check_timeline(pending);
 }
 
 bool Worker::is_current() const {
@@ -231,37 +193,10 @@ void Worker::await_rules(std::shared_ptr<const KeptRequest> kept, PendingRequest
   context_.hold(pending, Wait::kBarrier, wake);
 }
 
-Result<> Worker::check_ticket(const http::Request& request, PendingRequest& pending) const {
-  const auto ticket =
-      pending.resource == Resource::kPlaylist ? request.query(OverflowUrls::kTicket) : std::nullopt;
-  if (!ticket) return {};
-  if (!context_.overflow_urls.is_ticket(pending.where.channel, *ticket))
-    return fail("no master playlist has listed this URL");
-  pending.where.cdn_ticket = *ticket;
-  return {};
-}
-
-Result<> Worker::check_pull(const http::Request& request, const Route& route) const {
-  const auto has_its_key = [&](const auto& cdn) { return cdn.second.key.accepts(request); };
-  if (std::ranges::none_of(context_.configuration->cdns, has_its_key))
-    return fail("this needs the key of a [cdns.NAME] table, as `Authorization: Bearer KEY`");
-  if (route.pass.empty()) {
-    const ChannelSettings& channel = context_.configuration->channel(route.channel);
-    const bool is_restricted =
-        !route.channel.empty() && (channel.require_entry || !channel.countries.empty());
-    const auto stands_in_front = [&](const auto& cdn) { return cdn.second.url.empty() && has_its_key(cdn); };
-    if (!is_restricted || std::ranges::any_of(context_.configuration->cdns, stands_in_front)) return {};
-    return fail(
-        "this channel is restricted, and the key is for overflow: use that of a [cdns.NAME] table with no "
-        "`url`");
-  }
-  return context_.overflow_urls.check_pass(route, context_.session_clock.read(context_.loop.now()));
-}
-
 // A pull stands for many viewers, so it takes no place and is not rationed.
 void Worker::serve_pull(const http::Request& request, const Route& route, PendingRequest& pending) {
   pending.is_pull = true;
-  if (const Result<> allowed = check_pull(request, route); !allowed)
+  if (const Result<> allowed = checks_.check_pull(request, route, pending); !allowed)
     return context_.answer(pending, error_reply(403, allowed.error().message));
   if (route.resource == Resource::kUnknown || route.resource == Resource::kSiteHealth)
     return context_.answer(pending, fixed_reply(request, route, pending.options));
@@ -345,11 +280,13 @@ void Worker::charge_and_dispatch(PendingRequest& pending) {
 
 void Worker::dispatch(PendingRequest& pending, Instant now) {
   if (!context_.configuration->channel(pending.where.channel).why_closed.empty())
-    return context_.answer(pending, error_reply(503, "this edge cannot use the channel's stored settings",
+    return context_.answer(pending, error_reply(503,
+                                                "this edge cannot use the channel's stored settings, or has "
+                                                "settings only for its name in another case",
                                                 "Retry-After: 1\r\n"));
   // It may have come before this edge knew the timeline.
-  if (pending.waiting_for && !pending.is_pull) {
-    if (const Result<> lasts = check_again(pending); !lasts)
+  if (pending.waiting_for) {
+    if (const Result<> lasts = checks_.check_again(pending); !lasts)
       return context_.answer(pending, error_reply(403, lasts.error().message));
   }
   switch (pending.resource) {

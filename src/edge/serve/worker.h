@@ -13,6 +13,7 @@
 #include "edge/serve/master_handler.h"
 #include "edge/serve/object_handler.h"
 #include "edge/serve/playlist_handler.h"
+#include "edge/serve/request_checks.h"
 #include "edge/serve/watch_page.h"
 #include "edge/serve/worker_context.h"
 
@@ -51,13 +52,8 @@ class Worker final : public http::Handler {
   struct KeptRequest;
 
   void take(const http::Request& request, http::Responder responder, bool has_awaited_rules);
-  Result<> check_access(const http::Request& request, PendingRequest& pending);
-  Result<> check_session(const Route& route, PendingRequest& pending);
   http::Response fixed_reply(const http::Request& request, const Route& route, const RequestOptions& options);
-  Result<> check_pull(const http::Request& request, const Route& route) const;
   void serve_pull(const http::Request& request, const Route& route, PendingRequest& pending);
-  // For a request that has waited.
-  Result<> check_again(PendingRequest& pending);
   bool may_pass_with_newer_rules(const Route& route, const PendingRequest& pending) const;
   void put_off(const http::Request& request, const Route& route, PendingRequest& pending);
   void reject_until_fresh(PendingRequest& pending);
@@ -66,7 +62,6 @@ class Worker final : public http::Handler {
   void await_rules(std::shared_ptr<const KeptRequest> kept, PendingRequest& pending);
   bool is_current() const;
   bool is_starting() const { return context_.refreshed_at == Instant::min(); }
-  Result<> check_ticket(const http::Request& request, PendingRequest& pending) const;
   void steer(const http::Request& request, PendingRequest& pending);
   // Says whether the request was sent to another site.
   bool evacuate(PendingRequest& pending);
@@ -83,6 +78,7 @@ class Worker final : public http::Handler {
   AccessControl access_;
   Experience& experience_;
   Redirector redirector_;
+  RequestChecks checks_{context_, access_, redirector_};
   Steering steering_;
   cache::PageReader pages_;
   MasterHandler masters_;

@@ -38,17 +38,20 @@ void WorkerContext::answer(PendingRequest& pending, http::Response response) {
     note_delivery(pending, response.body.size());
   if (pending.is_pull) {
     let_cdn_cache(response);
-  } else if (pending.resource == Resource::kObject) {
-    const ChannelSettings& channel = configuration->channel(pending.where.channel);
-    if (channel.require_entry || !channel.countries.empty() || channel.binds_sessions() ||
-        barrier.newest().restrictions().blackouts.contains(pending.where.channel))
-      keep_from_shared_caches(response);
+  } else if (pending.resource == Resource::kObject && is_restricted(pending.where.channel)) {
+    keep_from_shared_caches(response);
   }
   if (!pending.backups_header.empty() && response.status == 200)
     response.headers = Bytes(std::string(response.headers.view()) + pending.backups_header);
   if (!pending.cors_headers.empty()) replace_cors_headers(response, pending.cors_headers);
   if (configuration->settings.access_log) response.log_note = log_note(pending, response);
   pending.responder.send(std::move(response));
+}
+
+bool WorkerContext::is_restricted(const std::string& name) const {
+  const ChannelSettings& channel = configuration->channel(name);
+  return channel.require_entry || !channel.countries.empty() || channel.binds_sessions() ||
+         barrier.newest().restrictions().blackouts.contains(name);
 }
 
 void WorkerContext::note_delivery(const PendingRequest& pending, std::size_t bytes) {

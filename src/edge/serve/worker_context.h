@@ -61,6 +61,9 @@ class WorkerContext {
   // null.
   const timeline::State* under_lease(const PendingRequest& pending, Instant now) const;
 
+  // Whether some viewers may not have what others get.
+  bool is_restricted(const std::string& name) const;
+
   Expiry expiry_after(Duration lifetime) const;
   // Fails if the session is over.
   Result<> check(const Expiry& expiry, Instant now) const;
