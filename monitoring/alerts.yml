@@ -75,9 +75,16 @@ groups:
       - alert: NewcomersRefused
         expr: sum by (role) (rate(tidewave_router_refused_total[1m])) > 0
         for: 30s
-        labels: { severity: warning, promise: "5" }
+        labels: { severity: warning, promise: "5", role: router }
         annotations:
           summary: "Routers refuse newcomers, as no permitted site has room."
+
+      - alert: EdgesUnreachable
+        expr: min(tidewave_router_reaches_no_room) > 0
+        for: 10s
+        labels: { severity: critical, promise: "5" }
+        annotations:
+          summary: "Neither routers nor viewers reach the public URL of any edge that has room."
 
       - alert: OriginFetchesOverBound
         expr: max(tidewave_origin_fetches_per_segment_max > 4 and delta(tidewave_origin_fetches_per_segment_max[5m]) > 0)

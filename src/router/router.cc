@@ -5,6 +5,9 @@ namespace {
 
 const metrics::GaugeDef kFreePlaces{"tidewave_router_free_places",
                                     "Newcomers that the edges would admit now, as far as this router knows."};
+const metrics::GaugeDef kReachesNoRoom{
+    "tidewave_router_reaches_no_room",
+    "1 while neither this router nor any viewer reaches the public URL of an edge that has room."};
 
 constexpr Duration kCutOffAfter = 3s;
 constexpr Duration kTick = 100ms;
@@ -117,8 +120,13 @@ NodeStatus Router::status() const {
   }
   if (const auto& urls = reachability_.unreachable(); !urls.empty()) {
     status.problems.push_back(
-        {.text = fmt::format("cannot reach {}{}, where no viewer arrives either", urls.front(),
-                             urls.size() > 1 ? fmt::format(" and {} more", urls.size() - 1) : "")});
+        {reachability_.reaches_no_room() ? Problem::Severity::kCritical : Problem::Severity::kWarning,
+         fmt::format("cannot reach {}{}, where no viewer arrives either{}", urls.front(),
+                     urls.size() > 1 ? fmt::format(" and {} more", urls.size() - 1) : "",
+                     reachability_.reaches_no_room()
+                         ? ". No other edge has room, so newcomers may be unable to play: check the edges' "
+                           "public names, firewalls and certificates"
+                         : "")});
   }
   if (ready() && totals.free == 0)
     status.problems.push_back({.text = has_cdn_ ? "sends newcomers to a CDN: no edge has room"
@@ -127,6 +135,7 @@ NodeStatus Router::status() const {
 }
 
 void Router::collect_metrics() {
+  registry_.gauge(kReachesNoRoom).Set(reachability_.reaches_no_room() ? 1 : 0);
   registry_.gauge(kFreePlaces).Set(static_cast<double>(balancer_.dispatcher().totals().free));
 }
 

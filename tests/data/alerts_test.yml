@@ -79,6 +79,19 @@ tests:
         eval_time: 2m
         exp_samples: [{ labels: "{}", value: 1 }]
 
+  - name: no router reaches an edge with room
+    interval: 5s
+    input_series:
+      - { series: 'tidewave_router_reaches_no_room{instance="a"}', values: 1x30 }
+      - { series: 'tidewave_router_reaches_no_room{instance="b"}', values: 0x12 1x17 }
+    promql_expr_test:
+      - expr: 'count(ALERTS{alertstate="firing",alertname="EdgesUnreachable"})'
+        eval_time: 1m
+        exp_samples: []
+      - expr: 'count(ALERTS{alertstate="firing",alertname="EdgesUnreachable"})'
+        eval_time: 150s
+        exp_samples: [{ labels: "{}", value: 1 }]
+
   - name: an encoder dies beside an origin that is cut off
     interval: 5s
     input_series:

@@ -34,6 +34,7 @@ async function startPrometheus(operator) {
 
 test("the alerts fire on their faults, and use only metrics that exist", async (t) => {
   const operator = await Operator.begin(t);
+  await operator.run(`promtool check rules --lint-fatal ${MONITORING}/alerts.yml`);
   await operator.run(`promtool test rules ${ROOT}tests/data/alerts_test.yml`);
   const reference = await operator.run("tidewave reference metrics");
   const used = [await readFile(`${MONITORING}/alerts.yml`, "utf8"), ...(await dashboardQueries())].join();

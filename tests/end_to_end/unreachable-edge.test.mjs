@@ -33,3 +33,25 @@ test("newcomers are not sent to an edge that they cannot reach", async (t) => {
   assert.equal(arrivals.slice(-40).filter((arrived) => !arrived).length, 0);
   assert.match(await cluster.command("status"), new RegExp(`cannot reach http://127.0.0.1:${port}`));
 });
+
+test("`status --check` fails when no edge can be reached", async (t) => {
+  const deadEnd = createServer((connection) => connection.destroy());
+  await once(deadEnd.listen(0, "127.0.0.1"), "listening");
+  t.after(() => deadEnd.close());
+  const { port } = /** @type {import("node:net").AddressInfo} */ (deadEnd.address());
+  const cluster = await Cluster.start(t, {
+    shields: 1,
+    edges: 1,
+    init: ["--routers", "1"],
+    prepare: async ({ config }) => {
+      const text = await readFile(config, "utf8");
+      await writeFile(config, text.replace('name = "edge-0"', `$&\npublic_url = "http://127.0.0.1:${port}"`));
+    },
+  });
+  await until("the check to fail", () =>
+    cluster.command("status", "--check").then(
+      () => false,
+      (error) => /newcomers may be unable to play/.test(error.message),
+    ),
+  );
+});

@@ -43,8 +43,9 @@ overload::Places Reachability::filter(overload::Places places) {
     if (name.has_failed) unreachable_.push_back(url);
   }
   ask_those_due();
-  return std::ranges::any_of(reachable, &overload::SitePlaces::free) ? std::move(reachable)
-                                                                     : std::move(places);
+  const bool reaches_room = std::ranges::any_of(reachable, &overload::SitePlaces::free);
+  reaches_no_room_ = !reaches_room && std::ranges::any_of(places, &overload::SitePlaces::free);
+  return reaches_room ? std::move(reachable) : std::move(places);
 }
 
 // An edge that has just lost its viewers has never been asked, and so comes first.

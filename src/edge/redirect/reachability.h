@@ -25,6 +25,8 @@ class Reachability {
   overload::Places filter(overload::Places places);
   // The URLs that were unreachable at the last call.
   const std::vector<std::string>& unreachable() const { return unreachable_; }
+  // Whether they are those of all the edges that had room.
+  bool reaches_no_room() const { return reaches_no_room_; }
 
  private:
   struct Name {
@@ -43,6 +45,7 @@ class Reachability {
   std::vector<std::string> keys_;
   std::map<std::string, Name> names_;  // By URL. Only of edges that no viewer calls.
   std::vector<std::string> unreachable_;
+  bool reaches_no_room_ = false;
   Instant filtered_at_;
   Instant asked_at_;
 };
