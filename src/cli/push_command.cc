@@ -52,6 +52,8 @@ void push(PushArguments arguments) {
   if (options.origins.empty()) {
     cluster = check(config::load(arguments.config));
     options.origins = ops::ingest_urls(*cluster);
+    if (const auto authority = secret_path(*cluster, config::secret::kAuthority); exists(authority))
+      options.authority = authority;
     if (arguments.token_file.empty())
       arguments.token_file = secret_path(*cluster, config::secret::kIngestToken);
   }

@@ -128,9 +128,9 @@ std::optional<net::Validity> https_validity(const Cluster& cluster, const NodeCo
 Result<> check_https_dates(const Cluster& cluster, const NodeConfig& node, WallTime now) {
   const auto validity = https_validity(cluster, node);
   if (!validity || (validity->from <= now && now <= validity->until)) return {};
-  return fail("the certificate in {} {} by this machine's clock; replace it",
-              https_certificate(cluster, node).string(),
-              now < validity->from ? "is not valid yet" : "has expired");
+  return fail(
+      "the certificate in {} {} by this machine's clock, or the same holds for its issuer's; replace it",
+      https_certificate(cluster, node).string(), now < validity->from ? "is not valid yet" : "has expired");
 }
 
 Result<> check_https_dates(const Cluster& cluster) {

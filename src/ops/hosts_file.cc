@@ -164,11 +164,12 @@ Result<config::Cluster> read_hosts_file(const std::filesystem::path& file) {
   read_settings_tables(root, cluster);
   for (auto& [role, settings] : cluster.settings) settings.try_emplace("listen", "::");
 
-  // `tls` adds HTTPS, so that tokens do not travel in the clear; docs/performance.md has its cost. Off, as it
-  // needs a certificate that clients trust. Turn it on wherever viewers or packagers come over a network that
-  // is not yours. See journal/tls-records.md.
+  // Origins serve HTTPS unless it is refused, so that the ingest token does not travel in the clear. For
+  // viewers it is off, as it needs public names and a certificate that browsers trust; docs/performance.md
+  // has its cost. Turn it on wherever they come over a network that is not yours. See
+  // journal/safe-fleet-defaults.md and journal/tls-records.md.
   Placement placement(cluster, root.number("base_port", {1, 65535}, kDefaultBasePort),
-                      root.flag("tls", false));
+                      {.origins = root.flag("tls", true), .viewers = root.flag("tls", false)});
   for (TableReader& group : root.tables("hosts")) read_group(group, placement, cluster);
   read_sites(root, cluster);
   move_regions_to_sites(root, cluster);

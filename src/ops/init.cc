@@ -20,7 +20,7 @@ using config::NodeConfig;
 using config::Role;
 
 Result<> place_nodes(Cluster& cluster, const InitOptions& options, int base_port) {
-  Placement placement(cluster, base_port, options.tls);
+  Placement placement(cluster, base_port, {options.tls, options.tls});
   const auto region = [&](int number) { return fmt::format("region-{}", number % options.regions); };
   for (const auto& [role, count] : {std::pair{Role::kOrigin, 3},
                                     {Role::kShield, options.shields},

@@ -7,7 +7,7 @@ namespace tidewave::ops {
 using config::NodeConfig;
 using config::Role;
 
-Placement::Placement(const config::Cluster& cluster, int base_port, bool https)
+Placement::Placement(const config::Cluster& cluster, int base_port, Https https)
     : base_port_(base_port), https_(https), control_port_(cluster.mutual_tls) {
   for (const NodeConfig& node : cluster.nodes) {
     const auto number =
@@ -25,7 +25,8 @@ Result<NodeConfig> Placement::place(Role role, const std::string& host, const st
   node.port = next_port++;
   node.admin_port = next_port++;
   if (role == Role::kOrigin) node.peer_port = next_port++;
-  if (role != Role::kShield && https_) node.tls_port = next_port++;
+  if (faces_viewers(role) ? https_.viewers : role == Role::kOrigin && https_.origins)
+    node.tls_port = next_port++;
   if (control_port_) node.control_port = next_port++;
   if (role == Role::kEdge) node.peer_port = next_port++;
   if (next_port > 65536) {

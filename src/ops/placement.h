@@ -10,10 +10,16 @@ namespace tidewave::ops {
 
 inline constexpr int kDefaultBasePort = 9000;
 
+// Which nodes get a `tls_port`.
+struct Https {
+  bool origins = false;
+  bool viewers = false;  // Edges and routers.
+};
+
 class Placement {
  public:
   // Goes on after the names and ports that `cluster` already has. A new machine starts at `base_port`.
-  Placement(const config::Cluster& cluster, int base_port, bool https);
+  Placement(const config::Cluster& cluster, int base_port, Https https);
 
   void skip_to(const std::string& host, int port) { next_port_[host] = port; }
 
@@ -22,7 +28,7 @@ class Placement {
 
  private:
   int base_port_;
-  bool https_;
+  Https https_;
   bool control_port_;
   std::map<config::Role, int> next_number_;
   std::map<std::string, int> next_port_;  // By host.

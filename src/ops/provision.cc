@@ -11,6 +11,7 @@
 #include "config/secrets.h"
 #include "edge/auth/jws.h"
 #include "net/tls/certificates.h"
+#include "net/tls/tls.h"
 #include "ops/issued.h"
 
 namespace tidewave::ops {
@@ -101,7 +102,7 @@ class Issuer {
 };
 
 Result<> create_certificates(const Cluster& cluster) {
-  const bool https = cluster.nodes.front().tls_port != 0;
+  const bool https = std::ranges::any_of(cluster.nodes, &NodeConfig::tls_port);
   if (!https && !cluster.mutual_tls) return {};
   Issuer issuer(cluster);
   auto done =
@@ -167,6 +168,28 @@ Result<> hand_out_configuration(const Cluster& cluster, const std::map<std::stri
   return {};
 }
 
+// Gives the host the operator's HTTPS certificate, if that is from an outside authority. One that was put
+// into the host's folder by hand stays, and so does init's on an origin that the operator's does not name.
+Result<> pass_on_https(const Cluster& cluster, const std::string& host, const Machine& machine) {
+  const config::HttpsSettings names;
+  const fs::path folder = host_folders(cluster) / host;
+  const auto chain = config::read_file(cluster.resolve(names.certificate));
+  if (!chain || serial_in(cluster, cluster.resolve(names.certificate))) return {};
+  if (std::ranges::none_of(machine.roles, config::faces_viewers) && !net::names_host(*chain, host)) return {};
+
+  const fs::path passed_on = folder / "secrets" / "https.exported";
+  const auto present = config::read_file(folder / names.certificate);
+  if (present && *present != *chain && !serial_in(cluster, folder / names.certificate) &&
+      config::read_file(passed_on).value_or("") != config::revision_of(*present))
+    return {};
+  return net::TlsServer::load({.files = {cluster.resolve(names.certificate), cluster.resolve(names.key)}})
+      .and_then([&](const auto&) {
+        return copy_file(cluster.resolve(names.key), folder / names.key, Access::kOwner);
+      })
+      .and_then([&] { return config::write_file(folder / names.certificate, *chain); })
+      .and_then([&] { return config::write_file(passed_on, config::revision_of(*chain)); });
+}
+
 Result<> write_host_folder(const Cluster& cluster, const std::string& host, const Machine& machine,
                            const config::NodeKeys& keys, Issuer& issuer) {
   const fs::path folder = host_folders(cluster) / host;
@@ -192,6 +215,7 @@ Result<> write_host_folder(const Cluster& cluster, const std::string& host, cons
   }
   if (done && (cluster.mutual_tls || machine.https)) done = hand_over(secret::kAuthority, Access::kEveryone);
   if (done && cluster.mutual_tls) done = issuer.machine(folder, {machine.names.begin(), machine.names.end()});
+  if (done && machine.https) done = pass_on_https(cluster, host, machine);
   if (done && machine.https) done = issuer.https(folder, host);
   return done;
 }

@@ -88,7 +88,7 @@ Result<push::Destination> Pusher::destination(const std::string& url) {
   };
   if (!is_secure) return over(plain_);
   if (secure_) return over(*secure_);
-  return net::TlsClient::load({}).map([&](std::shared_ptr<net::TlsClient> tls) {
+  return net::TlsClient::load_public(options_.authority).map([&](std::shared_ptr<net::TlsClient> tls) {
     tls_ = std::move(tls);
     return over(secure_.emplace(loop_, "", net::ClientOptions{.tls = tls_.get(), .reset_on_close = true}));
   });

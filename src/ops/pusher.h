@@ -19,6 +19,7 @@ class Pusher {
   struct Options {
     std::string stream;                // CHANNEL@SOURCE.
     std::vector<std::string> origins;  // URLs.
+    std::string authority;             // Optional. A PEM file, trusted beside the system's.
     std::string token;
     push::TokenTransport::Reader read_token;  // Optional. Asked when an origin refuses the token.
     Process::Options encoder;                 // With {url} in its arguments.

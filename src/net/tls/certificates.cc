@@ -27,6 +27,16 @@ Certificate parse(const std::string& pem) {
   return Certificate(PEM_read_bio_X509(reader_of(pem).get(), nullptr, nullptr, nullptr));
 }
 
+std::optional<Validity> dates_of(const X509* certificate) {
+  std::tm from{};
+  std::tm until{};
+  if (ASN1_TIME_to_tm(X509_get0_notBefore(certificate), &from) != 1 ||
+      ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &until) != 1)
+    return std::nullopt;
+  return Validity{WallTime(std::chrono::seconds(timegm(&from))),
+                  WallTime(std::chrono::seconds(timegm(&until)))};
+}
+
 std::string text_of(const Memory& memory) {
   char* text = nullptr;
   const long size = BIO_get_mem_data(memory.get(), &text);
@@ -103,16 +113,30 @@ std::optional<std::string> serial_of(const std::string& certificate, const std::
   return std::nullopt;
 }
 
-std::optional<Validity> validity_of(const std::string& certificate) {
+bool names_host(const std::string& certificate, const std::string& host) {
   const Certificate parsed = parse(certificate);
-  std::tm from{};
-  std::tm until{};
-  if (parsed && ASN1_TIME_to_tm(X509_get0_notBefore(parsed.get()), &from) == 1 &&
-      ASN1_TIME_to_tm(X509_get0_notAfter(parsed.get()), &until) == 1)
-    return Validity{WallTime(std::chrono::seconds(timegm(&from))),
-                    WallTime(std::chrono::seconds(timegm(&until)))};
+  const bool names = parsed && (X509_check_host(parsed.get(), host.data(), host.size(), 0, nullptr) == 1 ||
+                                X509_check_ip_asc(parsed.get(), host.c_str(), 0) == 1);
   ERR_clear_error();
-  return std::nullopt;
+  return names;
+}
+
+std::optional<Validity> validity_of(const std::string& chain) {
+  const Memory reader = reader_of(chain);
+  std::vector<Certificate> all;
+  while (X509* next = PEM_read_bio_X509(reader.get(), nullptr, nullptr, nullptr)) all.emplace_back(next);
+  std::optional<Validity> validity = all.empty() ? std::nullopt : dates_of(all.front().get());
+  // A client may trust any authority above the leaf's issuer, and ignore what else the chain says of it.
+  std::optional<Validity> issuer;
+  for (const Certificate& other : all) {
+    if (X509_check_issued(other.get(), all.front().get()) != X509_V_OK) continue;
+    const auto dates = dates_of(other.get());
+    if (dates && (!issuer || dates->until > issuer->until)) issuer = dates;
+  }
+  if (validity && issuer)
+    validity = Validity{std::max(validity->from, issuer->from), std::min(validity->until, issuer->until)};
+  ERR_clear_error();
+  return validity;
 }
 
 Result<Credential> make_authority(const std::string& name) {

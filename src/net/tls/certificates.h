@@ -37,7 +37,9 @@ struct Validity {
 
   bool operator==(const Validity&) const = default;
 };
-// Of the first certificate in PEM text, if there is one.
-std::optional<Validity> validity_of(const std::string& certificate);
+// Whether the first certificate in PEM text is for this name or address.
+bool names_host(const std::string& certificate, const std::string& host);
+// When the first certificate in PEM text is valid, and so is its issuer's if the text has that too.
+std::optional<Validity> validity_of(const std::string& chain);
 
 }  // namespace tidewave::net

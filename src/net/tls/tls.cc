@@ -196,6 +196,13 @@ Result<std::shared_ptr<TlsClient>> TlsClient::load(const TlsFiles& files) {
   return client;
 }
 
+Result<std::shared_ptr<TlsClient>> TlsClient::load_public(const std::string& authority) {
+  return load({.authority = authority}).map([](std::shared_ptr<TlsClient> client) {
+    SSL_CTX_set_default_verify_paths(client->context_.get());
+    return client;
+  });
+}
+
 void TlsClient::offer_browser_groups() {
   SSL_CTX_set1_groups_list(context_.get(), "X25519:P-256:P-384");
 }

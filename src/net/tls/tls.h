@@ -64,6 +64,8 @@ class TlsServer {
 class TlsClient {
  public:
   static Result<std::shared_ptr<TlsClient>> load(const TlsFiles& files);
+  // Trusts the system's authorities, and the one in this file unless the path is empty.
+  static Result<std::shared_ptr<TlsClient>> load_public(const std::string& authority);
 
   // Offers the key exchanges that browsers do, whatever the machine's configuration prefers. Call before use.
   void offer_browser_groups();
