@@ -69,6 +69,7 @@ class FactTaker {
     if (order == Order::kEnd) {
       channel_.allow_work(kMostEnding);
       channel_.sequencer().end_event();
+      resolve::note_end(channel_);
       note_.operator_ended = channel_.upload_time();
     } else if (order == Order::kAllow) {
       channel_.sequencer().allow();

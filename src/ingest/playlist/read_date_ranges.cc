@@ -28,7 +28,18 @@ WallTime extended(WallTime expected, WallTime live_end) {
 
 }  // namespace
 
-Result<timeline::Marker> DateRangeReader::read(const hls::Attributes& tag, const Source& source) {
+Result<timeline::Marker> DateRangeReader::read(hls::Attributes tag, const Source& source, LeftOut& left_out) {
+  // An interstitial or a preload is nothing without these.
+  for (const std::string_view name : {"X-ASSET-URI", "X-ASSET-LIST", "X-URI"}) {
+    if (const auto uri = tag.find(name); uri && !is_whole_url(*uri))
+      return fail("its {} is not a whole URL", name);
+  }
+  std::erase_if(tag.all, [&](const hls::Attribute& each) {
+    if (!(each.name.ends_with("-URI") || each.name.ends_with("-URL")) || is_whole_url(each.value))
+      return false;
+    left_out.add(fmt::format("{} of EXT-X-DATERANGE", each.name), "it is not a whole URL");
+    return true;
+  });
   const auto attributes = public_attributes(tag, source, {"ID"});
   if (!attributes) return fail(attributes.error());
   const std::string id(tag.find("ID").value_or(""));

@@ -8,6 +8,7 @@
 #include "base/result.h"
 #include "hls/attributes.h"
 #include "ingest/paths.h"
+#include "ingest/playlist/left_out.h"
 #include "timeline/entry.h"
 
 namespace tidewave::ingest {
@@ -15,7 +16,7 @@ namespace tidewave::ingest {
 class DateRangeReader {
  public:
   // The marker's `until` is yet to be set.
-  Result<timeline::Marker> read(const hls::Attributes& tag, const Source& source);
+  Result<timeline::Marker> read(hls::Attributes tag, const Source& source, LeftOut& left_out);
 
   // Once all tags are read, for a playlist whose last segment ends at `live_end`. A range that has no known
   // end, or that is played before or after the programme, lasts for as long as the packager lists it.

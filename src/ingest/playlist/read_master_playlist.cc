@@ -213,7 +213,7 @@ class MasterPlaylistReader {
   Result<> pass_on(const hls::Tag& tag, Names needed) {
     const auto attributes = hls::Attributes::parse(tag.value);
     if (!attributes) return fail(attributes.error());
-    if (const auto uri = attributes->find("URI"); uri && uri->find(':') == std::string_view::npos) {
+    if (const auto uri = attributes->find("URI"); uri && !is_whole_url(*uri)) {
       return fail("its URI is not a whole URL");
     }
     return public_attributes(*attributes, source_, needed).map([&](const std::string& text) {

@@ -182,7 +182,9 @@ class MediaPlaylistReader {
       if (++date_range_count_ > kMostDateRanges)
         return fail("a playlist may have {} of these", kMostDateRanges);
       return hls::Attributes::parse(tag.value)
-          .and_then([&](const hls::Attributes& attributes) { return date_ranges_.read(attributes, source_); })
+          .and_then([&](const hls::Attributes& attributes) {
+            return date_ranges_.read(attributes, source_, left_out_);
+          })
           .map([&](timeline::Marker marker) { markers_.push_back(std::move(marker)); });
     }
     return segment_tag_line(tag, next_tag_ < playlist_.head_tags, source_)

@@ -296,6 +296,23 @@ TEST_F(Playlists, ADateRangeEndsWhenALaterTagSaysSo) {
   EXPECT_EQ(push_dated(50, 100, out + "#EXT-X-DATERANGE:ID=\"a\",DURATION=100\n", "PLANNED"), 14);
 }
 
+TEST_F(Playlists, ADateRangesRelativeUrisAreLeftOutAndNamed) {
+  const auto range = [](std::string_view id, std::string_view rest) {
+    return fmt::format("#EXT-X-DATERANGE:ID=\"{}\",START-DATE=\"2027-01-04T21:00:00Z\"{}\n", id, rest);
+  };
+  const std::string whole = range("whole", R"(,X-ASSET-URI="https://ads.test/spot.m3u8")");
+  const std::string tags = range("uri", R"(,X-ASSET-URI="spot.m3u8")") + whole +
+                           range("list", R"(,X-ASSET-LIST="list.json?at=21:00")") +
+                           range("preload", R"(,X-URI="/spot.m3u8")") +
+                           range("cue", R"(,X-COM-BEACON-URL="seen",DURATION=9)");
+  EXPECT_EQ(push_dated(0, 1, tags, whole), 1);
+  EXPECT_THAT(media_playlist(0), HasSubstr(range("cue", ",DURATION=9")));
+  for (const char* id : {"\"uri\"", "\"list\"", "\"preload\""})
+    EXPECT_THAT(media_playlist(0), Not(HasSubstr(id)));
+  EXPECT_THAT(problems(), HasSubstr("EXT-X-DATERANGE (its X-ASSET-URI is not a whole URL)"));
+  EXPECT_THAT(problems(), HasSubstr("X-COM-BEACON-URL of EXT-X-DATERANGE (it is not a whole URL)"));
+}
+
 TEST_F(Playlists, DateRangesBeyondTheLimitAreLeftOut) {
   std::string tags;
   for (int id = 0; id <= 1024; ++id) tags += fmt::format("#EXT-X-DATERANGE:ID=\"{}\"\n", id);

@@ -66,6 +66,10 @@ bool is_from_shaka_packager(std::string_view playlist) {
   return playlist.find("/shaka-packager version ") != std::string_view::npos;
 }
 
+bool is_whole_url(std::string_view uri) {
+  return uri.starts_with("//") || uri.find(':') < uri.find_first_of("/?#");
+}
+
 Result<> check_passable(std::string_view text, const Source& source) {
   if (hls::has_variable(text)) return fail("it uses a variable that this playlist gives no VALUE");
   return source.check_public(text);

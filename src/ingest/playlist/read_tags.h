@@ -20,6 +20,9 @@ bool is_among(std::string_view name, Names names);
 // It signs its playlists with a comment that gives its web address.
 bool is_from_shaka_packager(std::string_view playlist);
 
+// Whether it names a host or a scheme. Any other URI would lead viewers to an edge, which has no such file.
+bool is_whole_url(std::string_view uri);
+
 // Refuses text that has a password, the ingest address or a variable with no value.
 Result<> check_passable(std::string_view text, const Source& source);
 

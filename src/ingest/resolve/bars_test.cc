@@ -144,6 +144,25 @@ TEST_F(Bars, AnEndHoldsAgainstAStartAtAFixedUrlThatHadUploadedOnlyAFile) {
   }
 }
 
+TEST_F(Bars, AnEndHoldsAgainstAnUploadJustBeforeItButNotOneJustAfter) {
+  for (int nth = 0; const bool is_numbered : {true, false}) {
+    for (const bool is_before : {true, false}) {
+      channel = fmt::format("c{}", nth++);
+      Process{.rig = this, .label = is_numbered ? "@main.1" : "@main", .began = world.elapsed()}.send(3);
+      wait(5s);
+      Process next{
+          .rig = this, .content = "b", .label = is_numbered ? "@main.2" : "@main", .began = world.elapsed()};
+      if (is_before) next.put(next.file(0), "b0");
+      order("end");
+      if (!is_before) next.put(next.file(0), "b0");
+      wait(2s);
+      next.put("v.m3u8", next.playlist(next.made++));
+      next.send(4);
+      EXPECT_EQ(event().ended.has_value(), is_before) << channel;
+    }
+  }
+}
+
 TEST_F(Bars, AnEndHoldsThroughAPauseOrAnOutage) {
   for (int nth = 0; const Process& kind : kinds) {
     for (const std::string_view fault : {"pause", "stall", "outage"}) {

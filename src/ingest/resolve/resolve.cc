@@ -246,6 +246,13 @@ void advance(ChannelDraft& channel) {
   }
 }
 
+void note_end(ChannelDraft& channel) {
+  for (const auto& [key, label] : channel.all<LabelNote>()) {
+    auto& note = channel.edit<LabelNote>(key);
+    note.active_before_end = note.active;
+  }
+}
+
 void drop_waiting(ChannelDraft& channel) {
   for (const auto& [key, feed] : channel.all<UploadedPlaylist>())
     channel.edit<UploadedPlaylist>(key).waiting.clear();

@@ -32,6 +32,8 @@ void note_refused(ChannelDraft& channel, const Arrival& arrival, const MasterPla
 void advance(ChannelDraft& channel);
 // Forgets the entries that wait for files.
 void drop_waiting(ChannelDraft& channel);
+// An operator has ended the event.
+void note_end(ChannelDraft& channel);
 // Forgets the runs and labels that are long over.
 void forget_stale(ChannelDraft& channel);
 

@@ -32,13 +32,21 @@ bool predates_end(const ChannelDraft& channel, const Run& run, const MediaPlayli
   const UploadTime ended = channel.note.operator_ended;
   if (ended == kLongAgo) return false;
   if (run.made - age + kSlack < ended) return true;
-  if (run.label.start && was_used_before(channel, run.label, ended - kSlack)) return true;
+  const auto* label = channel.find<LabelNote>(text_of(run.label));
+  const bool was_active = label != nullptr && label->active_before_end;
+  // An upload from before the end may also reach the log after it.
+  if (run.label.start && (was_active || was_used_before(channel, run.label, ended - kSlack))) return true;
+  const auto was_logged_before = [&](const File& file) {
+    return was_active && file.came <= label->active_before_end;
+  };
   Sequence tag = playlist.next() - 1;
   while (tag > playlist.first && !playlist.at(tag).discontinuity) --tag;
   // At a fixed URL no name recurs, so a file that nobody has listed is this start's own.
   for (const std::string& path : {playlist.at(tag).path, playlist.at(tag).init_path}) {
     const NameNote& name = channel.name(run.label, path);
-    if (name.uses.empty() && came_before(name, ended - kSlack)) return true;
+    if (name.uses.empty() &&
+        (std::ranges::any_of(name.files, was_logged_before) || came_before(name, ended - kSlack)))
+      return true;
   }
   const Duration since = run.made + playlist.longest_segment() * 3 / 2 - ended;
   if (playlist.duration_from(tag) > since) return true;

@@ -191,11 +191,14 @@ struct LabelNote {
   std::uint32_t unclaimed = 0;
   StreamClock unclaimed_since{};
   std::string unclaimed_path;  // The first of them.
+  // `active`, as an operator's end found it. Origins' clocks differ, so only the log's order shows what came
+  // just before that end.
+  std::optional<StreamClock> active_before_end;
 
   bool operator==(const LabelNote&) const = default;
 
   TIDEWAVE_TAGS(LabelNote, (1, master_sent), (2, active), (3, unclaimed), (4, unclaimed_since),
-                (5, unclaimed_path), (10, first_master));
+                (5, unclaimed_path), (10, first_master), (11, active_before_end));
 };
 
 }  // namespace tidewave::ingest

@@ -174,6 +174,16 @@ TEST_F(SlowUplinks, LoseNothingAtATakeoverAfterAnOutageOfTheOrigins) {
   }
 }
 
+TEST_F(SlowUplinks, LoseNothingAfterAnOutageOfTheOriginsIfTheBackupCutsHalfASecondLater) {
+  outage = {13s, 33s};
+  play(main, 8, 0s, 10ms);
+  play(backup, 22, 500ms, 100ms);
+  wait(13s);
+  publisher.stand_still(20s);
+  wait(33s);
+  EXPECT_EQ(step_at_change(), 1) << listed(0);
+}
+
 TEST_F(SlowUplinks, LoseNothingAfterAnOutageOfTheOriginsIfTheMainGaveNoAges) {
   outage = {13s, 33s};
   direct = main.label;
