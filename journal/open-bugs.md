@@ -23,7 +23,6 @@ Worst first. Each name links to a test that shows the bug, and fails if it goes 
 
 | Security | What a thief can do |
 | --- | --- |
-| [`push-secret-in-process-list`](../tests/known_issues/push-secret.test.mjs) | If push's command has only a bare `{url}`, another user of that machine can read it in the list of processes, and [upload by closing at once](bugs/push-secret-in-process-list.md). Use `{url}/PATH` there. |
 | [`stolen-edge-misleads-its-site`](../tests/known_issues/stolen-edge.test.mjs) | Until you run `tidewave rekey`, a stolen edge can get its site's bitrate lowered and attract newcomers. It can also [pass an old timeline off as fresh](bugs/stolen-relay.md) to neighbours that hear no other relay. |
 
 | Stalls | What you see, and when |
@@ -78,7 +77,6 @@ Worst first. Each name links to a test that shows the bug, and fails if it goes 
 - By HLS, Shaka Player reports no end of a clip whose 6 s audio begins before its video.
 - Without dates, a late segment leaves a hole in the times of publication. In simulation, a range of 0.4 s within such a hole had no clip.
 - Once each: steering named a dead site first as an origin paused, one of 300 channels had not caught up after slow disks, and a few masters went unanswered in seed 9 of `--rules`.
-- With the SRT recipe, ffmpeg writes the passphrase to push's log at each dropout.
 - ffmpeg reads only one period of a DASH clip, and exits with 0.
 - Chromium's own player puts the sound of fMP4 53 ms further off at each restart.
 - By reading, a restore forgets edges that joined after the backup, and they cannot return once their token has expired.

@@ -1,4 +1,4 @@
-# Another local user can upload through a bare {url} (open)
+# Another local user could upload through a bare {url}
 
 **Found by:** a review of what the manual admits.
 
@@ -6,8 +6,10 @@
 
 **Cause.** The kernel forgets a socket's owner when it closes.
 
-**Fix.** None yet. Refusing such connections would lose uploads at random for every script that hands a bare `{url}` to ffmpeg, which closes without waiting. A secret in the environment would be back on ffmpeg's command line. Neither was built. On a shared machine, give the script `{url}/live`.
+**Fix.** Push chose the weaker check by the form of the command, which no operator would guess. Now every URL has the empty user name that makes ffmpeg wait, and every connection needs a known owner. `--insecure-plain-url` gives the old behaviour, and its name and help say what it gives up.
 
-**Test.** `tests/known_issues/push-secret.test.mjs`.
+Refusing unknown owners on a plain URL was rejected: ffmpeg closes without waiting there, so it would lose uploads at random. A secret in the environment would be back on ffmpeg's command line.
 
-**Cost.** None.
+**Test.** "another user who closes at once cannot upload" in `push.test.mjs`.
+
+**Cost.** A script whose HTTP library refuses `http://:@` needs the flag.

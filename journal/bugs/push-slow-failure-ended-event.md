@@ -6,16 +6,12 @@
 
 **Cause.** ffmpeg writes its marker also when it fails, and push held that only 3 s for the exit code.
 
-**Fix.** If the command has started other processes, push holds it for a minute. It also holds it while it drains a command that has exited, which could take 5 s. The manual states both limits.
+**First fix.** If the command had started other processes, push held the marker for a minute. That only moved the limit: a lone process that took over 3 s to fail still ended the event, and a script that lived on after a true end ended it a minute late.
+Holding every marker until the exit was rejected then, as a packager that lives on could never end an event.
 
-Holding every marker until the exit was rejected: a packager that lives on could never end an event. Until it exits, nothing tells it from one that will fail.
+**Fix.** Nothing that push can see tells those two apart, but the operator knows. So a marker waits for exit code 0, or for push's own stop, however long that takes. `--ends-at-marker` passes it on at once. Both timers and the search for child processes are gone.
+The default is to wait because a false end cannot be taken back, while a missing one takes `tidewave end`.
 
-**Test.** `Receiving.TheEndMarkerOfAScriptWaitsAMinuteForItsExitCode`, and "a script that is slow to fail does not end the event" in `push.test.mjs`.
+**Test.** `Receiving.TheEndMarkerOfAnEncoderThatIsSlowToFailEndsNothing`, its twin `TheEndMarkerOfAnEncoderThatLivesOnEndsTheEventInTimeIfPushIsToldSo`, and two cases in `push.test.mjs`.
 
-**Cost.** A script that lives on after a true end ends the event after a minute, not 3 s.
-
-**Left.** A script that takes over a minute to fail still ends it, as does a lone process that takes over 3 s. That is `slow-failure-ends-the-event`, and `Receiving.TheEndMarkerOfAnEncoderThatIsSlowToFailEndsNothing` is its expected failure.
-Its twin, `TheEndMarkerOfAnEncoderThatLivesOnEndsTheEvent`, does the same for 7 s and needs the end, so a longer wait only moves the limit.
-
-The cost breaks the bound of 4 s on an end, so it is a known issue too: `script-ends-late`, with `Receiving.TheEndMarkerOfAScriptThatLivesOnEndsTheEventInTime`.
-No wait suits both scripts. A late end is the lesser fault, since a false one cannot be taken back. `tidewave end` does not wait.
+**Cost.** A packager that keeps running between events needs the flag.

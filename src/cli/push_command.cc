@@ -7,6 +7,7 @@
 #include "config/secrets.h"
 #include "net/io/signals.h"
 #include "ops/background_backlog.h"
+#include "ops/masked_log.h"
 #include "ops/origins_watch.h"
 #include "ops/progress.h"
 #include "ops/pusher.h"
@@ -69,6 +70,8 @@ void push(PushArguments arguments) {
   std::optional<ops::BackgroundBacklog> backlog;
   if (spool) options.backlog = &backlog.emplace(*spool);
 
+  const std::unique_ptr<ops::MaskedLog> log = check(ops::MaskedLog::attach(options.encoder));
+
   net::Loop loop;
   std::unique_ptr<ops::Pusher> pusher;
   std::optional<ops::OriginsWatch> watch;
@@ -103,7 +106,7 @@ void add_push(CLI::App& app) {
   const auto arguments = std::make_shared<PushArguments>();
   CLI::App& command = *app.add_subcommand("push",
                                           "Run an encoder, again if it fails, and deliver its uploads to all "
-                                          "origins. Exit 0: it ended well, and all was delivered");
+                                          "origins. Exit 0: it ended well, and all was published");
   command.add_option("stream", arguments->options.stream, "Such as match@main")
       ->type_name("CHANNEL@SOURCE")
       ->required();
@@ -128,6 +131,13 @@ void add_push(CLI::App& app) {
           "--spool", arguments->spool,
           "Where undelivered uploads outlive a push that is killed; by default ~/.local/state/tidewave/push")
       ->type_name("DIR");
+  command.add_flag_callback(
+      "--ends-at-marker", [arguments] { arguments->options.ends_at = push::EndsAt::kMarker; },
+      "Pass on EXT-X-ENDLIST at once, for an encoder that keeps running after an event. Without this, it "
+      "waits for exit code 0");
+  command.add_flag("--insecure-plain-url", arguments->options.has_plain_url,
+                   "Leave the empty user name out of {url}, for HTTP libraries that refuse it. Other users "
+                   "of this machine may then be able to upload");
   command.callback([arguments] { push(*arguments); });
 }
 

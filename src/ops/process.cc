@@ -8,12 +8,25 @@
 #include <algorithm>
 #include <csignal>
 #include <cstring>
-#include <fstream>
-#include <sstream>
+#include <mutex>
+#include <set>
 #include <thread>
 
 namespace tidewave::ops {
 namespace {
+
+std::mutex children_mutex;
+std::set<pid_t> children;  // Those that a Process will wait for.
+
+void reap_orphans() {
+  const std::scoped_lock lock(children_mutex);
+  for (;;) {
+    siginfo_t ended{};
+    waitid(P_ALL, 0, &ended, WEXITED | WNOHANG | WNOWAIT);
+    if (ended.si_pid == 0 || children.contains(ended.si_pid)) return;
+    waitpid(ended.si_pid, nullptr, WNOHANG);
+  }
+}
 
 std::vector<std::string> environment_with(const std::vector<std::string>& additions) {
   std::vector<std::string> all = additions;
@@ -41,6 +54,7 @@ void become(const Process::Options& options, pid_t parent, char* const* command,
     if (log < 0 || dup2(log, STDOUT_FILENO) < 0 || dup2(log, STDERR_FILENO) < 0) return;
   }
   if (options.output >= 0 && dup2(options.output, STDOUT_FILENO) < 0) return;
+  if (options.errors >= 0 && dup2(options.errors, STDERR_FILENO) < 0) return;
   close_descriptors_on_exec();
   execvpe(command[0], command, environment);
 }
@@ -61,12 +75,15 @@ Result<Process> Process::start(const Options& options) {
   int report[2];
   if (pipe2(report, O_CLOEXEC) != 0) return failure(errno);
   const pid_t parent = getpid();
+  std::unique_lock lock(children_mutex);
   const pid_t child = fork();
   if (child == 0) {
     become(options, parent, command_pointers.data(), environment_pointers.data());
     _exit(write(report[1], &errno, sizeof errno) > 0 ? 127 : 126);
   }
   int cause = errno;
+  if (child > 0) children.insert(child);
+  lock.unlock();
   close(report[1]);
   const bool failed = child < 0 || TEMP_FAILURE_RETRY(read(report[0], &cause, sizeof cause)) > 0;
   close(report[0]);
@@ -97,21 +114,14 @@ void Process::reap(int flags) {
   int status = 0;
   if (pid_ == 0 || status_ || TEMP_FAILURE_RETRY(waitpid(pid_, &status, flags)) != pid_) return;
   status_ = WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status);
+  const std::scoped_lock lock(children_mutex);
+  children.erase(pid_);
 }
 
 std::optional<int> Process::exit_status() {
   reap(WNOHANG);
+  if (getpid() == 1) reap_orphans();
   return status_;
-}
-
-bool Process::has_had_children() const {
-  std::string word;
-  if (std::ifstream(fmt::format("/proc/{0}/task/{0}/children", pid_)) >> word) return true;
-  // proc(5): the page faults of children that it has waited for are the ninth field after the name.
-  std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid_)), word);
-  std::istringstream fields(word.substr(word.rfind(')') + 1));
-  for (int field = 0; field < 9; ++field) fields >> word;
-  return fields && word != "0";
 }
 
 int Process::wait() {

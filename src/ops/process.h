@@ -24,6 +24,7 @@ class Process {
     std::vector<std::string> environment;  // "NAME=value", on top of the parent's.
     int input = -1;                        // A descriptor for standard input. Without one it is empty.
     int output = -1;                       // A descriptor for standard output, instead of `log`.
+    int errors = -1;                       // Likewise for standard error.
   };
 
   static Result<Process> start(const Options& options);
@@ -36,9 +37,8 @@ class Process {
   // To its whole group. Does nothing once the process has ended.
   void signal(int number);
   // The exit code, or 128 plus the signal that ended it. No value while it runs.
+  // A container's first process inherits every orphan, so there this also reaps those that have ended.
   std::optional<int> exit_status();
-  // Whether it has a child, or has waited for one.
-  bool has_had_children() const;
   // Blocks until it ends.
   int wait();
   // SIGTERM, then SIGKILL if it outlasts `grace`. Blocks.

@@ -107,18 +107,14 @@ Result<> Pusher::move_origins(const std::vector<std::string>& origins) {
 
 // Other users can read the URL, secret and all, in the list of processes. So the kernel is asked whose each
 // connection is. ffmpeg may have closed one by then, unless its URL has a user name, even an empty one: then
-// it waits for "100 Continue". Some HTTP libraries refuse such a URL, so a script that takes a bare {url}
-// gets a plain one, and for a connection that it has already closed only the secret counts.
+// it waits for "100 Continue".
 Result<> Pusher::start_encoder() {
   started_at_ = loop_.now();
   Process::Options encoder = options_.encoder;
-  const bool needs_owner = mentions(encoder.command, "{url}/");
   auto run = std::make_unique<Run>();
-  // A command that has exited gets its verdict from watch().
-  const auto is_script = [&run = *run] { return run.exited || run.process->has_had_children(); };
   run->receiver =
       std::make_unique<push::Receiver>(loop_, *spool_, options_.stream.substr(options_.stream.find('@') + 1),
-                                       config::make_secret().substr(0, 32), is_script);
+                                       config::make_secret().substr(0, 32), options_.ends_at);
   // ffmpeg opens an init segment's upload at its start, and may then wait long for its input.
   net::ServerOptions server{.address = {"127.0.0.1", 0},
                             .limits = {.body_size = kLargestObject, .body_silence = 24h, .idle_time = 24h}};
@@ -127,13 +123,13 @@ Result<> Pusher::start_encoder() {
       spool_->report_rarely("unreadable", fmt::format("A request to the local URL was refused: {}", reason));
   };
   server.on_cut = std::bind_front(&push::Receiver::on_cut, run->receiver.get());
-  server.admits = [this, needs_owner](int descriptor) { return admits(descriptor, needs_owner); };
+  server.admits = [this](int descriptor) { return admits(descriptor); };
   auto listening = net::Server::listen(loop_, *run->receiver, std::move(server));
   if (!listening) return fail(listening.error());
   run->server = std::move(*listening);
 
-  const std::string url = fmt::format("http://{}127.0.0.1:{}{}", needs_owner ? ":@" : "", run->server->port(),
-                                      run->receiver->base_path());
+  const std::string url = fmt::format("http://{}127.0.0.1:{}{}", options_.has_plain_url ? "" : ":@",
+                                      run->server->port(), run->receiver->base_path());
   for (std::string& word : encoder.command) boost::replace_all(word, "{url}", url);
   // ffmpeg and curl would send even these uploads to the machine's http_proxy.
   const char* direct = std::getenv("no_proxy");
@@ -145,9 +141,9 @@ Result<> Pusher::start_encoder() {
   });
 }
 
-bool Pusher::admits(int descriptor, bool needs_owner) {
+bool Pusher::admits(int descriptor) {
   const std::optional<uid_t> owner = owner_of_peer(descriptor);
-  if (owner ? *owner == geteuid() || *owner == 0 : !needs_owner) return true;
+  if (owner ? *owner == geteuid() || *owner == 0 : options_.has_plain_url) return true;
   spool_->report_rarely("stranger", fmt::format("A connection to the local URL was refused: {}.",
                                                 owner ? fmt::format("it is from user {}", *owner)
                                                       : "the kernel does not say whose it is"));
@@ -189,7 +185,8 @@ void Pusher::watch(Run& run) {
   if (is_busy || !run.busy) run.busy = loop_.now();
   if (waited < std::min(kLongestDrain, *run.busy - *run.exited + kQuietTime)) return;
   run.receiver->finish(is_ending_);
-  if (is_ending_ && run.receiver->lacks_end_marker())
+  lack_ = run.receiver->lack();
+  if (is_ending_ && !lack_ && run.receiver->lacks_end_marker())
     warn(
         "The encoder wrote no end marker, and may have dropped its last segment. `tidewave end` ends the "
         "event.");
@@ -199,11 +196,17 @@ void Pusher::watch(Run& run) {
   warn("{} has failed, with exit code {}.", options_.encoder.command.front(), *status);
 }
 
+Result<> Pusher::outcome() const {
+  Result<> delivered = spool_->outcome().and_then([&] { return ending_; });
+  if (!delivered || spool_->has_published()) return delivered;
+  return fail("nothing was published: {}", lack_.value_or("the encoder listed only gaps or empty segments"));
+}
+
 std::optional<Result<>> Pusher::poll() {
   if (run_) watch(*run_);
   if (run_) return std::nullopt;
   if (is_ending_ && !spool_->is_drained()) return std::nullopt;
-  if (is_ending_) return spool_->outcome().and_then([&] { return ending_; });
+  if (is_ending_) return outcome();
   if (loop_.now() < started_at_ + kLeastBetweenStarts || (options_.may_start && !options_.may_start()))
     return std::nullopt;
   warn("Starting it again.");

@@ -25,6 +25,10 @@ class Pusher {
     Process::Options encoder;                 // With {url} in its arguments.
     std::function<bool()> may_start;          // Optional. Asked before the encoder is started again.
     push::Backlog* backlog = nullptr;         // Optional.
+    push::EndsAt ends_at = push::EndsAt::kExit;
+    // For HTTP libraries that refuse a URL with a user name. A connection that closes before its owner is
+    // known then needs only the URL's secret.
+    bool has_plain_url = false;
   };
 
   static Result<> check_options(const Options& options);
@@ -55,9 +59,10 @@ class Pusher {
   Pusher(net::Loop& loop, Options options);
   Result<push::Destination> destination(const std::string& url);
   Result<> start_encoder();
-  bool admits(int descriptor, bool needs_owner);
+  bool admits(int descriptor);
   void insist();
   void watch(Run& run);
+  Result<> outcome() const;
 
   net::Loop& loop_;
   Options options_;
@@ -71,6 +76,7 @@ class Pusher {
   std::size_t failures_ = 0;
   bool is_ending_ = false;
   Result<> ending_;
+  std::optional<std::string> lack_;  // Of the last run.
 };
 
 }  // namespace tidewave::ops

@@ -76,6 +76,7 @@ std::map<std::uint64_t, push::KeptUpload> SpoolFolder::load() {
 Result<> SpoolFolder::keep(std::uint64_t serial, const push::KeptUpload& upload) {
   const std::filesystem::path draft = path_ / "new";
   std::ofstream out(draft, std::ios::binary);
+  chmod(draft.c_str(), 0600);
   out << seal(codec::encode(upload));
   out.close();
   if (out && ::rename(draft.c_str(), (path_ / std::to_string(serial)).c_str()) == 0) return {};

@@ -29,9 +29,7 @@ class PushRig {
     start_encoder();
   }
 
-  void start_encoder() {
-    receiver.emplace(host, *spool, "main", "secret", [this] { return is_script; });
-  }
+  void start_encoder() { receiver.emplace(host, *spool, "main", "secret", ends_at); }
   // As after SIGKILL.
   void restart_push() {
     receiver.reset();
@@ -114,7 +112,7 @@ class PushRig {
 
   origin::Trio trio;
   sim::Host& host = trio.world.add_host("encoder");
-  bool is_script = false;
+  EndsAt ends_at = EndsAt::kExit;
   std::vector<std::string> reports;
   MemoryBacklog backlog;
   std::optional<Spool> spool;

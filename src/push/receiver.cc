@@ -11,6 +11,8 @@
 namespace tidewave::push {
 namespace {
 
+constexpr Duration kFirstReportOfLack = 15s;
+constexpr Duration kRarestReportOfLack = 1h;
 using http::Method;
 
 constexpr std::size_t kMostPlaylists = 256;  // Origins take fewer.
@@ -54,12 +56,31 @@ class Receiver::Forwarder final : public http::BodyWatcher {
 };
 
 Receiver::Receiver(Scheduler& scheduler, Spool& spool, std::string_view source, std::string secret,
-                   IsScript is_script)
+                   EndsAt ends_at)
     : scheduler_(scheduler),
       spool_(spool),
       secret_(std::move(secret)),
       base_path_(fmt::format("{}{}@{}.{}", ingest::kPathPrefix, secret_, source, spool.begin_run())),
-      is_script_(std::move(is_script)) {}
+      ends_at_(ends_at) {
+  report_lack_after(kFirstReportOfLack);
+}
+
+std::optional<std::string> Receiver::lack() const {
+  if (has_listed_) return std::nullopt;
+  if (last_upload_.empty()) return "the encoder has uploaded nothing";
+  return fmt::format("the encoder has uploaded {}, but no HLS media playlist that lists a segment{}",
+                     escaped(last_upload_),
+                     last_upload_.ends_with(".mpd") ? " (ffmpeg's dash muxer needs -hls_playlist 1)" : "");
+}
+
+void Receiver::report_lack_after(Duration span) {
+  lack_timer_ = scheduler_.after(span, [this, span] {
+    const std::optional<std::string> why = lack();
+    if (!why) return;
+    spool_.report_rarely("lack", fmt::format("Nothing is published: {}.", *why));
+    report_lack_after(std::min(2 * span, kRarestReportOfLack));
+  });
+}
 
 void Receiver::finish(bool may_end) {
   for (auto& [path, rendition] : renditions_) rendition.finish(may_end);
@@ -122,6 +143,7 @@ void Receiver::handle(const http::Request& request, http::Responder responder) {
   // A DELETE changes nothing, as it may be read after a later upload of that name.
   if (request.method == Method::kDelete) return responder.send({});
   if (!is_upload(request)) return responder.send(http::text_response(404, "nothing can be read back"));
+  if (!last_upload_.ends_with(".mpd")) last_upload_ = where->path;
   if (is_playlist(where->path)) {
     const http::Response reply = take_playlist(*where, request.body);
     if (reply.status != 200) spool_.note_loss(Loss::kPlaylist, escaped(where->path));
@@ -159,6 +181,7 @@ http::Response Receiver::take_playlist(const ingest::Location& where, const Byte
   Playlist playlist{Bytes(hls::expand_variables(text.view(), ingest::kLargestPlaylist).value_or(""))};
   auto parsed = hls::parse_media(playlist.text.view(), hls::BadDuration::kIsZero);
   if (parsed) playlist.parsed = std::move(*parsed);
+  has_listed_ |= !playlist.parsed.segments.empty();
 
   if (const auto known = renditions_.find(where.path); known != renditions_.end()) {
     Rendition& last = known->second;
@@ -177,7 +200,7 @@ http::Response Receiver::take_playlist(const ingest::Location& where, const Byte
   }
   spool_master();
   const auto [at, is_new] =
-      renditions_.try_emplace(where.path, scheduler_, folder_, spool_, mender_, where, next_id_, is_script_);
+      renditions_.try_emplace(where.path, scheduler_, folder_, spool_, mender_, where, next_id_, ends_at_);
   if (is_new) ++next_id_;
   if (parsed) {
     at->second.add(std::move(playlist));

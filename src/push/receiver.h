@@ -10,7 +10,7 @@ class Receiver final : public http::Handler {
  public:
   // Begins a run. `secret` is a part of every path, and must be valid as a channel's name.
   Receiver(Scheduler& scheduler, Spool& spool, std::string_view source, std::string secret,
-           IsScript is_script = {});
+           EndsAt ends_at = EndsAt::kExit);
 
   // What the encoder's paths begin with, without a closing slash.
   const std::string& base_path() const { return base_path_; }
@@ -18,6 +18,8 @@ class Receiver final : public http::Handler {
   void finish(bool may_end);
   // Whether a playlist of the run has none.
   bool lacks_end_marker() const;
+  // What the encoder has failed to send, if no playlist of its has listed a segment.
+  std::optional<std::string> lack() const;
 
   std::optional<http::Response> screen(const http::Request& head) override;
   std::unique_ptr<http::BodyWatcher> watch_body(const http::Request& head) override;
@@ -36,12 +38,13 @@ class Receiver final : public http::Handler {
   void take_master(const ingest::Location& where, std::string_view text);
   void spool_master();
   void advance();
+  void report_lack_after(Duration span);
 
   Scheduler& scheduler_;
   Spool& spool_;
   std::string secret_;
   std::string base_path_;
-  IsScript is_script_;
+  EndsAt ends_at_;
   Folder folder_;
   std::multimap<std::string, VersionPtr> open_;  // By path, in order of their heads.
   media::Mender mender_;
@@ -49,6 +52,9 @@ class Receiver final : public http::Handler {
   std::size_t next_id_ = 0;
   std::optional<File> master_;
   std::optional<Instant> master_due_;  // None: at once.
+  std::string last_upload_;            // Its path.
+  bool has_listed_ = false;
+  Handle lack_timer_;
 };
 
 }  // namespace tidewave::push

@@ -106,25 +106,27 @@ TEST_F(Receiving, TheEndMarkerOfAnEncoderThatFailsEndsNothing) {
   EXPECT_EQ(listed(), "s0 s1 | t0 t1");
 }
 
-TEST_F(Receiving, TheEndMarkerOfAnEncoderThatLivesOnEndsTheEvent) {
+TEST_F(Receiving, TheEndMarkerOfAnEncoderThatLivesOnEndsTheEventInTimeIfPushIsToldSo) {
+  ends_at = EndsAt::kMarker;
+  start_encoder();
   broadcast(0, 2);
   list(1, {"1.ts"}, "#EXT-X-ENDLIST\n");
-  wait(7s);
+  wait(4s);
   EXPECT_TRUE(event().ended);
 }
 
-// Until it exits, it has done just what the one above has.
 TEST_F(Receiving, TheEndMarkerOfAnEncoderThatIsSlowToFailEndsNothing) {
   broadcast(0, 2);
   list(1, {"1.ts"}, "#EXT-X-ENDLIST\n");
-  wait(7s);
+  wait(10min);
+  EXPECT_FALSE(event().ended);
   const auto id = event().id;
   receiver->finish(false);
   start_encoder();
   broadcast(0, 2, "t");
   EXPECT_EQ(loss(), "");
-  EXPECT_THAT(listed(), testing::EndsWith("t0 t1"));
-  EXPECT_KNOWN_ISSUE("slow-failure-ends-the-event", event().id == id, true, false);
+  EXPECT_EQ(listed(), "s0 s1 | t0 t1");
+  EXPECT_EQ(event().id, id);
 }
 
 TEST_F(Receiving, ARestartWithinOneCommandIsANewRunEvenWithTheSameBytes) {
@@ -305,27 +307,35 @@ TEST(Window, WhatIsLeftKeepsItsNumbersAndDates) {
             "#EXT-X-PROGRAM-DATE-TIME:2027-01-01T00:00:02.000Z\n#EXTINF:2,\n1.ts\n");
 }
 
-TEST_F(Receiving, TheEndMarkerOfAScriptThatLivesOnEndsTheEventInTime) {
-  is_script = true;
+TEST_F(Receiving, AnEndMarkerWaitsForTheExitCodeHoweverLate) {
   broadcast(0, 2);
   list(1, {"1.ts"}, "#EXT-X-ENDLIST\n");
-  int seconds = 0;
-  for (; !event().ended && seconds < 120; ++seconds) wait(1s);
-  EXPECT_KNOWN_ISSUE("script-ends-late", seconds, /*wanted=*/testing::Le(4), /*today=*/testing::Le(64));
+  wait(10min);
+  EXPECT_TRUE(drain());
+  EXPECT_EQ(listed(), "s0 s1");
+  EXPECT_TRUE(event().ended);
 }
 
-TEST_F(Receiving, TheEndMarkerOfAScriptWaitsAMinuteForItsExitCode) {
-  is_script = true;
-  broadcast(0, 2);
-  list(1, {"1.ts"}, "#EXT-X-ENDLIST\n");
-  wait(55s);
-  receiver->finish(false);
+TEST_F(Receiving, AnEncoderThatListsNoSegmentIsReported) {
+  const std::map<std::string, std::string> uploads = {
+      {"0.ts", "s0"},
+      {"empty.m3u8", "#EXTM3U\n#EXT-X-TARGETDURATION:2\n"},
+      {"master.m3u8", "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nv.m3u8\n"},
+      {"match.mpd", "<MPD/>"}};
+  wait(16s);
+  EXPECT_THAT(reports, Contains("Nothing is published: the encoder has uploaded nothing."));
+  for (const auto& [path, body] : uploads) {
+    start_encoder();
+    put(path, body);
+    wait(16s);
+    EXPECT_THAT(reports, Contains(HasSubstr("Nothing is published: the encoder has uploaded " + path)));
+    EXPECT_FALSE(spool->has_published());
+  }
   start_encoder();
-  broadcast(0, 2, "t");
-  list(1, {"1.ts"}, "#EXT-X-ENDLIST\n");
-  wait(65s);
-  EXPECT_EQ(listed(), "s0 s1 | t0 t1");
-  EXPECT_TRUE(event().ended);
+  reports.clear();
+  broadcast(0, 10);
+  EXPECT_THAT(reports, testing::IsEmpty());
+  EXPECT_TRUE(spool->has_published());
 }
 
 }  // namespace

@@ -18,9 +18,6 @@ namespace {
 constexpr Duration kReplayWait = 500ms;
 // For a name that holds nothing. Origins allow a playlist the same lead.
 constexpr Duration kUploadWait = 2500ms;
-// ffmpeg writes an end marker also when it fails. It is held this long, for the exit code to tell.
-constexpr Duration kExitWait = 3s;
-constexpr Duration kScriptExitWait = 1min;
 // Segments this soon after a discontinuity may be an ad or a slate, which will be played again.
 constexpr Duration kLongestBreak = 5min;
 constexpr std::size_t kMostDecodingTags = 32;  // In force at once. Origins take fewer.
@@ -63,7 +60,7 @@ std::string escaped(std::string_view path) {
 }
 
 Rendition::Rendition(Scheduler& scheduler, Folder& folder, Spool& spool, media::Mender& mender,
-                     ingest::Location where, std::size_t id, IsScript is_script)
+                     ingest::Location where, std::size_t id, EndsAt ends_at)
     : scheduler_(scheduler),
       folder_(folder),
       spool_(spool),
@@ -71,7 +68,7 @@ Rendition::Rendition(Scheduler& scheduler, Folder& folder, Spool& spool, media::
       where_(std::move(where)),
       target_(escaped(where_.path)),
       id_(id),
-      is_script_(std::move(is_script)) {}
+      ends_at_(ends_at) {}
 
 bool Rendition::is_new(const VersionPtr& version) const {
   return version && !version->is_cut && !version->listed_as.contains(where_.path);
@@ -222,12 +219,12 @@ void Rendition::advance() {
 
 void Rendition::finish(bool may_end) {
   stop_waiting(true);
-  if (std::exchange(end_timer_, nullptr) && may_end) spool_end();
+  if (std::exchange(holds_end_, false) && may_end) spool_end();
 }
 
 void Rendition::leave_run() {
   stop_waiting(false);
-  end_timer_.reset();
+  holds_end_ = false;
   // An upload that is open shows a living encoder.
   is_between_runs_ = held_.empty();
   run_begins_ = held_.empty()
@@ -259,15 +256,8 @@ void Rendition::release(const Held& held) {
                       .end = parsed.media_sequence + finished_entries(parsed)};
     spool_.add(target_, last_playlist_);
   }
-  if (!parsed.ended) end_timer_.reset();
-  if (parsed.ended && !end_timer_) hold_end();
-}
-
-void Rendition::hold_end() {
-  end_timer_ = scheduler_.after(kExitWait, [this] {
-    if (!is_script_ || !is_script_()) return spool_end();
-    end_timer_ = scheduler_.after(kScriptExitWait - kExitWait, [this] { spool_end(); });
-  });
+  holds_end_ = parsed.ended && ends_at_ == EndsAt::kExit;
+  if (parsed.ended && !holds_end_) spool_end();
 }
 
 void Rendition::spool_end() {
@@ -275,7 +265,6 @@ void Rendition::spool_end() {
   ended.has_end_marker = true;
   ended.file.body = Bytes(fmt::format("{}#EXT-X-ENDLIST\n", ended.file.body.view()));
   spool_.add(target_, std::move(ended));
-  end_timer_.reset();
 }
 
 void Rendition::note_missing(const hls::Segment& entry) {

@@ -20,14 +20,14 @@ struct Playlist {
   hls::MediaPlaylist parsed;  // Views of `text`.
 };
 
-// Whether the command runs other processes. Such a script may fail long after its encoder has.
-using IsScript = std::function<bool()>;
+// ffmpeg writes an end marker also when it fails, and only the exit code tells which it was.
+enum class EndsAt : std::uint8_t { kExit, kMarker };
 
 class Rendition {
  public:
   // `id` differs from that of the run's other renditions.
   Rendition(Scheduler& scheduler, Folder& folder, Spool& spool, media::Mender& mender, ingest::Location where,
-            std::size_t id, IsScript is_script);
+            std::size_t id, EndsAt ends_at);
 
   // Call it before the others see a playlist.
   void correct_sequence(hls::MediaPlaylist& playlist) const;
@@ -80,7 +80,6 @@ class Rendition {
   void mend(const NewSegment& segment, Upload& upload);
   std::string new_name(std::string_view role, std::uint64_t number, std::string_view uri) const;
   std::string rewrite(const Playlist& playlist) const;
-  void hold_end();
   void spool_end();
   void note_missing(const hls::Segment& entry);
 
@@ -91,7 +90,7 @@ class Rendition {
   ingest::Location where_;
   std::string target_;  // Its path, as it stands in a request.
   std::size_t id_;
-  IsScript is_script_;
+  EndsAt ends_at_;
 
   std::uint64_t next_ = 0;  // The first number that no playlist has listed.
   std::pair<std::uint64_t, std::uint64_t>
@@ -103,7 +102,7 @@ class Rendition {
   bool has_ended_ = false;
   std::deque<Held> held_;
   Handle timer_;
-  Handle end_timer_;
+  bool holds_end_ = false;
 
   std::map<std::uint64_t, std::string> decoding_from_;  // Rewritten tags, by the first number that has them.
   std::map<std::string, File, std::less<>>

@@ -234,8 +234,11 @@ void Spool::settle(Queue& queue, const Upload& accepted) {
       each->second.loss = Loss::kNotConfirmed;
     return;
   }
-  while (each != queue.unsettled.end() && each->first < accepted.end)
-    each = each->second.loss == Loss::kNotConfirmed ? queue.unsettled.erase(each) : std::next(each);
+  while (each != queue.unsettled.end() && each->first < accepted.end) {
+    const bool has_file = each->second.loss == Loss::kNotConfirmed;
+    has_published_ |= has_file;
+    each = has_file ? queue.unsettled.erase(each) : std::next(each);
+  }
 }
 
 void Spool::drop_front(Queue& queue) {

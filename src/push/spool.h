@@ -51,6 +51,8 @@ class Spool {
   // Fails unless every listed segment is known to be published or to stand by, and an origin has accepted the
   // last run's last version of each playlist.
   Result<> outcome() const;
+  // Whether any segment is known to be published or to stand by.
+  bool has_published() const { return has_published_; }
   std::size_t bytes() const { return bytes_; }
   // At most one line on a topic in 10 s.
   void report_rarely(const std::string& topic, std::string_view line);
@@ -100,7 +102,7 @@ class Spool {
   void trim();
   void drop_front(Queue& queue);
   void give_up_before(Queue& queue, std::uint64_t number);
-  static void settle(Queue& queue, const Upload& accepted);
+  void settle(Queue& queue, const Upload& accepted);
   Call call_for(std::uint64_t run, const File& file) const;
   void send_due(std::size_t origin);
   void send(Queue& queue, std::size_t origin);
@@ -121,6 +123,7 @@ class Spool {
   Backlog* backlog_ = nullptr;
   std::uint64_t last_serial_ = 0;
   Losses losses_;
+  bool has_published_ = false;
   std::set<std::size_t> failing_;        // Origins.
   std::set<std::size_t> cutting_parts_;  // Likewise, by their last replies.
   std::map<std::string, Instant> reported_;

@@ -181,7 +181,9 @@ test("push", { concurrency: true }, async (t) => {
       });
       await printed(deaf, /second SIGTERM/);
       await printed(deaf, /was killed/);
-      assert.deepEqual([await blocked.ended, await deaf.ended], [0, 1]);
+      assert.deepEqual([await blocked.ended, await deaf.ended], [1, 1]);
+      assert.match(blocked.output, /nothing was published/);
+      assert.doesNotMatch(blocked.output, /was killed/);
     }),
 
     t.test("a script that is slow to fail does not end the event", async () => {
@@ -200,7 +202,7 @@ test("push", { concurrency: true }, async (t) => {
         const pushing = await recipe("SRT and RTMP", scheme, (text) =>
           scheme === "srt"
             ? text.replace("9710", `${port}`)
-            : text.replace(/-i "srt\S+/, `-listen 1 -i ${url}`),
+            : text.replace(/-passphrase \S+ -i "srt\S+/, `-listen 1 -i ${url}`),
         );
         // SIGKILL would leave the shell's ffmpeg behind.
         subtest.after(() => pushing.stop("SIGTERM"));
@@ -221,7 +223,98 @@ test("push", { concurrency: true }, async (t) => {
           SECONDS + 2,
         );
         assert.equal(await pushing.stop("SIGTERM"), 0, pushing.output);
+        assert.ok(!pushing.output.includes(KEY), pushing.output);
       }),
+    ),
+
+    ...["muxed", "named"].map((form) =>
+      t.test(`both languages of an SRT feed reach viewers, ${form}`, async (subtest) => {
+        const port = await freePort();
+        const [named] =
+          /^-var_stream_map.*/m.exec(await readFile(join(ROOT, "docs/encoders.md"), "utf8")) ?? [];
+        const pushing = await recipe("SRT and RTMP", form, (text) =>
+          text.replace("9710", `${port}`).replace("{url}/video.m3u8", form === "named" ? `${named}` : "$&"),
+        );
+        subtest.after(() => pushing.stop("SIGTERM"));
+        await listening("udp", port);
+        const url = `srt://127.0.0.1:${port}?passphrase=${KEY}`;
+        await workspace.start([...copy, ...words("-map 0:3 -f mpegts"), url]).finished();
+        const { audio } = await Session.join(cluster.masterUrl(form));
+        assert.equal(audio.length, form === "named" ? 2 : 0);
+        const probe = words("ffprobe -v quiet -select_streams a -show_entries stream=index -of json");
+        const { streams } = JSON.parse(await workspace.start([...probe, cluster.masterUrl(form)]).finished());
+        assert.equal(streams.length, 2);
+      }),
+    ),
+
+    t.test("an encoder's secrets do not reach the log", async () => {
+      const encode = `${FFMPEG.join(" ")} -i "srt://127.0.0.1:${await freePort()}?connect_timeout=100&passphrase=${KEY}"`;
+      const pushing = push(cluster, "secret", ["sh", "-xc", `${encode} -f hls {url}/v.m3u8; printf last`]);
+      await pushing.ended;
+      assert.match(pushing.output, /^srt:.*passphrase=\*\*\*/m);
+      assert.ok(!pushing.output.includes(KEY), pushing.output);
+    }),
+
+    t.test("an encoder that sends only DASH fails, and is told why", async () => {
+      const pushing = push(cluster, "mpd", [
+        ...FFMPEG,
+        ...words(`-i ${clip} -c copy -f dash {url}/match.mpd`),
+      ]);
+      assert.equal(await pushing.ended, 1);
+      assert.match(
+        pushing.output,
+        /nothing was published: the encoder has uploaded match.mpd.*-hls_playlist 1/,
+      );
+    }),
+
+    t.test("with --ends-at-marker, the event ends while the command lives on", async (subtest) => {
+      const encode = `${FFMPEG.join(" ")} -i ${clip} -c copy -f hls -master_pl_name master.m3u8 {url}/v.m3u8`;
+      const where = ["--config", cluster.config, "--ends-at-marker"];
+      const pushing = push(cluster, "marker", ["sh", "-c", `${encode}; exec sleep 600`], where);
+      subtest.after(() => pushing.stop("SIGTERM"));
+      await assertWhole("marker");
+      assert.ok(pushing.running);
+    }),
+
+    t.test(
+      "as a container's first process, it leaves no zombies",
+      { skip: process.getuid?.() !== 0 && "it needs root" },
+      async () => {
+        const script =
+          ": {url}; setsid sleep 0.1 & echo zombies: $(grep -ls 'State:.Z' /proc/*/status | wc -l); exit 1";
+        const first = words(`unshare --pid --fork --kill-child --mount-proc ${TIDEWAVE} push first@main`);
+        const pushing = workspace.start([...first, "--config", cluster.config, "--", "sh", "-c", script]);
+        await printed(pushing, /(zombies: [^]*){4}/);
+        await pushing.stop();
+        // The newest may have ended since push last looked.
+        assert.doesNotMatch(pushing.output, /zombies: [2-9]/);
+      },
+    ),
+
+    ...[[], ["--insecure-plain-url"]].map((flags) =>
+      t.test(
+        `another user who closes at once ${flags.length ? "needs only a plain URL" : "cannot upload"}`,
+        { skip: process.getuid?.() !== 0 && "it needs root" },
+        async () => {
+          const encoder = ["sh", "-c", "echo $0; exec sleep 600", "{url}"];
+          const pushing = push(cluster, `closed-${flags.length}`, encoder, [
+            "--config",
+            cluster.config,
+            ...flags,
+          ]);
+          const [url] = await printed(pushing, /http\S+\n/);
+          assert.equal(url.startsWith("http://:@"), flags.length === 0);
+          const { port, pathname } = new URL(url);
+          pushing.process.kill("SIGSTOP");
+          const request = `PUT ${pathname}/v.m3u8 HTTP/1.1\r\nHost: push\r\nContent-Length: 4\r\n\r\ntext`;
+          const send = ["bash", "--norc", "-c", `printf %s "$0" > /dev/tcp/127.0.0.1/${port}`, request];
+          await workspace.start(["setpriv", "--reuid", "65534", ...send]).finished();
+          pushing.process.kill("SIGCONT");
+          // An origin's refusal shows that the upload got through push.
+          const [refusal] = await printed(pushing, /connection to the local URL was refused|refused v\.m3u8/);
+          assert.equal(refusal.startsWith("connection"), flags.length === 0);
+        },
+      ),
     ),
 
     t.test("Shaka Packager's DRM reaches viewers, and the key opens the video", async () => {
