@@ -1,4 +1,4 @@
-# DASH frozen after an outage (open)
+# DASH frozen after an outage
 
 **Found by** an independent tester (a model) of the clients, on the real programs.
 
@@ -6,6 +6,6 @@
 
 **Likely cause.** `timeShiftBufferDepth` grows only after the outage. During it, Shaka Player is dragged along with its window. Why dash.js freezes was not traced.
 
-**Fix.** None was tried.
+**Fix.** [The depth grows during the outage](../dash-timelines.md#the-depth-during-an-outage).
 
-**Test.** `Mpd.ItsBufferIsDeepEnoughDuringALongOutage`, as an expected failure. It shows the likely cause on a timeline, with no client.
+**Test.** `Mpd.ItsBufferIsDeepEnoughDuringALongOutage`. It shows the likely cause on a timeline, with no client.

@@ -1,4 +1,4 @@
-# Hole within a period (open)
+# Hole within a period
 
 **Found by** an independent tester (a model) of the clients, on the real programs.
 
@@ -6,6 +6,6 @@
 
 **Likely cause.** Only a jump in the lead track begins a period.
 
-**Fix.** None was tried.
+**Fix.** [Each segment begins where those before it end](../dash-timelines.md#no-hole-within-a-period).
 
-**Test.** `Mpd.HasNoHoleInAPeriodsSound`, as an expected failure. It shows the likely cause on a timeline, with no client.
+**Test.** `Mpd.HasNoHoleOrOverlapInAPeriodsSound`. It shows the likely cause on a timeline, with no client.

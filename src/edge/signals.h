@@ -28,7 +28,7 @@ struct PlaylistId {
   std::string site;  // Empty: the player keeps its first init segment, and so is never lowered.
   bool for_chromium = false;
   bool for_gstreamer = false;
-  bool for_script = false;                   // Only if it rewinds.
+  bool for_script = false;                   // Only if it rewinds, or plays DASH.
   std::optional<timeline::TimeRange> range;  // In place of the rewind window.
   bool is_replay =
       false;  // The range was over when the session began, so the ceilings of its time do not apply.

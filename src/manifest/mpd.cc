@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "manifest/mpd_elements.h"
+#include "timeline/gaps.h"
 
 namespace tidewave::manifest {
 namespace {
@@ -108,19 +109,25 @@ Ending ending_of(const Event& event, const timeline::DashPeriod& period) {
   return {end, std::min<WallTime>(last_out + 10ms, end + kMostApart)};
 }
 
-// Timestamps that were rounded to milliseconds, as by RTMP, leave reordered frames a little off. A timeline
-// may have no such overlaps and gaps, so a segment begins where the one before it ends.
+// A timeline may have no holes or overlaps, but timestamps have both: packets are lost, and RTMP rounds to
+// milliseconds. So a segment begins where those before it end.
 media::Timing joined_timing(const timeline::Track& track, Number number) {
-  constexpr Duration kMostRounding = 5ms;
-  const Slot& slot = track.at(number);
-  if (slot.breaks || !track.has(number - 1)) return slot.timing;
-  const media::Timing& last = track.at(number - 1).timing;
-  const Duration step = slot.timing.start_time() - last.start_time() - last.duration();
-  if (last.timescale != slot.timing.timescale ||
-      std::chrono::abs(step) > std::min(kMostRounding, slot.timing.duration() / 2))
-    return slot.timing;
-  const std::int64_t start = last.start + last.length;
-  return {start, static_cast<std::uint32_t>(slot.timing.start + slot.timing.length - start), last.timescale};
+  // A segment may lie within a long one before it. The state keeps this many slots before a live window.
+  constexpr Number kMostBack = timeline::kPlaylistContext / 2;
+  const media::Timing& own = track.at(number).timing;
+  const auto joins_last = [&](Number each) {
+    if (track.at(each).breaks || !track.has(each - 1)) return false;
+    const media::Timing& last = track.at(each - 1).timing;
+    return last.timescale == own.timescale &&
+           std::chrono::abs(own.start_time() - last.start_time()) <= 2 * timeline::kLongestTarget;
+  };
+  Number from = number;
+  while (number - from < kMostBack && joins_last(from)) --from;
+  std::int64_t start = track.at(from).timing.start;
+  for (; from < number; ++from)
+    start = std::max(start + 1, track.at(from).timing.start + track.at(from).timing.length);
+  return {start, static_cast<std::uint32_t>(std::max<std::int64_t>(own.start + own.length - start, 1)),
+          own.timescale};
 }
 
 class MpdWriter {
@@ -157,8 +164,10 @@ class MpdWriter {
     line(R"(<MPD xmlns="urn:mpeg:dash:schema:mpd:2011" xmlns:cenc="urn:mpeg:cenc:2013")");
     line(R"( xmlns:mspr="urn:microsoft:playready" xmlns:scte35="http://www.scte.org/schemas/35/2016")");
     line(R"( profiles="urn:mpeg:dash:profile:isoff-live:2011" minBufferTime="{}")", target);
-    // Each of the two MPDs that follow the last live one is newer than the one before.
-    const Duration later = !presentation_.is_finished ? 0s : is_static() ? 2s : 1s;
+    // Each MPD with the same segments, in an outage or after the end, is newer than the one before.
+    const Duration later = !presentation_.is_finished ? presentation_.outage_steps * 1ms
+                           : is_static()              ? 2s
+                                                      : 1s;
     line(R"( availabilityStartTime="1970-01-01T00:00:00Z" publishTime="{}")", xml_date(end + later));
     if (presentation_.is_finished) {
       if (!presentation_.is_replay) end = ending_of(event_, presentation_.periods.back()).of_presentation;
@@ -168,7 +177,9 @@ class MpdWriter {
     line(R"( minimumUpdatePeriod="{}")", xml_duration(policy.target_duration * 500ms));
     // Players' clocks have run on through outages, and must not take what is listed for expired.
     const Duration lag = presentation_.periods.back().intervals.back().end.lag;
-    const Duration depth = policy.listed_span(false) + lag - lag % policy.effective_hold_back();
+    const Duration step = policy.effective_hold_back();
+    const Duration outage = presentation_.outage_steps == 0 ? 0s : step * (1 << presentation_.outage_steps);
+    const Duration depth = policy.listed_span(false) + lag - lag % step + outage;
     // dash.js does not start at the very beginning of a live event, until its window has left that behind.
     const Duration age = end - presentation_.periods.front().start.presentation_time;
     const Duration delay = std::clamp<Duration>(age - 100ms, 0s, policy.effective_hold_back());
@@ -205,11 +216,11 @@ class MpdWriter {
           set.language.empty() ? "" : fmt::format(R"( lang="{}")", xml_text(set.language)),
           std::ranges::all_of(set.renditions, is_level));
       text_ += set.protection + set.descriptors;
-      // All state the highest one's codec. After a lowering, Shaka Player follows the codec that it last
-      // played, and would stay on the low variant.
       const Rendition& top = *std::ranges::max_element(set.renditions, {}, &Rendition::bandwidth);
-      for (const Rendition& rendition : set.renditions)
-        representation(rendition, top.stream().codec, period.start.media_time);
+      for (const Rendition& rendition : set.renditions) {
+        representation(rendition, (presentation_.shares_codecs ? top : rendition).stream().codec,
+                       period.start.media_time);
+      }
       line("</AdaptationSet>");
     }
     line("</Period>");

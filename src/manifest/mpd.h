@@ -16,6 +16,13 @@ struct Presentation {
   bool is_replay = false;
   // For an event that has ended: where its static MPD is. If this is empty, it is that MPD.
   std::string static_location;
+  // While no segment comes, the time shift buffer must grow, or Shaka Player takes what it has for expired.
+  // At step n it has 2^n hold-backs more.
+  int outage_steps = 0;
+  // All variants state the highest one's profile and level. After a lowering, Shaka Player follows the codec
+  // that it last played, and would stay on the low variant. ExoPlayer would take a weak device to play none
+  // of them.
+  bool shares_codecs = false;
 
   // It never falls as the timeline grows.
   PlaylistVersion version() const;

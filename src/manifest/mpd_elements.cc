@@ -43,7 +43,8 @@ struct Cue {
   std::string section;          // Its splice_info_section. Empty: the tag has none.
   bool leaves_network = false;  // Only without a section.
   Duration offset{};            // From the start of its segment.
-  std::string_view seconds;     // Its duration, as written.
+  Duration length{};            // Zero: not stated.
+  std::string range;            // The ID and START-DATE of its date range, which may be stated again.
 };
 
 // Zero if it makes no sense.
@@ -52,26 +53,36 @@ Duration cue_length(std::string_view text) {
   return Duration(seconds > 0 && seconds < 1e6 ? std::llround(seconds * Duration::period::den) : 0);
 }
 
+std::string identity_of(const hls::Attributes& range) {
+  return fmt::format("{} {}", range.find("ID").value_or(""), range.find("START-DATE").value_or(""));
+}
+
+// Its true one, if that is stated.
+Duration length_of(const hls::Attributes& range) {
+  const Result<WallTime> start = hls::parse_date(range.find("START-DATE").value_or(""));
+  const Result<WallTime> end = hls::parse_date(range.find("END-DATE").value_or(""));
+  if (!range.find("DURATION") && start && end) return std::max<Duration>(*end - *start, 0s);
+  return cue_length(range.find("DURATION").value_or(range.find("PLANNED-DURATION").value_or("")));
+}
+
 void add_date_range(const hls::Attributes& range, const timeline::Slot& slot, std::vector<Cue>& cues) {
   const auto offset_of = [&](std::string_view name) -> std::optional<Duration> {
     const Result<WallTime> date = hls::parse_date(range.find(name).value_or(""));
     return date && slot.date ? std::optional(*date - *slot.date) : std::nullopt;
   };
-  const auto add = [&](std::string_view name, Duration offset, std::string_view seconds) {
+  const auto add = [&](std::string_view name, Duration offset, Duration length) {
     const std::string_view hex = range.find(name).value_or("");
     if (const auto section = hex.size() > 2 ? from_hex(hex.substr(2)) : std::nullopt)
-      cues.push_back({*section, false, offset, seconds});
+      cues.push_back({*section, false, offset, length, identity_of(range)});
   };
   // The tag that ends a break may repeat how it began.
   if (range.find("SCTE35-IN")) {
     const std::optional<Duration> start = offset_of("START-DATE");
     const Duration length = cue_length(range.find("DURATION").value_or(""));
-    return add("SCTE35-IN", offset_of("END-DATE").value_or(start && length > 0s ? *start + length : 0s), "");
+    return add("SCTE35-IN", offset_of("END-DATE").value_or(start && length > 0s ? *start + length : 0s), 0s);
   }
-  const std::string_view seconds =
-      range.find("DURATION").value_or(range.find("PLANNED-DURATION").value_or(""));
   for (const std::string_view name : {"SCTE35-OUT", "SCTE35-CMD"})
-    add(name, offset_of("START-DATE").value_or(0s), seconds);
+    add(name, offset_of("START-DATE").value_or(0s), length_of(range));
 }
 
 std::vector<Cue> cues_of(const timeline::Slot& slot) {
@@ -84,7 +95,8 @@ std::vector<Cue> cues_of(const timeline::Slot& slot) {
     if (tag == "#EXT-X-DATERANGE") {
       add_date_range(attributes, slot, cues);
     } else if (tag == "#EXT-X-CUE-OUT" || tag == "#EXT-X-CUE-IN") {
-      plain.push_back({"", tag == "#EXT-X-CUE-OUT", 0s, attributes.find("DURATION").value_or(value)});
+      plain.push_back(
+          {"", tag == "#EXT-X-CUE-OUT", 0s, cue_length(attributes.find("DURATION").value_or(value))});
     } else if (tag.ends_with("-SCTE35")) {
       // Each segment of a break may repeat the cue that began it.
       const bool goes_on = cue_length(attributes.find("ELAPSED").value_or("")) > 0s &&
@@ -92,7 +104,7 @@ std::vector<Cue> cues_of(const timeline::Slot& slot) {
       if (goes_on || attributes.find("CUE-OUT") == "CONT") continue;
       const std::string section = from_base64(attributes.find("CUE").value_or(value)).value_or("");
       if (!section.empty() && std::ranges::count(cues, section, &Cue::section) == 0)
-        cues.push_back({section, false, 0s, attributes.find("DURATION").value_or("")});
+        cues.push_back({section, false, 0s, cue_length(attributes.find("DURATION").value_or(""))});
     }
   }
   // Packagers write one cue in several styles.
@@ -103,12 +115,23 @@ std::int64_t scte_ticks(Duration time) {
   return media::rescale(std::max<Duration>(time, 0s).count(), Duration::period::den, kScteTimescale);
 }
 
-std::string event_element(const Cue& cue, const timeline::Slot& slot, Duration segment_start) {
-  const std::int64_t ticks = scte_ticks(cue_length(cue.seconds));
-  const auto id =
-      static_cast<std::uint32_t>(Digest::of(fmt::format("{} {} {} {}", slot.position, slot.timing.start,
-                                                        cue.leaves_network, cue.section))
-                                     .prefix());
+// Players take events with one id for the same.
+std::uint32_t event_id(const Cue& cue, const timeline::Slot& slot) {
+  const std::string place =
+      cue.range.empty() ? fmt::format("{} {}", slot.position, slot.timing.start) : cue.range;
+  return static_cast<std::uint32_t>(
+      Digest::of(fmt::format("{} {} {}", place, cue.leaves_network, cue.section)).prefix());
+}
+
+struct TimedCue {
+  Duration time{};  // In its period.
+  std::uint32_t id = 0;
+  Cue cue;
+};
+
+std::string event_element(const TimedCue& timed) {
+  const auto& [time, id, cue] = timed;
+  const std::int64_t ticks = scte_ticks(cue.length);
   const std::string content =
       cue.section.empty()
           ? fmt::format(
@@ -121,8 +144,7 @@ std::string event_element(const Cue& cue, const timeline::Slot& slot, Duration s
                            : fmt::format(R"(<scte35:BreakDuration autoReturn="true" duration="{}"/>)", ticks))
           : fmt::format("<scte35:Signal><scte35:Binary>{}</scte35:Binary></scte35:Signal>",
                         to_base64(cue.section));
-  return fmt::format("<Event id=\"{}\" presentationTime=\"{}\"{}>{}</Event>\n", id,
-                     scte_ticks(segment_start + cue.offset),
+  return fmt::format("<Event id=\"{}\" presentationTime=\"{}\"{}>{}</Event>\n", id, scte_ticks(time),
                      ticks == 0 ? "" : fmt::format(" duration=\"{}\"", ticks), content);
 }
 
@@ -176,6 +198,23 @@ std::vector<Cue> cues_due(const timeline::Event& event, const timeline::Interval
   return cues;
 }
 
+// Whether a slot before the interval has stated the cue's date range.
+bool is_restated(const timeline::Event& event, const timeline::Interval& interval, const Cue& cue) {
+  return std::ranges::any_of(interval.members, [&](const timeline::Interval::Member& member) {
+    const auto& ranges = event.tracks[member.track]->date_ranges;
+    return ranges && std::ranges::any_of(*ranges, [&](const timeline::DateRange& earlier) {
+             std::string_view value = earlier.marker.line;
+             if (earlier.number >= member.first || !take_prefix(value, "#EXT-X-DATERANGE:")) return false;
+             std::vector<Cue> stated;
+             add_date_range(hls::Attributes::parse(value).value_or(hls::Attributes()), *interval.lead,
+                            stated);
+             return std::ranges::any_of(stated, [&](const Cue& each) {
+               return each.range == cue.range && each.section == cue.section;
+             });
+           });
+  });
+}
+
 bool is_left_out(const timeline::Slot& slot, const timeline::Interval& interval) {
   timeline::Placement start = interval.lead->placement;
   start.start += interval.covered;
@@ -220,7 +259,7 @@ std::string content_protection(const std::vector<timeline::Key>& keys) {
 }
 
 std::string event_streams(const timeline::Event& event, const timeline::DashPeriod& period) {
-  std::multimap<Duration, std::pair<bool, std::string>> by_time;
+  std::vector<TimedCue> timed;
   for (const timeline::Interval& interval : period.intervals) {
     std::set<std::string> sections;
     const auto add = [&](const timeline::Slot& own) {
@@ -232,7 +271,13 @@ std::string event_streams(const timeline::Event& event, const timeline::DashPeri
         const Duration start = is_left_out(own, interval)
                                    ? first - cue.offset
                                    : first + own.timing.start_time() - interval.media_time();
-        by_time.emplace(start + cue.offset, std::pair(cue.section.empty(), event_element(cue, slot, start)));
+        const std::uint32_t id = event_id(cue, slot);
+        const auto stated = cue.range.empty() ? timed.end() : std::ranges::find(timed, id, &TimedCue::id);
+        if (stated != timed.end()) {
+          if (cue.length > 0s) stated->cue.length = cue.length;
+        } else if (start + cue.offset >= 0s || cue.range.empty() || !is_restated(event, interval, cue)) {
+          timed.push_back({start + cue.offset, id, cue});
+        }
       }
     };
     for (const timeline::Slot* slot : interval.passed) add(*slot);
@@ -241,7 +286,8 @@ std::string event_streams(const timeline::Event& event, const timeline::DashPeri
   }
   std::string binary;
   std::string plain;
-  for (const auto& [time, element] : by_time) (element.first ? plain : binary) += element.second;
+  std::ranges::stable_sort(timed, {}, &TimedCue::time);
+  for (const TimedCue& each : timed) (each.cue.section.empty() ? plain : binary) += event_element(each);
   return event_stream("2014:xml+bin", binary) + event_stream("2013:xml", plain);
 }
 

@@ -679,21 +679,60 @@ TEST(Mpd, KeepsWhatItListedBeforeALeap) {
 TEST(Mpd, ItsBufferIsDeepEnoughDuringALongOutage) {
   Fmp4Broadcast match;
   match.publish(20);
+  const manifest::PlaylistVersion before = match.live().version();
   match.clock += 100s;
   match.commit({});
   const std::string text = match.mpd();
   const std::string_view name = "timeShiftBufferDepth=\"PT";
   const int depth = std::stoi(text.substr(text.find(name) + name.size()));
-  EXPECT_KNOWN_ISSUE("dash-frozen-after-an-outage", depth, testing::Ge(100), 30);
+  EXPECT_GE(depth, 130);
+  EXPECT_GT(match.live().version(), before);
+  const manifest::PlaylistVersion during = match.live().version();
+  match.commit({EndEvent{}});
+  EXPECT_GT(match.live().version(), during);
 }
 
-TEST(Mpd, HasNoHoleInAPeriodsSound) {
+TEST(Mpd, HasNoHoleOrOverlapInAPeriodsSound) {
+  for (const std::int64_t step : {9'600, 40'000, -9'600}) {
+    Fmp4Broadcast match;
+    match.publish(3, [&](AddSegment& each) {
+      if (each.track == Fmp4Broadcast::kEnglish) each.timing.start += step;
+    });
+    EXPECT_EQ(count_of("<S t=", match.mpd()), count_of("<SegmentTimeline>", match.mpd())) << step;
+  }
+}
+
+TEST(Mpd, ADateRangeThatIsStatedAgainWithItsTrueLengthIsOneEvent) {
+  const std::string head =
+      R"(#EXT-X-DATERANGE:ID="7",START-DATE="1970-01-01T00:00:03Z",SCTE35-OUT=0xFC3020,)";
+  for (const std::string length : {"DURATION=4", R"(END-DATE="1970-01-01T00:00:07Z")"}) {
+    for (const bool is_in_next_period : {false, true}) {
+      Fmp4Broadcast match;
+      match.publish(1, [&](AddSegment& each) {
+        each.markers = {{head + "PLANNED-DURATION=30", WallTime(33s), "7"}};
+      });
+      if (is_in_next_period) match.restart();
+      match.publish();
+      match.publish(1, [&](AddSegment& each) { each.markers = {{head + length, WallTime(7s), "7"}}; });
+      match.publish();
+      EXPECT_EQ(count_of("<Event ", match.mpd()), 1) << length << is_in_next_period;
+      if (!is_in_next_period) {
+        EXPECT_THAT(match.mpd(), HasSubstr(R"(presentationTime="270000" duration="360000")"));
+      }
+    }
+  }
+}
+
+TEST(Mpd, EachVariantStatesItsOwnLevelUnlessTheyMustShareOne) {
   Fmp4Broadcast match;
-  match.publish(3, [](AddSegment& each) {
-    if (each.track == Fmp4Broadcast::kEnglish) each.timing.start += 9'600;
+  match.restart();
+  match.publish(20, [](AddSegment& each) {
+    if (each.track == 0) each.decoding.streams[0].codec = "avc1.42c01e";
   });
-  const std::size_t holes = count_of("<S t=", match.mpd()) - count_of("<SegmentTimeline>", match.mpd());
-  EXPECT_KNOWN_ISSUE("hole-within-a-period", holes, 0U, 1U);
+  manifest::Presentation live = match.live();
+  EXPECT_THAT(manifest::write_mpd(match.event(), live), HasSubstr("avc1.42c01e"));
+  live.shares_codecs = true;
+  EXPECT_THAT(manifest::write_mpd(match.event(), live), testing::Not(HasSubstr("avc1.42c01e")));
 }
 
 TEST(Mpd, UsersTextStaysText) {

@@ -60,8 +60,9 @@ struct PlaylistVersion {
   Number next = 0;        // One past the last number listed.
   std::size_t parts = 0;  // Listed of that next segment.
   bool ended = false;
-  Number oldest = 0;  // The first number that has not expired, if the playlist may reach back to it.
-  Number clip = 0;    // timeline::clip_version(), for a range.
+  Number oldest = 0;     // The first number that has not expired, if the playlist may reach back to it.
+  Number clip = 0;       // timeline::clip_version(), for a range.
+  int outage_steps = 0;  // As in Presentation, for a live MPD.
 
   auto operator<=>(const PlaylistVersion&) const = default;
 };

@@ -1,4 +1,5 @@
 // Chooses what an MPD lists.
+#include <bit>
 #include <boost/range/adaptor/reversed.hpp>
 
 #include "manifest/clip_master.h"
@@ -31,6 +32,13 @@ WallTime end_of_passed_silence(const Event& event, const std::vector<DashPeriod>
       return start;
   }
   return {};
+}
+
+int outage_steps_of(const timeline::State& state, const Event& event, const DashPeriod& last) {
+  constexpr int kMostSteps = 20;
+  const Duration waited = state.clock() - last.intervals.back().end.added;
+  const auto hold_backs = static_cast<std::uint64_t>(waited / event.policy.effective_hold_back());
+  return std::min(static_cast<int>(std::bit_width(hold_backs)), kMostSteps);
 }
 
 // That of its newest segment.
@@ -84,8 +92,9 @@ Result<> check_dash(const Event& event, const Master& master) {
 
 PlaylistVersion Presentation::version() const {
   if (periods.empty()) return {.ended = is_finished};
-  return {static_cast<Number>(periods.back().intervals.back().end_time().time_since_epoch().count()),
-          is_finished};
+  return {.next = static_cast<Number>(periods.back().intervals.back().end_time().time_since_epoch().count()),
+          .ended = is_finished,
+          .outage_steps = outage_steps};
 }
 
 Presentation live_presentation(const timeline::State& state, const Event& event, std::string_view site) {
@@ -101,7 +110,9 @@ Presentation live_presentation(const timeline::State& state, const Event& event,
   }
   first = std::max(first, end_of_passed_silence(event, periods));
   erase_intervals(periods, [&](const Interval& interval) { return interval.start < first; });
-  return {std::move(periods), event.ended.has_value()};
+  const int outage_steps = periods.empty() || event.ended ? 0 : outage_steps_of(state, event, periods.back());
+  return {
+      .periods = std::move(periods), .is_finished = event.ended.has_value(), .outage_steps = outage_steps};
 }
 
 Event replay_event(const Event& event, const timeline::Clip& clip, const timeline::PageSource& pages) {

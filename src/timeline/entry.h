@@ -82,8 +82,10 @@ struct AddTrack {
 // names must list something.
 struct SetMaster {
   Master master;
+  // Only in the first, before which nobody has seen a playlist: a higher one than the event began with.
+  std::optional<std::uint32_t> target_duration;
 
-  TIDEWAVE_TAGS(SetMaster, (1, master));
+  TIDEWAVE_TAGS(SetMaster, (1, master), (2, target_duration));
   static constexpr codec::Tag kAlternativeTag = 3;
 };
 

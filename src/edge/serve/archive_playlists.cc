@@ -103,9 +103,13 @@ void ArchivePlaylists::on_pages_read(const std::shared_ptr<Job>& job, const Resu
 ArchivePlaylists::Text ArchivePlaylists::Job::write() const {
   if (!excerpt) return {};
   const auto& [event, view, cuts] = *excerpt;
-  const Bytes bytes(key.id.is_dash && key.id.range
-                        ? manifest::write_mpd(event, manifest::replay_presentation(*excerpt))
-                        : manifest::write_media_playlist(event, view, key.is_delta));
+  const auto mpd = [&] {
+    manifest::Presentation presentation = manifest::replay_presentation(*excerpt);
+    presentation.shares_codecs = key.id.for_script;
+    return manifest::write_mpd(excerpt->event, presentation);
+  };
+  const Bytes bytes(
+      key.id.is_dash && key.id.range ? mpd() : manifest::write_media_playlist(event, view, key.is_delta));
   Text text{
       .replies = std::make_shared<TextReplies>(key.id.is_dash ? kMpdType : kPlaylistType, bytes, headers),
       .size = bytes.size()};

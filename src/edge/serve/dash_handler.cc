@@ -67,6 +67,7 @@ void DashHandler::serve_mpd(PendingRequest& pending, Instant now) {
   if (event == nullptr) return context_.answer(pending, error_reply(404, "there is no such MPD"));
   context_.note_activity(pending, *event);
   pending.options.delta_update = false;
+  pending.where.for_script = pending.options.mpd_for_script;
   id.range ? replays_.serve(*state, pending, "", now) : serve_live(*state, *event, pending, now);
 }
 
@@ -76,6 +77,7 @@ void DashHandler::serve_live(const timeline::State& state, const timeline::Event
   mpd.asked_at = now;
   if (std::exchange(mpd.position, state.position()) != state.position()) {
     manifest::Presentation presentation = manifest::live_presentation(state, event, pending.where.site);
+    presentation.shares_codecs = pending.where.for_script;
     if (std::exchange(mpd.version, presentation.version()) != presentation.version()) {
       mpd.replies.reset();
       mpd.static_replies.reset();

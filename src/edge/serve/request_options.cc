@@ -96,6 +96,7 @@ Result<> read_options(const http::Request& request, RequestOptions& options) {
   for (const http::Header& header : request.headers) read_header(header, options);
   if (const std::string_view path = request.path(); path.ends_with(".mpd")) {
     options.static_mpd = request.query("static").has_value();
+    options.mpd_for_script = player_of(request) == Player::kScript;
     if (player_of(request) == Player::kFfmpeg) options.mpd_base = path.substr(0, path.rfind('/') + 1);
   }
   return request.target.find('?') == std::string_view::npos ? Result<>() : read_query(request, options);

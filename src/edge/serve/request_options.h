@@ -38,6 +38,7 @@ struct RequestOptions {
   std::string if_none_match;
   ClientData client;
   bool static_mpd = false;  // If the event has ended.
+  bool mpd_for_script = false;
   // The MPD's folder, for ffmpeg. It resolves URLs against the one that it was given, and not the redirect's.
   std::string mpd_base;
 

@@ -376,6 +376,24 @@ TEST_F(Entries, AShortLastSegmentWaitsAlsoForAnOperatorsEnd) {
   EXPECT_THAT(values("#EXTINF:"), testing::SizeIs(3));
 }
 
+TEST_F(Entries, AShortFirstSegmentOfSoundDoesNotSetTheTargetDuration) {
+  Encoder sound = run(1, "a");
+  sound.seconds = 1;
+  Encoder video = run(1);
+  rig.put("master.m3u8",
+          "#EXTM3U\n#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"a\",NAME=\"a\",URI=\"a.m3u8\"\n"
+          "#EXT-X-STREAM-INF:BANDWIDTH=1000,AUDIO=\"a\"\nv.m3u8\n",
+          0, "@main.1");
+  sound.start_push(0);
+  rig.wait(1s);
+  ASSERT_EQ(rig.event().policy.target_duration, 1);
+  video.start_push(0);
+  rig.wait(500ms);
+  ASSERT_TRUE(rig.event().master);
+  EXPECT_EQ(rig.event().policy.target_duration, 2);
+  EXPECT_EQ(rig.event().first_target_duration, 0);
+}
+
 // RFC 8216, 4.3.3.1 and 6.2.1. journal/bugs/entry-over-target.md shows why this cannot hold.
 TEST_F(Entries, NoneExceedsTheTargetDurationWhichNeverChanges) {
   std::vector<std::string> lengths;

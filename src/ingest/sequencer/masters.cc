@@ -250,6 +250,20 @@ bool owes_a_playlist(const Context& context, StreamClock since) {
   return !context.reached(since + kMostLag) && context.output.has_unlisted_file(context.program.air);
 }
 
+// An event begins with the target duration of whichever playlist came first, which may have had only a short
+// segment. Until it is offered, that can rise unseen.
+std::optional<std::uint32_t> fitting_target(const Context& context) {
+  const timeline::Event& event = *context.event();
+  const auto feeds = context.state.feeds.find(context.program.air);
+  if (event.master || event.first_target_duration != 0 || feeds == context.state.feeds.end())
+    return std::nullopt;
+  Duration longest{};
+  for (const auto& [path, feed] : feeds->second)
+    longest = std::max(longest, std::min(feed.usual, feed.target));
+  const auto target = static_cast<std::uint32_t>((longest + 500ms) / 1s);
+  return target > event.policy.target_duration ? std::optional(target) : std::nullopt;
+}
+
 }  // namespace
 
 void take_master(Context& context, const Label& label, MasterPlaylist playlist, bool vouched) {
@@ -466,7 +480,7 @@ void publish_master(Context& context) {
   }
   program.master_stale = false;
   if (!offer.variants.empty() && (!event->master || *event->master != offer))
-    context.output.emit(timeline::SetMaster{std::move(offer)});
+    context.output.emit(timeline::SetMaster{std::move(offer), fitting_target(context)});
 }
 
 void publish_last_master(Context& context) {
@@ -476,7 +490,8 @@ void publish_last_master(Context& context) {
   if (master != nullptr && !names_other_video(context, *master->playlist))
     offer = available_part(context.program, *master->playlist);
   if (offer.variants.empty()) offer = make_master(*context.event());
-  if (!offer.variants.empty()) context.output.emit(timeline::SetMaster{std::move(offer)});
+  if (!offer.variants.empty())
+    context.output.emit(timeline::SetMaster{std::move(offer), fitting_target(context)});
 }
 
 }  // namespace tidewave::ingest::sequencer

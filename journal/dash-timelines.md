@@ -1,0 +1,36 @@
+# An MPD that holds through holes and outages
+
+Independent testers (models) found these with real packagers and players. [Holes](holes.md) are settled at ingest. This entry has what was left to the MPD.
+
+## No hole within a period
+
+A hole of 0.2 s in the sound froze dash.js for over 20 s, and after a hole of 3 s ffmpeg's audio made the timeline run backwards. DASH-IF's timing model allows neither.
+The MPD joined two segments only if they were within 5 ms. Now each begins where the furthest of those before it ends, whatever the step. It looks six segments back, which the state always has, so all edges write the same text.
+The bytes keep their timestamps, and players bridge that.
+
+## The depth during an outage
+
+`timeShiftBufferDepth` grew only once the feed was back. Meanwhile Shaka Player's window left its position behind, and after 106 s it stayed frozen.
+
+| Option | Verdict |
+|---|---|
+| A constant hour more | Shaka Player resumed, but the MPD would promise an hour that it does not list |
+| A step for each hold-back, by the stream clock | Each step is a new version, and `publishTime` has only milliseconds to tell them apart before the next segment |
+| Steps that double | Chosen: at most twenty versions, each a millisecond newer |
+
+The step is part of the MPD's version, after the end marker, so that an end is still newer than any step.
+
+## A date range that is stated again
+
+A packager states a break with `PLANNED-DURATION`, and later again with its true length. An event's id came from the slot that carried the tag, so that made two events, and an ad could play twice.
+The id of a date range's cue now comes from its `ID`, `START-DATE` and section. Within a period the later statement only sets the length. In a later period it is left out, while the first is still known.
+
+## Each variant's own codec
+
+All variants stated the highest one's profile and level, [for Shaka Player's sake](dash.md). By its source, ExoPlayer then finds that a weak decoder fits none, and stays on the lowest.
+No one text serves both. A player in a web page gets the shared codec, and all others the true ones. No ExoPlayer was run.
+
+## The first target duration
+
+Shaka Packager's first audio segment is short, so about half of all channels began with a target of 1 s, which then rose. The first master now carries a target that fits all renditions.
+A trial raised it while applying each segment. That is the kind of derivation that makes two releases disagree, so the leader decides it.
