@@ -19,7 +19,7 @@ The old formats also hid a bug. The caches' test broadcast opened its event with
 | A tag and a member pointer for each field | Chosen. Boost.PFR counts the fields, so a forgotten one does not compile |
 
 A tagged struct may hold only tagged structs, so tagging the journal's records forces all that is below them. The check paid at once: the script that wrote the
-first tags dropped both fields called `by_operator`, and the compiler refused. Messages between nodes stay untagged, as nodes of different versions now refuse each other.
+first tags dropped both fields called `by_operator`, and the compiler refused. Messages between nodes got their tags later, with [levels](levels.md).
 `tests/data/stored-format.txt` lists every tag and type, so a change to the format shows in a diff. Enum values are pinned by hand.
 
 ## What to convert

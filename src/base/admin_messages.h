@@ -4,6 +4,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/level.h"
 #include "base/node.h"
 #include "base/time.h"
 
@@ -34,6 +35,8 @@ struct NodeReport {
   std::uint64_t reloads = 0;    // That this process has finished, with or without success.
   std::string reload_error;     // Why the last of them failed, if it did.
   std::string key_proof;        // Its key's signature of kKeyProof. Empty from an earlier release.
+  Level level = 0;              // That of its timeline. Zero if it has none yet.
+  Level newest_level = 0;       // That its program speaks. Zero from a release before 0.5.0.
 };
 inline constexpr std::string_view kKeyProof = "tidewave: this node holds its key";
 

@@ -1,7 +1,7 @@
 // Encodes plain structs in the Protocol Buffers wire format, for messages between nodes and stored records.
 //
-// What is stored has explicit tags (base/tags.h). Any other struct's fields, and any other variant's
-// alternatives, are numbered from 1 in their order, which is enough between nodes of one version. Readers
+// What is stored, or sent between nodes, has explicit tags (base/tags.h). Any other struct's fields, and any
+// other variant's alternatives, are numbered from 1 in their order. Readers
 // skip fields that they do not know, and leave missing ones at their defaults. A variant is a message with
 // one field. A container, an optional or a pointer is a message that holds each element as field 1.
 // A stored struct's empty strings and optionals are left out, so none may have another default.
@@ -55,7 +55,19 @@ concept Tagged = requires {
 template <class T>
 concept TaggedAlternative = requires {
   T::kAlternativeTag;
+}
+|| requires(T value) {
+  alternative_tag(value);
 };
+
+template <TaggedAlternative T>
+constexpr Tag tag_of_alternative() {
+  if constexpr (std::is_enum_v<T>) {
+    return alternative_tag(T());
+  } else {
+    return T::kAlternativeTag;
+  }
+}
 
 template <class Value, std::size_t Size>
 constexpr bool are_distinct(std::array<Value, Size> values) {
@@ -121,7 +133,7 @@ template <class... Each>
 struct Alternatives<std::variant<Each...>> {
   static constexpr std::array<Tag, sizeof...(Each)> kTags = [] {
     if constexpr ((TaggedAlternative<Each> && ...)) {
-      return std::array<Tag, sizeof...(Each)>{Each::kAlternativeTag...};
+      return std::array<Tag, sizeof...(Each)>{tag_of_alternative<Each>()...};
     } else {
       std::array<Tag, sizeof...(Each)> tags{};
       std::iota(tags.begin(), tags.end(), 1);

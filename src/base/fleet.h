@@ -10,6 +10,7 @@
 
 #include "base/digest.h"
 #include "base/http.h"
+#include "base/tags.h"
 
 namespace tidewave {
 
@@ -18,6 +19,8 @@ struct Address {
   std::uint16_t port = 0;
 
   auto operator<=>(const Address&) const = default;
+
+  TIDEWAVE_TAGS(Address, (1, host), (2, port));
 };
 
 // Recognises a token without holding it.

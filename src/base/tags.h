@@ -1,5 +1,5 @@
-// Field tags, for structs that are stored. A tag is a field's number on disk (base/codec.h), so fields can be
-// renamed, reordered and removed without a change to what the others mean:
+// Field tags, for structs that are stored or sent between nodes. A tag is a field's number on disk
+// (base/codec.h), so fields can be renamed, reordered and removed without a change to what the others mean:
 //
 //   struct Trim {
 //     EventId event = 0;
@@ -11,7 +11,8 @@
 //
 // List the tags in rising order, and never reuse one that a release has stored. Give a stored enum explicit
 // values. The codec does not compile for a tagged struct that leaves out a field, repeats a field or a tag,
-// or holds a struct or an alternative that has no tags.
+// or holds a struct or an alternative that has no tags. An enum in a variant has a function
+// `alternative_tag`.
 #pragma once
 
 #include <boost/preprocessor/seq/enum.hpp>

@@ -1,8 +1,7 @@
 // What origins tell the proposer: what packagers sent, and what operators ordered.
 //
-// Facts travel between origins (base/codec.h), and parts of them are stored, so fields and alternatives are
-// only ever added at the end. A fact may be decided on any number of times, at any later time, with no
-// further effect. Paths are relative to the channel.
+// Facts travel between origins (base/codec.h), and parts of them are stored. A fact may be decided on any
+// number of times, at any later time, with no further effect. Paths are relative to the channel.
 #pragma once
 
 #include <algorithm>
@@ -70,6 +69,8 @@ struct Sender {
   std::optional<std::uint32_t> max_channels;  // Its origin's setting. None likewise.
   bool is_unique = false;                     // It vouches that no other process uses its label.
   Duration age{};  // For how long it says that it had the upload before it sent it.
+
+  TIDEWAVE_TAGS(Sender, (1, label), (2, times), (3, max_channels), (4, is_unique), (5, age));
 };
 
 // A segment, an init segment or a key is on two disks. Only a playlist can tell which it is.
@@ -79,6 +80,9 @@ struct Uploaded {
   bool is_locked = false;  // No key that its origin had been sent makes MPEG-TS of it.
   std::string sample;      // See key_trial.h.
   media::Reading reading;
+
+  TIDEWAVE_TAGS(Uploaded, (1, path), (2, object), (3, is_locked), (4, sample), (5, reading));
+  static constexpr codec::Tag kAlternativeTag = 101;
 };
 
 struct UploadedPart {
@@ -86,6 +90,8 @@ struct UploadedPart {
   Digest running_digest;  // As in timeline::Part.
   std::vector<media::Samples> samples;
   bool independent = false;
+
+  TIDEWAVE_TAGS(UploadedPart, (1, object), (2, running_digest), (3, samples), (4, independent));
 };
 
 // The start of an upload is on two disks, as parts. See parts/part_outbox.h.
@@ -93,6 +99,9 @@ struct UploadedParts {
   std::string path;
   std::vector<UploadedPart> parts;
   bool is_complete = false;
+
+  TIDEWAVE_TAGS(UploadedParts, (1, path), (2, parts), (3, is_complete));
+  static constexpr codec::Tag kAlternativeTag = 105;
 };
 
 struct ListedKey {
@@ -170,6 +179,11 @@ struct MediaPlaylist {
     for (const ListedSegment& segment : segments) longest = std::max(longest, segment.duration);
     return longest;
   }
+
+  TIDEWAVE_TAGS(MediaPlaylist, (1, path), (2, first), (3, segments), (4, ended), (5, policy),
+                (6, operator_ends), (7, dropped), (8, is_making), (9, locked_encoders), (10, sources),
+                (11, target_duration), (12, settings_version), (13, sender_has_more));
+  static constexpr codec::Tag kAlternativeTag = 102;
 };
 
 // An EXT-X-STREAM-INF or EXT-X-MEDIA line.
@@ -198,6 +212,7 @@ struct MasterPlaylist {
   bool operator==(const MasterPlaylist&) const = default;
 
   TIDEWAVE_TAGS(MasterPlaylist, (1, lines), (2, alternatives), (3, variants), (4, grows));
+  static constexpr codec::Tag kAlternativeTag = 103;
 };
 
 enum class Order : std::uint8_t {
@@ -206,9 +221,16 @@ enum class Order : std::uint8_t {
   kAllow,     // Take its uploads again.
 };
 
+constexpr codec::Tag alternative_tag(Order /*any*/) {
+  return 106;
+}
+
 // Put this source on air.
 struct Switch {
   std::string source;
+
+  TIDEWAVE_TAGS(Switch, (1, source));
+  static constexpr codec::Tag kAlternativeTag = 104;
 };
 
 // What tells an operator's order from its copies, and from the orders after it. See orders.h.
@@ -216,6 +238,8 @@ struct OrderMark {
   std::string id;
   timeline::Position seen = 0;  // The timeline had come this far when it was given.
   UploadTime lapses{};
+
+  TIDEWAVE_TAGS(OrderMark, (1, id), (2, seen), (3, lapses));
 };
 
 // By channel, the version of the stored settings by which an origin has checked a request and read it.
@@ -238,6 +262,9 @@ struct IngestRequest {
   SettingsVersions settings_versions;       // It has no effect unless these are still the newest.
   std::optional<Digest> key;                // Of the ingest key that an upload came with.
   std::vector<std::string> settings_given;  // The names of those that a StoreSettings sets or removes.
+
+  TIDEWAVE_TAGS(IngestRequest, (1, channel), (2, what), (3, stamp), (4, sender), (5, order),
+                (6, settings_versions), (7, key), (8, settings_given));
 };
 
 // What became of a fact. It holds once the decision's record, and every record before it, is committed.

@@ -391,7 +391,8 @@ TEST(AJournalThatAnEarlierReleaseConverted, Replays) {
   const std::string file = read_data_folder("converted-by-0.3.0").at("journal");
   std::string_view rest = file;
   const auto header = codec::decode<origin::JournalHeader>(origin::take_frame(rest).value_or("")).value();
-  const origin::JournalContent content = origin::decode_journal(file, header).value();
+  const Bytes converted = migrated_journal(file, header).value().value();
+  const origin::JournalContent content = origin::decode_journal(converted.view(), header).value();
   ASSERT_TRUE(codec::decode<origin::LogEntry>(content.committed.at(0).view()).value().patch);
 
   origin::CommittedLog log(0);

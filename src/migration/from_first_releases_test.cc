@@ -114,8 +114,24 @@ TEST(StoredFormat, AFolderOfALaterVersionIsRefusedUntouched) {
 
   const Result<> opened = trio.origin(0).opened().value_or(Result<>());
   ASSERT_FALSE(opened);
-  EXPECT_THAT(opened.error().message, testing::HasSubstr("has storage version 4"));
+  EXPECT_THAT(opened.error().message, testing::HasSubstr("has storage version 5"));
   EXPECT_EQ(trio.host(0).disk().image(), folder);
+}
+
+TEST(StoredFormat, AJournalOfVersion3KeepsItsFramesUnderTodaysHeader) {
+  const sim::MemoryDisk::Image files = read_data_folder("cluster-0.4.0");
+  for (const char* name : {"origin-0.journal", "origin-1.journal", "origin-2.journal"}) {
+    std::string_view frames = files.at(name);
+    auto header = codec::decode<origin::JournalHeader>(origin::take_frame(frames).value()).value();
+    ASSERT_EQ(header.version, 3U);
+    header.version = origin::kStorageVersion;
+    const Bytes converted = migrated_journal(files.at(name), header).value().value();
+    EXPECT_TRUE(converted.view() == origin::encode_header(header).append(frames));
+    EXPECT_FALSE(migrated_journal(converted.view(), header).value());
+
+    const std::string unreadable = origin::encode_update({.committed = {Bytes("no entry")}});
+    EXPECT_FALSE(migrated_journal(files.at(name) + unreadable, header));
+  }
 }
 
 // Earlier releases take an entry that they cannot apply for damage, and write the journal anew without it.

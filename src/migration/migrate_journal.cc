@@ -68,6 +68,21 @@ Result<Bytes> journal_of(v2::Journal old, origin::JournalHeader header) {
   return file;
 }
 
+// Today's format only adds to version 3, so its frames stay, with any damage that the origin will find. The
+// new header keeps out the releases that would skip what has been added.
+Result<Bytes> with_todays_header(std::string_view frames, origin::JournalHeader header) {
+  header.version = origin::kStorageVersion;
+  Bytes file(origin::encode_header(header).append(frames));
+  const auto content = origin::decode_journal(file.view(), header);
+  if (!content) return fail(content.error());
+  if (content->snapshot.empty()) return file;
+  const auto loaded = origin::CommittedLog(0).load(*content);
+  if (!loaded) return fail(origin::unreadable_journal(loaded.error()));
+  if (*loaded == origin::CommittedLog::Loaded::kUpToOneUnreadable)
+    return fail(origin::unreadable_journal({"an entry cannot be applied"}));
+  return file;
+}
+
 }  // namespace
 
 Result<std::optional<Bytes>> migrated_journal(std::string_view file, const origin::JournalHeader& expected) {
@@ -76,6 +91,8 @@ Result<std::optional<Bytes>> migrated_journal(std::string_view file, const origi
   if (!frame || !header || header->version == 0 || header->version >= origin::kStorageVersion)
     return std::nullopt;
   if (const Result<> ours = origin::check_cluster(*header, expected); !ours) return fail(ours.error());
+  if (header->version == 3)
+    return with_todays_header(file, *header).map([](const Bytes& journal) { return std::optional(journal); });
   const auto journal =
       v2::read_journal(file).and_then([&](v2::Journal old) { return journal_of(std::move(old), *header); });
   if (!journal) return fail(origin::unreadable_journal(journal.error()));

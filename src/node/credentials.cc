@@ -1,6 +1,6 @@
 #include "node/credentials.h"
 
-#include "base/program.h"
+#include "base/level.h"
 #include "base/text.h"
 #include "config/node_keys.h"
 
@@ -11,7 +11,7 @@ using config::NodeConfig;
 
 constexpr std::string_view kHeader = "Tidewave-Caller";  // The caller's name, a space and its token.
 
-constexpr std::string_view kVersionHeader = "Tidewave-Version";
+constexpr std::string_view kLevelHeader = "Tidewave-Level";
 
 bool calls(const NodeConfig& from, const NodeConfig& to) {
   switch (to.role) {
@@ -28,12 +28,12 @@ bool calls(const NodeConfig& from, const NodeConfig& to) {
 }
 
 std::string message_for(const config::PublicKey& receiver) {
-  return fmt::format("tidewave {} call to {}", protocol_version(), receiver.hex());
+  return fmt::format("tidewave level {} call to {}", kLevel, receiver.hex());
 }
 
 // No such signature can pass for a call's token.
 std::string statement_of(std::string_view message) {
-  return fmt::format("tidewave {} says {}", protocol_version(), message);
+  return fmt::format("tidewave level {} says {}", kLevel, message);
 }
 
 }  // namespace
@@ -94,7 +94,7 @@ std::string Credentials::headers_for(const Address& to) {
   auto& [key, has_joined, header] = found->second;
   if (header.empty() && key && key_)
     header = fmt::format("{}: {} {}\r\n{}: {}\r\n", kHeader, name_, config::sign(message_for(*key), secret_),
-                         kVersionHeader, protocol_version());
+                         kLevelHeader, kLevel);
   return header;
 }
 
@@ -115,8 +115,8 @@ std::string_view Credentials::claimed_name(const http::Request& request) {
   return config::is_plain_name(name) ? name : "";
 }
 
-bool Credentials::claims_this_version(const http::Request& request) {
-  return request.header(kVersionHeader) == protocol_version();
+bool Credentials::claims_this_level(const http::Request& request) {
+  return request.header(kLevelHeader) == std::to_string(kLevel);
 }
 
 std::string Credentials::sign(std::string_view message) const {

@@ -30,7 +30,7 @@ class Credentials {
   const Caller* identify(const http::Request& request);
   // Who the request says it is from. Empty if that is not a node's name.
   static std::string_view claimed_name(const http::Request& request);
-  static bool claims_this_version(const http::Request& request);
+  static bool claims_this_level(const http::Request& request);
 
   // As in Transport.
   std::string sign(std::string_view message) const;

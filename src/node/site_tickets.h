@@ -11,6 +11,7 @@
 #include <map>
 
 #include "base/ports.h"
+#include "base/tags.h"
 #include "net/tls/ticket_keys.h"
 
 namespace tidewave::node {
@@ -20,8 +21,12 @@ struct TicketKeyOffer {
   struct Key {
     Digest value;
     Duration age{};
+
+    TIDEWAVE_TAGS(Key, (1, value), (2, age));
   };
   std::vector<Key> keys;  // Newest first.
+
+  TIDEWAVE_TAGS(TicketKeyOffer, (1, keys));
 };
 
 // Wraps a shield's handler, and passes on all other requests.

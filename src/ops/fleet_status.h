@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/level.h"
 #include "config/cluster.h"
 #include "ops/experience.h"
 #include "ops/loss_room.h"
@@ -49,10 +50,17 @@ struct FleetStatus {
   std::vector<NodeState> nodes;
   std::vector<LossRoom> losses;
   std::vector<ViewerGroup> experience;
-  std::vector<SharedSession> shared_sessions;  // The most shared first.
+  std::vector<SharedSession> shared_sessions;   // The most shared first.
+  Level level = 0;                              // The highest that a node has.
+  std::map<std::string, std::size_t> programs;  // How many nodes run each version.
 
   bool critical() const { return !problems.empty() && problems[0].severity == Problem::Severity::kCritical; }
 };
+
+// Whether this program could take the place of that node's, with the cluster running.
+inline bool can_run_beside(const NodeReport& report) {
+  return report.newest_level >= kLevel && report.newest_level <= kLevel + 1 && report.level <= kLevel;
+}
 
 // `reports` has one for each node of the cluster, in order.
 FleetStatus summarize(const config::Cluster& cluster, const std::vector<Result<NodeReport>>& reports);

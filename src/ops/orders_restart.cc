@@ -5,6 +5,7 @@
 
 #include "base/program.h"
 #include "config/check.h"
+#include "ops/fleet_status.h"
 #include "ops/orders.h"
 #include "ops/progress.h"
 #include "ops/status_format.h"
@@ -145,9 +146,8 @@ Result<> Orders::restart_moved(const NodeConfig& node) {
 Result<> Orders::restart_in_turn(const NodeList& nodes) {
   const Roll roll = call_roll(nodes);
   if (roll.answering.empty()) return fail("none of these nodes answers, so none was restarted");
-  const NodeList unlike = those_that(cluster_.all(), [](const NodeReport& report) {
-    return protocol_version(report.version) != protocol_version();
-  });
+  const NodeList unlike =
+      those_that(cluster_.all(), [](const NodeReport& report) { return !can_run_beside(report); });
   // Those that an upgrade has left behind are shut out already, and only gain by a restart.
   if (only(unlike, Role::kOrigin).size() > 1) {
     return fail(

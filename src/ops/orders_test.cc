@@ -22,6 +22,7 @@ class ScriptedFleet final : public AdminClient {
     for (const config::NodeConfig* node : nodes) {
       NodeReport report{.name = node->name, .cluster_id = id_, .incarnation = incarnation(*node)};
       report.version = kVersion;
+      report.newest_level = kLevel;
       describe_(report);
       replies.emplace_back(encode_report(report));
     }
@@ -83,6 +84,25 @@ TEST_F(Waiting, NotForAChannelThatHasEndedStalledOrNotBegunNorForTheNumbersOfAnE
                               {"renewed", {{"last_segment", asked < 3 ? 500 : asked}}}};
   });
   EXPECT_EQ(error_of(orders.restart_in_turn(named("origin-0"))), "no error");
+}
+
+TEST_F(Waiting, NothingIsRestartedOnAProgramThatDoesNotSpeakTheLevel) {
+  for (const Level level : {Level{0}, kLevel + 1}) {
+    Orders orders = with([&](NodeReport& report) { report.level = report.newest_level = level; });
+    EXPECT_THAT(error_of(orders.restart_in_turn(cluster_.all())),
+                HasSubstr("nothing was restarted, as version"));
+    EXPECT_THAT(ordered_, testing::IsEmpty());
+  }
+}
+
+TEST_F(Waiting, ANewerProgramIsRolledBackWhileTheLevelHasNotRisen) {
+  Orders orders = with([&](NodeReport& report) {
+    report.version = "9.0.0";
+    report.level = kLevel;
+    report.newest_level = kLevel + 1;
+  });
+  EXPECT_EQ(error_of(orders.restart_in_turn(named("origin-0"))), "no error");
+  EXPECT_THAT(ordered_, testing::ElementsAre("origin-0"));
 }
 
 TEST_F(Waiting, GoesOnPastItsLimitWhileAnOriginGainsCopies) {

@@ -6,6 +6,7 @@
 #include "config/files.h"
 #include "config/folder.h"
 #include "config/joined_edges.h"
+#include "migration/migrate.h"
 #include "ops/orders.h"
 #include "ops/survey.h"
 #include "origin/consensus/committed_log.h"
@@ -21,9 +22,14 @@ std::vector<config::NodeConfig> edges_in_journal(const config::Cluster& cluster,
   constexpr std::size_t kMostMib = 4096;
   const std::string stored = config::read_file(folder / origin::kJournalPath, kMostMib).value_or("");
   std::string_view frames = stored;
-  const auto content =
-      codec::decode<origin::JournalHeader>(origin::take_frame(frames).value_or(""))
-          .and_then([&](const auto& header) { return origin::decode_journal(stored, header); });
+  const auto content = codec::decode<origin::JournalHeader>(origin::take_frame(frames).value_or(""))
+                           .and_then([&](const auto& header) {
+                             return migration::migrated_journal(stored, header)
+                                 .and_then([&](const std::optional<Bytes>& migrated) {
+                                   return origin::decode_journal(
+                                       migrated ? migrated->view() : std::string_view(stored), header);
+                                 });
+                           });
   if (!content) return {};
   origin::CommittedLog log(0);
   std::ignore = log.load(*content);

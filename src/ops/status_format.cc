@@ -115,6 +115,14 @@ std::string tiers_text(const FleetStatus& status) {
   return table(rows);
 }
 
+std::string programs_text(const FleetStatus& status) {
+  std::vector<std::string> programs;
+  for (const auto& [version, nodes] : status.programs)
+    programs.push_back(fmt::format("{} on {} {}", version, nodes, nodes == 1 ? "node" : "nodes"));
+  return programs.empty() ? ""
+                          : fmt::format("Level {}. Programs: {}.\n", status.level, list_briefly(programs));
+}
+
 std::string sites_text(const FleetStatus& status) {
   const auto trouble = [](const Figures& site) {
     return 1 - site.at("ready") / site.at("nodes") + figure(site, "pressure");
@@ -206,7 +214,7 @@ std::string list_briefly(const std::vector<std::string>& names) {
 
 std::string status_text(const FleetStatus& status) {
   return problems_text(status.problems) + tuning_text(status) + experience_text(status) + tiers_text(status) +
-         sites_text(status) + losses_text(status.losses) + channels_text(status) +
+         programs_text(status) + sites_text(status) + losses_text(status.losses) + channels_text(status) +
          shared_sessions_text(status);
 }
 
@@ -220,6 +228,8 @@ std::string status_json(const FleetStatus& status) {
   for (const auto& [lost, viewers, room] : status.losses)
     losses.push_back({{"lost", lost}, {"viewers", viewers}, {"room", room}});
   const nlohmann::json json{{"cluster_id", status.cluster_id},
+                            {"level", status.level},
+                            {"programs", status.programs},
                             {"losses", losses},
                             {"problems", problems},
                             {"tiers", status.tiers},

@@ -63,5 +63,20 @@ TEST_F(Upgrade, StatusNamesAnOldNode) {
   EXPECT_THAT(text, HasSubstr("origin-1: runs version 0.1.0"));
 }
 
+TEST_F(Upgrade, StatusAdvisesARestartOnlyWhileThisProgramSpeaksTheLevel) {
+  const auto cluster = on_one_machine({.base_port = 9000});
+  const auto text_with = [&](Level level, Level newest_level) {
+    const NodeReport other{
+        .version = "9.0.0", .revision = cluster.revision, .level = level, .newest_level = newest_level};
+    std::vector<Result<NodeReport>> reports(cluster.nodes.size(), other);
+    return status_text(summarize(cluster, reports));
+  };
+  EXPECT_THAT(text_with(1, 2),
+              HasSubstr(fmt::format("Level 1. Programs: 9.0.0 on {} nodes.", cluster.nodes.size())));
+  EXPECT_THAT(text_with(1, 2), HasSubstr("run `tidewave restart`"));
+  EXPECT_THAT(text_with(2, 2), HasSubstr("stop every node"));
+  EXPECT_THAT(text_with(0, 0), HasSubstr("stop every node"));
+}
+
 }  // namespace
 }  // namespace tidewave::ops

@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "manifest/attributes.h"
-#include "support/known_issue.h"
 #include "timeline/broadcast_fixture.h"
 #include "timeline/earlier_masters.h"
 #include "timeline/earlier_variants.h"
@@ -211,21 +210,6 @@ TEST(DateRanges, ExpiryKeepsOneThatAppliesAgainWhereTheDatesStepBack) {
   const std::string before = match.playlist({0});
   match.expire();
   EXPECT_EQ(match.playlist({0}), before);
-}
-
-TEST(Upgrade, OriginsHaveOneStateWhereverTheirCheckpointsWere) {
-  Broadcast replayed;
-  Master smaller = *replayed.event().master;
-  smaller.variants.pop_back();
-  replayed.commit({SetMaster{smaller}});
-  // As read from a later checkpoint of 0.3.0, which has no such field.
-  Event loaded = replayed.event();
-  loaded.earlier_masters = nullptr;
-  const auto variants_before = [&](const Event& event) {
-    return master_at(event, replayed.state.position() - 1).variants.size();
-  };
-  EXPECT_KNOWN_ISSUE("upgrade-parts-the-origins", variants_before(replayed.event()) - variants_before(loaded),
-                     testing::Eq(0U), testing::Eq(1U));
 }
 
 }  // namespace

@@ -13,6 +13,7 @@
 
 #include "base/digest.h"
 #include "base/fleet.h"
+#include "base/level.h"
 #include "base/tags.h"
 #include "base/time.h"
 #include "media/stream.h"
@@ -342,9 +343,11 @@ struct TimelineEntry {
   bool names_history = false;           // Its checksum gives State::history().
   std::optional<HistoryId> final_name;  // Ends a provisional renaming, with either name.
   bool is_provisional = false;          // The naming can be taken back: see State::former_history().
+  std::optional<Level> level;           // Raises the level by one, ahead of the changes.
+  std::string restated;                 // See restatement.h.
 
   TIDEWAVE_TAGS(TimelineEntry, (1, position), (2, previous), (3, clock), (4, wall_time), (5, changes),
-                (6, names_history), (7, final_name), (8, is_provisional));
+                (6, names_history), (7, final_name), (8, is_provisional), (60, level), (61, restated));
 };
 
 }  // namespace tidewave::timeline

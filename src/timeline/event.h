@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/level.h"
 #include "base/tags.h"
 #include "timeline/entry.h"
 #include "timeline/period_checkpoint.h"
@@ -213,6 +214,7 @@ struct Event {
   std::shared_ptr<const std::vector<EarlierMaster>> earlier_masters;  // Oldest first. Null: none.
   std::optional<BelievedClock> believed_clock;
   WallTime expired_until{};  // Some track has lost its slots up to this time. Zero: none has.
+  Level level = 0;           // At which it opened. Its playlists keep that level's rules.
 
   std::span<const PageRef> pages() const {
     return archive ? std::span(*archive) : std::span<const PageRef>();
@@ -231,7 +233,7 @@ struct Event {
   TIDEWAVE_TAGS(Event, (1, id), (2, policy), (3, master), (4, tracks), (7, splices), (9, ended),
                 (10, last_published), (11, first_target_duration), (12, earlier_variants), (13, offered_at),
                 (14, releases), (20, channel), (30, archive), (31, earlier_windows), (40, period_checkpoint),
-                (50, earlier_masters), (51, believed_clock), (52, expired_until));
+                (50, earlier_masters), (51, believed_clock), (52, expired_until), (60, level));
 };
 
 struct Channel {

@@ -5,8 +5,30 @@
 #include "base/codec.h"
 #include "timeline/edit.h"
 #include "timeline/repeats.h"
+#include "timeline/restatement.h"
 
 namespace tidewave::timeline {
+namespace {
+
+Result<> check_level(Level level) {
+  if (level <= kLevel) return {};
+  return fail("the cluster is at level {}, and this program speaks level {}: install a newer release", level,
+              kLevel);
+}
+
+Result<> apply_level(State::Data& data, const TimelineEntry& entry) {
+  if (!entry.restated.empty()) {
+    if (auto restated = apply_restatement(data, entry.restated); !restated) return restated;
+  }
+  if (!entry.level) return {};
+  if (auto spoken = check_level(*entry.level); !spoken) return spoken;
+  if (*entry.level != data.level + 1) return fail("level {} cannot follow {}", *entry.level, data.level);
+  data.level = *entry.level;
+  data.restated_through.clear();
+  return {};
+}
+
+}  // namespace
 
 std::uint64_t Ceiling::in_force() const {
   if (automatic == 0 || by_operator == 0) return std::max(automatic, by_operator);
@@ -40,8 +62,9 @@ std::string State::next_entry(StreamClock clock, WallTime wall_time, std::vector
       history() == 0 && channels().empty() && std::ranges::any_of(changes, [](const Change& change) {
         return std::holds_alternative<OpenEvent>(change.what);
       });
-  return codec::encode(
-      TimelineEntry{position() + 1, chain(), clock, wall_time, std::move(changes), names_history});
+  TimelineEntry entry{position() + 1, chain(), clock, wall_time, std::move(changes), names_history};
+  if (level() == 0) add_restatement(*data_, entry);
+  return codec::encode(entry);
 }
 
 Result<State> State::apply(std::string_view encoded_entry) const {
@@ -53,6 +76,8 @@ Result<State> State::apply(std::string_view encoded_entry) const {
   if (entry->clock < clock()) return fail("entry {} sets the stream clock back", entry->position);
 
   Data data = *data_;
+  if (const Result<> applied = apply_level(data, *entry); !applied)
+    return fail("entry {}: {}", entry->position, applied.error().message);
   data.position = entry->position;
   data.chain = Digest::of(encoded_entry);
   data.clock = entry->clock;
@@ -89,6 +114,7 @@ Result<State> State::from_snapshot(std::string_view snapshot) {
 }
 
 Result<State> State::from_data(Data data) {
+  if (const Result<> spoken = check_level(data.level); !spoken) return fail(spoken.error());
   if (!well_formed(data)) return fail("the snapshot contradicts itself");
   share_repeats(data);
   return State(std::move(data));

@@ -59,10 +59,13 @@ class State {
     std::optional<FormerHistory> former_history;
     // All that is kept of the channels that have expired whole: the latest end of their events.
     WallTime forgotten_until{};
+    Level level = 0;
+    std::string restated_through;  // The last channel that was restated, while the level is zero.
 
     TIDEWAVE_TAGS(Data, (1, position), (2, chain), (3, clock), (4, channels), (5, ceilings), (6, history),
                   (7, ceiling_steps), (9, released), (20, restrictions), (50, membership),
-                  (51, stored_settings), (52, former_history), (53, forgotten_until));
+                  (51, stored_settings), (52, former_history), (53, forgotten_until), (60, level),
+                  (61, restated_through));
   };
 
   State();
@@ -76,6 +79,8 @@ class State {
   HistoryId history() const { return data_->history; }
   // While that name is provisional, the last one that shields may have been given.
   const std::optional<FormerHistory>& former_history() const { return data_->former_history; }
+  Level level() const { return data_->level; }
+  WallTime forgotten_until() const { return data_->forgotten_until; }
   const Channels& channels() const { return data_->channels; }
   const Ceilings& ceilings() const { return *data_->ceilings; }
   const CeilingSteps& ceiling_steps() const { return *data_->ceiling_steps; }

@@ -6,22 +6,21 @@ import { test } from "node:test";
 import { Cluster } from "./support/cluster.mjs";
 import { TIDEWAVE, until } from "./support/process.mjs";
 
-test("a version that cannot run beside the cluster's restarts nothing, and advises no restart", async (t) => {
+test("another release of the same level is rolled out, and a node takes no release but the one that is meant", async (t) => {
   const cluster = await Cluster.start(t, { shields: 1 });
   const { workspace, config } = cluster;
   const [version] = /[\d.]+$/m.exec(await workspace.start([TIDEWAVE, "--version"]).finished()) ?? [""];
   const next = workspace.path("next");
   const program = await readFile(TIDEWAVE, "latin1");
-  await writeFile(next, program.replaceAll(`\0${version}\0`, `\0${version.replace(/^\d/, "9")}\0`), {
+  await writeFile(next, program.replaceAll(`${version}\0`, `${version.replace(/^\d/, "9")}\0`), {
     encoding: "latin1",
     mode: 0o755,
   });
   const run = (/** @type {string} */ command) =>
     workspace.start([next, command, "--config", config]).finished();
-  assert.match(await run("status"), /this is 9.* stop every node/);
-  await assert.rejects(run("restart"), /nothing was restarted, as version 9/);
+  assert.match(await run("status"), /this is 9.* run `tidewave restart`/);
+  await assert.rejects(run("restart"), /has version 0\S+ installed/);
 
-  // Likewise if only the node's machine has it.
   const [edge] = cluster.edges;
   const installed = workspace.path("host/tidewave");
   await cp(TIDEWAVE, installed, { dereference: true });
@@ -30,6 +29,10 @@ test("a version that cannot run beside the cluster's restarts nothing, and advis
   await rename(next, installed);
   await assert.rejects(cluster.command("restart", edge.name), /has version 9\S+ installed/);
   await edge.ready();
+
+  await workspace.start([installed, "restart", edge.name, "--config", config]).finished();
+  await edge.ready();
+  assert.match(await cluster.command("status"), /Programs: 0\S+ on 4 nodes(,| and) 9\S+ on 1 node\./);
 });
 
 test("an origin does not restart on a data_dir that it could not use", async (t) => {

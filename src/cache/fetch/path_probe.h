@@ -11,6 +11,7 @@
 #include <list>
 #include <vector>
 
+#include "base/tags.h"
 #include "cache/replication/refresh.h"
 #include "cache/store/object_ref.h"
 
@@ -40,6 +41,8 @@ struct ProbeRequest {
   Address holder;
   std::string sample;
   std::uint64_t id = 0;  // The same in repeats.
+
+  TIDEWAVE_TAGS(ProbeRequest, (1, shields), (2, round_trip), (3, holder), (4, sample), (5, id));
 };
 
 class PathProbe {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/tags.h"
 #include "timeline/state.h"
 
 namespace tidewave::cache {
@@ -29,6 +30,8 @@ struct Ready {
     std::erase_if(ahead, [this](const auto& channel) { return channel.second <= through; });
   }
   bool operator==(const Ready&) const = default;
+
+  TIDEWAVE_TAGS(Ready, (1, through), (2, ahead));
 };
 
 // By site, for the relay that is furthest.

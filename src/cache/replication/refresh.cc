@@ -5,17 +5,6 @@
 namespace tidewave::cache {
 namespace {
 
-// It follows a zero byte, with which no encoded Reply begins.
-struct BareReply {
-  timeline::Position accepted = 0;
-  Duration age{};
-  Uplink uplink = Uplink::kSilent;
-  std::uint64_t probe = 0;
-  Duration held{};
-  Duration made{};
-  Duration proof_age{};
-};
-
 Result<Reply> decode_frame(std::string_view frame) {
   if (frame.front() != '\0') return codec::decode<Reply>(frame);
   return codec::decode<BareReply>(frame.substr(1)).map([](const BareReply& bare) {

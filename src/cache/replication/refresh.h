@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "base/ports.h"
+#include "base/tags.h"
 #include "cache/replication/ready.h"
 #include "overload/lowering/report.h"
 #include "overload/routing/places.h"
@@ -52,6 +53,9 @@ struct Query {
   // Changes when the cache lacks entries that it was sent, so that the parent sends them again.
   std::uint64_t epoch = 0;
   bool awaits_proof = false;  // Viewers wait until this probe is confirmed, so a relay sends its own early.
+
+  TIDEWAVE_TAGS(Query, (1, cluster_id), (2, from), (3, known), (4, chain), (5, reports), (6, places),
+                (7, collected), (8, ready), (9, probe), (10, wants_backlog), (11, epoch), (12, awaits_proof));
 };
 
 // What is committed, as far as the answering node knows.
@@ -72,6 +76,9 @@ struct Update {
     const bool follows = known < last() && last() - known <= entries.size();
     return std::span(entries).last(follows ? last() - known : 0);
   }
+
+  TIDEWAVE_TAGS(Update, (1, position), (2, chain), (3, entries), (4, oldest_snapshot), (5, unsent), (6, kept),
+                (7, signature));
 };
 
 // How an edge finds its own way to the shields.
@@ -100,6 +107,23 @@ struct Reply {
   // These two give an order of events at the parent, which holds even if its clock has stood still.
   Duration made{};       // Its clock when the frame was made.
   Duration proof_age{};  // Before that, of FreshnessMark::proven.
+
+  TIDEWAVE_TAGS(Reply, (1, update), (2, accepted), (3, age), (4, uplink), (5, places), (6, probe), (7, held),
+                (8, is_bare), (9, made), (10, proof_age));
+};
+
+// It follows a zero byte, with which no encoded Reply begins.
+struct BareReply {
+  timeline::Position accepted = 0;
+  Duration age{};
+  Uplink uplink = Uplink::kSilent;
+  std::uint64_t probe = 0;
+  Duration held{};
+  Duration made{};
+  Duration proof_age{};
+
+  TIDEWAVE_TAGS(BareReply, (1, accepted), (2, age), (3, uplink), (4, probe), (5, held), (6, made),
+                (7, proof_age));
 };
 
 Call to_call(const Query& query);
@@ -117,6 +141,8 @@ struct SnapshotOutline {
   std::uint64_t size = 0;
   timeline::HistoryId history = 0;
   timeline::Position oldest = 0;  // The shield's entries lead on from any that is at least here.
+
+  TIDEWAVE_TAGS(SnapshotOutline, (1, size), (2, history), (3, oldest));
 };
 
 inline Bytes signature_line(std::string_view signature) {

@@ -8,6 +8,7 @@
 #include <map>
 #include <string>
 
+#include "base/tags.h"
 #include "base/time.h"
 
 namespace tidewave::ingest {
@@ -27,6 +28,8 @@ struct Delays {
   // Both add to `channels`.
   void merge(const Delays& other);
   void merge_copies(const Delays& one, const Delays& other);
+
+  TIDEWAVE_TAGS(Delays, (1, channels), (2, copies));
 };
 
 class DelayMeter {

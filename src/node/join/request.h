@@ -4,6 +4,7 @@
 // shield answers that by itself. So it is also how a member gets a changed cluster.toml, or new keys.
 #pragma once
 
+#include "base/tags.h"
 #include "config/cluster.h"
 #include "timeline/membership.h"
 
@@ -21,6 +22,8 @@ struct JoinRequest {
   timeline::EdgePorts ports;
   std::string key;  // The edge's own public key.
   std::uint32_t max_viewers = 0;
+
+  TIDEWAVE_TAGS(JoinRequest, (1, invitation), (2, host), (3, ports), (4, key), (5, max_viewers));
 };
 
 struct SignedJoin {
@@ -30,6 +33,9 @@ struct SignedJoin {
   std::string revision;        // Of the cluster.toml that the edge has, if any.
   std::string source;          // The address from which it came, which the shield fills in.
   std::uint64_t position = 0;  // That of the last welcome. 0: the edge is starting.
+
+  TIDEWAVE_TAGS(SignedJoin, (1, request), (2, by_token), (3, by_edge), (4, revision), (5, source),
+                (6, position));
 };
 
 struct Welcome {
@@ -37,6 +43,8 @@ struct Welcome {
   timeline::JoinedEdge edge;
   Bytes cluster_toml;          // Empty if the edge has it.
   std::uint64_t position = 0;  // Of the shield's timeline, so that the edge never goes back to older files.
+
+  TIDEWAVE_TAGS(Welcome, (1, invitation), (2, edge), (3, cluster_toml), (4, position));
 };
 
 SignedJoin sign_join(const JoinRequest& request, std::string_view token_secret, std::string_view edge_secret);

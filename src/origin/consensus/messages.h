@@ -32,6 +32,8 @@ inline constexpr std::size_t kBatchBytes = 512 << 10;
 struct Submission {
   std::uint64_t serial = 0;   // Rises within one incarnation.
   std::optional<Bytes> fact;  // Encoded. None: it only waits for an entry.
+
+  TIDEWAVE_TAGS(Submission, (1, serial), (2, fact));
 };
 
 // Tells the submitter, and any later leader, that a submission has been decided.
@@ -59,6 +61,8 @@ struct LogEntry {
 struct Stamp {
   Incarnation incarnation = 0;
   Instant sent;
+
+  TIDEWAVE_TAGS(Stamp, (1, incarnation), (2, sent));
 };
 
 struct Envelope {
@@ -67,11 +71,15 @@ struct Envelope {
   Stamp echo;          // The last message from the run of the addressee that the sender listens to.
   Stamp other_run;     // The last from any other run, which needs to see it echoed before it is listened to.
   bool hears = false;  // Whether the run that is listened to has been heard lately.
+
+  TIDEWAVE_TAGS(Envelope, (1, from), (2, stamp), (3, echo), (4, other_run), (5, hears));
 };
 
 struct LogEnd {
   Position position = 0;
   Incarnation leader = 0;  // Of the entry there.
+
+  TIDEWAVE_TAGS(LogEnd, (1, position), (2, leader));
 };
 
 // Says all that the addressee needs, but for what is in batches. So it replaces every earlier message and has
@@ -110,6 +118,12 @@ struct Message {
   bool parts_from_both_folders = false;  // Its log continues neither of those with which its peers started.
   bool doubts_history = false;           // As Replica::doubts_history().
   std::optional<timeline::HistoryId> final_name;  // As LateWitness::final_name().
+
+  TIDEWAVE_TAGS(Message, (1, envelope), (2, peer_state), (3, chain), (4, leaderless), (5, first_entry),
+                (6, entries), (7, too_far_behind), (8, submissions), (9, clock_gain), (10, upload_clock),
+                (11, batched_from), (12, leader), (13, rules_out_addressee), (14, began_with_entries),
+                (15, delays), (16, sync_time), (17, usual_sync_time), (18, is_busy), (19, began_at),
+                (20, parts_from_both_folders), (21, doubts_history), (22, final_name));
 };
 
 // What is too large for a message. It may come before or after the messages that leave it out.
@@ -125,6 +139,9 @@ struct LogBatch {
   Bytes proposal;
 
   std::vector<Submission> submissions;
+
+  TIDEWAVE_TAGS(LogBatch, (1, from), (2, incarnation), (3, first_entry), (4, entries), (5, vote),
+                (6, proposal), (7, submissions));
 };
 
 }  // namespace tidewave::origin

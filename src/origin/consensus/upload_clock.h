@@ -9,6 +9,7 @@
 #include <deque>
 #include <optional>
 
+#include "base/tags.h"
 #include "ingest/ledger/ledger.h"
 
 namespace tidewave::origin {
@@ -19,6 +20,8 @@ class UploadClock {
     ingest::UploadTime time{};
     WallTime wall_time{};
     bool is_sure = false;
+
+    TIDEWAVE_TAGS(Reading, (1, time), (2, wall_time), (3, is_sure));
   };
 
   // `ledger` must outlive this.

@@ -67,6 +67,8 @@ struct PeerState {
   Position committed = 0;
   HardState hard_state;  // As it is in memory. A large proposal may not have come yet.
   Vote synced;           // As this process has made it durable. Only this counts towards a quorum.
+
+  TIDEWAVE_TAGS(PeerState, (1, phase), (2, committed), (3, hard_state), (4, synced));
 };
 
 }  // namespace tidewave::origin

@@ -86,9 +86,14 @@ bool is_torn_write(std::string_view tail) {
   return tail.find(kMagic, 1) == std::string_view::npos;
 }
 
+std::string encode_header(const JournalHeader& header) {
+  std::string frame;
+  put_frame(frame, header);
+  return frame;
+}
+
 std::string encode_journal(const JournalHeader& header, const Checkpoint& checkpoint) {
-  std::string file;
-  put_frame(file, header);
+  std::string file = encode_header(header);
   put_frame(file, checkpoint);
   return file;
 }

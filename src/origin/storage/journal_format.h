@@ -14,7 +14,7 @@ namespace tidewave::origin {
 
 // Covers all that a journal holds. A release that changes any of it, or how an entry is applied, takes the
 // next number. Earlier versions are read only by migration/.
-inline constexpr std::uint32_t kStorageVersion = 3;
+inline constexpr std::uint32_t kStorageVersion = 4;
 
 inline constexpr const char* kJournalPath = "journal";
 inline constexpr const char* kJournalDraftPath = "journal.new";
@@ -53,6 +53,7 @@ struct JournalContent {
   TermHistory term_history;  // As in the checkpoint.
 };
 
+std::string encode_header(const JournalHeader& header);
 std::string encode_journal(const JournalHeader& header, const Checkpoint& checkpoint);
 std::string encode_update(const Update& update);
 

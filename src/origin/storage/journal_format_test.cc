@@ -60,7 +60,7 @@ TEST(JournalFormat, RefusesAnotherClusterOrVersionByName) {
   };
   EXPECT_THAT(error_for({.cluster_id = "other"}), testing::HasSubstr("cluster \"other\""));
   EXPECT_THAT(error_for({.version = 2, .cluster_id = "harbor"}), testing::HasSubstr("has storage version 2"));
-  EXPECT_THAT(error_for({.version = 4, .cluster_id = "harbor"}), testing::HasSubstr("has storage version 4"));
+  EXPECT_THAT(error_for({.version = 5, .cluster_id = "harbor"}), testing::HasSubstr("has storage version 5"));
 }
 
 TEST(JournalFormat, TakesNoVotesFromAnotherOriginsFolder) {

@@ -9,6 +9,8 @@
 #include <string>
 #include <vector>
 
+#include "base/tags.h"
+
 namespace tidewave::overload {
 
 // The viewers who ask for one rendition, whatever a ceiling then gives them.
@@ -17,6 +19,8 @@ struct Rung {
   std::uint32_t viewers = 0;
 
   bool operator==(const Rung&) const = default;
+
+  TIDEWAVE_TAGS(Rung, (1, bandwidth), (2, viewers));
 };
 
 // The late viewers of an edge that has too few to judge its link by.
@@ -25,6 +29,8 @@ struct FewLate {
   bool any_starves = false;  // One is losing its buffer, as none does for a longer path.
 
   bool operator==(const FewLate&) const = default;
+
+  TIDEWAVE_TAGS(FewLate, (1, viewers), (2, any_starves));
 };
 
 // An edge with guests from more sites than this names others each time.
@@ -46,6 +52,10 @@ struct Report {
   std::uint64_t site_viewers = 0;  // On all edges.
 
   bool operator==(const Report&) const = default;
+
+  TIDEWAVE_TAGS(Report, (1, edge), (2, site), (3, strained), (4, ladder), (5, site_edges), (6, late_fills),
+                (7, is_short), (8, is_delayed), (9, guests_from), (10, ceiling), (11, few_late),
+                (12, site_viewers));
 };
 
 // The highest rung that, as a ceiling, leaves no more than `share` of the bits: the ladder's, and so many

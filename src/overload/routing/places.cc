@@ -34,11 +34,6 @@ constexpr Duration kEarlierRunsKept = 5min;
 // Figures that expire sooner than this show a dead site by themselves.
 constexpr Duration kLongestUnwatchedLifetime = 1500ms;
 
-struct Table {
-  Places places;
-  std::optional<SilentSites::Names> silent;
-};
-
 // `size` of the edges, beginning with the nth such group, so that all get their turn. Those with room come
 // first.
 std::vector<EdgePlaces> sample_of(const std::vector<EdgePlaces>& edges, std::size_t size, std::size_t nth) {
@@ -146,7 +141,7 @@ bool PlacesTable::take_turn_at_shield(Instant now) {
 
 void PlacesTable::hear(const Bytes& table, Instant now) {
   if (table.view().empty()) return;
-  const auto decoded = codec::decode<Table>(table.view());
+  const auto decoded = codec::decode<PlacesAnswer>(table.view());
   if (decoded && decoded->silent) silent_.hear(*decoded->silent, now);
   // A table that was long on its way would leave this node with no edge at all.
   if (!decoded || !merge(decoded->places, false, now)) return;
@@ -197,7 +192,7 @@ Bytes PlacesTable::answer(const PlacesQuery& query, Instant now) {
     if (lifetime() > kLongestUnwatchedLifetime && sites_.contains(site)) silent_.note_call(site, now);
   }
   if (!query.wants_table || !(query.site.empty() || sites_.contains(query.site))) {
-    const Table brief{.silent = silent_sites(now)};
+    const PlacesAnswer brief{.silent = silent_sites(now)};
     return brief.silent ? Bytes(codec::encode(brief)) : Bytes();
   }
   if (now >= answers_made_at_ + period_ / 4) {
@@ -208,7 +203,7 @@ Bytes PlacesTable::answer(const PlacesQuery& query, Instant now) {
   const auto [answer, is_new] = answers_.try_emplace({query.site, query.own_site_only});
   if (!is_new) return answer->second;
 
-  Table table;
+  PlacesAnswer table;
   samples_drawn_ += query.own_site_only ? 0 : 1;
   for (const SitePlaces& site : selected_) {
     const bool in_full = query.site.empty() || site.site == query.site;

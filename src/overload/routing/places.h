@@ -71,9 +71,19 @@ struct SitePlaces {
   std::uint64_t free = 0;
   std::uint32_t redirecting = 0;
   std::uint64_t spare = 0;
+
+  TIDEWAVE_TAGS(SitePlaces, (1, site), (2, edges), (3, free), (4, redirecting), (5, spare));
 };
 
 using Places = std::vector<SitePlaces>;
+
+// What PlacesTable::answer() encodes.
+struct PlacesAnswer {
+  Places places;
+  std::optional<SilentSites::Names> silent;
+
+  TIDEWAVE_TAGS(PlacesAnswer, (1, places), (2, silent));
+};
 
 struct PlacesQuery {
   Places heard;  // What the asker has measured or been told from below since it last said.
@@ -81,6 +91,8 @@ struct PlacesQuery {
   std::string site;            // Whose edges it wants in full, with a sample of the others'. Empty: all.
   bool own_site_only = false;  // It can do without the others for now.
   SilentSites::Names callers;  // The sites that call a shield. See check_places() for an edge.
+
+  TIDEWAVE_TAGS(PlacesQuery, (1, heard), (2, wants_table), (3, site), (4, own_site_only), (5, callers));
 };
 
 // Belongs to one loop. Does no I/O and reads no clock.

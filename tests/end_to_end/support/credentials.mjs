@@ -4,7 +4,7 @@ import { readFile } from "node:fs/promises";
 
 import { nodesIn } from "./fleet.mjs";
 
-const VERSION = "0.4";
+const LEVEL = "1";
 
 /**
  * The header with which one node of a one-machine cluster calls another.
@@ -19,8 +19,8 @@ export async function credential(cluster, from, to, claimed = from) {
     .digest("hex");
   const der = Buffer.from(`302e020100300506032b657004220420${seed}`, "hex");
   const key = createPrivateKey({ key: der, format: "der", type: "pkcs8" });
-  const token = sign(null, Buffer.from(`tidewave ${VERSION} call to ${keyOf(to)}`), key).toString("hex");
-  return { "Tidewave-Caller": `${claimed} ${token}`, "Tidewave-Version": VERSION };
+  const token = sign(null, Buffer.from(`tidewave level ${LEVEL} call to ${keyOf(to)}`), key).toString("hex");
+  return { "Tidewave-Caller": `${claimed} ${token}`, "Tidewave-Level": LEVEL };
 }
 
 /** A length-delimited field of base/codec.h, under 16 KiB. @param {number} number @param {string | Buffer} value */

@@ -1,0 +1,83 @@
+#include <gmock/gmock.h>
+
+#include "base/codec.h"
+#include "timeline/broadcast_fixture.h"
+#include "timeline/earlier_masters.h"
+
+namespace tidewave::timeline {
+namespace {
+
+// As an earlier release left it, with the event in each of so many channels.
+State before_levels(const State& state, Event event, int channels) {
+  State::Data data{.position = state.position(), .chain = state.chain(), .clock = state.clock()};
+  event.level = 0;
+  for (int at = 0; at < channels; ++at) {
+    event.channel = fmt::format("match-{}", at);
+    data.channels[event.channel] =
+        std::make_shared<Channel>(Channel{.events = {std::make_shared<Event>(event)}});
+  }
+  return State::from_data(std::move(data)).value();
+}
+
+std::string entry_with_level(const State& state, Level level) {
+  return codec::encode(TimelineEntry{
+      .position = state.position() + 1, .previous = state.chain(), .clock = state.clock(), .level = level});
+}
+
+TEST(Upgrade, OriginsHaveOneStateWhereverTheirCheckpointsWere) {
+  Broadcast match;
+  Master smaller = *match.event().master;
+  smaller.variants.pop_back();
+  match.commit({SetMaster{smaller}});
+  // As read from a later checkpoint of 0.3.0, which has no such field.
+  Event loaded = match.event();
+  loaded.earlier_masters = nullptr;
+
+  for (const int channels : {1, 1000}) {
+    for (const std::size_t leader : {0, 1}) {
+      std::array origins{before_levels(match.state, match.event(), channels),
+                         before_levels(match.state, loaded, channels)};
+      ASSERT_NE(origins[0].snapshot(), origins[1].snapshot());
+      const std::size_t variants =
+          master_at(origins[leader].channel("match-0")->newest(), match.state.position() - 1).variants.size();
+      int entries = 0;
+      // The lead moves after each entry.
+      for (; origins[0].level() == 0; ++entries) {
+        const std::string entry = origins[(leader + entries) % 2].next_entry(match.state.clock(), {}, {});
+        ASSERT_LT(entry.size(), 300U << 10);
+        for (State& origin : origins) origin = origin.apply(entry).value();
+      }
+      EXPECT_EQ(entries > 1, channels > 1);
+      EXPECT_TRUE(origins[0].snapshot() == origins[1].snapshot());
+      const Event& event = origins[1 - leader].channel("match-0")->newest();
+      EXPECT_EQ(master_at(event, match.state.position() - 1).variants.size(), variants);
+      EXPECT_EQ(event.level, 0U);
+    }
+  }
+}
+
+TEST(Levels, ANewTimelineAndItsEventsHaveTheFirst) {
+  const Broadcast match;
+  EXPECT_EQ(match.state.level(), 1U);
+  EXPECT_EQ(match.event().level, 1U);
+  const TimelineEntry next = decode_entry(match.state.next_entry(match.state.clock(), {}, {})).value();
+  EXPECT_EQ(next.level, std::nullopt);
+  EXPECT_EQ(next.restated, "");
+}
+
+TEST(Levels, AnEntryOrSnapshotOfALaterOneIsRefusedByName) {
+  const Broadcast match;
+  EXPECT_THAT(match.state.apply(entry_with_level(match.state, kLevel + 1)).error().message,
+              testing::HasSubstr("level 2, and this program speaks level 1"));
+  EXPECT_THAT(State::from_snapshot(seal(codec::encode(State::Data{.level = kLevel + 1}))).error().message,
+              testing::HasSubstr("level 2, and this program speaks level 1"));
+}
+
+TEST(Levels, OnlyRise) {
+  const Broadcast match;
+  EXPECT_FALSE(match.state.apply(entry_with_level(match.state, 0)));
+  EXPECT_FALSE(match.state.apply(entry_with_level(match.state, 1)));
+}
+
+}  // namespace
+}  // namespace tidewave::timeline
