@@ -1,11 +1,11 @@
-# The MPD lists a gap (open)
+# The MPD listed a gap
 
 **Found by** an independent tester (a model) of the clients, on the real programs.
 
-**How it shows.** After a short hole in the feed, an MPD can list an audio segment that gets 404.
+**How it showed.** After a short hole in the feed, an MPD could list an audio segment that got 404.
 
-**Likely cause.** `IntervalReader::place` continues a representation after looking at only one of the slots between two intervals.
+**Cause.** There were two. Ingest listed the sound from after a hole in front of gaps for it. And `IntervalReader::place` continued a representation after looking at only one of the slots between two intervals.
 
-**Fix.** None was tried.
+**Fix.** Such a hole is now [a discontinuity](../holes.md). A representation remembers its last segment, and goes on only if at most that one slot lies between.
 
-**Test.** `Mpd.ListsNoShortGapOfTheSound`, as an expected failure. It shows the likely cause on a timeline, with no client.
+**Test.** `Mpd.ListsNoShortGapOfTheSound` and `Holes.LeaveAnMpdThatGoesOnFromWhatItHad`.

@@ -410,6 +410,7 @@ void IntervalReader::place(Interval& interval) const {
     // A timeline's numbers are consecutive, so a slot that was passed over ends it.
     const Number reached = std::ranges::find(cursors_, id, &Cursor::id)->reached;
     if (decoding == before[id].decoding && first <= reached + 1 &&
+        reached <= before[id].last.value_or(reached) + 1 &&
         is_dash_segment(track.at(std::min(reached, last)))) {
       now[id] = before[id];
       interval.continued |= std::uint64_t{1} << id;
@@ -418,6 +419,7 @@ void IntervalReader::place(Interval& interval) const {
                                ? variant_bandwidth(event_, id, slot.position)
                                : measured_bandwidth(slot)};
     }
+    now[id].last = last;
     if (now[id].named || !holds_kind(slot, media::Kind::kAudio)) continue;
     const std::vector<Alternative>& offered = master_at(event_, end.decided).alternatives;
     const auto named = std::ranges::find(offered, id, &Alternative::track);

@@ -18,10 +18,11 @@ struct Representation {
   std::uint64_t decoding = 0;  // A checksum of the init segment and the keys. Zero: the track is absent.
   std::uint64_t bandwidth = 0;
   std::optional<Alternative> named;  // As the master had it when the period began.
+  std::optional<Number> last;        // Of the segments that it has so far.
 
   bool operator==(const Representation&) const = default;
 
-  TIDEWAVE_TAGS(Representation, (1, decoding), (2, bandwidth), (3, named));
+  TIDEWAVE_TAGS(Representation, (1, decoding), (2, bandwidth), (3, named), (4, last));
 };
 
 // Where one interval ends, and all that the next depends on.
