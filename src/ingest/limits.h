@@ -45,7 +45,6 @@ inline constexpr std::size_t kMostUploads = 100'000;  // For one channel, in kFi
 inline constexpr std::size_t kMostAwaited = 4096;     // Segments of one playlist that are not yet published.
 inline constexpr std::size_t kMostMissing = 64;       // Of those, the ones that have not been uploaded.
 inline constexpr std::size_t kMostRuns = 64;          // That one channel remembers.
-inline constexpr std::size_t kMostRoutes = 24;  // Pairs of a sender's address and an origin, in one channel.
 // Of one channel's names that are kept beyond kFileMemory, and of their files.
 inline constexpr std::size_t kMostLasting = 1024;
 inline constexpr std::uint64_t kLargestLasting = std::uint64_t{1} << 30;

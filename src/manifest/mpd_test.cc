@@ -661,7 +661,7 @@ TEST(Mpd, ListsNoShortGapOfTheSound) {
     each.placement.start = 4s;
     each.timing.start = 192'000;
   });
-  EXPECT_KNOWN_ISSUE("mpd-lists-a-gap", count_of(R"( d="1"/>)", match.mpd()), 0U, 1U);
+  EXPECT_EQ(count_of(R"( d="1"/>)", match.mpd()), 0U);
 }
 
 TEST(Mpd, KeepsWhatItListedBeforeALeap) {
