@@ -6,7 +6,7 @@
 
 **How it shows.** Another 546 had pictures and sound by HLS, but no MPD. In the case that was traced, a lost audio segment ended just over 0.1 s into the video segment.
 
-**Cause.** `IntervalReader::member_of` gives a track up if its first slot in the interval is a gap. An interval without sound is left out, live too.
+**Cause.** `IntervalReader::member_of` gave a track up if its first slot in the interval was a gap. An interval without sound is left out, live too.
 
-**It is open,** as `dash-resumes-late`. Passing over the gap would let live periods begin with up to half a segment of no audio. That needs runs of real players, and was not tried.
-`Clips.OfUnderASecondLackOnlySoundThatWasLost` expects the failure.
+**Fixed.** Most lost sound is now [silence](../silence.md), which DASH lists. For other sound, `member_of` passes over gaps that end within the first half of the video segment, and a period begins there.
+`Clips.OfUnderASecondLackOnlySoundThatWasLost` holds it.

@@ -182,8 +182,7 @@ TEST_F(Clips, OfUnderASecondLackOnlySoundThatWasLost) {
   EXPECT_THAT(mpd(11s, 11400ms), HasSubstr("audio/mp4"));
   EXPECT_THAT(mpd(15s, 15400ms), AllOf(HasSubstr("video/mp4"), Not(HasSubstr("audio/mp4"))));
   EXPECT_THAT(mpd(21s, 21400ms), HasSubstr("audio/mp4"));
-  EXPECT_KNOWN_ISSUE("dash-resumes-late", mpd(19s, 19400ms), /*wanted=*/HasSubstr("audio/mp4"),
-                     /*today=*/testing::IsEmpty());
+  EXPECT_THAT(mpd(19s, 19400ms), HasSubstr("audio/mp4"));
 }
 
 TEST_F(Clips, AreOverOnlyWhenSoundThatLagsHasCome) {

@@ -50,6 +50,7 @@ bool is_gap_to(const Event& event, const View& view, Number number) {
   if (view.skips_gaps)
     return shown_at(event, view.track, number, view.repeats()).marked && !repeated_for(track, number);
   const Slot& slot = track.at(number);
+  if (slot.is_silence()) return slot.declared;
   return slot.kind == Slot::Kind::kGap || (view.keeps_its_init && slot.own_decoding);
 }
 

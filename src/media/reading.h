@@ -5,6 +5,8 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -30,10 +32,13 @@ struct Track {
   std::uint32_t timescale = 0;
   std::int64_t edit_offset = 0;        // What its edit list adds to every time, in ticks.
   std::uint32_t default_duration = 0;  // Of a sample, from `trex`.
+  // Such as "cbcs", if its first sample entry is encrypted. Some of its fragments may be clear.
+  std::optional<std::string> scheme;
 
   bool operator==(const Track&) const = default;
 
-  TIDEWAVE_TAGS(Track, (1, id), (2, stream), (3, timescale), (4, edit_offset), (5, default_duration));
+  TIDEWAVE_TAGS(Track, (1, id), (2, stream), (3, timescale), (4, edit_offset), (5, default_duration),
+                (6, scheme));
 };
 
 // One track's samples in an upload, in that track's ticks.

@@ -59,6 +59,17 @@ struct Timing {
   TIDEWAVE_TAGS(Timing, (1, start), (2, length), (3, timescale));
 };
 
+// What a fragment must agree in with its init segment.
+struct MovieTrack {
+  std::uint32_t id = 0;
+  std::uint32_t timescale = 0;
+  std::int64_t edit_offset = 0;  // What its edit list adds to every time, in ticks.
+
+  bool operator==(const MovieTrack&) const = default;
+
+  TIDEWAVE_TAGS(MovieTrack, (1, id), (2, timescale), (3, edit_offset));
+};
+
 // Ticks of one timescale as the nearest of another. It saturates far enough from overflow for sums to be
 // safe.
 std::int64_t rescale(std::int64_t ticks, std::uint32_t from, std::uint32_t to);

@@ -35,9 +35,10 @@ struct Key {
 // What a player needs beside a segment's bytes.
 struct Decoding {
   std::optional<Object> init;
-  std::vector<Key> init_keys;          // In force at the EXT-X-MAP line.
-  std::vector<Key> keys;               // In force at the segment. None: it is not encrypted.
-  std::vector<media::Stream> streams;  // None: the segment could not be read.
+  std::vector<Key> init_keys;                    // In force at the EXT-X-MAP line.
+  std::vector<Key> keys;                         // In force at the segment. None: it is not encrypted.
+  std::vector<media::Stream> streams;            // None: the segment could not be read.
+  std::optional<media::MovieTrack> movie_track;  // Of clear sound that is alone in its fMP4.
 
   template <class Visit>
   void for_each_object(const Visit& visit) const {
@@ -51,7 +52,7 @@ struct Decoding {
 
   bool operator==(const Decoding&) const = default;
 
-  TIDEWAVE_TAGS(Decoding, (1, init), (2, init_keys), (3, keys), (4, streams));
+  TIDEWAVE_TAGS(Decoding, (1, init), (2, init_keys), (3, keys), (4, streams), (5, movie_track));
 };
 
 }  // namespace tidewave::timeline

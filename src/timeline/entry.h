@@ -161,11 +161,19 @@ struct AddPart {
   static constexpr codec::Tag kAlternativeTag = 40;
 };
 
+// What is served for a gap in sound. Its bytes are not stored, but written anew by gap_body().
+struct Silence {
+  media::Timing timing;
+  Digest digest;
+
+  TIDEWAVE_TAGS(Silence, (1, timing), (2, digest));
+};
+
 // Fills a track's next number when its own bytes never came.
 struct AddStandIn {
   TrackId track = 0;
   Number number = 0;
-  // The track whose segment of this number is listed instead. None: the entry is an EXT-X-GAP.
+  // The track whose segment of this number is listed instead. None: the entry is a gap.
   std::optional<TrackId> source;
   Duration duration{};  // Of a gap.
   // The packager listed it with EXT-X-GAP, and with this date, these markers and a name of this format.
@@ -174,10 +182,11 @@ struct AddStandIn {
   std::vector<Marker> markers;
   Format format = Format::kTs;
   Placement placement;
-  std::optional<WallTime> aired;  // As in AddSegment.
+  std::optional<WallTime> aired;   // As in AddSegment.
+  std::optional<Silence> silence;  // Of a gap.
 
   TIDEWAVE_TAGS(AddStandIn, (1, track), (2, number), (3, source), (4, duration), (5, declared), (6, date),
-                (7, markers), (8, format), (9, placement), (10, aired));
+                (7, markers), (8, format), (9, placement), (10, aired), (11, silence));
   static constexpr codec::Tag kAlternativeTag = 5;
 };
 

@@ -99,7 +99,7 @@ bool Slot::goes_beyond(MediaPlace other) const {
 }
 
 bool Slot::runs_on_from(const Slot& before) const {
-  if (kind != Kind::kSegment || before.kind != Kind::kSegment || !timing.is_known() ||
+  if (kind == Kind::kStandIn || before.kind == Kind::kStandIn || !timing.is_known() ||
       !before.timing.is_known())
     return false;
   const auto init = [](const Slot& slot) { return slot.decoding ? slot.decoding->init : std::nullopt; };

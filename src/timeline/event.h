@@ -34,7 +34,7 @@ struct MediaPlace {
 struct Slot {
   enum class Kind : std::uint8_t { kSegment = 0, kStandIn = 1, kGap = 2 };
 
-  Object object;          // Segments only.
+  Object object;          // Of a segment or silence.
   Position position = 0;  // Of the entry that added it.
   StreamClock added{};
   Duration duration{};
@@ -52,7 +52,7 @@ struct Slot {
   std::shared_ptr<const Decoding>
       own_decoding;             // Its track's last, if it stands in with another init segment.
   bool is_sound = false;        // A gap in what the master then offered as an audio rendition.
-  media::Timing timing;         // Unknown for a gap. Its codecs are in `decoding`.
+  media::Timing timing;         // Of a gap, only if it is silence. Its codecs are in `decoding`.
   WallTime published{};         // By the proposer's clock.
   WallTime aired{};             // See air_time.h. Zero: at its claimed_time().
   std::uint64_t followers = 0;  // See followers_of() in intervals.h.
@@ -61,6 +61,8 @@ struct Slot {
   const std::shared_ptr<const Decoding>& tracks_decoding() const {
     return own_decoding ? own_decoding : decoding;
   }
+  // A gap that is served as silent sound.
+  bool is_silence() const { return kind == Kind::kGap && timing.is_known(); }
   WallTime listed_date() const { return *date + Duration(date_rounding); }
   Duration listed_duration() const { return duration + Duration(duration_rounding); }
   // When it begins and ends, for playing by time. A gap may have none.

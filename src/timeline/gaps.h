@@ -4,7 +4,7 @@
 #pragma once
 
 #include <optional>
-#include <string_view>
+#include <string>
 
 #include "timeline/names.h"
 
@@ -27,8 +27,9 @@ Number listable_end_before(const Event& event, TrackId track, Number number);
 struct Shown {
   Object object;
   bool marked = false;  // With EXT-X-GAP.
-  // The bytes, if they are not stored. ffmpeg and GStreamer ignore the mark, and an error stops GStreamer.
-  std::optional<std::string_view> filler;
+  // Its bytes are not stored: see gap_body(). ffmpeg and GStreamer ignore the mark, and an error stops
+  // GStreamer.
+  bool is_filler = false;
 };
 
 // Whether a gap just before a discontinuity is shown as the last segment again. GStreamer freezes at such a
@@ -46,7 +47,12 @@ Shown shown_as_gap(const Slot& gap);
 // one is near and it can play that twice.
 std::optional<Number> repeated_for(const Track& track, Number gap);
 
+// Whether a gap after this slot can be silence: it is clear AAC-LC, mono or stereo, in fMP4 or packed.
+bool takes_silence(const Slot& last);
+// The slot must take it.
+Silence silence_after(const Slot& last, const media::Timing& timing);
+
 // None if the name is not that of a gap's filler.
-std::optional<std::string_view> gap_body(const Event& event, const ObjectName& name);
+std::optional<std::string> gap_body(const Event& event, const ObjectName& name);
 
 }  // namespace tidewave::timeline

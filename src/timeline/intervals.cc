@@ -1,6 +1,7 @@
 #include "timeline/intervals.h"
 
 #include <limits>
+#include <ranges>
 
 #include "timeline/earlier_masters.h"
 #include "timeline/lowering.h"
@@ -17,7 +18,7 @@ constexpr Position kUndecided = std::numeric_limits<Position>::max();
 using MediaPoint = std::pair<std::uint64_t, Duration>;
 
 bool is_dash_segment(const Slot& slot) {
-  return slot.kind == Slot::Kind::kSegment && dash_obstacle(slot).empty();
+  return (slot.kind == Slot::Kind::kSegment || slot.is_silence()) && dash_obstacle(slot).empty();
 }
 
 // Its end cannot be told from its start, within the tolerance.
@@ -33,7 +34,7 @@ bool holds_kind(const Slot& slot, media::Kind kind) {
   return slot.decoding && has_kind(slot.decoding->streams, kind);
 }
 
-// A gap has no timestamps, so it is measured from `near`.
+// A gap that has no timestamps is measured from `near`.
 MediaPoint media_end(const Slot& slot, const IntervalEnd& near) {
   const Duration end = slot.timing.is_known()
                            ? slot.timing.start_time() + slot.timing.duration()
@@ -88,6 +89,9 @@ std::uint64_t decoding_checksum(const Decoding& decoding) {
 
 // No master states that of audio. It is near constant, so one segment tells, with a tenth to spare.
 std::uint64_t measured_bandwidth(const Slot& slot) {
+  // Silence tells nothing of the sound that will follow it.
+  constexpr std::uint64_t kUsualForAChannel = 64'000;
+  if (slot.is_silence()) return kUsualForAChannel * slot.decoding->streams.front().channels;
   const double bits_per_second = 8.8 * slot.object.size / to_seconds(slot.timing.duration());
   return (static_cast<std::uint64_t>(bits_per_second) / 1000 + 1) * 1000;
 }
@@ -293,6 +297,16 @@ std::optional<Interval::Member> IntervalReader::member_of(const Cursor& cursor,
                             variant_bandwidth(event_, cursor.id, track.at(last).position) != 0;
     return is_offered ? std::optional(Interval::Member{cursor.id, from, last}) : std::nullopt;
   };
+  // Sound may begin late, after a gap that is no silence which it could go on from.
+  const auto is_passed = [&](Number number) {
+    if (!has_come(number + 1)) return false;
+    const Slot& slot = track.at(number);
+    const auto& next = track.at(number + 1).decoding;
+    return slot.kind == Slot::Kind::kGap && holds_kind(slot, media::Kind::kAudio) &&
+           !(slot.is_silence() && next && next->init == slot.decoding->init) &&
+           media_end(slot, end) < MediaPoint(end.discontinuity_sequence, start + slack);
+  };
+  while (is_passed(first)) ++first;
   if (!is_usable(first)) {
     for (Number number = oldest_needed(cursor); number <= first && has_come(number); ++number) {
       if (spans(track.at(number), interval)) return member(number, number);
@@ -320,6 +334,17 @@ std::vector<Interval::Member> IntervalReader::members_of(const Interval& interva
   for (const Cursor& cursor : cursors_) {
     if (const auto member = member_of(cursor, interval)) members.push_back(*member);
   }
+  // A rendition that has stopped must not keep its listeners from one that has sound.
+  const auto is_silent = [&](const Interval::Member& member) {
+    const Track& track = *event_.tracks[member.track];
+    return std::ranges::all_of(std::views::iota(member.first, member.last + 1),
+                               [&](Number number) { return track.at(number).is_silence(); });
+  };
+  const auto is_heard = [&](const Interval::Member& member) {
+    return holds_kind(event_.tracks[member.track]->at(member.last), media::Kind::kAudio) &&
+           !is_silent(member);
+  };
+  if (std::ranges::any_of(members, is_heard)) std::erase_if(members, is_silent);
   const auto lacks = [&](media::Kind kind) {
     return std::ranges::none_of(members, [&](const Interval::Member& member) {
       return holds_kind(event_.tracks[member.track]->at(member.last), kind);

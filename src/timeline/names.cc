@@ -61,7 +61,7 @@ std::optional<Located> locate_segment(const Event& event, const ObjectName& name
   if (!track.has(number)) return std::nullopt;
   const Slot& slot = track.at(number);
   const Shown shown = shown_at(event, name.track, number, Repeats::kAlways);
-  const bool is_stored = slot.kind != Slot::Kind::kStandIn && !shown.marked && !shown.filler;
+  const bool is_stored = slot.kind != Slot::Kind::kStandIn && !shown.marked && !shown.is_filler;
   if (!is_stored || ObjectName::of(name.track, number, shown.object) != name) return std::nullopt;
   return Located{shown.object, slot.position, track.next - 1 - number};
 }

@@ -24,12 +24,14 @@ std::optional<manifest::PlaylistVersion> mpd_version(const timeline::State& stat
   return manifest::live_presentation(state, *event, id.site).version();
 }
 
-// Gives the name its checksum. A number means only the track's own segment, and so never changes its bytes.
+// Gives the name its checksum. A number means only the track's own segment or silence, and so never changes
+// its bytes.
 bool complete_name(const timeline::Track& track, timeline::ObjectName& name) {
   const timeline::Number number = name.number.value_or(0);
   if (!track.has(number)) return false;
   const timeline::Slot& slot = track.at(number);
-  if (slot.kind != timeline::Slot::Kind::kSegment || slot.object.format != name.format) return false;
+  const bool is_own = slot.kind == timeline::Slot::Kind::kSegment || slot.is_silence();
+  if (!is_own || slot.object.format != name.format) return false;
   name.checksum_prefix = slot.object.digest.prefix();
   return true;
 }

@@ -69,8 +69,7 @@ http::Response ping_reply(bool is_fresh, bool has_room) {
 http::Response absent_reply(const timeline::Event* event, const timeline::ObjectName& name) {
   const auto body = event == nullptr ? std::nullopt : timeline::gap_body(*event, name);
   if (!body) return error_reply(404, "there is no such segment");
-  return private_reply(timeline::content_type(name.format), std::string(*body), false,
-                       digest_header(Digest::of(*body)));
+  return private_reply(timeline::content_type(name.format), *body, false, digest_header(Digest::of(*body)));
 }
 
 std::string with_one_vary(std::string headers) {

@@ -182,6 +182,12 @@ sequencer::Segment segment_of(const ListedSegment& listed, const File& file, con
     segment.decoding.init = as(listed.format == Format::kMp4 ? Format::kInit : listed.format, *init);
   media::Description description = media::describe(file.reading, init == nullptr ? nullptr : &init->reading);
   segment.decoding.streams = std::move(description.streams);
+  if (init != nullptr && init->reading.container == media::Container::kFmp4Init &&
+      init->reading.tracks.size() == 1) {
+    const media::Track& track = init->reading.tracks.front();
+    if (track.stream.kind == media::Kind::kAudio && !track.scheme)
+      segment.decoding.movie_track = {track.id, track.timescale, track.edit_offset};
+  }
   segment.timing = description.timing;
   segment.lengths = description.lengths;
   segment.edit_offset = description.edit_offset;

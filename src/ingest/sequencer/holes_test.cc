@@ -6,6 +6,8 @@
 #include "support/damaged_segments.h"
 #include "support/ingest_rig.h"
 #include "support/known_issue.h"
+#include "timeline/gaps.h"
+#include "timeline/intervals.h"
 
 namespace tidewave::ingest {
 namespace {
@@ -28,7 +30,7 @@ class Holes : public testing::Test, public Rig {
   // A name's first letter is its kind: v, a, or m for both in one.
   void send_at(Duration time, const std::string& name, const Cut& cut, const Frames& sound = {}) {
     segments::Clip clip{
-        .codecs = {name[0] == 'a' ? Codec::kAac : Codec::kH264}, .start = cut.start, .payload = name};
+        .codecs = {name[0] == 'a' ? sound_codec : Codec::kH264}, .start = cut.start, .payload = name};
     std::vector<Frames> tracks{cut.frames};
     if (name[0] == 'm') {
       clip.codecs.push_back(Codec::kAac);
@@ -102,7 +104,25 @@ class Holes : public testing::Test, public Rig {
     play();
   }
 
+  // The sound lacks `hole` from 5 s on, and the pictures go on to 30 s.
+  void play_without_sound(Duration hole) {
+    send_plain(2s, "v", 0s, 15);
+    send_plain(2s, "a", 0s, 2);
+    send_at(5100ms, "a", {4s, frames_of(1s), 1s});
+    send_plain(7s + hole, "a", 5s + hole, (27s - hole) / 2s);
+    play();
+  }
+  // How many of the first 14 video segments DASH lacks.
+  int lacking_in_dash() const {
+    int lacking = 14;
+    timeline::IntervalReader reader(event());
+    while (const auto interval = reader.next())
+      lacking -= !interval->members.empty() && interval->media_time() < 28s ? 1 : 0;
+    return lacking;
+  }
+
   bool is_mp4 = true;
+  Codec sound_codec = Codec::kAac;
 
  private:
   std::map<std::string, std::string> playlists_;
@@ -198,6 +218,36 @@ TEST_F(Holes, InTheSoundAloneAreFilledWhereTheyLie) {
       EXPECT_NEAR(offset("a"), 0, 0.01) << channel;
     }
   }
+}
+
+TEST_F(Holes, InTheSoundAloneBecomeSilenceAndCostDashNoPicture) {
+  const media::Reading init = media::read(segments::fmp4_init({.codecs = {Codec::kAac}}));
+  for (Duration hole = 1120ms; hole < 21s; hole += 680ms) {
+    begin(fmt::format("of{}", hole / 1ms));
+    play_without_sound(hole);
+    EXPECT_EQ(lacking_in_dash(), 0) << channel << ": " << outline("a");
+    const timeline::Track& sound = track("a");
+    for (Number number = sound.first + 1; number < sound.next; ++number) {
+      const timeline::Slot& slot = sound.at(number);
+      if (slot.kind == timeline::Slot::Kind::kSegment) continue;
+      const timeline::Shown shown = shown_at(event(), slot.source, number, timeline::Repeats::kAlways);
+      const auto body = gap_body(event(), timeline::ObjectName::of(slot.source, number, shown.object));
+      ASSERT_TRUE(body && !shown.marked) << channel;
+      EXPECT_EQ(Digest::of(*body), shown.object.digest) << channel;
+      EXPECT_EQ(describe(media::read(*body), &init).timing, slot.timing) << channel;
+      const media::Timing& before = sound.at(number - 1).timing;
+      EXPECT_EQ(slot.timing.start, before.start + before.length) << channel;
+      EXPECT_NEAR(to_seconds(slot.timing.start_time() - slot.placement.start), 0, 0.022) << channel;
+    }
+  }
+}
+
+TEST_F(Holes, InSoundOfAnotherCodecAreGaps) {
+  sound_codec = Codec::kAc3;
+  begin("match");
+  play_without_sound(8s);
+  EXPECT_TRUE(shown_at(event(), track("a").at(3).source, 3).marked);
+  EXPECT_KNOWN_ISSUE("dash-without-sound", lacking_in_dash(), /*wanted=*/0, /*today=*/testing::Gt(0));
 }
 
 // ffmpeg counts the hole into one segment's EXTINF, and into the next one's first sample.

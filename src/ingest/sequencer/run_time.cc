@@ -557,7 +557,7 @@ class Placer {
       const bool is_counted = later.sequence > 0 && agree(end_of(slot), later.start);
       later = {
           is_counted ? later.sequence - 1 : kUnnumbered, slot.placement.start, slot.duration, {}, slot.date};
-      if (slot.timing.is_known()) later.timestamp = slot.timing.start_time();
+      if (slot.timing.is_known() && !slot.is_silence()) later.timestamp = slot.timing.start_time();
       later.discontinuity_sequence = its_count;
       marks.push_back(later);
     }

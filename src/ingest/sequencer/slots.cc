@@ -7,6 +7,7 @@
 #include "ingest/sequencer/date_ranges.h"
 #include "ingest/sequencer/feeds.h"
 #include "ingest/sequencer/masters.h"
+#include "ingest/sequencer/silence.h"
 #include "timeline/splicing.h"
 
 namespace tidewave::ingest::sequencer {
@@ -152,6 +153,7 @@ class SlotWriter {
   void add_filler(Pending* declared) {
     timeline::AddStandIn change{track_.id, slots().next, lender_for(context_, spot_), spot_.duration};
     change.placement = place();
+    if (!change.source) change.silence = silence_at(context_, slots(), spot_);
     if (declared != nullptr) {
       change.declared = true;
       change.date = declared->entry.date;

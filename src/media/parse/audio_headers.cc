@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 
 #include "media/parse/bits.h"
@@ -120,6 +121,12 @@ void read_audio_specific_config(std::string_view bytes, Stream& stream) {
 }
 
 }  // namespace
+
+std::optional<std::uint32_t> aac_rate_code(std::uint32_t sample_rate) {
+  const auto* found = std::ranges::find(kAacRates, sample_rate);
+  if (sample_rate == 0 || found == kAacRates.end()) return std::nullopt;
+  return found - kAacRates.begin();
+}
 
 std::optional<AudioFrame> AudioFrame::at(std::string_view bytes) {
   const std::uint32_t header = number_at(bytes, 0, 4);

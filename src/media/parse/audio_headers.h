@@ -10,6 +10,12 @@
 
 namespace tidewave::media {
 
+// Of the ID3 frame that holds packed audio's timestamp.
+inline constexpr std::string_view kTimestampOwner = "com.apple.streaming.transportStreamTimestamp";
+
+// AAC's sampling_frequency_index. None if the rate has none.
+std::optional<std::uint32_t> aac_rate_code(std::uint32_t sample_rate);
+
 // The header of an ADTS, MPEG audio, AC-3 or E-AC-3 frame. SAMPLE-AES leaves it in the clear.
 struct AudioFrame {
   enum class Codec : std::uint8_t { kAac, kMpeg, kAc3, kEc3 };

@@ -37,12 +37,21 @@ std::int64_t edit_offset(std::string_view list, std::uint32_t movie_timescale, s
   return static_cast<std::int64_t>(offset);
 }
 
+std::string_view boxes_of_entry(Kind kind, const Box& entry) {
+  return after(entry.content, kind == Kind::kVideo ? 78 : 28);
+}
+
+std::optional<std::string> scheme_of(Kind kind, const Box& entry) {
+  if (!entry.type.starts_with("enc")) return std::nullopt;
+  return std::string(after(box_at(boxes_of_entry(kind, entry), {"sinf", "schm"}), 4).substr(0, 4));
+}
+
 // None if the codec's name is not fit to stand in a manifest.
 std::optional<Stream> read_sample_entry(Kind kind, const Box& entry) {
   static const std::map<std::string_view, void (*)(std::string_view, Stream&)> readers = {
       {"avcC", read_avcc}, {"hvcC", read_hvcc}, {"av1C", read_av1c}, {"vpcC", read_vpcc},
       {"esds", read_esds}, {"dac3", read_dac3}, {"dec3", read_dec3}, {"dfLa", read_dfla}};
-  const std::string_view boxes = after(entry.content, kind == Kind::kVideo ? 78 : 28);
+  const std::string_view boxes = boxes_of_entry(kind, entry);
   // Encryption renames the entry, and keeps its first name within (8.12).
   Stream stream{kind,
                 std::string(entry.type.starts_with("enc") ? box_at(boxes, {"sinf", "frma"}) : entry.type)};
@@ -92,7 +101,8 @@ void read_movie(std::string_view movie, Reading& reading) {
         {.id = field_after_times(box_at(box->content, {"tkhd"})),
          .stream = std::move(*stream),
          .timescale = timescale,
-         .edit_offset = edit_offset(box_at(box->content, {"edts", "elst"}), movie_timescale, timescale)});
+         .edit_offset = edit_offset(box_at(box->content, {"edts", "elst"}), movie_timescale, timescale),
+         .scheme = scheme_of(kind->second, entry)});
   }
   while (const auto box = take_box(defaults)) {
     const auto track = std::ranges::find(reading.tracks, number_at(box->content, 4, 4), &Track::id);

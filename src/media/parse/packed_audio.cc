@@ -6,7 +6,6 @@
 namespace tidewave::media {
 namespace {
 
-constexpr std::string_view kTimestampOwner = "com.apple.streaming.transportStreamTimestamp";
 constexpr std::size_t kTimestampOffset = kTimestampOwner.size() + 1;
 
 // ID3 writes a size in four times seven bits.

@@ -1,0 +1,45 @@
+# Lost sound becomes silence
+
+## The problem
+
+HLS has a mark for a lost segment, and DASH has none. So the MPD skipped all time that had no audio, with its pictures.
+An independent tester (a model) took 20 s of sound out of a feed. DASH lacked 24 s of pictures that were published, and dash.js, Shaka Player and hls.js froze for 17 to 33 s.
+With silent segments from a stand-in server, none of four viewers froze. Short holes cost pictures too: [a video segment was left out](bugs/dash-resumes-late.md) if it began in a gap.
+
+## The design
+
+A gap in clear AAC-LC, mono or stereo, gets timestamps and a checksum in its entry. The slot stays a gap, so the sequencer's rules for waiting, lending and late segments are as they were.
+
+- **Nothing is stored.** An edge writes the bytes from the timing, the stream, and the init segment's track id and edit list (`media/silence.cc`). The leader states the checksum, so playlists hash nothing.
+  The price is that those bytes may never change. `Silence.NeverChangesItsBytes` pins them.
+- **A frame has no spectrum:** 4 bytes in mono and 7 in stereo, written from the standard's syntax. ffmpeg decodes them to exact zeros between a real encoder's segments (`tests/end_to_end/silence.test.mjs`).
+- **Silence begins where the track's last slot ends,** or at a period's start by another track's clock. It ends at the returning sound's timestamp, if that has come.
+- **Its frames are counted on one grid.** 2 s are 93.75 frames at 48 kHz, so rounding each slot alone would gain 5 ms in every one.
+- **DASH prefers sound.** A rendition that is silent for a whole interval is left out if another has sound, as it was before. Otherwise a language that has stopped would keep its listeners for good.
+- **An init segment with an encrypted sample entry gets none,** even where the playlist names no key, as in Shaka Packager's clear lead.
+
+## Options
+
+Only the first was built.
+
+| Option | Judgement |
+|---|---|
+| Silence from the entry alone | Chosen. It needs no upload, quorum or fill, so it works whenever a gap does |
+| Store silent segments like any other | The sequencer does no I/O, and a gap could wait for two disks |
+| A period without audio | Players would have to drop and add a source buffer in mid-stream |
+| Repeat the last segment | Its timestamps would need rewriting, and viewers would hear it again |
+| A new kind of slot | Some 40 places ask for a slot's kind, and nearly all want silence to count as a gap |
+
+**What failed:** a flag for encryption in every track of a `Reading` took a real one over its limit of 150 bytes. An optional scheme costs nothing when absent.
+
+## Measured
+
+One run on real processes, with Shaka Packager and 20 s without sound: live DASH lacked no picture, and a DASH clip of that time was whole. The longest freeze was 3 s in dash.js and 1 s in Shaka Player.
+
+In virtual time, 30 holes of 1.1 to 21 s in the sound cost DASH no segment. Each silence began on the tick where the slot before it ended.
+
+## What is left
+
+- Sound that is encrypted, in MPEG-TS, of another codec or of more channels keeps its gaps. DASH passes over a gap that ends in a video segment's first half, and lacks the other pictures (`dash-without-sound`).
+- A period that begins in silence states 64 kbit/s for each channel, as no segment tells the real rate.
+- Gaps that earlier releases stored stay gaps.
