@@ -14,6 +14,10 @@ Entries from before 0.5.0 use [the code's old names](build-time.md#the-names).
 | Segments are placed by their media time | [Placement](ingest-placement.md) |
 | `tidewave push` delivers an encoder's uploads to all three origins | [Push](push.md) |
 | The log is streamed down the tree, and a site lists a segment only once it is released | [Streaming](streamed-timeline.md), [releases](releases.md) |
+| Every playlist waits for a proof that its edge is up to date. No clock is trusted | [The proof](proof-for-every-answer.md) |
+| Holes, leaps and the time of day are settled once, at ingest | [Holes](holes.md), [air time](air-time.md) |
+| The leader decides, and the others only apply. A level in the log says by which rules | [Levels](levels.md) |
+| Only the player can leave a silent machine, so we ship a library | [The client library](client-library.md) |
 | Old entries leave memory for sealed pages | [The archive](archive.md) |
 | Caches pull segments by consistent hashing, once for each object, and hedge a slow fetch | [Hashing](shield-hashing.md), [coalescing](coalescing.md), [hedging](hedging.md) |
 | A site's edges share their fetches | [Cells](cells.md) |
@@ -36,6 +40,8 @@ All entries follow by subject. Those that were [replaced](#replaced) come last.
 - [Reading the media](media-reader.md)
 - [What a backlog did to `tidewave push`](push-backlogs.md)
 - [`tidewave push`](push.md)
+- [Holes and leaps are settled once, at ingest](holes.md)
+- [The time of day is decided at ingest](air-time.md)
 - [The random packager](random-packager.md)
 - [Ingest no longer guesses who sent a file](ingest-no-inference.md)
 - [Narrow uplinks, other ladders and rare cues in the generator](ingest-generator-uplinks.md)
@@ -51,6 +57,7 @@ All entries follow by subject. Those that were [replaced](#replaced) come last.
 - [Overload at the origins](origin-overload.md)
 - [Storage at the origins](origin-storage.md)
 - [The stored format, and one migration](stored-format.md)
+- [Levels, and one state after an upgrade](levels.md)
 
 ## The timeline and playlists
 
@@ -60,12 +67,14 @@ All entries follow by subject. Those that were [replaced](#replaced) come last.
 - [Low-Latency HLS at the edge](low-latency.md)
 - [Cutting parts](parts.md)
 - [Testing with real players](players.md)
+- [The client library](client-library.md)
 - [Changing the text of playlists in a running cluster](playlist-format.md)
 - [What players make of our playlists, and what packagers send](playlist-text.md)
 - [Releasing segments to a thousand sites](releases.md)
 - [Keeping each site's ceilings and release outside the events](sites-outside-events.md)
 - [Listing one variant's segments in another's playlist](splicing.md)
-- [Stale-while-revalidate, and the choice of δ](stale-while-revalidate.md)
+- [Every answer waits for its proof](proof-for-every-answer.md)
+- [An MPD that holds through holes and outages](dash-timelines.md)
 - [Streaming the timeline](streamed-timeline.md)
 - [One timeline for all channels, holding decisions](timeline.md)
 - [Resolving a range once](ranges.md)
@@ -101,6 +110,7 @@ All entries follow by subject. Those that were [replaced](#replaced) come last.
 ## Serving and security
 
 - [Access tokens with private keys](access-tokens.md)
+- [Defaults that left a token or a channel open](safe-fleet-defaults.md)
 - [Clients' addresses, names and ports](addresses-and-names.md)
 - [Channels' settings by HTTP](channel-api.md)
 - [Memory that connections hold](connection-memory.md)
@@ -159,3 +169,4 @@ All entries follow by subject. Those that were [replaced](#replaced) come last.
 | [Admission by measured pressure](admission.md) | [One controller](controller.md) |
 | [A pacer that cannot do harm](pacer.md) | [One controller](controller.md) |
 | [Loopback figures at 919eca0](loopback-figures.md) | [Measuring the edge on a realistic path](realistic-path.md) |
+| [Stale-while-revalidate, and the choice of δ](stale-while-revalidate.md) | [Every answer waits for its proof](proof-for-every-answer.md) |

@@ -16,7 +16,7 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [A dead run's backlog began a new event after the end](backlog-begins-an-event.md)
 - [A cache that was behind filled its link with copies of the backlog](backlog-fills-a-narrow-link.md)
 - [A source went on air with its backlog](backlog-goes-on-air.md)
-- [Backlog has one time (open)](backlog-has-one-time.md)
+- [Backlog has one time](backlog-has-one-time.md)
 - [A backlog put audio a segment off its video](backlog-shifts-a-copys-dates.md)
 - [A backup that cut its audio differently had no audio, or no video](backup-cut-differently.md)
 - [A backup that had been cut off never went on air, or got the main's init segment](backup-cut-off.md)
@@ -69,7 +69,7 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [DASH lost an ad cue that stood on a short segment](dash-cue-on-a-short-segment.md)
 - [One ad break became an event for each of its segments](dash-cue-repeated.md)
 - [No player could play an MPD whose timestamps began late](dash-empty-edit.md)
-- [DASH frozen after an outage (open)](dash-frozen-after-an-outage.md)
+- [DASH frozen after an outage](dash-frozen-after-an-outage.md)
 - [A test sought where dash.js can hang](dash-js-hangs-at-a-seek.md)
 - [dash.js went back and paused, where it should have ended](dash-js-pauses-at-the-end.md)
 - [A period names the wrong key for its first audio segment](dash-key-of-the-period.md)
@@ -105,6 +105,7 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [`tidewave end` did not hold against an encoder that had just started](end-before-a-first-playlist.md)
 - [An operator's end did not hold against a spooled run](end-does-not-hold.md)
 - [An end marker, or an init segment that is not MP4, was given up after 30 s of an outage](end-given-up-in-an-outage.md)
+- [An end did not hold against an upload just before it](end-just-after-an-upload.md)
 - [`end` lapsed against an unnamed encoder that had never restarted](end-lapses.md)
 - [The end marker of a backup that had not gone on air was dropped](end-of-a-backup-that-stands-by.md)
 - [The end of an event took listed entries back](end-shortens-playlist.md)
@@ -130,6 +131,7 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [What fresh seeds of the generator found](finds-of-fresh-seeds.md)
 - [What the long sweep found with 2,000 seeds again](finds-of-the-long-sweep.md)
 - [When a firewall forgot its connections, each cost a second](firewall-forgets-connections.md)
+- [A first encoder whose clock was ahead hid all later clips](first-clock-ahead-hides-clips.md)
 - [The first viewers got a master with no video, or with one variant](first-master-lacks-video.md)
 - [A new channel's revocations lasted a day (partly open)](first-revocations-last-long.md)
 - [A fleet's first router listened on loopback](first-router-on-loopback.md)
@@ -141,7 +143,7 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [A fresh clip's playlist got 404](fresh-clip-gets-404.md)
 - [A fresh DASH clip lacked its last segment](fresh-dash-clip-is-short.md)
 - [A fresh range had no audio if that lagged](fresh-range-lacks-audio.md)
-- [A thawed edge answered blocking reloads from its old timeline (partly open)](frozen-blocking-reload.md)
+- [A thawed edge answered blocking reloads from its old timeline](frozen-blocking-reload.md)
 - [A thawed machine sent playlists backwards](frozen-clock.md)
 - [A gap after a discontinuity had the old run's date](gap-date.md)
 - [One gap froze a stood-in variant for 30 s](gap-froze-variant.md)
@@ -164,7 +166,7 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [Uploads that a cut held up begin an event after the end](held-up-past-the-end.md)
 - [A relay that had handed over sent newcomers to a dead edge](helped-relay-hears-no-places.md)
 - [A hinted part gets 404 when the encoder restarts](hint-at-a-restart.md)
-- [Hole within a period (open)](hole-within-a-period.md)
+- [Hole within a period](hole-within-a-period.md)
 - [A hung cache disk stalled viewers of the past](hung-cache-disk-stalls.md)
 - [With a hung cache disk, a node neither started nor restarted](hung-cache-disk-stops-a-start.md)
 - [A hung disk could hold a gigabyte of copies, whatever the memory cap](hung-disk-fills-memory.md)
@@ -217,9 +219,9 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [Sound that began late left the first viewers silent](late-sound.md)
 - [A variant whose first playlist was held up left its ladder for good](late-variant-apart.md)
 - [Leap empties the MPD (open)](leap-empties-the-mpd.md)
-- [Leap hides an event (open)](leap-hides-an-event.md)
-- [A leap in the timestamps is listed as one long segment (open)](leap-in-one-segment.md)
-- [`take-down` names too early a time if `lease` was just lowered (open)](lease-lowered-in-a-cut.md)
+- [Leap hides an event](leap-hides-an-event.md)
+- [A leap in the timestamps was listed as one long segment](leap-in-one-segment.md)
+- [`take-down` named too early a time if `lease` was just lowered](lease-lowered-in-a-cut.md)
 - [A length that the next playlist corrects was published as 0](length-comes-later.md)
 - [`revoke --lift` missed a revocation by id that 0.3.0 had stored](lift-misses-old-revocation.md)
 - [Four limits were used up by the past](limits-never-freed.md)
@@ -254,7 +256,7 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [A new master rewrote listed periods](master-rewrites-periods.md)
 - [A converted journal was checked only by numbers and checksums](migration-verifies-little.md)
 - [An edge whose viewers could be moved lowered its site](moves-end-in-lowering.md)
-- [The MPD lists a gap (open)](mpd-lists-a-gap.md)
+- [The MPD listed a gap](mpd-lists-a-gap.md)
 - [The MPD's property test failed by chance](mpd-property-fails-by-chance.md)
 - [A request for an MPD crashed edges](mpd-reads-past-a-track.md)
 - [The MPD stopped for good once audio had been 6 s late](mpd-stops-when-audio-lags.md)
@@ -292,6 +294,7 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [One session took all of an edge's connections](one-session-takes-all-connections.md)
 - [One machine's slow link lowered everybody else](one-slow-address.md)
 - [`drain` took the only shield that the edges reached](only-reachable-shield.md)
+- [Commands and reports that misled an operator](operator-misled.md)
 - [An order for a channel that nobody sends to took a channel's place](order-takes-a-channels-place.md)
 - [The token of one order was good for any order, for ever](order-token-lasts.md)
 - [Where the bound on origin fetches is still broken](origin-bound-that-is-left.md)
@@ -304,6 +307,7 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [One folder of another history overwrote two sound origins](other-history-overwrites.md)
 - [ffmpeg and GStreamer got segments that they could not decode](other-init.md)
 - [An outage that began between two renditions lost a segment](outage-between-renditions.md)
+- [An overflow CDN's key opened a blacked-out channel](overflow-key-and-blackout.md)
 - [An overflow CDN's key opened paid channels](overflow-key-opens-paid-channels.md)
 - [Pages that send credentials could not play from a CDN](overflow-with-credentials.md)
 - [A start-over playlist got 503 as its oldest page expired](page-expires-under-a-request.md)
@@ -311,6 +315,7 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [A channel with keys for access tokens was open to all](paid-channel-open.md)
 - [Shared caches could keep a paid channel's segments](paid-segments-not-private.md)
 - [Parts were listed that are longer than PART-TARGET](part-over-target.md)
+- [The SRT passphrase was in push's log](passphrase-in-push-log.md)
 - [Viewers could fetch the past of a channel with no rewind](past-by-guessed-numbers.md)
 - [The past was offered with the newest master](past-has-the-newest-master.md)
 - [All three origins missed a copy that nobody needed](phantom-missing-copy.md)
@@ -331,11 +336,13 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [Push exited with 0 after a loss](push-hid-losses.md)
 - [A hung disk under push's spool stopped the stream](push-hung-disk.md)
 - [Push went on with a retired token](push-kept-retired-token.md)
+- [As a container's first process, push left zombies](push-left-zombies.md)
 - [Push lost the last segment of GStreamer's hlssink](push-lost-hlssinks-last-segment.md)
 - [Push hid one loss behind another, and reported one that was none](push-misreports-losses.md)
 - [Push misses a restart with numbers from the clock](push-missed-a-restart.md)
+- [Push exited with 0 when nothing was published](push-published-nothing.md)
 - [Push repeated one encoder's video when another restarted](push-repeated-a-living-rendition.md)
-- [Another local user can upload through a bare {url} (open)](push-secret-in-process-list.md)
+- [Another local user could upload through a bare {url}](push-secret-in-process-list.md)
 - [A script that was slow to fail ended the event](push-slow-failure-ended-event.md)
 - [What push held died with it](push-spool-died-with-it.md)
 - [Push did not stop while its feed was silent](push-stop-hung.md)
@@ -364,6 +371,7 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [A rehearsal passed after a crash, and gave no verdict on a loss](rehearsal-passes-a-crash.md)
 - [`take-down` counted an edge behind a rejecting firewall as confirmed](rejecting-edge-counts-as-confirmed.md)
 - [`rekey` put a running host beyond the reach of any command](rekey-strands-running-host.md)
+- [An interstitial's relative URI led to a 404](relative-interstitial-uri.md)
 - [Sound edges waited for relays whose own links were bad](relays-hold-up-their-cell.md)
 - [`remove` ended playback on one machine](remove-ends-playback.md)
 - [`remove` took an edge from a player that had just joined](remove-misses-a-new-player.md)
@@ -483,6 +491,7 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [A splice just after a cut got two discontinuities](splice-after-a-cut.md)
 - [Uploads that push had spooled passed for new ones](spooled-uploads-pass-for-new.md)
 - [A shared session with one address at each edge is not reported (open)](spread-sharing-unseen.md)
+- [The SRT recipe dropped every language but one](srt-recipe-dropped-languages.md)
 - [A file that was copied out early stopped joins (partly open)](staged-file-stops-joins.md)
 - [Sessions ended when one origin joined after the others had renamed the history](staggered-origins-end-sessions.md)
 - [A retired key stayed in force on one edge, unnoticed](stale-keys-unnoticed.md)
@@ -533,7 +542,7 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [Two processes of one edge sent playlists backwards](two-processes-of-one-edge.md)
 - [Bug: nginx gave gzip to clients that had not asked for it](two-vary-lines.md)
 - [Two queues of a cache had no bound](unbounded-queues.md)
-- [A vote that was never chosen made a restore undo lifts (partly open)](unchosen-vote-undoes-lifts.md)
+- [A vote that was never chosen made a restore undo lifts](unchosen-vote-undoes-lifts.md)
 - [A stopped rendition kept undated ranges from ending](undated-gaps-never-end.md)
 - [Uneven syncs, or a slow leader, put every channel ever further behind](uneven-syncs.md)
 - [Unnamed runs got a dead process's init segment, or a row of gaps, after a stall](unnamed-after-a-stall.md)
@@ -550,7 +559,7 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [`up` stopped every node when it could not print, or got SIGHUP](up-stops-every-node.md)
 - [The upgrade from 919eca0 could ignore a new key, or refuse a packager for good](upgrade-forgets-addresses.md)
 - [After an upgrade, a late variant gave its ladder a discontinuity too many](upgrade-inherits-a-wrong-place.md)
-- [After an upgrade from 0.3.0, origins can differ about an older event (open)](upgrade-parts-the-origins.md)
+- [After an upgrade from 0.3.0, origins could differ about an older event](upgrade-parts-the-origins.md)
 - [After a low-latency event, origins missed parts that 0.3.0 had deleted](upgrade-wants-deleted-parts.md)
 - [Variants that were cut alike were separated for the rest of the event](variants-apart.md)
 - [Chromium could not play through the manual's Varnish](varnish-answers-playlists-with-206.md)
