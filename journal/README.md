@@ -42,6 +42,7 @@ All entries follow by subject. Those that were [replaced](#replaced) come last.
 - [`tidewave push`](push.md)
 - [Holes and leaps are settled once, at ingest](holes.md)
 - [The time of day is decided at ingest](air-time.md)
+- [Lost sound becomes silence](silence.md)
 - [The random packager](random-packager.md)
 - [Ingest no longer guesses who sent a file](ingest-no-inference.md)
 - [Narrow uplinks, other ladders and rare cues in the generator](ingest-generator-uplinks.md)
@@ -145,6 +146,7 @@ All entries follow by subject. Those that were [replaced](#replaced) come last.
 - [Measuring the edge on a realistic path](realistic-path.md)
 - [Charging the edge for its receive queue](receive-queue.md)
 - [How a rehearsal is built, and how it does its faults](rehearsal.md)
+- [Which known issues really cannot be fixed](remaining-limits.md)
 - [What the scenarios gave](scenario-results.md)
 - [Deterministic simulation](simulation.md)
 - [One packager, load generator and supervisor for each language and kind of time](test-gear.md)

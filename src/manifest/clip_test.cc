@@ -69,6 +69,19 @@ TEST_F(Clips, WithoutDatesTakeALongSegmentForNoJumpOfTheClock) {
   EXPECT_EQ(listed(26s, 30s), "7-8. 7-8.");
 }
 
+// So ffmpeg writes fMP4 when the feed's sound drops out.
+TEST_F(Clips, HaveTheirSoundThoughItIsInTheSegmentAfterItsTime) {
+  run_for(10s);
+  feeds[kAudio].length = 5500ms;
+  feeds[kAudio].held_back = 5s;
+  run_for(5500ms);
+  EXPECT_EQ(progress_of(event(), range(10s, 14s)), Progress::kSettling);
+  feeds[kAudio].length = 500ms;
+  run_for(2s);
+  EXPECT_EQ(listed(10s, 14s), "5-6. 5-6.");
+  EXPECT_THAT(mpd(10s, 14s), HasSubstr("Duration=\"PT4.0"));
+}
+
 TEST_F(Clips, AreWholeThoughABackupHadAWrongClock) {
   for (const Duration error : {0s, 120s, 0s, -3600s, 0s}) {
     encoders_error = error;

@@ -26,6 +26,8 @@ class PacedBroadcast {
     Duration lag{};
     bool has_stopped = false;
     Duration time{};
+    Duration held_back{};  // So much of the next segment's media goes into the one after it.
+    Duration carried{};
   };
 
   PacedBroadcast() { commit(OpenEvent{{.retention = 1h}}); }
@@ -66,7 +68,9 @@ class PacedBroadcast {
           AddStandIn{.track = id, .number = number, .duration = feed.length, .placement = placement});
     AddSegment segment{id, number, object_of(fmt::format("{}/{}", id, number), Format::kMp4), feed.length};
     segment.placement = placement;
-    segment.timing = {start / 1ms, static_cast<std::uint32_t>(feed.length / 1ms), 1000};
+    const Duration held = feed.carried + feed.length - feed.held_back;
+    segment.timing = {(start - feed.carried) / 1ms, static_cast<std::uint32_t>(held / 1ms), 1000};
+    feed.carried = std::exchange(feed.held_back, 0s);
     segment.decoding.init = object_of(std::to_string(id), Format::kInit);
     segment.decoding.streams = {feed.is_video ? media::Stream{media::Kind::kVideo, "avc1.64001f"}
                                               : media::Stream{media::Kind::kAudio, "mp4a.40.2"}};

@@ -64,10 +64,14 @@ TEST(UnevenBroadcasts, ListNothingOutsideARangeThereEither) {
 }
 
 TEST(UnevenBroadcasts, KeepTheLastEntryOfARangesSound) {
-  for (const std::uint64_t seed : {6000729, 6001282, 6001872, 6003931}) play(seed, {.states_times = false});
+  for (const std::uint64_t seed : {6000729, 6001282, 6001872, 6003931}) {
+    play(seed);
+    play(seed, {.states_times = false});
+  }
 }
 
 TEST(UnevenBroadcasts, AwaitARenditionThatOnlyARangesSealedBeginningHas) {
+  play(9005070);
   play(9005070, {.states_times = false});
 }
 

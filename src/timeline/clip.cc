@@ -18,6 +18,14 @@ WallTime surely_within(const TimeRange& range) {
   return range.end - kMostRenditionLag;
 }
 
+// In slots that 0.4.0 stored, a hole in the feed can count towards one segment's stated length, and lie
+// within the next one's timestamps.
+bool leaves_media_to_next(Slot slot, MediaPlace place) {
+  if (slot.timing.duration() == 0s || !slot.reaches(place)) return false;
+  slot.duration = slot.timing.duration();
+  return !slot.reaches(place);
+}
+
 void move_to(Slot& slot, MediaPlace place) {
   slot.placement.discontinuity_sequence = place.discontinuity_sequence;
   slot.placement.start = place.time;
@@ -278,6 +286,9 @@ class ClipFinder {
           event_.ended ? slots_.first_overlapping(id, next, {range_.end, WallTime::max()})
                        : first_reaching(id, numbers.first, surely_within(range_));
       next = std::max(next, beyond.value_or(published));
+    } else if (!level && next > numbers.first && leaves_media_to_next(slots_.at(id, next - 1), cut.place)) {
+      if (next < published) numbers.settled_by = next + 1;
+      if (next < published && !slots_.at(id, next).breaks) ++next;
     } else if (next < published || has_reached(cut, id)) {
       const bool is_whole =
           level ? cut.is_after

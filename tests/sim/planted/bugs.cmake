@@ -42,13 +42,12 @@ plant(vote_not_synced origin/storage/journal.cc
 plant(vote_before_catching_up origin/consensus/replica.cc "if (!caught_up())" "if (!has_one_history())"
   "lost|backwards|changed" "upload_clock_, peers_.incarnation(context.self)," "upload_clock_, 0,")
 plant(vote_before_catching_up_with_term_history origin/consensus/replica.cc "if (!caught_up())"
-  "if (!has_one_history())" "not repaired|lost|backwards|changed")
+  "if (!has_one_history())" "not repaired")
 plant(entry_pushed_before_commit origin/consensus/paxos.cc "quorum(peer_states_, agrees)" "agrees(mine())"
   "lost|backwards|changed")
 
 # Each rule of the read barrier's proof, from the origins down to a request.
-plant(shield_lacks_what_was_accepted shield/refresher.cc "one.position <= state().position()" true
-  "backwards|viewer refused")
+plant(shield_lacks_what_was_accepted shield/refresher.cc "one.position <= state().position()" true backwards)
 plant(shield_trusts_one_origin shield/refresher.cc "second = newest[1]" "second = newest[0]" backwards)
 plant(shield_takes_the_later_proof shield/refresher.cc "std::min(newest[0].proven, second.proven)"
   "std::max(newest[0].proven, second.proven)" backwards)
