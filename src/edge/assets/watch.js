@@ -368,7 +368,10 @@ function playWithHlsJs() {
           seconds: video.currentTime - playing.start,
         }
       : undefined;
-  quality.onchange = () => (player.nextLevel = Number(quality.value));
+  quality.onchange = () => {
+    // `nextLevel` empties the buffer, and hls.js can then load parts out of order, which leaves a hole.
+    player[player.latestLevelDetails?.partList ? "loadLevel" : "nextLevel"] = Number(quality.value);
+  };
   player.on(Hls.Events.MANIFEST_PARSED, () => {
     event = eventIn(player.levels[0].uri);
     ownPlaylist = () => player.levels[Math.max(0, player.loadLevel)]?.uri;

@@ -147,7 +147,9 @@ function startInPage({ library, url, bars, settings }) {
     hls.on(page.Hls.Events.ERROR, (/** @type {string} */ _, /** @type {any} */ error) => {
       if (error.fatal) page.onFailure(error.details);
     });
-    page.choose = (/** @type {number} */ rendition) => (hls.nextLevel = rendition);
+    // As docs/reference/playback.md advises. low-latency-quality.test.mjs shows what `nextLevel` does to parts.
+    page.choose = (/** @type {number} */ rendition) =>
+      (hls[hls.latestLevelDetails?.partList ? "loadLevel" : "nextLevel"] = rendition);
     page.oldest = () => hls.latestLevelDetails.fragmentStart;
     hls.loadSource(url);
     hls.attachMedia(video);
