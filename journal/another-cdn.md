@@ -15,6 +15,9 @@ playlists and segments, through the manual's configurations. Six runs on a busy 
 
 Nearly all misses are playlists, one a second, so the rate rises with the audience. nginx has fewer as it rounds `max-age=1` up to the next whole second.
 
+The test first asked for 99%, and failed on busy cores. There its own viewers took 51 to 72 s in place of 10, and caused 39 to 65 pulls: still each segment once, and a playlist once a second.
+It now asks for just that, which allowed 23 pulls in a run that kept time, where 99% had allowed 35.
+
 A pull is not rationed. As a session it would have been far beyond its share, and so been served last on a full link, just when the CDN matters.
 
 ## Signing an overflow viewer's segments

@@ -82,15 +82,19 @@ async function serveAsOrigin(t, language) {
   assert.deepEqual(await Promise.all(ranged), [200, 200, 206]);
 
   const agent = new Agent({ keepAlive: true, maxSockets: 50 });
-  const asked = new Set();
+  /** @type {Map<string, { from: number, until: number }>} While each path was in demand. */
+  const asked = new Map();
   let requests = 0;
   const get = async (/** @type {string} */ url) => {
-    asked.add(new URL(url).pathname);
+    const { pathname } = new URL(url);
+    const span = asked.get(pathname) ?? { from: performance.now(), until: 0 };
+    asked.set(pathname, span);
     requests += 1;
     const reply = await ask(url.endsWith(".ts") ? `${url}?viewer=${requests}` : url, {
       agent,
       headers: { Cookie: "a=b" },
     });
+    span.until = performance.now();
     assert.equal(reply.status, 200, reply.text);
     return reply;
   };
@@ -112,9 +116,13 @@ async function serveAsOrigin(t, language) {
   agent.destroy();
   await cache.stop("SIGTERM");
   const pulls = (await pulled()) - before;
-  t.diagnostic(`${pulls} of ${requests} requests reached the edge`);
-  assert.ok(pulls > 0 && pulls < requests / 100, `${pulls} of ${requests}`);
-  for (const path of asked) assert.equal((await ask(cluster.edges[0].url + path)).status, 403);
+  // A share of the requests would measure how fast this process asks. On time, this is about 0.6% of them.
+  let needed = 0;
+  for (const [path, span] of asked)
+    needed += path.endsWith(".ts") ? 1 : Math.ceil((span.until - span.from) / 1000) + 1;
+  t.diagnostic(`${pulls} of ${requests} requests reached the edge, and ${needed} might have`);
+  assert.ok(pulls > 0 && pulls <= needed, `${pulls} pulls, where ${needed} would do`);
+  for (const path of asked.keys()) assert.equal((await ask(cluster.edges[0].url + path)).status, 403);
 }
 
 /** @param {import("node:test").TestContext} t */
@@ -186,8 +194,10 @@ async function overflow(t) {
 
 test("another CDN", { concurrency: true }, async (t) => {
   await Promise.all([
-    t.test("nginx as a paid channel's CDN has over 99% hits", (subtest) => serveAsOrigin(subtest, "nginx")),
-    t.test("so has Varnish", (subtest) => serveAsOrigin(subtest, "vcl")),
+    t.test("nginx as a paid channel's CDN pulls a segment once, and a playlist once a second", (subtest) =>
+      serveAsOrigin(subtest, "nginx"),
+    ),
+    t.test("so does Varnish", (subtest) => serveAsOrigin(subtest, "vcl")),
     t.test("nginx serves no playlist beyond its second", keepNothingOld),
     t.test("players overflow to it, and come back when it dies", overflow),
   ]);
