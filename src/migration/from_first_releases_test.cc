@@ -118,6 +118,33 @@ TEST(StoredFormat, AFolderOfALaterVersionIsRefusedUntouched) {
   EXPECT_EQ(trio.host(0).disk().image(), folder);
 }
 
+// The simulated calendar begins nine days before it expires.
+TEST(StoredFormat, AnInvitationOf030IsKept) {
+  constexpr const char* kId = "13f52381c6bc";
+  const Folder files = read_data_folder("cluster-0.3.0");
+  UpgradedTrio trio;
+  trio.fleet.cluster_id = "b3cc53e7a96ef988";
+  for (std::size_t at = 0; at < kOrigins; ++at) {
+    Folder folder = files;
+    std::erase_if(folder, [](const auto& file) { return !file.first.starts_with("objects/"); });
+    folder["journal"] = files.at(fmt::format("origin-{}.journal", at));
+    trio.upgrade(at, folder);
+  }
+  ASSERT_TRUE(trio.form());
+  trio.world.run_for(1min);
+
+  for (std::size_t at = 0; at < kOrigins; ++at) {
+    const timeline::State state = trio.origin(at).state();
+    const timeline::Invitation* invitation = state.membership()->invitation(kId);
+    ASSERT_NE(invitation, nullptr);
+    EXPECT_EQ(invitation->site, "site-0");
+    EXPECT_EQ(invitation->networks, "127.0.0.0/24");
+    EXPECT_EQ(invitation->max_edges, 100U);
+    EXPECT_EQ(state.membership()->count_edges(*invitation), 0U);
+    EXPECT_EQ(std::chrono::floor<std::chrono::seconds>(invitation->expires), WallTime(1'799'545'263s));
+  }
+}
+
 TEST(StoredFormat, AJournalOfVersion3KeepsItsFramesUnderTodaysHeader) {
   const sim::MemoryDisk::Image files = read_data_folder("cluster-0.4.0");
   for (const char* name : {"origin-0.journal", "origin-1.journal", "origin-2.journal"}) {

@@ -157,7 +157,10 @@ test("the folders of 0.3.0 serve what they did, and deny what they did", async (
   assert.equal((await fetch(`${edge}/live/gone/master.m3u8`)).status, 404);
   assert.equal((await fetch(`${edge}/live/paid/master.m3u8`)).status, 403);
   assert.deepEqual([await statusFor("banned"), await statusFor("fan")], [403, 200]);
-  assert.match(await fleet.run("invite --list"), /0 of \d+ edges/);
+  // The invitation has expired, so it is listed only until the origins drop it. Its id stays known.
+  // src/migration/from_first_releases_test.cc opens it on a day when it was valid.
+  assert.match(await fleet.run("invite --revoke 000000000000", 1), /there is no invitation/);
+  assert.match(await fleet.run("invite --revoke 13f52381c6bc"), /Revoked/);
 });
 
 // Release 0.4.0 wrote these, and was then killed. origin-2 was killed some segments before the others.
