@@ -166,12 +166,8 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [Uploads that a cut held up begin an event after the end](held-up-past-the-end.md)
 - [A relay that had handed over sent newcomers to a dead edge](helped-relay-hears-no-places.md)
 - [A hinted part gets 404 when the encoder restarts](hint-at-a-restart.md)
-<<<<<<< HEAD
-- [Hole within a period](hole-within-a-period.md)
-=======
 - [hls.js froze for 3 s after a choice of quality](hls-js-parts-out-of-order.md)
-- [Hole within a period (open)](hole-within-a-period.md)
->>>>>>> fb55e995 (Change quality without a hole in low-latency playback)
+- [Hole within a period](hole-within-a-period.md)
 - [A hung cache disk stalled viewers of the past](hung-cache-disk-stalls.md)
 - [With a hung cache disk, a node neither started nor restarted](hung-cache-disk-stops-a-start.md)
 - [A hung disk could hold a gigabyte of copies, whatever the memory cap](hung-disk-fills-memory.md)
