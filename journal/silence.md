@@ -16,6 +16,8 @@ A gap in clear AAC-LC, mono or stereo, gets timestamps and a checksum in its ent
 - **Silence begins where the track's last slot ends,** or at a period's start by another track's clock. It ends at the returning sound's timestamp, if that has come.
 - **Its frames are counted on one grid.** 2 s are 93.75 frames at 48 kHz, so rounding each slot alone would gain 5 ms in every one.
 - **DASH prefers sound.** A rendition that is silent for a whole interval is left out if another has sound, as it was before. Otherwise a language that has stopped would keep its listeners for good.
+- **At a discontinuity, any sound will do.** Sound and pictures break off at different times, and no gap stands for the difference. Silence there would lengthen the audio playlist beyond the video's.
+  So DASH lists a video segment that has any sound, if that sound begins or ends at a discontinuity.
 - **An init segment with an encrypted sample entry gets none,** even where the playlist names no key, as in Shaka Packager's clear lead.
 
 ## Options
@@ -35,6 +37,8 @@ Only the first was built.
 ## Measured
 
 One run on real processes, with Shaka Packager and 20 s without sound: live DASH lacked no picture, and a DASH clip of that time was whole. The longest freeze was 3 s in dash.js and 1 s in Shaka Player.
+
+Of 40 feeds that were damaged at random before real packagers, DASH still lacked pictures in 11 with silence alone. In each that was traced, the sound ended early before a discontinuity. With the rule for discontinuities, it lacked none. In one run each of two leaps early in a segment, neither DASH player froze for over 1 s.
 
 In virtual time, 30 holes of 1.1 to 21 s in the sound cost DASH no segment. Each silence began on the tick where the slot before it ended.
 

@@ -323,8 +323,13 @@ std::optional<Interval::Member> IntervalReader::member_of(const Cursor& cursor,
   if (last < wanted && has_come(last + 1) && runs_on(track, last + 1)) ++last;
   Duration end_to_end = track.at(first).timing.start_time();
   for (Number number = first; number <= last; ++number) end_to_end += track.at(number).timing.duration();
-  if (late_by() >= slack ||
-      std::max(furthest_media_time(track, first, last), end_to_end) <= end.media_time - slack)
+  // Sound and pictures break off, and resume, at different times. No gap stands for the difference.
+  const auto sound_breaks_at = [&](Number number) {
+    return holds_kind(track.at(last), media::Kind::kAudio) && has_come(number) && track.at(number).breaks;
+  };
+  const Duration reach = std::max(furthest_media_time(track, first, last), end_to_end);
+  if (late_by() >= (sound_breaks_at(first) ? end.media_time - start : slack) ||
+      reach <= (sound_breaks_at(last + 1) ? start : end.media_time - slack))
     return std::nullopt;
   return member(first, last);
 }

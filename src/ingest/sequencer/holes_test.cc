@@ -242,6 +242,23 @@ TEST_F(Holes, InTheSoundAloneBecomeSilenceAndCostDashNoPicture) {
   }
 }
 
+TEST_F(Holes, CostDashNoPictureWhereTheSoundBreaksOffFirst) {
+  begin("match");
+  send_plain(2s, "v", 0s, 5);
+  send_plain(12s, "v", 14s, 3);
+  send_plain(2s, "a", 0s, 4);
+  send_at(8500ms, "a", {8s, frames_of(400ms), 400ms});
+  send_at(10s, "a", {12400ms, frames_of(1600ms), 1600ms});
+  send_plain(12s, "a", 14s, 3);
+  play();
+  timeline::IntervalReader reader(event());
+  std::vector<int> listed;
+  while (const auto interval = reader.next()) {
+    if (!interval->members.empty()) listed.push_back(static_cast<int>(interval->media_time() / 1s));
+  }
+  EXPECT_THAT(listed, testing::ElementsAre(0, 2, 4, 6, 8, 14, 16, 18)) << outline("a");
+}
+
 TEST_F(Holes, InSoundOfAnotherCodecAreGaps) {
   sound_codec = Codec::kAc3;
   begin("match");
