@@ -109,7 +109,11 @@ std::shared_ptr<Answer> EdgeFixture::ask(std::string_view target, const Headers&
   auto answer = std::make_shared<Answer>();
   here()
       .edge->worker(++asked_ % 2)
-      .handle({.method = method, .target = target, .headers = headers, .client = client},
+      .handle({.method = method,
+               .target = target,
+               .headers = headers,
+               .client = client,
+               .secure_at_proxy = is_behind_tls_proxy},
               http::Responder(answer, 0));
   return answer;
 }

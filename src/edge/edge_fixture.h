@@ -113,6 +113,7 @@ class EdgeFixture : public testing::Test {
   std::vector<std::unique_ptr<TestEdge>> edges;
   std::size_t current = 0;
   IpAddress client;
+  bool is_behind_tls_proxy = false;
 
  private:
   std::size_t asked_ = 0;

@@ -111,10 +111,12 @@ TEST_F(Init, LeavesNothingAfterAFailure) {
 
 TEST_F(Init, GivesEachHostOnlyTheSecretsOfItsRoles) {
   ASSERT_TRUE(must(from_hosts(kHosts)).mutual_tls);
-  EXPECT_THAT(files_in(dir() / "hosts/core2/secrets"),
-              ElementsAre("authority.pem", "machine.key", "machine.pem", "node.keys"));
-  EXPECT_THAT(files_in(dir() / "hosts/core1/secrets"),
-              ElementsAre("authority.pem", "machine.key", "machine.pem", "node.keys"));
+  EXPECT_THAT(
+      files_in(dir() / "hosts/core2/secrets"),
+      ElementsAre("authority.pem", "https.key", "https.pem", "machine.key", "machine.pem", "node.keys"));
+  EXPECT_THAT(
+      files_in(dir() / "hosts/core1/secrets"),
+      ElementsAre("authority.pem", "https.key", "https.pem", "machine.key", "machine.pem", "node.keys"));
   EXPECT_THAT(
       files_in(dir() / "hosts/rack09/secrets"),
       ElementsAre("authority.pem", "entry.keys", "machine.key", "machine.pem", "node.keys", "session.keys"));

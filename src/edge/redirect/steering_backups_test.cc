@@ -54,7 +54,8 @@ TEST_F(ClientLibrary, InOneSiteBackupsAreItsOtherLiveEdges) {
 
 TEST_F(ClientLibrary, ASecureViewerIsToldOfNoPlainBackup) {
   name_edges("d");
-  EXPECT_EQ(backups(kMaster, {{"X-Forwarded-For", "192.0.2.1"}, {"X-Forwarded-Proto", "https"}}), "");
+  is_behind_tls_proxy = true;
+  EXPECT_EQ(backups(), "");
 }
 
 TEST_F(ClientLibrary, APageThatSendsCookiesMayReadTheBackups) {

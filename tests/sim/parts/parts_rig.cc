@@ -41,7 +41,8 @@ ChunkedEncoder::Options PartsRig::pushed() {
     spool_.emplace(pusher_, origins, fmt::format("{}@main", kChannel), [](std::string_view) {});
   }
   if (receiver_) receiver_->finish(false);
-  pusher_.serve(kIngestPort, receiver_.emplace(pusher_, *spool_, "main", fmt::format("secret{}", ++runs_)));
+  pusher_.serve(kIngestPort, receiver_.emplace(pusher_, *spool_, "main", fmt::format("secret{}", ++runs_),
+                                               push::EndsAt::kMarker));
   return {fmt::format("main.{}", runs_), receiver_->base_path(), {{pusher_.name(), kIngestPort}}};
 }
 
