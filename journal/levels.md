@@ -37,4 +37,10 @@ The price is that the apply path keeps 0.4.0's derivations, for entries that do 
 The options that lost were reasoned away, not built. An entry takes channels until it holds 256 KiB, and the state remembers the last name, so a new leader goes on from there.
 The entry with the last channel begins level 1. Pages need no restating, as the leader seals them and they are named by their checksums.
 
-A channel above 8 MiB is left out, so that an entry always stays small enough to send. Ingest's notes are not restated: the leader has always logged those whole.
+The leader writes these entries back to back, and decides nothing else until they are done. At first they rode on ordinary entries, and an independent tester (a model) found two faults in that:
+an event could open at level 0, and a cluster without channels stayed there. With 60 channels in journals of 18 to 25 MB, and an origin killed on the way, the first upload was answered 2.5 s after the start.
+
+A new cluster still writes no entry until it has to, as an empty folder fits every history and one with an entry does not. Its nodes report level 1, which its first entry sets.
+
+A channel above 8 MiB is left out, so that an entry always stays small enough to send. It is measured as it is sent, with repeated keys only once.
+Origins that differed about a larger one still differ (`large-channel-is-not-restated`). Ingest's notes are not restated: the leader has always logged those whole.

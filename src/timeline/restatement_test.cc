@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "base/codec.h"
+#include "support/known_issue.h"
 #include "timeline/broadcast_fixture.h"
 #include "timeline/earlier_masters.h"
 
@@ -54,6 +55,32 @@ TEST(Upgrade, OriginsHaveOneStateWhereverTheirCheckpointsWere) {
       EXPECT_EQ(event.level, 0U);
     }
   }
+}
+
+// Whether two origins come to agree on a channel with 9 MB of keys in its slots.
+bool agree_on_large_channel(int different_keys) {
+  Broadcast match;
+  for (int nth = 0; nth < 1200; ++nth) {
+    AddSegment segment = match.next_segment(nth % 3);
+    segment.decoding.keys = {{.method = "SAMPLE-AES", .uri = fmt::format("{:8000}", nth % different_keys)}};
+    match.commit({segment});
+  }
+  const State leader = before_levels(match.state, match.event(), 1);
+  EXPECT_GT(codec::encode(*leader.channel("match-0")).size(), 8U << 20);
+  Event other = match.event();
+  other.expired_until = WallTime(1s);
+  const std::string entry = leader.next_entry(match.state.clock(), {}, {});
+  return before_levels(match.state, other, 1).apply(entry).value().snapshot() ==
+         leader.apply(entry).value().snapshot();
+}
+
+TEST(Upgrade, AChannelIsMeasuredAsItIsSentWithRepeatedKeysOnlyOnce) {
+  EXPECT_TRUE(agree_on_large_channel(1));
+}
+
+TEST(Upgrade, OriginsAgreeOnAChannelOfAnySize) {
+  EXPECT_KNOWN_ISSUE("large-channel-is-not-restated", agree_on_large_channel(1200), testing::IsTrue(),
+                     testing::IsFalse());
 }
 
 TEST(Levels, ANewTimelineAndItsEventsHaveTheFirst) {

@@ -23,6 +23,10 @@ std::optional<Duration> Proposer::until_deadline(Instant now) const {
 
 std::optional<Bytes> Proposer::next_entry(std::span<const Backlog> backlogs, const ingest::Delays& delays,
                                           bool forced, Instant now, WallTime wall_time) {
+  // Nothing is decided before the origins have one state, so no event opens without a level.
+  if (const timeline::State& state = ledger_.state(); state.level() == 0 && state.position() > 0)
+    return entry_of(ingest::empty_record(ledger_, clock(now), wall_time), now, wall_time);
+
   LogEntry entry{.leader = self_};
   std::vector<ingest::IngestRequest> facts;
   std::vector<std::size_t> receipt_of_fact;
@@ -86,8 +90,11 @@ Bytes Proposer::without_changes(timeline::TimelineEntry naming, Instant now, Wal
   naming.previous = ledger_.state().chain();
   naming.clock = clock(now);
   naming.wall_time = wall_time;
-  LogEntry entry{.leader = self_};
-  entry.record.entry = codec::encode(naming);
+  return entry_of({.entry = codec::encode(naming)}, now, wall_time);
+}
+
+Bytes Proposer::entry_of(ingest::Record record, Instant now, WallTime wall_time) {
+  LogEntry entry{.record = std::move(record), .leader = self_};
   entry.record.clocks = upload_clock_.note(clock(now), now, wall_time);
   made_ = Made{entry.record.entry, now};
   return Bytes(codec::encode(entry));

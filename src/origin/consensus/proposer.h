@@ -41,7 +41,7 @@ class Proposer {
 
   // How long it is until the ledger needs an entry though nothing is submitted.
   std::optional<Duration> until_deadline(Instant now) const;
-  // An encoded LogEntry. None if nothing is undecided, unless `forced`.
+  // An encoded LogEntry. None if nothing is undecided or left to restate, unless `forced`.
   std::optional<Bytes> next_entry(std::span<const Backlog> backlogs, const ingest::Delays& delays,
                                   bool forced, Instant now, WallTime wall_time);
   // One that changes nothing but the history's name, which ends all sessions.
@@ -70,6 +70,7 @@ class Proposer {
 
  private:
   Bytes without_changes(timeline::TimelineEntry naming, Instant now, WallTime wall_time);
+  Bytes entry_of(ingest::Record record, Instant now, WallTime wall_time);
 
   struct Made {
     std::string entry;  // The timeline's.
