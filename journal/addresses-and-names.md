@@ -38,6 +38,7 @@ So lookups now use c-ares on the loop, under the same cache, which had been the 
 Each lookup has a channel of its own, because c-ares 1.18 reads `resolv.conf` only when one is made. The price is as the table says: of `nsswitch.conf`, only `files` and `dns` count.
 
 The loop's two lanes and the disk's priority lane also started at first use. They now start with the node, where a limit gives an error at once.
+That first broke an origin under a cap of 600 MiB on its data, which counts stacks: 77 of 8 MiB. It would have crashed likewise at its first channel with `priority`. Stacks now have 2 MiB.
 
 ## The scheme behind a balancer
 

@@ -18,3 +18,6 @@ With syncs of up to 300 ms it was 65 s behind after 30 segments, while one that 
 A packager could remember its longer timeout. We left ours, as it is the workload of the fault tests.
 
 **Left,** under the same name: the move still takes over the 1 s of the guard.
+
+That test first measured only segments from number 20 on, and gave zero when none of those was acknowledged. In ten seeds that happened once with 0.4.0, and three times after unrelated changes of timing. Both acknowledged 20 to 90 of 180 segments.
+It now measures all segments, and demands of the packager with three copies that every one is listed.

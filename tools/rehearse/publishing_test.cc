@@ -122,7 +122,8 @@ TEST(OriginsThatNeedLongerThanTheTimeout, LeaveNoPackagerEverFurtherBehind) {
     EXPECT_TRUE(run.form());
     run.begin(1, send_to_all, 60s);
     run.world.run_for(2min);
-    return run.longest_wait([](const Acknowledgement& one) { return one.number >= 20; }) / 1ms;
+    if (send_to_all) run.expect_every_segment_listed();
+    return run.longest_wait([](const Acknowledgement&) { return true; }) / 1ms;
   };
   EXPECT_LT(longest_wait(/*send_to_all=*/true), 2000);
   EXPECT_KNOWN_ISSUE("packager-moves-late", longest_wait(/*send_to_all=*/false), testing::Lt(2000),
