@@ -9,7 +9,7 @@ So an independent reader (a model), who had written none of them, checked each a
 It asked whether the argument covers all that is pinned under the name, whether it rests on a choice of ours, and whether following the manual can reach the fault.
 This was reading alone. Nothing was run, and no fix below has been tried.
 
-**Six arguments fail, in whole or in part, and 29 hold.** All 35 stay known issues, each with its test.
+**Six arguments fail, in whole or in part, and 29 hold.** The six stay known issues, and the others are now in [the manual](../docs/limits.md), each with its test. That is a move, and no fix.
 *Twins* are two cases that send the same requests up to a deadline, and need opposite answers.
 
 ## Those that fail
