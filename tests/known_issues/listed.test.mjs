@@ -1,4 +1,4 @@
-// The README's known issues are those that some test is expected to fail on.
+// The README's known issues and the manual's limits are those that some test is expected to fail on.
 import assert from "node:assert/strict";
 import { readdir, readFile } from "node:fs/promises";
 import { join } from "node:path";
@@ -15,7 +15,7 @@ async function* testFiles(folder) {
   }
 }
 
-test("each known issue has a line in the README that links a test of it", async () => {
+test("each known issue has a line in the README or the limits that links a test of it", async () => {
   const marked = new Map();
   for (const folder of ["src", "tests", "tools"]) {
     for await (const path of testFiles(folder)) {
@@ -24,8 +24,10 @@ test("each known issue has a line in the README that links a test of it", async 
         marked.set(name, [...(marked.get(name) ?? []), path]);
     }
   }
-  const page = await readFile(join(ROOT, "README.md"), "utf8");
-  const listed = [...page.matchAll(/\[`([a-z0-9-]+)`\]\(([^)]+)\):/g)];
+  const pages = ["README.md", "docs/limits.md"].map((page) => readFile(join(ROOT, page), "utf8"));
+  const listed = [
+    ...(await Promise.all(pages)).join("").matchAll(/\[`([a-z0-9-]+)`\]\((?:\.\.\/)?([^)]+)\):/g),
+  ];
   assert.deepEqual(listed.map(([, name]) => name).sort(), [...marked.keys()].sort());
   for (const [, name, path] of listed) assert.ok(marked.get(name).includes(path), `${name} in ${path}`);
 });
