@@ -1,0 +1,15 @@
+// The check of damaged feeds on fresh seeds. TIDEWAVE_FIRST_SEED and TIDEWAVE_SEEDS choose others, or repeat one.
+import { test } from "node:test";
+
+import { checkDamagedFeeds } from "../end_to_end/damage/check.mjs";
+
+const AT_ONCE = 40;
+const first = Number(process.env.TIDEWAVE_FIRST_SEED ?? Math.floor(Date.now() / 1000));
+const end = first + Number(process.env.TIDEWAVE_SEEDS ?? 200);
+
+for (let seed = first; seed < end; seed += AT_ONCE) {
+  const count = Math.min(AT_ONCE, end - seed);
+  test(`${count} damaged feeds from seed ${seed}`, { concurrency: true }, (t) =>
+    checkDamagedFeeds(t, seed, count),
+  );
+}
