@@ -1,0 +1,64 @@
+// A video segment from 8 to 10 s of run time straddles a hole, at which the sound has its discontinuity.
+#include <gmock/gmock.h>
+
+#include "manifest/mpd_fixture.h"
+#include "timeline/clip.h"
+
+namespace tidewave::timeline {
+namespace {
+
+class StraddledHole : public Fmp4Broadcast {
+ public:
+  static constexpr Duration kHole = 10s;
+
+  StraddledHole() { publish(3); }
+
+  // `holes` have come before it.
+  void add(bool is_video, int holes, Duration start, Duration end) {
+    for (TrackId track = is_video ? 0 : kEnglish; track < (is_video ? kEnglish : kTracks); ++track) {
+      AddSegment segment = next_segment(track);
+      const auto ticks = [&](Duration time) { return time * segment.timing.timescale / 1s; };
+      segment.duration = end - start;
+      segment.date = segment.aired = WallTime(start + holes * kHole);
+      segment.placement = {.family = is_video ? 0U : 1U,
+                           .discontinuity_sequence = static_cast<Number>(holes),
+                           .start = start};
+      segment.timing.start = ticks(start + holes * kHole);
+      segment.timing.length = static_cast<std::uint32_t>(ticks(end - start));
+      commit({segment});
+    }
+  }
+
+  void play(Duration hole_at) {
+    add(false, 0, 8s, hole_at);
+    add(true, 0, 8s, 10s);
+    // ffmpeg resumes with segments of one frame.
+    if (hole_at < 10s) add(false, 1, hole_at, hole_at + 20ms);
+    if (hole_at < 10s) add(false, 1, hole_at + 20ms, 10s);
+    for (Duration start = 10s; start < 20s; start += 2s) {
+      clock += 2s;
+      for (const bool is_video : {true, false}) add(is_video, 1, start, start + 2s);
+    }
+  }
+
+  Number first_of_clip(Duration start) const {
+    const auto clip = unsealed_clip_of(event(), {WallTime(start), WallTime(start + 6s)});
+    return clip ? clip->tracks[0].first : kNoEnd;
+  }
+};
+
+TEST(StraddledHoles, AreInAClipThatBeginsBeforeTheNextKeyFrame) {
+  StraddledHole match;
+  match.play(8500ms);
+  EXPECT_EQ(match.first_of_clip(19s), 4);
+  EXPECT_EQ(match.first_of_clip(20s), 5);
+}
+
+TEST(StraddledHoles, AreNotAssumedWhereAllTracksResumeTogether) {
+  StraddledHole match;
+  match.play(10s);
+  EXPECT_EQ(match.first_of_clip(19s), 5);
+}
+
+}  // namespace
+}  // namespace tidewave::timeline
