@@ -1,9 +1,11 @@
 // Asks for a master playlist, which books a place. So it is never hedged, and never asked before its time.
 import { fetchWhole } from "./exchange.js";
-import { sleep } from "./platform.js";
+import { sleep, within } from "./platform.js";
+import { SETTINGS } from "./settings.js";
 
 /** @import { LoadOptions, Reply } from "./exchange.js" */
 /** @import { Platform } from "./platform.js" */
+/** @import { Target } from "./urls.js" */
 
 /**
  * @param {Reply} reply
@@ -19,7 +21,7 @@ function retryAfterMs({ status, headers }) {
 }
 
 export class Admission {
-  /** By channel. It outlasts a request, so a player that gives up and tries again waits all the same. */
+  /** By site and channel. It outlasts a request, so a player that gives up and tries again waits all the same. */
   #notBefore = /** @type {Map<string, number>} */ (new Map());
   #platform;
   #onRefusal;
@@ -34,27 +36,30 @@ export class Admission {
   }
 
   /**
-   * @param {string} channel
+   * @param {Target} master
    * @param {(hasWaited: boolean) => string | Promise<string>} findUrl
    * @param {LoadOptions} options
    */
-  async join(channel, findUrl, options) {
+  async join(master, findUrl, options) {
     const platform = this.#platform;
+    const queue = `${master.base} ${master.channel}`;
+    const limits = { signal: options.signal, timeoutMs: options.timeoutMs || SETTINGS.requestTimeoutMs };
     for (let hasWaited = false; ;) {
       for (
         let left;
-        (left = (this.#notBefore.get(channel) ?? -Infinity) - platform.now()) > 0;
+        (left = (this.#notBefore.get(queue) ?? -Infinity) - platform.now()) > 0;
         hasWaited = true
       ) {
         options.onWait?.();
         await sleep(platform, Math.min(left, 1000), options.signal);
       }
-      const reply = await fetchWhole(platform, await findUrl(hasWaited), options);
+      const url = await within(platform, findUrl(hasWaited), limits);
+      const reply = await fetchWhole(platform, url, options);
       const afterMs = retryAfterMs(reply);
       if (afterMs === undefined) return reply;
       // Retry-After has whole seconds, which would bring a crowd back in waves.
       const waitMs = afterMs + 1000 * platform.random();
-      this.#notBefore.set(channel, platform.now() + waitMs);
+      this.#notBefore.set(queue, platform.now() + waitMs);
       this.#onRefusal(reply, waitMs);
     }
   }

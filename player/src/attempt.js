@@ -54,8 +54,9 @@ export class Attempt {
       signal: this.#control.signal,
     });
     this.headAt = this.#hear();
-    this.headers = response.headers;
     this.isResumed = from > 0 && response.status === 206;
+    // The first server's describe the whole, and have its digest.
+    this.headers = (this.isResumed && forerunner?.headers) || response.headers;
     if (this.isResumed) [this.chunks, this.received] = [taken, from];
     const length = response.headers.has("Content-Encoding")
       ? 0
@@ -74,7 +75,7 @@ export class Attempt {
     const status = this.isResumed ? 200 : response.status;
     return {
       status,
-      headers: response.headers,
+      headers: this.headers,
       url: response.url,
       body: this.#body(),
       ...(asSent && { response }),

@@ -1,14 +1,14 @@
 // The core that every adapter uses: it loads one viewer's masters, playlists and segments. It knows no player.
 import { Admission } from "./admission.js";
 import { matchesChecksum } from "./checksum.js";
-import { isOk } from "./exchange.js";
+import { isOk, withoutAuthorization } from "./exchange.js";
 import { Failover } from "./failover.js";
-import { browserPlatform } from "./platform.js";
+import { browserPlatform, within } from "./platform.js";
 import { RetryBudget } from "./retry-budget.js";
 import { Session, firstTargetOf, hasEndedSession } from "./session.js";
 import { SETTINGS } from "./settings.js";
 import { Transfer } from "./transfer.js";
-import { backupsIn, parseTarget, pathWithToken } from "./urls.js";
+import { backupsIn, parseTarget, pathWithToken, steeringTokenOf } from "./urls.js";
 
 /** @import { LoadOptions, Reply } from "./exchange.js" */
 /** @import { Platform } from "./platform.js" */
@@ -62,6 +62,16 @@ export class Client {
   }
 
   /**
+   * For a URL that it leaves to the player. That of Content Steering has a token too, which may have been replaced.
+   * @param {string} url
+   */
+  currentUrl(url) {
+    const token = steeringTokenOf(url) ?? "";
+    const session = token && this.#sessions.get(token);
+    return session ? pathWithToken({ path: url, token }, session.token) : url;
+  }
+
+  /**
    * Rejects if no site gave an answer that may be shown.
    * @param {string} url One that it `handles`.
    * @param {LoadOptions} [options]
@@ -88,7 +98,14 @@ export class Client {
    * @param {string} token
    */
   session(token) {
-    const session = this.#sessions.get(token) ?? new Session(token);
+    return this.#keep(token, this.#sessions.get(token) ?? new Session(token));
+  }
+
+  /**
+   * @param {string} token
+   * @param {Session} session
+   */
+  #keep(token, session) {
     this.#sessions.delete(token);
     this.#sessions.set(token, session);
     if (this.#sessions.size > SETTINGS.keptSessions) this.#sessions.delete([...this.#sessions.keys()][0]);
@@ -102,7 +119,7 @@ export class Client {
   async #start(target, options) {
     const url = target.base + target.path;
     const findUrl = (/** @type {boolean} */ hasWaited) => (hasWaited ? this.#renewUrl(url) : url);
-    const reply = await this.#admission.join(target.channel, findUrl, options);
+    const reply = await this.#admission.join(target, findUrl, options);
     const first = isOk(reply) && firstTargetOf(reply);
     if (first) {
       const session = this.session(first.token);
@@ -122,15 +139,16 @@ export class Client {
     const plan = {
       target,
       path: pathWithToken(target, session.token),
-      backups: session.backups,
+      // A token that came over HTTPS must not travel in the clear.
+      backups: session.backups.filter((base) => base.startsWith("https:") || target.base.startsWith("http:")),
       dueAt: session.dueAt(target, this.#platform.now()),
       segmentMs: session.segmentMs,
       shownAt: () => session.shownAt(target) ?? -Infinity,
       mayRetry: (/** @type {boolean} */ isUrgent) => this.#mayRetry(isUrgent),
-      findFault: (/** @type {Reply} */ reply) =>
+      findFault: (/** @type {Reply} */ reply, /** @type {boolean} */ isJoined) =>
         target.kind === "playlist"
           ? this.#playlistFault(session, target, reply)
-          : this.#segmentFault(target, reply),
+          : this.#segmentFault(target, reply, isJoined),
     };
     return new Transfer(this.#platform, this.#failover, plan, options).run();
   }
@@ -158,11 +176,13 @@ export class Client {
   /**
    * @param {Target} target
    * @param {Reply} reply
+   * @param {boolean} isJoined Its bytes came from several servers.
    */
-  async #segmentFault({ file }, { status, headers, body }) {
+  async #segmentFault({ file }, { status, headers, body }, isJoined) {
     const isPiece =
       status === 206 && headers.get("Content-Range") !== `bytes 0-${body.length - 1}/${body.length}`;
     const matches = isPiece ? undefined : await matchesChecksum(this.#platform, file, headers, body);
+    if (matches === undefined && isJoined) return `${file} came in pieces, and cannot be verified`;
     if (matches === undefined) this.counts.unverifiedSegments++;
     if (matches !== false) return "";
     this.counts.badSegments++;
@@ -179,15 +199,23 @@ export class Client {
    * @returns {Promise<boolean>} Whether the request is to be made again.
    */
   async #renew(session, endedToken, target, refusal, options) {
-    while (session.renewal) await session.renewal;
+    while (session.renewal) await within(this.#platform, session.renewal, { signal: options.signal });
     const { master } = session;
     if (session.token !== endedToken) return this.#mayRetry(true);
     if (!master || !this.#mayRetry(true)) return false;
     // The site that refused is alive, and the one at which the session began may not be.
     const url = (parseTarget(refusal.url) ?? target).base + master.target.path;
-    const { signal, onWait, timeoutMs = SETTINGS.requestTimeoutMs } = options;
-    const asked = { ...master.options, signal, onWait, timeoutMs };
-    const joining = this.#admission.join(target.channel, () => this.#renewUrl(url), asked);
+    const { signal, onWait } = options;
+    const asked = {
+      ...master.options,
+      signal,
+      onWait,
+      timeoutMs: options.timeoutMs || SETTINGS.requestTimeoutMs,
+    };
+    // The access token with which the session began has probably expired.
+    const Authorization = new Headers(options.headers).get("Authorization");
+    if (Authorization) asked.headers = { ...withoutAuthorization(asked.headers), Authorization };
+    const joining = this.#admission.join(master.target, () => this.#renewUrl(url), asked);
     session.renewal = joining.catch(() => {});
     try {
       const reply = await joining;
@@ -196,6 +224,8 @@ export class Client {
       if (!first || first.event !== target.event) return false;
       this.counts.renewals++;
       session.token = first.token;
+      // A steering manifest, or a server's own `Response`, can tell the player the new token.
+      this.#keep(first.token, session);
       session.backups = backupsIn(reply.headers);
       if (first.base !== target.base) this.#failover.noteRedirect(target.base, first.base);
       return this.#mayRetry(true);

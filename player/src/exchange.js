@@ -34,6 +34,13 @@ export const textOf = ({ body }) => new TextDecoder().decode(body);
 export const isOk = ({ status }) => status >= 200 && status < 300;
 
 /**
+ * @param {LoadOptions["headers"]} headers
+ * @returns {Record<string, string>}
+ */
+export const withoutAuthorization = (headers = {}) =>
+  Object.fromEntries(Object.entries(headers).filter(([name]) => name.toLowerCase() !== "authorization"));
+
+/**
  * For what is never hedged.
  * @param {Platform} platform
  * @param {string} url

@@ -1,4 +1,5 @@
 // When a request is also sent to a second server, and when one of the two is dropped.
+import { SETTINGS } from "./settings.js";
 
 /** @import { Attempt } from "./attempt.js" */
 
@@ -24,6 +25,14 @@ export const isOverdue = ({ heardAt }, { now, dueAt, timeoutMs }) =>
  */
 export const isUnanswered = (attempt, timing) =>
   isOverdue(attempt, timing) && (attempt.site.isSilent || attempt.site.ejectedAt !== undefined);
+
+/**
+ * Its site has been silent for as long as a ping is waited for.
+ * @param {Attempt} attempt
+ * @param {Timing} timing
+ */
+export const isGone = ({ site, beganAt }, { now, dueAt }) =>
+  now - Math.max(site.heardAt, beganAt, dueAt) > SETTINGS.pingTimeoutMs;
 
 /**
  * Whether it will take longer than a segment plays.

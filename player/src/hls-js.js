@@ -6,7 +6,7 @@ import { isTimeout } from "./platform.js";
 /** @import { LoadOptions, Reply } from "./exchange.js" */
 
 /**
- * Pages set their headers and cookies in `xhrSetup`, so that is shown something that notes them.
+ * Pages set their headers and cookies in `xhrSetup`, so that is shown a request that notes them, and is never sent.
  * @param {any} xhrSetup
  * @param {any} context
  * @returns {Promise<LoadOptions & {url: string}>}
@@ -14,11 +14,10 @@ import { isTimeout } from "./platform.js";
 async function hlsRequestOf(xhrSetup, context) {
   const headers = { ...context.headers };
   let { url } = context;
-  const xhr = {
-    withCredentials: false,
+  const xhr = Object.assign(new XMLHttpRequest(), {
     open: (/** @type {string} */ _, /** @type {string} */ opened) => (url = opened),
     setRequestHeader: (/** @type {string} */ name, /** @type {string} */ value) => (headers[name] = value),
-  };
+  });
   await xhrSetup?.(xhr, url, context);
   if (context.rangeEnd) headers.Range = `bytes=${context.rangeStart}-${context.rangeEnd - 1}`;
   return { url, headers, credentials: xhr.withCredentials ? "include" : "same-origin" };
@@ -45,7 +44,7 @@ export function hlsLoader(Hls, client = new Client()) {
     /** @param {any} config */
     constructor(config) {
       super(config);
-      this.#xhrSetup = config.xhrSetup;
+      this.#xhrSetup = config.xhrSetup?.bind(this);
     }
 
     /**
@@ -54,12 +53,12 @@ export function hlsLoader(Hls, client = new Client()) {
      * @param {any} callbacks
      */
     load(context, config, callbacks) {
-      if (!client.handles(context.url)) return super.load(context, config, callbacks);
+      if (!client.handles(context.url)) return this.#leaveToStock(context, config, callbacks);
       this.context = context;
       this.#callbacks = callbacks;
       this.stats.loading.start = performance.now();
       this.#control = new AbortController();
-      this.#run(context, config.loadPolicy, this.#control.signal);
+      this.#run(context, config, this.#control.signal);
     }
 
     abort() {
@@ -79,6 +78,18 @@ export function hlsLoader(Hls, client = new Client()) {
       return this.#reply ? this.#reply.headers.get(name) : super.getResponseHeader(name);
     }
 
+    /**
+     * @param {any} context
+     * @param {any} config
+     * @param {any} callbacks
+     */
+    #leaveToStock(context, config, callbacks) {
+      this.#control = this.#callbacks = undefined;
+      this.stats.loading.start = 0;
+      context.url = client.currentUrl(context.url);
+      super.load(context, config, callbacks);
+    }
+
     #stop() {
       if (this.#control) this.stats.aborted = true;
       this.#control?.abort();
@@ -87,15 +98,18 @@ export function hlsLoader(Hls, client = new Client()) {
 
     /**
      * @param {any} context
-     * @param {any} policy
+     * @param {any} config
      * @param {AbortSignal} signal
      */
-    async #run(context, policy, signal) {
+    async #run(context, config, signal) {
       const { stats } = this;
+      const policy = config.loadPolicy;
       /** @type {unknown} */
       let error;
       try {
         const { url, ...request } = await hlsRequestOf(this.#xhrSetup, context);
+        if (signal.aborted) return;
+        if (!client.handles(url)) return this.#leaveToStock(context, config, this.#callbacks);
         this.#reply = await client.load(url, {
           ...request,
           signal,
@@ -116,7 +130,7 @@ export function hlsLoader(Hls, client = new Client()) {
       const retry = isTimeout(error) ? policy.timeoutRetry : policy.errorRetry;
       if ((code === 0 || code >= 500) && stats.retry < (retry?.maxNumRetry ?? 0)) {
         stats.retry++;
-        setTimeout(() => this.#run(context, policy, signal), retry.retryDelayMs);
+        setTimeout(() => this.#run(context, config, signal), retry.retryDelayMs);
         return;
       }
       this.#control = undefined;

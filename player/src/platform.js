@@ -47,3 +47,24 @@ export function sleep(platform, ms, signal) {
     signal?.addEventListener("abort", onAbort, { once: true });
   });
 }
+
+/**
+ * Waits for what cannot itself be cancelled, such as a page's own code.
+ * @template Value
+ * @param {Platform} platform
+ * @param {Value | Promise<Value>} work
+ * @param {{signal?: AbortSignal, timeoutMs?: number}} limits
+ * @returns {Promise<Value>}
+ */
+export async function within(platform, work, { signal, timeoutMs }) {
+  let release = () => {};
+  const givenUp = new Promise((_, reject) => {
+    const onAbort = () => reject(abortError());
+    const onTimeout = () => reject(timeoutError(`no result within ${timeoutMs} ms`));
+    const cancel = timeoutMs ? platform.after(timeoutMs, onTimeout) : undefined;
+    if (signal?.aborted) onAbort();
+    signal?.addEventListener("abort", onAbort);
+    release = () => (cancel?.(), signal?.removeEventListener("abort", onAbort));
+  });
+  return Promise.race([givenUp, work]).finally(release);
+}

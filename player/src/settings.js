@@ -19,5 +19,6 @@ export const SETTINGS = {
   healthyAfter: 3,
   /** For a player that states no timeout of its own. */
   requestTimeoutMs: 120_000,
-  keptSessions: 8,
+  /** A service worker has those of all its site's pages. */
+  keptSessions: 100,
 };

@@ -24,7 +24,14 @@ export function installInShaka(shaka, client = new Client()) {
    */
   function plugin(uri, request, type, progressUpdated, headersReceived, config) {
     if (request.method !== "GET" || !client.handles(uri))
-      return HttpFetchPlugin.parse(uri, request, type, progressUpdated, headersReceived, config);
+      return HttpFetchPlugin.parse(
+        client.currentUrl(uri),
+        request,
+        type,
+        progressUpdated,
+        headersReceived,
+        config,
+      );
     const control = new AbortController();
     let [reportedAt, reported, hasHead] = [Date.now(), 0, false];
     const report = (/** @type {number} */ loaded, /** @type {number} */ total) => {

@@ -91,6 +91,9 @@ scope.addEventListener("message", (/** @type {any} */ event) => {
 });
 scope.addEventListener("fetch", (/** @type {any} */ event) => {
   const { method, mode, url } = event.request;
-  const target = method === "GET" && mode !== "navigate" && parseTarget(url);
-  if (target) event.respondWith(answer(event, target));
+  if (method !== "GET" || mode === "navigate") return;
+  const target = parseTarget(url);
+  if (target) return event.respondWith(answer(event, target));
+  const current = workerClient.currentUrl(url);
+  if (current !== url) event.respondWith(fetch(new Request(current, event.request)));
 });

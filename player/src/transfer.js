@@ -1,8 +1,8 @@
 // One request of a player, which gets one answer however many sites are asked.
 import { Attempt } from "./attempt.js";
 import { statedDigest } from "./checksum.js";
-import { isOk } from "./exchange.js";
-import { isLate, isOutrun, isOverdue, isUnanswered } from "./hedging.js";
+import { isOk, withoutAuthorization } from "./exchange.js";
+import { isGone, isLate, isOutrun, isOverdue, isUnanswered } from "./hedging.js";
 import { abortError, timeoutError } from "./platform.js";
 import { hasEndedSession } from "./session.js";
 import { SETTINGS } from "./settings.js";
@@ -23,7 +23,8 @@ import { parseTarget } from "./urls.js";
  * @property {number} dueAt
  * @property {number} segmentMs
  * @property {(isUrgent: boolean) => boolean} mayRetry Spends of the retry budget.
- * @property {(reply: Reply) => string | Promise<string>} findFault Gives why the player must not see it, or "".
+ * @property {(reply: Reply, isJoined: boolean) => string | Promise<string>} findFault Gives why the player must
+ *   not see it, or "".
  * @property {() => number} shownAt When any request last showed the player this playlist.
  */
 
@@ -34,8 +35,11 @@ export class Transfer {
   #leader;
   /** The bytes of which the player has been told. */
   #reported = 0;
-  /** The first site's refusal, which the player gets if no other does better. @type {Reply | undefined} */
+  /** The first 4xx, or else 5xx, which the player gets if no site does better. @type {Reply | undefined} */
   #refusal;
+  /** The backups that gave a 4xx, which may be true of them alone. @type {Site[]} */
+  #doubted = [];
+  #hasAskedAgain = false;
   #wasLate = false;
   #hasSkippedTick = false;
   #cancelTick = () => {};
@@ -109,14 +113,17 @@ export class Transfer {
     for (const attempt of this.#running) {
       if (this.#leader?.isRunning && isOutrun(attempt, this.#leader, timing)) attempt.stop();
     }
-    // With nowhere else to go, a ping would tell nothing of use.
+    // With nowhere else to go and nothing else to give, a ping would tell nothing of use.
     const [next] = this.#candidates();
-    if (!next) return;
+    const refusal = this.#doubted.length > 0 && this.#refusal;
+    if (!next && !refusal) return;
     const running = this.#running;
     for (const attempt of running) {
       const { site } = attempt;
       if (isOverdue(attempt, timing) && timing.now - site.heardAt > timing.timeoutMs) site.ping();
     }
+    if (refusal && running.every((attempt) => isGone(attempt, timing))) return this.#finish(refusal);
+    if (!next) return;
     if (running.every((attempt) => isUnanswered(attempt, timing))) this.#hedge(next, true);
     else if (running.length === 1 && !this.#wasLate) this.#hedgeIfLate(running[0], next, timing);
   }
@@ -158,27 +165,29 @@ export class Transfer {
     return statedDigest(leader.headers) && leader.received < leader.total ? leader : undefined;
   }
 
+  /**
+   * A browser takes Authorization to no other host after a redirect, and a session's requests do not need it.
+   * @param {Site} site
+   */
+  #optionsFor(site) {
+    const options = this.#options;
+    if (site.base === this.#plan.target.base) return options;
+    return { ...options, headers: withoutAuthorization(options.headers) };
+  }
+
   /** @param {Site} site */
   async #begin(site) {
     const attempt = new Attempt(this.#platform, site);
-    const isFirst = this.#attempts.push(attempt) === 1;
+    this.#attempts.push(attempt);
     const { target, path, findFault } = this.#plan;
     try {
       const onChunk = (/** @type {Bytes} */ chunk) => this.#noteChunk(attempt, chunk);
-      const reply = await attempt.run(path, this.#options, this.#forerunner(), onChunk);
+      const reply = await attempt.run(path, this.#optionsFor(site), this.#forerunner(), onChunk);
       if (!attempt.isRunning) return;
       if (!target.isBlocking) this.#failover.timeout.noteFirstByte(Number(attempt.headAt) - attempt.beganAt);
-      if (!isOk(reply)) {
-        // Every site would say the same of a bad token or name, and of an encoder that has paused.
-        const isSiteAtFault =
-          reply.status >= 500 && !(reply.status === 503 && target.isBlocking && this.#waited(attempt));
-        if (!isSiteAtFault && (isFirst || hasEndedSession(reply) || this.#running.length === 1))
-          return this.#finish(reply);
-        this.#refusal ??= reply;
-        return this.#noteFailure(attempt, undefined, isSiteAtFault);
-      }
+      if (!isOk(reply)) return this.#noteRefusal(attempt, reply);
       // A playlist is judged and shown in one step, so that no other can come between.
-      const found = findFault(reply);
+      const found = findFault(reply, attempt.isResumed);
       const fault = typeof found === "string" ? found : await found;
       if (!attempt.isRunning) return;
       if (fault) {
@@ -188,6 +197,7 @@ export class Transfer {
         return this.#noteFailure(attempt, new Error(fault), !isExcused);
       }
       this.#overtake(attempt);
+      for (const backup of this.#doubted) this.#failover.eject(backup);
       this.#failover.noteSuccess(site, attempt.beganAt);
       const answeredAt = parseTarget(reply.url)?.base;
       if (answeredAt && answeredAt !== site.base) this.#failover.noteRedirect(target.base, answeredAt);
@@ -195,6 +205,33 @@ export class Transfer {
     } catch (error) {
       if (attempt.isRunning) this.#noteFailure(attempt, error, true);
     }
+  }
+
+  /**
+   * @param {Attempt} attempt
+   * @param {Reply} reply
+   */
+  #noteRefusal(attempt, reply) {
+    if (hasEndedSession(reply)) return this.#finish(reply);
+    const { target, backups } = this.#plan;
+    const { site } = attempt;
+    // Every site would say the same of a bad token or name, and of an encoder that has paused.
+    const isSiteAtFault =
+      reply.status >= 500 && !(reply.status === 503 && target.isBlocking && this.#waited(attempt));
+    // But the player did not choose a backup, and must not be stopped by one that is set up wrongly.
+    if (reply.status < 500 && site.base !== target.base && backups.includes(site.base))
+      this.#doubted.push(site);
+    else if (!isSiteAtFault && (attempt === this.#attempts[0] || this.#running.length === 1))
+      return this.#finish(reply);
+    if (!this.#refusal || (reply.status < 500 && this.#refusal.status >= 500)) this.#refusal = reply;
+    this.#noteFailure(attempt, undefined, isSiteAtFault);
+  }
+
+  /** Before a backup's 4xx counts, the player's own site gets one more try, as the player would have given it. */
+  #askAgain() {
+    if (this.#doubted.length === 0 || this.#hasAskedAgain) return false;
+    this.#hasAskedAgain = true;
+    return this.#hedge(this.#attempts.find(({ site }) => site.base === this.#plan.target.base)?.site, true);
   }
 
   /**
@@ -243,7 +280,7 @@ export class Transfer {
     attempt.stop();
     attempt.hasFailed = isSiteAtFault || error === undefined;
     if (isSiteAtFault) this.#failover.eject(attempt.site);
-    if (this.#running.length > 0 || this.#hedge(this.#candidates()[0], true)) return;
+    if (this.#running.length > 0 || this.#hedge(this.#candidates()[0], true) || this.#askAgain()) return;
     if (this.#refusal) this.#finish(this.#refusal);
     else this.#fail(error);
   }

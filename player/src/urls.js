@@ -44,9 +44,13 @@ export function parseTarget(url) {
   return { kind, base, channel, token, event, file, path, isBlocking };
 }
 
+/** @param {string} url */
+export const steeringTokenOf = (url) =>
+  /^[^?]*\/live\/[^/?]+\/s\/([^/?]+)\/steering\.json(\?|$)/.exec(url)?.[1];
+
 /**
  * The same path in another session.
- * @param {Target} target
+ * @param {{path: string, token: string}} target
  * @param {string} token
  */
 export const pathWithToken = (target, token) =>

@@ -7,21 +7,19 @@ import { matchesChecksum } from "../src/checksum.js";
 import { browserPlatform } from "../src/platform.js";
 import { isOlder, outlineOf } from "../src/playlist.js";
 import { backupsIn, parseTarget } from "../src/urls.js";
-import { EAST, HOME, MASTER, WEST, World, contentOf, nameOf, textOf, watch } from "./world.mjs";
-
-const EXPIRED = { status: 403, text: "the session has expired: start from master.m3u8" };
-
-/** A viewer who has played for a while, and whose requests so far are forgotten. */
-async function playing(options) {
-  const world = new World(1, options);
-  const folder = await world.run(world.join());
-  await world.run(watch(world, folder, 6000));
-  world.log.length = 0;
-  const load = (file, asked) => world.run(world.client.load(folder + file, asked));
-  const at = (site, how) => (world.fault = (request) => (request.site === site ? how : {}));
-  const route = () => world.log.map(({ kind, site }) => `${kind} ${/\/\/(\w+)/.exec(site)[1]}`);
-  return { world, folder, load, at, route };
-}
+import {
+  EAST,
+  EXPIRED,
+  HOME,
+  MASTER,
+  WEST,
+  World,
+  contentOf,
+  nameOf,
+  playing,
+  textOf,
+  watch,
+} from "./world.mjs";
 
 test("with no fault it adds no request", async () => {
   const { world, folder } = await playing();

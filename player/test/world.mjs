@@ -8,6 +8,7 @@ export const SITES = ["https://home.test", "https://east.test", "https://west.te
 export const [HOME, EAST, WEST] = SITES;
 export const MASTER = `${HOME}/live/match/master.m3u8`;
 export const SEGMENT_MS = 2000;
+export const EXPIRED = { status: 403, text: "the session has expired: start from master.m3u8" };
 const CHUNK = 1000;
 
 const sha256 = (bytes) => createHash("sha256").update(bytes).digest();
@@ -47,6 +48,7 @@ export class World {
       after: (ms, action) => this.after(this.throttleMs ? this.#throttled(ms) : ms, action),
       random: seeded(seed),
       sha256: async (bytes) => new Uint8Array(sha256(bytes)).buffer,
+      ...options.platform,
     };
     this.client = new Client({ ...options, platform });
   }
@@ -97,6 +99,7 @@ export class World {
   }
 
   async #fetch(url, { headers = {}, signal }) {
+    if (url.startsWith("blob:")) throw new TypeError("the page's Content Security Policy forbids it");
     const { origin: site, pathname } = new URL(url);
     const kind = /master|ping/.exec(pathname)?.[0] ?? (pathname.endsWith(".m3u8") ? "playlist" : "segment");
     const request = { at: this.now, site, kind, url, headers, range: headers.Range, bytes: 0, isOpen: true };
@@ -182,4 +185,16 @@ export async function watch(
     await round;
   }
   return seen;
+}
+
+/** A viewer who has played for a while, and whose requests so far are forgotten. */
+export async function playing(options) {
+  const world = new World(1, options);
+  const folder = await world.run(world.join());
+  await world.run(watch(world, folder, 6000));
+  world.log.length = 0;
+  const load = (file, asked) => world.run(world.client.load(folder + file, asked));
+  const at = (site, how) => (world.fault = (request) => (request.site === site ? how : {}));
+  const route = () => world.log.map(({ kind, site }) => `${kind} ${/\/\/(\w+)/.exec(site)[1]}`);
+  return { world, folder, load, at, route };
 }

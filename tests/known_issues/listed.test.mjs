@@ -17,7 +17,7 @@ async function* testFiles(folder) {
 
 test("each known issue has a line in the README or the limits that links a test of it", async () => {
   const marked = new Map();
-  for (const folder of ["src", "tests", "tools"]) {
+  for (const folder of ["player/test", "src", "tests", "tools"]) {
     for await (const path of testFiles(folder)) {
       const text = await readFile(join(ROOT, path), "utf8");
       for (const [, name] of text.matchAll(/(?:KNOWN_ISSUE|[kK]nownIssue)\(\s*(?:t,\s*)?"([^"]+)"/g))
