@@ -19,21 +19,20 @@ WallTime surely_within(const TimeRange& range) {
   return range.end - kMostRenditionLag;
 }
 
-<<<<<<< HEAD
-// In slots that 0.4.0 stored, a hole in the feed can count towards one segment's stated length, and lie
-// within the next one's timestamps.
-bool leaves_media_to_next(Slot slot, MediaPlace place) {
-  if (slot.timing.duration() == 0s || !slot.reaches(place)) return false;
-  slot.duration = slot.timing.duration();
-  return !slot.reaches(place);
-=======
 // Whether the timestamps step forward between two slots of a track, and run time leaves that out.
 bool follows_hole(const Slot& slot, const Slot& before) {
   if (!slot.breaks || !slot.timing.is_known() || !before.timing.is_known()) return false;
   const Duration step = slot.timing.start_time() - before.timing.start_time() - before.timing.duration();
   return step > media::kLongestStep / 2 &&
          std::chrono::abs(slot.place().time - before.end_place().time) <= media::kLongestStep / 2;
->>>>>>> 7e1251d8 (Begin a clip with the segment that straddles a hole)
+}
+
+// In slots that 0.4.0 stored, a hole in the feed can count towards one segment's stated length, and lie
+// within the next one's timestamps.
+bool leaves_media_to_next(Slot slot, MediaPlace place) {
+  if (slot.timing.duration() == 0s || !slot.reaches(place)) return false;
+  slot.duration = slot.timing.duration();
+  return !slot.reaches(place);
 }
 
 void move_to(Slot& slot, MediaPlace place) {
@@ -132,11 +131,12 @@ class ClipFinder {
     return start;
   }
 
-  // Whether the slot before the cut, though it is timed before a hole, has pictures from after it. That shows
-  // in another track, which had resumed sooner when the cut's slot came.
+  // Whether the slot before the cut, though it is timed before a hole, has pictures from after it that are in
+  // the range. That shows in another track, which had resumed sooner when the cut's slot came. Dates cannot
+  // tell a hole from a leap, which takes no time.
   bool follows_straddled_hole(const Cut& cut) {
     const Slot& slot = slots_.at(cut.track, cut.number);
-    if (!slot.breaks || cut.number <= event_.oldest_number(cut.track) ||
+    if (!slot.breaks || slot.date || cut.number <= event_.oldest_number(cut.track) ||
         !follows_hole(slot, slots_.at(cut.track, cut.number - 1)))
       return false;
     const auto is_resumed = [&](const Slot& other) {
@@ -146,7 +146,9 @@ class ClipFinder {
       const Number number = search_near(cut, id, is_resumed);
       if (number >= event_.tracks[id]->next) continue;
       const Slot& other = slots_.at(id, number);
-      if (other.position < cut.position && other.begins_before(cut.place)) return true;
+      if (other.position >= cut.position || !other.begins_before(cut.place)) continue;
+      if (other.time().value_or(WallTime()) + (cut.place.time - other.place().time) > range_.start)
+        return true;
     }
     return false;
   }

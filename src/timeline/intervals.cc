@@ -311,7 +311,11 @@ std::optional<Interval::Member> IntervalReader::member_of(const Cursor& cursor,
     for (Number number = oldest_needed(cursor); number <= first && has_come(number); ++number) {
       if (spans(track.at(number), interval)) return member(number, number);
     }
-    return std::nullopt;
+    // The sound may have broken off in the interval's first frames.
+    if (first == cursor.reached || !has_come(first) || !track.at(first).breaks || runs_on(track, first))
+      return std::nullopt;
+    --first;
+    if (!holds_kind(track.at(first), media::Kind::kAudio) || !is_usable(first)) return std::nullopt;
   }
   const Number wanted = first_reaching(track, first, end);
   Number last = first;

@@ -9,7 +9,11 @@ const end = first + Number(process.env.TIDEWAVE_SEEDS ?? 200);
 
 for (let seed = first; seed < end; seed += AT_ONCE) {
   const count = Math.min(AT_ONCE, end - seed);
-  test(`${count} damaged feeds from seed ${seed}`, { concurrency: true }, (t) =>
-    checkDamagedFeeds(t, seed, count),
-  );
+  test(`${count} damaged feeds from seed ${seed}`, { concurrency: true }, async (t) => {
+    const shown = await checkDamagedFeeds(
+      t,
+      Array.from({ length: count }, (_, index) => seed + index),
+    );
+    t.diagnostic(`Seeds with known issues: ${JSON.stringify(shown)}`);
+  });
 }

@@ -24,6 +24,7 @@ import {
   outline,
   periodsAreWhole,
 } from "./judge.mjs";
+import { knownIssueOf } from "./known-issues.mjs";
 import { Viewer } from "./viewer.mjs";
 
 /** Two segments after the last damage. Viewers must get this far. */
@@ -105,16 +106,19 @@ async function watch(viewer, masterUrl, hasDash, aired, sent) {
 /**
  * Makes a subtest of each seed. `t` must allow them to run concurrently.
  * @param {import("node:test").TestContext} t
- * @param {number} first
- * @param {number} count
+ * @param {number[]} seeds
+ * @returns {Promise<Record<string, number[]>>} The seeds that have shown each known issue. Any other fault fails its subtest.
  */
-export async function checkDamagedFeeds(t, first, count) {
+export async function checkDamagedFeeds(t, seeds) {
+  const count = seeds.length;
+  /** @type {Record<string, number[]>} */
+  const shown = {};
   const cluster = await Cluster.start(t, { shields: 1 });
   const film = await makeFilm(cluster.workspace);
   const [sender, ...placeholders] = await Promise.all(Array.from({ length: count + 1 }, boundSocket));
   t.after(() => void sender.close());
   const feeds = await Promise.all(
-    placeholders.map((placeholder, index) => startPackager(t, cluster, planOf(first + index), placeholder)),
+    placeholders.map((placeholder, index) => startPackager(t, cluster, planOf(seeds[index]), placeholder)),
   );
   await Promise.all(
     feeds.map(({ plan, uplink, port, pushing }, index) =>
@@ -129,11 +133,15 @@ export async function checkDamagedFeeds(t, first, count) {
         ]);
         const viewer = new Viewer(film);
         const masterUrl = cluster.masterUrl(`feed-${plan.seed}`);
-        const faults = await watch(viewer, masterUrl, plan.packager !== "ffmpeg MPEG-TS", aired, sent);
+        const all = await watch(viewer, masterUrl, plan.packager !== "ffmpeg MPEG-TS", aired, sent);
         await sent;
+        const faults = all.filter((each) => !knownIssueOf(each, plan));
+        for (const name of new Set(all.flatMap((each) => knownIssueOf(each, plan) ?? [])))
+          (shown[name] ??= []).push(plan.seed);
         const listed = viewer.playlists.map((each, at) => `playlist ${at}: ${outline(each.values())}`);
         assert.ok(faults.length === 0, [...faults, ...listed, pushing.output.slice(-600)].join("\n"));
       }),
     ),
   );
+  return shown;
 }

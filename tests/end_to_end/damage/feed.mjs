@@ -62,7 +62,7 @@ export function packagerCommand({ packager, isDated }, port) {
     const options = `--quiet --segment_duration 2 --hls_playlist_type LIVE --hls_master_playlist_output {url}/master.m3u8`;
     return [SHAKA_PACKAGER, ...streams, ...words(options)];
   }
-  const options = `-analyzeduration 500000 -i ${input} -map 0:v -map 0:a -c copy -max_interleave_delta 500000
+  const options = `-analyzeduration 500000 -dts_delta_threshold 60 -i ${input} -map 0:v -map 0:a -c copy -max_interleave_delta 500000
     -b:v 100k -b:a 32k -f hls -master_pl_name master.m3u8 ${isDated ? "-hls_flags program_date_time" : ""}`;
   const fmp4 = words(
     "-bsf:a aac_adtstoasc -hls_segment_type fmp4 -hls_segment_options movflags=+frag_discont",

@@ -9,6 +9,9 @@ const IN_STEP = 0.15;
 /** The time of day is corrected only once it is 2 s out, and a packager takes a moment to upload. */
 const CLIP_TOLERANCE = 3;
 
+/** Begins the fault of a clip that lacks pictures of a segment which has some from each side of a hole. */
+export const BESIDE_A_HOLE = "clip beside a hole:";
+
 /** @param {number[]} pictures In order. */
 function outlineOf(pictures) {
   const time = (/** @type {number} */ picture) => (picture / FRAME_RATE).toFixed(2);
@@ -79,7 +82,7 @@ export function* dashHasThePictures(entries, inDash, until) {
  * @param {{start: number, end: number}} range
  */
 export function* clipHasWhatWasOnAir(live, clip, aired, { start, end }) {
-  const name = `clip: that from ${(start - aired[0]).toFixed(1)} to ${(end - aired[0]).toFixed(1)} s`;
+  const name = `that from ${(start - aired[0]).toFixed(1)} to ${(end - aired[0]).toFixed(1)} s`;
   /** @type {Map<number, number[]>} */
   const times = new Map();
   for (const { pictures, date } of [...clip, ...live]) {
@@ -92,13 +95,19 @@ export function* clipHasWhatWasOnAir(live, clip, aired, { start, end }) {
   const has = new Set(clip.flatMap(({ pictures }) => pictures));
   const isWithin = (/** @type {number} */ time) =>
     time > start + CLIP_TOLERANCE && time < end - CLIP_TOLERANCE;
-  const lacking = [...times].filter(([each, own]) => own.every(isWithin) && !has.has(each));
-  if (lacking.length > 0) yield `${name} lacks ${outlineOf(lacking.map(([each]) => each))}`;
+  const lacking = [...times.keys()].filter((each) => times.get(each)?.every(isWithin) && !has.has(each));
+  const straddling = live
+    .filter(({ pictures }) => pictures.some((each, index) => each !== pictures[0] + index))
+    .flatMap(({ pictures }) => pictures);
+  const beside = lacking.filter((each) => straddling.includes(each));
+  const others = lacking.filter((each) => !straddling.includes(each));
+  if (beside.length > 0) yield `${BESIDE_A_HOLE} ${name} lacks ${outlineOf(beside)}`;
+  if (others.length > 0) yield `clip: ${name} lacks ${outlineOf(others)}`;
   // It has whole segments.
   const strays = clip.filter(({ pictures }) => {
     const all = pictures.flatMap((each) => times.get(each) ?? aired[each]);
     return Math.max(...all) < start - CLIP_TOLERANCE || Math.min(...all) > end + CLIP_TOLERANCE;
   });
   const extra = strays.flatMap(({ pictures }) => pictures);
-  if (extra.length > 0) yield `${name} has ${outlineOf(extra)}`;
+  if (extra.length > 0) yield `clip: ${name} has ${outlineOf(extra)}`;
 }

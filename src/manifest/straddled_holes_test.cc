@@ -10,8 +10,11 @@ namespace {
 class StraddledHole : public Fmp4Broadcast {
  public:
   static constexpr Duration kHole = 10s;
+  static constexpr WallTime kBegan{998s};
 
-  StraddledHole() { publish(3); }
+  StraddledHole() : Fmp4Broadcast({}, /*is_dated=*/false) {
+    publish(3, [](AddSegment& each) { each.aired = kBegan + each.placement.start; });
+  }
 
   // `holes` have come before it.
   void add(bool is_video, int holes, Duration start, Duration end) {
@@ -19,10 +22,9 @@ class StraddledHole : public Fmp4Broadcast {
       AddSegment segment = next_segment(track);
       const auto ticks = [&](Duration time) { return time * segment.timing.timescale / 1s; };
       segment.duration = end - start;
-      segment.date = segment.aired = WallTime(start + holes * kHole);
-      segment.placement = {.family = is_video ? 0U : 1U,
-                           .discontinuity_sequence = static_cast<Number>(holes),
-                           .start = start};
+      segment.aired = kBegan + start + holes * kHole + (is_video && holes > 0 ? later : 0s);
+      segment.placement = {
+          .family = is_video ? 0U : 1U, .discontinuity_sequence = static_cast<Number>(holes), .start = start};
       segment.timing.start = ticks(start + holes * kHole);
       segment.timing.length = static_cast<std::uint32_t>(ticks(end - start));
       commit({segment});
@@ -42,16 +44,37 @@ class StraddledHole : public Fmp4Broadcast {
   }
 
   Number first_of_clip(Duration start) const {
-    const auto clip = unsealed_clip_of(event(), {WallTime(start), WallTime(start + 6s)});
+    const auto clip = unsealed_clip_of(event(), {kBegan + start, kBegan + start + 6s});
     return clip ? clip->tracks[0].first : kNoEnd;
   }
+
+  Duration later{};  // A second hole, in the video segment after the first.
 };
+
+TEST(StraddledHoles, CostDashNoVideoSegment) {
+  for (Duration at = 8020ms; at < 10s; at += 70ms) {
+    StraddledHole match;
+    match.play(at);
+    std::vector<Duration> listed;
+    for (const DashPeriod& period : match.live().periods) {
+      for (const Interval& interval : period.intervals) listed.push_back(interval.lead->placement.start);
+    }
+    EXPECT_THAT(listed, testing::IsSupersetOf({6s, 8s, 10s})) << to_seconds(at);
+  }
+}
 
 TEST(StraddledHoles, AreInAClipThatBeginsBeforeTheNextKeyFrame) {
   StraddledHole match;
   match.play(8500ms);
   EXPECT_EQ(match.first_of_clip(19s), 4);
   EXPECT_EQ(match.first_of_clip(20s), 5);
+}
+
+TEST(StraddledHoles, AreNotInAClipThatBeginsInALaterHole) {
+  StraddledHole match;
+  match.later = 10s;
+  match.play(8500ms);
+  EXPECT_EQ(match.first_of_clip(26s), 5);
 }
 
 TEST(StraddledHoles, AreNotAssumedWhereAllTracksResumeTogether) {
