@@ -20,9 +20,9 @@ bool exceeds_target(const Event& event, const Slot& slot) {
 }
 
 std::optional<std::uint32_t> raised_target(const Event& event, TrackId track, const Slot& next) {
-  if (event.first_target_duration != 0 || !exceeds_target(event, next)) {
-    return std::nullopt;
-  }
+  // The first master says what the target is. The entries of level 0 must apply as they always did.
+  if (!event.master && event.level > 0) return std::nullopt;
+  if (event.first_target_duration != 0 || !exceeds_target(event, next)) return std::nullopt;
   const Track& slots = *event.tracks[track];
   Duration longest = next.duration;
   int count = 1;

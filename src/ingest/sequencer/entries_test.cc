@@ -394,8 +394,29 @@ TEST_F(Entries, AShortFirstSegmentOfSoundDoesNotSetTheTargetDuration) {
   EXPECT_EQ(rig.event().first_target_duration, 0);
 }
 
+TEST_F(Entries, NorDoesItRiseInViewIfLongerOnesComeBeforeTheMaster) {
+  rig.put("master.m3u8",
+          "#EXTM3U\n#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"a\",NAME=\"a\",URI=\"v.m3u8\"\n"
+          "#EXT-X-STREAM-INF:BANDWIDTH=1000,AUDIO=\"a\"\nlate.m3u8\n",
+          0, "@main.1");
+  std::vector<std::string> lengths;
+  for (const char* length : {"0.6", "2", "2"}) {
+    upload(static_cast<int>(lengths.size()));
+    lengths.emplace_back(length);
+    list(lengths, lengths.size() == 1 ? "1" : "2");
+  }
+  ASSERT_FALSE(rig.event().master);
+  ASSERT_EQ(rig.event().tracks[0]->next, 3);
+  run(1, "late").start_push(0);
+  rig.wait(500ms);
+  ASSERT_TRUE(rig.event().master);
+  EXPECT_EQ(rig.event().policy.target_duration, 2);
+  EXPECT_EQ(rig.event().first_target_duration, 0);
+}
+
 // RFC 8216, 4.3.3.1 and 6.2.1. journal/bugs/entry-over-target.md shows why this cannot hold.
 TEST_F(Entries, NoneExceedsTheTargetDurationWhichNeverChanges) {
+  rig.put("master.m3u8", master_of("avc1.64001f"), 0, "@main.1");
   std::vector<std::string> lengths;
   const auto add = [&](const char* length) {
     upload(static_cast<int>(lengths.size()));
