@@ -34,3 +34,27 @@ No one text serves both. A player in a web page gets the shared codec, and all o
 
 Shaka Packager's first audio segment is short, so about half of all channels began with a target of 1 s, which then rose. The first master now carries a target that fits all renditions.
 A trial raised it while applying each segment. That is the kind of derivation that makes two releases disagree, so the leader decides it.
+
+That alone cured nothing: sessions still saw a rise on 3 of 8 channels. The master waits for two segments of video, and by then the sound had brought 0.6, 2 and 2 s.
+Two long ones in a row set off the event's one rise, which each playlist shows only from its next entry, and the master then left the target alone. The first test had only one segment before the master.
+Now nothing rises before the first master, which says what the target is. The one rise is still to be had afterwards.
+
+## A backlog in the live window
+
+A takeover can list more than a window's worth at once, so that no playlist ever showed the oldest of it. A window now also keeps what was added within two target durations of its newest segment.
+
+| Option | Verdict |
+|---|---|
+| Ingest lists a backlog slowly | [Lost segments](bugs/takeover-outruns-the-window.md) at a restart |
+| Keep a segment for a time by the edge's clock | Equal versions would differ in text |
+| Measure from the newest segment's `added` | Chosen. Both ends only rise, so the window never steps back |
+
+The price is that a window stays long until a later segment comes, and for good if the event ends in a burst. A feed that is faster than real time would have no bound, so at most 256 segments count.
+That is a count and not a length, since segments may have no length. Sealing and expiry go by the same rule, and the MPD's depth grows by what it lists in excess.
+
+## Gaps and the MPD's window
+
+Sealing counted a leap's gaps as the live window, though no MPD lists them, and took away all that the MPD had. Leaving gaps out of each track's own sum would not do:
+the checkpoint passes an interval once any track has lost its slots, and sound may go on while video has only gaps.
+So a page that is otherwise due asks where the MPD begins, and each track keeps its slots from there. It keeps 1,024 at most, or a track of gaps alone would stop sealing for ever.
+Expiry does not ask: with a `retention` of seconds, a waiting MPD still loses what has expired.
