@@ -174,6 +174,8 @@ test("ordinary input", { concurrency: true }, async (t) => {
   await Promise.all([
     t.test("the target duration rises when the first segments were shorter than the rest", async () => {
       const options = words("-map 0:0 -hls_init_time 1 -hls_time 6");
+      // Until the event is offered, it would rise unseen.
+      await cluster.put("rise@main.1/master.m3u8", "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1000\nindex.m3u8\n");
       await workspace
         .start([...push, ...options, `${origins[0].url}/ingest/rise@main.1/index.m3u8`])
         .finished();
