@@ -230,3 +230,14 @@ test("a congested home link leaves retries for a real fault", async (t) => {
     { wanted: ({ status }) => status === 200, today: ({ spent }) => spent <= 9 },
   );
 });
+
+test("a segment that is slowed for a ceiling is not fetched elsewhere", async (t) => {
+  const { world, load, at } = await playing();
+  at(HOME, { chunkMs: 450, headers: { "CMSD-Dynamic": '"tidewave";tidewave-ceiling=400' } });
+  await load(nameOf(7));
+  const elsewhere = world.requests("segment").filter(({ site }) => site !== HOME).length;
+  expectKnownIssue(t, "library-escapes-a-ceiling", elsewhere, {
+    wanted: (count) => count === 0,
+    today: (count) => count === 1,
+  });
+});
