@@ -43,6 +43,7 @@ All entries follow by subject. Those that were [replaced](#replaced) come last.
 - [Holes and leaps are settled once, at ingest](holes.md)
 - [The time of day is decided at ingest](air-time.md)
 - [Lost sound becomes silence](silence.md)
+- [Feeds are damaged before real packagers](damaged-feeds.md)
 - [The random packager](random-packager.md)
 - [Ingest no longer guesses who sent a file](ingest-no-inference.md)
 - [Narrow uplinks, other ladders and rare cues in the generator](ingest-generator-uplinks.md)

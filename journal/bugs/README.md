@@ -224,6 +224,7 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [A leap in the timestamps was listed as one long segment](leap-in-one-segment.md)
 - [`take-down` named too early a time if `lease` was just lowered](lease-lowered-in-a-cut.md)
 - [A length that the next playlist corrects was published as 0](length-comes-later.md)
+- [The client library trusted its backups, its page and its own memory too far](library-among-untidy-backups.md)
 - [`revoke --lift` missed a revocation by id that 0.3.0 had stored](lift-misses-old-revocation.md)
 - [Four limits were used up by the past](limits-never-freed.md)
 - [A segment that was listed before a ceiling was fetched last](listed-segment-goes-last.md)
