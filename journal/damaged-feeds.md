@@ -21,6 +21,9 @@ Feeds of seeds 1 to 40 with each kind of fault, in one run each. No row had a UR
 |---|---|---|---|---|
 | With [holes](holes.md), [air times](air-time.md) and [joined timelines](dash-timelines.md) | 14 | 5 | 0 | 0 |
 | With [silence](silence.md), and sound that may break off early in a segment | 0 | 5 | 0 | 0 |
+| With all that follows here | 0 | 2 | 0 | 1 |
+
+Those three are known issues. So were the five that 40 fresh seeds then had, from 3001 on.
 
 **A video segment straddles most holes,** since it is cut only at a key frame, while the sound is cut at the hole. That one fact caused nearly all that was left.
 
@@ -38,9 +41,10 @@ The option had seemed useless on ten seeds, before holes were settled. It cured 
 
 - `clip-beside-a-hole`: with the sound in the video's segments, with dates, in a backlog, or after a second hole, nothing shows that a segment has two times. The cure is to store the second with the slot.
 - `sound-between-two-holes`: in seed 1029 the sound returns after two holes, and its first segment is placed before the second discontinuity, 3 s early. In seed 37 silence overlaps the sound that returns by 0.9 s.
+  Seed 12 has two leaps in one segment. In 5 of 13 runs, all with 70 or more feeds on four cores, the pictures after them were timed 4 s late, or their lengths were out by 1.5 s. The cause was not traced. A stall of the machine was the first guess, but the other feeds of those runs had no such fault.
 
 These fail the long check, and have no test of their own:
 
 - Seed 2005: a silence and a leap add up to over 60 s, so ffmpeg shifts the sound alone, and DASH stops.
 - Seeds 1060, 2035 and 2074, on overloaded cores: the sound closes a hole of its own, probably as the video has not told in time. When it moves up, silence overlaps it by 2 to 4 s.
-- With 80 feeds on four cores, beside compilers, many feeds were 4 s late at once. If that hits a period's first segment, clips are off by as much until the count has returned. One run of seed 12 failed so. The cause of the delay was not traced.
+- With 80 feeds on four cores, beside compilers, many feeds were 4 s late at once. If that hits a period's first segment, clips are off by as much until the count has returned. The cause of the delay was not traced.

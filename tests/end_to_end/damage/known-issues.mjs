@@ -15,6 +15,12 @@ function comesTwice(damage) {
   });
 }
 
+/** Whether the sound has a period between two leaps that the video lacks. @param {Damage[]} damage In order. */
+function leapsTwiceInASegment(damage) {
+  const times = damage.filter(({ kind }) => kind === "leap").map(({ at }) => at);
+  return times.some((at, index) => index > 0 && at - times[index - 1] < NEAR_SECONDS / 2);
+}
+
 /** @param {string} fault @param {import("./feed.mjs").Plan} plan */
 export function knownIssueOf(fault, { packager, isDated, damage }) {
   // Only separate, undated sound shows where in a segment a hole lies, and only if it comes before the pictures.
@@ -26,5 +32,7 @@ export function knownIssueOf(fault, { packager, isDated, damage }) {
   if (fault.startsWith(BESIDE_A_HOLE) && hidesHoles) return "clip-beside-a-hole";
   const isOfSound = /^(lengths: entry \d+ of playlist [1-9]|period: the media at)/.test(fault);
   if (isOfSound && comesTwice(damage)) return "sound-between-two-holes";
+  const isOutOfPlace = /^(lengths: |period: the media at|clip: that from [\d.]+ to)/.test(fault);
+  if (isOutOfPlace && leapsTwiceInASegment(damage)) return "sound-between-two-holes";
   return undefined;
 }
