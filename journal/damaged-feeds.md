@@ -41,10 +41,11 @@ The option had seemed useless on ten seeds, before holes were settled. It cured 
 
 - `clip-beside-a-hole`: with the sound in the video's segments, with dates, in a backlog, or after a second hole, nothing shows that a segment has two times. The cure is to store the second with the slot.
 - `sound-between-two-holes`: in seed 1029 the sound returns after two holes, and its first segment is placed before the second discontinuity, 3 s early. In seed 37 silence overlaps the sound that returns by 0.9 s.
-  Seed 12 has two leaps in one segment. In 5 of 13 runs, all with 70 or more feeds on four cores, the pictures after them were timed 4 s late, or their lengths were out by 1.5 s. The cause was not traced. A stall of the machine was the first guess, but the other feeds of those runs had no such fault.
+  Seed 12 has two leaps in one segment. In one run of 18, on crowded cores, the lengths after them were out by 1.5 s.
 
 These fail the long check, and have no test of their own:
 
 - Seed 2005: a silence and a leap add up to over 60 s, so ffmpeg shifts the sound alone, and DASH stops.
 - Seeds 1060, 2035 and 2074, on overloaded cores: the sound closes a hole of its own, probably as the video has not told in time. When it moves up, silence overlaps it by 2 to 4 s.
-- With 80 feeds on four cores, beside compilers, many feeds were 4 s late at once. If that hits a period's first segment, clips are off by as much until the count has returned. The cause of the delay was not traced.
+- With 70 or more feeds on four cores of a busy machine, Shaka Packager's feeds were timed 4 s late or more, and their clips were off by as much. That failed 9 of 13 such runs of the short check, and none of 5 with 42 feeds or fewer.
+  The cause was not traced. It was first blamed on seed 12's two leaps, but it then hit feeds that had no damage yet.

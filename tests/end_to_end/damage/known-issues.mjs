@@ -32,7 +32,7 @@ export function knownIssueOf(fault, { packager, isDated, damage }) {
   if (fault.startsWith(BESIDE_A_HOLE) && hidesHoles) return "clip-beside-a-hole";
   const isOfSound = /^(lengths: entry \d+ of playlist [1-9]|period: the media at)/.test(fault);
   if (isOfSound && comesTwice(damage)) return "sound-between-two-holes";
-  const isOutOfPlace = /^(lengths: |period: the media at|clip: that from [\d.]+ to)/.test(fault);
+  const isOutOfPlace = /^(lengths: |period: the media at)/.test(fault);
   if (isOutOfPlace && leapsTwiceInASegment(damage)) return "sound-between-two-holes";
   return undefined;
 }
