@@ -29,3 +29,24 @@ Names are case-sensitive, so the paid table matched nothing, and `final` got the
 
 The edge answers 503, and `status` is critical and names the channel. Ingest goes on, so nothing is lost. Two channels that differ only in case still work if each has settings of its own.
 The map of settings is ordered so that such names are neighbours, and the check needs no second search. Its cost was not measured. Any other misspelling still gets the defaults.
+
+The channels' API refuses a new name that differs only in case from one in the file, in the store or in the timeline. Storing it would close a channel that is on air, or leave a free one free.
+A name that is already known as written is taken, so that a closed channel can be given settings.
+
+## Defaults that follow from other settings
+
+`channel_values` in `src/config/settings.cc` adds them last, so a value in the file or from the API always wins, and the API's `effective` shows them. Neither choice was measured.
+
+| Default | Harm | Now | Cost |
+|---|---|---|---|
+| `lease` of 30 minutes | A cut-off edge serves a paid replay that long after a revocation | 5 minutes with `require_entry` | Paid replays stop after 5 minutes without the origins. One minute would not outlast a machine's reboot |
+| `operator_ends` off | A backup that fails with an end marker, while the main is down, ends the event for good | On with several `sources`, as whoever lists them expects encoders to fail | Somebody must run `tidewave end` |
+
+## Defaults with no safe value
+
+| Default | Why no other | Now |
+|---|---|---|
+| `bind_session = "none"` | Binding throws out every viewer who changes network | `check` warns for paid channels, until the file states either value |
+| An HS256 key from before 0.3.0 | The operator's backend signs with it | `check` and `status` warn. The first wording named `rotate entry`, which would only have made another HS256 key |
+| `retention` of 10 minutes | A longer one can fill the origins' disks | `end` states it, and names `save` |
+| No `link_rate` | A virtual card's speed is made up | `check` warns on the edge's own host |

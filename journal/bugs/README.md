@@ -187,6 +187,7 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [Newcomers who joined near a gap gave up or hung](join-at-gap.md)
 - [A joined edge got retired keys](joined-edge-gets-retired-keys.md)
 - [A joined edge went back to an older cluster.toml](joined-edge-goes-back.md)
+- [A needless escape changed what a URL meant](needless-escapes.md)
 - [Joined edges kept an old file when a change came by restarts (partly open)](joined-edge-keeps-old-file.md)
 - [A joined edge went on asking a shield that had been revoked](joined-edge-misses-a-rekey.md)
 - [A rendition that joined late damaged the others at every later ad](joiner-doubled-breaks.md)

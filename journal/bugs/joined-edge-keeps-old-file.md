@@ -19,6 +19,12 @@ Taking a file that all shields report trusts old disks at all of them, and fails
 
 **Cost.** One small file for each shield, and a stored field. No request's path changes. Once folders are copied out, one shield's restart gives joined edges the new file ahead of the reload.
 
+## A file that was never exported
+
+Such a file has no number, so a shield that was restarted with it looked like one with an old disk, and joined edges kept theirs. In a folder from `init --hosts`, a shield now refuses it, and names `tidewave export`.
+It refuses a reload too, as it would otherwise run on a file with which it could not start after a crash. A folder with no `edition` is refused alike, or the fault would stay in every fleet that is older than that file.
+The first test of `tests/end_to_end/safe-defaults.test.mjs` covers these.
+
 ## What is left
 
-If `cluster.toml` is put on shields without `tidewave export`, and they are restarted by hand beside a dead one or with a file that they had before, joined edges keep theirs, and so perhaps a paid channel free, until `tidewave reload`. Such a file has no number, and `status` reports the edges. The known issue `joined-edge-keeps-old-file` in `src/node/join/join_test.cc` shows it.
+A cluster whose `cluster.toml` was spread over several machines by hand, without `init --hosts`, has no exports. If its shields are restarted by hand beside a dead one or with a file that they had before, joined edges keep theirs, and so perhaps a paid channel free, until `tidewave reload`. `status` reports the edges. The known issue `joined-edge-keeps-old-file` in `src/node/join/join_test.cc` shows it.

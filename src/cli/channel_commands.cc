@@ -2,6 +2,9 @@
 #include <cmath>
 
 #include "cli/commands.h"
+#include "config/settings.h"
+#include "config/units.h"
+#include "ingest/settings.h"
 #include "ops/confirmation.h"
 #include "ops/orders.h"
 #include "ops/progress.h"
@@ -18,6 +21,14 @@ struct ChannelArguments {
   double bandwidth = 0;
 };
 
+void say_how_long_it_stays(const config::Cluster& running, const std::string& channel) {
+  ops::say(
+      "With `retention` at {}, older segments may be gone, and the rest will follow. To keep them, raise it "
+      "now, or run `tidewave save`.",
+      config::format_duration(
+          config::settings_of_channel<ingest::ChannelSettings>(running, channel).retention));
+}
+
 void order_for_channel(const std::string& name, const ChannelArguments& arguments) {
   const auto cluster = check(config::load(arguments.config));
   ops::Orders orders = check(ops::Orders::open(cluster));
@@ -25,6 +36,8 @@ void order_for_channel(const std::string& name, const ChannelArguments& argument
   ops::say(
       "{}",
       check(orders.order_an_origin({name, {{"channel", arguments.channel}, {"source", arguments.source}}})));
+  if (name == "end")
+    say_how_long_it_stays(orders.as_running(cluster.with_role(config::Role::kOrigin)), arguments.channel);
   if (name == "take-down") ops::confirm_at_edges(orders, cluster, arguments.channel);
 }
 

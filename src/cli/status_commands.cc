@@ -2,6 +2,7 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
+#include "cli/cautions.h"
 #include "cli/commands.h"
 #include "net/io/signals.h"
 #include "ops/orders.h"
@@ -27,7 +28,8 @@ void print_status(const StatusArguments& arguments) {
   const Duration timeout =
       arguments.timeout_seconds > 0 ? from_seconds(arguments.timeout_seconds) : ops::survey_timeout(cluster);
   const ops::FleetStatus status = ops::survey(*client, cluster, timeout);
-  fmt::print("{}", arguments.json ? status_json(status) + "\n" : status_text(status));
+  fmt::print("{}", arguments.json ? status_json(status) + "\n"
+                                  : status_text(status) + shared_entry_key_caution(cluster));
   if (arguments.fail_if_critical && status.critical()) throw CLI::RuntimeError(1);
 }
 

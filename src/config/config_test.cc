@@ -106,6 +106,24 @@ TEST(Config, ANodeOverridesItsRoleAndAChannelTheDefaults) {
   EXPECT_EQ(cluster.fleet().origins.at(1).address, (Address{"127.0.0.1", 6}));
 }
 
+TEST(Config, SomeOfAChannelsDefaultsFollowFromItsOtherSettings) {
+  using Texts = std::vector<std::string>;
+  Cluster cluster{.channel_defaults = {{"require_entry", true}, {"sources", Texts{"main", "backup"}}},
+                  .channels = {{"plain", {{"require_entry", false}, {"sources", Texts{"main"}}}},
+                               {"set", {{"lease", std::string("1h")}, {"operator_ends", false}}}}};
+  const auto of = [&](const std::string& name) {
+    return std::pair(settings_of_channel<edge::ChannelSettings>(cluster, name).lease,
+                     settings_of_channel<ingest::ChannelSettings>(cluster, name).operator_ends);
+  };
+  EXPECT_EQ(of("other"), std::pair(Duration(5min), true));
+  EXPECT_EQ(of("plain"), std::pair(Duration(30min), false));
+  EXPECT_EQ(of("set"), std::pair(Duration(1h), false));
+  EXPECT_EQ(channel_defaults<edge::ChannelSettings>(cluster).lease, 5min);
+  EXPECT_EQ(channel_settings<edge::ChannelSettings>(cluster).at("plain").lease, 30min);
+  cluster.channel_defaults.insert({{"lease", std::string("2h")}, {"operator_ends", false}});
+  EXPECT_EQ(of("other"), std::pair(Duration(2h), false));
+}
+
 TEST(Config, TheChannelApiNeedsADecisionOnChannelsWithoutStoredSettings) {
   const std::string api =
       fmt::format("[origin]\napi_key_sha256 = '{}'\n[channels]\n", Digest::of("key").hex());

@@ -9,6 +9,7 @@
 #include "base/text.h"
 #include "config/files.h"
 #include "config/joined_edges.h"
+#include "config/schema.h"
 #include "config/secrets.h"
 #include "config/settings.h"
 #include "origin/settings.h"
@@ -43,13 +44,10 @@ std::string access_revision(const Cluster& cluster) {
     if (!node.joined_cell) all += node.public_key.value_or(PublicKey()).hex();
     if (node.role == Role::kOrigin) all += settings_of<origin::Settings>(cluster, node).api_key_sha256;
   }
-  constexpr std::array kRules{"require_entry", "entry_",           "ingest_key", "revoke_key", "bind_session",
-                              "countries",     "session_lifetime", "lease",      "web_origins"};
   for (const auto& [name, cdn] : cluster.cdns) all += cdn.key.hex();
   const auto add_rules = [&](std::string_view channel, const Values& values) {
     for (const auto& [name, value] : values) {
-      const auto is_named = [&key = name](const char* rule) { return key.starts_with(rule); };
-      if (std::ranges::none_of(kRules, is_named)) continue;
+      if (!is_access_rule(name)) continue;
       std::visit([&, &key = name](const auto& held) { all += fmt::format("\n{} {} {}", channel, key, held); },
                  value);
     }

@@ -98,6 +98,15 @@ TEST(AccessRevision, CoversHowLongAndFromWhichPagesViewersMayWatch) {
         << setting;
 }
 
+TEST(AccessRevision, CoversKeysAndNotWhatOnlyShapesDelivery) {
+  const auto counts = [](const char* setting) {
+    return access_revision({.channels = {{"match", {{setting, true}}}}}) != access_revision({});
+  };
+  for (const char* setting : {"require_entry", "entry_audience", "ingest_key_sha256", "revoke_key_sha256"})
+    EXPECT_TRUE(counts(setting)) << setting;
+  for (const char* setting : {"max_sites", "retention"}) EXPECT_FALSE(counts(setting)) << setting;
+}
+
 TEST_F(JoinedEdges, RevokingShutsTheTokensCertificateOutAndLooksLikeNoEditOfTheFile) {
   const std::string revision = access_revision(cluster);
   join("10.0.0.1");

@@ -87,6 +87,13 @@ Schema channel_schema() {
   return schema_of<ingest::ChannelSettings, edge::ChannelSettings>();
 }
 
+// The edges' settings count unless they are named here, so that a new one cannot be forgotten.
+bool is_access_rule(std::string_view name) {
+  static const std::vector<SettingInfo> kOfEdges = list_settings(schema_of<edge::ChannelSettings>());
+  return name == "ingest_key_sha256" ||
+         (name != "max_sites" && std::ranges::find(kOfEdges, name, &SettingInfo::name) != kOfEdges.end());
+}
+
 std::vector<SettingInfo> list_settings(const Schema& schema) {
   Lister lister;
   schema.describe(lister);

@@ -20,6 +20,8 @@ struct Schema {
 Schema role_schema(Role role);
 // For [channels] and [channels.NAME].
 Schema channel_schema();
+// Whether this setting of a channel has a say in who may publish or watch it.
+bool is_access_rule(std::string_view name);
 
 struct SettingInfo {
   std::string name;

@@ -1,6 +1,8 @@
 #include "config/settings.h"
 
 #include "config/units.h"
+#include "edge/settings.h"
+#include "ingest/settings.h"
 
 namespace tidewave::config {
 namespace {
@@ -85,6 +87,14 @@ class Assigner final : public SettingVisitor {
 };
 
 }  // namespace
+
+// See journal/safe-fleet-defaults.md.
+Values channel_values(const Cluster& cluster, Values own) {
+  own.merge(Values(cluster.channel_defaults));
+  if (overridden(edge::ChannelSettings(), own).require_entry) own.emplace("lease", std::string("5min"));
+  if (overridden(ingest::ChannelSettings(), own).sources.size() > 1) own.emplace("operator_ends", true);
+  return own;
+}
 
 Result<> assign(const Values& values, const Describe& describe) {
   Assigner assigner(values);

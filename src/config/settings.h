@@ -29,10 +29,14 @@ Settings settings_of(const Cluster& cluster, const NodeConfig& node, Settings de
   return overridden(overridden(std::move(defaults), cluster.settings.at(node.role)), node.settings);
 }
 
+// A channel's `own` values, then the keys directly under [channels], then the defaults that follow from
+// those.
+Values channel_values(const Cluster& cluster, Values own = {});
+
 // For channels without a table of their own: the keys directly under [channels].
 template <class Settings>
 Settings channel_defaults(const Cluster& cluster) {
-  return overridden(Settings{}, cluster.channel_defaults);
+  return overridden(Settings{}, channel_values(cluster));
 }
 
 // One for each [channels.NAME] table.
@@ -40,7 +44,7 @@ template <class Settings, class Map = std::map<std::string, Settings>>
 Map channel_settings(const Cluster& cluster) {
   Map all;
   for (const auto& [name, values] : cluster.channels) {
-    all.emplace(name, overridden(channel_defaults<Settings>(cluster), values));
+    all.emplace(name, overridden(Settings{}, channel_values(cluster, values)));
   }
   return all;
 }
@@ -48,8 +52,8 @@ Map channel_settings(const Cluster& cluster) {
 template <class Settings>
 Settings settings_of_channel(const Cluster& cluster, const std::string& name) {
   const auto own = cluster.channels.find(name);
-  return overridden(channel_defaults<Settings>(cluster),
-                    own == cluster.channels.end() ? Values() : own->second);
+  return overridden(Settings{},
+                    channel_values(cluster, own == cluster.channels.end() ? Values() : own->second));
 }
 
 }  // namespace tidewave::config

@@ -56,11 +56,6 @@ Values own_table(const Cluster& cluster, const std::string& channel, Values stor
   return own;
 }
 
-Values over_defaults(const Cluster& cluster, Values own) {
-  own.merge(Values(cluster.channel_defaults));
-  return own;
-}
-
 // Writes each setting as a property of a JSON schema, with its value as the default.
 class SchemaWriter final : public SettingVisitor {
  public:
@@ -144,7 +139,7 @@ json values_json(const Values& values) {
 Result<> check_stored_values(const Cluster& cluster, const std::string& channel, const Values& values) {
   if (auto valid = check_each_setting(values); !valid) return valid;
   const Values own = own_table(cluster, channel, values);
-  const Values all = over_defaults(cluster, own);
+  const Values all = channel_values(cluster, own);
   const auto settings = overridden(edge::ChannelSettings(), all);
   const auto is_blind = [&](const NodeConfig& node) {
     return node.role == Role::kEdge && settings_of<edge::Settings>(cluster, node).country_database.empty();
@@ -159,15 +154,15 @@ Result<> check_says_who_may_watch(const Cluster& cluster, const std::string& cha
   return read_stored(json_text).and_then([&](const Values& values) {
     return check_each_setting(values).and_then([&] {
       const Values own = own_table(cluster, channel, values);
-      return check_is_guarded(own,
-                              overridden(edge::ChannelSettings(), over_defaults(cluster, own)).require_entry);
+      return check_is_guarded(
+          own, overridden(edge::ChannelSettings(), channel_values(cluster, own)).require_entry);
     });
   });
 }
 
 json effective_json(const Cluster& cluster, const std::string& channel, const Values& stored) {
   SchemaWriter writer;
-  channel_schema().describe_with(over_defaults(cluster, own_table(cluster, channel, stored)), writer);
+  channel_schema().describe_with(channel_values(cluster, own_table(cluster, channel, stored)), writer);
   json effective;
   for (const auto& [name, property] : writer.properties.items()) effective[name] = property["default"];
   return effective;

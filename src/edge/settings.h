@@ -179,7 +179,8 @@ struct ChannelSettings {
     visit.duration(
         "lease", lease, {10s, 24h},
         "How long an edge that gets no fresh timeline goes on serving segments, ended events and finished "
-        "ranges. For that long it may also miss a `take-down` or a revocation.");
+        "ranges. For that long it may also miss a `take-down` or a revocation. Unless set, it is 5 minutes "
+        "with `require_entry`.");
     visit.number("max_sites", max_sites, {0, 10'000},
                  "Redirects keep the channel's viewers to this many sites while those have room, so that "
                  "fewer edges fetch it. 0 is no limit.");

@@ -126,6 +126,25 @@ TEST_F(ChannelApiTest, TheChannelsTableWinsOverWhatIsStoredAndThatOverTheDefault
   EXPECT_EQ(read(0)["retention"], "4h");
 }
 
+TEST_F(ChannelApiTest, ANewNameThatDiffersOnlyInCaseIsRefused) {
+  const auto put = [&](const std::string& name) {
+    return ask(0, kPut, R"({"require_entry": true})", "", "/channels/" + name);
+  };
+  ASSERT_EQ(trio.publish(0).status / 100, 2);
+  ASSERT_EQ(put("derby").status, 200);
+  // In the file, on air, and stored.
+  for (const char* name : {"Final", "MATCH", "Derby"}) {
+    const http::Response refusal = put(name);
+    EXPECT_EQ(refusal.status, 409) << name;
+    EXPECT_THAT(refusal.body.view(), HasSubstr("differs only in upper and lower case"));
+  }
+  EXPECT_EQ(trio.origin(0).state().stored_settings().channels.size(), 1);
+  // A channel that was closed for its case can still be given settings of its own.
+  cluster.channels["Match"]["require_entry"] = true;
+  EXPECT_EQ(put("match").status, 200);
+  EXPECT_EQ(read(0, "effective")["lease"], "5min");
+}
+
 TEST_F(ChannelApiTest, ABadRequestNamesItsCauseAndChangesNothing) {
   cluster.channels.clear();
   ASSERT_EQ(ask(0, kPut, R"({"priority": true})").status, 200);

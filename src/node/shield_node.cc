@@ -1,4 +1,5 @@
 // Wires a Shield to its process.
+#include "config/check.h"
 #include "config/files.h"
 #include "config/folder.h"
 #include "net/io/loop.h"
@@ -14,6 +15,8 @@ namespace tidewave::node {
 namespace {
 
 Result<shield::Settings> read_shield_settings(const Setup& setup) {
+  if (const Result<> exported = config::check_is_exported(setup.cluster); !exported)
+    return fail(exported.error());
   return cache_memory_of(setup.cluster, setup.self, Allotment::read().memory).map([&](ByteSize size) {
     auto settings = setup.settings<shield::Settings>();
     settings.cache_memory = size;

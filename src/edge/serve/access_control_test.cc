@@ -139,7 +139,12 @@ TEST_F(PaidChannel, SettingsUnderAnotherCaseCloseTheChannel) {
     configuration.channel_defaults.require_entry = false;
   });
   EXPECT_THAT(statuses_everywhere({playlist, std::string(kMaster)}), Each(503));
+  const std::vector<Problem> problems = here().edge->status().problems;
+  ASSERT_EQ(problems.size(), 1);
+  EXPECT_EQ(problems[0].severity, Problem::Severity::kCritical);
+  EXPECT_THAT(problems[0].text, testing::ContainsRegex("^keeps match closed.*upper and lower case"));
   configure_all([](Configuration& configuration) { configuration.channels["match"] = {}; });
+  EXPECT_TRUE(here().edge->status().problems.empty());
   EXPECT_EQ(get(playlist).status, 200);
 }
 

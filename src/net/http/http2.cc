@@ -11,6 +11,7 @@
 #include "base/text.h"
 #include "net/http/http2_session.h"
 #include "net/http/protocol.h"
+#include "net/http/target.h"
 
 namespace tidewave::net {
 namespace {
@@ -216,7 +217,8 @@ class Http2 final : public Protocol {
       stream->end_of_cookies += 2 + value.size();
       return;
     }
-    stream->head.append(name).append(1, '\n').append(value).append(1, '\n');
+    const auto target = name == ":path" ? normalized_target(value) : std::nullopt;
+    stream->head.append(name).append(1, '\n').append(target ? *target : value).append(1, '\n');
     if (is_cookie) stream->end_of_cookies = stream->head.size() - 1;
   }
 

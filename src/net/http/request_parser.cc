@@ -4,6 +4,7 @@
 
 #include "base/text.h"
 #include "net/http/beast_guard.h"
+#include "net/http/target.h"
 
 namespace tidewave::net {
 
@@ -66,6 +67,7 @@ void RequestParser::on_request_impl(beast_http::verb, Text method, Text target, 
     const std::size_t path = target_.find('/', scheme.size());
     target_ = path == std::string_view::npos ? "/" : target_.substr(path);
   }
+  if (auto normalized = normalized_target(target_)) target_ = normalized_target_ = *std::move(normalized);
   if (!target_.starts_with('/') && target_ != "*") refuse({400, "the target must begin with /"}, error);
 }
 

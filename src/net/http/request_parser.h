@@ -31,7 +31,7 @@ class RequestParser final : private boost::beast::http::basic_parser<true> {
   std::span<const http::Header> headers() const { return {headers_.data(), headers_.size()}; }
   std::string_view body() const { return body_; }
   std::string take_body() { return std::move(body_); }
-  std::size_t body_memory() const { return body_.capacity(); }
+  std::size_t body_memory() const { return body_.capacity() + normalized_target_.size(); }
   bool expects_continue() const { return expects_continue_; }
   bool is_http10() const { return http10_; }
   using basic_parser::chunked;
@@ -63,6 +63,7 @@ class RequestParser final : private boost::beast::http::basic_parser<true> {
   std::string_view head_input_;  // Only while the head is being read.
   std::string_view method_;
   std::string_view target_;
+  std::string normalized_target_;  // Holds `target_` if that differs from what was sent.
   boost::container::small_vector<http::Header, 24> headers_;
   std::forward_list<std::string> trailers_;
   std::string body_;

@@ -125,6 +125,22 @@ TEST_F(Repaired, ACopyCountsAsLostOnlyWhileBothPeersSayThatTheyLackIt) {
   EXPECT_EQ(figure(0, "copies_lost"), 0);
 }
 
+TEST_F(Repaired, AFileThatCannotBeFetchedIsNotCalledLost) {
+  const auto says = [&](std::string_view words) {
+    return std::ranges::any_of(origin(0).status().problems, [&](const Problem& problem) {
+      return problem.text.starts_with("lacks 1 of") && problem.text.find(words) != std::string::npos;
+    });
+  };
+  host(2).kill();
+  ASSERT_TRUE(host(2).disk().image().contains(file_of(0)));
+  for (const std::size_t at : {0, 1}) host(at).disk().corrupt(file_of(0));
+  EXPECT_TRUE(world.run_until([&] { return says("cannot fetch them"); }, 60s));
+  EXPECT_FALSE(says("lost"));
+  host(2).disk().corrupt(file_of(0));
+  start(2);
+  EXPECT_TRUE(world.run_until([&] { return says("they are lost"); }, 60s));
+}
+
 TEST_F(Repaired, AnOriginThatReturnsFreesWhatExpiredMeanwhileInTime) {
   const std::string expired = file_of(0);
   ASSERT_TRUE(host(2).disk().image().contains(expired));
