@@ -187,7 +187,6 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [Newcomers who joined near a gap gave up or hung](join-at-gap.md)
 - [A joined edge got retired keys](joined-edge-gets-retired-keys.md)
 - [A joined edge went back to an older cluster.toml](joined-edge-goes-back.md)
-- [A needless escape changed what a URL meant](needless-escapes.md)
 - [Joined edges kept an old file when a change came by restarts (partly open)](joined-edge-keeps-old-file.md)
 - [A joined edge went on asking a shield that had been revoked](joined-edge-misses-a-rekey.md)
 - [A rendition that joined late damaged the others at every later ad](joiner-doubled-breaks.md)
@@ -226,6 +225,7 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [`take-down` named too early a time if `lease` was just lowered](lease-lowered-in-a-cut.md)
 - [A length that the next playlist corrects was published as 0](length-comes-later.md)
 - [The client library trusted its backups, its page and its own memory too far](library-among-untidy-backups.md)
+- [The client library takes a start-over viewer past a ceiling](library-escapes-a-ceiling.md)
 - [`revoke --lift` missed a revocation by id that 0.3.0 had stored](lift-misses-old-revocation.md)
 - [Four limits were used up by the past](limits-never-freed.md)
 - [A segment that was listed before a ceiling was fetched last](listed-segment-goes-last.md)
@@ -265,6 +265,7 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [The MPD stopped for good once audio had been 6 s late](mpd-stops-when-audio-lags.md)
 - [A named run that began again with the same bytes was not listed](named-restart-on-the-same-input.md)
 - [The watch page's native player failed at an event's start](native-player-at-kick-off.md)
+- [A needless escape changed what a URL meant](needless-escapes.md)
 - [Each new leader put the raise of a ceiling off](new-leader-puts-a-raise-off.md)
 - [A restart under one number was listed with the old init segment](new-list-keeps-the-old-init.md)
 - [Edges refused new sessions after a cold start](new-session-refused.md)

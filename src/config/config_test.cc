@@ -11,6 +11,7 @@
 #include "config/stored_settings.h"
 #include "config/units.h"
 #include "edge/settings.h"
+#include "ingest/settings.h"
 #include "ops/temporary_folder.h"
 #include "shield/settings.h"
 

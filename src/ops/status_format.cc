@@ -117,6 +117,7 @@ std::string tiers_text(const FleetStatus& status) {
 
 std::string programs_text(const FleetStatus& status) {
   std::vector<std::string> programs;
+  programs.reserve(status.programs.size());
   for (const auto& [version, nodes] : status.programs)
     programs.push_back(fmt::format("{} on {} {}", version, nodes, nodes == 1 ? "node" : "nodes"));
   return programs.empty() ? ""

@@ -42,7 +42,8 @@ plant(vote_not_synced origin/storage/journal.cc
 plant(vote_before_catching_up origin/consensus/replica.cc "if (!caught_up())" "if (!has_one_history())"
   "lost|backwards|changed" "upload_clock_, peers_.incarnation(context.self)," "upload_clock_, 0,")
 plant(vote_before_catching_up_with_term_history origin/consensus/replica.cc "if (!caught_up())"
-  "if (!has_one_history())" "not repaired")
+  "if (!has_one_history())" "not repaired|lost|backwards|changed")
+plant(copies_not_repaired origin/storage/repair.cc "batches_ < kBatchesAtOnce" "false" "not repaired")
 plant(entry_pushed_before_commit origin/consensus/paxos.cc "quorum(peer_states_, agrees)" "agrees(mine())"
   "lost|backwards|changed")
 
