@@ -41,6 +41,10 @@ Now nothing rises before the first master, which says what the target is. The on
 
 ## A backlog in the live window
 
+**This and the next section were built in c4d4f548, and taken out again.** Both bugs are still open. The rule cannot tell a backlog from a file that is uploaded faster than real time.
+Such a burst stayed in the window, and out of the archive, until a later segment came. Its author had to add pauses to nine tests, and the whole suite then found four more, which waited in vain for a page.
+That changes what `live_window` means for anyone who uploads quickly, for the sake of a rare takeover. The next try should lengthen a window only by as much as the stream had fallen behind real time.
+
 A takeover can list more than a window's worth at once, so that no playlist ever showed the oldest of it. A window now also keeps what was added within two target durations of its newest segment.
 
 | Option | Verdict |

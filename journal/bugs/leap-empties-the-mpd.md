@@ -1,11 +1,11 @@
-# Leap empties the MPD
+# Leap empties the MPD (open)
 
 **Found by** an independent tester (a model) of the clients, on the real programs.
 
 **How it shows.** If a feed's timestamps leap by minutes, the MPD loses the period that viewers are playing, and they freeze.
 
-**Cause.** `first_needed_live` counted the leap's long slot and gaps as the live window, though no MPD lists them.
+**Likely cause.** `first_needed_live` counts the leap's long slot and gaps as the live window, though no MPD lists them.
 
-**Fix.** [Sealing keeps what the MPD lists](../dash-timelines.md#gaps-and-the-mpds-window).
+**Fix.** None was tried.
 
-**Test.** `Mpd.KeepsWhatItListedBeforeALeap`. It shows the cause on a timeline, with no client.
+**Test.** `Mpd.KeepsWhatItListedBeforeALeap`, as an expected failure. It shows the likely cause on a timeline, with no client.

@@ -1,4 +1,4 @@
-# A takeover after a long outage outruns the live window
+# A takeover after a long outage outruns the live window (open)
 
 **Found by** an independent tester (a model) of the fixes to ingest, on the real programs.
 
@@ -9,7 +9,6 @@ In virtual time, outages of 30, 40 and 50 s hid 0, 4 and 9 segments. The event k
 
 **What failed.** After a takeover, a track listed nothing that would push a segment out of the live window within 2 s of its listing. That passed the test, but a backlog of 3 minutes then took 9 s to list.
 A restart waits only 5 s for the run before it. So a backup that restarted just after an outage of 5 minutes lost 92 segments for good, which is worse than the bug.
+A fix may belong in the playlists instead: their window could keep what has only just been published.
 
-**Fix.** [A live window keeps what has only just been published](../dash-timelines.md#a-backlog-in-the-live-window).
-
-**Test.** `SlowUplinks.ShowEachSegmentInALivePlaylistAfterALongOutage`, and those of `LiveWindow`.
+**Test.** `SlowUplinks.ShowEachSegmentInALivePlaylistAfterALongOutage`, as an expected failure.

@@ -11,7 +11,6 @@
 #include "timeline/date_ranges.h"
 #include "timeline/edit.h"
 #include "timeline/gaps.h"
-#include "timeline/live_window.h"
 #include "timeline/lowering.h"
 #include "timeline/names.h"
 #include "timeline/parts.h"
@@ -91,8 +90,7 @@ Number start_of_window(const Event& event, const View& view, Number next, Durati
   const auto first_before = [&](Number end) {
     Policy policy = listed_policy(event, view.track, end);
     policy.rewind_window = rewind_window;
-    return std::min(start_of_span(event, view, end, policy.listed_span(view.rewind)),
-                    first_fresh(*event.tracks[view.track], end, policy.target_duration));
+    return start_of_span(event, view, end, policy.listed_span(view.rewind));
   };
   const Number raised_from = event.tracks[view.track]->raised_from;
   return std::max(first_before(next), next > raised_from ? first_before(raised_from) : 0);

@@ -58,7 +58,6 @@ TEST(HeldGaps, AreAllListedThoughTheyOutlastTheWindow) {
   for (Number number = 1; number < 8; ++number) {
     const Number listed = playlist_version(match.event(), {0})->next;
     const Number first = first_listed(match.event(), {0});
-    match.clock += 2s;
     match.commit({AddStandIn{0, number, std::nullopt, 2s}});
     EXPECT_LE(first_listed(match.event(), {0}), listed);
     EXPECT_GE(first_listed(match.event(), {0}), first);

@@ -5,7 +5,6 @@
 #include <set>
 
 #include "timeline/gaps.h"
-#include "timeline/live_window.h"
 #include "timeline/lowering.h"
 #include "timeline/release.h"
 
@@ -68,10 +67,7 @@ Number reached_by(const Group& group, StreamClock time) {
 }
 
 // No playlist that reaches `next` begins below the result, whichever tracks it takes its entries from.
-Number lowest_listed(const Group& group, const Policy& policy, Duration span, Number next, Number oldest) {
-  Number fresh = next;
-  for (const Track* track : group.tracks)
-    fresh = std::min(fresh, first_fresh(*track, next, policy.target_duration));
+Number lowest_listed(const Group& group, Duration span, Number next, Number oldest) {
   while (next > oldest && span > Duration::zero()) {
     --next;
     Duration shortest = span;
@@ -80,7 +76,7 @@ Number lowest_listed(const Group& group, const Policy& policy, Duration span, Nu
     }
     span -= shortest;
   }
-  return std::min(next, fresh);
+  return next;
 }
 
 // How a gap is shown depends on the slots before it, so those stay for as long as it does.
@@ -111,7 +107,7 @@ std::vector<Trim> due_trims(const Event& event, const Policy& policy, const Site
     const Number retained = reached_by(group, clock - retention(policy));
     const Number next =
         std::min(reached_by(group, clock - grace(policy)), listed_by_all(event, group, slowest));
-    const Number listed = lowest_listed(group, policy, policy.listed_span(true), next, oldest);
+    const Number listed = lowest_listed(group, policy.listed_span(true), next, oldest);
     Number first = std::min(retained, listed);
     first = std::max(oldest, kept_for_gaps(group, first));
     if (first > oldest) {
@@ -126,22 +122,12 @@ std::size_t pages_unlisted_by(const Event& event, TrackId id, const Policy& poli
   const Track& track = *event.tracks[id];
   // How a gap is shown depends on the slots before it.
   Duration span = policy.listed_span(true) + kMostRepeats * std::chrono::seconds(policy.target_duration);
-  StreamClock newest{};
-  Number listed = 0;
-  for (Number number = track.first; number < track.next && track.at(number).added <= time; ++number) {
+  for (Number number = track.first; number < track.next && track.at(number).added <= time; ++number)
     span -= track.at(number).span();
-    newest = track.at(number).added;
-    ++listed;
-  }
   const std::span<const PageRef> pages = event.pages();
   std::size_t count = pages.size();
-  for (; count > 0 && id < pages[count - 1].tracks.size(); --count) {
-    const PageRef& page = pages[count - 1];
-    if (span <= 0s && (listed >= kMostFresh || !is_fresh(page.added, newest, policy.target_duration))) break;
-    if (page.added > time) continue;
-    span -= page.tracks[id].span;
-    newest = std::max(newest, page.added);
-    listed += page.tracks[id].next - page.tracks[id].first;
+  for (; count > 0 && span > 0s && id < pages[count - 1].tracks.size(); --count) {
+    if (pages[count - 1].added <= time) span -= pages[count - 1].tracks[id].span;
   }
   return count;
 }
@@ -182,9 +168,9 @@ std::vector<Number> first_needed_live(const Event& event, const Site& slowest, D
     const Number oldest = (*std::ranges::min_element(group.tracks, {}, &Track::first))->first;
     const Number next = listed_by_all(event, group, slowest);
     const Duration span = event.policy.listed_span(false);
-    const Number listed = lowest_listed(group, event.policy, span, next, oldest);
+    const Number listed = lowest_listed(group, span, next, oldest);
     const Number first = std::min(listed - std::min(listed, kPlaylistContext),
-                                  lowest_listed(group, event.policy, span + margin, next, oldest));
+                                  lowest_listed(group, span + margin, next, oldest));
     for (const TrackId id : group.ids) firsts[id] = std::max(first, event.tracks[id]->first);
   }
   return firsts;

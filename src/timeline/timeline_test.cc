@@ -179,7 +179,6 @@ TEST(MediaPlaylist, RepeatsInitKeyAndOpenDateRangeAfterSliding) {
     AddSegment segment = match.next_segment(0);
     segment.decoding = decoding;
     if (round == 1) segment.markers = {{"#EXT-X-DATERANGE:ID=\"ad\"", WallTime(40s), "ad"}};
-    match.clock += 2s;
     match.commit({segment});
     EXPECT_EQ(match.playlist({0}).find("ID=\"ad\"") != std::string::npos, round < 34) << round;
   }
@@ -207,7 +206,6 @@ std::string dated_sound() {
   for (const Duration date : {10'000ms, 12'005ms, 14'010ms, 16'016ms, 18'521ms}) {
     AddSegment segment = match.next_segment(0, 2'005'333us);
     segment.date = WallTime(date);
-    match.clock += 2s;
     match.commit({segment});
   }
   const std::string text = match.playlist({0});

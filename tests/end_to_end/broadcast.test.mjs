@@ -5,7 +5,6 @@ import { createCipheriv, createDecipheriv, createHash } from "node:crypto";
 import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 
 import { HlsJs, openBrowser, openPage } from "./support/browser.mjs";
 import { Cluster } from "./support/cluster.mjs";
@@ -149,8 +148,6 @@ test("a sports broadcast stays right through sliding, a restart and lowering", a
     if (second === RESTART) encoder = new Encoder(cluster, second);
     if (second === LOWERED || second === RAISED)
       await cluster.command("ceiling", site, second === LOWERED ? "100k" : "0");
-    // A live window keeps what came within two target durations of its newest segment.
-    if (second === AD_ENDS - 1) await sleep(2500);
     await encoder.push(second);
     await session.watchUntil(`second ${second}`, ({ entries }) => entries.length > second);
     if (second === AD_ENDS - 1) {

@@ -6,7 +6,6 @@ import { readFile, writeFile } from "node:fs/promises";
 import { connect } from "node:http2";
 import { buffer } from "node:stream/consumers";
 import { test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 import { gunzipSync } from "node:zlib";
 
 import { Cluster } from "./support/cluster.mjs";
@@ -21,9 +20,7 @@ test("an edge's HTTP", async (t) => {
   const cluster = await Cluster.start(t, { shields: 1, init: ["--tls"] });
   const [edge] = cluster.edges;
   const master = cluster.masterUrl("match");
-  const channel = await RandomChannel.start(cluster, "match", 19);
-  await sleep(5000); // A live window keeps what came within two target durations of its newest segment.
-  await channel.publish();
+  const channel = await RandomChannel.start(cluster, "match", 20);
   const { playlist, segment, bytes } = await channel.join();
 
   await t.test("a segment has its checksum, ranges, conditions and HEAD", async () => {

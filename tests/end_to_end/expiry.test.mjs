@@ -3,7 +3,6 @@ import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import { readdir } from "node:fs/promises";
 import { test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 
 import { Cluster } from "./support/cluster.mjs";
 import { until } from "./support/process.mjs";
@@ -20,8 +19,6 @@ test("every origin frees the space of expired segments, and keeps those that are
   await packager.putPlaylist("video", 0);
   const early = await Session.join(cluster.masterUrl("match"));
   await early.watchMore(1);
-  await packager.putPlaylist("video", sent.length - 2);
-  await sleep(5000); // A live window keeps what came within two target durations of its newest segment.
   await packager.putPlaylist("video", sent.length - 1);
 
   const files = (/** @type {import("./support/cluster.mjs").Node} */ origin) =>

@@ -76,7 +76,7 @@ TEST_F(Dash, APastNumberIsRefusedWithoutARewindWindow) {
   open.policy.live_window = 20s;
   open.policy.retention = 1h;
   begin_fmp4(open);
-  for (int i = 0; i < 40; ++i, shield.clock += 2s) add_round();
+  for (int i = 0; i < 40; ++i) add_round();
   world.run_for(1s);
   const std::string mpd = join_dash();
   EXPECT_EQ(get(beside(mpd, "1-20.m4s")).status, 200);
@@ -85,7 +85,7 @@ TEST_F(Dash, APastNumberIsRefusedWithoutARewindWindow) {
 
 TEST_F(Dash, RequestsWhosePageExpiresAreAnsweredFromWhatIsLeft) {
   begin_fmp4();
-  for (int i = 0; i < 80; ++i, shield.clock += 2s) add_round();
+  for (int i = 0; i < 80; ++i) add_round();
   world.run_for(1s);
   const std::string start_over = "/live/match/master.m3u8?start=1&end=150";
   const std::string playlist = join(start_over);

@@ -116,9 +116,7 @@ TEST_F(Serving, APausedStreamFailsABlockingReloadAndStillGivesItsLastPlaylist) {
 }
 
 TEST_F(Serving, DeltaUpdatesAndRewindListsAreKeptApartFromTheLiveList) {
-  publish(38);
-  shield.clock += 4s;  // Or the live window would keep them all as a backlog.
-  publish();
+  publish(39);
   EXPECT_THAT(get(playlist + "?_HLS_skip=YES").body.view(), HasSubstr("#EXT-X-SKIP"));
   EXPECT_EQ(uris(get(playlist)).size(), 15);
   EXPECT_EQ(uris(get(join("/live/match/rewind.m3u8"))).size(), 40);
