@@ -9,6 +9,7 @@
 #include <CLI/CLI.hpp>
 #include <cstdint>
 #include <filesystem>
+#include <source_location>
 #include <string>
 #include <vector>
 
@@ -16,12 +17,13 @@
 
 namespace tidewave::cli {
 
-// The order in --help.
+// The order in --help. Within a section, commands go by the names of their files.
 enum class Section : std::uint8_t { kSetUp, kRun, kOperate, kChange, kChannels, kRehearse, kLearn };
 
 // Has static storage.
 struct Registration {
-  Registration(Section section, void (*add_commands)(CLI::App&));
+  Registration(Section section, void (*add_commands)(CLI::App&),
+               std::source_location where = std::source_location::current());
 };
 
 // Prints the error and ends the command with exit code 1.

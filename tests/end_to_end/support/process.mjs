@@ -2,7 +2,6 @@
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtemp, readFile, rm } from "node:fs/promises";
-import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -109,13 +108,8 @@ export async function until(what, ask, seconds = 90) {
   throw new Error(`waited ${seconds} s for ${what}`, { cause });
 }
 
-export async function freePort() {
-  const server = createServer();
-  await once(server.listen(0, "127.0.0.1"), "listening");
-  const { port } = /** @type {import("node:net").AddressInfo} */ (server.address());
-  await once(server.close(), "close");
-  return port;
-}
+/** One below the ephemeral range, where no other socket can take it before its user does. */
+export const freePort = () => freePorts();
 
 /** The first of 100 ports in a row, which `tidewave init` then gives to no other test. */
 export async function freePorts() {
