@@ -14,4 +14,7 @@ One later end for both would stop Shaka Player, which keeps the length that a se
 
 **Test.** `Mpd.TheLastPeriodOutlastsItsLongestTrackAndNotAllStateADuration`, and `dash.test.mjs`. With the encoder stopped at random times, on busy cores, it showed in 5 of 8 broadcasts before and in none of 48 after.
 
-**Cost.** The two ends differ, though DASH-IF's timing model wants them equal. They must be under a second apart for dash.js, so the race remains where tracks end further apart, and in clips.
+**Cost.** The two ends differ, though DASH-IF's timing model wants them equal. They must be under a second apart for dash.js, so the race remains where tracks end further apart.
+
+**Clips** had been left out, and `replay.test.mjs` failed once on busy cores. Looped, dash.js paused at the very end in 2 of 60 plays. Made to look every millisecond, it did in 10 of 15,
+and in none of 15 with a period that was 10 ms longer. A clip's last period now outlasts its tracks too, so dash.js can play up to 0.9 s of sound beyond the clip's last picture.

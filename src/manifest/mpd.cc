@@ -189,8 +189,8 @@ class MpdWriter {
 
   std::optional<WallTime> stated_end(const timeline::DashPeriod& period) const {
     const WallTime end = period.intervals.back().end_time();
-    if (presentation_.is_replay) return end;
     const bool is_last = &period == &presentation_.periods.back();
+    if (presentation_.is_replay) return is_last ? std::max(end, ending_of(event_, period).of_period) : end;
     if (!presentation_.is_finished) return is_last ? std::nullopt : std::optional(end);
     if (is_last) return ending_of(event_, period).of_period;
     // If all of several periods state a duration, dash.js takes their sum for the end, as if the first began

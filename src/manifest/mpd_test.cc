@@ -448,6 +448,9 @@ TEST(Mpd, AReplayBeginsAtZeroAndIsTheSameOnceSealed) {
   };
   const std::string text = replay();
   EXPECT_THAT(text, AllOf(HasSubstr("static"), HasSubstr(R"(Offset="11700000" startNumber="65")")));
+  EXPECT_THAT(text, AllOf(HasSubstr(R"(mediaPresentationDuration="PT20.000000S")"),
+                          HasSubstr(R"(start="PT0.000000S" duration="PT10.000000S">)"),
+                          HasSubstr(R"(start="PT10.000000S" duration="PT10.015333S">)")));
   match.seal();
   ASSERT_GT(match.event().tracks[0]->first, 100);
   EXPECT_EQ(replay(), text);

@@ -82,7 +82,17 @@ test("the archive", async (t) => {
       open.browser(name, clip),
     );
     const mpd = clip.replace("master.m3u8", "manifest.mpd");
-    browsers.push(open.browser("dash.js", mpd), open.browser("Shaka", mpd));
+    // dash.js looks every 200 ms whether it is past its period, and then pauses. One that looks all the time
+    // must end too.
+    const lookOften = (/** @type {import("playwright-core").Page} */ page) =>
+      page.evaluate(
+        "{ const every = setInterval; setInterval = (task, ms) => every(task, ms === 200 ? 1 : ms) } 0",
+      );
+    browsers.push(
+      open.browser("dash.js", mpd),
+      open.browser("dash.js", mpd, {}, lookOften),
+      open.browser("Shaka", mpd),
+    );
     await each(
       [...(await Promise.all(browsers)), open.ffmpeg(clip), open.gstreamer("playbin3", clip)],
       async (player) => {
