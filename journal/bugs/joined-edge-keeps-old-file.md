@@ -23,7 +23,7 @@ Taking a file that all shields report trusts old disks at all of them, and fails
 
 Such a file has no number, so a shield that was restarted with it looked like one with an old disk, and joined edges kept theirs. In a folder from `init --hosts`, a shield now refuses it, and names `tidewave export`.
 It refuses a reload too, as it would otherwise run on a file with which it could not start after a crash. A folder with no `edition` is refused alike, or the fault would stay in every fleet that is older than that file.
-The first test of `tests/end_to_end/safe-defaults.test.mjs` covers these.
+The first test of `tests/end_to_end/cautions.test.mjs` covers these.
 
 ## What is left
 

@@ -9,6 +9,6 @@ A target with a malformed escape is left alone, as `%%34%31` would otherwise be 
 
 **Not chosen.** Decoding in `Request::query` copies every value, and misses names, paths, and the code that strips a grant from a redirect.
 
-**Tests.** `src/net/http/target_test.cc`, and the last test of `tests/end_to_end/safe-defaults.test.mjs`.
+**Tests.** `src/net/http/target_test.cc`, and the last test of `tests/end_to_end/cautions.test.mjs`.
 
 **Cost.** One search for `%` in each target. It was not measured.

@@ -1,0 +1,83 @@
+// What commands say of risky defaults, and what nodes make of a file or a URL that took an unusual way.
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { appendFile, readFile, rm, writeFile } from "node:fs/promises";
+import { connect } from "node:http2";
+import { text as textOf } from "node:stream/consumers";
+import { test } from "node:test";
+
+import { Cluster } from "./support/cluster.mjs";
+import { RandomChannel, ask, listed } from "./support/edge.mjs";
+import { Fleet } from "./support/fleet.mjs";
+import { Operator } from "./support/operator.mjs";
+import { Workspace, until } from "./support/process.mjs";
+
+test("a fleet's shield takes only the cluster.toml that was exported", async (t) => {
+  const fleet = new Fleet(await Workspace.open(t));
+  const { operator } = fleet;
+  await fleet.init();
+  await fleet.start();
+  const shield = await fleet.node("shield-0");
+  const file = `${shield.host}/cluster.toml`;
+  const start = `tidewave shield --config ${file} --name shield-0`;
+  const refusal = /not the file that was exported.*`tidewave export`/;
+
+  await appendFile(fleet.config, "[channels.final]\nrequire_entry = true\n");
+  await operator.run(`cp ${fleet.config} ${file}`);
+  assert.match(await fleet.run("reload shield-0", 1), refusal);
+  assert.match(await operator.run(`tidewave check --config ${file}`, 1), refusal);
+  await fleet.running.get(shield.name)?.stop();
+  assert.match(await operator.run(start, 1), refusal);
+  await rm(operator.path(`${shield.host}/edition`));
+  assert.match(await operator.run(start, 1), refusal);
+
+  await fleet.run("export");
+  await fleet.copyOut();
+  fleet.startNode(shield);
+  await fleet.ready();
+  await fleet.run("reload");
+});
+
+test("check and status warn of paid channels' risks until those are settled", async (t) => {
+  const operator = await Operator.begin(t);
+  await operator.run("tidewave init --dir . --base-port 0");
+  const add = (/** @type {string} */ text) => appendFile(operator.path("cluster.toml"), text);
+  const keys = operator.path("secrets/entry.keys");
+  const pair = await readFile(keys, "utf8");
+  await appendFile(keys, `${"5e".repeat(32)}\n`);
+  assert.doesNotMatch(await operator.run("tidewave check"), /Warning/);
+  await add("[channels.final]\nrequire_entry = true\n");
+  assert.match(await operator.run("tidewave check"), /\[channels\.final\], set bind_session[^]*HS256/);
+  assert.match(await operator.run("tidewave status"), /HS256/);
+  await add('bind_session = "none"\n');
+  await writeFile(keys, pair);
+  assert.doesNotMatch(await operator.run("tidewave check"), /Warning/);
+});
+
+test("a URL means the same with needless escapes, and end says how long the event stays", async (t) => {
+  const cluster = await Cluster.start(t, {
+    shields: 1,
+    edges: 1,
+    init: ["--tls"],
+    toml: '[channels.match]\nretention = "3h"',
+  });
+  await RandomChannel.start(cluster);
+  const url = new URL((await listed(cluster.masterUrl("match")))[0]);
+  assert.match(await cluster.command("end", "match"), /`retention` at 3h.*`tidewave save`/);
+  await until("the end", async () => (await ask(url.href)).text.includes("ENDLIST"));
+  const { text } = await ask(url.href);
+
+  const client = connect(`${cluster.edges[0].entry.tls_url}`, { rejectUnauthorized: false });
+  t.after(() => client.destroy());
+  const overBoth = async (/** @type {string} */ target) => {
+    const path = target.replace(/[\w.~-]/g, (letter) => `%${letter.charCodeAt(0).toString(16)}`);
+    const stream = client.request({ ":path": path });
+    const [headers] = await once(stream, "response");
+    const overHttp2 = [headers[":status"], await textOf(stream)];
+    const reply = await ask(url.origin, { path });
+    assert.deepEqual([reply.status, reply.text], overHttp2);
+    return overHttp2;
+  };
+  assert.deepEqual(await overBoth(`${url.pathname}?_HLS_msn=0`), [200, text]);
+  assert.match((await overBoth(`${url.pathname}?_HLS_msn=x`))[1], /_HLS_msn must be/);
+});
