@@ -84,3 +84,11 @@ Worst first. Each name links to a test that shows the bug, and fails if it goes 
 - Once each, on overloaded cores: dash.js never started, Shaka Packager's fMP4 playlists got 409 and 412 for 77 s, and the test `RoamingPackager` failed. None has been traced or has recurred.
 
 Since then `packager-moves-late` has stopped showing between near origins: three runs took 631 to 635 ms, where 750 are wanted. Which change did it was not traced. Its test is now a plain one.
+- A joined edge cannot read a cached `cluster.toml` that still has a setting which 0.5.0 removed. The upgrade step avoids that.
+- With one origin left on 0.4.0, `tidewave restart` begins with a shield that cannot get ready, and was still waiting after 90 s.
+- If `target_duration` is too low and the first master raises it, `status` says that the setting waits for the next event. This is from reading.
+- Without push, seed 100779 of the random packager's `holes` loses a video segment in a hole of 38 s.
+- A vote for a rule that no journal contradicts still counts at a restore. After an earlier restore that lacked it, it can undo later lifts.
+- `range-runs-over` showed in about 1.5% of fresh seeds after the time of day moved to ingest, and in 0.6% before. The two were not counted on the same seeds.
+- [Damaged feeds](damaged-feeds.md) have three more leads: DASH stops after a silence and a leap of over 60 s together, silence can overlap returning sound, and on crowded cores Shaka Packager's clips were timed 4 s late.
+- The channels' API refuses a name that differs from a known one only in case, but commands and ingest still take it. Edges then keep that channel closed.

@@ -19,3 +19,10 @@ Affinity does not separate two threads of one physical core, and a virtual machi
 
 - A late audience excused a timed miss of any size. Now a miss is excused only up to the lag that was measured on the machine.
 - `origin-links` was allowed 1,300 ms for an upload, and takes about 635. The allowance is gone.
+
+## What the first runs showed
+
+The files take 3,100 s in all. Two tests of a paused node failed at once, and passed ever after: their process group had just lost its shell, which presumably made the kernel resume what was stopped.
+`freePort()` now takes its port from below the ephemeral range, by the same cursor as `tidewave init`.
+
+Scenarios may still be skipped when the machine's measured lag explains a miss. That allowance should go once several whole runs have shown that none is needed.

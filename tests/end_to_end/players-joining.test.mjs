@@ -59,3 +59,20 @@ test("newcomers start just after a lost segment of sound, and under a ceiling be
   const goal = card.liveFrame + 2 * FRAME_RATE;
   await each(all, (player) => player.shows(`play past frame ${goal}`, ({ frame }) => frame > goal));
 });
+
+test("browsers play through six lost segments of sound, and newcomers start in its silence", async (t) => {
+  const cluster = await Cluster.start(t, { shields: 1, edges: 1 });
+  const uplink = await LossyUplink.open(t, cluster);
+  const card = new TestCard(cluster, uplink);
+  const players = await openPlayers(t, cluster.workspace, []);
+  const url = cluster.masterUrl("fmp4");
+  await fourSegments(url);
+  const join = () => Promise.all(BROWSERS.map((library) => players.browser(library, url)));
+  const early = await join();
+  await each(early, (player) => player.shows("start", () => true));
+
+  await uplink.loseSegment(SOUND, 6);
+  const all = [...early, players.gstreamer("playbin3", url), ...(await join())];
+  const goal = card.liveFrame + 2 * FRAME_RATE;
+  await each(all, (player) => player.shows(`play past frame ${goal}`, ({ frame }) => frame > goal));
+});
