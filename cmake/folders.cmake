@@ -6,7 +6,9 @@ function(tidewave_check_includes library path)
     COMMAND ${CMAKE_COMMAND} -DFOLDER=${PROJECT_SOURCE_DIR}/${path} -DALLOWED=${allowed}
             -P ${CMAKE_CURRENT_FUNCTION_LIST_DIR}/check_includes.cmake
     COMMAND ${CMAKE_COMMAND} -E touch ${library}.checked)
-  target_sources(${library} PRIVATE ${library}.checked)
+  # As one of the library's sources, it would wait for the libraries below, and they would be built one by one.
+  add_custom_target(${library}_includes DEPENDS ${library}.checked)
+  add_dependencies(${library} ${library}_includes)
 endfunction()
 
 # Makes src/<name> or tools/<name> the library tidewave_<name>. Its tests (*_test.cc) are left for tests.cmake.

@@ -27,7 +27,7 @@ The commands are batched too, which needed names of their own for each file's `A
 ## The layering check
 
 It used `GLOB` where the libraries use `GLOB_RECURSE`, and so skipped 524 of 907 files. It also ran only when CMake configured, which an edit does not cause. It is now a step of each library's build.
-No file had broken the layers.
+No file had broken the layers. The step was first a source of its library. CMake then made it wait for all libraries below, so only one compiled at a time. A load of 7 on 32 cores gave that away.
 
 ## The names
 

@@ -75,7 +75,6 @@ Worst first. Each name links to a test that shows the bug, and fails if it goes 
 - On busy cores, GStreamer's `playbin` and ffmpeg each stopped once when their edge was killed. That did not recur in 48 kills. Shaka Player has stopped so once too.
 - At an encoder's restart, low-latency playback freezes for up to 2.2 s in hls.js. Shaka Player reports an error, and with its default settings freezes for 7 s or more. [Its remedy](../docs/low-latency.md).
 - By HLS, Shaka Player reports no end of a clip whose 6 s audio begins before its video.
-- Without dates, a late segment leaves a hole in the times of publication. In simulation, a range of 0.4 s within such a hole had no clip.
 - Once each: steering named a dead site first as an origin paused, one of 300 channels had not caught up after slow disks, and a few masters went unanswered in seed 9 of `--rules`.
 - ffmpeg reads only one period of a DASH clip, and exits with 0.
 - Chromium's own player puts the sound of fMP4 53 ms further off at each restart.
