@@ -17,8 +17,11 @@ From a review (by a model), with about 15% of noise:
 
 The commands are batched too, which needed names of their own for each file's `Arguments`. Batching the tests cost three more renames.
 
+From a clean clone with no compiler cache, the programs then took 23.2 core-minutes, and the tests 30.0 more. That is one run, on a machine that other builds partly filled. The aims were 20 and 25.
+
 ## What it costs
 
+- The largest batch takes 92 s, and 250 s under ASan, so more cores do not help below that.
 - An edit of one file recompiles its batch. `-DCMAKE_UNITY_BUILD=OFF` builds file by file.
 - A batch hides a missing include. clang-tidy still reads each file by itself, from the second build folder, `build-files`.
 - A planted bug is an edited file that is linked ahead of the real one. In a batch its neighbours may have inlined the real one, so planted bugs are built in `build-files` too.

@@ -87,8 +87,9 @@ RC_GTEST_FIXTURE_PROP(Mending, KeepsTheSizeAndTheMediaOfAnyBytes, ()) {
   const std::size_t headers = segment.size() - clip.payload.size();
   for (int left = *rc::gen::inRange(0, 4); left > 0; --left)
     segment[*rc::gen::resize(100, rc::gen::inRange<std::size_t>(0, headers))] = *rc::gen::arbitrary<char>();
-  const std::optional<std::string> result = mend(segment);
-  RC_ASSERT(!result || (result->size() == segment.size() && result->ends_with(clip.payload)));
+  const std::string result = mend(segment).value_or(segment);
+  RC_ASSERT(result.size() == segment.size());
+  RC_ASSERT(result.ends_with(clip.payload));
 }
 
 TEST(Lengths, LeaveOutTheHoleInASample) {
