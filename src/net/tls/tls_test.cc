@@ -228,6 +228,7 @@ TEST_F(TlsTest, MutualTlsAdmitsOnlyTheClustersOwnCertificates) {
 }
 
 TEST_F(TlsTest, PlayingViewersGoBeforeABurstOfHandshakes) {
+  options.limits.head_time = 5min;  // The newcomers share one thread, which a sanitizer slows.
   start_tls();
   SecureClient playing = connect();
   playing.ask(get("/"));
