@@ -27,7 +27,8 @@ option(CMAKE_UNITY_BUILD "Compile files in batches. Turn it off to recompile les
 set(CMAKE_UNITY_BUILD_BATCH_SIZE 16)
 add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-subobject-linkage>")
 # Their system headers clash with <netinet/tcp.h> and with OpenSSL's.
-set_source_files_properties(src/net/io/socket.cc src/net/tls/aead.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
+set_source_files_properties(src/net/direct/kernel_socket.cc src/net/io/socket.cc src/net/tls/aead.cc
+  PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
 if(TIDEWAVE_SANITIZE)
   add_compile_options(-fsanitize=${TIDEWAVE_SANITIZE} -fno-sanitize-recover=all -O1)
   # GCC gives these warnings for its own standard library, and for Asio.

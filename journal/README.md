@@ -116,6 +116,8 @@ All entries follow by subject. Those that were [replaced](#replaced) come last.
 - [Clients' addresses, names and ports](addresses-and-names.md)
 - [Channels' settings by HTTP](channel-api.md)
 - [Memory that connections hold](connection-memory.md)
+- [The direct transport](direct-transport.md)
+- [The direct transport's TCP](direct-tcp.md)
 - [The HTTP server, and what an edge core is spent on](http-server.md)
 - [Pacing and ordering replies on HTTP/2](http2-streams.md)
 - [Edges that join by themselves](joining-edges.md)
@@ -125,6 +127,7 @@ All entries follow by subject. Those that were [replaced](#replaced) come last.
 - [Territories](territories.md)
 - [TLS ticket keys](ticket-keys.md)
 - [Who encrypts a viewer's bytes](tls-records.md)
+- [The kernel's path: XDP, and what else gained](xdp.md)
 
 ## Operating
 
@@ -141,6 +144,7 @@ All entries follow by subject. Those that were [replaced](#replaced) come last.
 - [Cores and a network for each test](test-isolation.md)
 - [Eased tests, narrowed promises and unsteady tests](eased-tests.md)
 - [Expected failures that can fail](expected-failures.md)
+- [The first figures of XDP and the direct transport](direct-figures.md)
 - [The fleet's figures before cells](fleet-figures.md)
 - [Growing to four million viewers](full-count.md)
 - [A check from the outside](outside-check.md)

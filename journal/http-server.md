@@ -67,9 +67,12 @@ half of nginx's. Logging nghttp2 1.52's allocations showed 25.5 KB before any re
 | The same, and asking clients to keep no header table | About 11 KB, by adding up | nghttp2 then drops a client that fails to announce the new size |
 | **Sessions take turns in one block, and keep only what is not zero** | **9.2 KB**, measured | Relies on nothing inside the library |
 
-The last is `net/workbench.h`. Its one rule is that the library is called only during a session's turn, and the only way to the
+The last is `net/http/swapped_arena.h`. Its one rule is that the library is called only during a session's turn, and the only way to the
 session's pointer begins one. Turns nest, because one viewer's request can release another's reply. We also stopped remembering
 our own headers, as each second's `Date` took a place in that table. Of the 9.2 KB, 3.4 are the connection and its keys.
+
+We later weighed deleting it, since it copies at each change of connection and hides nghttp2's memory from ASan. It stays: without it an idle HTTP/2 viewer is back near 35 KB,
+above nginx's and nearly three times the goal.
 
 ## Against the baseline
 

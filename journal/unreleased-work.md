@@ -1,6 +1,6 @@
 # Work that is only in the history
 
-CI refused the work up to a501c461. Its commits are gone, but its tree is 06f3e5df, with the direct transport. Four of its fixes were taken over. Each test failed without its fix.
+CI refused the work up to a501c461. Its commits are gone, but its tree is 06f3e5df. [XDP](xdp.md) and [the direct transport](direct-transport.md) come from there. Four of its fixes were taken over. Each test failed without its fix.
 
 | Bug | Found by | Cause, and fix | Test |
 |---|---|---|---|

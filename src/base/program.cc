@@ -27,9 +27,9 @@ std::filesystem::path daemon_program() {
   return this_program() == tools_program() ? this_program().replace_filename("tidewave") : this_program();
 }
 
-Error replace_this_process(const std::vector<std::string>& command, std::optional<int> kept) {
+Error replace_this_process(const std::vector<std::string>& command, const std::vector<int>& kept) {
   close_descriptors_on_exec();
-  if (kept) fcntl(*kept, F_SETFD, 0);
+  for (const int descriptor : kept) fcntl(descriptor, F_SETFD, 0);
   execv(command.at(0).c_str(), pointers_to(command).data());
   return {fmt::format("cannot start {}: {}", command[0], std::strerror(errno))};
 }

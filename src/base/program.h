@@ -22,7 +22,7 @@ std::filesystem::path tools_program();
 
 // Runs `command` in place of this program, with the same process id. It inherits the standard
 // descriptors and `kept`. Returns only if that fails.
-Error replace_this_process(const std::vector<std::string>& command, std::optional<int> kept = std::nullopt);
+Error replace_this_process(const std::vector<std::string>& command, const std::vector<int>& kept = {});
 
 // For exec: the list ends with a null pointer.
 std::vector<char*> pointers_to(const std::vector<std::string>& strings);

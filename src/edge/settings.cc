@@ -23,6 +23,8 @@ std::optional<double> parse_link_rate(std::string_view text) {
 Result<> Settings::check() const {
   if (!link_rate.empty() && !parse_link_rate(link_rate))
     return fail(R"(link_rate must be from 1 kbit/s to 10000 Gbit/s, like "10 Gbit/s" or "500 Mbit/s")");
+  if (transport != "kernel" && transport != "direct")
+    return fail(R"(transport must be "kernel" or "direct")");
   if (const auto networks = parse_networks(trusted_proxies); !networks)
     return fail("trusted_proxies: {}", networks.error().message);
   if (const auto networks = parse_networks(proxy_protocol_from); !networks)

@@ -30,12 +30,17 @@ std::optional<double> parse_link_rate(std::string_view text);
 
 struct Settings {
   std::int64_t loops = 0;
-  // Caps an edge below what its processor and link carry, as for a licence or a transit bill. It gains
-  // nothing else, so it is off. See journal/admission.md.
+  // Caps an edge below what its processor and link carry. Off, as the edge measures those by itself. Set it
+  // where a licence or a transit bill is the limit. See journal/admission.md.
   std::int64_t max_viewers = 0;
   // Lets an edge keep its reserve on a link without filling it first. Unless set it is the network card's
   // speed, so set it in a virtual machine, or where the uplink is narrower. See journal/overload-redesign.md.
   std::string link_rate;
+  // With "direct" the edge sends its viewers' TCP itself, and a core admits about 1.2 times as many viewers.
+  // Off, as it needs privileges, bypasses the host's firewall and has met no real network card. Turn it on
+  // where the processor is an edge's limit. See journal/direct-transport.md.
+  std::string transport = "kernel";
+  std::string network_cards = "auto";
   ByteSize cache_memory{std::uint64_t{512} << 20};
   std::uint64_t spare_memory = cache::kUsualSpareMemory;  // No setting: it follows from the machine's memory.
   cache::DiskSettings disk;
@@ -80,6 +85,14 @@ struct Settings {
         "link_rate", link_rate,
         "The speed of the link to the viewers, like \"10 Gbit/s\". Unless set, that of the machine's "
         "physical network cards. Without either, the edge finds the limit when viewers first fill it.");
+    visit.text("transport", transport,
+               "Who sends the viewers' TCP: \"kernel\", or \"direct\" for the edge itself, which costs less, "
+               "needs privileges and bypasses the host's firewall. A change needs a restart.");
+    visit.text(
+        "network_cards", network_cards,
+        "The cards by which viewers' packets arrive, like \"eth0, eth1\", or \"none\". The edge attaches its "
+        "XDP program to them. Under the package's unit, \"auto\" is every physical card that is up. "
+        "A change needs a restart of the service.");
     visit.size("cache_memory", cache_memory, {std::uint64_t{1} << 20, std::uint64_t{1} << 40},
                "The most memory that cached segments take. Unless set, no more than half of the machine's or "
                "container's.");
@@ -118,8 +131,7 @@ struct ChannelSettings {
   Duration session_lifetime = 24h;
   Duration lease = 30min;
   // Fewer edges fetch the channel. The saving was not measured. Off, as viewers are then sent past nearer
-  // sites. Set it for a channel with a small, scattered audience. No journal entry covers it;
-  // journal/redirects.md has how sites are chosen.
+  // sites. Set it for a channel with a small, scattered audience. See journal/site-preferences.md.
   std::int64_t max_sites = 0;
   // A stolen edge then holds no key that makes access tokens. There is no figure to measure. Off, as the
   // backend must sign with a key pair of its own. Set it for a paid channel whose edges stand in other
@@ -143,7 +155,8 @@ struct ChannelSettings {
   // between IPv4 and IPv6, must start again. Turn it on for a paid channel whose players do that by
   // themselves. See journal/revocation.md.
   std::string bind_session = "none";
-  // Empty, as rights are the operator's to know. See journal/territories.md.
+  // Refuses viewers in all other countries. Off, as only the operator knows the rights, and edges need a
+  // `country_database`. Set it for a channel whose rights end at a border. See journal/territories.md.
   std::vector<std::string> countries;
   std::string why_closed;  // Not a setting: what is wrong with the stored ones, if anything.
 

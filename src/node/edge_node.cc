@@ -5,7 +5,8 @@
 #include "base/log.h"
 #include "edge/edge.h"
 #include "edge/serve/route.h"
-#include "net/io/ack_filter.h"
+#include "net/direct/transport.h"
+#include "net/io/card.h"
 #include "net/io/host_tuning.h"
 #include "node/cache_disk.h"
 #include "node/public_calls.h"
@@ -17,6 +18,9 @@ namespace tidewave::node {
 namespace {
 
 const metrics::GaugeDef kConnections{"tidewave_edge_connections", "Open connections on the viewers' ports."};
+const metrics::GaugeDef kDirectConnections{
+    "tidewave_edge_direct_connections",
+    "Open connections that the direct transport has taken over from the kernel."};
 const metrics::CounterDef kBytesSent{"tidewave_edge_sent_bytes_total",
                                      "Bytes sent to viewers, before encryption."};
 const metrics::CounterDef kMalformed{"tidewave_edge_malformed_requests_total",
@@ -28,7 +32,7 @@ const metrics::CounterDef kResumed{"tidewave_edge_tls_resumed_total",
                                    "TLS handshakes that resumed a session."};
 const metrics::CounterDef kFailedHandshakes{"tidewave_edge_tls_failed_total", "TLS handshakes that failed."};
 
-constexpr Duration kUpkeepPeriod = 500ms;
+constexpr Duration kMaintenancePeriod = 500ms;
 // For replies that are under way when the process is told to stop.
 constexpr Duration kLongestFarewell = 1s;
 
@@ -39,7 +43,7 @@ bool asks_for_master(std::string_view path) {
 // The viewers' ports on one loop, to which it belongs.
 class Listeners {
  public:
-  Listeners(net::Loop& loop, metrics::Registry& registry) : loop_(loop), registry_(registry) { upkeep(); }
+  Listeners(net::Loop& loop, metrics::Registry& registry) : loop_(loop), registry_(registry) { maintain(); }
 
   net::Loop& loop() const { return loop_; }
 
@@ -82,6 +86,7 @@ class Listeners {
         return static_cast<double>(stats.*field) - static_cast<double>(port.published.*field);
       };
       registry_.gauge(kConnections).Increment(change(&net::ServerStats::connections));
+      registry_.gauge(kDirectConnections).Increment(change(&net::ServerStats::direct_connections));
       registry_.counter(kBytesSent).Increment(change(&net::ServerStats::bytes_sent));
       registry_.counter(kMalformed).Increment(change(&net::ServerStats::refused));
       registry_.counter(kTimeouts).Increment(change(&net::ServerStats::timeouts));
@@ -108,10 +113,10 @@ class Listeners {
     }
   }
 
-  void upkeep() {
+  void maintain() {
     if (is_open()) reopen();
     publish_metrics();
-    timer_ = loop_.after(kUpkeepPeriod, [this] { upkeep(); });
+    timer_ = loop_.after(kMaintenancePeriod, [this] { maintain(); });
   }
 
   net::Loop& loop_;
@@ -135,6 +140,11 @@ class EdgeService final : public Service, public Node {
     configuration_ = configuration;
     listeners_.emplace_back(host_.loop(), host_.metrics());
     for (net::Loop& loop : other_loops_) listeners_.emplace_back(loop, host_.metrics());
+    direct_.resize(listeners_.size());
+    if (configuration.settings.transport == "direct") {
+      if (const Result<> opened = open_direct_transport(); !opened)
+        return fail(R"(transport = "direct" cannot start: {})", opened.error().message);
+    }
 
     edge::Ports ports{
         .shields = host_.transport(),
@@ -215,13 +225,25 @@ class EdgeService final : public Service, public Node {
     edge_->reconfigure(fleet, configuration_);
   }
 
+  Result<> open_direct_transport() {
+    if (!host_.xdp()) return fail(host_.xdp().error());
+    const auto guard = net::direct::ResetGuard::start();
+    if (!guard) return fail(guard.error());
+    for (std::size_t index = 0; index < listeners_.size(); ++index) {
+      auto transport = net::direct::Transport::open(listeners_[index].loop(), index, *host_.xdp(), *guard);
+      if (!transport) return fail(transport.error());
+      direct_[index] = *std::move(transport);
+    }
+    return {};
+  }
+
   // With TLS once that has been loaded.
   Result<> listen(const Setup& setup, std::uint16_t port) {
     if (port == 0) return {};
     net::ServerOptions options = viewer_port_options(setup, port, listeners_.size(), tls_);
     options.is_newcomer = asks_for_master;
-    if (net::ack_filter()) options.filter = *net::ack_filter();
     for (std::size_t index = 0; index < listeners_.size(); ++index) {
+      options.direct = direct_[index];
       if (Result<> listening = listeners_[index].listen(edge_->worker(index), options); !listening)
         return listening;
     }
@@ -261,9 +283,11 @@ class EdgeService final : public Service, public Node {
   std::optional<TicketKeyFollower> ticket_keys_;
   std::unique_ptr<Disk> cache_disk_;
   std::unique_ptr<edge::Edge> edge_;
+  std::vector<std::shared_ptr<net::direct::Transport>> direct_;  // For each loop. Null with the kernel's TCP.
   std::deque<Listeners> listeners_;
   std::vector<std::jthread> threads_;
-  const std::vector<std::string> missing_tuning_ = net::missing_tuning();
+  const std::vector<std::string> missing_tuning_ =
+      net::missing_tuning(host_.xdp().map([](const net::Xdp&) {}));
   bool is_listening_ = true;
   bool stopping_ = false;
   Handle farewell_timer_;

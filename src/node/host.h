@@ -15,7 +15,8 @@
 
 namespace tidewave::net {
 class Loop;
-}
+class Xdp;
+}  // namespace tidewave::net
 
 namespace tidewave::timeline {
 class State;
@@ -52,6 +53,8 @@ class Host {
   virtual Result<> serve_peers(http::Handler& handler) = 0;
   // The process's limit, which has been raised as far as it goes.
   virtual std::uint64_t descriptor_limit() const = 0;
+  // An edge's XDP program, or why it has none.
+  virtual const Result<net::Xdp>& xdp() const = 0;
 };
 
 // One role, running. Called on the first loop, and destroyed after that has stopped.

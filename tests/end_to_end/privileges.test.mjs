@@ -1,45 +1,97 @@
-// An edge with and without the capabilities that the package's unit grants.
+// An edge with and without the capabilities that the package's unit grants, in a network namespace of its own.
 import assert from "node:assert/strict";
-import { readFile } from "node:fs/promises";
+import { readFile, readdir, writeFile } from "node:fs/promises";
 import { test } from "node:test";
 
-import { Operator, printed } from "./support/operator.mjs";
+import { Operator, pidOf, printed } from "./support/operator.mjs";
+import { until } from "./support/process.mjs";
 
-const BPF_AND_PERFMON = (1n << 39n) | (1n << 38n);
+const BPF_PERFMON_AND_NET_ADMIN = (1n << 39n) | (1n << 38n) | (1n << 12n);
 
-/** @param {string} process */
-async function capabilitiesOf(process) {
-  const status = await readFile(`/proc/${process}/status`, "utf8");
+/** @param {string} task */
+async function capabilitiesOf(task) {
+  const status = await readFile(`/proc/${task}/status`, "utf8");
   return BigInt(`0x${/CapPrm:\s+(\w+)/.exec(status)?.[1]}`);
 }
 
-const granted = (await capabilitiesOf("self")) & BPF_AND_PERFMON;
-const skip = granted !== BPF_AND_PERFMON && "needs root, to grant CAP_BPF and CAP_PERFMON";
+const granted = (await capabilitiesOf("self")) & BPF_PERFMON_AND_NET_ADMIN;
+const skip = granted !== BPF_PERFMON_AND_NET_ADMIN && "needs root, to grant capabilities";
 
-for (const capabilities of ["-all,+bpf,+perfmon", "-all"]) {
+/**
+ * A cluster's files, and a namespace to run it in.
+ * @param {import("node:test").TestContext} t
+ * @param {(file: string) => string} edit Changes cluster.toml.
+ */
+async function prepare(t, edit) {
+  const operator = await Operator.begin(t);
+  const network = operator.start("unshare --net sh -c 'ip link set lo up; echo made; exec sleep infinity'");
+  await printed(network, /made/);
+  const inside = `nsenter --net --target ${network.process.pid}`;
+  await operator.run("tidewave init --dir . --edges 2 --base-port 0");
+  const file = await readFile(operator.path("cluster.toml"), "utf8");
+  await writeFile(operator.path("cluster.toml"), edit(file));
+  const lacks = async () => {
+    /** @type {Awaited<ReturnType<Operator["status"]>>} */
+    const { nodes } = JSON.parse(await operator.run(`${inside} tidewave status --json`));
+    const edge = nodes.find(({ name }) => name === "edge-0");
+    assert.equal(edge?.state, "ready");
+    return Object.keys(edge.figures).filter((name) => name.startsWith("lacks the acknowledgement filter"));
+  };
+  const isAttached = async () => /xdp/.test(await operator.run(`${inside} ip link show`));
+
+  return { operator, inside, lacks, isAttached };
+}
+
+for (const capabilities of ["-all,+bpf,+perfmon,+net_admin", "-all"]) {
   test(`an edge that starts with ${capabilities} is the same after restarts`, { skip }, async (t) => {
-    const operator = await Operator.begin(t);
-    await operator.run("tidewave init --dir . --edges 2 --base-port 0");
+    const { operator, inside, lacks, isAttached } = await prepare(t, (file) =>
+      file.replace('name = "edge-0"', '$&\nnetwork_cards = "lo"'),
+    );
     // With noroot, only ambient capabilities pass an exec, as for the unit's user.
     const limits = `--securebits +noroot --inh-caps ${capabilities} --ambient-caps ${capabilities}`;
-    const up = operator.start(`setpriv ${limits} --no-new-privs tidewave up`);
+    const up = operator.start(`${inside} setpriv ${limits} --no-new-privs tidewave up`);
     await printed(up, /nodes are ready/);
-    const lacks = async () => {
-      const edge = (await operator.status()).nodes.find(({ name }) => name === "edge-0");
-      assert.equal(edge?.state, "ready");
-      return Object.keys(edge.figures).filter((name) => name.startsWith("lacks the acknowledgement filter"));
-    };
 
     const before = await lacks();
     assert.equal(/CAP_BPF/.test(before.join()), capabilities === "-all" && !/BTF/.test(before.join()));
+    assert.equal(await isAttached(), capabilities !== "-all" && !/BTF/.test(before.join()));
     for (let restarts = 0; restarts < 2; restarts++) {
-      await operator.run("tidewave restart edge-0");
+      await operator.run(`${inside} tidewave restart edge-0`);
       assert.deepEqual(await lacks(), before);
+      assert.equal(await isAttached(), before.length === 0);
     }
-    const children = await readFile(`/proc/${up.process.pid}/task/${up.process.pid}/children`, "utf8");
-    for (const pid of children.trim().split(" ")) {
-      if ((await readFile(`/proc/${pid}/cmdline`, "utf8")).includes("\0edge\0"))
-        assert.equal(await capabilitiesOf(pid), 0n);
+    for (const pid of [pidOf(up, "edge-0"), pidOf(up, "edge-1")]) {
+      for (const thread of await readdir(`/proc/${pid}/task`))
+        assert.equal(await capabilitiesOf(`${pid}/task/${thread}`), 0n);
     }
+
+    // It could not start on the direct transport now, so it must not stop.
+    const file = await readFile(operator.path("cluster.toml"), "utf8");
+    await writeFile(
+      operator.path("cluster.toml"),
+      file.replace('name = "edge-0"', '$&\ntransport = "direct"'),
+    );
+    assert.match(
+      await operator.run(`${inside} tidewave restart edge-0`, 1),
+      /CAP_NET_RAW.*restart the service/,
+    );
+    assert.deepEqual(await lacks(), before);
+
+    // Paused, `up` does not start it again.
+    up.process.kill("SIGSTOP");
+    process.kill(pidOf(up, "edge-0"), "SIGKILL");
+    await until("a killed edge to leave no program", async () => !(await isAttached())).finally(() =>
+      up.process.kill("SIGCONT"),
+    );
   });
 }
+
+test("as root, an edge with a public address takes no card unless it is named", { skip }, async (t) => {
+  const { operator, inside, lacks, isAttached } = await prepare(t, (file) =>
+    file.replaceAll('"127.0.0.1"', '"192.0.2.1"\nlisten = "::"\nadmin_listen = "::"'),
+  );
+  await operator.run(`${inside} ip address add 192.0.2.1/32 dev lo`);
+  await printed(operator.start(`${inside} tidewave up`), /nodes are ready/);
+  assert.match((await lacks()).join(), /root and `network_cards`/);
+  assert.equal(await isAttached(), false);
+});

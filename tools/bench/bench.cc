@@ -120,9 +120,10 @@ Result<Contender> parse_contender(std::string_view text) {
       {"ats", {Kind::kTrafficServer, "/usr/bin/traffic_server"}},
       {"haproxy", {Kind::kHaproxy, "/usr/sbin/haproxy"}},
       {"varnish", {Kind::kVarnish, "/usr/sbin/varnishd"}}};
-  const std::size_t at = std::min(text.rfind('@'), text.size());
-  const std::string_view suffix = text.substr(at);
-  text.remove_suffix(suffix.size());
+  // A folder's name may hold an @ too.
+  const std::size_t at = std::min(text.find('@', text.rfind('/') + 1), text.size());
+  std::string_view suffixes = text.substr(at);
+  text.remove_suffix(suffixes.size());
   const auto kind = known.find(take_until(text, ':'));
   if (kind == known.end()) return fail("an edge is one of tidewave, nginx, ats, haproxy and varnish");
   Contender contender{std::string(kind->first), kind->second.first, kind->second.second};
@@ -131,10 +132,19 @@ Result<Contender> parse_contender(std::string_view text) {
     if (contender.name.empty() || text.empty()) return fail("write {}:NAME=PROGRAM", kind->first);
     contender.program = fs::absolute(text);
   }
-  if (!suffix.empty()) {
-    contender.name += suffix;
-    contender.congestion_control = suffix.substr(1);
+  contender.name += suffixes;
+  for (take_prefix(suffixes, "@"); !suffixes.empty();) {
+    const std::string_view suffix = take_until(suffixes, '@');
+    if (suffix == "direct") {
+      contender.direct = true;
+    } else if (suffix == "xdp") {
+      contender.xdp = true;
+    } else {
+      contender.congestion_control = suffix;
+    }
   }
+  if (contender.direct && contender.kind != Kind::kTidewave) return fail("only tidewave has @direct");
+  if (contender.xdp && contender.kind == Kind::kTidewave) return fail("tidewave needs no @xdp");
   // Near saturation nginx spends its time in page faults, unless malloc keeps the buffers that it frees.
   if (contender.kind == Kind::kNginx) {
     contender.environment = {"MALLOC_TRIM_THRESHOLD_=2000000000", "MALLOC_MMAP_THRESHOLD_=16000000",

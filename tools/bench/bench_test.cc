@@ -29,7 +29,13 @@ TEST(Arguments, AreChecked) {
   for (const char* list : {"x", "2-1", "-1", "99999"}) EXPECT_FALSE(parse_cores(list)) << list;
   EXPECT_EQ(parse_contender("tidewave:old=/bin/sh").value().name, "old");
   EXPECT_EQ(parse_contender("nginx:old=/bin/sh@reno").value().congestion_control, "reno");
-  for (const char* edge : {"squid", "nginx:new", "nginx:new=/nowhere"})
+  const Contender both = parse_contender("tidewave:old=/bin/sh@direct@reno").value();
+  EXPECT_TRUE(both.direct);
+  EXPECT_EQ(both.congestion_control, "reno");
+  EXPECT_EQ(both.name, "old@direct@reno");
+  EXPECT_TRUE(parse_contender("nginx:old=/bin/sh@xdp").value().xdp);
+  for (const char* edge :
+       {"squid", "tidewave:old=/bin/sh@xdp", "nginx:old=/bin/sh@direct", "nginx:new", "nginx:new=/nowhere"})
     EXPECT_FALSE(parse_contender(edge)) << edge;
 }
 

@@ -30,6 +30,8 @@ struct Contender {
   std::string program;
   std::vector<std::string> environment;  // "NAME=value".
   std::string congestion_control;        // The default of its namespace on the path. Empty: the machine's.
+  bool direct = false;                   // Tidewave's `transport = "direct"`.
+  bool xdp = false;                      // Another server gets Tidewave's acknowledgement filter.
 };
 
 struct Setup {

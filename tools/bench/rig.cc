@@ -36,6 +36,9 @@ Result<> Rig::start() {
   edge_ = std::move(*edge);
   edge_.plan.channels = {{.name = kChannel}};
   edge_.plan.ladder = setup_.ladder;
+  if (path_ && setup_.contender.xdp) {
+    if (Result<> lent = lend_xdp(); !lent) return lent;
+  }
   if (path_) entered_.emplace(path_->viewers());
   return await_edge().map([&] {
     family_ = edge_.family();
@@ -57,6 +60,14 @@ Result<> Rig::make_path() {
   const std::string& congestion = setup_.contender.congestion_control;
   return path_->set_sysctls(std::string(net::wanted_sysctls()) + method_.sysctls +
                             (congestion.empty() ? "" : "net.ipv4.tcp_congestion_control = " + congestion));
+}
+
+Result<> Rig::lend_xdp() {
+  return net::find_cards(path::Path::cards(setup_.edge_cores.size()))
+      .and_then([&](std::vector<net::Card> cards) {
+        return net::Xdp::attach(std::move(cards), {edge_.plan.edges.front().address.port});
+      })
+      .map([&](net::Xdp xdp) { xdp_ = std::move(xdp); });
 }
 
 // The first viewers show that the edge is ready, and bring every rendition into its cache.

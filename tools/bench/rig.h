@@ -8,6 +8,7 @@
 #include "bench/load.h"
 #include "bench/meter.h"
 #include "bench/trial.h"
+#include "net/io/card.h"
 #include "path/path.h"
 
 namespace tidewave::bench {
@@ -64,6 +65,7 @@ class Rig {
 
  private:
   Result<> make_path();
+  Result<> lend_xdp();
   Result<> await_edge();
 
   const Setup& setup_;
@@ -71,6 +73,7 @@ class Rig {
   std::unique_ptr<Meter> meter_;
   std::unique_ptr<path::Path> path_;
   std::optional<path::Namespace::Entered> entered_;
+  net::Xdp xdp_;
   RunningEdge edge_;
   ProcessFamily family_{{}};
 };

@@ -7,6 +7,7 @@
 #include "config/files.h"
 #include "config/secrets.h"
 #include "ops/free_ports.h"
+#include "path/path.h"
 
 namespace tidewave::bench {
 namespace {
@@ -18,12 +19,25 @@ Address address_of(const std::string& url) {
   return {view.host_address(), view.port_number()};
 }
 
-Result<> configure(const std::filesystem::path& file, std::size_t loops) {
+bool is_accepted(const std::filesystem::path& file, const Setup& setup) {
+  auto check = ops::Process::start(
+      {.command = {setup.contender.program, "check", "--config", file}, .log = "/dev/null"});
+  return check && check->wait() == 0;
+}
+
+Result<> configure(const std::filesystem::path& file, const Setup& setup) {
+  const std::size_t loops = setup.edge_cores.size();
   return config::load(file).and_then([&](config::Cluster cluster) {
     config::Values& edge = cluster.settings[config::Role::kEdge];
     if (loops > 1) edge["loops"] = static_cast<std::int64_t>(loops);
+    if (setup.contender.direct) edge["transport"] = std::string("direct");
     // Without a stated capacity, an edge lets its audience grow more slowly than the load does.
     edge["max_viewers"] = std::int64_t{100'000'000};
+    if (setup.cell.on_path) {
+      edge["network_cards"] = path::Path::cards(loops);
+      // The program of 0.2.0 does not know it.
+      if (config::save(cluster) && !is_accepted(file, setup)) edge.erase("network_cards");
+    }
     return config::save(cluster);
   });
 }
@@ -39,8 +53,7 @@ Result<std::string> init(const Setup& setup, const std::filesystem::path& folder
   auto process = ops::Process::start({.command = command, .log = log_of(setup)});
   if (!process) return fail(process.error());
   if (process->wait() != 0) return fail("init failed: {}", config::read_file(log_of(setup)).value_or(""));
-  if (const Result<> set = configure(folder / "cluster.toml", setup.edge_cores.size()); !set)
-    return fail(set.error());
+  if (const Result<> set = configure(folder / "cluster.toml", setup); !set) return fail(set.error());
   return config::read_file(folder / "nodes.json");
 }
 

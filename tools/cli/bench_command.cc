@@ -23,6 +23,7 @@ const std::map<std::string, bench::Measure> kMeasures{{"viewers", bench::Measure
 struct BenchArguments {
   bench::Options options;
   std::string edge = "tidewave";
+  std::string transport = "kernel";
   std::vector<std::string> beside;
   std::string peer_libraries;
   std::string measure = "viewers";
@@ -63,7 +64,8 @@ std::vector<bench::Cell> cells_of(const BenchArguments& arguments) {
 
 void run_bench(const BenchArguments& arguments) {
   bench::Options options = arguments.options;
-  options.contenders = {check(bench::parse_contender(arguments.edge))};
+  options.contenders = {
+      check(bench::parse_contender(arguments.edge + (arguments.transport == "direct" ? "@direct" : "")))};
   for (const std::string& text : arguments.beside)
     options.contenders.push_back(check(bench::parse_contender(text)));
   for (bench::Contender& contender : options.contenders) {
@@ -89,16 +91,45 @@ void run_bench(const BenchArguments& arguments) {
   check(bench::run(std::move(options)));
 }
 
+auto option_adder(CLI::App& command) {
+  return [&command](const char* name, auto& value, const char* type, const char* help) {
+    return command.add_option(name, value, help)->type_name(type);
+  };
+}
+
+void add_link_options(CLI::App& command, path::LinkMix& links) {
+  const auto add = option_adder(command);
+  add("--round-trips", links.round_trip_ms, "MS,...", "Of the path's links, in equal shares")
+      ->delimiter(',')
+      ->check(CLI::Range(0.0, 1000.0))
+      ->capture_default_str();
+  add("--link-rates", links.mbit, "MBIT,...", "Of the path's links, in equal shares")
+      ->delimiter(',')
+      ->check(CLI::Range(0.1, 10'000.0))
+      ->capture_default_str();
+  add("--queue", links.queue_ms, "MS", "How long a link needs to empty its full queue")
+      ->check(CLI::Range(1.0, 1000.0))
+      ->capture_default_str();
+  add("--loss", links.loss, "SHARE", "Of the packets to each viewer, at random")->check(CLI::Range(0.0, 0.5));
+  // Shows how an edge's sending fares beside another download in the home. It changes the load, and has no
+  // gain to measure. Off, as the manual's figures are for links with one viewer. Give it to compare
+  // congestion controls. See journal/realistic-path.md.
+  command.add_flag("--shared", links.shared, "Each link also carries a download that never ends");
+}
+
 void add_bench(CLI::App& app) {
   const auto arguments = std::make_shared<BenchArguments>();
   bench::Options& options = arguments->options;
   CLI::App& command = *app.add_subcommand(kBench.name, kBench.description);
-  const auto add = [&](const char* name, auto& value, const char* type, const char* help) {
-    return command.add_option(name, value, help)->type_name(type);
-  };
+  const auto add = option_adder(command);
   add("--edge", arguments->edge, "EDGE",
       "What to measure: tidewave, nginx, ats, haproxy or varnish, or KIND:NAME=PROGRAM for another build. On "
-      "the path, @reno after it names its congestion control")
+      "the path, @reno after it names its congestion control, and @xdp gives it Tidewave's acknowledgement "
+      "filter")
+      ->capture_default_str();
+  add("--transport", arguments->transport, "",
+      "Who sends the TCP of Tidewave's edge. In --beside, write tidewave@direct")
+      ->check(CLI::IsMember({"kernel", "direct"}))
       ->capture_default_str();
   add("--beside", arguments->beside, "EDGE,...", "Others to measure in turn with it, such as nginx")
       ->delimiter(',');
@@ -130,23 +161,7 @@ void add_bench(CLI::App& app) {
       "Other renditions than the usual six, with equal shares of the viewers")
       ->delimiter(',')
       ->check(CLI::Range(0.05, 50.0));
-  path::LinkMix& links = options.method.links;
-  add("--round-trips", links.round_trip_ms, "MS,...", "Of the path's links, in equal shares")
-      ->delimiter(',')
-      ->check(CLI::Range(0.0, 1000.0))
-      ->capture_default_str();
-  add("--link-rates", links.mbit, "MBIT,...", "Of the path's links, in equal shares")
-      ->delimiter(',')
-      ->check(CLI::Range(0.1, 10'000.0))
-      ->capture_default_str();
-  add("--queue", links.queue_ms, "MS", "How long a link needs to empty its full queue")
-      ->check(CLI::Range(1.0, 1000.0))
-      ->capture_default_str();
-  add("--loss", links.loss, "SHARE", "Of the packets to each viewer, at random")->check(CLI::Range(0.0, 0.5));
-  // Shows how an edge's sending fares beside another download in the home. It changes the load, and has no
-  // gain to measure. Off, as the manual's figures are for links with one viewer. Give it to compare
-  // congestion controls. See journal/realistic-path.md.
-  command.add_flag("--shared", links.shared, "Each link also carries a download that never ends");
+  add_link_options(command, options.method.links);
   add("--sysctl", arguments->sysctls, "NAME=VALUE", "For every edge on the path, on top of the package's");
   add("--interrupt-us", options.method.interrupt_us, "N",
       "On the path: the time between two interrupts of a receive queue")

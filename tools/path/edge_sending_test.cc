@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 #include <linux/sockios.h>
 #include <netinet/in.h>
+#include <sched.h>
 #include <sys/ioctl.h>
 #include <unistd.h>
 
@@ -11,7 +12,7 @@
 
 #include "net/client/transport.h"
 #include "net/http/server.h"
-#include "net/io/ack_filter.h"
+#include "net/io/card.h"
 #include "net/io/host_tuning.h"
 #include "path/path.h"
 
@@ -70,8 +71,8 @@ struct Case {
 class EdgeSending : public testing::TestWithParam<Case> {};
 
 TEST_P(EdgeSending, DeliversEveryByte) {
-  if (!net::ack_filter()) GTEST_SKIP() << net::ack_filter().error().message;
-  const auto path = Path::make({.mix = GetParam().links});
+  if (geteuid() != 0) GTEST_SKIP() << "XDP needs root";
+  const auto path = Path::make({.mix = GetParam().links, .interrupt_cores = {sched_getcpu()}});
   if (!path) GTEST_SKIP() << path.error().message;
   if (!(*path)->set_sysctls(net::wanted_sysctls())) GTEST_SKIP() << "this kernel lacks the package's sysctls";
   ASSERT_TRUE((*path)->viewers().set_sysctl(GetParam().viewers_sysctl, GetParam().value));
@@ -79,9 +80,10 @@ TEST_P(EdgeSending, DeliversEveryByte) {
   net::Loop loop;
   Segment segment;
   const Namespace::Entered among_servers((*path)->servers());
-  const auto server =
-      net::Server::listen(loop, segment, {.address = {"127.0.0.1", 80}, .filter = *net::ack_filter()});
+  const auto server = net::Server::listen(loop, segment, {.address = {"127.0.0.1", 80}});
   ASSERT_TRUE(server);
+  const auto xdp = net::Xdp::attach(net::find_cards(Path::cards(1)).value(), {80});
+  ASSERT_TRUE(xdp) << xdp.error().message;
   {
     const Namespace::Entered among_viewers((*path)->viewers());
     net::PooledTransport viewer(loop, "");

@@ -112,7 +112,9 @@ bool Forwarder::take_from_viewer(Time now) {
   if (!headers.is_tcp(size)) return size > 0;
   const std::uint64_t key = key_of(headers.ip.saddr, headers.tcp.source);
   const Time delay = link_of(headers.ip.saddr, headers.tcp.source, now).delay();
-  const auto hash = static_cast<std::uint32_t>(key * 0x9e3779b97f4a7c15 >> 32);
+  const auto steered = devices_.queue_of_port.find(ntohs(headers.tcp.dest));
+  const std::uint32_t hash =
+      steered != devices_.queue_of_port.end() ? steered->second : key * 0x9e3779b97f4a7c15 >> 32;
   slot_at(now + delay)
       .to_servers.push_back({{reinterpret_cast<const char*>(&headers.ip), size - sizeof(Offloads)}, hash});
   if (headers.tcp.rst) links_.erase(key);

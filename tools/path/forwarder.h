@@ -35,6 +35,7 @@ class Forwarder {
     Descriptor card;
     Descriptor home;
     std::span<const std::unique_ptr<ReceiveQueue>> queues;
+    std::map<std::uint16_t, std::uint32_t> queue_of_port;
   };
   // All connections from such an address share one link. The keys are in network order.
   using Homes = std::map<std::uint32_t, LinkSpec>;

@@ -73,6 +73,13 @@ Result<std::unique_ptr<Path>> Path::make(const Options& options) {
       .map([&] { return std::move(path); });
 }
 
+std::string Path::cards(std::size_t queues) {
+  std::string names;
+  for (std::size_t index = 0; index < queues; ++index)
+    names += (index > 0 ? ", " : "") + ReceiveQueue::card(index);
+  return names;
+}
+
 Result<> Path::set_sysctls(std::string_view lines) const {
   return set_sysctls_in(servers_, lines);
 }
@@ -121,6 +128,7 @@ Result<> Path::start_forwarders(const Options& options) {
   for (std::size_t i = 0; i < count; ++i) {
     Result<Forwarder::Devices> devices = open_devices();
     if (!devices) return fail(devices.error());
+    devices->queue_of_port = options.queue_of_port;
     forwarders_.push_back(std::make_unique<Forwarder>(std::move(*devices), options.mix.links(), homes));
     threads_.emplace_back(forward, std::ref(*forwarders_.back()),
                           options.cores.empty() ? std::nullopt : std::optional(options.cores[i]));

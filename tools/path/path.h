@@ -24,9 +24,14 @@ class Path {
     // Each of these cores has one of the servers' receive queues. Needs root.
     std::vector<int> interrupt_cores;
     Duration between_interrupts = 1ms;
+    // Gives a server a queue, and so a card, to itself. Packets for other ports are spread over all.
+    std::map<std::uint16_t, std::uint32_t> queue_of_port;
   };
 
   static Result<std::unique_ptr<Path>> make(const Options& options);
+
+  // The servers' devices with so many receive queues, as an edge's `network_cards` lists them.
+  static std::string cards(std::size_t queues);
 
   const Namespace& servers() const { return servers_; }
   const Namespace& viewers() const { return viewers_; }

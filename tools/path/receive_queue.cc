@@ -46,7 +46,7 @@ Result<std::unique_ptr<ReceiveQueue>> ReceiveQueue::make(const Namespace& server
                                                          const Options& options) {
   const std::string feed = fmt::format("feed{}", options.index);
   const std::string out = fmt::format("out{}", options.index);
-  const std::string in = fmt::format("in{}", options.index);
+  const std::string in = card(options.index);
   auto queue = std::make_unique<ReceiveQueue>();
   const Namespace::Entered entered(viewers);
   return servers

@@ -24,6 +24,9 @@ class ReceiveQueue {
   static Result<std::unique_ptr<ReceiveQueue>> make(const Namespace& servers, const Namespace& viewers,
                                                     const Options& options);
 
+  // The servers' device that has it.
+  static std::string card(std::size_t index) { return "in" + std::to_string(index); }
+
   // Takes an IP packet, unless the ring is full. May be called on any thread.
   bool send(std::string_view packet);
 

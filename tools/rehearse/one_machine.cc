@@ -33,15 +33,34 @@ bool has_cap(const Scenario& scenario) {
   return std::ranges::count(scenario.steps, Action::kCap, &Step::action) > 0;
 }
 
+// The direct transport needs XDP, and a card takes only one edge's program.
+Result<> give_each_edge_a_card(config::Cluster& cluster, path::Path::Options& options) {
+  for (config::NodeConfig& node : cluster.nodes) {
+    if (node.role != config::Role::kEdge) continue;
+    const std::size_t queue = options.interrupt_cores.size();
+    options.interrupt_cores.push_back(sched_getcpu());
+    options.queue_of_port[node.port] = options.queue_of_port[node.tls_port] = queue;
+    node.settings["network_cards"] = path::ReceiveQueue::card(queue);
+  }
+  return config::save(cluster);
+}
+
+bool is_direct(const config::Values& edge) {
+  const auto transport = edge.find("transport");
+  return transport != edge.end() && std::get<std::string>(transport->second) == "direct";
+}
+
 // Null if the scenario has none.
-Result<std::unique_ptr<path::Path>> make_path(const Scenario& scenario) {
+Result<std::unique_ptr<path::Path>> make_path(const Scenario& scenario, config::Cluster& cluster) {
   constexpr double kFullSizeViewersPerThread = 100;  // It also runs much of the edges' TCP.
   if (!scenario.path) return nullptr;
   if (has_cap(scenario))
     return fail("a cap limits loopback, so a scenario cannot have both a cap and a [path]");
   const double load = static_cast<double>(scenario.peak_viewers()) * std::max(scenario.byte_scale, 0.05);
-  return path::Path::make(
-      {.mix = *scenario.path, .threads = 1 + static_cast<std::size_t>(load / kFullSizeViewersPerThread)});
+  path::Path::Options options{.mix = *scenario.path,
+                              .threads = 1 + static_cast<std::size_t>(load / kFullSizeViewersPerThread)};
+  if (!is_direct(cluster.settings[config::Role::kEdge])) return path::Path::make(options);
+  return give_each_edge_a_card(cluster, options).and_then([&] { return path::Path::make(options); });
 }
 
 std::optional<std::string> doubt_about(path::Path* path) {
@@ -91,12 +110,6 @@ Result<Outcome> rehearse_on_this_machine(Run run) {
     if (!made) return fail(made.error());
     shaper = *made;
   }
-  const Result<std::unique_ptr<path::Path>> path = make_path(scenario);
-  if (!path) return fail(path.error());
-  if (const Result<> tuned = *path ? (*path)->set_sysctls(net::wanted_sysctls()) : Result<>(); !tuned)
-    return fail(tuned.error());
-  std::optional<path::Namespace::Entered> among_servers;
-  if (*path) among_servers.emplace((*path)->servers());
 
   const ops::TemporaryFolder scratch;
   auto cluster = ops::init({.dir = scratch.path(),
@@ -111,6 +124,13 @@ Result<Outcome> rehearse_on_this_machine(Run run) {
                             .channels = {{"match", scenario.match_settings}}});
   if (!cluster) return fail(cluster.error());
   run.cluster = std::move(*cluster);
+
+  const Result<std::unique_ptr<path::Path>> path = make_path(scenario, run.cluster);
+  if (!path) return fail(path.error());
+  if (const Result<> tuned = *path ? (*path)->set_sysctls(net::wanted_sysctls()) : Result<>(); !tuned)
+    return fail(tuned.error());
+  std::optional<path::Namespace::Entered> among_servers;
+  if (*path) among_servers.emplace((*path)->servers());
 
   fmt::print("{}: starting 3 origins, {} shields and {} edges for {} viewers and {:.0f} s.\n", scenario.title,
              scenario.shields, scenario.edges, scenario.peak_viewers(), to_seconds(scenario.length));

@@ -2,6 +2,7 @@
 
 #include <sys/epoll.h>
 
+#include "net/direct/transport.h"
 #include "net/http/first_bytes.h"
 #include "net/http/forwarding.h"
 
@@ -24,6 +25,8 @@ constexpr int kLongTurns = 2;
 constexpr Duration kLingerTime = 2s;
 constexpr Duration kLongestRoundTrip = 500ms;
 constexpr std::size_t kSmallReply = 1200;
+// A reply of this size is taken for a segment, which more will follow.
+constexpr std::size_t kWorthGoingDirect = 8 << 10;
 // Players come back every segment, so this spares them.
 constexpr Duration kCrowdedTimeout = 4s;
 // A connection's own objects.
@@ -41,7 +44,8 @@ Connection::Connection(Owner& owner, Service& service, Socket socket, const IpAd
       socket_(std::move(socket)),
       peer_(peer),
       awaits_proxy_header_(service.options.proxy_protocol_from.contains(peer)),
-      unsent_is_limited_(service.options.limits.unsent_in_kernel != 0) {
+      unsent_is_limited_(service.options.limits.unsent_in_kernel != 0),
+      may_go_direct_(service.options.direct != nullptr) {
   if (service.options.tls) {
     stream_ = make_tls_stream(*service.options.tls, service.stats);
   } else {
@@ -53,6 +57,7 @@ Connection::Connection(Owner& owner, Service& service, Socket socket, const IpAd
 Connection::~Connection() {
   if (protocol_) protocol_->detach();
   if (!output_ended_) stream_->say_goodbye(socket_);
+  if (is_direct_) --service_.stats.direct_connections;
 }
 
 void Connection::note_events(std::uint32_t epoll_events) {
@@ -88,7 +93,7 @@ void Connection::limit_output(std::optional<std::size_t> bytes) {
 }
 
 http::SocketCounters Connection::socket_counters() const {
-  http::SocketCounters counters = socket_.counters();
+  http::SocketCounters counters = stream_->counters(socket_);
   counters.backlog += unsent();
   return counters;
 }
@@ -101,7 +106,7 @@ void Connection::wind_down(Unanswered unanswered) {
     return;
   }
   // Anything that a client sends to a closed socket makes the kernel drop what it has yet to deliver.
-  if (handshaking() || (!advancing_ && current_phase() == Phase::kIdle && socket_.undelivered() == 0))
+  if (handshaking() || (!advancing_ && current_phase() == Phase::kIdle && stream_->undelivered(socket_) == 0))
     input_ended_ = true;
   if (protocol_) protocol_->wind_down();
 }
@@ -212,6 +217,7 @@ bool Connection::write() {
   if (before == 0 || !(writable_ || output_ended_)) return false;
 
   if (!output_ended_) {
+    if (may_go_direct_ && queued >= kWorthGoingDirect) offer_to_direct_transport();
     if (unsent_is_limited_ && blocked_) trust_quick_reader();
     // A connection's last reply then shares a packet with its end.
     if (before <= kSmallReply && !output_limit_ && protocol_ && protocol_->phase() == Phase::kClose)
@@ -228,9 +234,23 @@ bool Connection::write() {
   return unsent() < before;
 }
 
+void Connection::offer_to_direct_transport() {
+  if (is_unauthenticated() || protocol_->phase() == Phase::kClose || hung_up_ || input_ended_) return;
+  using Outcome = direct::Transport::Outcome;
+  const Outcome outcome = service_.options.direct->take_over(socket_, stream_, [this](std::uint32_t events) {
+    note_events(events);
+    owner_.schedule(*this);
+  });
+  may_go_direct_ = outcome == Outcome::kNotNow;
+  if (outcome != Outcome::kTaken) return;
+  is_direct_ = true;
+  unsent_is_limited_ = false;
+  ++service_.stats.direct_connections;
+}
+
 // Small writes cost more, so the limit is lifted once the client has taken it several times over in a second.
 void Connection::trust_quick_reader() {
-  const http::SocketCounters counters = socket_.counters();
+  const http::SocketCounters counters = stream_->counters(socket_);
   const double seconds = std::max(1.0, to_seconds(counters.sending));
   const auto enough = static_cast<double>(4 * service_.options.limits.unsent_in_kernel);
   if (static_cast<double>(counters.acknowledged) < enough * seconds) return;
@@ -239,9 +259,7 @@ void Connection::trust_quick_reader() {
 }
 
 Stream::Sent Connection::send_within_limit(SendQueue& queue) {
-  SendQueue part;
-  std::array<std::string_view, Socket::kMostPieces> places;
-  for (const std::string_view piece : queue.peek(places, *output_limit_)) part.push(Bytes(nullptr, piece));
+  SendQueue part = queue.first(Socket::kMostPieces, *output_limit_);
   const std::size_t offered = part.size();
   const Stream::Sent sent = stream_->send(socket_, part);
   queue.consume(offered - part.size());
@@ -268,8 +286,12 @@ bool Connection::settle() {
   if (phase_ == Phase::kClose && !output_ended_) {
     output_ended_ = true;
     stream_->say_goodbye(socket_);
-    socket_.close_output();
+    stream_->close_output(socket_);
   }
+  return has_work() || stream_->must_stay_open();
+}
+
+bool Connection::has_work() const {
   if (!input_ended_) return true;
   if (phase_ == Phase::kAnswer) return !held_.empty() || protocol_->answer_outlasts_input();
   return phase_ == Phase::kSend && unsent() > 0;
@@ -342,7 +364,7 @@ void Connection::measure_pace(Duration elapsed) {
     sent_since_ = 0;
     return;
   }
-  const auto undelivered = static_cast<std::int64_t>(socket_.undelivered());
+  const auto undelivered = static_cast<std::int64_t>(stream_->undelivered(socket_));
   const auto owed = static_cast<double>(replies) + static_cast<double>(undelivered);
   lagging_for_ += elapsed;
   const double due = owed * to_seconds(lagging_for_) / to_seconds(service_.options.limits.send_silence);
@@ -366,7 +388,7 @@ bool Connection::age(Duration elapsed) {
   if (within_limit) return true;
 
   // A slow reader can take minutes to make room in the socket, so only the kernel sees its progress.
-  const std::size_t undelivered = socket_.undelivered();
+  const std::size_t undelivered = stream_->undelivered(socket_);
   // A reply that only the kernel still has is being sent all the same.
   const bool is_sending = undelivered > 0 && (phase_ == Phase::kClose || phase_ == Phase::kIdle);
   if (is_sending && waited_ - elapsed < service_.options.limits.send_silence) return true;

@@ -60,7 +60,7 @@ class Connection final : private Protocol::Carrier {
   // Past its handshake and head, and moving: an accepted upload, or replies.
   bool makes_progress() const;
   // Holds what it held when it was last advanced.
-  bool is_at_rest() const { return phase_ == Phase::kIdle && lagging_for_ == 0s; }
+  bool is_at_rest() const { return phase_ == Phase::kIdle && lagging_for_ == 0s && !is_direct_; }
   // For how long it has made no progress.
   Duration stuck_for() const { return std::max(waited_, lagging_for_); }
 
@@ -87,6 +87,7 @@ class Connection final : private Protocol::Carrier {
   bool read();
   bool offer_held_input();
   bool write();
+  void offer_to_direct_transport();
   void trust_quick_reader();
   Stream::Sent send_within_limit(SendQueue& queue);
 
@@ -95,6 +96,7 @@ class Connection final : private Protocol::Carrier {
   std::size_t unsent() const;
   Phase current_phase() const;
   bool settle();
+  bool has_work() const;
   void restart_wait();
   void measure_pace(Duration elapsed);
   Duration timeout() const;
@@ -119,6 +121,8 @@ class Connection final : private Protocol::Carrier {
   bool awaits_proxy_header_;
   bool balancer_ended_tls_ = false;
   bool unsent_is_limited_;
+  bool may_go_direct_;
+  bool is_direct_ = false;
   bool readable_ = false;
   bool writable_ = true;
   bool blocked_ = false;  // The last write filled the socket.

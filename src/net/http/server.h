@@ -13,6 +13,9 @@
 namespace tidewave::net {
 
 class TlsServer;
+namespace direct {
+class Transport;
+}  // namespace direct
 
 struct ServerLimits {
   std::size_t head_size = 16 << 10;  // The request line and all headers.
@@ -64,8 +67,9 @@ struct ServerOptions {
   // While requests wait, it gets as much of the loop as all else does. For one whose requests make that work.
   bool takes_half_the_loop = false;
   std::shared_ptr<const TlsServer> tls;  // Plain HTTP without it.
+  // The loop's own. It takes a viewer's connection over from the kernel at its first large reply.
+  std::shared_ptr<direct::Transport> direct;
   ServerLimits limits;
-  std::optional<int> filter;       // See ack_filter.h.
   NetworkSet trusted_proxies;      // Whose X-Forwarded-For is believed.
   NetworkSet proxy_protocol_from;  // Whose connections must begin with a PROXY header.
   std::string error_headers;       // Whole lines, added to the refusals that the server makes by itself.
@@ -84,9 +88,10 @@ struct ServerOptions {
   std::function<bool(int descriptor)> admits;
 };
 
-// All but `connections` only grow.
+// All but the first two only grow.
 struct ServerStats {
   std::uint64_t connections = 0;
+  std::uint64_t direct_connections = 0;
   std::uint64_t accepted = 0;
   std::uint64_t requests = 0;
   std::uint64_t bytes_sent = 0;  // Given to the kernel, before encryption.

@@ -28,6 +28,19 @@ std::span<std::string_view> SendQueue::peek(std::span<std::string_view> views, s
   return views.first(count);
 }
 
+SendQueue SendQueue::first(std::size_t pieces, std::size_t limit) const {
+  SendQueue part;
+  for (std::size_t i = first_; i < std::min(pieces_.size(), first_ + pieces) && part.size() < limit; ++i)
+    part.push(pieces_[i].slice(i == first_ ? offset_ : 0, limit - part.size()));
+  return part;
+}
+
+Bytes SendQueue::take(std::size_t limit) {
+  Bytes piece = pieces_[first_].slice(offset_, limit);
+  consume(piece.size());
+  return piece;
+}
+
 void SendQueue::consume(std::size_t size) {
   assert(size <= size_);
   size_ -= size;

@@ -59,6 +59,10 @@ class SendQueue {
   std::span<const Bytes> pieces() const { return std::span(pieces_).subspan(first_); }
   // Fills `views` with the first `limit` bytes, or as many as it has places for. Gives the part filled.
   std::span<std::string_view> peek(std::span<std::string_view> views, std::size_t limit) const;
+  // As peek(), but as a queue that shares the bytes' ownership.
+  SendQueue first(std::size_t pieces, std::size_t limit) const;
+  // Removes the first piece, or `limit` bytes of it.
+  Bytes take(std::size_t limit);
   void consume(std::size_t size);
 
  private:

@@ -5,7 +5,7 @@
 
 #include "base/assets.h"
 #include "base/text.h"
-#include "net/io/ack_filter.h"
+#include "net/io/card.h"
 
 namespace tidewave::net {
 
@@ -30,11 +30,15 @@ std::vector<std::string> missing_sysctls(const std::filesystem::path& proc_sys) 
   return missing;
 }
 
-std::vector<std::string> missing_tuning() {
+std::vector<std::string> missing_tuning(const Result<>& filter) {
   std::vector<std::string> missing = missing_sysctls();
   for (std::string& line : missing) line.insert(0, "the sysctl ");
-  if (!ack_filter()) missing.push_back("the acknowledgement filter: " + ack_filter().error().message);
+  if (!filter) missing.push_back("the acknowledgement filter: " + filter.error().message);
   return missing;
+}
+
+std::vector<std::string> missing_tuning() {
+  return missing_tuning(Xdp::load().map([](const BpfObject&) {}));
 }
 
 }  // namespace tidewave::net

@@ -6,6 +6,8 @@
 #include <string_view>
 #include <vector>
 
+#include "base/result.h"
+
 namespace tidewave::net {
 
 // The package's file for sysctl.d.
@@ -13,6 +15,8 @@ std::string_view wanted_sysctls();
 // Those of its lines that the host's values do not meet. A higher number does.
 std::vector<std::string> missing_sysctls(const std::filesystem::path& proc_sys = "/proc/sys");
 // Those, and what the acknowledgement filter lacks, each in words for an operator.
+std::vector<std::string> missing_tuning(const Result<>& filter);
+// The same for an edge with the caller's privileges.
 std::vector<std::string> missing_tuning();
 
 }  // namespace tidewave::net

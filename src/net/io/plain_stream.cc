@@ -93,6 +93,13 @@ class PlainStream final : public Stream {
     if (cork) socket.cork(false);
     return result;
   }
+
+  std::optional<RecordLayer*> record_layer() override { return nullptr; }
+
+  Decoded decode(std::string_view input) override {
+    thread_local std::string copy;
+    return {.data = copy.assign(input)};
+  }
 };
 
 }  // namespace

@@ -52,6 +52,15 @@ Socket above_all_connections(Socket listener) {
   return listener;
 }
 
+// Of either family. Both keep the port in the same place.
+Socket::End end_at(const sockaddr_in6& address) {
+  const std::string_view bytes(reinterpret_cast<const char*>(&address), sizeof address);
+  return {IpAddress::from_bytes(address.sin6_family == AF_INET
+                                    ? bytes.substr(offsetof(sockaddr_in, sin_addr), sizeof(in_addr))
+                                    : bytes.substr(offsetof(sockaddr_in6, sin6_addr), sizeof(in6_addr))),
+          ntohs(address.sin6_port)};
+}
+
 }  // namespace
 
 Transfer Transfer::from_return_value(long value) {
@@ -88,11 +97,27 @@ Socket::~Socket() {
   if (is_open()) close(descriptor_);
 }
 
-std::uint16_t Socket::local_port() const {
-  sockaddr_in6 address{};  // Both families keep the port in the same place.
+Socket::End Socket::local_end() const {
+  sockaddr_in6 address{};
   socklen_t size = sizeof address;
   getsockname(descriptor_, reinterpret_cast<sockaddr*>(&address), &size);
-  return ntohs(address.sin6_port);
+  return end_at(address);
+}
+
+Socket::End Socket::remote_end() const {
+  sockaddr_in6 address{};
+  socklen_t size = sizeof address;
+  getpeername(descriptor_, reinterpret_cast<sockaddr*>(&address), &size);
+  return end_at(address);
+}
+
+std::optional<Socket::End> Socket::original_local_end(bool is_v4) const {
+  constexpr int kOriginalDestination = 80;  // SO_ORIGINAL_DST and IP6T_SO_ORIGINAL_DST.
+  sockaddr_in6 address{};
+  socklen_t size = sizeof address;
+  if (getsockopt(descriptor_, is_v4 ? IPPROTO_IP : IPPROTO_IPV6, kOriginalDestination, &address, &size) != 0)
+    return std::nullopt;
+  return end_at(address);
 }
 
 Socket Socket::accept(IpAddress& peer) const {
@@ -100,10 +125,7 @@ Socket Socket::accept(IpAddress& peer) const {
   socklen_t size = sizeof address;
   Socket accepted(
       accept4(descriptor_, reinterpret_cast<sockaddr*>(&address), &size, SOCK_NONBLOCK | SOCK_CLOEXEC));
-  const std::string_view bytes(reinterpret_cast<const char*>(&address), sizeof address);
-  peer = IpAddress::from_bytes(address.sin6_family == AF_INET
-                                   ? bytes.substr(offsetof(sockaddr_in, sin_addr), sizeof(in_addr))
-                                   : bytes.substr(offsetof(sockaddr_in6, sin6_addr), sizeof(in6_addr)));
+  peer = end_at(address).address;
   return accepted;
 }
 
@@ -186,10 +208,6 @@ void Socket::limit_unsent(std::size_t bytes) const {
 std::size_t Socket::kernel_memory() const {
   const auto memory = memory_of(descriptor_);
   return std::size_t{memory[SK_MEMINFO_RMEM_ALLOC]} + memory[SK_MEMINFO_WMEM_QUEUED];
-}
-
-void Socket::attach_filter(int program) const {
-  set_option(descriptor_, SOL_SOCKET, SO_ATTACH_BPF, program);
 }
 
 std::size_t Socket::room() const {

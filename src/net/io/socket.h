@@ -37,7 +37,15 @@ class Socket {
 
   int descriptor() const { return descriptor_; }
   bool is_open() const { return descriptor_ >= 0; }
-  std::uint16_t local_port() const;
+  struct End {
+    IpAddress address;
+    std::uint16_t port = 0;
+  };
+  End local_end() const;
+  End remote_end() const;
+  // What the client connected to, if the kernel tracks the connection.
+  std::optional<End> original_local_end(bool is_v4) const;
+  std::uint16_t local_port() const { return local_end().port; }
 
   // Gives a closed socket, and leaves the cause in errno, if there is no connection to take.
   Socket accept(IpAddress& peer) const;
@@ -64,8 +72,6 @@ class Socket {
   // Makes the kernel take no more while it holds so many bytes that it cannot send yet. Zero lifts the limit.
   // Connections inherit it from their listener.
   void limit_unsent(std::size_t bytes) const;
-  // Has the kernel run a BPF program on each packet that arrives. Connections inherit it from their listener.
-  void attach_filter(int program) const;
   // About how many bytes the kernel would take now.
   std::size_t room() const;
 

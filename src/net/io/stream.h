@@ -14,6 +14,8 @@ namespace tidewave::net {
 // The most that one receive() takes from the socket.
 constexpr std::size_t kReadSize = 64 << 10;
 
+class RecordLayer;
+
 class Stream {
  public:
   struct Received {
@@ -30,12 +32,28 @@ class Stream {
   virtual Sent send(const Socket& socket, SendQueue& queue) = 0;
   // Tells the client that nothing follows: close_notify under TLS, and otherwise nothing.
   virtual void say_goodbye(const Socket& /*socket*/) {}
+  virtual void close_output(const Socket& socket) { socket.close_output(); }
+  // Whether closing now would lose replies that it has taken. If so, it becomes writable when that ends.
+  virtual bool must_stay_open() { return false; }
+  virtual std::size_t undelivered(const Socket& socket) const { return socket.undelivered(); }
+  virtual http::SocketCounters counters(const Socket& socket) const { return socket.counters(); }
 
   // Bytes taken from the queue, or the stream's own, that the socket has not taken yet.
   virtual std::size_t unsent() const { return 0; }
   virtual Footprint footprint() const { return {}; }
   virtual bool handshaking() const { return false; }
   virtual bool chose_http2() const { return false; }
+
+  // For the direct transport, which takes the socket's place.
+  struct Decoded {
+    std::string_view data;    // As that of Received.
+    std::string_view answer;  // Records of TLS's own, to be sent. Valid as long.
+    bool ended = false;
+    bool failed = false;  // Nothing may be sent after `answer`.
+  };
+  // What seals its output: null if that is plain, and no value if it cannot be taken over.
+  virtual std::optional<RecordLayer*> record_layer() { return std::nullopt; }
+  virtual Decoded decode(std::string_view /*input*/) { return {.ended = true, .failed = true}; }
 };
 
 std::unique_ptr<Stream> make_plain_stream();

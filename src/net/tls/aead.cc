@@ -99,7 +99,7 @@ class Avx512Gcm final : public Aead {
     gcm_context_data state;
     routines_.begin(&key_, &state, as_octets(nonce.data()), as_octets(header.data()), header.size());
     for (const std::string_view piece : pieces) {
-      routines_.encrypt(&key_, &state, as_octets(out), as_octets(piece.data()), piece.size());
+      encrypt(state, piece, out);
       out += piece.size();
     }
     routines_.finish(&key_, &state, as_octets(out), kTagSize);
@@ -116,6 +116,21 @@ class Avx512Gcm final : public Aead {
   }
 
  private:
+  // A segment is seldom in the processor's cache, and the cipher alone would wait for each few lines of it.
+  // Asking for a little at a time lets memory and the cipher work at once. What lies past the piece's end is
+  // usually the next record.
+  void encrypt(gcm_context_data& state, std::string_view piece, char* out) {
+    constexpr std::size_t kStride = 3072;  // Four turns of the library's widest loop.
+    constexpr std::size_t kAhead = 2 * kStride;
+    constexpr std::size_t kCacheLine = 64;
+    for (std::size_t at = 0; at < piece.size(); at += kStride) {
+      const std::string_view part = piece.substr(at, kStride);
+      for (std::size_t line = 0; piece.size() > kStride && line < part.size(); line += kCacheLine)
+        __builtin_prefetch(part.data() + kAhead + line);
+      routines_.encrypt(&key_, &state, as_octets(out + at), as_octets(part.data()), part.size());
+    }
+  }
+
   const GcmRoutines& routines_;
   alignas(64) gcm_key_data key_;
 };

@@ -9,18 +9,6 @@ constexpr std::size_t kLargestSealed = kRecordContentSize + 256;
 // Key updates, warnings and empty records cost us work and carry no data, so their number is limited.
 constexpr int kMostRecordsWithoutData = 32;
 
-// A segment is seldom in the processor's cache, and the cipher alone would fetch it a few lines at a time.
-void prefetch_next_record(const SendQueue& plain) {
-  constexpr std::size_t kCacheLine = 64;
-  if (plain.size() <= kRecordContentSize) return;
-  std::array<std::string_view, 8> places;
-  std::size_t skip = kRecordContentSize;
-  for (const std::string_view piece : plain.peek(places, 2 * kRecordContentSize)) {
-    for (std::size_t at = skip; at < piece.size(); at += kCacheLine) __builtin_prefetch(&piece[at]);
-    skip -= std::min(skip, piece.size());
-  }
-}
-
 }  // namespace
 
 Aead::Nonce nonce_for(Aead::Nonce iv, std::uint64_t sequence) {
@@ -64,11 +52,22 @@ TlsEngine::State RecordLayer::on_content(Type type, std::string_view content, Bu
 bool RecordLayer::seal(SendQueue& plain, Buffer& wire) {
   if (!prepare_to_write(wire)) return false;
   std::array<std::string_view, kMostPieces> places;
-  prefetch_next_record(plain);
   const auto pieces = plain.peek(places, kRecordContentSize);
   write_record(Type::kData, pieces, wire);
   plain.consume(size_of(pieces));
   return true;
+}
+
+std::optional<RecordLayer::Reserved> RecordLayer::reserve(Buffer& wire) {
+  if (!prepare_to_write(wire)) return std::nullopt;
+  return next_record();
+}
+
+void RecordLayer::write_record(Type type, std::span<const std::string_view> pieces, Buffer& wire) {
+  const std::size_t size = size_of(pieces) + overhead();
+  const Reserved record = next_record();
+  record.sealer->seal(record.sequence, type, pieces, wire.prepare(size));
+  wire.commit(size);
 }
 
 void RecordLayer::close(Buffer& wire) {

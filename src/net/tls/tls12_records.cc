@@ -9,6 +9,25 @@
 
 namespace tidewave::net {
 
+class Tls12Records::Sealer final : public RecordSealer {
+ public:
+  Sealer(Key key, std::size_t sent_nonce_size) : key_(std::move(key)), sent_nonce_size_(sent_nonce_size) {}
+
+  void seal(std::uint64_t sequence, Type type, std::span<const std::string_view> pieces,
+            char* out) const override {
+    const std::size_t size = size_of(pieces);
+    const Aead::Nonce nonce = nonce_for(key_.iv, sequence);
+    const auto covered = covered_by_tag(sequence, header_for(type, size));
+    out = std::ranges::copy(header_for(type, sent_nonce_size_ + size + Aead::kTagSize), out).out;
+    out = std::ranges::copy(std::span(nonce).last(sent_nonce_size_), out).out;
+    key_.aead->seal(nonce, {covered.data(), covered.size()}, pieces, out);
+  }
+
+ private:
+  Key key_;
+  std::size_t sent_nonce_size_;
+};
+
 Tls12Records::Tls12Records(Cipher cipher, const Secrets& secrets, std::uint64_t records_per_key)
     : records_per_key_(records_per_key), sent_nonce_size_(cipher == Cipher::kChaCha20Poly1305 ? 0 : 8) {
   static EVP_KDF* const kdf = EVP_KDF_fetch(nullptr, OSSL_KDF_NAME_TLS1_PRF, nullptr);
@@ -21,9 +40,10 @@ Tls12Records::Tls12Records(Cipher cipher, const Secrets& secrets, std::uint64_t 
          block);
   const std::string_view keys(block.data(), block.size());
   reading_.aead = Aead::make(cipher, keys.substr(0, key_size));
-  writing_.aead = Aead::make(cipher, keys.substr(key_size, key_size));
+  Key writing{Aead::make(cipher, keys.substr(key_size, key_size))};
   keys.copy(reading_.iv.data(), iv_size, 2 * key_size);
-  keys.copy(writing_.iv.data(), iv_size, 2 * key_size + iv_size);
+  keys.copy(writing.iv.data(), iv_size, 2 * key_size + iv_size);
+  sealer_ = std::make_shared<Sealer>(std::move(writing), sent_nonce_size_);
   OPENSSL_cleanse(block.data(), block.size());
 }
 
@@ -39,12 +59,12 @@ TlsEngine::State Tls12Records::open_record(std::string_view header, std::string_
                                            Buffer& wire) {
   if (sealed.size() < sent_nonce_size_ + Aead::kTagSize) return fail_with(Alert::kBadRecordMac, wire);
   const std::size_t size = sealed.size() - sent_nonce_size_ - Aead::kTagSize;
-  Aead::Nonce nonce = nonce_for(reading_.iv, reading_.sequence);
+  Aead::Nonce nonce = nonce_for(reading_.iv, read_);
   sealed.copy(nonce.data() + nonce.size() - sent_nonce_size_, sent_nonce_size_);
   const Type type{header[0]};
   Header inner = header_for(type, size);
   header.copy(inner.data(), 3);  // The version is covered as it came.
-  const auto covered = covered_by_tag(reading_.sequence++, inner);
+  const auto covered = covered_by_tag(read_++, inner);
   char* out = plain.prepare(size);
   if (!reading_.aead->open(nonce, {covered.data(), covered.size()}, sealed.substr(sent_nonce_size_), out)) {
     return fail_with(Alert::kBadRecordMac, wire);
@@ -57,18 +77,6 @@ TlsEngine::State Tls12Records::open_record(std::string_view header, std::string_
 TlsEngine::State Tls12Records::on_handshake(std::string_view /*content*/, Buffer& wire) {
   write_alert(Level::kWarning, Alert::kNoRenegotiation, wire);
   return State::kOpen;
-}
-
-void Tls12Records::write_record(Type type, std::span<const std::string_view> pieces, Buffer& wire) {
-  const std::size_t size = size_of(pieces);
-  const Aead::Nonce nonce = nonce_for(writing_.iv, writing_.sequence);
-  const auto covered = covered_by_tag(writing_.sequence++, header_for(type, size));
-  const std::size_t sealed_size = sent_nonce_size_ + size + Aead::kTagSize;
-  char* out = wire.prepare(kHeaderSize + sealed_size);
-  out = std::ranges::copy(header_for(type, sealed_size), out).out;
-  out = std::ranges::copy(std::span(nonce).last(sent_nonce_size_), out).out;
-  writing_.aead->seal(nonce, {covered.data(), covered.size()}, pieces, out);
-  wire.commit(kHeaderSize + sealed_size);
 }
 
 }  // namespace tidewave::net

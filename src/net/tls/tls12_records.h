@@ -20,11 +20,13 @@ class Tls12Records final : public RecordLayer {
 
   Tls12Records(Cipher cipher, const Secrets& secrets, std::uint64_t records_per_key);
 
+  std::size_t overhead() const override { return kHeaderSize + sent_nonce_size_ + Aead::kTagSize; }
+
  private:
-  struct Direction {
+  class Sealer;
+  struct Key {
     std::unique_ptr<Aead> aead;
     Aead::Nonce iv{};
-    std::uint64_t sequence = 1;  // Finished was record 0.
   };
 
   static std::array<char, 13> covered_by_tag(std::uint64_t sequence, const Header& header);
@@ -32,11 +34,13 @@ class Tls12Records final : public RecordLayer {
   State open_record(std::string_view header, std::string_view sealed, Buffer& plain, Buffer& wire) override;
   State on_handshake(std::string_view content, Buffer& wire) override;
   bool survives(Level level, Alert /*alert*/) const override { return level == Level::kWarning; }
-  bool prepare_to_write(Buffer& /*wire*/) override { return writing_.sequence < records_per_key_; }
-  void write_record(Type type, std::span<const std::string_view> pieces, Buffer& wire) override;
+  bool prepare_to_write(Buffer& /*wire*/) override { return written_ < records_per_key_; }
+  Reserved next_record() override { return {sealer_, written_++}; }
 
-  Direction reading_;
-  Direction writing_;
+  Key reading_;
+  std::shared_ptr<const RecordSealer> sealer_;
+  std::uint64_t read_ = 1;  // Finished was record 0, in both directions.
+  std::uint64_t written_ = 1;
   std::uint64_t records_per_key_;
   std::size_t sent_nonce_size_;  // How much of the nonce's end each record carries.
 };

@@ -94,20 +94,33 @@ bool Tls13Records::prepare_to_write(Buffer& wire) {
   if (std::exchange(owes_key_update_, false) || writing_.sequence() >= records_per_key_) {
     write_record(Type::kHandshake, std::array{kKeyUpdateHead, "\0"sv}, wire);
     writing_.update();
+    sealer_.reset();
   }
   return true;
 }
 
-void Tls13Records::write_record(Type type, std::span<const std::string_view> pieces, Buffer& wire) {
-  const char last = static_cast<char>(type);
-  std::array<std::string_view, kMostPieces + 1> inner;
-  *std::ranges::copy(pieces, inner.begin()).out = {&last, 1};
-  const std::size_t size = size_of(pieces) + 1 + Aead::kTagSize;
-  const Header header = header_for(Type::kData, size);
-  char* out = std::ranges::copy(header, wire.prepare(kHeaderSize + size)).out;
-  writing_.aead().seal(writing_.take_nonce(), {header.data(), kHeaderSize},
-                       std::span(inner).first(pieces.size() + 1), out);
-  wire.commit(kHeaderSize + size);
+class Tls13Records::Sealer final : public RecordSealer {
+ public:
+  explicit Sealer(const TrafficKeys& keys) : aead_(keys.share_aead()), iv_(keys.iv()) {}
+
+  void seal(std::uint64_t sequence, Type type, std::span<const std::string_view> pieces,
+            char* out) const override {
+    const char last = static_cast<char>(type);
+    std::array<std::string_view, kMostPieces + 1> inner;
+    *std::ranges::copy(pieces, inner.begin()).out = {&last, 1};
+    const Header header = header_for(Type::kData, size_of(pieces) + 1 + Aead::kTagSize);
+    aead_->seal(nonce_for(iv_, sequence), {header.data(), kHeaderSize},
+                std::span(inner).first(pieces.size() + 1), std::ranges::copy(header, out).out);
+  }
+
+ private:
+  std::shared_ptr<Aead> aead_;
+  Aead::Nonce iv_;
+};
+
+RecordLayer::Reserved Tls13Records::next_record() {
+  if (!sealer_) sealer_ = std::make_shared<Sealer>(writing_);
+  return {sealer_, writing_.take_sequence()};
 }
 
 }  // namespace tidewave::net

@@ -18,7 +18,10 @@ class TrafficKeys {
   ~TrafficKeys();
 
   Aead& aead() { return *aead_; }
-  Aead::Nonce take_nonce() { return nonce_for(iv_, sequence_++); }
+  std::shared_ptr<Aead> share_aead() const { return aead_; }
+  const Aead::Nonce& iv() const { return iv_; }
+  std::uint64_t take_sequence() { return sequence_++; }
+  Aead::Nonce take_nonce() { return nonce_for(iv_, take_sequence()); }
   std::uint64_t sequence() const { return sequence_; }
   // Moves on to the next secret.
   void update();
@@ -27,7 +30,7 @@ class TrafficKeys {
   void derive_key();
   void expand(std::string_view label, std::span<char> out) const;
 
-  std::unique_ptr<Aead> aead_;
+  std::shared_ptr<Aead> aead_;
   std::uint64_t sequence_;
   Aead::Nonce iv_{};
   Cipher cipher_;
@@ -40,15 +43,20 @@ class Tls13Records final : public RecordLayer {
   Tls13Records(TrafficKeys reading, TrafficKeys writing, std::uint64_t records_per_key)
       : reading_(std::move(reading)), writing_(std::move(writing)), records_per_key_(records_per_key) {}
 
+  std::size_t overhead() const override { return kHeaderSize + 1 + Aead::kTagSize; }
+
  private:
+  class Sealer;
+
   State open_record(std::string_view header, std::string_view sealed, Buffer& plain, Buffer& wire) override;
   State on_handshake(std::string_view content, Buffer& wire) override;
   bool survives(Level /*level*/, Alert alert) const override { return alert == Alert::kUserCanceled; }
   bool prepare_to_write(Buffer& wire) override;
-  void write_record(Type type, std::span<const std::string_view> pieces, Buffer& wire) override;
+  Reserved next_record() override;
 
   TrafficKeys reading_;
   TrafficKeys writing_;
+  std::shared_ptr<const RecordSealer> sealer_;  // For the present key, once that has been used.
   std::uint64_t records_per_key_;
   std::string key_update_;  // The part of one that has come: it may span records.
   bool owes_key_update_ = false;

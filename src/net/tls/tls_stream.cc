@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "net/io/stream.h"
-#include "net/tls/tls_engine.h"
+#include "net/tls/record_layer.h"
 
 namespace tidewave::net {
 namespace {
@@ -20,16 +20,25 @@ Buffer& wire_buffer() {
   return wire;
 }
 
+// Likewise.
+Buffer& plain_buffer() {
+  thread_local Buffer plain;
+  plain.clear();
+  return plain;
+}
+
 class TlsStream final : public Stream {
  public:
   TlsStream(const TlsServer& tls, ServerStats& stats) : tls_(tls), stats_(stats) {}
 
   Received receive(const Socket& socket) override {
     thread_local std::vector<char> raw(kReadSize);
-    thread_local Buffer plain;
-    plain.clear();
+    Buffer& plain = plain_buffer();
+    Buffer& wire = wire_buffer();
     const Transfer read = socket.receive(raw);
-    if (read.bytes > 0) open({raw.data(), read.bytes}, plain);
+    if (read.bytes > 0) open({raw.data(), read.bytes}, plain, wire);
+    remainder_.append(wire.view());
+    if (remainder_.size() > kMostUnsent) state_ = TlsEngine::State::kFailed;
     return {plain.view(), read.bytes == raw.size(), read.ended || state_ != TlsEngine::State::kOpen};
   }
 
@@ -56,14 +65,27 @@ class TlsStream final : public Stream {
   bool handshaking() const override { return !established_; }
   bool chose_http2() const override { return http2_; }
 
+  std::optional<RecordLayer*> record_layer() override {
+    auto* const records = dynamic_cast<RecordLayer*>(engine_.get());
+    if (records == nullptr || state_ != TlsEngine::State::kOpen) return std::nullopt;
+    return records;
+  }
+
+  Decoded decode(std::string_view input) override {
+    Buffer& plain = plain_buffer();
+    Buffer& wire = wire_buffer();
+    if (!input.empty()) open(input, plain, wire);
+    return {plain.view(), wire.view(), state_ != TlsEngine::State::kOpen,
+            state_ == TlsEngine::State::kFailed};
+  }
+
  private:
-  void open(std::string_view input, Buffer& plain) {
+  void open(std::string_view input, Buffer& plain, Buffer& wire) {
     const bool continues = !partial_.empty();
     if (continues) {
       partial_.append(input);
       input = partial_.view();
     }
-    Buffer& wire = wire_buffer();
     if (!established_) shake_hands(input, plain, wire);
     if (established_ && !input.empty()) state_ = engine_->open(input, plain, wire);
     if (continues) {
@@ -71,8 +93,6 @@ class TlsStream final : public Stream {
     } else {
       partial_.append(input);
     }
-    remainder_.append(wire.view());
-    if (remainder_.size() > kMostUnsent) state_ = TlsEngine::State::kFailed;
   }
 
   void shake_hands(std::string_view& input, Buffer& plain, Buffer& wire) {
@@ -118,7 +138,7 @@ class TlsStream final : public Stream {
     return outcome(sent, wire.size());
   }
 
-  // The socket is sound, so only this tells the client not to wait for the rest.
+  // The socket still works, so only this tells the client not to wait for the rest.
   Sent give_up(const Socket& socket, Buffer& wire) {
     engine_->close(wire);
     socket.send(wire.view());

@@ -40,7 +40,7 @@ const KNOWN_MISSES = [
   },
   { issue: "slow-when-full", guard: WAIT, atMost: { "share-greedy": 2200 } },
   { issue: "slow-when-full", guard: START_UP, atMost: { "share-greedy": 2700 } },
-  { issue: "slow-start", guard: WAIT, atMost: { "home-links": 900 } },
+  { issue: "slow-start", guard: WAIT, atMost: { "home-links": 900, "home-links-direct": 900 } },
   { issue: "slow-start", guard: PUBLISH, atMost: { "home-links": 1400 } },
   ...[UPLOAD, PUBLISH].map((guard) => ({
     issue: "packager-moves-late",

@@ -1,0 +1,85 @@
+#include "net/direct/reset_guard.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <csignal>
+#include <cstring>
+#include <thread>
+
+#include "net/direct/arrival.h"
+
+namespace tidewave::net::direct {
+
+// Its pages start as zeros, and take memory only once they are used.
+struct ResetGuard::Table {
+  std::atomic<std::size_t> allocated;
+  std::array<Entry, DIRECT_MAX_FLOWS> entries;
+};
+
+Result<std::shared_ptr<ResetGuard>> ResetGuard::start() {
+  Result<Egress> egress = Egress::open();
+  if (!egress) return fail(egress.error());
+  auto guard = std::make_shared<ResetGuard>();
+  void* const memory =
+      mmap(nullptr, sizeof(Table), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (memory == MAP_FAILED) return fail("cannot map shared memory: {}", std::strerror(errno));
+  guard->table_ = static_cast<Table*>(memory);
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) return fail("cannot make a pipe: {}", std::strerror(errno));
+  const Socket reading(ends[0]);
+  guard->lifeline_ = Socket(ends[1]);
+  guard->child_ = fork();
+  if (guard->child_ < 0) return fail("cannot start a process: {}", std::strerror(errno));
+  if (guard->child_ == 0) guard->watch(reading.descriptor(), *egress);
+  return guard;
+}
+
+ResetGuard::~ResetGuard() {
+  lifeline_ = Socket();
+  if (child_ > 0) waitpid(child_, nullptr, 0);
+  if (table_ != nullptr) munmap(table_, sizeof(Table));
+}
+
+ResetGuard::Entry* ResetGuard::allocate() {
+  const std::size_t index = table_->allocated++;
+  return index < table_->entries.size() ? &table_->entries[index] : nullptr;
+}
+
+// The parent has threads, so this must not allocate or lock.
+void ResetGuard::watch(int pipe, Egress& egress) const {
+  // Signals for the edge's process group or unit must not end it first.
+  sigset_t all;
+  sigfillset(&all);
+  pthread_sigmask(SIG_SETMASK, &all, nullptr);
+  setsid();
+  prctl(PR_SET_NAME, "tidewave-resets");
+  const unsigned low = std::min(pipe, egress.descriptor());
+  const unsigned high = std::max(pipe, egress.descriptor());
+  if (low > 0) close_range(0, low - 1, 0);
+  close_range(low + 1, high - 1, 0);
+  close_range(high + 1, ~0U, 0);
+
+  char nothing = 0;
+  std::ignore = read(pipe, &nothing, 1);
+  const auto used =
+      std::span(table_->entries).first(std::min(table_->allocated.load(), table_->entries.size()));
+  // Twice, as one may be lost. A viewer that misses earlier bytes answers with an acknowledgement, which the
+  // kernel then resets.
+  for (const Duration wait : {0ms, 200ms}) {
+    if (std::ranges::none_of(used, &Entry::is_open)) break;
+    std::this_thread::sleep_for(wait);
+    for (const Entry& entry : used) {
+      if (entry.is_open)
+        egress.send(entry.route, entry.flow, {.sequence = entry.next_sequence, .flags = tcp::kRst}, 0, 0);
+    }
+  }
+  _exit(0);
+}
+
+}  // namespace tidewave::net::direct

@@ -1,0 +1,119 @@
+#include "net/direct/transport.h"
+
+#include <algorithm>
+
+#include "net/direct/direct_stream.h"
+#include "net/direct/kernel_socket.h"
+
+namespace tidewave::net::direct {
+
+Result<std::shared_ptr<Transport>> Transport::open(Loop& loop, std::uint32_t number, const Xdp& xdp,
+                                                   std::shared_ptr<ResetGuard> guard) {
+  const std::optional<BpfObject>& program = xdp.object();
+  if (!program) return fail("it needs a network card, so name one in `network_cards`");
+  Result<Egress> egress = Egress::open();
+  if (!egress) return fail(egress.error());
+  Result<Routes> routes = Routes::open();
+  if (!routes) return fail(routes.error());
+  auto transport =
+      std::make_shared<Transport>(loop, xdp, std::move(guard), Wire{*std::move(egress), *std::move(routes)});
+  auto ingress = Ingress::open(*program, number, std::bind_front(&Transport::on_packet, transport.get()));
+  if (!ingress) return fail(ingress.error());
+  transport->ingress_ = *std::move(ingress);
+  transport->drop_all_ = program->program("direct_drop_all");
+  return transport;
+}
+
+Transport::Transport(Loop& loop, const Xdp& xdp, std::shared_ptr<ResetGuard> guard, Wire wire)
+    : loop_(loop), xdp_(xdp), guard_(std::move(guard)), wire_(std::move(wire)) {}
+
+Transport::~Transport() {
+  for (const Slot& slot : slots_) {
+    if (slot.endpoint) ingress_->release(slot.entry->flow);
+  }
+}
+
+Transport::Outcome Transport::take_over(const Socket& socket, std::unique_ptr<Stream>& stream,
+                                        OnEvents on_events) {
+  const std::optional<RecordLayer*> tls = stream->record_layer();
+  if (!tls) return Outcome::kNever;
+  if (stream->unsent() > 0 || socket.undelivered() > 0 || has_unread_input(socket)) return Outcome::kNotNow;
+  const std::optional<Candidate> candidate = examine(socket);
+  if (!candidate || std::ranges::count(xdp_.cards(), candidate->arrives_by, &Card::index) == 0)
+    return Outcome::kNever;
+  const std::optional<Route> route = wire_.routes.find(candidate->flow);
+  if (!route || !has_free_slot() || !ingress_->claim(candidate->flow, free_.back())) return Outcome::kNever;
+
+  // Read first, so that our timestamps never lag the kernel's.
+  const Instant now = loop_.now();
+  const std::optional<tcp::Handover> handover = freeze(socket, drop_all_);
+  if (!handover) {
+    ingress_->release(candidate->flow);
+    return Outcome::kNotNow;
+  }
+  const std::uint32_t index = free_.back();
+  free_.pop_back();
+  Slot& slot = slots_[index];
+  *slot.entry = {.flow = candidate->flow, .route = *route};
+  slot.endpoint = std::make_unique<Endpoint>(wire_, *slot.entry, *handover, *tls, std::move(on_events), now);
+  stream = make_direct_stream(*this, index, std::move(stream), socket.counters());
+  if (!ticker_) ticker_ = loop_.after(kTick, [this] { tick(); });
+  return Outcome::kTaken;
+}
+
+bool Transport::has_free_slot() {
+  if (!free_.empty()) return true;
+  ResetGuard::Entry* const entry = guard_->allocate();
+  if (entry == nullptr) return false;
+  free_.push_back(slots_.size());
+  slots_.push_back({.entry = entry});
+  return true;
+}
+
+void Transport::run(std::uint32_t slot) {
+  Slot& own = slots_[slot];
+  own.due = own.endpoint->run(loop_.now()).value_or(Instant::max());
+  if (!own.endpoint->can_be_removed()) return set_alarm(slot);
+  ingress_->release(own.entry->flow);
+  own = {.entry = own.entry};
+  free_.push_back(slot);
+}
+
+// Most acknowledgements only put a timeout off. The old alarm then stays, and sets the next when it rings.
+void Transport::set_alarm(std::uint32_t slot) {
+  Slot& own = slots_[slot];
+  if (own.due >= own.alarm) return;
+  own.alarm = own.due;
+  alarms_.emplace(own.due, slot);
+}
+
+void Transport::on_packet(std::uint32_t slot, std::string_view packet, Instant arrived) {
+  if (!slots_[slot].endpoint) return;
+  slots_[slot].endpoint->receive(packet, arrived);
+  make_ready(slot);
+}
+
+void Transport::make_ready(std::uint32_t slot) {
+  if (!std::exchange(slots_[slot].is_ready, true)) ready_.push_back(slot);
+}
+
+void Transport::tick() {
+  const Instant began = loop_.now();
+  ingress_->poll();
+  while (!alarms_.empty() && alarms_.top().first <= began) {
+    const auto [time, slot] = alarms_.top();
+    alarms_.pop();
+    if (slots_[slot].alarm != time) continue;
+    slots_[slot].alarm = Instant::max();
+    slots_[slot].due <= began ? make_ready(slot) : set_alarm(slot);
+  }
+  for (const std::uint32_t slot : ready_) {
+    slots_[slot].is_ready = false;
+    run(slot);
+  }
+  ready_.clear();
+  ticker_ =
+      free_.size() == slots_.size() ? nullptr : loop_.after(began + kTick - loop_.now(), [this] { tick(); });
+}
+
+}  // namespace tidewave::net::direct

@@ -1,0 +1,66 @@
+// The direct transport of one loop. The kernel opens a connection and carries its handshake. The loop then
+// takes it over and speaks TCP itself, with no send buffer and no timer for each packet. On every tick it
+// reads what the XDP program has set aside, and sends what is due. See journal/direct-transport.md.
+#pragma once
+
+#include <queue>
+#include <vector>
+
+#include "net/direct/endpoint.h"
+#include "net/direct/ingress.h"
+#include "net/io/card.h"
+#include "net/io/stream.h"
+
+namespace tidewave::net::direct {
+
+// Belongs to its loop's thread, but may be made before the loop runs and destroyed after it has stopped.
+class Transport {
+ public:
+  enum class Outcome : std::uint8_t { kTaken, kNotNow, kNever };
+
+  // Loops are numbered from 0. `xdp` must outlive it.
+  static Result<std::shared_ptr<Transport>> open(Loop& loop, std::uint32_t number, const Xdp& xdp,
+                                                 std::shared_ptr<ResetGuard> guard);
+  Transport(Loop& loop, const Xdp& xdp, std::shared_ptr<ResetGuard> guard, Wire wire);
+  Transport(const Transport&) = delete;
+  ~Transport();
+
+  // If it takes the connection, it replaces `stream` by one that no longer uses the socket, and that must
+  // not outlive this. Keep the socket open all the same, or the kernel would answer stray packets by resets.
+  Outcome take_over(const Socket& socket, std::unique_ptr<Stream>& stream, OnEvents on_events);
+
+  // For that stream.
+  Instant now() const { return loop_.now(); }
+  Endpoint& endpoint(std::uint32_t slot) const { return *slots_[slot].endpoint; }
+  void run(std::uint32_t slot);
+
+ private:
+  struct Slot {
+    std::unique_ptr<Endpoint> endpoint;
+    ResetGuard::Entry* entry = nullptr;
+    Instant due = Instant::max();
+    Instant alarm = Instant::max();  // Its earliest place in `alarms_`, which is never after `due`.
+    bool is_ready = false;
+  };
+  using Alarm = std::pair<Instant, std::uint32_t>;
+
+  bool has_free_slot();
+  void on_packet(std::uint32_t slot, std::string_view packet, Instant arrived);
+  void make_ready(std::uint32_t slot);
+  void set_alarm(std::uint32_t slot);
+  void tick();
+
+  Loop& loop_;
+  const Xdp& xdp_;
+  int drop_all_ = -1;
+  std::shared_ptr<ResetGuard> guard_;
+  Wire wire_;
+  std::unique_ptr<Ingress> ingress_;
+  std::vector<Slot> slots_;
+  std::vector<std::uint32_t> free_;
+  std::vector<std::uint32_t> ready_;
+  std::priority_queue<Alarm, std::vector<Alarm>, std::greater<>> alarms_;
+  Handle ticker_;  // Only while it has connections.
+};
+
+}  // namespace tidewave::net::direct

@@ -1,0 +1,136 @@
+#include "net/io/card.h"
+
+#include <bpf/bpf.h>
+#include <fcntl.h>
+#include <fmt/ranges.h>
+#include <linux/if_link.h>
+#include <net/if.h>
+#include <net/if_arp.h>
+
+#include <algorithm>
+#include <cstring>
+#include <fstream>
+
+#include "base/text.h"
+
+namespace tidewave {
+std::string_view card_bpf();
+}
+
+namespace tidewave::net {
+namespace {
+
+// The descriptors of the links, and then that of the map of ports.
+constexpr const char* kInheritedVariable = "TIDEWAVE_XDP";
+
+Result<Socket> link_to(const Card& card, int program) {
+  bpf_link_create_opts options;
+  std::memset(&options, 0, sizeof options);  // libbpf checks the padding too.
+  options.sz = sizeof options;
+  options.flags = card.may_emulate ? 0 : XDP_FLAGS_DRV_MODE;
+  const int link = bpf_link_create(program, card.index, BPF_XDP, &options);
+  if (link >= 0) return Socket(link);
+  if (link == -EBUSY || link == -EEXIST) return fail("{} has another XDP program", card.name);
+  return fail("the driver of {} refuses XDP: {}", card.name, std::strerror(-link));
+}
+
+template <class Info>
+Info bpf_info(int descriptor) {
+  Info info;
+  std::memset(&info, 0, sizeof info);
+  std::uint32_t size = sizeof info;
+  bpf_obj_get_info_by_fd(descriptor, &info, &size);
+  return info;
+}
+
+}  // namespace
+
+Result<std::vector<Card>> find_cards(std::string_view names) {
+  std::vector<Card> cards;
+  while (!names.empty()) {
+    const std::string name(trim(take_until(names, ',')));
+    const auto index = static_cast<int>(if_nametoindex(name.c_str()));
+    if (index == 0) return fail(R"(this machine has no network card "{}")", name);
+    if (std::ranges::count(cards, index, &Card::index) == 0) cards.push_back({name, index});
+  }
+  return cards;
+}
+
+std::vector<Card> physical_cards(const std::filesystem::path& sys_class_net) {
+  std::vector<Card> cards;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(sys_class_net, error)) {
+    Card card{.name = entry.path().filename(), .may_emulate = false};
+    int type = 0;
+    unsigned flags = 0;
+    std::ifstream(entry.path() / "ifindex") >> card.index;
+    std::ifstream(entry.path() / "type") >> type;
+    std::ifstream(entry.path() / "flags") >> std::hex >> flags;
+    if (type == ARPHRD_ETHER && (flags & IFF_UP) != 0 && exists(entry.path() / "device", error))
+      cards.push_back(std::move(card));
+  }
+  std::ranges::sort(cards, {}, &Card::index);
+  return cards;
+}
+
+Result<BpfObject> Xdp::load() {
+  if (std::error_code error; !std::filesystem::exists("/sys/kernel/btf/vmlinux", error))
+    return fail("it needs a kernel with BTF (/sys/kernel/btf/vmlinux)");
+  Result<BpfObject> object = BpfObject::load(card_bpf());
+  if (object) return object;
+  return fail("it needs CAP_BPF, CAP_PERFMON and CAP_NET_ADMIN, which the package's unit grants ({})",
+              object.error().message);
+}
+
+Result<Xdp> Xdp::attach(std::vector<Card> cards, ViewerPorts ports) {
+  Xdp xdp;
+  if (cards.empty()) return xdp;
+  Result<BpfObject> object = load();
+  if (!object) return fail(object.error());
+  xdp.ports_ = Socket(fcntl(object->map("viewer_ports"), F_DUPFD_CLOEXEC, 0));
+  if (!xdp.set_ports(ports)) return fail("cannot give XDP the viewers' ports: {}", std::strerror(errno));
+  for (const Card& card : cards) {
+    Result<Socket> link = link_to(card, object->program("tidewave_edge"));
+    if (!link) return fail(link.error());
+    xdp.links_.push_back(*std::move(link));
+  }
+  xdp.cards_ = std::move(cards);
+  xdp.object_ = *std::move(object);
+  return xdp;
+}
+
+std::vector<int> Xdp::bequeath() const {
+  if (links_.empty()) return {};
+  std::vector<int> descriptors(links_.size());
+  std::ranges::transform(links_, descriptors.begin(), &Socket::descriptor);
+  descriptors.push_back(ports_.descriptor());
+  setenv(kInheritedVariable, fmt::format("{}", fmt::join(descriptors, " ")).c_str(), 1);
+  return descriptors;
+}
+
+std::optional<Xdp> Xdp::inherit(std::vector<Card> cards, ViewerPorts ports) {
+  const char* variable = std::getenv(kInheritedVariable);
+  if (variable == nullptr) return std::nullopt;
+  Xdp xdp;
+  std::vector<int> indexes;
+  for (std::string_view words = variable; !words.empty();) {
+    const int descriptor = parse_number<int>(take_until(words, ' ')).value_or(-1);
+    if (words.empty()) {
+      if (bpf_info<bpf_map_info>(descriptor).type == BPF_MAP_TYPE_ARRAY) xdp.ports_ = Socket(descriptor);
+    } else if (const auto link = bpf_info<bpf_link_info>(descriptor); link.type == BPF_LINK_TYPE_XDP) {
+      xdp.links_.emplace_back(descriptor);
+      indexes.push_back(static_cast<int>(link.xdp.ifindex));
+    }
+  }
+  unsetenv(kInheritedVariable);
+  if (!std::ranges::equal(indexes, cards, {}, {}, &Card::index) || !xdp.set_ports(ports)) return std::nullopt;
+  xdp.cards_ = std::move(cards);
+  return xdp;
+}
+
+bool Xdp::set_ports(ViewerPorts ports) const {
+  const std::uint32_t only = 0;
+  return bpf_map_update_elem(ports_.descriptor(), &only, ports.data(), BPF_ANY) == 0;
+}
+
+}  // namespace tidewave::net

@@ -1,0 +1,57 @@
+// The network cards by which viewers' packets arrive, and the edge's XDP program on them (card.bpf.c).
+#pragma once
+
+#include <array>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "net/io/bpf.h"
+#include "net/io/socket.h"
+
+namespace tidewave::net {
+
+struct Card {
+  std::string name;
+  int index = 0;
+  // Where the driver has no XDP, the kernel can emulate it, but that costs more than the filter saves.
+  bool may_emulate = true;
+};
+
+// From names such as "eth0, eth1", in the calling thread's network namespace.
+Result<std::vector<Card>> find_cards(std::string_view names);
+// The Ethernet cards that are up. Bonds, bridges, VLANs and tunnels are not among them.
+std::vector<Card> physical_cards(const std::filesystem::path& sys_class_net = "/sys/class/net");
+
+using ViewerPorts = std::array<std::uint16_t, 2>;
+
+// The program stays on the cards for as long as this lives, and goes when the process dies.
+class Xdp {
+ public:
+  // Needs CAP_BPF, CAP_PERFMON, CAP_NET_ADMIN and a kernel with BTF. Attaches nothing.
+  static Result<BpfObject> load();
+  // To all the cards or none. Fails if one has another XDP program, which stays. No cards need no privileges.
+  static Result<Xdp> attach(std::vector<Card> cards, ViewerPorts ports);
+
+  // For a restart without the privileges. Notes the descriptors in the environment, and gives them, to be
+  // kept open across exec.
+  std::vector<int> bequeath() const;
+  // Takes those over if they are for these cards, and otherwise closes them.
+  static std::optional<Xdp> inherit(std::vector<Card> cards, ViewerPorts ports);
+
+  const std::vector<Card>& cards() const { return cards_; }
+  // None if there are no cards, or if it was inherited.
+  const std::optional<BpfObject>& object() const { return object_; }
+
+ private:
+  bool set_ports(ViewerPorts ports) const;
+
+  std::vector<Card> cards_;
+  std::optional<BpfObject> object_;
+  Socket ports_;               // The map.
+  std::vector<Socket> links_;  // One for each card.
+};
+
+}  // namespace tidewave::net
