@@ -90,4 +90,3 @@ Since then `packager-moves-late` has stopped showing between near origins: three
 - A vote for a rule that no journal contradicts still counts at a restore. After an earlier restore that lacked it, it can undo later lifts.
 - `range-runs-over` showed in about 1.5% of fresh seeds after the time of day moved to ingest, and in 0.6% before. The two were not counted on the same seeds.
 - [Damaged feeds](damaged-feeds.md) have three more leads: DASH stops after a silence and a leap of over 60 s together, silence can overlap returning sound, and on crowded cores Shaka Packager's clips were timed 4 s late.
-- The channels' API refuses a name that differs from a known one only in case, but commands and ingest still take it. Edges then keep that channel closed.

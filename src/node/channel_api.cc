@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/text.h"
 #include "config/stored_settings.h"
+#include "ingest/ledger/case_variants.h"
 #include "ingest/ledger/notes.h"
 
 namespace tidewave::node {
@@ -43,22 +44,6 @@ http::Response json_error(int status, std::string_view message, std::string_view
 config::Values table_in_file(const config::Cluster& cluster, const std::string& channel) {
   const auto found = cluster.channels.find(channel);
   return found == cluster.channels.end() ? config::Values() : found->second;
-}
-
-// A channel whose name differs from `name` only in case, unless `name` is known as it is written.
-std::optional<std::string> known_in_another_case(const config::Cluster& cluster, const timeline::State& state,
-                                                 const std::string& name) {
-  std::optional<std::string> other;
-  const auto has_it = [&](const auto& channels) {
-    for (const auto& [known, channel] : channels) {
-      if (known == name) return true;
-      if (equal_ignoring_case(known, name)) other = known;
-    }
-    return false;
-  };
-  if (has_it(cluster.channels) || has_it(state.stored_settings().channels) || has_it(state.channels()))
-    return std::nullopt;
-  return other;
 }
 
 }  // namespace
@@ -171,11 +156,11 @@ tl::expected<config::Values, http::Response> ChannelApi::wanted_by(const Waiting
   if (!wanted) return refuse(400, wanted.error().message);
   if (const auto valid = check_stored_values(cluster_, request.channel, *wanted); !valid)
     return refuse(400, valid.error().message);
-  if (const auto other = known_in_another_case(cluster_, origin_.state(), request.channel);
-      other && !wanted->empty())
-    return refuse(409, fmt::format("{} differs only in upper and lower case from the channel {}; use that "
-                                   "name, or one that differs in more",
-                                   request.channel, *other));
+  const timeline::State& state = origin_.state();
+  if (const auto spelt = ingest::check_case(request.channel, cluster_.channels,
+                                            state.stored_settings().channels, state.channels());
+      !spelt && !wanted->empty())
+    return refuse(409, spelt.error().message);
   for (const auto& [name, value] : table_in_file(cluster_, request.channel)) {
     const auto given = wanted->find(name);
     if (given == wanted->end() || given->second == value) continue;

@@ -39,6 +39,14 @@ TEST_F(Revocations, TheKeyIsGoodForOneChannelAndNothingElse) {
   EXPECT_FALSE(is_revoked(0, "pirate"));
 }
 
+TEST_F(Revocations, AreRefusedForANameThatDiffersFromAKnownOneOnlyInCase) {
+  trio.settings.revocation.defaults = {TokenCheck::of({"backend"}), 1h};
+  for (std::size_t at = 0; at < kOrigins; ++at) trio.host(at).cut_power();
+  ASSERT_TRUE(trio.form());
+  EXPECT_EQ(post(0, R"({"subjects": ["pirate"]})", "backend", "/revocations/Match"), 404);
+  EXPECT_EQ(post(0, R"({"subjects": ["pirate"]})", "backend", "/revocations/other"), 200);
+}
+
 TEST_F(Revocations, ABadRequestRevokesNobody) {
   std::string many = R"({"subjects": ["pirate")";
   for (int i = 0; i < 1000; ++i) many += ",1";

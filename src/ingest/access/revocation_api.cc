@@ -6,6 +6,7 @@
 #include "base/text.h"
 #include "ingest/access/restriction_orders.h"
 #include "ingest/gateway/publisher.h"
+#include "ingest/ledger/case_variants.h"
 #include "timeline/names.h"
 
 namespace tidewave::ingest {
@@ -87,6 +88,9 @@ std::optional<http::Response> RevocationApi::screen(const http::Request& head) {
   if (!timeline::is_channel_name(*channel))
     return http::text_response(404, "the path is /revocations/<channel>");
   if (auto refusal = refusal_of_key(*channel, bearer_token(head))) return refusal;
+  if (const Result<> spelt = check_case_in(publisher_.ledger(), rules_.channels, std::string(*channel));
+      !spelt)
+    return http::text_response(404, spelt.error().message);
   if (head.method != http::Method::kPost) return http::text_response(405, "use POST", "Allow: POST\r\n");
   return std::nullopt;
 }

@@ -11,6 +11,7 @@
 #include "ingest/gateway/read_queue.h"
 #include "ingest/gateway/segment_reader.h"
 #include "ingest/gateway/webdav.h"
+#include "ingest/ledger/case_variants.h"
 #include "ingest/ledger/notes.h"
 #include "ingest/ledger/source_status.h"
 #include "ingest/limits.h"
@@ -151,6 +152,10 @@ class Gateway::Parts {
     return is_playlist(path) ? kLargestPlaylist : settings.max_upload.bytes;
   }
 
+  Result<> check_case(const std::string& channel) const {
+    return check_case_in(publisher.ledger(), settings.channels, channel);
+  }
+
   // All that can be judged from a request's head.
   tl::expected<Location, http::Response> admit(const http::Request& head) {
     const auto where = Location::of_target(is_webdav(head.method) ? fmt::format("{}/file", head.path())
@@ -170,6 +175,8 @@ class Gateway::Parts {
     if (head.method == Method::kPatch || head.method == Method::kOther) {
       return refuse(Reason::kBadRequest, "ingest takes PUT, POST, DELETE, and GET of a playlist");
     }
+    if (const Result<> spelt = check_case(where->channel); !spelt)
+      return refuse(Reason::kBadRequest, spelt.error().message);
     if (is_upload(head.method) && !is_mpd(where->path)) {
       if (const Result<> identified = check_identity(*where, is_playlist(where->path)); !identified)
         return refuse(Reason::kUnidentified, identified.error().message);
@@ -381,6 +388,7 @@ void Gateway::handle(const http::Request& request, http::Responder responder) {
 void Gateway::command(const Command& command, Node::CommandDone done) {
   auto fact = fact_for(command);
   if (!fact) return done(fail(fact.error()));
+  if (const Result<> spelt = parts_->check_case(fact->channel); !spelt) return done(fail(spelt.error()));
   if (const auto* change = std::get_if<timeline::SetCeiling>(&fact->what)) {
     const auto* ceiling = find_note(parts_->publisher.ledger().state().ceilings(), change->site);
     const std::string* error = find_note(command.arguments, "if_none");

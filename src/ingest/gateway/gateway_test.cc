@@ -39,6 +39,38 @@ class GatewayTest : public testing::Test, public Rig {
   Encoder v{this};
 };
 
+TEST_F(GatewayTest, RefusesANewNameThatDiffersFromAKnownOneOnlyInCase) {
+  settings.channels["final"];
+  reconfigure();
+  ASSERT_EQ(v.push(0), 200);
+  ASSERT_TRUE(command({"take-down", {{"channel", "derby"}}}));
+  ASSERT_TRUE(command({"blackout", {{"channel", "cup"}, {"countries", "DE"}}}));
+  for (const char* name : {"Final", "MATCH", "Derby", "cuP"}) {
+    channel = name;
+    const http::Response reply = await(start_put("v0.ts", "v0"));
+    EXPECT_EQ(reply.status, 400) << name;
+    EXPECT_THAT(reply.body.view(), HasSubstr("differs only in upper and lower case"));
+    for (const char* order : {"end", "take-down", "allow", "switch", "blackout", "revoke"}) {
+      const auto done = command({order, {{"channel", name}, {"subject", "anna"}, {"seconds", "60"}}});
+      ASSERT_FALSE(done) << order << ' ' << name;
+      EXPECT_THAT(done.error().message, HasSubstr("differs only in upper and lower case"));
+    }
+  }
+}
+
+TEST_F(GatewayTest, TakesANameThatIsKnownAsItIsWritten) {
+  // An order that had nothing to act on makes no name known.
+  EXPECT_FALSE(command({"end", {{"channel", "Match"}}}));
+  ASSERT_EQ(v.push(0), 200);
+  settings.channels["MATCH"];
+  reconfigure();
+  EXPECT_EQ(v.push(1), 200);
+  channel = "MATCH";
+  EXPECT_EQ(v.push(0), 200);
+  EXPECT_TRUE(command({"take-down", {{"channel", "match"}}}));
+  EXPECT_TRUE(command({"allow", {{"channel", "match"}}}));
+}
+
 TEST_F(GatewayTest, JudgesCredentialsFromTheHead) {
   const std::string basic = "Basic " + to_base64(fmt::format("anyone:{}", kToken));
   EXPECT_EQ(screen({{"Authorization", basic}}), 100);
