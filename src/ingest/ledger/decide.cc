@@ -14,6 +14,7 @@
 #include "ingest/limits.h"
 #include "ingest/parts/take_parts.h"
 #include "ingest/resolve/resolve.h"
+#include "ingest/resolve/taken_down.h"
 #include "timeline/expiry.h"
 #include "timeline/names.h"
 
@@ -179,11 +180,13 @@ IngestResult refuse(Draft& draft, const IngestRequest& fact, const IngestResult&
   const auto* master = gave_place_away(*draft.note_of(fact.channel), draft.clock)
                            ? std::get_if<MasterPlaylist>(&fact.what)
                            : nullptr;
-  if (uploaded == nullptr && master == nullptr) return refusal;
+  const auto* playlist = refusal.kind == Kind::kTakenDown ? std::get_if<MediaPlaylist>(&fact.what) : nullptr;
+  if (uploaded == nullptr && master == nullptr && playlist == nullptr) return refusal;
   const IngestResult noted = take_turn(draft, fact.channel, SIZE_MAX, [&](ChannelDraft& channel) {
     const Arrival arrival = arrival_of(channel, fact);
-    uploaded != nullptr ? resolve::note_refused(channel, arrival, *uploaded)
-                        : resolve::note_refused(channel, arrival, *master);
+    if (uploaded != nullptr) resolve::note_refused(channel, arrival, *uploaded);
+    if (master != nullptr) resolve::note_refused(channel, arrival, *master);
+    if (playlist != nullptr) resolve::note_taken_down(channel, arrival.label, *playlist);
     return IngestResult{};
   });
   return noted.kind == Kind::kUndecided ? noted : refusal;

@@ -9,6 +9,7 @@
 #include "ingest/resolve/appliances.h"
 #include "ingest/resolve/copies.h"
 #include "ingest/resolve/lookup.h"
+#include "ingest/resolve/taken_down.h"
 
 namespace tidewave::ingest::resolve {
 namespace {
@@ -268,6 +269,7 @@ void enter(ChannelDraft& channel, Run& run, const Arrival& arrival, const MediaP
     feed.floor = floor;
     feed.usual = playlist.longest_segment();
   }
+  feed.refused_before = std::max(feed.refused_before, refused_before(channel, run.label, playlist));
   feed.first = std::max(std::min(feed.first, playlist.first), feed.floor);
   if (Progress& last = feed.origins.at(arrival.stamp.origin); playlist.next() > last.next)
     last = {playlist.next(), arrival.times.sent};

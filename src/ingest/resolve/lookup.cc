@@ -57,6 +57,7 @@ bool is_of_an_earlier_list(const NameNote& name, const Place& place) {
 }  // namespace
 
 Lookup look_up(const ChannelDraft& channel, const Place& place) {
+  if (place.sequence < place.feed.refused_before) return {Outcome::kMissing};
   const WaitingEntry& entry = place.entry;
   const NameNote& name = channel.name(place.run.label, entry.segment.path);
   const bool is_again = was_listed_before(name, place);

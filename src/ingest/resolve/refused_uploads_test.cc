@@ -91,7 +91,49 @@ TEST_P(RefusedUploads, StayRefusedIfTheNetworkHoldsACopyUpUntilAfterAllow) {
   broadcast({encoder}, 3, 4);
   wait(2s);
   order("allow");
-  EXPECT_KNOWN_ISSUE("sent-before-allow", encoder.at(2).upload(3), /*wanted=*/403, /*today=*/200);
+  EXPECT_EQ(encoder.at(2).push(3), 403);
+  EXPECT_EQ(listed(0), "");
+  broadcast({encoder}, 4, 8);
+  EXPECT_EQ(listed(0), "v4 v5 v6 v7");
+}
+
+TEST_P(RefusedUploads, StayRefusedIfALaterPlaylistNamesTheCopyThatWasHeldUp) {
+  order("take-down");
+  broadcast({encoder}, 3, 6);
+  order("allow");
+  publisher.reload();
+  broadcast({encoder}, 6, 7);
+  for (const int number : {4, 5}) encoder.at(2).upload(number);
+  broadcast({encoder}, 7, 10);
+  EXPECT_EQ(listed(0), "v6 v7 v8 v9");
+}
+
+// The same requests could as well have been made just now.
+TEST_P(RefusedUploads, CannotBeToldFromNewOnesIfNoOriginHasSeenThem) {
+  order("take-down");
+  wait(2s);
+  order("allow");
+  wait(1s);
+  encoder.push(3);
+  wait(4s);
+  EXPECT_KNOWN_ISSUE("sent-before-allow", listed(0), "", "v3");
+}
+
+TEST_P(RefusedUploads, DoNotKeepTheNextStartsLowerNumbersOut) {
+  order("take-down");
+  broadcast({encoder}, 3, 6);
+  order("allow");
+  const Encoder restarted = encoder.restarted("w");
+  EXPECT_EQ(put("init.mp4", "old", 0, restarted.label), 200);
+  EXPECT_TRUE(broadcast({restarted}, 0, 3));
+  EXPECT_EQ(listed(0), "w0 w1 w2");
+}
+
+TEST_P(RefusedUploads, AreRememberedForOnlySoManyStarts) {
+  order("take-down");
+  for (std::size_t nth = 0; nth < 2 * kMostRuns; ++nth)
+    EXPECT_EQ(encoder.as(fmt::format("@other{}.1", nth)).list(0), 403);
+  EXPECT_EQ(publisher.ledger().notes().tables().labels.size(), kMostRuns);
 }
 
 TEST_P(RefusedUploads, AnInitSegmentThatWasReplacedOverALimitIsNotListedAfterIt) {

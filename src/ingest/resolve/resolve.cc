@@ -11,6 +11,7 @@
 #include "ingest/resolve/dates.h"
 #include "ingest/resolve/entries.h"
 #include "ingest/resolve/runs.h"
+#include "ingest/resolve/taken_down.h"
 
 namespace tidewave::ingest::resolve {
 namespace {
@@ -190,6 +191,8 @@ IngestResult take_file(ChannelDraft& channel, const Arrival& arrival, const Uplo
 IngestResult take_playlist(ChannelDraft& channel, const Arrival& arrival, const MediaPlaylist& playlist) {
   if (!has_room_for_run(channel)) forget_stale(channel);
   if (playlist.segments.empty()) return take_empty(channel, arrival, playlist);
+  if (playlist.next() <= refused_before(channel, arrival.label, playlist))
+    return {Kind::kTakenDown, "its segments were made while an operator had taken this channel down"};
   const auto start = start_of(channel, arrival, playlist);
   if (!start) return start.error();
   if (start->run == 0 && !has_room_for_run(channel))

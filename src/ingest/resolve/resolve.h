@@ -36,5 +36,7 @@ void drop_waiting(ChannelDraft& channel);
 void note_end(ChannelDraft& channel);
 // Forgets the runs and labels that are long over.
 void forget_stale(ChannelDraft& channel);
+// Only the labels.
+void forget_labels(ChannelDraft& channel);
 
 }  // namespace tidewave::ingest::resolve

@@ -132,8 +132,14 @@ void forget_stale(ChannelDraft& channel) {
       spare.push_back(run->id);
   }
   for (const RunId id : spare) erase_run(channel, id);
+  forget_labels(channel);
+}
+
+void forget_labels(ChannelDraft& channel) {
   for (const auto& [key, label] : channel.all<LabelNote>()) {
-    if (label->active + kFileMemory < channel.now()) channel.erase<LabelNote>(key);
+    StreamClock last = label->active;
+    for (const auto& [track, refused] : label->refused) last = std::max(last, refused.came);
+    if (last + kFileMemory < channel.now()) channel.erase<LabelNote>(key);
   }
 }
 

@@ -127,6 +127,7 @@ struct UploadedPlaylist {
   bool is_ring = false;                // It has listed a name again that was no replay.
   std::set<std::string> shared;        // The shared files in force.
   std::string previous_path;           // `newest_path` before that, only where parts need it.
+  Sequence refused_before = 0;         // See taken_down.h.
 
   // Whether the playlist has none of its entries, and is too short to have slid past them.
   bool is_dropped_by(const MediaPlaylist& playlist) const {
@@ -137,7 +138,7 @@ struct UploadedPlaylist {
   TIDEWAVE_TAGS(UploadedPlaylist, (1, waiting), (2, first), (3, floor), (4, unbroken_from), (5, next),
                 (6, tag), (7, origins), (9, made), (10, window), (11, usual), (12, listed), (13, newest_path),
                 (14, end_date), (15, is_replaying), (16, ended), (17, first_upload), (18, shared),
-                (19, is_ring), (40, previous_path));
+                (19, is_ring), (40, previous_path), (41, refused_before));
 };
 
 struct Run {
@@ -182,6 +183,17 @@ struct Run {
                 (37, closed_by), (38, began_again));
 };
 
+// The furthest playlist at one path that a take-down has refused.
+struct RefusedPlaylist {
+  Sequence next = 0;
+  WallTime end_date{};
+  StreamClock came{};
+
+  bool operator==(const RefusedPlaylist&) const = default;
+
+  TIDEWAVE_TAGS(RefusedPlaylist, (1, next), (2, end_date), (3, came));
+};
+
 // What has come under one label.
 struct LabelNote {
   UploadTime master_sent = kLongAgo;
@@ -194,11 +206,12 @@ struct LabelNote {
   // `active`, as an operator's end found it. Origins' clocks differ, so only the log's order shows what came
   // just before that end.
   std::optional<StreamClock> active_before_end;
+  std::map<std::uint32_t, RefusedPlaylist> refused;  // By Use::track.
 
   bool operator==(const LabelNote&) const = default;
 
   TIDEWAVE_TAGS(LabelNote, (1, master_sent), (2, active), (3, unclaimed), (4, unclaimed_since),
-                (5, unclaimed_path), (10, first_master), (11, active_before_end));
+                (5, unclaimed_path), (10, first_master), (11, active_before_end), (12, refused));
 };
 
 }  // namespace tidewave::ingest
