@@ -41,20 +41,24 @@ Now nothing rises before the first master, which says what the target is. The on
 
 ## A backlog in the live window
 
-**This and the next section were built in c4d4f548, and taken out again.** Both bugs are still open. The rule cannot tell a backlog from a file that is uploaded faster than real time.
-Such a burst stayed in the window, and out of the archive, until a later segment came. Its author had to add pauses to nine tests, and the whole suite then found four more, which waited in vain for a page.
-That changes what `live_window` means for anyone who uploads quickly, for the sake of a rare takeover. The next try should lengthen a window only by as much as the stream had fallen behind real time.
-
-A takeover can list more than a window's worth at once, so that no playlist ever showed the oldest of it. A window now also keeps what was added within two target durations of its newest segment.
+A takeover can list more than a window's worth at once, so that no playlist ever showed the oldest of it.
 
 | Option | Verdict |
 |---|---|
 | Ingest lists a backlog slowly | [Lost segments](bugs/takeover-outruns-the-window.md) at a restart |
 | Keep a segment for a time by the edge's clock | Equal versions would differ in text |
-| Measure from the newest segment's `added` | Chosen. Both ends only rise, so the window never steps back |
+| Keep all that was added within two target durations of the newest segment | Built in c4d4f548, and taken out again. It cannot tell a backlog from a file that is uploaded faster than real time. Such a burst stayed in the window, and out of the archive, until a later segment came. Nine tests needed pauses, and four more waited in vain for a page |
+| Find the pause in the slots before the backlog | Reasoned only. They may be in a page by then, and the text would depend on that |
+| Go by the sender's age | Reasoned only. Encoders that upload by themselves give none |
+| **As the third, but only for a slot that came late, and only by as much** | Chosen. No existing test needed a pause |
 
-The price is that a window stays long until a later segment comes, and for good if the event ends in a burst. A feed that is faster than real time would have no bound, so at most 256 segments count.
-That is a count and not a length, since segments may have no length. Sealing and expiry go by the same rule, and the MPD's depth grows by what it lists in excess.
+The leader writes into each entry how far its track is behind real time: the last slot's figure, plus the time since, less the new length. A slot stays in the window while it was added within two target durations of the newest one,
+and less media follows it than it was behind, with those two target durations to spare. Both conditions can only turn false, so the window never steps back.
+
+Time that was lost for good is never made up, so 2% of the time that passes is written off. A minute's loss is forgotten after 50 minutes, and a feed on time mostly stores nothing.
+
+A window stays long until a later segment comes, and for good if the event ends as it catches up. At most 256 segments count, which bounds the state.
+Sealing and expiry go by the same rule, and the MPD's depth grows by what it lists in excess.
 
 ## Gaps and the MPD's window
 

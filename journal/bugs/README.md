@@ -219,7 +219,7 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [Sessions ended when the origins restarted and their link to the shields was late](late-shields-end-sessions.md)
 - [Sound that began late left the first viewers silent](late-sound.md)
 - [A variant whose first playlist was held up left its ladder for good](late-variant-apart.md)
-- [Leap empties the MPD (open)](leap-empties-the-mpd.md)
+- [Leap empties the MPD](leap-empties-the-mpd.md)
 - [Leap hides an event](leap-hides-an-event.md)
 - [A leap in the timestamps was listed as one long segment](leap-in-one-segment.md)
 - [`take-down` named too early a time if `lease` was just lowered](lease-lowered-in-a-cut.md)
@@ -528,7 +528,7 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [A take-down held up another channel's segment](take-down-holds-equal-bytes.md)
 - [A take-down freed no file that had never been listed](take-down-kept-unlisted-files.md)
 - [A takeover after an outage of all origins skips the backup's backlog](takeover-after-an-outage.md)
-- [A takeover after a long outage outruns the live window (open)](takeover-outruns-the-window.md)
+- [A takeover after a long outage outruns the live window](takeover-outruns-the-window.md)
 - [A takeover opened an ad break again](takeover-repeats-ad-break.md)
 - [A takeover made two discontinuities](takeover-two-breaks.md)
 - [A test's server ran on while its fixture was destroyed](test-server-outlives-its-fixture.md)

@@ -1,4 +1,4 @@
-# A takeover after a long outage outruns the live window (open)
+# A takeover after a long outage outruns the live window
 
 **Found by** an independent tester (a model) of the fixes to ingest, on the real programs.
 
@@ -9,6 +9,7 @@ In virtual time, outages of 30, 40 and 50 s hid 0, 4 and 9 segments. The event k
 
 **What failed.** After a takeover, a track listed nothing that would push a segment out of the live window within 2 s of its listing. That passed the test, but a backlog of 3 minutes then took 9 s to list.
 A restart waits only 5 s for the run before it. So a backup that restarted just after an outage of 5 minutes lost 92 segments for good, which is worse than the bug.
-A fix may belong in the playlists instead: their window could keep what has only just been published.
 
-**Test.** `SlowUplinks.ShowEachSegmentInALivePlaylistAfterALongOutage`, as an expected failure.
+**Fix.** [A window keeps what came late](../dash-timelines.md#a-backlog-in-the-live-window) until players have reloaded.
+
+**Test.** `SlowUplinks.ShowEachSegmentInALivePlaylistAfterALongOutage`.

@@ -11,6 +11,7 @@
 #include "timeline/date_ranges.h"
 #include "timeline/edit.h"
 #include "timeline/gaps.h"
+#include "timeline/live_window.h"
 #include "timeline/lowering.h"
 #include "timeline/names.h"
 #include "timeline/parts.h"
@@ -90,7 +91,8 @@ Number start_of_window(const Event& event, const View& view, Number next, Durati
   const auto first_before = [&](Number end) {
     Policy policy = listed_policy(event, view.track, end);
     policy.rewind_window = rewind_window;
-    return start_of_span(event, view, end, policy.listed_span(view.rewind));
+    return std::min(start_of_span(event, view, end, policy.listed_span(view.rewind)),
+                    first_of_backlog(*event.tracks[view.track], end, policy.target_duration));
   };
   const Number raised_from = event.tracks[view.track]->raised_from;
   return std::max(first_before(next), next > raised_from ? first_before(raised_from) : 0);

@@ -179,7 +179,7 @@ class MpdWriter {
     const Duration lag = presentation_.periods.back().intervals.back().end.lag;
     const Duration step = policy.effective_hold_back();
     const Duration outage = presentation_.outage_steps == 0 ? 0s : step * (1 << presentation_.outage_steps);
-    const Duration depth = policy.listed_span(false) + lag - lag % step + outage;
+    const Duration depth = policy.listed_span(false) + lag - lag % step + outage + presentation_.backlog;
     // dash.js does not start at the very beginning of a live event, until its window has left that behind.
     const Duration age = end - presentation_.periods.front().start.presentation_time;
     const Duration delay = std::clamp<Duration>(age - 100ms, 0s, policy.effective_hold_back());

@@ -19,6 +19,7 @@ struct Presentation {
   // While no segment comes, the time shift buffer must grow, or Shaka Player takes what it has for expired.
   // At step n it has 2^n hold-backs more.
   int outage_steps = 0;
+  Duration backlog{};  // What it lists beyond the live window. The buffer is deeper by that.
   // All variants state the highest one's profile and level. After a lowering, Shaka Player follows the codec
   // that it last played, and would stay on the low variant. ExoPlayer would take a weak device to play none
   // of them.

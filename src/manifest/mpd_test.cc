@@ -675,8 +675,49 @@ TEST(Mpd, KeepsWhatItListedBeforeALeap) {
     for (TrackId track = 0; track < Fmp4Broadcast::kTracks; ++track) match.commit({match.next_gap(track)});
   }
   ASSERT_EQ(match.live().periods.size(), 1);
+  const std::string before = match.mpd();
   match.seal();
-  EXPECT_KNOWN_ISSUE("leap-empties-the-mpd", match.live().periods.size(), 1U, 0U);
+  ASSERT_EQ(match.live().periods.size(), 1);
+  EXPECT_EQ(match.mpd(), before);
+  match.publish(3);
+  const std::string after = match.mpd();
+  match.seal();
+  EXPECT_EQ(match.live().periods.front().intervals.size(), 6);
+  EXPECT_EQ(match.mpd(), after);
+}
+
+TEST(Mpd, KeepsABoundedStateWhileATrackHasOnlyGaps) {
+  Fmp4Broadcast match;
+  for (int round = 0; round < 1200; ++round) {
+    match.clock += 2s;
+    for (TrackId track = 0; track < Fmp4Broadcast::kTracks; ++track) {
+      match.commit({track < Fmp4Broadcast::kEnglish ? Broadcast::What(match.next_gap(track))
+                                                    : match.next_segment(track)});
+    }
+    if (round % 50 != 49) continue;
+    match.seal();
+    for (const auto& track : match.event().tracks) ASSERT_LE(track->next - track->first, 1024 + 64);
+  }
+}
+
+TEST(Mpd, ListsABacklogWholeUntilPlayersHaveReloaded) {
+  Fmp4Broadcast match;
+  match.archive.rule = {.margin = 10s, .slots = 4};
+  match.publish(20);
+  match.clock += 100s;
+  for (int round = 0; round < 50; ++round) {
+    for (TrackId track = 0; track < Fmp4Broadcast::kTracks; ++track) {
+      AddSegment late = match.next_segment(track);
+      late.behind = (49 - round) * 2s;
+      match.commit({late});
+    }
+  }
+  for (const std::size_t listed : {50, 51, 15}) {
+    match.seal();
+    EXPECT_EQ(match.live().periods.front().intervals.size(), listed);
+    EXPECT_THAT(match.mpd(), HasSubstr(fmt::format(R"(timeShiftBufferDepth="PT{})", 2 * listed)));
+    match.publish();
+  }
 }
 
 TEST(Mpd, ItsBufferIsDeepEnoughDuringALongOutage) {

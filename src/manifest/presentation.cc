@@ -1,6 +1,5 @@
 // Chooses what an MPD lists.
 #include <bit>
-#include <boost/range/adaptor/reversed.hpp>
 
 #include "manifest/clip_master.h"
 #include "manifest/mpd.h"
@@ -99,20 +98,15 @@ PlaylistVersion Presentation::version() const {
 
 Presentation live_presentation(const timeline::State& state, const Event& event, std::string_view site) {
   std::vector<DashPeriod> periods = periods_of(event, state.site(site), site);
-  Duration span = event.policy.listed_span(false);
-  WallTime first;
-  for (const DashPeriod& period : boost::adaptors::reverse(periods)) {
-    for (auto interval = period.intervals.rbegin(); interval != period.intervals.rend() && span > 0s;
-         ++interval) {
-      first = interval->start;
-      span -= interval->end_time() - interval->start;
-    }
-  }
-  first = std::max(first, end_of_passed_silence(event, periods));
+  const timeline::MpdWindow window = mpd_window(event, periods);
+  const WallTime first = std::max(window.first == nullptr ? WallTime() : window.first->start,
+                                  end_of_passed_silence(event, periods));
   erase_intervals(periods, [&](const Interval& interval) { return interval.start < first; });
   const int outage_steps = periods.empty() || event.ended ? 0 : outage_steps_of(state, event, periods.back());
-  return {
-      .periods = std::move(periods), .is_finished = event.ended.has_value(), .outage_steps = outage_steps};
+  return {.periods = std::move(periods),
+          .is_finished = event.ended.has_value(),
+          .outage_steps = outage_steps,
+          .backlog = window.backlog};
 }
 
 Event replay_event(const Event& event, const timeline::Clip& clip, const timeline::PageSource& pages) {

@@ -127,9 +127,13 @@ struct AddSegment {
   // Playlists add this to its length, for short holes in the timestamps before it. In whole milliseconds.
   Duration padding{};
   std::optional<WallTime> aired;  // See air_time.h. None in the entries of 0.4.0 and before.
+  Duration behind{};              // How far its track has fallen behind real time. See live_window.h.
+  // So much of its end is from after a hole in the input, and so was on air just before the next slot.
+  Duration after_hole{};
 
   TIDEWAVE_TAGS(AddSegment, (1, track), (2, number), (3, object), (4, duration), (5, date), (6, decoding),
-                (7, markers), (8, placement), (9, timing), (10, aired), (12, padding));
+                (7, markers), (8, placement), (9, timing), (10, aired), (12, padding), (13, behind),
+                (14, after_hole));
   static constexpr codec::Tag kAlternativeTag = 4;
 };
 
@@ -184,9 +188,10 @@ struct AddStandIn {
   Placement placement;
   std::optional<WallTime> aired;   // As in AddSegment.
   std::optional<Silence> silence;  // Of a gap.
+  Duration behind{};               // As in AddSegment.
 
   TIDEWAVE_TAGS(AddStandIn, (1, track), (2, number), (3, source), (4, duration), (5, declared), (6, date),
-                (7, markers), (8, format), (9, placement), (10, aired), (11, silence));
+                (7, markers), (8, format), (9, placement), (10, aired), (11, silence), (13, behind));
   static constexpr codec::Tag kAlternativeTag = 5;
 };
 
@@ -236,9 +241,10 @@ struct PageRef {
   std::optional<std::vector<std::uint32_t>> shared;
   // Of a leaf: the date ranges that outlast it are only in later pages, or still in the state.
   bool omits_lasting_ranges = false;
+  Duration behind{};  // The most of any of its slots.
 
   TIDEWAVE_TAGS(PageRef, (1, object), (2, level), (3, index), (4, oldest), (5, sealed), (6, added),
-                (7, tracks), (8, shared), (9, omits_lasting_ranges));
+                (7, tracks), (8, shared), (9, omits_lasting_ranges), (10, behind));
 };
 
 // Replaces an event's oldest slots, or its oldest pages of one level, by a page that two origins have stored.

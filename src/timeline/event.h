@@ -56,7 +56,9 @@ struct Slot {
   WallTime published{};         // By the proposer's clock.
   WallTime aired{};             // See air_time.h. Zero: at its claimed_time().
   std::uint64_t followers = 0;  // See followers_of() in intervals.h.
-  Duration padding{};           // As in AddSegment.
+  Duration padding{};           // These three are as in AddSegment.
+  Duration behind{};
+  Duration after_hole{};
 
   const std::shared_ptr<const Decoding>& tracks_decoding() const {
     return own_decoding ? own_decoding : decoding;
@@ -85,7 +87,8 @@ struct Slot {
   TIDEWAVE_TAGS(Slot, (1, object), (2, position), (3, added), (4, duration), (5, date), (6, decoding),
                 (7, markers), (8, kind), (9, source), (10, date_rounding), (11, duration_rounding),
                 (12, declared), (13, placement), (14, breaks), (15, own_decoding), (16, is_sound),
-                (17, timing), (18, published), (19, aired), (20, followers), (25, padding));
+                (17, timing), (18, published), (19, aired), (20, followers), (25, padding), (26, behind),
+                (27, after_hole));
 };
 
 // A marker with an `until`, and the first number that carried it. One with no line only renews its `id`.

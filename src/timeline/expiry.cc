@@ -5,6 +5,7 @@
 #include <set>
 
 #include "timeline/gaps.h"
+#include "timeline/live_window.h"
 #include "timeline/lowering.h"
 #include "timeline/release.h"
 
@@ -67,7 +68,10 @@ Number reached_by(const Group& group, StreamClock time) {
 }
 
 // No playlist that reaches `next` begins below the result, whichever tracks it takes its entries from.
-Number lowest_listed(const Group& group, Duration span, Number next, Number oldest) {
+Number lowest_listed(const Group& group, const Policy& policy, Duration span, Number next, Number oldest) {
+  Number backlog = next;
+  for (const Track* track : group.tracks)
+    backlog = std::min(backlog, first_of_backlog(*track, next, policy.target_duration));
   while (next > oldest && span > Duration::zero()) {
     --next;
     Duration shortest = span;
@@ -76,7 +80,7 @@ Number lowest_listed(const Group& group, Duration span, Number next, Number olde
     }
     span -= shortest;
   }
-  return next;
+  return std::min(next, backlog);
 }
 
 // How a gap is shown depends on the slots before it, so those stay for as long as it does.
@@ -107,7 +111,7 @@ std::vector<Trim> due_trims(const Event& event, const Policy& policy, const Site
     const Number retained = reached_by(group, clock - retention(policy));
     const Number next =
         std::min(reached_by(group, clock - grace(policy)), listed_by_all(event, group, slowest));
-    const Number listed = lowest_listed(group, policy.listed_span(true), next, oldest);
+    const Number listed = lowest_listed(group, policy, policy.listed_span(true), next, oldest);
     Number first = std::min(retained, listed);
     first = std::max(oldest, kept_for_gaps(group, first));
     if (first > oldest) {
@@ -121,13 +125,23 @@ std::vector<Trim> due_trims(const Event& event, const Policy& policy, const Site
 std::size_t pages_unlisted_by(const Event& event, TrackId id, const Policy& policy, StreamClock time) {
   const Track& track = *event.tracks[id];
   // How a gap is shown depends on the slots before it.
-  Duration span = policy.listed_span(true) + kMostRepeats * std::chrono::seconds(policy.target_duration);
-  for (Number number = track.first; number < track.next && track.at(number).added <= time; ++number)
-    span -= track.at(number).span();
+  const Duration context = kMostRepeats * std::chrono::seconds(policy.target_duration);
+  Duration followed_by = -context;
+  StreamClock newest{};
+  for (Number number = track.first; number < track.next && track.at(number).added <= time; ++number) {
+    followed_by += track.at(number).span();
+    newest = track.at(number).added;
+  }
   const std::span<const PageRef> pages = event.pages();
   std::size_t count = pages.size();
-  for (; count > 0 && span > 0s && id < pages[count - 1].tracks.size(); --count) {
-    if (pages[count - 1].added <= time) span -= pages[count - 1].tracks[id].span;
+  for (std::size_t index = count; index-- > 0 && id < pages[index].tracks.size();) {
+    const PageRef& page = pages[index];
+    if (followed_by < policy.listed_span(true) ||
+        is_kept_as_backlog(page.behind, newest - page.added, followed_by, policy.target_duration))
+      count = index;
+    if (page.added > time) continue;
+    followed_by += page.tracks[id].span;
+    newest = std::max(newest, page.added);
   }
   return count;
 }
@@ -168,9 +182,9 @@ std::vector<Number> first_needed_live(const Event& event, const Site& slowest, D
     const Number oldest = (*std::ranges::min_element(group.tracks, {}, &Track::first))->first;
     const Number next = listed_by_all(event, group, slowest);
     const Duration span = event.policy.listed_span(false);
-    const Number listed = lowest_listed(group, span, next, oldest);
+    const Number listed = lowest_listed(group, event.policy, span, next, oldest);
     const Number first = std::min(listed - std::min(listed, kPlaylistContext),
-                                  lowest_listed(group, span + margin, next, oldest));
+                                  lowest_listed(group, event.policy, span + margin, next, oldest));
     for (const TrackId id : group.ids) firsts[id] = std::max(first, event.tracks[id]->first);
   }
   return firsts;

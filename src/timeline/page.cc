@@ -7,6 +7,7 @@
 #include "timeline/date_ranges.h"
 #include "timeline/edit.h"
 #include "timeline/expiry.h"
+#include "timeline/periods.h"
 #include "timeline/repeats.h"
 
 namespace tidewave::timeline {
@@ -58,22 +59,29 @@ void describe_date_ranges(PageRef& leaf, const Event& event, const SealRule& rul
   leaf.omits_lasting_ranges = lasting_bytes > rule.lasting_range_bytes;
 }
 
-// A page waits for a block of each track, so that tracks whose blocks end at different times share it.
-std::optional<PageRef> due_leaf(const Event& event, const Site& slowest, const SealRule& rule) {
-  std::vector<Number> cuts = first_needed_live(event, slowest, event.ended ? 0s : rule.margin);
+// Lowers the cuts to where a page may end, and says whether one is due. A page waits for a block of each
+// track, so that tracks whose blocks end at different times share it.
+bool fit_cuts(const Event& event, const SealRule& rule, std::vector<Number>& cuts) {
   Number least = kMostSlotsInPage;
   Number most = 0;
   for (std::size_t id = 0; id < cuts.size(); ++id) {
     const Track& track = *event.tracks[id];
     Number& cut = cuts[id];
-    cut = std::min(cut, track.first_of_blocks + kMostSlotsInPage);
+    cut = std::clamp(cut, track.first_of_blocks, track.first_of_blocks + kMostSlotsInPage);
     if (!event.ended) cut -= (cut - track.first_of_blocks) % rule.slots;
     cut = std::max(cut, track.first);
     least = std::min(least, cut - track.first);
     most = std::max(most, cut - track.first);
   }
-  const bool is_due = event.ended ? most > 0 : most >= 2 * rule.slots || (most > 0 && least >= rule.slots);
-  if (!is_due) return std::nullopt;
+  return event.ended ? most > 0 : most >= 2 * rule.slots || (most > 0 && least >= rule.slots);
+}
+
+std::optional<PageRef> due_leaf(const Event& event, const Site& slowest, const SealRule& rule) {
+  std::vector<Number> cuts = first_needed_live(event, slowest, event.ended ? 0s : rule.margin);
+  if (!fit_cuts(event, rule, cuts)) return std::nullopt;
+  // This reads all intervals, so it is asked last.
+  std::ranges::transform(cuts, first_needed_by_mpd(event, slowest), cuts.begin(), std::ranges::min);
+  if (!fit_cuts(event, rule, cuts)) return std::nullopt;
 
   PageRef ref{.index = next_page_index(event), .oldest = std::numeric_limits<Position>::max()};
   std::set<std::uint32_t> shared;
@@ -84,6 +92,7 @@ std::optional<PageRef> due_leaf(const Event& event, const Site& slowest, const S
     for (Number number = track.first; number < cuts[id]; ++number) {
       const Slot& slot = track.at(number);
       ref.added = std::max(ref.added, slot.added);
+      ref.behind = std::max(ref.behind, slot.behind);
       if (const auto& decoding = slot.tracks_decoding()) {
         decoding->for_each_object(
             [&](const Object& object) { shared.insert(static_cast<std::uint32_t>(object.digest.prefix())); });
@@ -102,6 +111,7 @@ PageRef parent_of(std::span<const PageRef> children) {
   std::set<std::uint32_t> shared;
   for (const PageRef& child : children) {
     parent.added = std::max(parent.added, child.added);
+    parent.behind = std::max(parent.behind, child.behind);
     if (child.shared) shared.insert(child.shared->begin(), child.shared->end());
     for (std::size_t id = 0; id < child.tracks.size(); ++id) {
       const Extent& part = child.tracks[id];

@@ -1,10 +1,18 @@
 #include "timeline/periods.h"
 
+#include <boost/range/adaptor/reversed.hpp>
+#include <limits>
+
+#include "timeline/gaps.h"
+#include "timeline/live_window.h"
 #include "timeline/lowering.h"
 #include "timeline/release.h"
 
 namespace tidewave::timeline {
 namespace {
+
+// Of one track: half an hour of gaps of 2 s.
+constexpr Number kMostKeptForMpd = 1024;
 
 // A variant is left out where HLS lists a lower one's segment in its place, so caches fetch the same for
 // both.
@@ -33,6 +41,16 @@ PeriodStart period_at_checkpoint(const Event& event, std::string_view site) {
   return own == sites.end() ? event.period_checkpoint->period : own->second;
 }
 
+// A track that is no member counts too, as the checkpoint passes an interval once any track has lost its
+// slots.
+Number first_within(const Interval& interval, TrackId id, const Track& track) {
+  const auto member = std::ranges::find(interval.members, id, &Interval::Member::track);
+  if (member != interval.members.end()) return member->first;
+  Number first = track.first;
+  while (first < track.next && !track.at(first).goes_beyond(interval.lead->place())) ++first;
+  return first;
+}
+
 }  // namespace
 
 std::vector<DashPeriod> periods_of(const Event& event, const Site& site, std::string_view site_name,
@@ -51,6 +69,43 @@ std::vector<DashPeriod> periods_of(const Event& event, const Site& site, std::st
     periods.back().intervals.push_back(*std::move(interval));
   }
   return periods;
+}
+
+MpdWindow mpd_window(const Event& event, const std::vector<DashPeriod>& periods) {
+  // A rise must not bring back what has left.
+  const std::uint32_t target =
+      event.first_target_duration != 0 ? event.first_target_duration : event.policy.target_duration;
+  MpdWindow window;
+  const Duration span = event.policy.listed_span(false);
+  Duration followed_by{};
+  Duration within_span{};
+  Number count = 0;
+  for (const DashPeriod& period : boost::adaptors::reverse(periods)) {
+    for (const Interval& interval : boost::adaptors::reverse(period.intervals)) {
+      const Duration waited = periods.back().intervals.back().end.added - interval.end.added;
+      const bool is_within_span = followed_by < span;
+      const bool is_backlog = ++count <= kLongestBacklog &&
+                              is_kept_as_backlog(interval.lead->behind, waited, followed_by, target);
+      followed_by += interval.end_time() - interval.start;
+      if (is_within_span) within_span = followed_by;
+      if (is_within_span || is_backlog) window = {&interval, followed_by - within_span};
+    }
+  }
+  return window;
+}
+
+std::vector<Number> first_needed_by_mpd(const Event& event, const Site& slowest) {
+  const std::vector<DashPeriod> periods = periods_of(event, slowest, {});
+  const Interval* oldest = mpd_window(event, periods).first;
+  std::vector<Number> firsts;
+  for (TrackId id = 0; std::size_t{id} < event.tracks.size(); ++id) {
+    const Track& track = *event.tracks[id];
+    const Number first =
+        oldest == nullptr ? std::numeric_limits<Number>::max() : first_within(*oldest, id, track);
+    firsts.push_back(std::max(first - std::min(first, kPlaylistContext),
+                              track.next - std::min(track.next, kMostKeptForMpd)));
+  }
+  return firsts;
 }
 
 std::shared_ptr<const PeriodCheckpoint> checkpoint_for(const Event& trimmed, const Event& event,

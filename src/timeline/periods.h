@@ -19,6 +19,17 @@ struct DashPeriod {
 std::vector<DashPeriod> periods_of(const Event& event, const Site& site, std::string_view site_name,
                                    const Cuts& cuts = {});
 
+// Where a live MPD of the periods begins. Only what it can list counts towards its window, so gaps do not.
+struct MpdWindow {
+  const Interval* first = nullptr;  // Null without periods.
+  Duration backlog{};               // What it lists beyond its length, as a backlog. See live_window.h.
+};
+MpdWindow mpd_window(const Event& event, const std::vector<DashPeriod>& periods);
+
+// By track: no live MPD depends on the slots below this number. While an MPD gets nothing new, a track keeps
+// only a bounded number of slots for it.
+std::vector<Number> first_needed_by_mpd(const Event& event, const Site& slowest);
+
 // The checkpoint for `trimmed`, which is `event` without some of its oldest slots.
 std::shared_ptr<const PeriodCheckpoint> checkpoint_for(const Event& trimmed, const Event& event,
                                                        const State::CeilingSteps& ceilings);

@@ -61,11 +61,12 @@ class State {
     WallTime forgotten_until{};
     Level level = 0;
     std::string restated_through;  // The last channel that was restated, while the level is zero.
+    Position restated_until = 0;   // Of the channel after that, the slots below this position have been.
 
     TIDEWAVE_TAGS(Data, (1, position), (2, chain), (3, clock), (4, channels), (5, ceilings), (6, history),
                   (7, ceiling_steps), (9, released), (20, restrictions), (50, membership),
                   (51, stored_settings), (52, former_history), (53, forgotten_until), (60, level),
-                  (61, restated_through));
+                  (61, restated_through), (62, restated_until));
   };
 
   State();

@@ -4,6 +4,7 @@
 #include "edge/serve/range_wait.h"
 #include "edge/serve/route.h"
 #include "manifest/mpd.h"
+#include "timeline/live_window.h"
 
 namespace tidewave::edge {
 namespace {
@@ -40,7 +41,9 @@ bool complete_name(const timeline::Track& track, timeline::ObjectName& name) {
 bool is_near_live_window(const timeline::Event& event, const timeline::Track& track,
                          timeline::Number number) {
   Duration left = 3 * event.policy.listed_span(false);
-  for (timeline::Number later = track.next; later-- > 0 && later > number && left > 0s;) {
+  // A backlog does not count, as the window is longer by it.
+  const timeline::Number backlog = first_of_backlog(track, track.next, event.policy.target_duration);
+  for (timeline::Number later = backlog; later-- > 0 && later > number && left > 0s;) {
     if (!track.has(later)) {
       left -= std::chrono::seconds(event.policy.target_duration);
     } else if (track.at(later).kind != timeline::Slot::Kind::kGap) {

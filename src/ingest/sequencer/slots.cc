@@ -8,6 +8,7 @@
 #include "ingest/sequencer/feeds.h"
 #include "ingest/sequencer/masters.h"
 #include "ingest/sequencer/silence.h"
+#include "timeline/live_window.h"
 #include "timeline/splicing.h"
 
 namespace tidewave::ingest::sequencer {
@@ -146,6 +147,7 @@ class SlotWriter {
     const timeline::ClockReadings now = context_.output.read_clocks();
     const UploadTime made = pending.sender ? pending.sender->had : now.upload;
     change.aired = air_time(*context_.event(), change, made, now, context_.state.air_clock);
+    change.behind = behind_real_time(slots(), change.duration, now.stream, now.wall);
     context_.output.emit(std::move(change));
   }
 
@@ -163,7 +165,9 @@ class SlotWriter {
       context_.output.notify(change.source ? Notice::Kind::kStoodIn : Notice::Kind::kGap,
                              fmt::format("{} at number {}", spot_.path, change.number));
     }
-    change.aired = air_time(*context_.event(), change, context_.output.read_clocks());
+    const timeline::ClockReadings now = context_.output.read_clocks();
+    change.aired = air_time(*context_.event(), change, now);
+    change.behind = behind_real_time(slots(), change.duration, now.stream, now.wall);
     context_.output.emit(std::move(change));
   }
 

@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "support/ingest_rig.h"
-#include "support/known_issue.h"
 
 namespace tidewave::ingest {
 namespace {
@@ -113,7 +112,17 @@ TEST_F(SlowUplinks, ShowEachSegmentInALivePlaylistAfterALongOutage) {
     return missed;
   };
   EXPECT_EQ(never_shown(30), 0U);
-  EXPECT_KNOWN_ISSUE("takeover-outruns-the-window", never_shown(8), /*wanted=*/0U, /*today=*/1U);
+  EXPECT_EQ(never_shown(8), 0U);
+  outage.second = 58s;
+  EXPECT_EQ(never_shown(7), 0U);
+}
+
+TEST_F(SlowUplinks, AreNotAssumedOfSegmentsThatOnePlaylistListsAhead) {
+  main.window = 40;
+  ASSERT_EQ(main.push(0), 200);
+  for (int number = 1; number < 40; ++number) main.upload(number);
+  ASSERT_EQ(main.list(39), 200);
+  EXPECT_EQ(manifest::first_listed(event(), {0}), 40 - 15);
 }
 
 TEST_F(SlowUplinks, DoNotBarASourceThatBeginsAsTheEventEnds) {
