@@ -121,3 +121,136 @@ at 300 ms. Two segments of 816 cost a second origin fetch, probably because a lo
 Under 5,000 viewers and 11 channels, each origin lost power in turn, each was partitioned (one of them one way), one was
 replaced by a blank machine, and then all three lost power while every cache restarted. An upload waited 660 ms at most outside
 that last step, and all 7,854 acknowledged segments were fetched afterwards.
+
+## The night in three regions: the questions
+
+These runs were made on the branch that ended in 06f3e5df, and the commits named below were squashed into it.
+
+Written before any machine was borrowed. One machine of 32 cores plays about 100,000 viewers, so these need more:
+
+1. Do the five promises hold for 4,000,000 TLS viewers on 2,000 edges and 40 shields, with origins 70 ms apart, when a third of the fleet dies at the peak?
+2. Is every acknowledged segment still there after all three origins lose power in mid-stream? A killed process keeps its page cache, so one machine cannot tell.
+3. What do 1,000 real sites and 256 channels cost the shields and origins, and what does a join cost a router there? So far stand-ins played those sites, on shared cores.
+4. Does one site of the harder target, 30 edges and 65,000 viewers, hold at full size? That is 246 Gbit/s of TLS.
+
+A pilot with four machines of edges comes first. It proves the plumbing, and shows how many viewers a machine can play through a region's loss.
+
+Added after the second full count: does a search that keeps to the warm shields spare the other regions' shields, when 672 edges start at once?
+
+## The night in three regions: the result
+
+**Four million TLS viewers have been played, but no run at that count has kept all five promises.** One run each, on AMD EPYC virtual machines whose speeds differ by a factor of two, with
+regions 70 ms apart and clocks set up to 5 s wrong. Viewers shared their edges' machines, and segments had 1/100 of their size unless stated.
+
+| Run | Measured |
+|---|---|
+| `night-in-regions-short` on dcd5e206: 2,000 edges, 40 shields and 12 routers on 1,950 cores | 4,002,303 viewers and 6.6 million requests a second; 99.84% admitted. No wrong segment in 354 million, and no backwards playlist in 385 million. 5 stalls through the jump and the faults of shields, an origin and 100 edges |
+| There, a region dies with 1.33 million viewers | 99% played from elsewhere in 3.5 s, with 5,713 stalls. **Its return caused 799,000 more.** The audience then ran late, so promises 4 and 5 have no verdict |
+| There, all origins lose power in mid-stream | All 43,722 acknowledged segments came back, as did all 84,108 of a longer run |
+| The return again, mended as in 5a6736be: 2,016 edges, but only 60,000 viewers | All five promises held. It has not been repeated at full count |
+| `full-size-site`: 30 edges, 65,010 viewers, full-size segments | All five held while a shield and an origin died. Three guards were missed, such as a segment wait of 1.2 s at p99.9 |
+| 1,008 sites and 51 channels | A shield takes 0.35 cores and an origin 0.75. Publish to fetched is 868 ms at p99 |
+| `thousand-sites`: the same with 256 channels | **Failed.** The origins' loop was full, and most uploads were never acknowledged |
+
+The return ran on 1643d645 with that change, and the last three on d3b824aa with the changes of 0e717cd2 and abb418af.
+
+**Arithmetic, not measured:** that site sends 246 Gbit/s, and 1,000 of them are 65 million viewers. A site calls the shields through two relays whatever its size. A TLS join cost a router 0.8 ms
+among 667 sites, and reaches no shield or origin, so 325,000 a second need 260 router cores. The most that was played is 20,000 a second. Not played at all: the capacity reports of 30,000 edges,
+and start-over at this size. With 256 channels the harder target is not met.
+
+## The night in three regions: how it went
+
+### One clock
+
+The harder night was void because a segment seemed to arrive before it was sent.
+
+| Option | Verdict |
+|---|---|
+| Allow some negative delay | It hides as much positive error, and faults would still begin at different moments |
+| Let the packager's machine probe every edge | One clock, but 85,000 polls a second through one link |
+| **Each part asks the packager for the time** | Chosen. An answer is made between question and reply, which bounds the offset on any path |
+
+A part takes the bound that overstates delays. The audience asks again at its end, and the judge adds whatever its clock may have lost. With clocks up to 5 s wrong, delays were overstated by 29 ms
+at most, or 75 ms where edges were 70 ms from the packager.
+
+### The layout
+
+A lost region sends 1.33 million viewers elsewhere, which no tunnel between these machines carries. So each of 222 machines of 8 cores held three sites of three edges, one of each region, and each site's
+`overflow` named the other two. A region's routers sent a machine's viewers to their own site there. A last machine had the crowd's site, of two edges.
+
+The price is that edges were near to all shields. Origins, shields and routers were really 70 ms apart, and a viewer lost three round trips on going to a backup. The region died by SIGKILL, so its ports refused.
+Uploads were plain HTTP, and the nodes used mutual TLS with the machines' P-384. The audience ran on OpenSSL 3.6, whose client is cheaper than 3.0's.
+
+### Every run
+
+| | Size | Verdict | What it showed |
+|---|---|---|---|
+| Pilot 1 | 106,000 viewers, 53 edges | Void, with 431,298 stalls | A thread with 15,000 TLS viewers never recovers from their handshakes, so it now plays 2,500. The power cut emptied my own unsynced `cluster.toml`, which shows that it is one. I gave up before the sweep had ended |
+| Pilot 2 | 142,000, 71 | Promises 2 and 5 broke | Machines with 24,000 viewers stalled 1,623 at the region's loss, and those with 18,000 nobody. The sweep made 144 segments a second, and the nodes were stopped after 21,905 of 32,088 |
+| Full count 1, 530 s, bf817d57 with 0e717cd2's change | 3,908,963, 2,000 | **Failed:** [an edge crashed](bugs/edge-crash.md), and promises 4 and 5 broke | 1 stall before the region died, 405 while it was down, and 1,088,928 on its return. 2.5% were refused, as slow machines could spill nowhere. One origin's record went with its power |
+| Return 1 | 100,000, 2,016 in 1,008 sites | Promises 4 and 5 broke | 1 stall on the return, and probes of up to 5.1 s. 358 stalls at the loss |
+| 256 channels | The same | Four promises broke | See below |
+| Full-size site | 65,010, 30 | Held | An edge took 0.78 cores on loopback. Publish to fetched was 1.5 s at p99, and a segment cost up to two origin fetches with no fault. Neither was traced |
+| Full count 2, 270 s | 4,002,303, 2,000 | Void: the audience ran up to 3 s late | As above. Six of ten guards were missed |
+| Return 2 | 60,000, 2,016 in 672 sites | Held | No stall, and no probe over 1,023 ms. A segment cost up to two origin fetches with no fault |
+
+The second full count was shorter because no more machine time was left. It also gave three shields six cores and not four, gave origins eight, and let routers spill to any site.
+
+### A region's return
+
+**Problem.** 666 edges and 13 shields start in the same second. All shields together went from 6 cores to 24 at once, and the edges that had survived were stale for over 2 s. Their viewers timed out and reconnected, which filled the edges' machines.
+
+| Change | In virtual time | On machines |
+|---|---|---|
+| An edge checks its own region's shields and two others, and not all (abb418af) | Four returning edges called 104 far shields, and now at most 16 | Return 1 had one stall. Full count 2 still had 799,000, with shields at 38 cores |
+| Its search for a parent keeps to those for 1 s, or 3 s from its start (5a6736be) | With its own shields hung, an edge called five far ones, and now two | Return 2 had none. A surviving shield took about 200 connections, and a returning one 1,400 |
+
+**Wrong guesses.** I blamed the first failure on the shields' small machines. In the second they were 30% idle, and each shield's one loop was full. And I took Return 1 for proof. Its edges were 70 ms from the far shields, and its sites had
+no third edge, which searches five times as fast. Return 2 had the full count's sites and distances, but few viewers, 36 edges on a machine, and no control with the old program. So it is weaker evidence than it looks.
+
+**The cost.** An edge that can reach none of its 15 warm shields finds another up to 1 s later, and 3 s later when it has just started.
+
+**Open.** A shield gives handshakes only a share of its time while others wait, and yet its streams fell seconds behind. Why was not traced. Nor were the stalls at the loss itself, when each machine makes 6,000 handshakes at both ends within 2 s.
+In the first full count, one delay of 2.5 s with no fault also lowered about 200 sites, for nearly a minute.
+
+### Backups in the same region
+
+In Return 1, about one in a hundred viewers of the dead region did not play until it was back. An edge prefers backups that seem alive, and other regions' figures come the longest way and expire first. That is inferred from the code, and a test shows it.
+The second backup is now always in another region (c5321053). In Return 2, 99% had a segment in 2.4 s and nobody stalled.
+
+### Cold rewinds
+
+A shield allows eight rewinds in flight for each 10 ms to its parents, and measured that at the nearest origin. But most cold fetches cross regions, so each shield made 24 a second. It now goes by the farthest origin (0e717cd2).
+In virtual time, 384 cold segments then come within a second. At full count, 84,108 took about 65 s through 40 shields that were still being greeted by 2,000 edges, so the gain by itself was not measured on machines.
+
+### 256 channels
+
+The loop of the origin that I watched was 100% busy, with a flat profile. 16,303 segments were acknowledged and 43,591 were not. The same fleet had just carried 51 channels. I did not find the limit between them.
+
+The judge also counted 145,621 wrong segments. Its examples are all gap entries, which the audience fetches as if they were media. And it missed 455 acknowledged ones. Its examples are on channels whose starved, unnumbered packager was taken to have restarted.
+That renumbers segments, and the sweep knows one numbering for a channel. On one machine, with 101 channels and origins held to 0.2 cores, it missed 35 of 6,164. A sweep that tried every number missed none of 7,253 in three such runs,
+and found 59 under another. So they were probably not lost, but the 455 themselves could no longer be checked. One of those three runs was numbered, and its origins logged restarts too.
+
+### False restarts in an overload
+
+The change to ingest in this section, and its tests, are in 06f3e5df. They were not taken over with the rest.
+
+I traced every claim of a new run on one machine, with 101 channels for 70 s, half of them numbered, and origins held to 0.2 cores. The sweep tried every number. The machine was busy, so the runs' loads differ.
+
+| | Claims | False restarts | Acknowledged with 200, and with 202 | Not found | Under another number | Counted as wrong |
+|---|---|---|---|---|---|---|
+| Before | 344 | 28, of which 16 numbered | 2,332 and 221 | 0 | 2 | 1,447, all of them gap entries |
+| Delay deducted | 325 | 0 | 4,648 and 321 | 0 | 0 | 0 |
+| As committed, beside tests | 0, so it says nothing of the fix | 0 | 1,166 and 0 | 0 | 0 | 0 |
+
+So no acknowledged segment was lost and no wrong byte was served, but **listings were wrong**: a false restart adds a discontinuity, can repeat media, and gives lagging renditions gaps or stand-ins.
+
+**The cause.** Equal bytes count as a restart if they come at the pace of a broadcast, and timeouts give retries that pace. That was 26 of the 28. The other two fit a long pause of an unnumbered run.
+The origins measured their own delay, but only deadlines used it. It is now deducted from the pace, from the pause, and from the age at which a retry becomes a sign of a restart. The deadlines' cap of 30 s does not apply, as an overload can last longer.
+Deducting was not enough where one retry took far longer than the delay, so a delay of over half a segment voids the pace. The price is that a true restart with the same bytes passes for a retry meanwhile. Other bytes still show it.
+
+**What is left.** My first tests slowed three simulated origins, and failed with the fix too. With syncs of 0.7 s, or loops that wait 100 to 150 ms for each turn, the measured delay was zero: it is what exceeds three commit times, and those had grown too.
+These tests now pin `slow-retries`. The fix's tests, in `overload_test.cc`, give the decision a delay, and four of them fail without it.
+
+**Unknown.** The 455 cannot be checked any more, and the rehearsal counts a 202 as acknowledged too. Of the 145,621, the records keep 260 examples, which are all gap entries. The large run has not been repeated.
+The rehearsal still counts a gap entry as wrong, and its sweep still knows one numbering.

@@ -66,6 +66,8 @@ Worst first. Each name links to a test that shows the bug, and fails if it goes 
 
 ## Seen, but without a test of their own
 
+- With four million viewers, a region's loss caused 5,713 stalls, and its return 799,000. The return has since been changed, but not played again at that size. [Figures](full-count.md#the-night-in-three-regions-the-result).
+- One of 2,000 edges crashed once, on starved cores, while a lost region came back. [A fault that fits](bugs/edge-crash.md) has been removed, but the crash left no trace to show that it was the cause.
 - Seed 119 of `halve-uneven-site` has one stall on an edge of 12 viewers.
 - With origins 60 to 80 ms apart, a few uploads take just over 1 s during a fault.
 - A few misses in [real runs](outside-check.md#the-check-of-230f95c) have no known cause, such as two masters that got no answer for 2 s in a crowd.

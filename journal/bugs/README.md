@@ -96,6 +96,7 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [Audio and video drifted apart at each restart or takeover](drift-over-restarts.md)
 - [A dropped language left its listeners only gaps](dropped-language.md)
 - [After a restart with another ladder, viewers got gaps for ever](dropped-variant-gets-gaps.md)
+- [One edge of 2,000 crashed](edge-crash.md)
 - [Viewers are sent to an edge that only the nodes can reach](edge-cut-off-from-viewers.md)
 - [With default settings an edge outgrew its memory cap](edge-outgrows-memory-cap.md)
 - [The checksum of an empty ingest key was accepted](empty-ingest-key.md)

@@ -225,6 +225,22 @@ TEST(OriginBound, IsOneWhenAHealthyOriginIsSlowForOnce) {
                      /*today=*/testing::Le(4));
 }
 
+TEST(Rewinds, TheDistanceBetweenRegionsDoesNotLimitTheirRate) {
+  Tree tree(1, 6, 12, 1, false, 3);
+  const std::vector<ObjectRef> old = publish_history(tree, 384, 1000);
+  for (Tree::ShieldNode& shield : tree.shields) tree.restart(shield);
+  tree.world.run_for(3s);
+  const auto served = std::make_shared<std::size_t>();
+  for (std::size_t nth = 0; nth < old.size(); ++nth) {
+    tree.edges[nth % tree.edges.size()].cache.get(
+        old[nth], [served](const Result<VerifiedBody>& body, Lookup) { *served += body ? 1 : 0; });
+  }
+  tree.world.run_for(1s);
+  EXPECT_EQ(*served, old.size());
+  // One when it was live, and one for the cold return of each keeper.
+  for (const ObjectRef& ref : old) EXPECT_LE(tree.origin_fetches(ref), 3);
+}
+
 TEST(Rewinds, OneHungShieldDoesNotLimitTheirRate) {
   Tree tree(1, 2, 4);
   const std::vector<ObjectRef> old = publish_history(tree, 500, 1000);

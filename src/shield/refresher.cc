@@ -9,7 +9,7 @@ namespace {
 
 constexpr std::size_t kMostUncommitted = 256;
 // More than can be under way when this shield is paused.
-constexpr std::size_t kRoundTripsKept = 32;
+constexpr std::size_t kRoundTripsKept = 11;  // For each origin.
 constexpr std::size_t kMaxReports = 4096;
 // An origin whose answers are this far behind another's is passed over for kSuspectFor.
 constexpr Duration kLaggingBy = 140ms;
@@ -74,8 +74,13 @@ bool Refresher::suspect(std::size_t origin) const {
   return scheduler_.now() < origins_[origin].suspect_until;
 }
 
-Duration Refresher::round_trip() const {
-  return round_trips_.empty() ? 0s : std::ranges::min(round_trips_);
+std::ranges::min_max_result<Duration> Refresher::round_trips() const {
+  std::vector<Duration> quickest;
+  for (const Origin& origin : origins_) {
+    if (!origin.round_trips.empty()) quickest.push_back(std::ranges::min(origin.round_trips));
+  }
+  if (quickest.empty()) return {};
+  return std::ranges::minmax(quickest);
 }
 
 std::vector<std::string> Refresher::errors() const {
@@ -113,8 +118,8 @@ void Refresher::on_frame(std::size_t index, const Result<cache::Frame>& frame) {
     places_.hear(frame->reply.places, frame->received);
     if (!std::exchange(origin.error, {}).empty())
       log::info("an origin answers again", {{"origin", member.name}});
-    if (frame->is_first_echo) round_trips_.push_back(frame->round_trip);
-    if (round_trips_.size() > kRoundTripsKept) round_trips_.pop_front();
+    if (frame->is_first_echo) origin.round_trips.push_back(frame->round_trip);
+    if (origin.round_trips.size() > kRoundTripsKept) origin.round_trips.pop_front();
     if (frame->marked_at > origin.heard_up_to) {
       origin.heard_up_to = frame->marked_at;
       origin.uncommitted.push_back({frame->reply.accepted, frame->marked_at, frame->known, frame->proven});
@@ -123,6 +128,7 @@ void Refresher::on_frame(std::size_t index, const Result<cache::Frame>& frame) {
   } else {
     if (frame) origin.link->hang_up();
     origin.uncommitted.clear();
+    origin.round_trips.clear();
     origin.suspect_until = scheduler_.now() + kSuspectFor;
     if (std::exchange(origin.error, absorbed.error().message).empty()) {
       log::warn("an origin gives no refresh", {{"origin", member.name}, {"reason", origin.error}});

@@ -8,6 +8,7 @@
 // one loop.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <functional>
 #include <map>
@@ -53,8 +54,8 @@ class Refresher {
 
   // Whether the origin at this place in the fleet has lately been failing, or much slower than the others.
   bool suspect(std::size_t origin) const;
-  // The quickest of the origins' last answers. One that is slow does not lengthen it.
-  Duration round_trip() const;
+  // The round trips to the nearest origin and to the farthest, each by the quickest of its last answers.
+  std::ranges::min_max_result<Duration> round_trips() const;
   // What is wrong with each origin whose last answer was no use.
   std::vector<std::string> errors() const;
 
@@ -73,6 +74,7 @@ class Refresher {
     Instant heard_up_to = Instant::min();
     Instant suspect_until = Instant::min();
     std::string error;
+    std::deque<Duration> round_trips;
   };
 
   std::optional<cache::FreshnessMark> mark() const;
@@ -93,7 +95,6 @@ class Refresher {
   std::deque<Bytes> new_entries_;
 
   std::vector<Origin> origins_;
-  std::deque<Duration> round_trips_;
   FreezeWatch freezes_{scheduler_};
   Instant marked_at_ = Instant::min();
   Instant proven_;

@@ -109,6 +109,67 @@ TEST(Regions, OneThatGoesSilentHoldsUpTheOthersOnlyAtFirst) {
   }
 }
 
+// Each pair of an edge and a shield that have not spoken since one of them started costs a TLS handshake.
+TEST(Regions, OneThatReturnsCostsFewConnectionsWithTheOthers) {
+  constexpr int kEdgesInRegion = 4;
+  Tree tree(1, 39, 3 * kEdgesInRegion, 1, false, 3);
+  tree.world.run_for(12s);
+  const auto returns = [&](const sim::Host& host) { return tree.region_of[host.name()] == "region-1"; };
+  std::set<std::pair<std::string, std::string>> outward;
+  std::set<std::pair<std::string, std::string>> inward;
+  tree.world.on_request = [&](const sim::Host& from, const sim::Host& to, const http::Request&) {
+    if (from.name().starts_with("edge") && returns(from) != returns(to))
+      (returns(from) ? outward : inward).emplace(from.name(), to.name());
+  };
+  for (Tree::EdgeNode& edge : tree.edges) {
+    if (returns(edge.host)) tree.restart(edge);
+  }
+  for (Tree::ShieldNode& shield : tree.shields) {
+    if (returns(shield.host)) tree.restart(shield);
+    // Handshakes make all shields slow for a moment.
+    for (Tree::EdgeNode& edge : tree.edges) tree.world.link(shield.host, edge.host).delay += 280ms;
+  }
+  tree.world.run_for(5s);
+  EXPECT_LE(outward.size(), 4 * kEdgesInRegion);
+  EXPECT_LE(inward.size(), 4 * kEdgesInRegion);
+  EXPECT_TRUE(tree.serve_everywhere({tree.broadcast.publish()}, 1s));
+}
+
+TEST(Regions, EdgesWhoseShieldsAreLateOrHangSearchOnlyTwoOfTheOthers) {
+  for (const bool edges_start : {true, false}) {
+    Tree tree(1, 39, 6, 1, false, 3);
+    tree.world.run_for(5s);
+    std::map<std::string, std::set<std::string>> called;
+    tree.world.on_request = [&](const sim::Host& from, const sim::Host& to, const http::Request&) {
+      if (tree.region_of[to.name()] != "region-1") called[from.name()].insert(to.name());
+    };
+    for (Tree::ShieldNode& shield : tree.shields) {
+      if (tree.region_of[shield.host.name()] == "region-1") shield.host.pause();
+    }
+    for (Tree::EdgeNode& edge : tree.edges) {
+      if (edges_start) tree.restart(edge);
+    }
+    tree.world.run_for(4s);
+    for (Tree::EdgeNode& edge : tree.edges) {
+      if (tree.region_of[edge.host.name()] != "region-1") continue;
+      EXPECT_EQ(called[edge.host.name()].size(), 2) << edges_start;
+      EXPECT_THAT(edge.follower.age(), testing::Optional(Le(300ms)));
+    }
+  }
+}
+
+TEST(Regions, AnEdgeThatReachesOnlyOneFarShieldFindsItInTime) {
+  for (const std::size_t only : {2, 17, 38}) {
+    Tree tree(1, 39, 1, 1, false, 3);
+    tree.world.run_for(4s);
+    for (Tree::ShieldNode& shield : tree.shields) {
+      if (&shield != &tree.shields[only]) tree.world.cut_both_ways(shield.host, tree.edges[0].host);
+    }
+    tree.world.run_for(2s);
+    EXPECT_EQ(tree.edges[0].follower.last_heard(), tree.shields[only].host.name());
+  }
+}
+
 TEST(Regions, EdgesWhoseShieldsAreAllSilentUseOtherRegions) {
   Tree tree(1, 24, 6, kRenditions, false, 3);
   Rounds rounds(tree);

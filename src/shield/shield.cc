@@ -74,8 +74,10 @@ void Shield::handle(const http::Request& request, http::Responder responder) {
     return refresher_.feed().send_snapshot(scheduler_, std::move(responder),
                                            request.target == cache::kSnapshotIfSmall);
   if (request.path() == cache::kGreetingPath) return responder.send({.status = 204});
-  if (auto fill = cache::ShieldFill::parse(request))
+  if (auto fill = cache::ShieldFill::parse(request)) {
+    filler_.set_regions_distance(refresher_.round_trips().max);
     return fills_.serve(*std::move(fill), std::move(responder));
+  }
   responder.send(http::text_response(404, "a shield serves refreshes, snapshots and fills"));
 }
 
@@ -100,7 +102,7 @@ bool Shield::has_spare_fetch(const Digest& digest) const {
 void Shield::on_advanced(const std::deque<Bytes>& entries) {
   const timeline::State& state = refresher_.state();
   filler_.follow(state);
-  filler_.set_origins_distance(refresher_.round_trip());
+  filler_.set_origins_distance(refresher_.round_trips().min);
   for (auto encoded = entries.rbegin(); encoded != entries.rend(); ++encoded) {
     const auto entry = timeline::decode_entry(encoded->view());
     if (!entry || state.clock() - entry->clock > kPrefetchHorizon) break;

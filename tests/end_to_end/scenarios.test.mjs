@@ -12,6 +12,9 @@ import { brokenPromises, rehearse, rehearseWithShare } from "./support/rehearse.
 
 // A small run takes half a core to a whole one.
 const cores = new CorePool(2);
+// These have over 30 nodes with TLS, and take about two cores. So they play after the others, on four.
+const LARGE = ["night-in-regions", "night-in-regions-short"];
+const coresForLarge = new CorePool(4);
 
 const listing = execFileSync(TIDEWAVE, ["rehearse", "--list"], { encoding: "utf8" });
 const names = listing
@@ -27,7 +30,8 @@ const names = listing
 async function checkScenario(t, name, diskLag) {
   const began = performance.now();
   const workspace = await Workspace.open(t);
-  const { code, output, result, waitedForACore } = await cores.isolate((prefix) =>
+  const pool = LARGE.includes(name) ? coresForLarge : cores;
+  const { code, output, result, waitedForACore } = await pool.isolate((prefix) =>
     rehearse(workspace, [name, "--small"], prefix),
   );
   const lag = Math.round(diskLag(began) + waitedForACore);
@@ -64,10 +68,13 @@ async function checkNarrowUplink(t) {
 test("the built-in scenarios keep the promises and guards", { concurrency: cores.size }, async (t) => {
   assert.ok(names.includes("kick-off"));
   const diskLag = await watchDisk(t);
+  /** @param {string} name */
+  const play = (name) => t.test(name, (subtest) => checkScenario(subtest, name, diskLag));
   await Promise.all([
-    ...names.map((name) => t.test(name, (subtest) => checkScenario(subtest, name, diskLag))),
+    ...names.filter((name) => !LARGE.includes(name)).map(play),
     t.test("viewers outlast an uplink that keeps under a third", checkNarrowUplink),
   ]);
+  await Promise.all(LARGE.map(play));
 });
 
 test("a lag explains a miss that is no longer than itself, and no lost segment or crash", () => {

@@ -93,7 +93,8 @@ struct Surge {
 };
 
 struct Plan {
-  WallTime start{};  // The same for every process. Each channel should list three segments by then.
+  WallTime start{};         // The same for every process. Each channel should list three segments by then.
+  Duration clock_offset{};  // The clock of `start` and of the segments' labels, less this machine's.
   Duration length{};
   std::uint64_t seed = 1;
   double byte_scale = 0.01;

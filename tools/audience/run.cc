@@ -15,7 +15,9 @@ namespace tidewave::audience {
 namespace {
 
 constexpr double kMostConnections = 15'000;
-constexpr double kMostFullSizeViewers = 2000;
+// When a third of them lose their edges, their handshakes take a thread a millisecond each within 2 s.
+constexpr double kMostTlsConnections = 2500;
+constexpr double kMostFullSizeViewers = 800;
 // The rest of the descriptors are for hoppers' spare connections and the copies of a storm.
 constexpr double kDescriptorsForViewers = 0.75;
 
@@ -168,7 +170,7 @@ Result<Tally> play(const Plan& plan, Part part, Population population, const Pro
   }
 
   SharedState shared(plan, plan.seed * part.count + part.index);
-  const Instant start = loop.now() + (plan.start - loop.wall_time());
+  const Instant start = loop.now() + (plan.start - plan.clock_offset - loop.wall_time());
   Copies copies(loop, *dialer, [&] { ++shared.tally.at(loop.now() - start).local_failures; });
   DriverContext context{loop, start, shared, *dialer, copies};
   AudienceDriver(context, part, std::move(population), progress).play(loop);
@@ -178,17 +180,16 @@ Result<Tally> play(const Plan& plan, Part part, Population population, const Pro
 }  // namespace
 
 std::size_t processes_needed(const Plan& plan) {
-  constexpr double kMostFullSizeViewers = 800;
   double connections = 0;
   for (const Crowd& crowd : plan.crowds) {
     if (crowd.curve.empty()) continue;
     const CurvePoint peak = std::ranges::max(crowd.curve, {}, &CurvePoint::viewers);
     connections += static_cast<double>(peak.viewers) * connections_per_viewer(plan, crowd);
   }
-  const double each = std::min({kMostConnections, kMostFullSizeViewers / plan.byte_scale,
+  const double each = std::min({plan.tls_authority.empty() ? kMostConnections : kMostTlsConnections,
+                                kMostFullSizeViewers / plan.byte_scale,
                                 static_cast<double>(net::raise_descriptor_limit()) * kDescriptorsForViewers});
-  return static_cast<std::size_t>(
-      std::max(1.0, std::ceil(connections / std::min(each, kMostFullSizeViewers / plan.byte_scale))));
+  return static_cast<std::size_t>(std::max(1.0, std::ceil(connections / each)));
 }
 
 Result<Tally> run(const Plan& plan, Part part, const Progress& progress) {

@@ -6,6 +6,7 @@
 #include "cli/commands.h"
 #include "node/vitals.h"
 #include "rehearse/audience_part.h"
+#include "rehearse/clock.h"
 #include "rehearse/node_runner.h"
 #include "rehearse/one_machine.h"
 #include "rehearse/packager_part.h"
@@ -20,6 +21,8 @@ constexpr const char* kKickOff = "kick-off";
 constexpr Duration kEmptyCachesAfter = 3s;
 constexpr Duration kSweepAfter = 8s;
 constexpr Duration kStopNodesAfter = 3min;
+constexpr std::uint16_t kClockPort = 8123;
+constexpr Duration kPackagerStartsWithin = 1min;
 
 struct RehearseArguments {
   std::string scenario;
@@ -30,6 +33,7 @@ struct RehearseArguments {
 
   std::filesystem::path config;
   std::string host;
+  std::string clock;
   std::int64_t start = 0;
   audience::Part part;
 };
@@ -74,6 +78,7 @@ Run prepare_part(const RehearseArguments& arguments) {
   Run run = prepare(arguments);
   run.cluster = or_no_verdict(config::load(arguments.config));
   run.start = WallTime(std::chrono::seconds(arguments.start));
+  if (!arguments.clock.empty()) run.clock = Address{arguments.clock, kClockPort};
   if (!arguments.host.empty() && std::ranges::count(run.hosts(), arguments.host) == 0) {
     or_no_verdict<void>(
         fail("{} has no node whose host is \"{}\"", arguments.config.string(), arguments.host));
@@ -81,15 +86,22 @@ Run prepare_part(const RehearseArguments& arguments) {
   return run;
 }
 
-Run prepare_part_before_start(const RehearseArguments& arguments) {
-  Run run = prepare_part(arguments);
+void require_later_start(const Run& run) {
   if (run.now() > 0s)
     or_no_verdict<void>(fail("--start was {} s ago; give all parts a later one", run.now() / 1s));
-  return run;
+}
+
+std::optional<ClockOffset> follow_packagers_clock(Run& run) {
+  if (!run.clock) return std::nullopt;
+  const ClockOffset offset = or_no_verdict(measure_clock_offset(*run.clock, kPackagerStartsWithin));
+  run.clock_offset = offset.most;
+  return offset;
 }
 
 void run_nodes(const RehearseArguments& arguments) {
-  const Run run = prepare_part_before_start(arguments);
+  Run run = prepare_part(arguments);
+  follow_packagers_clock(run);
+  require_later_start(run);
   const Duration end = run.scenario.length;
   NodeRunner runner(run, arguments.host);
   or_no_verdict(runner.open(-run.now()));
@@ -100,9 +112,24 @@ void run_nodes(const RehearseArguments& arguments) {
   runner.supervise_until([&] { return run.now() > end + kStopNodesAfter; });
 }
 
+void run_audience(const RehearseArguments& arguments) {
+  Run run = prepare_part(arguments);
+  const auto edges = run.cluster.with_role(config::Role::kEdge);
+  const std::optional<ClockOffset> offset = follow_packagers_clock(run);
+  require_later_start(run);
+  or_no_verdict(play_audience(run, arguments.host));
+  if (!offset || !run.clock || std::ranges::count(edges, arguments.host, &config::NodeConfig::host) == 0)
+    return;
+  const ClockOffset at_end = or_no_verdict(measure_clock_offset(*run.clock, kSweepAfter));
+  or_no_verdict(save(run, arguments.host, offset->error_until(at_end)));
+}
+
 void run_packager(const RehearseArguments& arguments) {
-  const Run run = prepare_part_before_start(arguments);
-  or_no_verdict(play_packager(run, [&] { run.sleep_until(run.scenario.length + kSweepAfter); }));
+  const Run run = prepare_part(arguments);
+  require_later_start(run);
+  const auto clock = run.clock ? or_no_verdict(ClockServer::start(*run.clock)) : nullptr;
+  const Duration end = run.scenario.length + run.scenario.power_cut_after.value_or(0s);
+  or_no_verdict(play_packager(run, [&] { run.sleep_until(end + kSweepAfter); }));
 }
 
 void add_scenario_options(CLI::App& command, RehearseArguments& arguments) {
@@ -127,6 +154,9 @@ CLI::App& add_part(CLI::App& parent, const char* name, const char* description,
                   "When the match begins, in Unix seconds: the same for every part")
       ->required()
       ->check(CLI::Range(std::int64_t{0}, std::int64_t{1} << 33));
+  command.add_option(
+      "--clock", arguments.clock,
+      fmt::format("The packager's host. All parts then go by its clock, on UDP port {}", kClockPort));
   add_scenario_options(command, arguments);
   return command;
 }
@@ -140,7 +170,7 @@ void add_parts(CLI::App& command, RehearseArguments& arguments) {
       add_part(command, "nodes", "Run one machine's nodes, and do the scenario's steps to them", arguments))
       .callback([&] { run_nodes(arguments); });
   add_host(add_part(command, "audience", "Play the viewers of one machine's edges", arguments)).callback([&] {
-    or_no_verdict(play_audience(prepare_part_before_start(arguments), arguments.host));
+    run_audience(arguments);
   });
   add_part(command, "packager", "Publish the stream, and fetch all of it again at the end", arguments)
       .callback([&] { run_packager(arguments); });

@@ -18,16 +18,20 @@ constexpr Action kStoppingActions[] = {Action::kKill, Action::kFlap, Action::kPa
                                        Action::kNote};
 // What an edge is given to be ready again, once a fault on it has ended.
 constexpr Duration kReturnTime = 3s;
-// Clocks of different machines disagree by less than this about when a fault begins.
-constexpr Duration kClockSlack = 250ms;
-// In a fleet of more sites than this, each side channel is watched at this many.
-constexpr std::size_t kSitesPerSideChannel = 3;
 
 std::string next_host_with_edges(const Run& run, const std::string& host) {
   const auto edges = run.cluster.with_role(Role::kEdge);
   std::vector<std::string> hosts = run.hosts();
   std::erase_if(hosts, [&](auto& name) { return std::ranges::count(edges, name, &NodeConfig::host) == 0; });
   return hosts[(std::ranges::find(hosts, host) - hosts.begin() + 1) % hosts.size()];
+}
+
+bool spans_regions(const Run& run, const std::string& host) {
+  std::set<std::string> regions;
+  for (const NodeConfig* edge : run.cluster.with_role(Role::kEdge)) {
+    if (edge->host == host) regions.emplace(run.cluster.region_of(*edge));
+  }
+  return regions.size() > 1;
 }
 
 // Whether the step stops an edge that it is on, or cuts it off from every shield or from the other regions.
@@ -76,7 +80,7 @@ std::vector<audience::Channel> channels(const Run& run) {
   std::set<std::string> site_names;
   for (const NodeConfig* edge : run.cluster.with_role(Role::kEdge)) site_names.insert(edge->site);
   const std::vector<std::string> sites(site_names.begin(), site_names.end());
-  const std::size_t carriers = std::min(sites.size(), kSitesPerSideChannel);
+  const std::size_t carriers = std::min(sites.size(), run.scenario.side_sites);
   const Scenario& scenario = run.scenario;
   const double sides_per_site = std::max(1.0, 1.0 * scenario.side_channels * carriers / sites.size());
 
@@ -159,6 +163,7 @@ audience::Plan audience_plan(const Run& run, const std::vector<StepNodes>& nodes
   const Scenario& scenario = run.scenario;
   const std::vector<std::string> hosts = run.hosts();
   audience::Plan plan{.start = run.start,
+                      .clock_offset = run.clock_offset,
                       .length = scenario.length,
                       .seed = scenario.seed * hosts.size() + (std::ranges::find(hosts, host) - hosts.begin()),
                       .byte_scale = scenario.byte_scale,
@@ -169,8 +174,8 @@ audience::Plan audience_plan(const Run& run, const std::vector<StepNodes>& nodes
                       .resumers = scenario.resumers,
                       .quitters = scenario.quitters,
                       .low_latency = scenario.low_latency};
-  // For TCP, TLS and the first request. Loopback has no such delay, and several machines have their own.
-  if (scenario.regions > 1 && hosts.size() == 1) plan.time_to_backup = 3 * scenario.region_round_trip;
+  // For TCP, TLS and the first request. Inside a machine there is no such delay.
+  if (scenario.regions > 1 && spans_regions(run, host)) plan.time_to_backup = 3 * scenario.region_round_trip;
   if (scenario.tls) plan.tls_authority = config::secret_path(run.cluster, config::secret::kAuthority);
 
   const auto add_crowd = [&](const audience::Crowd& whole) {

@@ -98,6 +98,12 @@ Value viewers_before_trouble(const std::vector<Figures>& seconds) {
   return std::floor(std::lerp(before, first->viewers, 1.0 * earlier / kSteps));
 }
 
+double fleet_capacity(const Run& run) {
+  double capacity = 0;
+  for (const config::NodeConfig& node : run.cluster.nodes) capacity += run.capacity(node);
+  return capacity;
+}
+
 void add_audience(const Findings& findings, std::map<std::string, double>& all) {
   const Figures& total = findings.total;
   const std::vector<Figures>& seconds = findings.records.audience.seconds;
@@ -108,17 +114,12 @@ void add_audience(const Findings& findings, std::map<std::string, double>& all) 
     all["peak_requests_a_second"] = std::max<double>(all["peak_requests_a_second"], seconds[second].requests);
     if (second + kLastSeconds >= seconds.size()) last.merge(seconds[second]);
   }
-  double capacity = 0;
-  for (const config::NodeConfig& node : findings.run.cluster.nodes) capacity += findings.run.capacity(node);
+  const double capacity = fleet_capacity(findings.run);
   if (capacity > 0) all["capacity_used_percent"] = 100 * peak / capacity;
   const Value untroubled = viewers_before_trouble(seconds);
   all["viewers_before_refusal_or_stall"] = untroubled.value_or(peak);
-  if (capacity > 0 && untroubled) {
-    // Probes take places too.
-    const std::size_t probes = findings.run.cluster.with_role(config::Role::kEdge).size() *
-                               (findings.run.scenario.side_channels > 0 ? 2 : 1);
-    all["capacity_used_before_refusal_percent"] = 100 * (*untroubled + probes) / capacity;
-  }
+  if (capacity > 0 && untroubled)
+    all["capacity_used_before_refusal_percent"] = places_used_percent(findings.run, *untroubled);
   if (total.retry_after.count() > 0) {
     all["retry_after_least_s"] = std::round(to_seconds(total.retry_after.quantile(0)));
     all["retry_after_most_s"] = to_seconds(total.retry_after.max());
@@ -194,6 +195,14 @@ std::vector<Plot> plots(const Findings& findings) {
       waits("The audience's own lateness, ms", findings, &Figures::lateness)};
 }
 
+double places_used_percent(const Run& run, double viewers) {
+  // Probes take places too.
+  const std::size_t probes =
+      run.cluster.with_role(config::Role::kEdge).size() * (run.scenario.side_channels > 0 ? 2 : 1);
+  const double capacity = fleet_capacity(run);
+  return capacity > 0 ? 100 * (viewers + probes) / capacity : 0;
+}
+
 std::map<std::string, double> figures(const Findings& findings) {
   std::map<std::string, double> all{
       {"publish_to_edge_p50_ms", to_milliseconds(findings.judged_publish_delay.quantile(0.5))},
@@ -207,6 +216,10 @@ std::map<std::string, double> figures(const Findings& findings) {
     all["origin_repair_max_s"] = to_seconds(*findings.longest_repair);
   }
   if (findings.records.packager) all["failed_uploads"] = findings.records.packager->failed_uploads;
+  if (const auto& clock = findings.records.clock) {
+    all["clock_offset_max_ms"] = to_milliseconds(clock->offset);
+    all["publish_to_edge_overstated_max_ms"] = to_milliseconds(clock->ahead + clock->behind);
+  }
   add_audience(findings, all);
   add_usage(findings, all);
   return all;

@@ -21,6 +21,7 @@ bool loses_a_region(const Scenario& scenario) {
 std::vector<Delivery> deliveries_of(const Run& run, const Records& records) {
   if (!records.packager) return {};
   const Programme programme = run.programme();
+  const Duration behind = records.clock.value_or(ClockError{}).behind;
   std::vector<Delivery> deliveries;
   for (const Publication& published : records.packager->publications) {
     const std::string& channel = programme.channels[published.channel];
@@ -32,7 +33,7 @@ std::vector<Delivery> deliveries_of(const Run& run, const Records& records) {
                                          .publishing = published.last_acknowledged - due});
     const auto spread = records.audience.spreads.find({channel, published.number});
     if (spread != records.audience.spreads.end()) {
-      delivery.delay.merge(spread->second.delay, published.first_acknowledged - spread->second.sent);
+      delivery.delay.merge(spread->second.delay, published.first_acknowledged - spread->second.sent - behind);
       delivery.slowest_edge = spread->second.slowest_edge;
     } else {
       // Probes fetch in order. One whose edge was out may have got this segment, and not timed it.

@@ -54,6 +54,8 @@ struct Findings {
 
 std::vector<Plot> plots(const Findings& findings);
 std::map<std::string, double> figures(const Findings& findings);
+// The share of the fleet's `max_viewers` that so many viewers take. Zero if it states none.
+double places_used_percent(const Run& run, double viewers);
 
 constexpr double to_milliseconds(Duration span) {
   return to_seconds(span) * 1e3;

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <set>
 
+#include "overload/tuning.h"
 #include "rehearse/findings.h"
 #include "rehearse/step_nodes.h"
 
@@ -71,15 +72,15 @@ Check nothing_lost(const Findings& findings) {
   const Sweep& sweep = packager.sweep;
   std::vector<std::string> more = sweep.missing > 0 ? sweep.examples : Sweep{}.examples;
   if (packager.unacknowledged > 0) more.push_back("the last upload that failed, at " + packager.last_failure);
-  return {
-      .name = "2. Published means stored twice, and fetchable for 10 minutes",
-      .state =
-          held_if(findings.total.lost_segments + sweep.missing + packager.unacknowledged == 0, sweep.intact),
-      .measured = fmt::format(
-          "{} not found, {} never acknowledged; afterwards {} of {} came through {}caches",
-          findings.total.lost_segments, packager.unacknowledged, sweep.intact,
-          sweep.intact + sweep.wrong + sweep.missing, findings.records.runners.empty() ? "the " : "cold "),
-      .examples = examples(findings, "lost_segments", more)};
+  return {.name = "2. Published means stored twice, and fetchable for 10 minutes",
+          .state = held_if(findings.total.lost_segments + sweep.missing + packager.unacknowledged == 0,
+                           sweep.intact),
+          .measured = fmt::format(
+              "{} not found, {} never acknowledged; afterwards {} of {} came through {}caches{}",
+              findings.total.lost_segments, packager.unacknowledged, sweep.intact,
+              sweep.intact + sweep.wrong + sweep.missing, findings.records.runners.empty() ? "the " : "cold ",
+              findings.run.scenario.power_cut_after ? ", after all origins had stopped in mid-stream" : ""),
+          .examples = examples(findings, "lost_segments", more)};
 }
 
 Check never_backwards(const Findings& findings) {
@@ -141,8 +142,22 @@ std::set<std::string> crowded_sites(const Run& run) {
   return sites;
 }
 
+// A viewer who has left keeps its place for a while.
+bool was_full_when_it_refused(const Findings& findings) {
+  Duration now{};
+  Duration full_until{};
+  for (const Figures& second : findings.records.audience.seconds) {
+    now += 1s;
+    if (places_used_percent(findings.run, static_cast<double>(second.viewers)) >= kLeastPlacesUsed)
+      full_until = now + overload::kLinger;
+    if (second.turned_away + second.refusals > 0 && now > full_until) return false;
+  }
+  return true;
+}
+
 // The audience counts by second and by site, but not by both. So a refusal is excused only if it is in
-// neither the seconds without a crowd nor the sites without one.
+// neither the seconds without a crowd nor the sites without one. Routers stand for every site, so a crowd
+// excuses their refusals only if it has filled the whole fleet.
 Check admission(const Findings& findings) {
   const Figures calm = findings.during_seconds([&](const Period& second) {
     const auto crowded = [&](const Step& step) {
@@ -151,7 +166,8 @@ Check admission(const Findings& findings) {
     return !findings.excused(second.from) && std::ranges::none_of(findings.run.scenario.steps, crowded);
   });
   Check check{.name = "Viewers admitted", .limit = "99.9%"};
-  const std::set<std::string> crowded = crowded_sites(findings.run);
+  std::set<std::string> crowded = crowded_sites(findings.run);
+  if (!crowded.empty() && was_full_when_it_refused(findings)) crowded.emplace(audience::kRouters);
   std::uint64_t refused_elsewhere = 0;
   for (const auto& [name, site] : findings.records.audience.sites) {
     if (!crowded.empty() && !crowded.contains(name)) refused_elsewhere += site.turned_away;
@@ -292,11 +308,14 @@ std::vector<StepReport> step_reports(const Findings& findings) {
 
 // Gaps in the evidence that would pass for good results.
 std::string why_blind(const Records& records) {
+  if (records.clock && std::max(records.clock->ahead, records.clock->behind) > kClockSlack)
+    return "a machine's clock jumped or drifted during the run";
   for (const auto& [segment, spread] : records.audience.spreads) {
     // A negative delay is kept as zero.
     if (spread.delay.count() > 0 && spread.delay.quantile(0) == Duration::zero()) {
-      return fmt::format("{} number {} was fetched before it was sent: set the machines' clocks",
-                         segment.first, segment.second);
+      return fmt::format(
+          "{} number {} was fetched before it was sent: the machines' clocks differ, so give --clock",
+          segment.first, segment.second);
     }
   }
   for (const RunnerRecord& runner : records.runners) {
@@ -332,6 +351,9 @@ std::string why_void(const Findings& findings) {
   if (std::string why = records.audience.why_void(); !why.empty()) return why;
   if (records.packager && records.packager->lateness > kWorstPackagerLateness)
     return fmt::format("the packager ran late, by {}: use more cores", text_of(records.packager->lateness));
+  if (findings.run.scenario.power_cut_after && records.packager &&
+      (records.packager->acknowledged_before_cut == 0 || records.packager->cut_off == 0))
+    return "the power cut did not come in mid-stream";
   return findings.total.segments == 0 ? "nobody played a segment" : why_blind(records);
 }
 

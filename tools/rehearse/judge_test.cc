@@ -207,6 +207,24 @@ TEST_F(Judge, ACrowdExcusesOnlyItsOwnSitesRefusals) {
   EXPECT_THAT(missed_guards(), ElementsAre("Viewers admitted"));
 }
 
+TEST_F(Judge, ACrowdExcusesTheRoutersRefusalsOnlyWhileItFillsTheFleet) {
+  run_.scenario.steps.push_back(
+      {.action = Action::kCrowd, .period = {50s, 60s}, .on = {Target::Kind::kSite}});
+  run_.cluster.settings[config::Role::kEdge]["max_viewers"] = std::int64_t{1000};
+  at(51).turned_away = records_.audience.sites[std::string(audience::kRouters)].turned_away = 9;
+  EXPECT_THAT(missed_guards(), testing::Contains("Viewers admitted"));
+  at(50).viewers = at(51).viewers = 1'000'000;
+  EXPECT_THAT(missed_guards(), IsEmpty());
+  at(57).refusals = 1;  // Those who left still have places.
+  EXPECT_THAT(missed_guards(), IsEmpty());
+  at(59).refusals = 1;  // The places are free again by then.
+  EXPECT_THAT(missed_guards(), ElementsAre("Viewers admitted"));
+  at(59).viewers = at(65).viewers = 1'000'000;
+  EXPECT_THAT(missed_guards(), IsEmpty());
+  at(65).turned_away = 1;  // The crowd has gone.
+  EXPECT_THAT(missed_guards(), ElementsAre("Viewers admitted"));
+}
+
 TEST_F(Judge, AnOriginThatIsNeverWholeAgainMissesItsGuard) {
   records_.runners[0].origins[0].seen_whole.pop_back();
   EXPECT_THAT(missed_guards(), ElementsAre("A returned origin has full copies"));
@@ -229,6 +247,32 @@ TEST_F(Judge, AnAudienceWhoseClockIsBehindGivesNoVerdict) {
   spread().delay.add(-2s);
   EXPECT_EQ(report().outcome, Outcome::kVoid);
   EXPECT_THAT(report().summary, HasSubstr("clocks"));
+}
+
+TEST_F(Judge, WhatAnAudiencesClockMayHaveLostIsAddedToTheDelay) {
+  spread().delay.add(3900ms);
+  records_.clock = {.offset = 1h, .ahead = 200ms};
+  EXPECT_THAT(broken_promises(), IsEmpty());
+  records_.clock->behind = 200ms;
+  EXPECT_THAT(broken_promises(), ElementsAre(4));
+}
+
+TEST_F(Judge, AClockThatJumpedGivesNoVerdict) {
+  for (const ClockError error : {ClockError{.ahead = 1s}, ClockError{.behind = 1s}}) {
+    records_.clock = error;
+    EXPECT_EQ(report().outcome, Outcome::kVoid);
+    EXPECT_THAT(report().summary, HasSubstr("jumped"));
+  }
+}
+
+TEST_F(Judge, APowerCutCountsOnlyInMidStream) {
+  run_.scenario.power_cut_after = 10s;
+  records_.packager->cut_off = 6;
+  EXPECT_EQ(report().outcome, Outcome::kVoid);
+  records_.packager->acknowledged_before_cut = 30;
+  EXPECT_EQ(report().outcome, Outcome::kHeld);
+  records_.packager->cut_off = 0;
+  EXPECT_EQ(report().outcome, Outcome::kVoid);
 }
 
 TEST_F(Judge, AnOriginWhoseFetchesWereNotCountedGivesNoVerdict) {

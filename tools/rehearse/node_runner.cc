@@ -1,6 +1,7 @@
 #include "rehearse/node_runner.h"
 
 #include <algorithm>
+#include <csignal>
 #include <ranges>
 #include <set>
 #include <thread>
@@ -186,9 +187,10 @@ Result<> NodeRunner::play() {
     measure_usage();
   }
   const auto repaired = [&](const auto& watch) { return watch.second.whole() || !watch.first->wanted(); };
+  // A power cut would take the record with it, so that is saved at once.
   supervise_until([&] {
-    const bool waited =
-        run_.software != Software::kTidewave || run_.now() > run_.scenario.length + kRepairTime;
+    const bool waited = run_.software != Software::kTidewave || run_.scenario.power_cut_after ||
+                        run_.now() > run_.scenario.length + kRepairTime;
     return performing == 0 && (waited || std::ranges::all_of(watches_, repaired));
   });
   step_runners.clear();
@@ -201,12 +203,16 @@ Result<> NodeRunner::play() {
 }
 
 void NodeRunner::empty_caches() {
-  std::vector<ManagedNode*> caches;
+  const std::optional<Period> cut = run_.scenario.power_cut();
+  if (cut) supervise_until([&] { return run_.now() >= cut->from; });
+  std::vector<ManagedNode*> stopped;
   for (ManagedNode& node : nodes_) {
-    if (node.config().role != Role::kOrigin && node.wanted()) caches.push_back(&node);
+    if ((cut || node.config().role != Role::kOrigin) && node.wanted()) stopped.push_back(&node);
   }
-  for (ManagedNode* cache : caches) cache->kill();
-  for (ManagedNode* cache : caches) cache->revive();
+  for (ManagedNode* node : stopped) node->signal(SIGSTOP);
+  for (ManagedNode* node : stopped) node->kill();
+  if (cut) run_.sleep_until(cut->until);
+  for (ManagedNode* node : stopped) node->revive();
   supervise();
 }
 

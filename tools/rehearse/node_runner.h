@@ -25,7 +25,7 @@ class NodeRunner {
   Result<> open(Duration limit);
   // Does the steps, waits for the origins to be whole again, and saves the record.
   Result<> play();
-  // Restarts every shield and edge.
+  // Restarts every shield and edge. With a power cut it waits for that, and restarts the origins too.
   void empty_caches();
   // Keeps the nodes running until then.
   void supervise_until(const std::function<bool()>& done);

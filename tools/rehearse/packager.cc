@@ -237,6 +237,8 @@ void Packager::schedule(Channel& channel) {
     lateness_ = std::max(lateness_, elapsed() - due);
     channel.next_part = parts_to_follow == 0 ? 0 : channel.next_part + 1;
     if (parts_to_follow == 0) {
+      for (std::uint32_t rendition = 0; rendition < options_.programme.ladder.size(); ++rendition)
+        unanswered_.emplace(channel.index, rendition, channel.next_number);
       ++channel.next_number;
       segments_due_ += options_.programme.ladder.size();
     }
@@ -255,7 +257,14 @@ void Packager::count_refusal(const Acknowledgement& copy) {
 }
 
 bool Packager::is_first_reply(const Acknowledgement& copy) {
-  return !options_.send_to_all || ++replies_[{copy.channel, copy.rendition, copy.number}] == 1;
+  return unanswered_.erase({copy.channel, copy.rendition, copy.number}) == 1;
+}
+
+std::uint64_t Packager::unanswered_before(Duration time) const {
+  return std::ranges::count_if(unanswered_, [&](const SegmentKey& segment) {
+    const auto& [channel, rendition, number] = segment;
+    return options_.programme.due(channel, number) < time;
+  });
 }
 
 }  // namespace tidewave::rehearse

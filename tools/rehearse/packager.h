@@ -6,6 +6,7 @@
 #include <functional>
 #include <list>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -72,6 +73,8 @@ class Packager {
   std::uint64_t segments_due() const { return segments_due_; }
   // Those that the origins refused, since viewers had gone on without them.
   std::uint64_t segments_too_late() const { return segments_too_late_; }
+  // Those that were due before then, and have been neither acknowledged nor refused.
+  std::uint64_t unanswered_before(Duration time) const;
   const std::vector<Acknowledgement>& acknowledged() const { return acknowledged_; }
   std::uint64_t failed_uploads() const { return failed_uploads_; }
   // The most by which it has itself been held up.
@@ -81,6 +84,7 @@ class Packager {
  private:
   class Uploader;
   struct Channel;
+  using SegmentKey = std::tuple<std::uint32_t, std::uint32_t, std::uint64_t>;  // Channel, rendition, number.
 
   Duration elapsed() const { return scheduler_.now() - start_; }
   void schedule(Channel& channel);
@@ -93,7 +97,8 @@ class Packager {
   Options options_;
   Instant start_;
   std::list<Channel> channels_;
-  std::map<std::tuple<std::uint32_t, std::uint32_t, std::uint64_t>, int> replies_;  // For each segment.
+  std::map<SegmentKey, int> replies_;
+  std::set<SegmentKey> unanswered_;
   std::vector<Acknowledgement> acknowledged_;
   std::uint64_t segments_due_ = 0;
   std::uint64_t segments_too_late_ = 0;

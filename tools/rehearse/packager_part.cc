@@ -16,7 +16,8 @@ constexpr Duration kLastUploadsTime = 4s;
 constexpr Duration kSweepLimit = 10min;
 
 Packager::Options packager_options(const Run& run, const std::vector<StepNodes>& nodes_by_step) {
-  Packager::Options options{.programme = run.programme(), .until = run.scenario.length};
+  Packager::Options options{.programme = run.programme()};
+  if (!run.scenario.power_cut_after) options.until = run.scenario.length;
   for (const config::NodeConfig* origin : run.cluster.with_role(config::Role::kOrigin)) {
     options.origins.push_back({origin->host, origin->port});
   }
@@ -53,9 +54,7 @@ std::vector<Acknowledgement> publish(const Run& run, const Packager::Options& op
   net::Loop loop;
   net::PooledTransport transport(loop, token);
   const Packager packager(loop, transport, options);
-  const auto unacknowledged = [&] {
-    return packager.segments_due() - packager.segments_too_late() - packager.acknowledged().size();
-  };
+  const auto unacknowledged = [&] { return packager.unanswered_before(run.scenario.length); };
   loop.run_until(run_abandoned, run.scenario.length - run.now());
   loop.run_until([&] { return run_abandoned() || unacknowledged() == 0; }, kLastUploadsTime);
 
@@ -65,6 +64,13 @@ std::vector<Acknowledgement> publish(const Run& run, const Packager::Options& op
             .failed_uploads = packager.failed_uploads(),
             .last_failure = packager.last_failure(),
             .lateness = packager.lateness()};
+  if (const std::optional<Period> cut = run.scenario.power_cut()) {
+    const std::size_t before = packager.acknowledged().size();
+    // It stops before the origins return, as a second upload would hide the loss of the first.
+    loop.run_until(run_abandoned, cut->from + Programme::kSegmentLength + kClockSlack - run.now());
+    record.acknowledged_before_cut = packager.acknowledged().size() - before;
+    record.cut_off = packager.unanswered_before(cut->until);
+  }
   std::vector<Acknowledgement> kept = packager.acknowledged();
   std::erase_if(kept, [&](const Acknowledgement& segment) {
     return options.stops.contains(options.programme.channels[segment.channel]);

@@ -48,6 +48,10 @@ Result<> save(const Run& run, const std::string& host, const audience::Tally& ta
   return write(run, path_of(run, "audience", host), tally.to_json());
 }
 
+Result<> save(const Run& run, const std::string& host, const ClockError& error) {
+  return write(run, path_of(run, "clock", host), codec::encode(error));
+}
+
 Records gather(const Run& run) {
   Records records;
   const auto note = [&](const Error& error) { records.missing.push_back(error.message); };
@@ -60,6 +64,11 @@ Records gather(const Run& run) {
   const bool staged =
       std::ranges::any_of(run.scenario.steps, &Step::is_staged) ||
       std::ranges::any_of(hosts, [&](auto& host) { return fs::exists(path_of(run, "nodes", host)); });
+  const auto widen = [&](const ClockError& error) {
+    const ClockError worst = records.clock.value_or(error);
+    records.clock = {std::max(worst.offset, error.offset), std::max(worst.ahead, error.ahead),
+                     std::max(worst.behind, error.behind)};
+  };
   const auto edges = run.cluster.with_role(config::Role::kEdge);
   for (const std::string& host : hosts) {
     if (staged) {
@@ -71,6 +80,8 @@ Records gather(const Run& run) {
       read(run, path_of(run, "audience", host), audience::Tally::from_json)
           .map([&](const audience::Tally& tally) { records.audience.merge(tally); })
           .map_error(note);
+      if (run.clock)
+        read(run, path_of(run, "clock", host), codec::decode<ClockError>).map(widen).map_error(note);
     }
   }
   return records;

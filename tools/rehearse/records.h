@@ -38,6 +38,10 @@ struct PackagerRecord {
   std::string last_failure;
   Sweep sweep;
   Duration lateness{};  // The most by which it began a segment late.
+  // Before a power cut: the segments that were acknowledged after the scenario's end, and those that never
+  // were.
+  std::uint64_t acknowledged_before_cut = 0;
+  std::uint64_t cut_off = 0;
 };
 
 // The requests that origins had from caches, by segment.
@@ -68,10 +72,18 @@ struct RunnerRecord {
   std::map<std::string, double> counters;  // At the end, summed over the nodes, each since its last start.
 };
 
+// How a machine's audience kept to the packager's clock.
+struct ClockError {
+  Duration offset{};  // How far the machine's own clock was from it, either way.
+  Duration ahead{};   // With that taken off: the most by which the audience can have been ahead of it,
+  Duration behind{};  // and behind it.
+};
+
 struct Records {
   audience::Tally audience;
   std::optional<PackagerRecord> packager;
   std::vector<RunnerRecord> runners;
+  std::optional<ClockError> clock;   // The worst of all machines, if they measured it.
   std::vector<std::string> missing;  // What was wrong with each record that should be there and is not.
   std::optional<std::string> doubt;  // Another reason to give no verdict.
 };
@@ -79,6 +91,7 @@ struct Records {
 Result<> save(const Run& run, const PackagerRecord& record);
 Result<> save(const Run& run, const std::string& host, const RunnerRecord& record);
 Result<> save(const Run& run, const std::string& host, const audience::Tally& tally);
+Result<> save(const Run& run, const std::string& host, const ClockError& error);
 
 // Reads all that are in `run.results`, and merges the audience's.
 Records gather(const Run& run);

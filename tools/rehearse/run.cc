@@ -39,7 +39,7 @@ std::int64_t Run::capacity(const config::NodeConfig& node) const {
 }
 
 Duration Run::now() const {
-  return wall_time() - start;
+  return wall_time() + clock_offset - start;
 }
 
 bool Run::sleep_until(Duration time) const {

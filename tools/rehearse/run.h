@@ -1,5 +1,4 @@
-// What all parts of one rehearsal have in common. They share nothing else, so they can run on any machines
-// whose clocks agree.
+// What all parts of one rehearsal have in common. They share nothing else, so they can run on any machines.
 #pragma once
 
 #include <filesystem>
@@ -16,11 +15,16 @@ namespace tidewave::rehearse {
 enum class Software : std::uint8_t { kTidewave, kNginx, kVarnish };
 inline constexpr const char* kSoftwareNames[] = {"tidewave", "nginx", "varnish"};
 
+// The parts disagree by less than this about when a fault begins.
+inline constexpr Duration kClockSlack = 250ms;
+
 struct Run {
   Scenario scenario;
   config::Cluster cluster;
   Software software = Software::kTidewave;
-  WallTime start{};
+  WallTime start{};               // By the packager's clock.
+  std::optional<Address> clock;   // Where to ask for it. Without one, all machines' clocks must agree.
+  Duration clock_offset{};        // That clock less this machine's.
   std::filesystem::path results;  // The folder in which each part leaves its record.
 
   Programme programme() const;

@@ -8,6 +8,7 @@ namespace {
 
 constexpr const char* kCapacitySetting = "max_viewers";
 constexpr Duration kSmallLength = 40s;
+constexpr Duration kPowerCutLength = 4s;
 constexpr int kSmallSite = 7;  // The least in which the reserve covers an edge's death.
 constexpr int kProbesPerEdge = 2;
 constexpr int kDescriptorsBesideViewers = 80;
@@ -49,6 +50,11 @@ std::vector<std::string> Scenario::channels() const {
 
 std::uint64_t Scenario::peak_viewers() const {
   return std::ranges::max(curve, {}, &audience::CurvePoint::viewers).viewers;
+}
+
+std::optional<Period> Scenario::power_cut() const {
+  if (!power_cut_after) return std::nullopt;
+  return Period{length + *power_cut_after, length + *power_cut_after + kPowerCutLength};
 }
 
 std::optional<std::int64_t> capacity_in(const config::Values& settings) {

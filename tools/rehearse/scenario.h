@@ -118,6 +118,8 @@ struct Scenario {
   // fails no run. Set it only where capacity is short on purpose. See journal/scenario-results.md.
   bool overload = false;  // Capacity is short on purpose, so the viewers' guards are only reported.
   std::uint64_t seed = 1;
+  // The stream goes on for this long after the end. Then all nodes die at once, the origins too.
+  std::optional<Duration> power_cut_after;
 
   int shields = 4;
   int edges = 8;
@@ -137,6 +139,7 @@ struct Scenario {
   int small_side_channels = 2;  // The most in its small form.
   bool send_to_all = false;     // The packager sends the stream to all three origins.
   double side_share = 0.1;      // Of the viewers, over all side channels.
+  std::size_t side_sites = 3;   // At which each side channel is watched.
   double byte_scale = 0.01;
 
   std::vector<audience::CurvePoint> curve;
@@ -160,6 +163,8 @@ struct Scenario {
   // The match first.
   std::vector<std::string> channels() const;
   std::uint64_t peak_viewers() const;
+  // While all nodes are down. The packager goes on trying for a segment's length of it.
+  std::optional<Period> power_cut() const;
 };
 
 // The `max_viewers` among an edge's settings, if it is there.

@@ -42,6 +42,7 @@ void read_stream(TableReader table, Scenario& scenario) {
   scenario.side_channels = table.number("side_channels", {0, 255}, scenario.side_channels);
   scenario.small_side_channels = table.number("small_side_channels", {0, 255}, scenario.small_side_channels);
   scenario.send_to_all = table.flag("send_to_all", scenario.send_to_all);
+  scenario.side_sites = table.number("side_sites", {1, 10'000}, scenario.side_sites);
   scenario.side_share = table.real("side_share", {0, 0.9}, scenario.side_share);
   scenario.byte_scale = table.real("byte_scale", {0.0001, 1}, scenario.byte_scale);
   table.finish();
@@ -167,6 +168,7 @@ Result<Scenario> read_scenario(Result<TomlFile> file, int depth = 0) {
   scenario.length = root.duration("length", {6s, kTimeRange.most}, scenario.length);
   scenario.overload = root.flag("overload", scenario.overload);
   scenario.seed = root.number("seed", {0, std::int64_t{1} << 48}, scenario.seed);
+  if (root.has("power_cut_after")) scenario.power_cut_after = root.duration("power_cut_after", {4s, 1min});
   read_fleet(root.table("fleet"), scenario);
   read_stream(root.table("stream"), scenario);
   read_bounds(root, "at_least", scenario.at_least);

@@ -1,6 +1,7 @@
 #include "rehearse/sweep.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/text.h"
 #include "hls/parse.h"
@@ -13,6 +14,9 @@ namespace {
 constexpr Duration kWindow = 595s;
 // The caches have only just been started. For this long, a fetch that finds none ready is tried again.
 constexpr Duration kTimeout = 30s;
+// Several machines are asked at once, as each fetch may cross regions.
+constexpr std::size_t kMostHosts = 48;
+constexpr int kWorkersPerHost = 16;
 constexpr int kTries = 3;
 constexpr Duration kRetryAfter = 250ms;
 constexpr std::int64_t kMostGuesses = 2 * kWindow / Programme::kSegmentLength;
@@ -38,8 +42,13 @@ Sweeper::Sweeper(Scheduler& scheduler, Transport& transport, const Run& run,
       channels_(run.scenario.channels()),
       edges_(run.cluster.fleet().edges),
       segments_(std::move(acknowledged)),
-      patient_until_(scheduler.now() + kTimeout),
+      retries_until_(scheduler.now() + kTimeout),
       unsettled_(segments_.size()) {
+  std::set<std::string> hosts;
+  for (std::size_t edge = 0; edge < edges_.size() && hosts.size() < kMostHosts; ++edge) {
+    if (!hosts.insert(edges_[edge].address.host).second) continue;
+    for (int worker = 0; worker < kWorkersPerHost; ++worker) workers_.push_back({.edge = edge});
+  }
   for (Worker& worker : workers_) take_next(worker);
 }
 
@@ -131,7 +140,7 @@ void Sweeper::fetch(Worker& worker, const std::string& path, int tries, Fetched 
   worker.pending = transport_.send(edge, {.target = path}, [=, this, &worker](Result<http::Response> reply) {
     if (reply && reply->status == 200) return done(reply->body);
     const bool unready = !reply || reply->status >= 500;
-    if (!unready || (tries <= 1 && scheduler_.now() > patient_until_)) {
+    if (!unready || (tries <= 1 && scheduler_.now() > retries_until_)) {
       return done(reply ? fail("status {}", reply->status) : fail(reply.error()));
     }
     ++worker.edge;

@@ -2,7 +2,6 @@
 // with what the packager sent. Belongs to one loop, and must not be destroyed while that runs.
 #pragma once
 
-#include <array>
 #include <functional>
 #include <map>
 #include <vector>
@@ -53,11 +52,11 @@ class Sweeper {
   const std::vector<std::string> channels_;
   const std::vector<Member> edges_;
   const std::vector<Acknowledgement> segments_;
-  const Instant patient_until_;
+  const Instant retries_until_;
   std::size_t next_ = 0;
   std::size_t unsettled_;
   std::map<std::uint32_t, Naming> namings_;
-  std::array<Worker, 16> workers_;
+  std::vector<Worker> workers_;
   Sweep result_;
 };
 

@@ -102,6 +102,8 @@ class Filler {
     should_keep_ = std::move(should_keep);
   }
   void set_origins_distance(Duration round_trip) { context_.origins_distance = round_trip; }
+  // For a shield, whose fetches of old segments mostly cross regions.
+  void set_regions_distance(Duration round_trip) { regions_distance_ = round_trip; }
   void set_shield_count(std::size_t count) { context_.links.set_shield_count(count); }
 
   // Whether transfers from the shields are queueing.
@@ -225,6 +227,7 @@ class Filler {
   std::uint64_t store_limit_ = 0;
   std::uint64_t spare_memory_ = 0;
   Handle room_timer_;
+  Duration regions_distance_{};
   Instant next_sweep_;
   std::map<std::string, Instant> live_channels_;
   Instant late_until_ = Instant::min();

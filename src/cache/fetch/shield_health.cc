@@ -1,6 +1,7 @@
 #include "cache/fetch/shield_health.h"
 
 #include "cache/topology/ranking.h"
+#include "cache/topology/warm_shields.h"
 
 namespace tidewave::cache {
 namespace {
@@ -38,9 +39,11 @@ void ShieldHealth::reconfigure(const Fleet& fleet, std::string_view own_name, st
   std::map<Address, Shield> before = std::exchange(shields_, {});
   turns_.clear();
   const Ranking ranking(fleet.shields);
+  const bool is_shield = ranking.find(own_name) != nullptr;
+  const std::size_t most = is_shield ? fleet.shields.size() : count_warm_shields(fleet, region);
   for (const Member* shield : ranking.order(hash_name(own_name), region)) {
     if (shield->name == own_name) continue;
-    turns_.push_back(shield->address);
+    if (turns_.size() < most) turns_.push_back(shield->address);
     shields_.insert(before.extract(shield->address));
     shields_.try_emplace(shield->address);
   }

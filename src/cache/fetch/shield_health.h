@@ -57,7 +57,7 @@ class ShieldHealth {
   metrics::Gauge& silent_;
 
   std::map<Address, Shield> shields_;
-  std::vector<Address> turns_;  // In an order of this node's own, its region first.
+  std::vector<Address> turns_;  // In an order of this node's own, its region first. An edge has few others.
   std::size_t turns_taken_ = 0;
   Instant any_heard_at_ = Instant::min();
   Instant next_check_of_all_ = Instant::min();

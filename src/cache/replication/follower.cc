@@ -4,6 +4,7 @@
 
 #include "cache/replication/entry_signatures.h"
 #include "cache/topology/ranking.h"
+#include "cache/topology/warm_shields.h"
 
 namespace tidewave::cache {
 namespace {
@@ -68,7 +69,7 @@ void Follower::reconfigure(const Fleet& fleet) {
   is_relay_ = ahead_.size() < Cell::kRelays;
   const std::string region = self == fleet.edges.end() ? "" : self->region;
   shields_ = with_links(Ranking(fleet.shields).order(hash_name(name_), region), true, std::move(shields_));
-  shield_choice_ = {};
+  shield_choice_ = ShieldChoice(count_warm_shields(fleet, region));
   chosen_shields_.clear();
 }
 

@@ -12,6 +12,10 @@ constexpr std::size_t kPolledShields = 2;
 constexpr Duration kSlowestLap = 2500ms;
 // An edge that loses its parents just as a held segment is released has under 2 s left to list it.
 constexpr Duration kQuickLap = 500ms;
+// The time that the warm shields get first. An edge that starts has no viewers, and needs handshakes and a
+// snapshot.
+constexpr Duration kWarmSearch = 1s;
+constexpr Duration kFirstWarmSearch = 3s;
 // In shields a tick. One parent is enough to be served, so the search for a second takes its time.
 constexpr double kLeisurelyPace = 0.1;
 // This often an edge that had to move tries its own two shields again, so that the load evens out.
@@ -24,8 +28,13 @@ constexpr Duration kSilence = 4 * kRefreshInterval;
 
 }  // namespace
 
+ShieldChoice::ShieldChoice(std::size_t warm) : warm_(warm), warm_search_left_(kFirstWarmSearch) {}
+
 void ShieldChoice::rest(std::size_t shields) {
-  *this = {};
+  search_at_ = 0;
+  ticks_ = 0;
+  own_answered_.reset();
+  search_range(shields, true);
   search_pace(shields, true);
 }
 
@@ -48,16 +57,29 @@ std::vector<KnownParent*> ShieldChoice::choose(const KnownParents& shields, bool
   if (!own_answered_ || std::all_of(shields.begin(), shields.begin() + places, answers)) own_answered_ = now;
   const bool stays = leaves_search_to_others && now - *own_answered_ < kTrial;
   if (stays) search_at_ = 0;
-  const double pace = search_pace(shields.size(), stays || served_by_neighbour || !chosen.empty());
+  const bool served = stays || served_by_neighbour || !chosen.empty();
+  const std::size_t range = search_range(shields.size(), served);
+  const double pace = search_pace(shields.size(), served);
   if (chosen.size() < places) {
-    const std::size_t width = std::clamp(static_cast<std::size_t>(std::ceil(pace)), places, shields.size());
-    for (auto i = static_cast<std::size_t>(search_at_); chosen.size() < width; ++i) add(i);
+    const std::size_t width = std::clamp(static_cast<std::size_t>(std::ceil(pace)), places, range);
+    for (auto i = static_cast<std::size_t>(search_at_); chosen.size() < width; ++i) add(i % range);
     search_at_ += pace;
   }
   if (++ticks_ % kTicksBetweenVisits == 0) {
     for (std::size_t home = 0; home < places; ++home) add(home);
   }
   return chosen;
+}
+
+std::size_t ShieldChoice::search_range(std::size_t shields, bool served) {
+  const bool was_warm = warm_search_left_ > 0s;
+  warm_search_left_ = std::max<Duration>(warm_search_left_ - kRefreshInterval, served ? kWarmSearch : 0s);
+  if (warm_search_left_ > 0s) return warm_;
+  if (was_warm && warm_ < shields) {
+    search_at_ = static_cast<double>(warm_);
+    sprint_left_ = static_cast<double>(shields - warm_);
+  }
+  return shields;
 }
 
 // After the last parent is lost, the first pass over the shields is quick. Later ones are

@@ -35,6 +35,9 @@ using KnownParents = std::vector<std::unique_ptr<KnownParent>>;
 // kept only while there is no other.
 class ShieldChoice {
  public:
+  // A search begins with the first `warm` shields, and goes on to the rest only if those fail it.
+  explicit ShieldChoice(std::size_t warm = 0);
+
   // For an edge that is served by others. If it loses them, its search begins at the full rate.
   void rest(std::size_t shields);
   // With `leaves_search_to_others`, it tries only its own two for as long as both answer.
@@ -42,10 +45,13 @@ class ShieldChoice {
                                    bool leaves_search_to_others, Instant now);
 
  private:
+  std::size_t search_range(std::size_t shields, bool served);
   double search_pace(std::size_t shields, bool served);
 
   std::optional<Instant> own_answered_;
   double search_at_ = 0;
+  std::size_t warm_;
+  Duration warm_search_left_;
   double sprint_left_ = 0;  // In shields.
   std::uint64_t ticks_ = 0;
 };

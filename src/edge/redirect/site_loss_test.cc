@@ -114,6 +114,15 @@ TEST_F(SiteLoss, ASessionThatBeginsWhileNoOtherSiteIsHeardStillHasBackups) {
   EXPECT_THAT(backups(), AnyOf("eg", "fg", "ge", "gf"));
 }
 
+// Other regions' figures come the longest way, so they are the first to expire.
+TEST_F(SiteLoss, ASessionThatBeginsWhileOnlyItsOwnRegionIsHeardHasABackupElsewhere) {
+  directory["cape"].settings.region = "1";
+  configure_all();
+  cut_off("eg");
+  world.run_for(3s);
+  for (int i = 0; i < 20; ++i) EXPECT_THAT(backups(), AnyOf("de", "dg", "fe", "fg"));
+}
+
 TEST_F(SiteLoss, PlayersThatWouldOpenEveryVariantGetNoBackup) {
   EXPECT_KNOWN_ISSUE("players-with-no-way-out", backups({{"User-Agent", "Lavf/59"}}), Not(""), "");
   EXPECT_EQ(backups({{"User-Agent", "GStreamer"}}), "");

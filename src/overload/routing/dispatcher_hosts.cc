@@ -61,11 +61,14 @@ std::vector<Destination> Dispatcher::hosts_other_than(const Site* home, const Gu
         site, score(site->spare + static_cast<double>(site->listing->edges.size()), guest.lot, site->hash));
   std::vector<Destination> hosts;
   while (hosts.size() < count && !drawn.empty()) {
+    // Other regions' figures come the longest way, so they may all seem down for a moment.
+    const bool needs_one_abroad = regions.size() > 1 && regions.back() == regions.front();
     const auto best = std::ranges::max_element(drawn, {}, [&](const auto& one) {
       const std::string& region = one.first->listing->settings.region;
       const bool is_abroad = home == nullptr || region != regions.front();
-      return std::tuple(one.first->is_alive, is_abroad, rank_of(one.first) <= last_rank,
-                        std::ranges::count(regions, region) == 0, one.second);
+      return std::tuple(needs_one_abroad && is_abroad, one.first->is_alive, is_abroad,
+                        rank_of(one.first) <= last_rank, std::ranges::count(regions, region) == 0,
+                        one.second);
     });
     if (auto host = entrance(*best->first, guest)) {
       hosts.push_back(*std::move(host));

@@ -1,0 +1,17 @@
+// The shields to which an edge keeps connections open: its region's, and two others. If edges called them
+// all, a region's return would swamp the other regions' shields with handshakes (journal/full-count.md).
+#pragma once
+
+#include <algorithm>
+
+#include "base/fleet.h"
+
+namespace tidewave::cache {
+
+// They come first in the edge's own ranking.
+inline std::size_t count_warm_shields(const Fleet& fleet, std::string_view region) {
+  const std::size_t near = std::ranges::count(fleet.shields, region, &Member::region);
+  return near == 0 ? fleet.shields.size() : std::min(near + 2, fleet.shields.size());
+}
+
+}  // namespace tidewave::cache
