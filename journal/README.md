@@ -25,6 +25,7 @@ Entries from before 0.5.0 use [the code's old names](build-time.md#the-names).
 | One controller admits, moves, lowers and refuses, by measured pressure | [The controller](controller.md), [its redesign](overload-redesign.md) |
 | Each node has a key of its own, which gives its role and site | [Credentials](node-credentials.md) |
 | Roles do no I/O, so the simulator runs the real code | [Simulation](simulation.md) |
+| Shields and origins make handshakes on other threads than their loop's | [Socket threads](socket-threads.md) |
 | Capacity is measured on a realistic path, not on loopback | [The realistic path](realistic-path.md) |
 
 All entries follow by subject. Those that were [replaced](#replaced) come last.

@@ -96,6 +96,12 @@ void Links::change_fleet(const Setup& setup) {
 }
 
 Result<> Links::adopt(const config::Cluster& cluster, const Credentials& earlier) {
+  // First, so that the handshakes that begin below go by it.
+  const bool revocations_changed = revoked_ != cluster.revoked;
+  if (revocations_changed) {
+    const std::lock_guard lock(revoked_mutex_);
+    revoked_ = cluster.revoked;
+  }
   for (const Address& address : credentials_.vacated_since(earlier)) {
     transport_->retire_connections(address);
     to_joined_->retire_connections(address);
@@ -107,7 +113,7 @@ Result<> Links::adopt(const config::Cluster& cluster, const Credentials& earlier
   });
 
   // Reading the control port takes only a certificate, so its clients must show theirs again.
-  if (std::exchange(revoked_, cluster.revoked) == cluster.revoked || control_server_ == nullptr) return {};
+  if (!revocations_changed || control_server_ == nullptr) return {};
   control_server_->close_port(net::Unanswered::kFinish);
   return control_server_->reopen_port();
 }
@@ -129,8 +135,9 @@ http::Request Links::identified(http::Request request) {
 }
 
 bool Links::is_revoked(const std::string& serial) {
+  const std::lock_guard lock(revoked_mutex_);
   const auto found = revoked_.find(serial);
-  if (found != revoked_.end()) note_refusal(found->second, kNotListed);
+  if (found != revoked_.end()) loop_.post([this, name = found->second] { note_refusal(name, kNotListed); });
   return found != revoked_.end();
 }
 

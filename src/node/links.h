@@ -4,6 +4,7 @@
 
 #include <map>
 #include <memory>
+#include <mutex>
 #include <vector>
 
 #include "net/client/transport.h"
@@ -57,6 +58,7 @@ class Links final : public Transport, private http::Handler {
   std::optional<http::Response> screen(const http::Request& head) override;
   void handle(const http::Request& request, http::Responder responder) override;
   http::Request identified(http::Request request);
+  // Safe on any thread.
   bool is_revoked(const std::string& serial);
   void note_refusal(std::string_view name, std::string_view cause);
 
@@ -64,6 +66,7 @@ class Links final : public Transport, private http::Handler {
   config::NodeConfig self_;
   config::HostSettings settings_;
   Credentials credentials_;
+  std::mutex revoked_mutex_;  // The loop takes it only to write.
   config::Revoked revoked_;
   std::map<std::string, Refusal, std::less<>> refused_;  // Nodes and hosts, and when each last called.
 

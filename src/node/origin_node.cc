@@ -17,6 +17,7 @@
 #include "node/host.h"
 #include "node/join/servers.h"
 #include "node/vitals.h"
+#include "node/workers.h"
 #include "origin/origin.h"
 
 namespace tidewave::node {
@@ -226,6 +227,7 @@ class OriginService final : public Service, public Node {
 
 Started start_origin(Host& host, const Setup& setup) {
   keep_little_free_memory();
+  start_workers(host, setup);
   auto service = std::make_unique<OriginService>(host);
   if (const Result<> started = service->start(setup); !started) return fail(started.error());
   return service;

@@ -53,8 +53,7 @@ std::string write_head(const ClientRequest& request, std::string_view host_line,
 // connection.
 class ClientConnection::Exchanger : public std::enable_shared_from_this<Exchanger> {
  public:
-  Exchanger(Loop& loop, const Address& to)
-      : loop_(loop), socket_(loop.context()), host_line_(host_line(to)) {}
+  Exchanger(Loop& loop, const Address& to) : loop_(loop), socket_(loop), host_line_(host_line(to)) {}
 
   void connect(const Address& to, const ClientOptions& options) {
     socket_.connect(to, options, [self = shared_from_this()](tl::expected<void, ClientFailure> result) {

@@ -9,6 +9,7 @@
 #include <deque>
 
 #include "net/client/resolver.h"
+#include "net/io/workers.h"
 
 namespace tidewave::net {
 namespace {
@@ -57,6 +58,7 @@ struct ClientSocket::Attempt {
   error_code last_error;
   std::size_t hurried_tries = 0;  // After one round, each address gets as long as TCP gives it.
   std::optional<asio::steady_timer> timeout;
+  Transfer handshake_step;
 
   void fail(Kind kind, std::string_view why) const {
     done(tl::unexpected(
@@ -141,7 +143,7 @@ error_code ClientSocket::open(const Tcp::endpoint& to, const ClientOptions& opti
   return error;
 }
 
-void ClientSocket::begin_tls(std::shared_ptr<Attempt> attempt) {
+void ClientSocket::begin_tls(const std::shared_ptr<Attempt>& attempt) {
   const ClientOptions& options = attempt->options;
   ssl_ = options.tls->new_connection(options.tls_name.empty() ? attempt->to.host : options.tls_name);
   ticket_ = options.ticket;
@@ -151,12 +153,26 @@ void ClientSocket::begin_tls(std::shared_ptr<Attempt> attempt) {
                                SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
   SSL_set_read_ahead(ssl_.get(), 1);
   SSL_set_default_read_buffer_len(ssl_.get(), kTlsReadAhead);
-  shake_hands(std::move(attempt));
+  shake_hands(attempt);
 }
 
-void ClientSocket::shake_hands(std::shared_ptr<Attempt> attempt) {
-  ERR_clear_error();
-  const Transfer step = tls_transfer(SSL_do_handshake(ssl_.get()));
+void ClientSocket::shake_hands(const std::shared_ptr<Attempt>& attempt) {
+  const auto step = [this, &outcome = attempt->handshake_step] {
+    ERR_clear_error();
+    outcome = tls_transfer(SSL_do_handshake(ssl_.get()));
+  };
+  if (!workers_.has(Workers::Lane::kHandshakes)) {
+    step();
+    return after_handshake_step(attempt);
+  }
+  job_ = workers_.run({Workers::Lane::kHandshakes, attempt->options.tls}, step, [this, attempt] {
+    job_.reset();
+    after_handshake_step(attempt);
+  });
+}
+
+void ClientSocket::after_handshake_step(const std::shared_ptr<Attempt>& attempt) {
+  const Transfer& step = attempt->handshake_step;
   if (step.bytes > 0) return attempt->done({});
   if (!step.error.empty()) {
     const long verdict = SSL_get_verify_result(ssl_.get());
@@ -170,6 +186,7 @@ void ClientSocket::shake_hands(std::shared_ptr<Attempt> attempt) {
 
 void ClientSocket::close() {
   closed_ = true;
+  job_.reset();
   ssl_.reset();
   error_code ignored;
   socket_.close(ignored);

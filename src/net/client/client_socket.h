@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "net/client/client.h"
+#include "net/io/loop.h"
 #include "net/tls/tls.h"
 
 namespace tidewave::net {
@@ -25,7 +26,7 @@ class ClientSocket {
     std::string error;      // Also set if `closed`.
   };
 
-  explicit ClientSocket(boost::asio::io_context& context) : socket_(context.get_executor()) {}
+  explicit ClientSocket(Loop& loop) : socket_(loop.context().get_executor()), workers_(loop.workers()) {}
 
   // Connects and shakes hands. `done` must keep this object alive, and is not called after close().
   void connect(const Address& to, const ClientOptions& options, Connected done);
@@ -53,14 +54,17 @@ class ClientSocket {
   void go_on_if_silent(const std::shared_ptr<Attempt>& attempt, const Tcp::endpoint& address);
   void try_next_address(std::shared_ptr<Attempt> attempt);
   boost::system::error_code open(const Tcp::endpoint& to, const ClientOptions& options);
-  void begin_tls(std::shared_ptr<Attempt> attempt);
-  void shake_hands(std::shared_ptr<Attempt> attempt);
+  void begin_tls(const std::shared_ptr<Attempt>& attempt);
+  void shake_hands(const std::shared_ptr<Attempt>& attempt);
+  void after_handshake_step(const std::shared_ptr<Attempt>& attempt);
   Transfer tls_transfer(int result) const;
 
   Socket socket_;
+  Workers& workers_;
   Ssl ssl_;
   TlsTicket* ticket_ = nullptr;
   bool closed_ = false;
+  Handle job_;  // While a worker has `ssl_`.
 };
 
 }  // namespace tidewave::net

@@ -46,8 +46,10 @@ Connection::Connection(Owner& owner, Service& service, Socket socket, const IpAd
       awaits_proxy_header_(service.options.proxy_protocol_from.contains(peer)),
       unsent_is_limited_(service.options.limits.unsent_in_kernel != 0),
       may_go_direct_(service.options.direct != nullptr) {
+  const bool offloads_handshake = service.options.tls && service.offloads(Workers::Lane::kHandshakes);
+  if (offloads_handshake) offload_ = std::make_unique<Offload>(service, socket_, [this] { wake(); });
   if (service.options.tls) {
-    stream_ = make_tls_stream(*service.options.tls, service.stats);
+    stream_ = make_tls_stream(*service.options.tls, offloads_handshake ? offload_->stats() : service.stats);
   } else {
     stream_ = make_plain_stream();
     protocol_ = make_http1(service, *this);
@@ -55,6 +57,7 @@ Connection::Connection(Owner& owner, Service& service, Socket socket, const IpAd
 }
 
 Connection::~Connection() {
+  offload_.reset();
   if (protocol_) protocol_->detach();
   if (!output_ended_) stream_->say_goodbye(socket_);
   if (is_direct_) --service_.stats.direct_connections;
@@ -114,7 +117,7 @@ void Connection::wind_down(Unanswered unanswered) {
 bool Connection::advance() {
   if (awaits_proxy_header_) return false;  // It has been told to wind down.
   // A client that gave up in the queue can never finish, and work for it would only lengthen the queue.
-  if (handshaking() && hung_up_ && !handshake_begun_) return false;
+  if (handshaking() && hung_up_ && !handshake_begun_ && !is_offloaded()) return false;
   advancing_ = true;
   kernel_is_clear_ = false;
   const std::uint64_t requests_before = service_.stats.requests;
@@ -125,7 +128,8 @@ bool Connection::advance() {
   bool moved = true;
   for (int step = 0; moved && step < kStepsPerTurn && used + spent_ - spent_before < kUnauthenticatedTurn;
        ++step) {
-    moved = offer_held_input();
+    moved = take_offloaded();
+    moved |= offer_held_input();
     moved |= read();
     moved |= write();
     used = is_unauthenticated() ? service_.clock.now() - began : Duration();
@@ -175,17 +179,35 @@ std::size_t Connection::read_ahead() const {
 }
 
 bool Connection::read() {
-  if (!readable_ || input_ended_ || held_.size() > read_ahead()) return false;
-  Stream::Received received = stream_->receive(socket_);
-  readable_ = received.more || hung_up_;
-  input_ended_ = received.ended;
-  if (handshaking()) {
-    handshake_begun_ = true;
-    if (stream_->handshaking()) return true;
-    protocol_ = stream_->chose_http2() ? make_http2(service_, *this) : make_http1(service_, *this);
+  if (!readable_ || input_ended_ || held_.size() > read_ahead() || is_offloaded()) return false;
+  readable_ = false;
+  if (handshaking() && service_.offloads(Workers::Lane::kHandshakes)) {
+    offload_->shake_hands(*stream_, handshake_begun_);
+    return false;
   }
+  Stream::Received received = stream_->receive(socket_);
+  note_input(received.more, received.ended);
+  if (handshaking()) return true;
   if (held_.empty()) received.data.remove_prefix(offer(received.data));
   held_.append(received.data);
+  return true;
+}
+
+void Connection::note_input(bool more, bool ended) {
+  readable_ |= more || hung_up_;
+  input_ended_ = ended;
+  if (!handshaking()) return;
+  handshake_begun_ = true;
+  if (!stream_->handshaking())
+    protocol_ = stream_->chose_http2() ? make_http2(service_, *this) : make_http1(service_, *this);
+}
+
+bool Connection::take_offloaded() {
+  std::optional<Offload::Input> input = is_offloaded() ? offload_->take_input() : std::nullopt;
+  if (!input) return false;
+  if (input_ended_) return true;  // It has been told to wind down.
+  note_input(input->more, input->ended);
+  held_ = std::move(input->data);
   return true;
 }
 
@@ -209,6 +231,7 @@ std::size_t Connection::offer(std::string_view input) {
 }
 
 bool Connection::write() {
+  if (is_offloaded()) return false;
   SendQueue nothing;
   SendQueue& queue = protocol_ ? protocol_->output() : nothing;
   if (protocol_ && queue.empty()) protocol_->produce();
@@ -268,7 +291,8 @@ Stream::Sent Connection::send_within_limit(SendQueue& queue) {
 }
 
 std::size_t Connection::unsent() const {
-  return (protocol_ ? protocol_->output().size() : 0) + (output_ended_ ? 0 : stream_->unsent());
+  const std::size_t in_stream = is_offloaded() ? offload_->unsent() : stream_->unsent();
+  return (protocol_ ? protocol_->output().size() : 0) + (output_ended_ ? 0 : in_stream);
 }
 
 Phase Connection::current_phase() const {
@@ -326,7 +350,8 @@ Duration Connection::timeout() const {
 }
 
 Footprint Connection::footprint() const {
-  const Footprint own = Footprint{kBaseMemory + held_.memory(), kernel_memory_} + stream_->footprint();
+  const Footprint own = Footprint{kBaseMemory + held_.memory(), kernel_memory_} +
+                        (is_offloaded() ? offload_->footprint() : stream_->footprint());
   return protocol_ ? own + protocol_->footprint() + Footprint{0, protocol_->output().memory()} : own;
 }
 

@@ -4,6 +4,7 @@
 #include <boost/intrusive/list.hpp>
 #include <memory>
 
+#include "net/http/offload.h"
 #include "net/http/protocol.h"
 #include "net/io/stream.h"
 
@@ -41,6 +42,8 @@ class Connection final : private Protocol::Carrier {
   bool handshaking() const { return !protocol_; }
   bool is_urgent() const { return protocol_ && protocol_->is_urgent(); }
   bool handshake_begun() const { return handshake_begun_; }
+  // A worker has its stream, or will soon.
+  bool is_offloaded() const { return offload_ && offload_->is_busy(); }
   bool output_ended() const { return output_ended_; }
   // It has asked nothing yet, or is a stranger that is owed no answer, or is surplus on a crowded server.
   bool is_unproven() const;
@@ -84,6 +87,7 @@ class Connection final : private Protocol::Carrier {
   bool is_viewer() const;
 
   // Each says whether it made progress.
+  bool take_offloaded();
   bool read();
   bool offer_held_input();
   bool write();
@@ -91,6 +95,7 @@ class Connection final : private Protocol::Carrier {
   void trust_quick_reader();
   Stream::Sent send_within_limit(SendQueue& queue);
 
+  void note_input(bool more, bool ended);
   std::size_t offer(std::string_view input);
   std::size_t read_ahead() const;
   std::size_t unsent() const;
@@ -106,6 +111,7 @@ class Connection final : private Protocol::Carrier {
   Socket socket_;
   IpAddress peer_;
   std::unique_ptr<Stream> stream_;
+  std::unique_ptr<Offload> offload_;    // None on a loop without workers.
   std::shared_ptr<Protocol> protocol_;  // None before the end of a handshake.
   Buffer held_;                         // Input that the protocol has not taken.
   Duration waited_{};

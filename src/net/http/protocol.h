@@ -10,6 +10,7 @@
 #include "net/http/swapped_arena.h"
 #include "net/io/buffers.h"
 #include "net/io/memory_budget.h"
+#include "net/io/workers.h"
 
 namespace tidewave::net {
 
@@ -22,6 +23,9 @@ struct Service {
   bool crowded = false;   // Descriptors are running out.
   bool has_many = false;  // By ServerLimits::many_connections.
   std::shared_ptr<SwappedArena> http2_memory = std::make_shared<SwappedArena>();
+  Workers* workers = nullptr;
+
+  bool offloads(Workers::Lane lane) const { return workers != nullptr && workers->has(lane); }
 };
 
 // What a connection is waiting for, which decides how long it may wait.

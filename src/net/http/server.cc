@@ -61,7 +61,10 @@ std::size_t most_connections_with_reserve() {
 class EpollServer final : public Server, private Connection::Owner {
  public:
   EpollServer(Loop& loop, http::Handler& handler, ServerOptions options, int epoll)
-      : loop_(loop), service_{loop, handler, std::move(options)}, epoll_(loop.context(), epoll) {
+      : loop_(loop),
+        service_{
+            .clock = loop, .handler = handler, .options = std::move(options), .workers = &loop.workers()},
+        epoll_(loop.context(), epoll) {
     if (service_.options.is_public) ++public_servers;
     await_events();
     sweep();
@@ -149,7 +152,7 @@ class EpollServer final : public Server, private Connection::Owner {
       costly_.push_back(connection);
     } else if (connection.turn == Turn::kFirst || connection.is_urgent()) {
       urgent_.push_back(connection);
-    } else if (!connection.handshaking()) {
+    } else if (!connection.handshaking() || service_.offloads(Workers::Lane::kHandshakes)) {
       ready_.push_back(connection);
     } else if (connection.handshake_begun()) {
       handshakes_.push_front(connection);  // Finishing is cheap, and frees tens of kilobytes.
@@ -478,7 +481,7 @@ class EpollServer final : public Server, private Connection::Owner {
     int looks = 0;
     for (Connection& connection : std::forward<Connections>(unproven)) {
       if (++looks > kMostLooks || loop_.now() - connection.awaited_since < time) break;
-      if (connection.queue_hook.is_linked()) continue;
+      if (connection.queue_hook.is_linked() || connection.is_offloaded()) continue;
       ++service_.stats.timeouts;
       remove(connection);
       return true;

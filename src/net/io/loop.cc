@@ -10,6 +10,8 @@
 #include <ctime>
 #include <thread>
 
+#include "net/io/workers.h"
+
 namespace tidewave::net {
 namespace {
 
@@ -50,7 +52,10 @@ std::uint64_t fresh_seed() {
 
 }  // namespace
 
-Loop::Loop() : context_(std::make_unique<asio::io_context>(1)), random_(fresh_seed()) {
+Loop::Loop()
+    : context_(std::make_unique<asio::io_context>(1)),
+      workers_(std::make_unique<Workers>(*this)),
+      random_(fresh_seed()) {
   context_->get_executor().on_work_started();  // Having nothing to wait for does not stop the loop.
   std::signal(SIGPIPE, SIG_IGN);               // splice() has no MSG_NOSIGNAL.
 }

@@ -15,6 +15,8 @@ class thread_pool;
 
 namespace tidewave::net {
 
+class Workers;
+
 // Belongs to the thread that calls run(). Only post(), stop() and the clocks may be used from another.
 // It must outlive its timers, servers and sockets. Making one sets the process to ignore SIGPIPE.
 class Loop final : public Scheduler {
@@ -42,6 +44,8 @@ class Loop final : public Scheduler {
   void gather_work() { gathering_ = true; }
 
   SpareTime& spare_time() { return spare_time_; }
+  // The loop's servers and clients use whichever of them have been started.
+  Workers& workers() { return *workers_; }
   boost::asio::io_context& context() { return *context_; }
 
  private:
@@ -49,6 +53,7 @@ class Loop final : public Scheduler {
 
   std::unique_ptr<boost::asio::io_context> context_;
   std::array<std::unique_ptr<boost::asio::thread_pool>, 2> lanes_;
+  std::unique_ptr<Workers> workers_;
   std::mt19937_64 random_;
   SpareTime spare_time_;
   bool gathering_ = false;

@@ -1,0 +1,11 @@
+// The threads beside the loop of an origin or a shield.
+#pragma once
+
+#include "node/host.h"
+
+namespace tidewave::node {
+
+// Call before the role opens a port or makes a call.
+void start_workers(Host& host, const Setup& setup);
+
+}  // namespace tidewave::node
