@@ -10,6 +10,9 @@ namespace {
 constexpr Duration kQuotaPeriod = 100ms;
 constexpr std::size_t kLongestListenQueue = 4096;
 constexpr double kBurst = 64e3;
+// After a timeout TCP begins again with single packets, whose acknowledgements let the rest in. So only this
+// much must find room. With two, a second timeout is as frequent as in Linux: see journal/link-estimate.md.
+constexpr double kFirstPackets = 2 * 1448;
 constexpr double kLargestWrite = 512e3;
 constexpr Duration kDelayedAcknowledgement = 40ms;
 constexpr Duration kLeastTimeout = 200ms;
@@ -135,7 +138,9 @@ void Socket::send_burst(double bytes) {
   const Duration queued = std::max(link_.free_at, now) - now;
   // A small packet often finds room where a burst does not. An empty queue takes any.
   const Duration length = from_seconds(bytes / link_.bytes_per_second);
-  if ((queued > 0s && queued + length > link_.queue + 1ms) || (path_.loss > 0 && world_.chance(path_.loss))) {
+  const Duration needed =
+      timeouts_ > 0 ? std::min(length, from_seconds(kFirstPackets / link_.bytes_per_second)) : length;
+  if ((queued > 0s && queued + needed > link_.queue + 1ms) || (path_.loss > 0 && world_.chance(path_.loss))) {
     window_ = std::max(1.0, window_ / 2);
     const bool is_noticed = in_flight_ > 1 && timeouts_ == 0;
     const Duration wait =
