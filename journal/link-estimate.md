@@ -92,3 +92,35 @@ That stall has not been explained: the site is not lowered, and the edge has wan
 - `rated-stay-full-site` stalled in 3 of 120 runs from seed 10101 before, and does in 5 now. Seed 40 stalls just as a rush has filled an edge from 75 viewers to 105.
   Either change above makes that seed pass, but by chance: with both, 4 of the 120 stall.
 - `halve-uneven-site` stalls in none of 400 runs from seed 20001, before or now. Of the eleven, only the old estimate saves seed 119, with 0.3 s of buffer left.
+
+## The model's TCP was wrong
+
+**Wrong guess:** that the estimate caused these stalls. Undoing its parts only drew other lots. Printing each stalled viewer's last requests, with every drop, took minutes.
+
+Every stall printed for `lose-edge-link`, and that of seed 40, was alike: the top rendition at 1/100 size, and a queue of 20 to 32 ms, which is about one such segment. Most came before any edge was lost.
+The model dropped the segment whole, and sent it again whole. That fits only into an empty queue, so timeouts of 0.2, 0.4, 0.8 and 1.6 s followed each other. Real TCP resumes with one packet.
+
+To be sure, the same link was built from three network namespaces and `tbf`: 6.5 Mbit/s, 108 viewers who fill 72% of it, no offloading, no added delay and no overload control. It ran for 120 s each with BBR and Reno, and queues of 20 and 27 ms.
+
+| Segments of the top rendition | All | With a timeout | A second | A third | A fourth |
+|---|---|---|---|---|---|
+| Linux, as silences of 0.19, 0.6, 1.4 and 2 s | 3,840 | 162 | 3 | 0 | 0 |
+| The old model, in seed 40 | 4,342 | 359 | 130 | 38 | 17 |
+| After a timeout, one packet must find room | 4,386 | 408 | 2 | 0 | 0 |
+| **Two must** | 4,483 | 341 | 8 | 1 | 0 |
+
+Two is the least that is no kinder than Linux. The burst still takes all of its time on the link.
+
+| Runs with a stall | The old model | Now, from seed 10001 | Allowed before | Now |
+|---|---|---|---|---|
+| `lose-edge-link` | 6 of 300 | 0 of 600 | 2.5% | None |
+| `rated-stay-full-site` | 5 of 200 | 0 of 300 | None of 40 | None of 200 |
+| `stay-full-site` | 1 of 200 | 0 of 600 | 3% | None |
+
+| Tried and dropped | Result |
+|---|---|
+| Keeping the model, and letting the pacer send in slices of 10 ms | The first two rows fell to 2 and 2, as TCP's own repeats are beyond any pacer. But a sliced delivery looks late, so `halve-uneven-site` stalled in 29 runs of 1,000 |
+| Modelling the whole slow start after a timeout | One lost packet costs this model a timeout whenever its window is one burst, and now six round trips more. `delay-most` stalled in 18 runs of 40 on a link with room |
+
+0.4.0 was released with the old model, and with [slices](bugs/rated-full-edges-stall.md) of 15 ms. The model was put right for 0.5.0, when a change to [the loss that counts](bugs/crowded-homes-look-like-a-full-link.md)
+drew new lots: in seed 8 of `link-returns`, one segment of 20 KB was dropped whole eight times running. Nine cases then got smaller allowances or more seeds. With short queues, 1 run of 600 now has a stall, against 7 of 200.

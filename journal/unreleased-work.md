@@ -9,7 +9,7 @@ CI refused the work up to a501c461. Its commits are gone, but its tree is 06f3e5
 | A restarted shield fetched deleted parts | An independent tester (a model) | Each frame of a backlog passed for the newest. It now waits for the last | `ARestartedShield` |
 | `save` failed just after `end` | Not recorded | The end had not reached the edge. It now asks again for 6 s | `replay.test.mjs` |
 
-Its fixes of ingest, of DASH's end and of the link estimate are still to be taken over.
+Its fixes of ingest, of DASH's end and of the link's alarm are still to be taken over.
 
 Unfinished: 18c08b36 (`remove` and drained edges, with which `edge-sessions.test.mjs` fails), dedc9d21 (uneven syncs) and 2f95eb6d (failing tests of memory).
 

@@ -56,6 +56,7 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [A session was not limited by what its requests cost](costly-requests-with-a-session.md)
 - [Five playlists killed two origins, and again at every start](crash-at-every-start.md)
 - [In the first second of a cut, an edge refused a crowd by an old rule](crowd-refused-by-an-old-rule.md)
+- [Crowded home links looked like a full link](crowded-homes-look-like-a-full-link.md)
 - [What a crowd still costs](crowds.md)
 - [A router that had lost the shields sent newcomers to a dead edge](cut-off-router-guesses.md)
 - [dash.js waited 28 s if it joined as an event began](dash-at-kick-off.md)

@@ -20,5 +20,6 @@ One that met anything in the queue was dropped, and TCP's timeouts doubled until
 I had guessed that smaller slices would do better. In the model they wait for the first one's acknowledgement, and then leave together.
 
 **What is left.** With such queues, 7 of 200 runs have a stall. TCP sends lost bytes again, and opens its window, at moments that the pacer does not choose.
+Most of that was [an error of the model](../link-estimate.md#the-models-tcp-was-wrong). Without it, 1 run of 600 has a stall.
 
 **Tests.** `ALinkOfAMegabyteASecond`, and the two seeds in `NobodyStalls`. The case `rated-short-queues` pins the rest.

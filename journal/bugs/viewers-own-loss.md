@@ -14,7 +14,7 @@
 | The same from its second | 100 admitted | Two cases that allow no stall had one |
 | The fix alone | 100 admitted | No count of the sweep changed |
 
-**Still open,** as `lossy-newcomers-close-an-edge`: newcomers whose own links lose over 4% and keep up all the same. Their loss is also the first sign of a link that a crowd fills, and a stall is worse than a refusal.
+**Left open,** and [mostly mended later](crowded-homes-look-like-a-full-link.md): newcomers whose own links lose over 4% and keep up all the same. Their loss is also the first sign of a link that a crowd fills, and a stall is worse than a refusal.
 The first case also came back once on overloaded cores, with 16 of 100 admitted, and then not in 20 more runs on busy ones. Whether its viewers seemed to keep up was not traced.
 
 **Tests.** `SamplerOfLoss`.

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "overload/tuning.h"
 
 namespace tidewave::overload {
 
@@ -113,6 +114,7 @@ struct Supply {
   // What it owes them, over the rate at which it serves: the time by which their buffers have shrunk.
   Duration lag{};
   bool has_queue = false;
+  Duration tolerated_lag = kRecent;  // While it is plainly too small for them.
 };
 
 // How fast one loop may send, in bytes a second.

@@ -6,8 +6,8 @@
 namespace tidewave::overload {
 namespace {
 
-// A resource that lacks this share of the demand is short from a lag of kRecent on. A smaller shortfall may
-// be an error of measurement, and uses up the players' buffers slowly, so it takes twice that.
+// A resource that lacks this share of the demand is plainly too small. A smaller shortfall may be an error of
+// measurement, and uses up the players' buffers slowly, so it must lag for longer.
 constexpr double kPlainShortfall = 0.25;
 // While a resource lacks some bytes a second, a ceiling leaves this many times as many unused, so that the
 // players' buffers fill again.
@@ -16,19 +16,20 @@ constexpr double kCatchUp = 1.5;
 // the load of so many viewers besides.
 constexpr double kStep = 0.25;
 constexpr double kFirstStep = 40;
-// The viewers of a silent edge come with about this much left in their buffers.
-constexpr Duration kFailoverBuffer = 2s;
-// Newcomers get at most this share of the processor and the link.
-constexpr double kMostShare = 0.7;
+// The viewers of a silent edge come with about 2 s left in their buffers. Their next segment needs the rest.
+constexpr Duration kTimeForHandshakes = 1500ms;
+// Newcomers get at most these shares. journal/admitted-share.md has the stalls that more would cost.
+constexpr double kProcessorShare = 0.8;
+constexpr double kLinkShare = 0.7;
 // No reserve is larger than half. That much survives a halving without any lowering.
 constexpr double kLeastShare = 0.5;
 
 // The share of a capacity that leaves room for this edge's part of one other edge's viewers, each of whom
 // needs a handshake that costs as much as playing for `handshake`.
-double share_for_newcomers(double edges_in_site, Duration handshake = {}) {
-  if (edges_in_site <= 1) return kMostShare;
-  const double reserve = (1 + to_seconds(handshake) / to_seconds(kFailoverBuffer)) / (edges_in_site - 1);
-  return std::clamp(kFullShare / (1 + reserve), kLeastShare, kMostShare);
+double share_for_newcomers(double most, double edges_in_site, Duration handshake = {}) {
+  if (edges_in_site <= 1) return most;
+  const double reserve = (1 + to_seconds(handshake) / to_seconds(kTimeForHandshakes)) / (edges_in_site - 1);
+  return std::clamp(kFullShare / (1 + reserve), kLeastShare, most);
 }
 
 double places_in(double capacity, double cost) {
@@ -112,7 +113,8 @@ void Controller::measure_cost(const Situation& situation, Instant now) {
 
 Link::Demand Controller::link_demand(const Situation& situation, Instant now) const {
   const double present = situation.viewers * cost_.bytes;
-  const double places_used = present / (share_for_newcomers(situation.edges_in_site) * link_.capacity());
+  const double places_used =
+      present / (share_for_newcomers(kLinkShare, situation.edges_in_site) * link_.capacity());
   const bool is_growing = now < joined_at_ + kLongestSilence;
   // Clients that do not read fill no link, and must not keep a site lowered.
   double filler = 0;
@@ -141,10 +143,11 @@ void Controller::count_places(const Situation& situation, Decision& decision) co
   };
   // What fills the processor beside a few viewers is not their requests.
   const bool can_be_lowered = is_mostly_bytes(full_cost_) || 2 * situation.viewers < kFewestViewers;
-  const double processor_share = share_for_newcomers(situation.edges_in_site, processor_.handshake_cost());
+  const double processor_share =
+      share_for_newcomers(kProcessorShare, situation.edges_in_site, processor_.handshake_cost());
   const double on_link = places_in(link_.capacity(), full_cost_.bytes);
   limit_to((can_be_lowered ? processor_share : kLeastShare) * processor_.capacity(), Limit::kProcessor);
-  limit_to(share_for_newcomers(situation.edges_in_site) * on_link, Limit::kLink);
+  limit_to(share_for_newcomers(kLinkShare, situation.edges_in_site) * on_link, Limit::kLink);
   limit_to(kAdmissionShare * situation.max_viewers, Limit::kViewers);
   limit_to(kAdmissionShare * descriptor_places(situation), Limit::kDescriptors);
   allowance.places = std::max(1.0, std::floor(allowance.places));
@@ -211,7 +214,7 @@ void Controller::relieve(const Situation& situation, const Supply& processor, De
     if (!supply.has_queue) continue;
     capacity = std::min(capacity, supply.viewers);
     const bool is_plain = lacking > kPlainShortfall * demand;
-    if (lacking > 0 && supply.lag >= (is_plain ? 1 : 2) * kRecent)
+    if (lacking > 0 && supply.lag >= (is_plain ? supply.tolerated_lag : 2 * kRecent))
       shortfall = std::max(shortfall, viewers - supply.viewers);
   }
   if (shortfall > 0) short_at_ = now;
@@ -266,8 +269,8 @@ void Controller::share_out(const Situation& situation, const Supply& processor, 
     // Served in turns, the highest renditions would fall behind first, and playlists would wait too.
     if (processor.has_queue && is_mostly_bytes(full_cost_)) {
       const Load most = cost_ * (processor.viewers / loops);
-      rates.work = kMostShare * work_of(most);
-      rates.least_ready = 1 + static_cast<std::size_t>(most.requests * to_seconds(kQueueDelay) / 2);
+      rates.work = kLeastShare * work_of(most);
+      rates.least_ready = 1 + static_cast<std::size_t>(most.requests * to_seconds(kQueueDelay));
     }
     // Excess gets what the players leave. It grows by steps, because the link's capacity may be unknown.
     const double on_processor = kFullShare * processor_.work_rate(index) - work_of(loop.asked);

@@ -89,6 +89,15 @@ TEST_F(Control, ALoopThatIsStoppedWhileNobodyAsksIsNotBehind) {
   }
 }
 
+TEST_F(Control, AFullProcessorThatLosesHalfAsksForACeilingInAThirdOfASecond) {
+  situation_ = {.viewers = 800};
+  run(10s, {800, 0.8});
+  run(200ms, {500, 1, true});
+  EXPECT_FALSE(decision_.strained);
+  run(100ms, {500, 1, true});
+  EXPECT_TRUE(decision_.strained);
+}
+
 TEST_F(Control, TheSitesRoomIsRememberedForAMomentOnceManyHaveMoved) {
   overload_until_viewers_must_move();
   situation_ = {.viewers = 250};
@@ -193,9 +202,9 @@ TEST_F(Control, TheReserveIsOneEdgesViewersAndTheirHandshakes) {
         {.serves = 1000, .use = 0.5 + to_seconds(handshake) / to_seconds(kTick), .handshake = handshake});
     return decision_.allowance.places;
   };
-  EXPECT_NEAR(places(1, 1ms), 1400, 10);
-  EXPECT_NEAR(places(30, 1ms), 1400, 10);
-  EXPECT_NEAR(places(5, 1ms), 1900 / 1.5, 10);
+  EXPECT_NEAR(places(1, 1ms), 1600, 10);
+  EXPECT_NEAR(places(30, 1ms), 1600, 10);
+  EXPECT_NEAR(places(5, 1ms), 1900 / (1 + (1 + 2 / 1.5) / 4), 10);
   EXPECT_NEAR(places(3, 0ms), 1900 / 1.5, 10);
   EXPECT_NEAR(places(2, 0ms), 1000, 10);
 }

@@ -42,6 +42,15 @@ std::optional<Duration> usual_time(Connection& connection, const http::SocketCou
 
 }  // namespace
 
+Duration transfer_time(const http::Responder& responder, double bytes) {
+  const Connection& connection = Connection::of(responder);
+  if (connection.segments == 0) return {};
+  const http::SocketCounters counters = responder.socket_counters();
+  const double time = to_seconds(time_on_link(counters) - connection.sending_before);
+  const double carried = static_cast<double>(counters.acknowledged) - connection.acknowledged_before;
+  return from_seconds(kSlowdown * time * ratio(bytes, carried));
+}
+
 void DeliverySampler::sending(const http::Responder& responder, double bytes, const Grant& grant,
                               bool is_queued, Duration held, Instant now) {
   Connection& connection = Connection::of(responder);
@@ -71,18 +80,27 @@ void DeliverySampler::sending(const http::Responder& responder, double bytes, co
       } else if (grant.keeps_up) {
         sample.late_after = grant.duration;
       }
-      // Some paths always lose packets, and most do at a connection's start. One that has never carried
-      // such segments in real time is its own bottleneck.
-      const double lost = counters.retransmitted / static_cast<double>(1 + counters.acknowledged);
-      if (connection.segments > 0 && grant.keeps_up)
-        sample.usual_loss = connection.segments < kFirstSegments ? 0 : lost;
+      // A path that has never carried such segments in real time is its own bottleneck.
+      if (connection.segments > 0 && grant.keeps_up) sample.usual_loss = usual_loss(connection, counters);
     }
     samples_.push_back(std::move(sample));
   }
   ++connection.segments;
 }
 
+// Some paths always lose packets, and in bursts: on a crowded home link, one segment may lose nothing and the
+// next twice as much as usual. So the audience's mean loss is allowed on top of a connection's own, and
+// stands in for that during its first segments.
+double DeliverySampler::usual_loss(const Connection& connection, const http::SocketCounters& counters) {
+  const double own = counters.retransmitted / static_cast<double>(1 + counters.acknowledged);
+  losses_ += own;
+  ++loss_samples_;
+  const double mean = losses_ / loss_samples_;
+  return (connection.segments < kFirstSegments ? mean : own) + mean;
+}
+
 void DeliverySampler::tick(Usage& usage, Instant now) {
+  for (double* sum : {&losses_, &loss_samples_}) *sum *= fading(kTick, kCooldown);
   for (Stratum* stratum : {&advancing_, &others_}) {
     stratum->sent_per_tick = std::lerp(stratum->sent_per_tick, std::exchange(stratum->sent, 0),
                                        to_seconds(kTick) / to_seconds(kRecent));

@@ -13,6 +13,9 @@
 
 namespace tidewave::overload {
 
+// The time to allow for so many bytes on this connection, from its recent segments. None if it is new.
+Duration transfer_time(const http::Responder& responder, double bytes);
+
 class DeliverySampler {
  public:
   // Call as a segment begins to leave. `is_queued`: its connection already holds it. `held`: the time since
@@ -53,12 +56,15 @@ class DeliverySampler {
     double unsampled_bytes = 0;
   };
 
+  double usual_loss(const Connection& connection, const http::SocketCounters& counters);
   // Says whether the sample is finished with.
   bool follow(Sample& sample, Usage& usage, Instant now) const;
 
   std::vector<Sample> samples_;
   Votes in_loop_;
   double released_ = 0;
+  double losses_ = 0;  // The sum of the sampled connections' shares of lost bytes. Both fade.
+  double loss_samples_ = 0;
   Stratum advancing_;
   Stratum others_;
   std::optional<Subscriber> apart_;

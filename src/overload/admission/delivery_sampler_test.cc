@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "support/known_issue.h"
-
 namespace tidewave::overload {
 namespace {
 
@@ -73,6 +71,11 @@ class SamplerOfLoss : public Sampler {
     return tick().lossy.queued;
   }
 
+  void reconnect() {
+    socket = std::make_shared<Socket>();
+    responder = {socket, 0};
+  }
+
   std::shared_ptr<Socket> socket = std::make_shared<Socket>();
   http::Responder responder{socket, 0};
 };
@@ -88,8 +91,26 @@ TEST_F(SamplerOfLoss, CountsAllLossOfAPathThatHadNone) {
 
 TEST_F(SamplerOfLoss, IgnoresAPathThatKeepsUpAndHasAlwaysLostAsMuch) {
   deliver(0.08, false);
-  EXPECT_KNOWN_ISSUE("lossy-newcomers-close-an-edge", deliver(0.08, true), /*wanted=*/testing::Lt(0.01),
-                     /*today=*/testing::Le(0.081));
+  EXPECT_EQ(deliver(0.08, true), 0);
+}
+
+TEST_F(SamplerOfLoss, JudgesANewConnectionByTheOthers) {
+  for (int viewer = 0; viewer < 10; ++viewer) {
+    reconnect();
+    deliver(0.07, false);
+    deliver(0.07, true);
+  }
+  reconnect();
+  deliver(0, false);
+  for (const double loss : {0.11, 0.1, 0.01, 0.1}) EXPECT_EQ(deliver(loss, true), 0) << loss;
+  EXPECT_GT(deliver(0.3, true), 0.1);
+}
+
+TEST_F(SamplerOfLoss, CountsTheLossOfANewConnectionWhereOthersHadNone) {
+  for (int segment = 0; segment < 100; ++segment) deliver(0, segment > 0);
+  reconnect();
+  deliver(0.08, false);
+  EXPECT_NEAR(deliver(0.08, true), 0.08, 0.005);
 }
 
 }  // namespace

@@ -15,7 +15,7 @@ void Processor::add(std::size_t index, const Usage& usage, Instant now) {
   const double busy = was_held_up ? elapsed : awake;
   (2 * busy < elapsed ? loop.rested_at : loop.worked_at) = now;
   // One pause says nothing about the load.
-  if (usage.elapsed > kRecent && now >= std::exchange(loop.paused_at, now) + kTrendWindow) return;
+  if (usage.elapsed > kPause && now >= std::exchange(loop.paused_at, now) + kTrendWindow) return;
   loop.waits.add(usage.in_loop, now);
   // While the stops go on, so does the quota.
   if (was_held_up && loop.waits.is_on() && now < capped_at_ + kCooldown) capped_at_ = now;
@@ -145,6 +145,8 @@ Supply Processor::supply() const {
     supply.lag = std::max(supply.lag, from_seconds(backlog.owed / served));
   }
   if (while_behind != kUnlimited) supply.viewers = while_behind;
+  // The backlog is already no burst. But where a quota stops the loop, its speed swings widely.
+  if (updated_at_ >= capped_at_ + kCooldown) supply.tolerated_lag = kPause;
   // Fewer bytes are no help if requests, or the idle loops, are what costs.
   if (is_mostly_bytes(full_cost_) && viewers_ * full_cost_.bytes >= kFewestViewers * kRequestBytes)
     supply.bytes = supply.viewers * work_of(cost_) - kRequestBytes * demand.requests;

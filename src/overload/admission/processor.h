@@ -46,6 +46,8 @@ class Processor {
   // reply at once is read in the same turn, however far behind the loop is.
   static constexpr double kQueuedShare = 0.4;
   static constexpr double kBusyShare = 0.75;
+  // A tick that takes this long had a pause in it. A shorter one cannot leave that much lag by itself.
+  static constexpr Duration kPause = kRecent / 2;
 
   // Since a loop last kept up with its viewers.
   struct Backlog {

@@ -42,9 +42,14 @@ Grant FairShare::charge(SessionId session, const Segment& segment, bool is_start
   Grant grant{.advances = is_back ? segment.number + 1 != head.next : is_new, .duration = segment.duration};
   grant.votes = grant.advances && !std::exchange(account.took_excess, false) && 2 * ahead <= burst;
   if (grant.advances) {
+    // A player asks for its second segment as soon as it has the first, and begins to play.
+    if (std::exchange(head.is_starting, is_starting)) head.start_delay = now - account.advanced_at;
     judge_progress(account, std::exchange(head.taken, 0), segment, grant, now);
     // No player is taken to hold more than the three segments that it begins with.
-    head.buffer_end = std::clamp(head.buffer_end, now, now + 2 * segment.duration) + segment.duration;
+    const auto held_until = [&](Instant end) { return std::clamp(end, now, now + 2 * segment.duration); };
+    grant.start_delay = head.start_delay =
+        held_until(head.buffer_end + head.start_delay) - held_until(head.buffer_end);
+    head.buffer_end = held_until(head.buffer_end) + segment.duration;
     // A seek empties the buffer that it has been given.
     if (segment.number < head.next || segment.number >= head.next + segment.stride)
       head.given = account.alternatives = {};

@@ -27,7 +27,8 @@ struct Grant {
   bool votes = false;         // Its delivery may be sampled for queueing: it advances a real player.
   bool keeps_up = false;      // The session has been seen to fetch such segments in real time.
   bool falls_behind = false;  // Of late, by half a segment or more.
-  Instant needed_by;          // When the player's buffer would run empty without it.
+  Instant needed_by;          // When the player's buffer could first run empty without it.
+  Duration start_delay{};     // It is likely to last this much longer, as its first segment took so long.
   Duration duration{};
   Duration media{};  // The playing time that its bytes are to be counted against.
 };
@@ -57,6 +58,8 @@ class FairShare {
   struct Playhead {
     std::uint64_t next = 0;
     Instant buffer_end;
+    Duration start_delay{};
+    bool is_starting = false;
     double taken = 0;  // Of the last number, as a share of the top rendition.
     RealTime given;
     bool is_far_ahead = false;  // Of real time, with the last number.

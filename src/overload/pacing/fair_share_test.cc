@@ -7,7 +7,9 @@ namespace {
 
 class FairShareTest : public testing::Test {
  protected:
-  Grant video(std::uint64_t number) { return shares_.charge(1, {number, 2s, 1, true}, false, now); }
+  Grant video(std::uint64_t number, bool is_starting = false) {
+    return shares_.charge(1, {number, 2s, 1, true}, is_starting, now);
+  }
   Grant audio(std::uint64_t number) { return shares_.charge(1, {number, 2s, 0.02, true, true}, false, now); }
   Grant rewound(std::uint64_t number) { return shares_.charge(1, {number, 2s, 1, false}, false, now); }
 
@@ -95,6 +97,18 @@ TEST_F(FairShareTest, AReplayBesideTheLiveStreamDoublesWhatTheViewerCosts) {
     }
   }
   EXPECT_NEAR(to_seconds(media), 100, 10);
+}
+
+TEST_F(FairShareTest, ALateStartLengthensABufferUpToTwoSegments) {
+  video(0, true);
+  now += 1500ms;
+  const Instant plays_from = now;
+  const Grant second = video(1);
+  EXPECT_EQ(second.needed_by + second.start_delay, plays_from + 2s);
+  video(2);
+  now += 1s;
+  const Grant fourth = video(3);
+  EXPECT_EQ(fourth.needed_by + fourth.start_delay, now + 4s);
 }
 
 TEST_F(FairShareTest, OnlyASessionThatHasFetchedInRealTimeKeepsUp) {

@@ -149,25 +149,28 @@ bool LoopControl::sending(const http::Responder& responder, const http::Response
     hold_for_link(reply);
     return true;
   }
-  hold(turns_, reply, bytes + kRequestBytes, [this, reply, now]() mutable {
+  // A full processor can use up nearly all of every buffer, so here a fraction of a second counts.
+  const Instant deadline =
+      grant.needed_by + grant.start_delay - std::min(grant.duration, transfer_time(responder, bytes));
+  hold(turns_, reply, bytes + kRequestBytes, deadline, [this, reply, now]() mutable {
     reply.arrived += turns_.now() - now;  // It counts as having lain unread meanwhile.
     pacer_.take(reply.bytes, turns_.now()) ? let_go(reply) : hold_for_link(reply);
   });
   return false;
 }
 
-void LoopControl::hold(RateLimiter& limiter, const Reply& reply, double cost, std::function<void()> release) {
+void LoopControl::hold(RateLimiter& limiter, const Reply& reply, double cost, Instant deadline,
+                       std::function<void()> release) {
   const auto is_wanted = [responder = reply.responder] { return !Connection::of(responder).is_closed; };
   // Players give up on a silent connection, so a reply that waits sends its head, and then a few bytes.
   const auto remind = [responder = reply.responder, size = reply.head_size]() mutable {
     responder.limit_output(std::exchange(size, kFraming / 4));
   };
-  limiter.wait(reply.grant.needed_by,
-               {cost, limiter.now(), is_wanted, std::move(release), remind, reply.grant.is_needed});
+  limiter.wait(deadline, {cost, limiter.now(), is_wanted, std::move(release), remind, reply.grant.is_needed});
 }
 
 void LoopControl::hold_for_link(const Reply& reply) {
-  hold(pacer_, reply, reply.bytes, [this, reply] { let_go(reply); });
+  hold(pacer_, reply, reply.bytes, reply.grant.needed_by, [this, reply] { let_go(reply); });
 }
 
 void LoopControl::let_go(const Reply& reply) {
@@ -201,8 +204,11 @@ void LoopControl::apply(const Rates& rates) {
   pacer_.set_rate(rates.segments);
   if (rates.link_is_idle) pacer_.forgive();
   slicer_.set_rate(rates.link);
-  turns_.set_rate(rates.work);
-  least_ready_ = rates.least_ready;
+  // Let go all at once, those who still wait would leave new requests unread for as long as they take.
+  if (rates.work != kUnlimited || turns_.waiting() <= least_ready_) {
+    turns_.set_rate(rates.work);
+    least_ready_ = rates.least_ready;
+  }
   spare_.set_rate(rates.excess);
   spare_link_.set_rate(rates.excess_bytes);
   sampler_.set_apart(rates.slow_subscriber);

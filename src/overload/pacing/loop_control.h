@@ -60,7 +60,8 @@ class LoopControl {
   };
 
   // Holds the reply back, until the limiter calls `release`.
-  static void hold(RateLimiter& limiter, const Reply& reply, double cost, std::function<void()> release);
+  static void hold(RateLimiter& limiter, const Reply& reply, double cost, Instant deadline,
+                   std::function<void()> release);
   void hold_for_link(const Reply& reply);
   void let_go(const Reply& reply);
   Connection& carry(const http::Responder& responder, SessionId session, Instant now);

@@ -21,8 +21,10 @@ class Pacing : public testing::Test {
       heard_at = now;
       released_at = bytes ? Instant::max() : now;
     }
+    http::SocketCounters socket_counters() const override { return counters; }
 
     const Scheduler& clock;
+    http::SocketCounters counters;
     Instant heard_at = clock.now();
     Instant released_at = clock.now();
     Duration longest_silence{};
@@ -36,6 +38,16 @@ class Pacing : public testing::Test {
       const Grant grant{.is_needed = true, .needed_by = host_.now() + buffer};
       control_.sending(responder, segment_, grant, host_.now(), host_.now());
     }
+  }
+
+  // To a viewer whose last segment took `transfer`.
+  const Viewer& send_next(Duration transfer, Duration start_delay = {}) {
+    const http::Responder responder(viewers_.emplace_back(std::make_shared<Viewer>(host_)), 0);
+    Connection::of(responder).segments = 1;
+    viewers_.back()->counters = {.acknowledged = kSize, .sending = transfer};
+    const Grant grant{.needed_by = host_.now() + 3s, .start_delay = start_delay, .duration = 2s};
+    control_.sending(responder, segment_, grant, host_.now(), host_.now());
+    return *viewers_.back();
   }
 
   void run(Duration span) {
@@ -88,6 +100,32 @@ TEST_F(Pacing, OnAFullProcessorIsByDeadlineAndNeverLeavesTheLoopIdle) {
   EXPECT_EQ(control_.waiting(), 0);
   EXPECT_LT(viewers_.back()->released_at, viewers_[2]->released_at);
   for (const auto& viewer : viewers_) EXPECT_LT(viewer->longest_silence, 1100ms);
+}
+
+TEST_F(Pacing, OnAFullProcessorAllowsForSlowLinksAndLateStarts) {
+  control_.apply({.work = 100 * (kSize + kRequestBytes)});
+  send(10, 0s);
+  const Viewer& started_late = send_next(100ms, 500ms);
+  const Viewer& quick = send_next(100ms);
+  const Viewer& slow = send_next(1s, 500ms);
+  run(1s);
+  EXPECT_LT(slow.released_at, quick.released_at);
+  EXPECT_LT(quick.released_at, started_late.released_at);
+}
+
+TEST_F(Pacing, DoesNotFloodTheLoopOnceItsRequestsNoLongerWait) {
+  control_.apply({.work = 1, .least_ready = 2});
+  ready_ = 2;
+  send(100);
+  control_.apply({});
+  run(kTick);
+  EXPECT_GE(control_.waiting(), 99);
+  ready_ = 0;
+  run(200ms);
+  control_.apply({});
+  ready_ = 2;
+  send(100);
+  EXPECT_EQ(control_.waiting(), 0);
 }
 
 TEST_F(Pacing, OnAProcessorThatOthersKeepBusyGoesOnAtItsRate) {

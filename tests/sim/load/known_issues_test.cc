@@ -64,9 +64,10 @@ Sample lowerings(std::string_view name) {
 using Names = std::vector<std::string_view>;
 const Names kSuddenLoss{"halve-small-site", "halve-site-link", "halve-twice-link", "halve-one-of-many",
                         "audio-halve-link"};
-const Names kUnknownLink{"cold-crowd-link",  "stay-full-site",  "stay-full-edge", "crowd-link",
-                         "audio-crowd-link", "audio-ramp-link", "link-widens",    "pause"};
-const Names kHungEdge{"lose-edge-processor", "lose-edge-link"};
+const Names kUnknownLink{"cold-crowd-link", "crowd-link",  "audio-crowd-link",
+                         "audio-ramp-link", "link-widens", "pause"};
+const Names kHungEdge{"lose-edge-processor"};
+const Names kLossyHomes{"crowded-homes"};
 const Names kDelays{"longer-path", "hiccup", "hiccup-small", "congested-provider"};
 
 // Once one case has missed, the others need not be searched for a miss.
@@ -98,7 +99,7 @@ TEST(Rates, AllowForChanceAndNoMore) {
 
 TEST(EveryAllowance, HasAStrictForm) {
   std::set<std::string_view> strict;
-  for (const Names& names : {kSuddenLoss, kUnknownLink, kHungEdge, kDelays})
+  for (const Names& names : {kSuddenLoss, kUnknownLink, kHungEdge, kLossyHomes, kDelays})
     strict.insert(names.begin(), names.end());
   for (const Case& one : cases())
     EXPECT_EQ(strict.contains(one.name), one.known_misses > 0 && one.known_misses < 1) << one.name;
@@ -114,6 +115,11 @@ TEST(NoAllowanceIsNeeded, ForALinkOfUnknownWidth) {
 
 TEST(NoAllowanceIsNeeded, ForAHungEdge) {
   EXPECT_KNOWN_ISSUE("hung-edge-in-full-site", misses_of_each(kHungEdge), Each(Never()), Each(AsRecorded()));
+}
+
+TEST(NoAllowanceIsNeeded, ForViewersWhoseOwnLinksLosePackets) {
+  EXPECT_KNOWN_ISSUE("lossy-newcomers-close-an-edge", misses_of_each(kLossyHomes), Each(Never()),
+                     Each(AsRecorded()));
 }
 
 TEST(NoAllowanceIsNeeded, ForDelays) {
@@ -135,7 +141,9 @@ TEST(NobodyStalls, WhenOneOfSuchEdgesIsLost) {
 }
 
 TEST(NobodyStalls, WhenSuchEdgesHaveShortQueues) {
-  EXPECT_KNOWN_ISSUE("rated-full-edges-stall", stalls("rated-short-queues"), Never(), AsRecorded());
+  EXPECT_THAT(sample("rated-short-queues", &Counts::stalled, kSeeds), AsRecorded());
+  EXPECT_KNOWN_ISSUE("rated-full-edges-stall", run(named("rated-short-queues"), 10067, false).tally.stalls,
+                     /*wanted=*/0, /*today=*/testing::Le(1));
 }
 
 // These pass on their usual seeds, so they have no allowance. The one that misses most often is searched
