@@ -23,6 +23,8 @@ inline constexpr std::string_view kMoreTag = "TIDEWAVE-MORE-FOLLOWS";
 inline constexpr std::string_view kInLineHeader = "Tidewave-In-Line";
 // On an upload: the milliseconds for which its sender has had it.
 inline constexpr std::string_view kAgeHeader = "Tidewave-Age";
+// On an upload, with the value "all": its sender is sending the same bytes to the other origins too.
+inline constexpr std::string_view kSentToHeader = "Tidewave-Sent-To";
 
 // With its closing slash. Empty at the channel's root.
 constexpr std::string_view folder_of(std::string_view path) {

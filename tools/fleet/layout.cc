@@ -4,7 +4,10 @@
 
 #include "cache/topology/cell.h"
 #include "cache/topology/ranking.h"
+#include "config/files.h"
+#include "config/machine_tls.h"
 #include "config/node_keys.h"
+#include "net/tls/certificates.h"
 #include "ops/init.h"
 
 namespace tidewave::fleet {
@@ -41,13 +44,35 @@ FarSite list_site(config::Cluster& cluster, config::NodeKeys& keys, const Size& 
   return site;
 }
 
+// All nodes that run share one machine, and so its certificate.
+Result<> write_certificates(const config::Cluster& cluster) {
+  const net::TlsFiles files = config::machine_tls_files(cluster);
+  return net::make_authority("Tidewave " + cluster.id).and_then([&](const net::Credential& authority) {
+    return net::make_certificate(authority, "machine", {cluster.nodes.front().host})
+        .and_then([&](const net::Credential& machine) {
+          return config::write_file(files.authority, authority.certificate)
+              .and_then([&] { return config::write_file(files.certificate, machine.certificate); })
+              .and_then([&] { return config::write_file(files.key, machine.key, config::Access::kOwner); });
+        });
+  });
+}
+
+void part_origins(Layout& layout, Duration round_trip) {
+  for (config::NodeConfig& node : layout.for_origins.nodes) {
+    if (node.role == Role::kOrigin)
+      node.advertise = {node.host, layout.relays.emplace_back(round_trip / 2).open(0, node.peer_port)};
+  }
+}
+
 }  // namespace
 
 Result<Layout> Layout::write(const std::filesystem::path& folder, const Size& size) {
   ops::InitOptions options{.dir = folder, .shields = kRunningShields, .edges = 1};
   options.settings[Role::kOrigin]["max_channels"] = size.channels;
+  options.channel_defaults["low_latency"] = size.low_latency;
   auto cluster = ops::init(options);
   if (!cluster) return fail(cluster.error());
+  cluster->mutual_tls = !size.plain;
   auto keys = config::NodeKeys::read(*cluster);
   if (!keys) return fail(keys.error());
 
@@ -59,8 +84,11 @@ Result<Layout> Layout::write(const std::filesystem::path& folder, const Size& si
   for (int shield = kRunningShields; shield < size.shields; ++shield)
     list_node(*cluster, fmt::format("shield-{}", shield), Role::kShield).public_key = keys->add();
   layout.whole = *std::move(cluster);
+  layout.for_origins = layout.whole;
+  if (size.distance_ms > 0) part_origins(layout, 1ms * size.distance_ms);
   return keys->write(layout.whole)
-      .and_then([&] { return config::save(layout.whole); })
+      .and_then([&] { return write_certificates(layout.whole); })
+      .and_then([&] { return config::save(layout.for_origins); })
       .and_then([&] { return config::save(layout.for_caches); })
       .map([&] { return std::move(layout); });
 }

@@ -6,6 +6,7 @@
 
 #include "config/cluster.h"
 #include "fleet/stand_ins.h"
+#include "rehearse/relay.h"
 
 namespace tidewave::fleet {
 
@@ -17,6 +18,11 @@ struct Size {
   // The sites' lags are spread evenly between these.
   int least_lag_ms = 200;
   int most_lag_ms = 600;
+  int distance_ms = 70;   // Between origins, there and back.
+  int bytes_percent = 0;  // Of the full ladder's 19 Mbit/s. Zero: each segment is only its label.
+  bool low_latency = false;
+  bool one_copy = false;  // Each channel goes to one origin, and not to all as from `tidewave push`.
+  bool plain = false;     // No mutual TLS.
 };
 
 struct Layout {
@@ -28,10 +34,12 @@ struct Layout {
   // They point into `sites`.
   std::vector<StandIn::Part> parts() const;
 
-  config::Cluster whole;       // As the origins know it.
-  config::Cluster for_caches;  // Without the stand-in shields, which serve no segments.
+  config::Cluster whole;        // As the stand-ins know it.
+  config::Cluster for_origins;  // They call each other through `relays`.
+  config::Cluster for_caches;   // Without the stand-in shields, which serve no segments.
   std::vector<config::NodeConfig> running;
   std::vector<FarSite> sites;
+  std::list<rehearse::Relay> relays;  // One before each origin, unless there is no distance.
 };
 
 }  // namespace tidewave::fleet

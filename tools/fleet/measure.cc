@@ -9,8 +9,11 @@
 #include "base/text.h"
 #include "bench/machine.h"
 #include "config/folder.h"
+#include "config/machine_tls.h"
 #include "config/secrets.h"
+#include "fleet/audit.h"
 #include "fleet/viewer.h"
+#include "ingest/paths.h"
 #include "net/io/descriptor_limit.h"
 #include "net/io/loop.h"
 #include "ops/admin_client.h"
@@ -26,6 +29,12 @@ using rehearse::Programme;
 constexpr std::string_view kMatch = "match";
 constexpr Duration kStartLimit = 30s;
 constexpr Duration kWarmUp = Programme::kLeadIn * Programme::kSegmentLength;
+
+// As `tidewave push` sends them.
+const std::string kPushHeaders =
+    fmt::format("Tidewave-Run: unique\r\n{}: 1\r\n{}: all\r\n", ingest::kAgeHeader, ingest::kSentToHeader);
+// Each makes, hashes and sends a share of the channels.
+constexpr std::uint32_t kPackagerThreads = 8;
 
 // Of a process, since it began.
 struct Usage {
@@ -59,10 +68,25 @@ class Thread {
   std::thread thread_;
 };
 
+struct Encoders {
+  Encoders(const std::string& token, rehearse::Packager::Options options)
+      : transport(thread.loop, token), packager(thread.loop, transport, std::move(options)) {
+    thread.run();
+  }
+  ~Encoders() { thread.stop(); }
+
+  Thread thread;
+  net::PooledTransport transport;
+  rehearse::Packager packager;
+};
+
 class Trial {
  public:
   Trial(Layout layout, const Size& size, Duration length)
-      : layout_(std::move(layout)), fleet_(layout_.whole.fleet()), length_(length) {
+      : layout_(std::move(layout)), fleet_(layout_.whole.fleet()), size_(size), length_(length) {
+    if (size.bytes_percent > 0) programme_.byte_scale = size.bytes_percent / 100.0;
+    programme_.side_byte_scale = size.bytes_percent / 100.0;
+    programme_.low_latency = programme_.side_low_latency = size.low_latency;
     programme_.channels.emplace_back(kMatch);
     while (std::ssize(programme_.channels) < size.channels)
       programme_.channels.push_back(fmt::format("side-{}", programme_.channels.size()));
@@ -75,9 +99,12 @@ class Trial {
         .and_then([&] { return start_clients(); })
         .and_then([&] { return play(kWarmUp); })
         .and_then([&] { return measure_nodes(); })
-        .and_then([&] { return check_far_sites(); })
         .and_then([&] { return play(2 * Programme::kSegmentLength); })
         .and_then([&] { return time_segments(); })
+        .and_then([&] { return read_timeline(); })
+        .and_then([&](const timeline::State& state) {
+          return check_far_sites(state).and_then([&] { return check_bytes(state); });
+        })
         .map([&] { return figures_; });
   }
 
@@ -101,7 +128,7 @@ class Trial {
 
   Result<> start_nodes() {
     for (const config::NodeConfig& node : layout_.running) {
-      const config::Cluster& cluster = node.role == Role::kOrigin ? layout_.whole : layout_.for_caches;
+      const config::Cluster& cluster = node.role == Role::kOrigin ? layout_.for_origins : layout_.for_caches;
       auto process = ops::Process::start(
           {.command = node_command(cluster, node), .log = cluster.resolve(node.name + ".log")});
       if (!process) return fail(process.error());
@@ -124,6 +151,11 @@ class Trial {
   }
 
   Result<> start_stand_ins() {
+    if (layout_.whole.mutual_tls) {
+      auto tls = net::TlsClient::load(config::machine_tls_files(layout_.whole));
+      if (!tls) return fail(tls.error());
+      tls_ = *std::move(tls);
+    }
     std::vector<StandIn::Part> parts = layout_.parts();
     std::vector<node::Credentials> credentials;
     for (const StandIn::Part& part : parts) {
@@ -132,7 +164,8 @@ class Trial {
       credentials.push_back(*std::move(read));
     }
     for (std::size_t nth = 0; nth < parts.size(); ++nth)
-      stand_ins_.emplace_back(loop_, fleet_, std::move(credentials[nth]), commits_, std::move(parts[nth]));
+      stand_ins_.emplace_back(loop_, fleet_, std::move(credentials[nth]), tls_.get(), commits_,
+                              std::move(parts[nth]));
     return play(1s);
   }
 
@@ -140,23 +173,28 @@ class Trial {
     return config::read_secret(layout_.whole, config::secret::kIngestToken)
         .map([&](const std::string& token) {
           programme_.start = loop_.wall_time() + kWarmUp;
-          rehearse::Packager::Options options{.programme = programme_};
+          rehearse::Packager::Options options{.programme = programme_,
+                                              .headers = size_.one_copy ? "" : kPushHeaders,
+                                              .shares = kPackagerThreads,
+                                              .send_to_all = !size_.one_copy,
+                                              .until = length_ + Programme::kSegmentLength};
           for (const config::NodeConfig* origin : layout_.whole.with_role(Role::kOrigin))
             options.origins.push_back({origin->host, origin->port});
-          packager_.emplace(clients_.loop, uploads_.emplace(clients_.loop, token), options);
+          for (; options.share < options.shares; ++options.share) encoders_.emplace_back(token, options);
           viewer_.emplace(clients_.loop, fleet_.edges.front().address, kMatch);
           clients_.run();
         });
   }
 
-  Result<double> count_campaigns() {
+  // Over all origins.
+  Result<double> total_of(const std::string& metric) {
     double total = 0;
     for (const config::NodeConfig* origin : layout_.whole.with_role(Role::kOrigin)) {
       const Result<Bytes> metrics = get(admin_, {origin->host, origin->admin_port}, "/metrics");
       if (!metrics) return fail("{}: {}", origin->name, metrics.error().message);
       for (std::string_view text = metrics->view(); !text.empty();) {
         std::string_view line = take_until(text, '\n');
-        if (take_prefix(line, "tidewave_origin_campaigns_total ")) total += std::stod(std::string(line));
+        if (take_prefix(line, metric + " ")) total += std::stod(std::string(line));
       }
     }
     return total;
@@ -169,6 +207,7 @@ class Trial {
       return all;
     };
     const StandIn& shield = stand_ins_.back();
+    const auto count_campaigns = [this] { return total_of("tidewave_origin_campaigns_total"); };
     const Result<double> campaigns_before = count_campaigns();
     const auto before = read_all();
     const Instant began = loop_.now();
@@ -192,6 +231,7 @@ class Trial {
         {"entries_per_second", static_cast<double>(commits_.at(loop_.now()) - position) / seconds},
         {"timeline_kilobytes_per_second", static_cast<double>(shield.bytes() - bytes) / 3 / 1000 / seconds},
         {"leader_loop_percent", 100 * cores(leader, &Usage::loop)},
+        {"leader_cores", cores(leader, &Usage::all)},
         {"leader_waits_for_core_percent", 100 * cores(leader, &Usage::loop_waited)},
         {"stand_ins_loop_percent", 100 * cores("stand-ins", &Usage::loop)},
         {"shield_cores", cores(fleet_.shields.front().name, &Usage::all)},
@@ -199,30 +239,69 @@ class Trial {
     return {};
   }
 
-  // A site that the origins do not hear is never held, and costs them nothing.
-  Result<> check_far_sites() {
+  Result<timeline::State> read_timeline() {
     return credentials_of(fleet_.shields.back().name)
         .and_then([&](node::Credentials credentials) {
-          return get(snapshots_.emplace(loop_, std::move(credentials)), fleet_.origins.front().address,
-                     cache::kSnapshotPath);
+          return get(snapshots_.emplace(loop_, std::move(credentials), tls_.get()),
+                     fleet_.origins.front().address, cache::kSnapshotPath);
         })
-        .and_then([](const Bytes& snapshot) { return timeline::State::from_snapshot(snapshot.view()); })
-        .and_then([&](const timeline::State& state) -> Result<> {
-          for (const FarSite& site : layout_.sites) {
-            if (!state.released().numbers->contains(site.name))
-              return fail("the origins never waited for {}", site.name);
-          }
-          return {};
-        });
+        .and_then([](const Bytes& snapshot) { return timeline::State::from_snapshot(snapshot.view()); });
+  }
+
+  // A site that the origins do not hear is never held, and costs them nothing.
+  Result<> check_far_sites(const timeline::State& state) const {
+    for (const FarSite& site : layout_.sites) {
+      if (!state.released().numbers->contains(site.name))
+        return fail("the origins never waited for {}", site.name);
+    }
+    return {};
+  }
+
+  Result<> check_bytes(const timeline::State& state) {
+    const Result<double> copied = total_of("tidewave_origin_copy_bytes_sent_total");
+    if (!copied) return fail(copied.error());
+    figures_.emplace_back("megabytes_between_origins", *copied / 1e6);
+    // A copy that is being written would look wrong.
+    if (auto rested = play(Programme::kSegmentLength); !rested) return rested;
+    std::vector<std::filesystem::path> folders;
+    for (const config::NodeConfig* origin : layout_.whole.with_role(Role::kOrigin))
+      folders.push_back(layout_.whole.resolve(origin->data_dir));
+    return audit(programme_, acknowledged_, state, folders).map([&](std::uint64_t bytes) {
+      figures_.emplace_back("megabytes_checked", static_cast<double>(bytes) / 1e6);
+    });
+  }
+
+  bool is_measured(std::size_t channel, std::uint64_t number) const {
+    const Duration due = programme_.due(channel, number);
+    return due >= 0s && due < length_;
+  }
+
+  std::uint64_t count_due() const {
+    std::uint64_t count = 0;
+    for (std::size_t channel = 0; channel < programme_.channels.size(); ++channel) {
+      for (std::uint64_t number = Programme::kLeadIn; is_measured(channel, number); ++number) ++count;
+    }
+    return count * programme_.ladder.size();
   }
 
   Result<> time_segments() {
     clients_.stop();
+    std::uint64_t failed_uploads = 0;
+    std::string last_failure;
+    Duration lateness{};
+    for (Encoders& encoders : encoders_) {
+      encoders.thread.stop();
+      const rehearse::Packager& packager = encoders.packager;
+      std::ranges::copy(packager.acknowledged(), std::back_inserter(acknowledged_));
+      failed_uploads += packager.failed_uploads();
+      lateness = std::max(lateness, packager.lateness());
+      if (packager.failed_uploads() > 0) last_failure = packager.last_failure();
+    }
     audience::Histogram publishing;
     audience::Histogram listing;
-    for (const rehearse::Acknowledgement& segment : packager_->acknowledged()) {
+    for (const rehearse::Acknowledgement& segment : acknowledged_) {
       const Duration due = programme_.due(segment.channel, segment.number);
-      if (due < 0s || due >= length_) continue;
+      if (!is_measured(segment.channel, segment.number)) continue;
       publishing.add(segment.at - due);
       if (segment.channel != 0 || segment.rendition != 0) continue;
       const auto fetched = viewer_->fetched().find(segment.number);
@@ -230,7 +309,7 @@ class Trial {
         return fail("the viewer did not get segment {}", segment.number);
       listing.add(fetched->second.at - programme_.start - due);
     }
-    if (listing.count() == 0) return fail("nothing was published: {}", packager_->last_failure());
+    if (listing.count() == 0) return fail("nothing was published: {}", last_failure);
     const auto add = [&](std::string name, Duration time) {
       figures_.emplace_back(std::move(name), time / 1ms);
     };
@@ -238,7 +317,9 @@ class Trial {
     add("upload_to_published_p99_ms", publishing.quantile(0.99));
     add("upload_to_fetched_median_ms", listing.quantile(0.5));
     add("upload_to_fetched_max_ms", listing.max());
-    figures_.emplace_back("failed_uploads", packager_->failed_uploads());
+    add("encoders_late_max_ms", lateness);
+    figures_.emplace_back("unpublished_segments", count_due() - publishing.count());
+    figures_.emplace_back("failed_uploads", failed_uploads);
     auto& failures = figures_.emplace_back("failed_probes", 0).second;
     for (const StandIn& stand_in : stand_ins_) failures += static_cast<double>(stand_in.failures());
     return {};
@@ -246,20 +327,22 @@ class Trial {
 
   Layout layout_;
   Fleet fleet_;
+  Size size_;
   Duration length_;
-  Programme programme_{.side_byte_scale = 0};
+  Programme programme_;
+  std::vector<rehearse::Acknowledgement> acknowledged_;
   Figures figures_;
   std::map<std::string, ops::Process> processes_;
 
+  std::shared_ptr<net::TlsClient> tls_;
   net::Loop loop_;
   net::PooledTransport admin_{loop_, ""};
   std::optional<NodeTransport> snapshots_;
   Commits commits_;
   std::list<StandIn> stand_ins_;
 
+  std::list<Encoders> encoders_;
   Thread clients_;
-  std::optional<net::PooledTransport> uploads_;
-  std::optional<rehearse::Packager> packager_;
   std::optional<Viewer> viewer_;
 };
 

@@ -36,11 +36,11 @@ timeline::Position Commits::at(Instant time) const {
   return later == heard_.begin() ? 0 : std::prev(later)->second;
 }
 
-StandIn::StandIn(net::Loop& loop, const Fleet& fleet, node::Credentials credentials, Commits& commits,
-                 Part part)
+StandIn::StandIn(net::Loop& loop, const Fleet& fleet, node::Credentials credentials,
+                 const net::TlsClient* tls, Commits& commits, Part part)
     : scheduler_(loop),
       fleet_(fleet),
-      transport_(loop, std::move(credentials)),
+      transport_(loop, std::move(credentials), tls),
       commits_(commits),
       part_(std::move(part)),
       figures_sent_(loop.random() % kFiguresPerWholeTable),

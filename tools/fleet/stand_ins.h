@@ -16,8 +16,9 @@ namespace tidewave::fleet {
 // Calls in a listed node's name.
 class NodeTransport final : public Transport {
  public:
-  NodeTransport(net::Loop& loop, node::Credentials credentials)
-      : credentials_(std::move(credentials)), transport_(loop, "") {}
+  // `tls` is null, or outlives this.
+  NodeTransport(net::Loop& loop, node::Credentials credentials, const net::TlsClient* tls)
+      : credentials_(std::move(credentials)), transport_(loop, "", {.tls = tls}) {}
 
   Handle send(const Address& to, Call call, Done done) override;
 
@@ -51,8 +52,9 @@ class StandIn {
     std::vector<const FarSite*> sites;
   };
 
-  // `fleet`, `commits` and the sites must outlive it. Starts at once.
-  StandIn(net::Loop& loop, const Fleet& fleet, node::Credentials credentials, Commits& commits, Part part);
+  // `fleet`, `tls`, `commits` and the sites must outlive it. Starts at once.
+  StandIn(net::Loop& loop, const Fleet& fleet, node::Credentials credentials, const net::TlsClient* tls,
+          Commits& commits, Part part);
 
   // Probes that were refused, and streams that broke.
   std::size_t failures() const { return failures_; }

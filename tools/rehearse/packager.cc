@@ -168,6 +168,7 @@ class Packager::Uploader {
         .method = http::Method::kPut,
         .target =
             fmt::format(fmt::runtime(options_.path), options_.programme.channels[upload_.channel]) + name,
+        .headers = options_.headers,
         .body = Bytes(std::move(body)),
         .timeout = options_.replicate ? kReplicaTimeout : left};
     call.growing_body = std::move(growing);
@@ -207,7 +208,8 @@ Packager::Packager(Scheduler& scheduler, Transport& transport, Options options)
       options_(std::move(options)),
       start_(scheduler.now() + (options_.programme.start - scheduler.wall_time())) {
   const std::size_t origins = options_.origins.size();
-  for (std::uint32_t index = 0; index < options_.programme.channels.size(); ++index) {
+  for (std::uint32_t index = options_.share; index < options_.programme.channels.size();
+       index += options_.shares) {
     Channel& channel = channels_.emplace_back();
     channel.index = index;
     for (std::uint32_t rendition = 0; rendition < options_.programme.ladder.size(); ++rendition) {

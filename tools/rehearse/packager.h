@@ -28,8 +28,9 @@ struct Programme {
   double byte_scale = 0.01;
   double side_byte_scale = 0.01;  // For every channel but the first.
   bool low_latency = false;       // The first channel is chunked CMAF, and each part is sent when it is due.
+  bool side_low_latency = false;
 
-  bool is_chunked(std::size_t channel) const { return low_latency && channel == 0; }
+  bool is_chunked(std::size_t channel) const { return channel == 0 ? low_latency : side_low_latency; }
 
   // Since the start. The channels take turns, evenly over a segment's length.
   Duration due(std::size_t channel, std::uint64_t number) const;
@@ -53,6 +54,10 @@ class Packager {
     Programme programme;
     std::vector<Address> origins;             // The transport must present the ingest token.
     std::string path = "/ingest/{}@main.1/";  // Of the channel that "{}" stands for.
+    std::string headers;                      // Whole lines, for every upload.
+    // Several packagers can share a programme. This one sends the channels whose index leaves that remainder.
+    std::uint32_t share = 0;
+    std::uint32_t shares = 1;
     // For origins that do not copy to each other: upload to all, and count two replies as acknowledged.
     bool replicate = false;
     // Send each origin a copy of the stream, at its own pace, and count the first reply. With neither of

@@ -23,6 +23,8 @@ constexpr Duration kRecheck = 20ms;
 // The faults in force.
 class Faults {
  public:
+  explicit Faults(Duration delay) : delay_(delay) {}
+
   void add(std::weak_ptr<const LinkFault> fault) {
     const std::lock_guard lock(mutex_);
     std::erase_if(faults_, [](const auto& old) { return old.expired(); });
@@ -31,7 +33,7 @@ class Faults {
 
   LinkFault between(std::size_t sender, std::size_t receiver) const {
     const std::lock_guard lock(mutex_);
-    LinkFault sum;
+    LinkFault sum{.delay = delay_};
     for (const auto& weak : faults_) {
       const auto fault = weak.lock();
       if (!fault || !fault->senders.contains(sender) || !fault->receivers.contains(receiver)) continue;
@@ -43,6 +45,7 @@ class Faults {
   }
 
  private:
+  Duration delay_;
   mutable std::mutex mutex_;
   std::vector<std::weak_ptr<const LinkFault>> faults_;
 };
@@ -164,6 +167,8 @@ class Listener {
 }  // namespace
 
 struct Relay::State {
+  explicit State(Duration delay) : faults(delay) {}
+
   Faults faults;
   asio::io_context context;
   asio::any_io_executor work =
@@ -173,7 +178,7 @@ struct Relay::State {
   std::jthread thread{[this] { context.run(); }};
 };
 
-Relay::Relay() : state_(std::make_unique<State>()) {}
+Relay::Relay(Duration delay) : state_(std::make_unique<State>(delay)) {}
 
 Relay::~Relay() {
   state_->context.stop();

@@ -25,7 +25,8 @@ struct LinkFault {
 
 class Relay {
  public:
-  Relay();
+  // `delay` applies to every link, each way, whoever calls.
+  explicit Relay(Duration delay = {});
   ~Relay();
 
   // The IPv4 address, in host byte order, from which a node must connect.
