@@ -1,6 +1,7 @@
 #include "timeline/state.h"
 
 #include <algorithm>
+#include <boost/pfr/core.hpp>
 
 #include "base/codec.h"
 #include "timeline/edit.h"
@@ -26,6 +27,13 @@ Result<> apply_level(State::Data& data, const TimelineEntry& entry) {
   data.level = *entry.level;
   data.restated_through.clear();
   return {};
+}
+
+// Copies all but the channels.
+void copy_common(State::Data& to, const State::Data& from) {
+  boost::pfr::for_each_field(from, [&]<class Field>(const Field& field, auto nth) {
+    if constexpr (!std::is_same_v<Field, State::Channels>) boost::pfr::get<nth>(to) = field;
+  });
 }
 
 }  // namespace
@@ -98,6 +106,27 @@ Result<State> State::apply(std::string_view encoded_entry) const {
 Result<State> State::preview(StreamClock clock, const Change& change) const {
   Data data = *data_;
   return apply_change(data, {position() + 1, clock}, change).map([&] { return State(std::move(data)); });
+}
+
+State State::only(std::string_view channel) const {
+  // The default values would each cost an allocation.
+  static const Data empty;
+  Data data = empty;
+  copy_common(data, *data_);
+  if (const auto found = channels().find(channel); found != channels().end()) data.channels.insert(*found);
+  return State(std::move(data));
+}
+
+State State::with(const std::string& channel, const State& part) && {
+  if (data_.use_count() != 1) data_ = std::make_shared<Data>(*data_);
+  Data& data = *std::const_pointer_cast<Data>(data_);
+  copy_common(data, *part.data_);
+  if (const auto found = part.channels().find(channel); found != part.channels().end()) {
+    data.channels.insert_or_assign(channel, found->second);
+  } else {
+    data.channels.erase(channel);
+  }
+  return std::move(*this);
 }
 
 std::string State::snapshot() const {

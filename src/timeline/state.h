@@ -103,6 +103,12 @@ class State {
   Result<State> apply(std::string_view encoded_entry) const;
   // This state as it will be once the next entry has made `change`, for deciding on further changes.
   Result<State> preview(StreamClock clock, const Change& change) const;
+  // This state without its other channels. A change concerns one channel at most, so it can be previewed on
+  // this at a cost that does not grow with their number.
+  State only(std::string_view channel) const;
+  // Takes over what has become of only(channel). It copies the list of channels only if another state shares
+  // that.
+  State with(const std::string& channel, const State& part) &&;
 
   // The whole state, for a node that is too far behind for entries. Carries its own checksum.
   std::string snapshot() const;

@@ -34,6 +34,25 @@ TEST(State, RefusesChangesThatWouldAlterAListedEntry) {
   EXPECT_TRUE(match.attempt({OpenEvent{}}));
 }
 
+TEST(State, AChangeHasTheSameEffectOnItsChannelAlone) {
+  Broadcast match;
+  match.publish_round();
+  State whole = match.state;
+  State merged = match.state;
+  const std::string before = match.state.snapshot();
+  for (const Change& change : std::vector<Change>{{"other", OpenEvent{}},
+                                                  {"match", match.next_segment(0)},
+                                                  {"", SetCeiling{"north", 1}},
+                                                  {"match", TakeDown{}}}) {
+    whole = whole.preview(whole.clock(), change).value();
+    const State part = merged.only(change.channel).preview(whole.clock(), change).value();
+    EXPECT_LE(part.channels().size(), 1U);
+    merged = std::move(merged).with(change.channel, part);
+    EXPECT_EQ(merged.snapshot(), whole.snapshot());
+    EXPECT_EQ(match.state.snapshot(), before);
+  }
+}
+
 TEST(State, SnapshotRestoresTheStateAndIsChecked) {
   Broadcast match;
   match.commit({SetCeiling{"north", 1}});

@@ -60,14 +60,14 @@ std::ptrdiff_t prune(Edits<Note>& edits, const Draft& before) {
 }  // namespace
 
 Result<> Draft::add(timeline::Change change) {
-  return state.preview(clock, change).map([&](timeline::State next) {
-    state = std::move(next);
+  return state.only(change.channel).preview(clock, change).map([&](const timeline::State& next) {
+    state = std::move(state).with(change.channel, next);
     changes.push_back(std::move(change));
   });
 }
 
-void Draft::absorb(Draft later) {
-  state = std::move(later.state);
+void Draft::absorb(const std::string& channel, Draft later) {
+  if (!later.changes.empty()) state = std::move(state).with(channel, later.state);
   std::ranges::move(later.changes, std::back_inserter(changes));
   ingest::absorb(edits, std::move(later.edits));
   std::ranges::move(later.notices, std::back_inserter(notices));
@@ -86,7 +86,7 @@ std::size_t Draft::weight_of_notes(const std::string& channel) const {
 
 ChannelDraft::ChannelDraft(Draft& parent, std::string name)
     : parent_(parent),
-      own_{parent.committed, parent.clock, parent.state, parent.clocks},
+      own_{parent.committed, parent.clock, parent.state.only(name), parent.clocks},
       name_(std::move(name)),
       prefix_(name_ + '/') {
   if (const ChannelNote* before = parent.note_of(name_)) note = *before;
@@ -246,7 +246,7 @@ ChannelDraft::Effect ChannelDraft::stage() {
 Result<> ChannelDraft::commit() {
   if (!emitted_) return emitted_;
   stage();
-  parent_.absorb(std::move(own_));
+  parent_.absorb(name_, std::move(own_));
   return {};
 }
 

@@ -37,7 +37,8 @@ struct Draft {
 
   // Keeps the change only if the timeline takes it.
   Result<> add(timeline::Change change);
-  void absorb(Draft later);
+  // Takes over a draft that was begun on `state.only(channel)`.
+  void absorb(const std::string& channel, Draft later);
   template <class Note>
   const Note* find(std::string_view key) const {
     if (const auto* edit = find_note(table_of<Edits<Note>>(edits), key)) return *edit ? &**edit : nullptr;
@@ -137,7 +138,7 @@ class ChannelDraft : public sequencer::Output {
   void save_sequencer(sequencer::State state);
 
   Draft& parent_;
-  Draft own_;
+  Draft own_;  // Its state holds no other channel.
   std::string name_;
   std::string prefix_;
   std::optional<sequencer::State> sequencer_;
