@@ -153,9 +153,12 @@ std::shared_ptr<StreamedUpload> Spool::stream(const std::string& playlist, const
 }
 
 Call Spool::call_for(std::uint64_t run, const File& file) const {
+  std::string headers = "Tidewave-Run: unique\r\n";
+  // An origin that is the only one to get the bytes should pass them on at once.
+  if (origins_.size() - failing_.size() > 1) headers += fmt::format("{}: all\r\n", ingest::kSentToHeader);
   return {.method = http::Method::kPut,
           .target = fmt::format("/ingest/{}.{}/{}", stream_, runs_.number_of(run), file.path),
-          .headers = "Tidewave-Run: unique\r\n",
+          .headers = std::move(headers),
           .body = file.body,
           .timeout = kTimeout + from_seconds(static_cast<double>(file.body.size()) / kSlowestRate),
           .max_reply_size = 64 << 10};

@@ -34,6 +34,21 @@ TEST_F(Spooling, EachOriginGetsEachUploadOnceAndInOrder) {
   EXPECT_THAT(reports, testing::IsEmpty());
 }
 
+TEST_F(Spooling, OriginsSendEachOtherNoSegmentThatPushBringsThem) {
+  broadcast(0, 3);
+  EXPECT_TRUE(drain());
+  for (const std::size_t at : {0, 1, 2})
+    EXPECT_EQ(trio.metric(at, "tidewave_origin_copy_bytes_sent_total"), 0);
+}
+
+TEST_F(Spooling, TheOnlyOriginInReachWaitsForNoOtherCopy) {
+  const std::size_t leader = trio.leader();
+  for (const std::size_t step : {1, 2}) cut_off((leader + step) % 3);
+  broadcast(0, 10);
+  wait(50ms);
+  EXPECT_THAT(listed(0, leader), EndsWith("s9"));
+}
+
 TEST_F(Spooling, AHungOriginDelaysNeitherASegmentNorTheExit) {
   const std::size_t leader = trio.leader();
   trio.host((leader + 1) % 3).pause();

@@ -19,6 +19,7 @@ struct Options {
   bool pool = false;
   bool unnamed = false;
   bool abrupt = false;
+  bool sent_to_all = false;
   bool archive = false;
   bool frozen = false;
   std::string expect;
@@ -39,9 +40,9 @@ Totals play_all(const Options& options) {
     for (std::uint64_t index = taken++; index < options.seeds; index = taken++) {
       const tidewave::sim::Outcome outcome =
           options.pool ? tidewave::sim::play_pool(options.first + index, options.verbose)
-                       : tidewave::sim::play_match(
-                             options.first + index, options.verbose,
-                             {!options.unnamed, options.abrupt, options.archive, options.frozen});
+                       : tidewave::sim::play_match(options.first + index, options.verbose,
+                                                   {!options.unnamed, options.abrupt, options.archive,
+                                                    options.frozen, options.sent_to_all});
       const std::lock_guard lock(mutex);
       totals.sum.faults += outcome.faults;
       totals.sum.segments += outcome.segments;
@@ -90,6 +91,10 @@ int main(int argc, char** argv) try {
   // Shows that the read barrier trusts no clock. Off, as the pauses that clocks do show then go untested. CI
   // gives it in a run of its own. See journal/proof-for-every-answer.md.
   app.add_flag("--frozen", options.frozen, "A paused node's clocks stand still");
+  // Tests copies that are offered by checksum. Two packagers in three then lie, as they send each upload to
+  // one origin. Off, as copies that are sent at once then go untested. CI gives it in a run of its own. See
+  // journal/origin-loop.md.
+  app.add_flag("--sent-to-all", options.sent_to_all, "Every packager says that it sends to all origins");
   app.add_option("--expect", options.expect,
                  "For planted bugs: succeed at the first violation of this kind (a|b)");
   CLI11_PARSE(app, argc, argv);

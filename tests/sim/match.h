@@ -18,6 +18,7 @@ struct Habits {
   bool restarts_at_once = false;  // Which no real process can.
   bool is_long = false;           // Enough for its start to be sealed into pages.
   bool pauses_stop_clocks = false;
+  bool says_sent_to_all = false;  // Whether or not that is so.
 };
 
 // If `verbose`, tells the story of the run on standard error.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "ingest/paths.h"
 #include "support/packager_playlist.h"
 
 namespace tidewave::sim {
@@ -32,6 +33,7 @@ Packager::Packager(Tree& tree, Judge& judge, Mode mode, Habits habits)
       host_(tree.world().add_host("packager")),
       mode_(mode),
       restarts_at_once_(habits.restarts_at_once),
+      headers_(habits.says_sent_to_all ? fmt::format("{}: all\r\n", ingest::kSentToHeader) : ""),
       names_runs_(tree.world().chance(0.5) && habits.may_name_runs) {
   host_.token = kIngestToken;
   const std::size_t first = tree.world().below(kOrigins);
@@ -104,7 +106,7 @@ void Packager::send_next(Lane& lane) {
   if (mode_ == Mode::kAnyOrigin) lane.origin = tree_.world().below(kOrigins);
   const Put& put = lane.queue.front();
   const std::string label = names_runs_ ? fmt::format("@main.{}", starts_) : "@main";
-  Call call{http::Method::kPut, fmt::format("/ingest/{}{}/{}", kChannel, label, put.path), "", put.body,
+  Call call{http::Method::kPut, fmt::format("/ingest/{}{}/{}", kChannel, label, put.path), headers_, put.body,
             kTimeout};
   lane.pending = host_.send(
       {origin_name(lane.origin), kIngestPort}, std::move(call),

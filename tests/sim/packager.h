@@ -68,6 +68,7 @@ class Packager {
   Host& host_;
   Mode mode_;
   const bool restarts_at_once_;
+  const std::string headers_;
   const bool names_runs_;  // Or else it has a fixed URL, dates, and the time in its names.
   Duration began_{};
   std::size_t starts_ = 1;

@@ -2,8 +2,7 @@
 
 namespace tidewave::ingest {
 
-void LocalPublisher::store(std::string_view /*channel*/, VerifiedBody body,
-                           const std::vector<Digest>& /*parts*/,
+void LocalPublisher::store(std::string_view /*channel*/, VerifiedBody body, const CopyHints& /*hints*/,
                            std::function<void(Result<std::uint8_t>)> done) {
   world_.schedule(store_time, [this, body = std::move(body), done = std::move(done)] {
     if (down) return done(fail("only one origin answers"));

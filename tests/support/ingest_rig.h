@@ -20,7 +20,7 @@ class LocalPublisher : public Publisher {
  public:
   LocalPublisher(sim::World& world, sim::Host& host) : world_(world), host_(host) {}
 
-  void store(std::string_view channel, VerifiedBody body, const std::vector<Digest>& parts,
+  void store(std::string_view channel, VerifiedBody body, const CopyHints& hints,
              std::function<void(Result<std::uint8_t>)> done) override;
 
   void submit(IngestRequest fact, std::function<void(Result<IngestResult>)> done) override;

@@ -48,6 +48,10 @@ bool is_gzipped(const http::Request& request) {
   return equal_ignoring_case(request.header("Content-Encoding"), "gzip");
 }
 
+bool is_sent_to_all(const http::Request& request) {
+  return request.header(kSentToHeader) == "all";
+}
+
 // The last playlists received here, for ffmpeg's append_list, which reads its own back.
 class Echoes {
  public:
@@ -217,6 +221,7 @@ class Gateway::Parts {
     PendingUpload upload{
         *where, {.channel = where->channel, .stamp = next_stamp(), .sender = sender}, {}, size, times};
     upload.digest = body->digest();
+    upload.hints.is_sent_to_all = is_sent_to_all(request);
     upload.credential = credential_of(request).value_or("");
     upload.has_priority = settings.of(where->channel).priority;
     upload.is_low_latency = settings.of(where->channel).low_latency;
@@ -295,7 +300,7 @@ class Gateway::Parts {
         UploadedParts{where.path},
         stamp_,
         {.label = where.label, .max_channels = static_cast<std::uint32_t>(settings.max_channels)}};
-    return {fact, credential_of(head).value_or("")};
+    return {fact, credential_of(head).value_or(""), is_sent_to_all(head)};
   }
 
   // The last quarter of the buffer is for the channels with priority, if there are any.

@@ -109,6 +109,7 @@ Outbox::Id Outbox::reserve(PendingUpload upload, const http::Responder& responde
   Job& job = jobs_.emplace(id, Job{std::move(upload), {responder}, scheduler_.now()}).first->second;
   channels_[job.upload.where.channel].jobs[std::string(name_of(job.upload.where.path))].insert(id);
   set_size(job.upload, std::exchange(job.upload.size, 0));
+  if (job.upload.body) job.body_on_hand = publisher_.received(*job.upload.body);
   answer_by(id, kReplyDeadline);
   delay_meter_.note(Delays::kAnyChannel, job.received - readable_since(job.upload.times, responder),
                     job.received);
@@ -117,7 +118,7 @@ Outbox::Id Outbox::reserve(PendingUpload upload, const http::Responder& responde
 
 void Outbox::send(Id id, decltype(IngestRequest::what) what, std::size_t size, std::vector<Digest> parts) {
   Job& job = jobs_.at(id);
-  job.upload.parts = std::move(parts);
+  job.upload.hints.parts = std::move(parts);
   job.upload.fact.what = std::move(what);
   job.is_copy = is_listed_through_another_origin(job.upload.fact, publisher_.ledger().notes());
   job.obstacle = "an earlier upload is still being stored";
@@ -359,7 +360,7 @@ Duration Outbox::pause_after_reading(const IngestRequest& fact) {
 }
 
 void Outbox::store(Id id, VerifiedBody body) {
-  publisher_.store(jobs_.at(id).upload.where.channel, std::move(body), jobs_.at(id).upload.parts,
+  publisher_.store(jobs_.at(id).upload.where.channel, std::move(body), jobs_.at(id).upload.hints,
                    [this, id, called = scheduler_.now()](Result<std::uint8_t> holders) {
                      Job& job = jobs_.at(id);
                      if (const std::optional<Instant> since = job.in_window_since;

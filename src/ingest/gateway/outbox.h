@@ -28,7 +28,7 @@ struct PendingUpload {
   Digest digest;  // Of the request's body.
   bool has_priority = false;
   bool is_low_latency = false;  // Its reply says so, for `tidewave push`.
-  std::vector<Digest> parts;    // As for Publisher::store().
+  CopyHints hints;
   std::string credential;
 };
 
@@ -72,6 +72,7 @@ class Outbox {
     bool has_had_turn = false;  // For this attempt.
     std::optional<Instant> in_window_since;
     std::string obstacle = "long playlists are waiting to be read";
+    Handle body_on_hand;  // From Publisher::received().
     Handle retry;
     Handle reply_deadline;
   };

@@ -5,11 +5,18 @@
 #include <functional>
 
 #include "base/digest.h"
+#include "base/ports.h"
 #include "base/result.h"
 #include "ingest/ledger/ledger.h"
 #include "ingest/request.h"
 
 namespace tidewave::ingest {
+
+// What may spare an origin from sending a body to the others. Neither is relied on.
+struct CopyHints {
+  std::vector<Digest> parts;    // Stored objects that make it up.
+  bool is_sent_to_all = false;  // By its encoder, as that says.
+};
 
 // Each callback runs exactly once, within a few seconds, and never from inside the call. After a failure,
 // which may still have had its effect, the gateway tries again.
@@ -21,10 +28,11 @@ class Publisher {
 
   virtual ~Publisher() = default;
 
-  // Succeeds once two origins have synced the bytes. Gives timeline::Object::holders. `parts`, if any, are
-  // stored objects that make up the body, so that it need not be sent.
-  virtual void store(std::string_view channel, VerifiedBody body, const std::vector<Digest>& parts,
+  // Succeeds once two origins have synced the bytes. Gives timeline::Object::holders.
+  virtual void store(std::string_view channel, VerifiedBody body, const CopyHints& hints,
                      std::function<void(Result<std::uint8_t>)> done) = 0;
+  // A body has come, and may wait for its turn. While the handle lives, no other origin need send it here.
+  [[nodiscard]] virtual Handle received(const VerifiedBody& /*body*/) { return nullptr; }
   // Succeeds once the fact has been decided on, and the verdict holds.
   virtual void submit(IngestRequest fact, std::function<void(Result<IngestResult>)> done) = 0;
   // Succeeds once ledger() has all that was committed before the call.

@@ -9,7 +9,10 @@ namespace tidewave::ingest {
 class PartOutbox::Upload : public std::enable_shared_from_this<Upload> {
  public:
   Upload(PartOutbox& outbox, Start start)
-      : outbox_(outbox), fact_(std::move(start.fact)), credential_(std::move(start.credential)) {}
+      : outbox_(outbox),
+        fact_(std::move(start.fact)),
+        credential_(std::move(start.credential)),
+        hints_{.is_sent_to_all = start.is_sent_to_all} {}
 
   void take(std::string_view so_far) {
     if (cut(so_far, false) && !is_standing_by_) start();
@@ -32,6 +35,7 @@ class PartOutbox::Upload : public std::enable_shared_from_this<Upload> {
 
   struct Unlisted {
     VerifiedBody body;
+    Handle body_on_hand;            // From Publisher::received().
     std::optional<Instant> stored;  // When the call that stored it was made.
   };
 
@@ -42,7 +46,7 @@ class PartOutbox::Upload : public std::enable_shared_from_this<Upload> {
     if (is_refused_) return false;
     std::vector<PartCutter::Cut> cuts = cutter_.cut(so_far, is_complete);
     for (auto& [body, part] : cuts) {
-      unlisted_.emplace(told().parts.size(), Unlisted{std::move(body)});
+      unlisted_.emplace(told().parts.size(), Unlisted{body, outbox_.publisher_.received(body)});
       told().parts.push_back(std::move(part));
     }
     return !cuts.empty();
@@ -81,7 +85,7 @@ class PartOutbox::Upload : public std::enable_shared_from_this<Upload> {
       }
       if (--stores_ == 0) has_failed_ ? retry() : attempt();
     };
-    outbox_.publisher_.store(fact_.channel, unlisted_.at(index).body, {}, stored);
+    outbox_.publisher_.store(fact_.channel, unlisted_.at(index).body, hints_, stored);
   }
 
   void decided(IngestResult::Kind verdict, std::size_t submitted, Number closed) {
@@ -135,6 +139,7 @@ class PartOutbox::Upload : public std::enable_shared_from_this<Upload> {
   PartOutbox& outbox_;
   IngestRequest fact_;
   std::string credential_;
+  CopyHints hints_;
   PartCutter cutter_;
   std::map<std::size_t, Unlisted> unlisted_;  // By index.
   Then then_;

@@ -19,6 +19,7 @@ class PartOutbox {
   struct Start {
     IngestRequest fact;  // Says whose upload it is, and holds UploadedParts with only a path.
     std::string credential;
+    bool is_sent_to_all = false;
   };
 
   PartOutbox(Scheduler& scheduler, Publisher& publisher, const Settings& settings)

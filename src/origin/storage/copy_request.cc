@@ -6,7 +6,7 @@
 namespace tidewave::origin {
 
 // The last object has the rest of the body, so it needs no size.
-Call copy_request(std::span<const ObjectCopy> copies, bool has_priority) {
+Call copy_request(std::span<const ObjectCopy> copies, CopyTerms terms) {
   Call call{.method = http::Method::kPut, .target = std::string(kCopyPath), .body = copies.back().bytes};
   const auto name_of = [](const ObjectCopy& copy) {
     return (copy.lists_parts ? "p" : "") + copy.digest.hex();
@@ -17,13 +17,14 @@ Call copy_request(std::span<const ObjectCopy> copies, bool has_priority) {
     body += copy.bytes.view();
   }
   call.target += name_of(copies.back());
-  if (has_priority) call.target += "?priority";
+  if (terms.has_priority) call.target += "?priority";
+  if (terms.is_expected) call.target += terms.has_priority ? "&expected" : "?expected";
   if (!body.empty()) call.body = Bytes(std::move(body.append(call.body.view())));
   return call;
 }
 
-Disk::Lane lane_of_copies(const http::Request& request) {
-  return lane_of_upload(request.query("priority").has_value());
+CopyTerms terms_of_copies(const http::Request& request) {
+  return {request.query("priority").has_value(), request.query("expected").has_value()};
 }
 
 Result<std::vector<ObjectCopy>> read_copy_request(const http::Request& request) {

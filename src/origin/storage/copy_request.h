@@ -24,8 +24,15 @@ constexpr Disk::Lane lane_of_upload(bool has_priority) {
   return has_priority ? Disk::Lane::kPriority : Disk::Lane::kPublish;
 }
 
-Call copy_request(std::span<const ObjectCopy> copies, bool has_priority);
-Disk::Lane lane_of_copies(const http::Request& request);
+// What all objects of a request have in common.
+struct CopyTerms {
+  bool has_priority = false;
+  bool is_expected =
+      false;  // The peer should be getting them from their encoders, and waits a little for that.
+};
+
+Call copy_request(std::span<const ObjectCopy> copies, CopyTerms terms);
+CopyTerms terms_of_copies(const http::Request& request);
 Result<std::vector<ObjectCopy>> read_copy_request(const http::Request& request);
 
 }  // namespace tidewave::origin

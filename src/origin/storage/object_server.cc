@@ -21,10 +21,11 @@ http::Response to_response(const std::optional<VerifiedBody>& body) {
 
 }  // namespace
 
-ObjectServer::ObjectServer(Scheduler& scheduler, ObjectStore& store, PeerFetcher& fetcher,
+ObjectServer::ObjectServer(Scheduler& scheduler, ObjectStore& store, PeerFetcher& fetcher, Arrivals& arrivals,
                            const Replicator& replicator, metrics::Registry& registry)
     : store_(store),
       fetcher_(fetcher),
+      arrivals_(arrivals),
       shed_(registry.counter(kShed)),
       background_(scheduler, [&replicator] { return replicator.is_busy(); }) {}
 
@@ -82,7 +83,7 @@ void ObjectServer::take_copies(const http::Request& request, const http::Respond
   };
   const auto reply = std::make_shared<Reply>(Reply{std::string(copies->size(), ' '), copies->size()});
   for (std::size_t nth = 0; nth < copies->size(); ++nth) {
-    take_copy((*copies)[nth], lane_of_copies(request), [reply, nth, responder](const Result<char>& outcome) {
+    take_copy((*copies)[nth], terms_of_copies(request), [reply, nth, responder](const Result<char>& outcome) {
       Result<std::string>& outcomes = reply->outcomes;
       if (!outcome) outcomes = fail(outcome.error());
       if (outcomes) (*outcomes)[nth] = *outcome;
@@ -93,10 +94,16 @@ void ObjectServer::take_copies(const http::Request& request, const http::Respond
   }
 }
 
-void ObjectServer::take_copy(const ObjectCopy& copy, Disk::Lane lane,
+void ObjectServer::take_copy(const ObjectCopy& copy, CopyTerms terms,
                              const std::function<void(Result<char>)>& done) {
   const Disk::Done stored = [done](const Result<>& result) { done(result.map([] { return kCopyStored; })); };
   if (store_.put_again(copy.digest, stored)) return;
+  const Disk::Lane lane = lane_of_upload(terms.has_priority);
+  if (terms.is_expected && !store_.holds(copy.digest)) {
+    return arrivals_.await(copy.digest, [=, this](const std::optional<VerifiedBody>& body) {
+      body ? store_.put(*body, lane, stored) : take_copy(copy, {terms.has_priority}, done);
+    });
+  }
   const Found put = [this, lane, done, stored](const std::optional<VerifiedBody>& body) {
     body ? store_.put(*body, lane, stored) : done(kCopyNeedsBytes);
   };

@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "cache/store/object_ref.h"
+#include "origin/storage/arrivals.h"
 #include "origin/storage/background_sender.h"
 #include "origin/storage/copy_request.h"
 #include "origin/storage/peer_fetcher.h"
@@ -17,8 +18,8 @@ namespace tidewave::origin {
 
 class ObjectServer {
  public:
-  ObjectServer(Scheduler& scheduler, ObjectStore& store, PeerFetcher& fetcher, const Replicator& replicator,
-               metrics::Registry& registry);
+  ObjectServer(Scheduler& scheduler, ObjectStore& store, PeerFetcher& fetcher, Arrivals& arrivals,
+               const Replicator& replicator, metrics::Registry& registry);
 
   // Falls back on the peers.
   void serve_shield(const std::string& caller, const cache::OriginFill& fill,
@@ -43,7 +44,7 @@ class ObjectServer {
 
   void take_copies(const http::Request& request, const http::Responder& responder);
   // Gives kCopyStored or kCopyNeedsBytes.
-  void take_copy(const ObjectCopy& copy, Disk::Lane lane, const std::function<void(Result<char>)>& done);
+  void take_copy(const ObjectCopy& copy, CopyTerms terms, const std::function<void(Result<char>)>& done);
   void join_stored(const ObjectCopy& copy, Disk::Lane lane, const Found& found);
   void continue_batch(const std::shared_ptr<Batch>& batch, const http::Responder& responder);
   void reply(bool urgent, const std::string& caller, const http::Responder& responder,
@@ -54,6 +55,7 @@ class ObjectServer {
 
   ObjectStore& store_;
   PeerFetcher& fetcher_;
+  Arrivals& arrivals_;
   metrics::Counter& shed_;
   BackgroundSender background_;
   std::deque<Read> waiting_;

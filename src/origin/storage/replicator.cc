@@ -10,6 +10,10 @@
 namespace tidewave::origin {
 namespace {
 
+const metrics::CounterDef kCopyBytesSent{"tidewave_origin_copy_bytes_sent_total",
+                                         "Bytes of uploads that this origin sent to the others. It hardly "
+                                         "rises while `tidewave push` reaches all three."};
+
 constexpr Duration kRetry = 200ms;
 constexpr std::size_t kMaxCalls = 256;
 // A call that is not full waits this long for each that is under way. So an idle link adds no delay, and one
@@ -24,13 +28,22 @@ Duration time_allowed(std::size_t size) {
 
 }  // namespace
 
-void Replicator::replicate(VerifiedBody body, bool has_priority, Done done,
-                           const std::vector<Digest>& parts) {
+Replicator::Replicator(Scheduler& scheduler, Transport& transport, const Fleet& fleet, std::size_t self,
+                       ObjectStore& store, metrics::Registry& registry)
+    : scheduler_(scheduler),
+      transport_(transport),
+      fleet_(fleet),
+      self_(self),
+      store_(store),
+      bytes_sent_(registry.counter(kCopyBytesSent)) {}
+
+void Replicator::replicate(VerifiedBody body, bool has_priority, Done done, const ingest::CopyHints& hints) {
   const Duration allowed = time_allowed(body.bytes().size());
   const auto upload = std::make_shared<Upload>(
       Upload{++uploads_, std::move(body), has_priority, scheduler_.now() + allowed, std::move(done)});
-  if (!parts.empty()) upload->list_of_parts = Bytes(codec::encode(parts));
-  upload->may_hold.fill(!parts.empty() || store_.holds(upload->body.digest()) ||
+  if (!hints.parts.empty()) upload->list_of_parts = Bytes(codec::encode(hints.parts));
+  upload->is_sent_to_all = hints.is_sent_to_all;
+  upload->may_hold.fill(hints.is_sent_to_all || !hints.parts.empty() || store_.holds(upload->body.digest()) ||
                         store_.writing(upload->body.digest()));
   unfinished_[upload->number] = upload;
   upload->timeout =
@@ -54,7 +67,7 @@ void Replicator::copy_to(std::size_t origin, const Shared& upload) {
     return store_.put(upload->body, lane_of_upload(upload->has_priority),
                       [this, upload](const Result<>& result) { copied(self_, upload, result); });
   }
-  Queue& queue = queues_[origin][upload->has_priority ? 1 : 0];
+  Queue& queue = queues_[origin][(upload->has_priority ? 1 : 0) + (upload->is_expected_by(origin) ? 2 : 0)];
   queue.waiting.push_back(upload);
   queue.waiting_bytes += upload->bytes_for(origin).size();
   pump(origin, queue);
@@ -95,7 +108,8 @@ void Replicator::send(std::size_t peer, Queue& queue) {
   if (copies.empty()) return;
 
   const Upload& first = *transfer.uploads.front();
-  Call call = copy_request(copies, first.has_priority);
+  Call call = copy_request(copies, {first.has_priority, first.is_expected_by(peer)});
+  bytes_sent_.Increment(static_cast<double>(size));
   call.timeout = time_left;
   const auto on_reply = [this, peer, &queue, key = first.number](const Result<http::Response>& reply) {
     const auto finished = queue.transfers.extract(key);

@@ -1,12 +1,15 @@
 // Puts an upload on two disks. It goes to all three at once, so no single origin can delay it.
 //
 // Small objects share a call, so that many channels need few connections however far apart the origins are.
+// What an encoder sends to all origins is offered by its checksum, and sent only to a peer that asks for it.
 #pragma once
 
 #include <deque>
 #include <map>
 #include <memory>
 
+#include "base/metrics.h"
+#include "ingest/gateway/publisher.h"
 #include "origin/consensus/vote.h"
 #include "origin/storage/object_store.h"
 
@@ -19,12 +22,11 @@ class Replicator {
 
   // `fleet` must outlive this.
   Replicator(Scheduler& scheduler, Transport& transport, const Fleet& fleet, std::size_t self,
-             ObjectStore& store)
-      : scheduler_(scheduler), transport_(transport), fleet_(fleet), self_(self), store_(store) {}
+             ObjectStore& store, metrics::Registry& registry);
 
   // Calls back once, later, within a few seconds. The third copy goes on after that. One with priority never
-  // waits for the others' calls. A peer that has the body's `parts` makes it of those.
-  void replicate(VerifiedBody body, bool has_priority, Done done, const std::vector<Digest>& parts = {});
+  // waits for the others' calls.
+  void replicate(VerifiedBody body, bool has_priority, Done done, const ingest::CopyHints& hints = {});
   // Drops the calls to `peer`, and makes those anew that an upload still waits for.
   void resend(std::size_t peer);
   // Whether an upload waits for its copies.
@@ -44,7 +46,9 @@ class Replicator {
     std::array<Handle, kOrigins> retries;
     Handle timeout;
     Bytes list_of_parts;  // Empty if it has none.
+    bool is_sent_to_all = false;
 
+    bool is_expected_by(std::size_t peer) const { return is_sent_to_all && may_hold[peer]; }
     Bytes bytes_for(std::size_t peer) const { return may_hold[peer] ? list_of_parts : body.bytes(); }
   };
   using Shared = std::shared_ptr<Upload>;
@@ -52,7 +56,7 @@ class Replicator {
     std::vector<Shared> uploads;
     Handle call;
   };
-  // For the copies to one peer, with priority or without.
+  // For the copies to one peer on the same CopyTerms. A reply waits for all objects of its call.
   struct Queue {
     std::deque<Shared> waiting;
     std::size_t waiting_bytes = 0;
@@ -73,7 +77,8 @@ class Replicator {
   const Fleet& fleet_;
   std::size_t self_;
   ObjectStore& store_;
-  std::array<std::array<Queue, 2>, kOrigins> queues_;
+  metrics::Counter& bytes_sent_;
+  std::array<std::array<Queue, 4>, kOrigins> queues_;
   std::map<std::uint64_t, Shared> unfinished_;
   std::uint64_t uploads_ = 0;
 };
