@@ -174,8 +174,20 @@ inline protozero::data_view read_bytes(protozero::pbf_reader& in) {
   return {begin, length};
 }
 
+// Fills in the byte at `at` with the length of what follows it, which moves if that needs more bytes.
+inline void put_length(std::string& out, std::size_t at) {
+  const std::size_t length = out.size() - at - 1;
+  if (length < 0x80) {
+    out[at] = static_cast<char>(length);
+    return;
+  }
+  std::string varint;
+  protozero::add_varint_to_buffer(&varint, length);
+  out.replace(at, 1, varint);
+}
+
 template <class T>
-std::string write_message(const T& value);
+void write_message(std::string& out, const T& value);
 template <class T>
 void read_message(protozero::pbf_reader in, T& value);
 
@@ -196,13 +208,15 @@ void write_field(std::string& out, std::size_t tag, const T& value) {
   } else if constexpr (kIsBytes<T>) {
     write_bytes(out, tag, {reinterpret_cast<const char*>(value.data()), value.size()});
   } else {
-    write_bytes(out, tag, write_message(value));
+    write_length(out, tag, 0);
+    const std::size_t length_at = out.size() - 1;
+    write_message(out, value);
+    put_length(out, length_at);
   }
 }
 
 template <class T>
-std::string write_message(const T& value) {
-  std::string out;
+void write_message(std::string& out, const T& value) {
   if constexpr (kIs<T, std::variant>) {
     std::visit([&](const auto& held) { write_field(out, Alternatives<T>::kTags[value.index()], held); },
                value);
@@ -225,7 +239,6 @@ std::string write_message(const T& value) {
   } else {
     detail::for_each_field(value, [&](Tag tag, const auto& field) { write_field(out, tag, field); });
   }
-  return out;
 }
 
 template <class T>
@@ -272,7 +285,9 @@ template <class T>
 void read_elements(protozero::pbf_reader in, T& value) {
   if constexpr (requires { typename T::mapped_type; }) {
     value.clear();
-    while (in.next(1)) value.insert(read_new<std::pair<typename T::key_type, typename T::mapped_type>>(in));
+    // Most maps are written in order.
+    while (in.next(1))
+      value.insert(value.end(), read_new<std::pair<typename T::key_type, typename T::mapped_type>>(in));
   } else if constexpr (requires { value.clear(); }) {
     value.clear();
     while (in.next(1)) value.insert(value.end(), read_new<typename T::value_type>(in));
@@ -337,7 +352,9 @@ void read_message(protozero::pbf_reader in, T& value) {
 // `T` is a struct, variant or container.
 template <class T>
 std::string encode(const T& value) {
-  return detail::write_message(value);
+  std::string out;
+  detail::write_message(out, value);
+  return out;
 }
 
 // Bytes cut between two fields still decode, so whoever stores them adds a length or a checksum.
