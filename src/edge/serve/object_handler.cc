@@ -117,11 +117,11 @@ void ObjectHandler::retry_later(PendingRequest& pending, Instant now) {
 }
 
 // Another edge may have listed it just now, unless a refresh that began after this request says
-// otherwise.
+// otherwise. Its entry may come long before that proof, and is enough.
 void ObjectHandler::serve_unknown(PendingRequest& pending, const timeline::Event* event) {
   http::Response reply = absent_reply(event, pending.object);
   const bool is_gap = reply.status == 200;
-  if (!is_gap && !context_.barrier.has_proof(pending.arrived)) return context_.hold_at_barrier(pending);
+  if (!is_gap && !context_.barrier.has_proof(pending.arrived)) return context_.hold_at_barrier(pending, this);
   context_.answer(pending, std::move(reply));
 }
 

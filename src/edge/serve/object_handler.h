@@ -26,6 +26,7 @@ class ObjectHandler {
 
   // Answers, holds or keeps the request.
   void serve(PendingRequest& pending, Instant now);
+  void on_new_state() { context_.held.wake(this); }
   void tick(Instant now, Observation& observation);
 
  private:

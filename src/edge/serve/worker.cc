@@ -317,6 +317,7 @@ void Worker::refresh(const cache::Refresh& refresh) {
     playlists_.on_new_state();
     dash_.on_new_state();
     masters_.on_new_state();
+    objects_.on_new_state();
   }
   context_.held.retry_woken();
 }

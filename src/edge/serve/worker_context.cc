@@ -69,13 +69,15 @@ void WorkerContext::hold(PendingRequest& pending, Wait reason, const Wake& wake)
   held.add(ParkedRequest(std::move(pending)), wake);
 }
 
-void WorkerContext::hold_at_barrier(PendingRequest& pending) {
+void WorkerContext::hold_at_barrier(PendingRequest& pending, Wake::Key or_on) {
   const Instant now = loop.now();
   // The lease may come to cover it, also later, through entries that come without a proof.
   const Instant lease_begins = refreshed_at + kLeaseUsedAfter + 1us;
   hurry_proof_.trigger();
   hold(pending, Wait::kBarrier,
-       {.proof = pending.arrived, .deadline = lease_begins > now ? lease_begins : now + kLeaseUsedAfter});
+       {.key = or_on,
+        .proof = pending.arrived,
+        .deadline = lease_begins > now ? lease_begins : now + kLeaseUsedAfter});
 }
 
 const timeline::State* WorkerContext::pass_barrier(PendingRequest& pending, Instant now) {

@@ -41,7 +41,7 @@ class WorkerContext {
   // These take the request, to be tried again at `wake`,
   void hold(PendingRequest& pending, Wait reason, const Wake& wake);
   // when its proof has come,
-  void hold_at_barrier(PendingRequest& pending);
+  void hold_at_barrier(PendingRequest& pending, Wake::Key or_on = nullptr);
   // or at admission's next step.
   void hold_for_admission(PendingRequest& pending);
   void wake_for_admission();

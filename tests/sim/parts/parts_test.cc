@@ -45,6 +45,15 @@ TEST(Parts, ReachClientsWhileTheirSegmentIsUploaded) {
   }
 }
 
+// The rig asks every edge for a part as soon as it is committed. A proof takes over 50 ms at times.
+TEST(Parts, ThatAnEdgeHasYetToHearOfWaitOnlyForTheirEntry) {
+  for (std::uint64_t seed = 2; seed < 8; ++seed) {
+    PartsRig rig({.low_latency = true}, seed);
+    finish(rig, *rig.start(rig.pushed()), 9s);
+    EXPECT_LT(std::ranges::max(rig.part_delays), 25ms) << "seed " << seed;
+  }
+}
+
 TEST(Parts, AreNotTakenWithAWithdrawnKeyAtAnOriginThatLags) {
   PartsRig rig;
   rig.tree.edit_origin = [](origin::Settings& settings) {
