@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cassert>
 
-#include "net/direct/tcp/connection.h"
+#include "net/direct/tcp/ack_batch.h"
 #include "net/direct/tcp/packet.h"
 
 namespace tidewave::net::tcp {
@@ -41,8 +41,7 @@ class Script : Owner {
     // Whatever has happened, a finished connection to a silent peer ends.
     connection_.finish();
     int runs = 0;
-    for (auto next = connection_.run(now_); next; next = connection_.run(*next), ++runs)
-      assert(runs < 100'000);
+    for (auto next = run(now_); next; next = run(*next), ++runs) assert(runs < 100'000);
     assert(connection_.state() != State::kOpen && connection_.state() != State::kTimeWait);
   }
 
@@ -67,13 +66,23 @@ class Script : Owner {
     return kFirst + offset + (byte() < 224 ? by : -by);
   }
 
+  std::optional<Instant> run(Instant now) {
+    batch_.give_to(connection_);
+    const std::optional<Instant> next = connection_.run(now);
+    batch_.begin(connection_);
+    // Acknowledgements wait only for as long as some timer does.
+    const AwaitedAcks awaited = connection_.awaited_acks();
+    assert(next || awaited.after == awaited.last);
+    return next;
+  }
+
   void step() {
     switch (byte() % 8) {
       case 0:
         written_ += is_finished_ ? 0 : number() % 500'000;
         break;
       case 1:
-        now_ = connection_.run(now_).value_or(now_);
+        now_ = run(now_).value_or(now_);
         break;
       case 2:
         now_ += Duration(number());
@@ -82,6 +91,7 @@ class Script : Owner {
         read();
         break;
       case 4:
+        batch_.give_to(connection_);
         if (byte() < 240) return connection_.packet_too_big(near(connection_.acknowledged()), 600);
         is_finished_ = true;
         connection_.finish();
@@ -117,7 +127,10 @@ class Script : Owner {
     std::string payload(number() % 20'000, '\0');
     std::ranges::generate(payload, [next = segment.sequence]() mutable { return static_cast<char>(next++); });
     segment.payload = payload;
-    connection_.receive(segment, now_ - Duration(byte()));
+    const Instant arrived = now_ - Duration(byte());
+    if (batch_.add(segment, arrived)) return;
+    batch_.give_to(connection_);
+    connection_.receive(segment, arrived);
   }
 
   std::uint64_t unsent() override { return written_ - connection_.sent(); }
@@ -136,6 +149,7 @@ class Script : Owner {
   std::uint64_t written_ = 0;
   std::uint64_t consumed_ = 0;
   bool is_finished_ = false;
+  AckBatch batch_;
   Connection connection_;
 };
 

@@ -7,7 +7,7 @@
 #include <map>
 #include <random>
 
-#include "net/direct/tcp/connection.h"
+#include "net/direct/tcp/ack_batch.h"
 
 namespace tidewave::net::tcp {
 
@@ -85,7 +85,9 @@ class Transfer : Owner {
   void renege() { blocks_.clear(); }
 
   PathModel path;
+  bool batches_acks = true;  // As the edge's loop does.
   Instant now{100s};
+  std::int64_t runs = 0;
   std::int64_t received = 0;
   bool has_received_fin = false;
   std::int64_t sends = 0;
@@ -103,7 +105,10 @@ class Transfer : Owner {
     if (next >= end) return false;
     now = next;
     if (next == tick) {
+      batch_.give_to(connection);
       wake_ = connection.run(now);
+      if (batches_acks) batch_.begin(connection);
+      ++runs;
     } else {
       events_.extract(events_.begin()).mapped()();
     }
@@ -144,6 +149,7 @@ class Transfer : Owner {
     const Instant leaves = std::max(now, empty_at_) + from_seconds((size + 66) * 8 / path.mbit / 1e6);
     if (size > path.mss && path.says_too_big) {
       after(path.round_trip / 2, [this, header] {
+        batch_.give_to(connection);
         connection.packet_too_big(header.sequence, path.mss + header_size(header));
         wake_ = now;
       });
@@ -208,6 +214,11 @@ class Transfer : Owner {
     if (chance(path.ack_loss)) return;
     propagate(0us, [this, ack] {
       ++acknowledgements;
+      if (batch_.add(ack, now)) {
+        if (batch_.is_due()) wake_ = now;
+        return;
+      }
+      batch_.give_to(connection);
       connection.receive(ack, now);
       wake_ = now;
     });
@@ -218,6 +229,7 @@ class Transfer : Owner {
   std::uint32_t echo_ = -500;
   std::multimap<Instant, std::function<void()>> events_;
   std::optional<Instant> wake_;
+  AckBatch batch_;
   std::int64_t written_ = 0;
   Instant empty_at_;
   Instant policed_at_;

@@ -23,15 +23,20 @@ Endpoint::Endpoint(Wire& wire, ResetGuard::Entry& entry, const tcp::Handover& ha
   entry_.is_open = true;
 }
 
-void Endpoint::receive(std::string_view packet, Instant arrived) {
-  if (const std::optional<tcp::Incoming> incoming = tcp::parse_ip(packet)) {
-    const std::optional<tcp::Segment> segment = tcp::parse_segment(incoming->tcp);
-    if (!segment || incoming->flow != entry_.flow || !tcp::has_valid_checksum(*incoming)) return;
-    tcp_.receive(*segment, arrived);
-    has_new_input_ |= !segment->payload.empty();
-  } else if (const auto too_big = tcp::parse_too_big(packet); too_big && too_big->flow == entry_.flow) {
-    tcp_.packet_too_big(too_big->sequence, too_big->tcp_size);
-  }
+void Endpoint::receive(const tcp::Flow& flow, const tcp::Segment& segment, Instant arrived) {
+  if (flow != entry_.flow) return;
+  tcp_.receive(segment, arrived);
+  has_new_input_ |= !segment.payload.empty();
+}
+
+void Endpoint::receive(const tcp::TooBig& too_big) {
+  if (too_big.flow == entry_.flow) tcp_.packet_too_big(too_big.sequence, too_big.tcp_size);
+}
+
+void Endpoint::prefetch() const {
+  tidewave::prefetch(&entry_, sizeof entry_);
+  tcp_.prefetch();
+  output_.prefetch();
 }
 
 std::optional<Instant> Endpoint::run(Instant now) {

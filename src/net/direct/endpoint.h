@@ -32,8 +32,11 @@ class Endpoint final : private tcp::Owner {
   tcp::Connection& tcp() { return tcp_; }
   PinnedStream& output() { return output_; }
 
-  // From the IP header on. Ignores what is damaged, or another connection's.
-  void receive(std::string_view packet, Instant arrived);
+  // These ignore what is another connection's.
+  void receive(const tcp::Flow& flow, const tcp::Segment& segment, Instant arrived);
+  void receive(const tcp::TooBig& too_big);
+  // What the object points to, of all that run() is likely to use.
+  void prefetch() const;
   // Sends what is due, reports events, and gives the time to run again.
   std::optional<Instant> run(Instant now);
 

@@ -72,7 +72,9 @@ bool Transport::has_free_slot() {
 
 void Transport::run(std::uint32_t slot) {
   Slot& own = slots_[slot];
+  own.acks.give_to(own.endpoint->tcp());
   own.due = own.endpoint->run(loop_.now()).value_or(Instant::max());
+  own.acks.begin(own.endpoint->tcp());
   if (!own.endpoint->can_be_removed()) return set_alarm(slot);
   ingress_->release(own.entry->flow);
   own = {.entry = own.entry};
@@ -88,13 +90,44 @@ void Transport::set_alarm(std::uint32_t slot) {
 }
 
 void Transport::on_packet(std::uint32_t slot, std::string_view packet, Instant arrived) {
-  if (!slots_[slot].endpoint) return;
-  slots_[slot].endpoint->receive(packet, arrived);
+  Slot& own = slots_[slot];
+  if (!own.endpoint) return;
+  if (const std::optional<tcp::Incoming> incoming = tcp::parse_ip(packet)) {
+    const std::optional<tcp::Segment> segment = tcp::parse_segment(incoming->tcp);
+    if (!segment || !tcp::has_valid_checksum(*incoming)) return;
+    // Both of its sequence numbers must fit, which rules out the slot's former connection.
+    if (own.acks.add(*segment, arrived)) {
+      if (own.acks.is_due()) make_ready(slot);
+      return;
+    }
+    if (!own.is_ready) prefetch(own.endpoint.get(), sizeof(Endpoint));
+    own.acks.give_to(own.endpoint->tcp());
+    own.endpoint->receive(incoming->flow, *segment, arrived);
+  } else if (const std::optional<tcp::TooBig> too_big = tcp::parse_too_big(packet)) {
+    own.acks.give_to(own.endpoint->tcp());
+    own.endpoint->receive(*too_big);
+  }
   make_ready(slot);
 }
 
 void Transport::make_ready(std::uint32_t slot) {
   if (!std::exchange(slots_[slot].is_ready, true)) ready_.push_back(slot);
+}
+
+// Megabytes of video have passed through the cache since any of these last ran. So while one runs, the next
+// two are fetched: first the object, and then what it points to.
+void Transport::run_ready() {
+  for (std::size_t i = 0; i < ready_.size(); ++i) {
+    if (i + 2 < ready_.size()) {
+      const Slot& later = slots_[ready_[i + 2]];
+      prefetch(&later, sizeof later);
+      prefetch(later.endpoint.get(), sizeof(Endpoint));
+    }
+    if (i + 1 < ready_.size()) slots_[ready_[i + 1]].endpoint->prefetch();
+    slots_[ready_[i]].is_ready = false;
+    run(ready_[i]);
+  }
+  ready_.clear();
 }
 
 void Transport::tick() {
@@ -107,11 +140,7 @@ void Transport::tick() {
     slots_[slot].alarm = Instant::max();
     slots_[slot].due <= began ? make_ready(slot) : set_alarm(slot);
   }
-  for (const std::uint32_t slot : ready_) {
-    slots_[slot].is_ready = false;
-    run(slot);
-  }
-  ready_.clear();
+  run_ready();
   ticker_ =
       free_.size() == slots_.size() ? nullptr : loop_.after(began + kTick - loop_.now(), [this] { tick(); });
 }

@@ -8,6 +8,7 @@
 
 #include "net/direct/endpoint.h"
 #include "net/direct/ingress.h"
+#include "net/direct/tcp/ack_batch.h"
 #include "net/io/card.h"
 #include "net/io/stream.h"
 
@@ -35,12 +36,14 @@ class Transport {
   void run(std::uint32_t slot);
 
  private:
-  struct Slot {
+  // An acknowledgement that can wait reads only the first cache line.
+  struct alignas(kCacheLine) Slot {
     std::unique_ptr<Endpoint> endpoint;
     ResetGuard::Entry* entry = nullptr;
     Instant due = Instant::max();
     Instant alarm = Instant::max();  // Its earliest place in `alarms_`, which is never after `due`.
     bool is_ready = false;
+    tcp::AckBatch acks;
   };
   using Alarm = std::pair<Instant, std::uint32_t>;
 
@@ -48,6 +51,7 @@ class Transport {
   void on_packet(std::uint32_t slot, std::string_view packet, Instant arrived);
   void make_ready(std::uint32_t slot);
   void set_alarm(std::uint32_t slot);
+  void run_ready();
   void tick();
 
   Loop& loop_;

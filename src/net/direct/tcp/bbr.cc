@@ -207,6 +207,7 @@ void Bbr::update_window(const Delivery& delivery) {
       const std::int64_t excess =
           std::min(std::max(excess_[0], excess_[1]), bytes_in(kMaxExcess, bandwidth()));
       window_ = std::min(window_ + delivery.delivered, goal + excess);
+      is_growing_ = window_ < goal + excess;
     } else if (window_ < goal || delivery.total < kInitialSegments * mss_) {
       window_ += delivery.delivered;
     }

@@ -17,6 +17,8 @@ class Bbr {
   std::int64_t window() const { return window_; }
   double pacing_rate() const { return pacing_rate_; }
   Duration min_rtt() const { return min_rtt_; }
+  // Whether the window has yet to reach its goal.
+  bool is_growing() const { return is_growing_; }
   bool is_probing_rtt() const { return mode_ == Mode::kProbeRtt; }
 
   void update(const Delivery& delivery, Instant now);
@@ -58,6 +60,7 @@ class Bbr {
   Recovery recovery_ = Recovery::kNone;
   bool was_idle_ = false;
   bool has_filled_pipe_ = false;
+  bool is_growing_ = true;
 
   std::int64_t round_ = 0;
   std::int64_t round_ends_at_total_ = 0;

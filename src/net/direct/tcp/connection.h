@@ -48,6 +48,14 @@ struct Counters {
   std::uint32_t timeouts = 0;
 };
 
+// The acknowledgements that only report progress, in sequence numbers. There are none by default.
+struct AwaitedAcks {
+  std::uint32_t sequence = 0;  // The peer's own.
+  std::uint32_t after = 0;
+  std::uint32_t last = 0;
+  std::uint32_t enough = 0;  // Until this is acknowledged, there is nothing to do before the time from run().
+};
+
 struct Settings {
   Duration tick = 1ms;     // How often the owner's loop looks at its connections.
   Duration give_up = 60s;  // How long bytes may wait without any being acknowledged.
@@ -74,6 +82,11 @@ class Connection {
   std::optional<Instant> run(Instant now);
   // Sends a RST at once, unless the state is final.
   void reset(Instant now);
+
+  // As of the last run().
+  AwaitedAcks awaited_acks() const;
+  // Of what the object points to, the part that acknowledgements and sends use.
+  void prefetch() const { board_.prefetch(); }
 
   State state() const { return state_; }
   // The peer's FIN has come, and all before it.
@@ -181,6 +194,7 @@ class Connection {
   // Both are halved now and then, so their ratio is the recent loss.
   std::int64_t lately_sent_ = 0;
   std::int64_t lately_retransmitted_ = 0;
+  std::int64_t lacking_room_ = 0;  // In the congestion window, while that is the limit.
 
   Instant ran_at_;
   Instant heard_at_;

@@ -99,6 +99,7 @@ Connection::Limit Connection::send_due(Instant now) {
     const Extent next = next_extent(now);
     if (next.size() == 0) return board_.lost() > 0 ? Limit::kCongestion : Limit::kNoData;
     const bool is_new = next.from == board_.sent();
+    lacking_room_ = 0;
     if (is_new && board_.is_full()) return Limit::kCongestion;
 
     const std::int64_t path_room = owes_probe_ ? mss_ : bbr_.window() - board_.in_flight();
@@ -107,14 +108,35 @@ Connection::Limit Connection::send_due(Instant now) {
     std::int64_t size = std::min(next.size(), burst_size());
     if (room < size) {
       // Only when no acknowledgement is to come does a small window get a part of a segment.
+      const std::int64_t least = is_new ? least_worth_sending() : 1;
+      lacking_room_ = std::min(size, (least + mss_ - 1) / mss_ * mss_) - room;
       size = board_.in_flight() == 0 && room < mss_ ? room : room / mss_ * mss_;
-      if (size < (is_new ? least_worth_sending() : 1)) {
+      if (size < least) {
         return peer_room <= path_room ? Limit::kPeerWindow : Limit::kCongestion;
       }
     }
     if (next_send_at_ > now + settings_.tick / 2) return Limit::kPacing;
     transmit({next.from, next.from + size}, now);
   }
+}
+
+AwaitedAcks Connection::awaited_acks() const {
+  const bool is_calm = state_ == State::kOpen && recovery_ == Recovery::kNone &&
+                       board_.in_flight() == board_.sent() - board_.acknowledged() && !has_probed_ &&
+                       backoff_ == 0 && limit_ != Limit::kPeerWindow;
+  if (!is_calm) return {};
+  std::int64_t enough = board_.sent();
+  if (limit_ == Limit::kCongestion) {
+    // While the window grows, each byte that is acknowledged makes room for two.
+    enough = std::min(enough, board_.acknowledged() + lacking_room_ / (bbr_.is_growing() ? 2 : 1));
+  }
+  const auto number = [this](std::int64_t offset) {
+    return static_cast<std::uint32_t>(first_sequence_ + offset);
+  };
+  return {.sequence = receiver_.next(),
+          .after = number(board_.acknowledged()),
+          .last = number(board_.sent()),
+          .enough = number(enough)};
 }
 
 void Connection::transmit(Extent extent, Instant now) {

@@ -6,6 +6,8 @@
 #include <random>
 #include <utility>
 
+#include "net/direct/tcp/ack_batch.h"
+
 namespace tidewave::net::tcp {
 namespace {
 
@@ -101,6 +103,42 @@ TEST_F(TcpConnection, AnIdleOneNeedsNoTimer) {
   EXPECT_EQ(counters.sending, 20ms);
   EXPECT_EQ(counters.held_by_receiver, 0ms);
   EXPECT_EQ(counters.output_age, 1020ms);
+}
+
+TEST_F(TcpConnection, OnlyPlainProgressWaitsInABatchAndTheLastIsDue) {
+  write(5000);
+  AckBatch batch;
+  EXPECT_FALSE(batch.add(ack(1000), now));
+  batch.begin(connection);
+  ASSERT_TRUE(batch.add(ack(1000), now));
+  Segment strangers = ack(2000);
+  ++strangers.sequence;
+  Segment fin = ack(2000);
+  fin.flags |= kFin;
+  Segment request = ack(2000);
+  request.payload = "GET /";
+  for (const Segment& segment :
+       {ack(1000), ack(500), ack(5001), ack(2000, {{3000, 4000}}), strangers, fin, request})
+    EXPECT_FALSE(batch.add(segment, now));
+  ASSERT_TRUE(batch.add(ack(4999), now));
+  EXPECT_FALSE(batch.is_due());
+  ASSERT_TRUE(batch.add(ack(5000), now));
+  EXPECT_TRUE(batch.is_due());
+  EXPECT_EQ(connection.acknowledged(), 0);
+  batch.give_to(connection);
+  EXPECT_EQ(connection.acknowledged(), 5000);
+  EXPECT_FALSE(batch.is_due());
+}
+
+TEST_F(TcpConnection, AFullBatchIsDue) {
+  write(5000);
+  AckBatch batch;
+  batch.begin(connection);
+  int added = 0;
+  while (batch.add(ack(added + 1), now)) ++added;
+  EXPECT_TRUE(batch.is_due());
+  batch.give_to(connection);
+  EXPECT_EQ(connection.acknowledged(), added);
 }
 
 TEST_F(TcpConnection, AReplyCarriesTheRequestsAcknowledgement) {

@@ -116,6 +116,23 @@ TEST(TcpTransfer, ACleanLinkIsFilledInFewSends) {
   }
 }
 
+TEST(TcpTransfer, BatchedAcknowledgementsSaveRunsAndCostNoTime) {
+  std::map<bool, std::int64_t> runs;
+  for (const double mbit : {5, 25, 100, 400}) {
+    for (const Duration round_trip : {3ms, 20ms, 100ms}) {
+      std::map<bool, Duration> took;
+      for (const bool batches : {false, true}) {
+        Transfer transfer({.mbit = mbit, .round_trip = round_trip}, 1);
+        transfer.batches_acks = batches;
+        took[batches] = play(transfer, 20);
+        runs[batches] += transfer.runs;
+      }
+      EXPECT_LT(took[true], took[false] * 1.01) << mbit << " Mbit/s, " << round_trip.count() << " us";
+    }
+  }
+  EXPECT_LT(runs[true], runs[false] / 2);
+}
+
 TEST(TcpTransfer, RandomLossCostsLittleTimeAndOnlyTheLostBytes) {
   Transfer transfer({.loss = 0.01}, 1);
   play(transfer, 3);
