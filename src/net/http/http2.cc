@@ -168,6 +168,7 @@ class Http2 final : public Protocol {
     std::size_t largest_body = 0;
     Exchange exchange;
     Bytes unsent;
+    Bytes frame_header;  // The last one. All full frames share theirs.
     std::optional<std::size_t> limit;
     std::optional<http::Response> held_head;
   };
@@ -340,11 +341,13 @@ class Http2 final : public Protocol {
 
   static int queue_frame(nghttp2_session*, nghttp2_frame*, const std::uint8_t* header, std::size_t size,
                          nghttp2_data_source* source, void* user) {
-    Bytes& unsent = static_cast<Stream*>(source->ptr)->unsent;
+    Stream& stream = *static_cast<Stream*>(source->ptr);
     SendQueue& output = self(user).output();
-    output.push(Bytes(std::string(text_of(header, kFrameHeaderSize))));
-    output.push(unsent.slice(0, size));
-    unsent = unsent.slice(size);
+    if (const std::string_view text = text_of(header, kFrameHeaderSize); text != stream.frame_header.view())
+      stream.frame_header = Bytes(std::string(text));
+    output.push(stream.frame_header);
+    output.push(stream.unsent.slice(0, size));
+    stream.unsent = stream.unsent.slice(size);
     self(user).note_progress();
     return output.size() < kMostOutput ? 0 : NGHTTP2_ERR_PAUSE;
   }
