@@ -60,7 +60,7 @@ tidewave_rig(origin_trio SOURCES tests/support/origin_trio.cc USES tidewave_orig
 tidewave_rig(cache_parent SOURCES tests/cache/broadcast.cc tests/cache/parent.cc USES tidewave_cache FOR cache)
 tidewave_rig(cache_tree SOURCES tests/cache/tree.cc USES cache_parent tidewave_shield FOR shield)
 tidewave_rig(edge_fixture SOURCES src/edge/edge_fixture.cc USES tidewave_edge FOR edge)
-tidewave_rig(server_fixture SOURCES src/net/http/server_fixture.cc USES tidewave_net FOR net path)
+tidewave_rig(server_fixture SOURCES src/net/http/server_fixture.cc USES tidewave_net FOR net path audience)
 
 file(GLOB sim_sources CONFIGURE_DEPENDS tests/sim/*.cc)
 list(FILTER sim_sources EXCLUDE REGEX "/main\\.cc$")

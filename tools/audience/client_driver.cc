@@ -66,7 +66,7 @@ void ClientDriver::connect(std::size_t edge) {
     const Plan& plan = context_.shared.plan;
     const bool resumes =
         player_ != nullptr && player_->lot() < plan.resumers && player_->session().admitted();
-    connection_ = context_.dialer.dial(plan.edges[edge].address, slow_, resumes);
+    connection_ = context_.dialer.dial_viewer(plan.edges[edge].address, slow_, resumes);
   }
 }
 

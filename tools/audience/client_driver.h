@@ -54,10 +54,9 @@ class ClientDriver final : public Link, private net::ReplyReader {
   std::size_t id_;
   std::unique_ptr<Client> client_;
   Player* player_ = nullptr;
-  std::unique_ptr<net::ClientConnection> connection_;
+  std::unique_ptr<ViewerConnection> connection_;
   std::size_t edge_ = 0;  // Where the connection goes.
-  std::vector<std::pair<std::size_t, std::unique_ptr<net::ClientConnection>>>
-      spares_;  // By edge, oldest first.
+  std::vector<std::pair<std::size_t, std::unique_ptr<ViewerConnection>>> spares_;  // By edge, oldest first.
   bool hops_ = false;
   bool idles_ = false;
   bool slow_ = false;

@@ -15,6 +15,20 @@ namespace {
 constexpr std::size_t kSourcesPerProcess = 16;
 constexpr int kSlowReceiveBuffer = 4096;
 
+class Http1Connection final : public ViewerConnection {
+ public:
+  Http1Connection(net::Loop& loop, const Address& to, const net::ClientOptions& options)
+      : connection_(loop, to, options) {}
+
+  void send(const net::ClientRequest& request, net::ReplyReader& reader) override {
+    connection_.send(request, reader);
+  }
+  bool usable() const override { return connection_.usable(); }
+
+ private:
+  net::ClientConnection connection_;
+};
+
 }  // namespace
 
 Result<Dialer> Dialer::make(net::Loop& loop, const std::string& tls_authority, std::size_t process) {
@@ -40,7 +54,22 @@ Result<> Dialer::look_up(const std::string& host) {
   return {};
 }
 
+void Dialer::speak_http2() {
+  tls_->offer_http2();
+  speaks_http2_ = true;
+}
+
 std::unique_ptr<net::ClientConnection> Dialer::dial(const Address& to, bool slow, bool resume) {
+  return std::make_unique<net::ClientConnection>(loop_, to, options_for(to, slow, resume));
+}
+
+std::unique_ptr<ViewerConnection> Dialer::dial_viewer(const Address& to, bool slow, bool resume) {
+  const net::ClientOptions options = options_for(to, slow, resume);
+  if (speaks_http2_) return connect_http2(loop_, to, options);
+  return std::make_unique<Http1Connection>(loop_, to, options);
+}
+
+net::ClientOptions Dialer::options_for(const Address& to, bool slow, bool resume) {
   net::ClientOptions options{.tls = tls_.get(),
                              .receive_buffer = slow ? kSlowReceiveBuffer : 0,
                              .reset_on_close = true,
@@ -51,7 +80,7 @@ std::unique_ptr<net::ClientConnection> Dialer::dial(const Address& to, bool slow
   if (options.ip.starts_with("127.")) {
     options.source_ip = fmt::format("127.1.{}.{}", process_ % 256, 1 + dialed_++ % kSourcesPerProcess);
   }
-  return std::make_unique<net::ClientConnection>(loop_, to, options);
+  return options;
 }
 
 }  // namespace tidewave::audience

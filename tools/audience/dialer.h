@@ -5,7 +5,7 @@
 #include <string>
 #include <unordered_map>
 
-#include "net/client/client.h"
+#include "audience/connection.h"
 
 namespace tidewave::audience {
 
@@ -21,9 +21,15 @@ class Dialer {
   // A `slow` connection has a small receive buffer, so that the server feels how slowly it is read.
   // One TLS ticket stands for those of all who `resume`.
   std::unique_ptr<net::ClientConnection> dial(const Address& to, bool slow = false, bool resume = false);
+  // The same, in the viewers' version of HTTP.
+  std::unique_ptr<ViewerConnection> dial_viewer(const Address& to, bool slow, bool resume);
+  // From now on only dial_viewer() may be used. It needs TLS.
+  void speak_http2();
 
  private:
   Dialer(net::Loop& loop, std::size_t process) : loop_(loop), process_(process) {}
+
+  net::ClientOptions options_for(const Address& to, bool slow, bool resume);
 
   net::Loop& loop_;
   std::size_t process_;
@@ -31,6 +37,7 @@ class Dialer {
   net::TlsTicket ticket_;
   std::unordered_map<std::string, std::string> ip_by_host_;
   std::size_t dialed_ = 0;
+  bool speaks_http2_ = false;
 };
 
 }  // namespace tidewave::audience

@@ -243,6 +243,7 @@ Result<std::unique_ptr<Load>> Load::start(Options options) {
     auto loop = std::make_unique<net::Loop>();
     auto dialer = audience::Dialer::make(*loop, load->options_.plan.tls_authority, index);
     if (!dialer) return fail(dialer.error());
+    if (load->options_.http2) dialer->speak_http2();
     load->threads_.push_back(
         std::make_unique<Thread>(std::move(loop), std::move(*dialer), load->options_, index));
   }

@@ -52,6 +52,7 @@ class Load {
     Cores cores;  // A thread on each.
     Joining joining = Joining::kFirstTickAlone;
     bool record_targets = false;
+    bool http2 = false;
   };
 
   // It sends nothing until it is given a pace.

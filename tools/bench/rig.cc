@@ -80,6 +80,7 @@ Result<> Rig::await_edge() {
 
 Result<std::unique_ptr<Load>> Rig::start_load(Load::Options options) const {
   options.plan = edge_.plan;
+  options.http2 = method_.http2;
   if (options.cores.empty()) options.cores = method_.load_cores;
   return Load::start(std::move(options));
 }

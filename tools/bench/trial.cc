@@ -184,6 +184,7 @@ Result<Figures> run_trial(const Setup& setup, const Method& method) {
   if (!setup.cell.tls && std::ranges::count(kOnlyWithTls, method.measure) > 0) {
     return fail("this measure needs --protocols tls");
   }
+  if (!setup.cell.tls && method.http2) return fail("--http2 needs --protocols tls");
   constexpr std::array kOnlyOnPath{Measure::kCapacity, Measure::kCarried, Measure::kPlayers};
   if (!setup.cell.on_path && std::ranges::count(kOnlyOnPath, method.measure) > 0) {
     return fail("this measure needs --networks path");

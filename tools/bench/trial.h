@@ -30,6 +30,7 @@ struct Method {
   double busy = 2.0 / 3;        // The share of the edge's cores that the load aims to use.
   Duration length = 6s;         // Of the measurement itself.
   std::size_t viewers = 0;      // On the path: so many, however busy that makes the edge.
+  bool http2 = false;           // For the benchmark's own viewers.
   path::LinkMix links;
   Cores path_cores;
   int interrupt_us = 1000;       // Between those of a receive queue.

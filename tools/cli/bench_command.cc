@@ -157,6 +157,9 @@ void add_bench(CLI::App& app) {
   add("--protocols", arguments->protocols, "", "Unless told: tls on the path, http on loopback")
       ->delimiter(',')
       ->check(CLI::IsMember({"http", "tls"}));
+  // It changes the load, and has no gain to measure. Off, as the project's number is for HTTP/1.1. Give it to
+  // time what browsers do. See journal/edge-roofline.md.
+  command.add_flag("--http2", options.method.http2, "The viewers speak HTTP/2, as browsers do. Needs TLS");
   add("--ladder", arguments->ladder, "MBIT,...",
       "Other renditions than the usual six, with equal shares of the viewers")
       ->delimiter(',')

@@ -207,6 +207,11 @@ void TlsClient::offer_browser_groups() {
   SSL_CTX_set1_groups_list(context_.get(), "X25519:P-256:P-384");
 }
 
+void TlsClient::offer_http2() {
+  constexpr std::string_view kProtocols = "\2h2";
+  SSL_CTX_set_alpn_protos(context_.get(), as_octets(kProtocols.data()), kProtocols.size());
+}
+
 Ssl TlsClient::new_connection(const std::string& host) const {
   Ssl ssl = make_ssl(context_.get());
   SSL_set_connect_state(ssl.get());

@@ -69,6 +69,8 @@ class TlsClient {
 
   // Offers the key exchanges that browsers do, whatever the machine's configuration prefers. Call before use.
   void offer_browser_groups();
+  // Offers HTTP/2 alone. Call before use.
+  void offer_http2();
 
   // In the connecting state, with no BIO. Its handshake fails unless the server's certificate is valid for
   // `host`, a name or an IP address. asio::ssl::stream takes it over as `stream(socket, ssl.release())`.
