@@ -99,6 +99,7 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [After a restart with another ladder, viewers got gaps for ever](dropped-variant-gets-gaps.md)
 - [One edge of 2,000 crashed](edge-crash.md)
 - [Viewers are sent to an edge that only the nodes can reach](edge-cut-off-from-viewers.md)
+- [When a region returns, every edge calls every returning edge](edges-call-every-returning-edge.md)
 - [With default settings an edge outgrew its memory cap](edge-outgrows-memory-cap.md)
 - [The checksum of an empty ingest key was accepted](empty-ingest-key.md)
 - [An empty origin copied a history that had been given up](empty-origin-takes-a-given-up-history.md)

@@ -469,7 +469,8 @@ class RunningEdge final : public Edge {
   std::string last_guest_site_;
 
   SiteWatch site_;
-  Reachability reachability_{loop_, ports_.neighbours, balancer_.dispatcher()};
+  Reachability reachability_{loop_, ports_.neighbours, balancer_.dispatcher(),
+                             Reachability::Asks::kWhereViewersWereSent};
   Evacuation evacuation_{loop_, ports_.neighbours, balancer_.dispatcher()};
   CdnWatch cdns_{loop_, ports_.neighbours};
   Instant cdns_needed_at_ = Instant::min();

@@ -19,7 +19,7 @@ Router::Router(const std::vector<Scheduler*>& loops, Transport& shields, edge::P
                const Fleet& fleet, edge::Configuration configuration, metrics::Registry& registry)
     : loop_(*loops.front()),
       registry_(registry),
-      reachability_(loop_, edges, balancer_.dispatcher()),
+      reachability_(loop_, edges, balancer_.dispatcher(), edge::Reachability::Asks::kEveryEdge),
       follower_(loop_, shields, registry, fleet, configuration.name,
                 [this](const cache::Refresh& refresh) {
                   refreshed_at_ = std::max(refreshed_at_, refresh.began);

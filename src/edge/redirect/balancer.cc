@@ -38,7 +38,12 @@ void Balancer::follow(const overload::PlacesTable& places, Reachability& reachab
   if (std::exchange(followed_, places.revision()) == places.revision()) return;
   // An edge that sends nobody away has no need to call the others.
   const bool sends_viewers = is_router_ || is_moving() || now < turned_away_at_ + kMoveRemembered;
-  dispatcher_.update(sends_viewers ? reachability.filter(places.live()) : places.live(), random, now);
+  if (!sends_viewers) return dispatcher_.update(places.live(), random, now);
+  {
+    const std::lock_guard lock(mutex_);
+    for (const std::string& url : std::exchange(sent_to_, {})) reachability.note_sent_to(url);
+  }
+  dispatcher_.update(reachability.filter(places.live()), random, now);
 }
 
 void Balancer::report(const Room& room, overload::PlacesTable& places, Instant now) {
@@ -77,6 +82,12 @@ void Balancer::report(const Room& room, overload::PlacesTable& places, Instant n
 void Balancer::note_turned_away(bool was_sent_here) {
   ++turned_away_;
   if (was_sent_here) ++sent_here_in_vain_;
+}
+
+void Balancer::note_sent_to(const overload::Destination& destination) {
+  std::string url = url_of(destination);
+  const std::lock_guard lock(mutex_);
+  sent_to_.insert(std::move(url));
 }
 
 std::optional<overload::Destination> Balancer::moved_to(SessionId session,

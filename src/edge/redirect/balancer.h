@@ -7,6 +7,7 @@
 #include <atomic>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <mutex>
+#include <set>
 
 #include "edge/auth/session.h"
 #include "edge/redirect/reachability.h"
@@ -44,6 +45,8 @@ class Balancer {
   void note_arrival() { ++arrived_; }
   // This edge had no place for a newcomer, who may have been sent here for one.
   void note_turned_away(bool was_sent_here);
+  // A newcomer or a playing viewer has been redirected.
+  void note_sent_to(const overload::Destination& destination);
 
   // Whether any viewer has been moved or must be. Takes no lock.
   bool is_moving() const { return is_moving_.load(std::memory_order_relaxed); }
@@ -91,6 +94,7 @@ class Balancer {
   std::size_t excess_ = 0;
   bool is_over_max_viewers_ = false;
   boost::unordered_flat_map<SessionId, Move> moves_;
+  std::set<std::string> sent_to_;  // URLs, since follow() last passed them on.
   Instant swept_at_;
   std::vector<overload::Destination> backup_sites_;
   CdnHealth cdn_health_;

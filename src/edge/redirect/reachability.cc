@@ -17,7 +17,9 @@ bool Reachability::has_failed(const std::string& site, const overload::EdgePlace
   const auto way =
       edge.condition == overload::Condition::kUnvisited ? dispatcher_.way_to(site, edge.id) : std::nullopt;
   if (!way) return false;
-  Name& name = names_[url_of(*way)];
+  const std::string url = url_of(*way);
+  if (asks_ == Asks::kWhereViewersWereSent && !names_.contains(url)) return false;
+  Name& name = names_[url];
   name.needed_at = filtered_at_;
   return name.has_failed;
 }
@@ -53,7 +55,9 @@ void Reachability::ask_those_due() {
   const Instant now = loop_.now();
   std::vector<decltype(names_)::value_type*> due;
   for (auto& entry : names_) {
-    if (!entry.second.call && entry.second.due <= now) due.push_back(&entry);
+    const Name& name = entry.second;
+    const bool matters = asks_ == Asks::kEveryEdge || name.is_in_use || name.has_failed;
+    if (matters && !name.call && name.due <= now) due.push_back(&entry);
   }
   const std::int64_t count =
       std::min({std::ssize(due), (now - asked_at_) / kBetweenQuestions, kMostQuestionsAtOnce});
@@ -62,6 +66,7 @@ void Reachability::ask_those_due() {
                             [](const auto* entry) { return entry->second.due; });
   for (auto* entry : std::span(due).first(count)) {
     Name& name = entry->second;
+    name.is_in_use = false;
     name.call =
         ask_if_steady(loop_, network_, entry->first, keys_, [this, &name](std::optional<bool> answer) {
           name.has_failed = !answer.has_value();

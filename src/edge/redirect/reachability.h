@@ -2,6 +2,10 @@
 //
 // That takes two signs, neither of which a client can give: the edge says that no viewer has called it
 // lately, and this node fails to reach it under the name that viewers are given. Belongs to one loop.
+//
+// Each question costs both ends a handshake. Routers are few, and ask about every such edge. An edge asks
+// only where it has sent somebody, or the fleet would make a handshake for each pair of edges when a region
+// returns. See journal/bugs/edges-call-every-returning-edge.md.
 #pragma once
 
 #include <map>
@@ -15,10 +19,15 @@ namespace tidewave::edge {
 
 class Reachability {
  public:
-  Reachability(Scheduler& loop, PublicNetwork network, const overload::Dispatcher& dispatcher)
-      : loop_(loop), network_(network), dispatcher_(dispatcher) {}
+  enum class Asks : std::uint8_t { kEveryEdge, kWhereViewersWereSent };
+
+  Reachability(Scheduler& loop, PublicNetwork network, const overload::Dispatcher& dispatcher, Asks asks)
+      : loop_(loop), network_(network), dispatcher_(dispatcher), asks_(asks) {}
 
   void reconfigure(std::vector<std::string> keys) { keys_ = std::move(keys); }
+
+  // Call it before filter(), with the URL that a viewer has been sent to.
+  void note_sent_to(const std::string& url) { names_[url].is_in_use = true; }
 
   // `places` without the room of the unreachable edges, unless no other has any: the fault may be this
   // node's. Also asks those that are due.
@@ -33,6 +42,7 @@ class Reachability {
     Instant due;
     Instant needed_at;
     bool has_failed = false;
+    bool is_in_use = false;  // Somebody was sent there since the last question.
     Handle call;
   };
 
@@ -42,6 +52,7 @@ class Reachability {
   Scheduler& loop_;
   PublicNetwork network_;
   const overload::Dispatcher& dispatcher_;
+  Asks asks_;
   std::vector<std::string> keys_;
   std::map<std::string, Name> names_;  // By URL. Only of edges that no viewer calls.
   std::vector<std::string> unreachable_;

@@ -205,6 +205,7 @@ std::optional<http::Response> Redirector::send_elsewhere(Join& join, Instant now
       join.turn_at = std::clamp(join.read_at + kLatestTurn, now, *join.turn_at);
   }
   if (!choice.destination) return std::nullopt;
+  if (!is_router) balancer_.note_sent_to(*choice.destination);
   return send_newcomer(join, *choice.destination);
 }
 
@@ -254,6 +255,7 @@ std::optional<http::Response> Redirector::move(const http::Request& request, Ses
     moved_.Increment();
   }
   if (!destination) return std::nullopt;
+  balancer_.note_sent_to(*destination);
   return send_viewer({target_without(request, kVia), approach, hops}, *destination);
 }
 
