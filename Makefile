@@ -12,7 +12,7 @@ SCENARIOS = tests/end_to_end/scenarios.test.mjs
 END_TO_END ?= $(filter-out $(SCENARIOS),$(wildcard tests/end_to_end/*.test.mjs tests/known_issues/*.test.mjs player/test/*.test.mjs))
 
 CXX_FILES = $(shell find src tools tests -name '*.cc' -o -name '*.c' -o -name '*.h')
-JS_FILES = 'src/**/*.js' 'tools/**/*.js' 'tests/**/*.mjs' 'player/src/*.js' 'player/*.mjs' 'player/test/*.mjs'
+JS_FILES = 'src/**/*.js' 'tools/**/*.js' 'tools/**/*.mjs' 'tests/**/*.mjs' 'player/src/*.js' 'player/*.mjs' 'player/test/*.mjs'
 NODE_TEST = TIDEWAVE=$(abspath $(BUILD))/tidewave node --test --test-reporter=spec
 
 .PHONY: all run demo bench test test-programs unit-test end-to-end-test scenarios-test test-long fuzzers fuzz

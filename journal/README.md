@@ -26,6 +26,7 @@ Entries from before 0.5.0 use [the code's old names](build-time.md#the-names).
 | Each node has a key of its own, which gives its role and site | [Credentials](node-credentials.md) |
 | Roles do no I/O, so the simulator runs the real code | [Simulation](simulation.md) |
 | Shields and origins make handshakes on other threads than their loop's | [Socket threads](socket-threads.md) |
+| What to speed up is chosen from a table of the full count | [Where the time goes](where-the-time-goes.md) |
 | Capacity is measured on a realistic path, not on loopback | [The realistic path](realistic-path.md) |
 
 All entries follow by subject. Those that were [replaced](#replaced) come last.
@@ -149,6 +150,7 @@ All entries follow by subject. Those that were [replaced](#replaced) come last.
 - [The first figures of XDP and the direct transport](direct-figures.md)
 - [The fleet's figures before cells](fleet-figures.md)
 - [Growing to four million viewers](full-count.md)
+- [Where the time goes](where-the-time-goes.md)
 - [A check from the outside](outside-check.md)
 - [Measuring the edge on a realistic path](realistic-path.md)
 - [Charging the edge for its receive queue](receive-queue.md)

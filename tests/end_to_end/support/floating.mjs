@@ -11,7 +11,7 @@ import { configure } from "./site.mjs";
 /** @typedef {import("./lan.mjs").Machine} Machine */
 
 const PORT = 8080;
-export const FLOATING = ["10.77.0.21", "10.77.0.22"];
+export const FLOATING = ["10.78.0.21", "10.78.0.22"];
 // When the first process of a PID namespace ends, so does all that keepalived has forked.
 export const UNSHARE = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"];
 

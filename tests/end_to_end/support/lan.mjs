@@ -3,7 +3,7 @@ import { readlink } from "node:fs/promises";
 
 import { until } from "./process.mjs";
 
-export const BRIDGE_ADDRESS = "10.77.0.1";
+export const BRIDGE_ADDRESS = "10.78.0.1";
 
 export class Machine {
   /**
@@ -13,7 +13,7 @@ export class Machine {
    */
   constructor(workspace, number, pid) {
     this.workspace = workspace;
-    this.address = `10.77.0.${number}`;
+    this.address = `10.78.0.${number}`;
     this.port = `port${number}`;
     /** Goes before a command that is to run on it. */
     this.prefix = ["nsenter", `--net=/proc/${pid}/ns/net`];

@@ -1,0 +1,71 @@
+# Where the time goes
+
+## The questions for the machines
+
+Written before any machine was borrowed. One machine of 32 cores plays about 100,000 viewers and 50 edges, so these need more:
+
+1. With 4,000,000 TLS viewers on 2,000 edges and 40 shields, what do the machines do with their time, and which are last and why?
+2. Every playlist now waits for its proof from the origins. What does that cost at this count, with regions 70 ms apart?
+3. Does a region's return still stall the other regions' viewers?
+
+A pilot with four machines of edges comes first. It proves the plumbing, and that 18,000 viewers a machine still fit.
+
+## Method
+
+`night-in-regions-short` on 254 virtual machines (AMD EPYC, 1,984 cores), in [the earlier layout](full-count.md#the-layout): each of 222 machines has nine edges and plays their 18,000 viewers. The 40 shields share 15 machines.
+Origins, shields and routers are 70 ms from those of other regions, and edges are near to all of them. The count of viewers and nodes is full, but **segments have 1/100 of their size**, as these machines cannot send 15 Tbit/s.
+Traffic between machines goes through tunnels that use their cores. Nodes use the machines' P-384 between them, and viewers X25519 on OpenSSL 3.6.
+
+`tools/profile/sample.mjs` read each machine's and each process's times once a second, and `summarize.mjs` made the figures ([how](../docs/rehearsal.md#where-the-time-goes)). Each table is one run.
+
+## The first table
+
+On 1eae1392, with the audience at `nice` 5. **The night failed:** 3,474,996 stalls, and 97.1% of the viewers admitted. The audience then ran late, so promises 4 and 5 have no verdict.
+No segment of 331 million was wrong, no playlist of 350 million went backwards, and all 43,992 acknowledged segments came back after the origins lost power.
+
+The stream sets the night's length, so the times that we can change are those of its phases. Times are in milliseconds.
+
+| Phase | The limit | Half | 90% | Last | Up to the 90% | Why the last were last |
+|---|---|---|---|---|---|---|
+| 2,000 edges start, until ready | 280 | 963 | 1,276 | 3,472 | Not sampled finely enough | Not traced |
+| A segment, from its upload until each edge has served it: 600,000 viewers | 105 | 819 | 967 | 1,312 | **Waiting** for other nodes. Edges' machines: 16% computing, 15% in the kernel, none on disk, 8% stolen, 62% idle | Slower machines: 21% of their time was stolen by their hosts |
+| The same with 3.8 million | 105 | 901 | 1,212 | 6,334 | The same waits. 28% computing, 34% in the kernel, none on disk, 5% stolen, 34% idle | The same 23 machines, with 20% stolen. They had 90% of the 366,000 stalls before the region died |
+| 1.3 million viewers of a lost region play again | 1,500 to 2,100 | 2,818 | 4,719 | 33,954 | **Computing** TLS handshakes at both ends: 48% computing, 37% in the kernel, 7% stolen, 7% idle | The slower machines were full already. Their viewers timed out, and made more handshakes |
+| The region's edges return, until ready | 280 | 2,786 | 3,728 | 18,413 | **Computing** [handshakes that nobody needed](bugs/edges-call-every-returning-edge.md): 51% computing, 31% in the kernel, 6% stolen, 12% idle | A fault of ours. 2.8 million stalls followed |
+
+| A single request | The limit | Typical; slowest 1%, with 600,000 viewers | With 3.8 million |
+|---|---|---|---|
+| Start-up, to the first whole segment | 75 | 246; 1,212 | 721; 10,224 |
+| A playlist | 70 | 109; 188 | 152; 1,049 |
+| A segment | Under 1 | 1; 62 | 12; 1,180 |
+
+The rows for a segment's way are medians over the period's segments. The shares of time are those of the 199 machines whose edges served segments soonest; the kernel's share is mostly sending and receiving.
+The recovery's half and 90% are of the first 8 s, which leaves out the slowest viewers.
+
+**How the limits were counted.**
+
+- A segment must reach a second origin, whose answer must come back, and the news must then cross to the other regions: three crossings of 35 ms.
+- A playlist needs a proof from two origins that began after the request: one round trip. Start-up adds two handshakes and three requests, all near.
+- A starting edge needs a shield, which needs a connection, a handshake, a snapshot and a proof from a far origin: four round trips.
+- The reference player takes three round trips to reach a backup, and then waits for its next segment. With 93 such viewers on one machine, half played again in 1,507 ms and the last in 2,081.
+
+**What the processes did,** in cores each, with 3.8 million viewers:
+
+| | Computing | In the kernel | Waiting for a core | Its busiest thread |
+|---|---|---|---|---|
+| An edge, with 1,900 viewers | 0.16 | 0.08 | 0.30 | 0.24 |
+| A shield | 0.30 | 0.11 | 0.05 | 0.37 |
+| An origin, with 51 channels | 0.63 | 0.36 | 0.12 | **0.73** |
+| A router, during the jump: 1,670 joins a second | 1.29 | 0.31 | 1.20 | 0.45 |
+
+## What that says
+
+1. **A segment mostly waits, for eight times the limit.** With 600,000 viewers an upload took 167 ms on average, and a segment needs two in turn, its own and its playlist's. From the commit until an edge listed it took 293 ms, as a site first fetches it through two shields.
+   The playlist's proof took 110 ms, and the probe's polling about 24. A viewer has 6 s buffered and does not notice, so this comes after the stalls. It would take a change of coordination: commit a segment and its playlist at once, and let shields fetch while the origins agree.
+2. **At a region's loss the machines are busy, so each needs less to do.** A handshake costs an edge about 0.7 ms here. On a Xeon it took 475 µs, where an earlier review timed AWS-LC, which Debian does not package, at 99.
+3. **At its return they were busy with our own mistake,** which is mended.
+4. **The tail is the rig's,** and it spreads: routers sent the slow machines' newcomers to other machines, and the tunnels then carried 17,000 packets a second on each.
+5. An edge costs 0.1 cores here as soon as it has any viewers, and 68 µs a second for each more. On a Xeon that fixed part was 0.04, from 420 wake-ups a second, with a flat profile. It was the same among 13 sites as among 667.
+
+The pilot had 38 edges and 76,000 viewers, on the port of the regional cures alone. Three viewers stalled at the region's loss, and none at its return. Edges that were short of processor time turned 390 away.
+It could not show the return's collapse, which grows with the square of the fleet.
