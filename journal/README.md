@@ -25,8 +25,8 @@ Entries from before 0.5.0 use [the code's old names](build-time.md#the-names).
 | One controller admits, moves, lowers and refuses, by measured pressure | [The controller](controller.md), [its redesign](overload-redesign.md) |
 | Each node has a key of its own, which gives its role and site | [Credentials](node-credentials.md) |
 | Roles do no I/O, so the simulator runs the real code | [Simulation](simulation.md) |
-| Shields and origins make handshakes on other threads than their loop's | [Socket threads](socket-threads.md) |
 | What to speed up is chosen from a table of the full count | [Where the time goes](where-the-time-goes.md) |
+| Shields and origins lend their sockets to other threads for handshakes and large bodies | [Socket threads](socket-threads.md) |
 | Capacity is measured on a realistic path, not on loopback | [The realistic path](realistic-path.md) |
 
 All entries follow by subject. Those that were [replaced](#replaced) come last.
@@ -122,6 +122,7 @@ All entries follow by subject. Those that were [replaced](#replaced) come last.
 - [The direct transport](direct-transport.md)
 - [The direct transport's TCP](direct-tcp.md)
 - [The HTTP server, and what an edge core is spent on](http-server.md)
+- [Handshakes and transfers on other threads](socket-threads.md)
 - [Pacing and ordering replies on HTTP/2](http2-streams.md)
 - [Edges that join by themselves](joining-edges.md)
 - [A credential for each node](node-credentials.md)

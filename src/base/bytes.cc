@@ -16,6 +16,7 @@ Bytes::Bytes(std::string content) {
 Bytes Bytes::slice(std::size_t offset, std::size_t length) const {
   Bytes part = *this;
   part.view_ = view_.substr(offset, length);
+  part.owner_is_digest_ = false;
   return part;
 }
 
@@ -23,6 +24,7 @@ Bytes Bytes::for_this_thread() const {
   Bytes local = *this;
   local.owner_ = std::make_shared<std::shared_ptr<const void>>(owner_);
   local.for_one_thread_ = true;
+  local.owner_is_digest_ = false;
   return local;
 }
 
@@ -30,7 +32,7 @@ Bytes Bytes::keeping(std::shared_ptr<const void> companion) const {
   using Owner = std::shared_ptr<const void>;
   Bytes both = *this;
   both.owner_ = std::make_shared<std::pair<Owner, Owner>>(std::move(companion), owner_);
-  both.for_one_thread_ = false;
+  both.for_one_thread_ = both.owner_is_digest_ = false;
   return both;
 }
 
@@ -42,8 +44,6 @@ std::size_t Bytes::share_of_memory() const {
 }
 
 Bytes Bytes::for_sending() const {
-  // A smaller body is cheaper to copy into a socket, and would waste much of its last page.
-  constexpr std::size_t kSmallestLent = 64 << 10;
   if (can_be_lent_ || size() < kSmallestLent) return *this;
   const std::shared_ptr<char> pages = allocate_pages(size());
   if (!pages) return *this;

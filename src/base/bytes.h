@@ -7,6 +7,8 @@
 
 namespace tidewave {
 
+struct Digest;
+
 class Bytes {
  public:
   Bytes() = default;
@@ -33,15 +35,23 @@ class Bytes {
   // Whether the kernel may go on reading the content's pages after the last owner has let go of them.
   bool can_be_lent() const { return can_be_lent_; }
 
+  // The content's SHA-256, if a BodyBuffer computed that as it came, and otherwise null.
+  const Digest* known_digest() const {
+    return owner_is_digest_ ? static_cast<const Digest*>(owner_.get()) : nullptr;
+  }
+
   // The memory that the content keeps alive, divided among all who refer to it. A slice keeps the whole.
   std::size_t share_of_memory() const;
 
  private:
+  friend class BodyBuffer;
+
   std::shared_ptr<const void> owner_;
   std::string_view view_;
   std::uint32_t owned_size_ = 0;
   bool can_be_lent_ = false;
   bool for_one_thread_ = false;
+  bool owner_is_digest_ = false;
 };
 
 }  // namespace tidewave

@@ -16,6 +16,11 @@ Digest Digest::of(std::string_view content) {
   return digest;
 }
 
+Digest Digest::of(const Bytes& content) {
+  const Digest* known = content.known_digest();
+  return known != nullptr ? *known : of(content.view());
+}
+
 std::optional<Digest> Digest::from_hex(std::string_view hex) {
   Digest digest;
   const auto raw = tidewave::from_hex(hex);
@@ -44,7 +49,7 @@ std::optional<std::string_view> unseal(std::string_view sealed) {
 }
 
 std::optional<VerifiedBody> VerifiedBody::check(Bytes bytes, const Digest& published) {
-  if (Digest::of(bytes.view()) != published) return std::nullopt;
+  if (Digest::of(bytes) != published) return std::nullopt;
   return VerifiedBody(std::move(bytes), published);
 }
 

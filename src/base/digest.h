@@ -18,6 +18,8 @@ struct Digest {
   std::array<unsigned char, 32> bytes{};
 
   static Digest of(std::string_view content);
+  // Reads the content only if it does not come with its digest.
+  static Digest of(const Bytes& content);
   static std::optional<Digest> from_hex(std::string_view hex);
 
   std::string_view view() const { return {reinterpret_cast<const char*>(bytes.data()), bytes.size()}; }
@@ -39,7 +41,7 @@ class VerifiedBody {
  public:
   static std::optional<VerifiedBody> check(Bytes bytes, const Digest& published);
   // For ingest alone, where the checksum is first fixed.
-  static VerifiedBody at_ingest(const Bytes& bytes) { return {bytes, Digest::of(bytes.view())}; }
+  static VerifiedBody at_ingest(const Bytes& bytes) { return {bytes, Digest::of(bytes)}; }
 
   const Bytes& bytes() const { return bytes_; }
   const Digest& digest() const { return digest_; }

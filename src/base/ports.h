@@ -61,6 +61,8 @@ struct Call {
   std::function<void(std::size_t)> on_progress;
   // Urgent calls have connections of their own, and so never wait for one behind the others.
   bool is_urgent = false;
+  // The reply will be checked against a digest and cached, so the transport may prepare both as it comes.
+  bool expects_object = false;
 
   // With both of these, a call that has a body offers to become a stream: messages in both directions, whole
   // and in order, on a connection of its own. The server accepts by pushing one (http::Responder::push), or

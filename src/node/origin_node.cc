@@ -227,7 +227,7 @@ class OriginService final : public Service, public Node {
 
 Started start_origin(Host& host, const Setup& setup) {
   keep_little_free_memory();
-  start_workers(host, setup);
+  start_workers(host, setup, setup.settings<origin::Settings>().loops);
   auto service = std::make_unique<OriginService>(host);
   if (const Result<> started = service->start(setup); !started) return fail(started.error());
   return service;

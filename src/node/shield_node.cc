@@ -78,7 +78,7 @@ class ShieldService final : public Service {
 Started start_shield(Host& host, const Setup& setup) {
   const auto settings = read_shield_settings(setup);
   if (!settings) return fail(settings.error());
-  start_workers(host, setup);
+  start_workers(host, setup, settings->loops);
   auto service = std::make_unique<ShieldService>(host, setup, *settings);
   if (const Result<> read = service->reload(setup); !read) return fail(read.error());
   if (const Result<> serving = host.serve_peers(service->handler()); !serving) return fail(serving.error());

@@ -5,7 +5,7 @@
 
 namespace tidewave::node {
 
-// Call before the role opens a port or makes a call.
-void start_workers(Host& host, const Setup& setup);
+// Call before the role opens a port or makes a call. `loops` is its setting.
+void start_workers(Host& host, const Setup& setup, std::int64_t loops);
 
 }  // namespace tidewave::node

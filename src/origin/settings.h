@@ -1,6 +1,7 @@
 // What an operator can set about an origin.
 #pragma once
 
+#include "base/loops.h"
 #include "base/settings.h"
 #include "ingest/access/revocation_api.h"
 #include "ingest/settings.h"
@@ -14,6 +15,7 @@ struct Settings {
   ByteSize scrub_rate{std::uint64_t{512} << 20};
   ByteSize log_history{std::uint64_t{16} << 20};
   Duration release_within = kLongestHold;
+  std::int64_t loops = 0;
   timeline::SealRule sealing;  // Not for operators.
   // Lets a backend change channels' settings over HTTP, with no file copied or reloaded. Off, as it needs a
   // key to be made and handed out. Set it where a scheduler makes channels. See journal/channel-api.md.
@@ -40,6 +42,7 @@ struct Settings {
 
   void describe(SettingVisitor& visit) {
     ingest.describe(visit);
+    describe_loops(visit, loops);
     visit.text("api_key_sha256", api_key_sha256,
                "The SHA-256, in hex, of the key for `/channels`, which reads and changes channels' settings. "
                "While one key replaces another, give both, with a space between them.");

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "base/loops.h"
 #include "base/settings.h"
 #include "cache/store/disk_settings.h"
 #include "cache/store/spare_memory.h"
@@ -13,6 +14,7 @@ struct Settings {
   ByteSize cache_memory{std::uint64_t{4} << 30};
   std::uint64_t spare_memory = cache::kUsualSpareMemory;  // No setting: it follows from the machine's memory.
   cache::DiskSettings disk;
+  std::int64_t loops = 0;
 
   // The defaults for a process that may use `memory` bytes. A cache that outgrows them gets the shield
   // killed.
@@ -27,6 +29,7 @@ struct Settings {
                "container's. If the shields together hold less than twice the window of all channels, "
                "rewinds cost extra origin fetches.");
     disk.describe(visit);
+    describe_loops(visit, loops);
   }
 };
 

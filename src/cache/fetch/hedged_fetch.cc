@@ -183,7 +183,8 @@ void HedgedFetch::send(Attempt& attempt) {
                                                       : ShieldFill::target(ref_, options),
        .timeout = kLongestTransfer,
        .max_reply_size = std::max<std::size_t>(size, kLongestErrorBody),
-       .on_progress = std::bind_front(&HedgedFetch::on_progress, this, std::ref(attempt))},
+       .on_progress = std::bind_front(&HedgedFetch::on_progress, this, std::ref(attempt)),
+       .expects_object = !options.range || options.range->length == size},
       std::bind_front(&HedgedFetch::on_response, this, std::ref(attempt)));
 }
 

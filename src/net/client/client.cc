@@ -7,6 +7,7 @@
 #include "net/client/client_reply.h"
 #include "net/client/client_socket.h"
 #include "net/io/loop.h"
+#include "net/io/workers.h"
 
 namespace tidewave::net {
 namespace {
@@ -102,10 +103,10 @@ class ClientConnection::Exchanger : public std::enable_shared_from_this<Exchange
   }
 
   void abandon() {
+    close();
     on_connected_ = nullptr;
     reader_ = nullptr;
     keeper_.reset();
-    close();
   }
 
   void when_connected(Connected connected) { on_connected_ = std::move(connected); }
@@ -131,16 +132,32 @@ class ClientConnection::Exchanger : public std::enable_shared_from_this<Exchange
     if (was_idle) write();
   }
 
-  // An error is left for the reading side to find, as the server may have answered before it closed.
   void write() {
+    if (job_) {
+      write_is_due_ = true;
+    } else if (!is_worth_a_worker(unsent_body_.size())) {
+      after_writing(write_some());
+    } else {
+      offload([this] { write_failed_ = !write_some(); }, [this] { after_writing(!write_failed_); });
+    }
+  }
+
+  // False after an error.
+  bool write_some() {
     for (int turn = 0; turn < kTransfersPerTurn && !sent_all(); ++turn) {
       const ClientSocket::Transfer sent = socket_.write(unsent_head_, unsent_body_.view());
-      if (!sent.error.empty()) return;
+      if (!sent.error.empty()) return false;
       if (sent.bytes == 0) break;
       const std::size_t of_head = std::min(sent.bytes, unsent_head_.size());
       unsent_head_.erase(0, of_head);
       unsent_body_ = unsent_body_.slice(sent.bytes - of_head);
     }
+    return true;
+  }
+
+  // An error is left for the reading side to find, as the server may have answered before it closed.
+  void after_writing(bool has_worked) {
+    if (!has_worked) return;
     if (sent_all()) {
       unsent_head_.shrink_to_fit();
       unsent_body_ = {};
@@ -152,7 +169,9 @@ class ClientConnection::Exchanger : public std::enable_shared_from_this<Exchange
   }
 
   void await_input() {
-    if (socket_.holds_input()) {
+    if (job_) {
+      read_is_due_ = true;
+    } else if (socket_.holds_input()) {
       loop_.post([self = shared_from_this()] { self->read(); });
     } else {
       await_socket();
@@ -166,6 +185,10 @@ class ClientConnection::Exchanger : public std::enable_shared_from_this<Exchange
 
   void read() {
     for (int turn = 0; turn < kTransfersPerTurn && !closed_; ++turn) {
+      // A reply's reader may have sent the next request.
+      read_is_due_ = job_ != nullptr;
+      if (read_is_due_) return;
+      if (is_worth_a_worker(body_left())) return read_body_on_worker();
       const std::span<char> buffer = read_buffer().first(std::min(read_buffer().size(), read_limit()));
       const ClientSocket::Transfer got = socket_.read(buffer);
       if (!got.error.empty()) return on_read_error(got);
@@ -173,9 +196,54 @@ class ClientConnection::Exchanger : public std::enable_shared_from_this<Exchange
       const bool paced = pacing_body();
       take({buffer.data(), got.bytes});
       if (paced && pacing_body() && !closed_) return rest_after(got.bytes);
-      if (got.bytes < buffer.size() && !socket_.holds_input()) break;
+      if (!job_ && got.bytes < buffer.size() && !socket_.holds_input()) break;
     }
     if (!closed_) await_input();
+  }
+
+  bool is_worth_a_worker(std::uint64_t size) const {
+    return size >= Workers::kSmallestTransfer && loop_.workers().has(Workers::Lane::kTransfers);
+  }
+
+  // Until `done`, the socket, the parser and the unsent bytes are `work`'s. Reads and writes wait.
+  void offload(std::function<void()> work, std::function<void()> done) {
+    const Workers::Place place{Workers::Lane::kTransfers, &loop_, keeper_ && keeper_->is_urgent()};
+    job_ = loop_.workers().run(place, std::move(work), [self = shared_from_this(), done = std::move(done)] {
+      self->job_.reset();
+      done();
+      if (!self->closed_ && std::exchange(self->write_is_due_, false)) self->write();
+      if (!self->closed_ && std::exchange(self->read_is_due_, false)) self->await_input();
+    });
+  }
+
+  // Of a reply that is being kept, and has a length.
+  std::uint64_t body_left() const {
+    if (!keeper_ || pace_ > 0 || !parser_ || !parser_->is_header_done()) return 0;
+    return parser_->content_length_remaining().value_or(0);
+  }
+
+  void read_body_on_worker() {
+    keeper_->lend_body();
+    const auto got = std::make_shared<ClientSocket::Transfer>();
+    const auto work = [this, got, &parser = *parser_, &keeper = *keeper_] {
+      for (std::size_t total = 0; total < Workers::kLargestTransfer && !parser.is_done();
+           total += got->bytes) {
+        const std::size_t left = parser.content_length_remaining().value_or(0);
+        const std::span<char> buffer = read_buffer().first(std::min(read_buffer().size(), left));
+        *got = socket_.read(buffer);
+        if (got->bytes == 0) return;
+        std::string_view input(buffer.data(), got->bytes);
+        parser.advance(input, keeper);  // Any bytes will do for such a body.
+      }
+    };
+    offload(work, [this, got, keeper = keeper_, &parser = *parser_] {
+      keeper->take_body_back();
+      if (closed_) return;
+      if (!got->error.empty()) return on_read_error(*got);
+      if (parser.is_done()) complete(parser.keep_alive() && sent_all() && !growing_);
+      if (closed_) return;
+      got->bytes == 0 ? await_socket() : await_input();
+    });
   }
 
   bool pacing_body() const { return pace_ > 0 && reader_ && parser_ && parser_->is_header_done(); }
@@ -252,6 +320,7 @@ class ClientConnection::Exchanger : public std::enable_shared_from_this<Exchange
 
   void close() {
     closed_ = true;
+    job_.reset();
     rest_.reset();
     socket_.close();
   }
@@ -277,6 +346,10 @@ class ClientConnection::Exchanger : public std::enable_shared_from_this<Exchange
   std::string unparsed_;
   std::size_t pace_ = 0;
   Handle rest_;
+  bool write_failed_ = false;
+  bool write_is_due_ = false;  // Once the job is done.
+  bool read_is_due_ = false;
+  Handle job_;
 };
 
 ClientConnection::ClientConnection(Loop& loop, const Address& to, const ClientOptions& options)

@@ -58,16 +58,26 @@ void ReplyKeeper::on_head(const ReplyHead& head) {
   response_ = {head.status, Bytes(std::string(head.headers))};
   const std::uint64_t length = call_.method == http::Method::kHead ? 0 : head.content_length.value_or(0);
   // Beyond the usual limit, memory is taken only as bytes come.
-  if (length <= call_.max_reply_size) body_.reserve(std::min(length, Call().max_reply_size));
+  room_ = length <= call_.max_reply_size ? std::min(length, Call().max_reply_size) : 0;
+  if (!call_.expects_object) body_.reserve(room_);
   report_progress(length);
 }
 
 void ReplyKeeper::on_body(std::string_view piece) {
-  body_ += piece;
-  report_progress(body_.size());
+  // The first piece comes with the head, on the loop, which a fresh huge page would hold up.
+  if (call_.expects_object && body_.size() > 0) body_.reserve_for_sending(room_);
+  body_.append(piece);
+  if (!is_lent_) return report_progress(body_.size());
+  if (call_.expects_object) body_.hash();
+}
+
+void ReplyKeeper::take_body_back() {
+  is_lent_ = false;
+  if (body_.size() > reported_) report_progress(body_.size());
 }
 
 void ReplyKeeper::report_progress(std::uint64_t size) {
+  reported_ = body_.size();
   if (size > call_.max_reply_size) {
     abort_(fmt::format("the reply is longer than {} bytes", call_.max_reply_size));
   } else if (call_.on_progress) {
@@ -88,7 +98,7 @@ void ReplyKeeper::on_stream(std::string_view& input) {
 }
 
 void ReplyKeeper::on_complete() {
-  response_.body = Bytes(std::move(body_));
+  response_.body = body_.take();
   done_(std::move(response_));
 }
 

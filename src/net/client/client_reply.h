@@ -3,6 +3,7 @@
 
 #include <boost/beast/http/basic_parser.hpp>
 
+#include "base/body_buffer.h"
 #include "net/client/client.h"
 #include "net/http/message_stream.h"
 
@@ -51,6 +52,11 @@ class ReplyKeeper final : public ReplyReader {
   void on_complete() override;
   void on_failure(const ClientFailure& failure) override;
 
+  bool is_urgent() const { return call_.is_urgent; }
+  // Between these two, on_body() may be called on another thread. The second reports what came.
+  void lend_body() { is_lent_ = true; }
+  void take_body_back();
+
   bool offers_stream() const { return call_.on_message != nullptr; }
   bool is_streaming() const { return is_streaming_; }
   void open_stream(Call::Writer writer);
@@ -64,9 +70,12 @@ class ReplyKeeper final : public ReplyReader {
   ClientConnection::Done done_;
   std::function<void(std::string)> abort_;
   http::Response response_;
-  std::string body_;
+  BodyBuffer body_;
   MessageReader messages_{call_.max_reply_size};
+  std::size_t room_ = 0;
+  std::size_t reported_ = 0;
   bool is_streaming_ = false;
+  bool is_lent_ = false;
 };
 
 }  // namespace tidewave::net

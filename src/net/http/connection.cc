@@ -46,10 +46,12 @@ Connection::Connection(Owner& owner, Service& service, Socket socket, const IpAd
       awaits_proxy_header_(service.options.proxy_protocol_from.contains(peer)),
       unsent_is_limited_(service.options.limits.unsent_in_kernel != 0),
       may_go_direct_(service.options.direct != nullptr) {
-  const bool offloads_handshake = service.options.tls && service.offloads(Workers::Lane::kHandshakes);
-  if (offloads_handshake) offload_ = std::make_unique<Offload>(service, socket_, [this] { wake(); });
+  if (service.offloads(Workers::Lane::kHandshakes) || service.offloads(Workers::Lane::kTransfers))
+    offload_ = std::make_unique<Offload>(service, socket_, [this] { wake(); });
   if (service.options.tls) {
-    stream_ = make_tls_stream(*service.options.tls, offloads_handshake ? offload_->stats() : service.stats);
+    stream_ =
+        make_tls_stream(*service.options.tls,
+                        service.offloads(Workers::Lane::kHandshakes) ? offload_->stats() : service.stats);
   } else {
     stream_ = make_plain_stream();
     protocol_ = make_http1(service, *this);
@@ -92,12 +94,13 @@ void Connection::wake() {
 
 void Connection::limit_output(std::optional<std::size_t> bytes) {
   output_limit_ = bytes;
+  limit_is_new_ = true;
   if (bytes != 0) wake();
 }
 
 http::SocketCounters Connection::socket_counters() const {
   http::SocketCounters counters = stream_->counters(socket_);
-  counters.backlog += unsent();
+  counters.backlog = is_offloaded() ? offload_->backlog(counters, unsent()) : counters.backlog + unsent();
   return counters;
 }
 
@@ -181,10 +184,7 @@ std::size_t Connection::read_ahead() const {
 bool Connection::read() {
   if (!readable_ || input_ended_ || held_.size() > read_ahead() || is_offloaded()) return false;
   readable_ = false;
-  if (handshaking() && service_.offloads(Workers::Lane::kHandshakes)) {
-    offload_->shake_hands(*stream_, handshake_begun_);
-    return false;
-  }
+  if (offload_ && offload_read()) return false;
   Stream::Received received = stream_->receive(socket_);
   note_input(received.more, received.ended);
   if (handshaking()) return true;
@@ -200,15 +200,6 @@ void Connection::note_input(bool more, bool ended) {
   handshake_begun_ = true;
   if (!stream_->handshaking())
     protocol_ = stream_->chose_http2() ? make_http2(service_, *this) : make_http1(service_, *this);
-}
-
-bool Connection::take_offloaded() {
-  std::optional<Offload::Input> input = is_offloaded() ? offload_->take_input() : std::nullopt;
-  if (!input) return false;
-  if (input_ended_) return true;  // It has been told to wind down.
-  note_input(input->more, input->ended);
-  held_ = std::move(input->data);
-  return true;
 }
 
 bool Connection::offer_held_input() {
@@ -242,19 +233,25 @@ bool Connection::write() {
   if (!output_ended_) {
     if (may_go_direct_ && queued >= kWorthGoingDirect) offer_to_direct_transport();
     if (unsent_is_limited_ && blocked_) trust_quick_reader();
+    if (offload_ && offload_write(queue)) return false;
     // A connection's last reply then shares a packet with its end.
     if (before <= kSmallReply && !output_limit_ && protocol_ && protocol_->phase() == Phase::kClose)
       socket_.cork(true);
     const Stream::Sent sent = output_limit_ ? send_within_limit(queue) : stream_->send(socket_, queue);
-    service_.stats.bytes_sent += queued - queue.size();
-    sent_since_ += static_cast<std::int64_t>(queued - queue.size());
-    if (std::exchange(blocked_, sent == Stream::Sent::kBlocked) && unsent() < before) restart_wait();
-    writable_ = sent == Stream::Sent::kAll;
-    output_ended_ = sent == Stream::Sent::kBroken;
+    writable_ = false;
+    note_output(sent, queued - queue.size(), unsent() < before);
   }
   // Requests that came whole are still delivered when their replies have nowhere to go.
   if (output_ended_) queue.consume(queue.size());
   return unsent() < before;
+}
+
+void Connection::note_output(Stream::Sent sent, std::size_t taken, bool has_moved) {
+  service_.stats.bytes_sent += taken;
+  sent_since_ += static_cast<std::int64_t>(taken);
+  if (std::exchange(blocked_, sent == Stream::Sent::kBlocked) && has_moved) restart_wait();
+  writable_ |= sent == Stream::Sent::kAll;
+  output_ended_ = sent == Stream::Sent::kBroken;
 }
 
 void Connection::offer_to_direct_transport() {
@@ -352,7 +349,9 @@ Duration Connection::timeout() const {
 Footprint Connection::footprint() const {
   const Footprint own = Footprint{kBaseMemory + held_.memory(), kernel_memory_} +
                         (is_offloaded() ? offload_->footprint() : stream_->footprint());
-  return protocol_ ? own + protocol_->footprint() + Footprint{0, protocol_->output().memory()} : own;
+  if (!protocol_) return own;
+  const std::optional<Footprint> earlier = offload_ ? offload_->protocols_footprint() : std::nullopt;
+  return own + (earlier ? *earlier : protocol_->footprint()) + Footprint{0, protocol_->output().memory()};
 }
 
 // A body and the input read ahead of it may each have doubled their buffer. A proxy's connection carries many

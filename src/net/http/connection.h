@@ -87,7 +87,6 @@ class Connection final : private Protocol::Carrier {
   bool is_viewer() const;
 
   // Each says whether it made progress.
-  bool take_offloaded();
   bool read();
   bool offer_held_input();
   bool write();
@@ -96,6 +95,15 @@ class Connection final : private Protocol::Carrier {
   Stream::Sent send_within_limit(SendQueue& queue);
 
   void note_input(bool more, bool ended);
+  void note_output(Stream::Sent sent, std::size_t taken, bool has_moved);
+
+  // In connection_offload.cc. Each of the first two says whether it has begun a step on a worker.
+  bool offload_read();
+  bool offload_write(const SendQueue& queue);
+  bool take_offloaded();
+  void take_offloaded(Offload::Input& input);
+  void take_offloaded(const Offload::Output& output);
+
   std::size_t offer(std::string_view input);
   std::size_t read_ahead() const;
   std::size_t unsent() const;
@@ -139,6 +147,7 @@ class Connection final : private Protocol::Carrier {
   bool has_asked_ = false;
   bool kernel_is_clear_ = true;  // Nothing was read or written since the kernel was seen to hold nothing.
   bool advancing_ = false;
+  bool limit_is_new_ = false;  // Since a worker began to send.
   bool drop_unanswered_ = false;
 };
 

@@ -24,6 +24,22 @@ class Http1 final : public Protocol {
     return exchange_ || closing_ ? 0 : receive_head(input);
   }
 
+  bool awaits_large_body() const override {
+    return upload_ && !upload_->answered && upload_->parser.body_size() >= Workers::kSmallestTransfer;
+  }
+  bool collect_body(std::string_view& input) override {
+    const bool wants_more = upload_->read(input);
+    upload_->parser.hash_body();
+    return wants_more;
+  }
+  void resume_body() override {
+    if (std::exchange(upload_->has_grown, false)) {
+      note_progress();
+      if (upload_->watcher && upload_->wants_more()) upload_->watcher->on_body(upload_->parser.body());
+    }
+    if (!upload_->wants_more()) end_upload();
+  }
+
   void reply(std::uint64_t ticket, http::Response response) override {
     if (wants(ticket)) is_streaming() ? end_stream() : write(std::move(response));
   }
@@ -80,9 +96,20 @@ class Http1 final : public Protocol {
       parser.read_head(head);
     }
 
+    bool wants_more() const { return !refusal && !parser.is_done(); }
+    bool read(std::string_view& input) {
+      const RequestParser::Taken taken = parser.read_body(input);
+      if (!taken) refusal = taken.error();
+      has_grown |= taken.value_or(0) > 0;
+      input.remove_prefix(taken.value_or(0));
+      return wants_more();
+    }
+
     std::string head;
     RequestParser parser;
     std::unique_ptr<http::BodyWatcher> watcher;
+    std::optional<Refusal> refusal;
+    bool has_grown = false;
     bool answered = false;
   };
 
@@ -125,7 +152,7 @@ class Http1 final : public Protocol {
   static http::Request request_of(RequestParser& parser) {
     http::Request request{method_named(parser.method()), parser.target(), parser.headers()};
     request.is_http10 = parser.is_http10();
-    if (std::string body = parser.take_body(); !body.empty()) request.body = Bytes(std::move(body));
+    request.body = parser.take_body();
     return request;
   }
 
@@ -175,22 +202,22 @@ class Http1 final : public Protocol {
   }
 
   std::size_t receive_body(std::string_view input) {
-    const RequestParser::Taken taken = upload_->parser.read_body(input);
-    if (taken && *taken > 0) note_progress();
-    if (taken && !upload_->parser.is_done()) {
-      if (upload_->watcher && *taken > 0) upload_->watcher->on_body(upload_->parser.body());
-      return *taken;
-    }
+    const std::size_t offered = input.size();
+    upload_->read(input);
+    resume_body();
+    return offered - input.size();
+  }
+
+  void end_upload() {
     const std::shared_ptr<Upload> upload = std::move(upload_);
     if (upload->answered) {
-      closing_ |= !taken;
-    } else if (taken) {
+      closing_ |= upload->refusal.has_value();
+    } else if (!upload->refusal) {
       deliver(upload->parser, upload);
     } else {
       report_cut(*upload);
-      refuse(taken.error(), method_named(upload->parser.method()));
+      refuse(*upload->refusal, method_named(upload->parser.method()));
     }
-    return taken.value_or(0);
   }
 
   void begin(const RequestParser& parser, http::Request& request) {

@@ -59,6 +59,12 @@ class Protocol : public http::ReplySink, public std::enable_shared_from_this<Pro
 
   // Gives how much of `input` it took. The rest must be offered again, with whatever follows it.
   virtual std::size_t receive(std::string_view input) = 0;
+  // Whether a body is arriving that is worth a worker. If so, collect_body() may stand in for receive() on
+  // another thread, while neither that nor footprint() is called. It removes what it takes from `input`,
+  // hashes it, and says whether it wants more. Then call resume_body() on the loop.
+  virtual bool awaits_large_body() const { return false; }
+  virtual bool collect_body(std::string_view& /*input*/) { return false; }
+  virtual void resume_body() {}
   // Adds to output() what was kept back while that was not empty.
   virtual void produce() {}
   // Finishes the requests in hand, and then reaches Phase::kClose.

@@ -109,8 +109,8 @@ std::size_t RequestParser::on_body_impl(Text bytes, Code&) {
   if (discarding_) return bytes.size();
   // A length is only a claim, so it reserves no more than a large segment needs.
   constexpr std::uint64_t kLargestReserve = 4 << 20;
-  if (body_.empty()) body_.reserve(std::min(content_length().value_or(0), kLargestReserve));
-  body_.append(bytes.data(), bytes.size());
+  if (body_.size() == 0) body_.reserve(std::min(content_length().value_or(0), kLargestReserve));
+  body_.append({bytes.data(), bytes.size()});
   return bytes.size();
 }
 

@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/body_buffer.h"
 #include "net/http/protocol.h"
 
 namespace tidewave::net {
@@ -29,9 +30,12 @@ class RequestParser final : private boost::beast::http::basic_parser<true> {
   std::string_view method() const { return method_; }
   std::string_view target() const { return target_; }
   std::span<const http::Header> headers() const { return {headers_.data(), headers_.size()}; }
-  std::string_view body() const { return body_; }
-  std::string take_body() { return std::move(body_); }
-  std::size_t body_memory() const { return body_.capacity() + normalized_target_.size(); }
+  std::string_view body() const { return body_.view(); }
+  // If that is chunked, what has come so far.
+  std::uint64_t body_size() const { return content_length().value_or(body_.size()); }
+  void hash_body() { body_.hash(); }
+  Bytes take_body() { return body_.take(); }
+  std::size_t body_memory() const { return body_.memory() + normalized_target_.size(); }
   bool expects_continue() const { return expects_continue_; }
   bool is_http10() const { return http10_; }
   using basic_parser::chunked;
@@ -66,7 +70,7 @@ class RequestParser final : private boost::beast::http::basic_parser<true> {
   std::string normalized_target_;  // Holds `target_` if that differs from what was sent.
   boost::container::small_vector<http::Header, 24> headers_;
   std::forward_list<std::string> trailers_;
-  std::string body_;
+  BodyBuffer body_;
   std::optional<Refusal> refusal_;
   int hosts_ = 0;
   bool http10_ = false;

@@ -23,6 +23,11 @@ class Workers {
     bool at_front = false;
   };
 
+  // Moving fewer bytes costs the loop less than handing them over.
+  static constexpr std::size_t kSmallestTransfer = 32 << 10;
+  // Of one job, which then takes about a millisecond.
+  static constexpr std::size_t kLargestTransfer = 1 << 20;
+
   explicit Workers(Scheduler& loop);
   ~Workers();
 

@@ -66,10 +66,10 @@ void PeerFetcher::ask_next(const Digest& digest) {
   Fetch& fetch = fetches_.at(digest);
   if (fetch.asked == fetch.order.size()) return;
   const std::size_t turn = fetch.asked++;
-  Call call{
-      .target = fmt::format("{}{}{}", kCopyPath, digest.hex(), fetch.urgent ? "?urgent" : ""),
-      .timeout = kFetchTimeout,
-      .on_progress = [this, digest, turn](std::size_t received) { progressed(digest, turn, received); }};
+  Call call{.target = fmt::format("{}{}{}", kCopyPath, digest.hex(), fetch.urgent ? "?urgent" : ""),
+            .timeout = kFetchTimeout,
+            .on_progress = [this, digest, turn](std::size_t received) { progressed(digest, turn, received); },
+            .expects_object = true};
   fetch.calls.at(turn) = transport_.send(
       peers_.member(fetch.order.at(turn)).address, std::move(call),
       [this, digest, turn](const Result<http::Response>& reply) { answered(digest, turn, reply); });
