@@ -61,13 +61,12 @@ void Refresher::pass_on(overload::Report report) {
 }
 
 void Refresher::pass_on_ready(const std::string& site, const cache::Ready& ready) {
-  ready_[site].add(ready, state());
+  cache::ReadyNews::Positions positions{state().position(), state().position()};
+  for (const Origin& origin : origins_) {
+    if (origin.error.empty()) positions.of_last_origin = std::min(positions.of_last_origin, origin.position);
+  }
   // Every moment counts for a site that the origins are waiting for.
-  cache::Ready& told = told_ready_[site];
-  const cache::Ready before = told;
-  told.add(ready, state());
-  told.limit_to(state().position());
-  if (told != before) hurry();
+  if (ready_.hear(site, ready, state(), positions, scheduler_.now())) hurry();
 }
 
 bool Refresher::suspect(std::size_t origin) const {
@@ -101,7 +100,7 @@ void Refresher::probe_origins() {
 
   cache::Query query = replica_.query(cluster_id_, name_);
   for (auto& [edge, report] : std::exchange(reports_, {})) query.reports.push_back(std::move(report));
-  query.ready = std::exchange(ready_, {});
+  query.ready = ready_.take();
   query.places = places_.ask(now);
   for (Origin& origin : origins_) {
     query.wants_backlog = replica_.takes_backlog_from(origin.link->parent().address);
@@ -115,6 +114,7 @@ void Refresher::on_frame(std::size_t index, const Result<cache::Frame>& frame) {
   const Result<> absorbed =
       frame ? replica_.absorb(frame->reply.update, member.address) : fail(frame.error());
   if (absorbed) {
+    origin.position = frame->reply.update.position;
     places_.hear(frame->reply.places, frame->received);
     if (!std::exchange(origin.error, {}).empty())
       log::info("an origin answers again", {{"origin", member.name}});

@@ -20,6 +20,7 @@
 #include "base/freeze_watch.h"
 #include "cache/replication/cached_timeline.h"
 #include "cache/replication/feed_server.h"
+#include "cache/replication/ready_news.h"
 #include "cache/replication/subscription.h"
 #include "cache/replication/throttle.h"
 
@@ -49,7 +50,7 @@ class Refresher {
   void hurry() { news_.trigger(); }
   // Sends `report` to the origins at once, in place of an earlier one from the same edge.
   void pass_on(overload::Report report);
-  // Likewise, unless another of the site's relays is further.
+  // As far as it is news. See cache::ReadyNews.
   void pass_on_ready(const std::string& site, const cache::Ready& ready);
 
   // Whether the origin at this place in the fleet has lately been failing, or much slower than the others.
@@ -74,6 +75,7 @@ class Refresher {
     Instant heard_up_to = Instant::min();
     Instant suspect_until = Instant::min();
     std::string error;
+    timeline::Position position = 0;
     std::deque<Duration> round_trips;
   };
 
@@ -101,8 +103,7 @@ class Refresher {
   Instant judged_up_to_ = Instant::min();  // Later than that if history has been lost.
   std::optional<Error> lost_history_;
   std::map<std::string, overload::Report> reports_;  // By edge.
-  cache::ReadySites ready_;                          // For the next probe.
-  cache::ReadySites told_ready_;
+  cache::ReadyNews ready_;
   overload::PlacesTable places_;
   Handle timer_;
   cache::Throttle news_{scheduler_, cache::kNewsInterval, [this] { probe_origins(); }};

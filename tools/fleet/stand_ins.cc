@@ -8,11 +8,8 @@ namespace tidewave::fleet {
 namespace {
 
 constexpr Duration kLongestLag = 10s;
-// A shield with so many sites always has news. Each site's two relays probe it 20 times a second, and more
-// when a segment comes.
-constexpr std::size_t kProbesPerWord = 3;
 // The rest follow overload::PlacesTable.
-constexpr std::size_t kProbesPerCallers = 15;
+constexpr std::size_t kProbesPerCallers = 6;
 constexpr std::size_t kFiguresPerWholeTable = 20;
 
 Duration figures_period(const Fleet& fleet) {
@@ -47,24 +44,36 @@ StandIn::StandIn(net::Loop& loop, const Fleet& fleet, node::Credentials credenti
       began_(loop.now()),
       figures_due_(began_ + Duration(loop.random() % figures_period(fleet).count())) {
   for (const Member& parent : part_.parents)
-    parents_.emplace_back(loop, transport_, parent, std::bind_front(&StandIn::hear, this));
+    parents_.emplace_back(loop, transport_, parent, std::bind_front(&StandIn::hear, this, parents_.size()));
+  positions_.resize(parents_.size());
   timer_ = loop.after(Duration(loop.random() % cache::kRefreshInterval.count()), [this] { probe(); });
 }
 
 void StandIn::probe() {
   const bool is_shield = part_.role == Role::kShield;
-  timer_ = scheduler_.after(is_shield ? cache::kNewsInterval : cache::kRefreshInterval, [this] { probe(); });
   const Instant now = scheduler_.now();
+  const Duration of_shield =
+      part_.sites.size() < cache::ReadyNews::kManySites ? cache::kNewsInterval : cache::kMarkInterval;
+  timer_ = scheduler_.after(is_shield ? of_shield : cache::kRefreshInterval, [this] { probe(); });
   cache::Query query{.cluster_id = fleet_.cluster_id,
                      .from = part_.name,
                      .known = known_,
                      .chain = chain_,
                      .places = places(now),
+                     .ready = ready(now),
                      .wants_backlog = true};
-  const std::size_t step = is_shield ? kProbesPerWord : 1;
-  for (std::size_t nth = probes_++ % step; nth < part_.sites.size(); nth += step)
-    query.ready[part_.sites[nth]->name].through = commits_.at(now - part_.sites[nth]->lag);
+  ++probes_;
   for (cache::Subscription& parent : parents_) parent.probe(query, true);
+}
+
+cache::ReadySites StandIn::ready(Instant now) {
+  static const timeline::State no_channels;
+  for (const FarSite* site : part_.sites) {
+    const cache::Ready ready{commits_.at(now - site->lag)};
+    if (part_.role == Role::kEdge) return {{site->name, ready}};
+    news_.hear(site->name, ready, no_channels, {known_, std::ranges::min(positions_)}, now);
+  }
+  return news_.take();
 }
 
 overload::PlacesQuery StandIn::places(Instant now) {
@@ -89,11 +98,12 @@ overload::PlacesQuery StandIn::places(Instant now) {
   return query;
 }
 
-void StandIn::hear(const Result<cache::Frame>& frame) {
+void StandIn::hear(std::size_t parent, const Result<cache::Frame>& frame) {
   failures_ += frame ? 0 : 1;
   if (!frame) return;
   const cache::Update& update = frame->reply.update;
   for (const Bytes& entry : update.entries) bytes_ += entry.size();
+  positions_[parent] = update.position;
   if (update.position <= known_) return;
   known_ = update.position;
   chain_ = update.chain;

@@ -7,6 +7,7 @@
 #include <list>
 #include <vector>
 
+#include "cache/replication/ready_news.h"
 #include "cache/replication/subscription.h"
 #include "net/client/transport.h"
 #include "node/credentials.h"
@@ -64,7 +65,8 @@ class StandIn {
  private:
   void probe();
   overload::PlacesQuery places(Instant now);
-  void hear(const Result<cache::Frame>& frame);
+  cache::ReadySites ready(Instant now);
+  void hear(std::size_t parent, const Result<cache::Frame>& frame);
 
   Scheduler& scheduler_;
   const Fleet& fleet_;
@@ -74,6 +76,8 @@ class StandIn {
   std::list<cache::Subscription> parents_;
   timeline::Position known_ = 0;
   Digest chain_;
+  std::vector<timeline::Position> positions_;  // Of the parents.
+  cache::ReadyNews news_;
   std::size_t probes_ = 0;
   std::size_t failures_ = 0;
   std::size_t bytes_ = 0;

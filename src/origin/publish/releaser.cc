@@ -9,6 +9,8 @@ namespace {
 
 // While some slot is unreleased.
 constexpr Duration kTick = 5ms;
+// A tick looks at every site and channel, so a large cluster's come less often.
+constexpr Duration kTickPerItem = 20us;
 // Every node applies each release, so there are at most fifty a second, however many sites there are.
 constexpr Duration kBetweenReleases = 20ms;
 // Enough for two commits between origins that are 80 ms apart.
@@ -48,7 +50,10 @@ Duration Releaser::act_as_leader() {
     if (auto after = timeline::merged(expected, change)) expected = *std::move(after);
   }
   const timeline::Release change = due(expected);
-  if (!timeline::releases_any(log_.state(), expected, change)) return kTick;
+  if (!timeline::releases_any(log_.state(), expected, change)) {
+    const auto items = std::ssize(sites_) + std::ssize(log_.state().channels());
+    return std::clamp<Duration>(kTickPerItem * items, kTick, kBetweenReleases);
+  }
   submit(change);
   return kBetweenReleases;
 }
