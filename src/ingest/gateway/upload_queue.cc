@@ -12,6 +12,7 @@ constexpr std::size_t kAlwaysUseful = 64;
 constexpr int kCommitTimes = 3;
 constexpr Duration kLongestQueueing = 50ms;
 constexpr Duration kLittleWork = kLongestQueueing / 2;
+constexpr int kBusyOverIdle = 3;
 constexpr Duration kLongestStoring = 1500ms;  // Half of the time after which copies are given up.
 // A request that comes this soon after a reply was waiting for it.
 constexpr Duration kFollowUp = 250ms;
@@ -29,8 +30,13 @@ void UploadWindow::measure(const Sample& upload) {
   is_congested_ = stores_slowly || round_.committing / round_.uploads >
                                        kCommitTimes * upload.usual_commit_time + kLongestQueueing;
   // Fewer uploads save work. They shorten no wait for a disk, a peer or a core.
-  const bool holds_much_work =
-      upload.time_running - round_.time_running > upload.usual_commit_time + kLittleWork;
+  const Duration work = upload.time_running - round_.time_running;
+  // Between distant origins even a light load adds up to much work in a round, so the loop must also be busy.
+  // Waits beyond what the distance explains are for other origins' work.
+  const Duration length =
+      upload.committed - (round_.began == Instant::min() ? upload.admitted : round_.began);
+  const Duration idle = std::min(length - work, kCommitTimes * upload.usual_commit_time);
+  const bool holds_much_work = work > upload.usual_commit_time + kLittleWork && work > kBusyOverIdle * idle;
   const bool narrows = stores_slowly || (is_congested_ && holds_much_work);
   const auto useful = static_cast<std::size_t>(kStepsPerSecond * to_seconds(upload.usual_commit_time));
   size_ = std::clamp(narrows ? size_ / 2 : size_ + size_ / 4, kSmallest,

@@ -29,6 +29,21 @@ TEST(UploadWindow, IsWideBetweenDistantOriginsAndNarrowOnBusyOnes) {
   EXPECT_EQ(settled_window(70ms, 60us, /*storing=*/2s), UploadWindow::kSmallest);
 }
 
+// As measured with 512 channels: an upload is stored in 90 ms, and committed in 280.
+TEST(UploadWindow, StaysWideBetweenDistantOriginsWhileTheLoopHasTimeToSpare) {
+  const auto size_at = [](int percent_busy) {
+    UploadWindow window;
+    Instant now;
+    for (int round = 1; round <= 20; ++round) {
+      const Instant admitted = std::exchange(now, now + 370ms);
+      window.measure({admitted, admitted + 90ms, now, 70ms, 3700us * percent_busy * round});
+    }
+    return window.size();
+  };
+  EXPECT_GT(size_at(65), 1000);
+  EXPECT_EQ(size_at(90), UploadWindow::kSmallest);
+}
+
 TEST(UploadQueue, AFollowUpGoesFirstUntilItsChannelsTurnIsOver) {
   constexpr UploadQueue::Id kOther = 1;
   constexpr UploadQueue::Id kFollowing = 2;
