@@ -18,6 +18,7 @@ TEST(TodaysFormat, HasThePinnedTagsAndTypes) {
   schema.add<origin::Update>();
   schema.add<origin::LogEntry>();
   schema.add<ingest::Ledger::Snapshot>();
+  schema.add<ingest::BoundFile>();
   schema.add<ingest::NoteEdits>();
   schema.add<timeline::TimelineEntry>();
   schema.add<timeline::State::Data>();

@@ -38,6 +38,12 @@ NoteList<Note> list_of(const Draft& draft, std::string_view prefix, std::size_t 
   NoteList<Note> list;
   for (const auto& [key, note] : with_prefix(table_of<Table<Note>>(draft.committed.tables()), prefix))
     list.emplace_back(std::string_view(key).substr(skipped), &note);
+  if constexpr (std::is_same_v<Note, NameNote>) {
+    draft.committed.old_names().for_each(prefix, [&](std::string_view key, const NameNote& name) {
+      list.emplace_back(key.substr(skipped), &name);
+    });
+    std::ranges::sort(list);
+  }
   overlay(list, draft.edits, prefix, skipped);
   return list;
 }

@@ -42,6 +42,7 @@ struct Draft {
   template <class Note>
   const Note* find(std::string_view key) const {
     if (const auto* edit = find_note(table_of<Edits<Note>>(edits), key)) return *edit ? &**edit : nullptr;
+    if constexpr (std::is_same_v<Note, NameNote>) return committed.name(key);
     return find_note(table_of<Table<Note>>(committed.tables()), key);
   }
   const ChannelNote* note_of(std::string_view channel) const { return find<ChannelNote>(channel); }

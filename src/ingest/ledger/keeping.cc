@@ -12,6 +12,18 @@ namespace {
 constexpr Duration kFresh = 25s;
 constexpr Duration kRenewal = kFileMemory / 2;
 
+// Later than a copy or a rendition usually lags.
+constexpr Duration kPackedAfter = 40s;
+static_assert(kPackedAfter > kFresh);
+
+std::optional<UploadTime> last_bound(const NameNote& name, const File& file) {
+  std::optional<UploadTime> bound;
+  for (const Use& use : name.uses) {
+    if (use.checksum == file.checksum()) bound = std::max(bound.value_or(kLongAgo), use.bound);
+  }
+  return bound;
+}
+
 bool is_in_timeline(const ChannelDraft& channel, const Digest& digest) {
   bool found = false;
   std::size_t objects = 0;
@@ -149,13 +161,35 @@ class Renewal {
 bool is_kept(const ChannelNote* channel, const NameNote& name, const File& file, StreamClock now) {
   if (file.released) return false;
   if (name.shared || name.reusable || name.at_break || now < file.came + kFresh) return true;
-  std::optional<UploadTime> bound;
-  for (const Use& use : name.uses) {
-    if (use.checksum == file.checksum()) bound = std::max(bound.value_or(kLongAgo), use.bound);
-  }
+  const std::optional<UploadTime> bound = last_bound(name, file);
   if (!bound) return channel == nullptr || file.times.done >= channel->cleared;
-  return (now < file.kept_until || name.is_between_breaks) && channel != nullptr &&
-         *bound >= channel->cleared;
+  return is_kept(channel, {file.object, name.is_between_breaks ? kNever : file.kept_until, *bound}, now);
+}
+
+bool is_kept(const ChannelNote* channel, const BoundFile& file, StreamClock now) {
+  return now < file.kept_until && channel != nullptr && file.bound >= channel->cleared;
+}
+
+bool may_be_packed(const NameNote& name, StreamClock now) {
+  const auto is_settled = [&](const File& file) {
+    return file.released || (now >= file.came + kFresh && last_bound(name, file));
+  };
+  return now >= name.due - kFileMemory + kPackedAfter && !name.uses.empty() && !name.idle_since &&
+         !name.shared && !name.reusable && !name.at_break && !name.is_between_breaks &&
+         std::ranges::all_of(name.files, is_settled);
+}
+
+std::vector<BoundFile> bound_files(const NameNote& name) {
+  std::vector<BoundFile> files;
+  for (const File& file : name.files) {
+    const BoundFile each{file.object, std::min(file.kept_until, name.due),
+                         last_bound(name, file).value_or(kLongAgo)};
+    const auto stands_for_it = [&](const BoundFile& other) {
+      return other.object == each.object && other.kept_until >= each.kept_until && other.bound >= each.bound;
+    };
+    if (!file.released && std::ranges::none_of(files, stands_for_it)) files.push_back(each);
+  }
+  return files;
 }
 
 Duration raised_retention(const ChannelNote* channel, timeline::EventId event) {

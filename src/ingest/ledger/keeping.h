@@ -13,6 +13,13 @@ namespace tidewave::ingest {
 // `channel` is null if it has no note.
 bool is_kept(const ChannelNote* channel, const NameNote& name, const File& file, StreamClock now);
 
+bool is_kept(const ChannelNote* channel, const BoundFile& file, StreamClock now);
+
+// Whether time alone will only forget the name, unless it is its playlist's newest, and bound_files() tells
+// all that is_kept() needs to know.
+bool may_be_packed(const NameNote& name, StreamClock now);
+std::vector<BoundFile> bound_files(const NameNote& name);
+
 // Zero unless `retention` was raised after that event began.
 Duration raised_retention(const ChannelNote* channel, timeline::EventId event);
 

@@ -138,7 +138,7 @@ TEST_F(Keeping, UnlistedFilesLapseOnAnIdleCluster) {
   main.upload("0.ts");
   order("take-down");
   wait(12min);
-  EXPECT_THAT(publisher.ledger().notes().tables().names, testing::IsEmpty());
+  EXPECT_THAT(publisher.ledger().notes().all().names, testing::IsEmpty());
   EXPECT_FALSE(publisher.ledger().next_deadline());
 }
 
@@ -217,7 +217,7 @@ TEST_F(Keeping, NamesThatAreNoLongerUsedHaveAQuota) {
   main.play(400, kBreak);
   EXPECT_FALSE(publisher.holds("image0.jpg"));
   EXPECT_TRUE(publisher.holds("image1099.jpg"));
-  EXPECT_LT(publisher.ledger().notes().tables().names.size(), 1024 + 310);
+  EXPECT_LT(publisher.ledger().notes().all().names.size(), 1024 + 310);
   EXPECT_EQ(main.show("slate.ts"), 200);
   EXPECT_NE(main.show("image0.jpg"), 200);
 }
@@ -296,7 +296,7 @@ TEST_F(Keeping, AnOperatorsEndIsRememberedForADayAndTakesNoPlace) {
     channel = "match";
     wait(23h + 20min);
     EXPECT_THAT(publisher.ledger().notes().tables().channels, testing::IsEmpty());
-    EXPECT_THAT(publisher.ledger().notes().tables().names, testing::IsEmpty());
+    EXPECT_THAT(publisher.ledger().notes().all().names, testing::IsEmpty());
   }
 }
 

@@ -17,6 +17,9 @@ void visit_objects(const Notes& notes, const std::string& channel, StreamClock n
       if (is_kept(note, name, file, now)) visit(file.object);
     }
   }
+  notes.old_names().for_each_file(channel, [&](const BoundFile& file) {
+    if (is_kept(note, file, now)) visit(file.object);
+  });
   for (const auto& [key, feed] : of_channel(notes.tables().sequencer_feeds, channel)) {
     for (const auto& [sequence, pending] : feed.pending) {
       if (!pending.segment) continue;
@@ -48,7 +51,9 @@ Result<> Ledger::apply_notes(std::string_view encoded, StreamClock clock) {
 
 std::optional<StreamClock> Ledger::next_deadline() const {
   const Notes::Schedule& due = notes_.channels_due();
-  if (due.empty() && state_.channels().empty() && notes_.names_due().empty()) return std::nullopt;
+  if (due.empty() && state_.channels().empty() && notes_.names_due().empty() &&
+      notes_.old_names().blocks().empty())
+    return std::nullopt;
   const StreamClock sweep = next_sweep(state_.clock());
   return due.empty() ? sweep : std::min(sweep, due.begin()->first);
 }
@@ -72,7 +77,8 @@ void Ledger::for_each_object(const ObjectVisitor& visit) const {
 }
 
 std::string Ledger::snapshot() const {
-  return seal(codec::encode(Snapshot{state_.snapshot(), encode_notes(notes_.all()), clocks_}));
+  return seal(codec::encode(
+      Snapshot{state_.snapshot(), encode_notes(notes_.unpacked()), clocks_, notes_.old_names().blocks()}));
 }
 
 Result<Ledger> Ledger::from_snapshot(std::string_view snapshot) {
@@ -84,6 +90,7 @@ Result<Ledger> Ledger::from_snapshot(std::string_view snapshot) {
     Ledger ledger;
     ledger.state_ = std::move(state);
     ledger.clocks_ = decoded->clocks;
+    ledger.notes_ = Notes(OldNames(std::move(decoded->old_names)));
     return ledger.apply_notes(decoded->notes, ledger.state_.clock()).map([&] { return std::move(ledger); });
   });
 }

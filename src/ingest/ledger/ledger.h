@@ -40,8 +40,9 @@ class Ledger {
     std::string state;
     std::string notes;
     ClockNote clocks;
+    OldNames::Blocks old_names;
 
-    TIDEWAVE_TAGS(Snapshot, (1, state), (2, notes), (3, clocks));
+    TIDEWAVE_TAGS(Snapshot, (1, state), (2, notes), (3, clocks), (4, old_names));
   };
 
   Ledger() = default;

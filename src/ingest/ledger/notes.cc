@@ -8,6 +8,7 @@
 #include <boost/pfr/core.hpp>
 
 #include "base/text.h"
+#include "ingest/ledger/keeping.h"
 #include "ingest/paths.h"
 
 namespace tidewave::ingest {
@@ -31,6 +32,31 @@ void reschedule(Notes::Schedule& schedule, const Table<Note>& table, const Edits
   }
 }
 
+// The channels that have passed the end of a period. Each has its own phase, so that they take turns.
+std::vector<std::string> channels_to_pack(const Table<ChannelNote>& notes, const Edits<ChannelNote>& edits) {
+  constexpr Duration kPeriod = 30s;
+  std::vector<std::string> channels;
+  for (const auto& [channel, after] : edits) {
+    const ChannelNote* before = find_note(notes, channel);
+    const Duration phase = 1ms * short_checksum(channel);
+    if (before != nullptr && after && (before->active + phase) / kPeriod != (after->active + phase) / kPeriod)
+      channels.push_back(channel);
+  }
+  return channels;
+}
+
+// The names that are renewed for as long as a playlist stands at them.
+std::set<std::string> names_in_force(const Tables<Table>& tables, const std::string& channel) {
+  std::set<std::string> keys;
+  for (const auto& [key, feed] : of_channel(tables.feeds, channel)) {
+    const Run* run = find_note(tables.runs, key.substr(0, key.find('/', channel.size() + 1)));
+    if (run == nullptr) continue;
+    keys.insert(channel + '/' + name_key(run->label, feed.newest_path));
+    for (const std::string& path : feed.shared) keys.insert(channel + '/' + name_key(run->label, path));
+  }
+  return keys;
+}
+
 }  // namespace
 
 const Use* NameNote::use_at(RunId run, std::uint32_t track, Sequence sequence) const {
@@ -52,6 +78,9 @@ void absorb(NoteEdits& edits, NoteEdits later) {
 }
 
 void Notes::apply(NoteEdits edits, StreamClock clock) {
+  for (const auto& [key, name] : edits.names) unpack_with(key);
+  old_names_.advance(clock);
+  const std::vector<std::string> to_pack = channels_to_pack(tables_.channels, edits.channels);
   reschedule(channels_due_, tables_.channels, edits.channels);
   reschedule(names_due_, tables_.names, edits.names);
   for_each_table(tables_, edits, [](auto& table, auto& changes) {
@@ -66,16 +95,48 @@ void Notes::apply(NoteEdits edits, StreamClock clock) {
   while (!names_due_.empty() && names_due_.begin()->first <= clock) {
     tables_.names.erase(names_due_.extract(names_due_.begin()).value().second);
   }
+  for (const std::string& channel : to_pack) pack_names(channel, clock);
+}
+
+void Notes::unpack_with(std::string_view key) {
+  OldNames::Names names = old_names_.take_with(key);
+  for (const auto& [each, name] : names) names_due_.emplace(name.due, each);
+  tables_.names.merge(names);
+}
+
+void Notes::pack_names(const std::string& channel, StreamClock clock) {
+  const std::set<std::string> in_force = names_in_force(tables_, channel);
+  for (const std::string& key : in_force) unpack_with(key);
+  OldNames::Names old;
+  const auto names = of_channel(std::as_const(tables_.names), channel);
+  for (auto next = names.begin(); next != names.end();) {
+    const auto at = next++;
+    if (!may_be_packed(at->second, clock) || in_force.contains(at->first)) continue;
+    names_due_.erase({at->second.due, at->first});
+    old.insert(old.end(), tables_.names.extract(at));
+  }
+  old_names_.pack(std::move(old));
 }
 
 NoteEdits Notes::all() const {
+  NoteEdits edits = unpacked();
+  old_names_.for_each("", [&](const std::string& key, const NameNote& name) { edits.names[key] = name; });
+  return edits;
+}
+
+NoteEdits Notes::unpacked() const {
   NoteEdits edits;
   for_each_table(edits, tables_, [](auto& copy, const auto& table) { copy = {table.begin(), table.end()}; });
   return edits;
 }
 
 const NameNote* Notes::name(std::string_view channel, const Label& label, std::string_view path) const {
-  return find_note(tables_.names, fmt::format("{}/{}", channel, name_key(label, path)));
+  return name(fmt::format("{}/{}", channel, name_key(label, path)));
+}
+
+const NameNote* Notes::name(std::string_view key) const {
+  const NameNote* found = find_note(tables_.names, key);
+  return found != nullptr ? found : old_names_.find(key);
 }
 
 std::string name_key(const Label& label, std::string_view path) {

@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "base/tags.h"
+#include "ingest/ledger/old_names.h"
 #include "ingest/resolve/state.h"
 #include "ingest/sequencer/state.h"
 
@@ -105,18 +106,30 @@ class Notes {
  public:
   using Schedule = std::set<std::pair<StreamClock, std::string>>;
 
-  // Also forgets the names that are due at `clock`.
+  Notes() = default;
+  explicit Notes(OldNames old_names) : old_names_(std::move(old_names)) {}
+
+  // Also forgets the names that are due at `clock`, and packs others.
   void apply(NoteEdits edits, StreamClock clock);
   // The edits that make these notes from none.
   NoteEdits all() const;
+  // The same, but for old_names().
+  NoteEdits unpacked() const;
 
+  // Each name is in one of these two.
   const Tables<Table>& tables() const { return tables_; }
+  const OldNames& old_names() const { return old_names_; }
+  const NameNote* name(std::string_view key) const;
   const NameNote* name(std::string_view channel, const Label& label, std::string_view path) const;
   const Schedule& channels_due() const { return channels_due_; }
-  const Schedule& names_due() const { return names_due_; }
+  const Schedule& names_due() const { return names_due_; }  // Of those in tables().
 
  private:
+  void unpack_with(std::string_view key);
+  void pack_names(const std::string& channel, StreamClock clock);
+
   Tables<Table> tables_;
+  OldNames old_names_;
   Schedule channels_due_;
   Schedule names_due_;
 };

@@ -20,7 +20,8 @@ bool has_room_for_channel(const Draft& draft, const std::string& channel, std::s
     };
     const ChannelNote* note = draft.note_of(name);
     return note != nullptr && !gave_place_away(*note, draft.clock) &&
-           (note->is_live || has_uploads(draft.committed.tables()) || has_uploads(draft.edits));
+           (note->is_live || has_uploads(draft.committed.tables()) || has_uploads(draft.edits) ||
+            draft.committed.old_names().has_any(name));
   };
   if (channels.size() + draft.edits.channels.size() < most || has_place(channel)) return true;
   const auto counts = [&](const auto& each) { return has_place(each.first); };

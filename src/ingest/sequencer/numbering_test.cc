@@ -319,7 +319,7 @@ TEST_F(Numbering, RecordsAndNotesStaySmallThroughALongEventWithAGrowingPlaylist)
   EXPECT_LT(codec::encode(publisher.facts.back()).size(), 1000);
   growing[0].push(700);
   EXPECT_LT(publisher.last_record_size, 1000);
-  EXPECT_LE(publisher.ledger().notes().tables().names.size(), 3 * 301);
+  EXPECT_LE(publisher.ledger().notes().all().names.size(), 3 * 301);
   EXPECT_GT(event().tracks[0]->first, 0);
 }
 
