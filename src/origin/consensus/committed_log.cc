@@ -12,6 +12,16 @@ constexpr std::uint64_t kMostNeeded = 64 << 20;
 // One of this size is read and stored before contact lapses.
 constexpr std::uint64_t kQuickSnapshot = 4 << 20;
 
+// Each step makes another copy of a ledger that can have hundreds of megabytes, so the last is freed first.
+Result<Checkpoint> last_checkpoint(std::string_view journal, const JournalHeader& header) {
+  auto content = decode_journal(journal, header);
+  CommittedLog log(0);
+  if (!content || !content->whole || log.load(*content) != CommittedLog::Loaded::kAll)
+    return fail("the journal does not replay");
+  const HardState hard_state = std::exchange(*content, {}).hard_state;
+  return log.checkpoint(hard_state);
+}
+
 }  // namespace
 
 Result<LogEntry> CommittedLog::append(const Bytes& entry) {
@@ -81,11 +91,9 @@ std::vector<Bytes> CommittedLog::entries_after(Position position, std::size_t bu
 }
 
 Result<Bytes> compacted(std::string_view journal, const JournalHeader& header) {
-  const auto content = decode_journal(journal, header);
-  CommittedLog log(0);
-  if (!content || !content->whole || log.load(*content) != CommittedLog::Loaded::kAll)
-    return fail("the journal does not replay");
-  return Bytes(encode_journal(header, log.checkpoint(content->hard_state)));
+  return last_checkpoint(journal, header).map([&](const Checkpoint& checkpoint) {
+    return Bytes(encode_journal(header, checkpoint));
+  });
 }
 
 Result<Digest> chain_after(std::string_view entry) {

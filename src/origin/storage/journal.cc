@@ -17,8 +17,11 @@ constexpr auto kLane = Disk::Lane::kJournal;
 constexpr auto kBackground = Disk::Lane::kBackground;
 constexpr const char* kCompactPath = "journal.compact";
 
+// A start replays the updates, which takes several times as long as to load a checkpoint of their size. So a
+// large journal grows by only a third.
 std::size_t worth_compacting_at(std::size_t compact_size) {
-  return 2 * compact_size + (256 << 10);
+  constexpr std::size_t kQuickToReplay = 32 << 20;
+  return compact_size + std::max(std::min(compact_size, kQuickToReplay), compact_size / 3) + (256 << 10);
 }
 
 // Runs `next` after a success, and hands a failure to `done`.
