@@ -69,3 +69,18 @@ The recovery's half and 90% are of the first 8 s, which leaves out the slowest v
 
 The pilot had 38 edges and 76,000 viewers, on the port of the regional cures alone. Three viewers stalled at the region's loss, and none at its return. Edges that were short of processor time turned 390 away.
 It could not show the return's collapse, which grows with the square of the fleet.
+
+## Can the rig be made fair?
+
+A second pilot, on 995717b0, asked whether the audience should give way to the edges. It had six machines of 18,000 viewers, and played the jump and a region's loss and return twice.
+
+| The audience's priority | Turned away, of 108,000 | Stalls | Where |
+|---|---|---|---|
+| Lowest (`SCHED_IDLE`) | 466 | 3,927 | On the three machines with 19 to 39% of their time stolen. Their audience ran up to 1.3 s late |
+| The same as the edges' | 4,018 | 326 | On one machine with 56% stolen |
+
+Machines whose time was not stolen had no stall in either run, and were 22 to 40% idle even during the region's loss. Which machines lost time changed from one run to the next.
+
+The refusals follow from the rules. An edge counts the time for which it waits for a core as used. With small segments, or in a site of three, it gives newcomers only half of what it could carry.
+So an edge that runs for 0.2 of a second and waits for 0.2 is nearly full. With at most 2,048 cores there is no room for more machines, so the full count keeps `nice` 5.
+**What stands in the way of a verdict** is the processor time of both ends on the slower machines: a mass failover's handshakes first, and then each edge's wake-ups.
