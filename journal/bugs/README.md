@@ -101,6 +101,7 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [Viewers are sent to an edge that only the nodes can reach](edge-cut-off-from-viewers.md)
 - [When a region returns, every edge calls every returning edge](edges-call-every-returning-edge.md)
 - [With default settings an edge outgrew its memory cap](edge-outgrows-memory-cap.md)
+- [An edge that could fetch no segment stayed ready](edge-without-segments.md)
 - [The checksum of an empty ingest key was accepted](empty-ingest-key.md)
 - [An empty origin copied a history that had been given up](empty-origin-takes-a-given-up-history.md)
 - [Two encoders at one URL were mixed](encoders-mixed-at-one-url.md)

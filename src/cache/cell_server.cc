@@ -17,6 +17,7 @@ CellServer::CellServer(Scheduler& scheduler, metrics::Registry& metrics, const F
               // Behind a full link it is stale but still fetching, and the others would only swamp that link.
               .cut_off =
                   [this] {
+                    if (segments_.is_stuck()) return true;
                     return follower_.age().value_or(Duration::max()) > kCutOffAge &&
                            follower_.uplink() != Uplink::kCongested && follower_.uplink() != Uplink::kLate;
                   }}),

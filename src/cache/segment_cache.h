@@ -22,6 +22,8 @@ class SegmentCache {
 
   // Failed fetches are repeated for this long before their waiters get an error.
   static constexpr Duration kKeepTrying = 15s;
+  // Longer than a fetch takes to pass silent relays and shields, and shorter than a player's buffer.
+  static constexpr Duration kStuckAfter = 3s;
 
   // `follower` must outlive the cache. It says which parents are known to be within reach.
   SegmentCache(Scheduler& scheduler, Transport& transport, metrics::Registry& metrics, const Fleet& fleet,
@@ -37,12 +39,15 @@ class SegmentCache {
   void prefetch(const ObjectRef& ref, Filler::Done done = nullptr) { filler_.prefetch(ref, std::move(done)); }
   // Whether a full link above this edge makes the live end late, so that its site must be lowered.
   bool late() const;
+  // Whether live segments do not reach this edge, though no parent lacks them.
+  bool is_stuck() const { return stuck_.has_value(); }
   // This edge has been polled by that one.
   void hear_from(std::string_view edge) { handover_.hear_from(edge); }
   Filler& filler() { return filler_; }
 
  private:
   void watch_fills();
+  void watch_for_stuck_fills();
   void follow_relays();
   std::optional<Ready> vouch();
   void vouch_if_news();
@@ -68,6 +73,7 @@ class SegmentCache {
   bool has_neighbour_ = false;
   timeline::ChannelPositions awaited_;  // The watched slots that are ready and not yet released.
   bool has_news_ = false;               // No query has told of some of them.
+  std::optional<ObjectRef> stuck_;
   Handle vouch_timer_;
   Handle timer_;
 };

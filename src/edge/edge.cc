@@ -226,6 +226,11 @@ class RunningEdge final : public Edge {
   void update_overload() {
     const Instant now = loop_.now();
     freshness_.update(now);
+    // Fetches that were lost with the timeline need a moment to begin again.
+    const bool were_stuck = std::exchange(
+        stuck_fills_, segments_.is_stuck() &&
+                          (stuck_fills_ || freshness_.fresh_for(cache::SegmentCache::kStuckAfter, now)));
+    if (stuck_fills_ && !were_stuck) log::warn("segments do not reach this edge, though its timeline does");
     const bool was_short = decision_.is_short;
     const bool was_strained = decision_.strained;
     decision_ = controller_.decide(situation(), now);
@@ -237,7 +242,7 @@ class RunningEdge final : public Edge {
       index == 0 ? apply() : worker.loop().post(apply);
     }
 
-    const bool draining = draining_since_.has_value();
+    const bool draining = draining_since_ || stuck_fills_;
     std::vector<overload::Destination> backup_sites = evacuation_.update(freshness_);
     if (segments_.filler().rewinds_are_late()) rewinds_late_until_ = now + kLateRewindsCountFor;
     const OverloadActions actions{.overloaded = decision_.excess > 0,
@@ -346,7 +351,8 @@ class RunningEdge final : public Edge {
             .cannot_move = sessions_.share_that_cannot_move(),
             .newcomers_queue = sessions_.newcomers_queue(loop_.now()),
             .lowered = ceiling().automatic != 0,
-            .draining = draining_since_.has_value()};
+            .draining = draining_since_.has_value(),
+            .fills_are_stuck = stuck_fills_};
   }
 
   timeline::Ceiling ceiling() const {
@@ -403,7 +409,7 @@ class RunningEdge final : public Edge {
     if (draining_since_ && now - *draining_since_ >= notice && !is_depended_on(now) &&
         !expects_newcomers(now))
       reason = CloseReason::kDrained;
-    if (reason == CloseReason::kNone && freshness_.stale_for(kCutOffAfter, now))
+    if (reason == CloseReason::kNone && (stuck_fills_ || freshness_.stale_for(kCutOffAfter, now)))
       reason = CloseReason::kCutOff;
     const CloseReason close_reason = site_.update(reason, freshness_.hears_parent(now));
     if (std::exchange(close_reason_, close_reason) == close_reason) return;
@@ -424,6 +430,7 @@ class RunningEdge final : public Edge {
         .max_viewers = configuration_->settings.max_viewers,
         .position = state_.position(),
         .refresh_error = follower_.last_error(),
+        .fills_are_stuck = stuck_fills_,
         .publish_delay = last_publish_delay_,
         .ceiling = ceiling().in_force(),
         .viewers_above_ceiling = watched_.viewers_above(ceiling().in_force(), state_, loop_.now()),
@@ -450,6 +457,7 @@ class RunningEdge final : public Edge {
   ExcessFills excess_fills_{*ports_.loops.front(), segments_.filler()};
   cache::CellServer cell_;
   bool late_fills_ = false;
+  bool stuck_fills_ = false;
   Instant rewinds_late_until_ = Instant::min();
   timeline::State state_;  // The newest.
   Freshness freshness_;

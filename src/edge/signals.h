@@ -69,8 +69,8 @@ struct Observation {
 
 // To the workers: how to treat viewers now.
 struct OverloadActions {
-  bool overloaded = false;  // Some viewers must move.
-  bool draining = false;
+  bool overloaded = false;             // Some viewers must move.
+  bool draining = false;               // By an operator, or because its fills are stuck.
   bool steady = false;                 // It could take over another edge's viewers.
   bool evacuating = false;             // Its site is cut off, and requests that would wait go to another.
   bool rewinds_are_late = false;       // So it takes no newcomers who start over.

@@ -31,16 +31,21 @@ const metrics::GaugeDef kDraining{"tidewave_edge_draining", "1 while an operator
 const metrics::GaugeDef kPortClosed{
     "tidewave_edge_port_closed", "1 while the edge has closed its port to send viewers to its neighbours."};
 
-Result<> freshness(const EdgeStatus& edge) {
-  if (edge.refresh_age && *edge.refresh_age <= kFreshWithin) return {};
-  return fail("no shield gives a fresh timeline{}{}", edge.refresh_error.empty() ? "" : ": ",
-              edge.refresh_error);
+Result<> upstream_health(const EdgeStatus& edge) {
+  if (!edge.refresh_age || *edge.refresh_age > kFreshWithin) {
+    return fail("no shield gives a fresh timeline{}{}", edge.refresh_error.empty() ? "" : ": ",
+                edge.refresh_error);
+  }
+  if (edge.fills_are_stuck)
+    return fail("gets the timeline but no segments, as when a wrong MTU loses large packets");
+  return {};
 }
 
 std::vector<Problem> problems(const EdgeStatus& edge) {
   using enum Problem::Severity;
   std::vector<Problem> found;
-  if (const Result<> fresh = freshness(edge); !fresh) found.push_back({kCritical, fresh.error().message});
+  if (const Result<> health = upstream_health(edge); !health)
+    found.push_back({kCritical, health.error().message});
   if (edge.close_reason == CloseReason::kCutOff)
     found.push_back({kCritical, "has closed its port, being cut off"});
   if (edge.evacuating) found.push_back({kCritical, "sends its viewers to other sites, being cut off"});
@@ -51,7 +56,7 @@ std::vector<Problem> problems(const EdgeStatus& edge) {
   if (edge.decision.strained) {
     found.push_back(
         {kCritical, fmt::format("is overloaded ({}), and asks for its site to be lowered", limit)});
-  } else if (edge.refusing && !edge.draining) {
+  } else if (edge.refusing && !edge.draining && !edge.fills_are_stuck) {
     found.push_back({kWarning, fmt::format("refuses newcomers, with no room here ({}) or elsewhere", limit)});
   } else if (edge.decision.level() >= overload::kAdmissionShare) {
     found.push_back({kWarning, fmt::format("is full ({}), and takes no newcomers", limit)});
@@ -75,7 +80,7 @@ void SteadyPlaces::add(const overload::Allowance& allowance, std::size_t viewers
 
 Result<> readiness(const EdgeStatus& edge) {
   if (edge.draining) return fail("an operator is draining this edge");
-  return freshness(edge);
+  return upstream_health(edge);
 }
 
 NodeStatus describe(const EdgeStatus& edge) {

@@ -34,6 +34,7 @@ struct EdgeStatus {
   timeline::Position position = 0;
   std::optional<Duration> refresh_age;  // None before the first.
   std::string refresh_error;
+  bool fills_are_stuck = false;
   std::optional<Duration> publish_delay;
   std::uint64_t ceiling = 0;
   double viewers_above_ceiling = 0;

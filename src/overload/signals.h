@@ -16,9 +16,18 @@ namespace tidewave::overload {
 inline constexpr double kUnlimited = std::numeric_limits<double>::infinity();
 
 // What keeps newcomers out.
-enum class Limit : std::uint8_t { kViewers, kProcessor, kLink, kMemory, kDescriptors, kDraining, kArchive };
-inline constexpr std::array<std::string_view, 7> kLimitNames = {
-    "viewers", "processor", "link", "memory", "descriptors", "draining", "archive"};
+enum class Limit : std::uint8_t {
+  kViewers,
+  kProcessor,
+  kLink,
+  kMemory,
+  kDescriptors,
+  kDraining,
+  kArchive,
+  kFills
+};
+inline constexpr std::array<std::string_view, 8> kLimitNames = {
+    "viewers", "processor", "link", "memory", "descriptors", "draining", "archive", "fills"};
 
 constexpr std::string_view to_string(Limit limit) {
   return kLimitNames.at(static_cast<std::size_t>(limit));

@@ -91,8 +91,9 @@ struct FetchContext {
   std::map<std::pair<bool, int>, UsualTime> usual_times;
   FillWindow window;
   std::uint64_t bytes_from_shields = 0;
-  Instant last_answered = Instant::min();  // When the newest piece that has been answered was asked for.
-  std::list<HedgedFetch*> fetches;         // Those under way, the oldest first.
+  Instant parent_lacked_at = Instant::min();  // When one last said that it has no bytes to give yet.
+  Instant last_answered = Instant::min();     // When the newest piece that has been answered was asked for.
+  std::list<HedgedFetch*> fetches;            // Those under way, the oldest first.
   std::array<metrics::Counter*, 4> requests;
   metrics::Counter& hedges;
   metrics::Counter& retries;

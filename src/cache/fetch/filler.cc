@@ -175,6 +175,7 @@ void Filler::join(const ObjectRef& ref, Waiter waiter, Want want) {
     fetch.ref = ref;
     fetch.began = context_.scheduler.now();
     fetch.bytes_before = context_.bytes_from_shields;
+    fetch.verified_before = verified_bytes_;
     fetch.pause = policy_.pause;
     if (disk_ && disk_->can_read(ref.digest())) {
       ref.live() ? read_from_disk(fetch) : enqueue(fetch, Queue::kDisk);
@@ -324,6 +325,7 @@ void Filler::on_success(Fetch& fetch, const VerifiedBody& verified, bool spare) 
   // A key does not belong on the disk that has the segments which it opens.
   if (disk_ && !spare && !is_guest && !may_hold_a_key(fetch.ref, body))
     disk_->put(body, Listing::of(fetch.ref));
+  verified_bytes_ += body.bytes().size();
   note_if_late(fetch, now);
   fill_time_.Observe(to_seconds(now - fetch.began));
   for (const Waiter& waiter : remove_fetch(fetch)) waiter.done(body);

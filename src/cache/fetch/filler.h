@@ -114,6 +114,9 @@ class Filler {
   bool polls_have_queued(Duration within, int shields) const;
   // Whether that holds up the live end for so long that lower renditions are needed.
   bool late() const;
+  // A live object that has not come for `span`, while less than half of its size has come in all. No
+  // parent has said that it lacks bytes too, so the fault is on the way to this cache.
+  std::optional<ObjectRef> stuck_for(Duration span) const;
   // Whether many rewinds take so long that more viewers of them would stall.
   bool rewinds_are_late() const;
   // Whether a further rewind would begin at once while these were under way.
@@ -154,6 +157,7 @@ class Filler {
     ObjectRef ref;
     Instant began;
     std::uint64_t bytes_before = 0;  // FetchContext::bytes_from_shields at that time.
+    std::uint64_t verified_before = 0;
     Duration pause{};
     std::vector<Waiter> waiters;
     Want want{.awaited = false};
@@ -230,6 +234,7 @@ class Filler {
   Duration regions_distance_{};
   Instant next_sweep_;
   std::map<std::string, Instant> live_channels_;
+  std::uint64_t verified_bytes_ = 0;  // Of all fetches.
   Instant late_until_ = Instant::min();
 };
 

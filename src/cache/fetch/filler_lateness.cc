@@ -28,6 +28,18 @@ bool Filler::late() const {
   return now < late_until_ || (oldest != nullptr && is_late(*oldest, now));
 }
 
+std::optional<ObjectRef> Filler::stuck_for(Duration span) const {
+  for (const auto& [digest, fetch] : fetches_) {
+    if (!fetch.ref.live() || fetch.failure || fetch.last == true) continue;
+    const std::uint64_t received =
+        std::max(verified_bytes_ - fetch.verified_before, context_.bytes_from_shields - fetch.bytes_before);
+    if (2 * received < fetch.ref.located.object.size &&
+        context_.stalls.running_since(std::max(fetch.began, context_.parent_lacked_at)) >= span)
+      return fetch.ref;
+  }
+  return std::nullopt;
+}
+
 std::optional<ProbeRequest> Filler::falls_behind() const {
   const Instant now = context_.scheduler.now();
   const Fetch* oldest = congested() ? oldest_live_fetch() : nullptr;

@@ -1,9 +1,9 @@
 // Decides when an edge closes its port, the one signal that moves every player to another edge.
 //
-// It closes when it cannot refresh although most of the edges that answer it can, when it hears no node at
-// all, or when it is being drained and some edge of its site can take over. Otherwise it stays open and holds
-// requests: closing would only kill players that could have waited. It asks the other edges on their viewers'
-// port, so questions and answers are signed, and carry no secret.
+// It closes when it cannot refresh or fetch although most of the edges that answer it can, when it hears no
+// node at all, or when it is being drained and some edge of its site can take over. Otherwise it stays open
+// and holds requests: closing would only kill players that could have waited. It asks the other edges on
+// their viewers' port, so questions and answers are signed, and carry no secret.
 #pragma once
 
 #include <functional>

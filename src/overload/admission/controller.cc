@@ -156,6 +156,10 @@ void Controller::count_places(const Situation& situation, Decision& decision) co
     allowance.places = 0;
     allowance.limit = situation.draining ? Limit::kDraining : Limit::kMemory;
   }
+  if (situation.fills_are_stuck) {
+    allowance.places = 0;
+    allowance.limit = Limit::kFills;
+  }
 }
 
 // Newcomers fill their buffers at once, so a rush of them is a load of its own.

@@ -29,6 +29,7 @@ struct Situation {
   bool newcomers_queue = false;  // See SessionTable.
   bool lowered = false;          // The site has an automatic ceiling.
   bool draining = false;
+  bool fills_are_stuck = false;
 };
 
 struct Decision {
