@@ -30,22 +30,56 @@ Those three are known issues. So were the five that 40 fresh seeds then had, fro
 - **DASH** left the segment out unless the sound before the hole covered half of it. Now any sound will do. Fresh seed 2007 showed that the first 100 ms were still overlooked.
   Players wait out the rest: with 1.8 s that had no sound, Shaka Player never froze, and dash.js did for 1 and 2 s, in two runs.
   The sound from after the hole could play there, with a `presentationTimeOffset` of its own. That was written but never built: it takes 80 lines, and only halves the wait.
-- **A clip** that began in the hole lacked the segment, which is timed before it. Now it begins a segment sooner if another track had resumed sooner, at a time within the range.
+- **A clip** (until [the place of a hole was stored](#where-a-hole-lies)) that began in the hole lacked the segment, which is timed before it. Now it begins a segment sooner if another track had resumed sooner, at a time within the range.
   The first try did not ask for that time. Where a second hole followed, or dates counted a leap, it gave 4 of 80 feeds pictures from long before the range.
   To take the segment without such a witness would be wrong at each hole that ends at a key frame.
 
 **The recipe has `-dts_delta_threshold 60`.** ffmpeg takes a step of over 10 s out of its timestamps. A hole then left no discontinuity, so clips had pictures from 14 s later (seed 1012). After a silence of 13 s, the sound stayed that far behind for good (seeds 1021 and 1030).
 The option had seemed useless on ten seeds, before holes were settled. It cured these three. It is no higher because ffmpeg writes a segment of one frame for each 2 s of a step.
 
+## The same damage in virtual time
+
+Real feeds give 40 cases a minute, and each race shows in only some runs. So `damaged_feeds_test.cc` cuts frames as the two packagers were recorded to, mends them with push's code, and holds single renditions up.
+It plays about 100 feeds a second on each core, has the same demands, and tries a clip at every second.
+
+| Program | Feeds that fail | Of seeds |
+|---|---|---|
+| As the real check had left it | 109 | 1 to 1,000 |
+| With the place of a hole stored | 70 | 1 to 3,000 |
+| With sound that waits for pictures, silence beside a discontinuity, and a first picture left in place | 22 | 1 to 3,000 |
+| With the rest of what follows | 26 | 1 to 20,000 |
+
+Seeds up to 5,000, and some later ones, were studied along the way. 200 real feeds then showed what the model lacked: dates, and that a packager sees a frame only when two more have come.
+With both added, and the two causes that they showed mended, **47 of 20,000 fresh seeds fail,** from 200,001 on.
+
+## Where a hole lies
+
+Nothing in a mended segment shows whether its hole lay at its end, so clips guessed from the sound. Now push says in a tag how much follows the hole, and origins read that from an unmended segment themselves.
+The slot stores it if time has passed, as it has not in a leap. Those pictures were on air just before the next slot, so no second time is needed, and the guess is deleted.
+
+- A period's first segment was timed by its upload, which is after any hole within it. It is now timed by the upload before it.
+- Push moved a long first picture beyond its hole, as ffmpeg needs. But the hole may really follow that picture, and then `EXTINF` counts it. That was 2% of all holes.
+- A hole in a segment's first frames holds up the segment before it too, so the pause is counted from when that one was due.
+- With dates, a hole after a leap seemed to take no time, as the segment before it came late.
+- In MPEG-TS only the longest hole was taken out of a segment's length.
+
+With dates, a hole and a leap in one segment put its last pictures seconds after both times that the check knew for them. They are dated just before the next segment, so the check now allows that too.
+
+## Sound goes by the pictures' clock
+
+- **It waits for them.** After 2.5 s it took a silence for a hole in everything. That was the silence which overlapped returning sound on overloaded cores (seeds 1060, 2035 and 2074), and it cost DASH pictures.
+  Now it waits up to 30 s if no video has come that far. Video never waits for sound that is itself waiting: the first try let both wait, and stopped a feed in a backlog.
+- **The place of a hole says which clock is meant.** Sound that returned just before a hole was put after it.
+- **A foretold step counts as an entry with a timestamp.** It had been subtracted from the sound's own step, which is wrong after an earlier hole.
+- **A second hole begins a second period,** also in a track that has only gaps in the first.
+- **Silence fills what padding cannot:** the time up to a discontinuity, the time after it, and a step that follows another.
+  Silence for every step that padding cannot make up at once was simpler, but the random packager rightly demands no filler for one short hole.
+
+DASH left out a video segment of up to 0.2 s before a hole, as such a segment belongs to the next one's interval. Now it leads its own once the discontinuity has come. Events of 0.4.0 keep the old rule.
+
 ## What is left
 
-- `clip-beside-a-hole`: with the sound in the video's segments, with dates, in a backlog, or after a second hole, nothing shows that a segment has two times. The cure is to store the second with the slot.
-- `sound-between-two-holes`: in seed 1029 the sound returns after two holes, and its first segment is placed before the second discontinuity, 3 s early. In seed 37 silence overlaps the sound that returns by 0.9 s.
-  Seed 12 has two leaps in one segment. In one run of 18, on crowded cores, the lengths after them were out by 1.5 s.
-
-These fail the long check, and have no test of their own:
-
-- Seed 2005: a silence and a leap add up to over 60 s, so ffmpeg shifts the sound alone, and DASH stops.
-- Seeds 1060, 2035 and 2074, on overloaded cores: the sound closes a hole of its own, probably as the video has not told in time. When it moves up, silence overlaps it by 2 to 4 s.
-- With 70 or more feeds on four cores of a busy machine, Shaka Packager's feeds were timed 4 s late or more, and their clips were off by as much. That failed 9 of 13 such runs of the short check, and none of 5 with 42 feeds or fewer.
-  The cause was not traced. It was first blamed on seed 12's two leaps, but it then hit feeds that had no damage yet.
+- `holes-close-together`: 46 of the 47 failures have two or three kinds of damage. Pictures between two holes of one segment have a third time, which is not stored. Sound between them gets a period in which the video has only a gap.
+  The few with a single hole have it in a segment's first two frames, and lose or misplace those (seeds 106450 and 113906). They were not traced.
+- `sound-on-another-clock` is seed 2005. A silence and a leap add up to over 60 s, so ffmpeg takes that step out of the sound, and leaves the video's shorter one. The sound is then 14 s early, and nothing that ffmpeg sends says so exactly.
+  A longer silence alone should do the same. No threshold avoids it, and a higher one floods players with segments of one frame. DASH could go on with silence in place of that sound, which was not built.

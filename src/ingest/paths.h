@@ -18,6 +18,8 @@ inline constexpr std::string_view kLastRunHeader = "Tidewave-Last-Run";
 // A comment in a media playlist whose sender holds uploads of the run's other renditions, and will deliver
 // them.
 inline constexpr std::string_view kMoreTag = "TIDEWAVE-MORE-FOLLOWS";
+// Before a segment that its sender has taken a hole out of: how many of its milliseconds follow that hole.
+inline constexpr std::string_view kAfterHoleTag = "EXT-X-TIDEWAVE-AFTER-HOLE";
 
 // On a 503 for a playlist that the origins keep, so that a retry adds nothing.
 inline constexpr std::string_view kInLineHeader = "Tidewave-In-Line";

@@ -142,12 +142,13 @@ struct ListedSegment {
   // The decoded paths of such URLs, until base_url.h has followed them.
   std::string url_path;
   std::string init_url_path;
+  Duration after_hole{};  // From kAfterHoleTag.
 
   bool operator==(const ListedSegment&) const = default;
 
   TIDEWAVE_TAGS(ListedSegment, (1, path), (2, format), (3, duration), (4, date), (5, discontinuity),
                 (6, init_path), (7, init_keys), (8, keys), (9, markers), (10, gap), (11, unreadable),
-                (12, piece), (13, site), (14, url_path), (15, init_url_path));
+                (12, piece), (13, site), (14, url_path), (15, init_url_path), (16, after_hole));
 };
 
 // A media playlist, or its newer part. Empty only if it has ended.

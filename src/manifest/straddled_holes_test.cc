@@ -17,12 +17,13 @@ class StraddledHole : public Fmp4Broadcast {
   }
 
   // `holes` have come before it.
-  void add(bool is_video, int holes, Duration start, Duration end) {
+  void add(bool is_video, int holes, Duration start, Duration end, Duration after_hole = 0s) {
     for (TrackId track = is_video ? 0 : kEnglish; track < (is_video ? kEnglish : kTracks); ++track) {
       AddSegment segment = next_segment(track);
       const auto ticks = [&](Duration time) { return time * segment.timing.timescale / 1s; };
       segment.duration = end - start;
-      segment.aired = kBegan + start + holes * kHole + (is_video && holes > 0 ? later : 0s);
+      segment.aired = kBegan + start + holes * kHole;
+      segment.after_hole = after_hole;
       segment.placement = {
           .family = is_video ? 0U : 1U, .discontinuity_sequence = static_cast<Number>(holes), .start = start};
       segment.timing.start = ticks(start + holes * kHole);
@@ -33,7 +34,7 @@ class StraddledHole : public Fmp4Broadcast {
 
   void play(Duration hole_at) {
     add(false, 0, 8s, hole_at);
-    add(true, 0, 8s, 10s);
+    add(true, 0, 8s, 10s, 10s - hole_at);
     // ffmpeg resumes with segments of one frame.
     if (hole_at < 10s) add(false, 1, hole_at, hole_at + 20ms);
     if (hole_at < 10s) add(false, 1, hole_at + 20ms, 10s);
@@ -43,12 +44,10 @@ class StraddledHole : public Fmp4Broadcast {
     }
   }
 
-  Number first_of_clip(Duration start) const {
-    const auto clip = unsealed_clip_of(event(), {kBegan + start, kBegan + start + 6s});
+  Number first_of_clip(Duration start, Duration length = 6s) const {
+    const auto clip = unsealed_clip_of(event(), {kBegan + start, kBegan + start + length});
     return clip ? clip->tracks[0].first : kNoEnd;
   }
-
-  Duration later{};  // A second hole, in the video segment after the first.
 };
 
 TEST(StraddledHoles, CostDashNoVideoSegment) {
@@ -70,11 +69,11 @@ TEST(StraddledHoles, AreInAClipThatBeginsBeforeTheNextKeyFrame) {
   EXPECT_EQ(match.first_of_clip(20s), 5);
 }
 
-TEST(StraddledHoles, AreNotInAClipThatBeginsInALaterHole) {
+TEST(StraddledHoles, AreAllOfAClipThatEndsBeforeThatKeyFrame) {
   StraddledHole match;
-  match.later = 10s;
   match.play(8500ms);
-  EXPECT_EQ(match.first_of_clip(26s), 5);
+  EXPECT_EQ(match.first_of_clip(15s, 4s), 4);
+  EXPECT_EQ(match.first_of_clip(15s, 3s), kNoEnd);
 }
 
 TEST(StraddledHoles, AreNotAssumedWhereAllTracksResumeTogether) {

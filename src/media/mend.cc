@@ -82,9 +82,9 @@ class Patch {
  public:
   explicit Patch(std::string_view segment) : segment_(segment) {}
 
-  // Gives the ticks that it has taken out.
+  // Gives the ticks that it has taken out. At most `unstated` of them lie before the first sample.
   std::int64_t close_holes(const std::vector<FragmentTimes>& fragments, std::uint32_t usual,
-                           const Track& track) {
+                           const Track& track, std::int64_t unstated) {
     std::int64_t taken = 0;
     std::int64_t before_first = 0;
     for (const FragmentTimes& fragment : fragments) {
@@ -95,7 +95,7 @@ class Patch {
         set(duration, usual);
         if (&duration != fragments.front().durations.data()) continue;
         // ffmpeg begins a segment where the last one ended, so its first sample belongs after the hole.
-        before_first = taken;
+        before_first = std::min(taken, unstated);
         add(fragment.decode_time, before_first);
       }
       // If that was its only sample, ffmpeg shows the next segment's first one before the hole too.
@@ -155,8 +155,8 @@ class Patch {
 
 }  // namespace
 
-std::optional<std::string> Mender::mend(std::size_t rendition, std::string_view segment,
-                                        const Reading& init) {
+std::optional<std::string> Mender::mend(std::size_t rendition, std::string_view segment, const Reading& init,
+                                        Duration stated) {
   Seen& seen = renditions_[rendition];
   const auto last_medians = std::exchange(seen.medians, {});
   Patch patch(segment);
@@ -171,8 +171,11 @@ std::optional<std::string> Mender::mend(std::size_t rendition, std::string_view 
         median_duration(fragments).value_or(timing.length / samples->count);
     if (samples->count < kFewestToCompare && last_medians.contains(track.id))
       usual = std::min(usual, last_medians.at(track.id));
-    const Duration taken(
-        rescale(patch.close_holes(fragments, usual, track), track.timescale, Duration::period::den));
+    const Duration excess = timing.duration() - (track.stream.kind == Kind::kVideo ? stated : 0s);
+    const std::int64_t unstated =
+        excess > kLongestStep / 2 ? rescale(excess.count(), Duration::period::den, track.timescale) : 0;
+    const Duration taken(rescale(patch.close_holes(fragments, usual, track, unstated), track.timescale,
+                                 Duration::period::den));
     const Duration left = timing.duration() - taken;
     longest = std::max(longest, left);
     if (taken > 0s) within_hole = std::min(within_hole, left + taken / 2);
@@ -183,8 +186,8 @@ std::optional<std::string> Mender::mend(std::size_t rendition, std::string_view 
   const Duration start = whole.timing.start_time();
   if (has_kind(whole.streams, Kind::kVideo)) {
     if (mended && within_hole != Duration::max()) {
-      const Duration stated = describe(read_mp4(segment), &init).timing.start_time();
-      if (has_sound(stated, stated + within_hole)) return std::nullopt;
+      const Duration from = describe(read_mp4(segment), &init).timing.start_time();
+      if (has_sound(from, from + within_hole)) return std::nullopt;
     }
   } else if (has_kind(whole.streams, Kind::kAudio)) {
     if (std::chrono::abs(start - seen.sound_until) > kLongestStep / 2) seen.sound_from = start;
@@ -197,6 +200,27 @@ bool Mender::has_sound(Duration from, Duration until) const {
   return std::ranges::any_of(renditions_, [&](const auto& each) {
     return each.second.sound_from <= from + kLongestStep / 2 && until <= each.second.sound_until;
   });
+}
+
+Duration after_first_hole(std::string_view segment, std::string_view mended, const Reading& init) {
+  const auto lead =
+      std::ranges::min_element(init.tracks, {}, [](const Track& track) { return track.stream.kind; });
+  if (lead == init.tracks.end()) return 0s;
+  const std::vector<FragmentTimes> before = times_of_track(segment, lead->id);
+  const std::vector<FragmentTimes> after = times_of_track(mended, lead->id);
+  std::optional<std::int64_t> ticks;
+  for (std::size_t nth = 0; nth < std::min(before.size(), after.size()); ++nth) {
+    // So much of the first sample's hole now lies before it.
+    std::uint64_t moved = nth == 0 ? after[0].decode_time.value() - before[0].decode_time.value() : 0;
+    for (std::size_t at = 0; at < std::min(before[nth].durations.size(), after[nth].durations.size()); ++at) {
+      const std::uint64_t length = after[nth].durations[at].value();
+      if (ticks) *ticks += static_cast<std::int64_t>(length);
+      if (!ticks &&
+          has_swallowed_hole(before[nth].durations[at].value() - std::exchange(moved, 0), length, *lead))
+        ticks = 0;
+    }
+  }
+  return Duration(rescale(ticks.value_or(0), lead->timescale, Duration::period::den));
 }
 
 }  // namespace tidewave::media

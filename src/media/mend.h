@@ -17,7 +17,9 @@ class Mender {
   // segments. Only times change: durations, decode times, composition offsets and `sidx`.
   // None if there is no such sample. Also if it is a picture that stands still while sound plays, in the
   // segment or in another rendition, or sound that is missing under the segment's own pictures.
-  std::optional<std::string> mend(std::size_t rendition, std::string_view segment, const Reading& init);
+  // `stated` is its EXTINF. A hole in the first picture lies after that picture only if this counts it.
+  std::optional<std::string> mend(std::size_t rendition, std::string_view segment, const Reading& init,
+                                  Duration stated = 0s);
 
  private:
   struct Seen {
@@ -30,5 +32,8 @@ class Mender {
 
   std::map<std::size_t, Seen> renditions_;
 };
+
+// How much of a mended segment's first track follows the first hole that lay between two of its samples.
+Duration after_first_hole(std::string_view segment, std::string_view mended, const Reading& init);
 
 }  // namespace tidewave::media

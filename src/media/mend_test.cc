@@ -40,6 +40,22 @@ TEST_F(Mending, MovesAFirstSampleBehindItsHole) {
   EXPECT_EQ(mend(fmp4_frames(clip, {frames_of(2s, 3s)})), fmp4_frames(from(13s), {frames_of(2s)}));
 }
 
+TEST_F(Mending, LeavesAFirstPictureBeforeAHoleThatThePlaylistCounts) {
+  const Reading init = read(segments::fmp4_init(clip));
+  const std::string segment = fmp4_frames(clip, {frames_of(2s, 3s)});
+  const std::string mended = fmp4_frames(clip, {frames_of(2s)});
+  EXPECT_EQ(mender.mend(0, segment, init, 5s), mended);
+  EXPECT_EQ(after_first_hole(segment, mended, init), 1960ms);
+  EXPECT_EQ(after_first_hole(segment, mender.mend(0, segment, init, 2s).value_or(""), init), 0s);
+}
+
+TEST_F(Mending, IsNotNeededToTellWhereAHoleLies) {
+  const Reading init = read(segments::fmp4_init(clip));
+  const segments::Frames frames = frames_of(2s, 3s, 1s);
+  EXPECT_EQ(describe(read(fmp4_frames(clip, {frames})), &init).lengths.after_hole, 960ms);
+  EXPECT_EQ(describe(read(segments::ts_frames(clip, {frames}))).lengths.after_hole, 960ms);
+}
+
 TEST_F(Mending, FollowsFfmpegsAudioThroughASegmentOfOneSample) {
   clip.codecs = {Codec::kAac};
   EXPECT_FALSE(mend(fmp4_frames(from(9s), {frames_of(1s)})));

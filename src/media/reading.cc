@@ -22,6 +22,15 @@ Duration length_without_hole(const Track& track, const Samples& samples) {
   return timing.duration();
 }
 
+// Where the longest sample lies matters only if it may hold a hole.
+Reading without_needless_places(Reading reading) {
+  for (Samples& each : reading.samples) {
+    if (each.count == 0 || each.longest / 2 <= (each.length - each.longest) / each.count)
+      each.after_longest.reset();
+  }
+  return reading;
+}
+
 Reading read_headers(std::string_view upload) {
   if (upload.starts_with(kTsSyncByte)) return read_transport_stream(upload);
   if (upload.starts_with("ID3")) return read_packed_audio(upload);
@@ -57,7 +66,7 @@ bool has_swallowed_hole(std::uint64_t duration, std::uint64_t usual, const Track
 }
 
 Reading read(std::string_view upload) {
-  Reading reading = read_headers(upload);
+  Reading reading = without_needless_places(read_headers(upload));
   const bool is_mp4 = reading.container == Container::kFmp4 || reading.container == Container::kFmp4Init;
   reading.content = is_mp4 ? checksum_of_mp4(upload) : XXH3_64bits(upload.data(), upload.size());
   return reading;
@@ -69,7 +78,7 @@ bool is_headless_media(std::string_view start) {
 }
 
 Reading read_headless(std::string_view bytes) {
-  if (is_headless_mp4(bytes)) return read_headless_mp4(bytes);
+  if (is_headless_mp4(bytes)) return without_needless_places(read_headless_mp4(bytes));
   if (!is_headless_transport_stream(bytes)) return read_headless_packed_audio(bytes);
   Reading reading = read_transport_stream(bytes.substr(kTsPacketSize));
   reading.container = Container::kTs;
@@ -103,6 +112,10 @@ Description describe(const Reading& segment, const Reading* init) {
     lengths.lead = length;
     lengths.may_hide_hole = samples->count < kFewestToCompare;
     description.timing = timing_of(track, *samples);
+    if (length < description.timing.duration())
+      lengths.after_hole = std::clamp(
+          Duration(rescale(samples->after_longest.value_or(0), track.timescale, Duration::period::den)),
+          Duration(), length);
     description.edit_offset = Duration(rescale(track.edit_offset, track.timescale, Duration::period::den));
     if (track.stream.kind == Kind::kVideo) description.frames = samples->count;
   }

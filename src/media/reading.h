@@ -49,11 +49,13 @@ struct Samples {
   std::uint32_t count = 0;
   std::uint32_t of_default_duration = 0;
   std::int64_t longest = 0;  // Of those in `length`.
+  // The length of those after the last that is the longest, if it stands out.
+  std::optional<std::int64_t> after_longest;
 
   bool operator==(const Samples&) const = default;
 
   TIDEWAVE_TAGS(Samples, (1, track), (2, start), (3, length), (4, count), (5, of_default_duration),
-                (6, longest));
+                (6, longest), (7, after_longest));
 };
 
 Timing timing_of(const Track& track, const Samples& samples);
@@ -96,10 +98,11 @@ struct Lengths {
   Duration lead{};             // Of the stream that its timing is of.
   Duration longest{};          // Of any video or audio stream.
   bool may_hide_hole = false;  // It has too few samples to tell.
+  Duration after_hole{};       // So much of `lead` follows that hole.
 
   bool operator==(const Lengths&) const = default;
 
-  TIDEWAVE_TAGS(Lengths, (1, lead), (2, longest), (3, may_hide_hole));
+  TIDEWAVE_TAGS(Lengths, (1, lead), (2, longest), (3, may_hide_hole), (4, after_hole));
 };
 
 // All that is known of a segment together with its init segment.

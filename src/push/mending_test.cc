@@ -17,7 +17,7 @@ class PushMends : public testing::Test, public PushRig {
         fmt::format("#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MAP:URI=\"init.mp4\"\n{}", key_tag);
     std::vector<std::string> wanted;
     for (int number = 0; number < 4; ++number) {
-      wait(2s);
+      wait(2s + (number == 2 ? pause : 0s));
       const segments::Clip clip{.start = number * 2s + (number > 2 ? 60s : 0s)};
       const Duration leap = number == 2 ? 60s : 0s;
       put(fmt::format("{}.m4s", number), fmp4_frames(clip, {frames_of(2s, leap, 1s)}));
@@ -40,10 +40,21 @@ class PushMends : public testing::Test, public PushRig {
     }
     EXPECT_THAT(reports, testing::Contains(testing::HasSubstr("a hole or a leap")));
   }
+
+  Duration pause{};  // So much of the leap takes time.
 };
 
 TEST_F(PushMends, ALeapBeforeItsChecksumIsFixed) {
   expect_served(send_leap(""));
+  EXPECT_EQ(event(0).tracks.at(0)->at(2).after_hole, 0s);
+}
+
+TEST_F(PushMends, AHoleAndSaysHowMuchOfTheSegmentFollowsIt) {
+  pause = 5s;
+  expect_served(send_leap(""));
+  const timeline::Slot& slot = event(0).tracks.at(0)->at(2);
+  EXPECT_EQ(slot.after_hole, 960ms);
+  EXPECT_EQ(slot.markers, nullptr);
 }
 
 TEST_F(PushMends, ALeapInEncryptedSamples) {

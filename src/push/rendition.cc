@@ -246,6 +246,7 @@ void Rendition::release(const Held& held) {
   for (const NewSegment& segment : held.segments) spool_segment(parsed.segments[segment.index], segment);
   while (decoding_from_.size() > 1 && std::next(decoding_from_.begin())->first <= parsed.media_sequence)
     decoding_from_.erase(decoding_from_.begin());
+  after_holes_.erase(after_holes_.begin(), after_holes_.lower_bound(parsed.media_sequence));
   const auto earlier = std::ranges::count_if(
       parsed.segments, [&](const hls::Segment& entry) { return entry.number < run_begins_; });
   std::string text = without_oldest(rewrite(held.playlist), parsed, earlier);
@@ -306,7 +307,7 @@ void Rendition::spool_segment(const hls::Segment& entry, const NewSegment& segme
   upload.has_no_length = entry.duration == 0s && !entry.has_bad_duration;
   last_paths_ = {last_paths_[1], segment.file.version->path};
   upload.streamed = std::move(segment.file.version->streamed);
-  mend(segment, upload);
+  mend(segment, entry.duration, upload);
   folder_.note_use(segment.file.version,
                    break_left_ > 0s ? Folder::Reuse::kLikely : Folder::Reuse::kUnlikely);
   spool_.add(target_, std::move(upload));
@@ -314,13 +315,14 @@ void Rendition::spool_segment(const hls::Segment& entry, const NewSegment& segme
 
 // Origins fix a segment's checksum when it reaches them, so one whose parts have gone out must stay as it is.
 // Its EXTINF stays too: origins list the length of its media, and the difference tells them of the hole.
-void Rendition::mend(const NewSegment& segment, Upload& upload) {
+void Rendition::mend(const NewSegment& segment, Duration stated, Upload& upload) {
   const auto map =
       std::ranges::find(segment.decoding, kMap, [](const DecodingTag& each) { return each.tag.name; });
   if (map == segment.decoding.end()) return;
-  std::optional<std::string> mended =
-      mender_.mend(id_, upload.file.body.view(), media::read(body_of(map->file.version).view()));
+  const media::Reading init = media::read(body_of(map->file.version).view());
+  std::optional<std::string> mended = mender_.mend(id_, upload.file.body.view(), init, stated);
   if (!mended || upload.streamed) return;
+  after_holes_[upload.first] = media::after_first_hole(upload.file.body.view(), *mended, init);
   upload.file.body = Bytes(std::move(*mended));
   spool_.report_rarely(
       "mended",
@@ -359,6 +361,8 @@ std::string Rendition::rewrite(const Playlist& playlist) const {
       if (in_force.find(kKey) != std::string_view::npos) text += "#EXT-X-KEY:METHOD=NONE\n";
       text += in_force = tags->second;
     }
+    if (after_holes_.contains(number))
+      text += fmt::format("#{}:{}\n", ingest::kAfterHoleTag, after_holes_.at(number) / 1ms);
     text.append(new_name("", number++, line)) += '\n';
   }
   return text;

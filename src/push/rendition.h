@@ -77,7 +77,7 @@ class Rendition {
   void stop_waiting(bool for_open_uploads);
   void release(const Held& held);
   void spool_segment(const hls::Segment& entry, const NewSegment& segment);
-  void mend(const NewSegment& segment, Upload& upload);
+  void mend(const NewSegment& segment, Duration stated, Upload& upload);
   std::string new_name(std::string_view role, std::uint64_t number, std::string_view uri) const;
   std::string rewrite(const Playlist& playlist) const;
   void spool_end();
@@ -105,6 +105,7 @@ class Rendition {
   bool holds_end_ = false;
 
   std::map<std::uint64_t, std::string> decoding_from_;  // Rewritten tags, by the first number that has them.
+  std::map<std::uint64_t, Duration> after_holes_;       // For kAfterHoleTag, by number.
   std::map<std::string, File, std::less<>>
       shared_files_;  // The last segment's init segment and keys, by URI.
   std::uint64_t shared_count_ = 0;

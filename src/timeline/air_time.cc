@@ -153,7 +153,9 @@ class AirTimer {
     if (newest_ == nullptr) return date;
     const WallTime next = counted_from(*newest_);
     const Duration passed = slot_.added - newest_->added;
-    const Duration most_passed = std::max(passed, slot_.published_time() - newest_->published_time());
+    // The segment before a hole is ended only after it.
+    const Duration most_passed = std::max(passed, slot_.published_time() - newest_->published_time()) +
+                                 (shares_axis(*newest_) ? 0s : newest_->behind);
     const auto fits = [&](WallTime time) {
       return next - kMostRenditionLag <= time && time <= next + most_passed + kLeastClockStep;
     };

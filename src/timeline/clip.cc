@@ -1,6 +1,5 @@
 #include "timeline/clip.h"
 
-#include "media/reading.h"
 #include "timeline/earlier_masters.h"
 #include "timeline/gaps.h"
 
@@ -17,14 +16,6 @@ constexpr Duration kMostBetweenBreaks = kMostRenditionLag / 2;
 // A slot that ends before this is within the range, wherever the lead tracks will cut it.
 WallTime surely_within(const TimeRange& range) {
   return range.end - kMostRenditionLag;
-}
-
-// Whether the timestamps step forward between two slots of a track, and run time leaves that out.
-bool follows_hole(const Slot& slot, const Slot& before) {
-  if (!slot.breaks || !slot.timing.is_known() || !before.timing.is_known()) return false;
-  const Duration step = slot.timing.start_time() - before.timing.start_time() - before.timing.duration();
-  return step > media::kLongestStep / 2 &&
-         std::chrono::abs(slot.place().time - before.end_place().time) <= media::kLongestStep / 2;
 }
 
 // In slots that 0.4.0 stored, a hole in the feed can count towards one segment's stated length, and lie
@@ -121,36 +112,34 @@ class ClipFinder {
   std::optional<Cut> start_cut() {
     std::optional<Cut> start;
     for (const LeadTrack& lead : leads_) {
-      if (const auto first = first_in_range(lead.track)) keep_older(start, cut_at(lead, *first, false));
-    }
-    if (start && start->time > range_.start && follows_straddled_hole(*start)) {
-      const Position position = start->position;
-      start = cut_at({start->track}, start->number - 1, false);
-      start->position = position;
+      if (const auto cut = start_cut_in(lead)) keep_older(start, *cut);
     }
     return start;
   }
 
-  // Whether the slot before the cut, though it is timed before a hole, has pictures from after it that are in
-  // the range. That shows in another track, which had resumed sooner when the cut's slot came. Dates cannot
-  // tell a hole from a leap, which takes no time.
-  bool follows_straddled_hole(const Cut& cut) {
-    const Slot& slot = slots_.at(cut.track, cut.number);
-    if (!slot.breaks || slot.date || cut.number <= event_.oldest_number(cut.track) ||
-        !follows_hole(slot, slots_.at(cut.track, cut.number - 1)))
-      return false;
-    const auto is_resumed = [&](const Slot& other) {
-      return other.placement.discontinuity_sequence >= cut.place.discontinuity_sequence;
+  // A segment that straddles a hole is timed before it. Its last pictures were on air just before the next
+  // slot.
+  std::optional<Cut> start_cut_in(const LeadTrack& lead) {
+    const std::optional<Number> first = first_in_range(lead.track);
+    const std::optional<Number> next =
+        first ? first : slots_.first_overlapping(lead.track, 0, {range_.end, range_.end + kLongestTarget});
+    if (!next) return std::nullopt;
+    const Cut cut = cut_at(lead, *next, false);
+    // Gaps may stand for sound that lay between two of its holes.
+    const auto is_gap_at_break = [&](Number number) {
+      const Slot& slot = slots_.at(lead.track, number);
+      return slot.kind == Slot::Kind::kGap && slot.breaks;
     };
-    for (TrackId id = 0; std::size_t{id} < event_.tracks.size(); ++id) {
-      const Number number = search_near(cut, id, is_resumed);
-      if (number >= event_.tracks[id]->next) continue;
-      const Slot& other = slots_.at(id, number);
-      if (other.position >= cut.position || !other.begins_before(cut.place)) continue;
-      if (other.time().value_or(WallTime()) + (cut.place.time - other.place().time) > range_.start)
-        return true;
-    }
-    return false;
+    const Number oldest = event_.oldest_number(lead.track);
+    Number after = *next;
+    while (after > oldest && is_gap_at_break(after - 1)) --after;
+    const bool may_lack_it = after > oldest && (cut.time > range_.start || is_gap_at_break(*next));
+    const Duration after_hole = may_lack_it ? slots_.at(lead.track, after - 1).after_hole : 0s;
+    if (after_hole == 0s || cut.time - after_hole >= range_.end)
+      return first ? std::optional(cut) : std::nullopt;
+    Cut sooner = cut_at(lead, after - 1, false);
+    sooner.position = cut.position;
+    return sooner;
   }
 
   // It passes over slots that a wrong clock has dated far later, if those that follow have the range's start.

@@ -188,10 +188,12 @@ struct AddStandIn {
   Placement placement;
   std::optional<WallTime> aired;   // As in AddSegment.
   std::optional<Silence> silence;  // Of a gap.
-  Duration behind{};               // As in AddSegment.
+  Duration padding{};              // These two are as in AddSegment.
+  Duration behind{};
 
   TIDEWAVE_TAGS(AddStandIn, (1, track), (2, number), (3, source), (4, duration), (5, declared), (6, date),
-                (7, markers), (8, format), (9, placement), (10, aired), (11, silence), (13, behind));
+                (7, markers), (8, format), (9, placement), (10, aired), (11, silence), (12, padding),
+                (13, behind));
   static constexpr codec::Tag kAlternativeTag = 5;
 };
 

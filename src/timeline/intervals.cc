@@ -11,6 +11,7 @@ namespace {
 
 // Audio is cut a frame or two from its video, and players bridge so small a gap.
 constexpr Duration kCutTolerance = 100ms;
+constexpr Duration kRounding = 2ms;  // Of timestamps.
 constexpr Duration kBeforeAnyMedia = Duration::min() / 2;
 constexpr Position kUndecided = std::numeric_limits<Position>::max();
 
@@ -63,6 +64,19 @@ bool follows_short_segment(const Track& track, Number number) {
   const Slot& before = track.at(number - 1);
   return is_short(before) && runs_on(track, number) &&
          before.placement.discontinuity_sequence == track.at(number).placement.discontinuity_sequence;
+}
+
+// Whether it is a short segment after which the timestamps break off, so that no later interval can take it
+// in.
+bool is_short_end(const Track& track, Number number) {
+  return track.has(number - 1) && track.has(number + 1) && is_short(track.at(number)) &&
+         !track.at(number).breaks && track.at(number + 1).breaks && runs_on(track, number) &&
+         !runs_on(track, number + 1);
+}
+
+// The entry that shows that a slot can lead an interval.
+Position leads_from(const Track& track, Number number) {
+  return track.at(is_short(track.at(number)) ? number + 1 : number).position;
 }
 
 // Whether a segment from beyond a discontinuity has most of the interval's time. Timestamps alone could agree
@@ -191,11 +205,20 @@ void IntervalReader::note_kinds() {
 
 // The cursor whose candidate leads the next interval.
 const IntervalReader::Cursor* IntervalReader::find_lead() {
-  const auto can_lead = [&](const Slot& slot) {
-    if (!is_dash_segment(slot) || is_short(slot)) return false;
-    // The rest of one that began in an earlier interval may be all that is known of that time so far.
-    if (media_end(slot, end_) <= MediaPoint(end_.discontinuity_sequence, end_.media_time + kCutTolerance))
+  const auto can_lead = [&](const Track& track, Number number) {
+    const Slot& slot = track.at(number);
+    if (!is_dash_segment(slot)) return false;
+    if (is_short(slot)) {
+      // It only lengthens a period.
+      if (event_.level == 0 || !is_short_end(track, number) || !end_.representations ||
+          slot.placement.discontinuity_sequence != end_.discontinuity_sequence ||
+          std::chrono::abs(slot.timing.start_time() - end_.media_time) > kRounding)
+        return false;
+    } else if (media_end(slot, end_) <=
+               MediaPoint(end_.discontinuity_sequence, end_.media_time + kCutTolerance)) {
+      // The rest of one that began in an earlier interval may be all that is known of that time so far.
       return false;
+    }
     return !end_.has_video || (holds_kind(slot, media::Kind::kVideo) &&
                                variant_bandwidth(event_, slot.source, slot.position) != 0);
   };
@@ -203,10 +226,10 @@ const IntervalReader::Cursor* IntervalReader::find_lead() {
   Position earliest = kUndecided;
   for (Cursor& cursor : cursors_) {
     const Track& track = *cursor.track;
-    while (cursor.candidate < track.next && !can_lead(track.at(cursor.candidate))) ++cursor.candidate;
+    while (cursor.candidate < track.next && !can_lead(track, cursor.candidate)) ++cursor.candidate;
     if (cursor.candidate == track.next) continue;
-    const Slot& slot = track.at(cursor.candidate);
-    if (slot.position < earliest) std::tie(leader, earliest) = std::pair(&cursor, slot.position);
+    const Position from = leads_from(track, cursor.candidate);
+    if (from < earliest) std::tie(leader, earliest) = std::pair(&cursor, from);
   }
   return leader;
 }
@@ -282,7 +305,9 @@ std::optional<Interval::Member> IntervalReader::member_of(const Cursor& cursor,
   const Duration start = interval.media_time();
   const Duration slack = interval.lead->timing.duration() / 2;
   Number first = first_reaching(track, cursor.reached, end,
-                                std::min(start + kCutTolerance, end.media_time - kCutTolerance));
+                                is_short(*interval.lead)
+                                    ? start + kRounding
+                                    : std::min(start + kCutTolerance, end.media_time - kCutTolerance));
   const auto has_come = [&](Number number) {
     return number < track.next && track.at(number).position <= end.decided;
   };
@@ -327,13 +352,15 @@ std::optional<Interval::Member> IntervalReader::member_of(const Cursor& cursor,
   if (last < wanted && has_come(last + 1) && runs_on(track, last + 1)) ++last;
   Duration end_to_end = track.at(first).timing.start_time();
   for (Number number = first; number <= last; ++number) end_to_end += track.at(number).timing.duration();
-  // Sound and pictures break off, and resume, at different times. No gap stands for the difference.
+  // Sound and pictures break off, and resume, at different times. No gap stands for the difference, nor for a
+  // short step.
   const auto sound_breaks_at = [&](Number number) {
-    return holds_kind(track.at(last), media::Kind::kAudio) && has_come(number) && track.at(number).breaks;
+    return holds_kind(track.at(last), media::Kind::kAudio) && has_come(number) &&
+           (track.at(number).breaks || track.at(number).padding > 0s);
   };
   const Duration reach = std::max(furthest_media_time(track, first, last), end_to_end);
   if (late_by() >= (sound_breaks_at(first) ? end.media_time - start : slack) ||
-      reach <= (sound_breaks_at(last + 1) ? start : end.media_time - slack))
+      reach <= (sound_breaks_at(last + 1) ? start - kCutTolerance : end.media_time - slack))
     return std::nullopt;
   return member(first, last);
 }
@@ -477,7 +504,7 @@ std::optional<Interval> IntervalReader::next() {
     start = end_.media_time;
   interval.covered = start - lead->timing.start_time();
   end.representations = nullptr;
-  end.decided = std::max(end.decided, lead->position);
+  end.decided = std::max(end.decided, leads_from(*leader->track, leader->candidate));
   // A track that catches up while others are waited for is waited for too.
   for (Position before = 0; before != end.decided;) {
     before = std::exchange(end.decided, completed_at(*lead, end, end.decided));

@@ -100,6 +100,10 @@ class MediaPlaylistReader {
     for (; next_tag_ < tags.size() && tags[next_tag_].before == segment; ++next_tag_) {
       const hls::Tag& tag = tags[next_tag_];
       if (is_superseded(tag.name)) continue;
+      if (tag.name == kAfterHoleTag) {
+        after_hole_ = parse_number<std::uint32_t>(tag.value).value_or(0) * 1ms;
+        continue;
+      }
       if (tag.name != "EXT-X-KEY" && tag.name != "EXT-X-MAP") {
         if (const auto read = read_marker(tag); !read) left_out_.add(tag.name, read.error().message);
         continue;
@@ -146,6 +150,7 @@ class MediaPlaylistReader {
                          .piece = segment.discontinuity_number};
     listed.url_path = url_path_of(segment.uri);
     listed.init_url_path = init_url_path_;
+    listed.after_hole = std::exchange(after_hole_, 0s);
     if (!listed.url_path.empty()) {
       const std::size_t host_ends = segment.uri.starts_with('/') && !segment.uri.starts_with("//")
                                         ? 0
@@ -235,6 +240,7 @@ class MediaPlaylistReader {
   LeftOut& left_out_;
   std::size_t next_tag_ = 0;
   std::optional<WallTime> date_;  // Of the next segment.
+  Duration after_hole_{};         // Likewise.
   std::map<std::string_view, KeyInForce> keys_;
   std::string init_path_;
   std::string init_url_path_;

@@ -71,7 +71,7 @@ Listing listing_of(const MediaPlaylist& playlist) {
   listing.entries.reserve(playlist.segments.size());
   for (const ListedSegment& each : playlist.segments)
     listing.entries.push_back({each.duration, each.date, each.markers, each.format, each.discontinuity,
-                               each.gap, each.piece.value_or(0)});
+                               each.gap, each.piece.value_or(0), each.after_hole});
   return listing;
 }
 
@@ -142,7 +142,8 @@ SegmentTimes mark_of(Sequence sequence, const Pending& pending) {
                     pending.made,
                     pending.entry.discontinuity_sequence,
                     pending.spooled,
-                    pending.sender};
+                    pending.sender,
+                    pending.entry.after_hole};
   if (pending.segment && pending.segment->timing.is_known())
     mark.timestamp = pending.segment->timing.start_time();
   return mark;

@@ -45,57 +45,112 @@ bool stands_still(const Feeds& feeds, const InputPlaylist& feed, const Segment& 
 // What one witness says of where the entry after a step begins.
 struct Testimony {
   Duration start{};
-  bool is_final = true;  // If not, its next entry may say otherwise.
+  bool is_final = true;         // If not, its next entry may say otherwise.
+  bool has_reached_it = false;  // It has an entry of that time, by their timestamps.
 };
 
-// Its entries, and the next if that waits after a step of its own: as if run time left all of that out.
+// Its next entry, if that waits after a step of its own.
+const Pending* waiting_entry(const InputPlaylist& feed, const SegmentTimes& newest) {
+  const Pending* next = find(feed.pending, newest.sequence + 1);
+  return next != nullptr && next->segment ? next : nullptr;
+}
+
+// Its entries, and the next if that waits or is foretold: as if run time left all of its step out.
 std::vector<SegmentTimes> marks_with_step(const Witness& witness, const SegmentTimes& newest) {
   std::vector<SegmentTimes> marks = witness.marks;
-  if (const Pending* next = find(witness.feed->pending, newest.sequence + 1);
-      next != nullptr && next->segment) {
+  const auto [sequence, hole] = witness.feed->foretold;
+  if (const Pending* next = waiting_entry(*witness.feed, newest)) {
     marks.push_back(mark_of(newest.sequence + 1, *next));
     marks.back().start = newest.end();
+  } else if (sequence == newest.sequence && hole > 0s && newest.timestamp) {
+    marks.push_back({.start = newest.end(),
+                     .timestamp = *newest.timestamp + newest.duration + hole,
+                     .discontinuity_sequence = newest.discontinuity_sequence});
   }
   return marks;
 }
 
-Testimony testimony_of(const Witness& witness, const Step& step) {
+// A witness's entry, and how much later the one after the step begins by their timestamps.
+struct Neighbour {
+  SegmentTimes mark;
+  Duration distance{};
+
+  Duration start() const { return mark.start + distance; }
+  bool reaches_it() const { return distance <= mark.duration + kTolerance; }
+};
+
+// The nearest that begin before it and after it.
+std::array<std::optional<Neighbour>, 2> neighbours_of(const Step& step,
+                                                      const std::vector<SegmentTimes>& marks) {
+  std::array<std::optional<Neighbour>, 2> nearest;
+  for (const SegmentTimes& mark : marks) {
+    const std::optional<Duration> distance = timestamp_distance(mark, step.mark);
+    if (!distance) continue;
+    const Neighbour other{mark, *distance};
+    const bool is_after = *distance <= kTolerance;
+    if (other.start() > step.to + kLongestStep || (is_after ? mark.duration > 0s && mark.end() <= step.from
+                                                            : other.start() + kLongestAwaited < step.from))
+      continue;
+    const auto rank = [](const Neighbour& each) {
+      return std::pair(std::chrono::abs(each.distance), each.start());
+    };
+    std::optional<Neighbour>& best = nearest[is_after ? 1 : 0];
+    if (!best || rank(other) < rank(*best)) best = other;
+  }
+  // One so far ahead has another clock, unless an earlier one shows that it has had a further step.
+  if (!nearest[0] && nearest[1] && nearest[1]->start() + kLongestAwaited < step.from) return {};
+  return nearest;
+}
+
+// Whether the entry ends before a hole within the witness's segment. If that does not say where its hole is,
+// the sign is that the clock from after it would put the entry too early.
+bool precedes_hole(const Step& step, const Neighbour& before, const Neighbour& after) {
+  const SegmentTimes& holed = before.mark;
+  return before.distance + step.mark.duration < holed.duration - holed.after_hole + kLongestStep / 2 &&
+         (holed.after_hole > 0s || after.start() + 2 * kTolerance < std::max(step.from, holed.start));
+}
+
+Testimony testimony_of(const Witness& witness, const Step& step, bool is_of_video) {
   const InputPlaylist& feed = *witness.feed;
   const std::optional<SegmentTimes> newest = newest_mark(feed);
   if (!newest || newest->end() + feed.promised + kLongestAwaited < step.from) return {step.from};
+  // Sound that waits will go by the video's clock, so the video must not wait for it in turn.
+  const bool follows =
+      is_of_video && feed.kind == media::Kind::kAudio && waiting_entry(feed, *newest) != nullptr;
+  const bool is_over = follows || feed.ended;
+  const auto [before, after] =
+      neighbours_of(step, follows ? witness.marks : marks_with_step(witness, *newest));
+  const auto by = [&](const Neighbour& other) {
+    const bool has_skipped = other.start() + kLongestStep / 2 < step.to;
+    return !has_skipped ? step.to
+           : other.mark.duration == 0s && agree(other.start(), step.from)
+               ? step.from
+               : std::max(other.start(), step.from);
+  };
   // A hole may lie anywhere in a segment, so the one that tells is the first to begin after it.
-  std::optional<std::tuple<bool, Duration, Duration>> best;
-  for (const SegmentTimes& other : marks_with_step(witness, *newest)) {
-    const std::optional<Duration> distance = timestamp_distance(other, step.mark);
-    if (!distance) continue;
-    const Duration start = other.start + *distance;
-    const bool is_after = *distance <= kTolerance;
-    if (start > step.to + kLongestStep || start + kLongestAwaited < step.from ||
-        (is_after && other.end() <= step.from))
-      continue;
-    const std::tuple rank(!is_after, std::chrono::abs(*distance), start);
-    if (!best || rank < *best) best = rank;
-  }
-  if (!best) {
+  if (after) return {by(before && precedes_hole(step, *before, *after) ? *before : *after)};
+  if (!before) {
     // It shares no clock, so only its lengths can tell.
     const bool went_on = newest->end() > (step.from + step.to) / 2;
-    return {went_on ? step.to : step.from, went_on || feed.ended || feed.kind == media::Kind::kSubtitles};
+    return {went_on ? step.to : step.from, went_on || is_over || feed.kind == media::Kind::kSubtitles};
   }
-  const auto [is_before, distance, start] = *best;
-  if (start + kLongestStep / 2 < step.to) return {std::max(start, step.from)};
-  if (!is_before) return {step.to};
-  // It has shown no step so far, but its newest entry may foretell one.
-  if (const auto [sequence, hole] = feed.foretold; sequence == newest->sequence && hole > 0s)
-    return {agree(step.to - hole, step.from) ? step.from : std::max(step.to - hole, step.from)};
-  const bool went_on = newest->end() + kTolerance >= step.to || newest->start > step.from + kLongestStep;
-  return {went_on ? step.to : step.from, feed.ended.has_value()};
+  // Until it has come that far, it may show another hole.
+  if (by(*before) != step.to) return {by(*before), before->reaches_it() || is_over};
+  const bool went_on = std::max(newest->end(), before->mark.end()) + kTolerance >= step.to ||
+                       newest->start > step.from + kLongestStep;
+  return {went_on ? step.to : step.from, is_over, before->reaches_it()};
 }
 
 }  // namespace
 
 bool take_true_length(const Feeds& feeds, InputPlaylist& feed, Sequence sequence, Segment& segment) {
-  Duration& length = feed.pending.at(sequence).entry.duration;
+  PlaylistEntry& entry = feed.pending.at(sequence).entry;
+  Duration& length = entry.duration;
   const Duration own = true_length(length, segment);
+  // What its playlist states beyond its samples is a hole after the last of them. The longer hole counts.
+  if (const Duration inner = segment.timing.duration() - segment.lengths.lead;
+      inner > 0s && length - segment.timing.duration() < inner)
+    entry.after_hole = segment.lengths.after_hole;
   if (own != length && stands_still(feeds, feed, segment)) return true;
   if (const Duration hole = std::max(length, segment.timing.duration()) - own;
       own > 0s && hole > kLongestStep)
@@ -109,13 +164,31 @@ bool take_true_length(const Feeds& feeds, InputPlaylist& feed, Sequence sequence
   return segment.object.format != timeline::Format::kMp4;
 }
 
+// A packager ends such a segment when the next one begins, so its first picture came as the one before ended.
+Duration pause_within(const InputPlaylist& feed, const timeline::AirClock& clock) {
+  if (!feed.done) return 0s;
+  const auto& [sequence, pending] = *feed.pending.begin();
+  const Duration* hole = find(feed.overstated, sequence);
+  if (hole == nullptr || *hole <= kLongestStep || feed.done->sequence + 1 != sequence) return 0s;
+  const Duration passed = pending.sender && feed.done->sender ? pending.sender->had - feed.done->sender->had
+                                                              : pending.made - feed.done->made;
+  // A hole in its first few frames holds up the one before too.
+  const Duration held = clock.is_steady ? 0s : std::max<Duration>(clock.lateness, 0s);
+  const Duration pause = std::min(held + passed - pending.entry.duration, *hole);
+  return pause > kLongestStep / 2 ? pause : 0s;
+}
+
 std::optional<Duration> start_after_step(const Context& context, const InputPlaylist& feed, const Step& step,
                                          std::span<const Witness> witnesses) {
   Duration certain = step.from;
   Duration likely = step.from;
   std::optional<StreamClock> awaited;
+  // Without pictures few can play, so sound loses little by waiting until some have come that far.
+  std::optional<bool> awaits_pictures;
   for (const Witness& witness : witnesses) {
-    const Testimony said = testimony_of(witness, step);
+    const Testimony said = testimony_of(witness, step, feed.kind == media::Kind::kVideo);
+    if (feed.kind == media::Kind::kAudio && witness.feed->kind == media::Kind::kVideo)
+      awaits_pictures = awaits_pictures.value_or(true) && !said.is_final && !said.has_reached_it;
     likely = std::max(likely, said.start);
     if (said.is_final) {
       certain = std::max(certain, said.start);
@@ -126,7 +199,8 @@ std::optional<Duration> start_after_step(const Context& context, const InputPlay
     awaited =
         std::max({awaited.value_or(step.since), step.since, is_catching_up ? witness.feed->fed : kLongAgo});
   }
-  if (awaited && certain != step.to && !context.reached(*awaited + kTimeout)) return std::nullopt;
+  const Duration patience = awaits_pictures.value_or(false) ? kMostLag : kTimeout;
+  if (awaited && certain != step.to && !context.reached(*awaited + patience)) return std::nullopt;
   return likely;
 }
 

@@ -13,6 +13,9 @@ namespace tidewave::ingest::sequencer {
 // still find a hole within one of its fMP4 samples.
 bool take_true_length(const Feeds& feeds, InputPlaylist& feed, Sequence sequence, Segment& segment);
 
+// How long the input stood still while the feed's first entry was being made. A leap takes no time.
+Duration pause_within(const InputPlaylist& feed, const timeline::AirClock& clock);
+
 // Another feed of the run, with the entries that it has placed lately.
 struct Witness {
   const InputPlaylist* feed = nullptr;

@@ -317,6 +317,19 @@ TEST_F(Holes, AudioThatWasTakenToBeBehindDoesNotStayGaps) {
   EXPECT_NEAR(offset("a"), offset("v"), 0.01);
 }
 
+// ffmpeg takes a step that is over its threshold out of one stream, and leaves a shorter one in the other.
+TEST_F(Holes, ThatThePackagerClosesInTheSoundAloneLeaveDashItsPictures) {
+  begin("match");
+  send_plain(2s, "v", 0s, 4);
+  send_plain(20s, "v", 68s, 11);
+  send_plain(2s, "a", 0s, 3);
+  send_plain(24s, "a", 6s, 9);
+  wait(45s);
+  const manifest::Presentation live = manifest::live_presentation(state(), event(), "");
+  EXPECT_KNOWN_ISSUE("sound-on-another-clock", live.periods.back().intervals.back().media_time() > 68s,
+                     /*wanted=*/true, /*today=*/false);
+}
+
 TEST_F(Holes, InOneVariantKeepItsNumbersLevel) {
   begin("match",
         "#EXT-X-STREAM-INF:BANDWIDTH=1,AUDIO=\"a\"\nv.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2,AUDIO=\"a\"\nv2."

@@ -36,11 +36,12 @@ struct PlaylistEntry {
   bool discontinuity = false;
   bool gap = false;                          // EXT-X-GAP: no bytes will follow.
   std::uint64_t discontinuity_sequence = 0;  // Some packagers count only within each playlist.
+  Duration after_hole{};                     // As in ListedSegment, or else by its own samples.
 
   bool operator==(const PlaylistEntry&) const = default;
 
   TIDEWAVE_TAGS(PlaylistEntry, (1, duration), (2, date), (3, markers), (4, format), (5, discontinuity),
-                (6, gap), (7, discontinuity_sequence));
+                (6, gap), (7, discontinuity_sequence), (8, after_hole));
 };
 
 // The channel's settings, as they came with a playlist.

@@ -559,6 +559,7 @@ class Placer {
           is_counted ? later.sequence - 1 : kUnnumbered, slot.placement.start, slot.duration, {}, slot.date};
       if (slot.timing.is_known() && !slot.is_silence()) later.timestamp = slot.timing.start_time();
       later.discontinuity_sequence = its_count;
+      later.after_hole = slot.after_hole;
       marks.push_back(later);
     }
   }

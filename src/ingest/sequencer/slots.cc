@@ -6,6 +6,7 @@
 
 #include "ingest/sequencer/date_ranges.h"
 #include "ingest/sequencer/feeds.h"
+#include "ingest/sequencer/holes.h"
 #include "ingest/sequencer/masters.h"
 #include "ingest/sequencer/silence.h"
 #include "timeline/live_window.h"
@@ -131,7 +132,8 @@ class SlotWriter {
   SlotWriter(Context& context, const Spot& spot)
       : context_(context), spot_(spot), feed_(context.feed(spot.period.run, spot.path)), track_(join()) {}
 
-  void add_segment(Pending& pending) {
+  // The input stood still for `pause` while it was made.
+  void add_segment(Pending& pending, Duration pause = 0s) {
     const Segment& segment = *pending.segment;
     timeline::AddSegment change{.track = track_.id,
                                 .number = slots().next,
@@ -145,7 +147,8 @@ class SlotWriter {
     change.padding = spot_.padding;
     change.placement.closing = pending.last && spot_.duration < 1s;
     const timeline::ClockReadings now = context_.output.read_clocks();
-    const UploadTime made = pending.sender ? pending.sender->had : now.upload;
+    if (pause > 0s) change.after_hole = std::min(pending.entry.after_hole, spot_.duration);
+    const UploadTime made = (pending.sender ? pending.sender->had : now.upload) - pause;
     change.aired = air_time(*context_.event(), change, made, now, context_.state.air_clock);
     change.behind = behind_real_time(slots(), change.duration, now.stream, now.wall);
     context_.output.emit(std::move(change));
@@ -156,6 +159,8 @@ class SlotWriter {
     timeline::AddStandIn change{track_.id, slots().next, lender_for(context_, spot_), spot_.duration};
     change.placement = place();
     if (!change.source) change.silence = silence_at(context_, slots(), spot_);
+    if (change.silence && feed_ != nullptr)
+      change.padding = take_padding(context_, *feed_, 0s, spot_.duration);
     if (declared != nullptr) {
       change.declared = true;
       change.date = declared->entry.date;
@@ -299,7 +304,8 @@ class SlotWriter {
 void list_entry(Context& context, const Spot& spot, InputPlaylist& feed) {
   Pending& pending = feed.pending.begin()->second;
   SlotWriter writer(context, spot);
-  pending.segment ? writer.add_segment(pending) : writer.add_filler(&pending);
+  pending.segment ? writer.add_segment(pending, pause_within(feed, context.state.air_clock))
+                  : writer.add_filler(&pending);
   pending.start = spot.start;
   feed.owes_discontinuity = false;
   pop_entry(feed, Fate::kListed, false);

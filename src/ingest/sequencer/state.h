@@ -31,13 +31,14 @@ struct SegmentTimes {
   std::uint64_t discontinuity_sequence = 0;  // As in PlaylistEntry.
   StreamClock spooled = kNever;              // As in Pending.
   std::optional<SenderTime> sender;          // Likewise.
+  Duration after_hole{};                     // As in PlaylistEntry.
 
   Duration middle() const { return start + duration / 2; }
   Duration end() const { return start + duration; }
   bool operator==(const SegmentTimes&) const = default;
 
   TIDEWAVE_TAGS(SegmentTimes, (1, sequence), (2, start), (3, duration), (4, timestamp), (5, date), (6, made),
-                (7, discontinuity_sequence), (8, spooled), (9, sender));
+                (7, discontinuity_sequence), (8, spooled), (9, sender), (10, after_hole));
 };
 
 // An entry that is neither listed nor passed.

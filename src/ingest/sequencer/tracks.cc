@@ -12,6 +12,7 @@
 #include "ingest/sequencer/open_segments.h"
 #include "ingest/sequencer/run_time.h"
 #include "ingest/sequencer/slots.h"
+#include "timeline/gaps.h"
 
 namespace tidewave::ingest::sequencer {
 namespace {
@@ -65,6 +66,8 @@ class Cursor {
     if (next != nullptr && next->entry.gap)
       return !awaits_lender(context_, spot_of(*next), *next) && list(*next);
     if (track_ == nullptr) return false;
+    if (next == nullptr && has_step_to_silence())
+      return fill(filler_at(context_, {path_, *period_, reach_}, nullptr), nullptr);
     const std::optional<Spot> due = due_filler(context_, {path_, *period_, reach_}, next, shortfall_);
     return due ? fill(*due, next) : pass_hole(next);
   }
@@ -168,6 +171,24 @@ class Cursor {
     return mark.start > std::max(reach_ + half(), feed_->done.value_or(mark).start + 2 * half() + kTolerance);
   }
 
+  bool takes_silence() const {
+    return track_ != nullptr && timeline::takes_silence(context_.slots(*track_).newest());
+  }
+
+  // Whether silence comes before the feed's first entry, whose timestamps show that no other is missing.
+  // Padding makes up only for one short step at a time, and for none at the start of a period.
+  bool has_step_to_silence() const {
+    if (!takes_silence() || front() == nullptr || !front()->is_ready() || !feed_->done ||
+        feed_ != last_feed_ || feed_->done->sequence + 1 != feed_->pending.begin()->first)
+      return false;
+    const SegmentTimes mark = front_mark();
+    if (!mark.timestamp || (is_tagged(*front()) && !front()->follows_hole)) return false;
+    const bool may_pad = !is_at_start_ && is_sequel() && context_.slots(*track_).newest().padding == 0s;
+    const Duration until =
+        is_at_start_ ? mark.start : std::min(mark.start, period_->end.value_or(mark.start));
+    return until > reach_ + (may_pad ? media::kLongestStep : kTolerance);
+  }
+
   // The entry for the track's next slot, if the feed has listed it. A pause of all renditions leaves no hole.
   Pending* entry_here() const {
     if (front() == nullptr || !front()->start) return nullptr;
@@ -176,7 +197,7 @@ class Cursor {
     const bool has_hole =
         is_sequel() ? is_beyond_padding(mark) && is_listed_elsewhere(context_, *period_, reach_, mark.start)
                     : mark.start > reach_ + (is_at_start_ ? half() : kTolerance);
-    if (has_hole) return nullptr;
+    if (has_hole || has_step_to_silence()) return nullptr;
     const Slot* twin =
         track_ == nullptr || is_sequel() ? nullptr : twin_of(context_, path_, *period_, reach_);
     if (twin != nullptr && twin->duration > kTolerance && mark.start + kTolerance >= end_of(*twin))
@@ -235,9 +256,18 @@ class Cursor {
     return feed_->doubted || period_->cause == Cause::kTag || at <= period_->start + kTolerance;
   }
 
+  // For a period that a hole has begun.
+  bool is_on_clock_of_period(const SegmentTimes& mark) const {
+    const Duration since = clock_distance({.timestamp = period_->resumes_at}, mark).value_or(0s);
+    return std::chrono::abs(period_->start + since - mark.start) <= media::kLongestStep;
+  }
+
   // Whether a discontinuity must stand before the entry, and none does yet.
   bool needs_period(const Pending& pending) const {
     if (!is_tagged(pending)) return false;
+    if (track_ != nullptr && pending.follows_hole && period_->resumes_at &&
+        !is_on_clock_of_period(front_mark()))
+      return true;
     if (is_at_start_)
       return track_ != nullptr && pending.entry.discontinuity &&
              !is_tag_of_period(pending.start.value_or(reach_));
@@ -258,6 +288,11 @@ class Cursor {
   bool is_period_over() const {
     const Period* next = next_period();
     if (next == nullptr || track_ == nullptr || is_at_start_ || entry_here() != nullptr) return false;
+    // The video's last segment before a hole needs sound, however little of it there is.
+    if (next->resumes_at && takes_silence()) {
+      const Duration own = front() == nullptr ? next->start : front()->start.value_or(next->start);
+      return reach_ + kTolerance >= std::min(own, next->start);
+    }
     if (next->cause == Cause::kTag && front() != nullptr && is_sequel() &&
         front_mark().start <= reach_ + half())
       return true;

@@ -41,9 +41,11 @@ std::optional<std::int64_t> add_run(std::string_view run, std::optional<std::uin
   }
   std::uint64_t length = table.stride == 0 ? std::uint64_t{table.count} * duration.value_or(0) : 0;
   if (!table.has_durations) samples.longest = std::max<std::int64_t>(samples.longest, duration.value_or(0));
+  if (duration < samples.longest) samples.after_longest = plus(samples.after_longest.value_or(0), length);
   for (std::size_t at = 0; at < table.stride * table.count; at += table.stride) {
     earliest = std::min(earliest, plus(composition_offset(at), length));
     const std::uint32_t own = table.has_durations ? number_at(table.rows, at, 4) : duration.value_or(0);
+    samples.after_longest = own >= samples.longest ? 0 : plus(samples.after_longest.value_or(0), own);
     samples.longest = std::max<std::int64_t>(samples.longest, own);
     length += own;
   }

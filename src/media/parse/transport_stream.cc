@@ -166,6 +166,25 @@ Stream with_parameter_set(const UnitReader& units, const Stream& declared) {
   return declared;
 }
 
+// The longest step between the sorted times, and the time after the first hole. Several holes count as one
+// step.
+std::pair<std::int64_t, std::optional<std::int64_t>> holes_in(const std::vector<std::int64_t>& times) {
+  if (times.size() < 2) return {};
+  std::vector<std::int64_t> steps(times.size() - 1);
+  std::transform(times.begin() + 1, times.end(), times.begin(), steps.begin(), std::minus());
+  const auto median = steps.begin() + (std::ssize(steps) - 1) / 2;
+  std::ranges::nth_element(steps, median);
+  std::int64_t missing = 0;
+  std::optional<std::int64_t> first_ends;
+  for (std::size_t at = 1; at < times.size(); ++at) {
+    const std::int64_t step = times[at] - times[at - 1];
+    if (!has_swallowed_hole(step, *median, {.timescale = kMpegTimescale})) continue;
+    missing += step - *median;
+    first_ends = first_ends.value_or(times[at]);
+  }
+  return {std::max(std::ranges::max(steps), *median + missing), first_ends};
+}
+
 std::optional<Samples> samples_of(std::string_view packets, std::uint32_t pid) {
   UnitReader units(packets, pid);
   std::vector<std::int64_t> times;
@@ -175,8 +194,7 @@ std::optional<Samples> samples_of(std::string_view packets, std::uint32_t pid) {
   }
   if (times.empty()) return std::nullopt;
   std::ranges::sort(times);
-  std::int64_t longest = 0;
-  for (std::size_t at = 1; at < times.size(); ++at) longest = std::max(longest, times[at] - times[at - 1]);
+  const auto [longest, hole_ends] = holes_in(times);
   // No frame states its duration. The last of video is taken to be as long as the one before, or as the one
   // before that if a hole lies between them.
   const bool is_video = number_at(units.head(4), 3) >> 4 == 0xE;
@@ -187,7 +205,8 @@ std::optional<Samples> samples_of(std::string_view packets, std::uint32_t pid) {
                  .start = unwrap(times.front(), kMpegWrap / 2),
                  .length = last == 0 ? 0 : times.back() + last - times.front(),
                  .count = static_cast<std::uint32_t>(times.size()),
-                 .longest = longest};
+                 .longest = longest,
+                 .after_longest = hole_ends ? std::optional(times.back() + last - *hole_ends) : std::nullopt};
 }
 
 // Only the first video stream and the first audio stream are read through.

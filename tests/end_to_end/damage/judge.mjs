@@ -106,6 +106,9 @@ export function* clipHasWhatWasOnAir(live, clip, aired, { start, end }) {
   // It has whole segments.
   const strays = clip.filter(({ pictures }) => {
     const all = pictures.flatMap((each) => times.get(each) ?? aired[each]);
+    // Dates count a leap. Past one, a segment's last picture is dated just before the next segment's first.
+    const next = live.find((each) => each.pictures[0] === pictures[pictures.length - 1] + 1);
+    if (next?.date) all.push(next.date);
     return Math.max(...all) < start - CLIP_TOLERANCE || Math.min(...all) > end + CLIP_TOLERANCE;
   });
   const extra = strays.flatMap(({ pictures }) => pictures);
