@@ -69,4 +69,4 @@ Of 2,000 fresh seeds, none then had a wrong listing under push. Without push one
 
 A tag that came after a pause was taken for a restart that reads its playlists back, until a source had used a second number. So a tag that was merely held up could be listed twice (`pause-like-a-restart`).
 The contract forbids a restart under one number, and the two cannot be told apart. Now the sender that keeps the contract gets the right answer, and the rule holds only at fixed URLs.
-The cost is borne by those that break it: of the pinned crash loops under a fixed number, three more have a wrong listing, and three have other ones.
+The cost is borne by those that break it: of the pinned crash loops under a fixed number, three more have a wrong listing, and three have other ones. [That cost was needless](bugs/seeds-without-a-twin.md#a-tag-after-a-pause), and has been taken back.

@@ -132,5 +132,7 @@ It is refused with 409 if it is late or over half covered. Otherwise it is liste
 
 **A silent source at an end.** A source that is overdue when another's end marker falls due has sent what a dead one has, and for that the event must end. If it comes back, it gets 409 under clause 8.
 
+**A run's last segment at a restart.** The next run's first segment must be published within 1 s. Until then, a run whose last segment is held up has sent the same as one that died before it.
+
 **Where a source that leaves the air will cut next.** Its last segments are still being made when the other source's are due. Each rendition therefore changes over at its own nearest cut, by its usual length, and so that its lengths add up to the others'.
-So it can leave out the old source's last segment where the video has one. The new source covers that time, and the reply says "standby", or is 409.
+It waits 0.8 s after the video for a segment that is cut short. After that it can leave out the old source's last segment where the video has one. The new source covers that time, and the reply says "standby", or is 409.

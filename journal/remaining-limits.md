@@ -14,6 +14,8 @@ This was reading alone. Nothing was run, and no fix below has been tried.
 
 ## Those that fail
 
+Since then, [`sent-before-allow`](bugs/sent-before-allow.md) and [the seeds without a twin](bugs/seeds-without-a-twin.md) have been mended. What is left of the first three is in the manual.
+
 | Issue | The argument | Verdict | The fix |
 |---|---|---|---|
 | [`sent-before-allow`](bugs/sent-before-allow.md) | An origin cannot tell when bytes were sent. | **Fails in part.** That covers only what no origin has seen. In the test, one origin has already refused the very segment that another then accepts. The recipe with three copies reaches this when one link is cut. | Remember the highest number that each of a run's playlists had while it was refused, and list nothing up to it after `allow`. That leaves init segments alone, which was the objection. |

@@ -33,6 +33,7 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [`rekey` left certificates valid](certificates-not-revoked.md)
 - [A change was decided twice after a snapshot](change-made-twice.md)
 - [A rendition that joined, came back or lagged as the source changed lost segments, or its ladder](changes-at-once.md)
+- [Seeds that were filed under a proof which was not about them](seeds-without-a-twin.md)
 - [One channel's changing settings held up every channel's revocations](changes-hold-up-revocations.md)
 - [A channel that had given its place away came back without one](channel-returns-without-a-place.md)
 - [Chromium could not play the manual's fMP4 command](chromium-cannot-start.md)

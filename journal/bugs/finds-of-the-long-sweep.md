@@ -17,7 +17,7 @@
 **The judge was wrong once.** In `all_at_once` 1001070 a backup came back on air with a gap that it had declared in its video. Its audio of that time was listed beside the gap, rightly.
 The judge knew no time for a gap, and compared the audio with the video before, which it overlaps by 0.18 s. It now accepts just that: another run lies between, the encoder declared a gap for most of the audio's time, and the video begins that period with a gap of that length.
 
-**Left,** under `unreadable-media`. In `all_at_once` 93000382 such audio returns beside uneven video, and its number puts it 0.4 s off, which its arrival cannot refute. Two tries did not mend that.
+**Left then,** under `unreadable-media`, and [mended since](seeds-without-a-twin.md). In `all_at_once` 93000382 such audio returns beside uneven video, and its number puts it 0.4 s off, which its arrival cannot refute. Two tries did not mend that.
 In `joiners` 93000839 undated subtitles join between two discontinuities, a period late. No fix was tried.
 
 **Cost.** The waits in the table.

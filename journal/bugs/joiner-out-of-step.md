@@ -9,6 +9,6 @@
 
 **Tried.** The second rule everywhere. In `fixed_number/stall` 24000085 an older start's segment then stood in after a newer one's: there, another family means that the times disagree.
 
-**Traced, and left.** In `stall` 65 the video's gap is listed for audio's later time, where all tracks have one. In `backup` 82000064 subtitles enter the backup's period at a switch, and the main's last ones come 0.2 s later.
+**Traced, and [mended later](seeds-without-a-twin.md).** In `stall` 65 the video's gap is listed for audio's later time, where all tracks have one. In `backup` 82000064 subtitles enter the backup's period at a switch, and the main's last ones come 0.2 s later.
 
 **Test.** `BroadcastsThatWentWrong.HaveNoFinding`.

@@ -20,10 +20,8 @@ inline const std::map<std::pair<std::string_view, std::uint64_t>, std::string> k
     {{"stall", 24000076}, "wrong:init"},
     {{"stall", 24000170}, "wrong:no-discontinuity"},
     {{"stall", 26000023}, "untrue:200 wrong:no-discontinuity wrong:order"},
-    {{"storm", 24000188}, "wrong:period-s"},
-    {{"storm", 26000023}, "untrue:200 wrong:init wrong:period-v"},
-    {{"storm", 26000158}, "wrong:period-s"},
-    {{"storm", 29000074}, "wrong:misaligned wrong:order wrong:period-v wrong:slip"},
+    {{"storm", 26000023}, "untrue:200 wrong:init wrong:order"},
+    {{"storm", 29000074}, "wrong:period-v"},
     {{"takeovers", 24000012}, "wrong:misaligned"},
 };
 

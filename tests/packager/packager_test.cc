@@ -84,12 +84,10 @@ TEST_P(Broadcasts, AreListedRightAndGetTrueReplies) {
       const Lines found = lines_of(kept ? tally.kept : tally.broken, prefix);
       const Lines known = recorded(prefix);
       for (const std::string& line : found) fmt::print("open: {}\n", line);
-      if (known.empty()) {
+      if (kept || known.empty()) {
         EXPECT_THAT(found, IsEmpty());
-      } else if (!kept) {
-        EXPECT_KNOWN_ISSUE("unseen-breaches", found, IsEmpty(), known);
       } else {
-        EXPECT_KNOWN_ISSUE("changes-at-once", found, IsEmpty(), known);
+        EXPECT_KNOWN_ISSUE("unseen-breaches", found, IsEmpty(), known);
       }
     }
   }
@@ -201,6 +199,22 @@ constexpr auto kFixedCases = std::to_array<FixedCase>({
     {Naming::kNumbered, "all_at_once", 1001070, "a backup comes back on air with a declared gap"},
     {Naming::kNumbered, "joiners", 93000544, "audio of 1.92 s joins beside video of 2 s"},
     {Naming::kNumbered, "ladders", 93001375, "at a switch, a lender's playlist is ahead of its file"},
+    {Naming::kNumbered, "holes", 100779,
+     "a hole of 38 s begins after the sound's cut, and before the video's"},
+    {Naming::kNumbered, "backup", 82000064, "at a switch, the old source cuts its subtitles short for an ad"},
+    {Naming::kNumbered, "backup", 82000485, "so it does its audio"},
+    {Naming::kNumbered, "takeovers", 82000486,
+     "at a takeover, one variant's playlist is held, and another's file"},
+    {Naming::kNumbered, "all_at_once", 93000382, "audio with no clock returns beside uneven video"},
+    {Naming::kNumbered, "all_at_once", 555000737,
+     "it returns in an ad whose first video is still being made"},
+    {Naming::kNumbered, "stall", 65, "a variant joins after a time that no track has"},
+    {Naming::kNumbered, "stall", 184, "so it does after a restart's first segments"},
+    {Naming::kNewNames, "ladders", 555000537, "a master drops a variant that still lacks its last stand-in"},
+    {Naming::kNewNames, "ladders", 555000788, "it drops one of a standby's run that has yet to go on air"},
+    {Naming::kNewNames, "proxy", 555000800, "a run dies while its only playlist waits to be offered"},
+    {Naming::kNewNames, "stall", 555000411, "a held playlist has an entry that an earlier run has listed"},
+    {Naming::kNewNames, "storm", 555000568, "so has one that was read back"},
     {Naming::kPush, "uplink", 36, "an outage begins between renditions whose segments are long"},
     {Naming::kPush, "uplink", 78, "a main's first video comes in a backlog"},
     {Naming::kPush, "ladders", 357, "a switch brings a dropped variant back before its last stand-in"},
@@ -217,7 +231,7 @@ constexpr auto kFixedCases = std::to_array<FixedCase>({
     {Naming::kNumbered, "hidden_proxy", 7002808, "retries of two segments seem to keep a restart's pace"},
     {Naming::kReusedNames, "storm", 24000143, "a late segment has the bytes of a later run's"},
     {Naming::kNewNames, "storm", 24000116, "a restart's long subtitles come well after its video"},
-    {Naming::kReusedNames, "storm", 24000188, "they have missed the whole of a short life"},
+    {Naming::kFixedNumber, "storm", 24000188, "they have missed the whole of a short life"},
     {Naming::kNewNames, "outage", 9, "a playlist is retried through an outage"},
     {Naming::kNewNames, "proxy", 3, "a dead run's playlist comes late"},
     {Naming::kReusedNames, "crashes", 122, "a one-segment life's playlist overtakes its file"},
@@ -339,9 +353,10 @@ TEST(BroadcastsThatWentWrong, AreNotListedWronglyThoughAFlawIsLeft) {
   }
 }
 
-// Segments wait behind holes at an end, and audio with no clock joins just before a tag.
+// Segments wait behind holes at an end, and audio or subtitles with no clock join just before a tag.
 TEST(BroadcastsThatWentWrong, AreListedWholeAndRightThoughSlowly) {
-  for (const auto& [setting, seed] : {std::pair{"hidden_proxy", 13001220U}, {"joiners", 13002136U}}) {
+  for (const auto& [setting, seed] :
+       {std::pair{"hidden_proxy", 13001220U}, {"joiners", 13002136U}, {"joiners", 93000839U}}) {
     EXPECT_THAT(findings_of({seed, Naming::kNumbered, setting_named(setting)}).examples,
                 testing::Each(testing::Key("flaw:slow")))
         << seed;
@@ -371,13 +386,16 @@ TEST(BroadcastsThatGoWrong, OnlyGetTheirLastStandInLate) {
   }
 }
 
-TEST(BroadcastsThatGoWrong, InASweepOfFreshSeeds) {
-  EXPECT_KNOWN_ISSUE("unreadable-media", kinds_in("joiners", 93000839), IsEmpty(),
-                     Lines{"flaw:needless-discontinuity", "flaw:slow", "wrong:period-a", "wrong:period-s"});
-  EXPECT_KNOWN_ISSUE("unreadable-media", kinds_in("all_at_once", 93000382), IsEmpty(), Lines{"wrong:slip"});
-  EXPECT_KNOWN_ISSUE("late-or-gone", kinds_in("backup", 82000064), IsEmpty(), Lines{"lost:s"});
-  EXPECT_KNOWN_ISSUE("late-or-gone", kinds_in("backup", 82000485), IsEmpty(), Lines{"lost:a"});
-  EXPECT_KNOWN_ISSUE("late-or-gone", kinds_in("takeovers", 82000486), IsEmpty(), Lines{"lost:v"});
+// One seed for each symptom.
+TEST(BroadcastsThatGoWrong, AtARestartThatMeetsLostUploads) {
+  for (const auto& [naming, setting, seed, kind] :
+       {std::tuple{Naming::kNumbered, "proxy", 555000636U, "flaw:gap-in-all"},
+        {Naming::kNumbered, "stall", 555000743U, "flaw:slow"},
+        {Naming::kNumbered, "hidden_proxy", 555000182U, "flaw:late-end"},
+        {Naming::kNumbered, "storm", 555000426U, "flaw:out-of-step"},
+        {Naming::kNewNames, "storm", 555000244U, "lost:v"}}) {
+    EXPECT_KNOWN_ISSUE("changes-at-once", kinds_in(setting, seed, naming), IsEmpty(), Lines{kind}) << seed;
+  }
 }
 
 class Erratic : public testing::TestWithParam<Numbers> {};

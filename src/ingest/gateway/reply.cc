@@ -99,11 +99,20 @@ class Reading {
 
   // By a run before this one at its fixed URL.
   bool was_listed_earlier(Sequence sequence) const {
+    return std::ranges::any_of(name_at(sequence).uses, [&](const Use& use) { return is_listed(use); });
+  }
+
+  // This very entry, where playlists that came out of order have hidden which run it is of.
+  bool is_listed_in_another_run(Sequence sequence) const {
     return std::ranges::any_of(name_at(sequence).uses, [&](const Use& use) {
-      const auto* run = channel_.find<sequencer::Run>(run_key(use.run));
-      const auto* feed = channel_.find<sequencer::InputPlaylist>(feed_key(use.run, whole_.path));
-      return feed != nullptr && sequencer::fate_of(*program_, *run, *feed, use.sequence) == Fate::kListed;
+      return use.sequence == sequence && use.date == whole_.at(sequence).date && is_listed(use);
     });
+  }
+
+  bool is_listed(const Use& use) const {
+    const auto* run = channel_.find<sequencer::Run>(run_key(use.run));
+    const auto* feed = channel_.find<sequencer::InputPlaylist>(feed_key(use.run, whole_.path));
+    return feed != nullptr && sequencer::fate_of(*program_, *run, *feed, use.sequence) == Fate::kListed;
   }
 
   // This outlasts the names.
@@ -121,6 +130,7 @@ class Reading {
       return {};
     const Fate its = fate(sequence);
     if (its == Fate::kListed) return is_this_senders(sequence) ? IngestResult{} : unproved(segment.path);
+    if (its == Fate::kPassed && is_listed_in_another_run(sequence)) return {};
     if (its == Fate::kEnded) return ended(segment.path);
     if (sequence < feed_.floor) {
       return {name_at(sequence).files.empty() ? Kind::kAwaitingBytes : Kind::kLate,

@@ -1,6 +1,7 @@
 // Renditions of named runs that are cut, join, lag or restart differently from each other.
 #include <gmock/gmock.h>
 
+#include "support/known_issue.h"
 #include "support/scripted_runs.h"
 
 namespace tidewave::ingest {
@@ -153,7 +154,6 @@ TEST_F(Alignment, AVariantThatJoinsWithAShortSegmentIsStoodInFor) {
   EXPECT_THAT(listing("v2"), HasSubstr("main.1:v1:11.2"));
 }
 
-// Each process reads the playlists back. The second dies between the two variants' first segments.
 // One number is one process, so the tag is no restart's.
 TEST_F(Alignment, ATagThatIsHeldUpWhileTheRunIsSilentIsListedOnce) {
   constexpr auto kTag = "#EXT-X-DISCONTINUITY";
@@ -170,6 +170,26 @@ TEST_F(Alignment, ATagThatIsHeldUpWhileTheRunIsSilentIsListedOnce) {
   EXPECT_EQ(v2.push(7), 200);
   EXPECT_THAT(listing("v1"), testing::EndsWith("a4 a5 | a6 a7"));
   EXPECT_THAT(listing("v2"), testing::EndsWith("b4 b5 | b6 b7"));
+}
+
+// Its twin, up to the reply for `b6`. Each process reads the playlists back, under one number. The second
+// dies between the two variants' first segments.
+TEST_F(Alignment, VariantsGoOnTogetherAfterAPauseThoughOneLacksAWholeProcess) {
+  constexpr auto kTag = "#EXT-X-DISCONTINUITY";
+  const Encoder v1{
+      .rig = this, .name = "v1", .content = "a", .tags = {{6, kTag}, {7, kTag}}, .label = "@main.1"};
+  const Encoder v2{.rig = this, .name = "v2", .content = "b", .tags = {{6, kTag}}, .label = "@main.1"};
+  put("master.m3u8",
+      "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nv1.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2\nv2.m3u8\n", 0,
+      v1.label);
+  broadcast({v1, v2}, 0, 6);
+  broadcast({v1}, 6, 7);
+  wait(5s);
+  EXPECT_EQ(v2.push(6), 200);
+  EXPECT_EQ(v1.push(7), 200);
+  EXPECT_THAT(listing("v1"), testing::EndsWith("a5 | a6 | a7"));
+  EXPECT_KNOWN_ISSUE("restart-unseen", listing("v2"), testing::EndsWith("b5 | a6 | b6"),
+                     testing::EndsWith("b5 | b6"));
 }
 
 TEST_F(Alignment, ARestartMayMakeItsAudioSegmentsLonger) {

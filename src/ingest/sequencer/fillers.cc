@@ -132,8 +132,9 @@ class Wait {
   // Viewers need a stand-in if the encoder has died, so that waits only if the sender has said that it has
   // more.
   bool may_be_in_backlog() const {
-    return context_.program.air == period_.run && context_.air()->start.is_one_process && !has_stopped() &&
-           (context_.air()->sender_has_more || !lender_for(context_, spot_));
+    return context_.program.air == period_.run && !has_stopped() &&
+           ((context_.air()->start.is_one_process && context_.air()->sender_has_more) ||
+            !lender_for(context_, spot_));
   }
 
   // Whether it has missed its last slot too and sent nothing since, or can send nothing more.
@@ -166,7 +167,7 @@ class Wait {
       // A source that has given way may live on, and still bring this segment.
       const bool may_live = context_.state.runs.at(period_.run).start.source != context_.program.air_source;
       const bool may_come = is_coming && may_live;
-      if (may_live && feed_ == nullptr && !has_lender && !context_.reached(lender_due())) return lender_due();
+      if (may_live && !has_lender && !context_.reached(lender_due())) return lender_due();
       if (has_later_run()) return may_come ? next_due(*feed_) + kSilence : kLongAgo;
       return std::max(listed, is_coming ? next_due(*feed_) : kLongAgo) + kTimeout;
     }
@@ -376,6 +377,10 @@ Hole fate_of_hole(const Context& context, const Spot& hole) {
     if (ready && ready->start + kTolerance < end) return Hole::kWaits;
     if (ready || !newest || newest->end() > middle || !is_sending(context, feed)) continue;
     if (may_splice(&own) && may_splice(&feed) && share_ladder(context, hole.period.run, hole.path, path))
+      return Hole::kWaits;
+    // Nobody plays that time before a variant has it, and its segment may bring a discontinuity.
+    if (context.live_edge() <= middle && context.role(hole.period.run, path).is_main &&
+        !context.role(hole.period.run, hole.path).is_main)
       return Hole::kWaits;
     fate = Hole::kFilled;
   }

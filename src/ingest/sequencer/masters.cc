@@ -192,6 +192,22 @@ timeline::Master made_master(const timeline::Event& event) {
   return master;
 }
 
+bool is_offered_variant(const Context& context, std::string_view path) {
+  const Track* track = find(context.program.tracks, path);
+  return track != nullptr &&
+         std::ranges::count(context.event()->master->variants, track->id, &timeline::Variant::track) > 0;
+}
+
+// At a fixed URL the next run may be the same process, so only an offered variant shows that names have
+// stayed.
+bool is_followed_by_offered(const Context& context) {
+  const auto is_offered = [&](const auto& each) { return is_offered_variant(context, each.first); };
+  return std::ranges::any_of(context.state.runs, [&](const auto& each) {
+    return follows(each.second, *context.air()) &&
+           std::ranges::any_of(context.state.feeds.at(each.first), is_offered);
+  });
+}
+
 // Since when the run on air has been overdue with all offered variants, and has fed only playlists that its
 // master does not name. It may lie ahead.
 StreamClock left_master_at(const Context& context) {
@@ -199,11 +215,7 @@ StreamClock left_master_at(const Context& context) {
   const Run* air = context.air();
   if (event == nullptr || !event->master || air == nullptr) return kNever;
   const Feeds& feeds = context.state.feeds.at(air->start.id);
-  const auto is_offered = [&](std::string_view path) {
-    const Track* track = find(context.program.tracks, path);
-    return track != nullptr &&
-           std::ranges::count(event->master->variants, track->id, &timeline::Variant::track) > 0;
-  };
+  const auto is_offered = [&](std::string_view path) { return is_offered_variant(context, path); };
   // A packager that awaits its reply pauses, and so goes on as another run.
   const Run* before = find(context.state.runs, air->start.continues);
   const Run& first = before == nullptr ? *air : *before;
@@ -264,6 +276,17 @@ std::optional<std::uint32_t> fitting_target(const Context& context) {
   return target > event.policy.target_duration ? std::optional(target) : std::nullopt;
 }
 
+// Before the label's master is replaced. Its runs may have segments to list yet, or go on air later.
+void keep_ladders(const Context& context, const Label& label) {
+  for (auto& [id, feeds] : context.state.feeds) {
+    if (context.state.runs.at(id).start.label != label) continue;
+    for (auto& [path, feed] : feeds) {
+      const Role& role = context.role(id, path);
+      std::tie(feed.ladder, feed.bandwidth) = std::tie(role.ladder, role.bandwidth);
+    }
+  }
+}
+
 }  // namespace
 
 void take_master(Context& context, const Label& label, MasterPlaylist playlist, bool vouched) {
@@ -279,6 +302,7 @@ void take_master(Context& context, const Label& label, MasterPlaylist playlist, 
     return;
   }
   if (!is_new) keep_roles(context);
+  if (!is_new && !label.start) keep_ladders(context, label);
   const bool is_resized = is_new || rendition_count(playlist) != rendition_count(*master.playlist);
   master = {.label = label,
             .playlist = std::make_shared<MasterPlaylist>(std::move(playlist)),
@@ -336,6 +360,10 @@ Roles roles_of(const State& state, const Run& run) {
       roles[std::string(path_in(feeds, variant))] = {!has_video || !is_audio_variant(variant),
                                                      variant.ladder.empty() ? variant.family : variant.ladder,
                                                      variant.bandwidth};
+    }
+    for (const auto& [path, feed] : feeds) {
+      if (!roles.empty() && !feed.ladder.empty())
+        roles.emplace(path, Role{false, feed.ladder, feed.bandwidth});
     }
     if (!roles.empty()) return roles;
   }
@@ -399,9 +427,9 @@ Admission admission_of(const Context& context, RunId run) {
     if (!goes_on_elsewhere(context, since)) return Admission::kNow;
     if (!owes_a_playlist(context, since)) return Admission::kInNextEvent;
   }
-  return context.air()->start.label.start && has_restarted(context.state, *context.air())
-             ? Admission::kNow
-             : Admission::kNotYet;
+  const bool is_over = context.air()->start.label.start ? has_restarted(context.state, *context.air())
+                                                        : is_followed_by_offered(context);
+  return is_over ? Admission::kNow : Admission::kNotYet;
 }
 
 bool renames_all(const State& state, RunId run) {

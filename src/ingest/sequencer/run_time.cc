@@ -166,8 +166,10 @@ class Placer {
              next->cause != Period::Cause::kTakeover &&
              start + mark.duration - std::min(mark.duration, shortest()) / 2 > each.end;
     });
-    // A number stands for one process. At a fixed URL, a restart may hide in the run.
-    if ((has_paused || outlasts_it) && !run_.start.label.start)
+    // A number stands for one process, so a pause alone does not part a tag from the others' of its count. At
+    // a fixed URL, a restart may hide in the run.
+    const bool is_held_up = period != nullptr && run_.start.label.start;
+    if (((has_paused && !is_held_up) || outlasts_it) && !run_.start.is_one_process)
       start = start_of_resumption(last, mark).value_or(start);
     // It is that period's tag and was held up, or it is a restart's. The others' next entries will tell.
     if (period != nullptr && start > period->start && start >= context_.live_edge() &&
@@ -289,6 +291,9 @@ class Placer {
       if (last && mark.sequence - last->sequence <= Sequence{kMostAwaited})
         by_number = last->end() + (mark.sequence - last->sequence - 1) * mark.duration;
     }
+    if (const auto own = last ? by_own_pace(*last, mark) : std::nullopt;
+        own && by_number && !agree(*own, *by_number) && !context_.role(run_.start.id, own_path()).is_main)
+      by_number = own;
     const Duration numbered = by_number.value_or(arrived);
     const Duration most_lag =
         last || (is_like_first && (is_track() || run_.ended_at)) ? kMostLag : kLongestAwaited;
@@ -332,6 +337,16 @@ class Placer {
       feed_.doubted = !is_numbered || !is_level(start, arrived);
     }
     first->second.start = start - before;
+  }
+
+  // Where it begins if the entries since `last` were all as long as these two, and it came when that would be
+  // due.
+  static std::optional<Duration> by_own_pace(const SegmentTimes& last, const SegmentTimes& mark) {
+    const Sequence count = mark.sequence - last.sequence;
+    if (count > Sequence{kMostAwaited} || !agree(last.duration, mark.duration) ||
+        !agree(mark.made - last.made, count * mark.duration))
+      return std::nullopt;
+    return last.end() + (count - 1) * mark.duration;
   }
 
   // Audio of 1.92 s passes for being cut like video of 2 s, but its numbers run ahead. `numbered` is where

@@ -85,13 +85,17 @@ struct InputPlaylist {
   std::pair<Sequence, Duration>
       foretold;         // The last entry that showed a hole, and the step that should follow.
   Duration unlisted{};  // By how much the lengths that it has listed fall short of its timestamps.
+  // As in its Role, if the next run's master has replaced the one that gave it that, as at a fixed URL.
+  std::string ladder;
+  std::uint64_t bandwidth = 0;
 
   bool operator==(const InputPlaylist&) const = default;
 
   TIDEWAVE_TAGS(InputPlaylist, (1, pending), (2, done), (3, is_done_placed), (4, fates), (5, fed),
                 (6, supplied), (7, usual), (8, target), (9, promised), (10, ended), (11, kind), (12, doubted),
                 (13, owes_discontinuity), (14, carried), (15, date_ranges), (16, is_shifted),
-                (17, own_numbers), (18, begins_run), (20, overstated), (21, unlisted), (22, foretold));
+                (17, own_numbers), (18, begins_run), (20, overstated), (21, unlisted), (22, foretold),
+                (30, ladder), (31, bandwidth));
 };
 
 struct Run {

@@ -19,6 +19,18 @@ namespace {
 
 using Cause = Period::Cause;
 
+// Begins a period after a time that no track has. False if nothing changed.
+bool leave_out(Context& context, const Spot& hole) {
+  if (close_open_segments(context, Fate::kPassed)) return true;
+  const Duration end = hole.start + hole.duration;
+  if (!context.begin_period(hole.period.run, Cause::kOutage, end, std::min(context.live_edge(), end)))
+    return false;
+  const Track* own = find(context.program.tracks, hole.path);
+  const Track& track = own == nullptr ? context.program.tracks.begin()->second : *own;
+  context.output.notify(Notice::Kind::kLeftOut, fmt::format("before number {}", context.slots(track).next));
+  return true;
+}
+
 // One track, at the place where its next slot begins.
 class Cursor {
  public:
@@ -311,8 +323,27 @@ class Cursor {
     // A track that has listed too much skips a filler, but not what a source that has given way still brings.
     const bool lives_on = next->cause == Cause::kTakeover && feed_ != nullptr && !feed_->ended &&
                           !context_.reached(next_due(*feed_));
+    if (lives_on && may_be_cut_short()) return false;
     const Duration owed = next->cause == Cause::kTag || (lives_on && shortfall_ < 0s) ? 0s : shortfall_;
     return reach_ + std::max(half() - kTolerance, kTolerance) >= period_->end.value_or(0s) + owed;
+  }
+
+  // Whether its next segment may end with the period, as before an ad. It would then come with the variants'
+  // last.
+  bool may_be_cut_short() const {
+    const Duration end = period_->end.value_or(0s);
+    if (front() != nullptr || reach_ + kTolerance >= end || context_.role(period_->run, path_).is_main)
+      return false;
+    StreamClock came = kNever;
+    for (const auto& [path, track] : context_.program.tracks) {
+      if (!context_.role(period_->run, path).is_main) continue;
+      const timeline::Track& slots = context_.slots(track);
+      Number number = slots.next - 1;
+      while (slots.has(number) && slots.at(number).placement.discontinuity_sequence > period_->id) --number;
+      if (slots.has(number) && (number + 1 < slots.next || end_of(slots.at(number)) + kTolerance >= end))
+        came = std::min(came, slots.at(number).added);
+    }
+    return came == kNever || !context_.reached(came + kSilence);
   }
 
   // Whether a variant that it is level with has its next number in a later period.
@@ -432,12 +463,7 @@ class Cursor {
     const Hole fate = fate_of_hole(context_, hole);
     if (fate != Hole::kLeftOut)
       return fate == Hole::kFilled && fill(filler_at(context_, hole, missing), missing);
-    if (close_open_segments(context_, Fate::kPassed)) return true;
-    if (context_.begin_period(period_->run, Cause::kOutage, end, std::min(context_.live_edge(), end))) {
-      context_.output.notify(Notice::Kind::kLeftOut,
-                             fmt::format("before number {}", context_.slots(*track_).next));
-      return true;
-    }
+    if (leave_out(context_, hole)) return true;
     // The period begins there already, so what is missing has no length.
     if (front()->is_ready()) return false;
     pop_entry(*feed_, Fate::kPassed, true);
@@ -458,8 +484,9 @@ class Cursor {
 // Whether only its arrival puts a joiner's first entry just after the last discontinuity. It is from before
 // that if its next entry has a tag.
 bool may_precede_tag(const Period& period, const InputPlaylist& feed, const SegmentTimes& mark) {
-  return feed.doubted && period.cause == Cause::kTag && !period.end &&
-         !feed.pending.at(mark.sequence).entry.discontinuity && mark.end() < period.start + kTimeout;
+  return feed.doubted && period.cause == Cause::kTag && !feed.pending.at(mark.sequence).entry.discontinuity &&
+         mark.end() < period.start + kTimeout &&
+         (!period.end || mark.end() < (period.start + *period.end) / 2);
 }
 
 // The period that has the entry's time, if one is still kept.
@@ -531,6 +558,18 @@ bool waits_in_earlier_run(const Context& context, const std::string& path, const
   });
 }
 
+// The time between the live edge and a joiner's first entry, if it has lost entries before that. Once it is
+// listed, that time could only be gaps in all tracks.
+std::optional<Spot> hole_before(const Context& context, const std::string& path, const Period& period,
+                                const SegmentTimes& first) {
+  const InputPlaylist& feed = *context.feed(period.run, path);
+  const Duration edge = context.live_edge();
+  if (period.end || context.program.tracks.empty() || feed.doubted || !feed.done ||
+      first.start <= edge + first.duration / 2)
+    return std::nullopt;
+  return Spot{path, period, edge, first.start - edge};
+}
+
 // For a playlist of a run that is or was on air, and that is no track yet.
 bool join(Context& context, RunId run, const std::string& path, InputPlaylist& feed, bool may_fill) {
   const Period* period = nullptr;
@@ -550,6 +589,11 @@ bool join(Context& context, RunId run, const std::string& path, InputPlaylist& f
   if (must_wait(context, path, *period, *first) || waits_in_earlier_run(context, path, *period)) return false;
   if (may_precede_tag(*period, feed, *first) && feed.pending.size() == 1 && is_sending(context, feed))
     return false;
+  if (const std::optional<Spot> hole = hole_before(context, path, *period, *first)) {
+    const Hole fate = may_fill ? fate_of_hole(context, *hole) : Hole::kWaits;
+    if (fate == Hole::kWaits) return false;
+    if (fate == Hole::kLeftOut && leave_out(context, *hole)) return true;
+  }
   if (is_outside_ladder(context, {path, *period, first->start, first->duration})) {
     pop_entry(feed, Fate::kPassed, true);
     return true;

@@ -64,6 +64,16 @@ TEST_F(PlacementTwins, ABackupThatIsSilentAtAnEndMayBeDeadOrHeldUp) {
   EXPECT_KNOWN_ISSUE("late-or-gone", backup.push(3), 200, 409);
 }
 
+TEST_F(PlacementTwins, ARunThatHasRestartedMayHaveDiedBeforeItsLastSegmentOrHaveSentIt) {
+  const Encoder first{.rig = this, .content = "a", .label = "@main.1"};
+  broadcast({first}, 0, 3);
+  // The restart's segment must be published within 1 s. This is all that a run sends which died after 2.
+  wait(3s);
+  EXPECT_EQ(first.as("@main.2").holding("b").push(0), 200);
+  EXPECT_EQ(listed(0), "a0 a1 a2 | b0");
+  EXPECT_KNOWN_ISSUE("late-or-gone", first.push(3), 200, 409);
+}
+
 // Its only segment, of half a second, comes at 9 s. An ad has begun at 8 s.
 TEST_F(PlacementTwins, AudioWithNoClockMayJoinJustBeforeOrJustAfterATag) {
   has_dates = false;

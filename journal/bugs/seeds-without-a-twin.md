@@ -1,0 +1,58 @@
+# Seeds that were filed under a proof which was not about them
+
+**Found by** [an independent reader (a model)](../remaining-limits.md), who saw that six random broadcasts were pinned under limits without a twin. Each turned out to have a plain cause. A sweep of fresh seeds then showed four more causes.
+
+| Seed | How it showed | Cause | Fix |
+|---|---|---|---|
+| `holes` 100779 | In a hole of 38 s, the video got a gap, and its segment 409 | The time in which nothing of a run came counted as one rendition's lag, unless the run was known to be one process | It never counts if no stand-in is to be had |
+| `backup` 82000064 and 82000485 | At a switch, the old source's last subtitles or audio were left out | The track changed over by its usual length, but the source cut it short for an ad | It waits until 0.8 s after the variants' last segment, while the source lives |
+| `takeovers` 82000486 | One variant got a gap while its sibling waited for the same time | Only a dropped variant waited for a lender | Every variant does |
+| `joiners` 93000839 | Undated subtitles joined a period late | A joiner just after a tag waits for its second entry, but stopped waiting once another tag came | It waits on, if it lies in the period's first half |
+| `all_at_once` 93000382 | Undated audio returned 0.4 s off | Its 1.92 s passed for uneven video's 2 s, so it took the video's place for that number | Its own lengths count first, if its own arrivals agree with them |
+| `stall` 65 and 184 | Every track had a gap at one number | A joiner that had lost entries was listed beyond the live edge, so the time between could no longer be left out | It treats that time as any track treats a hole |
+| `all_at_once` 555000737 | Audio returned in the period before an ad | It filled its hole while a long video segment, which had the tag, was still being made | It waits for a variant that is still sending |
+| `new_names/ladders` 555000537 and 555000788 | A dropped variant got gaps | At a fixed URL, the next run's master replaces the one that gave it its ladder | Each feed keeps its ladder then |
+| `new_names/proxy` 555000800 | A run's only segment was lost | A playlist that is not offered waits, in case all have new names. At a fixed URL, a restart did not end that wait | A later run with an offered variant ends it |
+| `new_names/stall` 555000411, `storm` 555000568 | A published segment was said to be too late | The reply looked only at the run that the held playlist was put in | It looks for the same entry in the others |
+
+Seeds with no naming are of `numbered`. `BroadcastsThatWentWrong.*` plays them all.
+
+## A tag after a pause
+
+[One number is one process](../holes.md#one-number-is-one-process) had switched off all inference of a restart in numbered runs, and five pinned crash loops under a fixed number got worse.
+The twin that it rested on is narrower: a tag that another rendition has had, with the same count. Only that one is now taken at its word. A tag that no rendition has had, or whose entry far outlasts the period, is placed as before.
+
+`open-findings.txt` is again what it was before that change, less seed 65. `storm` 24000188 and 26000158 are right, and 26000023 and 29000074 have no wrong answer that they lacked then.
+The twin itself cannot be had both ways. `Alignment.*` plays both sides, and the one that breaks the contract is pinned as `restart-unseen`.
+
+## Figures
+
+All 156 families of `simulate_ingest`, on the same 1,000 seeds from 555,000,001. Four of the causes above were found in that block, so the second row of each pair is no fresh rate.
+
+| Broadcasts | Code | Wrong | Untrue | Flawed | Segments lost |
+|---|---|---|---|---|---|
+| 121,072 that keep the contract | Before | 5 | 2 | 272 | 22 of 7.9 million |
+| | After | 0 | 0 | 260 | 17 |
+| 34,928 that break it | Before | 433 | 411 | 580 | 5,578 |
+| | After | 410 | 411 | 556 | 5,585 |
+
+A gap in all tracks fell from 15 broadcasts to 2.
+
+**What got worse.** In `storm` 555000644 a segment now takes 5.0 s. Without the wait for a variant it does not, but then 555000737 is listed wrongly. In `stall` 555000743 a wait of 5.5 s has replaced a gap in all tracks.
+Of those that break the contract, `fixed_number/storm` 555000460 is newly wrong, though that family's wrong broadcasts fell from 44 to 39. `fixed_number/ladders` has one more flawed broadcast, and one fewer wrong one.
+
+**Wrong guesses.** `stall` 65 was taken for audio that filled its hole too soon. That wait did not mend it, and was dropped, until the sweep showed that it had mended 555000737.
+A joiner was first held only if a track had listed entries past its time. In seed 65 those playlists are lost, and the joiner's own lost entries are the better evidence.
+
+## What is left
+
+Seven seeds still lose a segment. One is pinned under `changes-at-once`, and each of the others is like a twin of [`late-or-gone`](../ingest-placement.md#what-cannot-be-known):
+
+| Seed | What came after viewers had gone on |
+|---|---|
+| `all_at_once` 555000129 and 555000184 | Subtitles of 10 s, from a rendition that had been silent |
+| `takeovers` 555000415 | A backup that was silent at an end |
+| `push/takeovers` 555000222, `push/storm` 555000891 | A run's last segments, after the next run's first |
+| `push/uplink` 555000694 | Audio at a takeover, where the old source's video was cut later than usual |
+
+`changes-at-once` keeps what has no proof, with one seed for each symptom: a gap in all tracks, a wait of over 5 s, a late end, a variant out of step, and a new variant's segment that only the next start lists.
