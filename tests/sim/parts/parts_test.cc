@@ -221,11 +221,12 @@ TEST(Parts, MakeASwitchRepeatNoMoreThanASegment) {
   EXPECT_THAT(rig.listed(0), testing::StartsWith("0-3 4-7 8-11* 12-15* | 12-15"));
 }
 
-TEST(Parts, AddNoTimeOverManySwitches) {
+// `apart` is how much later the backup cuts its segments.
+Duration added_by_seven_switches(Duration apart) {
   PartsRig rig;
   const Duration began = rig.world.elapsed();
   const auto main = rig.start(rig.direct());
-  rig.world.run_for(1s);
+  rig.world.run_for(apart);
   const auto backup = rig.start(rig.direct(Way::kCopies, "backup"));
   rig.world.run_for(8s);
   for (int nth = 0; nth < 7; ++nth) {
@@ -235,7 +236,15 @@ TEST(Parts, AddNoTimeOverManySwitches) {
   Duration surplus = began - rig.world.elapsed();
   const timeline::Track& track = *rig.event().tracks[0];
   for (auto number = track.first; number < track.next; ++number) surplus += track.at(number).duration;
-  EXPECT_KNOWN_ISSUE("switches-repeat-parts", surplus / 1ms, /*wanted=*/testing::Le(2000),
+  return surplus;
+}
+
+// At half a segment apart, jitter rounds each switch either way, so that timing alone may add nothing.
+TEST(Parts, AddNoTimeOverManySwitches) {
+  Duration most{};
+  for (const Duration apart : {300ms, 600ms, 900ms, 1000ms, 1100ms, 1400ms, 1700ms})
+    most = std::max(most, added_by_seven_switches(apart));
+  EXPECT_KNOWN_ISSUE("switches-repeat-parts", most / 1ms, /*wanted=*/testing::Le(2000),
                      /*today=*/testing::Le(9700));
 }
 
