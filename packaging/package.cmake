@@ -25,8 +25,8 @@ foreach(role origin shield edge router)
   endif()
   set(capabilities CAP_NET_BIND_SERVICE)
   if(role STREQUAL edge)
-    # For attaching the XDP program. The edge gives them up before it opens a port.
-    string(APPEND capabilities " CAP_BPF CAP_PERFMON CAP_NET_ADMIN")
+    # For the XDP program and the direct transport. Without the latter, the edge gives them up before it opens a port.
+    string(APPEND capabilities " CAP_BPF CAP_PERFMON CAP_NET_ADMIN CAP_NET_RAW")
   endif()
   set(unit ${PROJECT_BINARY_DIR}/tidewave-${role}@.service)
   install(CODE "

@@ -91,7 +91,8 @@ struct Settings {
     visit.text(
         "network_cards", network_cards,
         "The cards by which viewers' packets arrive, like \"eth0, eth1\", or \"none\". The edge attaches its "
-        "XDP program to them. Under the package's unit, \"auto\" is every physical card that is up. "
+        "XDP program to them. Under the package's unit, \"auto\" is the physical cards with a driver on "
+        "which it has been tried. "
         "A change needs a restart of the service.");
     visit.size("cache_memory", cache_memory, {std::uint64_t{1} << 20, std::uint64_t{1} << 40},
                "The most memory that cached segments take. Unless set, no more than half of the machine's or "

@@ -142,8 +142,11 @@ class EdgeService final : public Service, public Node {
     for (net::Loop& loop : other_loops_) listeners_.emplace_back(loop, host_.metrics());
     direct_.resize(listeners_.size());
     if (configuration.settings.transport == "direct") {
-      if (const Result<> opened = open_direct_transport(); !opened)
-        return fail(R"(transport = "direct" cannot start: {})", opened.error().message);
+      direct_opened_ = open_direct_transport();
+      if (!direct_opened_) {
+        std::ranges::fill(direct_, nullptr);
+        log::warn("the direct transport is off", {{"reason", direct_opened_.error().message}});
+      }
     }
 
     edge::Ports ports{
@@ -187,6 +190,8 @@ class EdgeService final : public Service, public Node {
     status.figures["bytes_sent"] = host_.metrics().counter(kBytesSent).Value();
     status.figures["connections"] = connections();
     for (const std::string& what : missing_tuning_) status.figures[kLacks + what] = 1;
+    if (const std::string why = why_not_direct(); !why.empty())
+      status.problems.push_back({.text = "uses the kernel's TCP in place of the direct transport: " + why});
     return status;
   }
 
@@ -227,7 +232,8 @@ class EdgeService final : public Service, public Node {
 
   Result<> open_direct_transport() {
     if (!host_.xdp()) return fail(host_.xdp().error());
-    const auto guard = net::direct::ResetGuard::start();
+    if (host_.xdp()->cards().empty()) return fail("it needs a network card, so name one in `network_cards`");
+    const auto guard = net::direct::ResetGuard::start(host_.xdp()->links());
     if (!guard) return fail(guard.error());
     for (std::size_t index = 0; index < listeners_.size(); ++index) {
       auto transport = net::direct::Transport::open(listeners_[index].loop(), index, *host_.xdp(), *guard);
@@ -235,6 +241,14 @@ class EdgeService final : public Service, public Node {
       direct_[index] = *std::move(transport);
     }
     return {};
+  }
+
+  std::string why_not_direct() const {
+    if (!direct_opened_) return direct_opened_.error().message;
+    for (const auto& transport : direct_) {
+      if (std::string obstacle = transport ? transport->obstacle() : ""; !obstacle.empty()) return obstacle;
+    }
+    return "";
   }
 
   // With TLS once that has been loaded.
@@ -284,6 +298,7 @@ class EdgeService final : public Service, public Node {
   std::unique_ptr<Disk> cache_disk_;
   std::unique_ptr<edge::Edge> edge_;
   std::vector<std::shared_ptr<net::direct::Transport>> direct_;  // For each loop. Null with the kernel's TCP.
+  Result<> direct_opened_;
   std::deque<Listeners> listeners_;
   std::vector<std::jthread> threads_;
   const std::vector<std::string> missing_tuning_ =

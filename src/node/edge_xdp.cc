@@ -1,15 +1,26 @@
 #include "node/edge_xdp.h"
 
+#include <fcntl.h>
 #include <linux/capability.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
+#include <csignal>
+#include <cstring>
+
+#include "base/text.h"
 #include "config/sites.h"
 #include "edge/settings.h"
 
 namespace tidewave::node {
 namespace {
+
+// With them, whoever took over the process could read the kernel's memory and the machine's traffic.
+constexpr std::array kXdpCapabilities{CAP_BPF, CAP_PERFMON, CAP_NET_ADMIN, CAP_NET_RAW};
+// The ResetGuard of an edge that has just died keeps its cards until it has sent each viewer a reset.
+constexpr Duration kPredecessorsResets = 2s;
 
 // The calling thread's.
 struct Capabilities {
@@ -32,52 +43,97 @@ struct Capabilities {
   std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> sets{};
 };
 
-Result<std::vector<net::Card>> cards_of(const Setup& setup) {
-  const std::string names = setup.settings<edge::Settings>().network_cards;
+void give_up_xdp_privileges() {
+  for (const int capability : kXdpCapabilities) Capabilities().give_up(capability);
+}
+
+Result<std::vector<net::Card>> cards_of(const std::string& names) {
   if (names != "auto") return net::find_cards(names == "none" ? "" : names);
-  if (config::is_loopback_host(setup.self.host)) return std::vector<net::Card>();
   // Root has every capability whatever it runs, but an ambient one was granted to this service on purpose.
   if (prctl(PR_CAP_AMBIENT, PR_CAP_AMBIENT_IS_SET, CAP_NET_ADMIN, 0, 0) != 1)
     return fail("it needs the capabilities that the package's unit grants, or root and `network_cards`");
-  std::vector<net::Card> cards = net::physical_cards();
-  if (cards.empty()) return fail("no physical network card is up, so name the device in `network_cards`");
-  return cards;
+  return net::tried_cards();
+}
+
+Result<net::Xdp> inherit_or_attach(const XdpPlan& plan) {
+  const Result<std::vector<net::Card>> cards = cards_of(plan.network_cards);
+  std::optional<net::Xdp> inherited = net::Xdp::inherit(cards.value_or(std::vector<net::Card>()), plan.ports);
+  if (!cards) return fail(cards.error());
+  if (!inherited) return net::Xdp::attach(*cards, plan.ports, plan.is_direct ? kPredecessorsResets : 0s);
+  // Without the privileges this fails, and the old program goes on filtering.
+  std::ignore = inherited->renew(plan.ports);
+  return *std::move(inherited);
+}
+
+std::string plan_text(const XdpPlan& plan) {
+  return fmt::format("{} {} {} {}", plan.ports[0], plan.ports[1], plan.is_direct, plan.network_cards);
+}
+
+XdpPlan parse_plan(std::string_view text) {
+  XdpPlan plan;
+  for (std::uint16_t& port : plan.ports)
+    port = parse_number<std::uint16_t>(take_until(text, ' ')).value_or(0);
+  plan.is_direct = take_until(text, ' ') == "true";
+  plan.network_cards = text;
+  return plan;
 }
 
 }  // namespace
 
-Result<net::Xdp> attach_edge_xdp(const Setup& setup) {
-  const net::ViewerPorts ports{setup.self.port, setup.self.tls_port};
-  const Result<std::vector<net::Card>> cards = cards_of(setup);
-  std::optional<net::Xdp> inherited = net::Xdp::inherit(cards.value_or(std::vector<net::Card>()), ports);
-  Result<net::Xdp> xdp = cards.and_then([&](const std::vector<net::Card>& found) -> Result<net::Xdp> {
-    if (inherited) return *std::move(inherited);
-    return net::Xdp::attach(found, ports);
-  });
-  // The direct transport needs two of them for each connection, and all for a restart.
-  if (setup.settings<edge::Settings>().transport == "direct") return xdp;
-  // With them, whoever took over the process could read the kernel's memory and the machine's traffic.
-  for (const int capability : {CAP_BPF, CAP_PERFMON, CAP_NET_ADMIN, CAP_NET_RAW})
-    Capabilities().give_up(capability);
+XdpPlan XdpPlan::of(const Setup& setup) {
+  const auto settings = setup.settings<edge::Settings>();
+  const bool needs_none = settings.network_cards == "auto" && config::is_loopback_host(setup.self.host);
+  return {.ports = {setup.self.port, setup.self.tls_port},
+          .is_direct = settings.transport == "direct",
+          .network_cards = needs_none ? "none" : settings.network_cards};
+}
+
+Result<net::Xdp> attach_edge_xdp(const XdpPlan& plan) {
+  Result<net::Xdp> xdp = inherit_or_attach(plan);
+  // The direct transport needs CAP_NET_ADMIN for each connection, and all of them for a restart.
+  const bool can_go_direct = plan.is_direct && xdp && xdp->object() && Capabilities().has(CAP_NET_RAW);
+  if (!can_go_direct) give_up_xdp_privileges();
   return xdp;
 }
 
-Result<> can_restart_with_transport(const Setup& setup) {
-  if (setup.settings<edge::Settings>().transport != "direct") return {};
-  if (!Capabilities().has(CAP_NET_RAW) || !Capabilities().has(CAP_NET_ADMIN)) {
-    return fail(
-        R"(transport = "direct" needs CAP_NET_RAW and CAP_NET_ADMIN, which this process lacks or has )"
-        "given up; grant them, and restart the service");
-  }
-  const Result<std::vector<net::Card>> cards = cards_of(setup);
-  if (cards && !cards->empty()) return {};
-  return fail(R"(transport = "direct" cannot start: {})",
-              cards ? "name a card in `network_cards`" : cards.error().message);
+bool has_xdp_privileges() {
+  return std::ranges::any_of(kXdpCapabilities, [](int capability) { return Capabilities().has(capability); });
 }
 
-std::vector<int> descriptors_for_successor(const net::Xdp& xdp) {
-  // One that still has the privileges loads its own.
-  return Capabilities().has(CAP_BPF) ? std::vector<int>() : xdp.bequeath();
+Result<XdpPlan> learn_without_privileges(const std::function<Result<XdpPlan>()>& learn) {
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) return fail("cannot make a pipe: {}", std::strerror(errno));
+  const net::Socket reading(ends[0]);
+  net::Socket writing(ends[1]);
+  const pid_t parent = getpid();
+  const pid_t child = fork();
+  if (child < 0) return fail("cannot start a process: {}", std::strerror(errno));
+  if (child == 0) {
+    give_up_xdp_privileges();
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    if (getppid() != parent) _exit(1);
+    const Result<XdpPlan> plan = learn();
+    const std::string text = plan ? "+" + plan_text(*plan) : "-" + plan.error().message;
+    _exit(write(writing.descriptor(), text.data(), text.size()) < 0 ? 1 : 0);
+  }
+  writing = net::Socket();
+  std::string text;
+  std::array<char, 4096> buffer{};
+  for (ssize_t size = 0; (size = read(reading.descriptor(), buffer.data(), buffer.size())) > 0;)
+    text.append(buffer.data(), size);
+  waitpid(child, nullptr, 0);
+  std::string_view rest = text;
+  if (take_prefix(rest, "+")) return parse_plan(rest);
+  return fail("{}", take_prefix(rest, "-") ? rest : "the process that was to join has ended");
+}
+
+Result<> foresee_edge_xdp(const config::Cluster& cluster) {
+  const bool is_left_to_auto =
+      std::ranges::any_of(cluster.with_role(config::Role::kEdge), [&](const auto* edge) {
+        return XdpPlan::of({cluster, *edge}).network_cards == "auto";
+      });
+  if (const auto tried = net::tried_cards(); is_left_to_auto && !tried) return fail(tried.error());
+  return net::Xdp::load().map([](const net::BpfObject&) {});
 }
 
 }  // namespace tidewave::node

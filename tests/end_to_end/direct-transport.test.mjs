@@ -16,7 +16,7 @@ import { TOP, testCardCommand } from "./support/test-card.mjs";
 import { Session } from "./support/viewer.mjs";
 
 const DIRECT = "tidewave_edge_direct_connections";
-const FAR_ADDRESS = "10.78.0.12";
+const FAR_ADDRESS = "192.0.2.12";
 
 /**
  * The first machine reaches the second's far addresses through a router with a small MTU.
@@ -146,14 +146,7 @@ async function watchDirectly(t) {
     }
   });
 
-  await t.test("it starts again, but not without the privileges", async () => {
-    for (const capability of ["net_raw", "net_admin"]) {
-      const limits = words(`setpriv --bounding-set -sys_admin,-${capability} --inh-caps -all`);
-      const { prefix } = machines[0];
-      const child = workspace.start([...prefix, ...limits, ...edge.entry.command.slice(prefix.length)]);
-      assert.equal(await child.ended, 1);
-      assert.match(child.output, new RegExp(`"direct" cannot start: .*CAP_${capability.toUpperCase()}`));
-    }
+  await t.test("it starts again", async () => {
     await edge.restart();
     await curl("--http1.1");
   });

@@ -1,10 +1,12 @@
 // An edge with and without the capabilities that the package's unit grants, in a network namespace of its own.
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { readFile, readdir, writeFile } from "node:fs/promises";
+import { createServer } from "node:net";
 import { test } from "node:test";
 
 import { Operator, pidOf, printed } from "./support/operator.mjs";
-import { until } from "./support/process.mjs";
+import { freePorts, until } from "./support/process.mjs";
 
 const BPF_PERFMON_AND_NET_ADMIN = (1n << 39n) | (1n << 38n) | (1n << 12n);
 
@@ -65,15 +67,16 @@ for (const capabilities of ["-all,+bpf,+perfmon,+net_admin", "-all"]) {
         assert.equal(await capabilitiesOf(`${pid}/task/${thread}`), 0n);
     }
 
-    // It could not start on the direct transport now, so it must not stop.
+    // It cannot have the direct transport now, so it must come back without.
     const file = await readFile(operator.path("cluster.toml"), "utf8");
     await writeFile(
       operator.path("cluster.toml"),
       file.replace('name = "edge-0"', '$&\ntransport = "direct"'),
     );
+    await operator.run(`${inside} tidewave restart edge-0`);
     assert.match(
-      await operator.run(`${inside} tidewave restart edge-0`, 1),
-      /CAP_NET_RAW.*restart the service/,
+      await operator.run(`${inside} tidewave status || true`),
+      /edge-0: uses the kernel's TCP.*(CAP_|BTF)/,
     );
     assert.deepEqual(await lacks(), before);
 
@@ -94,4 +97,49 @@ test("as root, an edge with a public address takes no card unless it is named", 
   await printed(operator.start(`${inside} tidewave up`), /nodes are ready/);
   assert.match((await lacks()).join(), /root and `network_cards`/);
   assert.equal(await isAttached(), false);
+});
+
+for (const driver of ["ixgbe", "veth"]) {
+  test(`by default, a card of ${driver} has the program only if that has been tried`, { skip }, async (t) => {
+    const { operator, inside, lacks, isAttached } = await prepare(t, (file) =>
+      file.replaceAll('"127.0.0.1"', '"192.0.2.1"\nlisten = "::"\nadmin_listen = "::"'),
+    );
+    await operator.run(`${inside} ip link add card index 7 up type veth`);
+    await operator.run(`${inside} ip address add 192.0.2.1/32 dev lo`);
+    await writeFile(
+      operator.path("posing.sh"),
+      `mount -t tmpfs none /sys/class/net; (cd /sys/class/net; mkdir -p card/device; cd card
+      echo 7 > ifindex; echo 1 > type; echo 0x1003 > flags; ln -s drivers/${driver} device/driver); exec "$@"`,
+    );
+    const posing = `${inside} unshare --mount sh -e posing.sh`;
+    const capabilities = "-all,+bpf,+perfmon,+net_admin";
+    const limits = `--securebits +noroot --inh-caps ${capabilities} --ambient-caps ${capabilities}`;
+    await printed(operator.start(`${posing} setpriv ${limits} tidewave up`), /nodes are ready/);
+    const isTried = driver === "veth";
+    assert.equal(await isAttached(), isTried);
+    for (const text of [(await lacks()).join(), await operator.run(`${posing} tidewave check`)])
+      assert.equal(/not been tried with \w+, the driver of card/.test(text), !isTried, text);
+  });
+}
+
+test("a joining edge has given its capabilities up when it first calls a shield", { skip }, async (t) => {
+  const operator = await Operator.begin(t);
+  await operator.run("tidewave init --dir . --base-port 0");
+  await operator.up();
+  await operator.run("tidewave invite --site site-0 > main.token");
+  const shield = createServer().listen(0, "127.0.0.1");
+  t.after(() => shield.close());
+  await once(shield, "listening");
+  const { port } = /** @type {import("node:net").AddressInfo} */ (shield.address());
+  const called = once(shield, "connection");
+  operator.start(
+    `tidewave edge --join http://127.0.0.1:${port} --token-file main.token --base-port ${await freePorts()}`,
+  );
+  const [call] = await called;
+  t.after(() => call.destroy());
+  const caller = /pid=(\d+)/.exec(
+    await operator.run(`ss -Htnp sport = :${call.remotePort} dport = :${port}`),
+  )?.[1];
+  for (const thread of await readdir(`/proc/${caller}/task`))
+    assert.equal((await capabilitiesOf(`${caller}/task/${thread}`)) & BPF_PERFMON_AND_NET_ADMIN, 0n);
 });

@@ -35,6 +35,11 @@ Result<> RunningEdge::check_running(const Setup& setup) {
                   trim(std::string_view(log).substr(log.size() - std::min(log.size(), kLogQuoted))));
     }
   }
+  if (!setup.contender.direct) return {};
+  // Its figures would be those of the kernel's TCP.
+  const std::string log = config::read_file(log_of(setup)).value_or("");
+  if (const std::size_t at = log.find("the direct transport is off"); at != std::string::npos)
+    return fail("{}", log.substr(at, log.find('\n', at) - at));
   return {};
 }
 

@@ -45,7 +45,7 @@ struct Setup {
 struct RunningEdge {
   // Starts one of the edge's own processes, on its cores.
   Result<> start(const Setup& setup, std::vector<std::string> command);
-  // Fails, and quotes the log, if any process has ended.
+  // Fails, and quotes the log, if any process has ended, or the direct transport is off though asked for.
   Result<> check_running(const Setup& setup);
   ProcessFamily family() const;
 

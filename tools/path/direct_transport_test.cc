@@ -1,10 +1,48 @@
 // The HTTP server on the direct transport, over a path that loses packets, to the kernel's TCP and OpenSSL.
+#include <linux/if_ether.h>
+#include <linux/if_packet.h>
+#include <net/if.h>
+#include <netinet/in.h>
+
 #include "net/direct/transport.h"
 #include "net/tls/tls_fixture.h"
 #include "path/path.h"
 
 namespace tidewave::path {
 namespace {
+
+// Sees what the servers' card sends.
+class Tap {
+ public:
+  explicit Tap(const Path& path) {
+    const Namespace::Entered entered(path.servers());
+    socket_ = net::Socket(socket(AF_PACKET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+    const sockaddr_ll card{.sll_family = AF_PACKET,
+                           .sll_protocol = htons(ETH_P_ALL),
+                           .sll_ifindex = static_cast<int>(if_nametoindex("card"))};
+    EXPECT_EQ(bind(socket_.descriptor(), reinterpret_cast<const sockaddr*>(&card), sizeof card), 0);
+  }
+
+  // Their headers, for as many as the socket holds.
+  std::vector<net::tcp::Segment> sent() const {
+    std::vector<net::tcp::Segment> segments;
+    std::string packet(1 << 16, '\0');
+    sockaddr_ll from{};
+    socklen_t size = sizeof from;
+    while (recvfrom(socket_.descriptor(), packet.data(), packet.size(), 0, reinterpret_cast<sockaddr*>(&from),
+                    &size) > 0) {
+      const auto incoming = net::tcp::parse_ip(packet);
+      if (from.sll_pkttype != PACKET_OUTGOING || !incoming) continue;
+      net::tcp::Segment& segment = segments.emplace_back(net::tcp::parse_segment(incoming->tcp).value());
+      segment.payload = {};
+      segment.ip_id = static_cast<std::uint8_t>(packet[4]) << 8 | static_cast<std::uint8_t>(packet[5]);
+    }
+    return segments;
+  }
+
+ private:
+  net::Socket socket_;
+};
 
 class DirectTransport : public net::TlsFixture {
  protected:
@@ -53,6 +91,13 @@ class DirectTransport : public net::TlsFixture {
     client.send(net::get("/hold"));
     EXPECT_TRUE(eventually([&] { return !handler.held.empty(); }));
     return handler.held.at(0);
+  }
+
+  static int error_of(const net::Socket& socket) {
+    int error = 0;
+    socklen_t size = sizeof error;
+    getsockopt(socket.descriptor(), SOL_SOCKET, SO_ERROR, &error, &size);
+    return error;
   }
 
   std::unique_ptr<Path> path;
@@ -173,10 +218,7 @@ TEST_F(DirectTransport, ReadsOnWhenThePortClosesOverAnUndeliveredReply) {
   EXPECT_TRUE(client.is_closed());
   EXPECT_EQ(client.last_error, SSL_ERROR_ZERO_RETURN);
   idle_for(100ms);
-  int error = 0;
-  socklen_t size = sizeof error;
-  getsockopt(client.socket().descriptor(), SOL_SOCKET, SO_ERROR, &error, &size);
-  EXPECT_EQ(error, 0);
+  EXPECT_EQ(error_of(client.socket()), 0);
 }
 
 TEST_F(DirectTransport, ChargesAndThenDropsAClientThatDoesNotRead) {
@@ -198,6 +240,65 @@ TEST_F(DirectTransport, NoticesAResetWhileARequestWaits) {
   client.socket().discard_on_close();
   client.close();
   EXPECT_TRUE(eventually([&] { return responder.client_gone(); }));
+}
+
+TEST_F(DirectTransport, DoesNotResetAViewerWhoKeepsItsEndOpen) {
+  net::SecureClient client = viewer();
+  ASSERT_TRUE(goes_direct(client));
+  EXPECT_TRUE(is_whole(client.ask(request(10, "Connection: close\r\n")), 10));
+  EXPECT_TRUE(all_closed());
+  idle_for(6s);
+  EXPECT_EQ(error_of(client.socket()), 0);
+}
+
+TEST_F(DirectTransport, ResetsAConnectionThatIsDiscarded) {
+  const net::Socket listener = net::Socket::listen({"127.0.0.1", 80}, false).value();
+  const Namespace::Entered entered(path->viewers());
+  const net::RawClient client(loop, 80);
+  net::Socket accepted;
+  IpAddress peer;
+  ASSERT_TRUE(eventually([&] { return accepted.is_open() || (accepted = listener.accept(peer)).is_open(); }));
+  std::unique_ptr<net::Stream> stream = net::make_plain_stream();
+  using Outcome = net::direct::Transport::Outcome;
+  if (options.direct->take_over(accepted, stream, [](std::uint32_t) {}) != Outcome::kTaken) {
+    // Its SYN-ACK was lost, so it has yet to measure a round trip.
+    accepted.send("a");
+    ASSERT_TRUE(eventually([&] { return accepted.undelivered() == 0; }));
+    ASSERT_EQ(options.direct->take_over(accepted, stream, [](std::uint32_t) {}), Outcome::kTaken);
+  }
+  // The path may lose the one reset, so it is looked for on the card.
+  const Tap tap(*path);
+  stream->discard_on_close(accepted);
+  stream.reset();
+  EXPECT_NE(tap.sent().at(0).flags & net::tcp::kRst, 0);
+}
+
+TEST_F(DirectTransport, GivesEachPacketAnIdentificationOfItsOwn) {
+  net::SecureClient client = viewer();
+  ASSERT_TRUE(goes_direct(client));
+  const Tap tap(*path);
+  EXPECT_TRUE(is_whole(client.ask(request())));
+  const std::vector<net::tcp::Segment> sent = tap.sent();
+  ASSERT_GT(sent.size(), 3);
+  for (std::size_t i = 1; i < sent.size(); ++i)
+    EXPECT_GT(static_cast<std::int16_t>(sent[i].ip_id - sent[i - 1].ip_id), 0);
+}
+
+TEST_F(DirectTransport, WaitsUntilTheKernelHasMeasuredARoundTrip) {
+  ASSERT_TRUE(path->viewers().set_sysctl("net.ipv4.tcp_timestamps", "0"));
+  start();
+  // The answer to a repeated SYN-ACK measures nothing.
+  ASSERT_TRUE(run_iproute("tc", "qdisc replace dev card root bfifo limit 1\n"));
+  const std::jthread mend([] {
+    std::this_thread::sleep_for(500ms);
+    EXPECT_TRUE(run_iproute("tc", "qdisc change dev card root bfifo limit 1000000\n"));
+  });
+  const Namespace::Entered entered(path->viewers());
+  net::RawClient client(loop, server->port());
+  hold(client).send({.body = Bytes(net::random_bytes(kSize))});
+  ASSERT_TRUE(eventually([&] { return server->stats().bytes_sent > 0; }));
+  EXPECT_EQ(direct(), 0);
+  EXPECT_TRUE(is_whole(client.reply()));
 }
 
 TEST_F(DirectTransport, ResetsRatherThanSealOtherBytesUnderOneNonce) {

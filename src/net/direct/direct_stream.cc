@@ -16,14 +16,17 @@ constexpr std::size_t kContainerMemory = 2 << 10;
 class DirectStream final : public Stream {
  public:
   DirectStream(Transport& transport, std::uint32_t slot, std::unique_ptr<Stream> former,
-               const http::SocketCounters& so_far)
+               const http::SocketCounters& so_far, Handle trial)
       : transport_(transport),
         endpoint_(transport.endpoint(slot)),
         former_(std::move(former)),
         so_far_(so_far),
+        trial_(std::move(trial)),
         slot_(slot) {}
 
   ~DirectStream() override {
+    trial_ = nullptr;
+    if (must_discard_) endpoint_.tcp().reset(transport_.now());
     endpoint_.close(transport_.now());
     transport_.run(slot_);
   }
@@ -67,6 +70,7 @@ class DirectStream final : public Stream {
     transport_.run(slot_);
   }
 
+  void discard_on_close(const Socket& /*socket*/) override { must_discard_ = true; }
   std::size_t undelivered(const Socket& /*socket*/) const override { return endpoint_.undelivered(); }
   bool must_stay_open() override { return endpoint_.ask_if_delivering(); }
 
@@ -93,17 +97,19 @@ class DirectStream final : public Stream {
   Endpoint& endpoint_;
   std::unique_ptr<Stream> former_;
   http::SocketCounters so_far_;
+  Handle trial_;
   std::size_t alert_bytes_ = 0;
   std::uint32_t slot_;
   bool output_ended_ = false;
+  bool must_discard_ = false;
 };
 
 }  // namespace
 
 std::unique_ptr<Stream> make_direct_stream(Transport& transport, std::uint32_t slot,
-                                           std::unique_ptr<Stream> former,
-                                           const http::SocketCounters& so_far) {
-  return std::make_unique<DirectStream>(transport, slot, std::move(former), so_far);
+                                           std::unique_ptr<Stream> former, const http::SocketCounters& so_far,
+                                           Handle trial) {
+  return std::make_unique<DirectStream>(transport, slot, std::move(former), so_far, std::move(trial));
 }
 
 }  // namespace tidewave::net::direct

@@ -44,7 +44,10 @@ Result<Egress> Egress::open() {
       !set(SOL_SOCKET, SO_SNDBUFFORCE, kEgressQueueBytes) ||
       !set(SOL_SOCKET, SO_RCVBUFFORCE, kEgressQueueBytes) ||
       !set(SOL_SOCKET, SO_TIMESTAMPING, SOF_TIMESTAMPING_TX_SCHED))
-    return fail("it needs CAP_NET_RAW and CAP_NET_ADMIN for a packet socket ({})", std::strerror(errno));
+    return fail(
+        "it needs CAP_NET_RAW and CAP_NET_ADMIN for a packet socket ({}); grant them, and restart the "
+        "service",
+        std::strerror(errno));
   return egress;
 }
 

@@ -20,6 +20,7 @@ Endpoint::Endpoint(Wire& wire, ResetGuard::Entry& entry, const tcp::Handover& ha
       output_(tls),
       tcp_(*this, handover, {.tick = kTick}, now) {
   entry_.next_sequence = handover.send_sequence;
+  entry_.next_ip_id = handover.send_sequence;
   entry_.is_open = true;
 }
 
@@ -41,7 +42,8 @@ void Endpoint::prefetch() const {
 
 std::optional<Instant> Endpoint::run(Instant now) {
   const std::optional<Instant> again = tcp_.run(now);
-  if (is_broken_ || (close_by_ && (now >= *close_by_ || !tcp_.input().empty()))) tcp_.reset(now);
+  if (is_broken_ || (close_by_ && !tcp_.input().empty())) tcp_.reset(now);
+  if (close_by_ && now >= *close_by_) tcp_.abandon(now);
   if (has_ended()) output_.abandon();
   output_.forget(has_ended() ? output_.end() : tcp_.acknowledged());
   if (std::exchange(has_resent_, false)) follow_route(now);
@@ -58,7 +60,10 @@ std::size_t Endpoint::send(const tcp::Segment& header, std::uint64_t offset, std
     size = *read;
     has_resent_ |= offset < tcp_.sent();
   }
-  if (!wire_.egress.send(entry_.route, entry_.flow, header, size, tcp_.mss())) return 0;
+  tcp::Segment numbered = header;
+  numbered.ip_id = entry_.next_ip_id;
+  if (!wire_.egress.send(entry_.route, entry_.flow, numbered, size, tcp_.mss())) return 0;
+  entry_.next_ip_id += size / tcp_.mss() + 1;
   const std::uint32_t next = header.sequence + size + ((header.flags & tcp::kFin) != 0 ? 1 : 0);
   if (static_cast<std::int32_t>(next - entry_.next_sequence) > 0) entry_.next_sequence = next;
   return size;

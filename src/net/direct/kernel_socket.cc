@@ -42,12 +42,6 @@ int arrival_device(const Socket& socket, bool is_v4) {
   return device;
 }
 
-// Behind the host's own NAT, the packets on the wire have other addresses than the socket has.
-bool is_translated(const Socket& socket, const Socket::End& local) {
-  const std::optional<Socket::End> asked = socket.original_local_end(local.address.is_v4());
-  return asked && (asked->address != local.address || asked->port != local.port);
-}
-
 }  // namespace
 
 std::optional<Candidate> examine(const Socket& socket) {
@@ -57,9 +51,12 @@ std::optional<Candidate> examine(const Socket& socket) {
     return std::nullopt;
   const Socket::End local = socket.local_end();
   const Socket::End remote = socket.remote_end();
-  if (is_translated(socket, local)) return std::nullopt;
+  // Behind the host's own NAT, the packets on the wire have other addresses than the socket has.
+  const std::optional<Socket::End> asked = socket.original_local_end(local.address.is_v4());
+  if (asked && (asked->address != local.address || asked->port != local.port)) return std::nullopt;
   return Candidate{{local.address, remote.address, local.port, remote.port},
-                   arrival_device(socket, remote.address.is_v4())};
+                   arrival_device(socket, remote.address.is_v4()),
+                   asked.has_value()};
 }
 
 bool has_unread_input(const Socket& socket) {
@@ -68,20 +65,19 @@ bool has_unread_input(const Socket& socket) {
   return bytes > 0;
 }
 
-std::optional<tcp::Handover> freeze(const Socket& socket, int drop_all) {
+std::optional<tcp::Handover> freeze(const Socket& socket, int divert) {
   tcp::Handover state;
   tcp_info info{};
   // An acknowledgement that the kernel has delayed leaves now, while it is still true.
-  const bool is_frozen = set_int(socket, SOL_SOCKET, SO_ATTACH_BPF, drop_all) &&
+  const bool is_frozen = set_int(socket, SOL_SOCKET, SO_ATTACH_BPF, divert) &&
                          set_int(socket, IPPROTO_TCP, TCP_QUICKACK, 1) &&
                          set_int(socket, IPPROTO_TCP, TCP_REPAIR, TCP_REPAIR_ON) &&
                          get_sequence(socket, TCP_SEND_QUEUE, state.send_sequence) &&
                          get_sequence(socket, TCP_RECV_QUEUE, state.receive_sequence) &&
                          get_tcp(socket, TCP_TIMESTAMP, state.timestamp) && get_tcp(socket, TCP_INFO, info);
-  if (!is_frozen || info.tcpi_state != kEstablished || socket.undelivered() > 0 || has_unread_input(socket)) {
-    set_int(socket, IPPROTO_TCP, TCP_REPAIR, TCP_REPAIR_OFF_NO_WP);
-    set_int(socket, SOL_SOCKET, SO_REUSEADDR, 1);  // Leaving repair clears it.
-    set_int(socket, SOL_SOCKET, SO_DETACH_BPF, 0);
+  if (!is_frozen || info.tcpi_state != kEstablished || info.tcpi_rtt == 0 || socket.undelivered() > 0 ||
+      has_unread_input(socket)) {
+    thaw(socket);
     return std::nullopt;
   }
   state.send_window = info.tcpi_snd_wnd;
@@ -93,6 +89,12 @@ std::optional<tcp::Handover> freeze(const Socket& socket, int drop_all) {
   state.rtt_variation = Duration(info.tcpi_rttvar);
   state.min_rtt = Duration(std::min(info.tcpi_min_rtt, info.tcpi_rtt));
   return state;
+}
+
+void thaw(const Socket& socket) {
+  set_int(socket, IPPROTO_TCP, TCP_REPAIR, TCP_REPAIR_OFF_NO_WP);
+  set_int(socket, SOL_SOCKET, SO_REUSEADDR, 1);  // Leaving repair clears it.
+  set_int(socket, SOL_SOCKET, SO_DETACH_BPF, 0);
 }
 
 }  // namespace tidewave::net::direct

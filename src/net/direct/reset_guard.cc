@@ -15,6 +15,23 @@
 #include "net/direct/arrival.h"
 
 namespace tidewave::net::direct {
+namespace {
+
+// For the first resets to leave the card's queue.
+constexpr Duration kResetsLeaveIn = 20ms;
+// Resets may be lost, or meet a link that is out. Repeats span 3 s, for which systemd puts a restart off.
+constexpr std::array<Duration, 4> kResetPauses{200ms, 400ms, 800ms, 1600ms};
+
+void close_all_but(std::span<const int> sorted) {
+  unsigned from = 0;
+  for (const unsigned kept : sorted) {
+    if (kept > from) close_range(from, kept - 1, 0);
+    from = kept + 1;
+  }
+  close_range(from, ~0U, 0);
+}
+
+}  // namespace
 
 // Its pages start as zeros, and take memory only once they are used.
 struct ResetGuard::Table {
@@ -22,7 +39,7 @@ struct ResetGuard::Table {
   std::array<Entry, DIRECT_MAX_FLOWS> entries;
 };
 
-Result<std::shared_ptr<ResetGuard>> ResetGuard::start() {
+Result<std::shared_ptr<ResetGuard>> ResetGuard::start(const std::vector<int>& links) {
   Result<Egress> egress = Egress::open();
   if (!egress) return fail(egress.error());
   auto guard = std::make_shared<ResetGuard>();
@@ -34,9 +51,15 @@ Result<std::shared_ptr<ResetGuard>> ResetGuard::start() {
   if (pipe2(ends.data(), O_CLOEXEC) != 0) return fail("cannot make a pipe: {}", std::strerror(errno));
   const Socket reading(ends[0]);
   guard->lifeline_ = Socket(ends[1]);
+  std::vector<int> kept = links;
+  kept.insert(kept.end(), {reading.descriptor(), egress->descriptor()});
+  std::ranges::sort(kept);
   guard->child_ = fork();
   if (guard->child_ < 0) return fail("cannot start a process: {}", std::strerror(errno));
-  if (guard->child_ == 0) guard->watch(reading.descriptor(), *egress);
+  if (guard->child_ == 0) {
+    close_all_but(kept);
+    guard->watch(reading.descriptor(), *egress, links);
+  }
   return guard;
 }
 
@@ -52,32 +75,32 @@ ResetGuard::Entry* ResetGuard::allocate() {
 }
 
 // The parent has threads, so this must not allocate or lock.
-void ResetGuard::watch(int pipe, Egress& egress) const {
+void ResetGuard::watch(int pipe, Egress& egress, const std::vector<int>& links) const {
   // Signals for the edge's process group or unit must not end it first.
   sigset_t all;
   sigfillset(&all);
   pthread_sigmask(SIG_SETMASK, &all, nullptr);
   setsid();
   prctl(PR_SET_NAME, "tidewave-resets");
-  const unsigned low = std::min(pipe, egress.descriptor());
-  const unsigned high = std::max(pipe, egress.descriptor());
-  if (low > 0) close_range(0, low - 1, 0);
-  close_range(low + 1, high - 1, 0);
-  close_range(high + 1, ~0U, 0);
 
   char nothing = 0;
   std::ignore = read(pipe, &nothing, 1);
   const auto used =
       std::span(table_->entries).first(std::min(table_->allocated.load(), table_->entries.size()));
-  // Twice, as one may be lost. A viewer that misses earlier bytes answers with an acknowledgement, which the
-  // kernel then resets.
-  for (const Duration wait : {0ms, 200ms}) {
-    if (std::ranges::none_of(used, &Entry::is_open)) break;
-    std::this_thread::sleep_for(wait);
+  if (std::ranges::none_of(used, &Entry::is_open)) _exit(0);
+  const auto reset_all = [&] {
     for (const Entry& entry : used) {
       if (entry.is_open)
         egress.send(entry.route, entry.flow, {.sequence = entry.next_sequence, .flags = tcp::kRst}, 0, 0);
     }
+  };
+  reset_all();
+  std::this_thread::sleep_for(kResetsLeaveIn);
+  // A viewer that misses earlier bytes answers with an acknowledgement, which the kernel can now reset.
+  for (const int link : links) close(link);
+  for (const Duration pause : kResetPauses) {
+    std::this_thread::sleep_for(pause);
+    reset_all();
   }
   _exit(0);
 }

@@ -5,6 +5,7 @@
 #include <sys/types.h>
 
 #include <memory>
+#include <vector>
 
 #include "net/direct/egress.h"
 
@@ -17,11 +18,13 @@ class ResetGuard {
     tcp::Flow flow;
     Route route;
     std::uint32_t next_sequence = 0;
+    std::uint16_t next_ip_id = 0;
     bool is_open = false;
   };
 
-  // Forks, so call it before the process has grown.
-  static Result<std::shared_ptr<ResetGuard>> start();
+  // Forks, so call it before the process has grown. The child holds `links` until it has sent each reset
+  // once, as some drivers drop the link when their XDP program goes.
+  static Result<std::shared_ptr<ResetGuard>> start(const std::vector<int>& links = {});
   ResetGuard() = default;
   ResetGuard(const ResetGuard&) = delete;
   ~ResetGuard();
@@ -32,7 +35,7 @@ class ResetGuard {
  private:
   struct Table;
 
-  [[noreturn]] void watch(int pipe, Egress& egress) const;
+  [[noreturn]] void watch(int pipe, Egress& egress, const std::vector<int>& links) const;
 
   Table* table_ = nullptr;
   Socket lifeline_;  // The writing end of a pipe.

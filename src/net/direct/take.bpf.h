@@ -45,11 +45,6 @@ struct {
   __type(value, struct DirectScratch);
 } direct_scratch SEC(".maps");
 
-// For the kernel's socket of such a connection, which must never answer again.
-SEC("socket") int direct_drop_all(struct __sk_buff* packet) {
-  return 0;
-}
-
 // Reads the addresses and ports as those of an incoming packet. Gives the header after IP's, of which eight
 // bytes may be read, or null.
 static __always_inline __u8* direct_read_key(void* ip, void* end, int is_v6, struct DirectKey* key,
@@ -125,4 +120,37 @@ static __always_inline int take_direct(struct xdp_md* frame) {
   if (!owner) return 0;
   direct_copy(frame, owner, size);
   return 1;
+}
+
+// The filter of the kernel's socket of such a connection, which must never answer again. It gets the segments
+// that XDP did not recognise: those that came in fragments, with IP options, extension headers or a tag, or
+// by another device. It passes them on under a plain IP header.
+SEC("socket") int direct_divert(struct __sk_buff* segment) {
+  const __u32 only = 0;
+  struct DirectScratch* scratch = bpf_map_lookup_elem(&direct_scratch, &only);
+  const int is_v6 = segment->protocol == bpf_htons(ETH_P_IPV6);
+  const __u32 header = is_v6 ? sizeof(struct ipv6hdr) : sizeof(struct iphdr);
+  __u64 size = segment->len;
+  asm volatile("" : "+r"(size));
+  if (!scratch || size < 8 || size > sizeof scratch->packet - sizeof(struct ipv6hdr)) return 0;
+  void* ip = scratch->packet;
+  if (bpf_skb_load_bytes_relative(segment, 0, ip, header, BPF_HDR_START_NET) != 0 ||
+      bpf_skb_load_bytes(segment, 0, ip + header, size) != 0)
+    return 0;
+  if (is_v6) {
+    struct ipv6hdr* plain = ip;
+    plain->nexthdr = IPPROTO_TCP;
+    plain->payload_len = bpf_htons(size);
+  } else {
+    struct iphdr* plain = ip;
+    plain->ihl = 5;
+    plain->frag_off = 0;
+    plain->tot_len = bpf_htons(header + size);
+  }
+  const struct DirectOwner* owner = direct_owner_of(ip, ip + sizeof scratch->packet, is_v6);
+  void* ring = owner ? bpf_map_lookup_elem(&direct_rings, &owner->loop) : 0;
+  if (!ring) return 0;
+  scratch->arrival = (struct DirectArrival){bpf_ktime_get_boot_ns(), owner->slot, header + size};
+  bpf_ringbuf_output(ring, scratch, sizeof scratch->arrival + header + size, BPF_RB_NO_WAKEUP);
+  return 0;
 }

@@ -1,16 +1,24 @@
 #include "net/direct/transport.h"
 
+#include <net/if.h>
+
 #include <algorithm>
 
 #include "net/direct/direct_stream.h"
 #include "net/direct/kernel_socket.h"
 
 namespace tidewave::net::direct {
+namespace {
+
+// They take at least 1.4 s, and longer on a slow path.
+constexpr std::uint32_t kTimeoutsOfSilence = 3;
+
+}  // namespace
 
 Result<std::shared_ptr<Transport>> Transport::open(Loop& loop, std::uint32_t number, const Xdp& xdp,
                                                    std::shared_ptr<ResetGuard> guard) {
   const std::optional<BpfObject>& program = xdp.object();
-  if (!program) return fail("it needs a network card, so name one in `network_cards`");
+  if (!program) return fail("it cannot load its XDP program anew, so restart the service");
   Result<Egress> egress = Egress::open();
   if (!egress) return fail(egress.error());
   Result<Routes> routes = Routes::open();
@@ -20,7 +28,7 @@ Result<std::shared_ptr<Transport>> Transport::open(Loop& loop, std::uint32_t num
   auto ingress = Ingress::open(*program, number, std::bind_front(&Transport::on_packet, transport.get()));
   if (!ingress) return fail(ingress.error());
   transport->ingress_ = *std::move(ingress);
-  transport->drop_all_ = program->program("direct_drop_all");
+  transport->divert_ = program->program("direct_divert");
   return transport;
 }
 
@@ -37,28 +45,63 @@ Transport::Outcome Transport::take_over(const Socket& socket, std::unique_ptr<St
                                         OnEvents on_events) {
   const std::optional<RecordLayer*> tls = stream->record_layer();
   if (!tls) return Outcome::kNever;
-  if (stream->unsent() > 0 || socket.undelivered() > 0 || has_unread_input(socket)) return Outcome::kNotNow;
+  if (!breaker_.admits() || stream->unsent() > 0 || socket.undelivered() > 0 || has_unread_input(socket))
+    return Outcome::kNotNow;
   const std::optional<Candidate> candidate = examine(socket);
-  if (!candidate || std::ranges::count(xdp_.cards(), candidate->arrives_by, &Card::index) == 0)
+  const std::optional<Route> route = candidate ? wire_.routes.find(candidate->flow) : std::nullopt;
+  if (!route) return Outcome::kNever;
+  if (std::ranges::count(xdp_.cards(), candidate->arrives_by, &Card::index) == 0) {
+    unnamed_device_ = candidate->arrives_by;
     return Outcome::kNever;
-  const std::optional<Route> route = wire_.routes.find(candidate->flow);
-  if (!route || !has_free_slot() || !ingress_->claim(candidate->flow, free_.back())) return Outcome::kNever;
+  }
+  lacks_conntrack_ = candidate->is_tracked && !conntrack_.finds(candidate->flow);
+  if (lacks_conntrack_ || !has_free_slot() || !ingress_->claim(candidate->flow, free_.back()))
+    return Outcome::kNever;
 
   // Read first, so that our timestamps never lag the kernel's.
   const Instant now = loop_.now();
-  const std::optional<tcp::Handover> handover = freeze(socket, drop_all_);
+  const std::optional<tcp::Handover> handover = freeze(socket, divert_);
   if (!handover) {
     ingress_->release(candidate->flow);
     return Outcome::kNotNow;
   }
+  if (candidate->is_tracked) conntrack_.remove(candidate->flow);
+  unnamed_device_ = 0;
   const std::uint32_t index = free_.back();
   free_.pop_back();
   Slot& slot = slots_[index];
   *slot.entry = {.flow = candidate->flow, .route = *route};
   slot.endpoint = std::make_unique<Endpoint>(wire_, *slot.entry, *handover, *tls, std::move(on_events), now);
-  stream = make_direct_stream(*this, index, std::move(stream), socket.counters());
+  stream = make_direct_stream(*this, index, std::move(stream), socket.counters(), begin_trial(index, socket));
   if (!ticker_) ticker_ = loop_.after(kTick, [this] { tick(); });
   return Outcome::kTaken;
+}
+
+Handle Transport::begin_trial(std::uint32_t slot, const Socket& socket) {
+  const auto judge = [this, slot] {
+    const tcp::Connection& tcp = endpoint(slot).tcp();
+    if (tcp.acknowledged() > 0) return Breaker::Verdict::kAnswered;
+    return tcp.counters(now()).timeouts >= kTimeoutsOfSilence ? Breaker::Verdict::kSilent
+                                                              : Breaker::Verdict::kNotYet;
+  };
+  // Our reset may not arrive either, so the kernel sends one too. The viewer then connects again.
+  const auto give_up = [this, slot, &socket] {
+    thaw(socket);
+    socket.discard_on_close();
+    endpoint(slot).tcp().reset(now());
+    run(slot);
+  };
+  return breaker_.watch({judge, give_up});
+}
+
+std::string Transport::obstacle() const {
+  if (breaker_.has_tripped()) return "viewers do not answer what it sends, so it only tries one now and then";
+  if (lacks_conntrack_)
+    return "it cannot remove connections from the firewall's table, so load the module nf_conntrack_netlink";
+  std::array<char, IF_NAMESIZE> name{};
+  if (const int device = unnamed_device_; device != 0 && if_indextoname(device, name.data()) != nullptr)
+    return fmt::format("viewers arrive by {}, so name that in `network_cards`", name.data());
+  return "";
 }
 
 bool Transport::has_free_slot() {

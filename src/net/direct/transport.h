@@ -3,9 +3,12 @@
 // reads what the XDP program has set aside, and sends what is due. See journal/direct-transport.md.
 #pragma once
 
+#include <atomic>
 #include <queue>
 #include <vector>
 
+#include "net/direct/breaker.h"
+#include "net/direct/conntrack.h"
 #include "net/direct/endpoint.h"
 #include "net/direct/ingress.h"
 #include "net/direct/tcp/ack_batch.h"
@@ -29,6 +32,8 @@ class Transport {
   // If it takes the connection, it replaces `stream` by one that no longer uses the socket, and that must
   // not outlive this. Keep the socket open all the same, or the kernel would answer stray packets by resets.
   Outcome take_over(const Socket& socket, std::unique_ptr<Stream>& stream, OnEvents on_events);
+  // What keeps new connections with the kernel that an operator could mend, or nothing. Safe on any thread.
+  std::string obstacle() const;
 
   // For that stream.
   Instant now() const { return loop_.now(); }
@@ -47,6 +52,7 @@ class Transport {
   };
   using Alarm = std::pair<Instant, std::uint32_t>;
 
+  Handle begin_trial(std::uint32_t slot, const Socket& socket);
   bool has_free_slot();
   void on_packet(std::uint32_t slot, std::string_view packet, Instant arrived);
   void make_ready(std::uint32_t slot);
@@ -56,7 +62,12 @@ class Transport {
 
   Loop& loop_;
   const Xdp& xdp_;
-  int drop_all_ = -1;
+  int divert_ = -1;
+  Conntrack conntrack_;
+  Breaker breaker_{loop_};
+  // Why connections have stayed with the kernel since the last hand-over.
+  std::atomic<int> unnamed_device_ = 0;
+  std::atomic<bool> lacks_conntrack_ = false;
   std::shared_ptr<ResetGuard> guard_;
   Wire wire_;
   std::unique_ptr<Ingress> ingress_;

@@ -421,7 +421,7 @@ bool Connection::age(Duration elapsed) {
     waited_ = {};
     return true;
   }
-  if (undelivered > 0) socket_.discard_on_close();
+  if (undelivered > 0) discard_on_close();
   if (phase_ != Phase::kClose) ++service_.stats.timeouts;
   return false;
 }

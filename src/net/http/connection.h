@@ -37,6 +37,7 @@ class Connection final : private Protocol::Carrier {
   [[nodiscard]] bool take_proxy_header();
 
   const Socket& socket() const { return socket_; }
+  void discard_on_close() const { stream_->discard_on_close(socket_); }
   const IpAddress& peer() const override { return peer_; }
   bool balancer_ended_tls() const override { return balancer_ended_tls_; }
   bool handshaking() const { return !protocol_; }

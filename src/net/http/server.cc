@@ -364,7 +364,7 @@ class EpollServer final : public Server, private Connection::Owner {
   }
 
   static void condemn(const Connection& connection) {
-    connection.socket().discard_on_close();
+    connection.discard_on_close();
     MemoryAccount::note_shed();
   }
 

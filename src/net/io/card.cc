@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <cstring>
 #include <fstream>
+#include <thread>
 
 #include "base/text.h"
 
@@ -23,12 +24,19 @@ namespace {
 // The descriptors of the links, and then that of the map of ports.
 constexpr const char* kInheritedVariable = "TIDEWAVE_XDP";
 
-Result<Socket> link_to(const Card& card, int program) {
+// Add a driver only once the fault rehearsals have passed on it. See journal/direct-safety.md.
+constexpr std::array<std::string_view, 1> kTriedDrivers{"veth"};
+constexpr Duration kAttachPause = 20ms;
+
+Result<Socket> link_to(const Card& card, int program, Duration patience) {
   bpf_link_create_opts options;
   std::memset(&options, 0, sizeof options);  // libbpf checks the padding too.
   options.sz = sizeof options;
   options.flags = card.may_emulate ? 0 : XDP_FLAGS_DRV_MODE;
-  const int link = bpf_link_create(program, card.index, BPF_XDP, &options);
+  int link = 0;
+  for (; (link = bpf_link_create(program, card.index, BPF_XDP, &options)) == -EBUSY && patience > 0s;
+       patience -= kAttachPause)
+    std::this_thread::sleep_for(kAttachPause);
   if (link >= 0) return Socket(link);
   if (link == -EBUSY || link == -EEXIST) return fail("{} has another XDP program", card.name);
   return fail("the driver of {} refuses XDP: {}", card.name, std::strerror(-link));
@@ -66,11 +74,25 @@ std::vector<Card> physical_cards(const std::filesystem::path& sys_class_net) {
     std::ifstream(entry.path() / "ifindex") >> card.index;
     std::ifstream(entry.path() / "type") >> type;
     std::ifstream(entry.path() / "flags") >> std::hex >> flags;
+    card.driver = read_symlink(entry.path() / "device/driver", error).filename();
     if (type == ARPHRD_ETHER && (flags & IFF_UP) != 0 && exists(entry.path() / "device", error))
       cards.push_back(std::move(card));
   }
   std::ranges::sort(cards, {}, &Card::index);
   return cards;
+}
+
+Result<std::vector<Card>> tried_cards(std::vector<Card> physical) {
+  if (physical.empty()) return fail("no physical network card is up, so name the device in `network_cards`");
+  const Card first = physical.front();
+  std::erase_if(physical,
+                [](const Card& card) { return std::ranges::count(kTriedDrivers, card.driver) == 0; });
+  if (!physical.empty()) return physical;
+  return fail(
+      "XDP has not been tried with {}, the driver of {}, and may interrupt its link; to try it, name the "
+      "card "
+      "in `network_cards`",
+      first.driver, first.name);
 }
 
 Result<BpfObject> Xdp::load() {
@@ -82,27 +104,41 @@ Result<BpfObject> Xdp::load() {
               object.error().message);
 }
 
-Result<Xdp> Xdp::attach(std::vector<Card> cards, ViewerPorts ports) {
+Result<Xdp> Xdp::attach(std::vector<Card> cards, ViewerPorts ports, Duration patience) {
   Xdp xdp;
   if (cards.empty()) return xdp;
-  Result<BpfObject> object = load();
-  if (!object) return fail(object.error());
-  xdp.ports_ = Socket(fcntl(object->map("viewer_ports"), F_DUPFD_CLOEXEC, 0));
-  if (!xdp.set_ports(ports)) return fail("cannot give XDP the viewers' ports: {}", std::strerror(errno));
+  if (const Result<> loaded = xdp.renew(ports); !loaded) return fail(loaded.error());
   for (const Card& card : cards) {
-    Result<Socket> link = link_to(card, object->program("tidewave_edge"));
+    Result<Socket> link = link_to(card, xdp.object_->program("tidewave_edge"), patience);
     if (!link) return fail(link.error());
     xdp.links_.push_back(*std::move(link));
   }
   xdp.cards_ = std::move(cards);
-  xdp.object_ = *std::move(object);
   return xdp;
+}
+
+Result<> Xdp::renew(ViewerPorts ports) {
+  Result<BpfObject> object = load();
+  if (!object) return fail(object.error());
+  ports_ = Socket(fcntl(object->map("viewer_ports"), F_DUPFD_CLOEXEC, 0));
+  if (!set_ports(ports)) return fail("cannot give XDP the viewers' ports: {}", std::strerror(errno));
+  for (const int link : links()) {
+    if (bpf_link_update(link, object->program("tidewave_edge"), nullptr) != 0)
+      return fail("a driver refuses the new XDP program: {}", std::strerror(errno));
+  }
+  object_ = *std::move(object);
+  return {};
+}
+
+std::vector<int> Xdp::links() const {
+  std::vector<int> descriptors(links_.size());
+  std::ranges::transform(links_, descriptors.begin(), &Socket::descriptor);
+  return descriptors;
 }
 
 std::vector<int> Xdp::bequeath() const {
   if (links_.empty()) return {};
-  std::vector<int> descriptors(links_.size());
-  std::ranges::transform(links_, descriptors.begin(), &Socket::descriptor);
+  std::vector<int> descriptors = links();
   descriptors.push_back(ports_.descriptor());
   setenv(kInheritedVariable, fmt::format("{}", fmt::join(descriptors, " ")).c_str(), 1);
   return descriptors;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "base/time.h"
 #include "net/io/bpf.h"
 #include "net/io/socket.h"
 
@@ -18,12 +19,16 @@ struct Card {
   int index = 0;
   // Where the driver has no XDP, the kernel can emulate it, but that costs more than the filter saves.
   bool may_emulate = true;
+  std::string driver;  // Only physical_cards() tells it.
 };
 
 // From names such as "eth0, eth1", in the calling thread's network namespace.
 Result<std::vector<Card>> find_cards(std::string_view names);
 // The Ethernet cards that are up. Bonds, bridges, VLANs and tunnels are not among them.
 std::vector<Card> physical_cards(const std::filesystem::path& sys_class_net = "/sys/class/net");
+// Those whose drivers the program has been tried on. Others may drop the link when it comes or goes. Fails if
+// that leaves none.
+Result<std::vector<Card>> tried_cards(std::vector<Card> physical = physical_cards());
 
 using ViewerPorts = std::array<std::uint16_t, 2>;
 
@@ -32,17 +37,21 @@ class Xdp {
  public:
   // Needs CAP_BPF, CAP_PERFMON, CAP_NET_ADMIN and a kernel with BTF. Attaches nothing.
   static Result<BpfObject> load();
-  // To all the cards or none. Fails if one has another XDP program, which stays. No cards need no privileges.
-  static Result<Xdp> attach(std::vector<Card> cards, ViewerPorts ports);
+  // To all the cards or none. Fails if one keeps another XDP program for longer than `patience`, and leaves
+  // that there. No cards need no privileges.
+  static Result<Xdp> attach(std::vector<Card> cards, ViewerPorts ports, Duration patience = {});
 
-  // For a restart without the privileges. Notes the descriptors in the environment, and gives them, to be
-  // kept open across exec.
+  // For a restart. Notes the descriptors in the environment, and gives them, to be kept open across exec.
   std::vector<int> bequeath() const;
   // Takes those over if they are for these cards, and otherwise closes them.
   static std::optional<Xdp> inherit(std::vector<Card> cards, ViewerPorts ports);
+  // Puts this release's program in an inherited one's place, so that no card is without one meanwhile.
+  Result<> renew(ViewerPorts ports);
 
+  // The program stays for as long as any process has these open.
+  std::vector<int> links() const;
   const std::vector<Card>& cards() const { return cards_; }
-  // None if there are no cards, or if it was inherited.
+  // None if there are no cards, or if it was inherited and not renewed.
   const std::optional<BpfObject>& object() const { return object_; }
 
  private:

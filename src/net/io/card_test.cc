@@ -1,6 +1,6 @@
 #include "net/io/card.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -19,6 +19,7 @@ TEST(PhysicalCards, AreEthernetDevicesThatAreUp) {
   };
   add("lo", 772, "0x9", false);
   add("eth0", 1, "0x1003", true);
+  create_symlink("../../bus/pci/drivers/ixgbe", root / "eth0/device/driver");
   add("eth1", 1, "0x1002", true);
   add("bond0", 1, "0x1403", false);
   add("ib0", 32, "0x1003", true);
@@ -29,6 +30,15 @@ TEST(PhysicalCards, AreEthernetDevicesThatAreUp) {
   EXPECT_EQ(cards[0].name, "eth0");
   EXPECT_EQ(cards[0].index, 2);
   EXPECT_FALSE(cards[0].may_emulate);
+  EXPECT_EQ(cards[0].driver, "ixgbe");
+}
+
+TEST(TriedCards, LeaveOutOtherDriversAndSayWhy) {
+  const Card untried{.name = "eth0", .driver = "ixgbe"};
+  EXPECT_THAT(tried_cards({untried, {.name = "eth1", .driver = "veth"}}).value(),
+              testing::ElementsAre(testing::Field(&Card::name, "eth1")));
+  EXPECT_THAT(tried_cards({untried}).error().message, testing::HasSubstr("ixgbe, the driver of eth0"));
+  EXPECT_FALSE(tried_cards({}));
 }
 
 }  // namespace

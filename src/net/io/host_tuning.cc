@@ -5,7 +5,6 @@
 
 #include "base/assets.h"
 #include "base/text.h"
-#include "net/io/card.h"
 
 namespace tidewave::net {
 
@@ -35,10 +34,6 @@ std::vector<std::string> missing_tuning(const Result<>& filter) {
   for (std::string& line : missing) line.insert(0, "the sysctl ");
   if (!filter) missing.push_back("the acknowledgement filter: " + filter.error().message);
   return missing;
-}
-
-std::vector<std::string> missing_tuning() {
-  return missing_tuning(Xdp::load().map([](const BpfObject&) {}));
 }
 
 }  // namespace tidewave::net

@@ -16,7 +16,5 @@ std::string_view wanted_sysctls();
 std::vector<std::string> missing_sysctls(const std::filesystem::path& proc_sys = "/proc/sys");
 // Those, and what the acknowledgement filter lacks, each in words for an operator.
 std::vector<std::string> missing_tuning(const Result<>& filter);
-// The same for an edge with the caller's privileges.
-std::vector<std::string> missing_tuning();
 
 }  // namespace tidewave::net

@@ -33,6 +33,8 @@ class Stream {
   // Tells the client that nothing follows: close_notify under TLS, and otherwise nothing.
   virtual void say_goodbye(const Socket& /*socket*/) {}
   virtual void close_output(const Socket& socket) { socket.close_output(); }
+  // The connection is to end with a reset.
+  virtual void discard_on_close(const Socket& socket) { socket.discard_on_close(); }
   // Whether closing now would lose replies that it has taken. If so, it becomes writable when that ends.
   virtual bool must_stay_open() { return false; }
   virtual std::size_t undelivered(const Socket& socket) const { return socket.undelivered(); }

@@ -81,6 +81,11 @@ void Connection::reset(Instant now) {
   state_ = State::kReset;
 }
 
+void Connection::abandon(Instant now) {
+  if (!is_final() && board_.acknowledged() > fin_offset_) state_ = State::kClosed;
+  reset(now);
+}
+
 std::optional<Instant> Connection::run(Instant now) {
   now = std::max({now, ran_at_, heard_at_});
   add_time(counters_, now);

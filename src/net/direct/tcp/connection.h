@@ -82,6 +82,9 @@ class Connection {
   std::optional<Instant> run(Instant now);
   // Sends a RST at once, unless the state is final.
   void reset(Instant now);
+  // Likewise, but silently if our FIN is acknowledged: a RST could make the peer drop what it has yet to
+  // read.
+  void abandon(Instant now);
 
   // As of the last run().
   AwaitedAcks awaited_acks() const;

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "net/direct/tcp/ack_batch.h"
+#include "support/known_issue.h"
 
 namespace tidewave::net::tcp {
 namespace {
@@ -93,6 +94,14 @@ class TcpConnection : public testing::Test, public Owner {
                         {},
                         now};
 };
+
+// The kernel does not tell the peer's last timestamp.
+TEST_F(TcpConnection, EchoesNoTimestampUntilThePeerSendsOne) {
+  EXPECT_KNOWN_ISSUE("direct-echoes-zero", write(1000).at(0).header.timestamp_echo, testing::Ne(0U),
+                     testing::Eq(0U));
+  give(stamped(ack(1000), 77));
+  EXPECT_EQ(write(1000).at(0).header.timestamp_echo, 77);
+}
 
 TEST_F(TcpConnection, AnIdleOneNeedsNoTimer) {
   EXPECT_EQ(connection.run(now), std::nullopt);

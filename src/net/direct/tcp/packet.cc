@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::size_t kIpv4Size = 20;
 constexpr std::size_t kIpv6Size = 40;
+constexpr std::size_t kLeastIpv6Mtu = 1280;  // RFC 8201, section 4.
 constexpr std::size_t kTcpSize = 20;
 constexpr std::size_t kIcmpSize = 8;
 constexpr std::uint8_t kProtocolIcmp = 1;
@@ -124,13 +125,13 @@ bool parse_options(std::string_view options, Segment& segment) {
   return true;
 }
 
-void put_ip_header(char*& out, const Flow& flow, std::size_t tcp_size) {
+void put_ip_header(char*& out, const Flow& flow, std::size_t tcp_size, std::uint16_t id) {
   char* const begin = out;
   const bool is_v4 = flow.remote.is_v4();
   if (is_v4) {
     put16(out, 0x4500);
     put16(out, kIpv4Size + tcp_size);
-    put16(out, 0);  // A packet that cannot be fragmented needs no identification (RFC 6864).
+    put16(out, id);  // Some tunnels fragment regardless, and then need it (RFC 4963).
     put16(out, kDontFragment);
     put16(out, kHopLimit << 8 | kProtocolTcp);
     put16(out, 0);
@@ -191,6 +192,7 @@ std::optional<TooBig> parse_too_big(std::string_view packet) {
   const Flow flow{IpAddress::from_bytes(ours->source), IpAddress::from_bytes(ours->destination),
                   get16(ours->payload, 0), get16(ours->payload, 2)};
   const std::uint32_t mtu = is_v4 ? get16(icmp, 6) : get32(icmp, 4);
+  if (!is_v4 && mtu < kLeastIpv6Mtu) return std::nullopt;
   return TooBig{flow, get32(ours->payload, 4), mtu - std::min<std::uint32_t>(mtu, ip_header_size(flow))};
 }
 
@@ -205,7 +207,7 @@ std::size_t headers_size(const Flow& flow, const Segment& segment) {
 void write_headers(const Flow& flow, const Segment& segment, std::size_t payload_size, char* out) {
   const std::size_t header = header_size(segment);
   assert(kIpv6Size + header <= kMaxHeadersSize && kIpv4Size + header + payload_size <= 0xffff);
-  put_ip_header(out, flow, header + payload_size);
+  put_ip_header(out, flow, header + payload_size, segment.ip_id);
   put16(out, flow.local_port);
   put16(out, flow.remote_port);
   put32(out, segment.sequence);

@@ -85,6 +85,8 @@ TEST(TcpPacket, ReadsTooBig) {
   EXPECT_EQ(parse_too_big(v6)->tcp_size, 1360);
   EXPECT_FALSE(parse_too_big(v4.substr(0, v4.size() - 1)));
   EXPECT_FALSE(parse_too_big(kSynV4));
+  EXPECT_TRUE(parse_too_big(std::string(v6).replace(46, 2, *from_hex("0500"))));
+  EXPECT_FALSE(parse_too_big(std::string(v6).replace(46, 2, *from_hex("04ff"))));
 }
 
 }  // namespace

@@ -36,6 +36,7 @@ struct Segment {
   std::uint8_t sack_count = 0;  // At most three beside timestamps.
   std::array<SackBlock, 4> sacks{};
   std::string_view payload;  // Of an incoming segment only.
+  std::uint16_t ip_id = 0;   // Of an outgoing one over IPv4. Offloads count on from it.
 
   bool operator==(const Segment&) const = default;
 };
