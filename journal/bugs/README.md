@@ -370,6 +370,7 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [A redirect admitted to a paid channel long after its token had expired](redirect-outlives-token.md)
 - [Routers sent newcomers to a drained edge's closed port](redirect-to-a-drained-edge.md)
 - [Newcomers were sent to an edge that had died 6 s ago](redirects-to-a-dead-edge.md)
+- [A busy moment made routers refuse newcomers long after it](refusals-after-a-busy-moment.md)
 - [A router or edge that was cut off refused viewers by an old rule](refused-by-an-old-rule.md)
 - [An init segment that was replaced during a take-down stayed in force](refused-replacement.md)
 - [Segments that a take-down had refused went on air after `allow`](refused-segments-after-allow.md)

@@ -333,7 +333,7 @@ class RunningEdge final : public Edge {
             hands_over ? sessions_.viewers() : count(decision_.excess),
             late_fills_,
             hands_over || (most != 0 && sessions_.viewers() > most),
-            count(sessions_.vacant_places()),
+            count(sessions_.places_worth_waiting_for()),
             sessions_.share_of_redirected_that_play(),
             loop_.now() >= asked_at_ + kUnvisitedAfter,
             {static_cast<std::uint32_t>(sessions_.viewers()), decision_.few_late.viewers > 0}};

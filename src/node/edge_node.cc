@@ -69,6 +69,7 @@ class Listeners {
 
   overload::LoopTotals totals() const {
     overload::LoopTotals totals{.awake = time_awake()};
+    totals.waiting = totals.awake - time_running();
     for (const Port& port : servers_) {
       const net::ServerStats& stats = port.server->stats();
       totals.connecting += stats.connecting;

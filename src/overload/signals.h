@@ -51,6 +51,7 @@ struct LoopTotals {
   double accepted = 0;
   double bytes_sent = 0;
   std::size_t ready = 0;  // Connections that now wait for their turn.
+  Duration waiting{};     // The part of `awake` in which it had no core.
 };
 
 // Sampled deliveries that met a queue, and that did not. Each session has one vote for each segment.

@@ -64,6 +64,7 @@ class ChannelChange : public testing::Test {
   sim::World world_;
   std::vector<std::shared_ptr<Viewer>> viewers_;
   std::array<overload::SessionTable, kEdges> edges_;
+  overload::Allowance allowance_{.places = kAdmitted};
   bool viewers_are_cut_off_ = false;
   std::size_t admitted_ = 0;
   std::size_t refused_ = 0;
@@ -101,17 +102,18 @@ class ChannelChange : public testing::Test {
   }
 
   void tick() {
-    for (overload::SessionTable& edge : edges_) edge.allow({.places = kAdmitted}, host_.now());
+    for (overload::SessionTable& edge : edges_) edge.allow(allowance_, host_.now());
     after(overload::kTick, [this] { tick(); });
   }
 
   void report() {
     overload::SitePlaces site{.site = "north"};
     for (std::size_t edge = 0; edge < kEdges; ++edge) {
-      site.edges.push_back({.id = overload::edge_id(fmt::format("e{}", edge)),
-                            .free = static_cast<std::uint32_t>(edges_.at(edge).free_places()),
-                            .arriving = static_cast<std::uint32_t>(edges_.at(edge).free_places()),
-                            .vacant = static_cast<std::uint32_t>(edges_.at(edge).vacant_places())});
+      site.edges.push_back(
+          {.id = overload::edge_id(fmt::format("e{}", edge)),
+           .free = static_cast<std::uint32_t>(edges_.at(edge).free_places()),
+           .arriving = static_cast<std::uint32_t>(edges_.at(edge).free_places()),
+           .vacant = static_cast<std::uint32_t>(edges_.at(edge).places_worth_waiting_for())});
       site.free += site.edges.back().free;
     }
     after(kReportDelay, [this, site] { balancer_.dispatcher().update({site}, host_.random(), host_.now()); });
@@ -162,6 +164,29 @@ TEST_F(ChannelChange, AShortOutageOfViewersDoesNotOverfillAFullEdge) {
   world_.run_for(12s);
   EXPECT_EQ(refused_, 4000);
   for (const overload::SessionTable& edge : edges_) EXPECT_EQ(edge.viewers(), kAdmitted);
+}
+
+using BusyMachines = ChannelChange;
+
+TEST_F(BusyMachines, MakeNewcomersWaitIfThePlacesComeBack) {
+  fill(1000);
+  allowance_ = {.places = 100, .limit = overload::Limit::kProcessor};
+  world_.run_for(1s);
+  join_within(2s, 1000);
+  world_.run_for(2s);
+  allowance_.places = kAdmitted;
+  world_.run_for(6s);
+  EXPECT_EQ(admitted_, 1000);
+}
+
+TEST_F(BusyMachines, RefuseAtOnceWhenThePlacesHaveStayedAway) {
+  fill(1000);
+  allowance_ = {.places = 100, .limit = overload::Limit::kProcessor};
+  world_.run_for(9s);
+  join_within(1s, 100);
+  world_.run_for(2s);
+  EXPECT_EQ(refused_, 100);
+  EXPECT_LT(longest_wait_, 100ms);
 }
 
 TEST_F(ChannelChange, AFleetWhoseViewersPlayOnRefusesWithinTwoSeconds) {

@@ -18,6 +18,7 @@ class Control : public testing::Test {
     Duration tick = kTick;
     Duration handshake{};  // There is one in each tick.
     double bytes_each = 5e5;
+    double waiting = 0;  // For a core, as a part of `use`.
   };
 
   void run(Duration span, const Load& load) {
@@ -29,6 +30,7 @@ class Control : public testing::Test {
       usage.bytes = usage.needed_bytes = load.bytes_each * usage.media_seconds;
       (load.has_queue ? usage.in_loop.queued : usage.in_loop.clear) = usage.requests / 2;
       totals_.awake += from_seconds(load.use * to_seconds(load.tick));
+      totals_.waiting += from_seconds(load.waiting * to_seconds(load.tick));
       totals_.connecting += load.handshake;
       ++totals_.accepted;
       totals_.bytes_sent += usage.bytes;
@@ -181,6 +183,20 @@ TEST_F(Control, TheRoomThatStopsHaveShownIsForgottenWhenAllDelayHasGone) {
                      /*today=*/testing::Ge(9'600));
   run(11s, {9'000, 0.15});
   EXPECT_GT(decision_.allowance.places, 40'000);
+}
+
+TEST_F(Control, TheRoomComesBackAsSoonAsOthersLeaveTheCore) {
+  for (const double quota : {0.1, 0.9}) {
+    situation_ = {.viewers = 300};
+    run(60s, {.serves = 300, .use = 0.1, .bytes_each = 5e3});
+    ASSERT_GT(decision_.allowance.places, 1000);
+    situation_.vitals.quota = quota;
+    run(2s, {.serves = 100, .has_queue = true, .tick = 200ms, .bytes_each = 5e3, .waiting = 0.95});
+    EXPECT_LT(decision_.allowance.places, 300);
+    situation_.vitals.quota = 0;
+    run(1500ms, {.serves = 300, .use = 0.1, .bytes_each = 5e3});
+    EXPECT_EQ(decision_.allowance.places > 300, quota < 0.5) << decision_.allowance.places;
+  }
 }
 
 TEST_F(Control, NoRoomIsLearntFromAPauseOrASmallAudience) {

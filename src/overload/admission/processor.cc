@@ -12,13 +12,17 @@ void Processor::add(std::size_t index, const Usage& usage, Instant now) {
   const double awake = to_seconds(usage.totals.awake - before.awake);
   // A loop whose timer was late had no time to spare, even if it was stopped and so used none.
   const bool was_held_up = usage.elapsed - kTick >= kQueueDelay;
+  // A wait for a busy core shows in its use for as long as it lasts, so unlike a stop it need not be
+  // remembered. But the kernel counts a spent quota as such a wait.
+  const Duration waiting = vitals_.quota < 0.5 ? usage.totals.waiting - before.waiting : 0s;
+  const bool was_stopped = was_held_up && usage.elapsed - kTick - waiting >= kQueueDelay;
   const double busy = was_held_up ? elapsed : awake;
   (2 * busy < elapsed ? loop.rested_at : loop.worked_at) = now;
   // One pause says nothing about the load.
   if (usage.elapsed > kPause && now >= std::exchange(loop.paused_at, now) + kTrendWindow) return;
   loop.waits.add(usage.in_loop, now);
   // While the stops go on, so does the quota.
-  if (was_held_up && loop.waits.is_on() && now < capped_at_ + kCooldown) capped_at_ = now;
+  if (was_stopped && loop.waits.is_on() && now < capped_at_ + kCooldown) capped_at_ = now;
 
   const double accepted = usage.totals.accepted - before.accepted;
   const double connecting = std::min(busy, to_seconds(usage.totals.connecting - before.connecting));
@@ -33,7 +37,7 @@ void Processor::add(std::size_t index, const Usage& usage, Instant now) {
   loop.connecting = keep * loop.connecting + for_newcomers;
   loop.work = keep * loop.work + work;
   loop.connecting_share = std::lerp(std::min(1.0, ratio(connecting, awake)), loop.connecting_share, keep);
-  loop.stopped = std::lerp(was_held_up ? 1.0 : 0.0, loop.stopped, fading(usage.elapsed, kTrendWindow));
+  loop.stopped = std::lerp(was_stopped ? 1.0 : 0.0, loop.stopped, fading(usage.elapsed, kTrendWindow));
 
   const double kept = std::exp(-accepted / kFewestViewers);
   handshakes_ = kept * handshakes_ + accepted;

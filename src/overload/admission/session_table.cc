@@ -138,6 +138,11 @@ double SessionTable::share_that_cannot_move() const {
 void SessionTable::allow(const Allowance& allowance, Instant now) {
   const std::lock_guard lock(mutex_);
   allowance_ = allowance;
+  if (now >= period_ends_) {
+    most_places_ = {0, most_places_[0]};
+    period_ends_ = now + kTrendWindow;
+  }
+  most_places_[0] = std::max(most_places_[0], allowance.places);
   joins_ *= std::exp(-to_seconds(now - std::exchange(allowed_at_, now)) / to_seconds(kFirstRequest));
   // Unused bookings count against later ones only if they have been in somebody's way.
   const bool were_in_the_way = held_up_at_ > now - kFirstRequest && !allowance.has_queue;
@@ -182,6 +187,13 @@ double SessionTable::free_places() const {
 double SessionTable::vacant_places() const {
   const std::lock_guard lock(mutex_);
   return std::max(0.0, allowance_.places - places_taken());
+}
+
+double SessionTable::places_worth_waiting_for() const {
+  const std::lock_guard lock(mutex_);
+  const double lately = std::ranges::max(most_places_);
+  const bool have_collapsed = allowance_.limit == Limit::kProcessor && 2 * allowance_.places < lately;
+  return std::max(0.0, (have_collapsed ? lately : allowance_.places) - places_taken());
 }
 
 double SessionTable::share_of_redirected_that_play() const {

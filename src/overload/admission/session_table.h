@@ -7,6 +7,7 @@
 // Safe on any thread. Joins and leaves take its lock, and each loop takes it once a tick.
 #pragma once
 
+#include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <mutex>
@@ -82,6 +83,9 @@ class SessionTable {
   double free_places() const;
   // The places that are left, however long it would take to fill them.
   double vacant_places() const;
+  // The same, unless the processor's places have just collapsed, as when its machine is busy for a moment.
+  // Newcomers had then better wait a few seconds for the earlier ones than be refused.
+  double places_worth_waiting_for() const;
   // Lately, of those who were given a place. Anybody can show a grant, any number of times.
   double share_of_redirected_that_play() const;
   // Of the viewers in that sample.
@@ -111,6 +115,8 @@ class SessionTable {
   boost::unordered_flat_map<SessionId, Booking> bookings_;
   boost::unordered_flat_map<SessionId, Instant> moved_at_;
   Allowance allowance_;
+  std::array<double, 2> most_places_{};  // In this period of kTrendWindow, and in the last.
+  Instant period_ends_;
   double queued_in_a_row_ = 0;
   Instant arrived_at_;
   double likely_to_play_ = 1;
