@@ -171,6 +171,7 @@ Result<std::optional<Links::Tls>> Links::read_tls(const config::Cluster& cluster
   net::TlsFiles files = config::machine_tls_files(cluster);
   files.is_revoked = std::bind_front(&Links::is_revoked, this);
   return net::TlsClient::load(files).map([&](std::shared_ptr<net::TlsClient> client) {
+    client->use_own_records();
     return std::optional(Tls{{.files = files, .http2 = false}, std::move(client)});
   });
 }

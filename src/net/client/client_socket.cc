@@ -33,19 +33,9 @@ void set_option(int socket, int level, int name, Value value) {
   setsockopt(socket, level, name, &value, sizeof value);
 }
 
-ClientSocket::Transfer plain_transfer(ssize_t result) {
-  if (result >= 0) return {.bytes = static_cast<std::size_t>(result)};
-  if (errno == EAGAIN || errno == EINTR) return {};
-  return {.error = std::generic_category().message(errno)};
-}
-
 // OpenSSL makes a session unfit for resumption if its connection is closed without close_notify.
 TlsTicket copy_of(const SSL_SESSION* session) {
   return {SSL_SESSION_dup(session), SSL_SESSION_free};
-}
-
-ClientSocket::Transfer closed_by_server() {
-  return {.closed = true, .error = "the server closed the connection"};
 }
 
 }  // namespace
@@ -188,6 +178,7 @@ void ClientSocket::close() {
   closed_ = true;
   job_.reset();
   ssl_.reset();
+  records_.reset();
   error_code ignored;
   socket_.close(ignored);
 }
@@ -208,37 +199,43 @@ bool ClientSocket::is_unheard() {
 }
 
 ClientSocket::Transfer ClientSocket::read(std::span<char> into) {
+  if (records_) return records_->read(into);
   if (ssl_) {
     ERR_clear_error();
     Transfer got = tls_transfer(SSL_read(ssl_.get(), into.data(), static_cast<int>(into.size())));
     if (ticket_ && !*ticket_ && got.bytes > 0) *ticket_ = copy_of(SSL_get_session(ssl_.get()));
+    if (got.bytes > 0 && !is_mid_record_) records_ = ClientRecords::take_over(ssl_.get());
+    if (records_) ssl_.reset();
     return got;
   }
   const ssize_t result = recv(socket_.native_handle(), into.data(), into.size(), 0);
-  return result == 0 ? closed_by_server() : plain_transfer(result);
+  return result == 0 ? Transfer::closed_by_server() : Transfer::of_call(result);
 }
 
 ClientSocket::Transfer ClientSocket::write(std::string_view first, std::string_view second) {
+  if (records_) return records_->write(first, second);
   if (ssl_) {
     const std::string_view next = (first.empty() ? second : first).substr(0, SSL3_RT_MAX_PLAIN_LENGTH);
     ERR_clear_error();
-    return tls_transfer(SSL_write(ssl_.get(), next.data(), static_cast<int>(next.size())));
+    Transfer sent = tls_transfer(SSL_write(ssl_.get(), next.data(), static_cast<int>(next.size())));
+    is_mid_record_ = sent.bytes == 0;
+    return sent;
   }
   std::array<iovec, 2> parts{
       {{const_cast<char*>(first.data()), first.size()}, {const_cast<char*>(second.data()), second.size()}}};
   const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
-  return plain_transfer(sendmsg(socket_.native_handle(), &message, MSG_NOSIGNAL));
+  return Transfer::of_call(sendmsg(socket_.native_handle(), &message, MSG_NOSIGNAL));
 }
 
 bool ClientSocket::holds_input() const {
-  return ssl_ && SSL_has_pending(ssl_.get()) == 1;
+  return records_ ? records_->holds_input() : ssl_ && SSL_has_pending(ssl_.get()) == 1;
 }
 
 ClientSocket::Transfer ClientSocket::tls_transfer(int result) const {
   if (result > 0) return {.bytes = static_cast<std::size_t>(result)};
   const int code = SSL_get_error(ssl_.get(), result);
   if (code == SSL_ERROR_WANT_READ || code == SSL_ERROR_WANT_WRITE) return {};
-  if (code == SSL_ERROR_ZERO_RETURN) return closed_by_server();
+  if (code == SSL_ERROR_ZERO_RETURN) return Transfer::closed_by_server();
   const char* reason = ERR_reason_error_string(ERR_get_error());
   return {.error = fmt::format("TLS: {}", reason ? reason : std::generic_category().message(errno))};
 }

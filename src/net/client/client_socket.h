@@ -1,4 +1,4 @@
-// The bytes of one outgoing connection, plain or TLS. Reads and writes never block and use no buffer of ours.
+// The bytes of one outgoing connection, plain or TLS. Reads and writes never block.
 #pragma once
 
 #include <boost/asio/io_context.hpp>
@@ -10,6 +10,7 @@
 
 #include "net/client/client.h"
 #include "net/io/loop.h"
+#include "net/tls/client_records.h"
 #include "net/tls/tls.h"
 
 namespace tidewave::net {
@@ -19,12 +20,7 @@ class ClientSocket {
   using Tcp = boost::asio::ip::tcp;
   using Socket = boost::asio::basic_stream_socket<Tcp, boost::asio::io_context::executor_type>;
   using Connected = std::function<void(tl::expected<void, ClientFailure>)>;
-
-  struct Transfer {
-    std::size_t bytes = 0;  // 0 if it would block, or has failed.
-    bool closed = false;    // By the other side, in good order.
-    std::string error;      // Also set if `closed`.
-  };
+  using Transfer = ClientTransfer;
 
   explicit ClientSocket(Loop& loop) : socket_(loop.context().get_executor()), workers_(loop.workers()) {}
 
@@ -41,7 +37,7 @@ class ClientSocket {
   Transfer write(std::string_view first, std::string_view second);
   // Whether read() may have more, though the socket does not.
   bool holds_input() const;
-  bool has_tls() const { return ssl_ != nullptr; }
+  bool has_tls() const { return ssl_ || records_; }
 
   template <class Handler>
   void wait(Socket::wait_type ready_for, Handler handler) {
@@ -62,6 +58,8 @@ class ClientSocket {
   Socket socket_;
   Workers& workers_;
   Ssl ssl_;
+  std::unique_ptr<ClientRecords> records_;  // In place of `ssl_`, once they have taken over.
+  bool is_mid_record_ = false;              // OpenSSL has the rest of one to write.
   TlsTicket* ticket_ = nullptr;
   bool closed_ = false;
   Handle job_;  // While a worker has `ssl_`.

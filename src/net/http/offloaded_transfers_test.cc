@@ -46,6 +46,7 @@ class OffloadedTransfers : public TlsFixture, public testing::WithParamInterface
   OffloadedTransfers() {
     loop.workers().start(Workers::Lane::kHandshakes, 1);
     loop.workers().start(Workers::Lane::kTransfers, kThreads);
+    trusting->use_own_records();
     options.limits.body_size = 2 * kLarge;
     if (GetParam()) options.tls = *TlsServer::load(tls_options);
     listen();

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "net/tls/certificates.h"
+#include "net/tls/client_records.h"
 #include "net/tls/openssl.h"
 #include "net/tls/tls_engine.h"
 
@@ -210,6 +211,10 @@ void TlsClient::offer_browser_groups() {
 void TlsClient::offer_http2() {
   constexpr std::string_view kProtocols = "\2h2";
   SSL_CTX_set_alpn_protos(context_.get(), as_octets(kProtocols.data()), kProtocols.size());
+}
+
+void TlsClient::use_own_records() {
+  ClientRecords::prepare(context_.get());
 }
 
 Ssl TlsClient::new_connection(const std::string& host) const {

@@ -72,6 +72,10 @@ class TlsClient {
   // Offers HTTP/2 alone. Call before use.
   void offer_http2();
 
+  // Lets ClientRecords take its connections over. Only for servers that send no ticket after their first
+  // reply, as Tidewave's do not. Call before use.
+  void use_own_records();
+
   // In the connecting state, with no BIO. Its handshake fails unless the server's certificate is valid for
   // `host`, a name or an IP address. asio::ssl::stream takes it over as `stream(socket, ssl.release())`.
   Ssl new_connection(const std::string& host) const;

@@ -45,19 +45,6 @@ OpenSslEngine& engine_of(BIO* bio) {
   return *static_cast<OpenSslEngine*>(BIO_get_data(bio));
 }
 
-std::optional<Cipher> cipher_of(const SSL* ssl) {
-  switch (SSL_CIPHER_get_cipher_nid(SSL_get_current_cipher(ssl))) {
-    case NID_aes_128_gcm:
-      return Cipher::kAes128Gcm;
-    case NID_aes_256_gcm:
-      return Cipher::kAes256Gcm;
-    case NID_chacha20_poly1305:
-      return Cipher::kChaCha20Poly1305;
-    default:
-      return std::nullopt;
-  }
-}
-
 std::unique_ptr<TlsEngine> tls12_records(const SSL* ssl, Cipher cipher, std::uint64_t records_per_key) {
   std::array<char, SSL3_MASTER_SECRET_SIZE> master{};
   std::array<char, SSL3_RANDOM_SIZE> ours{};
@@ -75,6 +62,19 @@ std::unique_ptr<TlsEngine> tls12_records(const SSL* ssl, Cipher cipher, std::uin
 }
 
 }  // namespace
+
+std::optional<Cipher> cipher_of(const SSL* ssl) {
+  switch (SSL_CIPHER_get_cipher_nid(SSL_get_current_cipher(ssl))) {
+    case NID_aes_128_gcm:
+      return Cipher::kAes128Gcm;
+    case NID_aes_256_gcm:
+      return Cipher::kAes256Gcm;
+    case NID_chacha20_poly1305:
+      return Cipher::kChaCha20Poly1305;
+    default:
+      return std::nullopt;
+  }
+}
 
 void OpenSslEngine::prepare(SSL_CTX* context) {
   SSL_CTX_set_keylog_callback(context, on_secret);

@@ -3,10 +3,12 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
 #include "net/io/buffers.h"
+#include "net/tls/aead.h"
 #include "net/tls/tls.h"
 
 struct bio_method_st;
@@ -14,6 +16,9 @@ struct bio_method_st;
 namespace tidewave::net {
 
 constexpr std::size_t kRecordContentSize = 16 << 10;
+
+// None if no record layer has the connection's cipher.
+std::optional<Cipher> cipher_of(const ssl_st* ssl);
 
 class TlsEngine {
  public:
