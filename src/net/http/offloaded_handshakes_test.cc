@@ -89,11 +89,18 @@ TEST_F(OffloadedHandshakes, RefuseARevokedCertificate) {
 
 // Its certificate may have been revoked just after the check.
 TEST_F(OffloadedHandshakes, DeliverNothingOnceThePortHasClosed) {
-  SecureClient client = connect();
-  hold_handshake_of(client);
-  server->close_port(Unanswered::kFinish);
-  release();
-  EXPECT_EQ(client.reply().status, 0);
+  for (const bool worker_ends_first : {false, true}) {
+    SecureClient client = connect();
+    hold_handshake_of(client);
+    if (worker_ends_first) {
+      release();
+      std::this_thread::sleep_for(50ms);
+    }
+    server->close_port(Unanswered::kFinish);
+    release();
+    EXPECT_EQ(client.reply().status, 0);
+    ASSERT_TRUE(server->reopen_port());
+  }
   EXPECT_THAT(handler.seen, testing::IsEmpty());
 }
 
@@ -104,6 +111,7 @@ TEST_F(OffloadedHandshakes, AreNotMadeForClientsThatLeftTheQueue) {
   for (int i = 0; i < 20; ++i)
     SSL_do_handshake(crowd.emplace_back(loop, server->port(), trusting->new_connection("127.0.0.1")).ssl());
   ASSERT_TRUE(eventually([&] { return server->stats().connections == 21 && server->count_ready() == 0; }));
+  idle_for(20ms);  // Their first steps are now in the workers' queue.
   for (const SecureClient& client : crowd) client.socket().close_output();
   release();
   for (SecureClient& client : crowd) {

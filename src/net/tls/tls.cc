@@ -1,6 +1,7 @@
 #include "net/tls/tls.h"
 
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 
 #include <algorithm>
 #include <vector>
@@ -107,6 +108,16 @@ void check_revocation(SSL_CTX* context, const TlsFiles& files) {
   SSL_CTX_set_cert_verify_callback(context, check_certificate, check.release());
 }
 
+// OpenSSL decodes a certificate's extensions on first use, and tells other threads in a way that
+// ThreadSanitizer cannot see. So that is done before any handshake.
+void decode_extensions_of_authorities(SSL_CTX* context) {
+  const auto* objects = X509_STORE_get0_objects(SSL_CTX_get_cert_store(context));
+  for (int i = 0; i < sk_X509_OBJECT_num(objects); ++i) {
+    if (X509* authority = X509_OBJECT_get0_X509(sk_X509_OBJECT_value(objects, i)))
+      X509_get_extension_flags(authority);
+  }
+}
+
 Result<Context> make_context(const SSL_METHOD* method, const TlsFiles& files, bool needs_identity) {
   ERR_clear_error();
   Context context(SSL_CTX_new(method), SSL_CTX_free);
@@ -122,6 +133,7 @@ Result<Context> make_context(const SSL_METHOD* method, const TlsFiles& files, bo
   if (!files.authority.empty() && SSL_CTX_load_verify_file(context.get(), files.authority.c_str()) != 1) {
     return fail("cannot read a PEM certificate from {}: {}", files.authority, take_openssl_error());
   }
+  decode_extensions_of_authorities(context.get());
   return context;
 }
 
