@@ -22,3 +22,15 @@ A player that waits longer than 2 s for a silent edge [still freezes](request-to
 Lowering the site sooner has not been tried.
 
 **Test.** `tests/long/low-latency-stalls.test.mjs`.
+
+## Stalls on clean links
+
+A rehearsal of 600 low-latency viewers at full size, on clean links of 50 to 200 Mbit/s, had 63 stalls. Three runs with 400 had 27, 18 and 24. In the two whose times were read, all came while viewers were joining.
+
+**Cause.** `PART-HOLD-BACK` is 3.1 s, and parts last 0.5 s. The audience begins exactly that far back, so it skips 0.4 s of its first part, and plays at once with 0.1 s in hand.
+A part of the top rendition has 500 KB, and needs 0.1 to 0.2 s on a link of 50 Mbit/s. So its second part is up to 0.1 s late, once, and the buffer then fills.
+That was printed for four such viewers. Only the top rendition was logged, and it had 15 of that run's 24 stalls. The sockets that were sampled sent at their links' full rate, and the edge held no segment back.
+
+**Wrong guess:** a TCP timeout, as the longest waits were about 1 s. Those are the last of a newcomer's seven parts, which are all due at once.
+
+**Nothing was changed.** No edge can deliver that part sooner. A player that waited for a second part before playing would not stall, but that changes the judge, and real players were not measured.
