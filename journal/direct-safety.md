@@ -5,7 +5,7 @@ All had one cause: we had tested the transport's own packets, and not what else 
 
 | Fault | Choice | Not chosen |
 |---|---|---|
-| The edge exited if a driver refused XDP or a capability was lacking | It uses the kernel's TCP, gives its capabilities up, and `status` warns. The benchmark fails instead, or it would report the kernel's figures as direct ones | Refusing `tidewave restart`: an edge that had fallen back could never be upgraded |
+| The edge exited if a driver refused XDP or a capability was lacking | It uses the kernel's TCP, gives its capabilities up, and `status` warns. The benchmark and the rehearsal fail instead, or they would report the kernel's figures as direct ones | Refusing `tidewave restart`: an edge that had fallen back could never be upgraded |
 | By default the program went on every physical card, and `ixgbe` and `igb` reset the link at that | A list of tried drivers. It has only `veth`, so **an ordinary server gets no filter until its card is named** | A list of bad drivers: we cannot know it |
 | Conntrack kept each connection for five days | The entry is deleted at the hand-over, with two netlink calls, and only on hosts that track | `notrack` needs a rule in the operator's firewall. Deleting at the close misses a killed edge |
 | A killed edge's two resets were lost if the link was out | The guard holds the XDP links through its first round, and repeats until 3 s | Holding them throughout: XDP would swallow the acknowledgements that the kernel must answer. Repeating for longer: systemd waits for the guard before it restarts the edge |
@@ -32,4 +32,6 @@ It learns `network_cards` from a shield, so it held its capabilities through tha
 
 - `direct-keeps-capabilities`. The loops need `CAP_NET_ADMIN` for `TCP_REPAIR` and conntrack, which a small process could do for them on a passed descriptor. The hard part is `tidewave restart`: the successor needs a new program, rings and packet sockets,
   so that process must outlive the `exec`, and be replaced by the new release's. A packet socket also needs a locked filter, or its holder can bind it and read the host's traffic.
+- `direct-fragments-meet-a-firewall`. What XDP does not recognise reaches the socket's filter only through the firewall, which no longer knows the connection. Linux by default takes it up again, but not with `nf_conntrack_tcp_loose = 0`, or a rule that wants a SYN.
+  Keeping the entry would not help, as its window is stale. `notrack` and `accept` rules for the viewers' ports should (not tried).
 - `direct-echoes-zero`. `TCP_REPAIR` does not tell the peer's last timestamp. Linux ignores an echo of 0. The XDP program could note the timestamp before the hand-over.

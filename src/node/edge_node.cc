@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "edge/edge.h"
 #include "edge/serve/route.h"
+#include "net/direct/fallback.h"
 #include "net/direct/transport.h"
 #include "net/io/card.h"
 #include "net/io/host_tuning.h"
@@ -146,7 +147,7 @@ class EdgeService final : public Service, public Node {
       direct_opened_ = open_direct_transport();
       if (!direct_opened_) {
         std::ranges::fill(direct_, nullptr);
-        log::warn("the direct transport is off", {{"reason", direct_opened_.error().message}});
+        log::warn(net::direct::kFellBack, {{"reason", direct_opened_.error().message}});
       }
     }
 

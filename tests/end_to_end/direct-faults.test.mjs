@@ -13,6 +13,7 @@ import { expectKnownIssue } from "./support/known_issue.mjs";
 import { BRIDGE_ADDRESS, Machine } from "./support/lan.mjs";
 import { words } from "./support/media.mjs";
 import { TIDEWAVE, Workspace, until } from "./support/process.mjs";
+import { startRehearsal } from "./support/rehearse.mjs";
 import { configure } from "./support/site.mjs";
 import { Session, readPlaylist } from "./support/viewer.mjs";
 
@@ -99,6 +100,30 @@ const fallsBack = (host, why) => async (/** @type {Test} */ t) => {
   await cluster.command("restart", "edge-0");
 };
 
+/**
+ * A viewer whose requests a router cuts into fragments. Its first has been answered.
+ * @param {Test} t
+ * @param {string} firewall
+ */
+async function viewInFragments(t, firewall) {
+  const far = `192.0.2.${machines}`;
+  const { edge, machine, run, viewer } = await startEdge(t, {
+    script: `${firewall}; ip address add ${far} dev eth0`,
+  });
+  const router = await Machine.plugIn(machine.workspace, ++machines);
+  await run(
+    `cd /proc/sys/net/ipv4; echo 1 > ip_forward; echo 0 | tee conf/*/send_redirects conf/*/rp_filter
+    ip route add ${far} via $ADDRESS mtu lock 1400`,
+    router.prefix,
+  );
+  await run(`ip route add ${far} via ${router.address} mtu lock 1500; ip link set lan gso_max_segs 1`, []);
+  const fetchSegment = viewer(far);
+  const askAgain = () => fetchSegment({ Cookie: `a=${"x".repeat(2000)}` });
+  const socket = await askAgain();
+  assert.equal(await edge.metric(DIRECT), 1);
+  return { askAgain, socket, run };
+}
+
 const without = (/** @type {string} */ capability) => ({
   limits: `setpriv --bounding-set -sys_admin,-${capability} --inh-caps -all`,
 });
@@ -164,26 +189,45 @@ const CASES = {
   },
 
   async "requests may come in fragments"(t) {
-    // The edge's far addresses are behind a router, which is the edge's neighbour and fragments.
-    const { edge, machine, run, viewer } = await startEdge(t, {
-      script: `${FIREWALL}; ip address add 192.0.2.1 dev eth0`,
-    });
-    const router = await Machine.plugIn(machine.workspace, ++machines);
-    await run(
-      `cd /proc/sys/net/ipv4; echo 1 > ip_forward; echo 0 | tee conf/*/send_redirects conf/*/rp_filter
-      ip route add 192.0.2.1 via $ADDRESS mtu lock 1400`,
-      router.prefix,
-    );
-    await run(
-      `ip route add 192.0.2.1 via ${router.address} mtu lock 1500; ip link set lan gso_max_segs 1`,
-      [],
-    );
-    const fetchSegment = viewer("192.0.2.1");
-    const cookies = { Cookie: `a=${"x".repeat(2000)}` };
-    const socket = await fetchSegment(cookies);
-    assert.equal(await edge.metric(DIRECT), 1);
-    assert.equal(await fetchSegment(cookies), socket);
+    const { askAgain, socket, run } = await viewInFragments(t, FIREWALL);
+    assert.equal(await askAgain(), socket);
     assert.match(await run("nstat -asz IpReasmOKs"), /OKs +2 /);
+  },
+
+  async "fragments pass a firewall that takes up no connection midway"(t) {
+    const strict = `${FIREWALL}; echo 0 > /proc/sys/net/netfilter/nf_conntrack_tcp_loose`;
+    const { askAgain, run } = await viewInFragments(t, strict);
+    let isAnswered = false;
+    askAgain().then(
+      () => (isAnswered = true),
+      () => {},
+    );
+    // The first request, the second, and three repeats of that.
+    const joined = async () => Number(/OKs +(\d+)/.exec(await run("nstat -asz IpReasmOKs"))?.[1]);
+    await until("an answer, or repeats", async () => isAnswered || (await joined()) >= 5);
+    expectKnownIssue(t, "direct-fragments-meet-a-firewall", isAnswered, {
+      wanted: (answered) => answered,
+      today: (answered) => !answered,
+    });
+  },
+
+  async "a killed edge keeps its program until it has sent its resets"(t) {
+    const { edge, run, viewer } = await startEdge(t);
+    const socket = await viewer()();
+    const { pid } = edge.child?.process ?? assert.fail();
+    const guard = Number(await readFile(`/proc/${pid}/task/${pid}/children`, "utf8"));
+    const reset = once(socket, "error");
+    process.kill(guard, "SIGSTOP");
+    try {
+      await edge.kill();
+      assert.match(await run("ip link show eth0"), /xdp/);
+    } finally {
+      process.kill(guard, "SIGCONT");
+    }
+    await reset;
+    await edge.restart();
+    await viewer()();
+    assert.equal(await edge.metric(DIRECT), 1);
   },
 
   async "packets may come by another device"(t) {
@@ -218,6 +262,14 @@ const CASES = {
     await viewer()();
     assert.equal(await edge.metric(DIRECT), 0);
     assert.match(await status(), /uses the kernel's TCP.*do not answer/);
+  },
+
+  async "a rehearsal does not pass the kernel's TCP off as the direct transport"(t) {
+    const args = ["home-links-direct", "--small"];
+    const limits = words("setpriv --bounding-set -net_raw --inh-caps -all");
+    const child = startRehearsal(await Workspace.open(t), args, limits);
+    assert.notEqual(await child.ended, 0);
+    assert.match(child.output, /the direct transport is off.*CAP_NET_RAW/);
   },
 
   async "its loops hold no capability"(t) {

@@ -2,6 +2,7 @@
 
 #include "base/text.h"
 #include "config/files.h"
+#include "net/direct/fallback.h"
 
 namespace tidewave::bench {
 namespace {
@@ -36,11 +37,7 @@ Result<> RunningEdge::check_running(const Setup& setup) {
     }
   }
   if (!setup.contender.direct) return {};
-  // Its figures would be those of the kernel's TCP.
-  const std::string log = config::read_file(log_of(setup)).value_or("");
-  if (const std::size_t at = log.find("the direct transport is off"); at != std::string::npos)
-    return fail("{}", log.substr(at, log.find('\n', at) - at));
-  return {};
+  return net::direct::check_no_fallback(config::read_file(log_of(setup)).value_or(""));
 }
 
 ProcessFamily RunningEdge::family() const {

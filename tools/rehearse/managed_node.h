@@ -19,6 +19,7 @@ class ManagedNode {
   ManagedNode(const Run& run, const Servers& servers, config::NodeConfig config);
 
   const config::NodeConfig& config() const { return config_; }
+  const std::filesystem::path& log() const { return log_; }
   std::filesystem::path data_dir() const { return run_.cluster.resolve(entry().data_dir); }
 
   // Call before the first start, to be able to use controls().

@@ -8,6 +8,7 @@
 
 #include "config/files.h"
 #include "config/secrets.h"
+#include "net/direct/fallback.h"
 #include "net/io/descriptor_limit.h"
 #include "rehearse/assets.h"
 #include "rehearse/step_runner.h"
@@ -76,6 +77,9 @@ Result<> NodeRunner::open(Duration limit) {
     return ready || !record_.errors.empty() || wall_time() > deadline;
   });
   record_ = {};
+  for (const ManagedNode& node : nodes_) {
+    if (ready) ready = net::direct::check_no_fallback(config::read_file(node.log()).value_or(""));
+  }
   return run_abandoned() ? interrupted() : ready;
 }
 
