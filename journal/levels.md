@@ -42,5 +42,6 @@ an event could open at level 0, and a cluster without channels stayed there. Wit
 
 A new cluster still writes no entry until it has to, as an empty folder fits every history and one with an entry does not. Its nodes report level 1, which its first entry sets.
 
-A channel above 8 MiB is left out, so that an entry always stays small enough to send. It is measured as it is sent, with repeated keys only once.
-Origins that differed about a larger one still differ (`large-channel-is-not-restated`). Ingest's notes are not restated: the leader has always logged those whole.
+A channel above 8 MiB was first left out, so that an entry stays small enough to send, and origins that differed about it still differed.
+Now one above 256 KiB goes in pieces. Each has the events' own fields, and the slots of a range of positions, oldest first. The state notes how far that has come, so the lead may move, and the last piece has all that was added meanwhile.
+Pieces of one encoding would not do, as the next leader has other bytes. Date ranges of over 8 MiB in one channel stay each origin's own. Ingest's notes are not restated: the leader has always logged those whole.

@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "base/codec.h"
-#include "support/known_issue.h"
 #include "timeline/broadcast_fixture.h"
 #include "timeline/earlier_masters.h"
 
@@ -65,13 +64,29 @@ bool agree_on_large_channel(int different_keys) {
     segment.decoding.keys = {{.method = "SAMPLE-AES", .uri = fmt::format("{:8000}", nth % different_keys)}};
     match.commit({segment});
   }
-  const State leader = before_levels(match.state, match.event(), 1);
-  EXPECT_GT(codec::encode(*leader.channel("match-0")).size(), 8U << 20);
   Event other = match.event();
   other.expired_until = WallTime(1s);
-  const std::string entry = leader.next_entry(match.state.clock(), {}, {});
-  return before_levels(match.state, other, 1).apply(entry).value().snapshot() ==
-         leader.apply(entry).value().snapshot();
+  for (auto& shared : other.tracks) {
+    auto track = std::make_shared<Track>(*shared);
+    for (auto& block : track->blocks) {
+      auto slots = std::make_shared<Track::Block>(*block);
+      for (Slot& slot : *slots) slot.aired = WallTime(1s);
+      block = slots;
+    }
+    shared = track;
+  }
+  std::array origins{before_levels(match.state, match.event(), 2), before_levels(match.state, other, 2)};
+  EXPECT_GT(codec::encode(*origins[0].channel("match-0")).size(), 8U << 20);
+  // The lead moves after each entry, and the broadcast goes on.
+  for (int entries = 0; origins[0].level() == 0 && entries < 500; ++entries) {
+    const AddSegment segment = match.next_segment(0);
+    match.commit({segment});
+    const std::string entry =
+        origins[entries % 2].next_entry(match.state.clock(), {}, {{"match-0", segment}});
+    EXPECT_LT(entry.size(), 1U << 20);
+    for (State& origin : origins) origin = origin.apply(entry).value();
+  }
+  return origins[0].level() == 1 && origins[0].snapshot() == origins[1].snapshot();
 }
 
 TEST(Upgrade, AChannelIsMeasuredAsItIsSentWithRepeatedKeysOnlyOnce) {
@@ -79,8 +94,7 @@ TEST(Upgrade, AChannelIsMeasuredAsItIsSentWithRepeatedKeysOnlyOnce) {
 }
 
 TEST(Upgrade, OriginsAgreeOnAChannelOfAnySize) {
-  EXPECT_KNOWN_ISSUE("large-channel-is-not-restated", agree_on_large_channel(1200), testing::IsTrue(),
-                     testing::IsFalse());
+  EXPECT_TRUE(agree_on_large_channel(1200));
 }
 
 TEST(Levels, ANewTimelineAndItsEventsHaveTheFirst) {
