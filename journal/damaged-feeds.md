@@ -77,6 +77,20 @@ With dates, a hole and a leap in one segment put its last pictures seconds after
 
 DASH left out a video segment of up to 0.2 s before a hole, as such a segment belongs to the next one's interval. Now it leads its own once the discontinuity has come. Events of 0.4.0 keep the old rule.
 
+## Clips that were timed late on crowded cores
+
+With 70 or more feeds on four cores of a busy machine, Shaka Packager's clips were off by 4 s or more. That failed 9 of 13 such runs of the short check, and none of 5 with 42 feeds or fewer.
+
+The packager itself is late. In one run, 90 feeds and eight busy loops shared four cores, and a plain HTTP server took the uploads in place of push. This is how late the latest of each feed's first four segments came, before any damage:
+
+| Packager | Feeds | Median | Worst |
+|---|---|---|---|
+| ffmpeg | 60 | 0.3 s | 0.5 s |
+| Shaka Packager | 30 | 2.1 s | 3.0 s |
+
+It stayed late for several segments, and then caught up. Undated media is timed by when its packager hands it over, and one that stays late looks just like [an input that has paused](air-time.md#when-the-count-moves).
+So this is a limit of undated feeds, which the manual now states, and the check's 3 s are unchanged. The short check has 14 feeds on four cores of its own. 75 feeds beside five busy loops did not show the fault.
+
 ## What is left
 
 - `holes-close-together`: 46 of the 47 failures have two or three kinds of damage. Pictures between two holes of one segment have a third time, which is not stored. Sound between them gets a period in which the video has only a gap.

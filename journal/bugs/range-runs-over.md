@@ -16,9 +16,12 @@ By the mended check, 6 of 1,000 other broadcasts still have a surplus, where 15 
 
 **Cost.** One more search near the beginning of each track that is cut unlike the video.
 
-**What is left** is open, as `range-runs-over`. If the video has a discontinuity within the clip or at its end, a rendition is listed up to its own tag for that.
-Mostly those entries are listed before the tag shows that timestamps run on. Holding them back would delay every range that ends near a restart, and was not tried.
-Times that [agree in all tracks](../air-time.md) were expected to cure it, and did not: 6 of about 400 generated broadcasts still had a surplus.
-In those that were traced, one cut goes by timestamps and the other by discontinuities, and the playlist has what lies between. The likely cure is to cut each track by its times alone, which was not built.
-The check fails on any surplus, so a sweep of fresh seeds meets this.
-`ClipPlaylists.EndWithTheirPictures...` and `UnevenBroadcasts.ListNothingOutsideARangeThereEither` expect the failure.
+**Times that [agree in all tracks](../air-time.md)** were expected to cure the rest, and did not. On seeds 10,001 to 12,000, 13 broadcasts had a surplus with them, and 7 with entries that state no times.
+Only one seed was among both, so the two rates, 0.65% and 0.35%, may differ by chance.
+
+**A second fix.** A rendition whose tag came later than the video's was listed up to that tag. It was thought that only its tag could show that time runs on, but the video's own tags show that at once.
+So such a rendition now ends by run time, across any number of tags, and one whose tags come early begins by it. On the same seeds that leaves 1 of the 13, and 6 of the 7.
+It was meant to replace the first fix. Without that, 7 and 32 failed, so both stay.
+
+**What is left** is open, as `range-runs-over`. In seed 11,998 the variants have their tags seconds apart from each other, so the cuts come from different variants, and what one of them may have listed has to stay. The six were not traced.
+The likely cure is to compare the variants' own cuts by run time too, which was not built. The check fails on any surplus, so a sweep of fresh seeds meets this.

@@ -383,7 +383,7 @@ TEST(ClipPlaylists, EndWithTheirPicturesThoughTheirSoundIsTwoDiscontinuitiesBehi
   const auto clip = clip_of(match.event(), {WallTime(14s), WallTime(18s)}, match.archive.source());
   if (!clip) FAIL() << "there is no clip";
   const Clip::Numbers& audio = clip->tracks[Fmp4Broadcast::kEnglish];
-  EXPECT_KNOWN_ISSUE("range-runs-over", audio.next - audio.first, /*wanted=*/2U, /*today=*/7U);
+  EXPECT_EQ(audio.next - audio.first, 2U);
 }
 
 TEST(Mpd, EachPeriodHasSoundOnceLateSoundHasCome) {

@@ -56,11 +56,12 @@ TEST(UnevenBroadcasts, ListNothingOutsideARangeThereEither) {
   std::string faults;
   for (std::uint64_t seed = 1; seed <= 100; ++seed)
     faults += fault_of(seed, {.runs_on = true, .states_times = false});
-  faults += fault_of(2100, {.runs_on = true});
+  for (const std::uint64_t seed : {2100, 10667, 10676, 11468, 11998})
+    faults += fault_of(seed, {.runs_on = true});
   EXPECT_KNOWN_ISSUE("range-runs-over", faults, /*wanted=*/"",
                      /*today=*/
                      "seed 66: track 3 lists 57-61, which is wrong of 59\n"
-                     "seed 2100: track 0 lists 7-12, which is wrong of 8\n");
+                     "seed 11998: track 5 lists 42-44, which is wrong of 43\n");
 }
 
 TEST(UnevenBroadcasts, KeepTheLastEntryOfARangesSound) {

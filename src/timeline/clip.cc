@@ -13,6 +13,8 @@ constexpr Number kMostInRange = TimeRange::kLongest / 500ms;
 // it.
 constexpr Duration kMostBetweenBreaks = kMostRenditionLag / 2;
 
+constexpr Duration kFewFramesApart = 100ms;
+
 // A slot that ends before this is within the range, wherever the lead tracks will cut it.
 WallTime surely_within(const TimeRange& range) {
   return range.end - kMostRenditionLag;
@@ -55,10 +57,12 @@ class ClipFinder {
     for (TrackId id = 0; std::size_t{id} < event_.tracks.size(); ++id)
       clip.tracks.push_back(begin_at(cut_in(id, *start), id));
     const std::optional<Cut> closing = closing_cut(clip);
-    Cut end = furthest_cut(clip, closing.value_or(*start), closing ? closing->position : kNoEnd);
+    std::vector<Cut> ends =
+        cuts_reached(clip, closing.value_or(*start), closing ? closing->position : kNoEnd);
+    Cut end = furthest_of(ends);
     // One lead's times may skip the whole range, though another's slot is in it.
     if (!end.is_after && first_beyond(end, start->track) <= start->number)
-      end = cut_at({start->track}, start->number, true);
+      end = ends.emplace_back(cut_at({start->track}, start->number, true));
     clip.times = {start->time, end.time};
     if (closing) {
       for (TrackId id = 0; std::size_t{id} < event_.tracks.size(); ++id)
@@ -67,7 +71,10 @@ class ClipFinder {
     }
     for (TrackId id = 0; std::size_t{id} < event_.tracks.size(); ++id) {
       end_at(closing ? closing_cut_in(id, end) : end, closing.has_value(), id, clip.tracks[id]);
-      if (closing || !event_.ended) end_short_of_break(*start, end, id, clip);
+      if (closing || !event_.ended) {
+        end_short_of_break(*start, end, id, clip);
+        end_by_run_time(ends, id, clip.tracks[id]);
+      }
       note_moved(*start, false, id, clip.tracks[id]);
       if (closing) note_moved(end, true, id, clip.tracks[id]);
     }
@@ -168,17 +175,24 @@ class ClipFinder {
     return closing;
   }
 
-  // What a lead track had before that position may have been listed, so it stays in the clip.
-  Cut furthest_cut(const Clip& clip, const Cut& least, Position before) {
-    Cut furthest = least;
+  // `least`, and how far each lead track had come before that position. That may have been listed, so it
+  // stays in the clip.
+  std::vector<Cut> cuts_reached(const Clip& clip, const Cut& least, Position before) {
+    std::vector<Cut> cuts{least};
     for (const LeadTrack& lead : leads_) {
       if (lead.since >= before) continue;
       const Number next =
           before == kNoEnd
               ? event_.tracks[lead.track]->next
               : search_near(least, lead.track, [&](const Slot& slot) { return slot.position >= before; });
-      if (next <= clip.tracks[lead.track].first) continue;
-      const Cut cut = cut_at(lead, next - 1, true);
+      if (next > clip.tracks[lead.track].first) cuts.push_back(cut_at(lead, next - 1, true));
+    }
+    return cuts;
+  }
+
+  Cut furthest_of(const std::vector<Cut>& cuts) {
+    Cut furthest = cuts.front();
+    for (const Cut& cut : std::span(cuts).subspan(1)) {
       if (furthest.is_level_with(slots_.at(cut.track, cut.number))
               ? cut.number >= furthest.number + (furthest.is_after ? 1 : 0)
               : cut.place > furthest.place)
@@ -262,10 +276,11 @@ class ClipFinder {
   // A cut at a discontinuity has no timestamp. This is where the leads' media ends before it.
   Cut with_timestamp(const Cut& end, const Cut& start, const Clip& clip) {
     if (end.place.time != Duration::min()) return end;
-    return furthest_cut(clip,
-                        end.number > clip.tracks[end.track].first ? cut_at({end.track}, end.number - 1, true)
-                                                                  : cut_at({start.track}, start.number, true),
-                        end.position);
+    return furthest_of(cuts_reached(clip,
+                                    end.number > clip.tracks[end.track].first
+                                        ? cut_at({end.track}, end.number - 1, true)
+                                        : cut_at({start.track}, start.number, true),
+                                    end.position));
   }
 
   // If both cuts lie between the leads' tag and the track's later one, it had listed nothing until that came.
@@ -281,6 +296,49 @@ class ClipFinder {
     numbers.next = std::min(numbers.next, std::max(first_beyond(cut_in(id, last), id), by_own_times));
   }
 
+  // Whether the track's run time goes on unbroken from that discontinuity sequence up to this number.
+  bool has_one_axis(TrackId id, std::uint64_t sequence, Number number) {
+    const Duration end = slots_.at(id, number).place().time;
+    for (; number > event_.oldest_number(id) && !slots_.has_missed(); --number) {
+      const MediaPlace place = slots_.at(id, number).place();
+      if (place.discontinuity_sequence <= sequence) return true;
+      const Slot& before = slots_.at(id, number - 1);
+      const Duration step = slots_.at(id, number).breaks ? place.time - before.end_place().time : 0s;
+      if (end - place.time > 2 * kMostRenditionLag || place.time <= before.place().time ||
+          std::chrono::abs(step) > kFewFramesApart)
+        return false;
+    }
+    return slots_.at(id, number).place().discontinuity_sequence <= sequence;
+  }
+
+  // Whether the slot lies after the cut by run time, though its track has yet to have the lead's
+  // discontinuity.
+  bool has_run_past(const Slot& slot, const Cut& cut) {
+    const std::uint64_t own = slot.place().discontinuity_sequence;
+    const Duration time = cut.place.time == Duration::min() ? cut.placement.start : cut.place.time;
+    return own < cut.place.discontinuity_sequence && !slot.begins_before({own, time}) &&
+           has_one_axis(cut.track, own, cut.number);
+  }
+
+  // A track whose discontinuities come later than the leads' ends by run time. It keeps what it may have
+  // listed by any of the cuts, or by its own times.
+  void end_by_run_time(const std::vector<Cut>& cuts, TrackId id, Clip::Numbers& numbers) {
+    const auto is_past_any = [&](const Cut& cut) {
+      return has_run_past(slots_.at(id, numbers.next - 1), cut);
+    };
+    if (numbers.next == numbers.first || std::ranges::none_of(cuts, is_past_any)) return;
+    Number next = first_reaching(id, numbers.first, surely_within(range_)).value_or(kNoEnd);
+    for (const Cut& cut : cuts) {
+      const Number beyond = first_beyond(closing_cut_in(id, cut), id);
+      const Number past = search_near(cut, id, [&](const Slot& slot) {
+        return !slot.begins_before(cut.place) || has_run_past(slot, cut);
+      });
+      const bool has_run_over = past < beyond && has_run_past(slots_.at(id, past), cut);
+      next = std::max(next, has_run_over ? past : beyond);
+    }
+    numbers.next = std::clamp(next, numbers.first, numbers.next);
+  }
+
   void note_moved(const Cut& cut, bool is_end, TrackId id, Clip::Numbers& numbers) {
     const std::optional<Number> tag = break_beside(cut, id);
     if (!tag) return;
@@ -294,8 +352,16 @@ class ClipFinder {
 
   Clip::Numbers begin_at(const Cut& cut, TrackId id) {
     const std::optional<Number> level = level_number(cut, id);
-    const Number first =
+    Number first =
         level ? *level : search_near(cut, id, [&](const Slot& slot) { return slot.goes_beyond(cut.place); });
+    // A track may have had the lead's next discontinuity early.
+    const auto is_early = [&](Number number) {
+      const Slot& slot = slots_.at(id, number);
+      const std::uint64_t own = slot.place().discontinuity_sequence;
+      return own > cut.place.discontinuity_sequence && !slot.goes_beyond({own, cut.place.time}) &&
+             has_one_axis(id, cut.place.discontinuity_sequence, number);
+    };
+    while (!level && first < event_.tracks[id]->next && is_early(first)) ++first;
     const MediaPlace second = slots_.at(cut.track, cut.number).end_place();
     const bool joins_late = first < event_.tracks[id]->next && first == event_.oldest_number(id) &&
                             (level ? first > cut.number : !slots_.at(id, first).begins_before(second));

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/text.h"
 #include "hls/date.h"
 #include "hls/parse.h"
 #include "hls/variables.h"

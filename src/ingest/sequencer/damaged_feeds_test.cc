@@ -23,7 +23,10 @@ using timeline::Slot;
 
 class DamagedFeed : public Rig {
  public:
-  explicit DamagedFeed(std::uint64_t seed) : random_(seed), packager_(static_cast<Packager>(seed % 3)), is_dated_(packager_ != kShaka && seed % 2 == 1) {
+  explicit DamagedFeed(std::uint64_t seed)
+      : random_(seed),
+        packager_(static_cast<Packager>(seed % 3)),
+        is_dated_(packager_ != kShaka && seed % 2 == 1) {
     publisher.decides_twice = false;
     for (auto count = 1 + random_() % 3; count > 0; --count) {
       const Harm harm = std::array{kHole, kHole, kLeap, kSilence}[random_() % 4];
@@ -45,7 +48,8 @@ class DamagedFeed : public Rig {
     for (Duration from = 0s; from + 10s <= kJudged; from += 1s) judge_clip(from, from + 10s);
     if (faults_.empty()) return "";
     for (const auto& track : event().tracks) faults_ += outline(*track) + '\n';
-    return fmt::format("{}{}:{}\n{}", std::array{"Shaka", "fMP4", "TS"}[packager_], is_dated_ ? "+dates" : "", plan_, faults_);
+    return fmt::format("{}{}:{}\n{}", std::array{"Shaka", "fMP4", "TS"}[packager_], is_dated_ ? "+dates" : "",
+                       plan_, faults_);
   }
 
  private:
@@ -102,7 +106,8 @@ class DamagedFeed : public Rig {
       if (after(kHole, time) > time || (!is_video && after(kSilence, time) > time)) continue;
       Frame& frame = frames.emplace_back(time, time + first_timestamp());
       frame.is_key = !is_video || time % 2s == 0s;
-      for (const Damage& each : damage_) frame.timestamp += each.harm == kLeap && each.at <= time ? each.length : 0s;
+      for (const Damage& each : damage_)
+        frame.timestamp += each.harm == kLeap && each.at <= time ? each.length : 0s;
     }
     return frames;
   }
@@ -138,7 +143,8 @@ class DamagedFeed : public Rig {
     if (packager_ == kFfmpegTs) return {segments::ts_frames(clip, {lengths}), stated};
     if (packager_ == kShaka) {
       lengths.back() = cut.next - cut.frames.back().timestamp;
-    } else if (const auto end = std::exchange(ends_[cut.is_video], cut.frames.back().timestamp + lengths.back())) {
+    } else if (const auto end =
+                   std::exchange(ends_[cut.is_video], cut.frames.back().timestamp + lengths.back())) {
       lengths[0] += clip.start - *end;
       clip.start = *end;
     }
@@ -148,7 +154,8 @@ class DamagedFeed : public Rig {
   void upload(const Cut& cut) {
     const std::string name = cut.is_video ? "v" : "a";
     const std::string file = fmt::format("{}{}.{}", name, ++files_, packager_ == kFfmpegTs ? "ts" : "m4s");
-    segments::Clip clip{.codecs = {cut.is_video ? segments::Codec::kH264 : segments::Codec::kAac}, .payload = file};
+    segments::Clip clip{.codecs = {cut.is_video ? segments::Codec::kH264 : segments::Codec::kAac},
+                        .payload = file};
     auto [bytes, stated] = package(cut, clip);
     std::string& text = playlists_[cut.is_video];
     if (text.empty()) text = "#EXTM3U\n#EXT-X-TARGETDURATION:2\n";
@@ -178,8 +185,8 @@ class DamagedFeed : public Rig {
   }
 
   void push(std::string_view path, std::string body, Duration age) {
-    replies_.push_back(send(http::Method::kPut, fmt::format("/ingest/match@main.1/{}", path), std::move(body), 0,
-                            {{"Tidewave-Run", "unique"}, {kAgeHeader, std::to_string(age / 1ms)}}));
+    replies_.push_back(send(http::Method::kPut, fmt::format("/ingest/match@main.1/{}", path), std::move(body),
+                            0, {{"Tidewave-Run", "unique"}, {kAgeHeader, std::to_string(age / 1ms)}}));
   }
 
   void play() {
@@ -199,7 +206,8 @@ class DamagedFeed : public Rig {
 
   const timeline::Track& video() const { return *event().tracks[event().master->variants[0].track]; }
   const std::vector<Frame>* pictures_in(const Slot& slot) const {
-    const auto found = std::ranges::find(pictures_, slot.object.digest, &decltype(pictures_)::value_type::first);
+    const auto found =
+        std::ranges::find(pictures_, slot.object.digest, &decltype(pictures_)::value_type::first);
     return found == pictures_.end() ? nullptr : &found->second;
   }
   template <class... Args>
@@ -229,7 +237,8 @@ class DamagedFeed : public Rig {
   void judge_pictures() {
     for (const auto& [digest, frames] : pictures_) {
       const auto has_it = [&](Number number) { return video().at(number).object.digest == digest; };
-      if (frames[0].sent < kJudged && std::ranges::none_of(std::views::iota(video().first, video().next), has_it))
+      if (frames[0].sent < kJudged &&
+          std::ranges::none_of(std::views::iota(video().first, video().next), has_it))
         fault("lost: the pictures from {} s", to_seconds(frames[0].sent));
     }
   }
@@ -262,7 +271,8 @@ class DamagedFeed : public Rig {
       };
       const bool is_stray = latest(frames->back()) < from - kMargin || frames->front().sent > until + kMargin;
       if (is_listed ? is_stray : std::ranges::any_of(*frames, is_well_within))
-        fault("clip: that from {} s {} {} s", from / 1s, is_listed ? "has" : "lacks", to_seconds(frames->front().sent));
+        fault("clip: that from {} s {} {} s", from / 1s, is_listed ? "has" : "lacks",
+              to_seconds(frames->front().sent));
     }
   }
 
@@ -271,9 +281,9 @@ class DamagedFeed : public Rig {
     std::string text;
     for (Number number = track.first + 4; number < track.next; ++number) {
       const Slot& slot = track.at(number);
-      text += fmt::format("{}{}{:.2f}+{:.2f}({:.2f}) ", slot.breaks ? "| " : "", slot.kind == Slot::Kind::kGap ? "~" : "",
-                          to_seconds(slot.timing.start_time()), to_seconds(slot.duration + slot.padding),
-                          to_seconds(slot.placement.start));
+      text += fmt::format("{}{}{:.2f}+{:.2f}({:.2f}) ", slot.breaks ? "| " : "",
+                          slot.kind == Slot::Kind::kGap ? "~" : "", to_seconds(slot.timing.start_time()),
+                          to_seconds(slot.duration + slot.padding), to_seconds(slot.placement.start));
     }
     return text;
   }
@@ -304,13 +314,15 @@ TEST(DamagedFeeds, GiveViewersRightAnswers) {
 
 // Each has shown a cause of its own.
 TEST(DamagedFeeds, GiveThemInRareCasesToo) {
-  for (const std::uint64_t seed : {385, 396, 430, 711, 877, 1668, 1716, 1812, 1824, 2284, 2586, 2757, 2865, 3948, 7037, 10545})
+  for (const std::uint64_t seed :
+       {385, 396, 430, 711, 877, 1668, 1716, 1812, 1824, 2284, 2586, 2757, 2865, 3948, 7037, 10545})
     EXPECT_EQ(DamagedFeed(seed).faults(), "") << seed;
 }
 
 TEST(DamagedFeeds, GiveThemWhereOneSegmentHasSeveralHoles) {
   const auto is_wrong = [](std::uint64_t seed) { return !DamagedFeed(seed).faults().empty(); };
-  EXPECT_KNOWN_ISSUE("holes-close-together", std::ranges::count_if(std::array{4202, 8902, 16104}, is_wrong), /*wanted=*/0, /*today=*/testing::Gt(0));
+  EXPECT_KNOWN_ISSUE("holes-close-together", std::ranges::count_if(std::array{4202, 8902, 16104}, is_wrong),
+                     /*wanted=*/0, /*today=*/testing::Gt(0));
 }
 
 }  // namespace
