@@ -58,6 +58,7 @@ All entries follow by subject. Those that were [replaced](#replaced) come last.
 - [An origin that may have forgotten](origin-catching-up.md)
 - [Origins in three regions](origin-distance.md)
 - [An origin's memory](origin-memory.md)
+- [Less work on an origin's loop](origin-loop.md)
 - [Overload at the origins](origin-overload.md)
 - [Storage at the origins](origin-storage.md)
 - [The stored format, and one migration](stored-format.md)
