@@ -30,6 +30,9 @@ function(plant name file find put expected)
 endfunction()
 
 plant(ack_after_one_copy origin/storage/replicator.cc ">= kQuorum" ">= 1" "one copy")
+set(simulate_options --sent-to-all)
+plant(offer_is_believed origin/storage/object_server.cc "take_copy(copy, {terms.has_priority}, done)" "done(kCopyStored)" "one copy")
+unset(simulate_options)
 plant(segment_not_synced origin/storage/object_store.cc
   "disk_.sync(writes_.at(digest).lane, path_of(digest)," "disk_.remove(writes_.at(digest).lane, \"nothing\"," "one copy")
 plant(listed_object_deleted origin/storage/reconciler.cc "std::ranges::binary_search(in_use," "false && std::ranges::binary_search(in_use,"
