@@ -3,7 +3,7 @@
 **The problem.** On real machines, 256 channels with 1,008 sites failed, though `bench-fleet` had passed that size. It sent one copy of each channel, with no distance and no TLS.
 With `tidewave push`, the origins carried 64 full-size channels, and one thread in each was full.
 
-**The result.** 96 full-size channels now work, and 384 tiny ones beside 1,000 sites just do. The goals were 256 and 512, so both are missed. An origin with 510 full windows restarts in 1.6 s.
+**The result.** 96 full-size channels now work, and 384 tiny ones beside 1,000 sites just do. The goals were 256 and 512, so these steps alone miss both. [Socket threads](socket-threads.md) then brought 256 at full size. An origin with 510 full windows restarts in 1.6 s.
 
 ## The benchmark came first
 
