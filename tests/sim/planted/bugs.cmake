@@ -88,7 +88,7 @@ take_out(no_processor_limit admission/processor.cc "measured = viewers_served(fu
 take_out(no_lowering admission/controller.cc "if (lacking > 0 &&" "if (false &&" halve-site-processor)
 take_out(no_moves admission/relief.cc "now - *short_since_ >= kLoadWindow" "false" halve-edge-quota)
 take_out(no_pacing pacing/loop_control.cc "set_rate(rates.segments)" "set_rate(kUnlimited)" halve-site-link)
-take_out(no_fair_share pacing/loop_control.cc "set_rate(rates.excess)" "set_rate(kUnlimited)" greedy-token)
+take_out(no_fair_share admission/controller.cc "has_no_spare || loop.paced_bytes > 0 ? 0" "true ? kUnlimited" greedy-token)
 take_out(bookings_always_count admission/session_table.cc "lapsed && were_in_the_way" "false" repeated-masters)
 
 # Likewise for ingest: with each bug, the oracle must find in these broadcasts what it does not find without it.
