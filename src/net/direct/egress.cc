@@ -27,9 +27,12 @@ struct VirtioHeader {
 
 // What one loop may have waiting in the card's queue. The kernel doubles it.
 constexpr int kEgressQueueBytes = 8 << 20;
-// The latest packets, which the card may still be reading, and how many more are then freed in one call.
-constexpr int kPacketsKept = 48;
+// The latest packets, and how many more are then freed in one call. Writing to pages that the card has only
+// just read is slow, so they rest for some 20 ms of a full core. See journal/edge-roofline.md.
+constexpr int kPacketsKept = 400;
 constexpr int kPacketsFreedAtOnce = 16;
+// Room for their reports, which are charged for the pages. The kernel doubles it.
+constexpr int kReportBytes = 16 << 20;
 
 }  // namespace
 
@@ -41,8 +44,7 @@ Result<Egress> Egress::open() {
     return setsockopt(egress.descriptor(), level, name, &value, sizeof value) == 0;
   };
   if (!egress.socket_.is_open() || !set(SOL_PACKET, PACKET_VNET_HDR, 1) ||
-      !set(SOL_SOCKET, SO_SNDBUFFORCE, kEgressQueueBytes) ||
-      !set(SOL_SOCKET, SO_RCVBUFFORCE, kEgressQueueBytes) ||
+      !set(SOL_SOCKET, SO_SNDBUFFORCE, kEgressQueueBytes) || !set(SOL_SOCKET, SO_RCVBUFFORCE, kReportBytes) ||
       !set(SOL_SOCKET, SO_TIMESTAMPING, SOF_TIMESTAMPING_TX_SCHED))
     return fail(
         "it needs CAP_NET_RAW and CAP_NET_ADMIN for a packet socket ({}); grant them, and restart the "

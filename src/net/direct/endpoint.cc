@@ -34,12 +34,6 @@ void Endpoint::receive(const tcp::TooBig& too_big) {
   if (too_big.flow == entry_.flow) tcp_.packet_too_big(too_big.sequence, too_big.tcp_size);
 }
 
-void Endpoint::prefetch() const {
-  tidewave::prefetch(&entry_, sizeof entry_);
-  tcp_.prefetch();
-  output_.prefetch();
-}
-
 std::optional<Instant> Endpoint::run(Instant now) {
   const std::optional<Instant> again = tcp_.run(now);
   if (is_broken_ || (close_by_ && !tcp_.input().empty())) tcp_.reset(now);

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cstring>
 
-#include "base/prefetch.h"
-
 namespace tidewave::net::direct {
 namespace {
 
@@ -155,14 +153,6 @@ void PinnedStream::forget(std::uint64_t offset) {
     plain_offset = records_.empty() ? plain_read_ : records_.front().plain_start;
   }
   while (!pieces_.empty() && std::min(pieces_.front().end, pushed_) <= plain_offset) pieces_.pop_front();
-}
-
-void PinnedStream::prefetch() const {
-  if (!pieces_.empty()) tidewave::prefetch(&pieces_.front(), 2 * sizeof(Piece));
-  if (records_.empty()) return;
-  tidewave::prefetch(&records_.front(), 5 * sizeof(Record));
-  tidewave::prefetch(&records_.back(), 3 * sizeof(Record));
-  tidewave::prefetch(tls_, 4 * kCacheLine);
 }
 
 std::size_t PinnedStream::memory() const {

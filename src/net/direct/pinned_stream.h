@@ -38,8 +38,6 @@ class PinnedStream {
   std::size_t waiting() const { return pushed_ - plain_read_; }
   bool holds_plaintext() const { return !pieces_.empty(); }
   std::size_t memory() const;
-  // What the next forget() and read() begin with.
-  void prefetch() const;
 
  private:
   struct Piece {

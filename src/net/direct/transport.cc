@@ -143,7 +143,6 @@ void Transport::on_packet(std::uint32_t slot, std::string_view packet, Instant a
       if (own.acks.is_due()) make_ready(slot);
       return;
     }
-    if (!own.is_ready) prefetch(own.endpoint.get(), sizeof(Endpoint));
     own.acks.give_to(own.endpoint->tcp());
     own.endpoint->receive(incoming->flow, *segment, arrived);
   } else if (const std::optional<tcp::TooBig> too_big = tcp::parse_too_big(packet)) {
@@ -157,22 +156,6 @@ void Transport::make_ready(std::uint32_t slot) {
   if (!std::exchange(slots_[slot].is_ready, true)) ready_.push_back(slot);
 }
 
-// Megabytes of video have passed through the cache since any of these last ran. So while one runs, the next
-// two are fetched: first the object, and then what it points to.
-void Transport::run_ready() {
-  for (std::size_t i = 0; i < ready_.size(); ++i) {
-    if (i + 2 < ready_.size()) {
-      const Slot& later = slots_[ready_[i + 2]];
-      prefetch(&later, sizeof later);
-      prefetch(later.endpoint.get(), sizeof(Endpoint));
-    }
-    if (i + 1 < ready_.size()) slots_[ready_[i + 1]].endpoint->prefetch();
-    slots_[ready_[i]].is_ready = false;
-    run(ready_[i]);
-  }
-  ready_.clear();
-}
-
 void Transport::tick() {
   const Instant began = loop_.now();
   ingress_->poll();
@@ -183,7 +166,11 @@ void Transport::tick() {
     slots_[slot].alarm = Instant::max();
     slots_[slot].due <= began ? make_ready(slot) : set_alarm(slot);
   }
-  run_ready();
+  for (const std::uint32_t slot : ready_) {
+    slots_[slot].is_ready = false;
+    run(slot);
+  }
+  ready_.clear();
   ticker_ =
       free_.size() == slots_.size() ? nullptr : loop_.after(began + kTick - loop_.now(), [this] { tick(); });
 }

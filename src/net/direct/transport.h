@@ -42,7 +42,7 @@ class Transport {
 
  private:
   // An acknowledgement that can wait reads only the first cache line.
-  struct alignas(kCacheLine) Slot {
+  struct alignas(64) Slot {
     std::unique_ptr<Endpoint> endpoint;
     ResetGuard::Entry* entry = nullptr;
     Instant due = Instant::max();
@@ -57,7 +57,6 @@ class Transport {
   void on_packet(std::uint32_t slot, std::string_view packet, Instant arrived);
   void make_ready(std::uint32_t slot);
   void set_alarm(std::uint32_t slot);
-  void run_ready();
   void tick();
 
   Loop& loop_;

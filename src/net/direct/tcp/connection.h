@@ -88,8 +88,6 @@ class Connection {
 
   // As of the last run().
   AwaitedAcks awaited_acks() const;
-  // Of what the object points to, the part that acknowledgements and sends use.
-  void prefetch() const { board_.prefetch(); }
 
   State state() const { return state_; }
   // The peer's FIN has come, and all before it.

@@ -6,7 +6,6 @@
 #include <optional>
 #include <vector>
 
-#include "base/prefetch.h"
 #include "net/direct/tcp/delivery.h"
 
 namespace tidewave::net::tcp {
@@ -33,9 +32,6 @@ class Scoreboard {
   bool empty() const { return acknowledged_ == sent_; }
   std::size_t entries() const { return entries_.size() - first_; }
   bool is_full() const { return entries() >= kMaxEntries; }
-  void prefetch() const {
-    tidewave::prefetch(entries_.data() + first_, (std::min<std::size_t>(entries(), 4) + 1) * sizeof(Entry));
-  }
 
   // Either new bytes, or the beginning of next_lost().
   void record_send(Extent extent, Instant now);
