@@ -28,6 +28,10 @@ The threshold is fixed, and is not compared with the kernel's connections. So an
 
 It learns `network_cards` from a shield, so it held its capabilities through that call. Now a child without any joins first, and reports the cards and ports. The edge attaches, gives up its own, and joins again, as after a restart.
 
+## Fuzzing
+
+`tcp_fuzz` under both sanitizers failed after 20 minutes and 3.4 million inputs. A header with two SACK options kept the first one's blocks beyond the second's count. Nothing read those, and the parser now clears them.
+
 ## What is left
 
 - `direct-keeps-capabilities`. The loops need `CAP_NET_ADMIN` for `TCP_REPAIR` and conntrack, which a small process could do for them on a passed descriptor. The hard part is `tidewave restart`: the successor needs a new program, rings and packet sockets,

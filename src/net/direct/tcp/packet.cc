@@ -116,6 +116,7 @@ bool parse_options(std::string_view options, Segment& segment) {
     } else if (kind == kOptionSack && size % 8 == 2) {
       // Forty bytes of options hold four blocks at most.
       segment.sack_count = size / 8;
+      segment.sacks = {};  // The last such option counts.
       for (std::size_t i = 0; i < segment.sack_count; ++i) {
         segment.sacks[i] = {get32(options, 2 + 8 * i), get32(options, 6 + 8 * i)};
       }

@@ -73,6 +73,14 @@ TEST(TcpPacket, WritesTheIpv4HeaderOfLinuxWithoutItsIdentification) {
   EXPECT_EQ(to_hex(packet.substr(0, 20)), "4500003c000040004006b6b8c0000201c0000202");
 }
 
+TEST(TcpPacket, KeepsNothingOfAnEarlierSackOption) {
+  const std::string tcp = *from_hex(
+      "0001000200000000000000008010000000000000"
+      "050a0000000100000002"
+      "0502");
+  EXPECT_EQ(parse_segment(tcp).value(), Segment{.flags = kAck});
+}
+
 TEST(TcpPacket, ReadsTooBig) {
   const std::string v4 =
       *from_hex("450000380000000040010000c0000209c00002010304000000000578") + kSynV4.substr(0, 28);
