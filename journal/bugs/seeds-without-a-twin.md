@@ -44,9 +44,30 @@ Of those that break the contract, `fixed_number/storm` 555000460 is newly wrong,
 **Wrong guesses.** `stall` 65 was taken for audio that filled its hole too soon. That wait did not mend it, and was dropped, until the sweep showed that it had mended 555000737.
 A joiner was first held only if a track had listed entries past its time. In seed 65 those playlists are lost, and the joiner's own lost entries are the better evidence.
 
+## A second block
+
+41 families were then played on 1,000 seeds from 666,000,001, which nothing had been fitted to. Of 34,927 broadcasts that kept the contract, the fixes above took the wrong ones from 9 to 7, the untrue from 1 to 0, the flawed from 113 to 100, and lost segments from 15 to 14.
+Gaps in all tracks fell from 25 to 4, but waits of over 5 s rose by 8, mostly in the same broadcasts. So fresh seeds still show new causes, about one in 5,000 broadcasts. Four of them were mended:
+
+| Seed | How it showed | Cause | Fix |
+|---|---|---|---|
+| `ladders` 666000859 | A new variant was a number off, and later got gaps | It joined at a takeover, ahead of its master and its ladder | It waits as at a restart |
+| `holes` 666000126 | One variant took a hole for a still picture, and its siblings did not | Sound came between their uploads | It follows a variant that has shown the same hole |
+| `holes` 666000848 | After a long hole, audio got a gap and 409 | It was due 2.5 s after the run resumed, though its segment had yet to be finished | It gets its length too, if no stand-in is to be had |
+| `push/uplink` 666000571 | A takeover repeated 4 s | Audio with long segments passed for audio that had outlived the video | It must have come after the video was overdue |
+
+No family got worse by these. **Wrong guess:** `holes` seemed to, and the second fix was rewritten for that. The cause was another change, made in between: see below.
+
 ## What is left
 
-Seven seeds still lose a segment. One is pinned under `changes-at-once`, and each of the others is like a twin of [`late-or-gone`](../ingest-placement.md#what-cannot-be-known):
+**`sound-after-a-hole`.** Since sound [waits for the pictures](../damaged-feeds.md) after a step, `holes` has more wrong broadcasts. Of 2,000 numbered ones from 666,000,001, 3 had a needless gap before that, 12 after it, and 8 with the fixes above.
+In 666000349 the audio skips 4.5 s, and the video's segment of 6 s seems to have had that time, so the audio is listed that much too late. By reading, that segment has the same hole but does not show it, and the shorter wait used to end before it came.
+
+`storm` 666000679 puts unreadable, undated video 0.6 s off after lost playlists of uneven segments. That looks like `unreadable-media`, but no twin has been written, so it is pinned under `changes-at-once`.
+The losses of the second block that were traced are long subtitles after a silence, and segments that only the next start lists. Three were not traced: `push/uplink` 666000618, and `push/takeovers` 666000348 and 666000446.
+
+
+In the first block, seven seeds still lose a segment. One is pinned under `changes-at-once`, and each of the others is like a twin of [`late-or-gone`](../ingest-placement.md#what-cannot-be-known):
 
 | Seed | What came after viewers had gone on |
 |---|---|
@@ -55,4 +76,4 @@ Seven seeds still lose a segment. One is pinned under `changes-at-once`, and eac
 | `push/takeovers` 555000222, `push/storm` 555000891 | A run's last segments, after the next run's first |
 | `push/uplink` 555000694 | Audio at a takeover, where the old source's video was cut later than usual |
 
-`changes-at-once` keeps what has no proof, with one seed for each symptom: a gap in all tracks, a wait of over 5 s, a late end, a variant out of step, and a new variant's segment that only the next start lists.
+`changes-at-once` keeps what has no proof, with one seed for each symptom: a gap in all tracks, a wait of over 5 s, a late end, a variant out of step, and a segment that only the next start lists.

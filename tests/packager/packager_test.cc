@@ -215,6 +215,10 @@ constexpr auto kFixedCases = std::to_array<FixedCase>({
     {Naming::kNewNames, "proxy", 555000800, "a run dies while its only playlist waits to be offered"},
     {Naming::kNewNames, "stall", 555000411, "a held playlist has an entry that an earlier run has listed"},
     {Naming::kNewNames, "storm", 555000568, "so has one that was read back"},
+    {Naming::kNumbered, "ladders", 666000859, "a takeover adds a variant ahead of its master"},
+    {Naming::kNumbered, "holes", 666000126, "a long segment of sound has the same hole as the video"},
+    {Naming::kNumbered, "holes", 666000848, "it is finished seconds after a long hole"},
+    {Naming::kPush, "uplink", 666000571, "both sources stop, and the backup's long audio comes last"},
     {Naming::kPush, "uplink", 36, "an outage begins between renditions whose segments are long"},
     {Naming::kPush, "uplink", 78, "a main's first video comes in a backlog"},
     {Naming::kPush, "ladders", 357, "a switch brings a dropped variant back before its last stand-in"},
@@ -396,6 +400,14 @@ TEST(BroadcastsThatGoWrong, AtARestartThatMeetsLostUploads) {
         {Naming::kNewNames, "storm", 555000244U, "lost:v"}}) {
     EXPECT_KNOWN_ISSUE("changes-at-once", kinds_in(setting, seed, naming), IsEmpty(), Lines{kind}) << seed;
   }
+  EXPECT_KNOWN_ISSUE("changes-at-once", kinds_in("storm", 666000679), IsEmpty(),
+                     Lines{"flaw:misaligned", "flaw:out-of-step", "flaw:uneven-end", "wrong:slip"});
+}
+
+TEST(BroadcastsThatGoWrong, AtAHoleWithinALongVideoSegment) {
+  EXPECT_KNOWN_ISSUE("sound-after-a-hole", kinds_in("holes", 666000349), IsEmpty(),
+                     Lines{"wrong:filler", "wrong:length", "wrong:misplaced", "wrong:no-discontinuity",
+                           "wrong:slip", "wrong:two-clocks"});
 }
 
 class Erratic : public testing::TestWithParam<Numbers> {};

@@ -188,7 +188,10 @@ class Wait {
     if (context_.role(period_.run, spot_.path).is_main && !has_lender && !has_sibling_ahead()) return kNever;
     const Duration length = std::max(has_lender ? feed_->target : feed_->promised, spot_.duration);
     // While all of the run is overdue, it is the link that has failed, and this segment may wait behind it.
-    const StreamClock due = std::max({needed, feed_->fed + length, context_.air()->steady_since}) + kTimeout;
+    // If it is the input that has failed, the segment has yet to be finished after that.
+    const StreamClock resumed = context_.air()->steady_since;
+    const StreamClock due =
+        std::max({needed, feed_->fed + length, resumed + (has_lender ? 0s : length)}) + kTimeout;
     // Long segments are not overdue by then, so a sender that loses nothing must show that its link works.
     const bool link_works = goes_on_until(due) && (!context_.air()->start.is_one_process ||
                                                    has_sent_since(due - kTimeout + kDoubt));

@@ -151,7 +151,14 @@ bool take_true_length(const Feeds& feeds, InputPlaylist& feed, Sequence sequence
   if (const Duration inner = segment.timing.duration() - segment.lengths.lead;
       inner > 0s && length - segment.timing.duration() < inner)
     entry.after_hole = segment.lengths.after_hole;
-  if (own != length && stands_still(feeds, feed, segment)) return true;
+  // Variants must agree, though sound may have come since the first of them.
+  const auto has_shown_hole = [&](const auto& each) {
+    const auto [its, hole] = each.second.foretold;
+    return each.second.kind == media::Kind::kVideo && its == sequence && hole > 0s &&
+           agree(hole, std::max(length, segment.timing.duration()) - own);
+  };
+  if (own != length && std::ranges::none_of(feeds, has_shown_hole) && stands_still(feeds, feed, segment))
+    return true;
   if (const Duration hole = std::max(length, segment.timing.duration()) - own;
       own > 0s && hole > kLongestStep)
     feed.foretold = {sequence, hole};

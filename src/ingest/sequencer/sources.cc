@@ -216,7 +216,10 @@ class Chooser {
   std::optional<Choice> takeover() const {
     // When only the variants have stopped, the input may be late in both encoders.
     const bool may_be_late = !context_.reached(health_.all_silent);
-    const bool had_no_variants = health_.variants_silent + kTimeout <= health_.all_silent;
+    // Audio that only has longer segments has not outlived them.
+    const bool had_no_variants =
+        health_.variants_silent + kTimeout <= health_.all_silent &&
+        (health_.supplied == kLongAgo || health_.variants_silent <= last_fed(state_, *air_));
     std::optional<std::ptrdiff_t> awaited;
     for (Run* run : candidates_) {
       if (awaited && *awaited < rank_of(*run)) break;

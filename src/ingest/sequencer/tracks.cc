@@ -524,10 +524,11 @@ bool must_wait(const Context& context, const std::string& path, const Period& pe
   for (const auto& [other, track] : context.program.tracks) {
     const Slot& newest = context.slots(track).newest();
     // The master that makes a variant of it may come after a new run's first playlists.
-    const bool may_be_sibling =
-        newest.placement.discontinuity_sequence < period.id && period.cause == Cause::kStart &&
-        context.role(period.run, path).ladder.empty() && context.role(period.run, other).is_main &&
-        context.feed(period.run, path)->kind <= media::Kind::kVideo;
+    const bool may_be_sibling = newest.placement.discontinuity_sequence < period.id &&
+                                (period.cause == Cause::kStart || period.cause == Cause::kTakeover) &&
+                                context.role(period.run, path).ladder.empty() &&
+                                context.role(period.run, other).is_main &&
+                                context.feed(period.run, path)->kind <= media::Kind::kVideo;
     if (may_be_sibling || share_ladder(context, period.run, path, other))
       ladder_at = std::max(ladder_at,
                            std::optional(std::pair(newest.placement.discontinuity_sequence, end_of(newest))));
