@@ -50,6 +50,16 @@ In the second and third runs on the right, the virtual machine waited 24 and 27 
 
 So the loop is freed. But this rig does not reproduce the seconds of delay at full count, as the old share for handshakes protects so light a load.
 
+**A region's return,** on [the rig of 108 edges](region-return.md#on-real-processes), but with four busy cores in all. A playlist's longest wait was 368 and 1,184 ms, against 1,634 and 1,174 ms with 1c401d25.
+That includes the spreading of calls, and two such runs do not show that the aim of 500 ms is met.
+
+**The record layer for calls** gains little. With 32 channels, each sent to one origin, on four busy cores, in three runs each:
+
+| Cores in all | Three origins | Their loops | Two shields |
+|---|---|---|---|
+| OpenSSL's records | 1.60; 1.52; 1.69 | 0.43; 0.40; 0.46 | 0.83; 0.80; 0.86 |
+| The servers' | 1.61; 1.49; 1.58 | 0.42; 0.38; 0.40 | 0.83; 0.75; 0.83 |
+
 ## Against the hardware
 
 | | The limit | Measured |
