@@ -63,8 +63,8 @@ class StuckFills : public EdgeFixture, public testing::WithParamInterface<std::s
   }
 
   std::set<std::string> deaf;  // No answer to a fill reaches these edges.
-  bool site_is_deaf = false;  // None from the shield reaches any.
-  bool shield_waits = false;  // For origins that give it nothing.
+  bool site_is_deaf = false;   // None from the shield reaches any.
+  bool shield_waits = false;   // For origins that give it nothing.
 
  private:
   std::deque<Gate> gates_;
@@ -79,7 +79,8 @@ TEST_P(StuckFills, SendViewersToTheNeighboursUntilSegmentsComeAgain) {
   EXPECT_EQ(play(60s), 60s);
   EXPECT_EQ(here().close_reason, CloseReason::kCutOff);
   const NodeStatus status = here().edge->status();
-  EXPECT_THAT(status.problems, testing::Contains(testing::Field(&Problem::text, testing::HasSubstr("no segments"))));
+  EXPECT_THAT(status.problems,
+              testing::Contains(testing::Field(&Problem::text, testing::HasSubstr("no segments"))));
   EXPECT_EQ(status.figures.at("failover_room"), 0);
   EXPECT_EQ(get(kMaster).status, 503);
   for (const auto& other : edges) EXPECT_EQ(other->edge->ready().has_value(), other.get() != &here());

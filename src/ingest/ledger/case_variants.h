@@ -23,7 +23,8 @@ Result<> check_case(const std::string& name, const Maps&... known) {
   };
   if (!(has_variant(known) || ...)) return {};
   return fail(
-      "{} differs only in upper and lower case from the channel {}; use that name, or one that differs in more",
+      "{} differs only in upper and lower case from the channel {}; use that name, or one that differs in "
+      "more",
       name, other);
 }
 
