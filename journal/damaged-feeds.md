@@ -98,5 +98,5 @@ So this is a limit of undated feeds, which the manual now states, and the check'
 - `sound-on-another-clock` is seed 2005. A silence and a leap add up to over 60 s, so ffmpeg takes that step out of the sound, and leaves the video's shorter one. The sound is then 14 s early, and nothing that ffmpeg sends says so exactly.
   A longer silence alone should do the same. No threshold avoids it, and a higher one floods players with segments of one frame. DASH could go on with silence in place of that sound, which was not built.
 
-Of 200 fresh real feeds from seed 7,000, one showed `holes-close-together` and one failed, with no test of its own. In seed 7,057 the dates leap by 31 s, and are corrected for that.
+Of 200 fresh real feeds from seed 7,000, one showed `holes-close-together` and one failed, which is `leap-inside-a-hole`. In seed 7,057 the dates leap by 31 s, and are corrected for that.
 Then a leap of 277 s falls within a hole of 7.6 s, so ffmpeg takes both out of its timestamps and dates. Later clips are off by the hole, as the correction stays the same.

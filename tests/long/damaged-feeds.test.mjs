@@ -2,6 +2,7 @@
 import { test } from "node:test";
 
 import { checkDamagedFeeds } from "../end_to_end/damage/check.mjs";
+import { expectKnownIssue } from "../end_to_end/support/known_issue.mjs";
 
 const AT_ONCE = 40;
 const first = Number(process.env.TIDEWAVE_FIRST_SEED ?? Math.floor(Date.now() / 1000));
@@ -17,3 +18,12 @@ for (let seed = first; seed < end; seed += AT_ONCE) {
     t.diagnostic(`Seeds with known issues: ${JSON.stringify(shown)}`);
   });
 }
+
+test("a dated feed leaps, and later leaps again within a hole", async (t) => {
+  await checkDamagedFeeds(t, [7057], (faults) =>
+    expectKnownIssue(t, "leap-inside-a-hole", faults, {
+      wanted: (all) => all.length === 0,
+      today: (all) => all.every((fault) => fault.startsWith("clip")),
+    }),
+  );
+});

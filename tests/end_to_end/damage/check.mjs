@@ -103,13 +103,16 @@ async function watch(viewer, masterUrl, hasDash, aired, sent) {
   return [...new Set([...viewer.faults, ...faults])];
 }
 
+/** @param {string[]} faults @param {string[]} context */
+const expectNone = (faults, context) => assert.ok(faults.length === 0, [...faults, ...context].join("\n"));
+
 /**
  * Makes a subtest of each seed. `t` must allow them to run concurrently.
  * @param {import("node:test").TestContext} t
  * @param {number[]} seeds
  * @returns {Promise<Record<string, number[]>>} The seeds that have shown each known issue. Any other fault fails its subtest.
  */
-export async function checkDamagedFeeds(t, seeds) {
+export async function checkDamagedFeeds(t, seeds, expect = expectNone) {
   const count = seeds.length;
   /** @type {Record<string, number[]>} */
   const shown = {};
@@ -139,7 +142,7 @@ export async function checkDamagedFeeds(t, seeds) {
         for (const name of new Set(all.flatMap((each) => knownIssueOf(each, plan) ?? [])))
           (shown[name] ??= []).push(plan.seed);
         const listed = viewer.playlists.map((each, at) => `playlist ${at}: ${outline(each.values())}`);
-        assert.ok(faults.length === 0, [...faults, ...listed, pushing.output.slice(-600)].join("\n"));
+        expect(faults, [...listed, pushing.output.slice(-600)]);
       }),
     ),
   );
