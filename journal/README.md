@@ -127,6 +127,7 @@ All entries follow by subject. Those that were [replaced](#replaced) come last.
 - [Handshakes and transfers on other threads](socket-threads.md)
 - [Pacing and ordering replies on HTTP/2](http2-streams.md)
 - [Edges that join by themselves](joining-edges.md)
+- [Spreading settings through the log](applying-settings.md)
 - [A credential for each node](node-credentials.md)
 - [Revoking sessions and accounts](revocation.md)
 - [Session tokens and entries](session-tokens.md)

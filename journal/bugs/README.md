@@ -192,7 +192,7 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [Newcomers who joined near a gap gave up or hung](join-at-gap.md)
 - [A joined edge got retired keys](joined-edge-gets-retired-keys.md)
 - [A joined edge went back to an older cluster.toml](joined-edge-goes-back.md)
-- [Joined edges kept an old file when a change came by restarts (partly open)](joined-edge-keeps-old-file.md)
+- [Joined edges kept an old file when a change came by restarts](joined-edge-keeps-old-file.md)
 - [A joined edge went on asking a shield that had been revoked](joined-edge-misses-a-rekey.md)
 - [A rendition that joined late damaged the others at every later ad](joiner-doubled-breaks.md)
 - [A variant that joined at a restart stayed out of step with its ladder](joiner-out-of-step.md)
@@ -502,7 +502,7 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [Uploads that push had spooled passed for new ones](spooled-uploads-pass-for-new.md)
 - [A shared session with one address at each edge is not reported (open)](spread-sharing-unseen.md)
 - [The SRT recipe dropped every language but one](srt-recipe-dropped-languages.md)
-- [A file that was copied out early stopped joins (partly open)](staged-file-stops-joins.md)
+- [A file that was copied out early stopped joins](staged-file-stops-joins.md)
 - [Sessions ended when one origin joined after the others had renamed the history](staggered-origins-end-sessions.md)
 - [A retired key stayed in force on one edge, unnoticed](stale-keys-unnoticed.md)
 - [A starting or cut-off node judged viewers by rules that it did not have](stale-node-refuses-viewers.md)

@@ -1,4 +1,4 @@
-# Joined edges kept an old file when a change came by restarts (partly open)
+# Joined edges kept an old file when a change came by restarts
 
 **Found by** independent testers (models) of the operator's tools.
 
@@ -25,6 +25,8 @@ Such a file has no number, so a shield that was restarted with it looked like on
 It refuses a reload too, as it would otherwise run on a file with which it could not start after a crash. A folder with no `edition` is refused alike, or the fault would stay in every fleet that is older than that file.
 The first test of `tests/end_to_end/cautions.test.mjs` covers these.
 
-## What is left
+## How it ended
 
-A cluster whose `cluster.toml` was spread over several machines by hand, without `init --hosts`, has no exports. If its shields are restarted by hand beside a dead one or with a file that they had before, joined edges keep theirs, and so perhaps a paid channel free, until `tidewave reload`. `status` reports the edges. The known issue `joined-edge-keeps-old-file` in `src/node/join/join_test.cc` shows it.
+A cluster that was spread over machines by hand has no exports, so a file that reached its shields by restarts never reached joined edges. [Editions in the log](../applying-settings.md) replaced all of the above, the shield's refusal too.
+Joined edges now take the file only from the log, and `tidewave apply` puts it there whatever the shields' folders hold. Nothing can sign a file that is only put on shields, so until then `status` reports each node that differs.
+The tests are `Joining.AnAppliedFileReachesTheEdgesWhateverTheShieldsFoldersHold` and `Joining.SoDoesOneBesideADeadShield`.

@@ -1,4 +1,4 @@
-# A file that was copied out early stopped joins (partly open)
+# A file that was copied out early stopped joins
 
 **Found by** an independent tester (a model) of the fixes to joining.
 
@@ -15,6 +15,7 @@ Which file is the newest is decided as before, so an old disk gains nothing.
 
 **Cost.** While its file is not the newest, a shield reads two files four times a second, off its loop.
 
-## What is left
+## How it ended
 
-If a shield starts on a new `cluster.toml` that no other shield has been given, and then dies, no new edge joins until that file is copied to another. No live shield has the text then. The known issue `staged-file-stops-joins` in `src/node/join/join_test.cc` shows it.
+If no other shield had been given the file, no live shield had the text, and joins still stopped. The text is now [in the log](../applying-settings.md), signed, which answers the objection above. The fix described here was deleted.
+The test is `Joining.AnEdgeJoinsThoughTheOnlyShieldThatRanALaterEditionIsDead`.

@@ -16,6 +16,9 @@ inline constexpr const char* kCommandPath = "/command";
 inline constexpr const char* kMembershipPath = "/membership";
 inline constexpr const char* kStoredSettingsPath = "/stored-settings";
 
+// An origin takes orders of up to this size, as one may hold an edition.
+inline constexpr std::size_t kLargestOrderToAnOrigin = 12 << 20;
+
 // Gives the reports of all nodes on the machine that answer within this time.
 inline constexpr const char* kMachineStatusPath = "/machine-status";
 inline constexpr Duration kMachineSurveyTime = 500ms;
@@ -37,6 +40,9 @@ struct NodeReport {
   std::string key_proof;        // Its key's signature of kKeyProof. Empty from an earlier release.
   Level level = 0;              // That of its timeline. Zero if it has none yet.
   Level newest_level = 0;       // That its program speaks. Zero from a release before 0.5.0.
+  std::uint64_t edition = 0;    // The number of the settings in force. See timeline/edition.h.
+  std::string edition_error;    // Why it does not run on the log's newer edition, if it has tried.
+  std::string needs_restart;    // The applied settings that it takes up only at its next start.
 };
 inline constexpr std::string_view kKeyProof = "tidewave: this node holds its key";
 

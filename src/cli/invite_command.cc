@@ -1,4 +1,4 @@
-// tidewave invite: tokens with which edges join a site by themselves.
+// tidewave invite: tokens with which edges join a site by themselves, and listed hosts get their files.
 #include "cli/commands.h"
 #include "config/units.h"
 #include "ops/invitations.h"
@@ -11,6 +11,8 @@ struct InviteArguments {
   timeline::Invitation wish{.max_edges = 100};
   std::string expires = "24h";
   std::string lease = "2min";
+  std::string role;
+  std::string host;
   bool list = false;
   std::optional<std::string> revoke;
 };
@@ -29,6 +31,9 @@ void invite(const InviteArguments& arguments) {
   wish.expires = std::chrono::floor<Duration>(std::chrono::system_clock::now()) +
                  duration_of("--expires", arguments.expires, {1s, 366 * 24h});
   const auto cluster = check(config::load(arguments.config));
+  if (!arguments.role.empty())
+    return fmt::print("{}\n",
+                      check(ops::invite_host(cluster, *config::role_named(arguments.role), arguments.host)));
   if (arguments.list) return check(ops::list_invitations(cluster));
   if (arguments.revoke) return check(ops::revoke_invitation(cluster, *arguments.revoke));
   fmt::print("{}\n", check(ops::invite(cluster, std::move(wish))));
@@ -37,12 +42,19 @@ void invite(const InviteArguments& arguments) {
 void add_invite(CLI::App& app) {
   const auto arguments = std::make_shared<InviteArguments>();
   CLI::App& command =
-      *app.add_subcommand("invite", "Print a token with which edges join a site by themselves");
+      *app.add_subcommand("invite", "Print a token with which edges join a site, or a host gets its files");
   add_config_option(command, arguments->config);
   CLI::App& what = *command.add_option_group("What")->require_option(1);
   CLI::Option* site =
       what.add_option("--site", arguments->wish.site, "The site, which must have a listed edge")
           ->type_name("SITE");
+  CLI::Option* role =
+      what.add_option("--role", arguments->role, "For the shield, router or edge of a host in cluster.toml")
+          ->check(CLI::IsMember({"shield", "router", "edge"}).description(""))
+          ->type_name("ROLE");
+  command.add_option("--host", arguments->host, "That host, unless only one has the role and is not running")
+      ->type_name("HOST")
+      ->needs(role);
   what.add_flag("--list", arguments->list, "List the invitations, and how many edges each has");
   what.add_option("--revoke", arguments->revoke, "Revoke this invitation, and evict its edges")
       ->type_name("ID");

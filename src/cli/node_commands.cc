@@ -10,11 +10,14 @@ struct NodeArguments {
   node::JoinOptions join;
 };
 
-CLI::Option* add_join_options(CLI::App& command, node::JoinOptions& options) {
+void add_join_options(CLI::App& command, config::Role role, node::JoinOptions& options) {
   CLI::Option* join =
       command
-          .add_option("--join", options.urls,
-                      "In place of --config and --name: join by way of this shield, or any of several")
+          .add_option(
+              "--join", options.urls,
+              role == config::Role::kShield
+                  ? "In place of --config: get the files from this origin or shield, or any of several"
+                  : "In place of --config: join by way of this shield, or any of several")
           ->type_name("URL")
           ->delimiter(',')
           ->allow_extra_args(false);
@@ -23,7 +26,8 @@ CLI::Option* add_join_options(CLI::App& command, node::JoinOptions& options) {
   };
   join->needs(add("--token-file", options.token_file, "FILE", "Holds what `tidewave invite` printed"));
   add("--dir", options.dir, "DIR",
-      "Where the edge keeps its key and the files that it is sent. By default a new folder in this one");
+      "Where it keeps its keys and the files that it is sent. By default a new folder in this one");
+  if (role != config::Role::kEdge) return;
   add("--host", options.host, "IP",
       "Where others call this edge. By default the address that the shield sees");
   add("--base-port", options.base_port, "N",
@@ -34,19 +38,18 @@ CLI::Option* add_join_options(CLI::App& command, node::JoinOptions& options) {
   add("--viewer-tls-port", options.viewer_tls_port, "N", "In place of the last, such as 443");
   add("--max-viewers", options.max_viewers, "N", "This edge's `max_viewers`")
       ->check(CLI::Range(0, 100'000'000).description(""));
-  return join;
 }
 
 void add_role(CLI::App& app, config::Role role, const std::string& help) {
   const auto arguments = std::make_shared<NodeArguments>();
   CLI::App& command = *app.add_subcommand(std::string(to_string(role)), help);
   add_config_option(command, arguments->config);
-  CLI::Option* name = command.add_option("--name", arguments->name, "The node's name in the configuration")
-                          ->required(role != config::Role::kEdge)
-                          ->type_name("NAME");
-  if (role == config::Role::kEdge) name->excludes(add_join_options(command, arguments->join));
+  command.add_option("--name", arguments->name, "The node's name in the configuration")
+      ->required(role == config::Role::kOrigin)
+      ->type_name("NAME");
+  if (role != config::Role::kOrigin) add_join_options(command, role, arguments->join);
   command.callback([arguments, role] {
-    if (!arguments->join.urls.empty()) return check(node::run_joined_edge(arguments->join));
+    if (!arguments->join.urls.empty()) return check(node::run_joined(role, arguments->join, arguments->name));
     if (arguments->name.empty()) throw CLI::RequiredError("--name");
     check(node::run(role, arguments->config, arguments->name));
   });

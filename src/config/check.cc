@@ -62,7 +62,6 @@ Result<> check_host(const Cluster& cluster, const std::optional<std::string>& ho
   for (const NodeConfig& node : cluster.nodes) {
     if (node.joined_cell || (host && node.host != *host)) continue;
     if (outcome && roles.insert(node.role).second) outcome = check_role(cluster, node.role);
-    if (outcome && node.role == Role::kShield) outcome = check_is_exported(cluster);
     const auto https = settings_of<HttpsSettings>(cluster, node);
     if (outcome && node.tls_port != 0 && certificates.emplace(https.certificate, https.key).second) {
       outcome = check_tls({cluster.resolve(https.certificate), cluster.resolve(https.key)});
@@ -92,14 +91,6 @@ bool misses_on_loopback(const std::string& host, const std::string& listen) {
 }
 
 }  // namespace
-
-Result<> check_is_exported(const Cluster& cluster) {
-  if (!folder_host(cluster) || edition_number(cluster) != 0) return {};
-  return fail(
-      "{} is not the file that was exported with this folder, so a shield cannot use it; make the change in "
-      "the operator's folder, run `tidewave export`, and copy this host's whole folder again",
-      cluster.file.string());
-}
 
 Result<> check_shared_secrets(const Cluster& cluster) {
   for (const Role role : kRoles) {

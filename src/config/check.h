@@ -16,9 +16,6 @@ std::optional<net::Validity> https_validity(const Cluster& cluster, const NodeCo
 // That its certificate is within its dates. The second is for all the nodes that the folder is for.
 Result<> check_https_dates(const Cluster& cluster, const NodeConfig& node, WallTime now);
 Result<> check_https_dates(const Cluster& cluster);
-// That a shield's host has the cluster.toml that `export` numbered. Joined edges could not tell any other
-// from that of an old disk, and would keep their own.
-Result<> check_is_exported(const Cluster& cluster);
 // Reads the keys that hosts get copies of.
 Result<> check_shared_secrets(const Cluster& cluster);
 

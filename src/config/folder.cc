@@ -1,7 +1,6 @@
 #include "config/folder.h"
 
 #include <fmt/ranges.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 
@@ -61,33 +60,6 @@ std::uint64_t key_rotations(const Cluster& cluster) {
   const std::string text = read_file(cluster.resolve(kKeyRotationsFile)).value_or("");
   std::string_view lines = text;
   return parse_number<std::uint64_t>(trim(take_until(lines, '\n'))).value_or(0);
-}
-
-std::uint64_t edition_number_at(std::chrono::system_clock::time_point time) {
-  return std::max<std::int64_t>(time.time_since_epoch() / 1ms, 1);
-}
-
-Edition last_edition(const Cluster& cluster) {
-  if (spans_machines(cluster)) {
-    const std::string text = read_file(cluster.resolve(kEditionFile)).value_or("");
-    std::string_view rest = text;
-    const std::uint64_t number = parse_number<std::uint64_t>(take_until(rest, ' ')).value_or(0);
-    return {number, std::string(trim(rest))};
-  }
-  const auto is_elsewhere = [&host = cluster.with_role(Role::kOrigin).front()->host](const NodeConfig& node) {
-    return !faces_viewers(node.role) && node.host != host;
-  };
-  // Unlike the time of modification, this one is also new after an old copy was moved into place.
-  struct stat facts {};
-  if (std::ranges::any_of(cluster.nodes, is_elsewhere) || stat(cluster.file.c_str(), &facts) != 0) return {};
-  const std::chrono::system_clock::time_point changed(facts.st_ctim.tv_sec * 1s +
-                                                      facts.st_ctim.tv_nsec * 1ns);
-  return {edition_number_at(changed), revision_of(read_file(cluster.file).value_or(""))};
-}
-
-std::uint64_t edition_number(const Cluster& cluster) {
-  const Edition last = last_edition(cluster);
-  return last.revision == cluster.revision ? last.number : 0;
 }
 
 fs::path host_folders(const Cluster& cluster) {

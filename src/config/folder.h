@@ -11,14 +11,6 @@ inline constexpr std::string_view kHostFile = "host";
 // Counts the steps by which the edges' keys have been rotated. Every host has it, so a shield can tell
 // outdated keys without holding any.
 inline constexpr std::string_view kKeyRotationsFile = "key-rotations";
-// Holds the Edition that was last exported. The operator's folder has it, and each shield's.
-inline constexpr std::string_view kEditionFile = "edition";
-
-// Tells which of two copies of cluster.toml the operator wrote later, also if an edit was undone.
-struct Edition {
-  std::uint64_t number = 0;  // Follows the operator's clock, so it also rises in a folder from a backup.
-  std::string revision;      // Of the file that has this number.
-};
 
 // The files of keys that all nodes of `role` share.
 std::vector<std::string> secrets_of(Role role);
@@ -28,12 +20,6 @@ std::string keys_revision(const Cluster& cluster, Role role);
 std::string access_revision(const Cluster& cluster);
 // The number in kKeyRotationsFile, or 0 before the first rotation.
 std::uint64_t key_rotations(const Cluster& cluster);
-
-std::uint64_t edition_number_at(std::chrono::system_clock::time_point time);
-// That of the last export. A cluster on one machine has no copies, so there it is the file's last change.
-Edition last_edition(const Cluster& cluster);
-// The number of the cluster.toml that was loaded. 0 if it is not the one that was exported with its folder.
-std::uint64_t edition_number(const Cluster& cluster);
 
 std::filesystem::path host_folders(const Cluster& cluster);
 

@@ -1,9 +1,10 @@
-// What `tidewave invite` prints, and `tidewave edge --join` reads.
+// What `tidewave invite` prints, and `--join` reads.
 #pragma once
 
 #include <map>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/result.h"
@@ -23,6 +24,11 @@ struct JoinToken {
   std::string certificate;
   std::string certificate_key;
   bool https = false;
+  // A token for a host of cluster.toml has these, and of the above only `admin_key`.
+  std::string host;
+  std::string role;
+  std::vector<std::string> nodes;  // The host's of that role.
+  Files host_files;                // Its own files of secrets/.
 
   // One line.
   std::string text() const;
@@ -35,7 +41,7 @@ struct JoinToken {
   Result<Files> decrypt(std::string_view encrypted) const;
 
   TIDEWAVE_TAGS(JoinToken, (1, invitation), (2, secret), (3, admin_key), (4, authority), (5, certificate),
-                (6, certificate_key), (7, https));
+                (6, certificate_key), (7, https), (8, host), (9, role), (10, nodes), (11, host_files));
 };
 
 }  // namespace tidewave::config

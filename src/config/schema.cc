@@ -107,15 +107,31 @@ std::map<std::string, std::string> fixed_at_start(const Cluster& cluster, const 
                                            {"data_dir", node.data_dir.string()}};
   for (const PortField& field : kPortFields) fixed.emplace(field.name, std::to_string(node.*field.member));
 
-  Values values = node.settings;
-  values.merge(Values(cluster.settings.at(node.role)));
   Lister lister;
-  role_schema(node.role).describe_with(values, lister);
+  role_schema(node.role).describe_with(with_role_settings(cluster, node).settings, lister);
   for (const SettingInfo& setting : lister.settings) {
     if (setting.help.find("needs a restart") != std::string::npos)
       fixed[setting.name] = setting.default_value;
   }
   return fixed;
+}
+
+NodeConfig with_role_settings(const Cluster& cluster, NodeConfig node) {
+  node.settings.merge(Values(cluster.settings.at(node.role)));
+  return node;
+}
+
+void put_back(const std::string& name, const NodeConfig& started, Cluster& cluster, NodeConfig& node) {
+  if (name == "site") node.site = started.site;
+  if (name == "data_dir") node.data_dir = started.data_dir;
+  for (const PortField& field : kPortFields) {
+    if (name == field.name) node.*field.member = started.*field.member;
+  }
+  // In the role's table, as a joined edge has none of its own.
+  Values& of_role = cluster.settings.at(node.role);
+  node.settings.erase(name);
+  of_role.erase(name);
+  if (const auto value = started.settings.find(name); value != started.settings.end()) of_role.insert(*value);
 }
 
 }  // namespace tidewave::config

@@ -35,5 +35,10 @@ std::vector<SettingInfo> list_settings(const Schema& schema);
 // What a running node cannot change about itself, by name. That includes each setting whose help says that it
 // "needs a restart".
 std::map<std::string, std::string> fixed_at_start(const Cluster& cluster, const NodeConfig& node);
+// The node's table, with the settings of its role's filled in.
+NodeConfig with_role_settings(const Cluster& cluster, NodeConfig node);
+// Gives `node` of `cluster` the value of one of those that it has in `started`, which has its role's
+// settings. The cluster's own cannot be put back.
+void put_back(const std::string& name, const NodeConfig& started, Cluster& cluster, NodeConfig& node);
 
 }  // namespace tidewave::config

@@ -26,6 +26,9 @@ const metrics::HistogramDef kPublishDelay{"tidewave_edge_publish_delay_seconds",
 constexpr Duration kSteadyAfter = 2s;
 constexpr Duration kLateRewindsCountFor = 4s;  // Two rounds of segments.
 constexpr Duration kCutOffAfter = 500ms;
+// A disk that hangs must not stop the stream.
+constexpr Duration kLongestWaitForSettings = 1s;
+constexpr Duration kSettingsPoll = 5ms;
 constexpr Duration kLongestReload = 60s;
 constexpr Duration kTimeToFollowRedirect = 1s;
 constexpr Duration kReportPeriod = 250ms;
@@ -64,6 +67,7 @@ class RunningEdge final : public Edge {
   const timeline::State& state() const override { return state_; }
 
   void reconfigure(const Fleet& fleet, Configuration configuration) override {
+    configuration.reloads = configuration_->reloads + 1;
     configuration_ = std::make_shared<const Configuration>(configuration.with(state_.stored_settings()));
     follower_.reconfigure(fleet);
     segments_.reconfigure(fleet, configuration_->settings.cache_memory.bytes,
@@ -180,8 +184,22 @@ class RunningEdge final : public Edge {
     }
     segments_.follow(state_);
     cell_.on_refresh();
-    tell_workers([refresh](Worker& worker) { worker.refresh(refresh); });
+    withheld_.push_back(refresh);
+    pass_on_refreshes();
     if (is_new) prefetch();
+  }
+
+  // Likewise for applied settings, which have yet to be written and read.
+  void pass_on_refreshes() {
+    const Instant now = loop_.now();
+    if (!ports_.awaits_settings()) {
+      withholds_until_.reset();
+    } else if (now < withholds_until_.emplace(withholds_until_.value_or(now + kLongestWaitForSettings))) {
+      withheld_timer_ = loop_.after(kSettingsPoll, [this] { pass_on_refreshes(); });
+      return;
+    }
+    for (const cache::Refresh& refresh : std::exchange(withheld_, {}))
+      tell_workers([refresh](Worker& worker) { worker.refresh(refresh); });
   }
 
   void prefetch() {
@@ -459,7 +477,10 @@ class RunningEdge final : public Edge {
   bool late_fills_ = false;
   bool stuck_fills_ = false;
   Instant rewinds_late_until_ = Instant::min();
-  timeline::State state_;  // The newest.
+  timeline::State state_;                 // The newest.
+  std::vector<cache::Refresh> withheld_;  // From the workers.
+  std::optional<Instant> withholds_until_;
+  Handle withheld_timer_;
   Freshness freshness_;
   WatchList watched_;
   std::set<std::string> awaiting_release_;  // The channels with slots that this site has yet to be given.

@@ -30,6 +30,8 @@ struct Ports {
   };
   // Told why to close the viewers' ports, or with kNone to open them again.
   std::function<void(CloseReason)> set_ports_closed = [](CloseReason) {};
+  // Whether state() has brought a cluster.toml or keys that reconfigure() is about to give.
+  std::function<bool()> awaits_settings = [] { return false; };
   Disk* cache_disk = nullptr;  // Optional.
 };
 

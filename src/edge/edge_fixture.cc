@@ -89,7 +89,8 @@ void EdgeFixture::add_edge(const Member& member, const std::optional<std::string
        .neighbours = {host, host},
        .read_vitals = [&made] { return made.vitals; },
        .read_totals = [&made](std::size_t) { return made.totals; },
-       .set_ports_closed = [&made](CloseReason close_reason) { made.close_reason = close_reason; }},
+       .set_ports_closed = [&made](CloseReason close_reason) { made.close_reason = close_reason; },
+       .awaits_settings = [&made] { return made.awaits_settings; }},
       fleet, made.configuration, made.metrics);
   host.serve(80, made.edge->worker(0));
 }

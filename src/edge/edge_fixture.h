@@ -73,6 +73,7 @@ class EdgeFixture : public testing::Test {
     overload::Vitals vitals;
     overload::LoopTotals totals;
     CloseReason close_reason = CloseReason::kNone;
+    bool awaits_settings = false;
     std::unique_ptr<Edge> edge;
   };
 

@@ -233,7 +233,11 @@ struct Configuration {
   std::function<Channels(const timeline::StoredSettings&)> channels_with;
   std::uint64_t stored_version = 0;    // Of those that `channels` has.
   bool expects_stored = false;         // The origins take settings over HTTP.
+  bool expects_applied = false;        // The timeline may bring another cluster.toml, or other keys.
+  std::uint64_t reloads = 0;           // Counted by the edge.
   bool leaves_entry_to_edges = false;  // As a router does until it has those.
+  // Changes whenever the rules may have.
+  std::uint64_t rules_version() const { return stored_version + reloads; }
   bool follows_stored() const { return expects_stored || stored_version != 0; }
   // From the two databases. Empty for an address that is not known.
   std::function<std::string_view(const IpAddress&)> country_of = [](const IpAddress&) { return ""; };

@@ -15,6 +15,7 @@ http::Response document(std::string_view type, std::string body) {
 // Without mutual TLS the holder of a token may read this port. It gets the files only by joining.
 std::string shown_membership(const timeline::State& state) {
   timeline::Membership membership = *state.membership();
+  membership.editions = {};
   auto former = std::make_shared<std::vector<timeline::FormerEdge>>(*membership.former);
   for (timeline::FormerEdge& one : *former) one.left_at -= state.clock();
   membership.former = std::move(former);

@@ -156,7 +156,8 @@ class EdgeService final : public Service, public Node {
         .neighbours = neighbours_.network(),
         .read_vitals = [this] { return vitals_.read(); },
         .read_totals = [this](std::size_t loop) { return listeners_[loop].totals(); },
-        .set_ports_closed = [this](edge::CloseReason close_reason) { set_ports_closed(close_reason); }};
+        .set_ports_closed = [this](edge::CloseReason close_reason) { set_ports_closed(close_reason); },
+        .awaits_settings = [this] { return host_.awaits_settings(); }};
     cache_disk_ = open_cache_disk(host_, setup, configuration.settings.disk);
     ports.cache_disk = cache_disk_.get();
     for (const Listeners& listeners : listeners_) ports.loops.push_back(&listeners.loop());

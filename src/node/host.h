@@ -51,6 +51,8 @@ class Host {
   // Opens the port on which other nodes call this origin or shield, likewise. The handler must refuse a
   // request that has no `caller`.
   virtual Result<> serve_peers(http::Handler& handler) = 0;
+  // Whether the role's timeline has an edition that is being put in force.
+  virtual bool awaits_settings() = 0;
   // The process's limit, which has been raised as far as it goes.
   virtual std::uint64_t descriptor_limit() const = 0;
   // An edge's XDP program, or why it has none.
@@ -89,7 +91,8 @@ Started start_router(Host& host, const Setup& setup);
 
 // Runs one node until it is told to stop.
 Result<> run(config::Role role, const std::filesystem::path& file, std::string_view name);
-// Likewise an edge that joins by itself. It also ends, with an error, when the cluster no longer takes it.
-Result<> run_joined_edge(const JoinOptions& options);
+// Likewise one that gets its files with a token. An edge that joins by itself also ends, with an error, when
+// the cluster no longer takes it.
+Result<> run_joined(config::Role role, const JoinOptions& options, const std::string& name);
 
 }  // namespace tidewave::node

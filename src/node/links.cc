@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/admin_messages.h"
 #include "base/log.h"
 #include "config/folder.h"
 #include "config/joined_edges.h"
@@ -189,12 +190,14 @@ Result<> Links::serve_peers(http::Handler& handler) {
 }
 
 Result<> Links::serve_admin(http::Handler& handler) {
-  auto served = serve("admin_port", local_names_.emplace(handler, settings_.admin_listen, self_.host),
-                      {.address = {settings_.admin_listen, self_.admin_port}, .use_reserve = true});
+  net::ServerOptions options{.address = {settings_.admin_listen, self_.admin_port}, .use_reserve = true};
+  if (self_.role == config::Role::kOrigin) options.limits.body_size = kLargestOrderToAnOrigin;
+  auto served =
+      serve("admin_port", local_names_.emplace(handler, settings_.admin_listen, self_.host), options);
   if (!served || self_.control_port == 0) return served;
-  return serve("control_port", handler,
-               {.address = {settings_.listen, self_.control_port}, .use_reserve = true, .tls = control_tls_})
-      .map([this] { control_server_ = servers_.back().get(); });
+  options.address = {settings_.listen, self_.control_port};
+  options.tls = control_tls_;
+  return serve("control_port", handler, options).map([this] { control_server_ = servers_.back().get(); });
 }
 
 Result<> Links::serve(std::string_view setting, http::Handler& handler, net::ServerOptions options) {

@@ -26,7 +26,7 @@ TEST(TodaysMessages, HaveThePinnedTagsAndTypes) {
   schema.add<SignedJoin>();
   schema.add<JoinRequest>();
   schema.add<Welcome>();
-  schema.add<timeline::FileReport>();
+  schema.add<timeline::Editions>();
   schema.add<TicketKeyOffer>();
   schema.expect_pinned("message-format.txt", fmt::format("Level {}", kLevel));
 }

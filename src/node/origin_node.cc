@@ -95,7 +95,7 @@ class OriginService final : public Service, public Node {
   Node& node() override { return *this; }
   Result<> ready() const override { return origin_->ready(); }
   void command(const Command& command, CommandDone done) override {
-    origin_->command(command, std::move(done));
+    joins_->command(command, std::move(done));
   }
 
   NodeStatus status() const override {

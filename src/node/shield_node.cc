@@ -1,6 +1,5 @@
 // Wires a Shield to its process.
-#include "config/check.h"
-#include "config/files.h"
+#include "config/editions.h"
 #include "config/folder.h"
 #include "net/io/loop.h"
 #include "node/cache_disk.h"
@@ -16,19 +15,12 @@ namespace tidewave::node {
 namespace {
 
 Result<shield::Settings> read_shield_settings(const Setup& setup) {
-  if (const Result<> exported = config::check_is_exported(setup.cluster); !exported)
-    return fail(exported.error());
   return cache_memory_of(setup.cluster, setup.self, Allotment::read().memory).map([&](ByteSize size) {
     auto settings = setup.settings<shield::Settings>();
     settings.cache_memory = size;
     settings.spare_memory = spare_memory_beside(size, Allotment::read().memory);
     return settings;
   });
-}
-
-ShieldJoins::Folder read_shield_folder(const std::filesystem::path& file) {
-  const Bytes text(config::read_file(file).value_or(""));
-  return {text, config::revision_of(text.view()), config::key_rotations({.file = file})};
 }
 
 class ShieldService final : public Service {
@@ -38,8 +30,7 @@ class ShieldService final : public Service {
         shield_(host.loop(), host.transport(), host.metrics(), setup.cluster.fleet(), setup.self.name,
                 settings),
         ticket_keys_(host.loop(), shield_),
-        joins_(host.loop(), host.transport(), host.cluster(), setup.self.name, shield_, ticket_keys_,
-               std::bind_front(read_shield_folder, setup.cluster.file)),
+        joins_(host.loop(), host.transport(), host.cluster(), shield_, ticket_keys_),
         disk_(open_cache_disk(host, setup, settings.disk)) {
     if (disk_) shield_.use_disk(*disk_, settings.disk.cache_disk.bytes);
   }
@@ -50,8 +41,7 @@ class ShieldService final : public Service {
   Result<> reload(const Setup& setup) override {
     return read_shield_settings(setup).map([&](const shield::Settings& settings) {
       settings_ = settings;
-      joins_.set_file(std::string(setup.cluster.text.view()), key_rotations(setup.cluster),
-                      edition_number(setup.cluster));
+      joins_.set_folder(edition_of(setup.cluster), key_rotations(setup.cluster));
       change_fleet(setup);
     });
   }

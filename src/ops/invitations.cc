@@ -11,13 +11,16 @@
 #include "config/host_settings.h"
 #include "config/join_token.h"
 #include "config/joined_edges.h"
+#include "config/node_keys.h"
 #include "config/secrets.h"
 #include "config/sites.h"
 #include "edge/settings.h"
 #include "net/tls/tls.h"
+#include "ops/editions.h"
 #include "ops/issued.h"
 #include "ops/progress.h"
 #include "ops/provision.h"
+#include "ops/status_format.h"
 
 namespace tidewave::ops {
 namespace {
@@ -133,14 +136,44 @@ Result<> order_membership(Orders& orders, const timeline::ChangeMembership& chan
 }
 
 // Several, as one may be down or outdated when an edge first starts.
-std::string join_urls(const Cluster& cluster) {
+std::string join_urls(const Cluster& cluster, const std::vector<Member>& parents) {
   constexpr std::size_t kMostUrls = 3;
   std::vector<std::string> urls;
-  for (const Member& shield : cluster.fleet().shields) {
+  for (const Member& parent : parents) {
     if (urls.size() < kMostUrls)
-      urls.push_back((cluster.mutual_tls ? "https://" : "http://") + config::to_string(shield.address));
+      urls.push_back((cluster.mutual_tls ? "https://" : "http://") + config::to_string(parent.address));
   }
   return fmt::format("{}", fmt::join(urls, ","));
+}
+
+Result<std::string> host_that_waits(Orders& orders, const NodeList& nodes) {
+  const NodeList running = orders.running(nodes);
+  std::set<std::string> hosts;
+  for (const NodeConfig* node : nodes) {
+    if (std::ranges::count(running, node) == 0) hosts.insert(node->host);
+  }
+  if (hosts.size() == 1) return *hosts.begin();
+  if (hosts.empty()) return fail("no host of cluster.toml is waiting for one; `tidewave add` lists another");
+  return fail("each host has a token of its own; give --host with one of {}",
+              list_briefly({hosts.begin(), hosts.end()}));
+}
+
+// The shared keys come with the edition, as they may have been rotated by then.
+Result<JoinToken::Files> own_files_of(const Cluster& cluster, const std::string& host) {
+  const config::HttpsSettings https;
+  const std::filesystem::path folder = host_folders(cluster) / host / "secrets";
+  JoinToken::Files files;
+  namespace secret = config::secret;
+  for (const std::filesystem::path name : std::initializer_list<std::string_view>{
+           secret::kNodeKeys, secret::kAuthority, secret::kMachineCertificate, secret::kMachineKey,
+           https.certificate, https.key}) {
+    const std::filesystem::path file = folder / name.filename();
+    if (name != secret::kNodeKeys && !exists(file)) continue;
+    auto content = config::read_file(file);
+    if (!content) return fail("{}; run `tidewave apply` first", content.error().message);
+    files.emplace(name.filename(), *std::move(content));
+  }
+  return files;
 }
 
 std::string utc_text(WallTime time) {
@@ -164,11 +197,7 @@ Result<std::string> invite(const Cluster& cluster, Invitation wish) {
         token->https = wish.https;
         wish.files = token->encrypt(files);
         wish.rotations = key_rotations(cluster);
-        return orders->membership(cluster.with_role(Role::kOrigin));
-      })
-      .and_then([&](const timeline::Membership& membership) {
-        return membership.file.revision.empty() ? declare_newest_file(*orders, cluster, membership)
-                                                : Result<>();
+        return commit_first_edition(*orders, cluster);
       })
       .and_then([&] { return order_membership(*orders, {wish}); })
       .map([&] {
@@ -176,9 +205,48 @@ Result<std::string> invite(const Cluster& cluster, Invitation wish) {
             "Invitation {} admits up to {} edges in {} to {}, until {}. Keep the token secret. On each, "
             "run:\n"
             "  tidewave edge --join {} --token-file FILE",
-            wish.id, wish.max_edges, wish.networks, wish.site, utc_text(wish.expires), join_urls(cluster));
+            wish.id, wish.max_edges, wish.networks, wish.site, utc_text(wish.expires),
+            join_urls(cluster, cluster.fleet().shields));
         return token->text();
       });
+}
+
+Result<std::string> invite_host(const Cluster& cluster, Role role, std::string host) {
+  auto orders = Orders::open(cluster);
+  if (!orders) return fail(orders.error());
+  if (!spans_machines(cluster))
+    return fail("this cluster is on one machine, whose nodes share its folder; use `tidewave add {}`",
+                to_string(role));
+  NodeList nodes = cluster.with_role(role);
+  const auto chosen = host.empty() ? host_that_waits(*orders, nodes) : std::move(host);
+  if (!chosen) return fail(chosen.error());
+  std::erase_if(nodes, [&](const NodeConfig* node) { return node->host != *chosen; });
+  if (nodes.empty())
+    return fail("cluster.toml has no {0} on {1}; run `tidewave add {0} --host {1}`, and `tidewave apply`",
+                to_string(role), *chosen);
+
+  const auto editions = commit_running_edition(*orders, cluster);
+  if (!editions) return fail(editions.error());
+  JoinToken token{
+      .admin_key = cluster.admin_key.hex(), .host = *chosen, .role = std::string(to_string(role))};
+  for (const NodeConfig* node : nodes) {
+    if (!editions->last || !node->public_key ||
+        text_in_force(*editions).find(node->public_key->hex()) == std::string_view::npos)
+      return fail("the cluster does not know {} by this folder's key yet; run `tidewave apply` first",
+                  node->name);
+    token.nodes.push_back(node->name);
+  }
+  return own_files_of(cluster, token.host).map([&](JoinToken::Files files) {
+    token.host_files = std::move(files);
+    const Fleet fleet = cluster.fleet();
+    warn(
+        "This token holds the private keys of {0}, until `tidewave rekey {0}`. Keep it secret. On that host, "
+        "run:\n"
+        "  tidewave {1} --join {2} --token-file FILE{3}",
+        token.host, token.role, join_urls(cluster, role == Role::kShield ? fleet.origins : fleet.shields),
+        nodes.size() > 1 ? " --name NAME" : "");
+    return token.text();
+  });
 }
 
 Result<> list_invitations(const Cluster& cluster) {
@@ -220,20 +288,6 @@ Result<> update_invitations(Orders& orders, const Cluster& cluster, const timeli
       return stored;
   }
   return {};
-}
-
-Result<> declare_newest_file(Orders& orders, const Cluster& cluster, const timeline::Membership& membership) {
-  // This file outranks all that were exported so far. A number from the future would outrank later ones too.
-  const std::uint64_t now = config::edition_number_at(std::chrono::system_clock::now());
-  const timeline::FileReport report{
-      .revision = cluster.revision,
-      .after = membership.file.revision,
-      .edition = std::max(last_edition(cluster).number, std::min(membership.file.edition, now))};
-  const auto has_it = [&](const NodeReport& shield) { return shield.revision == cluster.revision; };
-  if (!report.is_news_to(membership.file) ||
-      orders.those_that(cluster.with_role(Role::kShield), has_it).empty())
-    return {};
-  return order_membership(orders, {timeline::ReplaceFiles{.cluster_toml = report}});
 }
 
 }  // namespace tidewave::ops

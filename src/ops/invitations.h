@@ -8,14 +8,13 @@ namespace tidewave::ops {
 
 // Gives the token. `wish` has the site and the limits. Empty `networks` are those of the site's listed edges.
 Result<std::string> invite(const config::Cluster& cluster, timeline::Invitation wish);
+// Gives a token that holds the keys of a listed host. `host` may be empty if only one is waiting.
+Result<std::string> invite_host(const config::Cluster& cluster, Role role, std::string host);
 Result<> list_invitations(const config::Cluster& cluster);
 Result<> revoke_invitation(const config::Cluster& cluster, const std::string& id);
 
 // Gives the origins this folder's keys and HTTPS certificate for joined edges, where theirs differ.
 Result<> update_invitations(Orders& orders, const config::Cluster& cluster,
                             const timeline::Membership& membership);
-// Tells the origins that this cluster.toml is the one for joined edges, if a shield has it to give.
-Result<> declare_newest_file(Orders& orders, const config::Cluster& cluster,
-                             const timeline::Membership& membership);
 
 }  // namespace tidewave::ops

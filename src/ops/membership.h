@@ -1,7 +1,7 @@
 // Changes who is in a running cluster. These block, and print their progress.
 //
 // Each edits cluster.toml. On one machine it then reloads the nodes. On many it brings hosts/ up to date, and
-// the operator copies that out and reloads.
+// the operator runs `tidewave apply`, or copies that out and reloads.
 #pragma once
 
 #include <optional>
@@ -28,6 +28,8 @@ Result<> change_with_new_keys(const config::Cluster& cluster, config::ClusterCha
                               const NodeList& nodes);
 
 // After an edit by hand: makes keys for new nodes, revokes the hosts that are gone, and updates the folders.
+Result<config::Cluster> update_folder(const config::Cluster& cluster);
+// Likewise, and says what to do next.
 Result<> export_folder(const config::Cluster& cluster);
 
 Result<> add_nodes(const config::Cluster& cluster, config::Role role, int count, const NewPlace& place);

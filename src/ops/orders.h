@@ -64,6 +64,11 @@ class Orders {
   // Call before a change that ends in a reload, as an edit by hand may make nodes refuse that. On one machine
   // it reloads those that run on another file than this. On many, the operator gives the reload.
   Result<> try_reload(const NodeList& excused = {});
+  // Fails if any of them says that it would refuse this cluster.toml, other than until a restart.
+  Result<> can_apply(NodeList nodes);
+  // Those that run, but not yet on the port at which the file has others call them.
+  NodeList moved_among(const NodeList& nodes);
+  void name_waiting_settings(const NodeList& origins);
   // One origin or shield, or one edge of each site, at a time. Stops at the first that does not come back.
   // What was draining is drained again. An origin or shield with a new port goes first.
   Result<> restart_in_turn(const NodeList& nodes);
@@ -96,6 +101,7 @@ class Orders {
 
   // Names the nodes that failed, with the first one's reason.
   static Result<> all_succeeded(const NodeList& nodes, const AdminClient::Replies& replies);
+  static Result<> none_objects(const NodeList& asked, AdminClient::Replies objections);
   static Result<> keep_trying(Duration limit, const std::function<Result<>()>& attempt);
 
   // Until `judge` accepts their reports.
@@ -104,11 +110,8 @@ class Orders {
   // Fails if any of them says that it would refuse its files.
   Result<> can_reload(const NodeList& nodes);
   Result<> reload_answering(const NodeList& nodes, const std::function<void()>& before_edges = {});
-  void name_waiting_settings(const NodeList& origins);
   // `callers` are reloaded once the nodes have been told.
   Result<> restart_together(const NodeList& nodes, const NodeList& callers = {});
-  // Those that run, but not yet on the port at which the file has others call them.
-  NodeList moved_among(const NodeList& nodes);
   Result<> none_has_moved(const NodeList& nodes);
   Result<const config::NodeConfig*> find_moved(const NodeList& restarting);
   Result<> restart_moved(const config::NodeConfig& node);

@@ -38,14 +38,17 @@ Result<> Orders::reload_answering(const NodeList& nodes, const std::function<voi
     auto revisions = client_->order(tier, {"reload", {{"revision", cluster_.revision}}}, kOrderTimeout);
     const std::string keys = keys_revision(cluster_, role);
     std::vector<Result<NodeReport>> afterwards;
-    // A joined edge may have asked before its shield heard of the new keys. It then asks again by itself.
+    // A joined edge may have asked before its shield heard of the new files. It then gets them by itself.
     std::ignore = keep_trying(kReportTimeout, [&]() -> Result<> {
       afterwards = reports(faces_viewers(role) ? tier : NodeList());
+      Result<> outcome;
       for (std::size_t i = 0; i < afterwards.size(); ++i) {
-        if (tier[i]->joined_cell && revisions[i] && afterwards[i] && has_other_keys(*afterwards[i], keys))
-          return fail("it has other keys");
+        if (!tier[i]->joined_cell || !revisions[i] || !afterwards[i]) continue;
+        revisions[i] = afterwards[i]->revision;
+        if (*revisions[i] != cluster_.revision || has_other_keys(*afterwards[i], keys))
+          outcome = fail("it has other files");
       }
-      return {};
+      return outcome;
     });
     for (std::size_t i = 0; i < tier.size(); ++i) {
       auto& revision = replies.emplace_back(std::move(revisions[i]));
@@ -81,7 +84,17 @@ Result<> Orders::can_reload(const NodeList& nodes) {
     std::ranges::move(client_->order(joined, check, kTrialTimeout), std::back_inserter(objections));
     asked.insert(asked.end(), joined.begin(), joined.end());
   }
-  // One that gives no verdict must not keep new keys from all the others.
+  return none_objects(asked, std::move(objections));
+}
+
+Result<> Orders::can_apply(NodeList nodes) {
+  if (cluster_.text.size() > kLargestFileInAnOrder) nodes = only(nodes, Role::kOrigin);
+  const Command check{"check-reload", {{"file", std::string(cluster_.text.view())}, {"apply", ""}}};
+  return none_objects(nodes, client_->order(nodes, check, kTrialTimeout));
+}
+
+// One that gives no verdict must not keep new keys from all the others.
+Result<> Orders::none_objects(const NodeList& asked, AdminClient::Replies objections) {
   for (auto& objection : objections) {
     const std::string reason = objection.value_or("");
     objection = reason.empty() ? Result<std::string>() : fail("{}", reason);

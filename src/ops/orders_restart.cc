@@ -89,7 +89,7 @@ Result<> Orders::restart_together(const NodeList& nodes, const NodeList& callers
   return await(nodes, kRecoveryLimit, is_back).map([&] {
     rested_at_ = std::chrono::steady_clock::now() + kRestBetweenRestarts;
     if (!only(nodes, Role::kShield).empty()) {
-      // Nothing else tells a file that a shield finds at its start from that of an old disk.
+      // A shield cannot pass on a file that was not exported.
       if (auto supplied = supply_joined_edges(cluster_.with_role(Role::kOrigin)); !supplied)
         warn("Joined edges may keep an older cluster.toml until `tidewave reload`: {}.",
              supplied.error().message);

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <set>
 
+#include "base/codec.h"
 #include "base/text.h"
 #include "config/check.h"
+#include "config/editions.h"
 #include "config/files.h"
 #include "config/host_settings.h"
 #include "config/node_keys.h"
@@ -132,16 +134,23 @@ std::map<std::string, Machine> machines_of(const Cluster& cluster) {
   return machines;
 }
 
-Result<> hand_out_edition(const Cluster& cluster, const std::map<std::string, Machine>& machines,
-                          const std::string& revision) {
+Result<> hand_out_edition(Cluster cluster, const std::map<std::string, Machine>& machines,
+                          const std::string& text) {
+  cluster.text = Bytes(text);
+  cluster.revision = config::revision_of(text);
   // Also for the same text, as another may have been put in force without an export since.
-  const std::uint64_t number =
-      std::max(last_edition(cluster).number + 1, config::edition_number_at(std::chrono::system_clock::now()));
-  const std::string line = fmt::format("{} {}\n", number, revision);
-  auto done = config::write_file(cluster.resolve(config::kEditionFile), line);
+  const auto name = name_edition(cluster);
+  if (!name) return fail(name.error());
+  // A file that is too large for the log can still be copied by hand.
+  const auto whole = !fits_in_the_log(cluster)
+                         ? Result<std::string>()
+                         : sign_edition(cluster, name->number).map(codec::encode<timeline::Edition>);
+  Result<> done = whole.map([](const auto&) {});
   for (const auto& [host, machine] : machines) {
+    const fs::path folder = host_folders(cluster) / host;
     if (done && machine.roles.contains(Role::kShield))
-      done = config::write_file(host_folders(cluster) / host / config::kEditionFile, line);
+      done = config::write_file(folder / config::kSignedEditionFile, *whole);
+    if (done) done = config::write_file(folder / config::kEditionFile, name->line());
   }
   return done;
 }
@@ -151,7 +160,7 @@ Result<> hand_out_configuration(const Cluster& cluster, const std::map<std::stri
   constexpr std::size_t kMostInCopies = std::size_t{256} << 20;
   const auto text = config::read_file(cluster.file);
   if (!text) return fail(text.error());
-  if (auto dated = hand_out_edition(cluster, machines, config::revision_of(*text)); !dated) return dated;
+  if (auto dated = hand_out_edition(cluster, machines, *text); !dated) return dated;
   fs::path first;
   for (const auto& [host, machine] : machines) {
     const fs::path path = host_folders(cluster) / host / "cluster.toml";

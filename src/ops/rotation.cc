@@ -77,8 +77,8 @@ Result<> all_are_up_to_date(const Cluster& cluster) {
     return report.revision != cluster.revision || !keys.contains(report.keys_revision);
   });
   if (!behind.empty()) {
-    return fail("{} must take the last change first: {}run `tidewave reload`", names_of(behind),
-                spans_machines(cluster) ? "run `tidewave export`, copy hosts/ out, and " : "");
+    return fail("{} must take the last change first: run `tidewave {}`", names_of(behind),
+                spans_machines(cluster) ? "apply" : "reload");
   }
   if (silent > 0 && spans_machines(cluster))
     say("{} nodes do not answer, or are shut out. Copy their folders before they start again.", silent);
@@ -181,7 +181,7 @@ Result<> take_steps(const Cluster& cluster, bool first_is_done, const Step& firs
         if (first_is_done) return second(cluster);
         if (auto done = first(cluster); !done) return done;
         if (!spans_machines(cluster)) return config::load(cluster.file).and_then(second);
-        say("That was step 1 of 2. After the reload, run this command again.");
+        say("That was step 1 of 2. Once the nodes have it, run this command again.");
         return {};
       });
 }

@@ -40,7 +40,6 @@ class MembershipEditor {
   }
 
   Result<> operator()(const ReplaceFiles& change) {
-    if (change.cluster_toml) take(*change.cluster_toml);
     const Invitation* known = all_.invitation(change.invitation);
     if (known == nullptr) return {};
     if (change.rotations < known->rotations)
@@ -94,26 +93,22 @@ class MembershipEditor {
     return {};
   }
 
- private:
-  void take(const FileReport& report) {
-    if (!report.is_news_to(all_.file)) return;
-    if (report.revision.empty()) {
-      all_.file.shields.erase(report.shield);
-      return;
-    }
-    if (report.revision != all_.file.revision) {
-      constexpr std::size_t kMostOutdated = 256;
-      std::vector<std::string> outdated = std::move(all_.file.outdated);
-      std::erase(outdated, report.revision);
-      if (outdated.size() >= kMostOutdated) outdated.erase(outdated.begin());
-      if (!all_.file.revision.empty()) outdated.push_back(all_.file.revision);
-      all_.file = {
-          .revision = report.revision, .outdated = std::move(outdated), .edition = all_.file.edition};
-    }
-    if (report.shield.empty() || report.edition > all_.file.edition) all_.file.edition = report.edition;
-    if (!report.shield.empty()) all_.file.shields.insert(report.shield);
+  Result<> operator()(const PutEdition& change) {
+    Editions& editions = all_.editions;
+    if (editions.last && editions.last->signature == change.edition.signature) return {};
+    if (change.replaces.value_or(editions.last_number()) != editions.last_number() ||
+        !editions.is_outranked_by(change.edition))
+      return fail("other settings have been applied meanwhile");
+    if (change.edition.text.size() > Edition::kLargestText)
+      return fail("cluster.toml may take {} MiB", Edition::kLargestText >> 20);
+    const Bytes& earlier =
+        editions.last && change.previous_text.empty() ? editions.last->text : change.previous_text;
+    if (earlier.view() != change.edition.text.view()) editions.previous_text = earlier;
+    editions.last = std::make_shared<Edition>(change.edition);
+    return {};
   }
 
+ private:
   Result<> store(const Invitation& invitation) {
     if (invitation.files.size() > Membership::kLargestFiles)
       return fail("an edge's keys and certificates may take {} KiB", Membership::kLargestFiles >> 10);
@@ -173,15 +168,6 @@ class MembershipEditor {
 };
 
 }  // namespace
-
-bool FileReport::is_news_to(const NewestFile& newest) const {
-  if (after != newest.revision) return false;
-  // With no revision, a shield says that it has lost the newest. The last to do so has to name its own.
-  if (revision.empty()) return newest.shields.contains(shield) && newest.shields.size() > 1;
-  if (shield.empty() ? edition != newest.edition : edition > newest.edition) return true;
-  if (revision == newest.revision) return !shield.empty() && !newest.shields.contains(shield);
-  return shield.empty() || newest.revision.empty() || newest.shields.contains(shield);
-}
 
 const Invitation* Membership::invitation(std::string_view id) const {
   const auto found = invitations.find(id);

@@ -1,5 +1,6 @@
-// The edges that joined by themselves, and the invitations under which they did. They are part of the
-// timeline, so every node learns of them as it learns of segments. Renewing a lease changes nothing here.
+// The edges that joined by themselves, the invitations under which they did, and the cluster.toml that lists
+// the other nodes. They are part of the timeline, so every node learns of them as it learns of segments.
+// Renewing a lease changes nothing here.
 #pragma once
 
 #include <array>
@@ -17,6 +18,7 @@
 #include "base/result.h"
 #include "base/tags.h"
 #include "base/time.h"
+#include "timeline/edition.h"
 
 namespace tidewave::timeline {
 
@@ -72,36 +74,14 @@ struct JoinedEdge {
   static constexpr codec::Tag kAlternativeTag = 2;
 };
 
-// The cluster.toml that joined edges get. A file is newer if it has a higher config::Edition, once a shield
-// that had this one has moved on to it, or when the operator says so.
-struct NewestFile {
-  std::string revision;               // Empty until one has been reported.
-  std::set<std::string> shields;      // Those that have had it.
-  std::vector<std::string> outdated;  // The last revisions that were the newest before it, the oldest first.
-  std::uint64_t edition = 0;          // No file with this number or a lower one is newer.
-
-  TIDEWAVE_TAGS(NewestFile, (1, revision), (2, shields), (3, outdated), (4, edition));
-};
-
-struct FileReport {
-  std::string shield;  // Which has `revision`. Empty: the operator.
-  std::string revision;
-  std::string after;  // The newest revision that the sender knew. If that is outdated, so is the report.
-  std::uint64_t edition = 0;  // Of `revision`, if it has one. Only the operator's can lower the newest's.
-
-  bool is_news_to(const NewestFile& newest) const;
-
-  TIDEWAVE_TAGS(FileReport, (1, shield), (2, revision), (3, after), (4, edition));
-};
-
-// Changes what joined edges are given: the keys of one invitation, or the cluster.toml of all.
+// Changes the keys that the edges of one invitation are given.
 struct ReplaceFiles {
   std::string invitation;
   Bytes files;
   std::uint64_t rotations = 0;
-  std::optional<FileReport> cluster_toml;
 
-  TIDEWAVE_TAGS(ReplaceFiles, (1, invitation), (2, files), (3, rotations), (4, cluster_toml));
+  // 0.4.0 stored a tag 4.
+  TIDEWAVE_TAGS(ReplaceFiles, (1, invitation), (2, files), (3, rotations));
   static constexpr codec::Tag kAlternativeTag = 3;
 };
 
@@ -124,7 +104,7 @@ struct ExpireLeases {
 };
 
 struct ChangeMembership {
-  std::variant<Invitation, JoinedEdge, ReplaceFiles, RevokeInvitation, ExpireLeases> what;
+  std::variant<Invitation, JoinedEdge, ReplaceFiles, RevokeInvitation, ExpireLeases, PutEdition> what;
 
   TIDEWAVE_TAGS(ChangeMembership, (1, what));
   static constexpr codec::Tag kAlternativeTag = 50;
@@ -155,10 +135,10 @@ struct Membership {
   // Certificates' serial numbers, by the id of their revoked invitation.
   std::shared_ptr<const std::map<std::string, std::string>> revoked =
       std::make_shared<std::map<std::string, std::string>>();
-  NewestFile file;
   // The oldest first, and at most `kMostEdges`.
   std::shared_ptr<const std::vector<FormerEdge>> former = std::make_shared<std::vector<FormerEdge>>();
   std::map<std::string, std::string> silent_to;  // By edge, the one origin that does not hear it.
+  Editions editions;
 
   // Null if there is none.
   const Invitation* invitation(std::string_view id) const;
@@ -170,8 +150,9 @@ struct Membership {
   // After a failure this value must be dropped.
   Result<> apply(const ChangeMembership& change, Duration stream_clock = {});
 
-  TIDEWAVE_TAGS(Membership, (1, invitations), (2, sites), (3, revoked), (4, file), (5, former),
-                (6, silent_to));
+  // 0.4.0 stored a tag 4.
+  TIDEWAVE_TAGS(Membership, (1, invitations), (2, sites), (3, revoked), (5, former), (6, silent_to),
+                (7, editions));
 };
 
 }  // namespace tidewave::timeline

@@ -1,7 +1,7 @@
 // What commands say of risky defaults, and what nodes make of a file or a URL that took an unusual way.
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { appendFile, readFile, rm, writeFile } from "node:fs/promises";
+import { appendFile, readFile, writeFile } from "node:fs/promises";
 import { connect } from "node:http2";
 import { text as textOf } from "node:stream/consumers";
 import { test } from "node:test";
@@ -12,30 +12,23 @@ import { Fleet } from "./support/fleet.mjs";
 import { Operator } from "./support/operator.mjs";
 import { Workspace, until } from "./support/process.mjs";
 
-test("a fleet's shield takes only the cluster.toml that was exported", async (t) => {
+test("a cluster.toml that was put on one shield by hand never goes unnoticed", async (t) => {
   const fleet = new Fleet(await Workspace.open(t));
-  const { operator } = fleet;
   await fleet.init();
   await fleet.start();
   const shield = await fleet.node("shield-0");
-  const file = `${shield.host}/cluster.toml`;
-  const start = `tidewave shield --config ${file} --name shield-0`;
-  const refusal = /not the file that was exported.*`tidewave export`/;
 
   await appendFile(fleet.config, "[channels.final]\nrequire_entry = true\n");
-  await operator.run(`cp ${fleet.config} ${file}`);
-  assert.match(await fleet.run("reload shield-0", 1), refusal);
-  assert.match(await operator.run(`tidewave check --config ${file}`, 1), refusal);
+  await fleet.operator.run(`cp ${fleet.config} ${shield.host}/cluster.toml`);
   await fleet.running.get(shield.name)?.stop();
-  assert.match(await operator.run(start, 1), refusal);
-  await rm(operator.path(`${shield.host}/edition`));
-  assert.match(await operator.run(start, 1), refusal);
-
-  await fleet.run("export");
-  await fleet.copyOut();
   fleet.startNode(shield);
   await fleet.ready();
-  await fleet.run("reload");
+  assert.match(
+    await fleet.run("status --check", 1),
+    /and 5 more: .*by other keys or rules.*`tidewave apply`/,
+  );
+  assert.match(await fleet.run("apply"), /9 of 9 nodes/);
+  await fleet.run("status --check");
 });
 
 test("check and status warn of paid channels' risks until those are settled", async (t) => {

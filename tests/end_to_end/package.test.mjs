@@ -22,6 +22,6 @@ test("the package holds a program that stands alone, and a unit for each role", 
       "utf8",
     );
     assert.match(unit, new RegExp(`^ExecStart=/usr/bin/tidewave ${role} --config \\S+ --name %i$`, "m"));
-    assert.equal(unit.includes("ReadWritePaths"), role === "origin");
+    assert.deepEqual(unit.match(/^ReadWritePaths.*/gm), ["ReadWritePaths=/var/lib/tidewave"]);
   }
 });

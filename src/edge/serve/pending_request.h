@@ -52,8 +52,8 @@ struct PendingRequest {
   IpAddress client;
   std::optional<timeline::RevocationKey> account;  // These two are as in CheckedSession.
   WallTime latest_end = WallTime::max();
-  std::uint64_t stored_version = 0;  // Of the stored settings by which it was checked.
-  std::string early_token;           // Its session's, if it came before the first timeline.
+  std::uint64_t rules_version = 0;  // Of the configuration by which it was checked.
+  std::string early_token;          // Its session's, if it came before the first timeline.
 
   ClientTable::ClientId client_id() const;
   ClientTable::Sighting sighting(Duration linger) const;

@@ -34,8 +34,8 @@ Result<> RequestChecks::check_session(const Route& route, PendingRequest& pendin
 
 Result<> RequestChecks::check_again(PendingRequest& pending) {
   if (pending.is_pull) return check_overflow_key(pending);
-  const std::uint64_t version = context_.configuration->stored_version;
-  if (std::exchange(pending.stored_version, version) != version) {
+  const std::uint64_t version = context_.configuration->rules_version();
+  if (std::exchange(pending.rules_version, version) != version) {
     if (pending.join) {
       return redirector_.check_entry(*pending.join).and_then([&] {
         return access_.check_newcomer(*pending.join, pending);

@@ -45,6 +45,49 @@ TEST_F(StoredSettingsAtEdge, HoldForRequestsThatWaitedForTheFirstTimeline) {
     EXPECT_EQ(answers[nth]->response.value().status, 403) << targets[nth];
 }
 
+using AppliedSettingsAtEdge = EdgeFixture;
+
+TEST_F(AppliedSettingsAtEdge, HoldForRequestsThatWaitedAtAnEdgeWhichHadMissedThem) {
+  const std::string playlist = join();
+  const std::vector targets{std::string(kMaster), playlist, newest_segment(playlist)};
+  add_edge({"d", {"d", 80}, "north"}, "c");
+  current = edges.size() - 1;
+  here().awaits_settings = true;
+  std::vector<std::shared_ptr<Answer>> answers;
+  answers.reserve(targets.size());
+  for (const std::string& target : targets) answers.push_back(ask(target));
+  ASSERT_TRUE(world.run_until([&] { return here().edge->state().position() != 0; }, 5s));
+  world.run_for(500ms);
+  reconfigure([](Configuration& all) { all.channel_defaults.require_entry = true; });
+  here().awaits_settings = false;
+  world.run_for(3s);
+  for (std::size_t nth = 0; nth < targets.size(); ++nth)
+    EXPECT_EQ(answers[nth]->response.value().status, 403) << targets[nth];
+}
+
+TEST_F(AppliedSettingsAtEdge, AreAwaitedBeforeASessionWithANewKeyIsRefused) {
+  const std::string playlist = join();
+  const auto keys = here().configuration.keys;
+  add_edge({"d", {"d", 80}, "north"}, "c");
+  current = edges.size() - 1;
+  here().awaits_settings = here().configuration.expects_applied = true;
+  here().configuration.keys.session = {"an old key"};
+  here().edge->reconfigure(fleet, here().configuration);
+  const auto held = ask(playlist);
+  ASSERT_TRUE(world.run_until([&] { return here().edge->state().position() != 0; }, 5s));
+  reconfigure([&](Configuration& all) { all.keys = keys; });
+  here().awaits_settings = false;
+  world.run_for(3s);
+  EXPECT_EQ(held->response.value().status, 200);
+}
+
+TEST_F(AppliedSettingsAtEdge, ThatNeverComeDoNotStopTheStream) {
+  const std::string playlist = join();
+  here().awaits_settings = true;
+  world.run_for(2s);
+  EXPECT_EQ(get(playlist).status, 200);
+}
+
 TEST_F(StoredSettingsAtEdge, AreAwaitedBeforeAViewerIsRefusedForGood) {
   add_edge({"d", {"d", 80}, "north"}, "c");
   current = edges.size() - 1;

@@ -82,7 +82,7 @@ void Worker::take(const http::Request& request, http::Responder responder, bool 
   pending.where.i_frames_only = route.i_frames_only;
   pending.where.is_dash = route.is_dash;
   pending.where.is_low_latency = route.is_low_latency;
-  pending.stored_version = context_.configuration->stored_version;
+  pending.rules_version = context_.configuration->rules_version();
   pending.cors_headers = redirector_.cors_headers_for(request, route);
 
   if (auto reply = reply_unless_reading(request)) return context_.answer(pending, *std::move(reply));
@@ -137,6 +137,7 @@ bool Worker::is_current() const {
 // Whether rules that have yet to come might admit a request that was refused.
 bool Worker::may_pass_with_newer_rules(const Route& route, const PendingRequest& pending) const {
   const Configuration& configuration = *context_.configuration;
+  if (configuration.expects_applied && !is_current()) return true;
   const timeline::State& state = context_.barrier.newest();
   const bool may_have_missed_a_lift =
       !is_current() && (state.restrictions().last_expiry > state.clock() ||

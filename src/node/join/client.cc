@@ -53,8 +53,9 @@ void JoinClient::on_reply(const Address& shield, const Result<http::Response>& r
   if (welcome) last_welcome_ = *welcome;
   if (last_welcome_) {
     was_welcomed_ = true;
-    const std::string_view text = last_welcome_->cluster_toml.view();
-    if (second_opinions_ == 0 || (text.empty() ? own_revision_ : config::revision_of(text)) == wanted_)
+    const timeline::SharedEdition& edition = last_welcome_->edition;
+    if (second_opinions_ == 0 ||
+        (edition ? config::revision_of(edition->text.view()) : own_revision_) == wanted_)
       return finish(*std::exchange(last_welcome_, {}));
     --second_opinions_;
     ++turn_;

@@ -4,11 +4,11 @@
 
 #include "base/codec.h"
 #include "base/text.h"
+#include "config/editions.h"
 #include "config/joined_edges.h"
 #include "edge/edge.h"
 #include "node/join/client.h"
 #include "node/join/servers.h"
-#include "support/known_issue.h"
 #include "support/origin_trio.h"
 
 namespace tidewave::node {
@@ -23,33 +23,30 @@ class Joining : public testing::Test {
  protected:
   static constexpr Duration kLease = 10s;
 
+  static timeline::Edition edition(const std::string& file, std::uint64_t number,
+                                   std::string_view signer = "admin") {
+    return config::signed_with({.number = number, .text = Bytes(file)}, signer);
+  }
+
   struct RunningShield {
     RunningShield(sim::Host& host, const config::Cluster& first)
         : host(host),
           cluster(first),
           shield(host, host, metrics, cluster.fleet(), host.name(), {}),
-          joins(host, host, cluster, host.name(), shield, shield, [this] { return folder; }) {
+          joins(host, host, cluster, shield, shield) {
       host.identity = {host.name(), Role::kShield};
-      joins.set_file("the file");
       host.serve(80, joins);
     }
 
-    // A file's text is also its revision.
-    void reload(const std::string& file, std::uint64_t key_rotations = 0, std::uint64_t edition = 0) {
-      copy_in(file, key_rotations);
-      joins.set_file(file, key_rotations, edition);
-      cluster.revision = file;
-    }
-
-    void copy_in(const std::string& file, std::uint64_t key_rotations = 0) {
-      folder = {Bytes(file), file, key_rotations};
+    // As with a folder that was exported, and copied there by hand.
+    void reload(const std::string& file, std::uint64_t number, std::uint64_t key_rotations = 0) {
+      joins.set_folder(std::make_shared<timeline::Edition>(edition(file, number)), key_rotations);
     }
 
     sim::Host& host;
     config::Cluster cluster;
     metrics::Registry metrics;
     shield::Shield shield;
-    ShieldJoins::Folder folder;
     ShieldJoins joins;
   };
   struct Newcomer {
@@ -80,6 +77,7 @@ class Joining : public testing::Test {
     follow_membership();
     trio.world.run_for(3s);
     invite("first");
+    ASSERT_EQ(apply("the file"), "done");
   }
 
   void start_origin(std::size_t at) {
@@ -127,6 +125,28 @@ class Joining : public testing::Test {
     ASSERT_TRUE(outcome) << outcome.error().message;
   }
 
+  void send(const timeline::PutEdition& change, std::size_t at, std::string& outcome) {
+    origin_joins[at]->command(
+        {"put-edition", {{"change", to_base64(codec::encode(change))}}},
+        [&](const Result<std::string>& given) { outcome = given ? *given : given.error().message; });
+  }
+
+  std::string put(const timeline::PutEdition& change) {
+    std::string outcome;
+    send(change, 0, outcome);
+    trio.world.run_for(1s);
+    return outcome;
+  }
+
+  // As `tidewave apply` does.
+  std::string apply(const std::string& file) {
+    return put({edition(file, editions().last_number() + 1), editions().last_number()});
+  }
+
+  const timeline::Editions& editions(std::size_t at = 0) {
+    return trio.origin(at).state().membership()->editions;
+  }
+
   void invite(const std::string& id, std::uint32_t max_edges = 300, Duration expires = 1h) {
     order({timeline::Invitation{.id = id,
                                 .site = "pier",
@@ -145,11 +165,10 @@ class Joining : public testing::Test {
     return one;
   }
 
-  void restart_with(RunningShield& one, const std::string& file, std::uint64_t edition = 0) {
+  void restart_with(RunningShield& one, const std::string& file, std::uint64_t number) {
     std::destroy_at(&one.joins);
-    std::construct_at(&one.joins, one.host, one.host, one.cluster, one.host.name(), one.shield, one.shield,
-                      [&one] { return one.folder; });
-    one.reload(file, 0, edition);
+    std::construct_at(&one.joins, one.host, one.host, one.cluster, one.shield, one.shield);
+    one.reload(file, number);
     trio.world.run_for(2s);
   }
 
@@ -177,11 +196,12 @@ class Joining : public testing::Test {
     one.answer.reset();
     one.request.key = config::PublicKey::of(one.secret).hex();
     SignedJoin request = sign_join(one.request, one.token, one.secret);
-    request.revision = its_file;
+    request.revision = config::revision_of(its_file);
     one.client.ask({{shield, 80}}, request, 3s, [&one](const auto& answer) { one.answer = answer; });
     if (std::string outcome = outcome_of(one); outcome != "welcome") return outcome;
     const Welcome& welcome = one.answer.value().value();
-    return fmt::format("{}, {}", welcome.cluster_toml.view(), welcome.invitation.files.view());
+    return fmt::format("{}, {}", welcome.edition ? welcome.edition->text.view() : "",
+                       welcome.invitation.files.view());
   }
 
   void start_edge(Newcomer& one) {
@@ -225,7 +245,7 @@ TEST_F(Joining, AnEdgeGetsItsFilesAndServesWithTheLeaderAndAShieldDead) {
   const Duration began = trio.world.elapsed();
   const Newcomer& one = running_edge("10.0.0.1");
   EXPECT_EQ(one.answer->value().edge.name, "pier-10-0-0-1-80");
-  EXPECT_EQ(one.answer->value().cluster_toml.view(), "the file");
+  EXPECT_EQ(one.answer->value().edition->text.view(), "the file");
   EXPECT_EQ(one.answer->value().invitation.files.view(), "keys");
   EXPECT_TRUE(trio.world.run_until([&] { return one.edge->ready().has_value(); }, 1min));
   EXPECT_LT(trio.world.elapsed() - began, 30s);
@@ -336,45 +356,71 @@ TEST_F(Joining, OneOriginThatDoesNotHearAnEdgeCannotEvictIt) {
   EXPECT_THAT(members(), IsEmpty());
 }
 
-TEST_F(Joining, AShieldThatMissedAChangeHandsOutNoFile) {
-  shields[1].reload("paid");
+TEST_F(Joining, AShieldThatMissedACopyHandsOutTheNewestFile) {
+  shields[0].reload("the file", 1);
+  shields[1].reload("paid", 2);
+  trio.world.run_for(1s);
   EXPECT_EQ(given_by("shield-1"), "paid, keys");
-  EXPECT_THAT(given_by("shield-0"), HasSubstr("is not the newest"));
-  EXPECT_EQ(given_by("shield-0", "paid"), ", keys");
-  shields[0].reload("another old one");
-  EXPECT_THAT(given_by("shield-0"), HasSubstr("is not the newest"));
-  shields[0].reload("paid");
   EXPECT_EQ(given_by("shield-0"), "paid, keys");
+  EXPECT_EQ(given_by("shield-0", "paid"), ", keys");
 
   // An edit may be undone.
+  shields[0].reload("the file", 3);
   trio.world.run_for(1s);
-  shields[0].reload("1");
-  EXPECT_EQ(given_by("shield-0"), "1, keys");
-  EXPECT_THAT(given_by("shield-1"), HasSubstr("is not the newest"));
-  order({timeline::ReplaceFiles{.cluster_toml = timeline::FileReport{.revision = "paid", .after = "1"}}});
-  EXPECT_EQ(given_by("shield-1"), "paid, keys");
+  EXPECT_EQ(given_by("shield-1"), "the file, keys");
+  EXPECT_EQ(editions().previous_text.view(), "paid");
 }
 
 TEST_F(Joining, ShieldsThatAgreeOnANewFileAddNothingMoreToTheLog) {
-  for (RunningShield& one : shields) one.reload("paid");
+  for (RunningShield& one : shields) one.reload("paid", 2);
   trio.world.run_for(3s);
   const auto settled = trio.origin(0).state().membership();
   trio.world.run_for(3s);
   EXPECT_EQ(trio.origin(0).state().membership(), settled);
-  EXPECT_EQ(settled->file.shields.size(), 2);
+  EXPECT_EQ(settled->editions.last->text.view(), "paid");
 }
 
-TEST_F(Joining, AShieldThatWasRemovedHoldsNoFileBack) {
-  trio.world.run_for(2s);
-  shields[1].host.pause();
-  const auto remove_from = [](config::Cluster& from) {
-    std::erase_if(from.nodes, [](const config::NodeConfig& node) { return node.name == "shield-1"; });
-  };
-  remove_from(shields[0].cluster);
-  restart_with(shields[0], "next");
-  EXPECT_THAT(given_by("shield-0"), HasSubstr("is not the newest"));
-  remove_from(cluster);
-  EXPECT_EQ(given_by("shield-0"), "next, keys");
+TEST_F(Joining, OfTwoOperatorsWhoApplyAtOnceOneIsToldOfTheOther) {
+  for (std::size_t round = 0; round < 6; ++round) {
+    const std::uint64_t last = editions().last_number();
+    const std::array files{fmt::format("Ana's {}", round), fmt::format("Bo's {}", round)};
+    std::array<std::string, 2> outcomes;
+    for (const std::size_t who : {0, 1})
+      send({edition(files[who], last + 1 + who), last}, (round + who) % origin::kOrigins, outcomes[who]);
+    trio.world.run_for(2s);
+    EXPECT_THAT(outcomes, testing::UnorderedElementsAre("done", HasSubstr("applied meanwhile")));
+    for (std::size_t at = 0; at < origin::kOrigins; ++at)
+      EXPECT_EQ(editions(at).last->text.view(), files[outcomes[0] == "done" ? 0 : 1]);
+  }
+}
+
+TEST_F(Joining, AnApplyThatIsSentAgainCountsOnce) {
+  const timeline::PutEdition change{edition("paid", 2), 1};
+  EXPECT_EQ(put(change), "done");
+  EXPECT_EQ(put(change), "done");
+  EXPECT_EQ(apply("paid"), "done");
+  EXPECT_EQ(editions().previous_text.view(), "the file");
+}
+
+TEST_F(Joining, AStolenShieldCanCommitNoFileOfItsOwn) {
+  ASSERT_EQ(apply("paid"), "done");
+  timeline::Edition altered = edition("the file", 1);
+  altered.number = 3;
+  timeline::Edition rewritten = edition("paid", 3);
+  rewritten.text = Bytes("free");
+  for (const timeline::Edition& forged :
+       {altered, rewritten, edition("free", 3, "thief"), edition("the file", 1)}) {
+    shields[0].joins.set_folder(std::make_shared<timeline::Edition>(forged));
+    trio.world.run_for(2s);
+    EXPECT_EQ(editions().last->signature, edition("paid", 2).signature);
+  }
+}
+
+TEST_F(Joining, NumbersBeginAgainWithANewAdminToken) {
+  ASSERT_EQ(put({edition("a thief's", UINT64_MAX)}), "done");
+  cluster.admin_key = config::PublicKey::of("new");
+  EXPECT_EQ(put({edition("ours", 5, "new")}), "done");
+  EXPECT_THAT(put({edition("a thief's", UINT64_MAX)}), HasSubstr("not signed"));
 }
 
 TEST_F(Joining, AnEdgeInAHurryPassesOverAShieldThatHangs) {
@@ -393,15 +439,30 @@ TEST_F(Joining, AnEdgeInAHurryPassesOverAShieldThatHangs) {
 TEST_F(Joining, AnEdgePassesOverAShieldThatVouchesForAnotherFileThanItIsToldToGet) {
   Newcomer& one = machine("10.0.0.1");
   ASSERT_EQ(join(one), "welcome");
+  std::array<Bytes, 2> welcomes;
+  for (const std::size_t is_stolen : {0, 1}) {
+    Welcome welcome = one.answer->value();
+    welcome.edition = std::make_shared<timeline::Edition>(
+        edition(is_stolen != 0 ? "before the revocation" : "after it", 2));
+    welcomes[is_stolen] = Bytes(codec::encode(welcome));
+  }
+  struct Repeater final : http::Handler {
+    void handle(const http::Request& /*request*/, http::Responder responder) override {
+      responder.send({.body = body});
+    }
+    Bytes body;
+  };
+  std::array<Repeater, 2> repeaters;
+  for (const std::size_t at : {0, 1}) shields[at].host.serve(90, repeaters[at]);
   for (const std::size_t stolen : {0, 1, 0}) {
-    shields[stolen].joins.set_file("before the revocation");
-    shields[1 - stolen].joins.set_file("after it");
+    repeaters[stolen].body = welcomes[1];
+    repeaters[1 - stolen].body = welcomes[0];
     const auto given_for = [&](std::string_view wanted) {
       one.answer.reset();
       one.client.ask(
-          {{"shield-0", 80}, {"shield-1", 80}}, sign_join(one.request, one.token, one.secret), 4s,
+          {{"shield-0", 90}, {"shield-1", 90}}, sign_join(one.request, one.token, one.secret), 4s,
           [&](const auto& answer) { one.answer = answer; }, config::revision_of(wanted));
-      return outcome_of(one) == "welcome" ? one.answer->value().cluster_toml.view() : "";
+      return outcome_of(one) == "welcome" ? one.answer->value().edition->text.view() : "";
     };
     EXPECT_NE(given_for("one that no shield has"), "");
     EXPECT_EQ(given_for("after it"), "after it");
@@ -409,31 +470,11 @@ TEST_F(Joining, AnEdgePassesOverAShieldThatVouchesForAnotherFileThanItIsToldToGe
   }
 }
 
-TEST_F(Joining, AFileFoundAtAStartIsNewestOnlyOnceNoShieldHasTheLast) {
-  trio.world.run_for(2s);
-  for (RunningShield& one : shields) one.reload("paid");
-  trio.world.run_for(2s);
-  restart_with(shields[0], "1");
-  EXPECT_EQ(given_by("shield-1"), "paid, keys");
-  EXPECT_THAT(given_by("shield-0"), HasSubstr("is not the newest"));
-  for (RunningShield& one : shields) restart_with(one, "next");
-  EXPECT_EQ(given_by("shield-0"), "next, keys");
-
-  // Not one that is known to be older, unless the operator says so.
-  for (RunningShield& one : shields) restart_with(one, "1");
-  for (const char* shield : {"shield-0", "shield-1"}) {
-    EXPECT_THAT(given_by(shield), HasSubstr("is not the newest"));
-    EXPECT_EQ(given_by(shield, "next"), ", keys");
-  }
-  order({timeline::ReplaceFiles{.cluster_toml = timeline::FileReport{.revision = "1", .after = "next"}}});
-  EXPECT_EQ(given_by("shield-0"), "1, keys");
-}
-
 TEST_F(Joining, NoEdgeStartsWithKeysFromBeforeARotation) {
-  shields[0].reload("1", 3);
+  shields[0].reload("the file", 1, 3);
   EXPECT_THAT(given_by("shield-0"), HasSubstr("from before a rotation"));
   order({timeline::ReplaceFiles{"first", Bytes("new keys"), 3}});
-  EXPECT_EQ(given_by("shield-0"), "1, new keys");
+  EXPECT_EQ(given_by("shield-0"), "the file, new keys");
   timeline::Membership membership = *trio.origin(0).state().membership();
   EXPECT_FALSE(membership.apply({timeline::ReplaceFiles{"first", Bytes("keys"), 2}}));
 }
@@ -534,80 +575,50 @@ TEST_F(Joining, RevokingATokenEvictsItsEdgesAndNoOthers) {
 }
 
 TEST_F(Joining, ALaterEditionIsTheNewestEvenIfItUndoesAnEditBesideADeadShield) {
-  for (RunningShield& one : shields) restart_with(one, "paid", 1);
-  for (RunningShield& one : shields) restart_with(one, "free", 2);
+  for (RunningShield& one : shields) restart_with(one, "paid", 2);
+  for (RunningShield& one : shields) restart_with(one, "free", 3);
   shields[1].host.pause();
-  restart_with(shields[0], "paid", 3);
+  restart_with(shields[0], "paid", 4);
   EXPECT_EQ(given_by("shield-0", "free"), "paid, keys");
   shields[1].host.resume();
   trio.world.run_for(5s);
-  EXPECT_EQ(given_by("shield-0", "free"), "paid, keys");
-  EXPECT_THAT(given_by("shield-1", "free"), HasSubstr("is not the newest"));
+  for (const char* shield : {"shield-0", "shield-1"}) EXPECT_EQ(given_by(shield, "free"), "paid, keys");
 }
 
 TEST_F(Joining, AnEarlierEditionThatTheLogNeverSawIsNotTheNewest) {
-  for (RunningShield& one : shields) restart_with(one, "paid", 2);
-  for (RunningShield& one : shields) restart_with(one, "free", 1);
+  for (RunningShield& one : shields) restart_with(one, "paid", 3);
+  for (RunningShield& one : shields) restart_with(one, "free", 2);
   for (const char* shield : {"shield-0", "shield-1"}) {
-    EXPECT_THAT(given_by(shield), HasSubstr("is not the newest"));
+    EXPECT_EQ(given_by(shield), "paid, keys");
     EXPECT_EQ(given_by(shield, "paid"), ", keys");
   }
 }
 
-TEST_F(Joining, TheOperatorOutranksAnEditionThatNeverRanAndOneFromTheFuture) {
-  restart_with(shields[0], "1", 1000);
-  shields[0].reload("paid");
-  trio.world.run_for(2s);
-  order({timeline::ReplaceFiles{
-      .cluster_toml = timeline::FileReport{.revision = "paid", .after = "paid", .edition = 2}}});
-  restart_with(shields[1], "free", 2);
-  EXPECT_EQ(given_by("shield-0"), "paid, keys");
-  restart_with(shields[1], "next", 3);
-  EXPECT_EQ(given_by("shield-1"), "next, keys");
-}
-
-TEST_F(Joining, AShieldHandsOutAFileThatItHasNotLoadedOnlyIfThatIsTheNewest) {
-  for (RunningShield& one : shields) restart_with(one, "free", 1);
-  for (RunningShield& one : shields) restart_with(one, "paid", 2);
-  const auto given_with = [&](const std::string& file, std::uint64_t key_rotations = 0) {
-    shields[1].copy_in(file, key_rotations);
-    trio.world.run_for(1s);
-    return given_by("shield-1");
-  };
-  EXPECT_EQ(given_with("staged"), "paid, keys");
-  restart_with(shields[0], "staged", 3);
-  shields[0].host.pause();
-  EXPECT_EQ(given_with("staged"), "staged, keys");
-  EXPECT_THAT(given_with("staged", 1), HasSubstr("from before a rotation"));
-  for (const char* other : {"free", "paid", "unknown"})
-    EXPECT_THAT(given_with(other), HasSubstr("is not the newest"));
+TEST_F(Joining, TheOperatorOutranksAnEditionFromTheFuture) {
+  restart_with(shields[0], "free", 1000);
+  ASSERT_EQ(apply("paid"), "done");
+  restart_with(shields[1], "free", 1000);
+  EXPECT_EQ(given_by("shield-1"), "paid, keys");
 }
 
 TEST_F(Joining, AnEdgeJoinsThoughTheOnlyShieldThatRanALaterEditionIsDead) {
-  for (RunningShield& one : shields) restart_with(one, "1", 1);
+  for (RunningShield& one : shields) restart_with(one, "the file", 1);
   restart_with(shields[0], "staged", 2);
   shields[0].host.pause();
-  const std::string given = given_by("shield-1");
-  const bool is_welcome = given.ends_with(", keys");
-  ASSERT_TRUE(is_welcome || given.find("is not the newest") != std::string::npos) << given;
-  EXPECT_KNOWN_ISSUE("staged-file-stops-joins", is_welcome, /*wanted=*/true, /*today=*/false);
+  EXPECT_EQ(given_by("shield-1"), "staged, keys");
 }
 
-TEST_F(Joining, AFileWithNoEditionThatIsRolledOutByRestartsReachesTheEdges) {
-  trio.world.run_for(2s);
-  for (RunningShield& one : shields) one.reload("free");
-  trio.world.run_for(2s);
-  for (RunningShield& one : shields) restart_with(one, "1");
-  EXPECT_KNOWN_ISSUE("joined-edge-keeps-old-file", given_by("shield-0", "free"), /*wanted=*/"1, keys",
-                     /*today=*/", keys");
+// These shields' folders have no edition, as in a cluster that was spread over machines by hand.
+TEST_F(Joining, AnAppliedFileReachesTheEdgesWhateverTheShieldsFoldersHold) {
+  ASSERT_EQ(apply("free"), "done");
+  ASSERT_EQ(apply("the file"), "done");
+  EXPECT_EQ(given_by("shield-0", "free"), "the file, keys");
 }
 
 TEST_F(Joining, SoDoesOneBesideADeadShield) {
-  trio.world.run_for(2s);
   shields[1].host.pause();
-  restart_with(shields[0], "next");
-  EXPECT_KNOWN_ISSUE("joined-edge-keeps-old-file", given_by("shield-0", "1"), /*wanted=*/"next, keys",
-                     /*today=*/", keys");
+  ASSERT_EQ(apply("next"), "done");
+  EXPECT_EQ(given_by("shield-0", "the file"), "next, keys");
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 
 #include "base/program.h"
 #include "base/text.h"
+#include "config/editions.h"
 #include "config/files.h"
 #include "config/folder.h"
 #include "config/machine_tls.h"
@@ -35,6 +36,8 @@ timeline::EdgePorts ports_from(const JoinOptions& options, const config::JoinTok
           .control_port = nth(3, !token.authority.empty())};
 }
 
+}  // namespace
+
 Result<config::JoinToken> read_join_token(const std::filesystem::path& file) {
   return config::read_file(file, 1).and_then([&](const std::string& text) -> Result<config::JoinToken> {
     auto token = config::JoinToken::parse(text);
@@ -43,7 +46,19 @@ Result<config::JoinToken> read_join_token(const std::filesystem::path& file) {
   });
 }
 
-}  // namespace
+Result<std::vector<Address>> read_join_urls(const std::vector<std::string>& urls, bool has_tls) {
+  const std::string scheme = has_tls ? "https" : "http";
+  std::vector<Address> addresses;
+  for (const std::string& text : urls) {
+    const auto url = boost::urls::parse_absolute_uri(text);
+    if (!url || url->scheme() != scheme || url->encoded_host().empty() || url->port_number() == 0)
+      return fail(
+          "--join needs a shield's host and `port`, like {}://shield1.example.net:9000, and not \"{}\"",
+          scheme, text);
+    addresses.push_back({url->host_address(), url->port_number()});
+  }
+  return addresses;
+}
 
 JoinedFolder::JoinedFolder(net::Loop& loop, JoinOptions options, config::JoinToken token,
                            const config::Cluster& cluster)
@@ -69,30 +84,19 @@ Result<std::unique_ptr<JoinedFolder>> JoinedFolder::join(net::Loop& loop, const 
     return fail("--viewer-tls-port needs a token of a site that serves HTTPS");
 
   std::unique_ptr<JoinedFolder> folder(new JoinedFolder(loop, options, *std::move(token), cluster));
-  const auto opened = folder->read_urls()
-                          .and_then([&] { return folder->check_ports(); })
-                          .and_then([&] { return folder->open_folder(); })
-                          .map([&] { folder->read_last_file(); })
-                          .and_then([&] { return folder->open_transport(); });
+  const auto opened =
+      read_join_urls(options.urls, !folder->token_.authority.empty())
+          .map([&](std::vector<Address> shields) { folder->first_shields_ = std::move(shields); })
+          .and_then([&] { return folder->check_ports(); })
+          .and_then([&] { return folder->open_folder(); })
+          .map([&] { folder->read_last_file(); })
+          .and_then([&] { return folder->open_transport(); });
   if (!opened) return fail(opened.error());
   tl::expected<bool, JoinFailure> outcome = tl::unexpected(JoinFailure{"no shield answered"});
   folder->ask(kFirstJoinLimit, "", [&](const auto& synced) { outcome = synced; });
   loop.run_until([&] { return !folder->client_->is_asking(); }, 2 * kFirstJoinLimit);
   if (!outcome) return fail("cannot join: {}", outcome.error().message);
   return folder;
-}
-
-Result<> JoinedFolder::read_urls() {
-  const std::string scheme = token_.authority.empty() ? "http" : "https";
-  for (const std::string& text : options_.urls) {
-    const auto url = boost::urls::parse_absolute_uri(text);
-    if (!url || url->scheme() != scheme || url->encoded_host().empty() || url->port_number() == 0)
-      return fail(
-          "--join needs a shield's host and `port`, like {}://shield1.example.net:9000, and not \"{}\"",
-          scheme, text);
-    first_shields_.push_back({url->host_address(), url->port_number()});
-  }
-  return {};
 }
 
 // A second process at one address would take the first one's membership, and only then fail.
@@ -125,7 +129,7 @@ Result<> JoinedFolder::open_folder() {
 void JoinedFolder::read_last_file() {
   const auto last = config::load(file());
   if (!last || last->admin_key.hex() != token_.admin_key) return;
-  revision_ = last->revision;
+  first_revision_ = last->revision;
   first_revoked_ = last->revoked;
   for (const config::NodeConfig* shield : last->with_role(Role::kShield)) {
     if (!shield->drained && std::ranges::count(first_shields_, shield->address()) == 0)
@@ -179,7 +183,7 @@ void JoinedFolder::ask(Duration limit, const std::string& revision, Synced done)
     for (const Address& shield : shields) transport_->retire_connections(shield);
   }
   SignedJoin join = sign_join(request_, token_.secret, secret_);
-  join.revision = revision_;
+  join.revision = cluster_.nodes.empty() ? first_revision_ : cluster_.revision;
   join.position = welcome_.position;
   client_->ask(
       shields.empty() ? first_shields_ : shields, join, limit,
@@ -194,19 +198,19 @@ void JoinedFolder::ask(Duration limit, const std::string& revision, Synced done)
 }
 
 Result<bool> JoinedFolder::write(const Welcome& welcome) {
-  const std::string_view text = welcome.cluster_toml.view();
+  const timeline::SharedEdition& edition = welcome.edition;
+  const auto admin_key = config::PublicKey::from_hex(token_.admin_key);
+  if (edition && !(admin_key && config::is_signed_by(*edition, *admin_key)))
+    return fail("a shield sent a cluster.toml that the operator has not signed");
   welcome_.position = welcome.position;
-  if (!revision_.empty() && text.empty() &&
-      welcome.invitation.files.view() == welcome_.invitation.files.view())
-    return false;
+  if (!edition && welcome.invitation.files.view() == welcome_.invitation.files.view()) return false;
   const auto files = token_.decrypt(welcome.invitation.files.view());
   if (!files) return fail(files.error());
   auto written = write_secrets(*files);
   if (written) written = config::write_file(options_.dir / config::kHostFile, welcome.edge.host + "\n");
-  if (written && !text.empty()) written = config::write_file(file(), text);
+  if (written && edition) written = config::install_edition(file(), *edition);
   if (!written) return fail(written.error());
-  if (!text.empty()) revision_ = config::revision_of(text);
-  welcome_ = {welcome.invitation, welcome.edge, {}, welcome.position};
+  welcome_ = {welcome.invitation, welcome.edge, welcome.position};
   request_.host = welcome.edge.host;
   return true;
 }
@@ -234,8 +238,7 @@ bool JoinedFolder::is_listed_in(const timeline::Membership& membership) const {
 
 bool JoinedFolder::has_files_of(const timeline::Membership& membership) const {
   const timeline::Invitation* invitation = membership.invitation(token_.invitation);
-  return (membership.file.revision.empty() || membership.file.revision == revision_) &&
-         (invitation == nullptr || invitation->files.view() == welcome_.invitation.files.view());
+  return invitation == nullptr || invitation->files.view() == welcome_.invitation.files.view();
 }
 
 bool JoinedFolder::is_revoked_in(const timeline::Membership& membership) const {

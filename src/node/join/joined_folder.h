@@ -10,6 +10,9 @@
 
 namespace tidewave::node {
 
+Result<config::JoinToken> read_join_token(const std::filesystem::path& file);
+Result<std::vector<Address>> read_join_urls(const std::vector<std::string>& urls, bool has_tls);
+
 class JoinedFolder {
  public:
   // On success, whether any file has changed.
@@ -40,7 +43,6 @@ class JoinedFolder {
  private:
   JoinedFolder(net::Loop& loop, JoinOptions options, config::JoinToken token, const config::Cluster& cluster);
 
-  Result<> read_urls();
   Result<> check_ports() const;
   Result<> open_folder();
   void read_last_file();
@@ -57,10 +59,10 @@ class JoinedFolder {
   // Until there is a cluster in force: those of --join, and of the folder's cluster.toml.
   std::vector<Address> first_shields_;
   config::Revoked first_revoked_;
+  std::string first_revision_;
   std::string secret_;  // The edge's own.
   JoinRequest request_;
-  Welcome welcome_;  // The last, without the file.
-  std::string revision_;
+  Welcome welcome_;              // The last, without the file.
   std::size_t revocations_ = 0;  // How many `cluster_` had when it last asked.
   Instant asked_at_;
   bool has_failed_ = false;

@@ -1,7 +1,7 @@
 // How an edge asks to join, and the rules by which it may.
 //
 // It POSTs a SignedJoin to any shield, which passes it on to an origin. Asking again changes nothing, and the
-// shield answers that by itself. So it is also how a member gets a changed cluster.toml, or new keys.
+// shield answers that by itself. So it is also how a member gets new keys.
 #pragma once
 
 #include "base/tags.h"
@@ -11,8 +11,8 @@
 namespace tidewave::node {
 
 inline constexpr const char* kJoinPath = "/join";
-// A shield posts a timeline::FileReport here, at an origin.
-inline constexpr const char* kFileReportPath = "/join/file";
+// A shield posts a timeline::Edition here, at an origin.
+inline constexpr const char* kEditionPath = "/edition";
 inline constexpr std::size_t kLargestJoin = 4 << 10;
 
 // These travel between nodes (base/codec.h: add fields last).
@@ -41,10 +41,10 @@ struct SignedJoin {
 struct Welcome {
   timeline::Invitation invitation;
   timeline::JoinedEdge edge;
-  Bytes cluster_toml;          // Empty if the edge has it.
-  std::uint64_t position = 0;  // Of the shield's timeline, so that the edge never goes back to older files.
+  std::uint64_t position = 0;  // Of the shield's timeline, so that the edge never goes back to older keys.
+  timeline::SharedEdition edition;  // Null if the edge has its cluster.toml.
 
-  TIDEWAVE_TAGS(Welcome, (1, invitation), (2, edge), (3, cluster_toml), (4, position));
+  TIDEWAVE_TAGS(Welcome, (1, invitation), (2, edge), (4, position), (5, edition));
 };
 
 SignedJoin sign_join(const JoinRequest& request, std::string_view token_secret, std::string_view edge_secret);

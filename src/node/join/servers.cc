@@ -2,101 +2,62 @@
 
 #include "base/codec.h"
 #include "base/log.h"
+#include "base/text.h"
+#include "config/editions.h"
+#include "node/join/enrolment.h"
 
 namespace tidewave::node {
 namespace {
 
 constexpr std::size_t kMostForwardedJoins = 256;
-constexpr Duration kFileReportPeriod = 250ms;
-constexpr Duration kFileReportTimeout = 1500ms;
-
-bool is_abandoned(const timeline::NewestFile& newest, const config::Cluster& cluster) {
-  return !newest.shields.empty() && std::ranges::none_of(newest.shields, [&](const std::string& shield) {
-    return cluster.find(shield).has_value();
-  });
-}
+constexpr Duration kOfferPeriod = 250ms;
+constexpr Duration kOfferTimeout = 3s;
 
 }  // namespace
 
-void ShieldJoins::set_file(std::string text, std::uint64_t key_rotations, std::uint64_t edition) {
-  file_ = Bytes(std::move(text));
+void ShieldJoins::set_folder(timeline::SharedEdition edition, std::uint64_t key_rotations) {
+  edition_ = std::move(edition);
   key_rotations_ = key_rotations;
-  edition_ = edition;
-  report_file_after(0s);
+  offer_edition_after(0s);
 }
 
-bool ShieldJoins::is_outdated(const timeline::NewestFile& newest) const {
-  return edition_ != 0 ? edition_ <= newest.edition
-                       : std::ranges::count(newest.outdated, cluster_.revision) > 0;
+void ShieldJoins::offer_edition_after(Duration pause) {
+  offer_ = loop_.after(pause, [this] { offer_edition(); });
 }
 
-void ShieldJoins::report_file_after(Duration pause) {
-  report_ = loop_.after(pause, [this] { report_file(); });
-}
-
-void ShieldJoins::report_file() {
-  revisions_run_.insert(cluster_.revision);
+void ShieldJoins::offer_edition() {
+  if (!edition_) return;
   const timeline::Membership& membership = *shield_.state().membership();
-  const timeline::NewestFile& newest = membership.file;
-  if (!newest.revision.empty() && newest.revision != cluster_.revision) look_at_folder();
-  timeline::FileReport report{name_, cluster_.revision, newest.revision, edition_};
-  // A file that was found at the start may be that of an old disk.
-  const bool has_no_holder = is_abandoned(newest, cluster_);
-  const bool is_doubtful =
-      (edition_ == 0 && newest.shields.size() > 1 && !has_no_holder) || is_outdated(newest);
-  if (!revisions_run_.contains(newest.revision) && is_doubtful) report.revision.clear();
-  if (has_no_holder) {
-    report.shield.clear();
-    report.edition = std::max(edition_, newest.edition);
-  }
-  const bool is_wanted = !membership.invitations.empty() || !membership.file.revision.empty();
-  if (!is_wanted || !report.is_news_to(membership.file) || !shield_.ready())
-    return report_file_after(kFileReportPeriod);
-  report_ = transport_.send(cluster_.with_role(Role::kOrigin).at(working_origin_)->address(),
-                            {.method = http::Method::kPost,
-                             .target = kFileReportPath,
-                             .body = Bytes(codec::encode(report)),
-                             .timeout = kFileReportTimeout},
-                            [this](const Result<http::Response>& reply) {
-                              if (!http::body_of(reply))
-                                working_origin_ = (working_origin_ + 1) % ingest::kOrigins;
-                              report_file_after(kFileReportPeriod);
-                            });
-}
-
-void ShieldJoins::look_at_folder() {
-  if (std::exchange(is_reading_, true)) return;
-  loop_.offload(Scheduler::Lane::kShort, [this, read = read_folder_] {
-    return [this, folder = read()] {
-      folder_ = folder;
-      is_reading_ = false;
-    };
-  });
-}
-
-bool ShieldJoins::is_newest_staged() const {
-  const std::string& newest = shield_.state().membership()->file.revision;
-  return !newest.empty() && newest != cluster_.revision && newest == folder_.revision;
+  // A cluster that has neither is changed by copies and reloads alone.
+  const bool is_wanted = !membership.invitations.empty() || membership.editions.last;
+  if (!is_wanted || !membership.editions.is_outranked_by(*edition_) || !shield_.ready())
+    return offer_edition_after(kOfferPeriod);
+  offer_ = transport_.send(cluster_.with_role(Role::kOrigin).at(working_origin_)->address(),
+                           {.method = http::Method::kPost,
+                            .target = kEditionPath,
+                            .body = Bytes(codec::encode(*edition_)),
+                            .timeout = kOfferTimeout},
+                           [this](const Result<http::Response>& reply) {
+                             if (!http::body_of(reply))
+                               working_origin_ = (working_origin_ + 1) % ingest::kOrigins;
+                             offer_edition_after(kOfferPeriod);
+                           });
 }
 
 Result<> ShieldJoins::can_supply(const timeline::Invitation& invitation, const SignedJoin& join) const {
   if (shield_.state().position() < join.position)
     return fail("this shield is behind the one that last answered");
-  const timeline::NewestFile& newest = shield_.state().membership()->file;
-  if (!newest.revision.empty() && newest.revision != cluster_.revision) {
-    if ((edition_ != 0 || newest.shields.contains(name_)) && !is_outdated(newest))
-      return fail("the origins do not know this shield's new cluster.toml yet");
-    if (newest.revision != join.revision && !is_newest_staged())
-      return fail("this shield's cluster.toml is not the newest: copy that there, and run `tidewave reload`");
-  }
-  const std::uint64_t rotations = std::max(key_rotations_, is_newest_staged() ? folder_.key_rotations : 0);
-  // One that runs has those keys already, and still needs the file.
-  if (join.position == 0 && invitation.rotations < rotations)
+  const timeline::SharedEdition& last = shield_.state().membership()->editions.last;
+  if (!last || last->admin_key != invitation.admin_key)
+    return fail("the origins have no cluster.toml to give: run `tidewave apply`");
+  // One that runs has those keys already.
+  if (join.position == 0 && invitation.rotations < std::max(key_rotations_, last->rotations))
     return fail("the keys for joined edges are from before a rotation: run `tidewave reload`");
   return {};
 }
 
 std::optional<http::Response> ShieldJoins::screen(const http::Request& head) {
+  if (head.path() == kEnrolPath) return answer_enrolment(head, cluster_, *shield_.state().membership());
   return head.path() == kJoinPath ? std::nullopt : others_.screen(head);
 }
 
@@ -105,6 +66,7 @@ std::size_t ShieldJoins::largest_body(const http::Request& head) const {
 }
 
 void ShieldJoins::handle(const http::Request& request, http::Responder responder) {
+  if (request.path() == kEnrolPath) return responder.send(*screen(request));
   if (request.path() != kJoinPath) return others_.handle(request, std::move(responder));
   if (request.body.size() > kLargestJoin) return responder.send(http::text_response(413, "this is no join"));
   auto join = codec::decode<SignedJoin>(request.body.view());
@@ -148,42 +110,68 @@ void ShieldJoins::ask_origin(std::list<Forwarded>::iterator forwarded) {
       answered);
 }
 
-http::Response ShieldJoins::welcome(Welcome welcome, const SignedJoin& join) const {
+http::Response ShieldJoins::welcome(Welcome welcome, const SignedJoin& join) {
   // A reload may have come while an origin was asked.
   if (const auto able = can_supply(welcome.invitation, join); !able)
     return http::text_response(503, able.error().message);
   welcome.position = shield_.state().position();
-  const std::string& newest = shield_.state().membership()->file.revision;
-  if (join.revision != (newest.empty() ? cluster_.revision : newest))
-    welcome.cluster_toml = is_newest_staged() ? folder_.cluster_toml : file_;
+  const timeline::SharedEdition& last = shield_.state().membership()->editions.last;
+  if (std::exchange(hashed_, last) != last) revision_ = config::revision_of(last->text.view());
+  if (join.revision != revision_) welcome.edition = last;
   return {.body = Bytes(codec::encode(welcome))};
 }
 
-void OriginJoins::take_report(const http::Request& request, const http::Responder& responder) {
-  constexpr std::size_t kLargestFileReport = 512;
-  auto report = codec::decode<timeline::FileReport>(request.body.view());
-  if (!report || request.body.size() > kLargestFileReport)
-    return responder.send(http::text_response(400, "this is no report of a file"));
-  const timeline::NewestFile& newest = origin_.state().membership()->file;
-  // If both files say that its holders have been removed, any shield may name the next, as the operator does.
-  if (!report->shield.empty() || !is_abandoned(newest, cluster_)) report->shield = request.caller->name;
-  if (!report->is_news_to(newest)) return responder.send(http::text_response(409, "that is no news here"));
-  origin_.commit(
-      ingest::IngestRequest{.what =
-                                timeline::ChangeMembership{timeline::ReplaceFiles{.cluster_toml = *report}}},
-      [responder](const Result<ingest::IngestResult>& verdict) {
-        responder.send(verdict ? http::text_response(200, "noted")
-                               : http::text_response(503, verdict.error().message));
-      });
+void OriginJoins::command(const Command& command, Node::CommandDone done) {
+  if (command.name == "read-editions") return read_editions(std::move(done));
+  if (command.name != "put-edition") return origin_.command(command, std::move(done));
+  const auto change = command.arguments.find("change");
+  const std::string encoded =
+      change == command.arguments.end() ? "" : from_base64(change->second).value_or("");
+  put_edition(codec::decode<timeline::PutEdition>(encoded), std::move(done));
+}
+
+// Before the first edition, this origin's own cluster.toml stands as the previous one.
+void OriginJoins::read_editions(Node::CommandDone done) {
+  origin_.commit(std::nullopt, [this, done = std::move(done)](const Result<ingest::IngestResult>& verdict) {
+    if (!verdict) return done(fail(verdict.error()));
+    timeline::Editions editions = origin_.state().membership()->editions;
+    if (!editions.last) editions.previous_text = cluster_.text;
+    done(to_base64(codec::encode(editions)));
+  });
+}
+
+void OriginJoins::put_edition(Result<timeline::PutEdition> change, Node::CommandDone done) {
+  if (!change) return done(fail(change.error()));
+  if (!config::is_signed_by(change->edition, cluster_.admin_key))
+    return done(fail("these settings were not signed with this cluster's admin token"));
+  origin_.commit(ingest::IngestRequest{.what = timeline::ChangeMembership{*std::move(change)}},
+                 [done = std::move(done)](const Result<ingest::IngestResult>& verdict) {
+                   if (!verdict) return done(fail(verdict.error()));
+                   verdict->kind == ingest::IngestResult::Kind::kDone ? done("done")
+                                                                      : done(fail(Error{verdict->message}));
+                 });
+}
+
+std::optional<http::Response> OriginJoins::screen(const http::Request& head) {
+  if (head.path() == kEnrolPath) return answer_enrolment(head, cluster_, *origin_.state().membership());
+  return origin_.peer_handler().screen(head);
 }
 
 void OriginJoins::handle(const http::Request& request, http::Responder responder) {
-  if (request.path() != kJoinPath && request.path() != kFileReportPath)
+  if (request.path() != kJoinPath && request.path() != kEditionPath && request.path() != kEnrolPath)
     return origin_.peer_handler().handle(request, std::move(responder));
-  if (auto refusal = screen(request)) return responder.send(*std::move(refusal));
+  if (auto answer = screen(request)) return responder.send(*std::move(answer));
   if (const auto ready = origin_.ready(); !ready)
     return responder.send(http::text_response(503, ready.error().message));
-  if (request.path() == kFileReportPath) return take_report(request, responder);
+  if (request.path() == kEditionPath) {
+    auto edition = codec::decode<timeline::Edition>(request.body.view());
+    if (!edition || !origin_.state().membership()->editions.is_outranked_by(*edition))
+      return responder.send(http::text_response(409, "this is no later edition"));
+    return put_edition(timeline::PutEdition{*std::move(edition)}, [responder](
+                                                                      const Result<std::string>& put) {
+      responder.send(put ? http::text_response(200, *put) : http::text_response(409, put.error().message));
+    });
+  }
   const auto join = codec::decode<SignedJoin>(request.body.view());
   if (!join) return responder.send(http::text_response(400, join.error().message));
   const auto approval = review(*join, *origin_.state().membership(), cluster_, loop_.wall_time());

@@ -1,5 +1,6 @@
-// The shield's and the origin's part in a join. Each wraps the handler for other nodes, and passes on all
-// other requests. They belong to one loop, and what they are given must outlive them. `cluster` may change.
+// The shield's and the origin's part in a join, and in committing an edition. Each wraps the handler for
+// other nodes, and passes on all other requests. They belong to one loop, and what they are given must
+// outlive them. `cluster` may change.
 #pragma once
 
 #include <list>
@@ -12,29 +13,12 @@ namespace tidewave::node {
 
 class ShieldJoins final : public http::Handler {
  public:
-  // What the shield's folder holds, which may not be in force yet.
-  struct Folder {
-    Bytes cluster_toml;
-    std::string revision;
-    std::uint64_t key_rotations = 0;
-  };
+  ShieldJoins(Scheduler& loop, Transport& transport, const config::Cluster& cluster,
+              const shield::Shield& shield, http::Handler& others)
+      : loop_(loop), transport_(transport), cluster_(cluster), shield_(shield), others_(others) {}
 
-  // Copies of `read_folder` are called off the loop.
-  ShieldJoins(Scheduler& loop, Transport& transport, const config::Cluster& cluster, std::string name,
-              const shield::Shield& shield, http::Handler& others, std::function<Folder()> read_folder)
-      : loop_(loop),
-        transport_(transport),
-        cluster_(cluster),
-        name_(std::move(name)),
-        shield_(shield),
-        others_(others),
-        read_folder_(std::move(read_folder)) {
-    report_file_after(0s);
-  }
-
-  // The text of the cluster.toml in force, the folder's config::key_rotations(), and
-  // config::edition_number().
-  void set_file(std::string text, std::uint64_t key_rotations = 0, std::uint64_t edition = 0);
+  // The folder's config::edition_of(), which may be null, and its config::key_rotations().
+  void set_folder(timeline::SharedEdition edition, std::uint64_t key_rotations = 0);
 
   std::optional<http::Response> screen(const http::Request& head) override;
   std::size_t largest_body(const http::Request& head) const override;
@@ -49,32 +33,24 @@ class ShieldJoins final : public http::Handler {
     Handle call;
   };
 
-  // Whether this shield's file is known to be older than the newest.
-  bool is_outdated(const timeline::NewestFile& newest) const;
-  void report_file_after(Duration pause);
-  void report_file();
-  void look_at_folder();
-  // Whether the newest file has been copied here, and only waits for a reload.
-  bool is_newest_staged() const;
-  // Fails if the edge would get an older file or older keys than the cluster has.
+  // So that files which were copied here by hand reach the nodes that follow the log.
+  void offer_edition_after(Duration pause);
+  void offer_edition();
+  // Fails if the edge would get no file, or older keys than the cluster has.
   Result<> can_supply(const timeline::Invitation& invitation, const SignedJoin& join) const;
   void ask_origin(std::list<Forwarded>::iterator forwarded);
-  http::Response welcome(Welcome welcome, const SignedJoin& join) const;
+  http::Response welcome(Welcome welcome, const SignedJoin& join);
 
   Scheduler& loop_;
   Transport& transport_;
   const config::Cluster& cluster_;
-  std::string name_;
   const shield::Shield& shield_;
   http::Handler& others_;
-  std::function<Folder()> read_folder_;
-  Folder folder_;  // Kept fresh only while the file in force is not the newest.
-  bool is_reading_ = false;
-  Bytes file_;
-  std::set<std::string> revisions_run_;  // By this process.
+  timeline::SharedEdition edition_;
   std::uint64_t key_rotations_ = 0;
-  std::uint64_t edition_ = 0;
-  Handle report_;  // The call, or the wait before it.
+  Handle offer_;                    // The call, or the wait before it.
+  timeline::SharedEdition hashed_;  // The edition whose text has `revision_`.
+  std::string revision_;
   std::list<Forwarded> forwarded_;
   std::size_t working_origin_ = 0;  // The last that answered.
 };
@@ -84,13 +60,14 @@ class OriginJoins final : public http::Handler {
   OriginJoins(Scheduler& loop, const config::Cluster& cluster, origin::Origin& origin)
       : loop_(loop), cluster_(cluster), origin_(origin) {}
 
-  std::optional<http::Response> screen(const http::Request& head) override {
-    return origin_.peer_handler().screen(head);
-  }
+  std::optional<http::Response> screen(const http::Request& head) override;
   void handle(const http::Request& request, http::Responder responder) override;
+  // Takes "read-editions" and "put-edition", and passes on all other commands.
+  void command(const Command& command, Node::CommandDone done);
 
  private:
-  void take_report(const http::Request& request, const http::Responder& responder);
+  void read_editions(Node::CommandDone done);
+  void put_edition(Result<timeline::PutEdition> change, Node::CommandDone done);
 
   Scheduler& loop_;
   const config::Cluster& cluster_;

@@ -157,6 +157,14 @@ struct RuleKeeper {
     }
   }
 
+  // Nodes never go back to an earlier one, so the log must not either.
+  void keep_edition() {
+    const timeline::Editions& earlier = restored.state().membership()->editions;
+    const timeline::Editions& later = given_up.state().membership()->editions;
+    if (later.last_number() <= earlier.last_number()) return;
+    give("", timeline::ChangeMembership{timeline::PutEdition{*later.last, {}, later.previous_text}});
+  }
+
   void keep_take_downs() {
     const auto& later = given_up.notes().tables();
     const auto channels = keys_of_either(restored.notes().tables().channels, later.channels);
@@ -201,6 +209,7 @@ LaterRules later_rules(const ingest::Ledger& restored, const ingest::Ledger& giv
   keeper.keep_blackouts();
   keeper.keep_settings();
   keeper.keep_invitations();
+  keeper.keep_edition();
   keeper.keep_take_downs();
   return std::move(keeper.kept);
 }

@@ -146,6 +146,20 @@ TEST_F(RulesAtARestore, LaterDenialsStayAndSoDoLaterLifts) {
   EXPECT_EQ(rules_in(restored(monday, {allowed(monday)})), "");
 }
 
+TEST_F(RulesAtARestore, TheLaterClusterTomlStays) {
+  const auto applied = [&](const CommittedLog& log, std::uint64_t number, const std::string& text) {
+    return after(log, timeline::ChangeMembership{
+                          timeline::PutEdition{{.number = number, .text = Bytes(text), .signature = text}}});
+  };
+  const CommittedLog sunday = applied(begun(), 1, "sunday");
+  const CommittedLog tuesday = applied(applied(sunday, 2, "monday"), 3, "tuesday");
+  for (const CommittedLog& log :
+       {restored(sunday, {tuesday}), restored(tuesday, {sunday}), restored(tuesday, {})}) {
+    EXPECT_EQ(log.state().membership()->editions.last->text.view(), "tuesday");
+    EXPECT_EQ(log.state().membership()->editions.previous_text.view(), "monday");
+  }
+}
+
 TEST_F(RulesAtARestore, AnOldDiskBringsNoOldRulesBackHoweverLongItRan) {
   const CommittedLog monday = denied(begun());
   const CommittedLog tuesday = allowed(monday);

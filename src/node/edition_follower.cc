@@ -1,0 +1,114 @@
+#include "node/edition_follower.h"
+
+#include "config/editions.h"
+
+namespace tidewave::node {
+namespace {
+
+constexpr Duration kEditionPeriod = 50ms;
+// What kept it from an edition, such as a full disk or a missing certificate, may have been mended.
+constexpr Duration kEditionRetry = 5s;
+
+}  // namespace
+
+struct EditionFollower::Loaded {
+  // Runs off the loop.
+  static Loaded read(const std::filesystem::path& file, const timeline::SharedEdition& edition) {
+    Loaded loaded{.tried = edition ? edition->number : 0,
+                  .is_operators = config::is_operators_folder({.file = file})};
+    const Result<> installed =
+        edition && !loaded.is_operators ? config::install_edition(file, *edition) : Result<>();
+    if (!loaded.is_operators) loaded.number = config::last_edition({.file = file}).number;
+    loaded.cluster = installed.and_then([&] { return config::load(file); });
+    loaded.is_applied = edition && loaded.cluster && loaded.cluster->text.view() == edition->text.view();
+    if (loaded.is_applied) loaded.number = std::max(loaded.number, edition->number);
+    return loaded;
+  }
+
+  std::uint64_t tried = 0;
+  bool is_operators = false;
+  Result<config::Cluster> cluster;
+  std::uint64_t number = 0;
+  bool is_applied = false;
+};
+
+void EditionFollower::start(std::filesystem::path file, std::uint64_t number) {
+  file_ = std::move(file);
+  number_ = number;
+  follow();
+  if (!waiting_.empty() && !is_loading_) load();
+}
+
+void EditionFollower::follow() {
+  timer_ = ports_.loop.after(kEditionPeriod, [this] { follow(); });
+  if (!is_taking_one() && is_behind() && !is_loading_ && ports_.loop.now() >= retry_at_) load();
+}
+
+void EditionFollower::look_at_timeline() {
+  const timeline::State& state = ports_.state();
+  const timeline::SharedEdition& last = state.membership()->editions.last;
+  if (last != seen_) {
+    seen_ = last;
+    if (last && (!newest_ || last->number > newest_->number) &&
+        config::is_signed_by(*last, ports_.in_force.admin_key)) {
+      newest_ = last;
+      newest_revision_ = config::revision_of(last->text.view());
+    }
+  }
+  has_caught_up_ |= state.position() > 0 && (!is_behind() || tried_ == newest_->number);
+}
+
+bool EditionFollower::is_taking_one() {
+  if (file_.empty()) return false;
+  look_at_timeline();
+  const bool is_new = is_behind() && newest_->number > tried_;
+  if (is_new && !is_loading_) load();
+  return is_new;
+}
+
+Result<> EditionFollower::ready() {
+  return has_caught_up_ || !is_taking_one() ? Result<>() : fail("it is taking up the applied settings");
+}
+
+void EditionFollower::reload(Done done) {
+  waiting_.push_back(std::move(done));
+  if (!is_loading_ && !file_.empty()) load();
+}
+
+// A large fleet's file takes so long to parse that nodes which all did it on their loops would pause the
+// stream.
+void EditionFollower::load() {
+  look_at_timeline();
+  is_loading_ = true;
+  ports_.loop.offload(Scheduler::Lane::kLong, [this, file = file_, edition = newest_,
+                                               waiting = std::exchange(waiting_, {})]() mutable {
+    return [this, loaded = std::make_shared<Loaded>(Loaded::read(file, edition)),
+            waiting = std::move(waiting)] { finish(std::move(*loaded), waiting); };
+  });
+}
+
+void EditionFollower::finish(Loaded loaded, const std::vector<Done>& waiting) {
+  // The operator may be in the middle of the next edit.
+  const bool is_unwanted = loaded.is_operators && !loaded.is_applied && waiting.empty();
+  const Result<> outcome = is_unwanted ? fail("{} is not the file that was applied", file_.string())
+                                       : ports_.use(std::move(loaded.cluster), loaded.is_applied);
+  if (outcome) number_ = std::max({number_, loaded.number, loaded.tried});
+  tried_ = loaded.tried;
+  retry_at_ = ports_.loop.now() + kEditionRetry;
+  error_ = outcome ? "" : outcome.error().message;
+  is_loading_ = false;
+  for (const Done& done : waiting) done(outcome);
+  if (!waiting_.empty() && !is_loading_) load();
+}
+
+void EditionFollower::add_to(NodeReport& report) const {
+  report.edition = number_;
+  if (is_behind() && tried_ == newest_->number) report.edition_error = error_;
+  if (!newest_ || newest_revision_ == ports_.in_force.revision) return;
+  if (newest_->number == number_ || !report.edition_error.empty()) {
+    report.status.problems.push_back(
+        {.text = "does not run on the cluster.toml that was applied last; run `tidewave apply`"});
+  }
+}
+
+}  // namespace tidewave::node

@@ -1,0 +1,59 @@
+// Keeps a node's folder and settings up to date with the editions in its timeline. All reloads go through it,
+// one at a time, so that older files never replace newer ones. Belongs to the first loop.
+#pragma once
+
+#include "base/admin_messages.h"
+#include "base/ports.h"
+#include "config/cluster.h"
+#include "timeline/state.h"
+
+namespace tidewave::node {
+
+class EditionFollower {
+ public:
+  struct Ports {
+    Scheduler& loop;
+    const config::Cluster& in_force;
+    std::function<const timeline::State&()> state;
+    // Puts the folder's files in force. `is_applied`: they are the log's, so what needs a restart only waits.
+    std::function<Result<>(Result<config::Cluster> loaded, bool is_applied)> use;
+  };
+  using Done = std::function<void(const Result<>&)>;
+
+  explicit EditionFollower(Ports ports) : ports_(std::move(ports)) {}
+
+  // Once the node has started on `file`, whose folder had edition `number`.
+  void start(std::filesystem::path file, std::uint64_t number);
+  // Reads the folder again. If the log has a later edition, it first writes that there.
+  void reload(Done done);
+  // Whether the timeline has an edition that it has yet to try. If so, it begins at once.
+  bool is_taking_one();
+  // Fails while a node that has just started has yet to try an edition that it has missed.
+  Result<> ready();
+  void add_to(NodeReport& report) const;
+
+ private:
+  struct Loaded;
+
+  void follow();
+  void look_at_timeline();
+  bool is_behind() const { return newest_ && newest_->number > number_; }
+  void load();
+  void finish(Loaded loaded, const std::vector<Done>& waiting);
+
+  Ports ports_;
+  std::filesystem::path file_;
+  timeline::SharedEdition seen_;    // The timeline's, which may be forged or old.
+  timeline::SharedEdition newest_;  // Of those that were verified.
+  std::string newest_revision_;
+  std::uint64_t number_ = 0;  // In force.
+  std::uint64_t tried_ = 0;
+  Instant retry_at_;
+  std::string error_;  // Of the last attempt.
+  bool has_caught_up_ = false;
+  bool is_loading_ = false;
+  std::vector<Done> waiting_;  // For the next load.
+  Handle timer_;
+};
+
+}  // namespace tidewave::node

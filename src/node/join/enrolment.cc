@@ -1,0 +1,142 @@
+#include "node/join/enrolment.h"
+
+#include <fmt/ranges.h>
+
+#include <thread>
+
+#include "base/codec.h"
+#include "base/text.h"
+#include "config/editions.h"
+#include "config/files.h"
+#include "config/folder.h"
+#include "config/machine_tls.h"
+#include "config/node_keys.h"
+#include "net/client/transport.h"
+#include "net/io/loop.h"
+#include "node/join/joined_folder.h"
+
+namespace tidewave::node {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Holds a checksum of the token from which the folder has its keys.
+constexpr std::string_view kEnrolledFile = "enrolled";
+constexpr std::string_view kEnrolmentMessage = "tidewave: this node asks for its files";
+constexpr Duration kEnrolmentLimit = 60s;
+constexpr Duration kEnrolmentTimeout = 3s;
+
+Result<std::string> choose_node(Role role, const config::JoinToken& token, const std::string& name) {
+  if (token.role != to_string(role))
+    return fail("this token is for `tidewave {}` on {}", token.role, token.host);
+  if (name.empty() && token.nodes.size() == 1) return token.nodes.front();
+  if (std::ranges::count(token.nodes, name) > 0) return name;
+  return fail("give --name with one of this token's nodes: {}", fmt::join(token.nodes, ", "));
+}
+
+// Only for a new token, so that an old one does not bring back keys that have been replaced since.
+Result<> write_host_keys(const config::Cluster& folder, const config::JoinToken& token) {
+  const std::string checksum = Digest::of(token.text()).hex() + "\n";
+  const auto earlier = config::read_file(folder.resolve(kEnrolledFile));
+  if (earlier == checksum) return {};
+  std::error_code error;
+  if (folder_host(folder).value_or(exists(folder.file, error) ? "" : token.host) != token.host) {
+    return fail("{} has other files of a cluster, which would be overwritten; choose another --dir",
+                folder.file.parent_path().string());
+  }
+  // The old keys may not have opened its parcel.
+  fs::remove(folder.resolve(config::kEditionFile), error);
+  Result<> done = config::write_file(folder.resolve(config::kHostFile), token.host + "\n");
+  for (const auto& [name, content] : token.host_files) {
+    if (done) done = write_file(secret_path(folder, name), content, config::Access::kOwner);
+  }
+  return done.and_then([&] { return config::write_file(folder.resolve(kEnrolledFile), checksum); });
+}
+
+// Whether the node could start on what its folder has.
+Result<> has_own_files(const config::Cluster& folder, const std::string& name) {
+  return config::load(folder.file).and_then([&](const config::Cluster& cluster) {
+    return cluster.find(name)
+        .and_then([&](const config::NodeConfig* self) { return read_node_secret(cluster, *self); })
+        .map([](const std::string&) {});
+  });
+}
+
+// Any key of the host will do.
+Result<std::string> enrolment_proof(const config::Cluster& folder) {
+  return read_secret(folder, config::secret::kNodeKeys).map([](std::string_view line) {
+    const std::string_view secret = take_until(line, ' ');
+    return fmt::format("{}.{}", config::PublicKey::of(secret).hex(), config::sign(kEnrolmentMessage, secret));
+  });
+}
+
+}  // namespace
+
+http::Response answer_enrolment(const http::Request& request, const config::Cluster& cluster,
+                                const timeline::Membership& membership) {
+  std::string_view proof = bearer_token(request);
+  const auto key = config::PublicKey::from_hex(take_until(proof, '.'));
+  if (!key || std::ranges::count(cluster.nodes, key, &config::NodeConfig::public_key) == 0 ||
+      !key->verifies(kEnrolmentMessage, proof))
+    return http::text_response(
+        403, "cluster.toml does not list this token's key; `tidewave invite` makes another");
+  if (!membership.editions.last)
+    return http::text_response(503, "the origins have no cluster.toml to give: run `tidewave apply`");
+  return {.body = Bytes(codec::encode(*membership.editions.last))};
+}
+
+Result<Enrolled> enrol(Role role, const JoinOptions& options, const config::JoinToken& token,
+                       std::string name) {
+  const auto chosen = choose_node(role, token, name);
+  if (!chosen) return fail(chosen.error());
+  const bool has_tls = token.host_files.contains(std::string(config::secret::kMachineCertificate));
+  const auto parents = read_join_urls(options.urls, has_tls);
+  if (!parents) return fail(parents.error());
+  const auto admin_key = config::PublicKey::from_hex(token.admin_key).value_or(config::PublicKey());
+  const fs::path dir = options.dir.empty() ? fs::path("tidewave-" + token.host) : options.dir;
+  const config::Cluster folder{.file = fs::absolute(dir / "cluster.toml")};
+  const auto proof = write_host_keys(folder, token).and_then([&] { return enrolment_proof(folder); });
+  if (!proof) return fail(proof.error());
+  const auto tls = has_tls ? net::TlsClient::load(machine_tls_files(folder)) : nullptr;
+  if (!tls) return fail(tls.error());
+
+  net::Loop loop;
+  net::PooledTransport transport(loop, "", {.tls = tls->get()});
+  std::size_t refusals = 0;
+  const auto fetch_from = [&](const Address& parent) {
+    std::optional<Result<http::Response>> reply;
+    const Handle call = transport.send(
+        parent, {.target = kEnrolPath, .headers = bearer_header(*proof), .timeout = kEnrolmentTimeout},
+        [&](Result<http::Response> given) { reply = std::move(given); });
+    loop.run_until([&] { return reply.has_value(); }, kEnrolmentLimit);
+    const Result<http::Response> answer = reply.value_or(fail("no answer in time"));
+    if (answer ? answer->status / 100 == 4 : answer.error().message.find("certificate") != std::string::npos)
+      ++refusals;
+    return http::body_of(answer)
+        .and_then([](const Bytes& body) { return codec::decode<timeline::Edition>(body.view()); })
+        .and_then([&](const timeline::Edition& edition) -> Result<> {
+          if (!config::is_signed_by(edition, admin_key)) return fail("the operator has not signed its files");
+          return config::install_edition(folder.file, edition);
+        })
+        .and_then([&] { return has_own_files(folder, *chosen); })
+        .map_error(
+            [&](const Error& error) { return Error{config::to_string(parent) + ": " + error.message}; });
+  };
+
+  // One parent may lag behind a new token.
+  constexpr std::size_t kRefusingRounds = 3;
+  const Instant deadline = loop.now() + kEnrolmentLimit;
+  for (;; std::this_thread::sleep_for(1s)) {
+    Result<> fetched;
+    for (const Address& parent : *parents) {
+      fetched = fetch_from(parent);
+      if (fetched) break;
+    }
+    if (fetched || has_own_files(folder, *chosen)) return Enrolled{folder.file, *chosen};
+    if (refusals >= kRefusingRounds * parents->size() || loop.now() >= deadline)
+      return fail("cannot join: {}", fetched.error().message);
+    fmt::print(stderr, "tidewave: cannot join yet: {}\n", fetched.error().message);
+  }
+}
+
+}  // namespace tidewave::node
