@@ -6,6 +6,7 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [An ad that was played again was cut off](ad-played-again.md)
 - [The loopback admin port answered any `Host`](admin-port-answers-any-host.md)
 - [Alerts missed routers' refusals, and a stall beside a cut-off origin](alerts-that-stayed-silent.md)
+- [`apply` could cut the fleet off, bring retired keys back, or leave a folder half written](applying-under-faults.md)
 - [Under HS256, a new `entry_audience` ended no session](audience-ends-no-session.md)
 - [Clips lack sound after a discontinuity that the audio has first](audio-discontinuity-first.md)
 - [With a separate audio track, an edge did not see that its link was full](audio-hides-a-full-link.md)

@@ -258,6 +258,11 @@ TEST_F(ConfigFile, ReadsAsCleanWithAByteOrderMarkAndWindowsLineEnds) {
   EXPECT_EQ(windows.settings, clean.settings);
 }
 
+TEST_F(ConfigFile, KeepsItsRevisionWhenItIsPassedOnThoughItHadTwoByteOrderMarks) {
+  const Cluster sent = load_text("\xEF\xBB\xBF\xEF\xBB\xBF" + sample());
+  EXPECT_EQ(load_text(std::string(sent.text.view())).revision, sent.revision);
+}
+
 TEST_F(ConfigFile, SavingLosesNothing) {
   Cluster cluster = load_text(sample());
   cluster.settings[Role::kEdge]["tls_key"] = "a \"b\" \\ é\n";

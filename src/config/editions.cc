@@ -98,7 +98,8 @@ Result<> keep_changed_file(const Cluster& next, const EditionName& held) {
   return write_file(next.resolve(kReplacedFile), *text);
 }
 
-// The number comes last, so that a crash on the way only means that it is all written again.
+// The whole edition comes first and its number last, so that finish_edition() can make up for a crash
+// between.
 Result<> write_edition(const fs::path& file, const Edition& edition) {
   const EditionName held = last_edition({.file = file});
   if (held.number >= edition.number) return {};
@@ -106,16 +107,20 @@ Result<> write_edition(const fs::path& file, const Edition& edition) {
   if (!next) return fail(next.error());
   const auto secrets = open_parcel(*next, edition);
   if (!secrets) return fail(secrets.error());
-  Result<> done = keep_changed_file(*next, held);
-  const auto write = [&](const fs::path& path, std::string_view content, Access access = Access::kEveryone) {
-    if (done) done = write_file(next->resolve(path), content, access);
-  };
-  for (const auto& [name, content] : *secrets) write(secret_path(*next, name), content, Access::kOwner);
-  if (edition.rotations > 0) write(kKeyRotationsFile, fmt::format("{}\n", edition.rotations));
-  write(file.filename(), edition.text.view());
-  write(kSignedEditionFile, codec::encode(edition));
-  write(kEditionFile, EditionName{edition.number, next->revision}.line());
-  return done;
+  const std::string whole = codec::encode(edition);
+  const std::string rotations = fmt::format("{}\n", edition.rotations);
+  const std::string line = EditionName{edition.number, next->revision}.line();
+  std::vector<NewFile> files{{next->resolve(kSignedEditionFile), whole}};
+  for (const auto& [name, content] : *secrets)
+    files.push_back({secret_path(*next, name), content, Access::kOwner});
+  if (edition.rotations > 0) files.push_back({next->resolve(kKeyRotationsFile), rotations});
+  files.push_back({file, edition.text.view()});
+  files.push_back({next->resolve(kEditionFile), line});
+  return keep_changed_file(*next, held).and_then([&] { return write_files(files); });
+}
+
+Result<Edition> read_signed_edition(const Cluster& cluster) {
+  return read_file(cluster.resolve(kSignedEditionFile)).and_then(codec::decode<Edition>);
 }
 
 // A cluster on one machine has no exports, so there the file's last change gives its number.
@@ -212,7 +217,7 @@ bool is_signed_by(const Edition& edition, const PublicKey& admin_key) {
 
 timeline::SharedEdition edition_of(const Cluster& cluster) {
   if (is_operators_folder(cluster)) return spans_machines(cluster) ? nullptr : edition_by_date(cluster);
-  auto edition = read_file(cluster.resolve(kSignedEditionFile)).and_then(codec::decode<Edition>);
+  auto edition = read_signed_edition(cluster);
   if (!edition || edition->text.view() != cluster.text.view() || !is_signed_by(*edition, cluster.admin_key))
     return nullptr;
   return std::make_shared<Edition>(*std::move(edition));
@@ -231,6 +236,20 @@ Result<> install_edition(const fs::path& file, const Edition& edition) {
                                : fail("{}: cannot be locked: {}", secrets.string(), std::strerror(errno));
   if (lock >= 0) close(lock);
   return written;
+}
+
+Result<> finish_edition(const fs::path& file) {
+  const Cluster folder{.file = file};
+  const auto begun = read_signed_edition(folder);
+  if (!begun || begun->number <= last_edition(folder).number || is_operators_folder(folder)) return {};
+  return load(file).and_then([&](const Cluster& cluster) {
+    return is_signed_by(*begun, cluster.admin_key) ? install_edition(file, *begun) : Result<>();
+  });
+}
+
+void forget_edition(const fs::path& file) {
+  std::error_code error;
+  fs::remove(file.parent_path() / kEditionFile, error);
 }
 
 }  // namespace tidewave::config

@@ -46,5 +46,9 @@ bool is_operators_folder(const Cluster& cluster);
 // Writes a verified edition into the folder of a host's cluster.toml, unless that has it or a later one.
 // Several nodes and threads may do so at once.
 Result<> install_edition(const std::filesystem::path& file, const timeline::Edition& edition);
+// Writes the rest of one that a crash has left half written, as a new key beside an old certificate.
+Result<> finish_edition(const std::filesystem::path& file);
+// For a folder that is damaged: the next edition is then written whatever its number.
+void forget_edition(const std::filesystem::path& file);
 
 }  // namespace tidewave::config

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 
@@ -18,5 +19,14 @@ enum class Access : std::uint8_t { kEveryone, kOwner };
 // Whoever could read it still can, also if root writes it. A symbolic link stays one.
 Result<> write_file(const std::filesystem::path& path, std::string_view content,
                     Access access = Access::kEveryone);
+
+struct NewFile {
+  std::filesystem::path path;
+  std::string_view content;
+  Access access = Access::kEveryone;
+};
+
+// Likewise, in this order, and only once the disk has taken them all.
+Result<> write_files(const std::vector<NewFile>& files);
 
 }  // namespace tidewave::config

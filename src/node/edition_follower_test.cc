@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <unistd.h>
 
 #include "base/codec.h"
 #include "base/text.h"
@@ -228,6 +229,15 @@ TEST_F(Following, ANodeThatRefusesAnEditionSaysSoAndTriesAgain) {
   trio.world.run_for(6s);
   EXPECT_EQ(edge.label(), 1);
   EXPECT_EQ(edge.report().edition_error, "");
+}
+
+TEST_F(Following, AnEditionThatCannotBeWrittenWholeChangesNoFile) {
+  const Follower& edge = start("edge4");
+  commit(edition(1));
+  fs::create_directory(fmt::format("{}.{}.new", file_of("edge4").string(), getpid()));
+  commit(edition(2));
+  EXPECT_THAT(edge.report().edition_error, testing::HasSubstr("cluster.toml: cannot be written"));
+  EXPECT_EQ(read_secret(edge.in_force, config::secret::kSessionKeys), session_key(1));
 }
 
 TEST_F(Following, ANodeThatRunsFromTheOperatorsFolderNeitherWritesItNorTakesAnUnfinishedEdit) {

@@ -1,5 +1,6 @@
 #include "ops/apply.h"
 
+#include <algorithm>
 #include <set>
 
 #include "config/editions.h"
@@ -89,6 +90,42 @@ Result<> none_moves(Orders& orders, const NodeList& running) {
       names_of(moved));
 }
 
+// Nodes hear of a change from their parents, so none could undo one that leads them away from those. Who runs
+// is asked by the file in force, as the new one takes a node at a mistyped address for a stopped one.
+Result<> cuts_none_off(const Cluster& before, const Cluster& after, const NodeList& running) {
+  auto orders = Orders::open(before);
+  if (!orders) return fail(orders.error());
+  std::map<std::string_view, const NodeConfig*> later;
+  for (const NodeConfig& node : after.nodes) later[node.name] = &node;
+  NodeList moved = before.all();
+  std::erase_if(moved, [&](const NodeConfig* node) {
+    const auto next = later.find(node->name);
+    return next == later.end() ||
+           (next->second->host == node->host && next->second->role_port() == node->role_port());
+  });
+  moved = orders->running(moved);
+  if (!moved.empty()) {
+    return fail(
+        "{} would be cut off, as the file has another `host` or port than where it runs; stop it first",
+        names_of(moved));
+  }
+  const NodeList staying = only(running, Role::kShield);
+  if (!std::ranges::all_of(staying, &NodeConfig::drained)) return {};
+  const NodeList lost = orders->running(before.with_role(Role::kShield));
+  if (std::ranges::all_of(lost, &NodeConfig::drained)) return {};
+  return fail("the stream would stop, as the file has no shield that runs; keep {} until a new one is ready",
+              names_of(lost));
+}
+
+Result<> nodes_can_take(Orders& orders, const Cluster& cluster, std::string_view in_force,
+                        const NodeList& running) {
+  const auto before = config::parse(cluster.file, in_force);
+  const bool is_comparable = before && before->admin_key == cluster.admin_key;
+  return (is_comparable ? cuts_none_off(*before, cluster, running) : Result<>()).and_then([&] {
+    return orders.can_apply(running);
+  });
+}
+
 Result<> report_spread(Orders& orders, const Cluster& cluster, const NodeList& nodes, std::uint64_t number) {
   const std::string keys = keys_revision(cluster, Role::kEdge);
   const std::string no_keys = keys_revision(cluster, Role::kShield);
@@ -162,7 +199,9 @@ Result<> apply(const Cluster& cluster, const ApplyOptions& options) {
 
   const NodeList running = orders->running(with_joined(cluster.all()));
   if (auto still = none_moves(*orders, running); !still) return nothing_applied(still.error());
-  if (auto able = options.partly ? Result<>() : orders->can_apply(running); !able)
+  if (auto able =
+          options.partly ? Result<>() : nodes_can_take(*orders, cluster, text_in_force(*editions), running);
+      !able)
     return nothing_applied({able.error().message + ". To apply it all the same, give --partly"});
 
   const auto updated = update_folder(cluster);

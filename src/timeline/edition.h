@@ -49,8 +49,10 @@ struct Editions {
 
   std::uint64_t last_number() const { return last ? last->number : 0; }
   // Numbers from before `tidewave rotate everything` do not count, as a thief may have chosen them.
+  // An export from a folder that missed a rotation has a higher number, but would bring retired keys back.
   bool is_outranked_by(const Edition& other) const {
-    return !last || other.number > last->number || other.admin_key != last->admin_key;
+    return !last || other.admin_key != last->admin_key ||
+           (other.number > last->number && other.rotations >= last->rotations);
   }
 
   TIDEWAVE_TAGS(Editions, (1, last), (2, previous_text));

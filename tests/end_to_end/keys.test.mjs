@@ -199,11 +199,15 @@ describe("keys", { concurrency: 3 }, () => {
   test("a rekeyed origin takes up its new folder by itself, and no second is rekeyed meanwhile", async (t) => {
     const fleet = await stoppedFleet(t);
     await fleet.start();
-    const { host } = await fleet.node("origin-2");
+    const { host, admin_port } = await fleet.node("origin-2");
     await fleet.run("rekey origin-2");
     assert.match(await fleet.run("rekey origin-1", 1), /the stream would stop/);
     await fleet.copyOut(host);
     await fleet.run("reload");
+    // For a moment it is still ready by the last heartbeats under its old key.
+    await until("it to be shut out", async () =>
+      /no contact/.test(await (await fetch(`http://${host}:${admin_port}/readyz`)).text()),
+    );
     await fleet.copyOut();
     await fleet.ready();
     await fleet.run("reload");

@@ -6,6 +6,7 @@
 
 #include "base/codec.h"
 #include "base/text.h"
+#include "config/check.h"
 #include "config/editions.h"
 #include "config/files.h"
 #include "config/folder.h"
@@ -34,23 +35,26 @@ Result<std::string> choose_node(Role role, const config::JoinToken& token, const
   return fail("give --name with one of this token's nodes: {}", fmt::join(token.nodes, ", "));
 }
 
-// Only for a new token, so that an old one does not bring back keys that have been replaced since.
+// A token that was used before only adds what is missing, so that it brings back no keys that were replaced.
 Result<> write_host_keys(const config::Cluster& folder, const config::JoinToken& token) {
   const std::string checksum = Digest::of(token.text()).hex() + "\n";
-  const auto earlier = config::read_file(folder.resolve(kEnrolledFile));
-  if (earlier == checksum) return {};
+  const bool is_new = config::read_file(folder.resolve(kEnrolledFile)) != checksum;
   std::error_code error;
-  if (folder_host(folder).value_or(exists(folder.file, error) ? "" : token.host) != token.host) {
+  if (is_new && folder_host(folder).value_or(exists(folder.file, error) ? "" : token.host) != token.host) {
     return fail("{} has other files of a cluster, which would be overwritten; choose another --dir",
                 folder.file.parent_path().string());
   }
   // The old keys may not have opened its parcel.
-  fs::remove(folder.resolve(config::kEditionFile), error);
-  Result<> done = config::write_file(folder.resolve(config::kHostFile), token.host + "\n");
+  if (is_new || !config::load(folder.file).and_then(config::check_secrets))
+    config::forget_edition(folder.file);
+  const std::string host = token.host + "\n";
+  std::vector<config::NewFile> files{{folder.resolve(config::kHostFile), host}};
   for (const auto& [name, content] : token.host_files) {
-    if (done) done = write_file(secret_path(folder, name), content, config::Access::kOwner);
+    if (is_new || !exists(secret_path(folder, name), error))
+      files.push_back({secret_path(folder, name), content, config::Access::kOwner});
   }
-  return done.and_then([&] { return config::write_file(folder.resolve(kEnrolledFile), checksum); });
+  files.push_back({folder.resolve(kEnrolledFile), checksum});
+  return write_files(files);
 }
 
 // Whether the node could start on what its folder has.

@@ -416,6 +416,15 @@ TEST_F(Joining, AStolenShieldCanCommitNoFileOfItsOwn) {
   }
 }
 
+TEST_F(Joining, AnExportFromAFolderThatMissedARotationBringsNoKeysBack) {
+  ASSERT_EQ(put({config::signed_with({.number = 2, .text = Bytes("rotated"), .rotations = 3}, "admin")}),
+            "done");
+  shields[0].reload("stale", 3);
+  trio.world.run_for(2s);
+  EXPECT_NE(put({edition("stale", 4)}), "done");
+  EXPECT_EQ(editions().last->text.view(), "rotated");
+}
+
 TEST_F(Joining, NumbersBeginAgainWithANewAdminToken) {
   ASSERT_EQ(put({edition("a thief's", UINT64_MAX)}), "done");
   cluster.admin_key = config::PublicKey::of("new");

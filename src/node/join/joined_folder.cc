@@ -128,7 +128,7 @@ Result<> JoinedFolder::open_folder() {
 // The shields of --join may be long gone.
 void JoinedFolder::read_last_file() {
   const auto last = config::load(file());
-  if (!last || last->admin_key.hex() != token_.admin_key) return;
+  if (!last || last->admin_key.hex() != token_.admin_key) return config::forget_edition(file());
   first_revision_ = last->revision;
   first_revoked_ = last->revoked;
   for (const config::NodeConfig* shield : last->with_role(Role::kShield)) {
