@@ -152,6 +152,7 @@ All entries follow by subject. Those that were [replaced](#replaced) come last.
 - [Eased tests, narrowed promises and unsteady tests](eased-tests.md)
 - [Expected failures that can fail](expected-failures.md)
 - [The first figures of XDP and the direct transport](direct-figures.md)
+- [An edge core's roofline](edge-roofline.md)
 - [The fleet's figures before cells](fleet-figures.md)
 - [Growing to four million viewers](full-count.md)
 - [Where the time goes](where-the-time-goes.md)
