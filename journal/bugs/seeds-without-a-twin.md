@@ -58,10 +58,28 @@ Gaps in all tracks fell from 25 to 4, but waits of over 5 s rose by 8, mostly in
 
 No family got worse by these. **Wrong guess:** `holes` seemed to, and the second fix was rewritten for that. The cause was another change, made in between: see below.
 
-## What is left
+## A witness's hole was overlooked
 
-**`sound-after-a-hole`.** Since sound [waits for the pictures](../damaged-feeds.md) after a step, `holes` has more wrong broadcasts. Of 2,000 numbered ones from 666,000,001, 3 had a needless gap before that, 12 after it, and 8 with the fixes above.
-In 666000349 the audio skips 4.5 s, and the video's segment of 6 s seems to have had that time, so the audio is listed that much too late. By reading, that segment has the same hole but does not show it, and the shorter wait used to end before it came.
+When sound was made to [wait for the pictures](../damaged-feeds.md) in fb9bd396, the wrong broadcasts of `numbered/holes` rose from 3 to 13 of 2,000. One rendition took a hole for time that another had had, and was listed that much too late.
+The other's segment did show the hole, by the step that it foretold. That step was left out in two cases:
+
+| Seed | Why it was left out | Fix |
+|---|---|---|
+| `holes` 666000349 | Feeds are placed one by one. Sound that had waited for a long video segment saw it before its turn, and took it for one that waits at a step | An entry with no step counts as placed |
+| `push/holes` 777000439 and 777001326 | Video ignores a step at which sound waits, as that may be a silence. It also ignored the hole in the sound's last segment | That hole counts |
+
+| Wrong broadcasts of 2,000 | From seed | Before | After |
+|---|---|---|---|
+| `numbered/holes` | 666,000,001 | 9 | 1 |
+| `push/holes` | 666,000,001 | 4 | 1 |
+| `numbered/holes` | 777,000,001 | 6 | 0 |
+| `push/holes` | 777,000,001 | 4 | 0 |
+
+The second case was found in the second block of these. The one that is left, 666001882, was wrong before fb9bd396 too.
+
+**Wrong guess.** The first fix let any unplaced entry foretell a step, also one that waits at a step of its own. That mended the first case, but 44 of 6,000 damaged feeds then failed, where 13 had. Now 11 of those 13 do, and no others.
+
+## What is left
 
 `storm` 666000679 puts unreadable, undated video 0.6 s off after lost playlists of uneven segments. That looks like `unreadable-media`, but no twin has been written, so it is pinned under `changes-at-once`.
 The losses of the second block that were traced are long subtitles after a silence, and segments that only the next start lists. Three were not traced: `push/uplink` 666000618, and `push/takeovers` 666000348 and 666000446.

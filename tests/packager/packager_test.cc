@@ -404,10 +404,16 @@ TEST(BroadcastsThatGoWrong, AtARestartThatMeetsLostUploads) {
                      Lines{"flaw:misaligned", "flaw:out-of-step", "flaw:uneven-end", "wrong:slip"});
 }
 
-TEST(BroadcastsThatGoWrong, AtAHoleWithinALongVideoSegment) {
-  EXPECT_KNOWN_ISSUE("sound-after-a-hole", kinds_in("holes", 666000349), IsEmpty(),
-                     Lines{"wrong:filler", "wrong:length", "wrong:misplaced", "wrong:no-discontinuity",
-                           "wrong:slip", "wrong:two-clocks"});
+// The sound waits for a video segment, which has the same hole.
+TEST(BroadcastsThatWentWrong, KeepSoundInPlaceAtAHoleWithinALongVideoSegment) {
+  for (const std::uint64_t seed : {666000349, 666000472, 666000618, 666000705, 666000920})
+    EXPECT_THAT(kinds_in("holes", seed), IsEmpty()) << seed;
+}
+
+// The sound's last segment has shown the hole, and its next one waits for the pictures.
+TEST(BroadcastsThatWentWrong, KeepPicturesInPlaceAtAHoleWithinASegmentOfSound) {
+  for (const std::uint64_t seed : {777000439, 777001326})
+    EXPECT_THAT(kinds_in("holes", seed, Naming::kPush), IsEmpty()) << seed;
 }
 
 class Erratic : public testing::TestWithParam<Numbers> {};

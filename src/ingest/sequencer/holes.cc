@@ -49,25 +49,38 @@ struct Testimony {
   bool has_reached_it = false;  // It has an entry of that time, by their timestamps.
 };
 
-// Its next entry, if that waits after a step of its own.
-const Pending* waiting_entry(const InputPlaylist& feed, const SegmentTimes& newest) {
+// Its next entry, if that has come but has no place yet.
+const Pending* unplaced_entry(const InputPlaylist& feed, const SegmentTimes& newest) {
   const Pending* next = find(feed.pending, newest.sequence + 1);
   return next != nullptr && next->segment ? next : nullptr;
 }
 
-// Its entries, and the next if that waits or is foretold: as if run time left all of its step out.
-std::vector<SegmentTimes> marks_with_step(const Witness& witness, const SegmentTimes& newest) {
-  std::vector<SegmentTimes> marks = witness.marks;
-  const auto [sequence, hole] = witness.feed->foretold;
-  if (const Pending* next = waiting_entry(*witness.feed, newest)) {
-    marks.push_back(mark_of(newest.sequence + 1, *next));
-    marks.back().start = newest.end();
-  } else if (sequence == newest.sequence && hole > 0s && newest.timestamp) {
-    marks.push_back({.start = newest.end(),
-                     .timestamp = *newest.timestamp + newest.duration + hole,
-                     .discontinuity_sequence = newest.discontinuity_sequence});
+// Feeds are placed one by one, so a witness may have entries that only await their turn. This adds those to
+// `marks`, and gives the newest of all. An unplaced entry after that waits at a step of its own.
+SegmentTimes run_on(const InputPlaylist& feed, SegmentTimes newest, std::vector<SegmentTimes>& marks) {
+  while (const Pending* next = unplaced_entry(feed, newest)) {
+    SegmentTimes mark = mark_of(newest.sequence + 1, *next);
+    const std::optional<Duration> distance = timestamp_distance(newest, mark);
+    if (!distance || std::chrono::abs(*distance - newest.duration) > kLongestStep) break;
+    mark.start = newest.start + *distance;
+    newest = marks.emplace_back(mark);
   }
-  return marks;
+  return newest;
+}
+
+// The entry after its newest, if that waits or is foretold: as if run time left all of its step out.
+std::optional<SegmentTimes> mark_after_step(const InputPlaylist& feed, const SegmentTimes& newest,
+                                            const Pending* waiting) {
+  if (waiting != nullptr) {
+    SegmentTimes mark = mark_of(newest.sequence + 1, *waiting);
+    mark.start = newest.end();
+    return mark;
+  }
+  const auto [sequence, hole] = feed.foretold;
+  if (sequence != newest.sequence || hole <= 0s || !newest.timestamp) return std::nullopt;
+  return SegmentTimes{.start = newest.end(),
+                      .timestamp = *newest.timestamp + newest.duration + hole,
+                      .discontinuity_sequence = newest.discontinuity_sequence};
 }
 
 // A witness's entry, and how much later the one after the step begins by their timestamps.
@@ -112,14 +125,17 @@ bool precedes_hole(const Step& step, const Neighbour& before, const Neighbour& a
 
 Testimony testimony_of(const Witness& witness, const Step& step, bool is_of_video) {
   const InputPlaylist& feed = *witness.feed;
-  const std::optional<SegmentTimes> newest = newest_mark(feed);
+  std::vector<SegmentTimes> marks = witness.marks;
+  std::optional<SegmentTimes> newest = newest_mark(feed);
+  if (newest) newest = run_on(feed, *newest, marks);
   if (!newest || newest->end() + feed.promised + kLongestAwaited < step.from) return {step.from};
-  // Sound that waits will go by the video's clock, so the video must not wait for it in turn.
-  const bool follows =
-      is_of_video && feed.kind == media::Kind::kAudio && waiting_entry(feed, *newest) != nullptr;
+  // Sound that waits will go by the video's clock, so the video must not wait for it in turn. Its step may be
+  // a silence, and counts only as far as its last segment has shown a hole.
+  const Pending* waiting = unplaced_entry(feed, *newest);
+  const bool follows = is_of_video && feed.kind == media::Kind::kAudio && waiting != nullptr;
   const bool is_over = follows || feed.ended;
-  const auto [before, after] =
-      neighbours_of(step, follows ? witness.marks : marks_with_step(witness, *newest));
+  if (const auto next = mark_after_step(feed, *newest, follows ? nullptr : waiting)) marks.push_back(*next);
+  const auto [before, after] = neighbours_of(step, marks);
   const auto by = [&](const Neighbour& other) {
     const bool has_skipped = other.start() + kLongestStep / 2 < step.to;
     return !has_skipped ? step.to
