@@ -27,6 +27,8 @@ climb --busy 0.70 --transport direct
 | Direct | 2,161 | 79 | 727 | 163; 163 | Refused, at 90% busy |
 | nginx with our XDP program | 1,528 | 88 | 1,140 | 171; 161 | Held 1,605, too slowly |
 
+On another machine, whose host was busier, one pair gave the kernel's TCP 1,303 against nginx's 1,124, or 1.16, far from its aim of 1.7. A tick cost it 1,263 µs, against 935 in the unreleased work. That was not traced.
+
 On the usual links, before pages rested, one pair on another machine gave 2,306 against 1,115, or 2.07. There the next step was 99% busy, with segments taking 269 ms.
 So in two climbs of four, the edge slowed down in the step in which it first refused. That was not traced. The same load's cost swung by a quarter within seconds, which may be all of it.
 
