@@ -84,3 +84,7 @@ Machines whose time was not stolen had no stall in either run, and were 22 to 40
 The refusals follow from the rules. An edge counts the time for which it waits for a core as used. With small segments, or in a site of three, it gives newcomers only half of what it could carry.
 So an edge that runs for 0.2 of a second and waits for 0.2 is nearly full. With at most 2,048 cores there is no room for more machines, so the full count keeps `nice` 5.
 **What stands in the way of a verdict** is the processor time of both ends on the slower machines: a mass failover's handshakes first, and then each edge's wake-ups.
+
+## The second table
+
+The question, written first: with edges checking only the names that they use, does the region's return still stall the others? It needs the whole fleet, since the fault grew with its square.
