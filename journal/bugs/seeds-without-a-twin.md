@@ -74,8 +74,12 @@ The other's segment did show the hole, by the step that it foretold. That step w
 | `push/holes` | 666,000,001 | 4 | 1 |
 | `numbered/holes` | 777,000,001 | 6 | 0 |
 | `push/holes` | 777,000,001 | 4 | 0 |
+| Each of the two | 999,000,001 | 5 | 0 |
 
-The second case was found in the second block of these. The one that is left, 666001882, was wrong before fb9bd396 too.
+The second case was found in the second block, so only the third is fresh. On 200 seeds of every family, only `holes` changed.
+
+The one that was left, 666001882, was wrong before fb9bd396 too. After a hole of 36 s, a variant got a stand-in and 409, as its sibling came 20 ms sooner: the sound had had that time before the hole, which counted as the variant's lag.
+Now the time in which nothing of a run came is no lag even if a stand-in is to be had. That changed no other finding in these sweeps.
 
 **Wrong guess.** The first fix let any unplaced entry foretell a step, also one that waits at a step of its own. That mended the first case, but 44 of 6,000 damaged feeds then failed, where 13 had. Now 11 of those 13 do, and no others.
 

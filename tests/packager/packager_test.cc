@@ -416,6 +416,11 @@ TEST(BroadcastsThatWentWrong, KeepPicturesInPlaceAtAHoleWithinASegmentOfSound) {
     EXPECT_THAT(kinds_in("holes", seed, Naming::kPush), IsEmpty()) << seed;
 }
 
+// The sound had their time before the hole, and one variant comes just after the other.
+TEST(BroadcastsThatWentWrong, NeedNoStandInAfterALongHole) {
+  EXPECT_THAT(kinds_in("holes", 666001882), IsEmpty());
+}
+
 class Erratic : public testing::TestWithParam<Numbers> {};
 
 // TIDEWAVE_FIRST_SEED and TIDEWAVE_SEEDS choose other seeds, and TIDEWAVE_TRACE prints each request.

@@ -123,9 +123,9 @@ class Wait {
   // When it lags too far. The time in which nothing of its run came is no lag.
   StreamClock limit(StreamClock listed) const {
     if (listed == kNever) return kNever;
-    if (!may_be_in_backlog()) return listed + kMostLag;
+    if (context_.program.air != period_.run || has_stopped()) return listed + kMostLag;
     const StreamClock limit = std::max(listed + kMostLag, context_.air()->steady_since + kTimeout);
-    return goes_on_until(limit) ? limit : kNever;
+    return !may_be_in_backlog() || goes_on_until(limit) ? limit : kNever;
   }
 
   // Whether its sender would bring it after an outage of any length, as no restart can come in its place.
