@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "manifest/mpd_fixture.h"
+#include "support/known_issue.h"
 #include "timeline/clip.h"
 
 namespace tidewave::timeline {
@@ -34,13 +35,16 @@ class StraddledHole : public Fmp4Broadcast {
 
   void play(Duration hole_at) {
     add(false, 0, 8s, hole_at);
-    add(true, 0, 8s, 10s, 10s - hole_at);
+    add(true, 0, 8s, 10s, is_told ? 10s - hole_at : 0s);
     // ffmpeg resumes with segments of one frame.
     if (hole_at < 10s) add(false, 1, hole_at, hole_at + 20ms);
     if (hole_at < 10s) add(false, 1, hole_at + 20ms, 10s);
     for (Duration start = 10s; start < 20s; start += 2s) {
       clock += 2s;
-      for (const bool is_video : {true, false}) add(is_video, 1, start, start + 2s);
+      const bool holds_another = has_later_hole && start == 10s;
+      const int holes = has_later_hole && start > 10s ? 2 : 1;
+      for (const bool is_video : {true, false})
+        add(is_video, holes, start, start + 2s, holds_another ? 1s : 0s);
     }
   }
 
@@ -48,6 +52,9 @@ class StraddledHole : public Fmp4Broadcast {
     const auto clip = unsealed_clip_of(event(), {kBegan + start, kBegan + start + length});
     return clip ? clip->tracks[0].first : kNoEnd;
   }
+
+  bool is_told = true;          // Where in its segment the hole lies. A segment that comes in parts is not.
+  bool has_later_hole = false;  // In the video segment after the first hole's.
 };
 
 TEST(StraddledHoles, CostDashNoVideoSegment) {
@@ -74,6 +81,20 @@ TEST(StraddledHoles, AreAllOfAClipThatEndsBeforeThatKeyFrame) {
   match.play(8500ms);
   EXPECT_EQ(match.first_of_clip(15s, 4s), 4);
   EXPECT_EQ(match.first_of_clip(15s, 3s), kNoEnd);
+}
+
+TEST(StraddledHoles, AreNotInAClipThatBeginsInALaterHole) {
+  StraddledHole match;
+  match.has_later_hole = true;
+  match.play(8500ms);
+  EXPECT_EQ(match.first_of_clip(26s), 5);
+}
+
+TEST(StraddledHoles, AreInAClipOfTheirLaterSideUnderLowLatency) {
+  StraddledHole match;
+  match.is_told = false;
+  match.play(8500ms);
+  EXPECT_KNOWN_ISSUE("clip-beside-a-hole", match.first_of_clip(19s), testing::Eq(4), testing::Eq(5));
 }
 
 TEST(StraddledHoles, AreNotAssumedWhereAllTracksResumeTogether) {

@@ -108,7 +108,8 @@ export function* clipHasWhatWasOnAir(live, clip, aired, { start, end }) {
     const all = pictures.flatMap((each) => times.get(each) ?? aired[each]);
     // Dates count a leap. Past one, a segment's last picture is dated just before the next segment's first.
     const next = live.find((each) => each.pictures[0] === pictures[pictures.length - 1] + 1);
-    if (next?.date) all.push(next.date);
+    const hasHole = pictures.some((each, index) => each !== pictures[0] + index);
+    if (next?.date && hasHole) all.push(next.date);
     return Math.max(...all) < start - CLIP_TOLERANCE || Math.min(...all) > end + CLIP_TOLERANCE;
   });
   const extra = strays.flatMap(({ pictures }) => pictures);
