@@ -32,3 +32,13 @@ A stuck relay answers that it is cut off, so a fault above a whole site shows at
 A shield with this fault is worked around, but `status` does not name it.
 
 **Tests.** `StuckFills`.
+
+## A fault above a whole site
+
+An independent tester (a model) ran five edges in two sites, with one channel of 6 Mbit/s in a single rendition and one of 6 kbit/s. Before the fix above, the edges admitted viewers of the small channel in each of these cases, and closed no port.
+
+| Fault | Seen | Now |
+|---|---|---|
+| Both shields lose large packets, and then only the origins do | All edges refused every newcomer for the 30 s that the origins' fault lasted. They waited for a segment of the large channel, which the shields said they lacked | Fixed: a shield's word that it lacks a segment also ends the state |
+| Both shields lose large packets, or each sends only 0.8 Mbit/s | After 4 s a site's first relay closes its port for 2 to 6 s. Its neighbours still look well, as it has been telling them that it lacks the segment | Open, as `stuck-relay-closes-first` |
+| The same | Within 11 s all edges refuse every newcomer, also to the small channel, whose viewers play on | As designed: the state is the edge's, and not a channel's |

@@ -2,6 +2,7 @@
 #include <set>
 
 #include "edge/edge_fixture.h"
+#include "support/known_issue.h"
 
 namespace tidewave::edge {
 namespace {
@@ -58,13 +59,16 @@ class StuckFills : public EdgeFixture, public testing::WithParamInterface<std::s
       }
       world.run_for(100ms);
       if (!here().edge->ready()) unready += 100ms;
+      for (const auto& each : edges)
+        ports_closed_for += each->close_reason == CloseReason::kNone ? 0ms : 100ms;
     }
     return unready;
   }
 
-  std::set<std::string> deaf;  // No answer to a fill reaches these edges.
-  bool site_is_deaf = false;   // None from the shield reaches any.
-  bool shield_waits = false;   // For origins that give it nothing.
+  std::set<std::string> deaf;   // No answer to a fill reaches these edges.
+  bool site_is_deaf = false;    // None from the shield reaches any.
+  bool shield_waits = false;    // For origins that give it nothing.
+  Duration ports_closed_for{};  // Summed over the edges.
 
  private:
   std::deque<Gate> gates_;
@@ -109,6 +113,12 @@ TEST_P(StuckFills, AreNoticedBehindRelaysThatHaveThem) {
   EXPECT_EQ(play(10s), 0s);
 }
 
+TEST_P(StuckFills, CloseNoPortWhileAWholeSiteNoticesThem) {
+  site_is_deaf = true;
+  play(20s);
+  EXPECT_KNOWN_ISSUE("stuck-relay-closes-first", ports_closed_for, testing::Eq(0s), testing::Le(1500ms));
+}
+
 TEST_P(StuckFills, AreNotWhatTheShieldRefuses) {
   shield.gives_segments = false;
   EXPECT_EQ(play(40s), 0s);
@@ -117,6 +127,17 @@ TEST_P(StuckFills, AreNotWhatTheShieldRefuses) {
 TEST_P(StuckFills, AreNotWhatTheShieldAwaits) {
   shield_waits = true;
   EXPECT_EQ(play(40s), 0s);
+}
+
+TEST_P(StuckFills, EndOnceOnlyTheOriginsFail) {
+  site_is_deaf = true;
+  play(12s);
+  ASSERT_FALSE(here().edge->ready());
+  site_is_deaf = false;
+  shield_waits = true;
+  play(8s);
+  EXPECT_EQ(play(40s), 0s);
+  EXPECT_EQ(get(kMaster).status, 200);
 }
 
 }  // namespace

@@ -92,6 +92,7 @@ struct FetchContext {
   FillWindow window;
   std::uint64_t bytes_from_shields = 0;
   Instant parent_lacked_at = Instant::min();  // When one last said that it has no bytes to give yet.
+  Instant shield_lacked_at = Instant::min();  // The same, of the shields alone.
   Instant last_answered = Instant::min();     // When the newest piece that has been answered was asked for.
   std::list<HedgedFetch*> fetches;            // Those under way, the oldest first.
   std::array<metrics::Counter*, 4> requests;

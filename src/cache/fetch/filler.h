@@ -117,6 +117,8 @@ class Filler {
   // A live object that has not come for `span`, while less than half of its size has come in all. No
   // parent has said that it lacks bytes too, so the fault is on the way to this cache.
   std::optional<ObjectRef> stuck_for(Duration span) const;
+  // When a shield last said that it has no bytes to give.
+  Instant shield_lacked_at() const { return context_.shield_lacked_at; }
   // Whether many rewinds take so long that more viewers of them would stall.
   bool rewinds_are_late() const;
   // Whether a further rewind would begin at once while these were under way.

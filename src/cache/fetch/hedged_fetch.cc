@@ -212,8 +212,10 @@ void HedgedFetch::on_response(Attempt& attempt, const Result<http::Response>& re
   if (range) context_.share_window();
   if (response && range) time_transfer(attempt, *response, now);
   spared_ |= response && !response->header(kSpareFetchHeader).empty();
-  const bool is_refused = status >= 400 && attempt.source.tier == Tier::kShield;
-  if (status == kStatusAskAgain || is_refused) context_.parent_lacked_at = now;
+  const bool shield_lacks =
+      attempt.source.tier == Tier::kShield && (status == kStatusAskAgain || status >= 400);
+  if (status == kStatusAskAgain || shield_lacks) context_.parent_lacked_at = now;
+  if (shield_lacks) context_.shield_lacked_at = now;
   attempt.request->held = status == kStatusAskAgain;
   if (status == kStatusAskAgain && now - attempt.progress.began < kLongestTransfer) return send(attempt);
   if (status == kStatusPiece && range && !response->body.empty() && response->body.size() <= range->length)
