@@ -166,6 +166,7 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [A node that hung and was then reset stayed unreachable for 30 s](handshake-with-a-reset-machine.md)
 - [One client's HEADs fill the uplink, and stall start-over viewers](heads-fill-the-uplink.md)
 - [Edges took healthy sites for dead](healthy-sites-taken-for-dead.md)
+- [Expiry cut entries off a playlist that stood still](held-entries-expire.md)
 - [A lagging copy's first content was listed after a newer one](held-playlist-hides-a-copy.md)
 - [Strangers' held requests took all of a stale edge's connections](held-refusals-take-connections.md)
 - [A held round took over 4 s to an edge that lost its cell](held-round-and-lost-cell.md)

@@ -65,5 +65,54 @@ TEST(HeldGaps, AreAllListedThoughTheyOutlastTheWindow) {
   EXPECT_EQ(first_listed(match.event(), {0}), 5);
 }
 
+// A playlist reaches back beyond its window for what was held, and stands still for longer than the
+// retention.
+class HeldBeforeAPause : public testing::Test {
+ protected:
+  HeldBeforeAPause() {
+    while (match.event().tracks[0]->next < kFirstHeld) match.publish_round();
+  }
+
+  void expect_all_to_outlast_expiry() {
+    for (TrackId id = 1; id < 3; ++id) {
+      while (match.event().tracks[id]->next < match.event().tracks[0]->next)
+        match.commit({match.next_segment(id)});
+    }
+    ASSERT_EQ(first_listed(match.event(), {0}), kFirstHeld);
+    const Broadcast before = match;
+    match.clock += 1h;
+    match.expire();
+    EXPECT_GE(match.event().tracks[0]->first, kFirstHeld - kMostRepeats);
+    for (const View& view : {View{0}, View{.skips_gaps = true}, View{.stops_at_gaps = true}})
+      EXPECT_EQ(match.playlist(view), before.playlist(view));
+    for (int round = 0; round < 4; ++round) match.publish_round();
+    match.clock += 1h;
+    match.expire();
+    EXPECT_EQ(match.event().tracks[0]->first, first_listed(match.event(), {0}));
+  }
+
+  static constexpr Number kFirstHeld = 10;
+  Broadcast match{{.live_window = 6s, .rewind_window = 0s}};
+};
+
+TEST_F(HeldBeforeAPause, ClosingSegmentsStayListed) {
+  for (int count = 0; count < 3; ++count) {
+    AddSegment closing = match.next_segment(0);
+    closing.placement.closing = true;
+    match.commit({closing});
+  }
+  match.commit({match.next_segment(0)});
+  expect_all_to_outlast_expiry();
+}
+
+TEST_F(HeldBeforeAPause, GapsThatCameTogetherStayListed) {
+  std::vector<Broadcast::What> changes;
+  Number number = kFirstHeld;
+  for (; number < kFirstHeld + 10; ++number) changes.emplace_back(AddStandIn{0, number, std::nullopt, 2s});
+  changes.emplace_back(AddSegment{.number = number, .object = object_of("back"), .duration = 2s});
+  match.commit(changes);
+  expect_all_to_outlast_expiry();
+}
+
 }  // namespace
 }  // namespace tidewave::timeline

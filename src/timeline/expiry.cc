@@ -94,6 +94,21 @@ Number kept_for_gaps(const Group& group, Number first) {
   return first;
 }
 
+// A playlist reaches back beyond its window for the gaps and closing segments that it has held. It finds
+// where they begin by the slot before them, so that stays too.
+Number kept_for_held(const Group& group, Number first) {
+  const auto may_be_held = [&](Number number) {
+    return std::ranges::any_of(group.tracks, [&](const Track* track) {
+      return track->has(number) &&
+             (track->at(number).kind == Slot::Kind::kGap || track->at(number).placement.closing);
+    });
+  };
+  const Number lowest = first - std::min(first, kPlaylistContext);
+  while (first > lowest && may_be_held(first - 1)) --first;
+  const Number before = first > 0 && may_be_held(first) ? first - 1 : first;
+  return std::min(before, kept_for_gaps(group, first));
+}
+
 // No playlist of the group ends before this number, at any site.
 Number listed_by_all(const Event& event, const Group& group, const Site& slowest) {
   Number next = std::numeric_limits<Number>::max();
@@ -112,8 +127,7 @@ std::vector<Trim> due_trims(const Event& event, const Policy& policy, const Site
     const Number next =
         std::min(reached_by(group, clock - grace(policy)), listed_by_all(event, group, slowest));
     const Number listed = lowest_listed(group, policy, policy.listed_span(true), next, oldest);
-    Number first = std::min(retained, listed);
-    first = std::max(oldest, kept_for_gaps(group, first));
+    const Number first = kept_for_held(group, std::min(retained, listed));
     if (first > oldest) {
       due.push_back({event.id, first, groups.size() > 1 ? group.ids : std::vector<TrackId>()});
     }
