@@ -88,3 +88,38 @@ So an edge that runs for 0.2 of a second and waits for 0.2 is nearly full. With 
 ## The second table
 
 The question, written first: with edges checking only the names that they use, does the region's return still stall the others? It needs the whole fleet, since the fault grew with its square.
+
+On 2733860f, with the same layout and other machines. That commit also has the origins' cheaper loop, threads for large bodies, and the edges' larger share.
+**The return is mended, and the night still failed:** 426,482 stalls, 98.5% of the viewers admitted and 87.5% of the bitrate. The audience ran late on some machines, so promises 4 and 5 again have no verdict.
+No segment of 350 million was wrong, no playlist of 380 million went backwards, and all 43,866 acknowledged segments came back after the power cut.
+
+| Phase | The limit | Half | 90% | Last | Up to the 90% | Why the last were last |
+|---|---|---|---|---|---|---|
+| 2,000 edges start, until ready | 280 | 827 | 1,101 | 3,419 | Not sampled finely enough | Not traced |
+| A segment, until each edge has served it: 600,000 viewers | 105 | 705 | 924 | 2,435 | **Waiting.** 13% computing, 13% in the kernel, none on disk, 12% stolen, 63% idle | Slower machines, with 23% stolen. One machine of shields lost half of its time |
+| The same with 3.9 million | 105 | 688 | 928 | 4,094 | **Waiting.** 21% computing, 28% in the kernel, 9% stolen, 42% idle | Slower machines. Ten, with 37% stolen, had three quarters of the 291,000 stalls before the region died |
+| 1.25 million viewers of a lost region play again | 1,500 to 2,100 | 1,737 | 2,884 | 29,837 | **Computing** handshakes for 3 s: 36% computing, 32% in the kernel, 8% stolen, 25% idle | Ten slower machines had three quarters of the 48,000 stalls |
+| The region's edges return, until ready | 280 | 2,267 | 3,536 | 13,740 | **Waiting** for shields, whose handshakes took about 40 cores. Edges' machines were 43% idle | Ten slower machines had 84,000 of the 88,000 stalls that followed |
+
+| A single request | The limit | Typical; slowest 1%, with 600,000 viewers | With 3.9 million |
+|---|---|---|---|
+| Start-up | 75 | 225; 999 | 254; 5,898 |
+| A playlist | 70 | 104; 193 | 109; 672 |
+| A segment | Under 1 | Under 1; 160 | 3; 655 |
+
+| In the four seconds after the edges returned, on the 199 quicker machines | First run | Second run |
+|---|---|---|
+| Cores that a machine's edges took | 3.9 | 1.6 |
+| Stalls | 75,812 | 0 |
+| Stalls in the 13 s after that | 2,370,533 | 2,263 |
+
+An origin's busiest thread fell from 0.65 to 0.38 cores with 600,000 viewers, and from 0.73 to 0.59 at the peak. These machines were quicker too: an edge took 0.19 cores where it had taken 0.24.
+
+**Open.**
+
+- **A slow shield lowers the fleet.** Edges logged late fills 4,401 times, and the bitrate fell to 76% for spells of 30 to 45 s, though no link was full. That the starved machine of shields caused it is inferred. The first run had 97%.
+- **A slow machine collapses, and does not shed its load.** Its viewers time out, reconnect, and cost it more handshakes. Here they also share its cores, which real viewers do not.
+- **[An earlier full count](full-count.md#the-night-in-three-regions-the-result) had five stalls before its region died, and these had 291,000 and 366,000.** Its stolen time was not recorded. Every playlist has since come to wait for a proof, and the audience had a lower priority here. We did not separate the three.
+- Up to three origin fetches for a segment with no fault, and the first refusal with under 1% of the places in use.
+
+**What stands in the way** of twice the limit, in order: machines that lose a third of their time with nothing to spare, which only cheaper handshakes and fewer wake-ups can offset; and a segment's way, which is 6.5 times its limit and nearly all waiting.

@@ -21,6 +21,8 @@ The small run that seemed to prove the first cure had so few viewers that no edg
 | Share one rate among all edges | Of 2,000 edges each would check one name in several seconds, and hardly ever the one that it needs |
 | Make the handshakes on other threads | The fleet would still do a million of them for nothing |
 
+**At full count again,** a machine's edges went from 1.3 cores to 1.7 at the return, and the quicker nine tenths of the machines had 2,263 stalls where they had had 2.4 million.
+
 **The cost.** An edge learns of a broken name only after it has sent somebody there. Before, it could learn it in the seconds after its first redirect.
 
 **Test.** `src/edge/redirect/reachability_test.cc`: with 200 empty edges and one redirect, an edge asks one question in 10 s, where it asked 800.
