@@ -26,6 +26,11 @@ const metrics::GaugeDef kRelay{
     "tidewave_edge_relay",
     "1 while this edge follows the shields, and 0 while it follows its cell's relays."};
 
+// Evenly spread over the edges.
+Duration share_of(Duration span, std::string_view name) {
+  return span * (hash_name(name) % 1000) / 1000;
+}
+
 std::vector<Address> answered_since(const KnownParents& parents, Instant time) {
   std::vector<Address> addresses;
   for (const auto& parent : parents) {
@@ -50,7 +55,8 @@ Follower::Follower(Scheduler& scheduler, Transport& transport, metrics::Registry
       snapshots_(scheduler, transport,
                  [this] { return answered_since(shields_, scheduler_.now() - kUsefulFor); }),
       failures_(metrics.counter(kRefreshFailures)),
-      relay_gauge_(metrics.gauge(kRelay)) {
+      relay_gauge_(metrics.gauge(kRelay)),
+      shield_choice_(share_of(start_spread(fleet), name_)) {
   reconfigure(fleet);
   replica_.take_snapshots_through(
       [this] { return answered_since(ahead_, scheduler_.now() - kNeighbourIsGone); });
@@ -69,7 +75,7 @@ void Follower::reconfigure(const Fleet& fleet) {
   is_relay_ = ahead_.size() < Cell::kRelays;
   const std::string region = self == fleet.edges.end() ? "" : self->region;
   shields_ = with_links(Ranking(fleet.shields).order(hash_name(name_), region), true, std::move(shields_));
-  shield_choice_ = ShieldChoice(count_warm_shields(fleet, region));
+  shield_choice_.reconfigure(count_warm_shields(fleet, region));
   chosen_shields_.clear();
 }
 
