@@ -90,6 +90,7 @@ All entries follow by subject. Those that were [replaced](#replaced) come last.
 - [When a fetch is slow](hedging.md)
 - [The hot segment](hot-segment.md)
 - [When a shield may ask the origins again](origin-bound-retries.md)
+- [Spreading the calls of a region that returns](region-return.md)
 - [Regions, and shields that go silent](regions.md)
 - [Which shield gets a segment](shield-hashing.md)
 - [Bounding what a shield has in flight](shield-send-window.md)

@@ -6,9 +6,8 @@
 namespace tidewave::cache {
 namespace {
 
-// On the first round, 2,000 edges ask each of 40 shields for 200 handshakes a second at most. Later rounds
-// mend the connections to a shield that has restarted.
-constexpr Duration kFirstRoundRest = 250ms;
+// The first round takes start_spread(). Later rounds mend the connections to a shield that has restarted.
+constexpr Duration kFirstTurnAfter = 250ms;
 constexpr Duration kLaterRest = 1s;
 
 // These three are beyond the round trip.
@@ -33,7 +32,7 @@ ShieldHealth::ShieldHealth(Scheduler& scheduler, Transport& transport, metrics::
       stalls_(stalls),
       congested_(std::move(congested)),
       silent_(metrics.gauge(kSilent)),
-      turn_timer_(scheduler.after(kFirstRoundRest, [this] { check_next(); })) {}
+      turn_timer_(scheduler.after(kFirstTurnAfter, [this] { check_next(); })) {}
 
 void ShieldHealth::reconfigure(const Fleet& fleet, std::string_view own_name, std::string_view region) {
   std::map<Address, Shield> before = std::exchange(shields_, {});
@@ -47,6 +46,7 @@ void ShieldHealth::reconfigure(const Fleet& fleet, std::string_view own_name, st
     shields_.insert(before.extract(shield->address));
     shields_.try_emplace(shield->address);
   }
+  first_round_rest_ = start_spread(fleet) / std::max<std::size_t>(most, 1);
   for (auto& [address, removed] : before) set_silent(removed, false);
 }
 
@@ -62,6 +62,7 @@ void ShieldHealth::heard(const Address& shield) {
   const auto found = shields_.find(shield);
   if (found == shields_.end()) return;
   any_heard_at_ = scheduler_.now();
+  found->second.is_connected = true;
   found->second.unanswered_since.reset();
   set_silent(found->second, false);
 }
@@ -73,8 +74,8 @@ bool ShieldHealth::is_silent(const Address& shield) const {
 
 void ShieldHealth::check_next() {
   if (!turns_.empty() && needed_()) check(turns_[turns_taken_++ % turns_.size()]);
-  turn_timer_ =
-      scheduler_.after(turns_taken_ < turns_.size() ? kFirstRoundRest : kLaterRest, [this] { check_next(); });
+  turn_timer_ = scheduler_.after(turns_taken_ < turns_.size() ? first_round_rest_ : kLaterRest,
+                                 [this] { check_next(); });
 }
 
 void ShieldHealth::send_check(const Address& address, Shield& shield) {
@@ -87,6 +88,7 @@ void ShieldHealth::send_check(const Address& address, Shield& shield) {
         if (response) return heard(address);
         if (shield.unanswered_since && is_overdue(address, sent, kLateAfter))
           return send_check(address, shield);
+        shield.is_connected = false;
         shield.unanswered_since.reset();
         set_silent(shield, false);
       });
@@ -96,6 +98,7 @@ void ShieldHealth::judge() {
   const bool congested = congested_();
   bool any_open = false;
   bool any_late = false;
+  bool any_lost = false;
   for (auto& [address, shield] : shields_) {
     if (!shield.unanswered_since || shield.is_silent) continue;
     const Instant since = *shield.unanswered_since;
@@ -104,11 +107,16 @@ void ShieldHealth::judge() {
     // If none answers, the fault is more likely here.
     set_silent(shield, any_heard_at_ > since &&
                            is_overdue(address, since, congested ? kSilentOnFullLinksAfter : kSilentAfter));
+    any_lost |= shield.is_silent && shield.is_connected;
   }
   judge_timer_ = any_open ? scheduler_.after(kJudgeInterval, [this] { judge(); }) : nullptr;
-  if (!any_late || congested || !needed_() || scheduler_.now() < next_check_of_all_) return;
-  next_check_of_all_ = scheduler_.now() + kBetweenChecksOfAll;
-  for (const Address& address : turns_) check(address);
+  if (!any_late || congested || !needed_()) return;
+  const bool is_due = scheduler_.now() >= next_check_of_all_;
+  if (is_due) next_check_of_all_ = scheduler_.now() + kBetweenChecksOfAll;
+  // Handshakes may be what made a check late, and a burst of them would make the others' checks late too.
+  for (const Address& address : turns_) {
+    if (shields_.at(address).is_connected ? is_due : any_lost) check(address);
+  }
 }
 
 bool ShieldHealth::is_overdue(const Address& address, Instant since, Duration allowed) const {

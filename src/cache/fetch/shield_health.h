@@ -2,9 +2,9 @@
 //
 // A shield is checked when it is slow to answer a fetch, and otherwise in its turn, which also keeps a
 // connection open for the next burst. Shields often fail together, so a late check starts one of all the
-// others. A shield is silent from when it misses a check while another answers, until anything is heard from
-// it. One that refuses connections is not silent, since asking it costs no time. Starts at once. Belongs to
-// one loop.
+// others that need no handshake, and of the rest once one of those is silent. A shield is silent from when it
+// misses a check while another answers, until anything is heard from it. One that refuses connections is not
+// silent, since asking it costs no time. Starts at once. Belongs to one loop.
 #pragma once
 
 #include <map>
@@ -39,6 +39,7 @@ class ShieldHealth {
   struct Shield {
     std::optional<Instant> unanswered_since;
     bool is_silent = false;
+    bool is_connected = false;  // It has been heard, and has refused no check since.
     Handle call;
   };
 
@@ -59,6 +60,7 @@ class ShieldHealth {
   std::map<Address, Shield> shields_;
   std::vector<Address> turns_;  // In an order of this node's own, its region first. An edge has few others.
   std::size_t turns_taken_ = 0;
+  Duration first_round_rest_{};
   Instant any_heard_at_ = Instant::min();
   Instant next_check_of_all_ = Instant::min();
   Handle turn_timer_;

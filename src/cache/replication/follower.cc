@@ -69,7 +69,7 @@ void Follower::reconfigure(const Fleet& fleet) {
   is_relay_ = ahead_.size() < Cell::kRelays;
   const std::string region = self == fleet.edges.end() ? "" : self->region;
   shields_ = with_links(Ranking(fleet.shields).order(hash_name(name_), region), true, std::move(shields_));
-  shield_choice_ = ShieldChoice(count_warm_shields(fleet, region));
+  shield_choice_.reconfigure(count_warm_shields(fleet, region));
   chosen_shields_.clear();
 }
 

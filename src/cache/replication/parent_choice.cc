@@ -18,6 +18,9 @@ constexpr Duration kWarmSearch = 1s;
 constexpr Duration kFirstWarmSearch = 3s;
 // In shields a tick. One parent is enough to be served, so the search for a second takes its time.
 constexpr double kLeisurelyPace = 0.1;
+// An edge's first search grows from that pace, as its first shield may only be starting too. It passes 40
+// shields in kSlowestLap.
+constexpr Duration kPaceDoublesIn = 500ms;
 // This often an edge that had to move tries its own two shields again, so that the load evens out.
 constexpr std::uint64_t kTicksBetweenVisits = 20;
 
@@ -28,18 +31,25 @@ constexpr Duration kSilence = 4 * kRefreshInterval;
 
 }  // namespace
 
-ShieldChoice::ShieldChoice(std::size_t warm) : warm_(warm), warm_search_left_(kFirstWarmSearch) {}
+ShieldChoice::ShieldChoice() : warm_search_left_(kFirstWarmSearch) {}
 
-void ShieldChoice::rest(std::size_t shields) {
+void ShieldChoice::reconfigure(std::size_t warm) {
+  warm_ = warm;
   search_at_ = 0;
   ticks_ = 0;
   own_answered_.reset();
+}
+
+void ShieldChoice::rest(std::size_t shields) {
+  age_ += kRefreshInterval;
+  reconfigure(warm_);
   search_range(shields, true);
   search_pace(shields, true);
 }
 
 std::vector<KnownParent*> ShieldChoice::choose(const KnownParents& shields, bool served_by_neighbour,
                                                bool leaves_search_to_others, Instant now) {
+  age_ += kRefreshInterval;
   const std::size_t places = std::min(kPolledShields, shields.size());
   std::vector<KnownParent*> chosen;
   const auto add = [&](std::size_t index) {
@@ -57,6 +67,7 @@ std::vector<KnownParent*> ShieldChoice::choose(const KnownParents& shields, bool
   if (!own_answered_ || std::all_of(shields.begin(), shields.begin() + places, answers)) own_answered_ = now;
   const bool stays = leaves_search_to_others && now - *own_answered_ < kTrial;
   if (stays) search_at_ = 0;
+  has_had_parent_ |= served_by_neighbour || !chosen.empty();
   const bool served = stays || served_by_neighbour || !chosen.empty();
   const std::size_t range = search_range(shields.size(), served);
   const double pace = search_pace(shields.size(), served);
@@ -77,7 +88,7 @@ std::size_t ShieldChoice::search_range(std::size_t shields, bool served) {
   if (warm_search_left_ > 0s) return warm_;
   if (was_warm && warm_ < shields) {
     search_at_ = static_cast<double>(warm_);
-    sprint_left_ = static_cast<double>(shields - warm_);
+    sprinted_ = static_cast<double>(warm_ + kPolledShields);
   }
   return shields;
 }
@@ -87,13 +98,15 @@ std::size_t ShieldChoice::search_range(std::size_t shields, bool served) {
 double ShieldChoice::search_pace(std::size_t shields, bool served) {
   const auto lap = static_cast<double>(shields);
   if (served) {
-    sprint_left_ = lap + kPolledShields;
+    sprinted_ = 0;
     return kLeisurelyPace;
   }
   const double steady = std::max(kLeisurelyPace, lap / (kSlowestLap / kRefreshInterval));
-  if (sprint_left_ <= 0) return steady;
-  const double sprint = std::max<double>(kPolledShields, lap / (kQuickLap / kRefreshInterval));
-  sprint_left_ -= sprint;
+  if (sprinted_ >= lap + kPolledShields) return steady;
+  const double doublings = has_had_parent_ ? HUGE_VAL : to_seconds(age_) / to_seconds(kPaceDoublesIn);
+  const double sprint = std::min(std::max<double>(kPolledShields, lap / (kQuickLap / kRefreshInterval)),
+                                 kLeisurelyPace * std::exp2(doublings));
+  sprinted_ += sprint;
   return sprint;
 }
 

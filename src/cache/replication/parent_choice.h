@@ -35,8 +35,10 @@ using KnownParents = std::vector<std::unique_ptr<KnownParent>>;
 // kept only while there is no other.
 class ShieldChoice {
  public:
+  ShieldChoice();
+
   // A search begins with the first `warm` shields, and goes on to the rest only if those fail it.
-  explicit ShieldChoice(std::size_t warm = 0);
+  void reconfigure(std::size_t warm);
 
   // For an edge that is served by others. If it loses them, its search begins at the full rate.
   void rest(std::size_t shields);
@@ -48,11 +50,13 @@ class ShieldChoice {
   std::size_t search_range(std::size_t shields, bool served);
   double search_pace(std::size_t shields, bool served);
 
+  Duration age_{};
+  bool has_had_parent_ = false;
   std::optional<Instant> own_answered_;
   double search_at_ = 0;
-  std::size_t warm_;
+  std::size_t warm_ = 0;
   Duration warm_search_left_;
-  double sprint_left_ = 0;  // In shields.
+  double sprinted_ = 0;  // In shields, since it was last served.
   std::uint64_t ticks_ = 0;
 };
 
