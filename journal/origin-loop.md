@@ -84,3 +84,15 @@ Near origins fill spare time with more entries: 380 a second at 64 channels. So 
 **Where the time goes now.** With 320 tiny channels and one site the profile is flat: making entries 26% of the loop, system calls 20%, reading uploads 13%, and applying entries 5%. Each of the three copies is a fact of its own.
 With 1,000 sites, shields' probes add about an eighth of a core, mostly for the table of places, which every shield gets from all three origins.
 Far origins fail before the loop is full, and hold elections as they do. Deciding, the round trip and applying come in turn, so an entry takes 130 to 320 ms there. That is the next thing to change.
+
+## Together with the socket threads
+
+ab3b7081 and d2b2da5a in turn, three runs each of `bench-fleet --seconds 6`, on 32 idle cores with data folders on tmpfs. The figures are each run's p99 from upload to published, and its failed uploads.
+
+| Load | ab3b7081 | d2b2da5a |
+|---|---|---|
+| 256 at full size, near | 10.0 s, 13,414; no result; 9.9 s, 13,308 | **4.6 s, 839;** 110 ms, 0; 59 ms, 0 |
+| 384 tiny, far, 1,000 sites | 737 ms, 438; 6.0 s, 5,545; 3.7 s, 6,658 | 851 ms, 0; 983 ms, 0; 720 ms, 0 |
+| 512, likewise | No result; 9.7 s, 13,218; 9.2 s, 15,053 | 8.7 s, 6,976; 7.2 s, 8,372; 4.1 s, 4,326 |
+
+The first run of 256 channels failed with its loop 70% busy, and was not traced. At 512 the origins held elections in every run, with the loop at 75 to 80%.

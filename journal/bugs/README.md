@@ -101,6 +101,7 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [After a restart with another ladder, viewers got gaps for ever](dropped-variant-gets-gaps.md)
 - [One edge of 2,000 crashed](edge-crash.md)
 - [Viewers are sent to an edge that only the nodes can reach](edge-cut-off-from-viewers.md)
+- [A range's playlist can take back its last entry](growing-range-shrinks.md)
 - [When a region returns, every edge calls every returning edge](edges-call-every-returning-edge.md)
 - [With default settings an edge outgrew its memory cap](edge-outgrows-memory-cap.md)
 - [An edge that could fetch no segment stayed ready](edge-without-segments.md)

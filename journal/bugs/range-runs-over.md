@@ -25,3 +25,5 @@ It was meant to replace the first fix. Without that, 7 and 32 failed, so both st
 
 **What is left** is open, as `range-runs-over`. In seed 11,998 the variants have their tags seconds apart from each other, so the cuts come from different variants, and what one of them may have listed has to stay. The six were not traced.
 The likely cure is to compare the variants' own cuts by run time too, which was not built. The check fails on any surplus, so a sweep of fresh seeds meets this.
+
+Since [held entries are kept from expiring](held-entries-expire.md), seed 11,998 no longer shows it, though nothing was done to mend it. Seeds 20,515, 28,484, 34,323 and 40,376 do, and the test pins the first.

@@ -56,12 +56,21 @@ TEST(UnevenBroadcasts, ListNothingOutsideARangeThereEither) {
   std::string faults;
   for (std::uint64_t seed = 1; seed <= 100; ++seed)
     faults += fault_of(seed, {.runs_on = true, .states_times = false});
-  for (const std::uint64_t seed : {2100, 10667, 10676, 11468, 11998})
+  for (const std::uint64_t seed : {2100, 10667, 10676, 11468, 11998, 20515})
     faults += fault_of(seed, {.runs_on = true});
   EXPECT_KNOWN_ISSUE("range-runs-over", faults, /*wanted=*/"",
                      /*today=*/
                      "seed 66: track 3 lists 57-61, which is wrong of 59\n"
-                     "seed 11998: track 5 lists 42-44, which is wrong of 43\n");
+                     "seed 20515: track 2 lists 43-47, which is wrong of 44\n");
+}
+
+TEST(UnevenBroadcasts, NeverTakeAnEntryBackFromAGrowingRange) {
+  std::string faults;
+  for (const std::uint64_t seed : {20239, 24471}) faults += fault_of(seed, {.runs_on = true});
+  EXPECT_KNOWN_ISSUE("growing-range-shrinks", faults, /*wanted=*/"",
+                     /*today=*/
+                     "seed 20239: track 2 listed 2-19, and then 2-18\n"
+                     "seed 24471: track 4 listed 44-80, and then 44-79\n");
 }
 
 TEST(UnevenBroadcasts, KeepTheLastEntryOfARangesSound) {

@@ -72,7 +72,7 @@ set(simulate_options --frozen)
 plant(clock_is_trusted ${barrier} "refreshed_at >= pending.arrived || barrier.has_proof(pending.arrived)" backwards)
 unset(simulate_options)
 
-plant(checksum_not_checked base/digest.cc "Digest::of(bytes.view()) != published" "false" "wrong bytes")
+plant(checksum_not_checked base/digest.cc "Digest::of(bytes) != published" "false" "wrong bytes")
 
 # Likewise for overload control: with one rule taken out, the case that needs it must fail.
 function(take_out name file find put case)
