@@ -76,7 +76,7 @@ tidewave_folder(tools/rehearse audience path cache)
 tidewave_folder(tools/bench rehearse)
 tidewave_folder(tools/fleet bench node)
 include(cmake/assets.cmake)
-set_source_files_properties(src/base/program.cc
+set_source_files_properties(src/base/release.cc
   PROPERTIES COMPILE_DEFINITIONS TIDEWAVE_VERSION="${PROJECT_VERSION}")
 
 # Two programs, which share their way of reading a command line.
@@ -87,8 +87,10 @@ add_executable(tidewave-tools ${commands})
 target_link_libraries(tidewave-tools PRIVATE command_line tidewave_fleet)
 file(GLOB commands CONFIGURE_DEPENDS src/cli/*.cc)
 list(FILTER commands EXCLUDE REGEX "/(commands|main)\\.cc$")
-add_executable(tidewave ${commands})
-target_link_libraries(tidewave PRIVATE command_line tidewave_node tidewave_ops)
+add_library(commands OBJECT ${commands})
+target_link_libraries(commands PUBLIC tidewave_node tidewave_ops)
+add_executable(tidewave)
+target_link_libraries(tidewave PRIVATE command_line commands)
 add_dependencies(tidewave tidewave-tools)
 include(packaging/package.cmake)
 

@@ -9,6 +9,10 @@ function(tidewave_long_test name)
   add_dependencies(long_tests long_${name})
 endfunction()
 
+# The program with the level before its own, from which tests upgrade.
+add_executable(tidewave-earlier tests/support/earlier_release.cc)
+target_link_libraries(tidewave-earlier PRIVATE command_line commands)
+
 file(GLOB world_sources CONFIGURE_DEPENDS tests/sim/world/*.cc)
 add_library(sim_world STATIC ${world_sources})
 target_include_directories(sim_world PUBLIC tests)

@@ -9,7 +9,16 @@ namespace tidewave {
 // Zero stands for all that was written before 0.5.0. It can be read, but no node runs by it.
 using Level = std::uint32_t;
 
-// The level that this program speaks.
-inline constexpr Level kLevel = 1;
+// From this level on, an origin may be set aside.
+inline constexpr Level kLevelOfSettingAside = 2;
+
+// The newest level that this program speaks. It is defined in release.cc, so that tests can link a program
+// with a lower one.
+extern const Level kLevel;
+
+// A program also speaks the level before its newest.
+constexpr Level oldest_level_beside(Level newest) {
+  return newest > 1 ? newest - 1 : 1;
+}
 
 }  // namespace tidewave

@@ -7,8 +7,6 @@
 
 namespace tidewave {
 
-const char* const kVersion = TIDEWAVE_VERSION;
-
 std::string_view protocol_version(std::string_view version) {
   return version.substr(0, version.rfind('.'));
 }

@@ -234,6 +234,14 @@ struct Switch {
   static constexpr codec::Tag kAlternativeTag = 104;
 };
 
+// Raise the cluster's level to this one, unless it is that high already.
+struct RaiseLevel {
+  Level level = 0;
+
+  TIDEWAVE_TAGS(RaiseLevel, (1, level));
+  static constexpr codec::Tag kAlternativeTag = 160;
+};
+
 // What tells an operator's order from its copies, and from the orders after it. See orders.h.
 struct OrderMark {
   std::string id;
@@ -255,7 +263,7 @@ struct IngestRequest {
   std::string channel;  // Empty for a ceiling or a release.
   std::variant<Uploaded, MediaPlaylist, MasterPlaylist, Order, timeline::SetCeiling, Switch,
                timeline::Release, timeline::Seal, timeline::Restrict, timeline::StoreSettings,
-               timeline::ChangeMembership, UploadedParts>
+               timeline::ChangeMembership, UploadedParts, RaiseLevel>
       what;
   Stamp stamp;  // Those two need none.
   Sender sender;

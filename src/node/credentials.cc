@@ -1,5 +1,8 @@
 #include "node/credentials.h"
 
+#include <algorithm>
+#include <array>
+
 #include "base/level.h"
 #include "base/text.h"
 #include "config/node_keys.h"
@@ -27,13 +30,35 @@ bool calls(const NodeConfig& from, const NodeConfig& to) {
   return false;
 }
 
-std::string message_for(const config::PublicKey& receiver) {
-  return fmt::format("tidewave level {} call to {}", kLevel, receiver.hex());
+// A program signs for the older of its two levels, so a node needs no timeline to be let in.
+Level signed_level() {
+  return oldest_level_beside(kLevel);
+}
+
+// Whether a program that signs for `level` has one in common with this one.
+bool is_neighbouring(Level level) {
+  return level >= oldest_level_beside(signed_level()) && level <= kLevel;
+}
+
+std::optional<Level> claimed_level(const http::Request& request) {
+  const auto level = parse_number<Level>(request.header(kLevelHeader));
+  return level && is_neighbouring(*level) ? level : std::nullopt;
+}
+
+std::string message_for(const config::PublicKey& receiver, Level level) {
+  return fmt::format("tidewave level {} call to {}", level, receiver.hex());
 }
 
 // No such signature can pass for a call's token.
-std::string statement_of(std::string_view message) {
-  return fmt::format("tidewave level {} says {}", kLevel, message);
+std::string statement_of(std::string_view message, Level level) {
+  return fmt::format("tidewave level {} says {}", level, message);
+}
+
+bool is_statement_by(const config::PublicKey& key, std::string_view message, std::string_view signature) {
+  return std::ranges::any_of(
+      std::array{signed_level(), signed_level() + 1, signed_level() - 1}, [&](Level level) {
+        return is_neighbouring(level) && key.verifies(statement_of(message, level), signature);
+      });
 }
 
 }  // namespace
@@ -93,8 +118,9 @@ std::string Credentials::headers_for(const Address& to) {
   if (found == receivers_.end()) return "";
   auto& [key, has_joined, header] = found->second;
   if (header.empty() && key && key_)
-    header = fmt::format("{}: {} {}\r\n{}: {}\r\n", kHeader, name_, config::sign(message_for(*key), secret_),
-                         kLevelHeader, kLevel);
+    header =
+        fmt::format("{}: {} {}\r\n{}: {}\r\n", kHeader, name_,
+                    config::sign(message_for(*key, signed_level()), secret_), kLevelHeader, signed_level());
   return header;
 }
 
@@ -103,7 +129,10 @@ const Caller* Credentials::identify(const http::Request& request) {
   if (const auto found = peers_.find(take_until(token, ' ')); found != peers_.end() && key_) {
     Peer& peer = found->second;
     const Digest checksum = Digest::of(token);
-    if (peer.token != checksum && peer.key.verifies(message_for(*key_), token)) peer.token = checksum;
+    if (peer.token != checksum) {
+      const auto level = claimed_level(request);
+      if (level && peer.key.verifies(message_for(*key_, *level), token)) peer.token = checksum;
+    }
     if (peer.token == checksum) return &peer.caller;
   }
   return nullptr;
@@ -115,20 +144,20 @@ std::string_view Credentials::claimed_name(const http::Request& request) {
   return config::is_plain_name(name) ? name : "";
 }
 
-bool Credentials::claims_this_level(const http::Request& request) {
-  return request.header(kLevelHeader) == std::to_string(kLevel);
+bool Credentials::claims_a_shared_level(const http::Request& request) {
+  return claimed_level(request).has_value();
 }
 
 std::string Credentials::sign(std::string_view message) const {
-  return key_ ? fmt::format("{} {}", name_, config::sign(statement_of(message), secret_)) : "";
+  return key_ ? fmt::format("{} {}", name_, config::sign(statement_of(message, signed_level()), secret_))
+              : "";
 }
 
 std::optional<Caller> Credentials::signer_of(std::string_view message, std::string_view signature) const {
   const std::string_view name = take_until(signature, ' ');
   const auto& nodes = peers_.contains(name) ? peers_ : parents_;
   const auto found = nodes.find(name);
-  if (found == nodes.end() || !found->second.key.verifies(statement_of(message), signature))
-    return std::nullopt;
+  if (found == nodes.end() || !is_statement_by(found->second.key, message, signature)) return std::nullopt;
   return found->second.caller;
 }
 

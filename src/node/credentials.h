@@ -1,7 +1,7 @@
 // How this node proves who it is to the nodes that it calls, and recognises those that call it.
 //
 // A call's token is the caller's signature of the receiver's public key, so it is good at that receiver only.
-// It also covers the version, less its last number: nodes that differ in more cannot read each other's
+// It also covers a level: programs with no level in common cannot read each other's
 // messages. Each is made or verified once, on first use, and afterwards only compared.
 #pragma once
 
@@ -30,7 +30,7 @@ class Credentials {
   const Caller* identify(const http::Request& request);
   // Who the request says it is from. Empty if that is not a node's name.
   static std::string_view claimed_name(const http::Request& request);
-  static bool claims_this_level(const http::Request& request);
+  static bool claims_a_shared_level(const http::Request& request);
 
   // As in Transport.
   std::string sign(std::string_view message) const;

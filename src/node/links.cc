@@ -131,7 +131,7 @@ http::Request Links::identified(http::Request request) {
   request.caller = credentials_.identify(request);
   if (request.caller == nullptr)
     note_refusal(Credentials::claimed_name(request),
-                 Credentials::claims_this_level(request) ? kNotListed : kOtherVersion);
+                 Credentials::claims_a_shared_level(request) ? kNotListed : kOtherVersion);
   return request;
 }
 

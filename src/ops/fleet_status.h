@@ -59,7 +59,9 @@ struct FleetStatus {
 
 // Whether this program could take the place of that node's, with the cluster running.
 inline bool can_run_beside(const NodeReport& report) {
-  return report.newest_level >= kLevel && report.newest_level <= kLevel + 1 && report.level <= kLevel;
+  const Level oldest = oldest_level_beside(kLevel);
+  return report.newest_level >= oldest && report.newest_level <= kLevel + 1 && report.level <= kLevel &&
+         (report.level == 0 || report.level >= oldest);
 }
 
 // `reports` has one for each node of the cluster, in order.

@@ -9,6 +9,7 @@
 #include "ops/orders.h"
 #include "ops/progress.h"
 #include "ops/status_format.h"
+#include "ops/upgrade.h"
 
 namespace tidewave::ops {
 namespace {
@@ -165,6 +166,9 @@ Result<> Orders::restart_in_turn(const NodeList& nodes) {
       return fail("nothing was restarted, as joined edges might not start again: {}",
                   supplied.error().message);
   }
+  if (auto fixed = fix_first_level(*this, cluster_); !fixed)
+    return fail("nothing was restarted, as the cluster's level could not be committed: {}",
+                fixed.error().message);
   NodeList rest = roll.answering;
   if (std::erase(rest, *moved) > 0) {
     if (auto back = restart_moved(**moved); !back)

@@ -3,6 +3,7 @@
 #include "base/program.h"
 #include "ops/cluster_fixture.h"
 #include "ops/confirmation.h"
+#include "ops/upgrade.h"
 
 namespace tidewave::ops {
 namespace {
@@ -103,6 +104,34 @@ TEST_F(Waiting, ANewerProgramIsRolledBackWhileTheLevelHasNotRisen) {
   });
   EXPECT_EQ(error_of(orders.restart_in_turn(named("origin-0"))), "no error");
   EXPECT_THAT(ordered_, testing::ElementsAre("origin-0"));
+}
+
+TEST_F(Waiting, TheLevelStaysWhileANodeRunsTheOldProgram) {
+  Orders orders = with([&](NodeReport& report) {
+    report.level = kLevel - 1;
+    if (report.name == "edge-1") report.newest_level = kLevel - 1;
+  });
+  EXPECT_THAT(error_of(upgrade(orders, cluster_, {.finishes = true, .left_behind = named("edge-1")})),
+              HasSubstr("still runs on edge-1:"));
+  EXPECT_THAT(ordered_, testing::IsEmpty());
+}
+
+TEST_F(Waiting, TheLevelRisesOnlyWhenTheUpgradeIsFinished) {
+  Orders orders = with([&](NodeReport& report) { report.level = ordered_.empty() ? kLevel - 1 : kLevel; });
+  EXPECT_EQ(error_of(upgrade(orders, cluster_, {})), "no error");
+  EXPECT_THAT(ordered_, testing::IsEmpty());
+  for (int repeat = 0; repeat < 2; ++repeat)
+    EXPECT_EQ(error_of(upgrade(orders, cluster_, {.finishes = true})), "no error");
+  EXPECT_THAT(ordered_, testing::ElementsAre("origin-0"));
+}
+
+TEST_F(Waiting, AClusterWithNoEntryCommitsItsLevelBeforeItRollsForward) {
+  Orders orders = with([&](NodeReport& report) {
+    report.level = report.newest_level = kLevel - 1;
+    report.status.figures["position"] = 0;
+  });
+  EXPECT_EQ(error_of(orders.restart_in_turn(named("edge-0"))), "no error");
+  EXPECT_THAT(ordered_, testing::ElementsAre("origin-0", "edge-0"));
 }
 
 TEST_F(Waiting, GoesOnPastItsLimitWhileAnOriginGainsCopies) {

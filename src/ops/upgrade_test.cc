@@ -74,7 +74,11 @@ TEST_F(Upgrade, StatusAdvisesARestartOnlyWhileThisProgramSpeaksTheLevel) {
   EXPECT_THAT(text_with(1, 2),
               HasSubstr(fmt::format("Level 1. Programs: 9.0.0 on {} nodes.", cluster.nodes.size())));
   EXPECT_THAT(text_with(1, 2), HasSubstr("run `tidewave restart`"));
-  EXPECT_THAT(text_with(2, 2), HasSubstr("stop every node"));
+  EXPECT_THAT(text_with(1, 2), HasSubstr("`tidewave upgrade --finish` ends the upgrade"));
+  EXPECT_THAT(text_with(1, 1), HasSubstr("run `tidewave restart`"));
+  EXPECT_THAT(text_with(1, 1), testing::Not(HasSubstr("--finish")));
+  EXPECT_THAT(text_with(2, 1), HasSubstr("its program does not speak level 2"));
+  EXPECT_THAT(text_with(3, 3), HasSubstr("stop every node"));
   EXPECT_THAT(text_with(0, 0), HasSubstr("stop every node"));
 }
 

@@ -360,7 +360,7 @@ struct TimelineEntry {
   bool names_history = false;           // Its checksum gives State::history().
   std::optional<HistoryId> final_name;  // Ends a provisional renaming, with either name.
   bool is_provisional = false;          // The naming can be taken back: see State::former_history().
-  std::optional<Level> level;           // Raises the level by one, ahead of the changes.
+  std::optional<Level> level;           // Raises the level, ahead of the changes.
   std::string restated;                 // See restatement.h.
 
   TIDEWAVE_TAGS(TimelineEntry, (1, position), (2, previous), (3, clock), (4, wall_time), (5, changes),

@@ -123,7 +123,7 @@ void add_restatement(const State::Data& data, TimelineEntry& entry) {
     if (piece.until > 0) break;
   }
   if (data.position > 0) entry.restated = encoded(std::move(part));
-  if (next == data.channels.end()) entry.level = 1;
+  if (next == data.channels.end()) entry.level = kLevel;
 }
 
 Result<> apply_restatement(State::Data& data, std::string_view restated) {

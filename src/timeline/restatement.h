@@ -1,6 +1,6 @@
 // Releases before level 1 derived some fields while they applied entries, each by its own rules. So origins
 // at one position of such a log can hold different states. The leader therefore restates its own in its first
-// entries, a few channels or a piece of one at a time, and the last of those begins level 1. See
+// entries, a few channels or a piece of one at a time, and the last of those begins the leader's level. See
 // journal/levels.md.
 #pragma once
 

@@ -86,7 +86,7 @@ bool agree_on_large_channel(int different_keys) {
     EXPECT_LT(entry.size(), 1U << 20);
     for (State& origin : origins) origin = origin.apply(entry).value();
   }
-  return origins[0].level() == 1 && origins[0].snapshot() == origins[1].snapshot();
+  return origins[0].level() == kLevel && origins[0].snapshot() == origins[1].snapshot();
 }
 
 TEST(Upgrade, AChannelIsMeasuredAsItIsSentWithRepeatedKeysOnlyOnce) {
@@ -97,10 +97,10 @@ TEST(Upgrade, OriginsAgreeOnAChannelOfAnySize) {
   EXPECT_TRUE(agree_on_large_channel(1200));
 }
 
-TEST(Levels, ANewTimelineAndItsEventsHaveTheFirst) {
+TEST(Levels, ANewTimelineAndItsEventsHaveTheProgramsNewest) {
   const Broadcast match;
-  EXPECT_EQ(match.state.level(), 1U);
-  EXPECT_EQ(match.event().level, 1U);
+  EXPECT_EQ(match.state.level(), kLevel);
+  EXPECT_EQ(match.event().level, kLevel);
   const TimelineEntry next = decode_entry(match.state.next_entry(match.state.clock(), {}, {})).value();
   EXPECT_EQ(next.level, std::nullopt);
   EXPECT_EQ(next.restated, "");
@@ -109,15 +109,16 @@ TEST(Levels, ANewTimelineAndItsEventsHaveTheFirst) {
 TEST(Levels, AnEntryOrSnapshotOfALaterOneIsRefusedByName) {
   const Broadcast match;
   EXPECT_THAT(match.state.apply(entry_with_level(match.state, kLevel + 1)).error().message,
-              testing::HasSubstr("level 2, and this program speaks level 1"));
+              testing::HasSubstr("level 3, and this program speaks level 2"));
   EXPECT_THAT(State::from_snapshot(seal(codec::encode(State::Data{.level = kLevel + 1}))).error().message,
-              testing::HasSubstr("level 2, and this program speaks level 1"));
+              testing::HasSubstr("level 3, and this program speaks level 2"));
 }
 
 TEST(Levels, OnlyRise) {
   const Broadcast match;
   EXPECT_FALSE(match.state.apply(entry_with_level(match.state, 0)));
   EXPECT_FALSE(match.state.apply(entry_with_level(match.state, 1)));
+  EXPECT_FALSE(match.state.apply(entry_with_level(match.state, kLevel)));
 }
 
 }  // namespace

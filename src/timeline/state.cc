@@ -17,16 +17,22 @@ Result<> check_level(Level level) {
               kLevel);
 }
 
+// No node runs by level 0, so any level may follow it.
+Result<> raise_level(State::Data& data, Level level) {
+  if (auto spoken = check_level(level); !spoken) return spoken;
+  if (level <= data.level || (data.level > 0 && level > data.level + 1))
+    return fail("level {} cannot follow {}", level, data.level);
+  data.level = level;
+  data.restated_through.clear();
+  return {};
+}
+
 Result<> apply_level(State::Data& data, const TimelineEntry& entry) {
   if (!entry.restated.empty()) {
     if (auto restated = apply_restatement(data, entry.restated); !restated) return restated;
   }
   if (!entry.level) return {};
-  if (auto spoken = check_level(*entry.level); !spoken) return spoken;
-  if (*entry.level != data.level + 1) return fail("level {} cannot follow {}", *entry.level, data.level);
-  data.level = *entry.level;
-  data.restated_through.clear();
-  return {};
+  return raise_level(data, *entry.level);
 }
 
 // Copies all but the channels.
@@ -64,7 +70,8 @@ Site State::site(std::string_view name) const {
   return site;
 }
 
-std::string State::next_entry(StreamClock clock, WallTime wall_time, std::vector<Change> changes) const {
+std::string State::next_entry(StreamClock clock, WallTime wall_time, std::vector<Change> changes,
+                              std::optional<Level> raised) const {
   // Events of the first releases are in history 0, and so are their sessions, which a new name would end.
   const bool names_history =
       history() == 0 && channels().empty() && std::ranges::any_of(changes, [](const Change& change) {
@@ -72,6 +79,7 @@ std::string State::next_entry(StreamClock clock, WallTime wall_time, std::vector
       });
   TimelineEntry entry{position() + 1, chain(), clock, wall_time, std::move(changes), names_history};
   if (level() == 0) add_restatement(*data_, entry);
+  if (raised) entry.level = raised;
   return codec::encode(entry);
 }
 
@@ -106,6 +114,11 @@ Result<State> State::apply(std::string_view encoded_entry) const {
 Result<State> State::preview(StreamClock clock, const Change& change) const {
   Data data = *data_;
   return apply_change(data, {position() + 1, clock}, change).map([&] { return State(std::move(data)); });
+}
+
+Result<State> State::preview(Level raised) const {
+  Data data = *data_;
+  return raise_level(data, raised).map([&] { return State(std::move(data)); });
 }
 
 State State::only(std::string_view channel) const {

@@ -98,11 +98,13 @@ class State {
   const Event* event(std::string_view channel, EventId id) const;
 
   // The encoded entry that would follow this state.
-  std::string next_entry(StreamClock clock, WallTime wall_time, std::vector<Change> changes) const;
+  std::string next_entry(StreamClock clock, WallTime wall_time, std::vector<Change> changes,
+                         std::optional<Level> raised = {}) const;
   // The state after an encoded entry. Refuses one that is out of place, forked or breaks a rule in entry.h.
   Result<State> apply(std::string_view encoded_entry) const;
   // This state as it will be once the next entry has made `change`, for deciding on further changes.
   Result<State> preview(StreamClock clock, const Change& change) const;
+  Result<State> preview(Level raised) const;
   // This state without its other channels. A change concerns one channel at most, so it can be previewed on
   // this at a cost that does not grow with their number.
   State only(std::string_view channel) const;

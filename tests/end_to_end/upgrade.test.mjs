@@ -204,7 +204,7 @@ test("the folders of 0.4.0 serve what they did, and deny what they did", async (
   assert.equal(await statusFor("--subject banned"), 403);
   assert.equal(await statusFor("--subject fan --sid stolen"), 403);
   assert.equal(await statusFor("--subject fan"), 200);
-  assert.match(await fleet.run("status"), /Level 1\./);
+  assert.match(await fleet.run("status"), /Level 2\./);
   assert.equal(
     (await fleet.status()).nodes.find(({ name }) => name === "edge-0")?.figures.ceiling,
     5_000_000,

@@ -116,6 +116,8 @@ class FactTaker {
     return {Kind::kFailed, "a change of membership has no channel"};
   }
 
+  IngestResult operator()(const RaiseLevel& /*raise*/) { return {Kind::kFailed, "a level has no channel"}; }
+
  private:
   IngestResult settled(IngestResult verdict = {}) {
     note_.active = channel_.now();
@@ -221,7 +223,25 @@ bool falls_under_take_down(const IngestRequest& fact, const ChannelNote& note) {
                              sender.times->done - sender.age + kSlack < note.allowed);
 }
 
+// An entry raises the level ahead of its changes, so all of them are decided at the new one.
+timeline::State at_wanted_level(const timeline::State& state, std::span<const IngestRequest> facts) {
+  for (const IngestRequest& fact : facts) {
+    const auto* raise = std::get_if<RaiseLevel>(&fact.what);
+    if (raise == nullptr) continue;
+    if (auto raised = state.preview(raise->level)) return *std::move(raised);
+  }
+  return state;
+}
+
+IngestResult verdict_on(const RaiseLevel& raise, Level reached) {
+  if (raise.level <= reached) return {};
+  return {Kind::kFailed,
+          fmt::format("the leading origin cannot go from level {} to {}: its program speaks level {}",
+                      reached, raise.level, kLevel)};
+}
+
 IngestResult take_fact(Draft& draft, const IngestRequest& fact) {
+  if (const auto* raise = std::get_if<RaiseLevel>(&fact.what)) return verdict_on(*raise, draft.state.level());
   if (!rests_on_current_settings(fact, draft.state.stored_settings()))
     return {Kind::kFailed, "this origin has yet to hear of the channel's new settings"};
   if (const auto* ceiling = std::get_if<timeline::SetCeiling>(&fact.what))
@@ -270,7 +290,7 @@ void meet_deadline(Draft& draft, const std::string& name) {
 Decision decide(const Ledger& ledger, std::span<const IngestRequest> facts, StreamClock clock,
                 WallTime wall_time, const ClockNote& clocks, const Delays& delays,
                 const WantedWindows& wanted) {
-  Draft draft{ledger.notes(), clock, ledger.state(), clocks, delays, wall_time};
+  Draft draft{ledger.notes(), clock, at_wanted_level(ledger.state(), facts), clocks, delays, wall_time};
   Decision decision;
   for (const IngestRequest& fact : facts) {
     // An event's rewind window cannot grow once it has ended.
@@ -305,8 +325,10 @@ Decision decide(const Ledger& ledger, std::span<const IngestRequest> facts, Stre
     draft.add(std::move(change));
 
   const auto deadline = ledger.next_deadline();
-  if (!draft.changes.empty() || !is_empty(draft.edits) || (deadline && *deadline <= clock)) {
-    decision.record = {ledger.state().next_entry(clock, wall_time, std::move(draft.changes)),
+  const auto new_level =
+      draft.state.level() > ledger.state().level() ? std::optional(draft.state.level()) : std::nullopt;
+  if (new_level || !draft.changes.empty() || !is_empty(draft.edits) || (deadline && *deadline <= clock)) {
+    decision.record = {ledger.state().next_entry(clock, wall_time, std::move(draft.changes), new_level),
                        encode_notes(draft.edits), clocks};
   }
   decision.notices = std::move(draft.notices);

@@ -1,4 +1,4 @@
-// Origins that start on journals from before levels reach the first one before they decide anything.
+// Origins that start on journals from before levels reach their program's before they decide anything.
 #include <gmock/gmock.h>
 
 #include "ingest/ledger/ledger.h"
@@ -11,14 +11,16 @@ namespace {
 
 class FirstLevel : public testing::Test, public Trio {
  protected:
-  void leave_journals_with(int channels) {
+  void leave_journals_with(int channels, Level level = 0) {
     timeline::Broadcast match;
     for (int round = 0; round < 10; ++round) match.publish_round();
     match.commit({timeline::EndEvent{}});
-    timeline::State::Data data{
-        .position = match.state.position(), .chain = match.state.chain(), .clock = match.state.clock()};
+    timeline::State::Data data{.position = match.state.position(),
+                               .chain = match.state.chain(),
+                               .clock = match.state.clock(),
+                               .level = level};
     timeline::Event event = match.event();
-    event.level = 0;
+    event.level = level;
     for (int at = 0; at < channels; ++at) {
       event.channel = fmt::format("earlier-{}", at);
       data.channels[event.channel] = std::make_shared<timeline::Channel>(
@@ -36,7 +38,7 @@ TEST_F(FirstLevel, IsReachedThoughNothingIsUploaded) {
   leave_journals_with(0);
   ASSERT_TRUE(form());
   world.run_for(3s);
-  for (std::size_t at = 0; at < kOrigins; ++at) EXPECT_EQ(origin(at).state().level(), 1U);
+  for (std::size_t at = 0; at < kOrigins; ++at) EXPECT_EQ(origin(at).state().level(), kLevel);
 }
 
 TEST_F(FirstLevel, IsThatOfAnEventWhoseUploadsComeDuringTheRestatement) {
@@ -45,7 +47,48 @@ TEST_F(FirstLevel, IsThatOfAnEventWhoseUploadsComeDuringTheRestatement) {
   ASSERT_TRUE(form());
   ASSERT_EQ(origin(0).state().level(), 0U);
   ASSERT_LT(keep_publishing(0, 1s), 1h);
-  EXPECT_EQ(origin(0).state().channel("match")->newest().level, 1U);
+  EXPECT_EQ(origin(0).state().channel("match")->newest().level, kLevel);
+}
+
+class LaterLevel : public FirstLevel {
+ protected:
+  Result<std::string> raise_at(std::size_t at, const std::string& level) {
+    std::optional<Result<std::string>> outcome;
+    origin(at).command({"raise-level", {{"level", level}}},
+                       [&](Result<std::string> reply) { outcome = std::move(reply); });
+    world.run_for(2s);
+    return outcome.value();
+  }
+};
+
+TEST_F(LaterLevel, ComesOnlyByAnOrderAndLeavesAnOpenEventItsOwn) {
+  leave_journals_with(1, kLevel - 1);
+  ASSERT_TRUE(form());
+  ASSERT_LT(keep_publishing(0, 2s), 1h);
+  EXPECT_EQ(origin(0).state().level(), kLevel - 1);
+  const std::size_t follower = (leader() + 1) % kOrigins;
+  for (int repeat = 0; repeat < 2; ++repeat) EXPECT_TRUE(raise_at(follower, std::to_string(kLevel)));
+  ASSERT_LT(keep_publishing(0, 2s), 1h);
+  for (std::size_t at = 0; at < kOrigins; ++at) {
+    EXPECT_EQ(origin(at).state().level(), kLevel);
+    EXPECT_EQ(origin(at).state().channel("match")->newest().level, kLevel - 1);
+  }
+}
+
+TEST_F(LaterLevel, IsRefusedIfTheLeaderDoesNotSpeakIt) {
+  leave_journals_with(1, kLevel - 1);
+  ASSERT_TRUE(form());
+  EXPECT_THAT(raise_at(0, std::to_string(kLevel + 1)).error().message,
+              testing::HasSubstr("its program speaks level"));
+  EXPECT_FALSE(raise_at(0, "two"));
+  EXPECT_EQ(origin(0).state().level(), kLevel - 1);
+}
+
+TEST_F(LaterLevel, IsNotTakenByANewClusterThatWasGivenTheOneBefore) {
+  ASSERT_TRUE(form());
+  EXPECT_TRUE(raise_at(0, std::to_string(kLevel - 1)));
+  ASSERT_LT(keep_publishing(0, 1s), 1h);
+  EXPECT_EQ(origin(0).state().level(), kLevel - 1);
 }
 
 }  // namespace

@@ -4,6 +4,7 @@ import { readFile } from "node:fs/promises";
 
 import { nodesIn } from "./fleet.mjs";
 
+// Calls are signed for the older of the program's two levels.
 const LEVEL = "1";
 
 /**
