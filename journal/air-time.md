@@ -48,6 +48,6 @@ The last also needed the recipe to send no dates, since ffmpeg closes the hole i
 Each slot's log entry has a time more. A slot stores it only where that differs from its date or publication, so now in most undated ones.
 Without push, an uplink that stays slow looks like a pause, and a restart within a backlog takes the time of its upload. The count returns once uploads are on time.
 
-Clips still choose their two cuts by time, and [follow them by placement](ranges.md#which-media). So [`range-runs-over`](bugs/range-runs-over.md) is open.
+Clips still choose their two cuts by time, and [follow them by placement](ranges.md#which-media). [Their ends](bugs/growing-range-shrinks.md) needed a cure of their own.
 
 Entries of earlier releases state no time. `timeline/unstated_air_time` gives them the one that they had.

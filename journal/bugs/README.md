@@ -101,7 +101,7 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [After a restart with another ladder, viewers got gaps for ever](dropped-variant-gets-gaps.md)
 - [One edge of 2,000 crashed](edge-crash.md)
 - [Viewers are sent to an edge that only the nodes can reach](edge-cut-off-from-viewers.md)
-- [A range's playlist can take back its last entry](growing-range-shrinks.md)
+- [A range's playlist could take back its last entry](growing-range-shrinks.md)
 - [When a region returns, every edge calls every returning edge](edges-call-every-returning-edge.md)
 - [With default settings an edge outgrew its memory cap](edge-outgrows-memory-cap.md)
 - [An edge that could fetch no segment stayed ready](edge-without-segments.md)
@@ -364,7 +364,7 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [Playing by time listed what was about to expire](range-about-to-expire.md)
 - [A range that was still to come began too early](range-begins-early.md)
 - [A range lost a segment](range-lacks-a-segment.md)
-- [A range can list segments outside it](range-runs-over.md)
+- [A range could list segments outside it](range-runs-over.md)
 - [Rare untrue replies in rough broadcasts](rare-untrue-replies.md)
 - [Full edges that knew their links stalled with no fault](rated-full-edges-stall.md)
 - [The README's push ended with its origin](readme-push-dies.md)

@@ -1,4 +1,4 @@
-# A range can list segments outside it
+# A range could list segments outside it
 
 **Found by** a second reader (a model) of the tests. The check for broadcasts whose timestamps run on through discontinuities had demanded only that nothing is missing.
 
@@ -23,7 +23,11 @@ Only one seed was among both, so the two rates, 0.65% and 0.35%, may differ by c
 So such a rendition now ends by run time, across any number of tags, and one whose tags come early begins by it. On the same seeds that leaves 1 of the 13, and 6 of the 7.
 It was meant to replace the first fix. Without that, 7 and 32 failed, so both stay.
 
-**What is left** is open, as `range-runs-over`. In seed 11,998 the variants have their tags seconds apart from each other, so the cuts come from different variants, and what one of them may have listed has to stay. The six were not traced.
-The likely cure is to compare the variants' own cuts by run time too, which was not built. The check fails on any surplus, so a sweep of fresh seeds meets this.
+**The rest** showed in about one broadcast in 2,000, and went with [the new rule for a range's end](growing-range-shrinks.md), which replaces both fixes. It had two causes.
 
-Since [held entries are kept from expiring](held-entries-expire.md), seed 11,998 no longer shows it, though nothing was done to mend it. Seeds 20,515, 28,484, 34,323 and 40,376 do, and the test pins the first.
+- **The furthest cut by discontinuity sequence was not the furthest by run time** (seeds 66, 28,484 and 34,323). A variant whose tag came late had already listed more, so renditions ended seconds apart, and the clip stated too early an end.
+  Now the end has the highest sequence and the latest run time of all cuts, and every rendition is listed up to it.
+- **Only a track's own slots could show that its time runs on** (seeds 20,515 and 40,376). At its oldest slot they cannot, so it began too early. Now the other tracks tell of the time before that.
+  If it joined there, only slots that came before its first count, so the answer never changes.
+
+**Test.** `UnevenBroadcasts.ListNothingOutsideARangeThereEither`. The check itself is unchanged.

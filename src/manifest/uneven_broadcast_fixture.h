@@ -63,6 +63,7 @@ class UnevenBroadcast {
     TimeRange range;
     Number expired = 0;
     std::map<TrackId, manifest::Bounds> bounds;
+    std::map<std::pair<TrackId, Number>, std::uint64_t> sequences;
     Master master;
     std::string mpd;
   };
@@ -196,6 +197,11 @@ class UnevenBroadcast {
                   (before.is_closed ? now == before : now.first == before.first && now.next >= before.next),
               fmt::format("track {} listed {}-{}, and then {}-{}", id, before.first, before.next, now.first,
                           now.next));
+      for (Number number = now.first; number < now.next; ++number) {
+        const std::uint64_t sequence = part->event.tracks[id]->at(number).place().discontinuity_sequence;
+        if (watched.sequences.try_emplace({id, number}, sequence).first->second != sequence)
+          require(false, fmt::format("track {} has moved {} across a discontinuity", id, number));
+      }
       if (!is_over) continue;
       require(!part || now.is_closed || event().ended, "a range is over, and its playlist goes on");
       check_media(*clip, range, id, now);

@@ -3,7 +3,6 @@
 #include <random>
 
 #include "manifest/uneven_broadcast_fixture.h"
-#include "support/known_issue.h"
 #include "support/seeds.h"
 
 namespace tidewave::timeline {
@@ -29,15 +28,6 @@ int play(std::uint64_t seed, Options options = {}) {
   return replays;
 }
 
-std::string fault_of(std::uint64_t seed, Options options) {
-  try {
-    play_or_throw(seed, options);
-    return "";
-  } catch (const std::logic_error& error) {
-    return fmt::format("seed {}: {}", seed, error.what());
-  }
-}
-
 TEST(UnevenBroadcasts, GiveSoundPlaylistsAndMpdsForAnyRange) {
   int replays = 0;
   for (const std::uint64_t seed : seeds(100)) replays += play(seed);
@@ -52,25 +42,18 @@ TEST(UnevenBroadcasts, DoSoTooWhereTimestampsRunOnThroughDiscontinuities) {
   for (const std::uint64_t seed : seeds(100)) play(seed, {.runs_on = true});
 }
 
+TEST(UnevenBroadcasts, DoSoThereFromEntriesThatStateNoTimes) {
+  for (const std::uint64_t seed : seeds(100)) play(seed, {.runs_on = true, .states_times = false});
+}
+
 TEST(UnevenBroadcasts, ListNothingOutsideARangeThereEither) {
-  std::string faults;
-  for (std::uint64_t seed = 1; seed <= 100; ++seed)
-    faults += fault_of(seed, {.runs_on = true, .states_times = false});
-  for (const std::uint64_t seed : {2100, 10667, 10676, 11468, 11998, 20515})
-    faults += fault_of(seed, {.runs_on = true});
-  EXPECT_KNOWN_ISSUE("range-runs-over", faults, /*wanted=*/"",
-                     /*today=*/
-                     "seed 66: track 3 lists 57-61, which is wrong of 59\n"
-                     "seed 20515: track 2 lists 43-47, which is wrong of 44\n");
+  play(101049, {.runs_on = true, .states_times = false});
+  for (const std::uint64_t seed : {2100, 10667, 10676, 11468, 11998, 20515, 28484, 34323, 40376})
+    play(seed, {.runs_on = true});
 }
 
 TEST(UnevenBroadcasts, NeverTakeAnEntryBackFromAGrowingRange) {
-  std::string faults;
-  for (const std::uint64_t seed : {20239, 24471}) faults += fault_of(seed, {.runs_on = true});
-  EXPECT_KNOWN_ISSUE("growing-range-shrinks", faults, /*wanted=*/"",
-                     /*today=*/
-                     "seed 20239: track 2 listed 2-19, and then 2-18\n"
-                     "seed 24471: track 4 listed 44-80, and then 44-79\n");
+  for (const std::uint64_t seed : {20239, 24471, 44205, 46197}) play(seed, {.runs_on = true});
 }
 
 TEST(UnevenBroadcasts, KeepTheLastEntryOfARangesSound) {

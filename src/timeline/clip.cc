@@ -65,18 +65,26 @@ class ClipFinder {
       end = ends.emplace_back(cut_at({start->track}, start->number, true));
     clip.times = {start->time, end.time};
     if (closing) {
-      for (TrackId id = 0; std::size_t{id} < event_.tracks.size(); ++id)
-        end = after_those_listed(end, id, clip.tracks[id].first, closing->position);
+      for (TrackId id = 0; std::size_t{id} < event_.tracks.size(); ++id) {
+        if (const auto further = after_those_listed(end, id, clip.tracks[id].first, closing->position))
+          end = ends.emplace_back(*further);
+      }
+      end = as_late_as_all(end, ends);
       clip.until = end.place;
     }
     for (TrackId id = 0; std::size_t{id} < event_.tracks.size(); ++id) {
-      end_at(closing ? closing_cut_in(id, end) : end, closing.has_value(), id, clip.tracks[id]);
-      if (closing || !event_.ended) {
-        end_short_of_break(*start, end, id, clip);
-        end_by_run_time(ends, id, clip.tracks[id]);
+      Clip::Numbers& numbers = clip.tracks[id];
+      note_moved(*start, false, id, numbers);
+      for (const Cut& cut : ends) extend_to(cut, id, numbers);
+      if (closing) {
+        close_at(closing_cut_in(id, end), id, numbers);
+      } else {
+        extend_by_own_times(id, numbers);
       }
-      note_moved(*start, false, id, clip.tracks[id]);
-      if (closing) note_moved(end, true, id, clip.tracks[id]);
+      if (numbers.next >= numbers.first + kMostInRange)
+        numbers.next = numbers.settled_by = numbers.first + kMostInRange;
+      numbers.moved.erase(numbers.moved.lower_bound(numbers.next), numbers.moved.end());
+      if (closing) note_moved(end, true, id, numbers);
     }
     return slots_.has_missed() ? std::nullopt : std::optional(std::move(clip));
   }
@@ -91,13 +99,22 @@ class ClipFinder {
     MediaPlace place;
     Position position = 0;  // From which it counts.
     WallTime time;
+    bool has_left_slot = false;  // Only its place tells where it is.
 
     bool is_level_with(const Slot& slot) const {
+      if (has_left_slot) return false;
       Placement other = slot.placement;
       // With no start, only their numbers relate them.
-      if (other.start == 0s && placement.start == 0s)
-        other.discontinuity_sequence = placement.discontinuity_sequence;
-      return placement.is_level_with(other);
+      const bool has_no_start = other.start == 0s && placement.start == 0s;
+      if (has_no_start) other.discontinuity_sequence = placement.discontinuity_sequence;
+      // A level track may have had the discontinuity at an earlier number.
+      return placement.is_level_with(other) && (has_no_start || !is_at_break());
+    }
+    bool is_at_break() const { return place.time == Duration::min(); }
+    Duration run_time() const { return is_at_break() ? placement.start : place.time; }
+    // As its number would tell, for a slot that is too short to tell by time.
+    bool follows(const Slot& slot) const {
+      return slot.begins_before(place) || (is_level_with(slot) && slot.end_place() <= place);
     }
   };
 
@@ -201,9 +218,24 @@ class ClipFinder {
     return furthest;
   }
 
+  // A lead that had a discontinuity late may have come further by run time than the furthest by sequence.
+  Cut as_late_as_all(const Cut& furthest, const std::vector<Cut>& cuts) {
+    const std::uint64_t sequence = furthest.place.discontinuity_sequence;
+    Cut end = furthest;
+    for (const Cut& cut : cuts) {
+      if (cut.place.discontinuity_sequence >= sequence ||
+          cut.run_time() <= std::max(end.run_time(), furthest.run_time() + kFewFramesApart) ||
+          !has_one_axis(furthest.track, cut.place.discontinuity_sequence, furthest.number))
+        continue;
+      end.place = {furthest.is_at_break() ? sequence - 1 : sequence, cut.run_time()};
+      end.has_left_slot = true;
+    }
+    return end;
+  }
+
   // While a range is on air, a track that is ahead of the leads goes by its own times. The leads may then
   // give that media a time beyond the range, but what has been listed stays.
-  Cut after_those_listed(const Cut& cut, TrackId id, Number first, Position before) {
+  std::optional<Cut> after_those_listed(const Cut& cut, TrackId id, Number first, Position before) {
     const Number beyond = std::max(first, first_beyond(closing_cut_in(id, cut), id));
     const auto came_early = [&](const Slot& slot) {
       return slot.position < before && slot.end_time() < surely_within(range_);
@@ -211,7 +243,7 @@ class ClipFinder {
     Number next = beyond;
     while (next < event_.tracks[id]->next && !slots_.has_missed() && came_early(slots_.at(id, next))) ++next;
     if (next > beyond) next = std::min(next, first_reaching(id, first, surely_within(range_)).value_or(next));
-    return next > beyond ? cut_at({id}, next - 1, true) : cut;
+    return next > beyond ? std::optional(cut_at({id}, next - 1, true)) : std::nullopt;
   }
 
   Number search_near(const Cut& cut, TrackId id, const std::function<bool(const Slot&)>& is_beyond) {
@@ -228,7 +260,7 @@ class ClipFinder {
     const Number oldest = event_.oldest_number(id);
     const Number next = event_.tracks[id]->next;
     const bool is_level =
-        id == cut.track ||
+        (id == cut.track && !cut.has_left_slot) ||
         (oldest < next && cut.is_level_with(slots_.at(id, std::clamp(cut.number, oldest, next - 1))));
     if (!is_level) return std::nullopt;
     return std::clamp(cut.number + (cut.is_after ? 1 : 0), oldest, next);
@@ -236,13 +268,13 @@ class ClipFinder {
 
   Number first_beyond(const Cut& cut, TrackId id) {
     if (const std::optional<Number> level = level_number(cut, id)) return *level;
-    return search_near(cut, id, [&](const Slot& slot) { return !slot.begins_before(cut.place); });
+    return search_near(cut, id, [&](const Slot& slot) { return !cut.follows(slot); });
   }
 
   // A track may run on through a discontinuity that it has at another time than the leads, as where a clear
   // lead ends. If the cut lies between the two, this is the number that the track's tag stands before.
   std::optional<Number> break_beside(const Cut& cut, TrackId id) {
-    if (cut.place.time == Duration::min() || level_number(cut, id)) return std::nullopt;
+    if (cut.is_at_break() || level_number(cut, id)) return std::nullopt;
     const Number number = search_near(cut, id, [&](const Slot& slot) { return slot.reaches(cut.place); });
     if (number <= event_.oldest_number(id) || number >= event_.tracks[id]->next) return std::nullopt;
     const Slot& before = slots_.at(id, number - 1);
@@ -273,76 +305,99 @@ class ClipFinder {
     return cut;
   }
 
-  // A cut at a discontinuity has no timestamp. This is where the leads' media ends before it.
-  Cut with_timestamp(const Cut& end, const Cut& start, const Clip& clip) {
-    if (end.place.time != Duration::min()) return end;
-    return furthest_of(cuts_reached(clip,
-                                    end.number > clip.tracks[end.track].first
-                                        ? cut_at({end.track}, end.number - 1, true)
-                                        : cut_at({start.track}, start.number, true),
-                                    end.position));
-  }
-
-  // If both cuts lie between the leads' tag and the track's later one, it had listed nothing until that came.
-  // So there its end can move back as its beginning did.
-  void end_short_of_break(const Cut& start, const Cut& end, TrackId id, Clip& clip) {
-    const std::optional<Number> tag = break_beside(start, id);
-    if (!tag || slots_.at(id, *tag).place().discontinuity_sequence != start.place.discontinuity_sequence)
-      return;
-    const Cut last = with_timestamp(end, start, clip);
-    if (break_beside(last, id) != tag) return;
-    Clip::Numbers& numbers = clip.tracks[id];
-    const Number by_own_times = first_reaching(id, numbers.first, surely_within(range_)).value_or(kNoEnd);
-    numbers.next = std::min(numbers.next, std::max(first_beyond(cut_in(id, last), id), by_own_times));
-  }
-
   // Whether the track's run time goes on unbroken from that discontinuity sequence up to this number.
-  bool has_one_axis(TrackId id, std::uint64_t sequence, Number number) {
+  // None: it does as far back as the track goes.
+  std::optional<bool> shows_one_axis(TrackId id, std::uint64_t sequence, Number number) {
     const Duration end = slots_.at(id, number).place().time;
-    for (; number > event_.oldest_number(id) && !slots_.has_missed(); --number) {
+    for (; !slots_.has_missed(); --number) {
       const MediaPlace place = slots_.at(id, number).place();
       if (place.discontinuity_sequence <= sequence) return true;
+      if (number == event_.oldest_number(id)) return std::nullopt;
       const Slot& before = slots_.at(id, number - 1);
       const Duration step = slots_.at(id, number).breaks ? place.time - before.end_place().time : 0s;
       if (end - place.time > 2 * kMostRenditionLag || place.time <= before.place().time ||
           std::chrono::abs(step) > kFewFramesApart)
-        return false;
+        break;
     }
-    return slots_.at(id, number).place().discontinuity_sequence <= sequence;
+    return false;
+  }
+
+  // The other tracks tell of the time before its oldest slot. If it joined there, only their earlier slots
+  // count, so that the answer never changes.
+  bool has_one_axis(TrackId id, std::uint64_t sequence, Number number) {
+    if (const std::optional<bool> shown = shows_one_axis(id, sequence, number)) return *shown;
+    const Cut first = cut_at({id}, event_.oldest_number(id), false);
+    const StreamClock added = slots_.at(id, first.number).added;
+    const MediaPlace near{first.place.discontinuity_sequence, first.place.time - kMostRenditionLag};
+    for (TrackId other = 0; std::size_t{other} < event_.tracks.size(); ++other) {
+      const Number witness =
+          search_near(first, other, [&](const Slot& slot) { return slot.place() >= near; });
+      if (witness == event_.tracks[other]->next || shows_one_axis(other, sequence, witness) != true) continue;
+      const bool has_expired =
+          event_.expired_until != WallTime() &&
+          added < slots_.at(other, event_.oldest_number(other)).added + kMostRenditionLag;
+      if (has_expired || slots_.at(other, witness).position < first.position) return true;
+    }
+    return false;
   }
 
   // Whether the slot lies after the cut by run time, though its track has yet to have the lead's
   // discontinuity.
   bool has_run_past(const Slot& slot, const Cut& cut) {
     const std::uint64_t own = slot.place().discontinuity_sequence;
-    const Duration time = cut.place.time == Duration::min() ? cut.placement.start : cut.place.time;
-    return own < cut.place.discontinuity_sequence && !slot.begins_before({own, time}) &&
+    return own < cut.place.discontinuity_sequence && !slot.begins_before({own, cut.run_time()}) &&
            has_one_axis(cut.track, own, cut.number);
   }
 
-  // A track whose discontinuities come later than the leads' ends by run time. It keeps what it may have
-  // listed by any of the cuts, or by its own times.
-  void end_by_run_time(const std::vector<Cut>& cuts, TrackId id, Clip::Numbers& numbers) {
-    const auto is_past_any = [&](const Cut& cut) {
-      return has_run_past(slots_.at(id, numbers.next - 1), cut);
-    };
-    if (numbers.next == numbers.first || std::ranges::none_of(cuts, is_past_any)) return;
-    Number next = first_reaching(id, numbers.first, surely_within(range_)).value_or(kNoEnd);
-    for (const Cut& cut : cuts) {
-      const Number beyond = first_beyond(closing_cut_in(id, cut), id);
-      const Number past = search_near(cut, id, [&](const Slot& slot) {
-        return !slot.begins_before(cut.place) || has_run_past(slot, cut);
-      });
-      const bool has_run_over = past < beyond && has_run_past(slots_.at(id, past), cut);
-      next = std::max(next, has_run_over ? past : beyond);
+  // For a slot that its discontinuity sequence puts before the cut. Later slots never change the answer, and
+  // a slot that is not after one cut of a lead is after none of its later ones.
+  bool lies_after(const Cut& cut, TrackId id, Number number, const Clip::Numbers& numbers) {
+    Slot slot = slots_.at(id, number);
+    if (slot.end_time() < surely_within(range_)) return false;
+    if (const auto moved = numbers.moved.find(number); moved != numbers.moved.end()) {
+      move_to(slot, moved->second);
+      if (!slot.begins_before(cut.place)) return true;
     }
-    numbers.next = std::clamp(next, numbers.first, numbers.next);
+    return has_run_past(slot, cut);
+  }
+
+  // A track's end is the furthest that any of the cuts gives it. Nothing moves it back.
+  void extend_to(const Cut& cut, TrackId id, Clip::Numbers& numbers) {
+    Number next = first_beyond(cut, id);
+    while (next > numbers.next && !slots_.has_missed() && lies_after(cut, id, next - 1, numbers)) --next;
+    numbers.next = std::max(numbers.next, next);
+  }
+
+  // While no lead has reached the range's end.
+  void extend_by_own_times(TrackId id, Clip::Numbers& numbers) {
+    const Number sure =
+        first_reaching(id, numbers.first, surely_within(range_)).value_or(event_.tracks[id]->next);
+    numbers.next = std::max(numbers.next, sure);
+    if (!event_.ended) return;
+    numbers.next = slots_.first_overlapping(id, numbers.next, {range_.end, WallTime::max()})
+                       .value_or(event_.tracks[id]->next);
+  }
+
+  void close_at(const Cut& cut, TrackId id, Clip::Numbers& numbers) {
+    extend_to(cut, id, numbers);
+    const Number published = event_.tracks[id]->next;
+    const std::optional<Number> level = level_number(cut, id);
+    const Number next = first_beyond(cut, id);
+    if (!level && next > numbers.first && leaves_media_to_next(slots_.at(id, next - 1), cut.place)) {
+      if (next < published) numbers.settled_by = next + 1;
+      if (next < published && numbers.next == next && !slots_.at(id, next).breaks) ++numbers.next;
+    } else if (next < published || has_reached(cut, id)) {
+      const bool is_whole =
+          level ? cut.is_after
+                : next > event_.oldest_number(id) && slots_.at(id, next - 1).reaches(cut.place);
+      numbers.settled_by = is_whole ? next : std::min(next + 1, published);
+    }
   }
 
   void note_moved(const Cut& cut, bool is_end, TrackId id, Clip::Numbers& numbers) {
     const std::optional<Number> tag = break_beside(cut, id);
     if (!tag) return;
-    const Number next = is_end ? numbers.next : std::min(*tag, numbers.next);
+    const Number next = is_end ? numbers.next : *tag;
     for (Number number = is_end ? std::max(*tag, numbers.first) : numbers.first; number < next; ++number) {
       const MediaPlace place = slots_.at(id, number).place();
       if (place.discontinuity_sequence == cut.place.discontinuity_sequence || slots_.has_missed()) return;
@@ -365,30 +420,7 @@ class ClipFinder {
     const MediaPlace second = slots_.at(cut.track, cut.number).end_place();
     const bool joins_late = first < event_.tracks[id]->next && first == event_.oldest_number(id) &&
                             (level ? first > cut.number : !slots_.at(id, first).begins_before(second));
-    return {.first = first, .joins_late = joins_late};
-  }
-
-  void end_at(const Cut& cut, bool is_final, TrackId id, Clip::Numbers& numbers) {
-    const Number published = event_.tracks[id]->next;
-    const std::optional<Number> level = level_number(cut, id);
-    Number next = first_beyond(cut, id);
-    if (!is_final) {
-      const std::optional<Number> beyond =
-          event_.ended ? slots_.first_overlapping(id, next, {range_.end, WallTime::max()})
-                       : first_reaching(id, numbers.first, surely_within(range_));
-      next = std::max(next, beyond.value_or(published));
-    } else if (!level && next > numbers.first && leaves_media_to_next(slots_.at(id, next - 1), cut.place)) {
-      if (next < published) numbers.settled_by = next + 1;
-      if (next < published && !slots_.at(id, next).breaks) ++next;
-    } else if (next < published || has_reached(cut, id)) {
-      const bool is_whole =
-          level ? cut.is_after
-                : next > event_.oldest_number(id) && slots_.at(id, next - 1).reaches(cut.place);
-      numbers.settled_by = is_whole ? next : std::min(next + 1, published);
-    }
-    numbers.next = std::max(next, numbers.first);
-    if (numbers.next >= numbers.first + kMostInRange)
-      numbers.next = numbers.settled_by = numbers.first + kMostInRange;
+    return {.first = first, .next = first, .joins_late = joins_late};
   }
 
   bool has_reached(const Cut& cut, TrackId id) const {
