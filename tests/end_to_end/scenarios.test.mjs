@@ -13,7 +13,7 @@ import { brokenPromises, rehearse, rehearseWithShare } from "./support/rehearse.
 // A small run takes half a core to a whole one.
 const cores = new CorePool(2);
 // These have over 30 nodes with TLS, and take about two cores. So they play after the others, on four.
-const LARGE = ["night-in-regions", "night-in-regions-short"];
+const LARGE = ["night-in-regions", "night-in-regions-library", "night-in-regions-short"];
 const coresForLarge = new CorePool(4);
 
 const listing = execFileSync(TIDEWAVE, ["rehearse", "--list"], { encoding: "utf8" });

@@ -1,6 +1,10 @@
 #include "audience/client_driver.h"
 
 #include <algorithm>
+#include <optional>
+#include <utility>
+
+#include "base/http.h"
 
 namespace tidewave::audience {
 namespace {
@@ -14,6 +18,7 @@ void ClientDriver::start_viewer(const Viewer& viewer) {
   const Duration now = context_.now();
   edge_ = viewer.edge;
   slow_ = viewer.habit == Habit::kSlowReader;
+  has_library_ = viewer.has_library;
   hops_ = viewer.habit == Habit::kHopper;
   idles_ = viewer.habit == Habit::kIdler;
   if (!idles_ && now < context_.shared.plan.channels[viewer.channel].until) {
@@ -34,7 +39,9 @@ void ClientDriver::step(Duration now) {
   if (!client_) return;
   const Duration until = context_.shared.plan.channels[client_->session().channel()].until;
   if (now >= until) return leave(now);
-  const Duration next = std::min(client_->step(now), until);
+  if (browser_) take_from_library(now);
+  Duration next = std::min(client_->step(now), until);
+  if (browser_) next = std::min(next, browser_->next_step());
   if (next != Client::kNever) context_.wheel.ring_by(id_, next);
 }
 
@@ -48,7 +55,12 @@ void ClientDriver::leave(Duration now) {
   client_.reset();
   player_ = nullptr;
   spares_.clear();
+  hang_up();
+}
+
+void ClientDriver::hang_up() {
   connection_.reset();
+  browser_.reset();
 }
 
 void ClientDriver::connect(std::size_t edge) {
@@ -62,15 +74,49 @@ void ClientDriver::connect(std::size_t edge) {
     spares_.erase(spare);
   }
   if (spares_.size() > kHopperSpares) spares_.erase(spares_.begin());
-  if (!connection_ || !connection_->usable()) {
-    const Plan& plan = context_.shared.plan;
-    const bool resumes =
-        player_ != nullptr && player_->lot() < plan.resumers && player_->session().admitted();
-    connection_ = context_.dialer.dial_viewer(plan.edges[edge].address, slow_, resumes);
+  if (!connection_ || !connection_->usable()) connection_ = dial(edge);
+}
+
+std::unique_ptr<ViewerConnection> ClientDriver::dial(std::size_t edge) {
+  const Plan& plan = context_.shared.plan;
+  const bool resumes = player_ != nullptr && player_->lot() < plan.resumers && player_->session().admitted();
+  return context_.dialer.dial_viewer(plan.edges[edge].address, slow_, resumes);
+}
+
+void ClientDriver::load_with_library(std::string_view target) {
+  if (!browser_) {
+    library::Browser::Ports ports{.now = [this] { return context_.now(); },
+                                  .dial = [this](std::size_t edge) { return dial(edge); },
+                                  .wake = [this] { step(context_.now()); }};
+    browser_ = std::make_unique<library::Browser>(context_.shared, std::move(ports), edge_,
+                                                  std::exchange(backups_, {}), std::move(connection_));
   }
+  browser_->rules().load(context_.now(), target);
+}
+
+void ClientDriver::take_from_library(Duration now) {
+  browser_->step(now);
+  const std::optional<library::Answer> answer = browser_->rules().take_answer();
+  if (!answer) return;
+  Session& session = player_->session();
+  if (answer->head.status == 0) {
+    session.give_up("no site answered. " + browser_->last_failure());
+    return player_->settle(now, Outcome::kBroken);
+  }
+  player_->note_source(now, answer->head.edge);
+  session.on_head(now, answer->head.status, {});
+  session.on_body(now, answer->body);
+  const Outcome outcome = session.on_complete(now);
+  if (outcome == Outcome::kListed) {
+    const auto& entries = session.playlist()->entries;
+    browser_->rules().note_playlist(now, entries.empty() ? 0s : entries.back()->duration,
+                                    session.has_low_latency() ? kPartLength : 0s);
+  }
+  player_->settle(now, outcome);
 }
 
 void ClientDriver::get(std::size_t edge, std::string_view target, std::size_t bytes_per_second) {
+  if (has_library_ && player_->is_served_by_library()) return load_with_library(target);
   if (!connection_ || edge != edge_) connect(edge);
   connection_->send({.target = target, .read_bytes_per_second = bytes_per_second}, *this);
 }
@@ -80,6 +126,8 @@ void ClientDriver::send_copy(std::size_t edge, std::string_view target) {
 }
 
 void ClientDriver::on_head(const net::ReplyHead& head) {
+  if (has_library_)
+    backups_ = http::Response{.headers = Bytes(nullptr, head.headers)}.header("Tidewave-Backups");
   client_->session().on_head(context_.now(), head.status, head.headers);
 }
 

@@ -2,10 +2,12 @@
 #pragma once
 
 #include <memory>
+#include <string>
 #include <vector>
 
 #include "audience/copies.h"
 #include "audience/dialer.h"
+#include "audience/library/browser.h"
 #include "audience/player.h"
 #include "audience/timer_wheel.h"
 
@@ -40,7 +42,7 @@ class ClientDriver final : public Link, private net::ReplyReader {
 
   void get(std::size_t edge, std::string_view target, std::size_t bytes_per_second) override;
   void send_copy(std::size_t edge, std::string_view target) override;
-  void hang_up() override { connection_.reset(); }
+  void hang_up() override;
 
  private:
   void on_head(const net::ReplyHead& head) override;
@@ -49,6 +51,9 @@ class ClientDriver final : public Link, private net::ReplyReader {
   void on_failure(const net::ClientFailure& failure) override;
   void idle(Duration now);
   void connect(std::size_t edge);
+  std::unique_ptr<ViewerConnection> dial(std::size_t edge);
+  void load_with_library(std::string_view target);
+  void take_from_library(Duration now);
 
   DriverContext& context_;
   std::size_t id_;
@@ -57,6 +62,10 @@ class ClientDriver final : public Link, private net::ReplyReader {
   std::unique_ptr<ViewerConnection> connection_;
   std::size_t edge_ = 0;  // Where the connection goes.
   std::vector<std::pair<std::size_t, std::unique_ptr<ViewerConnection>>> spares_;  // By edge, oldest first.
+  std::unique_ptr<library::Browser>
+      browser_;          // It has the connections of an admitted viewer with the library.
+  std::string backups_;  // As its master playlist named them.
+  bool has_library_ = false;
   bool hops_ = false;
   bool idles_ = false;
   bool slow_ = false;

@@ -118,6 +118,8 @@ struct Plan {
   double quitters = 0;
   // The share of the match's viewers who ask for low latency. Rewinders and slow readers never do.
   double low_latency = 0;
+  // The share of viewers with no habit who follow the client library's rules. They are never quitters.
+  double library = 0;
 };
 
 }  // namespace tidewave::audience

@@ -23,6 +23,8 @@ constexpr Duration kRetryPause = 100ms;
 constexpr Duration kShortestRetryAfter = 1s;
 // A viewer who has seen nothing by then would have given up.
 constexpr Duration kLongestStart = 10s;
+// A stall that comes this soon after a site's loss may be of its making.
+constexpr Duration kAfterALoss = 10s;
 
 // Further numbers between 0 and 1 from a viewer's lot, which are independent of it.
 double nth_lot(double lot, int nth) {
@@ -37,7 +39,8 @@ Player::Player(SharedState& shared, Link& link, const Viewer& viewer, Duration n
                nth_lot(viewer.lot, 2) < 0.5 ? Following::kKeepsNewUrl : Following::kAsksOldUrl),
       habit_(viewer.habit),
       lot_(viewer.lot),
-      quits_(nth_lot(viewer.lot, 1) < shared.plan.quitters),
+      has_library_(viewer.has_library),
+      quits_(!has_library_ && nth_lot(viewer.lot, 1) < shared.plan.quitters),
       entrance_(shared.entrance(viewer.edge)) {
   session_.move_to(entrance_);
   round_.fill(viewer.edge);
@@ -68,11 +71,18 @@ void Player::finish(Duration now) {
 
 Duration Player::step(Duration now) {
   watch_buffer(now);
-  if (session_.times_out(now)) settle(now, Outcome::kBroken);
+  if (!is_served_by_library() && session_.times_out(now)) settle(now, Outcome::kBroken);
   if (state_.ended || state_.gave_up) return kNever;
   if (!session_.busy() && now >= state_.resume_at) ask_what_is_due(now);
-  if (session_.busy()) return session_.deadline();
+  if (session_.busy()) return is_served_by_library() ? kNever : session_.deadline();
   return now < state_.resume_at ? state_.resume_at : std::min(segment_due(), state_.reload_at);
+}
+
+void Player::note_source(Duration now, std::size_t edge) {
+  if (edge == session_.edge()) return;
+  watch_buffer(now);
+  if (shared_.is_out(session_.edge(), {session_.asked_at(), now})) state_.edge_lost_at = now;
+  session_.move_to(edge);
 }
 
 void Player::ask_what_is_due(Duration now) {
@@ -170,8 +180,14 @@ void Player::stall(Duration time, std::string_view why) {
   if (std::exchange(state_.stalled, true) || habit_ == Habit::kSlowReader) return;
   if (session_.has_low_latency()) ++shared_.tally.at(time).low_latency_stalls;
   const std::string& failure = session_.last_failure();
+  if (has_library_) {
+    Figures& figures = shared_.tally.at(time);
+    ++figures.library_stalls;
+    figures.library_stalls_in_a_loss += shared_.has_lost_a_site({time - kAfterALoss, time}) ? 1 : 0;
+  }
   session_.report(&Figures::stalls, time,
-                  fmt::format("{} (last failure: {})", why, failure.empty() ? "none" : failure));
+                  fmt::format("{}{} (last failure: {})", has_library_ ? "with the library, " : "", why,
+                              failure.empty() ? "none" : failure));
 }
 
 void Player::settle(Duration now, Outcome outcome) {
@@ -182,6 +198,7 @@ void Player::settle(Duration now, Outcome outcome) {
     case Outcome::kAdmitted:
       state_.admitted_at = session_.asked_at();
       ++shared_.tally.at(now).admissions;
+      shared_.tally.at(now).library_admissions += has_library_ ? 1 : 0;
       shared_.tally.at(now).admitted_at.add(now % 1s);
       shared_.tally.at(now).long_joins += session_.join_redirects() > 1 ? 1 : 0;
       ++site_of(session_.edge()).admissions;
@@ -224,7 +241,11 @@ void Player::on_refused(Duration now) {
   state_.joining = false;
   state_.resume_at = now + std::max(session_.retry_after(), kShortestRetryAfter);
   session_.reset();
-  entrance_ = shared_.another_edge(entrance_);
+  if (has_library_) {
+    state_.resume_at += Duration(shared_.random() % Duration(1s).count());
+  } else {
+    entrance_ = shared_.another_edge(entrance_);
+  }
   session_.move_to(entrance_);
 }
 
@@ -278,7 +299,11 @@ void Player::record_segment(Duration now) {
 
   const Period wait{segment_due(), now};
   const bool edge_stopped = state_.edge_lost_at >= wait.from || shared_.is_out(session_.edge(), wait);
-  (edge_stopped ? figures.stopped_edge_wait : figures.segment_wait).add(now - wait.from);
+  if (has_library_) {
+    (edge_stopped ? figures.library_stopped_edge_wait : figures.library_wait).add(now - wait.from);
+  } else {
+    (edge_stopped ? figures.stopped_edge_wait : figures.segment_wait).add(now - wait.from);
+  }
   if (const Entry& entry = session_.entry(); entry.part && state_.awaited_part && !edge_stopped) {
     const Duration due =
         entry.label.sent - shared_.plan.start - (kPartsInSegment - 1 - *entry.part) * kPartLength;
@@ -294,6 +319,7 @@ void Player::record_segment(Duration now) {
 void Player::on_failure(Duration now, Outcome outcome) {
   if (!session_.admitted() && now > state_.joined_at + kLongestStart) turn_away(now);
   if (++state_.failures_in_a_row > 1) state_.resume_at = now + kRetryPause;
+  if (is_served_by_library()) return;
   if (outcome == Outcome::kError && ++state_.errors_in_a_row < kErrorsBeforeFailover) return;
 
   const bool out = shared_.is_out(session_.edge(), {session_.asked_at(), now});
@@ -321,8 +347,10 @@ void Player::change_edge(Duration now) {
 
 void Player::record_recovery(Duration now) {
   const SiteLoss* loss = std::exchange(state_.loss, nullptr);
-  if (loss != nullptr && habit_ != Habit::kSlowReader)
-    shared_.tally.at(now).recovery.add(now - std::max(loss->period.from, state_.admitted_at));
+  if (loss == nullptr || habit_ == Habit::kSlowReader) return;
+  Figures& figures = shared_.tally.at(now);
+  (has_library_ ? figures.library_recovery : figures.recovery)
+      .add(now - std::max(loss->period.from, state_.admitted_at));
 }
 
 SiteFigures& Player::site_of(std::size_t edge) const {

@@ -8,6 +8,9 @@
 //
 // With a low-latency playlist it acts like hls.js: it starts PART-HOLD-BACK behind the end, fetches each part
 // that is listed, and then asks for a blocking reload.
+//
+// With the client library its buffer and its reloads are the same. Once admitted it neither times out nor
+// changes edge: it only asks again, and its link, which follows the library's rules, does the rest.
 #pragma once
 
 #include <array>
@@ -27,6 +30,7 @@ struct Viewer {
   std::size_t rendition = 0;
   Habit habit = Habit::kNone;
   double lot = 0;  // Between 0 and 1. The viewer joins the surges whose share is higher.
+  bool has_library = false;
 };
 
 class Player final : public Client {
@@ -44,6 +48,9 @@ class Player final : public Client {
   bool ended() const { return state_.ended; }
   bool stalled() const { return state_.stalled; }
   double lot() const { return lot_; }
+  bool is_served_by_library() const { return has_library_ && session_.admitted(); }
+  // The library has its answer from this edge. Call it before `settle`.
+  void note_source(Duration now, std::size_t edge);
 
  private:
   // All that a restart forgets.
@@ -100,6 +107,7 @@ class Player final : public Client {
   Session session_;
   Habit habit_;
   double lot_;
+  bool has_library_;
   bool quits_;
   std::size_t entrance_;                            // Where it asks for the master playlist.
   std::array<std::size_t, kHopperSpares> round_{};  // The edges that a hopper last left, oldest first.

@@ -111,6 +111,30 @@ TEST_F(Play, AQuitterNeverAsksAgainAfterARefusal) {
   EXPECT_EQ(seen.turned_away, 1);
 }
 
+TEST_F(Play, WithTheLibraryComesBackToTheSamePlaceAfterARefusal) {
+  plan_.quitters = 1;
+  const Figures seen = watch(5s, [](Exchange& it) { it.status = it.at < 1s ? 503 : 200; },
+                             {.rendition = 1, .has_library = true});
+  EXPECT_EQ(log_[1].edge, log_[0].edge);
+  EXPECT_GT(log_[1].at, 3s + kLatency);
+  EXPECT_LT(log_[1].at, 4s + kLatency);
+  EXPECT_EQ(seen.library_admissions, 1);
+  EXPECT_EQ(seen.library_wait.count(), seen.segments);
+  EXPECT_EQ(seen.segment_wait.count(), 0);
+}
+
+TEST_F(Play, WithTheLibraryChangesNoEdgeItselfAndHasItsStallsCountedApart) {
+  for (const Duration lost_at : {1s, 30s}) {
+    plan_.site_losses = {{{"other"}, {lost_at, lost_at + 1s}}};
+    const Figures seen = watch(9s, [](Exchange& it) { it.status = it.at < 1s ? 200 : kConnectionRefused; },
+                               {.rendition = 1, .has_library = true});
+    EXPECT_THAT(log_, testing::Each(testing::Field(&Exchange::edge, 0)));
+    EXPECT_EQ(seen.stalls, 1);
+    EXPECT_EQ(seen.library_stalls, 1);
+    EXPECT_EQ(seen.library_stalls_in_a_loss, lost_at == 1s ? 1 : 0);
+  }
+}
+
 TEST_F(Play, AsksARouterFirstAndFollowsItsRedirect) {
   plan_.edges.push_back({"router", {"router", 80}, std::string(kRouters)});
   const Figures seen = watch(5s, [](Exchange& it) {

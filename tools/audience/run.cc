@@ -158,7 +158,8 @@ double connections_per_viewer(const Plan& plan, const Crowd& crowd) {
   for (const Surge& surge : plan.surges) {
     if (surge.kind == Surge::Kind::kStorm) storming = std::max(storming, surge.share);
   }
-  return std::max(1.0, (1 + 2 * storming + kHopperSpares * crowd.habits.hoppers) * kDescriptorsForViewers);
+  return std::max(
+      1.0, (1 + 2 * storming + kHopperSpares * crowd.habits.hoppers + plan.library) * kDescriptorsForViewers);
 }
 
 Result<Tally> play(const Plan& plan, Part part, Population population, const Progress& progress) {

@@ -60,6 +60,11 @@ class Session {
   void on_body(Duration now, std::string_view piece);
   Outcome on_complete(Duration now);
   void on_failure(std::string why) { last_failure_ = std::move(why); }
+  // Ends the request in progress, which its link has dropped.
+  void give_up(std::string why) {
+    asked_ = Asked::kNothing;
+    on_failure(std::move(why));
+  }
   // Says whether the request in progress has now made no progress for too long.
   bool times_out(Duration now);
 

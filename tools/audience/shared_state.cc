@@ -54,6 +54,11 @@ const SiteLoss* SharedState::loss_at(std::size_t edge, Duration now) const {
   return found == plan.site_losses.end() ? nullptr : &*found;
 }
 
+bool SharedState::has_lost_a_site(const Period& period) const {
+  return std::ranges::any_of(plan.site_losses,
+                             [&](const SiteLoss& loss) { return loss.period.overlaps(period); });
+}
+
 bool SharedState::in_surge(Surge::Kind kind, double lot, Duration now) const {
   return std::ranges::any_of(plan.surges, [&](const Surge& surge) {
     return surge.kind == kind && lot < surge.share && surge.period.holds(now);

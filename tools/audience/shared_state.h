@@ -29,6 +29,7 @@ class SharedState {
   bool is_out(std::size_t edge, const Period& period) const;
   // The loss that the edge's site is under, or null.
   const SiteLoss* loss_at(std::size_t edge, Duration now) const;
+  bool has_lost_a_site(const Period& period) const;
   // Whether a surge of this kind is on for the viewer who drew `lot`, between 0 and 1.
   bool in_surge(Surge::Kind kind, double lot, Duration now) const;
 

@@ -64,6 +64,19 @@ struct Figures {
   Histogram admitted_at;  // How far into the second each admission came.
   Histogram refused_at;   // Likewise, each refusal.
 
+  // Of viewers with the client library. These three are part of `admissions` and `stalls`.
+  std::uint64_t library_admissions = 0;
+  std::uint64_t library_stalls = 0;
+  std::uint64_t library_stalls_in_a_loss = 0;  // While a site is lost, or just after. Never excused.
+  // These are part of `requests`: the players' own after the master, and those that the library added.
+  std::uint64_t library_requests = 0;
+  std::uint64_t library_retries = 0;
+  std::uint64_t library_pings = 0;
+  // These are not part of segment_wait, stopped_edge_wait and recovery.
+  Histogram library_wait;
+  Histogram library_stopped_edge_wait;
+  Histogram library_recovery;
+
   void merge(const Figures& other);
 };
 

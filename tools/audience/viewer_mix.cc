@@ -62,16 +62,20 @@ Result<ViewerMix> ViewerMix::make(const Plan& plan, const Crowd& crowd) {
   if (sum(habits) > 1 + 1e-9) return fail("the shares of a crowd's habits add up to more than 1");
   habits[0] = std::max(0.0, 1 - sum(habits));
   mix.habit_ = choice(habits);
+  mix.library_ = plan.library;
   return mix;
 }
 
 Viewer ViewerMix::draw(std::mt19937_64& random) {
   const std::size_t edge = edge_(random);
-  return {.edge = edge,
-          .channel = channel_by_edge_[edge](random),
-          .rendition = rendition_(random),
-          .habit = static_cast<Habit>(habit_(random)),
-          .lot = std::uniform_real_distribution<>()(random)};
+  Viewer viewer{.edge = edge,
+                .channel = channel_by_edge_[edge](random),
+                .rendition = rendition_(random),
+                .habit = static_cast<Habit>(habit_(random)),
+                .lot = std::uniform_real_distribution<>()(random)};
+  viewer.has_library =
+      library_ > 0 && viewer.habit == Habit::kNone && std::bernoulli_distribution(library_)(random);
+  return viewer;
 }
 
 }  // namespace tidewave::audience

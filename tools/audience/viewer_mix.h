@@ -25,6 +25,7 @@ class ViewerMix {
   std::vector<Choice> channel_by_edge_;
   Choice rendition_;
   Choice habit_;
+  double library_ = 0;
 };
 
 }  // namespace tidewave::audience

@@ -145,7 +145,7 @@ Result<> play_viewers(const fs::path& plan_file, audience::Part part) {
     const Pulse pulse{.second = second,
                       .viewers = figures.viewers,
                       .mishaps = all - std::exchange(reported, all),
-                      .longest_wait = figures.segment_wait.max()};
+                      .longest_wait = std::max(figures.segment_wait.max(), figures.library_wait.max())};
     return write(STDOUT_FILENO, &pulse, sizeof pulse) == sizeof pulse;
   };
   return config::read_file(plan_file)

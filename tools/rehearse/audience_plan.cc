@@ -173,7 +173,8 @@ audience::Plan audience_plan(const Run& run, const std::vector<StepNodes>& nodes
                       .urls_hold_checksums = run.software == Software::kTidewave,
                       .resumers = scenario.resumers,
                       .quitters = scenario.quitters,
-                      .low_latency = scenario.low_latency};
+                      .low_latency = scenario.low_latency,
+                      .library = scenario.library};
   // For TCP, TLS and the first request. Inside a machine there is no such delay.
   if (scenario.regions > 1 && spans_regions(run, host)) plan.time_to_backup = 3 * scenario.region_round_trip;
   if (scenario.tls) plan.tls_authority = config::secret_path(run.cluster, config::secret::kAuthority);

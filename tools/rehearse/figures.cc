@@ -164,6 +164,20 @@ void add_audience(const Findings& findings, std::map<std::string, double>& all) 
               {"audience_lateness_p99_ms", to_milliseconds(total.lateness.quantile(0.99))}});
 }
 
+void add_library(const Figures& total, std::map<std::string, double>& all) {
+  all.insert({{"library_viewers", total.library_admissions},
+              {"library_stalls", total.library_stalls},
+              {"reference_stalls", total.stalls - total.library_stalls},
+              {"library_retries", total.library_retries},
+              {"library_pings", total.library_pings},
+              {"library_added_requests_percent",
+               100 * ratio(total.library_retries + total.library_pings, total.library_requests)},
+              {"library_viewers_of_lost_sites", total.library_recovery.count()},
+              {"library_lost_site_recovery_p99_ms", to_milliseconds(total.library_recovery.quantile(0.99))},
+              {"library_segment_wait_p999_ms", to_milliseconds(total.library_wait.quantile(0.999))},
+              {"library_stopped_edge_wait_max_ms", to_milliseconds(total.library_stopped_edge_wait.max())}});
+}
+
 void add_usage(const Findings& findings, std::map<std::string, double>& all) {
   for (const RunnerRecord& runner : findings.records.runners) {
     for (const auto& [role, cores] : runner.cores_by_second) {
@@ -179,7 +193,7 @@ void add_usage(const Findings& findings, std::map<std::string, double>& all) {
 }  // namespace
 
 std::vector<Plot> plots(const Findings& findings) {
-  return {
+  std::vector<Plot> all{
       {"Viewers", {line("playing", findings, &Figures::playing), line("demand", findings, &Figures::demand)}},
       {"Stalls and refusals a second",
        {line("refusals", findings, &Figures::refusals), line("stalls", findings, &Figures::stalls)}},
@@ -193,6 +207,11 @@ std::vector<Plot> plots(const Findings& findings) {
         line("failovers", findings, &Figures::failovers)}},
       cores(findings),
       waits("The audience's own lateness, ms", findings, &Figures::lateness)};
+  if (findings.run.scenario.library > 0) {
+    all[1].lines.push_back(line("stalls with the library", findings, &Figures::library_stalls));
+    all.insert(all.begin() + 3, waits("Segment wait with the library, ms", findings, &Figures::library_wait));
+  }
+  return all;
 }
 
 double places_used_percent(const Run& run, double viewers) {
@@ -221,6 +240,7 @@ std::map<std::string, double> figures(const Findings& findings) {
     all["publish_to_edge_overstated_max_ms"] = to_milliseconds(clock->ahead + clock->behind);
   }
   add_audience(findings, all);
+  if (findings.run.scenario.library > 0) add_library(findings.total, all);
   add_usage(findings, all);
   return all;
 }

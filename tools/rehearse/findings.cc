@@ -95,6 +95,9 @@ Findings::Findings(const Run& run, const Records& records)
       healthy_fetches(summarise(records, &OriginRecord::fetches_while_healthy)),
       fetch_bound(loses_a_region(run.scenario) ? kFetchBoundWithoutARegion : kFetchBound) {
   judged = during_seconds([&](const Period& second) { return !excused(second.from); });
+  const std::uint64_t never_excused = total.library_stalls_in_a_loss - judged.library_stalls_in_a_loss;
+  judged.stalls += never_excused;
+  judged.library_stalls += never_excused;
   for (const Delivery& delivery : deliveries) {
     if (excused(delivery.due)) continue;
     longest_publishing = std::max(longest_publishing, delivery.publishing);

@@ -38,7 +38,7 @@ struct Findings {
   const Run& run;
   const Records& records;
   audience::Figures total;
-  audience::Figures judged;  // Without the excused seconds.
+  audience::Figures judged;  // Without the excused seconds, but with all stalls that are never excused.
   std::vector<Delivery> deliveries;
   Duration longest_publishing{};  // Of those that are not excused, as are the next.
   audience::Histogram judged_publish_delay;

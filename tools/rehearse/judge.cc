@@ -118,11 +118,18 @@ Check no_stalls(const Findings& findings) {
   std::string measured =
       fmt::format("{} stalls, {} newcomers turned away", findings.judged.stalls, findings.total.turned_away);
   if (excused > 0) measured += fmt::format(" ({} more stalls beyond the promises)", excused);
-  const audience::Histogram& recovery = findings.judged.recovery;
-  const bool recovered = recovery.quantile(0.99) <= kRecoveryP99;
-  if (recovery.count() > 0) {
+  bool recovered = true;
+  const auto add_recovery = [&](const audience::Histogram& recovery) {
+    recovered &= recovery.quantile(0.99) <= kRecoveryP99;
+    if (recovery.count() == 0) return;
     measured += fmt::format("; 99% of {} viewers who lost their site had a segment from elsewhere in {}",
                             recovery.count(), text_of(recovery.quantile(0.99)));
+  };
+  add_recovery(findings.judged.recovery);
+  if (findings.run.scenario.library > 0) {
+    measured += fmt::format(". The {} viewers with the library had {} of the stalls",
+                            findings.total.library_admissions, findings.judged.library_stalls);
+    add_recovery(findings.total.library_recovery);
   }
   if (!bounded) measured += fmt::format("; {} origin fetches of one segment", findings.fetches.most);
   return {.name = "5. Overload redirects, lowers or refuses, and never stalls a viewer",
@@ -181,21 +188,23 @@ Check admission(const Findings& findings) {
   return check;
 }
 
-Check segment_wait(const Findings& findings, const std::vector<StepReport>& steps) {
-  const Duration overall = findings.judged.segment_wait.quantile(0.999);
+Check segment_wait(const Findings& findings, const std::vector<StepReport>& steps, std::string name,
+                   audience::Histogram Figures::*wait, audience::Histogram Figures::*stopped_edge_wait) {
+  const Duration overall = (findings.judged.*wait).quantile(0.999);
   std::optional<Duration> worst;
   for (const StepReport& step : steps) {
-    if (!findings.excused(step.period.from)) worst = std::max(worst, step.wait_p999);
+    const audience::Histogram during = findings.records.audience.during(step.period).*wait;
+    if (!findings.excused(step.period.from) && during.count() > 0)
+      worst = std::max(worst, std::optional(during.quantile(0.999)));
   }
   std::string measured = "p99.9 " + text_of(overall);
   if (worst) measured += ", in the worst step " + text_of(*worst);
-  if (const auto& apart = findings.judged.stopped_edge_wait; apart.count() > 0) {
+  if (const auto& apart = findings.judged.*stopped_edge_wait; apart.count() > 0) {
     measured += fmt::format("; {} on stopped edges, at most {}", apart.count(), text_of(apart.max()));
   }
-  return {
-      "Segment wait",
-      held_if(std::max(overall, worst.value_or(0s)) < kSegmentWaitP999, findings.judged.segment_wait.count()),
-      measured, "p99.9 under 500 ms"};
+  return {std::move(name),
+          held_if(std::max(overall, worst.value_or(0s)) < kSegmentWaitP999, (findings.judged.*wait).count()),
+          measured, "p99.9 under 500 ms"};
 }
 
 std::vector<Check> viewers_guards(const Findings& findings, const std::vector<StepReport>& steps) {
@@ -205,8 +214,16 @@ std::vector<Check> viewers_guards(const Findings& findings, const std::vector<St
                             {"Bitrate delivered", held_if(bitrate >= kLeastBitrate),
                              fmt::format("{:.1f}% of the mix's", 100 * bitrate), "95%"},
                             {"Start-up", held_if(start_up < kStartUpP99, findings.judged.start_up.count()),
-                             "p99 " + text_of(start_up), "p99 under 2 s"},
-                            segment_wait(findings, steps)};
+                             "p99 " + text_of(start_up), "p99 under 2 s"}};
+  const std::uint64_t with_library = findings.total.library_admissions;
+  if (with_library == 0 || with_library < findings.total.admissions) {
+    guards.push_back(
+        segment_wait(findings, steps, "Segment wait", &Figures::segment_wait, &Figures::stopped_edge_wait));
+  }
+  if (findings.run.scenario.library > 0) {
+    guards.push_back(segment_wait(findings, steps, "Segment wait with the library", &Figures::library_wait,
+                                  &Figures::library_stopped_edge_wait));
+  }
   if (findings.run.scenario.overload) {
     for (Check& guard : guards) guard.state = State::kUnjudged;
   }

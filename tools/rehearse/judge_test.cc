@@ -80,6 +80,30 @@ TEST_F(Judge, NamesTheGuardThatWasMissed) {
   EXPECT_EQ(report().summary, "All five promises held, and one guard was missed: \"Start-up\".");
 }
 
+TEST_F(Judge, NoStepExcusesAStallWithTheLibraryAtALostSite) {
+  run_.scenario.library = 0.5;
+  run_.scenario.steps.push_back({.period = {50s, 55s}, .beyond_promises = true});
+  at(52).stalls = 3;
+  at(52).library_stalls = 2;
+  EXPECT_THAT(broken_promises(), IsEmpty());
+  at(52).library_stalls_in_a_loss = 1;
+  EXPECT_THAT(broken_promises(), ElementsAre(5));
+  EXPECT_THAT(report().promises[4].measured, HasSubstr("with the library had 1 of the stalls"));
+  EXPECT_EQ(report().figures.at("reference_stalls"), 1);
+}
+
+TEST_F(Judge, NeitherKindOfViewerMakesUpForTheOther) {
+  run_.scenario.library = 0.5;
+  at(35).admissions = 2;
+  at(35).library_admissions = 1;
+  at(35).library_wait.add(600ms);
+  EXPECT_THAT(missed_guards(), ElementsAre("Segment wait with the library"));
+  at(35).library_recovery.add(1s, 1000);
+  EXPECT_THAT(broken_promises(), IsEmpty());
+  at(35).recovery.add(11s);
+  EXPECT_THAT(broken_promises(), ElementsAre(5));
+}
+
 TEST_F(Judge, WrongBytesInTheSweepBreakTheFirstPromise) {
   records_.packager->sweep.wrong = 1;
   EXPECT_THAT(broken_promises(), ElementsAre(1));

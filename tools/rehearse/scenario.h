@@ -150,6 +150,7 @@ struct Scenario {
   double resumers = 0;
   double quitters = 0;
   double low_latency = 0;  // Of the match's viewers. With any, the match is chunked CMAF.
+  double library = 0;      // Of the viewers with no habit: they follow the client library's rules.
   std::string arrive_at;   // An edge or a site, at which the whole audience asks first.
 
   // Bounds on the report's figures, by name.

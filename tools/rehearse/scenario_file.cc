@@ -88,6 +88,7 @@ void read_audience(TableReader table, Scenario& scenario) {
   scenario.quitters = table.real("quitters", kShareRange, scenario.quitters);
   scenario.low_latency = table.real("low_latency", kShareRange, scenario.low_latency);
   if (scenario.low_latency > 0) scenario.match_settings["low_latency"] = scenario.send_to_all = true;
+  scenario.library = table.real("library", kShareRange, scenario.library);
   scenario.arrive_at = table.text("arrive_at", scenario.arrive_at);
   read_habits(table, scenario.habits);
   table.finish();

@@ -6,11 +6,12 @@ import { LONG_LAG_MS } from "../../outside/lags.mjs";
 export const PUBLISH = "Publish to listed and fetched";
 export const UPLOAD = "Upload to acknowledgement";
 export const WAIT = "Segment wait";
+const LIBRARY_WAIT = "Segment wait with the library";
 const START_UP = "Start-up";
 const ADMITTED = "Viewers admitted";
 const BITRATE = "Bitrate delivered";
 /** A scenario of overload leaves these unjudged. */
-export const NOT_UNDER_OVERLOAD = [ADMITTED, BITRATE, START_UP, WAIT];
+export const NOT_UNDER_OVERLOAD = [ADMITTED, BITRATE, START_UP, WAIT, LIBRARY_WAIT];
 
 /**
  * Scenarios that miss a timed guard in some runs or in all, or come close to that, with the most that each may
@@ -78,6 +79,7 @@ export function lagToMiss(guard) {
   switch (name) {
     case START_UP:
     case WAIT:
+    case LIBRARY_WAIT:
     case PUBLISH:
     case UPLOAD:
       return /too late/.test(measured) ? Infinity : measuredMs(guard) - longestIn(limit);
