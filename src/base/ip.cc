@@ -65,6 +65,10 @@ Result<IpNetwork> IpNetwork::parse(std::string_view text) {
   return network;
 }
 
+std::string IpNetwork::text() const {
+  return fmt::format("{}/{}", first.text(), is_v4() ? bits - kBitsBeforeV4 : bits);
+}
+
 Result<NetworkSet> parse_networks(std::string_view list) {
   NetworkSet networks;
   for (std::string_view word; !(word = take_list_item(list)).empty();) {

@@ -38,6 +38,11 @@ struct IpNetwork {
 
   // "192.0.2.0/24", "2001:db8::/32", or one address.
   static Result<IpNetwork> parse(std::string_view text);
+
+  bool is_v4() const { return bits >= kBitsBeforeV4 && first.is_v4(); }
+  std::string text() const;
+
+  auto operator<=>(const IpNetwork&) const = default;
 };
 
 // "0.0.0.0/0" holds every IPv4 address, and "::/0" every IPv6 address.

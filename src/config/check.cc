@@ -1,6 +1,7 @@
 #include "config/check.h"
 
 #include <set>
+#include <tuple>
 
 #include "base/ip.h"
 #include "config/files.h"
@@ -58,7 +59,7 @@ Result<> check_host(const Cluster& cluster, const std::optional<std::string>& ho
   Result<> outcome = check_machine_tls(cluster).and_then([&] { return check_node_keys(cluster, host); });
   std::set<Role> roles;
   std::set<std::pair<std::string, std::string>> certificates;
-  std::set<std::pair<std::string, std::string>> databases;
+  std::set<std::tuple<Role, std::string, std::string, std::string>> databases;
   for (const NodeConfig& node : cluster.nodes) {
     if (node.joined_cell || (host && node.host != *host)) continue;
     if (outcome && roles.insert(node.role).second) outcome = check_role(cluster, node.role);
@@ -66,10 +67,11 @@ Result<> check_host(const Cluster& cluster, const std::optional<std::string>& ho
     if (outcome && node.tls_port != 0 && certificates.emplace(https.certificate, https.key).second) {
       outcome = check_tls({cluster.resolve(https.certificate), cluster.resolve(https.key)});
     }
-    if (!outcome || node.role != Role::kEdge) continue;
+    if (!outcome || !faces_viewers(node.role)) continue;
     edge::Configuration edge{.name = node.name, .settings = settings_of<edge::Settings>(cluster, node)};
-    if (databases.emplace(edge.settings.country_database, edge.settings.asn_database).second)
-      outcome = read_ip_databases(cluster, edge);
+    const edge::Settings& its = edge.settings;
+    if (databases.emplace(node.role, its.country_database, its.asn_database, its.location_database).second)
+      outcome = (node.role == Role::kEdge ? read_ip_databases : read_routing_data)(cluster, edge);
   }
   return outcome;
 }

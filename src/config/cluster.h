@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -16,6 +17,7 @@
 #include "config/public_key.h"
 #include "edge/cdn/cdn.h"
 #include "overload/routing/directory.h"
+#include "overload/routing/site_networks.h"
 
 namespace tidewave::config {
 
@@ -113,6 +115,9 @@ struct Cluster {
   std::vector<NodeConfig> nodes;
   std::map<std::string, overload::SiteSettings> sites;
   edge::Cdns cdns;
+  // What the sites' `networks_file`s hold, once with_networks() has read them.
+  Bytes packed_networks;
+  std::shared_ptr<const overload::SiteNetworks> networks;
 
   Fleet fleet() const;
   overload::Directory directory() const;

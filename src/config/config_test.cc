@@ -8,6 +8,7 @@
 #include "config/edit.h"
 #include "config/files.h"
 #include "config/schema.h"
+#include "config/sites.h"
 #include "config/stored_settings.h"
 #include "config/units.h"
 #include "edge/settings.h"
@@ -164,6 +165,25 @@ TEST(Config, ACdnNeedsARealKeyAndIsWrittenBackAsItWasRead) {
   EXPECT_EQ(cdn.url, "https://cdn");
   EXPECT_EQ(cdn.share, 1);
   EXPECT_TRUE(cdn.key.accepts("key"));
+}
+
+TEST(Config, ASitesViewersAreWrittenBackAsTheyWereReadAndMistakesAreNamed) {
+  const auto with = [](const std::string& lines) {
+    return parse("c.toml", sample() + "[sites.north]\n" + lines);
+  };
+  const Cluster cluster =
+      with("asns = [64500, 4200000000]\nlocation = [38.7, -9]\nnetworks_file = 'a\\\"b'\nexclusive = true")
+          .value();
+  const overload::SiteSettings expected{
+      .asns = {64500, 4200000000}, .networks_file = "a\\\"b", .location = {{38.7, -9}}, .exclusive = true};
+  EXPECT_EQ(cluster.sites.at("north"), expected);
+  EXPECT_EQ(parse("c.toml", sample() + sites_to_toml(cluster)).value().sites, cluster.sites);
+  for (const char* line : {"asns = 7", "asns = ['AS7']", "asns = [0]", "asns = [-1]", "asns = [4294967297]"})
+    EXPECT_THAT(with(line).error().message, HasSubstr("`asns` must be"));
+  for (const char* line :
+       {"location = [91, 0]", "location = [0]", "location = [nan, 0]", "location = ['a', 0]"})
+    EXPECT_THAT(with(line).error().message, HasSubstr("`location` must be"));
+  EXPECT_THAT(with("exclusive = true").error().message, HasSubstr("nobody could use this site"));
 }
 
 TEST(Config, AHeadingInsideATextIsNoNode) {

@@ -13,6 +13,7 @@
 #include "config/files.h"
 #include "config/folder.h"
 #include "config/host_settings.h"
+#include "config/network_files.h"
 #include "config/node_keys.h"
 #include "config/secrets.h"
 #include "edge/auth/sealer.h"
@@ -25,6 +26,7 @@ using timeline::Edition;
 using ParcelFiles = std::map<std::string, std::string>;  // By name in secrets/.
 
 constexpr std::string_view kParcelContext = "parcel";
+constexpr std::string_view kNetworksParcel = "networks ";  // Its checksum follows.
 constexpr std::string_view kParcelKeyContext = "key of a parcel";
 
 std::uint64_t edition_number_at(std::chrono::system_clock::time_point time) {
@@ -114,6 +116,9 @@ Result<> write_edition(const fs::path& file, const Edition& edition) {
   for (const auto& [name, content] : *secrets)
     files.push_back({secret_path(*next, name), content, Access::kOwner});
   if (edition.rotations > 0) files.push_back({next->resolve(kKeyRotationsFile), rotations});
+  const fs::path networks = next->resolve(kPackedNetworksFile);
+  if (std::error_code error; !networks_in(edition).empty() || fs::exists(networks, error))
+    files.push_back({networks, networks_in(edition)});
   files.push_back({file, edition.text.view()});
   files.push_back({next->resolve(kEditionFile), line});
   return keep_changed_file(*next, held).and_then([&] { return write_files(files); });
@@ -182,6 +187,10 @@ Result<Edition> sign_edition(const Cluster& cluster, std::uint64_t number) {
   const auto keys = NodeKeys::read(cluster);
   if (!admin_token || !keys) return fail(keys ? admin_token.error() : keys.error());
   Edition edition{.number = number, .text = cluster.text, .rotations = key_rotations(cluster)};
+  const auto networks = packed_networks(cluster);
+  if (!networks) return fail(networks.error());
+  if (!networks->empty())
+    edition.parcels[std::string(kNetworksParcel) + revision_of(*networks)] = Bytes(*networks);
   std::map<std::string_view, NodeList> hosts;
   for (const NodeConfig& node : cluster.nodes) {
     if (!node.joined_cell) hosts[node.host].push_back(&node);
@@ -202,6 +211,13 @@ Result<Edition> sign_edition(const Cluster& cluster, std::uint64_t number) {
     }
   }
   return signed_with(std::move(edition), *admin_token);
+}
+
+std::string_view networks_in(const Edition& edition) {
+  for (const auto& [name, parcel] : edition.parcels) {
+    if (name.starts_with(kNetworksParcel)) return parcel.view();
+  }
+  return {};
 }
 
 Edition signed_with(Edition edition, std::string_view admin_token) {

@@ -36,6 +36,9 @@ Result<EditionName> name_edition(const Cluster& cluster, std::uint64_t after = 0
 // The same files always give the same parcels.
 Result<timeline::Edition> sign_edition(const Cluster& cluster, std::uint64_t number);
 
+// What the edition carries of the sites' `networks_file`s, as packed_networks() gave it.
+std::string_view networks_in(const timeline::Edition& edition);
+
 timeline::Edition signed_with(timeline::Edition edition, std::string_view admin_token);
 bool is_signed_by(const timeline::Edition& edition, const PublicKey& admin_key);
 // The one that the folder came with, if `cluster` is still that. Otherwise null.

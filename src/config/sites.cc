@@ -3,6 +3,8 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <cmath>
+#include <sstream>
 
 #include "base/ip.h"
 #include "edge/settings.h"
@@ -18,6 +20,30 @@ std::optional<std::vector<std::string>> read_overflow(TableReader& table, const 
     if (!known.contains(name)) table.reject("overflow", fmt::format(R"(no edge has site = "{}")", name));
   }
   return names;
+}
+
+std::vector<std::uint32_t> read_asns(TableReader& table) {
+  std::vector<std::uint32_t> asns;
+  const toml::node* node = table.find("asns");
+  if (node == nullptr) return asns;
+  if (const toml::array* list = node->as_array()) {
+    for (const toml::node& item : *list)
+      asns.push_back(item.is_integer() ? item.value_or(std::uint32_t{0}) : 0);
+  }
+  if (!node->is_array() || std::ranges::count(asns, 0) > 0)
+    table.reject("asns", "`asns` must be a list of AS numbers from 1 to 4294967295, like [64500, 64501]");
+  return asns;
+}
+
+std::optional<overload::Location> read_location(TableReader& table) {
+  const toml::node* node = table.find("location");
+  if (node == nullptr) return std::nullopt;
+  if (const toml::array* pair = node->as_array(); pair != nullptr && pair->size() == 2) {
+    const overload::Location location{(*pair)[0].value_or(1000.0), (*pair)[1].value_or(1000.0)};
+    if (std::abs(location.latitude) <= 90 && std::abs(location.longitude) <= 180) return location;
+  }
+  table.reject("location", "`location` must be a latitude and a longitude in degrees, like [38.7, -9.1]");
+  return std::nullopt;
 }
 
 bool is_on_one_machine(const Cluster& cluster) {
@@ -76,8 +102,17 @@ void read_sites(TableReader& root, Cluster& cluster) {
     TableReader table = tables.table(name);
     if (!known.contains(name))
       tables.reject(name, fmt::format(R"(no edge has site = "{}"; remove this table, or add one)", name));
-    const auto& site = cluster.sites[name] = {read_url(table, "url"), table.texts("networks"),
-                                              read_overflow(table, known), read_region(table)};
+    const auto& site = cluster.sites[name] = {.url = read_url(table, "url"),
+                                              .networks = table.texts("networks"),
+                                              .overflow = read_overflow(table, known),
+                                              .region = read_region(table),
+                                              .asns = read_asns(table),
+                                              .networks_file = table.text("networks_file", ""),
+                                              .location = read_location(table),
+                                              .exclusive = table.flag("exclusive", false)};
+    if (site.exclusive && site.networks.empty() && site.asns.empty() && site.networks_file.empty())
+      table.reject("exclusive",
+                   "nobody could use this site; give it `asns`, `networks` or a `networks_file`");
     for (const std::string& network : site.networks) {
       const Result<IpNetwork> parsed = IpNetwork::parse(network);
       if (!parsed) table.reject("networks", fmt::format("`networks`: {}", parsed.error().message));
@@ -129,6 +164,12 @@ std::string sites_to_toml(const Cluster& cluster) {
     if (!site.url.empty()) text += fmt::format("url = \"{}\"\n", site.url);
     if (!site.networks.empty()) text += fmt::format("networks = {}\n", list(site.networks));
     if (site.overflow) text += fmt::format("overflow = {}\n", list(*site.overflow));
+    if (!site.asns.empty()) text += fmt::format("asns = [{}]\n", fmt::join(site.asns, ", "));
+    if (!site.networks_file.empty())
+      text += (std::ostringstream() << "networks_file = " << toml::value(site.networks_file) << '\n').str();
+    if (const auto& at = site.location)
+      text += fmt::format("location = [{}, {}]\n", at->latitude, at->longitude);
+    if (site.exclusive) text += "exclusive = true\n";
   }
   return text;
 }

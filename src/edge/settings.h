@@ -16,6 +16,7 @@
 #include "cache/store/spare_memory.h"
 #include "edge/cdn/cdn.h"
 #include "overload/routing/directory.h"
+#include "overload/routing/locator.h"
 #include "timeline/stored_settings.h"
 
 namespace tidewave::edge {
@@ -67,6 +68,9 @@ struct Settings {
   // Shows what viewers experience by ISP. Off for the same reason. Set it to tell one provider's trouble from
   // yours. See journal/viewer-experience.md.
   std::string asn_database;
+  // Sends viewers whom no site lists to the nearest one. Off for the same reason. Set it on the routers of a
+  // fleet that spans countries. See journal/routing-by-isp.md.
+  std::string location_database;
 
   // The defaults for a machine or container with so many bytes.
   static Settings within(double memory) {
@@ -104,7 +108,6 @@ struct Settings {
     visit.text("country_database", country_database,
                "A file in the MaxMind DB format that gives an address's country, such as GeoLite2 Country. "
                "A reload reads it again.");
-    visit.text("asn_database", asn_database, "The same for an address's ISP, such as GeoLite2 ASN.");
     describe_ports(visit);
   }
 
@@ -113,6 +116,12 @@ struct Settings {
     visit.number(
         "loops", loops, {0, 256},
         "Event loops, each on a thread of its own. 0 is one for each core. A change needs a restart.");
+    visit.text(
+        "asn_database", asn_database,
+        "A file in the MaxMind DB format that gives an address's ISP and its AS number, such as GeoLite2 "
+        "ASN. A reload reads it again.");
+    visit.text("location_database", location_database,
+               "The same for an address's latitude and longitude, such as GeoLite2 City.");
     visit.flag("access_log", access_log,
                "Logs each viewer's request, without its signature or query. A change needs a restart.");
     visit.text("trusted_proxies", trusted_proxies,
@@ -242,6 +251,7 @@ struct Configuration {
   // From the two databases. Empty for an address that is not known.
   std::function<std::string_view(const IpAddress&)> country_of = [](const IpAddress&) { return ""; };
   std::function<std::string_view(const IpAddress&)> isp_of = country_of;
+  overload::AddressData addresses;
 
   // For redirects: how this node is called, how many routers share the work, and where viewers can be sent.
   std::string host;

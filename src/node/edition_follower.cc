@@ -1,6 +1,7 @@
 #include "node/edition_follower.h"
 
 #include "config/editions.h"
+#include "config/network_files.h"
 
 namespace tidewave::node {
 namespace {
@@ -13,13 +14,16 @@ constexpr Duration kEditionRetry = 5s;
 
 struct EditionFollower::Loaded {
   // Runs off the loop.
-  static Loaded read(const std::filesystem::path& file, const timeline::SharedEdition& edition) {
+  static Loaded read(const std::filesystem::path& file, const timeline::SharedEdition& edition, Role role) {
     Loaded loaded{.tried = edition ? edition->number : 0,
                   .is_operators = config::is_operators_folder({.file = file})};
     const Result<> installed =
         edition && !loaded.is_operators ? config::install_edition(file, *edition) : Result<>();
     if (!loaded.is_operators) loaded.number = config::last_edition({.file = file}).number;
-    loaded.cluster = installed.and_then([&] { return config::load(file); });
+    loaded.cluster =
+        installed.and_then([&] { return config::load(file); }).and_then([&](config::Cluster cluster) {
+          return with_networks(std::move(cluster), role);
+        });
     loaded.is_applied = edition && loaded.cluster && loaded.cluster->text.view() == edition->text.view();
     if (loaded.is_applied) loaded.number = std::max(loaded.number, edition->number);
     return loaded;
@@ -80,9 +84,9 @@ void EditionFollower::reload(Done done) {
 void EditionFollower::load() {
   look_at_timeline();
   is_loading_ = true;
-  ports_.loop.offload(Scheduler::Lane::kLong, [this, file = file_, edition = newest_,
+  ports_.loop.offload(Scheduler::Lane::kLong, [this, file = file_, edition = newest_, role = ports_.role,
                                                waiting = std::exchange(waiting_, {})]() mutable {
-    return [this, loaded = std::make_shared<Loaded>(Loaded::read(file, edition)),
+    return [this, loaded = std::make_shared<Loaded>(Loaded::read(file, edition, role)),
             waiting = std::move(waiting)] { finish(std::move(*loaded), waiting); };
   });
 }

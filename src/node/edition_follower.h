@@ -17,6 +17,7 @@ class EditionFollower {
     std::function<const timeline::State&()> state;
     // Puts the folder's files in force. `is_applied`: they are the log's, so what needs a restart only waits.
     std::function<Result<>(Result<config::Cluster> loaded, bool is_applied)> use;
+    Role role = Role::kOrigin;
   };
   using Done = std::function<void(const Result<>&)>;
 

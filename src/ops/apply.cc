@@ -7,6 +7,7 @@
 #include "config/files.h"
 #include "config/folder.h"
 #include "config/host_settings.h"
+#include "config/network_files.h"
 #include "config/schema.h"
 #include "net/tls/certificates.h"
 #include "ops/editions.h"
@@ -180,6 +181,7 @@ Result<> report_spread(Orders& orders, const Cluster& cluster, const NodeList& n
 }  // namespace
 
 Result<> apply(const Cluster& cluster, const ApplyOptions& options) {
+  if (const auto networks = packed_networks(cluster); !networks) return nothing_applied(networks.error());
   auto orders = Orders::open(cluster);
   if (!orders) return fail(orders.error());
   const auto editions = read_editions(*orders);
@@ -226,6 +228,10 @@ Result<> show_changes(const Cluster& cluster) {
   } else if (auto printed = print_difference(in_force, cluster.text.view()); !printed) {
     return printed;
   }
+  const auto networks = packed_networks(cluster);
+  if (!networks) return fail(networks.error());
+  if (editions->last && *networks != config::networks_in(*editions->last))
+    say("The sites' networks files differ from those that were applied last.");
   if (const auto before = config::parse(cluster.file, in_force)) name_restarts(*before, cluster);
   const std::string keys = keys_revision(cluster, Role::kEdge);
   const NodeList behind = orders->those_that(

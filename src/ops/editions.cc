@@ -48,6 +48,12 @@ Result<> undoes_nothing_unseen(const config::Cluster& cluster, const timeline::E
   const bool has_same_keys = !mine || std::ranges::equal(mine->parcels, last.parcels, same_name);
   const bool knows_text = revision == cluster.revision || (!own.empty() && revision == own.front().revision);
   if (has_same_keys && knows_text) return {};
+  if (knows_text && config::networks_in(*mine) != config::networks_in(last)) {
+    return fail(
+        "another folder has applied other networks files than this one has. If these should replace them, "
+        "give "
+        "`tidewave apply` --overwrite");
+  }
   return fail(
       "another folder has applied {} that this one lacks. {}, and then give `tidewave apply` --overwrite",
       knows_text ? "keys or certificates" : "settings",

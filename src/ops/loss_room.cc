@@ -11,6 +11,8 @@ using SiteLoads = std::map<std::string, SiteLoad>;
 
 bool may_host(const overload::SiteListing& home, const std::string& name, const overload::SiteListing& host) {
   const auto& overflow = home.settings.overflow;
+  // An ISP's cache takes over only from another that names it.
+  if (host.settings.exclusive && !(overflow && home.settings.exclusive)) return false;
   return (!overflow || std::ranges::count(*overflow, name) > 0) &&
          (!host.settings.url.empty() ||
           std::ranges::any_of(host.edges, &overload::EdgeListing::has_own_name));

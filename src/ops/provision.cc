@@ -9,6 +9,7 @@
 #include "config/editions.h"
 #include "config/files.h"
 #include "config/host_settings.h"
+#include "config/network_files.h"
 #include "config/node_keys.h"
 #include "config/secrets.h"
 #include "edge/auth/jws.h"
@@ -138,6 +139,9 @@ Result<> hand_out_edition(Cluster cluster, const std::map<std::string, Machine>&
                           const std::string& text) {
   cluster.text = Bytes(text);
   cluster.revision = config::revision_of(text);
+  const auto networks = packed_networks(cluster);
+  if (!networks) return fail(networks.error());
+  cluster.packed_networks = Bytes(*networks);
   // Also for the same text, as another may have been put in force without an export since.
   const auto name = name_edition(cluster);
   if (!name) return fail(name.error());
@@ -150,6 +154,8 @@ Result<> hand_out_edition(Cluster cluster, const std::map<std::string, Machine>&
     const fs::path folder = host_folders(cluster) / host;
     if (done && machine.roles.contains(Role::kShield))
       done = config::write_file(folder / config::kSignedEditionFile, *whole);
+    if (done && !networks->empty() && std::ranges::any_of(machine.roles, faces_viewers))
+      done = config::write_file(folder / config::kPackedNetworksFile, *networks);
     if (done) done = config::write_file(folder / config::kEditionFile, name->line());
   }
   return done;

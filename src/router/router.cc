@@ -96,6 +96,12 @@ void Router::configure_workers(const edge::Configuration& configuration) {
 }
 
 void Router::command(const Command& command, CommandDone done) {
+  if (command.name == "route") {
+    const auto given = command.arguments.find("address");
+    const auto address = IpAddress::parse(given == command.arguments.end() ? "" : given->second);
+    if (!address) return done(fail("this needs an IP address"));
+    return done(to_json(balancer_.dispatcher().explain(*address), *address));
+  }
   if (command.name != "drain" && command.name != "undrain") return Node::command(command, std::move(done));
   is_draining_ = command.name == "drain";
   done(is_draining_ ? "draining" : "taking viewers");

@@ -18,7 +18,7 @@ struct Edition {
 
   std::uint64_t number = 0;  // The higher one wins. It follows the operator's clock, and always rises.
   Bytes text;                // Of cluster.toml.
-  // Sets of files for secrets/, each encrypted with a key of its own.
+  // Sets of files for secrets/, each encrypted with a key of its own. And the sites' networks, in the clear.
   std::map<std::string, Bytes> parcels;
   // By node, the name and key of its host's parcel, encrypted with that node's private key.
   std::map<std::string, std::string> parcel_keys;

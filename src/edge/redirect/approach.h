@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "base/ip.h"
 #include "edge/auth/grant.h"
 
 namespace tidewave::edge {
@@ -12,6 +13,7 @@ struct Approach {
   bool secure = false;
   std::string host;     // As in its Host header, without the port. Empty if that is no plain name.
   bool direct = false;  // Nothing shows that a proxy or NAT stands between.
+  IpAddress client;
 };
 
 // A playing viewer's request.

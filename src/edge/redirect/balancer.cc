@@ -29,8 +29,8 @@ overload::Condition condition_of(const Room& room) {
 void Balancer::reconfigure(const Configuration& configuration) {
   id_ = overload::edge_id(configuration.name);
   is_router_ = configuration.site.empty();
-  dispatcher_.reconfigure(configuration.directory,
-                          {configuration.name, configuration.site, configuration.routers});
+  dispatcher_.reconfigure(configuration.directory, {configuration.name, configuration.site,
+                                                    configuration.routers, configuration.addresses});
 }
 
 void Balancer::follow(const overload::PlacesTable& places, Reachability& reachability, std::uint64_t random,
@@ -148,7 +148,7 @@ std::optional<overload::Destination> Balancer::backup_site(const overload::Guest
     const bool fits = to.edge != nullptr
                           ? guest.constraints.allow(*to.edge, to.id)
                           : guest.constraints.secure != true || overload::is_https(to.site->settings.url);
-    if (fits) return to;
+    if (fits && dispatcher_.is_open_to(to.site_name, guest.address.value_or(IpAddress()))) return to;
   }
   return std::nullopt;
 }

@@ -107,7 +107,8 @@ Approach Redirector::approach_of(const http::Request& request) const {
                        !request.header("X-Forwarded-For").empty();
   return {.secure = request.secure || request.secure_at_proxy,
           .host = is_plain_host(host) ? std::string(host) : "",
-          .direct = !proxied && port == (request.secure ? configuration_->tls_port : configuration_->port)};
+          .direct = !proxied && port == (request.secure ? configuration_->tls_port : configuration_->port),
+          .client = request.client};
 }
 
 std::string Redirector::base_url(const overload::Destination& to, const Approach& approach) const {
@@ -176,12 +177,16 @@ void Redirector::note_arrival(Join& join) {
   if (join.grant.is_valid && !std::exchange(join.has_arrived, true)) balancer_.note_arrival();
 }
 
+bool Redirector::is_stranger(const Join& join) const {
+  return !join.stays && !balancer_.dispatcher().is_open_to(configuration_->site, join.client);
+}
+
 std::optional<http::Response> Redirector::send_elsewhere(Join& join, Instant now) {
   if (join.turn_at > now) return std::nullopt;
   const bool has_waited = std::exchange(join.turn_at, std::nullopt).has_value();
   const bool is_router = configuration_->site.empty();
   if (!is_router && join.stays) return std::nullopt;
-  if (!is_router && !has_waited) balancer_.note_turned_away(join.grant.is_valid);
+  if (!is_router && !has_waited && !is_stranger(join)) balancer_.note_turned_away(join.grant.is_valid);
   if (join.grant.hops.size() >= kMostHops) return std::nullopt;
 
   const bool reaches_this_machine =
@@ -270,7 +275,8 @@ overload::Guest Redirector::guest(SessionId session, std::string_view channel,
           .constraints = {.reaches_this_machine = configuration_->site.empty() || approach.direct,
                           .secure = approach.secure ? std::optional(true) : std::nullopt},
           .channel = channel,
-          .max_sites = static_cast<std::size_t>(configuration_->channel(channel).max_sites)};
+          .max_sites = static_cast<std::size_t>(configuration_->channel(channel).max_sites),
+          .address = approach.client};
 }
 
 std::optional<Visit> Redirector::read_visit(const http::Request& request) const {

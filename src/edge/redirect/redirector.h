@@ -52,6 +52,8 @@ class Redirector {
   // The two halves of that. The second depends on the channel's settings.
   Join read_unchecked_join(const http::Request& request, std::string_view channel) const;
   Result<> check_entry(Join& join) const;
+  // Whether this edge's site is exclusive, and meant for other viewers.
+  bool is_stranger(const Join& join) const;
   // Call when it asks for a place. Counts it once, if a redirect brought it.
   void note_arrival(Join& join);
   // Gives the redirect if another edge has room. If that needs a short wait, sets `join.turn_at`: call again

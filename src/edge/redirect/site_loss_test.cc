@@ -251,5 +251,73 @@ TEST_F(SiteLoss, AHostNamesItsGuestsSiteForAsLongAsThatIsLowered) {
   EXPECT_THAT(shield.reports.back().guests_from, ElementsAre("north"));
 }
 
+class ExclusiveSites : public SiteLoss {
+ protected:
+  void reserve_for_isp(const std::vector<std::string>& sites) {
+    for (const std::string& site : sites) {
+      directory[site].settings.networks = {"192.0.2.0/24"};
+      directory[site].settings.exclusive = true;
+    }
+    configure_all();
+  }
+
+  static char redirected_to(const http::Response& reply) {
+    const std::string_view headers = reply.headers.view();
+    return reply.status / 100 == 3 ? host_of(headers.substr(headers.find("http://"))) : '-';
+  }
+
+  const IpAddress member = IpAddress::parse("192.0.2.1").value_or(IpAddress());
+};
+
+TEST_F(ExclusiveSites, AreBackupsOnlyForTheirOwnViewers) {
+  reserve_for_isp({"south", "cape"});
+  for (int i = 0; i < 20; ++i) {
+    EXPECT_EQ(backups(), "gd");
+    EXPECT_THAT(get(kMaster).headers.view(), HasSubstr("Tidewave-Backups: http://g, http://d,"));
+  }
+  client = member;
+  EXPECT_THAT(backups(), AnyOf("eg", "fg", "ge", "gf"));
+}
+
+TEST_F(ExclusiveSites, AreLeftBySteeringOnceAViewerIsAStrangerThere) {
+  std::string url = steering_url();
+  reserve_for_isp({"south"});
+  EXPECT_THAT(steer(url, "backup"), testing::EndsWith(R"("backup"]})"));
+  EXPECT_EQ(host_of(url), 'g');
+}
+
+TEST_F(ExclusiveSites, SendAwayAStrangerWhoCallsThemAndRefuseItIfNoOtherHasRoom) {
+  reserve_for_isp({"north", "south", "cape", "near"});
+  for (int i = 0; i < 20; ++i) EXPECT_EQ(redirected_to(get(kMaster)), 'g');
+  EXPECT_EQ(get(std::string(kMaster) + "?stay").status, 200);
+  cut_off("g");
+  world.run_for(3s);
+  EXPECT_EQ(get(kMaster).status, 503);
+  client = member;
+  EXPECT_EQ(get(kMaster).status, 200);
+}
+
+TEST_F(ExclusiveSites, TakeNoStrangerFromASiteThatIsCutOff) {
+  reserve_for_isp({"south", "cape", "near"});
+  const std::string playlist = home_playlist();
+  cut_off("abc");
+  world.run_for(5s);
+  for (int i = 0; i < 20; ++i) {
+    EXPECT_EQ(redirected_to(get(kMaster)), 'g');
+    EXPECT_EQ(redirected_to(get(playlist)), 'g');
+  }
+}
+
+TEST_F(ExclusiveSites, StandInForEachOtherOnlyForTheirOwnViewers) {
+  directory["north"].settings.overflow = {"south"};
+  const std::string playlist = home_playlist();
+  reserve_for_isp({"north", "south"});
+  cut_off("abc");
+  world.run_for(5s);
+  EXPECT_EQ(redirected_to(get(playlist)), '-');
+  client = member;
+  EXPECT_EQ(redirected_to(get(playlist)), 'e');
+}
+
 }  // namespace
 }  // namespace tidewave::edge

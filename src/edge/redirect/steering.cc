@@ -104,6 +104,8 @@ std::vector<Steering::Way> Steering::site_ways(const http::Request& request, Sel
     const auto listed = configuration.directory->find(request.query(pathway).value_or(configuration.site));
     if (listed == configuration.directory->end()) return Way{.pathway = pathway, .is_down = true};
     const std::string& site = listed->first;
+    // The viewer may have left that ISP's network, or the site may have become exclusive since.
+    if (!balancer_.dispatcher().is_open_to(site, request.client)) return Way{pathway, site, site, true};
     const std::optional<double> vacancy = self.knows_the_fleet ? balancer_.dispatcher().vacancy_of(site) : 0;
     const bool returns =
         pathway == kMain && fraction_of(loop_.random()) < kMostReturning * vacancy.value_or(0);

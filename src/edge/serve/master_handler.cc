@@ -66,6 +66,7 @@ void MasterHandler::admit(PendingRequest& pending, const timeline::State& state,
   if (awaits_range(pending, event, now)) return;
   if (pending.is_pull)
     return pending.where.range ? start_in_range(pending, state, event) : start(pending, &event);
+  if (redirector_.is_stranger(*pending.join)) return send_stranger_away(pending, now);
   pending.session = access_.session_id_for(pending);
   Join& join = *pending.join;
   join.suits_cdn = suits_cdn(pending, event, now);
@@ -238,6 +239,14 @@ void MasterHandler::turn_away(PendingRequest& pending, overload::Limit limit, bo
     pending.join->cdn = steering_.any_cdn(pending.session);
   if (!pending.join->cdn.empty()) return context_.hold_for_admission(pending);
   refuse(pending, limit);
+}
+
+void MasterHandler::send_stranger_away(PendingRequest& pending, Instant now) {
+  if (auto redirect = redirector_.send_elsewhere(*pending.join, now))
+    return context_.answer(pending, *std::move(redirect));
+  if (pending.join->turn_at) return context_.hold_for_admission(pending);
+  context_.answer(pending, error_reply(503, "this site is only for its own networks, and no other has room",
+                                       "Retry-After: 5\r\nConnection: close\r\n"));
 }
 
 void MasterHandler::refuse(PendingRequest& pending, overload::Limit limit) {

@@ -15,13 +15,27 @@ inline bool is_https(std::string_view url) {
   return equal_ignoring_case(url.substr(0, 6), "https:");
 }
 
+// In degrees.
+struct Location {
+  double latitude = 0;
+  double longitude = 0;
+
+  bool operator==(const Location&) const = default;
+};
+
 // One [sites.NAME] table.
 struct SiteSettings {
   std::string url;                    // A name with the addresses of all its edges.
   std::vector<std::string> networks;  // Routers send viewers from these here first.
   // The sites that take its newcomers when it is full, in order. No value: all, by their free places.
   std::optional<std::vector<std::string>> overflow;
-  std::string region;  // Empty if none is set.
+  std::string region;               // Empty if none is set.
+  std::vector<std::uint32_t> asns;  // These two add to `networks`.
+  std::string networks_file;
+  std::optional<Location> location;
+  // Keeps all other viewers away: an ISP's cache got 11 of 60 strangers without it. Off, as the site's room
+  // is then lost to the rest of the fleet. Set it for a site inside an ISP. See journal/routing-by-isp.md.
+  bool exclusive = false;
 
   bool operator==(const SiteSettings&) const = default;
 };

@@ -102,6 +102,7 @@ void Dispatcher::Site::take_over(const Site& before) {
   next.listing = listing;
   next.named = std::move(named);
   next.overflow = std::move(overflow);
+  next.point = point;
   next.is_alive = false;
   next.free = next.vacant = 0;
   next.alive.clear();
@@ -117,7 +118,9 @@ void Dispatcher::Site::take_over(const Site& before) {
 
 void Dispatcher::reconfigure(std::shared_ptr<const Directory> directory, const Self& self) {
   std::map<std::string, Site, std::less<>> sites;
-  NetworkTable<Site*> networks;
+  auto locator = std::make_shared<const Locator>(*directory, self.addresses);
+  if (locator->is_blank()) locator = nullptr;
+  bool has_exclusive_sites = false;
   for (const auto& [name, listing] : *directory) {
     Site& site = sites[name];
     site.name = name;
@@ -131,19 +134,18 @@ void Dispatcher::reconfigure(std::shared_ptr<const Directory> directory, const S
       site.overflow.emplace();
       for (const std::string& other : *listing.settings.overflow) site.overflow->push_back(&sites[other]);
     }
-    if (!self.site.empty()) continue;
-    for (const std::string& text : listing.settings.networks) {
-      if (const auto network = IpNetwork::parse(text)) networks.add(*network, &site);
-    }
+    if (listing.settings.location) site.point.emplace(*listing.settings.location);
+    has_exclusive_sites |= listing.settings.exclusive;
   }
 
-  const std::lock_guard lock(mutex_);
+  const std::scoped_lock lock(mutex_, locator_mutex_);
   for (auto& [name, site] : sites) {
     if (const Site* before = site_named(name)) site.take_over(*before);
   }
   std::swap(directory_, directory);
   std::swap(sites_, sites);
-  std::swap(networks_, networks);
+  std::swap(locator_, locator);
+  has_exclusive_sites_ = has_exclusive_sites;
   const auto own = sites_.find(self.site);
   own_site_ = own == sites_.end() ? nullptr : &own->second;
   routers_ = self.routers;
@@ -167,6 +169,7 @@ void Dispatcher::apply_places(std::uint64_t random) {
     site->alive.clear();
     site->is_alive = false;
   }
+  open_sites_.clear();
   for_viewers_ = {.cursor = for_viewers_.cursor};
   totals_ = {};
 
@@ -186,6 +189,7 @@ void Dispatcher::apply_places(std::uint64_t random) {
     site.vacant /= std::max(1.0, sharing);
     site.turns.resize(2 * site.boost * site.free, 0, now);
     live_sites_.push_back(&site);
+    if (!site.listing->settings.exclusive) open_sites_.push_back(&site);
     totals_ = {totals_.sites + 1, totals_.edges + told.edges.size(), totals_.free + told.free};
   }
   moves_.resize(for_viewers_.total(), 0, now);
@@ -253,50 +257,32 @@ void Dispatcher::update_site(Site& site, const SitePlaces& places) {
 }
 
 Choice Dispatcher::place_newcomer(const Newcomer& newcomer, Instant now) {
+  const Whereabouts viewer = locate(newcomer.address, &Locator::locate);
   const std::lock_guard lock(mutex_);
   // A site's last places are promised by all of its edges at once. Whoever has missed two tries elsewhere.
   if (own_site_ != nullptr && has_missed_twice(newcomer)) {
     const double own_free = std::exchange(own_site_->free, 0);
-    Choice choice = try_sites(newcomer, kLongWait, false, now);
+    Choice choice = try_sites(newcomer, viewer, kLongWait, false, now);
     own_site_->free = own_free;
     if (is_made(choice)) return choice;
   }
   for (const bool late : {false, true}) {
     for (const Duration timeout : {kShortWait, kLongWait}) {
-      if (Choice choice = try_sites(newcomer, timeout, late, now); is_made(choice)) return choice;
+      if (Choice choice = try_sites(newcomer, viewer, timeout, late, now); is_made(choice)) return choice;
     }
   }
-  return newcomer.may_wait_long ? try_sites(newcomer, kWithoutTurn, false, now) : Choice{};
+  return newcomer.may_wait_long ? try_sites(newcomer, viewer, kWithoutTurn, false, now) : Choice{};
 }
 
-// The home site first, and then those to which it overflows.
-Choice Dispatcher::try_sites(const Newcomer& newcomer, Duration timeout, bool late, Instant now) {
-  Site* const* by_address = networks_.find(newcomer.address);
-  Site* home = by_address != nullptr ? *by_address : own_site_;
-  const bool in_order = home != nullptr && home->overflow;
-  std::span<Site* const> others = in_order ? *home->overflow : live_sites_;
-
-  // Every node ranks the sites alike for a channel. An edge's own site already has the channel.
-  std::vector<Site*> ranked;
-  std::span<Site* const> few;
-  if (newcomer.max_sites != 0) {
-    ranked.assign(others.begin(), others.end());
-    if (in_order) ranked.push_back(home);
-    const std::uint64_t channel = Digest::of(newcomer.channel).prefix();
-    std::ranges::sort(ranked, {}, [&](const Site* site) { return rank(channel, site->hash); });
-    others = ranked;
-    few = others.first(std::min(others.size(), newcomer.max_sites));
-  }
-
-  if (home != nullptr && (few.empty() || home == own_site_ || std::ranges::count(few, home) > 0)) {
-    if (Choice choice = try_site(*home, newcomer, timeout, late, now); is_made(choice)) return choice;
-  }
-  if (few.empty() && !in_order) return try_by_weight(others, newcomer, timeout, late, now);
-  if (Choice choice = try_by_weight(few, newcomer, timeout, late, now); is_made(choice)) return choice;
-  for (Site* site : others) {
-    if (Choice choice = try_site(*site, newcomer, timeout, late, now); is_made(choice)) return choice;
-  }
-  return {};
+Choice Dispatcher::try_sites(const Newcomer& newcomer, const Whereabouts& viewer, Duration timeout, bool late,
+                             Instant now) {
+  Choice choice;
+  const auto offer = [&](std::span<Site* const> sites, Reason /*reason*/) {
+    choice = try_by_weight(sites, newcomer, timeout, late, now);
+    return is_made(choice);
+  };
+  offer_in_order(newcomer, viewer, std::ref(offer));
+  return choice;
 }
 
 // Among the sites that could take this newcomer. Nobody can check a site's claim, so its share of the free

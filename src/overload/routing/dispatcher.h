@@ -10,6 +10,9 @@
 // Safe on any thread. Does no I/O and reads no clock.
 #pragma once
 
+#include <atomic>
+#include <boost/container/small_vector.hpp>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -20,6 +23,8 @@
 
 #include "base/ip.h"
 #include "overload/routing/directory.h"
+#include "overload/routing/explanation.h"
+#include "overload/routing/locator.h"
 #include "overload/routing/places.h"
 
 namespace tidewave::overload {
@@ -48,6 +53,7 @@ struct Guest {
   Constraints constraints;
   std::string_view channel;
   std::size_t max_sites = 0;
+  std::optional<IpAddress> address;  // None if the site is sought for all of this edge's viewers.
 };
 
 // Mixes two hashes, so that every node orders the candidates alike for one key.
@@ -75,6 +81,7 @@ class Dispatcher {
     std::string name;
     std::string site;
     std::size_t routers = 0;
+    AddressData addresses;
   };
 
   void reconfigure(std::shared_ptr<const Directory> directory, const Self& self);
@@ -100,8 +107,12 @@ class Dispatcher {
   std::optional<Destination> entrance(std::string_view site, const Guest& guest) const;
   // How viewers are sent to that edge. None for this one.
   std::optional<Destination> way_to(std::string_view site, EdgeId id) const;
-  // By the sites' `networks`, which only a router reads. Empty if none has the address.
+  // The first that is meant for the address. Empty if none is.
   std::string site_for(const IpAddress& address) const;
+  // False if the site is exclusive, and not meant for the address. No call here gives such a site.
+  bool is_open_to(std::string_view site, const IpAddress& address) const;
+  // Takes no place.
+  Explanation explain(const IpAddress& address);
   // The share of its spare places that newcomers may have: 0 when only the reserve is left. None if it is
   // down.
   std::optional<double> vacancy_of(std::string_view site) const;
@@ -162,6 +173,7 @@ class Dispatcher {
     std::uint64_t hash = 0;
     std::vector<Target> named;  // The edges that have names of their own, by rising id. Not this one.
     std::optional<std::vector<Site*>> overflow;
+    std::optional<Point> point;
 
     bool is_alive = false;
     Instant alive_at = Instant::min();
@@ -185,15 +197,29 @@ class Dispatcher {
 
     // What was learnt of it under the last directory. Edges join in a crowd, when its queue must not be lost.
     void take_over(const Site& before);
+    bool is_open_to(const Whereabouts& viewer) const;
   };
+  using SiteList = boost::container::small_vector<Site*, 8>;
+  // Says whether one of these sites has taken the newcomer.
+  using Offer = std::function<bool(std::span<Site* const>, Reason)>;
+
+  // Call these two without the lock.
+  Whereabouts locate(const IpAddress& address, Whereabouts (Locator::*ask)(const IpAddress&) const) const;
+  Whereabouts claims_on(const Guest& guest) const;
+  // Both offer groups of sites, the best first, until one has taken the newcomer.
+  bool offer_in_order(const Newcomer& newcomer, const Whereabouts& viewer, const Offer& offer);
+  static bool offer_by_distance(std::span<Site* const> sites, const std::optional<Point>& from, Reason reason,
+                                const Offer& offer);
 
   const Site* site_named(std::string_view name) const;
   std::optional<Destination> entrance(const Site& site, const Guest& guest) const;
-  std::vector<Destination> hosts_other_than(const Site* home, const Guest& guest, std::size_t count) const;
+  std::vector<Destination> hosts_other_than(const Site* home, const Guest& guest, const Whereabouts& viewer,
+                                            std::size_t count) const;
   void apply_places(std::uint64_t random);
   static void update_boost(Site& site, const SitePlaces& places, Instant now);
   void update_site(Site& site, const SitePlaces& places);
-  Choice try_sites(const Newcomer& newcomer, Duration timeout, bool late, Instant now);
+  Choice try_sites(const Newcomer& newcomer, const Whereabouts& viewer, Duration timeout, bool late,
+                   Instant now);
   std::size_t draw_site(std::span<Site* const> sites, const Newcomer& newcomer, Duration timeout, bool late,
                         Instant now);
   Choice try_by_weight(std::span<Site* const> sites, const Newcomer& newcomer, Duration timeout, bool late,
@@ -203,16 +229,20 @@ class Dispatcher {
   bool can_go_by_name(const Site& site, const Constraints& constraints) const;
   Destination destination(const Site& site, const Target* target) const;
 
+  mutable std::mutex locator_mutex_;        // So that lookups do not hold up the other loops' choices.
+  std::shared_ptr<const Locator> locator_;  // Null if it is blank.
+  std::atomic<bool> has_exclusive_sites_ = false;
+
   mutable std::mutex mutex_;
   std::shared_ptr<const Directory> directory_;
   std::map<std::string, Site, std::less<>> sites_;
-  NetworkTable<Site*> networks_;
   Site* own_site_ = nullptr;
   std::size_t routers_ = 0;
 
   Places places_;
   Instant updated_at_;
   std::vector<Site*> live_sites_;
+  std::vector<Site*> open_sites_;  // Those of them that are not exclusive.
   Totals totals_;
   double cursor_ = 0;
   WeightedEdges for_viewers_;

@@ -17,6 +17,10 @@ double score(double weight, std::uint64_t lot, std::uint64_t candidate) {
 
 }  // namespace
 
+Whereabouts Dispatcher::claims_on(const Guest& guest) const {
+  return guest.address && has_exclusive_sites_ ? locate(*guest.address, &Locator::claims_on) : Whereabouts();
+}
+
 // A site's name outlives each of its edges.
 std::optional<Destination> Dispatcher::entrance(const Site& site, const Guest& guest) const {
   if (can_go_by_name(site, guest.constraints)) return destination(site, nullptr);
@@ -32,14 +36,20 @@ std::optional<Destination> Dispatcher::entrance(const Site& site, const Guest& g
 }
 
 std::vector<Destination> Dispatcher::hosts_other_than(const Site* home, const Guest& guest,
-                                                      std::size_t count) const {
+                                                      const Whereabouts& viewer, std::size_t count) const {
   std::vector<const Site*> sites;
   if (home != nullptr && home->overflow) {
     sites.assign(home->overflow->begin(), home->overflow->end());
   } else {
     for (const auto& [name, site] : sites_) sites.push_back(&site);
   }
-  std::erase_if(sites, [&](const Site* site) { return site == home || site->alive_at == Instant::min(); });
+  // An ISP's caches may stand in for each other. Whoever asks for all viewers checks each one later.
+  const bool is_checked_later =
+      !guest.address && home != nullptr && home->overflow && home->listing->settings.exclusive;
+  std::erase_if(sites, [&](const Site* site) {
+    return site == home || site->alive_at == Instant::min() ||
+           !(is_checked_later || site->is_open_to(viewer));
+  });
   std::vector<std::string_view> regions;  // That the session already relies on.
   if (home != nullptr) regions.push_back(home->listing->settings.region);
 
@@ -80,13 +90,15 @@ std::vector<Destination> Dispatcher::hosts_other_than(const Site* home, const Gu
 }
 
 std::vector<Destination> Dispatcher::backups(const Guest& guest, std::size_t count) const {
+  const Whereabouts viewer = claims_on(guest);
   const std::lock_guard lock(mutex_);
-  return hosts_other_than(own_site_, guest, count);
+  return hosts_other_than(own_site_, guest, viewer, count);
 }
 
 std::vector<Destination> Dispatcher::siblings(const Guest& guest, std::size_t count) const {
+  const Whereabouts viewer = claims_on(guest);
   const std::lock_guard lock(mutex_);
-  if (own_site_ == nullptr) return {};
+  if (own_site_ == nullptr || !own_site_->is_open_to(viewer)) return {};
   std::vector<std::pair<double, const Target*>> drawn;
   for (const Host& host : own_site_->hosts) {
     if (guest.constraints.allow(*host.target.listing, host.target.id))
@@ -106,25 +118,27 @@ const Dispatcher::Site* Dispatcher::site_named(std::string_view name) const {
 }
 
 std::optional<Destination> Dispatcher::entrance(std::string_view site, const Guest& guest) const {
+  const Whereabouts viewer = claims_on(guest);
   const std::lock_guard lock(mutex_);
   const Site* found = site_named(site);
-  return found == nullptr ? std::nullopt : entrance(*found, guest);
+  return found == nullptr || !found->is_open_to(viewer) ? std::nullopt : entrance(*found, guest);
 }
 
 std::optional<Destination> Dispatcher::host_of(std::string_view home, const Guest& guest) const {
+  const Whereabouts viewer = claims_on(guest);
   const std::lock_guard lock(mutex_);
   const Site* site = site_named(home);
+  if (site != nullptr && !site->is_open_to(viewer)) site = nullptr;
   if (site != nullptr && site->is_alive) {
     if (auto at_home = entrance(*site, guest)) return at_home;
   }
-  std::vector<Destination> hosts = hosts_other_than(site, guest, 1);
+  std::vector<Destination> hosts = hosts_other_than(site, guest, viewer, 1);
   return hosts.empty() ? std::nullopt : std::optional(std::move(hosts.front()));
 }
 
 std::string Dispatcher::site_for(const IpAddress& address) const {
-  const std::lock_guard lock(mutex_);
-  Site* const* site = networks_.find(address);
-  return site == nullptr ? "" : std::string((*site)->name);
+  const Whereabouts viewer = locate(address, &Locator::claims_on);
+  return viewer.claims.empty() ? "" : std::string(viewer.claims.front().site);
 }
 
 std::optional<double> Dispatcher::vacancy_of(std::string_view site) const {

@@ -317,5 +317,95 @@ TEST_F(Dispatching, PlayingViewersStayInTheirSiteAndSchemeAndMayUseTheReserve) {
   EXPECT_FALSE(dispatcher_.find(edge_id("a1"), {}));
 }
 
+// An address is 10.ASN.LATITUDE.x, and the sites a, b and c are at latitudes 0, 10 and 20.
+class DispatchingByAddress : public Dispatching {
+ protected:
+  DispatchingByAddress() {
+    for (auto& [name, site] : directory_) site.settings.location = Location{10.0 * (name[0] - 'a'), 0};
+  }
+
+  void start_as(const std::string& name, const std::string& site = "") {
+    start({name,
+           site,
+           1,
+           {.asn_of = [](const IpAddress& address) { return address.bytes[13]; },
+            .location_of =
+                [](const IpAddress& address) {
+                  return Location{static_cast<double>(address.bytes[14]), 0};
+                }}});
+  }
+
+  std::string backups_of(std::string_view address) {
+    std::string sites;
+    for (const Destination& to : dispatcher_.backups({.address = from(address).address}, 2))
+      sites += to.site_name;
+    return sites;
+  }
+};
+
+TEST_F(DispatchingByAddress, WithoutAMatchTheNearestSiteWithRoomIsChosen) {
+  start_as("router");
+  tell({{"a0", 100}, {"b0", 100}, {"c0", 100}});
+  EXPECT_THAT(send(20, from("10.0.2.1")), ElementsAre(Pair("a0", 20)));
+  EXPECT_THAT(send(20, from("10.0.19.1")), ElementsAre(Pair("c0", 20)));
+  Counts between = send(20, from("10.0.15.1"));
+  EXPECT_NEAR(between["b0"], 10, 2);
+  EXPECT_NEAR(between["c0"], 10, 2);
+  tell({{"a0", 1000}, {"b0", 100}, {"c0", 0}});
+  EXPECT_THAT(send(20, from("10.0.19.1")), ElementsAre(Pair("b0", 20)));
+  tell({{"a0", 100}});
+  EXPECT_THAT(send(20, from("10.0.19.1")), ElementsAre(Pair("a0", 20)));
+}
+
+TEST_F(DispatchingByAddress, ANetworkWinsOverAnAsnAndThatOverDistance) {
+  directory_["b"].settings.asns = {7};
+  directory_["c"].settings.networks = {"10.7.0.0/24"};
+  start_as("router");
+  tell({{"a0", 100}, {"b0", 100}, {"c0", 100}});
+  EXPECT_THAT(send(5, from("10.7.0.1")), ElementsAre(Pair("c0", 5)));
+  EXPECT_THAT(send(5, from("10.7.1.1")), ElementsAre(Pair("b0", 5)));
+  tell({{"a0", 100}, {"b0", 100}, {"c0", 0}});
+  EXPECT_THAT(send(5, from("10.7.0.1")), ElementsAre(Pair("b0", 5)));
+  const Explanation told = dispatcher_.explain(from("10.7.0.1").address);
+  EXPECT_THAT(told.sites, ElementsAre("b"));
+  EXPECT_THAT(told.full, ElementsAre("c"));
+}
+
+TEST_F(DispatchingByAddress, AnIspsViewersGetTheNearerOfItsSites) {
+  directory_["a"].settings.asns = directory_["c"].settings.asns = {7};
+  start_as("router");
+  tell({{"a0", 100}, {"b0", 100}, {"c0", 100}});
+  EXPECT_THAT(send(5, from("10.7.8.1")), ElementsAre(Pair("a0", 5)));
+  EXPECT_THAT(send(5, from("10.7.12.1")), ElementsAre(Pair("c0", 5)));
+}
+
+TEST_F(DispatchingByAddress, NoChoiceGivesAStrangerAnExclusiveSite) {
+  directory_["c"].settings.asns = {7};
+  directory_["c"].settings.exclusive = true;
+  directory_["b"].settings.asns = {8};
+  for (const bool is_in_overflow : {false, true}) {
+    if (is_in_overflow) directory_["a"].settings.overflow = directory_["b"].settings.overflow = {"c"};
+    for (const std::string site : {"", "a", "c"}) {
+      start_as(site.empty() ? "router" : site + "0", site);
+      vacant_ = 0;
+      tell({{"a1", 0}, {"b0", 0}, {"c1", 1000}});
+      for (const std::size_t max_sites : {0, 1, 2}) {
+        Newcomer stranger = from("10.8.20.1");
+        stranger.max_sites = max_sites;
+        stranger.may_wait_long = true;
+        EXPECT_THAT(send(5, stranger), ElementsAre(Pair("refused", 5))) << site;
+        stranger.address = from("10.7.20.1").address;
+        EXPECT_THAT(send(5, stranger), ElementsAre(Pair("c1", 5))) << site;
+      }
+      const Guest stranger{.address = from("10.8.20.1").address};
+      EXPECT_FALSE(dispatcher_.entrance("c", stranger));
+      EXPECT_NE(dispatcher_.host_of("c", stranger).value().site_name, "c");
+      EXPECT_THAT(backups_of("10.8.20.1"), testing::Not(testing::HasSubstr("c")));
+      EXPECT_EQ(backups_of("10.7.20.1").find('c') != std::string::npos, site != "c");
+      EXPECT_TRUE(site != "c" || dispatcher_.siblings(stranger, 3).empty());
+    }
+  }
+}
+
 }  // namespace
 }  // namespace tidewave::overload

@@ -34,7 +34,7 @@ export class Fleet {
   }
 
   /** Three origins, two shields, and the sites north and south with two edges each. One node to a host. */
-  async init(program = "tidewave", settings = "") {
+  async init(program = "tidewave", settings = "", tables = "") {
     const group = (/** @type {string} */ range, /** @type {string} */ nodes) =>
       `[[hosts]]\nnames = "${this.net}.{${range}}"\n${nodes}\n`;
     await writeFile(
@@ -43,7 +43,8 @@ export class Fleet {
         group("1..3", "origins = 1") +
         group("4..5", "shields = 1") +
         group("6..7", 'edges = 1\nsites = "north"') +
-        group("8..9", 'edges = 1\nsites = "south"'),
+        group("8..9", 'edges = 1\nsites = "south"') +
+        tables,
     );
     await this.operator.run(`${program} init --dir fleet --hosts hosts.toml`);
   }

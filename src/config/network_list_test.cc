@@ -1,0 +1,73 @@
+#include "config/network_list.h"
+
+#include <gmock/gmock.h>
+
+#include <regex>
+
+#include "config/files.h"
+
+namespace tidewave::config {
+namespace {
+
+std::string networks_of(std::string_view text) {
+  const auto networks = parse_network_list(text);
+  if (!networks) return networks.error().message;
+  std::string all;
+  for (const IpNetwork& network : *networks) all += network.text() + ' ';
+  return all;
+}
+
+// The two daemons wrote these while they had a session with each other.
+std::string daemons_output(std::string_view name) {
+  return read_file(fmt::format("{}/../fuzz/corpus/network_list_fuzz/{}.txt", TIDEWAVE_TEST_DATA, name)).value();
+}
+
+TEST(NetworkList, ReadsWhatBirdAndFrrPrint) {
+  const std::string ipv4 = "172.16.0.0/16 192.0.2.0/24 198.51.100.128/25 203.0.113.0/24 ";
+  const std::map<std::string, std::string> expected{
+      {"bird-2.0.12", ipv4 + "2001:db8:1234:5678:9abc::/80 "},
+      {"bird-2.0.12-all", "172.16.0.0/16 192.0.2.0/24 203.0.113.0/24 "},
+      {"frr-8.4.4", ipv4 + "2001:db8:1234:5678:9abc::/80 2001:db8:ffff::/48 "},
+      {"frr-8.4.4-neighbor", "192.0.2.0/24 198.51.100.128/25 "}};
+  for (const auto& [name, networks] : expected) {
+    EXPECT_EQ(networks_of(daemons_output(name)), networks);
+    EXPECT_EQ(networks_of(std::regex_replace(daemons_output(name), std::regex("\n"), "\r\n")), networks);
+  }
+  EXPECT_EQ(networks_of("BIRD 2.0.12 ready.\n"), "");
+}
+
+TEST(NetworkList, ReadsAnUntidyPlainList) {
+  EXPECT_EQ(networks_of("# Ours\r\n\r\n  192.0.2.0/24\t# Lisbon\r\n2001:DB8::/32\n192.0.2.0/24\n10.0.0.1"),
+            "10.0.0.1/32 192.0.2.0/24 2001:db8::/32 ");
+}
+
+TEST(NetworkList, NamesTheLineOfAMistakeOrOfAnExportThatFailed) {
+  using testing::StartsWith;
+  EXPECT_THAT(networks_of("10.0.0.0/8\n\n10.0.0.0/33\n"), StartsWith(R"(3: "10.0.0.0/33" is not a network)"));
+  EXPECT_THAT(networks_of("10.0.0.0/8 11.0.0.0/8\n"), StartsWith("1: "));
+  EXPECT_THAT(networks_of("10.0.0.0/8\n0.0.0.0/0\n"), StartsWith("2: 0.0.0.0/0 would give"));
+  EXPECT_THAT(networks_of("::/0"), StartsWith("1: ::/0 would give"));
+  EXPECT_THAT(networks_of(" \n"), StartsWith("1: the file is empty"));
+  EXPECT_THAT(networks_of("BIRD 2.0.12 ready.\nsyntax error, unexpected CF_SYM_UNDEFINED\n"),
+              StartsWith(R"(2: "syntax error)"));
+  const std::string frr = daemons_output("frr-8.4.4-neighbor");
+  EXPECT_THAT(networks_of(frr.substr(0, frr.find("*> 198"))), StartsWith("10: FRR's table lacks"));
+  EXPECT_THAT(networks_of(std::regex_replace(frr, std::regex("2.0/24"), "2.0   ")), StartsWith("10: "));
+}
+
+TEST(NetworkList, PackingLosesNothingAndDamageIsNoticed) {
+  const NetworkLists lists{{"a", parse_network_list(daemons_output("frr-8.4.4")).value()},
+                           {"b", parse_network_list("10.0.0.0/8\n10.0.0.0/9\n10.0.0.1\n::1\n8000::/1").value()},
+                           {"c", {}}};
+  const std::string packed = pack_network_lists(lists);
+  EXPECT_EQ(unpack_network_lists(packed), lists);
+  for (std::size_t at = 0; at < packed.size(); ++at) {
+    EXPECT_FALSE(unpack_network_lists(packed.substr(0, at)));
+    std::string damaged = packed;
+    damaged[at] ^= 1;
+    EXPECT_EQ(unpack_network_lists(damaged).value_or(lists), lists);
+  }
+}
+
+}  // namespace
+}  // namespace tidewave::config
