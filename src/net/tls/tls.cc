@@ -8,6 +8,7 @@
 
 #include "net/tls/certificates.h"
 #include "net/tls/client_records.h"
+#include "net/tls/key_schedule.h"
 #include "net/tls/openssl.h"
 #include "net/tls/tls_engine.h"
 
@@ -120,7 +121,7 @@ void decode_extensions_of_authorities(SSL_CTX* context) {
 
 Result<Context> make_context(const SSL_METHOD* method, const TlsFiles& files, bool needs_identity) {
   ERR_clear_error();
-  Context context(SSL_CTX_new(method), SSL_CTX_free);
+  Context context(SSL_CTX_new_ex(nullptr, key_schedule_query(), method), SSL_CTX_free);
   if (!context) return fail("cannot start TLS: {}", take_openssl_error());
   if (const Result<> narrowed = narrow_policy(context.get()); !narrowed) return fail(narrowed.error());
   refuse_finite_field_groups(context.get());

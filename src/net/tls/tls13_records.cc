@@ -1,9 +1,11 @@
 #include "net/tls/tls13_records.h"
 
+#include <openssl/crypto.h>
+
 #include <algorithm>
 #include <cassert>
 
-#include "net/tls/key_derivation.h"
+#include "net/tls/key_schedule.h"
 
 namespace tidewave::net {
 namespace {
@@ -44,15 +46,8 @@ void TrafficKeys::derive_key() {
   OPENSSL_cleanse(key.data(), key.size());
 }
 
-// HKDF-Expand-Label, with no context.
 void TrafficKeys::expand(std::string_view label, std::span<char> out) const {
-  static EVP_KDF* const kdf = EVP_KDF_fetch(nullptr, OSSL_KDF_NAME_TLS1_3_KDF, nullptr);
-  int mode = EVP_KDF_HKDF_MODE_EXPAND_ONLY;
-  derive(kdf, cipher_,
-         {OSSL_PARAM_construct_int(OSSL_KDF_PARAM_MODE, &mode),
-          octets(OSSL_KDF_PARAM_KEY, {secret_.data(), secret_size_}), octets(OSSL_KDF_PARAM_PREFIX, "tls13 "),
-          octets(OSSL_KDF_PARAM_LABEL, label)},
-         out);
+  expand_label(cipher_, {secret_.data(), secret_size_}, label, out);
 }
 
 TlsEngine::State Tls13Records::open_record(std::string_view header, std::string_view sealed, Buffer& plain,

@@ -6,7 +6,7 @@
 #include <array>
 #include <cstring>
 
-#include "base/text.h"
+#include "net/tls/key_schedule.h"
 #include "net/tls/openssl.h"
 #include "net/tls/tls12_records.h"
 #include "net/tls/tls13_records.h"
@@ -77,25 +77,18 @@ std::optional<Cipher> cipher_of(const SSL* ssl) {
 }
 
 void OpenSslEngine::prepare(SSL_CTX* context) {
-  SSL_CTX_set_keylog_callback(context, on_secret);
   // Tickets are sent under the server's traffic secret, so its sequence does not start at zero for us.
   SSL_CTX_set_msg_callback(context, [](int sent, int, int type, const void*, std::size_t, SSL* ssl, void*) {
     if (sent == 1 && type == SSL3_RT_HEADER) ++engine_of(ssl).records_under_server_secret_;
   });
 }
 
-// The key log is the only way in which OpenSSL gives out the secrets. A line is: label, client random,
-// secret.
-void OpenSslEngine::on_secret(const SSL* ssl, const char* line) {
-  OpenSslEngine& engine = engine_of(ssl);
-  std::string_view rest = line;
-  const std::string_view label = take_until(rest, ' ');
-  take_until(rest, ' ');
-  if (label == "CLIENT_TRAFFIC_SECRET_0") {
-    engine.client_secret_ = from_hex(rest).value_or("");
-  } else if (label == "SERVER_TRAFFIC_SECRET_0") {
-    engine.server_secret_ = from_hex(rest).value_or("");
-    engine.records_under_server_secret_ = 0;
+void OpenSslEngine::on_secret(std::string_view label, std::string_view secret) {
+  if (label == "c ap traffic") {
+    client_secret_ = secret;
+  } else if (label == "s ap traffic") {
+    server_secret_ = secret;
+    records_under_server_secret_ = 0;
   }
 }
 
@@ -149,6 +142,7 @@ TlsEngine::State OpenSslEngine::open(std::string_view& input, Buffer& plain, Buf
     }
   } else {
     handshake_input_ += input.size();
+    const SecretListener listener([this](auto label, auto secret) { on_secret(label, secret); });
     status = SSL_do_handshake(ssl_.get());
     established_ = status == 1;
   }

@@ -1,5 +1,6 @@
 // The server's side of one TLS connection, without I/O. OpenSSL does every handshake. It then hands the keys
-// to a RecordLayer and its own state is freed, unless the client has asked for small records.
+// to a RecordLayer and its own state is freed, unless the client has asked for small records, or the machine
+// for validated code.
 #pragma once
 
 #include <memory>
@@ -62,7 +63,7 @@ class OpenSslEngine final : public TlsEngine {
 
  private:
   static const bio_method_st* buffer_method();
-  static void on_secret(const ssl_st* ssl, const char* line);
+  void on_secret(std::string_view label, std::string_view secret);
   State state_after(int status);
 
   Ssl ssl_;
