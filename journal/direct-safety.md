@@ -34,8 +34,6 @@ It learns `network_cards` from a shield, so it held its capabilities through tha
 
 ## What is left
 
-- `direct-keeps-capabilities`. The loops need `CAP_NET_ADMIN` for `TCP_REPAIR` and conntrack, which a small process could do for them on a passed descriptor. The hard part is `tidewave restart`: the successor needs a new program, rings and packet sockets,
-  so that process must outlive the `exec`, and be replaced by the new release's. A packet socket also needs a locked filter, or its holder can bind it and read the host's traffic.
 - `direct-fragments-meet-a-firewall`. What XDP does not recognise reaches the socket's filter only through the firewall, which no longer knows the connection. Linux by default takes it up again, but not with `nf_conntrack_tcp_loose = 0`, or a rule that wants a SYN.
   Keeping the entry would not help, as its window is stale. `notrack` and `accept` rules for the viewers' ports should (not tried).
 - `direct-echoes-zero`. `TCP_REPAIR` does not tell the peer's last timestamp. Linux ignores an echo of 0. The XDP program could note the timestamp before the hand-over.

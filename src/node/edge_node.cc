@@ -8,8 +8,8 @@
 #include "net/direct/fallback.h"
 #include "net/direct/transport.h"
 #include "net/io/card.h"
-#include "net/io/host_tuning.h"
 #include "node/cache_disk.h"
+#include "node/edge_xdp.h"
 #include "node/public_calls.h"
 #include "node/site_tickets.h"
 #include "node/viewer_ports.h"
@@ -234,12 +234,12 @@ class EdgeService final : public Service, public Node {
   }
 
   Result<> open_direct_transport() {
-    if (!host_.xdp()) return fail(host_.xdp().error());
-    if (host_.xdp()->cards().empty()) return fail("it needs a network card, so name one in `network_cards`");
-    const auto guard = net::direct::ResetGuard::start(host_.xdp()->links());
+    const auto& [xdp, filter, broker] = host_.bpf();
+    if (!broker) return fail(broker.error());
+    const auto guard = net::direct::ResetGuard::start(*broker, xdp->links());
     if (!guard) return fail(guard.error());
     for (std::size_t index = 0; index < listeners_.size(); ++index) {
-      auto transport = net::direct::Transport::open(listeners_[index].loop(), index, *host_.xdp(), *guard);
+      auto transport = net::direct::Transport::open(listeners_[index].loop(), index, *xdp, *broker, *guard);
       if (!transport) return fail(transport.error());
       direct_[index] = *std::move(transport);
     }
@@ -259,6 +259,7 @@ class EdgeService final : public Service, public Node {
     if (port == 0) return {};
     net::ServerOptions options = viewer_port_options(setup, port, listeners_.size(), tls_);
     options.is_newcomer = asks_for_master;
+    options.filter = host_.bpf().filter();
     for (std::size_t index = 0; index < listeners_.size(); ++index) {
       options.direct = direct_[index];
       if (Result<> listening = listeners_[index].listen(edge_->worker(index), options); !listening)
@@ -304,8 +305,7 @@ class EdgeService final : public Service, public Node {
   Result<> direct_opened_;
   std::deque<Listeners> listeners_;
   std::vector<std::jthread> threads_;
-  const std::vector<std::string> missing_tuning_ =
-      net::missing_tuning(host_.xdp().map([](const net::Xdp&) {}));
+  const std::vector<std::string> missing_tuning_ = host_.bpf().missing_tuning();
   bool is_listening_ = true;
   bool stopping_ = false;
   Handle farewell_timer_;

@@ -13,6 +13,7 @@
 #include "base/text.h"
 #include "config/sites.h"
 #include "edge/settings.h"
+#include "net/io/host_tuning.h"
 
 namespace tidewave::node {
 namespace {
@@ -60,9 +61,23 @@ Result<net::Xdp> inherit_or_attach(const XdpPlan& plan) {
   std::optional<net::Xdp> inherited = net::Xdp::inherit(cards.value_or(std::vector<net::Card>()), plan.ports);
   if (!cards) return fail(cards.error());
   if (!inherited) return net::Xdp::attach(*cards, plan.ports, plan.is_direct ? kPredecessorsResets : 0s);
-  // Without the privileges this fails, and the old program goes on filtering.
-  std::ignore = inherited->renew(plan.ports);
   return *std::move(inherited);
+}
+
+Result<net::direct::Broker> inherit_or_start_broker(const XdpPlan& plan, const Result<net::Xdp>& xdp) {
+  std::optional<net::direct::Broker> inherited = net::direct::Broker::inherit();
+  if (!plan.is_direct) return fail("it is not wanted");
+  if (!xdp) return fail(xdp.error());
+  if (xdp->cards().empty()) return fail("it needs a network card, so name one in `network_cards`");
+  if (const std::optional<net::BpfObject>& program = xdp->object())
+    return net::direct::Broker::start(*program);
+  if (inherited) return *std::move(inherited);
+  return fail("it has given up CAP_NET_ADMIN and CAP_NET_RAW, so restart the service");
+}
+
+template <class Value>
+Result<> outcome_of(const Result<Value>& result) {
+  return result.map([](const Value&) {});
 }
 
 std::string plan_text(const XdpPlan& plan) {
@@ -88,12 +103,29 @@ XdpPlan XdpPlan::of(const Setup& setup) {
           .network_cards = needs_none ? "none" : settings.network_cards};
 }
 
-Result<net::Xdp> attach_edge_xdp(const XdpPlan& plan) {
-  Result<net::Xdp> xdp = inherit_or_attach(plan);
-  // The direct transport needs CAP_NET_ADMIN for each connection, and all of them for a restart.
-  const bool can_go_direct = plan.is_direct && xdp && xdp->object() && Capabilities().has(CAP_NET_RAW);
-  if (!can_go_direct) give_up_xdp_privileges();
-  return xdp;
+std::optional<int> EdgeBpf::filter() const {
+  if (!socket_filter || (xdp && !xdp->cards().empty())) return std::nullopt;
+  return socket_filter->program();
+}
+
+std::vector<std::string> EdgeBpf::missing_tuning() const {
+  return net::missing_tuning(outcome_of(xdp), outcome_of(socket_filter));
+}
+
+std::vector<int> EdgeBpf::bequeath() const {
+  std::vector<int> kept = xdp ? xdp->bequeath() : std::vector<int>();
+  if (socket_filter) kept.push_back(socket_filter->bequeath());
+  if (broker) kept.push_back(broker->bequeath());
+  return kept;
+}
+
+EdgeBpf attach_edge_xdp(const XdpPlan& plan) {
+  // The filter is loaded beside XDP too, as a restart may lose that.
+  EdgeBpf bpf{.xdp = inherit_or_attach(plan), .socket_filter = net::SocketFilter::load()};
+  bpf.broker = inherit_or_start_broker(plan, bpf.xdp);
+  if (bpf.xdp) bpf.xdp->close_object();
+  give_up_xdp_privileges();
+  return bpf;
 }
 
 bool has_xdp_privileges() {
@@ -127,13 +159,14 @@ Result<XdpPlan> learn_without_privileges(const std::function<Result<XdpPlan>()>&
   return fail("{}", take_prefix(rest, "-") ? rest : "the process that was to join has ended");
 }
 
-Result<> foresee_edge_xdp(const config::Cluster& cluster) {
+std::vector<std::string> foresee_missing_tuning(const config::Cluster& cluster) {
   const bool is_left_to_auto =
       std::ranges::any_of(cluster.with_role(config::Role::kEdge), [&](const auto* edge) {
         return XdpPlan::of({cluster, *edge}).network_cards == "auto";
       });
-  if (const auto tried = net::tried_cards(); is_left_to_auto && !tried) return fail(tried.error());
-  return net::Xdp::load().map([](const net::BpfObject&) {});
+  const Result<> tried = is_left_to_auto ? outcome_of(net::tried_cards()) : Result<>();
+  return net::missing_tuning(tried.and_then([] { return outcome_of(net::Xdp::load()); }),
+                             outcome_of(net::SocketFilter::load()));
 }
 
 }  // namespace tidewave::node

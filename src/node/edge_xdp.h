@@ -1,9 +1,15 @@
-// The privileged part of an edge's start: it attaches its XDP program, and gives the privileges up.
+// The privileged part of an edge's start: it loads its BPF programs, starts the direct transport's broker,
+// and gives the privileges up.
 #pragma once
 
 #include <functional>
+#include <optional>
+#include <string>
+#include <vector>
 
+#include "net/direct/broker.h"
 #include "net/io/card.h"
+#include "net/io/socket_filter.h"
 #include "node/host.h"
 
 namespace tidewave::node {
@@ -17,8 +23,21 @@ struct XdpPlan {
   std::string network_cards;  // "none" in place of "auto" on a loopback address.
 };
 
-// Capabilities belong to threads, so call it before the first one starts. An edge runs on if this fails.
-Result<net::Xdp> attach_edge_xdp(const XdpPlan& plan);
+// An edge runs without any of these.
+struct EdgeBpf {
+  Result<net::Xdp> xdp;
+  Result<net::SocketFilter> socket_filter;
+  Result<net::direct::Broker> broker;
+
+  // For the viewers' ports. None where XDP does that work.
+  std::optional<int> filter() const;
+  std::vector<std::string> missing_tuning() const;
+  // For a restart: the descriptors to keep open across exec.
+  std::vector<int> bequeath() const;
+};
+
+// Capabilities belong to threads, so call it before the first one starts.
+EdgeBpf attach_edge_xdp(const XdpPlan& plan);
 
 // Whether the calling thread has any that attach_edge_xdp() gives up.
 bool has_xdp_privileges();
@@ -26,7 +45,7 @@ bool has_xdp_privileges();
 // privileges. Call it before the first thread starts.
 Result<XdpPlan> learn_without_privileges(const std::function<Result<XdpPlan>()>& learn);
 
-// Why the cluster's edges would have no program on this host, with the caller's privileges. Attaches nothing.
-Result<> foresee_edge_xdp(const config::Cluster& cluster);
+// What the cluster's edges would lack on this host, with the caller's privileges. Attaches nothing.
+std::vector<std::string> foresee_missing_tuning(const config::Cluster& cluster);
 
 }  // namespace tidewave::node

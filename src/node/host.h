@@ -15,7 +15,6 @@
 
 namespace tidewave::net {
 class Loop;
-class Xdp;
 }  // namespace tidewave::net
 
 namespace tidewave::timeline {
@@ -23,6 +22,8 @@ class State;
 }
 
 namespace tidewave::node {
+
+struct EdgeBpf;
 
 // The configuration, as one node sees it. Valid only during the call that receives it.
 struct Setup {
@@ -55,8 +56,8 @@ class Host {
   virtual bool awaits_settings() = 0;
   // The process's limit, which has been raised as far as it goes.
   virtual std::uint64_t descriptor_limit() const = 0;
-  // An edge's XDP program, or why it has none.
-  virtual const Result<net::Xdp>& xdp() const = 0;
+  // Only an edge has it.
+  virtual const EdgeBpf& bpf() const = 0;
 };
 
 // One role, running. Called on the first loop, and destroyed after that has stopped.

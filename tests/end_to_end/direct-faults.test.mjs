@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import { once } from "node:events";
-import { readFile } from "node:fs/promises";
+import { readFile, readdir } from "node:fs/promises";
 import { Agent, get } from "node:http";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -18,7 +18,9 @@ import { configure } from "./support/site.mjs";
 import { Session, readPlaylist } from "./support/viewer.mjs";
 
 const DIRECT = "tidewave_edge_direct_connections";
-const CAP_NET_ADMIN = 1n << 12n;
+const CAP_NET_BIND_SERVICE = 1n << 10n;
+// CAP_NET_ADMIN, CAP_NET_RAW, CAP_PERFMON and CAP_BPF.
+const GRANTED = (1n << 12n) | (1n << 13n) | (1n << 38n) | (1n << 39n);
 const SEGMENT = Buffer.concat(
   Array.from({ length: 500 }, () => [Buffer.from("471fff10", "hex"), randomBytes(184)]).flat(),
 );
@@ -79,12 +81,23 @@ async function startEdge(t, { script = "", limits = "env" } = {}) {
     return command.output;
   };
   const [edge] = cluster.edges;
+  const proc = (/** @type {string} */ path) => `/proc/${edge.child?.process.pid}/${path}`;
+  /** Those that any of its threads has. */
   const capabilities = async () => {
-    const text = await readFile(`/proc/${edge.child?.process.pid}/status`, "utf8");
-    return BigInt(`0x${/CapPrm:\s+(\w+)/.exec(text)?.[1]}`);
+    let all = 0n;
+    for (const thread of await readdir(proc("task")))
+      all |= BigInt(
+        `0x${/CapPrm:\s+(\w+)/.exec(await readFile(proc(`task/${thread}/status`), "utf8"))?.[1]}`,
+      );
+    return all;
+  };
+  const childNamed = async (/** @type {string} */ name) => {
+    for (const child of words(await readFile(proc(`task/${edge.child?.process.pid}/children`), "utf8")))
+      if ((await readFile(`/proc/${child}/comm`, "utf8")).trim() === name) return Number(child);
+    assert.fail(`the edge has no child ${name}`);
   };
   const hosts = [machine.address, `fd77::${machines}`];
-  return { cluster, edge, machine, hosts, run, viewer, status, capabilities };
+  return { cluster, edge, machine, hosts, run, viewer, status, capabilities, childNamed };
 }
 
 /**
@@ -96,7 +109,7 @@ const fallsBack = (host, why) => async (/** @type {Test} */ t) => {
   await viewer()();
   assert.equal(await edge.metric(DIRECT), 0);
   assert.match(await status(), new RegExp(`edge-0: uses the kernel's TCP.*${why.source}`));
-  assert.equal((await capabilities()) & CAP_NET_ADMIN, 0n);
+  assert.equal((await capabilities()) & GRANTED, 0n);
   await cluster.command("restart", "edge-0");
 };
 
@@ -212,10 +225,9 @@ const CASES = {
   },
 
   async "a killed edge keeps its program until it has sent its resets"(t) {
-    const { edge, run, viewer } = await startEdge(t);
+    const { edge, run, viewer, childNamed } = await startEdge(t);
     const socket = await viewer()();
-    const { pid } = edge.child?.process ?? assert.fail();
-    const guard = Number(await readFile(`/proc/${pid}/task/${pid}/children`, "utf8"));
+    const guard = await childNamed("tidewave-resets");
     const reset = once(socket, "error");
     process.kill(guard, "SIGSTOP");
     try {
@@ -272,12 +284,66 @@ const CASES = {
     assert.match(child.output, /the direct transport is off.*CAP_NET_RAW/);
   },
 
-  async "its loops hold no capability"(t) {
-    const { capabilities } = await startEdge(t);
-    expectKnownIssue(t, "direct-keeps-capabilities", ((await capabilities()) & CAP_NET_ADMIN) !== 0n, {
-      wanted: (holds) => !holds,
-      today: (holds) => holds,
-    });
+  async "it and its guard may only open low ports, also after a restart with more loops"(t) {
+    // As under the package's unit.
+    const granted = "-all,+bpf,+perfmon,+net_admin,+net_raw,+net_bind_service";
+    const limits = `setpriv --securebits +noroot --inh-caps ${granted} --ambient-caps ${granted} --no-new-privs`;
+    const { cluster, edge, viewer, capabilities, childNamed } = await startEdge(t, { limits });
+    const broker = await childNamed("tidewave-broker");
+    const check = async () => {
+      await viewer()();
+      await until("the hand-over", async () => (await edge.metric(DIRECT)) === 1);
+      assert.equal(await capabilities(), CAP_NET_BIND_SERVICE);
+      const guard = await readFile(`/proc/${await childNamed("tidewave-resets")}/status`, "utf8");
+      assert.equal(BigInt(`0x${/CapPrm:\s+(\w+)/.exec(guard)?.[1]}`), CAP_NET_BIND_SERVICE);
+      assert.equal(await childNamed("tidewave-broker"), broker);
+    };
+    await check();
+    await configure(cluster, edge, { loops: 3 });
+    await cluster.command("restart", "edge-0");
+    await check();
+    const stat = () => readFile(`/proc/${broker}/stat`, "utf8").catch(() => "");
+    await edge.kill();
+    await until("the broker to end", async () => !/tidewave-broker\) [^Z]/.test(await stat()));
+  },
+
+  async "a paused broker costs one viewer a new connection"(t) {
+    const { edge, viewer, status, childNamed } = await startEdge(t);
+    const earlier = viewer();
+    const socket = await earlier();
+    const broker = await childNamed("tidewave-broker");
+    process.kill(broker, "SIGSTOP");
+    try {
+      const stat = () => readFile(`/proc/${broker}/stat`, "utf8");
+      await until("the pause", async () => /\) T /.test(await stat()));
+      await assert.rejects(viewer()(), { code: "ECONNRESET" });
+      await viewer()();
+      assert.equal(await earlier(), socket);
+      assert.equal(await edge.metric(DIRECT), 1);
+      assert.match(await status(), /uses the kernel's TCP.*tidewave-broker does not answer/);
+    } finally {
+      process.kill(broker, "SIGCONT");
+    }
+    await until("another hand-over", async () => (await viewer()()) && (await edge.metric(DIRECT)) > 1);
+    assert.doesNotMatch(await status(), /uses the kernel's TCP/);
+  },
+
+  async "it serves on when its broker is killed"(t) {
+    const { cluster, edge, viewer, status, childNamed } = await startEdge(t);
+    const earlier = viewer();
+    const socket = await earlier();
+    const broker = await childNamed("tidewave-broker");
+    process.kill(broker, "SIGKILL");
+    const threads = async () => (await readdir(`/proc/${broker}/task`)).length;
+    const stat = () => readFile(`/proc/${broker}/stat`, "utf8");
+    await until("its end", async () => (await threads()) === 1 && /\) Z /.test(await stat()));
+    await viewer()();
+    assert.equal(await earlier(), socket);
+    assert.equal(await edge.metric(DIRECT), 1);
+    assert.match(await status(), /tidewave-broker does not answer/);
+    await cluster.command("restart", "edge-0");
+    await viewer()();
+    assert.match(await status(), /tidewave-broker does not answer/);
   },
 };
 

@@ -41,7 +41,13 @@ async function prepare(t, edit) {
   };
   const isAttached = async () => /xdp/.test(await operator.run(`${inside} ip link show`));
 
-  return { operator, inside, lacks, isAttached };
+  /** A socket is charged for its filter as for an option. */
+  const filtersSockets = async () => {
+    const port = /name = "edge-0"[^[]*\nport = (\d+)/.exec(file)?.[1];
+    return /,o[1-9]/.test(await operator.run(`${inside} ss -Hltm sport = :${port}`));
+  };
+
+  return { operator, inside, lacks, isAttached, filtersSockets };
 }
 
 for (const capabilities of ["-all,+bpf,+perfmon,+net_admin", "-all"]) {
@@ -101,7 +107,7 @@ test("as root, an edge with a public address takes no card unless it is named", 
 
 for (const driver of ["ixgbe", "veth"]) {
   test(`by default, a card of ${driver} has the program only if that has been tried`, { skip }, async (t) => {
-    const { operator, inside, lacks, isAttached } = await prepare(t, (file) =>
+    const { operator, inside, lacks, isAttached, filtersSockets } = await prepare(t, (file) =>
       file.replaceAll('"127.0.0.1"', '"192.0.2.1"\nlisten = "::"\nadmin_listen = "::"'),
     );
     await operator.run(`${inside} ip link add card index 7 up type veth`);
@@ -119,6 +125,11 @@ for (const driver of ["ixgbe", "veth"]) {
     assert.equal(await isAttached(), isTried);
     for (const text of [(await lacks()).join(), await operator.run(`${posing} tidewave check`)])
       assert.equal(/not been tried with \w+, the driver of card/.test(text), !isTried, text);
+    // The card takes the program of only one of the two edges.
+    const lacksXdp = (await lacks()).length > 0;
+    assert.equal(await filtersSockets(), lacksXdp);
+    await operator.run(`${inside} tidewave restart edge-0`);
+    assert.equal(await filtersSockets(), lacksXdp);
   });
 }
 

@@ -144,7 +144,6 @@ Result<Contender> parse_contender(std::string_view text) {
     }
   }
   if (contender.direct && contender.kind != Kind::kTidewave) return fail("only tidewave has @direct");
-  if (contender.xdp && contender.kind == Kind::kTidewave) return fail("tidewave needs no @xdp");
   // Near saturation nginx spends its time in page faults, unless malloc keeps the buffers that it frees.
   if (contender.kind == Kind::kNginx) {
     contender.environment = {"MALLOC_TRIM_THRESHOLD_=2000000000", "MALLOC_MMAP_THRESHOLD_=16000000",

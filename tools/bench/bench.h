@@ -22,8 +22,8 @@ struct Options {
 };
 
 // "nginx", "ats", "haproxy", "varnish" or "tidewave", alone or as KIND:NAME=PROGRAM. "@reno" after either
-// names a congestion control, "@direct" Tidewave's direct transport, and "@xdp" gives another server
-// Tidewave's acknowledgement filter.
+// names a congestion control, "@direct" Tidewave's direct transport, and "@xdp" gives any server
+// Tidewave's XDP program.
 Result<Contender> parse_contender(std::string_view text);
 
 // Prints a line for each figure, and its progress to standard error. Fails if any trial did, after the

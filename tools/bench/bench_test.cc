@@ -34,8 +34,8 @@ TEST(Arguments, AreChecked) {
   EXPECT_EQ(both.congestion_control, "reno");
   EXPECT_EQ(both.name, "old@direct@reno");
   EXPECT_TRUE(parse_contender("nginx:old=/bin/sh@xdp").value().xdp);
-  for (const char* edge :
-       {"squid", "tidewave:old=/bin/sh@xdp", "nginx:old=/bin/sh@direct", "nginx:new", "nginx:new=/nowhere"})
+  EXPECT_TRUE(parse_contender("tidewave:old=/bin/sh@xdp").value().xdp);
+  for (const char* edge : {"squid", "nginx:old=/bin/sh@direct", "nginx:new", "nginx:new=/nowhere"})
     EXPECT_FALSE(parse_contender(edge)) << edge;
 }
 

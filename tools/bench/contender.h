@@ -31,7 +31,7 @@ struct Contender {
   std::vector<std::string> environment;  // "NAME=value".
   std::string congestion_control;        // The default of its namespace on the path. Empty: the machine's.
   bool direct = false;                   // Tidewave's `transport = "direct"`.
-  bool xdp = false;                      // Another server gets Tidewave's acknowledgement filter.
+  bool xdp = false;                      // It gets Tidewave's XDP program.
 };
 
 struct Setup {

@@ -36,7 +36,7 @@ Result<> Rig::start() {
   edge_ = std::move(*edge);
   edge_.plan.channels = {{.name = kChannel}};
   edge_.plan.ladder = setup_.ladder;
-  if (path_ && setup_.contender.xdp) {
+  if (path_ && setup_.contender.xdp && setup_.contender.kind != Contender::Kind::kTidewave) {
     if (Result<> lent = lend_xdp(); !lent) return lent;
   }
   if (path_) entered_.emplace(path_->viewers());

@@ -19,12 +19,6 @@ Address address_of(const std::string& url) {
   return {view.host_address(), view.port_number()};
 }
 
-bool is_accepted(const std::filesystem::path& file, const Setup& setup) {
-  auto check = ops::Process::start(
-      {.command = {setup.contender.program, "check", "--config", file}, .log = "/dev/null"});
-  return check && check->wait() == 0;
-}
-
 Result<> configure(const std::filesystem::path& file, const Setup& setup) {
   const std::size_t loops = setup.edge_cores.size();
   return config::load(file).and_then([&](config::Cluster cluster) {
@@ -33,11 +27,8 @@ Result<> configure(const std::filesystem::path& file, const Setup& setup) {
     if (setup.contender.direct) edge["transport"] = std::string("direct");
     // Without a stated capacity, an edge lets its audience grow more slowly than the load does.
     edge["max_viewers"] = std::int64_t{100'000'000};
-    if (setup.cell.on_path) {
+    if (setup.cell.on_path && (setup.contender.xdp || setup.contender.direct))
       edge["network_cards"] = path::Path::cards(loops);
-      // The program of 0.2.0 does not know it.
-      if (config::save(cluster) && !is_accepted(file, setup)) edge.erase("network_cards");
-    }
     return config::save(cluster);
   });
 }

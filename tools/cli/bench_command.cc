@@ -124,8 +124,7 @@ void add_bench(CLI::App& app) {
   const auto add = option_adder(command);
   add("--edge", arguments->edge, "EDGE",
       "What to measure: tidewave, nginx, ats, haproxy or varnish, or KIND:NAME=PROGRAM for another build. On "
-      "the path, @reno after it names its congestion control, and @xdp gives it Tidewave's acknowledgement "
-      "filter")
+      "the path, @reno after it names its congestion control, and @xdp gives it Tidewave's XDP program")
       ->capture_default_str();
   add("--transport", arguments->transport, "",
       "Who sends the TCP of Tidewave's edge. In --beside, write tidewave@direct")

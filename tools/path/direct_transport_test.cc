@@ -8,6 +8,11 @@
 #include "net/tls/tls_fixture.h"
 #include "path/path.h"
 
+// The path has threads by the time that these tests start a broker, which starts its own.
+extern "C" const char* __tsan_default_options() {  // NOLINT
+  return "die_after_fork=0";
+}
+
 namespace tidewave::path {
 namespace {
 
@@ -56,8 +61,10 @@ class DirectTransport : public net::TlsFixture {
     among_servers.emplace(path->servers());
     xdp = net::Xdp::attach(net::find_cards(Path::cards(1)).value(), {});
     ASSERT_TRUE(xdp) << xdp.error().message;
-    options.direct =
-        net::direct::Transport::open(loop, 0, *xdp, net::direct::ResetGuard::start().value()).value();
+    broker = net::direct::Broker::start(xdp->object().value());
+    ASSERT_TRUE(broker) << broker.error().message;
+    const auto guard = net::direct::ResetGuard::start(*broker).value();
+    options.direct = net::direct::Transport::open(loop, 0, *xdp, *broker, guard).value();
   }
 
   void TearDown() override {
@@ -103,6 +110,7 @@ class DirectTransport : public net::TlsFixture {
   std::unique_ptr<Path> path;
   std::optional<Namespace::Entered> among_servers;
   Result<net::Xdp> xdp;
+  Result<net::direct::Broker> broker;
 };
 
 TEST_F(DirectTransport, ServesPipelinedPlainRequestsToAClientThatHasStoppedSending) {
@@ -126,6 +134,19 @@ TEST_F(DirectTransport, ChangesKeysAndEndsWithCloseNotify) {
   EXPECT_TRUE(is_whole(client.ask(request(kSize, "Connection: close\r\n"))));
   EXPECT_TRUE(client.is_closed());
   EXPECT_EQ(client.last_error, SSL_ERROR_ZERO_RETURN);
+}
+
+TEST_F(DirectTransport, HasAPacketSocketThatCannotBeMadeToReceive) {
+  const net::direct::Egress egress = broker->open_egress().value();
+  const int none = 0;
+  EXPECT_NE(setsockopt(egress.descriptor(), SOL_SOCKET, SO_DETACH_FILTER, &none, sizeof none), 0);
+  const sockaddr_ll all{.sll_family = AF_PACKET, .sll_protocol = htons(ETH_P_ALL)};
+  ASSERT_EQ(bind(egress.descriptor(), reinterpret_cast<const sockaddr*>(&all), sizeof all), 0);
+  net::SecureClient client = viewer();
+  ASSERT_TRUE(goes_direct(client));
+  std::array<char, 100> frame{};
+  EXPECT_EQ(recv(egress.descriptor(), frame.data(), frame.size(), 0), -1);
+  EXPECT_EQ(errno, EAGAIN);
 }
 
 TEST_F(DirectTransport, SpeaksTls12) {

@@ -9,11 +9,13 @@
 #include <algorithm>
 #include <fstream>
 #include <sstream>
+#include <tuple>
 
 #include "net/client/transport.h"
 #include "net/http/server.h"
 #include "net/io/card.h"
 #include "net/io/host_tuning.h"
+#include "net/io/socket_filter.h"
 #include "path/path.h"
 
 namespace tidewave::path {
@@ -68,21 +70,27 @@ struct Case {
   const char* value = "0";  // Of that sysctl.
 };
 
-class EdgeSending : public testing::TestWithParam<Case> {};
+// The second says that the filter runs in XDP, and not on the socket.
+class EdgeSending : public testing::TestWithParam<std::tuple<Case, bool>> {};
 
 TEST_P(EdgeSending, DeliversEveryByte) {
   if (geteuid() != 0) GTEST_SKIP() << "XDP needs root";
-  const auto path = Path::make({.mix = GetParam().links, .interrupt_cores = {sched_getcpu()}});
+  const auto& [given, in_xdp] = GetParam();
+  const auto path = Path::make({.mix = given.links, .interrupt_cores = {sched_getcpu()}});
   if (!path) GTEST_SKIP() << path.error().message;
   if (!(*path)->set_sysctls(net::wanted_sysctls())) GTEST_SKIP() << "this kernel lacks the package's sysctls";
-  ASSERT_TRUE((*path)->viewers().set_sysctl(GetParam().viewers_sysctl, GetParam().value));
+  ASSERT_TRUE((*path)->viewers().set_sysctl(given.viewers_sysctl, given.value));
 
   net::Loop loop;
   Segment segment;
   const Namespace::Entered among_servers((*path)->servers());
-  const auto server = net::Server::listen(loop, segment, {.address = {"127.0.0.1", 80}});
+  const auto filter = net::SocketFilter::load();
+  ASSERT_TRUE(filter) << filter.error().message;
+  const auto server = net::Server::listen(
+      loop, segment,
+      {.address = {"127.0.0.1", 80}, .filter = in_xdp ? std::nullopt : std::optional(filter->program())});
   ASSERT_TRUE(server);
-  const auto xdp = net::Xdp::attach(net::find_cards(Path::cards(1)).value(), {80});
+  const auto xdp = net::Xdp::attach(net::find_cards(in_xdp ? Path::cards(1) : "").value(), {80});
   ASSERT_TRUE(xdp) << xdp.error().message;
   {
     const Namespace::Entered among_viewers((*path)->viewers());
@@ -104,8 +112,8 @@ TEST_P(EdgeSending, DeliversEveryByte) {
   }
   const double processed = tcp_counter("TCPPureAcks") + tcp_counter("TCPHPAcks");
   const auto sent = static_cast<double>((*path)->take_counts().returned);
-  if (GetParam().is_filtered) {
-    EXPECT_EQ(processed < 0.7 * sent, GetParam().is_filtered) << processed << " of " << sent;
+  if (given.is_filtered) {
+    EXPECT_EQ(processed < 0.7 * sent, given.is_filtered) << processed << " of " << sent;
   }
 }
 
@@ -113,12 +121,16 @@ const LinkMix kClean{.mbit = {100}, .round_trip_ms = {20}, .queue_ms = 200};
 
 INSTANTIATE_TEST_SUITE_P(
     , EdgeSending,
-    testing::Values(Case{"Clean", kClean, "net.ipv4.tcp_ecn", true},
-                    Case{"NoTimestamps", kClean, "net.ipv4.tcp_timestamps", true},
-                    Case{"NoSack", kClean, "net.ipv4.tcp_sack", false},
-                    Case{"SmallWindow", kClean, "net.ipv4.tcp_rmem", std::nullopt, "4096 65536 65536"},
-                    Case{"Lossy", {.mbit = {100}, .loss = 0.03}, "net.ipv4.tcp_timestamps"}),
-    [](const auto& info) { return info.param.name; });
+    testing::Combine(testing::Values(Case{"Clean", kClean, "net.ipv4.tcp_ecn", true},
+                                     Case{"NoTimestamps", kClean, "net.ipv4.tcp_timestamps", true},
+                                     Case{"NoSack", kClean, "net.ipv4.tcp_sack", false},
+                                     Case{"SmallWindow", kClean, "net.ipv4.tcp_rmem", std::nullopt,
+                                          "4096 65536 65536"},
+                                     Case{"Lossy", {.mbit = {100}, .loss = 0.03}, "net.ipv4.tcp_timestamps"}),
+                     testing::Bool()),
+    [](const auto& info) {
+      return std::string(std::get<Case>(info.param).name) + (std::get<bool>(info.param) ? "" : "OnTheSocket");
+    });
 
 }  // namespace
 }  // namespace tidewave::path

@@ -1,5 +1,6 @@
 #include "net/direct/egress.h"
 
+#include <linux/filter.h>
 #include <linux/if_ether.h>
 #include <linux/if_packet.h>
 #include <linux/net_tstamp.h>
@@ -36,16 +37,17 @@ constexpr int kReportBytes = 16 << 20;
 
 }  // namespace
 
-Result<Egress> Egress::open() {
-  Egress egress;
-  // With no protocol it receives nothing.
-  egress.socket_ = Socket(socket(AF_PACKET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  const auto set = [&](int level, int name, int value) {
+Result<Socket> Egress::open_socket() {
+  Socket egress(socket(AF_PACKET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  const auto set = [&](int level, int name, const auto& value) {
     return setsockopt(egress.descriptor(), level, name, &value, sizeof value) == 0;
   };
-  if (!egress.socket_.is_open() || !set(SOL_PACKET, PACKET_VNET_HDR, 1) ||
+  // With no protocol it receives nothing, but binding it to one takes no capability.
+  sock_filter drop_all = BPF_STMT(BPF_RET | BPF_K, 0);
+  if (!egress.is_open() || !set(SOL_SOCKET, SO_ATTACH_FILTER, sock_fprog{1, &drop_all}) ||
+      !set(SOL_SOCKET, SO_LOCK_FILTER, 1) || !set(SOL_PACKET, PACKET_VNET_HDR, 1) ||
       !set(SOL_SOCKET, SO_SNDBUFFORCE, kEgressQueueBytes) || !set(SOL_SOCKET, SO_RCVBUFFORCE, kReportBytes) ||
-      !set(SOL_SOCKET, SO_TIMESTAMPING, SOF_TIMESTAMPING_TX_SCHED))
+      !set(SOL_SOCKET, SO_TIMESTAMPING, int{SOF_TIMESTAMPING_TX_SCHED}))
     return fail(
         "it needs CAP_NET_RAW and CAP_NET_ADMIN for a packet socket ({}); grant them, and restart the "
         "service",

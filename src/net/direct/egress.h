@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <span>
+#include <utility>
 
 #include "net/direct/routes.h"
 #include "net/direct/tcp/packet.h"
@@ -12,8 +13,9 @@ namespace tidewave::net::direct {
 
 class Egress {
  public:
-  // Needs CAP_NET_RAW and CAP_NET_ADMIN.
-  static Result<Egress> open();
+  // Needs CAP_NET_RAW and CAP_NET_ADMIN. Whoever is given it can send any frame, but can receive none.
+  static Result<Socket> open_socket();
+  explicit Egress(Socket socket) : socket_(std::move(socket)) {}
 
   int descriptor() const { return socket_.descriptor(); }
   // Where the next packet's payload goes. All packets share it, so it stays in the processor's cache.

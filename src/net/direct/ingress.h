@@ -1,12 +1,10 @@
-// One loop's end of the XDP program (take.bpf.h): claims connections, and reads their packets.
+// One loop's end of the XDP program (take.bpf.h): reads the packets of the connections that it has claimed.
 #pragma once
 
 #include <functional>
 #include <memory>
 
 #include "base/time.h"
-#include "net/direct/tcp/packet.h"
-#include "net/io/bpf.h"
 #include "net/io/socket.h"
 
 struct ring_buffer;
@@ -18,13 +16,9 @@ class Ingress {
   // `packet` begins with its IP header. The slot may have had another connection when it arrived.
   using Receiver = std::function<void(std::uint32_t slot, std::string_view packet, Instant arrived)>;
 
-  // `program` must outlive it.
-  static Result<std::unique_ptr<Ingress>> open(const BpfObject& program, std::uint32_t loop,
-                                               Receiver receiver);
+  // `ring` is from Claims::make_ring().
+  static Result<std::unique_ptr<Ingress>> open(Socket ring, Receiver receiver);
 
-  // False if there is no room for another.
-  [[nodiscard]] bool claim(const tcp::Flow& flow, std::uint32_t slot) const;
-  void release(const tcp::Flow& flow) const;
   // Gives the receiver what has arrived.
   void poll();
 
@@ -32,8 +26,6 @@ class Ingress {
   static int on_entry(void* self, void* entry, std::size_t size);
 
   Receiver receiver_;
-  std::uint32_t loop_ = 0;
-  int flows_ = -1;
   int left_in_poll_ = 0;
   Socket ring_map_;
   std::shared_ptr<ring_buffer> ring_;

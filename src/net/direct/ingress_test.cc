@@ -4,6 +4,7 @@
 #include <bpf/bpf.h>
 #include <gmock/gmock.h>
 
+#include "net/direct/claims.h"
 #include "net/io/card.h"
 
 namespace tidewave::net::direct {
@@ -19,8 +20,9 @@ class DirectIngress : public testing::TestWithParam<std::string> {
       EXPECT_EQ(slot, 7);
       acks.push_back(tcp::parse_segment(tcp::parse_ip(packet).value().tcp).value().acknowledgement);
     };
-    ingress = Ingress::open(*program, 0, note).value();
-    ASSERT_TRUE(ingress->claim(flow, 7));
+    claims.emplace(*program, 0);
+    ingress = Ingress::open(claims->make_ring().value(), note).value();
+    ASSERT_TRUE(claims->claim(flow, 7));
   }
 
   // Says whether the kernel is kept from seeing it. The frame lacks the last `missing` bytes.
@@ -46,13 +48,14 @@ class DirectIngress : public testing::TestWithParam<std::string> {
 
   Result<BpfObject> program = Xdp::load();
   tcp::Flow flow{*IpAddress::parse(GetParam() + "1"), *IpAddress::parse(GetParam() + "2"), 443, 50000};
+  std::optional<Claims> claims;
   std::unique_ptr<Ingress> ingress;
   std::vector<std::uint32_t> acks;
 };
 
 TEST_P(DirectIngress, TakesPacketsOnlyWhileTheConnectionIsClaimed) {
   EXPECT_TRUE(arrive({.acknowledgement = 1}, 1400));
-  ingress->release(flow);
+  claims->release(7);
   EXPECT_FALSE(arrive({.acknowledgement = 2}));
   EXPECT_THAT(polled(), ElementsAre(1));
 }

@@ -2,17 +2,16 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
-#include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
-#include <csignal>
 #include <cstring>
 #include <thread>
 
 #include "net/direct/arrival.h"
+#include "net/direct/child_process.h"
 
 namespace tidewave::net::direct {
 namespace {
@@ -22,15 +21,6 @@ constexpr Duration kResetsLeaveIn = 20ms;
 // Resets may be lost, or meet a link that is out. Repeats span 3 s, for which systemd puts a restart off.
 constexpr std::array<Duration, 4> kResetPauses{200ms, 400ms, 800ms, 1600ms};
 
-void close_all_but(std::span<const int> sorted) {
-  unsigned from = 0;
-  for (const unsigned kept : sorted) {
-    if (kept > from) close_range(from, kept - 1, 0);
-    from = kept + 1;
-  }
-  close_range(from, ~0U, 0);
-}
-
 }  // namespace
 
 // Its pages start as zeros, and take memory only once they are used.
@@ -39,8 +29,8 @@ struct ResetGuard::Table {
   std::array<Entry, DIRECT_MAX_FLOWS> entries;
 };
 
-Result<std::shared_ptr<ResetGuard>> ResetGuard::start(const std::vector<int>& links) {
-  Result<Egress> egress = Egress::open();
+Result<std::shared_ptr<ResetGuard>> ResetGuard::start(const Broker& broker, const std::vector<int>& links) {
+  Result<Egress> egress = broker.open_egress();
   if (!egress) return fail(egress.error());
   auto guard = std::make_shared<ResetGuard>();
   void* const memory =
@@ -53,11 +43,10 @@ Result<std::shared_ptr<ResetGuard>> ResetGuard::start(const std::vector<int>& li
   guard->lifeline_ = Socket(ends[1]);
   std::vector<int> kept = links;
   kept.insert(kept.end(), {reading.descriptor(), egress->descriptor()});
-  std::ranges::sort(kept);
   guard->child_ = fork();
   if (guard->child_ < 0) return fail("cannot start a process: {}", std::strerror(errno));
   if (guard->child_ == 0) {
-    close_all_but(kept);
+    become_helper_process("tidewave-resets", std::move(kept));
     guard->watch(reading.descriptor(), *egress, links);
   }
   return guard;
@@ -76,13 +65,6 @@ ResetGuard::Entry* ResetGuard::allocate() {
 
 // The parent has threads, so this must not allocate or lock.
 void ResetGuard::watch(int pipe, Egress& egress, const std::vector<int>& links) const {
-  // Signals for the edge's process group or unit must not end it first.
-  sigset_t all;
-  sigfillset(&all);
-  pthread_sigmask(SIG_SETMASK, &all, nullptr);
-  setsid();
-  prctl(PR_SET_NAME, "tidewave-resets");
-
   char nothing = 0;
   std::ignore = read(pipe, &nothing, 1);
   const auto used =

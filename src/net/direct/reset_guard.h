@@ -7,6 +7,7 @@
 #include <memory>
 #include <vector>
 
+#include "net/direct/broker.h"
 #include "net/direct/egress.h"
 
 namespace tidewave::net::direct {
@@ -24,7 +25,7 @@ class ResetGuard {
 
   // Forks, so call it before the process has grown. The child holds `links` until it has sent each reset
   // once, as some drivers drop the link when their XDP program goes.
-  static Result<std::shared_ptr<ResetGuard>> start(const std::vector<int>& links = {});
+  static Result<std::shared_ptr<ResetGuard>> start(const Broker& broker, const std::vector<int>& links = {});
   ResetGuard() = default;
   ResetGuard(const ResetGuard&) = delete;
   ~ResetGuard();

@@ -16,30 +16,23 @@ constexpr std::uint32_t kTimeoutsOfSilence = 3;
 }  // namespace
 
 Result<std::shared_ptr<Transport>> Transport::open(Loop& loop, std::uint32_t number, const Xdp& xdp,
-                                                   std::shared_ptr<ResetGuard> guard) {
-  const std::optional<BpfObject>& program = xdp.object();
-  if (!program) return fail("it cannot load its XDP program anew, so restart the service");
-  Result<Egress> egress = Egress::open();
-  if (!egress) return fail(egress.error());
+                                                   const Broker& broker, std::shared_ptr<ResetGuard> guard) {
+  Result<Broker::ForLoop> opened = broker.open_loop(number);
+  if (!opened) return fail(opened.error());
   Result<Routes> routes = Routes::open();
   if (!routes) return fail(routes.error());
-  auto transport =
-      std::make_shared<Transport>(loop, xdp, std::move(guard), Wire{*std::move(egress), *std::move(routes)});
-  auto ingress = Ingress::open(*program, number, std::bind_front(&Transport::on_packet, transport.get()));
+  auto transport = std::make_shared<Transport>(loop, xdp, std::move(opened->channel), std::move(guard),
+                                               Wire{std::move(opened->egress), *std::move(routes)});
+  auto ingress =
+      Ingress::open(std::move(opened->ring), std::bind_front(&Transport::on_packet, transport.get()));
   if (!ingress) return fail(ingress.error());
   transport->ingress_ = *std::move(ingress);
-  transport->divert_ = program->program("direct_divert");
   return transport;
 }
 
-Transport::Transport(Loop& loop, const Xdp& xdp, std::shared_ptr<ResetGuard> guard, Wire wire)
-    : loop_(loop), xdp_(xdp), guard_(std::move(guard)), wire_(std::move(wire)) {}
-
-Transport::~Transport() {
-  for (const Slot& slot : slots_) {
-    if (slot.endpoint) ingress_->release(slot.entry->flow);
-  }
-}
+Transport::Transport(Loop& loop, const Xdp& xdp, BrokerChannel broker, std::shared_ptr<ResetGuard> guard,
+                     Wire wire)
+    : loop_(loop), xdp_(xdp), broker_(std::move(broker)), guard_(std::move(guard)), wire_(std::move(wire)) {}
 
 Transport::Outcome Transport::take_over(const Socket& socket, std::unique_ptr<Stream>& stream,
                                         OnEvents on_events) {
@@ -54,24 +47,28 @@ Transport::Outcome Transport::take_over(const Socket& socket, std::unique_ptr<St
     unnamed_device_ = candidate->arrives_by;
     return Outcome::kNever;
   }
-  lacks_conntrack_ = candidate->is_tracked && !conntrack_.finds(candidate->flow);
-  if (lacks_conntrack_ || !has_free_slot() || !ingress_->claim(candidate->flow, free_.back()))
-    return Outcome::kNever;
+  if (!has_free_slot()) return Outcome::kNever;
 
   // Read first, so that our timestamps never lag the kernel's.
   const Instant now = loop_.now();
-  const std::optional<tcp::Handover> handover = freeze(socket, divert_);
-  if (!handover) {
-    ingress_->release(candidate->flow);
-    return Outcome::kNotNow;
+  using Verdict = BrokerAnswer::Verdict;
+  const auto [verdict, handover] = broker_.take(socket, free_.back());
+  lacks_conntrack_ = verdict == Verdict::kLacksConntrack;
+  lacks_broker_ = !broker_.answers();
+  if (verdict == Verdict::kLate) {
+    // It may yet be frozen, so the viewer must connect again.
+    broker_.thaw(socket);
+    broker_.flush();
+    socket.discard_on_close();
+    socket.close_output();
   }
-  if (candidate->is_tracked) conntrack_.remove(candidate->flow);
+  if (verdict != Verdict::kTaken) return verdict == Verdict::kNotNow ? Outcome::kNotNow : Outcome::kNever;
   unnamed_device_ = 0;
   const std::uint32_t index = free_.back();
   free_.pop_back();
   Slot& slot = slots_[index];
   *slot.entry = {.flow = candidate->flow, .route = *route};
-  slot.endpoint = std::make_unique<Endpoint>(wire_, *slot.entry, *handover, *tls, std::move(on_events), now);
+  slot.endpoint = std::make_unique<Endpoint>(wire_, *slot.entry, handover, *tls, std::move(on_events), now);
   stream = make_direct_stream(*this, index, std::move(stream), socket.counters(), begin_trial(index, socket));
   if (!ticker_) ticker_ = loop_.after(kTick, [this] { tick(); });
   return Outcome::kTaken;
@@ -86,7 +83,7 @@ Handle Transport::begin_trial(std::uint32_t slot, const Socket& socket) {
   };
   // Our reset may not arrive either, so the kernel sends one too. The viewer then connects again.
   const auto give_up = [this, slot, &socket] {
-    thaw(socket);
+    broker_.thaw(socket);
     socket.discard_on_close();
     endpoint(slot).tcp().reset(now());
     run(slot);
@@ -96,6 +93,7 @@ Handle Transport::begin_trial(std::uint32_t slot, const Socket& socket) {
 
 std::string Transport::obstacle() const {
   if (breaker_.has_tripped()) return "viewers do not answer what it sends, so it only tries one now and then";
+  if (lacks_broker_) return std::string(kBrokerIsSilent);
   if (lacks_conntrack_)
     return "it cannot remove connections from the firewall's table, so load the module nf_conntrack_netlink";
   std::array<char, IF_NAMESIZE> name{};
@@ -119,7 +117,7 @@ void Transport::run(std::uint32_t slot) {
   own.due = own.endpoint->run(loop_.now()).value_or(Instant::max());
   own.acks.begin(own.endpoint->tcp());
   if (!own.endpoint->can_be_removed()) return set_alarm(slot);
-  ingress_->release(own.entry->flow);
+  broker_.release(slot);
   own = {.entry = own.entry};
   free_.push_back(slot);
 }
@@ -133,8 +131,9 @@ void Transport::set_alarm(std::uint32_t slot) {
 }
 
 void Transport::on_packet(std::uint32_t slot, std::string_view packet, Instant arrived) {
+  // Just after a restart, it may be one of the former loop's.
+  if (slot >= slots_.size() || !slots_[slot].endpoint) return;
   Slot& own = slots_[slot];
-  if (!own.endpoint) return;
   if (const std::optional<tcp::Incoming> incoming = tcp::parse_ip(packet)) {
     const std::optional<tcp::Segment> segment = tcp::parse_segment(incoming->tcp);
     if (!segment || !tcp::has_valid_checksum(*incoming)) return;
@@ -171,8 +170,8 @@ void Transport::tick() {
     run(slot);
   }
   ready_.clear();
-  ticker_ =
-      free_.size() == slots_.size() ? nullptr : loop_.after(began + kTick - loop_.now(), [this] { tick(); });
+  const bool is_idle = broker_.flush() && free_.size() == slots_.size();
+  ticker_ = is_idle ? nullptr : loop_.after(began + kTick - loop_.now(), [this] { tick(); });
 }
 
 }  // namespace tidewave::net::direct

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "net/direct/breaker.h"
-#include "net/direct/conntrack.h"
+#include "net/direct/broker.h"
 #include "net/direct/endpoint.h"
 #include "net/direct/ingress.h"
 #include "net/direct/tcp/ack_batch.h"
@@ -24,10 +24,9 @@ class Transport {
 
   // Loops are numbered from 0. `xdp` must outlive it.
   static Result<std::shared_ptr<Transport>> open(Loop& loop, std::uint32_t number, const Xdp& xdp,
-                                                 std::shared_ptr<ResetGuard> guard);
-  Transport(Loop& loop, const Xdp& xdp, std::shared_ptr<ResetGuard> guard, Wire wire);
+                                                 const Broker& broker, std::shared_ptr<ResetGuard> guard);
+  Transport(Loop& loop, const Xdp& xdp, BrokerChannel broker, std::shared_ptr<ResetGuard> guard, Wire wire);
   Transport(const Transport&) = delete;
-  ~Transport();
 
   // If it takes the connection, it replaces `stream` by one that no longer uses the socket, and that must
   // not outlive this. Keep the socket open all the same, or the kernel would answer stray packets by resets.
@@ -61,12 +60,12 @@ class Transport {
 
   Loop& loop_;
   const Xdp& xdp_;
-  int divert_ = -1;
-  Conntrack conntrack_;
+  BrokerChannel broker_;
   Breaker breaker_{loop_};
   // Why connections have stayed with the kernel since the last hand-over.
   std::atomic<int> unnamed_device_ = 0;
   std::atomic<bool> lacks_conntrack_ = false;
+  std::atomic<bool> lacks_broker_ = false;
   std::shared_ptr<ResetGuard> guard_;
   Wire wire_;
   std::unique_ptr<Ingress> ingress_;

@@ -102,6 +102,7 @@ class EpollServer final : public Server, private Connection::Owner {
     if (!watch(EPOLL_CTL_ADD, *socket, nullptr))
       return fail("the kernel has no room to watch another socket");
     listener_ = std::move(*socket);
+    if (service_.options.filter) listener_.attach_filter(*service_.options.filter);
     listener_.limit_unsent(service_.options.limits.unsent_in_kernel);
     short_queue_.reset();
     service_.options.address.port = listener_.local_port();

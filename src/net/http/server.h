@@ -69,6 +69,7 @@ struct ServerOptions {
   std::shared_ptr<const TlsServer> tls;  // Plain HTTP without it.
   // The loop's own. It takes a viewer's connection over from the kernel at its first large reply.
   std::shared_ptr<direct::Transport> direct;
+  std::optional<int> filter;  // Of its connections: see socket_filter.h.
   ServerLimits limits;
   NetworkSet trusted_proxies;      // Whose X-Forwarded-For is believed.
   NetworkSet proxy_protocol_from;  // Whose connections must begin with a PROXY header.

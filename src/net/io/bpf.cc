@@ -4,6 +4,8 @@
 
 #include <cerrno>
 #include <cstring>
+#include <filesystem>
+#include <system_error>
 
 namespace tidewave::net {
 
@@ -15,6 +17,14 @@ Result<BpfObject> BpfObject::load(std::string_view elf) {
   if (!opened.object_ || bpf_object__load(opened.object_.get()) != 0)
     return fail("the kernel refuses a BPF program: {}", std::strerror(errno));
   return opened;
+}
+
+Result<BpfObject> BpfObject::load_with_btf(std::string_view elf, std::string_view capabilities) {
+  if (std::error_code error; !std::filesystem::exists("/sys/kernel/btf/vmlinux", error))
+    return fail("it needs a kernel with BTF (/sys/kernel/btf/vmlinux)");
+  Result<BpfObject> object = load(elf);
+  if (object) return object;
+  return fail("it needs {}, which the package's unit grants ({})", capabilities, object.error().message);
 }
 
 int BpfObject::program(const char* name) const {

@@ -14,6 +14,8 @@ class BpfObject {
  public:
   // Needs CAP_BPF, and whatever else its kinds of program need.
   static Result<BpfObject> load(std::string_view elf);
+  // For one that reads the kernel's own structures. A failure names what it lacks: BTF, or `capabilities`.
+  static Result<BpfObject> load_with_btf(std::string_view elf, std::string_view capabilities);
 
   // Descriptors, which close with this. Negative if it has no such name.
   int program(const char* name) const;

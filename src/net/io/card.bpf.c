@@ -7,9 +7,6 @@
 #include "net/direct/take.bpf.h"
 #include "net/io/ack_filter.bpf.h"
 
-// The kernel lets only a program that declares such a licence read a socket's state.
-char licence[] SEC("license") = "Dual MIT/GPL";
-
 // "frags" lets it attach to a card with jumbo frames.
 SEC("xdp.frags") int tidewave_edge(struct xdp_md* frame) {
   return take_direct(frame) || is_redundant_ack(frame) ? XDP_DROP : XDP_PASS;

@@ -96,18 +96,17 @@ Result<std::vector<Card>> tried_cards(std::vector<Card> physical) {
 }
 
 Result<BpfObject> Xdp::load() {
-  if (std::error_code error; !std::filesystem::exists("/sys/kernel/btf/vmlinux", error))
-    return fail("it needs a kernel with BTF (/sys/kernel/btf/vmlinux)");
-  Result<BpfObject> object = BpfObject::load(card_bpf());
-  if (object) return object;
-  return fail("it needs CAP_BPF, CAP_PERFMON and CAP_NET_ADMIN, which the package's unit grants ({})",
-              object.error().message);
+  return BpfObject::load_with_btf(card_bpf(), "CAP_BPF, CAP_PERFMON and CAP_NET_ADMIN");
 }
 
 Result<Xdp> Xdp::attach(std::vector<Card> cards, ViewerPorts ports, Duration patience) {
   Xdp xdp;
   if (cards.empty()) return xdp;
-  if (const Result<> loaded = xdp.renew(ports); !loaded) return fail(loaded.error());
+  Result<BpfObject> object = load();
+  if (!object) return fail(object.error());
+  xdp.object_ = *std::move(object);
+  xdp.ports_ = Socket(fcntl(xdp.object_->map("viewer_ports"), F_DUPFD_CLOEXEC, 0));
+  if (!xdp.set_ports(ports)) return fail("cannot give XDP the viewers' ports: {}", std::strerror(errno));
   for (const Card& card : cards) {
     Result<Socket> link = link_to(card, xdp.object_->program("tidewave_edge"), patience);
     if (!link) return fail(link.error());
@@ -115,19 +114,6 @@ Result<Xdp> Xdp::attach(std::vector<Card> cards, ViewerPorts ports, Duration pat
   }
   xdp.cards_ = std::move(cards);
   return xdp;
-}
-
-Result<> Xdp::renew(ViewerPorts ports) {
-  Result<BpfObject> object = load();
-  if (!object) return fail(object.error());
-  ports_ = Socket(fcntl(object->map("viewer_ports"), F_DUPFD_CLOEXEC, 0));
-  if (!set_ports(ports)) return fail("cannot give XDP the viewers' ports: {}", std::strerror(errno));
-  for (const int link : links()) {
-    if (bpf_link_update(link, object->program("tidewave_edge"), nullptr) != 0)
-      return fail("a driver refuses the new XDP program: {}", std::strerror(errno));
-  }
-  object_ = *std::move(object);
-  return {};
 }
 
 std::vector<int> Xdp::links() const {

@@ -45,14 +45,14 @@ class Xdp {
   std::vector<int> bequeath() const;
   // Takes those over if they are for these cards, and otherwise closes them.
   static std::optional<Xdp> inherit(std::vector<Card> cards, ViewerPorts ports);
-  // Puts this release's program in an inherited one's place, so that no card is without one meanwhile.
-  Result<> renew(ViewerPorts ports);
 
   // The program stays for as long as any process has these open.
   std::vector<int> links() const;
   const std::vector<Card>& cards() const { return cards_; }
-  // None if there are no cards, or if it was inherited and not renewed.
+  // None if there are no cards, or if it was inherited or closed.
   const std::optional<BpfObject>& object() const { return object_; }
+  // The program runs on, but its maps can no longer be reached from here.
+  void close_object() { object_.reset(); }
 
  private:
   bool set_ports(ViewerPorts ports) const;

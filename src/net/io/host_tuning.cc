@@ -29,10 +29,12 @@ std::vector<std::string> missing_sysctls(const std::filesystem::path& proc_sys) 
   return missing;
 }
 
-std::vector<std::string> missing_tuning(const Result<>& filter) {
+std::vector<std::string> missing_tuning(const Result<>& xdp, const Result<>& socket_filter) {
   std::vector<std::string> missing = missing_sysctls();
   for (std::string& line : missing) line.insert(0, "the sysctl ");
-  if (!filter) missing.push_back("the acknowledgement filter: " + filter.error().message);
+  if (xdp) return missing;
+  missing.push_back(socket_filter ? "the acknowledgement filter in XDP: " + xdp.error().message
+                                  : "the acknowledgement filter: " + socket_filter.error().message);
   return missing;
 }
 

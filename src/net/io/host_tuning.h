@@ -15,6 +15,6 @@ std::string_view wanted_sysctls();
 // Those of its lines that the host's values do not meet. A higher number does.
 std::vector<std::string> missing_sysctls(const std::filesystem::path& proc_sys = "/proc/sys");
 // Those, and what the acknowledgement filter lacks, each in words for an operator.
-std::vector<std::string> missing_tuning(const Result<>& filter);
+std::vector<std::string> missing_tuning(const Result<>& xdp, const Result<>& socket_filter);
 
 }  // namespace tidewave::net

@@ -205,6 +205,10 @@ void Socket::limit_unsent(std::size_t bytes) const {
   set_option(descriptor_, IPPROTO_TCP, TCP_NOTSENT_LOWAT, static_cast<int>(bytes));
 }
 
+void Socket::attach_filter(int program) const {
+  set_option(descriptor_, SOL_SOCKET, SO_ATTACH_BPF, program);
+}
+
 std::size_t Socket::kernel_memory() const {
   const auto memory = memory_of(descriptor_);
   return std::size_t{memory[SK_MEMINFO_RMEM_ALLOC]} + memory[SK_MEMINFO_WMEM_QUEUED];

@@ -72,6 +72,8 @@ class Socket {
   // Makes the kernel take no more while it holds so many bytes that it cannot send yet. Zero lifts the limit.
   // Connections inherit it from their listener.
   void limit_unsent(std::size_t bytes) const;
+  // A BPF program, which sees each segment before TCP does. Connections inherit it too.
+  void attach_filter(int program) const;
   // About how many bytes the kernel would take now.
   std::size_t room() const;
 
