@@ -51,7 +51,8 @@ void give_up_xdp_privileges() {
 Result<std::vector<net::Card>> cards_of(const std::string& names) {
   if (names != "auto") return net::find_cards(names == "none" ? "" : names);
   // Root has every capability whatever it runs, but an ambient one was granted to this service on purpose.
-  if (prctl(PR_CAP_AMBIENT, PR_CAP_AMBIENT_IS_SET, CAP_NET_ADMIN, 0, 0) != 1)
+  // A restart has given that up, and shows the grant by its program.
+  if (!net::Xdp::was_bequeathed() && prctl(PR_CAP_AMBIENT, PR_CAP_AMBIENT_IS_SET, CAP_NET_ADMIN, 0, 0) != 1)
     return fail("it needs the capabilities that the package's unit grants, or root and `network_cards`");
   return net::tried_cards();
 }

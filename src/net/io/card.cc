@@ -130,6 +130,10 @@ std::vector<int> Xdp::bequeath() const {
   return descriptors;
 }
 
+bool Xdp::was_bequeathed() {
+  return std::getenv(kInheritedVariable) != nullptr;
+}
+
 std::optional<Xdp> Xdp::inherit(std::vector<Card> cards, ViewerPorts ports) {
   const char* variable = std::getenv(kInheritedVariable);
   if (variable == nullptr) return std::nullopt;

@@ -43,6 +43,7 @@ class Xdp {
 
   // For a restart. Notes the descriptors in the environment, and gives them, to be kept open across exec.
   std::vector<int> bequeath() const;
+  static bool was_bequeathed();
   // Takes those over if they are for these cards, and otherwise closes them.
   static std::optional<Xdp> inherit(std::vector<Card> cards, ViewerPorts ports);
 
