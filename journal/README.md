@@ -113,6 +113,7 @@ All entries follow by subject. Those that were [replaced](#replaced) come last.
 - [One pool of places: redirects and routers](redirects.md)
 - [A lost site's viewers go elsewhere](site-loss.md)
 - [A viewer's site goes by its network, its ISP and its place](routing-by-isp.md)
+- [One ISP can have a ceiling](isp-ceilings.md)
 
 ## Serving and security
 

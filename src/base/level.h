@@ -12,6 +12,9 @@ using Level = std::uint32_t;
 // From this level on, an origin may be set aside.
 inline constexpr Level kLevelOfSettingAside = 2;
 
+// And an ISP may have a ceiling.
+inline constexpr Level kLevelOfIspCeilings = 2;
+
 // The newest level that this program speaks. It is defined in release.cc, so that tests can link a program
 // with a lower one.
 extern const Level kLevel;

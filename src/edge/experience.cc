@@ -39,11 +39,12 @@ constexpr double kLeastIspShare = 0.05;
 
 }  // namespace
 
-void Experience::note(std::span<const Delivery> deliveries, const IspOf& isp_of, Instant now) {
+void Experience::note(std::span<const Delivery> deliveries, const IspOf& isp_of, Instant now,
+                      const AsnOf& asn_of) {
   const std::lock_guard lock(mutex_);
   for (const Delivery& delivery : deliveries) {
     if (delivery.number) {
-      note_segment(delivery, isp_of);
+      note_segment(delivery, isp_of, asn_of);
     } else if (starting_.size() < kMostStarting) {
       starting_[delivery.session] = delivery.at;
     }
@@ -53,10 +54,15 @@ void Experience::note(std::span<const Delivery> deliveries, const IspOf& isp_of,
   if (now - *window_began_ >= kExperienceWindow) close_window(now);
 }
 
-void Experience::note_segment(const Delivery& delivery, const IspOf& isp_of) {
+void Experience::note_segment(const Delivery& delivery, const IspOf& isp_of, const AsnOf& asn_of) {
   const auto [found, is_new] = sessions_.try_emplace(delivery.session);
   Viewing& viewing = found->second;
-  if (is_new) viewing.isp = isp_of(delivery.client);
+  if (is_new) {
+    viewing.isp = isp_of(delivery.client);
+    // An operator needs the number for `tidewave ceiling --isp`.
+    if (const std::uint32_t asn = asn_of ? asn_of(delivery.client) : 0; asn != 0)
+      viewing.isp += fmt::format("{}(AS{})", viewing.isp.empty() ? "" : " ", asn);
+  }
   if (const auto start = starting_.find(delivery.session); start != starting_.end()) {
     viewing = {.isp = std::move(viewing.isp), .began = start->second};
     starting_.erase(start);

@@ -31,11 +31,13 @@ class Experience {
     bool reports_stall = false;  // By CMCD.
   };
   using IspOf = std::function<std::string_view(const IpAddress&)>;
+  using AsnOf = std::function<std::uint32_t(const IpAddress&)>;
 
   explicit Experience(metrics::Registry& registry) : registry_(registry) {}
 
   // Call every tick.
-  void note(std::span<const Delivery> deliveries, const IspOf& isp_of, Instant now);
+  void note(std::span<const Delivery> deliveries, const IspOf& isp_of, Instant now,
+            const AsnOf& asn_of = nullptr);
   // The figures of base/experience.h, for the edge, its channels and its largest ISPs.
   void add_figures(NodeStatus& status) const;
 
@@ -58,7 +60,7 @@ class Experience {
     std::optional<timeline::Number> number;
   };
 
-  void note_segment(const Delivery& delivery, const IspOf& isp_of);
+  void note_segment(const Delivery& delivery, const IspOf& isp_of, const AsnOf& asn_of);
   void close_window(Instant now);
   // Adds them to the metrics, and gives those that have a label of their own.
   Groups publish(Groups groups, const std::string& label, double least_played, std::size_t most_labels);

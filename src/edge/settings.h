@@ -252,6 +252,9 @@ struct Configuration {
   std::function<std::string_view(const IpAddress&)> country_of = [](const IpAddress&) { return ""; };
   std::function<std::string_view(const IpAddress&)> isp_of = country_of;
   overload::AddressData addresses;
+  std::uint32_t asn_of(const IpAddress& address) const {
+    return addresses.asn_of ? addresses.asn_of(address) : 0;
+  }
 
   // For redirects: how this node is called, how many routers share the work, and where viewers can be sent.
   std::string host;

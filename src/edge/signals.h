@@ -36,13 +36,14 @@ struct PlaylistId {
   bool is_dash = false;  // An MPD, which has all tracks, or a segment that is asked for by its number alone.
   bool is_low_latency = false;
   bool i_frames_only = false;
+  std::uint32_t asn = 0;  // Only while that ISP's playlists may differ, so that all others share theirs.
 
   manifest::View view(const timeline::State& state) const {
-    manifest::View view{track, state.site(site), rewind,    site.empty(), for_chromium,
-                        false, for_gstreamer,    for_script};
+    manifest::View view{track, state.site(site, asn), rewind,    site.empty(), for_chromium,
+                        false, for_gstreamer,         for_script};
     view.low_latency = is_low_latency;
     view.i_frames_only = i_frames_only;
-    if (is_replay) view.site.ceilings = {};
+    if (is_replay) view.site.ceilings = view.site.isp_ceilings = {};
     return view;
   }
   // None if the event has no such track.

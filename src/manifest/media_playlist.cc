@@ -53,7 +53,7 @@ Number next_listed(const Event& event, const View& view) {
   const Track& own = *event.tracks[view.track];
   const Number released = view.ahead ? own.next : released_end(event, view.track, view.site);
   const Number own_end = listable_end(event, view.track, released);
-  if (view.site.ceilings.empty()) return own_end;
+  if (!view.site.has_ceilings()) return own_end;
   Number next = std::min(own_end, reached_by_sources(event, view.track));
   for (next = std::max(next, own.first); next < released; ++next) {
     if (next >= event.tracks[lowering_source(event, view.site, view.track, next)]->next) break;

@@ -29,8 +29,9 @@ struct Presentation {
   PlaylistVersion version() const;
 };
 
-// The live window, for a session that began at that site.
-Presentation live_presentation(const timeline::State& state, const Event& event, std::string_view site);
+// The live window, for a session that began at that site, and in that ISP.
+Presentation live_presentation(const timeline::State& state, const Event& event, std::string_view site,
+                               std::uint32_t asn = 0);
 
 // The clip as an event of its own, which was offered whole and ended at once. timeline/archive.h explains
 // PageSource.

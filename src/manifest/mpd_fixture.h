@@ -72,8 +72,8 @@ class Fmp4Broadcast {
   void expire() { state = state.apply(state.next_entry(clock, {}, due_expiry(state, clock))).value(); }
 
   const Event& event() const { return state.channel("match")->newest(); }
-  manifest::Presentation live(std::string_view site = "north") const {
-    return manifest::live_presentation(state, event(), site);
+  manifest::Presentation live(std::string_view site = "north", std::uint32_t asn = 0) const {
+    return manifest::live_presentation(state, event(), site, asn);
   }
   std::string mpd(std::string_view site = "north") const { return manifest::write_mpd(event(), live(site)); }
 

@@ -843,6 +843,35 @@ void assert_same_mpd(const Fmp4Broadcast& trimmed, const Fmp4Broadcast& whole, s
   if (!expected.periods.empty()) RC_ASSERT(trimmed.mpd(site) == manifest::write_mpd(whole.event(), expected));
 }
 
+RC_GTEST_PROP(Mpd, EachSiteAndIspKeepsItsPeriodsWhenSlotsAndCeilingsAreForgotten, ()) {
+  const Policy policy{.live_window = 8s, .rewind_window = 0s, .retention = 0s};
+  Fmp4Broadcast whole(policy);
+  Fmp4Broadcast trimmed(policy);
+  for (int round = 0; round < 120; ++round) {
+    const std::string who = one_of(std::string("north"), std::string("south"), isp_key(7), isp_key(70));
+    const bool is_set = round % 60 < 15 && one_in(2);
+    const SetCeiling change{who, is_set ? one_of(0UL, 1UL, 2'000'000UL) : 0};
+    const bool changes = is_set || one_in(4);
+    for (Fmp4Broadcast* each : {&whole, &trimmed}) {
+      if (changes) each->commit({change});
+      each->publish();
+    }
+    trimmed.expire();
+    whole.commit({});
+    if (round % 6 != 5) continue;
+    for (const char* site : {"north", "south", "west"}) {
+      for (const std::uint32_t asn : {0, 7, 70}) {
+        // As an edge asks.
+        const bool is_apart = trimmed.state.ceiling_steps().contains(isp_key(asn)) ||
+                              has_periods_of_its_own(trimmed.event(), asn);
+        RC_ASSERT(outline(trimmed.live(site, is_apart ? asn : 0)) == outline(whole.live(site, asn)));
+      }
+    }
+  }
+  RC_CLASSIFY(has_periods_of_its_own(trimmed.event(), 7) &&
+              !trimmed.state.ceiling_steps().contains(isp_key(7)));
+}
+
 RC_GTEST_PROP(Mpd, NeverChangesWhatItListedAndIsTheSameWithoutOldSlots, (bool seals, bool awaits_release)) {
   const Policy policy{
       .live_window = 8s, .rewind_window = 0s, .retention = one_of(0s, 50s), .awaits_release = awaits_release};

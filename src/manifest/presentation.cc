@@ -96,8 +96,9 @@ PlaylistVersion Presentation::version() const {
           .outage_steps = outage_steps};
 }
 
-Presentation live_presentation(const timeline::State& state, const Event& event, std::string_view site) {
-  std::vector<DashPeriod> periods = periods_of(event, state.site(site), site);
+Presentation live_presentation(const timeline::State& state, const Event& event, std::string_view site,
+                               std::uint32_t asn) {
+  std::vector<DashPeriod> periods = periods_of(event, state.site(site, asn), site);
   const timeline::MpdWindow window = mpd_window(event, periods);
   const WallTime first = std::max(window.first == nullptr ? WallTime() : window.first->start,
                                   end_of_passed_silence(event, periods));

@@ -45,12 +45,37 @@ std::vector<ViewerGroup> experience_of(const config::Cluster& cluster,
     const auto first = std::ssize(groups);
     for (const auto& [name, figures] : sums[kind]) {
       if (figure(figures, experience::kBytes) > 0)
-        groups.push_back({kKindNames[kind], name, quality_of(figures)});
+        groups.push_back({kKindNames[kind], name, quality_of(figures),
+                          figure(figures, experience::kFollowed) + figure(figures, experience::kStalled)});
     }
     std::ranges::stable_sort(groups.begin() + first, groups.end(), std::greater(),
                              [](const ViewerGroup& group) { return group.figures.at("traffic"); });
   }
   return groups;
+}
+
+std::vector<std::string> troubles_of_isps(const std::vector<ViewerGroup>& groups) {
+  constexpr double kHarmfulShare = 0.02;  // As in the alert ViewersRebuffer.
+  constexpr double kFewestViewers = 5;
+  const auto stalled = [](const ViewerGroup& of) { return of.followed * figure(of.figures, "rebuffering"); };
+  std::vector<std::string> troubles;
+  for (const ViewerGroup& isp : groups) {
+    const double share = figure(isp.figures, "rebuffering");
+    if (isp.kind != "ISP" || isp.followed < kFewestViewers || share <= kHarmfulShare) continue;
+    std::string text = fmt::format("viewers of {} rebuffer for {:.0f}% of the time", isp.name, 100 * share);
+    const ViewerGroup& all = groups.front();
+    const double others = all.followed - isp.followed;
+    const double their_share = others < 1 ? 0 : std::max(0.0, stalled(all) - stalled(isp)) / others;
+    if (others >= 1) text += fmt::format(", and the others for {:.0f}%", 100 * their_share);
+    const std::size_t number = isp.name.rfind("(AS");
+    if (2 * their_share < share && number != std::string::npos) {
+      std::string_view asn = std::string_view(isp.name).substr(number + 3);
+      text += fmt::format("; if the link to it is full, run `tidewave ceiling --isp {} RATE`",
+                          take_until(asn, ')'));
+    }
+    troubles.push_back(std::move(text));
+  }
+  return troubles;
 }
 
 }  // namespace tidewave::ops

@@ -12,11 +12,15 @@ struct ViewerGroup {
   // "traffic" and "bitrate" in bit/s, "startup_seconds", "rebuffering" as a share of the time, and
   // "reported_stalls" a minute. What nothing has measured is absent.
   NodeStatus::Figures figures;
+  double followed = 0;  // About how many viewers "rebuffering" rests on.
 };
 
 // The groups that are being sent something: all viewers, and then each kind, the largest first.
 // `reports` has one for each node of the cluster, in order.
 std::vector<ViewerGroup> experience_of(const config::Cluster& cluster,
                                        const std::vector<Result<NodeReport>>& reports);
+
+// A sentence for each ISP whose viewers rebuffer, the largest first.
+std::vector<std::string> troubles_of_isps(const std::vector<ViewerGroup>& groups);
 
 }  // namespace tidewave::ops

@@ -26,7 +26,7 @@ double lowered_sites(const FleetStatus& status) {
   std::set<std::string> sites;
   for (const auto& [channel, figures] : status.channels) {
     for (const auto& [name, value] : figures) {
-      if (name.starts_with("ceiling:")) sites.insert(name);
+      if (name.starts_with("ceiling:") && !name.starts_with("ceiling:AS ")) sites.insert(name);
     }
   }
   return static_cast<double>(sites.size());

@@ -201,6 +201,22 @@ TEST_F(Status, ADeadNodeStandsAboveTheWarningsOfThoseThatRun) {
   EXPECT_THAT(status().problems.at(0).nodes, ElementsAre("edge-7"));
 }
 
+TEST_F(Status, NamesAnIspWhoseViewersRebufferAndAdvisesACeilingOnlyIfTheOthersAreWell) {
+  Figures& figures = report("edge-0")->status.figures;
+  for (const std::string of : {"", "@Tagus (AS64500)"}) {
+    figures["viewing_bytes" + of] = 1e6;
+    figures["viewing_followed" + of] = of.empty() ? 190 : 90;
+    figures["viewing_stalled" + of] = 10;
+  }
+  EXPECT_THAT(status_text(status()),
+              HasSubstr("viewers of Tagus (AS64500) rebuffer for 10% of the time, and the "
+                        "others for 0%; if the link to it is full, run `tidewave ceiling --isp 64500"));
+  figures["viewing_stalled"] = 20;
+  EXPECT_THAT(status().problems.at(0).text, testing::EndsWith("and the others for 9%"));
+  figures["viewing_stalled@Tagus (AS64500)"] = 1;
+  EXPECT_THAT(status().problems, testing::IsEmpty());
+}
+
 TEST_F(Status, WeighsWhatViewersExperienceByHowMuchTheyWatch) {
   report("edge-0")->status.figures = {{"viewing_bytes", 9e6}, {"viewing_played", 9}, {"viewing_followed", 9}};
   report("edge-399")->status.figures = {{"viewing_bytes", 1e5},

@@ -301,7 +301,7 @@ struct TakeDown {
 // for the segments that are published from now on. One that falls also covers those that are not yet
 // released. The lower of the two kinds of ceiling holds.
 struct SetCeiling {
-  std::string site;
+  std::string site;  // Or isp_key(). An ISP's ceiling covers only the segments that are published later.
   std::uint64_t bandwidth = 0;  // In bit/s. Zero lifts it.
   bool by_operator = false;
 

@@ -39,18 +39,18 @@ TrackId source_at(const Event& event, TrackId track, Position slot, std::uint64_
   return later == event.splices->begin() ? track : best_source(*std::prev(later), track, ceiling);
 }
 
-std::uint64_t ceiling_before(const Site& site, Position slot) {
-  const auto step = std::ranges::lower_bound(site.ceilings, slot, {}, &CeilingStep::decided);
-  return step == site.ceilings.begin() ? 0 : std::prev(step)->bandwidth;
+std::uint64_t ceiling_before(std::span<const CeilingStep> steps, Position slot) {
+  const auto step = std::ranges::lower_bound(steps, slot, {}, &CeilingStep::decided);
+  return step == steps.begin() ? 0 : std::prev(step)->bandwidth;
 }
 
-std::uint64_t ceiling_at(const Event& event, const Site& site, Position slot) {
-  auto step = std::ranges::lower_bound(site.ceilings, slot, {}, &CeilingStep::decided);
-  std::uint64_t ceiling = ceiling_before(site, slot);
+std::uint64_t ceiling_at(const Event& event, std::span<const CeilingStep> steps, Position slot) {
+  auto step = std::ranges::lower_bound(steps, slot, {}, &CeilingStep::decided);
+  std::uint64_t ceiling = ceiling_before(steps, slot);
   const auto own_release = std::ranges::lower_bound(event.releases, slot);
   // A later step counts if it came before the slot could be listed. But a raise begins with the next round,
   // so that the links are tried before that is released.
-  for (std::uint64_t before = ceiling; step != site.ceilings.end(); before = step++->bandwidth) {
+  for (std::uint64_t before = ceiling; step != steps.end(); before = step++->bandwidth) {
     const bool had_viewers = step->decided > event.offered_at;
     const auto ahead = step->ahead.find(event.channel);
     const Position released = ahead == step->ahead.end() ? step->released : ahead->second;
@@ -108,15 +108,19 @@ std::uint64_t variant_bandwidth(const Event& event, TrackId track, Position posi
 }
 
 TrackId lowering_source(const Event& event, const Site& site, TrackId track, Number number) {
-  if (site.ceilings.empty() || !event.splices) return track;
+  if (!site.has_ceilings() || !event.splices) return track;
   const Position position = event.tracks[track]->at(number).position;
-  return source_at(event, track, position, ceiling_at(event, site, position));
+  return source_at(event, track, position,
+                   lower_ceiling(ceiling_at(event, site.ceilings, position),
+                                 ceiling_at(event, site.isp_ceilings, position)));
 }
 
 TrackId lowering_source_after(const Event& event, const Site& site, TrackId track, Number number) {
-  if (site.ceilings.empty() || !event.splices || !event.tracks[track]->has(number)) return track;
+  if (!site.has_ceilings() || !event.splices || !event.tracks[track]->has(number)) return track;
   const Position position = event.tracks[track]->at(number).position;
-  return source_at(event, track, position, ceiling_before(site, position));
+  return source_at(
+      event, track, position,
+      lower_ceiling(ceiling_before(site.ceilings, position), ceiling_before(site.isp_ceilings, position)));
 }
 
 bool can_replace(const Slot& own, const Slot& lower) {

@@ -56,8 +56,10 @@ struct PeriodStart {
 
 struct PeriodCheckpoint {
   IntervalEnd end;
-  PeriodStart period;                                     // The one that is open there.
-  std::map<std::string, PeriodStart, std::less<>> sites;  // Where a ceiling has begun another.
+  PeriodStart period;  // The one that is open there.
+  // Where a ceiling has begun another. For an ISP the key is "AS 64500@SITE", or "AS 64500@" for all the
+  // rest.
+  std::map<std::string, PeriodStart, std::less<>> sites;
 
   TIDEWAVE_TAGS(PeriodCheckpoint, (1, end), (2, period), (3, sites));
 };

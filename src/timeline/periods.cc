@@ -2,7 +2,9 @@
 
 #include <boost/range/adaptor/reversed.hpp>
 #include <limits>
+#include <set>
 
+#include "base/text.h"
 #include "timeline/gaps.h"
 #include "timeline/live_window.h"
 #include "timeline/lowering.h"
@@ -34,11 +36,19 @@ PeriodStart period_after(const PeriodStart& open, const Event& event, const Site
   return goes_on ? open : PeriodStart{interval.start, interval.media_time(), tracks};
 }
 
-PeriodStart period_at_checkpoint(const Event& event, std::string_view site) {
-  if (!event.period_checkpoint) return {};
-  const auto& sites = event.period_checkpoint->sites;
-  const auto own = sites.find(site);
-  return own == sites.end() ? event.period_checkpoint->period : own->second;
+std::string period_key(std::string_view site, std::uint32_t asn) {
+  return asn == 0 ? std::string(site) : fmt::format("{}@{}", isp_key(asn), site);
+}
+
+PeriodStart period_at(const PeriodCheckpoint* checkpoint, std::string_view site, std::uint32_t asn) {
+  if (checkpoint == nullptr) return {};
+  for (const std::uint32_t isp : {asn, 0U}) {
+    for (const std::string_view name : {site, std::string_view()}) {
+      const auto own = checkpoint->sites.find(period_key(name, isp));
+      if (own != checkpoint->sites.end()) return own->second;
+    }
+  }
+  return checkpoint->period;
 }
 
 // A track that is no member counts too, as the checkpoint passes an interval once any track has lost its
@@ -57,7 +67,7 @@ std::vector<DashPeriod> periods_of(const Event& event, const Site& site, std::st
                                    const Cuts& cuts) {
   std::vector<DashPeriod> periods;
   const Position released = released_through(event, site);
-  PeriodStart open = period_at_checkpoint(event, site_name);
+  PeriodStart open = period_at(event.period_checkpoint.get(), site_name, site.asn);
   IntervalReader reader(event, cuts);
   for (auto interval = reader.next(); interval && interval->end.decided <= released;
        interval = reader.next()) {
@@ -118,20 +128,48 @@ std::shared_ptr<const PeriodCheckpoint> checkpoint_for(const Event& trimmed, con
   }
   if (passed.empty()) return event.period_checkpoint;
 
-  const auto period_of = [&](std::string_view name) {
-    const auto steps = ceilings.find(name);
-    Site site;
-    if (steps != ceilings.end()) site.ceilings = *steps->second;
-    PeriodStart open = period_at_checkpoint(event, name);
+  // Those that have a ceiling's steps, or a period of their own. The first of each stands for all others.
+  std::set<std::string_view> sites{""};
+  std::set<std::uint32_t> isps{0};
+  for (const auto& [key, steps] : ceilings) {
+    const std::uint32_t asn = asn_of_key(key);
+    isps.insert(asn);
+    if (asn == 0) sites.insert(key);
+  }
+  if (event.period_checkpoint) {
+    for (const auto& [key, period] : event.period_checkpoint->sites) {
+      std::string_view site = key;
+      if (site.find('@') != std::string_view::npos) isps.insert(asn_of_key(take_until(site, '@')));
+      sites.insert(site);
+    }
+  }
+
+  const auto steps_of = [&](std::string_view key) {
+    const auto steps = ceilings.find(key);
+    return steps == ceilings.end() ? std::span<const CeilingStep>() : std::span(*steps->second);
+  };
+  const auto period_of = [&](std::string_view name, std::uint32_t asn) {
+    const Site site{.ceilings = steps_of(name), .isp_ceilings = steps_of(isp_key(asn))};
+    PeriodStart open = period_at(event.period_checkpoint.get(), name, asn);
     for (const Interval& interval : passed) open = period_after(open, event, site, interval);
     return open;
   };
-  auto next = std::make_shared<PeriodCheckpoint>(PeriodCheckpoint{passed.back().end, period_of("")});
-  if (event.period_checkpoint) next->sites = event.period_checkpoint->sites;
-  for (const auto& [name, steps] : ceilings) next->sites.try_emplace(name);
-  for (auto& [name, period] : next->sites) period = period_of(name);
-  std::erase_if(next->sites, [&](const auto& site) { return site.second == next->period; });
+  // In this order each comes after all that period_at() would give in its place.
+  auto next = std::make_shared<PeriodCheckpoint>(PeriodCheckpoint{passed.back().end, period_of("", 0)});
+  for (const std::uint32_t asn : isps) {
+    for (const std::string_view site : sites) {
+      const PeriodStart period = period_of(site, asn);
+      if (period != period_at(next.get(), site, asn)) next->sites.emplace(period_key(site, asn), period);
+    }
+  }
   return next;
+}
+
+bool has_periods_of_its_own(const Event& event, std::uint32_t asn) {
+  if (!event.period_checkpoint) return false;
+  const std::string prefix = period_key("", asn);
+  const auto first = event.period_checkpoint->sites.lower_bound(prefix);
+  return first != event.period_checkpoint->sites.end() && first->first.starts_with(prefix);
 }
 
 }  // namespace tidewave::timeline

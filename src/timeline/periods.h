@@ -33,5 +33,7 @@ std::vector<Number> first_needed_by_mpd(const Event& event, const Site& slowest)
 // The checkpoint for `trimmed`, which is `event` without some of its oldest slots.
 std::shared_ptr<const PeriodCheckpoint> checkpoint_for(const Event& trimmed, const Event& event,
                                                        const State::CeilingSteps& ceilings);
+// Whether a ceiling of that ISP, perhaps a forgotten one, still decides where one of its periods starts.
+bool has_periods_of_its_own(const Event& event, std::uint32_t asn);
 
 }  // namespace tidewave::timeline

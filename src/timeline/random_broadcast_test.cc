@@ -48,12 +48,13 @@ RC_GTEST_PROP(MediaPlaylist, AnyDeltaMergedIntoAnyEarlierCopyGivesTheWholePlayli
   }
 }
 
-void expect_no_step_back(const State& earlier, const State& later, View view, std::string_view site) {
+void expect_no_step_back(const State& earlier, const State& later, View view, std::string_view site,
+                         std::uint32_t asn = 0) {
   const Event& before = earlier.channel("match")->newest();
   const Event& after = later.channel("match")->newest();
   View earlier_view = view;
-  earlier_view.site = earlier.site(site);
-  view.site = later.site(site);
+  earlier_view.site = earlier.site(site, asn);
+  view.site = later.site(site, asn);
   const PlaylistVersion was = *playlist_version(before, earlier_view);
   const PlaylistVersion is = *playlist_version(after, view);
   RC_ASSERT(is >= was);
@@ -86,6 +87,18 @@ void expect_no_step_back_ever(const Policy& policy) {
 
 RC_GTEST_PROP(MediaPlaylist, NeverGoesBackwardsAndListsOnlyWhatCanBeFetched, ()) {
   expect_no_step_back_ever({.live_window = 6s, .rewind_window = 0s, .retention = 0s});
+}
+
+RC_GTEST_PROP(MediaPlaylist, NeverGoesBackwardsUnderTheCeilingsOfASiteAndAnIsp, (bool awaits_release)) {
+  RandomBroadcast match(
+      {.live_window = 6s, .rewind_window = 0s, .retention = 0s, .awaits_release = awaits_release});
+  for (int step = 0; step < 200; ++step) {
+    const State earlier = match.state;
+    one_in(8) ? match.commit({SetCeiling{isp_key(7), one_of(0UL, 1UL, 2'000'000UL), true}}) : match.step();
+    for (const char* site : {"north", "south"}) expect_no_step_back(earlier, match.state, View{2}, site, 7);
+    RC_ASSERT(match.playlist({2, match.state.site("north", 8)}) ==
+              match.playlist({2, match.state.site("north")}));
+  }
 }
 
 RC_GTEST_PROP(MediaPlaylist, NeverGoesBackwardsThoughCeilingsReachBackToTheLastRelease, ()) {

@@ -2,7 +2,22 @@
 
 #include <algorithm>
 
+#include "base/text.h"
+
 namespace tidewave::timeline {
+
+std::string isp_key(std::uint32_t asn) {
+  return "AS " + std::to_string(asn);
+}
+
+std::uint32_t asn_of_key(std::string_view key) {
+  if (!take_prefix(key, "AS ") || key.starts_with('0')) return 0;
+  return parse_number<std::uint32_t>(key).value_or(0);
+}
+
+std::uint64_t lower_ceiling(std::uint64_t one, std::uint64_t other) {
+  return one == 0 || other == 0 ? std::max(one, other) : std::min(one, other);
+}
 
 Position Site::released_on(std::string_view channel) const {
   const auto name_of = [](const ChannelRelease& one) -> std::string_view { return one.channel; };

@@ -14,7 +14,14 @@ namespace tidewave::timeline {
 
 using ChannelPositions = std::map<std::string, Position, std::less<>>;
 
-// A change of a site's ceiling.
+// What stands for a site's name in the ceiling of an ISP, such as "AS 64500". No site can be called so.
+std::string isp_key(std::uint32_t asn);
+// Zero for a site's name.
+std::uint32_t asn_of_key(std::string_view key);
+// Zero is no ceiling.
+std::uint64_t lower_ceiling(std::uint64_t one, std::uint64_t other);
+
+// A change of a site's or an ISP's ceiling.
 struct CeilingStep {
   Position decided = 0;
   Position released = 0;        // How far the site had been released by then.
@@ -30,7 +37,10 @@ struct Site {
   std::span<const CeilingStep> ceilings;     // Oldest first.
   std::span<const ChannelRelease> channels;  // Sorted by channel. Those that have `number` apply.
   SiteNumber number = 0;
+  std::uint32_t asn = 0;  // For the viewers of one ISP, with that ISP's steps. The lower ceiling holds.
+  std::span<const CeilingStep> isp_ceilings;
 
+  bool has_ceilings() const { return !ceilings.empty() || !isp_ceilings.empty(); }
   Position released_on(std::string_view channel) const;
   // Those that are released beyond `released`.
   ChannelPositions channels_ahead() const;

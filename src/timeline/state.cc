@@ -45,8 +45,7 @@ void copy_common(State::Data& to, const State::Data& from) {
 }  // namespace
 
 std::uint64_t Ceiling::in_force() const {
-  if (automatic == 0 || by_operator == 0) return std::max(automatic, by_operator);
-  return std::min(automatic, by_operator);
+  return lower_ceiling(automatic, by_operator);
 }
 
 State::State() : State(Data{}) {}
@@ -63,11 +62,23 @@ const Event* State::event(std::string_view channel_name, EventId id) const {
   return found == nullptr ? nullptr : found->event(id);
 }
 
-Site State::site(std::string_view name) const {
+Site State::site(std::string_view name, std::uint32_t asn) const {
   Site site = released().site(name);
   if (const auto steps = ceiling_steps().find(name); steps != ceiling_steps().end())
     site.ceilings = *steps->second;
+  if (asn == 0 || name.empty()) return site;
+  site.asn = asn;
+  if (const auto steps = ceiling_steps().find(isp_key(asn)); steps != ceiling_steps().end())
+    site.isp_ceilings = *steps->second;
   return site;
+}
+
+std::uint64_t State::ceiling_for(std::string_view site, std::uint32_t asn) const {
+  const auto of = [&](std::string_view key) {
+    const auto found = ceilings().find(key);
+    return found == ceilings().end() ? 0 : found->second.in_force();
+  };
+  return lower_ceiling(of(site), asn == 0 ? 0 : of(isp_key(asn)));
 }
 
 std::string State::next_entry(StreamClock clock, WallTime wall_time, std::vector<Change> changes,

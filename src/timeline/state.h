@@ -49,7 +49,7 @@ class State {
     Digest chain;
     StreamClock clock{};
     Channels channels;
-    std::shared_ptr<const Ceilings> ceilings = std::make_shared<Ceilings>();  // In force, by site.
+    std::shared_ptr<const Ceilings> ceilings = std::make_shared<Ceilings>();  // In force, by site or ISP.
     HistoryId history = 0;
     std::shared_ptr<const CeilingSteps> ceiling_steps = std::make_shared<CeilingSteps>();
     std::shared_ptr<const Releases> released = std::make_shared<Releases>();
@@ -91,7 +91,9 @@ class State {
   const std::shared_ptr<const Membership>& membership() const { return data_->membership; }
   const StoredSettings& stored_settings() const { return *data_->stored_settings; }
   // A site with no name is never held or lowered.
-  Site site(std::string_view name) const;
+  Site site(std::string_view name, std::uint32_t asn = 0) const;
+  // In force for a session of that site and ISP. Zero: none.
+  std::uint64_t ceiling_for(std::string_view site, std::uint32_t asn) const;
 
   // Null if there is none. Valid while any copy of this state lives.
   const Channel* channel(std::string_view name) const;

@@ -43,6 +43,7 @@ struct Session {
   std::chrono::seconds lifetime{};       // The channel's `session_lifetime` when it began.
   bool is_low_latency = false;
   std::optional<std::uint32_t> audience;  // Of an access token that is not carried: see session_checker.h.
+  std::uint32_t asn = 0;                  // Of the ISP in which it began, whose ceilings lower it too.
 
   bool operator==(const Session&) const = default;
 };

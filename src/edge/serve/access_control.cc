@@ -126,6 +126,7 @@ std::string AccessControl::issue(const PendingRequest& newcomer, Session session
   session.lifetime =
       std::chrono::ceil<std::chrono::seconds>(context_.configuration->channel(join.channel).session_lifetime);
   session.has_access = join.claims.has_value();
+  if (!session.site.empty()) session.asn = context_.configuration->asn_of(newcomer.client);
   if (join.claims && join.claims->is_proof) {
     session.access_token = join.access_token;
   } else {

@@ -22,7 +22,7 @@ std::optional<manifest::PlaylistVersion> mpd_version(const timeline::State& stat
   const timeline::Event* event = offered_event(state, id);
   if (event == nullptr) return std::nullopt;
   if (id.range) return id.version(state, *event);
-  return manifest::live_presentation(state, *event, id.site).version();
+  return manifest::live_presentation(state, *event, id.site, id.asn).version();
 }
 
 // Gives the name its checksum. A number means only the track's own segment or silence, and so never changes
@@ -81,7 +81,8 @@ void DashHandler::serve_live(const timeline::State& state, const timeline::Event
   Mpd& mpd = mpds_[pending.where];
   mpd.asked_at = now;
   if (std::exchange(mpd.position, state.position()) != state.position()) {
-    manifest::Presentation presentation = manifest::live_presentation(state, event, pending.where.site);
+    manifest::Presentation presentation =
+        manifest::live_presentation(state, event, pending.where.site, pending.where.asn);
     presentation.shares_codecs = pending.where.for_script;
     if (std::exchange(mpd.version, presentation.version()) != presentation.version()) {
       mpd.replies.reset();

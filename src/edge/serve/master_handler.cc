@@ -292,10 +292,10 @@ std::string MasterHandler::master_playlist(const PendingRequest& pending, const 
   manifest::Offer offer =
       steering_.offer(session, pending.session, *pending.join, follows_backups(pending.player));
   // A replay cannot be lowered later, as it is listed whole at once.
-  const auto& ceilings = context_.barrier.newest().ceilings();
-  const auto ceiling = ceilings.find(configuration.site);
-  if (pending.where.is_replay && !pending.options.all_variants && ceiling != ceilings.end())
-    offer.max_bandwidth = ceiling->second.in_force();
+  if (pending.where.is_replay && !pending.options.all_variants) {
+    offer.max_bandwidth =
+        context_.barrier.newest().ceiling_for(configuration.site, configuration.asn_of(pending.client));
+  }
   return write(std::move(offer));
 }
 

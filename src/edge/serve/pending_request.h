@@ -29,6 +29,7 @@ struct PendingRequest {
   timeline::ObjectName object;
   std::optional<std::uint32_t> part;  // As in Route, until its object is known.
   SessionId session = 0;
+  std::uint32_t asn = 0;         // Its session's.
   std::optional<Expiry> expiry;  // None for a newcomer.
   RequestOptions options;
   std::string subject;         // The "sub" of the viewer's access token.

@@ -88,7 +88,7 @@ void PlaylistHandler::serve_from(const timeline::State& state, const timeline::E
   ++playlist.requests;
   context_.note_activity(pending, event);
   if (ArchivePlaylists::serves(event, pending.where))
-    return archive_.serve(state, pending, server_data_header(pending.where.site), now);
+    return archive_.serve(state, pending, server_data_header(pending.where), now);
   if (view.low_latency && std::exchange(playlist.position, state.position()) != state.position()) {
     const std::string reports = manifest::rendition_reports(event, view);
     if (std::exchange(playlist.reports, reports) != reports) playlist.replies = {};
@@ -145,17 +145,16 @@ TextReplies& PlaylistHandler::replies(Playlist& playlist, const timeline::Event&
     const PlaylistId& id = pending.where;
     const auto segment_uri = context_.overflow_urls.segment_uris(id.channel, id.event, id.cdn_ticket);
     made.emplace(kPlaylistType, Bytes(manifest::write_media_playlist(event, view, delta_update, segment_uri)),
-                 server_data_header(pending.where.site));
+                 server_data_header(id));
   }
   return *made;
 }
 
 // Common Media Server Data (CTA-5006): the site's ceiling, and whether a player had better go elsewhere.
 // The ceiling has a key of its own: Shaka Player obeys `mb`, and stops if no variant that it can play fits.
-std::string PlaylistHandler::server_data_header(std::string_view site) const {
-  const auto& ceilings = context_.barrier.newest().ceilings();
-  const auto ceiling = ceilings.find(site.empty() ? context_.configuration->site : site);
-  const std::uint64_t bandwidth = ceiling == ceilings.end() ? 0 : ceiling->second.in_force();
+std::string PlaylistHandler::server_data_header(const PlaylistId& id) const {
+  const std::uint64_t bandwidth =
+      context_.barrier.newest().ceiling_for(id.site.empty() ? context_.configuration->site : id.site, id.asn);
   const bool under_duress = context_.actions.draining || context_.actions.overloaded;
   return fmt::format("CMSD-Dynamic: \"tidewave\"{}{}\r\n",
                      bandwidth == 0 ? "" : fmt::format(";tidewave-ceiling={}", (bandwidth + 999) / 1000),

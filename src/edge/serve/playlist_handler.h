@@ -43,7 +43,7 @@ class PlaylistHandler {
   void set_version(Playlist& playlist, const manifest::PlaylistVersion& version);
   TextReplies& replies(Playlist& playlist, const timeline::Event& event, const manifest::View& view,
                        const PendingRequest& pending) const;
-  std::string server_data_header(std::string_view site) const;
+  std::string server_data_header(const PlaylistId& id) const;
 
   WorkerContext& context_;
   ArchivePlaylists archive_;

@@ -25,6 +25,7 @@ Result<> RequestChecks::check_session(const Route& route, PendingRequest& pendin
   if (!session) return fail(session.error());
   if (context_.barrier.newest().position() == 0) pending.early_token = route.token;
   pending.where.site = std::move(session->site);
+  pending.asn = session->asn;
   pending.where.for_chromium = session->is_chromium;
   pending.where.for_gstreamer = session->is_gstreamer;
   pending.where.for_script = session->is_script && route.rewind;

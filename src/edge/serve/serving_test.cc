@@ -136,6 +136,37 @@ TEST_F(Serving, ACeilingLowersSessionsByWhereTheyBeganNotWhereTheyPlay) {
   EXPECT_THAT(get(southern).header("CMSD-Dynamic"), Not(HasSubstr("ceiling=")));
 }
 
+TEST_F(Serving, AnIspsCeilingLowersTheSessionsThatBeganInItOnEveryEdgeAlsoWhileTheyWait) {
+  reconfigure([](Configuration& configuration) {
+    configuration.addresses.asn_of = [](const IpAddress& address) { return address.bytes.back(); };
+  });
+  client.bytes.back() = 7;
+  const std::string in_isp = join();
+  client.bytes.back() = 8;
+  const std::string in_other = join();
+  current = 1;  // It has no database, and both viewers now call from the other ISP.
+  const auto waiting = ask(in_isp + "?_HLS_msn=1");
+  world.run_for(500ms);
+  shield.commit({timeline::SetCeiling{timeline::isp_key(7), 1'000'000, true}});
+  publish();
+  const auto lowered = testing::ElementsAre(StartsWith("2-0-"), StartsWith("0-1-"));
+  EXPECT_THAT(uris(waiting->response.value_or(http::Response())), lowered);
+  for (current = 0; current < 2; ++current) {
+    EXPECT_THAT(uris(get(in_isp)), lowered);
+    EXPECT_THAT(get(in_isp).header("CMSD-Dynamic"), HasSubstr(";tidewave-ceiling=1000"));
+    EXPECT_THAT(uris(get(in_other)).back(), StartsWith("2-1-"));
+  }
+  current = 0;
+  shield.commit({timeline::SetCeiling{"north", 2'000'000}});
+  publish();
+  EXPECT_THAT(uris(get(in_isp)).back(), StartsWith("0-2-"));
+  EXPECT_THAT(uris(get(in_other)).back(), StartsWith("1-2-"));
+  shield.commit({timeline::SetCeiling{timeline::isp_key(7), 0, true}});
+  publish();
+  EXPECT_THAT(uris(get(in_isp)), testing::ElementsAre(StartsWith("2-0-"), StartsWith("0-1-"),
+                                                      StartsWith("0-2-"), StartsWith("1-3-")));
+}
+
 TEST_F(Serving, ASessionIsListedTheSameAtABackupInAnotherSite) {
   const std::string backup_url = "https://south.example";
   reconfigure([&](Configuration& configuration) {

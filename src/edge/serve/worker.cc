@@ -6,6 +6,7 @@
 #include "edge/redirect/site_watch.h"
 #include "edge/serve/event_choice.h"
 #include "edge/serve/route.h"
+#include "timeline/periods.h"
 
 namespace tidewave::edge {
 namespace {
@@ -20,6 +21,17 @@ bool same_ceilings(const timeline::State& a, const timeline::State& b) {
   return std::ranges::equal(a.ceilings(), b.ceilings(), [](const auto& one, const auto& other) {
     return one.first == other.first && one.second.in_force() == other.second.in_force();
   });
+}
+
+// Whether a ceiling sets those of the session's ISP apart.
+bool has_own_playlists(const timeline::State& state, const PendingRequest& pending) {
+  if (pending.asn == 0) return false;
+  if (!state.ceiling_steps().empty() && state.ceiling_steps().contains(timeline::isp_key(pending.asn)))
+    return true;
+  const PlaylistId& id = pending.where;
+  const bool is_mpd = id.is_dash && pending.resource == Resource::kPlaylist;
+  const timeline::Event* event = is_mpd ? state.event(id.channel, id.event) : nullptr;
+  return event != nullptr && has_periods_of_its_own(*event, pending.asn);
 }
 
 }  // namespace
@@ -290,6 +302,8 @@ void Worker::dispatch(PendingRequest& pending, Instant now) {
     if (const Result<> lasts = checks_.check_again(pending); !lasts)
       return context_.answer(pending, error_reply(403, lasts.error().message));
   }
+  // This is the state that answers it. A request that must wait for another comes here again.
+  pending.where.asn = has_own_playlists(context_.barrier.newest(), pending) ? pending.asn : 0;
   switch (pending.resource) {
     case Resource::kPlaylist:
       return pending.where.is_dash ? dash_.serve_mpd(pending, now) : playlists_.serve(pending, now);
@@ -354,7 +368,8 @@ void Worker::tick() {
   context_.held.tick(now);
   Observation observation{.waiting = context_.held.size() + context_.control.waiting()};
   access_.tick(now);
-  experience_.note(context_.deliveries, context_.configuration->isp_of, now);
+  experience_.note(context_.deliveries, context_.configuration->isp_of, now,
+                   context_.configuration->addresses.asn_of);
   context_.deliveries.clear();
   playlists_.tick(now, observation);
   dash_.tick(now, observation);

@@ -112,7 +112,7 @@ Result<IngestRequest> fact_for(const Command& command) {
   };
   if (command.name == "ceiling") {
     const auto bandwidth = parse_number<std::uint64_t>(argument("bandwidth"));
-    if (!timeline::is_channel_name(argument("site")))
+    if (!timeline::is_channel_name(argument("site")) && timeline::asn_of_key(argument("site")) == 0)
       return fail("\"{}\" is no site's name", argument("site"));
     if (!bandwidth) return fail("the bandwidth must be a whole number of bit/s, or 0 to lift the ceiling");
     return IngestRequest{.what = timeline::SetCeiling{argument("site"), *bandwidth, true}};

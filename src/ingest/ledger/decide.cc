@@ -147,6 +147,13 @@ IngestResult set_ceiling(Draft& draft, const timeline::SetCeiling& change) {
   const timeline::Ceiling* known = find_note(draft.state.ceilings(), change.site);
   const timeline::Ceiling before = known == nullptr ? timeline::Ceiling{} : *known;
   if (change.bandwidth == (change.by_operator ? before.by_operator : before.automatic)) return {};
+  // Each multiplies the playlists that an edge writes, and the DASH periods that every node follows.
+  constexpr long kMostIspCeilings = 32;
+  const auto is_isp = [](const auto& one) { return timeline::asn_of_key(one.first) != 0; };
+  if (known == nullptr && timeline::asn_of_key(change.site) != 0 &&
+      std::ranges::count_if(draft.state.ceilings(), is_isp) >= kMostIspCeilings)
+    return {Kind::kFailed,
+            fmt::format("at most {} ISPs can have a ceiling; lift one first", kMostIspCeilings)};
   return add_change(draft, {"", change});
 }
 

@@ -160,7 +160,7 @@ function showTree({ nodes, sites, tiers }) {
       html(
         "div",
         {},
-        site,
+        sites[site].exclusive ? `${site} (exclusive)` : site,
         html("span", { class: "quiet" }, ` viewers ${compact(sites[site].viewers ?? 0)}`),
         squares((node) => node.site === site),
       ),

@@ -29,7 +29,9 @@ void CeilingKeeper::tick() {
 
 void CeilingKeeper::submit_changes() {
   overload::Ceilings in_force;
-  for (const auto& [site, ceiling] : log_.state().ceilings()) in_force[site] = ceiling.automatic;
+  for (const auto& [site, ceiling] : log_.state().ceilings()) {
+    if (timeline::asn_of_key(site) == 0) in_force[site] = ceiling.automatic;
+  }
   // The shield that it does not hear may be the only one that hears a site.
   if (!shields_.hears_all(scheduler_.now())) governor_.forget_silence();
   if (!unanswered_.empty() && !replica_.in_touch()) return governor_.follow(in_force, scheduler_.now());
