@@ -96,6 +96,7 @@ All entries follow by subject. Those that were [replaced](#replaced) come last.
 - [Regions, and shields that go silent](regions.md)
 - [Which shield gets a segment](shield-hashing.md)
 - [Bounding what a shield has in flight](shield-send-window.md)
+- [Slow shields in a large fleet](slow-shields.md)
 - [Pooling a site's caches](site-pool.md)
 - [Bodies and pages carry their own charge](memory-charges.md)
 

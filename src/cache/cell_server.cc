@@ -45,7 +45,8 @@ void CellServer::handle(const http::Request& request, http::Responder responder)
   if (request.path() == kRefreshPath) return answer_refresh(request, responder);
   if (request.path() == kSnapshotPath) return follower_.snapshots().serve(std::move(responder));
   if (request.path() == kProbePath) return probe_.serve(request, std::move(responder));
-  if (auto fill = ShieldFill::parse(request)) return fills_.serve(*std::move(fill), std::move(responder));
+  if (auto fill = ShieldFill::parse(request))
+    return fills_.serve(*request.caller, *std::move(fill), std::move(responder));
   responder.send(http::text_response(404, "an edge serves refreshes, snapshots, probes and fills here"));
 }
 

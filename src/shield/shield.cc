@@ -56,7 +56,7 @@ void Shield::reconfigure(const Fleet& fleet, const Settings& settings) {
   routes_ = Routes(fleet, name_, refresher_);
   cells_ = cache::Cell::count_in(fleet, routes_.region());
   shields_ = std::ranges::count(fleet.shields, routes_.region(), &Member::region);
-  filler_.shield_health().reconfigure(fleet, name_, routes_.region());
+  filler_.reconfigure(fleet, name_, routes_.region());
   filler_.set_memory_limit(settings.cache_memory.bytes, settings.spare_memory);
 }
 
@@ -76,7 +76,7 @@ void Shield::handle(const http::Request& request, http::Responder responder) {
   if (request.path() == cache::kGreetingPath) return responder.send({.status = 204});
   if (auto fill = cache::ShieldFill::parse(request)) {
     filler_.set_regions_distance(refresher_.round_trips().max);
-    return fills_.serve(*std::move(fill), std::move(responder));
+    return fills_.serve(*request.caller, *std::move(fill), std::move(responder));
   }
   responder.send(http::text_response(404, "a shield serves refreshes, snapshots and fills"));
 }

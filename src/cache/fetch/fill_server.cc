@@ -36,10 +36,10 @@ FillServer::FillServer(Scheduler& scheduler, metrics::Registry& metrics, Filler&
       requests_(metrics.counter(kServedRequests)),
       bytes_(metrics.counter(kBytes)) {}
 
-void FillServer::serve(ShieldFill fill, http::Responder responder) {
+void FillServer::serve(const Caller& caller, ShieldFill fill, http::Responder responder) {
   requests_.Increment();
   const FillOptions& options = fill.options;
-  if (options.congested) filler_.excuse_silence();
+  if (complaints_.are_common(caller, options.congested, scheduler_.now())) filler_.excuse_silence();
   const bool later_piece = options.range && options.range->offset > 0;
   if (options.peek || later_piece) {
     const auto ref = find(fill);

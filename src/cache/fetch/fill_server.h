@@ -7,6 +7,7 @@
 #include <map>
 
 #include "base/parked.h"
+#include "cache/fetch/complaints.h"
 #include "cache/fetch/filler.h"
 #include "cache/fetch/send_window.h"
 
@@ -26,7 +27,7 @@ class FillServer {
 
   FillServer(Scheduler& scheduler, metrics::Registry& metrics, Filler& filler, Owner owner);
 
-  void serve(ShieldFill fill, http::Responder responder);
+  void serve(const Caller& caller, ShieldFill fill, http::Responder responder);
   // Call when the state has moved.
   void on_advanced();
 
@@ -61,6 +62,7 @@ class FillServer {
   metrics::Counter& requests_;
   metrics::Counter& bytes_;
 
+  Complaints complaints_;
   SendWindow window_;
   std::map<HeldId, Held> held_;  // The oldest first.
   HeldId last_held_ = 0;

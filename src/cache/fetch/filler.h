@@ -104,7 +104,10 @@ class Filler {
   void set_origins_distance(Duration round_trip) { context_.origins_distance = round_trip; }
   // For a shield, whose fetches of old segments mostly cross regions.
   void set_regions_distance(Duration round_trip) { regions_distance_ = round_trip; }
-  void set_shield_count(std::size_t count) { context_.links.set_shield_count(count); }
+  void reconfigure(const Fleet& fleet, std::string_view own_name, std::string_view region) {
+    context_.links.reconfigure(fleet, region);
+    context_.health.reconfigure(fleet, own_name, region);
+  }
 
   // Whether transfers from the shields are queueing.
   bool congested() const { return context_.links.congested(context_.scheduler.now()); }
@@ -137,7 +140,7 @@ class Filler {
   void set_polled_shield(const Address& shield) { context_.polled_shield = shield; }
   // A neighbour that fetches for this cache has said that it is congested().
   void hear_of_congestion();
-  // A cache below has said so. For a while, a parent that is silent is then not taken for gone.
+  // Many caches below have said so. For a while, a parent that is silent is then not taken for gone.
   void excuse_silence();
 
   // Cumulative.

@@ -19,7 +19,7 @@ constexpr Duration kBudgetRetry = 20ms;
 // A fetch that is all of the demand lets those go first that begin this much later.
 constexpr Duration kLongestYield = 1s;
 constexpr Duration kLeastOriginTimeout = 30ms;
-constexpr Duration kTimeoutWithMute = 5ms;
+constexpr Duration kRacingTimeout = 5ms;
 // On congested links a piece is repeated only when none of it has come for this long.
 constexpr Duration kCongestedTimeout = ParentLinks::kLongestGap;
 // The keepers, and the next in rank, which goes to an origin when their links are full.
@@ -202,7 +202,8 @@ void HedgedFetch::on_progress(Attempt& attempt, std::size_t received) {
   if (attempt.source.tier != Tier::kShield) return;
   context_.links.answered(attempt.source.address, request.sent);
   context_.links.note_arrival(attempt.source.address, request.sent, now);
-  context_.links.note_delay(attempt.source.address, context_.stalls.running_since(*request.head_at), now);
+  context_.links.note_delay(attempt.source.address, received, context_.stalls.running_since(*request.head_at),
+                            now);
 }
 
 void HedgedFetch::on_response(Attempt& attempt, const Result<http::Response>& response) {
@@ -236,7 +237,7 @@ void HedgedFetch::time_transfer(const Attempt& attempt, const http::Response& re
   context_.bytes_from_shields += response.body.size();
   context_.last_answered = std::max(context_.last_answered, attempt.request->sent);
   context_.links.transferred(parent, elapsed - std::min(held, elapsed), now);
-  context_.links.note_delay(parent, time, now);
+  context_.links.note_transfer(parent, response.body.size(), time, now);
   context_.window.transferred(parent, response.body.size(), time, *context_.links.round_trip(parent), now);
 }
 
@@ -282,7 +283,7 @@ void HedgedFetch::win(const Attempt& attempt, const VerifiedBody& body) {
   for (const Attempt& other : attempts_) {
     if (&other == &attempt) break;
     if (!other.request || other.request->head_at) continue;
-    context_.links.overtaken(other.source.address, other.request->sent);
+    context_.links.overtaken(other.source.address, other.request->sent, context_.scheduler.now());
     context_.health.check(other.source.address);
   }
   const auto helped = [&](const Attempt& one) { return &one == &attempt || one.delivered > 0; };
@@ -307,7 +308,7 @@ void HedgedFetch::advance() {
   for (Attempt& attempt : attempts_) {
     if (attempt.request && attempt.request->range &&
         context_.stalls.running_since(attempt.request->progress.last_heard) > kCongestedTimeout)
-      context_.links.note_silence(attempt.source.address);
+      context_.links.note_silence(attempt.source.address, now);
     if (attempt.request && now >= context_.links.last_heard(attempt.source.address) + kCheckAfter &&
         now >= attempt.request->sent + kCheckAfter && !std::exchange(attempt.request->is_checked, true))
       context_.health.check(attempt.source.address);
@@ -422,9 +423,10 @@ void HedgedFetch::consider_next_source(Instant now) {
   const bool is_other_keeper =
       !ref_.live() && attempts_.size() == 1 && next.tier == Tier::kShield &&
       (last.failed || now >= std::max(last.progress.began, last.moved_at) + kLongestHold);
-  const bool free =
-      is_other_keeper || last.unreachable || last.source.peek || next.tier == Tier::kNeighbour ||
-      (next.tier == Tier::kShield && ref_.live() && is_unanswered(now)) || is_only_way_left(next, now);
+  const bool free = is_other_keeper || is_raced(last) || last.unreachable || last.source.peek ||
+                    next.tier == Tier::kNeighbour ||
+                    (next.tier == Tier::kShield && ref_.live() && is_unanswered(now)) ||
+                    is_only_way_left(next, now);
   if (!free && !context_.budget.spend(ref_.live(), now)) {
     if (budget_retry_at_ == Instant::min()) context_.over_budget.Increment();
     budget_retry_at_ = now + kBudgetRetry;
@@ -454,9 +456,16 @@ bool HedgedFetch::running() const {
   return std::ranges::any_of(attempts_, [](const Attempt& attempt) { return !attempt.failed; });
 }
 
+// An outlier is still asked, which shows when it is well again, but only an origin's turn waits for it.
+bool HedgedFetch::is_raced(const Attempt& attempt) const {
+  return context_.links.is_outlier(attempt.source.address, context_.scheduler.now()) &&
+         (attempts_.size() == route_.size() || route_[attempts_.size()].tier != Tier::kOrigin);
+}
+
 Duration HedgedFetch::timeout_with(const Attempt& attempt) const {
   // Rewinds share a few places, so waiting afresh for a hung source each time would cap their rate.
-  if (!ref_.live() && context_.links.is_mute(attempt.source.address)) return kTimeoutWithMute;
+  if (!ref_.live() && context_.links.is_mute(attempt.source.address)) return kRacingTimeout;
+  if (is_raced(attempt)) return kRacingTimeout;
   const UsualTime& usual = context_.usual_time(ref_);
   const Duration distance = context_.origins_distance;
   if (attempt.source.tier == Tier::kOrigin) {
@@ -538,20 +547,21 @@ std::optional<Instant> HedgedFetch::next_source_due(Instant now) const {
   return std::max(due, first_stuck(now)->first);
 }
 
-// Unless this cache hears none of them, a further shield would only copy the object over their links.
+// Unless this cache hears none of them, a further shield would only copy the object over their links. But all
+// that were asked may be outliers that it has yet to find.
 bool HedgedFetch::has_enough_shields(Instant now) const {
   std::size_t asked = 0;
   bool heard = context_.congested(now);
   const auto delivers = [](const Attempt& attempt) { return !attempt.failed && attempt.delivered > 0; };
   const bool replaces_failed = !heard || std::ranges::none_of(attempts_, delivers);
   for (const Attempt& attempt : attempts_) {
-    if (attempt.failed && replaces_failed) continue;
+    if ((attempt.failed && replaces_failed) || is_raced(attempt)) continue;
     asked += attempt.source.tier == Tier::kShield ? 1 : 0;
     heard |= attempt.source.tier == Tier::kNeighbour && !attempt.failed;
     heard |= attempt.source.tier == Tier::kShield &&
              context_.links.last_heard(attempt.source.address) > now - kHeardCountsFor;
   }
-  return heard && asked >= kUsefulShields;
+  return heard && asked >= kUsefulShields && asked > context_.links.most_outliers();
 }
 
 // When the links above are full, a second copy for the same cell would only slow the first. What goes last

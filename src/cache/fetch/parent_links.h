@@ -7,6 +7,7 @@
 #include <cstddef>
 #include <map>
 #include <optional>
+#include <string_view>
 
 #include "base/fleet.h"
 #include "base/time.h"
@@ -22,12 +23,14 @@ class ParentLinks {
   // Longer than a usual segment, so that a verdict carries over to the next one's burst.
   static constexpr Duration kQueueCountsFor = 3s;
 
-  void set_shield_count(std::size_t count) { shield_count_ = count; }
+  // For a cache in this region.
+  void reconfigure(const Fleet& fleet, std::string_view region);
+  std::size_t most_outliers() const { return most_outliers_; }
   bool has_one_shield() const { return shield_count_ == 1; }
 
   void heard(const Address& parent, Instant now) { links_[parent].heard_at = now; }
   // A request that left at `sent` was overtaken before any answer came.
-  void overtaken(const Address& parent, Instant sent) { links_[parent].overtaken_at = sent; }
+  void overtaken(const Address& parent, Instant sent, Instant now);
   // Whether nothing has been heard from it since then.
   bool is_mute(const Address& parent) const;
   Instant last_heard(const Address& parent) const;
@@ -51,10 +54,14 @@ class ParentLinks {
   // The median of those. A shield that was first met behind a queue seems farther than it is.
   std::optional<Duration> usual_round_trip() const;
 
-  // A transfer from this shield has taken `time`, and may still be under way.
-  void note_delay(const Address& shield, Duration time, Instant now);
+  // This shield has sent `bytes` in `time`, and may still be sending.
+  void note_delay(const Address& shield, std::size_t bytes, Duration time, Instant now);
+  // The same, of a transfer that is complete.
+  void note_transfer(const Address& shield, std::size_t bytes, Duration time, Instant now);
+  // Whether it has lately been slow while another shield was quick, which no shared link explains.
+  bool is_outlier(const Address& shield, Instant now) const;
   // This shield has not answered in time. That counts as a queue only beside one at another shield.
-  void note_silence(const Address& shield);
+  void note_silence(const Address& shield, Instant now);
   // Whether transfers from more than one shield are queueing, so that asking another will not help.
   bool congested(Instant now) const;
   // Whether one that met a queue, even the short one that the window allows, has moved within kLongestGap.
@@ -67,13 +74,20 @@ class ParentLinks {
     Instant overtaken_at = Instant::min();
     std::array<Duration, 2> quickest{Duration::max(), Duration::max()};  // In this window and the last.
     Instant window_ends = Instant::min();
+    Instant outlier_until = Instant::min();
+    Instant quick_began = Instant::min();  // Of the last transfer that met no queue.
+    double quick_rate = 0;
   };
   struct Queued {
     Address shield;
     Instant until = Instant::min();
   };
 
+  bool is_outrun(std::size_t bytes, Duration time, Instant now) const;
+  bool mark_outlier(const Address& shield, Instant now);
+
   std::size_t shield_count_ = 0;
+  std::size_t most_outliers_ = 0;
   std::map<Address, Link> links_;
   Instant contact_began_ = Instant::min();
   Instant last_contact_ = Instant::min();
