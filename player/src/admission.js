@@ -20,9 +20,24 @@ function retryAfterMs({ status, headers }) {
   return Number.isNaN(ms) ? undefined : Math.max(1000, ms);
 }
 
+/**
+ * With "new", the server keeps a place in its queue from the first refusal on.
+ * @param {string} url
+ * @param {string} ticket
+ */
+function withTicket(url, ticket) {
+  const bare = url
+    .replace(/#.*/, "")
+    .replace(/([?&])queue=[^&]*&?/, "$1")
+    .replace(/[?&]$/, "");
+  return `${bare}${bare.includes("?") ? "&" : "?"}queue=${encodeURIComponent(ticket)}`;
+}
+
 export class Admission {
   /** By site and channel. It outlasts a request, so a player that gives up and tries again waits all the same. */
   #notBefore = /** @type {Map<string, number>} */ (new Map());
+  /** Likewise, its place in the queue, from the last refusal. */
+  #tickets = /** @type {Map<string, string>} */ (new Map());
   #platform;
   #onRefusal;
 
@@ -54,7 +69,11 @@ export class Admission {
         await sleep(platform, Math.min(left, 1000), options.signal);
       }
       const url = await within(platform, findUrl(hasWaited), limits);
-      const reply = await fetchWhole(platform, url, options);
+      const reply = await fetchWhole(platform, withTicket(url, this.#tickets.get(queue) ?? "new"), options);
+      const ticket = reply.headers.get("Tidewave-Queue");
+      if (ticket) this.#tickets.set(queue, ticket);
+      // After a failure that is no refusal, the place may still be there.
+      else if (reply.status < 400) this.#tickets.delete(queue);
       const afterMs = retryAfterMs(reply);
       if (afterMs === undefined) return reply;
       // Retry-After has whole seconds, which would bring a crowd back in waves.

@@ -196,7 +196,22 @@ test("a refused viewer joins at the time that it was given, however often its pl
     reply = await world.run(world.client.load(MASTER, { signal: control.signal }).catch(() => undefined));
   }
   const gaps = world.log.slice(1).map(({ at }, index) => Math.floor((at - world.log[index].at - 20) / 1000));
-  assert.deepEqual([gaps, world.log[2].url], [[25, 25], `${MASTER}?entry=new`]);
+  assert.deepEqual([gaps, world.log[2].url], [[25, 25], `${MASTER}?entry=new&queue=new`]);
+});
+
+test("a refused viewer brings its latest ticket back, also after an error, and never one that got it in", async () => {
+  const world = new World();
+  const refusal = (ticket) => ({ status: 503, headers: { "Retry-After": "2", "Tidewave-Queue": ticket } });
+  const answers = [refusal("a.1"), refusal("a 2&"), { status: 502 }];
+  world.fault = () => answers.shift();
+  const statuses = [];
+  for (const query of ["?queue=stale&start=5", "", ""])
+    statuses.push((await world.run(world.client.load(MASTER + query))).status);
+  assert.deepEqual(statuses, [502, 200, 200]);
+  assert.deepEqual(
+    world.log.map(({ url }) => new URL(url).search),
+    ["?start=5&queue=new", "?start=5&queue=a.1", "?start=5&queue=a%202%26", "?queue=a%202%26", "?queue=new"],
+  );
 });
 
 test("an ended session is replaced once, with a new access token, and the player keeps its URLs", async () => {
@@ -210,7 +225,7 @@ test("an ended session is replaced once, with a new access token, and the player
   );
   assert.deepEqual(
     world.requests("master").map(({ url }) => url),
-    [`${MASTER}?entry=new`],
+    [`${MASTER}?entry=new&queue=new`],
   );
 });
 

@@ -162,7 +162,7 @@ test("the manual's renew keeps a clip a clip", async () => {
   );
   world.fault = ({ at }) => (at === 0 ? { status: 503, headers: { "Retry-After": "2" } } : {});
   await world.run(world.client.load(`${MASTER}?start=100&end=200&entry=old`));
-  assert.equal(world.log[1].url, `${MASTER}?start=100&end=200&entry=new`);
+  assert.equal(world.log[1].url, `${MASTER}?start=100&end=200&entry=new&queue=new`);
 });
 
 /** Loads as hls.js does. Gives the answer's status, or the URL that was left to hls.js's own loader. */

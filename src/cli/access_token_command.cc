@@ -9,6 +9,7 @@
 #include "config/settings.h"
 #include "edge/auth/access_token.h"
 #include "ops/stored.h"
+#include "overload/admission/waiting_list.h"
 #include "timeline/names.h"
 
 namespace tidewave::cli {
@@ -22,6 +23,7 @@ struct AccessTokenArguments {
   std::filesystem::path private_key;
   std::string subject;
   std::string sid;
+  int tier = 0;
 };
 
 edge::JwsKey signing_key(const AccessTokenArguments& options, const config::Cluster& cluster,
@@ -48,9 +50,13 @@ void print_token(const AccessTokenArguments& options) {
   const config::Cluster cluster = ops::as_running(check(config::load(options.config)));
   const auto settings = config::settings_of_channel<edge::ChannelSettings>(cluster, options.channel);
   const auto now = std::chrono::floor<Duration>(std::chrono::system_clock::now());
-  const std::string token = edge::make_access_token(
-      signing_key(options, cluster, settings), {options.channel, now + std::chrono::seconds(options.seconds),
-                                                settings.entry_audience, options.subject, options.sid});
+  const std::string token = edge::make_access_token(signing_key(options, cluster, settings),
+                                                    {.channel = options.channel,
+                                                     .expires = now + std::chrono::seconds(options.seconds),
+                                                     .audience = settings.entry_audience,
+                                                     .subject = options.subject,
+                                                     .sid = options.sid,
+                                                     .tier = options.tier});
   std::string_view edge_url = options.edge_url;
   if (edge_url.ends_with('/')) edge_url.remove_suffix(1);
   if (edge_url.empty()) {
@@ -75,6 +81,8 @@ void add_access_token(CLI::App& app) {
       ->type_name("FILE");
   command->add_option("--subject", options->subject, "Who the viewer is, for the access log and `revoke`");
   command->add_option("--sid", options->sid, "A name for the one session that the token starts");
+  command->add_option("--tier", options->tier, "While places are short, higher tiers get them first")
+      ->check(CLI::Range(0, overload::kHighestTier));
   command->callback([options] { print_token(*options); });
 }
 

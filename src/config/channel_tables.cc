@@ -44,12 +44,20 @@ Result<> check_is_guarded(const Values& own, bool is_meant) {
 
 void check_channels_are_guarded(TableReader& channels, const Cluster& cluster) {
   const auto defaults = channel_defaults<edge::ChannelSettings>(cluster);
+  if (!defaults.reserve.empty())
+    channels.reject("reserve", "`reserve` is for one channel: put it in a table like [channels.final]");
+  int reserved = 0;
   bool any_is_paid = defaults.require_entry;
   for (const auto& [name, values] : cluster.channels) {
     const bool is_paid = overridden(defaults, values).require_entry;
     any_is_paid |= is_paid;
     TableReader table = channels.table(name);
     check_table(table, values, is_paid);
+    reserved += overridden(edge::ChannelSettings(), values).reserve_percent();
+    if (reserved > 100 && values.contains("reserve"))
+      table.reject("reserve",
+                   fmt::format("with this `reserve` the channels hold {}% of the places; keep them to 100%",
+                               reserved));
   }
   check_table(channels, cluster.channel_defaults, any_is_paid);
 }

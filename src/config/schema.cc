@@ -91,7 +91,8 @@ Schema channel_schema() {
 bool is_access_rule(std::string_view name) {
   static const std::vector<SettingInfo> kOfEdges = list_settings(schema_of<edge::ChannelSettings>());
   return name == "ingest_key_sha256" ||
-         (name != "max_sites" && std::ranges::find(kOfEdges, name, &SettingInfo::name) != kOfEdges.end());
+         (name != "max_sites" && name != "reserve" &&
+          std::ranges::find(kOfEdges, name, &SettingInfo::name) != kOfEdges.end());
 }
 
 std::vector<SettingInfo> list_settings(const Schema& schema) {

@@ -1,6 +1,7 @@
 #include "edge/edge.h"
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 #include <utility>
 
@@ -55,6 +56,7 @@ class RunningEdge final : public Edge {
         site_(loop_, ports_.neighbours.http),
         waiting_(ports_.loops.size()) {
     configure_redirects(fleet);
+    sessions_.set_reserves(configuration_->reserves());
     segments_.filler().set_memory_limit(configuration_->settings.cache_memory.bytes,
                                         configuration_->settings.spare_memory);
     if (ports_.cache_disk != nullptr)
@@ -79,13 +81,18 @@ class RunningEdge final : public Edge {
   }
 
   Result<> ready() const override { return readiness(edge_status()); }
-  void collect_metrics() override { set_gauges(edge_status(), registry_); }
+  void collect_metrics() override {
+    set_gauges(edge_status(), registry_);
+    set_queue_gauge(balancer_.waiting_list(), loop_.now(), registry_);
+  }
 
   NodeStatus status() const override {
     NodeStatus status = describe(edge_status());
     Meters::add_figures(registry_, status.figures);
     status.figures["redirected"] = redirected_newcomers(registry_);
     status.figures["moved"] = moved_viewers(registry_);
+    add_queue_figures(balancer_.waiting_list(), loop_.now(), status.figures);
+    add_reserves(status);
     clients_.add_most_shared(status);
     experience_.add_figures(status);
     if (!state_.restrictions().blackouts.empty() && configuration_->settings.country_database.empty())
@@ -123,6 +130,22 @@ class RunningEdge final : public Edge {
   }
 
  private:
+  void add_reserves(NodeStatus& status) const {
+    const overload::Vacancy vacancy = sessions_.vacancy();
+    int reserved = 0;
+    for (const auto& [name, channel] : configuration_->channels) {
+      if (channel.reserve.empty()) continue;
+      reserved += channel.reserve_percent();
+      status.channels[name]["reserve_percent"] = channel.reserve_percent();
+      status.channels[name]["reserve_left"] = std::floor(vacancy.held_for(overload::channel_mark(name)));
+    }
+    if (reserved > 100) {
+      status.problems.push_back(
+          {Problem::Severity::kWarning,
+           fmt::format("cuts each channel's `reserve` in proportion, as they come to {}%", reserved)});
+    }
+  }
+
   void configure_redirects(const Fleet& fleet) {
     site_.reconfigure(fleet, configuration_->name, configuration_->site, configuration_->keys.session);
     balancer_.reconfigure(*configuration_);
@@ -167,6 +190,7 @@ class RunningEdge final : public Edge {
   }
 
   void reconfigure_workers() {
+    sessions_.set_reserves(configuration_->reserves());
     tell_workers([configuration = configuration_](Worker& worker) { worker.reconfigure(configuration); });
   }
 
@@ -354,7 +378,8 @@ class RunningEdge final : public Edge {
             count(sessions_.places_worth_waiting_for()),
             sessions_.share_of_redirected_that_play(),
             loop_.now() >= asked_at_ + kUnvisitedAfter,
-            {static_cast<std::uint32_t>(sessions_.viewers()), decision_.few_late.viewers > 0}};
+            {static_cast<std::uint32_t>(sessions_.viewers()), decision_.few_late.viewers > 0},
+            sessions_.held_places()};
   }
 
   overload::Situation situation() const {

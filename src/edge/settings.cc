@@ -1,5 +1,6 @@
 #include "edge/settings.h"
 
+#include <algorithm>
 #include <boost/url/parse.hpp>
 
 #include "base/ip.h"
@@ -32,7 +33,16 @@ Result<> Settings::check() const {
   return check_base_url("backup_url", backup_url);
 }
 
+int ChannelSettings::reserve_percent() const {
+  const std::string_view text = trim(reserve);
+  const int percent =
+      text.ends_with('%') ? parse_number<int>(trim(text.substr(0, text.size() - 1))).value_or(0) : 0;
+  return percent >= 0 && percent <= 100 ? percent : 0;
+}
+
 Result<> ChannelSettings::check() const {
+  if (!reserve.empty() && reserve_percent() == 0)
+    return fail(R"(reserve must be a whole percentage from "1%" to "100%", or "" for none)");
   if (const auto keys = JwsKey::read_public(entry_public_keys); !keys)
     return fail("entry_public_keys: {}", keys.error().message);
   if (!binds_sessions() && bind_session != "none") return fail(R"(bind_session must be "none" or "network")");
@@ -43,6 +53,19 @@ Result<> ChannelSettings::check() const {
   if (!revoke_key_sha256.empty() && (!key || key->accepts("") || key->accepts("\n")))
     return fail("revoke_key_sha256 must be the SHA-256, in hex, of a key that is not empty");
   return check_web_origins(web_origins);
+}
+
+std::vector<overload::Reserve> Configuration::reserves() const {
+  std::vector<overload::Reserve> all;
+  double sum = 0;
+  for (const auto& [channel_name, channel] : channels) {
+    if (channel.reserve.empty() || all.size() == overload::kMostReserves) continue;
+    sum += all.emplace_back(
+                  overload::Reserve{overload::channel_mark(channel_name), channel.reserve_percent() / 100.0})
+               .share;
+  }
+  for (overload::Reserve& reserve : all) reserve.share /= std::max(1.0, sum);
+  return all;
 }
 
 Configuration Configuration::with(const timeline::StoredSettings& stored) const {

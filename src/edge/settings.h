@@ -15,6 +15,7 @@
 #include "cache/store/disk_settings.h"
 #include "cache/store/spare_memory.h"
 #include "edge/cdn/cdn.h"
+#include "overload/admission/vacancy.h"
 #include "overload/routing/directory.h"
 #include "overload/routing/locator.h"
 #include "timeline/stored_settings.h"
@@ -168,10 +169,15 @@ struct ChannelSettings {
   // Refuses viewers in all other countries. Off, as only the operator knows the rights, and edges need a
   // `country_database`. Set it for a channel whose rights end at a border. See journal/territories.md.
   std::vector<std::string> countries;
+  // Keeps places for a channel whose viewers matter most. Off, as they stay empty while other channels'
+  // newcomers are refused. Set it for a paid event beside free channels. See journal/queue.md.
+  std::string reserve;
   std::string why_closed;  // Not a setting: what is wrong with the stored ones, if anything.
 
   Result<> check() const;
   bool operator==(const ChannelSettings&) const = default;
+  // Zero if it has none.
+  int reserve_percent() const;
   bool binds_sessions() const { return bind_session == "network"; }
   bool takes_shared_keys() const { return entry_public_keys.empty() || entry_shared_keys_too; }
 
@@ -204,6 +210,8 @@ struct ChannelSettings {
         "How long an edge that gets no fresh timeline goes on serving segments, ended events and finished "
         "ranges. For that long it may also miss a `take-down` or a revocation. Unless set, it is 5 minutes "
         "with `require_entry`.");
+    visit.text("reserve", reserve,
+               "The share of every edge's places that other channels' newcomers may not take, like \"70%\".");
     visit.number("max_sites", max_sites, {0, 10'000},
                  "Redirects keep the channel's viewers to this many sites while those have room, so that "
                  "fewer edges fetch it. 0 is no limit.");
@@ -263,6 +271,9 @@ struct Configuration {
   std::size_t routers = 0;
   std::shared_ptr<const overload::Directory> directory = std::make_shared<const overload::Directory>();
   Cdns cdns;
+
+  // Stored settings can bring the reserves to more than 100%. They are then cut in proportion.
+  std::vector<overload::Reserve> reserves() const;
 
   Configuration with(const timeline::StoredSettings& stored) const;
 

@@ -115,6 +115,35 @@ std::string tiers_text(const FleetStatus& status) {
   return table(rows);
 }
 
+std::string queue_text(const FleetStatus& status) {
+  std::map<std::string, double, std::greater<>> by_tier;
+  double queued = 0;
+  for (const auto& [role, tier] : status.tiers) {
+    queued += figure(tier, "queued");
+    for (const auto& [name, value] : tier) {
+      if (std::string_view number = name; take_prefix(number, "queued_tier:"))
+        by_tier[std::string(number)] += value;
+    }
+  }
+  if (queued == 0) return "";
+  std::string text = fmt::format("Newcomers in the queue: {:.0f}", queued);
+  for (const auto& [tier, waiting] : by_tier)
+    text += fmt::format(", {:.0f} of tier {}", waiting, printable(tier));
+  return text + ".\n";
+}
+
+std::string reserves_text(const FleetStatus& status) {
+  std::string text;
+  for (const auto& [name, channel] : status.channels) {
+    if (!channel.contains("reserve_percent")) continue;
+    text += fmt::format("{}% of the places are reserved for {}", count(channel, "reserve_percent"),
+                        printable(name));
+    const bool is_known = status.tiers.at("edge").contains("spare");
+    text += is_known ? fmt::format(", and {} of them are vacant.\n", count(channel, "reserve_left")) : ".\n";
+  }
+  return text;
+}
+
 std::string programs_text(const FleetStatus& status) {
   std::vector<std::string> programs;
   programs.reserve(status.programs.size());
@@ -215,8 +244,8 @@ std::string list_briefly(const std::vector<std::string>& names) {
 
 std::string status_text(const FleetStatus& status) {
   return problems_text(status.problems) + tuning_text(status) + experience_text(status) + tiers_text(status) +
-         programs_text(status) + sites_text(status) + losses_text(status.losses) + channels_text(status) +
-         shared_sessions_text(status);
+         programs_text(status) + sites_text(status) + losses_text(status.losses) + reserves_text(status) +
+         queue_text(status) + channels_text(status) + shared_sessions_text(status);
 }
 
 std::string status_json(const FleetStatus& status) {

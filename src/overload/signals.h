@@ -24,10 +24,13 @@ enum class Limit : std::uint8_t {
   kDescriptors,
   kDraining,
   kArchive,
-  kFills
+  kFills,
+  kReserve,  // The vacant places are held for another channel.
+  kQueue     // Or for those who are ahead.
 };
-inline constexpr std::array<std::string_view, 8> kLimitNames = {
-    "viewers", "processor", "link", "memory", "descriptors", "draining", "archive", "fills"};
+inline constexpr std::array<std::string_view, 10> kLimitNames = {
+    "viewers",  "processor", "link",  "memory",  "descriptors",
+    "draining", "archive",   "fills", "reserve", "queue"};
 
 constexpr std::string_view to_string(Limit limit) {
   return kLimitNames.at(static_cast<std::size_t>(limit));

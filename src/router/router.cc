@@ -120,6 +120,7 @@ NodeStatus Router::status() const {
                                 {"edges_heard_max", static_cast<double>(totals.edges)},
                                 {"redirected", edge::redirected_newcomers(registry_)},
                                 {"refused", Worker::refused(registry_)}}};
+  edge::add_queue_figures(balancer_.waiting_list(), loop_.now(), status.figures);
   if (is_draining_) {
     status.figures["draining"] = 1;
     status.problems.push_back({Problem::Severity::kNotice, "is draining"});
@@ -141,6 +142,7 @@ NodeStatus Router::status() const {
 }
 
 void Router::collect_metrics() {
+  edge::set_queue_gauge(balancer_.waiting_list(), loop_.now(), registry_);
   registry_.gauge(kReachesNoRoom).Set(reachability_.reaches_no_room() ? 1 : 0);
   registry_.gauge(kFreePlaces).Set(static_cast<double>(balancer_.dispatcher().totals().free));
 }

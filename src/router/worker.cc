@@ -117,14 +117,18 @@ void Worker::place(Exchange exchange) {
     if (held_until > exchange.arrived + kLongestWait) return refuse(exchange);
     return wait(held_until, std::move(exchange));
   }
-  if (auto redirect = redirector_.send_elsewhere(exchange.join, now))
+  if (redirector_.queue().is_behind(exchange.join)) {
+    exchange.join.turn_at.reset();
+  } else if (auto redirect = redirector_.send_elsewhere(exchange.join, now)) {
     return answer(exchange, *std::move(redirect));
+  }
   const std::optional<Instant> turn = exchange.join.turn_at;
   if (!turn) {
     auto overflow = redirector_.send_to_overflow(exchange.join);
     return overflow ? answer(exchange, *std::move(overflow)) : refuse(exchange);
   }
   if (!exchange.via_proxy) held_until = *turn;
+  redirector_.queue().hold(exchange.join);
   wait(*turn, std::move(exchange));
 }
 
@@ -137,8 +141,9 @@ void Worker::refuse(const Exchange& exchange) {
   refused_.Increment();
   const std::uint64_t retry_after =
       kLeastRetrySeconds + loop_.random() % (kMostRetrySeconds - kLeastRetrySeconds + 1);
-  answer(exchange, edge::error_reply(503, "no edge has room for a new viewer now",
-                                     fmt::format("Retry-After: {}\r\nConnection: close\r\n", retry_after)));
+  answer(exchange,
+         edge::error_reply(503, "no edge has room for a new viewer now",
+                           redirector_.queue().refuse(exchange.join, std::chrono::seconds(retry_after))));
 }
 
 void Worker::place_those_due() {

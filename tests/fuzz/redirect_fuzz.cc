@@ -3,6 +3,7 @@
 
 #include "base/codec.h"
 #include "edge/auth/grant.h"
+#include "edge/auth/queue_ticket.h"
 #include "overload/routing/dispatcher.h"
 
 using namespace tidewave;
@@ -12,6 +13,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   static const std::vector<std::string> keys{"key"};
   const edge::Grant grant = edge::Grants(keys).read("match", input, {});
   assert(!grant.has_access && grant.hops.size() <= edge::kMostHops);
+  assert(!edge::QueueTickets(keys).read("match", input, {}));
 
   const Instant now{1h};
   const Fleet fleet{

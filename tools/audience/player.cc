@@ -228,6 +228,7 @@ void Player::settle(Duration now, Outcome outcome) {
 void Player::turn_away(Duration now) {
   if (std::exchange(state_.turned_away, true)) return;
   ++shared_.tally.at(now).turned_away;
+  shared_.tally.at(now).match_turned_away += session_.channel() == 0 ? 1 : 0;
   ++site_of(state_.arrived_at).turned_away;
   state_.gave_up = quits_;
 }

@@ -132,6 +132,7 @@ class AudienceDriver {
         ++figures.demand;
         if (!driver->player()->session().admitted()) continue;
         ++figures.viewers;
+        figures.match_viewers += driver->player()->session().channel() == 0 ? 1 : 0;
         figures.playing += driver->player()->stalled() ? 0 : 1;
       }
       if (progress_ && !progress_(closed_ / 1s, tally_)) return false;

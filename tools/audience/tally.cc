@@ -27,6 +27,8 @@ const FigureNames<std::uint64_t>& count_names() {
       {"arrivals", &Figures::arrivals},
       {"admissions", &Figures::admissions},
       {"turned_away", &Figures::turned_away},
+      {"match_viewers", &Figures::match_viewers},
+      {"match_turned_away", &Figures::match_turned_away},
       {"refusals", &Figures::refusals},
       {"redirects", &Figures::redirects},
       {"long_joins", &Figures::long_joins},

@@ -16,24 +16,26 @@ namespace tidewave::audience {
 
 // What happened in one second of the run, or in several added together.
 struct Figures {
-  std::uint64_t viewers = 0;        // Holding a session when the second ended. Sums to viewer-seconds.
-  std::uint64_t demand = 0;         // Likewise, with those still waiting for one.
-  std::uint64_t playing = 0;        // Those of `viewers` who were not stalled.
-  std::uint64_t arrivals = 0;       // Viewers who began, or restarted.
-  std::uint64_t admissions = 0;     // Master playlists received.
-  std::uint64_t turned_away = 0;    // Arrivals that were refused, or got only errors for 10 s.
-  std::uint64_t refusals = 0;       // 503s to a master playlist, repeats included.
-  std::uint64_t redirects = 0;      // Replies that sent a newcomer elsewhere.
-  std::uint64_t long_joins = 0;     // Admissions that took more than one of those.
-  std::uint64_t moves = 0;          // Playing viewers who were redirected to another edge.
-  std::uint64_t requests = 0;       // Of every kind, copies and probes included.
-  std::uint64_t errors = 0;         // Other replies than 200, refusals aside.
-  std::uint64_t failovers = 0;      // Changes of edge after a failure.
-  std::uint64_t backup_moves = 0;   // Those of them that went to another site of the master playlist.
-  std::uint64_t segments = 0;       // Verified, rewinds and probes included.
-  std::uint64_t bytes = 0;          // Of those segments.
-  std::uint64_t rewinds = 0;        // Old segments verified.
-  std::uint64_t substitutes = 0;    // Live segments of another rendition than the playlist's.
+  std::uint64_t viewers = 0;            // Holding a session when the second ended. Sums to viewer-seconds.
+  std::uint64_t demand = 0;             // Likewise, with those still waiting for one.
+  std::uint64_t playing = 0;            // Those of `viewers` who were not stalled.
+  std::uint64_t arrivals = 0;           // Viewers who began, or restarted.
+  std::uint64_t admissions = 0;         // Master playlists received.
+  std::uint64_t turned_away = 0;        // Arrivals that were refused, or got only errors for 10 s.
+  std::uint64_t match_viewers = 0;      // Those of `viewers` who watch the first channel.
+  std::uint64_t match_turned_away = 0;  // Likewise, of `turned_away`.
+  std::uint64_t refusals = 0;           // 503s to a master playlist, repeats included.
+  std::uint64_t redirects = 0;          // Replies that sent a newcomer elsewhere.
+  std::uint64_t long_joins = 0;         // Admissions that took more than one of those.
+  std::uint64_t moves = 0;              // Playing viewers who were redirected to another edge.
+  std::uint64_t requests = 0;           // Of every kind, copies and probes included.
+  std::uint64_t errors = 0;             // Other replies than 200, refusals aside.
+  std::uint64_t failovers = 0;          // Changes of edge after a failure.
+  std::uint64_t backup_moves = 0;       // Those of them that went to another site of the master playlist.
+  std::uint64_t segments = 0;           // Verified, rewinds and probes included.
+  std::uint64_t bytes = 0;              // Of those segments.
+  std::uint64_t rewinds = 0;            // Old segments verified.
+  std::uint64_t substitutes = 0;        // Live segments of another rendition than the playlist's.
   std::uint64_t wanted_kbit = 0;    // Over live segments: the rate of the viewer's place in the mix, summed.
   std::uint64_t received_kbit = 0;  // Likewise, the rate of the rendition that came.
   std::uint64_t ends = 0;           // Viewers who played to an end marker.

@@ -91,6 +91,10 @@ std::vector<audience::Channel> channels(const Run& run) {
     for (std::size_t i = 0; i < carriers; ++i)
       all.back().sites.push_back(sites[(side * carriers + i) % sites.size()]);
   }
+  for (audience::Channel& channel : all) {
+    if (const std::string entry = run.entry_query(channel.name); !entry.empty())
+      channel.master_path = fmt::format("/live/{}/master.m3u8?{}", channel.name, entry);
+  }
   return all;
 }
 

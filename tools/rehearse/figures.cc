@@ -118,8 +118,12 @@ void add_audience(const Findings& findings, std::map<std::string, double>& all) 
   if (capacity > 0) all["capacity_used_percent"] = 100 * peak / capacity;
   const Value untroubled = viewers_before_trouble(seconds);
   all["viewers_before_refusal_or_stall"] = untroubled.value_or(peak);
-  if (capacity > 0 && untroubled)
-    all["capacity_used_before_refusal_percent"] = places_used_percent(findings.run, *untroubled);
+  // A place that is held for the match is in use.
+  std::vector<Figures> with_held = seconds;
+  const auto reserved = static_cast<std::uint64_t>(findings.run.reserved_places());
+  for (Figures& second : with_held) second.viewers += reserved - std::min(reserved, second.match_viewers);
+  if (const Value in_use = viewers_before_trouble(with_held); capacity > 0 && in_use)
+    all["capacity_used_before_refusal_percent"] = places_used_percent(findings.run, *in_use);
   if (total.retry_after.count() > 0) {
     all["retry_after_least_s"] = std::round(to_seconds(total.retry_after.quantile(0)));
     all["retry_after_most_s"] = to_seconds(total.retry_after.max());
@@ -138,6 +142,8 @@ void add_audience(const Findings& findings, std::map<std::string, double>& all) 
               {"requests", total.requests},
               {"segments_verified", total.segments},
               {"refusals", total.refusals},
+              {"turned_away", total.turned_away},
+              {"match_turned_away", total.match_turned_away},
               {"redirects", total.redirects},
               {"joins_redirected_twice_percent", 100 * ratio(total.long_joins, total.admissions)},
               {"moves", total.moves},

@@ -5,6 +5,12 @@
 #include <boost/algorithm/string/replace.hpp>
 #include <thread>
 
+#include "config/files.h"
+#include "config/secrets.h"
+#include "config/settings.h"
+#include "edge/auth/access_token.h"
+#include "overload/tuning.h"
+
 namespace tidewave::rehearse {
 namespace {
 
@@ -36,6 +42,29 @@ std::int64_t Run::capacity(const config::NodeConfig& node) const {
   const std::int64_t shared =
       of_role == cluster.settings.end() ? 0 : capacity_in(of_role->second).value_or(0);
   return capacity_in(node.settings).value_or(shared);
+}
+
+double Run::reserved_places() const {
+  double places = 0;
+  for (const config::NodeConfig& node : cluster.nodes)
+    places += overload::kAdmissionShare * static_cast<double>(capacity(node));
+  const auto match = config::settings_of_channel<edge::ChannelSettings>(cluster, scenario.channels().front());
+  return places * match.reserve_percent() / 100;
+}
+
+// Without the key, the edges' 403 tells what is missing.
+std::string Run::entry_query(const std::string& channel) const {
+  const auto settings = config::settings_of_channel<edge::ChannelSettings>(cluster, channel);
+  if (!settings.require_entry) return "";
+  const auto key =
+      config::read_secret(cluster, config::secret::kEntryKeys).and_then([&](const std::string& line) {
+        if (!edge::JwsKey::is_public_line(line)) return Result<edge::JwsKey>(edge::JwsKey::shared(line));
+        return config::read_file(config::secret_path(cluster, config::secret::kEntryPrivateKey))
+            .and_then(edge::JwsKey::read_private);
+      });
+  if (!key) return "";
+  return "entry=" +
+         edge::make_access_token(*key, {channel, start + scenario.length + 1h, settings.entry_audience});
 }
 
 Duration Run::now() const {

@@ -34,6 +34,12 @@ struct Run {
   // The viewers that a node is configured for. Zero if it is not an edge, or goes by its pressure alone.
   std::int64_t capacity(const config::NodeConfig& node) const;
 
+  // The places that the match's `reserve` holds, by that capacity.
+  double reserved_places() const;
+  // What a master playlist's URL needs after its "?": an access token if the channel is paid, and else
+  // nothing.
+  std::string entry_query(const std::string& channel) const;
+
   // Since the start.
   Duration now() const;
   // False if the run was abandoned first.

@@ -71,27 +71,27 @@ void Sweeper::open_channel(Worker& worker, const Acknowledgement& segment) {
   };
   const std::string master_path = fmt::format("/live/{}/master.m3u8", channels_[segment.channel]);
   // An edge that has just started may be busy for a moment, and would send a viewer elsewhere.
-  const std::string_view query = run_.software == Software::kTidewave ? "?stay" : "";
-  fetch(worker, master_path + std::string(query), kTries,
-        [=, this, &worker, &segment](const Result<Bytes>& text) {
-          auto master = text.and_then([](const Bytes& bytes) { return hls::parse_master(bytes.view()); });
-          if (!master) return give_up(master.error());
-          if (master->variants.size() != run_.programme().ladder.size())
-            return give_up({"the master lacks a rendition"});
-          std::ranges::sort(master->variants, {}, &hls::Variant::bandwidth);
-          const std::string path = folder_of(master_path) + std::string(master->variants.front().uri);
-          Naming naming{folder_of(path)};
-          for (const hls::Variant& variant : master->variants) naming.tracks.push_back(track_of(variant));
-          fetch(worker, path, kTries, [=, this, &worker, &segment](const Result<Bytes>& playlist) {
-            const auto media =
-                playlist.and_then([](const Bytes& bytes) { return hls::parse_media(bytes.view()); });
-            if (!media) return give_up(media.error());
-            Naming& known = namings_.try_emplace(segment.channel, naming).first->second;
-            if (!known.number_offset) known.number_offset = number_offset(segment.channel, *media);
-            known.end = static_cast<std::int64_t>(media->next_number());
-            check(worker, segment);
-          });
-        });
+  std::string query = run_.software == Software::kTidewave ? "?stay" : "";
+  if (const std::string entry = run_.entry_query(channels_[segment.channel]); !entry.empty())
+    query += "&" + entry;
+  fetch(worker, master_path + query, kTries, [=, this, &worker, &segment](const Result<Bytes>& text) {
+    auto master = text.and_then([](const Bytes& bytes) { return hls::parse_master(bytes.view()); });
+    if (!master) return give_up(master.error());
+    if (master->variants.size() != run_.programme().ladder.size())
+      return give_up({"the master lacks a rendition"});
+    std::ranges::sort(master->variants, {}, &hls::Variant::bandwidth);
+    const std::string path = folder_of(master_path) + std::string(master->variants.front().uri);
+    Naming naming{folder_of(path)};
+    for (const hls::Variant& variant : master->variants) naming.tracks.push_back(track_of(variant));
+    fetch(worker, path, kTries, [=, this, &worker, &segment](const Result<Bytes>& playlist) {
+      const auto media = playlist.and_then([](const Bytes& bytes) { return hls::parse_media(bytes.view()); });
+      if (!media) return give_up(media.error());
+      Naming& known = namings_.try_emplace(segment.channel, naming).first->second;
+      if (!known.number_offset) known.number_offset = number_offset(segment.channel, *media);
+      known.end = static_cast<std::int64_t>(media->next_number());
+      check(worker, segment);
+    });
+  });
 }
 
 std::optional<std::int64_t> Sweeper::number_offset(std::uint32_t channel,

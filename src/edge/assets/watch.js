@@ -134,7 +134,7 @@ function showPlayback() {
   else show("state", hasEventEnded ? recording : "Playing");
 }
 
-/** @typedef {{status: number, text: string, retryAfter?: string | null, url?: string}} Reply */
+/** @typedef {{status: number, text: string, retryAfter?: string | null, ticket?: string | null, url?: string}} Reply */
 
 /** The statuses of a reply that never came. */
 const [UNREACHABLE, TIMED_OUT] = [0, 504];
@@ -158,6 +158,7 @@ async function askFor(url) {
       status: reply.status,
       text: await reply.text(),
       retryAfter: reply.headers.get("Retry-After"),
+      ticket: reply.headers.get("Tidewave-Queue"),
       url: reply.url,
     };
   } catch (error) {
@@ -286,10 +287,19 @@ async function awaitThreeSegments(master) {
   }
 }
 
+/** The page's place in the queue, while it asks for a browser's own player. The library keeps its own. */
+let ticket = "new";
+
 /** A browser's own player tells no status, so the page asks for itself. */
 async function playNatively() {
-  const reply = await askFor(masterUrl());
+  const url = new URL(masterUrl());
+  url.searchParams.set("queue", ticket);
+  const reply = await askFor(url.href);
+  ticket = reply.ticket ?? ticket;
   if (reply.status !== 200) return failAndRetry(reply);
+  // The player must get the place that the page has waited for, and not queue for another.
+  const source = ticket === "new" ? masterUrl() : `${reply.url}&again`;
+  ticket = "new";
   await awaitThreeSegments(reply);
   event = eventIn(reply.text);
   ownPlaylist = () => firstPlaylistOf(reply);
@@ -299,9 +309,9 @@ async function playNatively() {
   };
   video.onerror = async () => failAndRetry(await askFor(masterUrl()));
   video.ondurationchange = () => video.src && noteEnd(hasEventEnded || Number.isFinite(video.duration));
-  catchUp = () => video.load();
+  catchUp = () => (video.src = masterUrl());
   findPlace = () => (query.get("start") ? { event, seconds: video.currentTime } : undefined);
-  video.src = masterUrl();
+  video.src = source;
   if (place && place.event === event) video.currentTime = place.seconds;
   // With autoplay alone, Chromium often fails to start a live stream.
   if (video.autoplay) resume();

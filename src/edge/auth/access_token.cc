@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/fleet.h"
+#include "overload/admission/waiting_list.h"
 
 namespace tidewave::edge {
 namespace {
@@ -53,6 +54,9 @@ Result<AccessClaims> read_viewer(json& claims, const ChannelSettings& settings) 
   AccessClaims read{.expires = WallTime(std::chrono::seconds(seconds)),
                     .subject = *std::move(subject),
                     .sid = *std::move(sid)};
+  // A backend may have used this name for something else, which must not keep its viewers out.
+  if (const json& tier = claims["tier"]; tier.is_number())
+    read.tier = static_cast<int>(std::clamp<double>(tier.get<double>(), 0, overload::kHighestTier));
   if (const json& ip = claims["ip"]; !ip.is_null() && settings.binds_sessions()) {
     if (ip.is_string()) read.ip = IpAddress::parse(ip.get_ref<const std::string&>());
     if (!read.ip) return fail("its claim \"ip\" is not an IP address");
@@ -69,6 +73,7 @@ std::string make_access_token(const JwsKey& key, const AccessClaims& claims) {
   if (!claims.subject.empty()) written["sub"] = claims.subject;
   if (!claims.sid.empty()) written["sid"] = claims.sid;
   if (claims.ip) written["ip"] = claims.ip->text();
+  if (claims.tier != 0) written["tier"] = claims.tier;
   return write_jwt(key, written);
 }
 

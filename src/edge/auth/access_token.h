@@ -25,6 +25,7 @@ struct AccessClaims {
   std::string sid;              // Names the one session that it starts.
   std::optional<IpAddress> ip;  // The viewer's. Read only where sessions are bound to networks.
   bool is_proof = false;        // Not a claim: it is signed with a private key, which no edge has.
+  int tier = 0;                 // While places are short, higher tiers get them first.
 };
 
 std::string make_access_token(const JwsKey& key, const AccessClaims& claims);

@@ -65,7 +65,8 @@ void Balancer::report(const Room& room, overload::PlacesTable& places, Instant n
        .condition = condition_of(room),
        .arriving = narrow(std::round(room.share_that_plays * arriving_)),
        .vacant = narrow(static_cast<double>(room.vacant)),
-       .census = room.census},
+       .census = room.census,
+       .held = room.held.empty() ? std::nullopt : std::optional(room.held)},
       now);
 
   const std::lock_guard lock(mutex_);

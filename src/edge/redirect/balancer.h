@@ -12,6 +12,7 @@
 #include "edge/auth/session.h"
 #include "edge/redirect/reachability.h"
 #include "edge/settings.h"
+#include "overload/admission/waiting_list.h"
 #include "overload/routing/dispatcher.h"
 
 namespace tidewave::edge {
@@ -27,6 +28,7 @@ struct Room {
   double share_that_plays = 1;  // Of the newcomers that redirects have brought lately.
   bool unvisited = false;       // No viewer has called it lately.
   overload::Census census;
+  std::vector<overload::HeldPlaces> held;  // Of the vacant places.
 };
 
 class Balancer {
@@ -39,6 +41,7 @@ class Balancer {
 
   overload::Dispatcher& dispatcher() { return dispatcher_; }
   const overload::Dispatcher& dispatcher() const { return dispatcher_; }
+  overload::WaitingList& waiting_list() const { return waiting_list_; }
   // How many playing viewers the site's other edges could take over.
   std::size_t room_in_site() const { return dispatcher_.room_in_site(); }
 
@@ -75,6 +78,7 @@ class Balancer {
   };
 
   overload::Dispatcher dispatcher_;
+  mutable overload::WaitingList waiting_list_;  // Reading it drops those who have not come back.
   overload::EdgeId id_ = 0;
   std::pair<Instant, std::uint64_t> followed_ = overload::PlacesTable().revision();
   bool is_router_ = false;

@@ -88,12 +88,14 @@ Redirector::Redirector(Scheduler& loop, Balancer& balancer, metrics::Registry& r
       configuration_(std::move(configuration)),
       grants_(configuration_->keys.session),
       access_tokens_(configuration_),
+      queue_(loop, balancer, configuration_),
       id_(overload::edge_id(configuration_->name)) {}
 
 void Redirector::reconfigure(std::shared_ptr<const Configuration> configuration) {
   configuration_ = std::move(configuration);
   grants_ = Grants(configuration_->keys.session);
   access_tokens_ = AccessTokens(configuration_);
+  queue_.reconfigure(configuration_);
 }
 
 Approach Redirector::approach_of(const http::Request& request) const {
@@ -143,7 +145,8 @@ Join Redirector::read_unchecked_join(const http::Request& request, std::string_v
             .approach = approach_of(request),
             .grant = grant ? grants_.read(channel, *grant, loop_.wall_time()) : Grant{},
             .stays = has_flag(request, "stay"),
-            .read_at = loop_.now()};
+            .read_at = loop_.now(),
+            .place = queue_.read_place(request, channel)};
   // A grant may seem old because its writer's clock is slow. Its token has an expiry of its own.
   if (grant && !join.grant.is_valid && access_token_of(request).empty())
     join.grant.access_token = grants_.read(channel, *grant, std::nullopt).access_token;
@@ -186,11 +189,13 @@ std::optional<http::Response> Redirector::send_elsewhere(Join& join, Instant now
   const bool has_waited = std::exchange(join.turn_at, std::nullopt).has_value();
   const bool is_router = configuration_->site.empty();
   if (!is_router && join.stays) return std::nullopt;
-  if (!is_router && !has_waited && !is_stranger(join)) balancer_.note_turned_away(join.grant.is_valid);
+  if (!is_router && !has_waited && !is_stranger(join))
+    balancer_.note_turned_away(join.grant.is_valid && !join.meets_reserve);
   if (join.grant.hops.size() >= kMostHops) return std::nullopt;
 
   const bool reaches_this_machine =
       is_router || (join.approach.direct && !came_by_shared_name(*configuration_, join.approach));
+  const ChannelSettings& channel = configuration_->channel(join.channel);
   const overload::Choice choice = balancer_.dispatcher().place_newcomer(
       {.constraints = {.passed = join.grant.hops,
                        .reaches_this_machine = reaches_this_machine,
@@ -198,10 +203,12 @@ std::optional<http::Response> Redirector::send_elsewhere(Join& join, Instant now
                        .secure = join.approach.secure ? std::optional(true) : std::nullopt},
        .address = join.client,
        .channel = join.channel,
-       .max_sites = static_cast<std::size_t>(configuration_->channel(join.channel).max_sites),
+       .max_sites = static_cast<std::size_t>(channel.max_sites),
        .has_waited = std::exchange(join.has_turn, false),
        // An edge cannot afford to hold a crowd, but those who were sent to it are few.
-       .may_wait_long = (is_router || join.grant.is_valid) && now < join.read_at + kLongestWait},
+       .may_wait_long = (is_router || join.grant.is_valid) && now < join.read_at + kLongestWait,
+       .reserve = channel.reserve.empty() ? 0 : overload::channel_mark(join.channel),
+       .is_listed = join.has_rank()},
       now);
   if (choice.wait > 0s) {
     join.turn_at = now + choice.wait;
@@ -211,6 +218,7 @@ std::optional<http::Response> Redirector::send_elsewhere(Join& join, Instant now
   }
   if (!choice.destination) return std::nullopt;
   if (!is_router) balancer_.note_sent_to(*choice.destination);
+  queue_.serve(join, true);
   return send_newcomer(join, *choice.destination);
 }
 

@@ -16,29 +16,12 @@
 #include "edge/auth/grant.h"
 #include "edge/redirect/approach.h"
 #include "edge/redirect/balancer.h"
+#include "edge/redirect/join.h"
+#include "edge/redirect/queue.h"
 #include "edge/serve/route.h"
 #include "overload/admission/session_table.h"
 
 namespace tidewave::edge {
-
-// A request for a master playlist, as far as a redirect needs it.
-struct Join {
-  std::string target;  // Path and query, without the grant, and ready for one.
-  std::string channel;
-  IpAddress client;
-  Approach approach;
-  Grant grant;                         // What it brought, and what this node has checked.
-  std::optional<AccessClaims> claims;  // On a paid channel, with the token that has them.
-  std::string access_token;
-  bool token_is_in_url = false;
-  bool stays = false;
-  Instant read_at;
-  std::optional<Instant> turn_at;  // Once it has been told to wait.
-  bool has_turn = false;           // At that time, and not only another try.
-  bool has_arrived = false;
-  bool suits_cdn = false;  // Its segments could come from another CDN.
-  std::string cdn;         // The one that it begins with, if any.
-};
 
 class Redirector {
  public:
@@ -76,6 +59,7 @@ class Redirector {
   std::optional<http::Response> send_home(const http::Request& request, std::string_view channel,
                                           const Session& session) const;
 
+  Queue& queue() { return queue_; }
   const Configuration& configuration() const { return *configuration_; }
   Approach approach_of(const http::Request& request) const;
   std::string base_url(const overload::Destination& to, const Approach& approach) const;
@@ -102,6 +86,7 @@ class Redirector {
   std::shared_ptr<const Configuration> configuration_;
   Grants grants_;
   AccessTokens access_tokens_;
+  Queue queue_;
   overload::EdgeId id_ = 0;
   Instant next_sample_at_ = Instant::min();
 };

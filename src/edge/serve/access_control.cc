@@ -118,7 +118,9 @@ void AccessControl::note_admitted(const PendingRequest& newcomer, Instant now) {
 
 SessionId AccessControl::session_id_for(const PendingRequest& newcomer) const {
   const auto& claims = newcomer.join->claims;
-  return claims && !claims->sid.empty() ? newcomer.session : context_.loop.random();
+  if (claims && !claims->sid.empty()) return newcomer.session;
+  const QueuePlace& place = newcomer.join->place;
+  return place.was_brought ? place.ticket.id : context_.loop.random();
 }
 
 std::string AccessControl::issue(const PendingRequest& newcomer, Session session) const {

@@ -67,8 +67,12 @@ void MasterHandler::admit(PendingRequest& pending, const timeline::State& state,
   if (pending.is_pull)
     return pending.where.range ? start_in_range(pending, state, event) : start(pending, &event);
   if (redirector_.is_stranger(*pending.join)) return send_stranger_away(pending, now);
-  pending.session = access_.session_id_for(pending);
   Join& join = *pending.join;
+  pending.session = access_.session_id_for(pending);
+  const bool has_place = join.place.asks_again && context_.sessions.is_booked(pending.session);
+  const bool is_behind = !has_place && redirector_.queue().is_behind(join, &context_.sessions);
+  // Its ticket may have turned out to be spent.
+  if (join.place.comes_back) pending.session = access_.session_id_for(pending);
   join.suits_cdn = suits_cdn(pending, event, now);
   // Only a player that follows steering can be taken back from a CDN, so no other is sent there by choice.
   if (join.cdn.empty() && join.suits_cdn && context_.actions.takes_cdn_viewers &&
@@ -77,8 +81,9 @@ void MasterHandler::admit(PendingRequest& pending, const timeline::State& state,
   // HEAD gets no token, and a CDN's viewer no segments, so neither takes a place.
   if (!join.cdn.empty()) {
     context_.meters.sent_to_cdn();
-  } else if (!pending.options.head_only) {
+  } else if (!pending.options.head_only && !has_place) {
     redirector_.note_arrival(*pending.join);
+    if (is_behind) return overflow_or_refuse(pending, overload::Limit::kQueue);
     // Without the origins, old segments are late because they cannot come, and not for want of capacity.
     if (pending.where.rewind && context_.actions.rewinds_are_late &&
         context_.under_lease(pending, now) == nullptr)
@@ -87,9 +92,10 @@ void MasterHandler::admit(PendingRequest& pending, const timeline::State& state,
     const bool may_wait = context_.held_for_admission() < overload::kCrowd;
     const overload::Verdict verdict = context_.sessions.admit(
         pending.session, may_wait ? pending.queued + (now - pending.arrived) : Duration::max(),
-        may_wait && !pending.join->grant.hops.empty(), now);
+        may_wait && !pending.join->grant.hops.empty(), now, overload::channel_mark(join.channel));
     if (verdict.answer != overload::Verdict::kAdmit)
       return turn_away(pending, verdict.limit, verdict.answer == overload::Verdict::kWait, now);
+    redirector_.queue().serve(join, false);
     context_.control.note_booking(pending.responder, pending.session);
     context_.meters.admitted();
     access_.note_admitted(pending, now);
@@ -229,12 +235,22 @@ void MasterHandler::start_dash(PendingRequest& pending, const timeline::Event& e
 }
 
 void MasterHandler::turn_away(PendingRequest& pending, overload::Limit limit, bool may_wait, Instant now) {
+  pending.join->meets_reserve = limit == overload::Limit::kReserve;
+  const auto hold = [&] {
+    redirector_.queue().hold(*pending.join);
+    context_.hold_for_admission(pending);
+  };
   // A short wait is better than a second redirect.
-  if (may_wait && !pending.join->grant.hops.empty()) return context_.hold_for_admission(pending);
+  if (may_wait && !pending.join->grant.hops.empty()) return hold();
   if (auto redirect = redirector_.send_elsewhere(*pending.join, now))
     return context_.answer(pending, *std::move(redirect));
-  if (may_wait || pending.join->turn_at) return context_.hold_for_admission(pending);
-  const bool lacks_bytes = limit == overload::Limit::kLink || limit == overload::Limit::kViewers;
+  if (may_wait || pending.join->turn_at) return hold();
+  overflow_or_refuse(pending, limit);
+}
+
+void MasterHandler::overflow_or_refuse(PendingRequest& pending, overload::Limit limit) {
+  using enum overload::Limit;
+  const bool lacks_bytes = limit == kLink || limit == kViewers || limit == kReserve || limit == kQueue;
   if (lacks_bytes && pending.join->suits_cdn && context_.actions.takes_cdn_viewers)
     pending.join->cdn = steering_.any_cdn(pending.session);
   if (!pending.join->cdn.empty()) return context_.hold_for_admission(pending);
@@ -255,7 +271,7 @@ void MasterHandler::refuse(PendingRequest& pending, overload::Limit limit) {
   const std::uint64_t retry_after = kLeastRetrySeconds + context_.loop.random() % spread;
   context_.answer(pending,
                   error_reply(503, fmt::format("this edge takes no new viewers now ({})", to_string(limit)),
-                              fmt::format("Retry-After: {}\r\nConnection: close\r\n", retry_after)));
+                              redirector_.queue().refuse(*pending.join, std::chrono::seconds(retry_after))));
 }
 
 std::string MasterHandler::master_playlist(const PendingRequest& pending, const timeline::Event& event,

@@ -25,6 +25,7 @@ class MasterHandler {
              Instant now);
   // `may_wait`: there will soon be room here.
   void turn_away(PendingRequest& pending, overload::Limit limit, bool may_wait, Instant now);
+  void overflow_or_refuse(PendingRequest& pending, overload::Limit limit);
   bool awaits_range(PendingRequest& pending, const timeline::Event& event, Instant now);
   void start_in_range(PendingRequest& pending, const timeline::State& state, const timeline::Event& event);
   void start(PendingRequest& pending, const timeline::Event* event);

@@ -12,7 +12,7 @@ namespace {
 // With credentials, "*" is no wildcard in any of the headers.
 constexpr std::string_view kExposed =
     "Accept-Ranges, Cache-Status, CMSD-Dynamic, Content-Range, Date, ETag, Repr-Digest, Retry-After, "
-    "Content-Encoding, Tidewave-Backups";
+    "Content-Encoding, Tidewave-Backups, Tidewave-Queue";
 
 // As a browser writes it: no path, and no port that is the scheme's own.
 bool is_origin(std::string_view text) {

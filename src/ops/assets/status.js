@@ -45,7 +45,12 @@ const PLOTS = [
   ...EXPERIENCE,
   {
     title: "Audience",
-    series: { edge_viewers: "viewers", edge_spare: "spare" },
+    series: {
+      edge_viewers: "viewers",
+      edge_spare: "spare",
+      edge_queued: "queued at edges",
+      router_queued: "queued at routers",
+    },
     format: compact,
     leastTop: 10,
   },
@@ -120,12 +125,23 @@ function showProblems(problems) {
   show("problems", ...rows);
 }
 
+/** @param {Figures[]} groups */
+function queuedByTier(groups) {
+  const names = new Set(groups.flatMap(Object.keys).filter((name) => name.startsWith("queued_tier:")));
+  const sum = (/** @type {string} */ name) => groups.reduce((all, group) => all + (group[name] ?? 0), 0);
+  return Object.fromEntries(
+    [...names].sort().map((name) => [`Of them in tier ${name.split(":")[1]}`, whole(sum(name))]),
+  );
+}
+
 /** @param {Record<string, Figures>} tiers */
 function showFigures({ origin, shield, edge, router }) {
   const ready = (/** @type {Figures} */ tier) => `${whole(tier.ready)} / ${whole(tier.nodes)}`;
   const figures = {
     Viewers: whole(edge.viewers),
     "Spare places": whole(edge.spare),
+    "In the queue": whole((edge.queued ?? 0) + (router?.queued ?? 0)),
+    ...queuedByTier([edge, router ?? {}]),
     "Origins ready": ready(origin),
     "Shields ready": ready(shield),
     "Edges ready": ready(edge),
@@ -238,8 +254,11 @@ function showExperience(groups) {
   showTable("experience", ["", ...EXPERIENCE.map(({ title }) => title), "Reported stalls a minute"], rows);
 }
 
-/** @param {Record<string, Figures>} channels */
-function showChannels(channels) {
+/** @param {Record<string, Figures>} channels @param {boolean} knowsPlaces */
+function showChannels(channels, knowsPlaces) {
+  const hasReserves = Object.values(channels).some((channel) => "reserve_percent" in channel);
+  const reserve = (/** @type {Figures} */ { reserve_percent, reserve_left }) =>
+    reserve_percent ? `${reserve_percent}%${knowsPlaces ? `, ${whole(reserve_left)} vacant` : ""}` : "–";
   const rows = Object.entries(channels)
     .sort(([, a], [, b]) => (a.ended ?? 1) - (b.ended ?? 1) || (b.viewers ?? 0) - (a.viewers ?? 0))
     .map(([name, channel]) =>
@@ -251,9 +270,19 @@ function showChannels(channels) {
         "segment_age_seconds" in channel ? `${whole(channel.segment_age_seconds)} s` : "–",
         channelSources(channel) || "–",
         channelState(channel),
+        ...(hasReserves ? [reserve(channel)] : []),
       ]),
     );
-  const heading = row("th", ["Channel", "Viewers", "Renditions", "Last segment", "Age", "On air", "State"]);
+  const heading = row("th", [
+    "Channel",
+    "Viewers",
+    "Renditions",
+    "Last segment",
+    "Age",
+    "On air",
+    "State",
+    ...(hasReserves ? ["Reserve"] : []),
+  ]);
   show("channels", rows.length === 0 ? "No channel is known." : html("table", {}, heading, ...rows));
 }
 
@@ -272,7 +301,7 @@ function showAll({ status, history }) {
       .map(({ session, addresses, channel, subject }) => [session, whole(addresses), channel, subject]),
   );
   showTree(status);
-  showChannels(status.channels);
+  showChannels(status.channels, "spare" in status.tiers.edge);
 }
 
 async function poll() {

@@ -18,35 +18,82 @@ constexpr double kRetriesPerViewerSecond = 0.03;
 
 }  // namespace
 
-std::uint32_t channel_mark(std::string_view channel) {
-  return static_cast<std::uint32_t>(std::hash<std::string_view>()(channel));
-}
-
 double SessionTable::places_taken() const {
   return static_cast<double>(viewers_.size()) + likely_to_play_ * static_cast<double>(bookings_.size());
 }
 
-Verdict SessionTable::admit(SessionId newcomer, Duration waited, bool was_redirected, Instant now) {
+void SessionTable::set_reserves(std::vector<Reserve> reserves) {
+  const std::lock_guard lock(mutex_);
+  reserves_ = std::move(reserves);
+}
+
+// An edge that has met no limit shares out as many places as it may claim.
+std::vector<HeldPlaces> SessionTable::held_of(double places) const {
+  places = std::min(places, places_taken() + kMostFree);
+  std::vector<HeldPlaces> held;
+  for (const Reserve& reserve : reserves_) {
+    const auto found = counts_.find(reserve.channel);
+    const Count count = found == counts_.end() ? Count{} : found->second;
+    const double taken =
+        static_cast<double>(count.viewers) + likely_to_play_ * static_cast<double>(count.bookings);
+    constexpr double kRoundingError = 1e-6;
+    if (const double unused = std::ceil(reserve.share * places - taken - kRoundingError); unused > 0)
+      held.push_back({reserve.channel, static_cast<std::uint32_t>(unused)});
+  }
+  return held;
+}
+
+double SessionTable::held_against(ChannelMark channel) const {
+  double places = 0;
+  for (const HeldPlaces& held : held_of(allowance_.places)) {
+    if (held.channel == channel) return 0;
+    places += held.places;
+  }
+  return places;
+}
+
+void SessionTable::forget(const Viewer& viewer) {
+  --counts_[viewer.channel].viewers;
+}
+
+void SessionTable::forget(const Booking& booking) {
+  --counts_[booking.channel].bookings;
+}
+
+Verdict SessionTable::admit(SessionId newcomer, Duration waited, bool was_redirected, Instant now,
+                            ChannelMark channel) {
   const std::lock_guard lock(mutex_);
   // Long enough for the bookings that are in its way to be used or to lapse.
   const Verdict::Answer later = waited < kLongestSilence ? Verdict::kWait : Verdict::kFull;
-  if (static_cast<double>(viewers_.size()) >= allowance_.places) {
+  const double held = held_against(channel);
+  const double places =
+      held == 0 ? allowance_.places : std::min(allowance_.places, places_taken() + kMostFree) - held;
+  const Limit limit = held > 0 && places_taken() < allowance_.places ? Limit::kReserve : allowance_.limit;
+  if (static_cast<double>(viewers_.size()) >= places) {
     const bool is_measured = allowance_.limit == Limit::kProcessor || allowance_.limit == Limit::kLink;
     const bool is_refusing_many = retries_booked_until_ > now + kRecent;
-    return {is_measured && !is_refusing_many ? later : Verdict::kFull, allowance_.limit};
+    return {is_measured && !is_refusing_many ? later : Verdict::kFull, limit};
   }
   const double joining = joins_ * to_seconds(kJoinCost) / to_seconds(kFirstRequest);
-  const bool is_booked_out = places_taken() >= allowance_.places;
+  const bool is_booked_out = places_taken() >= places;
   if (is_booked_out || places_taken() + joining >= allowance_.places_while_joining) {
     held_up_at_ = now;
     // A rush can make a newcomer wait, but only a queue keeps it out. Nor do bookings that are seldom used.
     const bool is_kept_out = (is_booked_out && likely_to_play_ >= kSeldomUsed) || allowance_.is_rush_unsafe;
     if (later == Verdict::kWait || is_kept_out)
-      return {later, is_booked_out ? allowance_.limit : allowance_.joining_limit};
+      return {later, is_booked_out ? limit : allowance_.joining_limit};
   }
-  bookings_[newcomer] = {now, was_redirected};
+  const auto [booking, is_new] = bookings_.try_emplace(newcomer);
+  if (!is_new) forget(booking->second);
+  booking->second = {now, channel, was_redirected};
+  ++counts_[channel].bookings;
   joins_ += likely_to_play_;
   return {};
+}
+
+bool SessionTable::is_booked(SessionId newcomer) const {
+  const std::lock_guard lock(mutex_);
+  return bookings_.contains(newcomer);
 }
 
 void SessionTable::doubt(SessionId newcomer) {
@@ -92,11 +139,16 @@ void SessionTable::note(std::span<const SessionActivity> activities, Instant now
     if (activity.is_segment) {
       if (moved_at_.contains(activity.session)) continue;
       const auto [viewer, is_new] = viewers_.try_emplace(activity.session);
+      if (is_new || viewer->second.channel != activity.channel) {
+        if (!is_new) forget(viewer->second);
+        ++counts_[activity.channel].viewers;
+      }
       viewer->second = {leaves, activity.channel, activity.live_end, viewer->second.can_move};
       const auto booking = is_new ? bookings_.find(activity.session) : bookings_.end();
       if (booking == bookings_.end()) continue;
       learn(likely_to_play_, true);
       if (booking->second.was_redirected) learn(redirected_that_play_, true);
+      forget(booking->second);
       bookings_.erase(booking);
     } else if (const auto viewer = viewers_.find(activity.session); viewer != viewers_.end()) {
       // Reloads keep a place only while there is nothing new to fetch, as when the stream pauses.
@@ -109,8 +161,14 @@ void SessionTable::note(std::span<const SessionActivity> activities, Instant now
 
 void SessionTable::leave(SessionId session) {
   const std::lock_guard lock(mutex_);
-  viewers_.erase(session);
-  bookings_.erase(session);
+  const auto remove = [&](auto& table) {
+    const auto found = table.find(session);
+    if (found == table.end()) return;
+    forget(found->second);
+    table.erase(found);
+  };
+  remove(viewers_);
+  remove(bookings_);
 }
 
 void SessionTable::release(SessionId session, Instant now) {
@@ -152,12 +210,19 @@ void SessionTable::allow(const Allowance& allowance, Instant now) {
     const bool lapsed = now - entry.second.made >= (may_be_slow ? kReaction : kFirstRequest);
     if (lapsed && were_in_the_way) learn(likely_to_play_, false);
     if (lapsed && entry.second.was_redirected && !allowance.has_queue) learn(redirected_that_play_, false);
+    if (lapsed) forget(entry.second);
     return lapsed;
   });
   if (now - swept_at_ < kLoadWindow) return;
   swept_at_ = now;
   boost::unordered::erase_if(moved_at_, [&](const auto& moved) { return now - moved.second > kTrendWindow; });
-  boost::unordered::erase_if(viewers_, [&](const auto& viewer) { return viewer.second.leaves <= now; });
+  boost::unordered::erase_if(viewers_, [&](const auto& viewer) {
+    const bool has_left = viewer.second.leaves <= now;
+    if (has_left) forget(viewer.second);
+    return has_left;
+  });
+  boost::unordered::erase_if(
+      counts_, [](const auto& count) { return count.second.viewers + count.second.bookings == 0; });
   double sampled = 0;
   double staying = 0;
   for (const auto& [session, viewer] : viewers_) {
@@ -189,11 +254,26 @@ double SessionTable::vacant_places() const {
   return std::max(0.0, allowance_.places - places_taken());
 }
 
-double SessionTable::places_worth_waiting_for() const {
-  const std::lock_guard lock(mutex_);
+double SessionTable::hoped_for_places() const {
   const double lately = std::ranges::max(most_places_);
   const bool have_collapsed = allowance_.limit == Limit::kProcessor && 2 * allowance_.places < lately;
-  return std::max(0.0, (have_collapsed ? lately : allowance_.places) - places_taken());
+  return have_collapsed ? lately : allowance_.places;
+}
+
+double SessionTable::places_worth_waiting_for() const {
+  const std::lock_guard lock(mutex_);
+  return std::max(0.0, hoped_for_places() - places_taken());
+}
+
+std::vector<HeldPlaces> SessionTable::held_places() const {
+  const std::lock_guard lock(mutex_);
+  return held_of(hoped_for_places());
+}
+
+Vacancy SessionTable::vacancy() const {
+  const std::lock_guard lock(mutex_);
+  return Vacancy::of(std::clamp<double>(allowance_.places - places_taken(), 0, kMostFree),
+                     held_of(allowance_.places));
 }
 
 double SessionTable::share_of_redirected_that_play() const {
@@ -201,10 +281,12 @@ double SessionTable::share_of_redirected_that_play() const {
   return redirected_that_play_;
 }
 
-std::map<std::uint32_t, std::size_t> SessionTable::viewers_by_channel() const {
+std::map<ChannelMark, std::size_t> SessionTable::viewers_by_channel() const {
   const std::lock_guard lock(mutex_);
-  std::map<std::uint32_t, std::size_t> counts;
-  for (const auto& [session, viewer] : viewers_) ++counts[viewer.channel];
+  std::map<ChannelMark, std::size_t> counts;
+  for (const auto& [channel, count] : counts_) {
+    if (count.viewers > 0) counts[channel] = count.viewers;
+  }
   return counts;
 }
 

@@ -14,6 +14,7 @@
 #include <optional>
 #include <span>
 
+#include "overload/admission/vacancy.h"
 #include "overload/signals.h"
 
 namespace tidewave::overload {
@@ -40,18 +41,18 @@ struct Verdict {
 
 struct SessionActivity {
   SessionId session = 0;
-  std::uint32_t channel = 0;   // See channel_mark().
+  ChannelMark channel = 0;
   std::uint32_t live_end = 0;  // The channel's newest segment number.
   Duration linger{};
   bool is_segment = false;
 };
 
-std::uint32_t channel_mark(std::string_view channel);
-
 class SessionTable {
  public:
   // `waited` is the time since the newcomer's request reached this machine, or the most if it cannot be held.
-  Verdict admit(SessionId newcomer, Duration waited, bool was_redirected, Instant now);
+  Verdict admit(SessionId newcomer, Duration waited, bool was_redirected, Instant now,
+                ChannelMark channel = 0);
+  bool is_booked(SessionId newcomer) const;
   // The connection that got this booking has closed, or has asked for another. It then lapses sooner.
   void doubt(SessionId newcomer);
   // Call once for each newcomer, with the time for which its request lay unread.
@@ -73,6 +74,9 @@ class SessionTable {
   void note_mobility(SessionId session, bool can_move);
   // Also frees the places of those who have left. Call it every tick.
   void allow(const Allowance& allowance, Instant now);
+  // Other channels' newcomers may not take these shares of the places. Their viewers stay, whatever they
+  // hold.
+  void set_reserves(std::vector<Reserve> reserves);
 
   std::size_t viewers() const;
   // Whether nobody holds a place or has one booked.
@@ -86,34 +90,52 @@ class SessionTable {
   // The same, unless the processor's places have just collapsed, as when its machine is busy for a moment.
   // Newcomers had then better wait a few seconds for the earlier ones than be refused.
   double places_worth_waiting_for() const;
+  // Of those, what the reserves hold.
+  std::vector<HeldPlaces> held_places() const;
+  // The places that are left, with what the reserves hold.
+  Vacancy vacancy() const;
   // Lately, of those who were given a place. Anybody can show a grant, any number of times.
   double share_of_redirected_that_play() const;
   // Of the viewers in that sample.
   double share_that_cannot_move() const;
-  // By channel_mark().
-  std::map<std::uint32_t, std::size_t> viewers_by_channel() const;
+  std::map<ChannelMark, std::size_t> viewers_by_channel() const;
 
  private:
   struct Viewer {
     Instant leaves;
-    std::uint32_t channel = 0;
+    ChannelMark channel = 0;
     std::uint32_t live_end = 0;  // At its last segment.
     std::optional<bool> can_move;
   };
   struct Booking {
     Instant made;
+    ChannelMark channel = 0;
     bool was_redirected = false;
     bool has_playlist = false;
     bool is_doubted = false;
   };
 
+  struct Count {
+    std::size_t viewers = 0;
+    std::size_t bookings = 0;
+  };
+
   double places_taken() const;
+  double hoped_for_places() const;
+  std::vector<HeldPlaces> held_of(double places) const;
+  // The places that this channel's newcomers must leave vacant.
+  double held_against(ChannelMark channel) const;
+  // Both keep `counts_`, and call them as an entry goes.
+  void forget(const Viewer& viewer);
+  void forget(const Booking& booking);
   static void learn(double& share, bool played);
 
   mutable std::mutex mutex_;
   boost::unordered_flat_map<SessionId, Viewer> viewers_;
   boost::unordered_flat_map<SessionId, Booking> bookings_;
   boost::unordered_flat_map<SessionId, Instant> moved_at_;
+  boost::unordered_flat_map<ChannelMark, Count> counts_;
+  std::vector<Reserve> reserves_;
   Allowance allowance_;
   std::array<double, 2> most_places_{};  // In this period of kTrendWindow, and in the last.
   Instant period_ends_;

@@ -86,12 +86,20 @@ void Dispatcher::WeightedEdges::add(const Target& target, double weight) {
   sums.push_back(total() + weight);
 }
 
-const Dispatcher::Target* Dispatcher::WeightedEdges::pick(const Constraints& constraints) {
+// Whether all of its vacant places are held for other channels.
+bool Dispatcher::Target::keeps_from(ChannelMark reserve) const {
+  return figures != nullptr && figures->held && figures->vacancy().room_for(reserve) == 0;
+}
+
+const Dispatcher::Target* Dispatcher::WeightedEdges::pick(const Constraints& constraints,
+                                                          ChannelMark reserve) {
   constexpr std::size_t kMostTries = 16;
   const std::size_t first = std::ranges::upper_bound(sums, advance(cursor) * total()) - sums.begin();
-  for (std::size_t i = 0; i < std::min(targets.size(), kMostTries); ++i) {
+  for (std::size_t i = 0, tries = 0; i < targets.size() && tries < kMostTries; ++i) {
     const Target& target = targets[(first + i) % targets.size()];
+    if (target.keeps_from(reserve)) continue;
     if (constraints.allow(*target.listing, target.id)) return &target;
+    ++tries;
   }
   return nullptr;
 }
@@ -104,7 +112,8 @@ void Dispatcher::Site::take_over(const Site& before) {
   next.overflow = std::move(overflow);
   next.point = point;
   next.is_alive = false;
-  next.free = next.vacant = 0;
+  next.free = 0;
+  next.vacant = {};
   next.alive.clear();
   next.for_newcomers = {.cursor = before.for_newcomers.cursor};
   next.for_the_patient = {.cursor = before.for_the_patient.cursor};
@@ -165,13 +174,15 @@ void Dispatcher::apply_places(std::uint64_t random) {
   std::minstd_rand dice(random);
   const auto roll = [&] { return std::uniform_real_distribution<>()(dice); };
   for (Site* site : std::exchange(live_sites_, {})) {
-    site->free = site->vacant = 0;
+    site->free = 0;
+    site->vacant = {};
     site->alive.clear();
     site->is_alive = false;
   }
   open_sites_.clear();
   for_viewers_ = {.cursor = for_viewers_.cursor};
   totals_ = {};
+  vacant_in_open_sites_ = {};
 
   double senders = 0;
   for (const SitePlaces& told : places_) senders += told.redirecting;
@@ -186,7 +197,9 @@ void Dispatcher::apply_places(std::uint64_t random) {
     if (own_site_ == nullptr) sharing = static_cast<double>(routers_) / 2;
     if (own_site_ == nullptr || &site == own_site_) update_boost(site, told, now);
     site.budget.resize(site.boost * site.free / std::max(1.0, sharing), roll(), now);
-    site.vacant /= std::max(1.0, sharing);
+    const Vacancy whole = std::exchange(site.vacant, {});
+    site.vacant.add(whole, 1 / std::max(1.0, sharing));
+    if (!site.listing->settings.exclusive) vacant_in_open_sites_.add(site.vacant);
     site.turns.resize(2 * site.boost * site.free, 0, now);
     live_sites_.push_back(&site);
     if (!site.listing->settings.exclusive) open_sites_.push_back(&site);
@@ -239,11 +252,11 @@ void Dispatcher::update_site(Site& site, const SitePlaces& places) {
     late += edge.condition == Condition::kLate ? 1 : 0;
     const auto target = std::ranges::lower_bound(site.named, edge.id, {}, &Target::id);
     const bool is_named = target != site.named.end() && target->id == edge.id;
-    if (is_named || by_site_name) site.vacant += edge.vacant;
+    if (is_named || by_site_name) site.vacant.add(edge.vacancy());
     if (!is_named) continue;
     site.hosts.push_back({*target, static_cast<double>(edge.spare)});
-    site.for_newcomers.add(*target, edge.free);
-    site.for_the_patient.add(*target, edge.vacant);
+    site.for_newcomers.add({target->listing, target->id, &edge}, edge.free);
+    site.for_the_patient.add({target->listing, target->id, &edge}, edge.vacant);
     if (&site != own_site_) continue;
     site.alive.push_back(*target);
     for_viewers_.add(*target, edge.spare);
@@ -332,10 +345,11 @@ Choice Dispatcher::try_by_weight(std::span<Site* const> sites, const Newcomer& n
 }
 
 Choice Dispatcher::try_site(Site& site, const Newcomer& newcomer, Duration timeout, bool late, Instant now) {
-  if (timeout == kWithoutTurn) return wait_without_turn(site, newcomer.constraints, now);
+  if (timeout == kWithoutTurn) return wait_without_turn(site, newcomer, now);
   if (site.free == 0 || site.late != late) return {};
+  if (!site.vacant.held.empty() && site.vacant.room_for(newcomer.reserve) == 0) return {};
   const double cursor = site.for_newcomers.cursor;
-  const Target* target = site.for_newcomers.pick(newcomer.constraints);
+  const Target* target = site.for_newcomers.pick(newcomer.constraints, newcomer.reserve);
   if (target == nullptr && !can_go_by_name(site, newcomer.constraints)) return {};
   const std::optional<Duration> wait =
       newcomer.has_waited ? site.turns.take(0s, now) : site.budget.take(timeout, now);
@@ -352,15 +366,19 @@ bool Dispatcher::can_go_by_name(const Site& site, const Constraints& constraints
 }
 
 // Each of those who wait asks once in a period.
-Choice Dispatcher::wait_without_turn(Site& site, const Constraints& constraints, Instant now) const {
-  if (site.vacant == 0) return {};
-  if (site.for_the_patient.pick(constraints) == nullptr && !can_go_by_name(site, constraints)) return {};
+Choice Dispatcher::wait_without_turn(Site& site, const Newcomer& newcomer, Instant now) const {
+  const double room = site.vacant.room_for(newcomer.reserve);
+  if (room == 0) return {};
+  if (site.for_the_patient.pick(newcomer.constraints, newcomer.reserve) == nullptr &&
+      !can_go_by_name(site, newcomer.constraints))
+    return {};
   if (now >= site.counted_since + kShortWait) {
     site.counted_since = now;
-    site.without_turn = 0;
+    site.without_turn = {};
   }
-  if (site.without_turn + 1 > site.vacant) return {};
-  ++site.without_turn;
+  double& waiting = site.without_turn[newcomer.reserve != 0 ? 1 : 0];
+  if (waiting + 1 > room && !newcomer.is_listed) return {};
+  ++waiting;
   return {.wait = kShortWait, .is_turn = false};
 }
 

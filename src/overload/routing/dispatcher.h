@@ -10,6 +10,7 @@
 // Safe on any thread. Does no I/O and reads no clock.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <boost/container/small_vector.hpp>
 #include <functional>
@@ -45,6 +46,8 @@ struct Newcomer {
   std::size_t max_sites = 0;   // The channel's setting.
   bool has_waited = false;     // For the turn that it was given.
   bool may_wait_long = false;  // For places that the edges cannot fill within a turn.
+  ChannelMark reserve = 0;     // Its channel's, if that has one.
+  bool is_listed = false;      // The waiting list has found that there is a place for it.
 };
 
 // A session for which another site is sought.
@@ -117,6 +120,11 @@ class Dispatcher {
   // down.
   std::optional<double> vacancy_of(std::string_view site) const;
 
+  // Newcomers of one area can be sent to the same sites.
+  std::uint64_t area_of(const IpAddress& address) const;
+  // This node's share of those sites' vacant places.
+  Vacancy vacancy_for(const IpAddress& address) const;
+
   // How many playing viewers the site's other edges could take over.
   std::size_t room_in_site() const;
   // Whether such a viewer could be sent to any of them, if it had room.
@@ -152,6 +160,9 @@ class Dispatcher {
   struct Target {
     const EdgeListing* listing = nullptr;
     EdgeId id = 0;
+    const EdgePlaces* figures = nullptr;  // In `places_`, where newcomers are drawn.
+
+    bool keeps_from(ChannelMark reserve) const;
   };
   // Edges, with the running sum of their weights.
   struct WeightedEdges {
@@ -160,7 +171,7 @@ class Dispatcher {
     double cursor = 0;
 
     void add(const Target& target, double weight);
-    const Target* pick(const Constraints& constraints);
+    const Target* pick(const Constraints& constraints, ChannelMark reserve = 0);
     double total() const { return sums.empty() ? 0 : sums.back(); }
   };
   struct Host {
@@ -184,8 +195,9 @@ class Dispatcher {
     WeightedEdges for_newcomers;
     WeightedEdges for_the_patient;  // By the places that they would fill in the end.
     double free = 0;
-    double vacant = 0;        // This node's share.
-    double without_turn = 0;  // Newcomers that it told to wait for those, in the period that began at:
+    Vacancy vacant;  // This node's share.
+    // Newcomers that it told to wait for those, without a reserve and with one, in the period that began at:
+    std::array<double, 2> without_turn{};
     Instant counted_since;
     double weight = 0;  // In the draw that is under way.
     bool late = false;
@@ -198,6 +210,8 @@ class Dispatcher {
     // What was learnt of it under the last directory. Edges join in a crowd, when its queue must not be lost.
     void take_over(const Site& before);
     bool is_open_to(const Whereabouts& viewer) const;
+    // Its newcomers go to its `overflow` or nowhere.
+    bool is_confined() const { return overflow.has_value(); }
   };
   using SiteList = boost::container::small_vector<Site*, 8>;
   // Says whether one of these sites has taken the newcomer.
@@ -211,6 +225,9 @@ class Dispatcher {
   static bool offer_by_distance(std::span<Site* const> sites, const std::optional<Point>& from, Reason reason,
                                 const Offer& offer);
 
+  // Gives the sites that this viewer is confined to, or else its exclusive ones. Says whether it can also go
+  // to all that are not exclusive.
+  bool own_sites_of(const Whereabouts& viewer, std::vector<const Site*>& sites) const;
   const Site* site_named(std::string_view name) const;
   std::optional<Destination> entrance(const Site& site, const Guest& guest) const;
   std::vector<Destination> hosts_other_than(const Site* home, const Guest& guest, const Whereabouts& viewer,
@@ -225,7 +242,7 @@ class Dispatcher {
   Choice try_by_weight(std::span<Site* const> sites, const Newcomer& newcomer, Duration timeout, bool late,
                        Instant now);
   Choice try_site(Site& site, const Newcomer& newcomer, Duration timeout, bool late, Instant now);
-  Choice wait_without_turn(Site& site, const Constraints& constraints, Instant now) const;
+  Choice wait_without_turn(Site& site, const Newcomer& newcomer, Instant now) const;
   bool can_go_by_name(const Site& site, const Constraints& constraints) const;
   Destination destination(const Site& site, const Target* target) const;
 
@@ -244,6 +261,7 @@ class Dispatcher {
   std::vector<Site*> live_sites_;
   std::vector<Site*> open_sites_;  // Those of them that are not exclusive.
   Totals totals_;
+  Vacancy vacant_in_open_sites_;  // This node's share.
   double cursor_ = 0;
   WeightedEdges for_viewers_;
   bool half_is_short_ = false;  // Of its own site.

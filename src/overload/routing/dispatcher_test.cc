@@ -230,6 +230,19 @@ TEST_F(Dispatching, AnEdgeFillsItsOwnSiteFirstAndNeverChoosesItselfOrOneThatWasP
   EXPECT_THAT(send(40), ElementsAre(Pair("b0", 40)));
 }
 
+TEST_F(Dispatching, OnlyAReservesOwnNewcomersAreSentToThePlacesThatItHolds) {
+  start({"router"});
+  const auto edge = [](std::string_view name, std::vector<HeldPlaces> held) {
+    return EdgePlaces{.id = edge_id(name), .free = 50, .vacant = 50, .held = std::move(held)};
+  };
+  dispatcher_.update({{"a", {edge("a0", {{7, 50}}), edge("a1", {{8, 60}})}, 100}}, 1, now_);
+  EXPECT_THAT(send(9, {.may_wait_long = true}), ElementsAre(Pair("refused", 9)));
+  EXPECT_THAT(send(9, {.reserve = 7}), ElementsAre(Pair("a0", 9)));
+  dispatcher_.update({{"a", {edge("a0", {{7, 50}}), edge("a1", {{8, 20}})}, 100}}, 1, now_);
+  EXPECT_THAT(send(9), ElementsAre(Pair("a1", 9)));
+  EXPECT_EQ(dispatcher_.vacancy_for({}).room_for(7), 80);
+}
+
 TEST_F(Dispatching, ARouterGoesByTheNarrowestNetworkAndThenByTheOverflowList) {
   directory_["a"].settings = {.networks = {"10.0.0.0/8", "2001:db8::/32"}, .overflow = {{"c"}}};
   directory_["b"].settings = {.networks = {"10.1.0.0/16"}, .overflow = std::vector<std::string>()};

@@ -250,6 +250,7 @@ bool PlacesTable::merge(Site& site, EdgePlaces figures, bool from_below, Instant
   auto& [most, last, earlier] = listed->second;
   for (std::uint32_t* claim : {&figures.free, &figures.vacant, &figures.spare})
     *claim = std::min(*claim, most);
+  if (figures.held && figures.held->size() > kMostReserves) figures.held->resize(kMostReserves);
 
   const Instant claimed = now - std::chrono::milliseconds(figures.age_ms);
   Instant measured_at = claimed;

@@ -20,6 +20,7 @@
 #include "base/fleet.h"
 #include "base/tags.h"
 #include "base/time.h"
+#include "overload/admission/vacancy.h"
 #include "overload/routing/silent_sites.h"
 
 namespace tidewave::overload {
@@ -27,10 +28,6 @@ namespace tidewave::overload {
 // Stands for a node's name. Only edges of one site need differ in it.
 using EdgeId = std::uint32_t;
 EdgeId edge_id(std::string_view name);
-
-// What an edge reports while it has met no limit. No claim counts for more, nor for more than the edge's
-// `max_viewers`.
-inline constexpr std::uint32_t kMostFree = 100'000;
 
 enum class Condition : std::uint8_t {
   kWell,
@@ -58,10 +55,13 @@ struct EdgePlaces {
   std::uint32_t run = 0;         // Tells the edge's processes apart. Zero: the next is missing.
   std::uint32_t uptime_ms = 0;   // Of that process, when it measured these. It wraps.
   std::optional<Census> census;  // Travels only while an edge of the site asks.
+  std::optional<std::vector<HeldPlaces>> held;  // Of the vacant places, if any are.
+
+  Vacancy vacancy() const { return held ? Vacancy::of(vacant, *held) : Vacancy{static_cast<double>(vacant)}; }
 
   // With tags, an absent census takes no bytes.
   TIDEWAVE_TAGS(EdgePlaces, (1, id), (2, free), (3, spare), (4, redirecting), (5, condition), (6, age_ms),
-                (7, arriving), (8, vacant), (9, run), (10, uptime_ms), (11, census));
+                (7, arriving), (8, vacant), (9, run), (10, uptime_ms), (11, census), (12, held));
 };
 
 struct SitePlaces {

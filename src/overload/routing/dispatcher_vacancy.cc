@@ -1,0 +1,42 @@
+// What the dispatcher tells the queue of the places to which it could send a newcomer.
+#include "overload/routing/dispatcher.h"
+
+namespace tidewave::overload {
+
+bool Dispatcher::own_sites_of(const Whereabouts& viewer, std::vector<const Site*>& sites) const {
+  const Site* home = own_site_ != nullptr && own_site_->is_open_to(viewer) ? own_site_ : nullptr;
+  if (home == nullptr && !viewer.claims.empty()) home = site_named(viewer.claims.front().site);
+  if (home != nullptr && home->is_confined()) {
+    sites.push_back(home);
+    for (const Site* other : *home->overflow) {
+      if (other->is_open_to(viewer)) sites.push_back(other);
+    }
+    return false;
+  }
+  for (const Whereabouts::Claim& claim : viewer.claims) {
+    const Site* site = site_named(claim.site);
+    if (site != nullptr && site->listing->settings.exclusive) sites.push_back(site);
+  }
+  return true;
+}
+
+std::uint64_t Dispatcher::area_of(const IpAddress& address) const {
+  const Whereabouts viewer = locate(address, &Locator::claims_on);
+  const std::lock_guard lock(mutex_);
+  std::vector<const Site*> sites;
+  own_sites_of(viewer, sites);
+  std::uint64_t area = 0;
+  for (const Site* site : sites) area += site->hash;
+  return area;
+}
+
+Vacancy Dispatcher::vacancy_for(const IpAddress& address) const {
+  const Whereabouts viewer = locate(address, &Locator::claims_on);
+  const std::lock_guard lock(mutex_);
+  std::vector<const Site*> sites;
+  Vacancy vacancy = own_sites_of(viewer, sites) ? vacant_in_open_sites_ : Vacancy();
+  for (const Site* site : sites) vacancy.add(site->vacant);
+  return vacancy;
+}
+
+}  // namespace tidewave::overload

@@ -1,0 +1,140 @@
+// A full fleet's last places: a reserve, tiers and the queue, as the client library and the watch page meet them.
+import assert from "node:assert/strict";
+import { describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { Client } from "../../player/src/tidewave.js";
+import { openBrowser } from "./support/browser.mjs";
+import { Cluster } from "./support/cluster.mjs";
+import { RandomChannel, ask, editAndReload, listed, urlsIn } from "./support/edge.mjs";
+import { FFMPEG, makeClip, words } from "./support/media.mjs";
+import { until } from "./support/process.mjs";
+
+/** @param {Cluster} cluster */
+const statusOf = async (cluster) => JSON.parse(await cluster.command("status", "--json"));
+
+/**
+ * Keeps a session's place, until the function that it gives is called.
+ * @param {import("node:test").TestContext} t
+ * @param {string} playlist
+ */
+async function occupy(t, playlist) {
+  const fetchNewest = async () => (await ask((await listed(playlist)).at(-1) ?? "")).status;
+  assert.equal(await fetchNewest(), 200);
+  const timer = setInterval(() => fetchNewest().catch(() => {}), 1000);
+  const leave = () => clearInterval(timer);
+  t.after(leave);
+  return leave;
+}
+
+/** @param {Cluster} cluster @param {number} places Of its one edge. */
+const setPlaces = (cluster, places) =>
+  editAndReload(cluster, "cluster.toml", (text) =>
+    text.replace(/^max_viewers = \d+/m, `max_viewers = ${Math.ceil(places / 0.85)}`),
+  );
+
+describe("a full house", { concurrency: true }, () => {
+  test("a router lets the library's viewers in by tier and arrival, beside a reserve", async (t) => {
+    const toml = '[channels.match]\nrequire_entry = true\nreserve = "50%"\n';
+    const init = ["--routers", "1", "--edge-max-viewers", "3"];
+    const cluster = await Cluster.start(t, { shields: 1, init, toml });
+    const [router] = cluster.routers;
+    await Promise.all([RandomChannel.start(cluster), RandomChannel.start(cluster, "free")]);
+    /** @param {string} name @param {string} tier */
+    const paid = async (name, tier) =>
+      (
+        await cluster.command("entry", "match", "--subject", name, "--tier", tier, "--edge-url", router.url)
+      ).trim();
+
+    await occupy(t, (await listed(cluster.masterUrl("free")))[0]);
+    await until("the router to refuse the free channel", async () => {
+      return (await ask(cluster.masterUrl("free", router))).status === 503;
+    });
+    assert.match(await cluster.command("status"), /50% of the places are reserved for match, and 1 of them/);
+    const first = await fetch(await paid("first", "0"));
+    assert.equal(first.status, 200);
+    await occupy(t, urlsIn(await first.text(), first.url)[0]);
+    await until(
+      "the router to be full",
+      async () => (await router.metric("tidewave_router_free_places")) === 0,
+    );
+
+    /** @type {string[]} */
+    const admitted = [];
+    const control = new AbortController();
+    t.after(() => control.abort());
+    for (const [name, tier] of [
+      ["a", "0"],
+      ["b", "0"],
+      ["gold", "1"],
+      ["c", "0"],
+    ]) {
+      const client = new Client();
+      client.load(await paid(name, tier), { signal: control.signal }).then(
+        async (reply) => {
+          await occupy(t, urlsIn(Buffer.from(reply.body).toString(), reply.url)[0]);
+          admitted.push(name);
+        },
+        (error) => admitted.push(`${name}: ${error}`),
+      );
+      await until(`${name} to be refused`, () => client.counts.refusals > 0);
+    }
+    assert.match(await cluster.command("status"), /Newcomers in the queue: 4, 1 of tier 1\./);
+    for (let places = 3; places <= 6; places++) {
+      await setPlaces(cluster, places);
+      await until("one more to get in", () => admitted.length >= places - 2);
+      await sleep(500);
+    }
+    assert.deepEqual(admitted, ["gold", "a", "b", "c"]);
+  });
+
+  test("a ticket outlasts the restart of its router", async (t) => {
+    const cluster = await Cluster.start(t, {
+      shields: 1,
+      init: ["--routers", "1", "--edge-max-viewers", "1"],
+    });
+    const [router] = cluster.routers;
+    await occupy(t, (await (await RandomChannel.start(cluster)).join()).playlist);
+    const isFull = async () => (await router.metric("tidewave_router_free_places")) === 0;
+    await until("the router to be full", isFull);
+    /** @param {unknown} ticket */
+    const queue = (ticket) => ask(`${cluster.masterUrl("match", router)}?queue=${ticket}`);
+    const tickets = [];
+    while (tickets.length < 2) tickets.push((await queue("new")).headers["tidewave-queue"]);
+    await router.restart();
+    await until("the router to be full", isFull);
+    for (const ticket of tickets.toReversed()) assert.equal((await queue(ticket)).status, 503);
+    await setPlaces(cluster, 2);
+    await until("the router to have a place", async () => !(await isFull()));
+    assert.deepEqual([(await queue(tickets[1])).status, (await queue(tickets[0])).status], [503, 302]);
+    assert.equal((await queue(tickets[0])).status, 503);
+  });
+
+  test("the watch page gets in by order of arrival, with hls.js and with the browser's own player", async (t) => {
+    const [cluster, newPage] = await Promise.all([
+      Cluster.start(t, { shields: 1, init: ["--edge-max-viewers", "1"] }),
+      openBrowser(t),
+    ]);
+    cluster.workspace.start([
+      ...[...FFMPEG, "-re", "-stream_loop", "-1", "-i", await makeClip(cluster.workspace, 4)],
+      ...words("-map 0:v:0 -map 0:a:0 -c copy -f hls -hls_time 1 -master_pl_name master.m3u8 -method PUT"),
+      `${cluster.ingestUrl("match")}/v.m3u8`,
+    ]);
+    await occupy(t, (await until("the channel", () => listed(cluster.masterUrl("match"))))[0]);
+    const pages = [await newPage(), await newPage()];
+    await pages[0].addInitScript(() => Reflect.deleteProperty(window, "MediaSource"));
+    /** @param {number} at @param {RegExp} text */
+    const says = (at, text) =>
+      until(`page ${at} to say ${text}`, async () => text.test(await pages[at].innerText("#state")), 30);
+    for (const [at, page] of pages.entries()) {
+      await page.goto(`${cluster.edges[0].url}/watch/match`);
+      await says(at, /is full/);
+    }
+    assert.equal((await statusOf(cluster)).tiers.edge.queued, 2);
+    await setPlaces(cluster, 2);
+    await says(0, /Playing/);
+    await says(1, /is full/);
+    await setPlaces(cluster, 3);
+    await says(1, /Playing/);
+  });
+});
