@@ -89,7 +89,7 @@ add_library(load_model OBJECT ${load_sources})
 target_link_libraries(load_model PUBLIC sim_world tidewave_overload)
 add_executable(simulate_overload tests/sim/load/main.cc)
 target_link_libraries(simulate_overload PRIVATE load_model)
-add_executable(load_test tests/sim/load/known_issues_test.cc)
+add_executable(load_test tests/sim/load/forecast_test.cc tests/sim/load/known_issues_test.cc)
 target_link_libraries(load_test PRIVATE load_model test_support)
 gtest_discover_tests(load_test DISCOVERY_MODE PRE_TEST TEST_PREFIX load. PROPERTIES TIMEOUT 600)
 # A planted bug replaces one file's object, which a batch does not have.

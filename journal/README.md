@@ -107,6 +107,8 @@ All entries follow by subject. Those that were [replaced](#replaced) come last.
 - [A mass change of channel](channel-change.md)
 - [One controller](controller.md)
 - [A crowd at a busy edge](crowd.md)
+- [A full house: reserves, tiers and the queue](queue.md)
+- [Capacity figures that are true, or say that they are unknown](true-capacity.md)
 - [Estimating a narrowed link](link-estimate.md)
 - [Lowering viewers when a link is full](lowering.md)
 - [Overload control, redesigned](overload-redesign.md)

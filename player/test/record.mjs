@@ -82,7 +82,8 @@ class Recording {
 
   #answer(url, how, from) {
     const text = (body, headers) => ({ status: 200, body: Buffer.from(body), headers });
-    if (url === MASTER) return text("s/token/1/0.m3u8\n", { "Tidewave-Backups": SITES.slice(1).join(", ") });
+    if (url.startsWith(MASTER))
+      return text("s/token/1/0.m3u8\n", { "Tidewave-Backups": SITES.slice(1).join(", ") });
     if (how.status) return { ...text("refused"), status: how.status };
     if (url.endsWith("/ping")) return text(JSON.stringify({ fresh: true, room: true, ...how.report }));
     const parts = this.partMs ? `#EXT-X-PART-INF:PART-TARGET=${this.partMs / 1000}\n` : "";
@@ -100,7 +101,7 @@ class Recording {
     const isPing = url.endsWith("/ping");
     const name = isPing ? `ping ${edge}` : `try ${this.#attempts++}`;
     const from = Number(/\d+/.exec(headers.Range ?? "0"));
-    const [inputs, outputs] = url === MASTER ? [[], []] : [this.inputs, this.outputs];
+    const [inputs, outputs] = url.startsWith(MASTER) ? [[], []] : [this.inputs, this.outputs];
     outputs.push([world.now, `${name} to ${edge} from ${from}`]);
 
     const isOn = (fault) => fault.from <= world.now && world.now < fault.until && fault.edges.includes(edge);

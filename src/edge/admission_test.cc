@@ -59,9 +59,10 @@ TEST_F(Admission, KeepsAReserveForViewersWhoFailOver) {
 }
 
 TEST_F(Admission, TheStatusShowsRoomAndRecentRefusals) {
-  EXPECT_GT(here().edge->status().figures.at("spare"), 0);
+  EXPECT_FALSE(here().edge->status().figures.contains("spare"));
   set_capacity(10);
-  EXPECT_LT(admitted_of(20), 20);
+  const double spare = here().edge->status().figures.at("spare");
+  EXPECT_EQ(admitted_of(20), spare);
   set_capacity(1000);
   ASSERT_EQ(here().edge->status().problems.size(), 1);
   EXPECT_THAT(here().edge->status().problems[0].text, testing::StartsWith("refuses newcomers"));
@@ -216,7 +217,8 @@ TEST_F(Admission, TheLinksRateLimitsTheViewers) {
   });
   world.run_for(2 * kTick);
   // Headers take 6%, and each of three edges keeps room for half of another's viewers.
-  EXPECT_NEAR(viewers() + here().edge->status().figures.at("spare"), 94 * 0.95 / 1.5, 1);
+  EXPECT_NEAR(overload::kAdmissionShare * viewers() / here().edge->status().figures.at("pressure"),
+              94 * 0.95 / 1.5, 1);
   reconfigure([&](Configuration& configuration) {
     configuration.settings.link_rate = fmt::format("{} Mbit/s", 4 * bits_each / 1e6);
   });

@@ -15,6 +15,7 @@
 #include "edge/serve/worker.h"
 #include "edge/status.h"
 #include "edge/watch_list.h"
+#include "overload/admission/known_places.h"
 #include "timeline/release.h"
 
 namespace tidewave::edge {
@@ -34,6 +35,7 @@ constexpr Duration kLongestReload = 60s;
 constexpr Duration kTimeToFollowRedirect = 1s;
 constexpr Duration kReportPeriod = 250ms;
 constexpr Duration kUnvisitedAfter = 1s;
+constexpr Duration kLadderPeriod = 1s;
 // Of a link's bits, after the headers of Ethernet, IP, TCP and TLS in packets of 1,500 bytes.
 constexpr double kPayloadShare = 0.94;
 // A fuller edge gives newcomers ordinary playlists, as low-latency players all want each part at once.
@@ -277,7 +279,8 @@ class RunningEdge final : public Edge {
     const bool was_strained = decision_.strained;
     decision_ = controller_.decide(situation(), now);
     sessions_.allow(decision_.allowance, now);
-    shown_places_.add(decision_.allowance, sessions_.viewers());
+    read_ladders(now);
+    known_places_.add(decision_, static_cast<double>(sessions_.viewers()), most_bytes_);
     for (std::size_t index = 0; index < workers_.size(); ++index) {
       Worker& worker = *workers_[index];
       const auto apply = [&worker, rates = decision_.rates[index]] { worker.apply_rates(rates); };
@@ -323,6 +326,17 @@ class RunningEdge final : public Edge {
     balancer_.set_cdn_health(
         cdns_.update(*configuration_, now < std::max(asked_at_, cdns_needed_at_) + kLongestReload));
     consider_closing(now);
+  }
+
+  void read_ladders(Instant now) {
+    if (now < ladders_read_at_ + kLadderPeriod) return;
+    ladders_read_at_ = now;
+    most_bytes_ = 0;
+    for (const auto& [name, channel] : state_.channels()) {
+      if (!channel->newest().master) continue;
+      for (const timeline::Variant& variant : channel->newest().master->variants)
+        most_bytes_ = std::max(most_bytes_, static_cast<double>(variant.bandwidth) / 8);
+    }
   }
 
   bool has_room_for_playlists() const {
@@ -468,7 +482,8 @@ class RunningEdge final : public Edge {
   EdgeStatus edge_status() const {
     EdgeStatus status{
         .decision = decision_,
-        .places = shown_places_.value(),
+        .places = known_places_.places(),
+        .limit = known_places_.limit(),
         .viewers = sessions_.viewers(),
         .max_viewers = configuration_->settings.max_viewers,
         .position = state_.position(),
@@ -517,7 +532,9 @@ class RunningEdge final : public Edge {
   Balancer balancer_;
   overload::Controller controller_;
   overload::Decision decision_;
-  SteadyPlaces shown_places_;
+  overload::KnownPlaces known_places_{ports_.loops.size()};
+  double most_bytes_ = 0;  // A second, of any rendition.
+  Instant ladders_read_at_ = Instant::min();
   OverloadActions actions_;
   Instant reported_at_;
   std::string last_guest_site_;

@@ -4,7 +4,6 @@
 #include <cmath>
 #include <limits>
 
-#include "overload/routing/places.h"
 #include "overload/tuning.h"
 
 namespace tidewave::edge {
@@ -70,14 +69,6 @@ std::vector<Problem> problems(const EdgeStatus& edge) {
 
 }  // namespace
 
-void SteadyPlaces::add(const overload::Allowance& allowance, std::size_t viewers) {
-  const bool is_extrapolated =
-      allowance.limit == overload::Limit::kProcessor && 4 * static_cast<double>(viewers) < allowance.places;
-  samples_ = is_extrapolated ? std::min<double>(samples_ + 1, 30s / overload::kTick) : 1;
-  places_ =
-      std::lerp(places_, std::min<double>(allowance.places, overload::kMostFree + viewers), 1 / samples_);
-}
-
 Result<> readiness(const EdgeStatus& edge) {
   if (edge.draining) return fail("an operator is draining this edge");
   return upstream_health(edge);
@@ -94,10 +85,18 @@ NodeStatus describe(const EdgeStatus& edge) {
                                 {"ceiling", edge.ceiling},
                                 {"position", edge.position}},
                     .problems = problems(edge)};
-  const double spare = edge.places - static_cast<double>(edge.viewers);
-  status.figures["spare"] = std::clamp<double>(spare, 0, overload::kMostFree);
-  status.figures["failover_room"] =
-      std::floor(std::clamp<double>(edge.decision.spare, 0, overload::kMostFree));
+  if (edge.places) {
+    const double spare = std::max(0.0, *edge.places - static_cast<double>(edge.viewers));
+    status.figures["places"] = *edge.places;
+    status.figures[fmt::format("limited_by:{}", to_string(edge.limit))] = 1;
+    status.figures["spare"] = spare;
+    status.figures["failover_room"] =
+        std::floor(std::clamp<double>(edge.decision.spare, spare, spare + overload::kMostFree));
+  } else {
+    status.figures["spare_unknown"] = 1;
+  }
+  if (edge.decision.link_bytes != overload::kUnlimited)
+    status.figures["link_bandwidth"] = 8 * edge.decision.link_bytes;
   if (edge.refresh_age) status.figures["refresh_age_seconds"] = to_seconds(*edge.refresh_age);
   if (edge.publish_delay) status.figures["publish_delay_seconds"] = to_seconds(*edge.publish_delay);
   return status;

@@ -12,22 +12,10 @@
 
 namespace tidewave::edge {
 
-// The places that an operator is shown. What a nearly idle processor could carry is extrapolated from noise,
-// so there it is the mean of half a minute. Admission does not use it.
-class SteadyPlaces {
- public:
-  // Call every tick.
-  void add(const overload::Allowance& allowance, std::size_t viewers);
-  double value() const { return places_; }
-
- private:
-  double places_ = 0;
-  double samples_ = 0;
-};
-
 struct EdgeStatus {
   overload::Decision decision;
-  double places = 0;
+  std::optional<double> places;                       // None while they are unknown.
+  overload::Limit limit = overload::Limit::kViewers;  // That sets them.
   std::size_t viewers = 0;
   std::int64_t max_viewers = 0;
   std::size_t waiting = 0;

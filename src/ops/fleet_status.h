@@ -40,7 +40,8 @@ struct SharedSession {
 };
 
 // A group's figures are its nodes' summed, or the highest where a sum means nothing. Groups of nodes also
-// have "nodes" and "ready". Groups of edges have "spare", the newcomers they can admit.
+// have "nodes" and "ready". Groups of edges have "spare", the newcomers they can admit. If
+// "spare_unknown" of their edges cannot tell, they have "spare_at_least" instead.
 struct FleetStatus {
   std::string cluster_id;
   std::map<std::string, Figures> tiers;  // By role.

@@ -26,18 +26,29 @@ LossRoom busiest_of(const std::map<std::string, std::set<std::string>>& groups,
     return viewers;
   };
   const auto& busiest = *std::ranges::max_element(groups, {}, viewers_of);
-  LossRoom loss{busiest.first, viewers_of(busiest)};
-  for (const auto& host : loads) {
-    const auto goes_there = [&](const std::string& home) {
-      return may_host(directory.at(home), host.first, directory.at(host.first));
-    };
-    if (!busiest.second.contains(host.first) && std::ranges::any_of(busiest.second, goes_there))
-      loss.room += host.second.room;
-  }
+  LossRoom loss = room_to_lose(directory, loads, busiest.second);
+  loss.lost = busiest.first;
   return loss;
 }
 
 }  // namespace
+
+LossRoom room_to_lose(const overload::Directory& directory, const SiteLoads& sites,
+                      const std::set<std::string>& lost) {
+  LossRoom loss;
+  for (const auto& host : sites) {
+    const auto goes_there = [&](const std::string& home) {
+      return may_host(directory.at(home), host.first, directory.at(host.first));
+    };
+    if (lost.contains(host.first)) {
+      loss.viewers += host.second.viewers;
+    } else if (std::ranges::any_of(lost, goes_there)) {
+      loss.room += host.second.room;
+      loss.is_known &= host.second.is_known;
+    }
+  }
+  return loss;
+}
 
 std::vector<LossRoom> room_for_losses(const config::Cluster& cluster, const SiteLoads& sites) {
   const overload::Directory directory = cluster.directory();
@@ -57,10 +68,18 @@ std::vector<LossRoom> room_for_losses(const config::Cluster& cluster, const Site
 
 std::string losses_text(const std::vector<LossRoom>& losses) {
   std::string text;
-  for (const auto& [lost, viewers, room] : losses) {
+  for (const auto& [lost, viewers, room, is_known] : losses) {
+    if (!is_known && room <= viewers) {
+      text += fmt::format(
+          "It is unknown whether there is room to lose the busiest {}: it has {:.0f} viewers, and its "
+          "backups have too few to tell what they could take.\n",
+          lost, viewers);
+      continue;
+    }
     text += fmt::format(
-        "There is {}room to lose the busiest {}: it has {:.0f} viewers, and its backups could take {:.0f}.\n",
-        room < viewers ? "NO " : "", lost, viewers, room);
+        "There is {}room to lose the busiest {}: it has {:.0f} viewers, and its backups could take "
+        "{}{:.0f}.\n",
+        room < viewers ? "NO " : "", lost, viewers, is_known ? "" : "at least ", room);
   }
   return text;
 }
@@ -78,7 +97,7 @@ std::string planned_losses_text(const config::Cluster& cluster) {
     return "Not every edge has a `max_viewers`, so only `tidewave status` can tell whether there is room to "
            "lose a site.\n";
   std::string text;
-  for (const auto& [lost, viewers, room] : room_for_losses(cluster, sites)) {
+  for (const auto& [lost, viewers, room, room_is_known] : room_for_losses(cluster, sites)) {
     text += room == 0 ? fmt::format(
                             "There is NO room to lose the largest {}: no other site has a public name and is "
                             "in its `overflow`.\n",

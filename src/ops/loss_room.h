@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -11,15 +12,20 @@ namespace tidewave::ops {
 
 struct SiteLoad {
   double viewers = 0;
-  double room = 0;  // For playing viewers, failover reserve included.
+  double room = 0;       // For playing viewers, failover reserve included.
+  bool is_known = true;  // Otherwise it has more room than that.
 };
 
 struct LossRoom {
   std::string lost;  // Like "site lisbon" or "region europe".
   double viewers = 0;
   double room = 0;  // At the sites that may be their backups.
+  bool is_known = true;
 };
 
+// For any of the `sites`.
+LossRoom room_to_lose(const overload::Directory& directory, const std::map<std::string, SiteLoad>& sites,
+                      const std::set<std::string>& lost);
 // For the busiest site if there are several, and likewise for the busiest region.
 std::vector<LossRoom> room_for_losses(const config::Cluster& cluster,
                                       const std::map<std::string, SiteLoad>& sites);

@@ -56,6 +56,11 @@ std::string count(const Figures& figures, const std::string& name) {
   return digits;
 }
 
+std::string spare(const Figures& group) {
+  if (!group.contains("spare_unknown")) return count(group, "spare");
+  return figure(group, "spare_at_least") == 0 ? "unknown" : "at least " + count(group, "spare_at_least");
+}
+
 std::string ready(const Figures& group) {
   return count(group, "ready") + " of " + count(group, "nodes");
 }
@@ -105,7 +110,7 @@ std::string tiers_text(const FleetStatus& status) {
       {"shields", ready(shields), fmt::format("origin fetches {}", count(shields, "origin_fetches"))},
       {"edges", ready(edges),
        fmt::format("viewers {}, spare {}, redirected {}, moved {}, refused {}", count(edges, "viewers"),
-                   count(edges, "spare"), count(edges, "redirected"), count(edges, "moved"),
+                   spare(edges), count(edges, "redirected"), count(edges, "moved"),
                    count(edges, "refused"))}};
   if (const auto routers = status.tiers.find("router"); routers != status.tiers.end()) {
     rows.push_back({"routers", ready(routers->second),
@@ -162,7 +167,7 @@ std::string sites_text(const FleetStatus& status) {
   if (some_joined) rows.back().emplace_back("JOINED");
   for (const auto& [name, site] : highest_first(status.sites, trouble)) {
     rows.push_back(
-        {name, ready(site), count(site, "viewers"), count(site, "spare"), percent(figure(site, "pressure"))});
+        {name, ready(site), count(site, "viewers"), spare(site), percent(figure(site, "pressure"))});
     if (some_joined) rows.back().push_back(count(site, "joined"));
   }
   return table(rows);
@@ -255,8 +260,8 @@ std::string status_json(const FleetStatus& status) {
         {{"severity", to_string(problem.severity)}, {"text", problem.text}, {"nodes", problem.nodes}});
   }
   auto losses = nlohmann::json::array();
-  for (const auto& [lost, viewers, room] : status.losses)
-    losses.push_back({{"lost", lost}, {"viewers", viewers}, {"room", room}});
+  for (const auto& [lost, viewers, room, is_known] : status.losses)
+    losses.push_back({{"lost", lost}, {"viewers", viewers}, {"room", room}, {"room_is_known", is_known}});
   const nlohmann::json json{{"cluster_id", status.cluster_id},
                             {"level", status.level},
                             {"programs", status.programs},

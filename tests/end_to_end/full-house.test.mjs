@@ -88,6 +88,28 @@ describe("a full house", { concurrency: true }, () => {
     assert.deepEqual(admitted, ["gold", "a", "b", "c"]);
   });
 
+  test("`status` and `plan` say how many will be admitted, or that they cannot tell", async (t) => {
+    const cluster = await Cluster.start(t, { shields: 1, edges: 2, init: ["--edge-max-viewers", "12"] });
+    await RandomChannel.start(cluster);
+    /** @param {number} viewers */
+    const plan = (viewers) => cluster.command("plan", "--viewers", `${viewers}`).catch(String);
+    await until("the spare places", async () => (await statusOf(cluster)).tiers.edge.spare === 20);
+    assert.match(await plan(20), /has 20 places for 20 viewers.*\nNothing would run out/);
+    assert.match(await plan(25), /Error[^]*RUNS OUT \(places\): 5 viewers would be refused/);
+    let admitted = 0;
+    for (let newcomer = 0; newcomer < 25; newcomer++) {
+      const reply = await fetch(`${cluster.masterUrl("match", cluster.edges[newcomer % 2])}?stay`);
+      if (reply.status !== 200) continue;
+      await occupy(t, urlsIn(await reply.text(), reply.url)[0]);
+      admitted++;
+    }
+    assert.equal(admitted, 20);
+
+    await editAndReload(cluster, "cluster.toml", (text) => text.replace(/^max_viewers = \d+/m, ""));
+    await until("them to be unknown", async () => /spare unknown/.test(await cluster.command("status")));
+    assert.match(await plan(1000), /Error[^]*It is unknown whether that is enough/);
+  });
+
   test("a ticket outlasts the restart of its router", async (t) => {
     const cluster = await Cluster.start(t, {
       shields: 1,

@@ -139,7 +139,11 @@ function showFigures({ origin, shield, edge, router }) {
   const ready = (/** @type {Figures} */ tier) => `${whole(tier.ready)} / ${whole(tier.nodes)}`;
   const figures = {
     Viewers: whole(edge.viewers),
-    "Spare places": whole(edge.spare),
+    "Spare places": edge.spare_unknown
+      ? edge.spare_at_least
+        ? `at least ${whole(edge.spare_at_least)}`
+        : "unknown"
+      : whole(edge.spare),
     "In the queue": whole((edge.queued ?? 0) + (router?.queued ?? 0)),
     ...queuedByTier([edge, router ?? {}]),
     "Origins ready": ready(origin),

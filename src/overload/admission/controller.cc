@@ -137,6 +137,7 @@ void Controller::count_places(const Situation& situation, Decision& decision) co
   const auto limit_to = [&](double places, Limit limit) {
     decision.use[static_cast<std::size_t>(limit)] =
         situation.viewers / std::max(1.0, places / kAdmissionShare);
+    decision.places[static_cast<std::size_t>(limit)] = places;
     if (places >= allowance.places) return;
     allowance.places = places;
     allowance.limit = limit;
@@ -145,9 +146,9 @@ void Controller::count_places(const Situation& situation, Decision& decision) co
   const bool can_be_lowered = is_mostly_bytes(full_cost_) || 2 * situation.viewers < kFewestViewers;
   const double processor_share =
       share_for_newcomers(kProcessorShare, situation.edges_in_site, processor_.handshake_cost());
-  const double on_link = places_in(link_.capacity(), full_cost_.bytes);
+  decision.link_bytes = share_for_newcomers(kLinkShare, situation.edges_in_site) * link_.capacity();
   limit_to((can_be_lowered ? processor_share : kLeastShare) * processor_.capacity(), Limit::kProcessor);
-  limit_to(share_for_newcomers(kLinkShare, situation.edges_in_site) * on_link, Limit::kLink);
+  limit_to(places_in(decision.link_bytes, full_cost_.bytes), Limit::kLink);
   limit_to(kAdmissionShare * situation.max_viewers, Limit::kViewers);
   limit_to(kAdmissionShare * descriptor_places(situation), Limit::kDescriptors);
   allowance.places = std::max(1.0, std::floor(allowance.places));

@@ -34,6 +34,8 @@ struct Situation {
 
 struct Decision {
   std::array<double, kLimitNames.size()> use{};  // By Limit. From kAdmissionShare on, newcomers are kept out.
+  std::array<double, kLimitNames.size()> places{};  // What each of the counted limits allows.
+  double link_bytes = kUnlimited;                   // A second. The part of the link that newcomers may fill.
   Allowance allowance;
   double spare = 0;         // Playing viewers that it could take over from other edges.
   double excess = 0;        // Viewers that must move.

@@ -1,6 +1,7 @@
 // The situations that overload control must master, each drawn anew from a seed.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string>
 
@@ -29,6 +30,16 @@ struct Case {
   // It takes more seeds to tell a share of them from chance.
   std::size_t seeds = known_misses > 0 ? 200 : 40;
 };
+
+// What an edge said of its places at some load, and how many viewers it had once a ramp had filled it.
+struct Forecast {
+  double viewers = 0;
+  double estimate = 0;  // By which it admits.
+  std::optional<double> known;
+  double in_the_end = 0;
+};
+// `limit` is "viewers", "processor", "quota", "link" or "declared link".
+Forecast forecast(std::string_view limit, std::uint64_t seed);
 
 std::span<const Case> cases();
 Outcome run(const Case& chosen, std::uint64_t seed, bool verbose);

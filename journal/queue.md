@@ -1,0 +1,37 @@
+# A full house: reserves, tiers and the queue
+
+**The problem.** A free channel took all 85 places of a fleet, and paying viewers got 503. Those who did ask again got in by luck, as `Retry-After` was random.
+
+## Reserves
+
+Each edge holds the share of its own places, so no node needs a fleet-wide count, and nothing is lost with a node. A channel's viewers use up its reserve first.
+Edges report what they hold with their vacant places. Without that, routers would send a free channel's crowd to edges that must refuse it, each of which would then offer less to everybody (reasoned only).
+The figure is absent without a reserve: an empty list cost two bytes an edge, and broke the bound on a table's size.
+
+## The queue
+
+| Option | Outcome |
+|---|---|
+| One counter for the fleet, at the origins | Not built. It puts 325,000 requests a second, or their sums, on the top of the tree, and stops when that is cut off |
+| A ticket with the time of arrival, and a "now serving" time that a feedback loop moves | Not built. It needs no list, but must guess how many tickets are still alive, and most holders never come back |
+| A slate that stock players sit in | Not built. It costs bytes when there are none |
+| **A signed ticket, and at each node a list of those who are about to come back** | Chosen |
+
+A newcomer may go for a place when fewer are ahead of it than places are vacant. The list is soft state: the rank is in the ticket, so a router that restarts has it again after one round of retries.
+
+- **Only those who say that they will come back are listed.** Otherwise places would stand empty for stock players, who never do. The library says so with its first request, `?queue=new`.
+  Listing it only from its second would leave the first 2 to 60 s to chance. With no such player, admission is as it was, and takes no further lock.
+- **A ticket's id is its session's.** No node can know what another has let in, without a round trip for each newcomer. But a second use then yields only the same session, whose URLs its holder could have shared anyway.
+  The node that let it in also remembers it as spent.
+- **An edge that refuses one whom a router sent** gives a later issue of the ticket, which the router has not seen spent. The last places are promised twice, and the loser would otherwise go to the back.
+- **One account or address holds 256 places at most.** Otherwise a client that never plays could keep the list longer than the vacancies, and so shut stock players out of an empty fleet.
+- **`Retry-After` grows with the rank,** to 30 s. A list of 210,000 makes under 7,500 requests a second.
+
+**A bug that the test on real processes found.** Those ahead in a channel's own line were first set against its reserve, and nobody was then left to count as a rival. So the second in line took the reserve's last place.
+The unit tests had all had rivals from another channel.
+
+## Limits
+
+- Between routers the order is rough, and a newcomer who asks an edge directly passes the routers' lists. A fleet-wide "now serving" would have to travel with the free places.
+- Whoever is sent to an edge that has just died has spent its ticket, and goes to the back.
+- An account whose tokens each have a new `sid` can use one ticket once at each node.
