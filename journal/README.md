@@ -107,6 +107,7 @@ All entries follow by subject. Those that were [replaced](#replaced) come last.
 - [A mass change of channel](channel-change.md)
 - [One controller](controller.md)
 - [A crowd at a busy edge](crowd.md)
+- [Refusals while there is room](last-resort.md)
 - [A full house: reserves, tiers and the queue](queue.md)
 - [Capacity figures that are true, or say that they are unknown](true-capacity.md)
 - [Estimating a narrowed link](link-estimate.md)

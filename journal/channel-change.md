@@ -56,3 +56,13 @@ The first estimate had no floor. Where viewers ask in step, one that left made a
 - While 20 or more of an edge's viewers are missing, a newcomer can be held for over 2 s and still be refused.
 - With longer segments a place lingers for three of them, which is longer than players wait for a master.
 - Without routers nothing has changed: an edge hands a place over on the player's own connection, once. It cannot afford to hold a crowd.
+
+## Telling the edge
+
+The cause is that an edge cannot tell a viewer who has left from one who is silent, so no rule at the servers can be both quick and safe. The player knows.
+With `?leaves=` it names its old session to the edge that served it, which frees that place and admits it at once, ahead of the queue. The library does so after `leave()`, and only once it has been refused, so that routers still choose the site while there is room.
+
+On real processes, all ten viewers of a fleet with ten places changed channel at once through a router, and none had to wait.
+A session can give its place up once in three minutes. Otherwise one that played on could start any number of others past the queue.
+
+The library does not guess that a viewer has left: a page with two players would then take two places for one. Stock players whose pages do nothing are refused as before, so `channel-change-refused` stays open for them.

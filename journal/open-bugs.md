@@ -50,8 +50,8 @@ Worst first. Each name links to a test that shows the bug, and fails if it goes 
 | --- | --- |
 | [`changes-at-once`](../tests/packager/packager_test.cc) | When a restart meets lost or held uploads, even a numbered run can get a gap in every rendition where a discontinuity would do, wait over 5 s, or end late. The old run's last segment is lost if it is still held as the new run goes on air. A variant that joins then can still get other numbers than its ladder, so that it is not lowered or stood in for. That is 40 of 10,000 such broadcasts. [Figures](ingest-numbered-runs.md#what-is-left). |
 | [`delay-looks-like-a-full-link`](../tests/sim/load/known_issues_test.cc) | A sudden rise in the round trip to all of an edge's viewers can be taken for a full link, and lower the site's bitrate for some seconds: in 3% of runs, in 6% on an edge with a few dozen viewers, and in two thirds for a rise of 300 ms. |
-| [`crowd-refused-with-room`](../tests/sim/load/known_issues_test.cc) | Routers refuse part of a crowd that fits, if it comes within about a second. Under a processor quota that an edge cannot read, a crowd fills only 54 to 75% of it. |
-| [`channel-change-refused`](../src/router/channel_change_test.cc) | When all viewers of a fleet that is 80% full change channel within 2 s, nine in ten are refused, as their old sessions count for 7 s more. [Holding them meanwhile kept other newcomers waiting too long](channel-change.md). |
+| [`crowd-refused-with-room`](../tests/sim/load/known_issues_test.cc) | Under a processor quota that an edge cannot read, a crowd fills only 54 to 75% of it. |
+| [`channel-change-refused`](../src/router/channel_change_test.cc) | When all viewers of a fleet that is 80% full change channel within 2 s, nine in ten of those who neither close their connections nor say that they leave are refused, as their old sessions count for 7 s more. [Holding them meanwhile kept other newcomers waiting too long](channel-change.md). |
 | [`crowd-starts-slowly`](../src/router/worker_test.cc) | A crowd that fits, but comes faster than the edges admit it, waits up to 8 s for its master and not 2. [Refusing it would be worse](bugs/newcomer-held-twice.md). Near a full fleet, a newcomer who is redirected twice can need over 2 s as well. |
 | [`crowd-lowers-a-site`](../tests/sim/load/known_issues_test.cc) | A crowd can get its site lowered before it is refused: in 7% of runs on an edge with about a hundred viewers and no `link_rate`, and at times where TLS handshakes fill a core. |
 | [`lossy-relays`](../src/shield/node_faults_test.cc) | If the edge that fetches for its neighbours loses packets while most of those are faulty too, the site's bitrate can be lowered for up to a minute. That took place in 6 of 3,000 runs with constant faults in every tier, and in [1 of 1,000](bugs/lacking-sample-lowers-a-site.md) with a lossy shield and a slow link. In 2 of the 3,000 a segment took up to 3 s to reach an edge. [Figures](bugs/lossy-relay-keeps-its-cell.md). |

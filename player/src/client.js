@@ -42,6 +42,9 @@ export class Client {
   #failover;
   #budget;
   #admission;
+  /** The latest session, and where its master was asked for. @type {{first: Target, entrance: string} | undefined} */
+  #latest;
+  #hasLeft = false;
   #renewUrl;
 
   /** @param {ClientOptions} [options] */
@@ -93,6 +96,11 @@ export class Client {
     return { ...reply, url: target.base + target.path };
   }
 
+  /** Call when the viewer stops one channel to start another. In a full fleet, it then keeps its place. */
+  leave() {
+    this.#hasLeft = true;
+  }
+
   /**
    * What is known of the session whose URLs have this token.
    * @param {string} token
@@ -119,9 +127,13 @@ export class Client {
   async #start(target, options) {
     const url = target.base + target.path;
     const findUrl = (/** @type {boolean} */ hasWaited) => (hasWaited ? this.#renewUrl(url) : url);
-    const reply = await this.#admission.join(target, findUrl, options);
+    const old = this.#hasLeft && this.#latest?.entrance === target.base ? this.#latest.first : undefined;
+    this.#hasLeft = false;
+    const left = old && { ...old, token: this.session(old.token).token };
+    const reply = await this.#admission.join(target, findUrl, options, left);
     const first = isOk(reply) && firstTargetOf(reply);
     if (first) {
+      this.#latest = { first, entrance: target.base };
       const session = this.session(first.token);
       session.master = { target, options: { headers: options.headers, credentials: options.credentials } };
       session.backups = backupsIn(reply.headers);

@@ -109,7 +109,10 @@ void read_sites(TableReader& root, Cluster& cluster) {
                                               .asns = read_asns(table),
                                               .networks_file = table.text("networks_file", ""),
                                               .location = read_location(table),
-                                              .exclusive = table.flag("exclusive", false)};
+                                              .exclusive = table.flag("exclusive", false),
+                                              .overflow_only = table.flag("overflow_only", false)};
+    if (site.overflow_only && !site.overflow)
+      table.reject("overflow_only", "`overflow_only` needs an `overflow`");
     if (site.exclusive && site.networks.empty() && site.asns.empty() && site.networks_file.empty())
       table.reject("exclusive",
                    "nobody could use this site; give it `asns`, `networks` or a `networks_file`");
@@ -169,6 +172,7 @@ std::string sites_to_toml(const Cluster& cluster) {
       text += (std::ostringstream() << "networks_file = " << toml::value(site.networks_file) << '\n').str();
     if (const auto& at = site.location)
       text += fmt::format("location = [{}, {}]\n", at->latitude, at->longitude);
+    if (site.overflow_only) text += "overflow_only = true\n";
     if (site.exclusive) text += "exclusive = true\n";
   }
   return text;

@@ -1,5 +1,6 @@
 // Who gets an edge's last places: reserves, tiers and the queue.
 #include <cmath>
+#include <utility>
 
 #include "edge/auth/access_token.h"
 #include "edge/auth/queue_ticket.h"
@@ -187,6 +188,22 @@ TEST_F(FullHouse, ATicketStartsOneSessionWhereverItIsShown) {
   EXPECT_EQ(session_from("&again"), session);
   current = 1;
   EXPECT_EQ(session_from(""), session);
+}
+
+TEST_F(FullHouse, AViewerWhoSaysWhichSessionItLeavesKeepsItsPlaceOnce) {
+  ASSERT_EQ(admitted_of(17), 17);
+  Newcomer waiting;
+  ASSERT_EQ(try_to_join(waiting).status, 503);
+  const auto leaving = [](const std::string& playlist) {
+    return fmt::format("leaves=match%2F{}&", parse_route(playlist).token);
+  };
+  for (const std::string wrong : {"leaves=&", "leaves=/&", "leaves=match/0&", "leaves=%00&"})
+    EXPECT_EQ(admitted_of(1, wrong), 0);
+  const std::vector<std::string> before = std::exchange(playing_, {});
+  for (const std::string& playlist : before) EXPECT_EQ(admitted_of(1, leaving(playlist)), 1);
+  playing_.back() = before.front();
+  for (int round = 0; round < 5; ++round) play_a_round();
+  EXPECT_EQ(admitted_of(1, leaving(before.front())), 0);
 }
 
 TEST_F(FullHouse, NoPlaceIsKeptForAPlayerThatMayNotComeBack) {

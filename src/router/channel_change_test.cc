@@ -179,6 +179,16 @@ TEST_F(BusyMachines, MakeNewcomersWaitIfThePlacesComeBack) {
   EXPECT_EQ(admitted_, 1000);
 }
 
+TEST_F(BusyMachines, HoldASuddenCrowdUntilItHasShownWhatTheyCarry) {
+  allowance_ = {.places = 160, .limit = overload::Limit::kProcessor, .possible_places = kAdmitted};
+  world_.run_for(10s);
+  join_within(500ms, 3000);
+  world_.run_for(1s);
+  allowance_ = {.places = kAdmitted};
+  world_.run_for(6s);
+  EXPECT_EQ(admitted_, 3000);
+}
+
 TEST_F(BusyMachines, RefuseAtOnceWhenThePlacesHaveStayedAway) {
   fill(1000);
   allowance_ = {.places = 100, .limit = overload::Limit::kProcessor};

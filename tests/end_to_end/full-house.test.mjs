@@ -110,6 +110,32 @@ describe("a full house", { concurrency: true }, () => {
     assert.match(await plan(1000), /Error[^]*It is unknown whether that is enough/);
   });
 
+  test("all viewers of a full fleet change channel at once through a router", async (t) => {
+    const init = ["--routers", "1", "--edge-max-viewers", "6"];
+    const cluster = await Cluster.start(t, { shields: 1, edges: 2, init });
+    const [router] = cluster.routers;
+    await Promise.all([RandomChannel.start(cluster), RandomChannel.start(cluster, "next")]);
+    const signal = AbortSignal.timeout(60_000);
+    /** @param {Client} client @param {string} channel */
+    const watch = async (client, channel) => {
+      const reply = await client.load(cluster.masterUrl(channel, router), { signal });
+      return occupy(t, urlsIn(Buffer.from(reply.body).toString(), reply.url)[0]);
+    };
+    const clients = Array.from({ length: 10 }, () => new Client());
+    const stops = [];
+    for (const client of clients) stops.push(await watch(client, "match"));
+    await until(
+      "the router to be full",
+      async () => (await router.metric("tidewave_router_free_places")) === 0,
+    );
+    const refusals = () => clients.map((client) => client.counts.refusals);
+    const before = refusals();
+    for (const stop of stops) stop();
+    for (const client of clients) client.leave();
+    await Promise.all(clients.map((client) => watch(client, "next")));
+    assert.deepEqual(refusals(), before);
+  });
+
   test("a ticket outlasts the restart of its router", async (t) => {
     const cluster = await Cluster.start(t, {
       shields: 1,

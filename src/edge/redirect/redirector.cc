@@ -146,7 +146,8 @@ Join Redirector::read_unchecked_join(const http::Request& request, std::string_v
             .grant = grant ? grants_.read(channel, *grant, loop_.wall_time()) : Grant{},
             .stays = has_flag(request, "stay"),
             .read_at = loop_.now(),
-            .place = queue_.read_place(request, channel)};
+            .place = queue_.read_place(request, channel),
+            .leaves = request.decoded_query("leaves").value_or("")};
   // A grant may seem old because its writer's clock is slow. Its token has an expiry of its own.
   if (grant && !join.grant.is_valid && access_token_of(request).empty())
     join.grant.access_token = grants_.read(channel, *grant, std::nullopt).access_token;

@@ -1,7 +1,9 @@
 #include "edge/serve/access_control.h"
 
 #include <algorithm>
+#include <utility>
 
+#include "base/text.h"
 #include "edge/auth/networks.h"
 
 namespace tidewave::edge {
@@ -114,6 +116,15 @@ bool AccessControl::may_start(const PendingRequest& newcomer, Instant now) {
 
 void AccessControl::note_admitted(const PendingRequest& newcomer, Instant now) {
   clients_.note_admitted(newcomer.sighting(overload::kFirstRequest), now);
+}
+
+void AccessControl::free_left_place(Join& join, Instant now) {
+  const std::string leaves = std::exchange(join.leaves, {});
+  if (leaves.empty()) return;
+  std::string_view token = leaves;
+  const std::string_view channel = take_until(token, '/');
+  const auto session = checker_.tokens().read(channel, token);
+  join.has_left_a_place = session && context_.sessions.give_up(session->id, now);
 }
 
 SessionId AccessControl::session_id_for(const PendingRequest& newcomer) const {

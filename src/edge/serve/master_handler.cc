@@ -70,7 +70,9 @@ void MasterHandler::admit(PendingRequest& pending, const timeline::State& state,
   Join& join = *pending.join;
   pending.session = access_.session_id_for(pending);
   const bool has_place = join.place.asks_again && context_.sessions.is_booked(pending.session);
-  const bool is_behind = !has_place && redirector_.queue().is_behind(join, &context_.sessions);
+  if (!pending.options.head_only) access_.free_left_place(join, now);
+  const bool is_behind =
+      !has_place && !join.has_left_a_place && redirector_.queue().is_behind(join, &context_.sessions);
   // Its ticket may have turned out to be spent.
   if (join.place.comes_back) pending.session = access_.session_id_for(pending);
   join.suits_cdn = suits_cdn(pending, event, now);

@@ -21,6 +21,8 @@ constexpr Duration kTimeForHandshakes = 1500ms;
 // Newcomers get at most these shares. journal/admitted-share.md has the stalls that more would cost.
 constexpr double kProcessorShare = 0.8;
 constexpr double kLinkShare = 0.7;
+// A quiet processor on a busy machine may carry this many times what it reckons.
+constexpr double kGuessErrsBy = 8;
 // No reserve is larger than half. That much survives a halving without any lowering.
 constexpr double kLeastShare = 0.5;
 
@@ -152,13 +154,18 @@ void Controller::count_places(const Situation& situation, Decision& decision) co
   limit_to(kAdmissionShare * situation.max_viewers, Limit::kViewers);
   limit_to(kAdmissionShare * descriptor_places(situation), Limit::kDescriptors);
   allowance.places = std::max(1.0, std::floor(allowance.places));
+  const auto on = [&](Limit limit) { return decision.places[static_cast<std::size_t>(limit)]; };
+  if (is_quiet_processor(situation.viewers, on(Limit::kProcessor), static_cast<double>(loops_.size()))) {
+    allowance.possible_places = std::floor(std::min({kGuessErrsBy * on(Limit::kProcessor), on(Limit::kLink),
+                                                     on(Limit::kViewers), on(Limit::kDescriptors)}));
+  }
   decision.use[static_cast<std::size_t>(Limit::kMemory)] = situation.vitals.memory;
   if (situation.draining || situation.vitals.memory >= kAdmissionShare) {
-    allowance.places = 0;
+    allowance.places = allowance.possible_places = 0;
     allowance.limit = situation.draining ? Limit::kDraining : Limit::kMemory;
   }
   if (situation.fills_are_stuck) {
-    allowance.places = 0;
+    allowance.places = allowance.possible_places = 0;
     allowance.limit = Limit::kFills;
   }
 }

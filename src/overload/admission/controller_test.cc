@@ -185,6 +185,16 @@ TEST_F(Control, TheRoomThatStopsHaveShownIsForgottenWhenAllDelayHasGone) {
   EXPECT_GT(decision_.allowance.places, 40'000);
 }
 
+TEST_F(Control, AQuietProcessorsPlacesMayGrowButNotBeyondOtherLimits) {
+  situation_ = {.viewers = 5, .max_viewers = 1000};
+  run(5s, {5, 0.5});
+  EXPECT_LT(decision_.allowance.places, 200);
+  EXPECT_EQ(decision_.allowance.possible_places, 850);
+  situation_.viewers = 150;
+  run(5s, {150, 0.7});
+  EXPECT_EQ(decision_.allowance.possible_places, 0);
+}
+
 TEST_F(Control, TheRoomComesBackAsSoonAsOthersLeaveTheCore) {
   for (const double quota : {0.1, 0.9}) {
     situation_ = {.viewers = 300};

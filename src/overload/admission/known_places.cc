@@ -18,7 +18,7 @@ constexpr Duration kQuietMean = 30s;
 void KnownPlaces::add(const Decision& decision, double viewers, double most_bytes) {
   using enum Limit;
   const auto on = [&](Limit limit) { return decision.places[static_cast<std::size_t>(limit)]; };
-  const bool is_quiet = viewers < kFewestViewers * loops_ && 2 * viewers < on(kProcessor);
+  const bool is_quiet = is_quiet_processor(viewers, on(kProcessor), loops_);
   samples_ = std::min<double>(samples_ + 1, (is_quiet ? kQuietMean : kTrendWindow / 2) / kTick);
   if (!is_quiet && on_processor_ > 2 * on(kProcessor)) samples_ = 1;
   on_processor_ = std::lerp(on_processor_, std::min(on(kProcessor), viewers + kMostFree), 1 / samples_);

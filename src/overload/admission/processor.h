@@ -20,6 +20,11 @@ inline bool is_mostly_bytes(const Load& load) {
   return 2 * load.bytes > work_of(load);
 }
 
+// Whether its `places` are extrapolated from what is mostly overhead.
+inline bool is_quiet_processor(double viewers, double places, double loops) {
+  return viewers < kFewestViewers * loops && 2 * viewers < places;
+}
+
 class Processor {
  public:
   explicit Processor(std::size_t loops) : loops_(loops) {}

@@ -10,6 +10,8 @@ namespace {
 
 // A newcomer fills its buffer at once, which costs as much as playing for this long.
 constexpr Duration kJoinCost = 3s;
+// A session that has given up its place, and yet plays on, cannot do so again for this long.
+constexpr Duration kGivenUpFor = 3min;
 // Bookings keep nobody out while less than this share of them is used.
 constexpr double kSeldomUsed = 0.25;
 // Retry-After is between 2 s and a quarter of this, and all of it while refusals exceed the rate below.
@@ -177,6 +179,15 @@ void SessionTable::release(SessionId session, Instant now) {
   moved_at_[session] = now;
 }
 
+bool SessionTable::give_up(SessionId session, Instant now) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (!viewers_.contains(session) || !given_up_at_.try_emplace(session, now).second) return false;
+  }
+  release(session, now);
+  return true;
+}
+
 bool SessionTable::counts(SessionId session) const {
   const std::lock_guard lock(mutex_);
   return viewers_.contains(session);
@@ -215,6 +226,8 @@ void SessionTable::allow(const Allowance& allowance, Instant now) {
   });
   if (now - swept_at_ < kLoadWindow) return;
   swept_at_ = now;
+  boost::unordered::erase_if(given_up_at_,
+                             [&](const auto& given) { return now - given.second > kGivenUpFor; });
   boost::unordered::erase_if(moved_at_, [&](const auto& moved) { return now - moved.second > kTrendWindow; });
   boost::unordered::erase_if(viewers_, [&](const auto& viewer) {
     const bool has_left = viewer.second.leaves <= now;
@@ -257,7 +270,10 @@ double SessionTable::vacant_places() const {
 double SessionTable::hoped_for_places() const {
   const double lately = std::ranges::max(most_places_);
   const bool have_collapsed = allowance_.limit == Limit::kProcessor && 2 * allowance_.places < lately;
-  return have_collapsed ? lately : allowance_.places;
+  const double places = have_collapsed ? lately : allowance_.places;
+  // An edge whose reserves keep it quiet would never put its guess to the test.
+  const double held = held_against(0);
+  return held == 0 || places_taken() + held < places ? std::max(places, allowance_.possible_places) : places;
 }
 
 double SessionTable::places_worth_waiting_for() const {

@@ -30,6 +30,7 @@ struct Allowance {
   double first_offer = kUnlimited;  // What free_places() offers before any newcomer has been admitted.
   bool is_rush_unsafe = false;      // So that limit refuses newcomers, and does not only delay them.
   bool has_queue = false;           // So newcomers are slow to start through no fault of theirs.
+  double possible_places = 0;       // What `places` may grow to, while that is only a guess.
 };
 
 struct Verdict {
@@ -69,6 +70,8 @@ class SessionTable {
   // is for one that was sent to another edge, whose player may still fetch a last segment here.
   void leave(SessionId session);
   void release(SessionId session, Instant now);
+  // Its viewer has gone on to another channel here. False if it held no place, or has given one up before.
+  bool give_up(SessionId session, Instant now);
   bool counts(SessionId session) const;
   // Whether a redirect could take this viewer to another edge. A sample of the viewers is enough.
   void note_mobility(SessionId session, bool can_move);
@@ -88,7 +91,8 @@ class SessionTable {
   // The places that are left, however long it would take to fill them.
   double vacant_places() const;
   // The same, unless the processor's places have just collapsed, as when its machine is busy for a moment.
-  // Newcomers had then better wait a few seconds for the earlier ones than be refused.
+  // Newcomers had then better wait a few seconds for the earlier ones than be refused. Likewise while they
+  // are a guess.
   double places_worth_waiting_for() const;
   // Of those, what the reserves hold.
   std::vector<HeldPlaces> held_places() const;
@@ -134,6 +138,7 @@ class SessionTable {
   boost::unordered_flat_map<SessionId, Viewer> viewers_;
   boost::unordered_flat_map<SessionId, Booking> bookings_;
   boost::unordered_flat_map<SessionId, Instant> moved_at_;
+  boost::unordered_flat_map<SessionId, Instant> given_up_at_;
   boost::unordered_flat_map<ChannelMark, Count> counts_;
   std::vector<Reserve> reserves_;
   Allowance allowance_;

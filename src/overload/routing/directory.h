@@ -36,6 +36,10 @@ struct SiteSettings {
   // Keeps all other viewers away: an ISP's cache got 11 of 60 strangers without it. Off, as the site's room
   // is then lost to the rest of the fleet. Set it for a site inside an ISP. See journal/routing-by-isp.md.
   bool exclusive = false;
+  // Keeps its newcomers from all sites but those in `overflow`. Off, as they are then refused while others
+  // have room: 2.5% in one run. Set it where a contract or a law says where they may be served. See
+  // journal/last-resort.md.
+  bool overflow_only = false;
 
   bool operator==(const SiteSettings&) const = default;
 };

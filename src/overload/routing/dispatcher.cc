@@ -155,6 +155,8 @@ void Dispatcher::reconfigure(std::shared_ptr<const Directory> directory, const S
   std::swap(sites_, sites);
   std::swap(locator_, locator);
   has_exclusive_sites_ = has_exclusive_sites;
+  has_last_resorts_ = std::ranges::any_of(
+      sites_, [](const auto& site) { return site.second.overflow && !site.second.is_confined(); });
   const auto own = sites_.find(self.site);
   own_site_ = own == sites_.end() ? nullptr : &own->second;
   routers_ = self.routers;
@@ -182,7 +184,8 @@ void Dispatcher::apply_places(std::uint64_t random) {
   open_sites_.clear();
   for_viewers_ = {.cursor = for_viewers_.cursor};
   totals_ = {};
-  vacant_in_open_sites_ = {};
+  vacant_in_open_sites_ = vacant_in_all_sites_ = {};
+  free_in_all_sites_ = 0;
 
   double senders = 0;
   for (const SitePlaces& told : places_) senders += told.redirecting;
@@ -198,7 +201,10 @@ void Dispatcher::apply_places(std::uint64_t random) {
     if (own_site_ == nullptr || &site == own_site_) update_boost(site, told, now);
     site.budget.resize(site.boost * site.free / std::max(1.0, sharing), roll(), now);
     const Vacancy whole = std::exchange(site.vacant, {});
-    site.vacant.add(whole, 1 / std::max(1.0, sharing));
+    site.sharing = std::max(1.0, sharing);
+    site.vacant.add(whole, 1 / site.sharing);
+    vacant_in_all_sites_.add(whole);
+    free_in_all_sites_ += site.free;
     if (!site.listing->settings.exclusive) vacant_in_open_sites_.add(site.vacant);
     site.turns.resize(2 * site.boost * site.free, 0, now);
     live_sites_.push_back(&site);
@@ -272,6 +278,18 @@ void Dispatcher::update_site(Site& site, const SitePlaces& places) {
 Choice Dispatcher::place_newcomer(const Newcomer& newcomer, Instant now) {
   const Whereabouts viewer = locate(newcomer.address, &Locator::locate);
   const std::lock_guard lock(mutex_);
+  // A full fleet's refusals must not each search it.
+  if (vacant_in_all_sites_.room_for(newcomer.reserve) == 0 &&
+      (free_in_all_sites_ == 0 || !vacant_in_all_sites_.held.empty()))
+    return {};
+  if (Choice choice = try_ever_longer(newcomer, viewer, now); is_made(choice) || !has_last_resorts_)
+    return choice;
+  Newcomer further = newcomer;
+  further.goes_beyond_overflow = true;
+  return try_ever_longer(further, viewer, now);
+}
+
+Choice Dispatcher::try_ever_longer(const Newcomer& newcomer, const Whereabouts& viewer, Instant now) {
   // A site's last places are promised by all of its edges at once. Whoever has missed two tries elsewhere.
   if (own_site_ != nullptr && has_missed_twice(newcomer)) {
     const double own_free = std::exchange(own_site_->free, 0);
@@ -377,7 +395,9 @@ Choice Dispatcher::wait_without_turn(Site& site, const Newcomer& newcomer, Insta
     site.without_turn = {};
   }
   double& waiting = site.without_turn[newcomer.reserve != 0 ? 1 : 0];
-  if (waiting + 1 > room && !newcomer.is_listed) return {};
+  // A crowd may all come to one router, and holding too many only makes their refusals late.
+  const double most = own_site_ == nullptr ? std::round(room * site.sharing) : room;
+  if (waiting + 1 > most && !newcomer.is_listed) return {};
   ++waiting;
   return {.wait = kShortWait, .is_turn = false};
 }

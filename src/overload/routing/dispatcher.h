@@ -43,11 +43,12 @@ struct Newcomer {
   Constraints constraints;
   IpAddress address;
   std::string_view channel;
-  std::size_t max_sites = 0;   // The channel's setting.
-  bool has_waited = false;     // For the turn that it was given.
-  bool may_wait_long = false;  // For places that the edges cannot fill within a turn.
-  ChannelMark reserve = 0;     // Its channel's, if that has one.
-  bool is_listed = false;      // The waiting list has found that there is a place for it.
+  std::size_t max_sites = 0;          // The channel's setting.
+  bool has_waited = false;            // For the turn that it was given.
+  bool may_wait_long = false;         // For places that the edges cannot fill within a turn.
+  ChannelMark reserve = 0;            // Its channel's, if that has one.
+  bool is_listed = false;             // The waiting list has found that there is a place for it.
+  bool goes_beyond_overflow = false;  // Only the dispatcher sets this.
 };
 
 // A session for which another site is sought.
@@ -195,7 +196,8 @@ class Dispatcher {
     WeightedEdges for_newcomers;
     WeightedEdges for_the_patient;  // By the places that they would fill in the end.
     double free = 0;
-    Vacancy vacant;  // This node's share.
+    double sharing = 1;  // The nodes that send newcomers there.
+    Vacancy vacant;      // This node's share.
     // Newcomers that it told to wait for those, without a reserve and with one, in the period that began at:
     std::array<double, 2> without_turn{};
     Instant counted_since;
@@ -211,7 +213,7 @@ class Dispatcher {
     void take_over(const Site& before);
     bool is_open_to(const Whereabouts& viewer) const;
     // Its newcomers go to its `overflow` or nowhere.
-    bool is_confined() const { return overflow.has_value(); }
+    bool is_confined() const { return overflow && (overflow->empty() || listing->settings.overflow_only); }
   };
   using SiteList = boost::container::small_vector<Site*, 8>;
   // Says whether one of these sites has taken the newcomer.
@@ -235,6 +237,7 @@ class Dispatcher {
   void apply_places(std::uint64_t random);
   static void update_boost(Site& site, const SitePlaces& places, Instant now);
   void update_site(Site& site, const SitePlaces& places);
+  Choice try_ever_longer(const Newcomer& newcomer, const Whereabouts& viewer, Instant now);
   Choice try_sites(const Newcomer& newcomer, const Whereabouts& viewer, Duration timeout, bool late,
                    Instant now);
   std::size_t draw_site(std::span<Site* const> sites, const Newcomer& newcomer, Duration timeout, bool late,
@@ -261,7 +264,10 @@ class Dispatcher {
   std::vector<Site*> live_sites_;
   std::vector<Site*> open_sites_;  // Those of them that are not exclusive.
   Totals totals_;
-  Vacancy vacant_in_open_sites_;  // This node's share.
+  Vacancy vacant_in_all_sites_;
+  double free_in_all_sites_ = 0;
+  bool has_last_resorts_ = false;  // Some site's newcomers may go beyond its `overflow`.
+  Vacancy vacant_in_open_sites_;   // This node's share.
   double cursor_ = 0;
   WeightedEdges for_viewers_;
   bool half_is_short_ = false;  // Of its own site.

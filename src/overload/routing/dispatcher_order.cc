@@ -13,7 +13,8 @@ constexpr double kAsNearKm = 100;
 
 }  // namespace
 
-Whereabouts Dispatcher::locate(const IpAddress& address, Whereabouts (Locator::*ask)(const IpAddress&) const) const {
+Whereabouts Dispatcher::locate(const IpAddress& address,
+                               Whereabouts (Locator::*ask)(const IpAddress&) const) const {
   std::unique_lock lock(locator_mutex_);
   std::shared_ptr<const Locator> locator = locator_;
   lock.unlock();
@@ -36,14 +37,15 @@ bool Dispatcher::is_open_to(std::string_view site, const IpAddress& address) con
 }
 
 // Sites with no location come last.
-bool Dispatcher::offer_by_distance(std::span<Site* const> sites, const std::optional<Point>& from, Reason reason,
-                                   const Offer& offer) {
+bool Dispatcher::offer_by_distance(std::span<Site* const> sites, const std::optional<Point>& from,
+                                   Reason reason, const Offer& offer) {
   if (sites.empty()) return false;
   if (!from || sites.size() == 1) return offer(sites, reason);
   std::vector<std::pair<double, Site*>> left;
   left.reserve(sites.size());
   for (Site* site : sites)
-    left.emplace_back(site->point ? from->km_to(*site->point) : std::numeric_limits<double>::infinity(), site);
+    left.emplace_back(site->point ? from->km_to(*site->point) : std::numeric_limits<double>::infinity(),
+                      site);
   const auto km = &std::pair<double, Site*>::first;
   SiteList group;
   for (auto next = left.begin(); next != left.end(); group.clear()) {
@@ -74,13 +76,13 @@ bool Dispatcher::offer_in_order(const Newcomer& newcomer, const Whereabouts& vie
     const bool is_home = homes.empty() || (homes.front() != own_site_ && claim.bits == narrowest);
     (is_home ? homes : claimants).push_back(&found->second);
   }
-  const std::optional<Point>& from = viewer.point         ? viewer.point
+  const std::optional<Point>& from = viewer.point           ? viewer.point
                                      : own_site_ != nullptr ? own_site_->point
                                      : homes.empty()        ? viewer.point
                                                             : homes.front()->point;
 
-  const bool in_order = !homes.empty() && std::ranges::all_of(homes, [](const Site* home) {
-    return home->overflow.has_value();
+  const bool in_order = !homes.empty() && std::ranges::all_of(homes, [&](const Site* home) {
+    return newcomer.goes_beyond_overflow ? home->is_confined() : home->overflow.has_value();
   });
   SiteList listed;
   std::span<Site* const> others = open_sites_;
@@ -107,7 +109,9 @@ bool Dispatcher::offer_in_order(const Newcomer& newcomer, const Whereabouts& vie
     std::ranges::sort(ranked, {}, [&](const Site* site) { return rank(channel, site->hash); });
     others = ranked;
     few = others.first(std::min(others.size(), newcomer.max_sites));
-    const auto lacks_channel = [&](Site* site) { return site != own_site_ && std::ranges::count(few, site) == 0; };
+    const auto lacks_channel = [&](Site* site) {
+      return site != own_site_ && std::ranges::count(few, site) == 0;
+    };
     for (SiteList* own : {&homes, &claimants})
       own->erase(std::remove_if(own->begin(), own->end(), lacks_channel), own->end());
   }
@@ -135,7 +139,8 @@ Explanation Dispatcher::explain(const IpAddress& address) {
       told.reason = reason;
       return chosen != nullptr;
     };
-    if (offer_in_order({}, viewer, take)) break;
+    if (offer_in_order({}, viewer, take) || offer_in_order({.goes_beyond_overflow = true}, viewer, take))
+      break;
   }
   for (const auto& [name, site] : sites_) {
     if (site.listing != nullptr && viewer.is_claimed_by(name) && site.free == 0)

@@ -258,6 +258,32 @@ TEST_F(Dispatching, ARouterGoesByTheNarrowestNetworkAndThenByTheOverflowList) {
   EXPECT_THAT(send(9, from("10.1.3.4")), ElementsAre(Pair("refused", 9)));
 }
 
+TEST_F(Dispatching, ANewcomerGoesBeyondTheOverflowListRatherThanBeRefused) {
+  directory_["a"].settings = {.networks = {"10.0.0.0/8"}, .overflow = {{"b"}}};
+  Newcomer newcomer = from("10.2.3.4");
+  newcomer.may_wait_long = true;
+  for (const Dispatcher::Self& self : {Dispatcher::Self{"router"}, {"a0", "a"}}) {
+    for (const bool only : {false, true}) {
+      directory_["a"].settings.overflow_only = only;
+      start(self);
+      vacant_ = 0;
+      tell({{"a1", 0}, {"b0", 0}, {"c0", 50}});
+      EXPECT_THAT(send(9, newcomer), ElementsAre(Pair(only ? "refused" : "c0", 9)));
+      vacant_ = 50;
+      tell({{"a1", 0}, {"b0", 0}, {"c0", 50}});
+      EXPECT_THAT(send(9, newcomer), ElementsAre(Pair("wait", 9)));
+      EXPECT_EQ(dispatcher_.vacancy_for(newcomer.address).open, only ? 100 : 150);
+    }
+  }
+}
+
+TEST_F(Dispatching, OneRouterOfManyHoldsACrowdThatTheFleetHasPlacesFor) {
+  start({.name = "router", .routers = 12});
+  vacant_ = 1000;
+  tell({{"a0", 0}});
+  EXPECT_THAT(send(1100, {.may_wait_long = true}), ElementsAre(Pair("refused", 100), Pair("wait", 1000)));
+}
+
 TEST_F(Dispatching, ASideChannelKeepsToItsSitesWhileTheyHaveRoom) {
   start({"router"});
   Counts free{{"a0", 500}, {"b0", 500}, {"c0", 500}};
