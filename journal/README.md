@@ -123,6 +123,7 @@ All entries follow by subject. Those that were [replaced](#replaced) come last.
 
 - [Access tokens with private keys](access-tokens.md)
 - [Defaults that left a token or a channel open](safe-fleet-defaults.md)
+- [Where the guarantees said less than 0.4.0's](promises-of-0.4.0.md)
 - [Clients' addresses, names and ports](addresses-and-names.md)
 - [Channels' settings by HTTP](channel-api.md)
 - [Memory that connections hold](connection-memory.md)

@@ -40,7 +40,7 @@ A name that is already known as written is taken, so that a closed channel can b
 | Default | Harm | Now | Cost |
 |---|---|---|---|
 | `lease` of 30 minutes | A cut-off edge serves a paid replay that long after a revocation | 5 minutes with `require_entry` | Paid replays stop after 5 minutes without the origins. One minute would not outlast a machine's reboot |
-| `operator_ends` off | A backup that fails with an end marker, while the main is down, ends the event for good | On with several `sources`, as whoever lists them expects encoders to fail | Somebody must run `tidewave end` |
+| `operator_ends` off | A backup that fails with an end marker, while the main is down, ends the event for good | At first, on with several `sources`. Now [every source must end](promises-of-0.4.0.md) | Somebody must run `tidewave end` if a source has died |
 
 ## Defaults with no safe value
 

@@ -112,17 +112,18 @@ TEST(Config, SomeOfAChannelsDefaultsFollowFromItsOtherSettings) {
   using Texts = std::vector<std::string>;
   Cluster cluster{.channel_defaults = {{"require_entry", true}, {"sources", Texts{"main", "backup"}}},
                   .channels = {{"plain", {{"require_entry", false}, {"sources", Texts{"main"}}}},
-                               {"set", {{"lease", std::string("1h")}, {"operator_ends", false}}}}};
+                               {"set", {{"lease", std::string("1h")}, {"all_sources_end", false}}}}};
   const auto of = [&](const std::string& name) {
     return std::pair(settings_of_channel<edge::ChannelSettings>(cluster, name).lease,
-                     settings_of_channel<ingest::ChannelSettings>(cluster, name).operator_ends);
+                     settings_of_channel<ingest::ChannelSettings>(cluster, name).all_sources_end);
   };
   EXPECT_EQ(of("other"), std::pair(Duration(5min), true));
   EXPECT_EQ(of("plain"), std::pair(Duration(30min), false));
   EXPECT_EQ(of("set"), std::pair(Duration(1h), false));
   EXPECT_EQ(channel_defaults<edge::ChannelSettings>(cluster).lease, 5min);
+  EXPECT_FALSE(channel_defaults<ingest::ChannelSettings>(cluster).operator_ends);
   EXPECT_EQ(channel_settings<edge::ChannelSettings>(cluster).at("plain").lease, 30min);
-  cluster.channel_defaults.insert({{"lease", std::string("2h")}, {"operator_ends", false}});
+  cluster.channel_defaults.insert({{"lease", std::string("2h")}, {"all_sources_end", false}});
   EXPECT_EQ(of("other"), std::pair(Duration(2h), false));
 }
 

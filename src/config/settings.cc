@@ -92,7 +92,7 @@ class Assigner final : public SettingVisitor {
 Values channel_values(const Cluster& cluster, Values own) {
   own.merge(Values(cluster.channel_defaults));
   if (overridden(edge::ChannelSettings(), own).require_entry) own.emplace("lease", std::string("5min"));
-  if (overridden(ingest::ChannelSettings(), own).sources.size() > 1) own.emplace("operator_ends", true);
+  if (overridden(ingest::ChannelSettings(), own).sources.size() > 1) own.emplace("all_sources_end", true);
   return own;
 }
 

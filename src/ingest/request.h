@@ -166,6 +166,7 @@ struct MediaPlaylist {
   Duration target_duration{};          // The packager's.
   std::uint64_t settings_version = 0;  // Of the channel's stored settings, as far as its origin had them.
   bool sender_has_more = false;        // It has kMoreTag.
+  bool all_sources_end = false;
 
   Sequence next() const { return first + std::ssize(segments); }
   const ListedSegment& at(Sequence sequence) const { return segments[sequence - first]; }
@@ -183,7 +184,7 @@ struct MediaPlaylist {
 
   TIDEWAVE_TAGS(MediaPlaylist, (1, path), (2, first), (3, segments), (4, ended), (5, policy),
                 (6, operator_ends), (7, dropped), (8, is_making), (9, locked_encoders), (10, sources),
-                (11, target_duration), (12, settings_version), (13, sender_has_more));
+                (11, target_duration), (12, settings_version), (13, sender_has_more), (14, all_sources_end));
   static constexpr codec::Tag kAlternativeTag = 102;
 };
 

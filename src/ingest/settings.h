@@ -36,6 +36,10 @@ struct ChannelSettings {
   // Off, as viewers then wait for `tidewave end`, and so does a last segment under a second. Turn it on for
   // an event that an operator watches. See journal/bugs/short-last-loops.md.
   bool operator_ends = false;
+  // A backup that fails with an end marker cannot end the event while the main is down. Off unless `sources`
+  // lists several, as an event that has lost a source then needs `tidewave end`. Turn it on for any channel
+  // with a backup. See journal/promises-of-0.4.0.md.
+  bool all_sources_end = false;
   // Empty, as Tidewave cannot tell a slate from a backup. Set it where a channel has three sources, or where
   // the main should take the air back. See journal/ingest-placement.md.
   std::vector<std::string> sources;

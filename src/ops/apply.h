@@ -7,8 +7,14 @@
 namespace tidewave::ops {
 
 struct ApplyOptions {
-  bool partly = false;     // Even if nodes say that they would refuse the file.
-  bool overwrite = false;  // Even if that undoes what another folder has applied.
+  // Goes on though nodes would refuse the file, so that one node cannot keep a change from the rest. Off, as
+  // those nodes then stay on their old settings. Turn it on when a stolen or broken host objects. See
+  // journal/bugs/applying-under-faults.md.
+  bool partly = false;
+  // Goes on though that undoes what another folder has applied. Off, as that change would be lost unseen.
+  // Turn it on once `--diff` has shown that it may go, or if that folder is lost. See
+  // journal/applying-settings.md.
+  bool overwrite = false;
 };
 
 // Fails, after the commit, if a node that may be running does not confirm it.

@@ -25,9 +25,13 @@ class Pusher {
     Process::Options encoder;                 // With {url} in its arguments.
     std::function<bool()> may_start;          // Optional. Asked before the encoder is started again.
     push::Backlog* backlog = nullptr;         // Optional.
+    // kMarker ends an event in time though its encoder keeps running. Off, as ffmpeg also writes the marker
+    // when it fails, and an end cannot be taken back. Turn it on for a packager that stays up between events.
+    // See journal/bugs/push-slow-failure-ended-event.md.
     push::EndsAt ends_at = push::EndsAt::kExit;
-    // For HTTP libraries that refuse a URL with a user name. A connection that closes before its owner is
-    // known then needs only the URL's secret.
+    // Lets HTTP libraries upload that refuse a URL with a user name. Off, as a connection that closes before
+    // its owner is known then needs only the URL's secret, which the process list shows. Turn it on only for
+    // such a library, on a machine with no other users. See journal/bugs/push-secret-in-process-list.md.
     bool has_plain_url = false;
   };
 

@@ -20,9 +20,14 @@ struct Size {
   int most_lag_ms = 600;
   int distance_ms = 70;   // Between origins, there and back.
   int bytes_percent = 0;  // Of the full ladder's 19 Mbit/s. Zero: each segment is only its label.
+  // Measures the cost of parts. Off, as it is for channels. Turn it on to size a fleet that uses them. This
+  // and the next two are in journal/origin-loop.md.
   bool low_latency = false;
-  bool one_copy = false;  // Each channel goes to one origin, and not to all as from `tidewave push`.
-  bool plain = false;     // No mutual TLS.
+  // Each channel goes to one origin, and not to all as from `tidewave push`. Off, as that lighter load once
+  // passed a size that real machines failed. Turn it on for encoders that upload by themselves.
+  bool one_copy = false;
+  // No mutual TLS. Off, as fleets have it. Turn it on to see what TLS costs, by comparison.
+  bool plain = false;
 };
 
 struct Layout {

@@ -303,6 +303,7 @@ void apply_settings(MediaPlaylist& playlist, const ChannelSettings& settings) {
     segment.unreadable = !settings.splice_encrypted && is_unreadable(segment);
   playlist.policy = policy_of(settings, playlist.target_duration);
   playlist.operator_ends = settings.operator_ends;
+  playlist.all_sources_end = settings.all_sources_end;
   playlist.locked_encoders = settings.locked_encoders;
   playlist.sources = settings.sources;
 }

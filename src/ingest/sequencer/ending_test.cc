@@ -19,5 +19,54 @@ TEST(EndHold, IsNotLengthenedByAnOriginThatHoldsUploadsUp) {
   EXPECT_EQ(decision.notices.front().kind, Notice::Kind::kEnded);
 }
 
+class AllSourcesEnd : public testing::Test, public Rig {
+ protected:
+  AllSourcesEnd() {
+    settings.defaults.sources = {"main", "backup", "slate"};
+    settings.defaults.all_sources_end = true;
+    reconfigure();
+  }
+
+  const Encoder main_{.rig = this, .label = "@main.1"};
+  const Encoder backup_{.rig = this, .content = "b", .label = "@backup.1"};
+};
+
+TEST_F(AllSourcesEnd, WithinTheBoundOnceEachThatHasSentHasItsMarker) {
+  broadcast({main_, backup_}, 0, 5);
+  main_.end(4);
+  backup_.end(4);
+  wait(3500ms);
+  EXPECT_TRUE(event().ended);
+}
+
+TEST_F(AllSourcesEnd, NotByABackupThatFailsWhileTheMainIsDown) {
+  broadcast({main_, backup_}, 0, 3);
+  broadcast({backup_}, 3, 8);
+  ASSERT_EQ(backup_.end(7), 200);
+  wait(2min);
+  ASSERT_FALSE(event().ended);
+
+  const Encoder restarted = main_.restarted("@main.2");
+  broadcast({restarted}, 0, 3);
+  EXPECT_FALSE(event().ended);
+  ASSERT_EQ(restarted.end(2), 200);
+  wait(3500ms);
+  EXPECT_TRUE(event().ended);
+  EXPECT_EQ(state().channel(channel)->events.size(), 1);
+}
+
+TEST_F(AllSourcesEnd, WithoutOneThatOnlyAnEarlierEventHad) {
+  broadcast({main_, backup_}, 0, 3);
+  main_.end(2);
+  backup_.end(2);
+  wait(1min);
+  const Encoder next = backup_.restarted("@backup.2");
+  broadcast({next}, 0, 8);
+  ASSERT_FALSE(event().ended);
+  ASSERT_EQ(next.end(7), 200);
+  wait(3500ms);
+  EXPECT_TRUE(event().ended);
+}
+
 }  // namespace
 }  // namespace tidewave::ingest

@@ -63,11 +63,11 @@ void note_fate(InputPlaylist& feed, Sequence from, Fate fate) {
 }  // namespace
 
 Listing listing_of(const MediaPlaylist& playlist) {
-  Listing listing{
-      .first = playlist.first,
-      .ended = playlist.ended,
-      .rules = {playlist.policy, playlist.operator_ends, playlist.locked_encoders, playlist.sources},
-      .sender_has_more = playlist.sender_has_more};
+  Listing listing{.first = playlist.first,
+                  .ended = playlist.ended,
+                  .rules = {playlist.policy, playlist.operator_ends, playlist.locked_encoders,
+                            playlist.sources, playlist.all_sources_end},
+                  .sender_has_more = playlist.sender_has_more};
   listing.entries.reserve(playlist.segments.size());
   for (const ListedSegment& each : playlist.segments)
     listing.entries.push_back({each.duration, each.date, each.markers, each.format, each.discontinuity,

@@ -50,10 +50,12 @@ struct Rules {
   bool operator_ends = false;
   bool locked_encoders = false;
   std::vector<std::string> sources;
+  bool all_sources_end = false;
 
   bool operator==(const Rules&) const = default;
 
-  TIDEWAVE_TAGS(Rules, (1, policy), (2, operator_ends), (3, locked_encoders), (4, sources));
+  TIDEWAVE_TAGS(Rules, (1, policy), (2, operator_ends), (3, locked_encoders), (4, sources),
+                (5, all_sources_end));
 };
 
 // When a sender had something. Only the upload clock tells apart what was made while the origins were down.
