@@ -61,6 +61,7 @@ The slot stores it if time has passed, as it has not in a leap. Those pictures w
 - Push moved a long first picture beyond its hole, as ffmpeg needs. But the hole may really follow that picture, and then `EXTINF` counts it. That was 2% of all holes.
 - A hole in a segment's first frames holds up the segment before it too, so the pause is counted from when that one was due.
 - With dates, a hole after a leap seemed to take no time, as the segment before it came late.
+- A segment that came in parts lost that place, as it closes by another path, which passed no pause on. Its test had only left the field out by hand. `Parts.FromBothSidesOfAHoleAreInTheClipsOfBoth` sends such a segment through a whole tree, and failed before.
 - In MPEG-TS only the longest hole was taken out of a segment's length.
 
 With dates, a hole and a leap in one segment put its last pictures seconds after both times that the check knew for them. They are dated just before the next segment, so the check now allows that too.

@@ -15,6 +15,8 @@ Whether a slot lies before a cut depends only on slots that came before those tw
 
 **Wrong guess.** The rules that moved the end back were taken for the only cause. With them gone, two of the four seeds still failed.
 
+A sweep then showed a second wrong guess, in 2 of about 20,000 broadcasts. A lead's cut counted even if its slots had been held for its late tag, and so it moved an end that was already final. Now only what could be listed counts.
+
 **Tests.** `UnevenBroadcasts.NeverTakeAnEntryBackFromAGrowingRange`. All uneven broadcasts now also demand that a listed entry keeps its discontinuity sequence.
 
 **Cost.** One search in each track for each lead, where there was one for the furthest lead. A track that is cut like the lead needs no search. It was not timed.

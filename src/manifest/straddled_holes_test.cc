@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "manifest/mpd_fixture.h"
-#include "support/known_issue.h"
 #include "timeline/clip.h"
 
 namespace tidewave::timeline {
@@ -35,7 +34,7 @@ class StraddledHole : public Fmp4Broadcast {
 
   void play(Duration hole_at) {
     add(false, 0, 8s, hole_at);
-    add(true, 0, 8s, 10s, is_told ? 10s - hole_at : 0s);
+    add(true, 0, 8s, 10s, 10s - hole_at);
     // ffmpeg resumes with segments of one frame.
     if (hole_at < 10s) add(false, 1, hole_at, hole_at + 20ms);
     if (hole_at < 10s) add(false, 1, hole_at + 20ms, 10s);
@@ -53,7 +52,6 @@ class StraddledHole : public Fmp4Broadcast {
     return clip ? clip->tracks[0].first : kNoEnd;
   }
 
-  bool is_told = true;          // Where in its segment the hole lies. A segment that comes in parts is not.
   bool has_later_hole = false;  // In the video segment after the first hole's.
 };
 
@@ -88,13 +86,6 @@ TEST(StraddledHoles, AreNotInAClipThatBeginsInALaterHole) {
   match.has_later_hole = true;
   match.play(8500ms);
   EXPECT_EQ(match.first_of_clip(26s), 5);
-}
-
-TEST(StraddledHoles, AreInAClipOfTheirLaterSideUnderLowLatency) {
-  StraddledHole match;
-  match.is_told = false;
-  match.play(8500ms);
-  EXPECT_KNOWN_ISSUE("clip-beside-a-hole", match.first_of_clip(19s), testing::Eq(4), testing::Eq(5));
 }
 
 TEST(StraddledHoles, AreNotAssumedWhereAllTracksResumeTogether) {

@@ -56,6 +56,10 @@ TEST(UnevenBroadcasts, NeverTakeAnEntryBackFromAGrowingRange) {
   for (const std::uint64_t seed : {20239, 24471, 44205, 46197}) play(seed, {.runs_on = true});
 }
 
+TEST(UnevenBroadcasts, NeverAddAnEntryToARangeThatHasEnded) {
+  for (const std::uint64_t seed : {216605, 229280}) play(seed, {.runs_on = true, .states_times = false});
+}
+
 TEST(UnevenBroadcasts, KeepTheLastEntryOfARangesSound) {
   for (const std::uint64_t seed : {6000729, 6001282, 6001872, 6003931}) {
     play(seed);

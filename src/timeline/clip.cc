@@ -55,7 +55,7 @@ class ClipFinder {
     if (!start) return std::nullopt;
     Clip clip{start->place};
     for (TrackId id = 0; std::size_t{id} < event_.tracks.size(); ++id)
-      clip.tracks.push_back(begin_at(cut_in(id, *start), id));
+      note_moved(*start, false, id, clip.tracks.emplace_back(begin_at(cut_in(id, *start), id)));
     const std::optional<Cut> closing = closing_cut(clip);
     std::vector<Cut> ends =
         cuts_reached(clip, closing.value_or(*start), closing ? closing->position : kNoEnd);
@@ -74,7 +74,6 @@ class ClipFinder {
     }
     for (TrackId id = 0; std::size_t{id} < event_.tracks.size(); ++id) {
       Clip::Numbers& numbers = clip.tracks[id];
-      note_moved(*start, false, id, numbers);
       for (const Cut& cut : ends) extend_to(cut, id, numbers);
       if (closing) {
         close_at(closing_cut_in(id, end), id, numbers);
@@ -202,7 +201,10 @@ class ClipFinder {
           before == kNoEnd
               ? event_.tracks[lead.track]->next
               : search_near(least, lead.track, [&](const Slot& slot) { return slot.position >= before; });
-      if (next > clip.tracks[lead.track].first) cuts.push_back(cut_at(lead, next - 1, true));
+      // Slots that are moved at the clip's beginning are listed only once their track's tag has come.
+      const Clip::Numbers& numbers = clip.tracks[lead.track];
+      if (next > numbers.first && !numbers.moved.contains(next - 1))
+        cuts.push_back(cut_at(lead, next - 1, true));
     }
     return cuts;
   }

@@ -33,7 +33,8 @@ struct PackagerPlaylist {
     std::string text =
         fmt::format("#EXTM3U\n#EXT-X-TARGETDURATION:{}\n#EXT-X-MEDIA-SEQUENCE:{}\n{}", target, first, head);
     for (int number = first; number < next; ++number)
-      text += fmt::format("{}#EXTINF:{},\n{}\n", tags(number), duration, file(number));
+      text += fmt::format("{}#EXTINF:{},\n{}\n", tags(number), duration_of ? duration_of(number) : duration,
+                          file(number));
     return ended ? text + "#EXT-X-ENDLIST\n" : text;
   }
 
@@ -45,6 +46,7 @@ struct PackagerPlaylist {
   ByNumber file = [](int number) { return fmt::format("{}.ts", number); };
   ByNumber tags = [](int) { return ""; };  // Before a segment.
   bool ended = false;
+  ByNumber duration_of;  // In place of `duration`.
 };
 
 }  // namespace tidewave

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "ingest/sequencer/feeds.h"
+#include "ingest/sequencer/holes.h"
 #include "ingest/sequencer/sources.h"
 #include "timeline/parts.h"
 
@@ -139,13 +140,14 @@ bool close_whole_segment(Context& context, const std::string& path) {
   const Duration reach = end_of(end.slots.newest());
   const Spot spot{path, end.period, own->start && agree(*own->start, reach) ? *own->start : reach,
                   own->entry.duration};
+  const Duration pause = pause_within(*end.feed, context.state.air_clock);
   Pending listed = *own;
   listed.entry.date = end.open->date;
   own->start = spot.start;
   own->entry.markers.clear();
   end.feed->owes_discontinuity = own->entry.discontinuity;
   pop_entry(*end.feed, Fate::kListed, false);
-  list_segment(context, spot, listed);
+  list_segment(context, spot, listed, pause);
   return true;
 }
 

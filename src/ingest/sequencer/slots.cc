@@ -132,8 +132,7 @@ class SlotWriter {
   SlotWriter(Context& context, const Spot& spot)
       : context_(context), spot_(spot), feed_(context.feed(spot.period.run, spot.path)), track_(join()) {}
 
-  // The input stood still for `pause` while it was made.
-  void add_segment(Pending& pending, Duration pause = 0s) {
+  void add_segment(Pending& pending, Duration pause) {
     const Segment& segment = *pending.segment;
     timeline::AddSegment change{.track = track_.id,
                                 .number = slots().next,
@@ -311,8 +310,8 @@ void list_entry(Context& context, const Spot& spot, InputPlaylist& feed) {
   pop_entry(feed, Fate::kListed, false);
 }
 
-void list_segment(Context& context, const Spot& spot, Pending& pending) {
-  SlotWriter(context, spot).add_segment(pending);
+void list_segment(Context& context, const Spot& spot, Pending& pending, Duration pause) {
+  SlotWriter(context, spot).add_segment(pending, pause);
 }
 
 void list_filler(Context& context, const Spot& spot) {

@@ -16,8 +16,8 @@ struct Spot {
 
 // Lists the feed's first pending entry, which must be whole. A new track joins the event, or begins it.
 void list_entry(Context& context, const Spot& spot, InputPlaylist& feed);
-// Lists a segment that is in no feed.
-void list_segment(Context& context, const Spot& spot, Pending& pending);
+// Lists a segment that is in no feed. The input stood still for `pause` while it was made.
+void list_segment(Context& context, const Spot& spot, Pending& pending, Duration pause = 0s);
 // Lists a stand-in, or else a gap.
 void list_filler(Context& context, const Spot& spot);
 

@@ -1,7 +1,7 @@
 #include "sim/parts/chunked_encoder.h"
 
+#include "support/damaged_segments.h"
 #include "support/packager_playlist.h"
-#include "support/segments.h"
 
 namespace tidewave::sim {
 namespace {
@@ -53,11 +53,14 @@ std::string ChunkedEncoder::segment_path(std::size_t rendition, int number) cons
 void ChunkedEncoder::make_chunk(std::size_t index) {
   Rendition& rendition = renditions_[index];
   segments::Clip clip = clip_of(index);
-  clip.start = rendition.serial * kChunkLength;
+  clip.start = rendition.serial * kChunkLength + hole_before(rendition.serial);
   clip.length = options_.chunks_together * kChunkLength;
   clip.payload = fmt::format("{:<4000}", fmt::format("{} {} {}", options_.run, index, rendition.serial));
-  const Bytes chunk(segments::fmp4_segment(clip));
-  made_[Digest::of(chunk.view())] = {options_.run, index, rendition.serial, host_.world().elapsed()};
+  const Duration hole = hole_before(rendition.serial + 1) - hole_before(rendition.serial);
+  const Bytes chunk(
+      hole == 0s ? segments::fmp4_segment(clip)
+                 : segments::fmp4_frames(clip, {segments::frames_of(clip.length, hole, clip.length / 2)}));
+  made_[Digest::of(chunk.view())] = {options_.run, index, rendition.serial, host_.world().elapsed(), hole};
   const std::shared_ptr<Segment> segment = open_[index];
   segment->bytes += chunk.view();
   rendition.serial += options_.chunks_together;
@@ -71,7 +74,8 @@ void ChunkedEncoder::make_chunk(std::size_t index) {
   conclude(segment);
   if (segment->is_complete && segment->number == last_number_) return;
   if (segment->is_complete) begin_segment(index);
-  rendition.timer = host_.after(clip.length, [this, index] { make_chunk(index); });
+  const Duration pause = hole_before(rendition.serial + 1) - hole_before(rendition.serial);
+  rendition.timer = host_.after(clip.length + pause, [this, index] { make_chunk(index); });
 }
 
 void ChunkedEncoder::begin_segment(std::size_t index) {
@@ -81,7 +85,7 @@ void ChunkedEncoder::begin_segment(std::size_t index) {
   for (const Address& to : destinations()) {
     Call call{.method = http::Method::kPut,
               .target = options_.base_path + '/' + segment_path(index, segment->number),
-              .timeout = kChunksInSegment * kChunkLength + kReplyTimeout,
+              .timeout = kChunksInSegment * kChunkLength + options_.hole + kReplyTimeout,
               .growing_body = segment->bodies.emplace_back(std::make_shared<GrowingBody>())};
     const auto done = [this, segment, used = current_](const Result<http::Response>& reply) {
       const bool is_accepted = reply && reply->status == 200;
@@ -104,8 +108,9 @@ void ChunkedEncoder::conclude(const std::shared_ptr<Segment>& segment) {
 
 void ChunkedEncoder::list(std::size_t index, int number, bool is_last) {
   const auto tags = [&](int each) {
+    const auto second = each * 2 + hole_before(each * kChunksInSegment) / 1s;
     return fmt::format("{}#EXT-X-PROGRAM-DATE-TIME:2027-01-01T00:{:02}:{:02}Z\n", options_.tags(each),
-                       each / 30, each % 30 * 2);
+                       second / 60, second % 60);
   };
   const PackagerPlaylist playlist{
       .first = std::max(0, number - 5),
@@ -113,7 +118,12 @@ void ChunkedEncoder::list(std::size_t index, int number, bool is_last) {
       .head = fmt::format("#EXT-X-MAP:URI=\"{}init{}.mp4\"\n", options_.name_prefix, index),
       .file = [&](int each) { return segment_path(index, each); },
       .tags = tags,
-      .ended = is_last};
+      .ended = is_last,
+      .duration_of =
+          [&](int each) {
+            const int serial = each * kChunksInSegment;
+            return std::to_string(2 + (hole_before(serial + kChunksInSegment) - hole_before(serial)) / 1s);
+          }};
   put(fmt::format("{}.m3u8", index), Bytes(playlist.text()));
 }
 

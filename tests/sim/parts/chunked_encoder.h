@@ -18,6 +18,7 @@ struct MadeChunk {
   std::size_t rendition = 0;
   int serial = 0;  // Within its run.
   Duration made{};
+  Duration hole{};  // Within it.
 };
 using MadeChunks = std::map<Digest, MadeChunk>;
 
@@ -38,6 +39,9 @@ class ChunkedEncoder {
     std::array<Duration, kChunkedRenditions> lags{0ms, 60ms, 120ms};
     std::function<std::string(int number)> tags = [](int) { return ""; };
     std::string name_prefix;  // Of segments and init segments.
+    // The input stops for so long in the middle of that chunk, and one sample spans that time.
+    Duration hole{};
+    int holed_serial = 0;
   };
 
   ChunkedEncoder(Host& host, MadeChunks& made, Options options);
@@ -59,6 +63,7 @@ class ChunkedEncoder {
 
   std::vector<Address> destinations() const;
   std::string segment_path(std::size_t rendition, int number) const;
+  Duration hole_before(int serial) const { return serial > options_.holed_serial ? options_.hole : 0s; }
   void make_chunk(std::size_t index);
   void begin_segment(std::size_t index);
   void conclude(const std::shared_ptr<Segment>& segment);

@@ -91,7 +91,7 @@ void PartsRig::look_at(timeline::TrackId id, const timeline::Track& track) {
       const timeline::Part& part = known.emplace_back(segment->parts[known.size()]);
       ASSERT_FALSE(slots_.contains(place)) << "a closed segment has grown";
       ASSERT_TRUE(made.contains(part.object.digest)) << "a part is no chunk";
-      EXPECT_EQ(part.duration, kChunkLength);
+      EXPECT_EQ(part.duration, kChunkLength + made.at(part.object.digest).hole);
       publishing_delays.push_back(world.elapsed() - made.at(part.object.digest).made);
       check_copies(part.object);
       for (const std::string& edge : tree.edges()) fetch(edge, place, part.object, world.elapsed());

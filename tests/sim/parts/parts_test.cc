@@ -4,6 +4,7 @@
 #include "sim/parts/parts_rig.h"
 #include "support/known_issue.h"
 #include "support/seeds.h"
+#include "timeline/clip.h"
 
 namespace tidewave::sim {
 namespace {
@@ -280,6 +281,25 @@ TEST(Parts, OfALostSegmentKeepItsPlace) {
     EXPECT_EQ(rig.chunks_lost(), 3);
     EXPECT_KNOWN_ISSUE("torn-segment-overstated", rig.event().tracks[rendition]->at(3).duration / 1ms, 500,
                        2000);
+  }
+}
+
+// The hole is at 6.75 s, in the segment that begins at 6 s. So 1.25 s of that were on air before 18 s.
+TEST(Parts, FromBothSidesOfAHoleAreInTheClipsOfBoth) {
+  for (const bool through_push : {false, true}) {
+    PartsRig rig;
+    ChunkedEncoder::Options options = through_push ? rig.pushed() : rig.direct();
+    options.hole = 10s;
+    options.holed_serial = 13;
+    finish(rig, *rig.start(options), 23s);
+    expect_listed(rig, "0-3 4-7 8-11* 12-15* | 16-19 20-23* 24-27*");
+    const WallTime began = rig.event().tracks[0]->at(0).time().value();
+    const auto first_from = [&](Duration start) {
+      return unsealed_clip_of(rig.event(), {began + start, began + start + 3s}).value().tracks[0].first;
+    };
+    EXPECT_EQ(first_from(6500ms), 3);
+    EXPECT_EQ(first_from(17s), 3);
+    EXPECT_EQ(first_from(18100ms), 4);
   }
 }
 
