@@ -2,7 +2,7 @@
 // of the whole window. That needs h2load, from nghttp2-client.
 //
 //   node bench/origin.mjs [--channels 51] [--window 300] [--scale 1] [--seconds 20] [--isolation]
-//                         [--priority] [--faults] [--throughput] [--folder DIR]
+//                         [--priority] [--faults] [--aside] [--throughput] [--folder DIR]
 //
 // The first channel has segments of `scale` times the full size, and the others of a hundredth. Every channel
 // first gets `window` segments of each rendition as fast as they are taken. Then all publish at the same
@@ -11,6 +11,7 @@
 // and while four of them list 24 hours in each playlist. --isolation stops after that, and --priority gives that
 // channel priority. --folder keeps the cluster there, so that the next run with that folder need not fill the window.
 // --faults only times every channel while the leading origin is killed, paused or emptied, and while it returns.
+// --aside only times them while one origin is lost and, 15 s later, a second restarts on its own disk or an empty one.
 // --throughput only times channels that all have `scale`, spread over the 2 s and over the three origins. Each of them
 // adds 7 MB a second to the disks.
 import { once } from "node:events";
@@ -44,7 +45,7 @@ const options = { channels: text, window: text, scale: text, seconds: text, fold
 // --priority.
 const flag = /** @type {const} */ ({ type: "boolean" });
 const { values } = parseArgs({
-  options: { ...options, isolation: flag, priority: flag, faults: flag, throughput: flag },
+  options: { ...options, isolation: flag, priority: flag, faults: flag, aside: flag, throughput: flag },
 });
 const channels = [...Array(Number(values.channels ?? 51)).keys()];
 const window = Number(values.window ?? 300);
@@ -273,6 +274,31 @@ async function timeFault(fault, spread) {
   );
 }
 
+async function timeSecondRestarts() {
+  const [target, second, lost] = origins;
+  for (const origin of origins) await until("the repair", () => isRepaired(origin), 600);
+  publisher.target.url = target.url;
+  /** @param {string} phase @param {number} least Rounds. @param {import("../tests/end_to_end/support/cluster.mjs").Node} [repaired] */
+  const time = async (phase, least, repaired) => {
+    let slowest = 0;
+    for (let round = 0; round < least || (repaired && !(await isRepaired(repaired))); round++) {
+      const [times] = await Promise.all([publishSpread(next++), sleep(2000)]);
+      slowest = Math.max(slowest, ...times.flat());
+    }
+    show(`${phase}_ms_max`, slowest);
+  };
+  await lost.kill();
+  await time("one_lost", 8);
+  for (const disk of ["own", "empty"]) {
+    await second.kill();
+    if (disk === "empty") rmSync(second.entry.data_dir ?? "", { recursive: true });
+    second.start();
+    await time(`second_on_${disk}_disk`, 3, second);
+  }
+  lost.start();
+  await time("taken_back", 3, lost);
+}
+
 /** Gives the edge's processor time for each request, while the stream goes on. */
 async function timePlaylist() {
   const caches = [...cluster.shields, ...cluster.edges];
@@ -326,6 +352,8 @@ try {
       for (const fault of /** @type {const} */ (["killed", "paused", "emptied"]))
         await timeFault(fault, spread);
     }
+  } else if (values.aside) {
+    await timeSecondRestarts();
   } else if (values.throughput) {
     await timeThroughput();
   } else {
@@ -333,7 +361,7 @@ try {
     await timeIsolation();
   }
   show("uploads_refused", refused);
-  if (!values.isolation && !values.faults && !values.throughput) {
+  if (!values.isolation && !values.faults && !values.aside && !values.throughput) {
     await timePlaylist();
     await timeReturn(false);
     await timeReturn(true);

@@ -56,6 +56,7 @@ All entries follow by subject. Those that were [replaced](#replaced) come last.
 - [One channel must not delay another](channel-isolation.md)
 - [How the origins agree](origin-agreement.md)
 - [An origin that may have forgotten](origin-catching-up.md)
+- [Setting a lost origin aside](set-aside.md)
 - [Origins in three regions](origin-distance.md)
 - [An origin's memory](origin-memory.md)
 - [Less work on an origin's loop](origin-loop.md)

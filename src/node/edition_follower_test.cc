@@ -120,13 +120,23 @@ class Following : public testing::Test {
   std::deque<Follower> followers;
 };
 
-TEST_F(Following, NodesThatAreCutOffInTurnEndOnTheLastEditionAndNeverGoBack) {
+// Whether origins are set aside. One that is must be taken back before the next may fail.
+class FollowingInTurn : public Following, public testing::WithParamInterface<bool> {
+ protected:
+  FollowingInTurn() {
+    if (!GetParam()) trio.settings.set_aside_after = 0s;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(SetAsideOrNot, FollowingInTurn, testing::Bool());
+
+TEST_P(FollowingInTurn, NodesThatAreCutOffInTurnEndOnTheLastEditionAndNeverGoBack) {
   for (std::size_t at = 0; at < origin::kOrigins; ++at) start(fmt::format("origin{}", at), at);
   constexpr int kLast = 18;
   for (int label = 1; label <= kLast; ++label) {
     const std::size_t away = (label / 3) % origin::kOrigins;
     const std::size_t asked = (away + 1) % origin::kOrigins;
     trio.world.heal();
+    if (GetParam() && label % 3 == 0) trio.world.run_for(2s);
     for (const std::size_t other : {asked, (away + 2) % origin::kOrigins})
       trio.world.cut_both_ways(trio.host(away), trio.host(other));
     trio.world.run_for(5s);

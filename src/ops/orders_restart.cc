@@ -110,6 +110,8 @@ Result<> Orders::restart_an_origin(NodeList& waiting) {
   const NodeConfig* origin = *next;
   waiting.erase(next);
   return await_other_origins(*origin, can_restart_origin).and_then([&] {
+    if (restart_pauses_publishing(origins, reports(origins), *origin))
+      warn("Publishing will pause until {} is back, as another origin is set aside.", origin->name);
     return restart_together({origin});
   });
 }

@@ -16,10 +16,16 @@ inline constexpr std::string_view kLacksCopies = "still lacks copies of segments
 Result<> is_healthy(const Result<NodeReport>& report);
 
 // `reports` are those of the three `origins`. The other two must be whole and able to publish together, or
-// else be held up by nothing but `spared`, while it publishes with neither.
+// else be held up by nothing but `spared`, while it publishes with neither. While one of them is set aside,
+// nothing may publish, and the other must be whole.
 Result<> can_spare_origin(const config::NodeList& origins, Reports reports, const config::NodeConfig& spared);
 
-// The same, and if it is ready it must reach both others, or it would wait for one after its start.
+// Whether one of the others is lost and set aside, and `spared` could start from the second alone.
+bool restart_pauses_publishing(const config::NodeList& origins, Reports reports,
+                               const config::NodeConfig& spared);
+
+// That, or else as can_spare_origin(), and if it is ready it must reach both others, or it would wait for one
+// after its start.
 Result<> can_restart_origin(const config::NodeList& origins, Reports reports,
                             const config::NodeConfig& spared);
 

@@ -1,5 +1,6 @@
 #include "ops/spare.h"
 
+#include "base/set_aside.h"
 #include "ops/cluster_fixture.h"
 
 namespace tidewave::ops {
@@ -21,6 +22,16 @@ class SpareOrigin : public testing::Test {
   }
   std::string without(std::size_t origin) const {
     return error_of(can_spare_origin({&nodes_[0], &nodes_[1], &nodes_[2]}, reports_, nodes_[origin]));
+  }
+  std::string restart(std::size_t origin) const {
+    return error_of(can_restart_origin({&nodes_[0], &nodes_[1], &nodes_[2]}, reports_, nodes_[origin]));
+  }
+  void lose_origin_2(bool is_set_aside) {
+    reports_[2] = fail("refused");
+    for (const std::size_t origin : {0, 1}) {
+      report(origin, {Kind::kNoContact, "origin-2"});
+      if (is_set_aside) reports_[origin]->status.figures[set_aside_figure("origin-2")] = 1;
+    }
   }
 
   std::array<config::NodeConfig, 3> nodes_{{{"origin-0"}, {"origin-1"}, {"origin-2"}}};
@@ -78,6 +89,46 @@ TEST_F(SpareOrigin, NotOneThatPublishesWithTheSecondWhileTheThirdWaitsForIt) {
   reports_[2] = fail("refused");
   reports_[1]->waiting_for = "no other origin that it reaches has joined";
   EXPECT_EQ(without(2), "no error");
+}
+
+TEST_F(SpareOrigin, BesideALostOneTheOthersMayRestartOnlyOnceItIsSetAside) {
+  lose_origin_2(/*is_set_aside=*/false);
+  EXPECT_NE(restart(0), "no error");
+  lose_origin_2(/*is_set_aside=*/true);
+  EXPECT_EQ(restart(0), "no error");
+  EXPECT_EQ(without(0), "origin-2 is set aside, so publishing needs both other origins");
+  EXPECT_EQ(without(2), "no error");
+
+  reports_[1]->status.figures["copies_missing"] = 1;
+  EXPECT_NE(restart(0), "no error");
+  EXPECT_EQ(restart(1), "no error");
+}
+
+TEST_F(SpareOrigin, ARestartWaitsForOneThatIsBeingTakenBack) {
+  lose_origin_2(/*is_set_aside=*/true);
+  reports_[1]->status.hindrances.clear();
+  EXPECT_THAT(restart(0), HasSubstr("origin-2 is set aside"));
+}
+
+TEST_F(SpareOrigin, AFailedOneBesideOneThatIsSetAsideIfTheThirdIsWhole) {
+  lose_origin_2(/*is_set_aside=*/true);
+  reports_[0] = fail("refused");
+  // It may be only the operator who does not reach it.
+  EXPECT_THAT(without(0), HasSubstr("origin-2 is set aside"));
+  reports_[1]->waiting_for = "needs origin-0";
+  EXPECT_EQ(without(0), "no error");
+  EXPECT_NE(without(1), "no error");
+  reports_[1]->status.figures["copies_missing"] = 1;
+  EXPECT_EQ(without(0), "origin-1: still lacks copies of segments");
+}
+
+TEST_F(SpareOrigin, AFailedOneDuringAReturnOnlyIfBothOthersAnswer) {
+  reports_[0] = reports_[2] = fail("refused");
+  reports_[1]->waiting_for = "needs origin-0";
+  reports_[1]->status.figures[returning_figure("origin-2")] = 1;
+  EXPECT_EQ(without(0), "origin-2: refused");
+  reports_[2] = NodeReport{.waiting_for = "is set aside"};
+  EXPECT_EQ(without(0), "no error");
 }
 
 }  // namespace

@@ -15,6 +15,7 @@ struct Settings {
   ByteSize scrub_rate{std::uint64_t{512} << 20};
   ByteSize log_history{std::uint64_t{16} << 20};
   Duration release_within = kLongestHold;
+  Duration set_aside_after = 10s;
   std::int64_t loops = 0;
   timeline::SealRule sealing;  // Not for operators.
   // Lets a backend change channels' settings over HTTP, with no file copied or reloaded. Off, as it needs a
@@ -59,6 +60,10 @@ struct Settings {
                    "A site lists a segment once it has fetched it, or is about to, and at the "
                    "latest after this long. Until then a link that has just shrunk can still lower it. Zero: "
                    "new events do not wait, and such a link stalls viewers.");
+    visit.duration(
+        "set_aside_after", set_aside_after, {0s, 24h},
+        "After this long without an origin, the other two set it aside, so that either of them can "
+        "restart. Until they have taken it back, it cannot step in for one that fails. Zero: never.");
   }
 };
 

@@ -9,38 +9,10 @@ namespace {
 using Harm = Fault::Harm;
 using Names = std::vector<std::string>;
 
-Undo all_of(std::vector<Undo> undos) {
-  return [undos = std::move(undos)] {
-    for (const Undo& undo : undos) undo();
-  };
-}
-
 Names shuffled(Stage& stage, Names names) {
   for (std::size_t left = names.size(); left > 1; --left)
     std::swap(names[left - 1], names[stage.world.below(left)]);
   return names;
-}
-
-Names peers_of(Stage& stage, const std::string& origin) {
-  Names peers = shuffled(stage, stage.tree.origins());
-  std::erase(peers, origin);
-  return peers;
-}
-
-Undo kill(Stage& stage, const std::string& victim) {
-  stage.tree.kill(victim);
-  return [&stage, victim] { stage.tree.start(victim); };
-}
-
-Undo cut_power(Stage& stage, const std::string& victim) {
-  stage.tree.cut_power(victim);
-  return [&stage, victim] { stage.tree.start(victim); };
-}
-
-Undo pause(Stage& stage, const std::string& victim) {
-  Host& host = stage.tree.host(victim);
-  host.pause();
-  return [&host] { host.resume(); };
 }
 
 Undo stutter(Stage& stage, const std::string& victim) {
@@ -56,12 +28,6 @@ Undo trickle(Stage& stage, const std::string& victim) {
   Host& host = stage.tree.host(victim);
   host.egress_bytes_per_second = 2000;
   return [&host] { host.egress_bytes_per_second = 0; };
-}
-
-Undo cut_one_way(Stage& stage, const std::string& from, const std::string& to) {
-  Link& link = stage.world.link(stage.tree.host(from), stage.tree.host(to));
-  ++link.cut;
-  return [&link] { --link.cut; };
 }
 
 // In one direction, the other, or both.
@@ -149,18 +115,6 @@ Undo run_out_of_descriptors(Stage& stage, const std::string& victim) {
   return [&disk] { disk.unreadable = disk.full = false; };
 }
 
-Undo empty_disk(Stage& stage, const std::string& victim) {
-  Undo restart = kill(stage, victim);
-  stage.tree.host(victim).disk().restore({});
-  return restart;
-}
-
-Undo old_disk(Stage& stage, const std::string& victim) {
-  Undo restart = kill(stage, victim);
-  stage.tree.host(victim).disk().restore(stage.backups[victim]);
-  return restart;
-}
-
 Undo flip_bits(Stage& stage, const std::string& victim) {
   MemoryDisk& disk = stage.tree.host(victim).disk();
   const double share = stage.world.chance(0.3) ? 1 : 0.3;
@@ -168,12 +122,6 @@ Undo flip_bits(Stage& stage, const std::string& victim) {
     if (!content.empty() && stage.world.chance(share)) disk.corrupt(path);
   }
   return [] {};
-}
-
-Undo flip_bits_while_stopped(Stage& stage, const std::string& victim) {
-  Undo restart = kill(stage, victim);
-  flip_bits(stage, victim);
-  return restart;
 }
 
 // Loses power again, within moments of coming back with an empty disk.
@@ -366,6 +314,67 @@ constexpr std::array kDisasters{
 };
 
 }  // namespace
+
+Undo all_of(std::vector<Undo> undos) {
+  return [undos = std::move(undos)] {
+    for (const Undo& undo : undos) undo();
+  };
+}
+
+Names peers_of(Stage& stage, const std::string& origin) {
+  Names peers = shuffled(stage, stage.tree.origins());
+  std::erase(peers, origin);
+  return peers;
+}
+
+Undo kill(Stage& stage, const std::string& victim) {
+  stage.tree.kill(victim);
+  return [&stage, victim] { stage.tree.start(victim); };
+}
+
+Undo cut_power(Stage& stage, const std::string& victim) {
+  stage.tree.cut_power(victim);
+  return [&stage, victim] { stage.tree.start(victim); };
+}
+
+Undo pause(Stage& stage, const std::string& victim) {
+  Host& host = stage.tree.host(victim);
+  host.pause();
+  return [&host] { host.resume(); };
+}
+
+Undo cut_one_way(Stage& stage, const std::string& from, const std::string& to) {
+  Link& link = stage.world.link(stage.tree.host(from), stage.tree.host(to));
+  ++link.cut;
+  return [&link] { --link.cut; };
+}
+
+Undo empty_disk(Stage& stage, const std::string& victim) {
+  Undo restart = kill(stage, victim);
+  stage.tree.host(victim).disk().restore({});
+  return restart;
+}
+
+Undo old_disk(Stage& stage, const std::string& victim) {
+  Undo restart = kill(stage, victim);
+  stage.tree.host(victim).disk().restore(stage.backups[victim]);
+  return restart;
+}
+
+Undo flip_bits_while_stopped(Stage& stage, const std::string& victim) {
+  Undo restart = kill(stage, victim);
+  flip_bits(stage, victim);
+  return restart;
+}
+
+Undo cut_from_all(Stage& stage, const std::string& victim) {
+  std::vector<Undo> undos;
+  for (const std::string& other : stage.tree.nodes()) {
+    if (other != victim)
+      undos.insert(undos.end(), {cut_one_way(stage, victim, other), cut_one_way(stage, other, victim)});
+  }
+  return all_of(std::move(undos));
+}
 
 std::span<const Fault> origin_faults() {
   return kOriginFaults;

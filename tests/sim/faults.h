@@ -4,6 +4,7 @@
 #include <functional>
 #include <span>
 #include <string_view>
+#include <vector>
 
 #include "sim/judge.h"
 #include "sim/tree.h"
@@ -17,6 +18,9 @@ struct Stage {
   Judge& judge;
   // Each origin's disk as it was some time ago.
   std::map<std::string, MemoryDisk::Image> backups;
+  // How often faults have met an origin that was set aside, and have seen another start without it.
+  std::uint64_t set_aside = 0;
+  std::uint64_t lone_starts = 0;
 };
 
 using Undo = std::function<void()>;
@@ -42,5 +46,18 @@ std::span<const Fault> edge_faults();
 std::span<const Fault> disasters();
 // The victim is the origin that leads.
 const Fault& slow_leader();
+
+// Parts of faults.
+Undo all_of(std::vector<Undo> undos);
+// In random order.
+std::vector<std::string> peers_of(Stage& stage, const std::string& origin);
+Undo kill(Stage& stage, const std::string& victim);
+Undo cut_power(Stage& stage, const std::string& victim);
+Undo pause(Stage& stage, const std::string& victim);
+Undo cut_one_way(Stage& stage, const std::string& from, const std::string& to);
+Undo cut_from_all(Stage& stage, const std::string& victim);
+Undo empty_disk(Stage& stage, const std::string& victim);
+Undo old_disk(Stage& stage, const std::string& victim);
+Undo flip_bits_while_stopped(Stage& stage, const std::string& victim);
 
 }  // namespace tidewave::sim

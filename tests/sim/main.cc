@@ -22,6 +22,7 @@ struct Options {
   bool sent_to_all = false;
   bool archive = false;
   bool frozen = false;
+  bool set_aside = false;
   std::string expect;
 };
 
@@ -42,11 +43,13 @@ Totals play_all(const Options& options) {
           options.pool ? tidewave::sim::play_pool(options.first + index, options.verbose)
                        : tidewave::sim::play_match(options.first + index, options.verbose,
                                                    {!options.unnamed, options.abrupt, options.archive,
-                                                    options.frozen, options.sent_to_all});
+                                                    options.frozen, options.sent_to_all, options.set_aside});
       const std::lock_guard lock(mutex);
       totals.sum.faults += outcome.faults;
       totals.sum.segments += outcome.segments;
       totals.sum.seconds += outcome.seconds;
+      totals.sum.set_aside += outcome.set_aside;
+      totals.sum.lone_starts += outcome.lone_starts;
       ++(outcome.violation.empty() ? totals.passed : totals.failed);
       if (outcome.violation.empty()) continue;
       fmt::print("seed {}: {}\n", options.first + index, outcome.violation);
@@ -95,6 +98,10 @@ int main(int argc, char** argv) try {
   // one origin. Off, as copies that are sent at once then go untested. CI gives it in a run of its own. See
   // journal/origin-loop.md.
   app.add_flag("--sent-to-all", options.sent_to_all, "Every packager says that it sends to all origins");
+  // Tests setting aside, which few faults last long enough for. Off, as it crowds out the origins' other
+  // faults. CI gives it in a run of its own. See journal/set-aside.md.
+  app.add_flag("--set-aside", options.set_aside,
+               "Origins are lost and soon set aside, and the others restart");
   app.add_option("--expect", options.expect,
                  "For planted bugs: succeed at the first violation of this kind (a|b)");
   CLI11_PARSE(app, argc, argv);
@@ -107,6 +114,9 @@ int main(int argc, char** argv) try {
   }
   fmt::print("{} faults and {} segments in {:.1f} simulated hours\n", totals.sum.faults, totals.sum.segments,
              totals.sum.seconds / 3600);
+  if (options.set_aside)
+    fmt::print("{} faults with an origin set aside, and {} starts from one peer\n", totals.sum.set_aside,
+               totals.sum.lone_starts);
   if (totals.failed > 0) fmt::print("Replay a seed with: {} --verbose --seed N\n", argv[0]);
   fmt::print("simulation: {} passed, {} failed\n", totals.passed, totals.failed);
   return totals.failed == 0 ? 0 : 1;

@@ -10,7 +10,9 @@ struct Outcome {
   std::string violation;  // "<kind>: <details>". Empty if every promise held.
   std::uint64_t faults = 0;
   std::uint64_t segments = 0;
-  double seconds = 0;  // Simulated.
+  double seconds = 0;           // Simulated.
+  std::uint64_t set_aside = 0;  // As in Stage.
+  std::uint64_t lone_starts = 0;
 };
 
 struct Habits {
@@ -19,6 +21,7 @@ struct Habits {
   bool is_long = false;           // Enough for its start to be sealed into pages.
   bool pauses_stop_clocks = false;
   bool says_sent_to_all = false;  // Whether or not that is so.
+  bool loses_origins = false;     // And sets them aside soon.
 };
 
 // If `verbose`, tells the story of the run on standard error.

@@ -100,7 +100,15 @@ Findings::Findings(const Run& run, const Records& records)
   judged.library_stalls += never_excused;
   for (const Delivery& delivery : deliveries) {
     if (excused(delivery.due)) continue;
-    longest_publishing = std::max(longest_publishing, delivery.publishing);
+    const auto meets = [&](const Step& step) {
+      return step.restarts_second_origin && delivery.due < step.period.from + kSecondRestartPause &&
+             delivery.publishing >= step.period.from - delivery.due;
+    };
+    if (std::ranges::any_of(run.scenario.steps, meets)) {
+      publishing_at_second_restart = std::max(publishing_at_second_restart.value_or(0s), delivery.publishing);
+    } else {
+      longest_publishing = std::max(longest_publishing, delivery.publishing);
+    }
     judged_publish_delay.merge(delivery.delay);
   }
   for (const RunnerRecord& runner : records.runners) {

@@ -27,6 +27,8 @@ struct FetchSummary {
   double mean = 0;
 };
 
+inline constexpr Duration kSecondRestartPause = 2s;
+
 struct Findings {
   Findings(const Run& run, const Records& records);
 
@@ -42,6 +44,8 @@ struct Findings {
   std::vector<Delivery> deliveries;
   Duration longest_publishing{};  // Of those that are not excused, as are the next.
   audience::Histogram judged_publish_delay;
+  // Of those that met the restart of a second origin, which the first figure leaves out.
+  std::optional<Duration> publishing_at_second_restart;
 
   FetchSummary fetches;
   FetchSummary healthy_fetches;

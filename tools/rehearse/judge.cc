@@ -265,6 +265,10 @@ std::vector<Check> guards(const Findings& findings, const std::vector<StepReport
          "0 stalls"});
   }
   all.push_back(publishing(findings));
+  if (const auto pause = findings.publishing_at_second_restart) {
+    all.push_back({"Upload while a second origin restarts", held_if(*pause < kSecondRestartPause),
+                   "at most " + text_of(*pause), "under 2 s"});
+  }
   all.push_back(origin_fetches(findings));
   if (const auto repair = findings.longest_repair; repair && findings.run.software == Software::kTidewave) {
     all.push_back({"A returned origin has full copies", held_if(*repair <= kRepairWithin),

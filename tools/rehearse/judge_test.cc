@@ -61,6 +61,21 @@ TEST_F(Judge, PassesAFlawlessRun) {
   EXPECT_THAT(missed_guards(), IsEmpty());
 }
 
+TEST_F(Judge, GivesTwoSecondsOnlyToAnUploadThatMeetsASecondOriginsRestart) {
+  Step& step = run_.scenario.steps.front();
+  step.restarts_second_origin = true;
+  const auto missed = [&](Duration restart, Duration acknowledged) {
+    step.period.from = restart;
+    records_.packager->publications = {{0, kNumber, acknowledged, acknowledged}};
+    return missed_guards();
+  };
+  EXPECT_THAT(missed(31s, 33'900ms), IsEmpty());
+  EXPECT_THAT(missed(33s, 33'900ms), IsEmpty());
+  EXPECT_THAT(missed(31s, 34'100ms), ElementsAre("Upload while a second origin restarts"));
+  EXPECT_THAT(missed(29s, 33'900ms), ElementsAre("Upload to acknowledgement"));
+  EXPECT_THAT(missed(34s, 33'900ms), ElementsAre("Upload to acknowledgement"));
+}
+
 TEST_F(Judge, GivesNoVerdictOnAPromiseThatNothingTested) {
   records_.packager->sweep.intact = 0;
   EXPECT_EQ(report().promises[1].state, Check::State::kUnjudged);

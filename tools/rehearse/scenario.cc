@@ -28,6 +28,8 @@ void shrink(Scenario& scenario, Size& size) {
     compress_time(scenario, to_seconds(kSmallLength) / to_seconds(scenario.length));
   }
   for (Step& step : scenario.steps) step.share = step.small_share > 0 ? step.small_share : step.share;
+  if (!scenario.small_set_aside_after.empty())
+    scenario.settings[config::Role::kOrigin]["set_aside_after"] = scenario.small_set_aside_after;
   scenario.sites = std::min(scenario.sites, std::max(2, scenario.regions));
   scenario.side_channels = std::min(scenario.side_channels, scenario.small_side_channels);
   if (size.shields == 0) size.shields = std::min(scenario.shields, std::max(4, 2 * scenario.regions));

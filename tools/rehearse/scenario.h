@@ -84,6 +84,8 @@ struct Step {
   // It lets a scenario try more faults than the promises cover, and has no gain to measure. Off, as it
   // excuses missed deadlines. Set it only for such a step. See journal/rehearsal.md.
   bool beyond_promises = false;
+  // It restarts an origin while another is set aside, which has a guard of its own.
+  bool restarts_second_origin = false;
 
   // Each action reads those of the following that it needs.
   Target with;  // The other end of the links. kNone: every node.
@@ -130,7 +132,8 @@ struct Scenario {
   // Makes the viewers use HTTPS, as real ones do. Off, as it takes over three times the processor for each
   // full-size viewer (docs/performance.md). Set it to size a fleet. See journal/tls-records.md.
   bool tls = false;
-  int edge_descriptors = 0;  // 0: as many as the machine allows.
+  int edge_descriptors = 0;           // 0: as many as the machine allows.
+  std::string small_set_aside_after;  // That setting in its small form, where faults are shorter.
   std::map<config::Role, config::Values> settings;
   config::Values channel_settings;
   config::Values match_settings;  // For that channel alone.

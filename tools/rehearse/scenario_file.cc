@@ -30,6 +30,7 @@ void read_fleet(TableReader table, Scenario& scenario) {
   scenario.routers = table.number("routers", {0, 1000}, scenario.routers);
   scenario.tls = table.flag("tls", scenario.tls);
   scenario.edge_descriptors = table.number("edge_descriptors", {0, 10'000'000}, scenario.edge_descriptors);
+  scenario.small_set_aside_after = table.text("small_set_aside_after", scenario.small_set_aside_after);
   for (const config::Role role : config::kRoles) {
     read_settings(table.table(to_string(role)), config::role_schema(role), scenario.settings[role]);
   }

@@ -93,6 +93,7 @@ void read_details(TableReader& table, Step& step) {
     case Action::kKill:
       step.disk = read_choice<DiskState>(table, "disk", {"kept", "empty", "old", "flipped"});
       if (step.disk == DiskState::kOld) step.amount = table.duration("age", kTimeRange, 20s);
+      step.restarts_second_origin = table.flag("second_origin", false);
       break;
     case Action::kFlap:
       step.amount = table.duration("every", {200ms, 1h}, 3s);

@@ -27,6 +27,7 @@ Result<Checkpoint> last_checkpoint(std::string_view journal, const JournalHeader
 Result<LogEntry> CommittedLog::append(const Bytes& entry) {
   auto decoded = codec::decode<LogEntry>(entry.view());
   if (!decoded) return decoded;
+  if (decoded->seats && decoded->seats->aside >= kOrigins) return fail("it sets an unknown origin aside");
   if (decoded->patch) {
     auto patched = decoded->patch->apply_to(ledger_, snapshot().view());
     if (!patched) return fail(patched.error());
@@ -37,6 +38,7 @@ Result<LogEntry> CommittedLog::append(const Bytes& entry) {
     as_read_ = {};
   }
   term_history_.add(position(), decoded->leader);
+  if (decoded->seats) seats_ = decoded->seats;
   history_.push_back({entry, state().clock()});
   history_size_ += entry.size();
   while (history_.size() > 1 && !keeps_oldest()) {
@@ -58,11 +60,13 @@ bool CommittedLog::keeps_oldest() const {
 }
 
 Result<CommittedLog::Loaded> CommittedLog::load(const JournalContent& journal) {
+  if (journal.seats && journal.seats->aside >= kOrigins) return fail("it sets an unknown origin aside");
   auto ledger = ingest::Ledger::from_snapshot(journal.snapshot.view());
   if (!ledger) return fail(ledger.error());
   ledger_ = std::move(*ledger);
   as_read_ = journal.snapshot;
   term_history_ = journal.term_history;
+  seats_ = journal.seats;
   history_.clear();
   history_size_ = 0;
   for (const Bytes& entry : journal.committed) {
@@ -94,6 +98,11 @@ Result<Bytes> compacted(std::string_view journal, const JournalHeader& header) {
   return last_checkpoint(journal, header).map([&](const Checkpoint& checkpoint) {
     return Bytes(encode_journal(header, checkpoint));
   });
+}
+
+bool may_change_seats(std::string_view entry) {
+  const auto decoded = codec::decode<LogEntry>(entry);
+  return !decoded || decoded->seats;
 }
 
 Result<Digest> chain_after(std::string_view entry) {

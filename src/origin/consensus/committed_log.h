@@ -21,6 +21,7 @@ class CommittedLog {
   const ingest::Ledger& ledger() const { return ledger_; }
   const timeline::State& state() const { return ledger_.state(); }
   const TermHistory& term_history() const { return term_history_; }
+  Seats seats() const { return seats_.value_or(Seats{}); }
   std::uint64_t history_limit() const { return history_limit_; }
   Position position() const { return state().position(); }
 
@@ -30,7 +31,9 @@ class CommittedLog {
   // snapshot cannot be read.
   enum class Loaded { kAll, kUpToOneOutOfPlace, kUpToOneUnreadable };
   Result<Loaded> load(const JournalContent& journal);
-  Checkpoint checkpoint(const HardState& hard_state) const { return {snapshot(), hard_state, term_history_}; }
+  Checkpoint checkpoint(const HardState& hard_state) const {
+    return {snapshot(), hard_state, term_history_, seats_};
+  }
 
   // What others still lack. The history keeps that beyond its limits, within reason.
   struct Needs {
@@ -57,6 +60,7 @@ class CommittedLog {
   Bytes as_read_;  // Its snapshot, until it changes. A patch needs these bytes, and releases encode
                    // differently.
   TermHistory term_history_;
+  std::optional<Seats> seats_;
   std::deque<Past> history_;
   std::uint64_t history_size_ = 0;
   std::uint64_t history_limit_;
@@ -68,5 +72,7 @@ Result<Bytes> compacted(std::string_view journal, const JournalHeader& header);
 
 // What State::chain() will be after an encoded LogEntry.
 Result<Digest> chain_after(std::string_view entry);
+// Whether an encoded LogEntry changes the seats, or cannot be read.
+bool may_change_seats(std::string_view entry);
 
 }  // namespace tidewave::origin

@@ -16,7 +16,8 @@ std::optional<std::size_t> Election::leader() const {
   if (paxos_.owns_ballot()) return peers_.self();
   const Incarnation owner = paxos_.mine().hard_state.vote.promised.owner;
   for (const std::size_t peer : peers_.others()) {
-    if (peers_.incarnation(peer) == owner && peers_.contact(peer)) return peer;
+    if (peers_.incarnation(peer) == owner && peers_.contact(peer) && paxos_.seats().aside != peer)
+      return peer;
   }
   return std::nullopt;
 }
@@ -25,7 +26,8 @@ bool Election::leaderless() const {
   const auto steady = [&](std::size_t peer) { return peers_.contact(peer) >= kSteadyContact; };
   const auto lead = leader();
   const auto would_do_better = [&](std::size_t peer) {
-    return steady(peer) && (!lead || peers_.round_trip(*lead) > peers_.round_trip(peer) + kMuchSlower);
+    return steady(peer) && paxos_.seats().aside != peer &&
+           (!lead || peers_.round_trip(*lead) > peers_.round_trip(peer) + kMuchSlower);
   };
   return paxos_.voting() && !paxos_.owns_ballot() && std::ranges::any_of(peers_.others(), would_do_better);
 }
@@ -37,7 +39,8 @@ bool Election::should_campaign() const {
     return complaints_[peer] && theirs && peers_.contact(peer) && theirs->committed <= mine.committed &&
            theirs->hard_state.vote.promised == mine.hard_state.vote.promised;
   };
-  return paxos_.voting() && !paxos_.owns_ballot() && std::ranges::any_of(peers_.others(), complains);
+  return paxos_.voting() && !paxos_.owns_ballot() && paxos_.seats().aside != peers_.self() &&
+         std::ranges::any_of(peers_.others(), complains);
 }
 
 }  // namespace tidewave::origin

@@ -16,7 +16,7 @@ class Election {
  public:
   Election(const Paxos& paxos, const Peers& peers) : paxos_(paxos), peers_(peers) {}
 
-  // The owner of the promised ballot, if it is this origin or in contact.
+  // The owner of the promised ballot, if it is this origin, or in contact and not set aside.
   std::optional<std::size_t> leader() const;
   // What to tell the peers as Message::leaderless.
   bool leaderless() const;

@@ -53,8 +53,9 @@ struct LogEntry {
       uploaded;                      // By its facts, so that each origin can look for its copies at once.
   Incarnation leader = 0;            // Zero in entries that were stored before 0.2.0.
   std::optional<LedgerPatch> patch;  // In place of the record.
+  std::optional<Seats> seats;        // If it changes them. From kLevelOfSettingAside on.
 
-  TIDEWAVE_TAGS(LogEntry, (1, record), (2, receipts), (3, uploaded), (4, leader), (5, patch));
+  TIDEWAVE_TAGS(LogEntry, (1, record), (2, receipts), (3, uploaded), (4, leader), (5, patch), (6, seats));
 };
 
 // Names one message. The time is its sender's own, and only its sender compares it with a clock.

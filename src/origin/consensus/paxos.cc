@@ -4,22 +4,25 @@
 #include <cassert>
 
 namespace tidewave::origin {
-namespace {
 
 template <class Predicate>
-bool quorum(const PeerStates& peer_states, Predicate holds) {
-  const auto counts = [&](const std::optional<PeerState>& peer_state) {
-    return peer_state && peer_state->phase == Phase::kVoting && holds(*peer_state);
-  };
-  return static_cast<std::size_t>(std::ranges::count_if(peer_states, counts)) >= kQuorum;
+bool Paxos::quorum(Predicate holds) const {
+  std::size_t count = 0;
+  for (std::size_t origin = 0; origin < kOrigins; ++origin) {
+    const auto& peer_state = peer_states_[origin];
+    if (!peer_state || peer_state->phase != Phase::kVoting) continue;
+    if (!seats_.are_held_by(self_, origin)) continue;
+    // An older state may be of a process whose successor has joined without this origin's knowledge.
+    if (peer_state->committed < seats_.since) continue;
+    if (holds(*peer_state)) ++count;
+  }
+  return count >= kQuorum;
 }
 
-}  // namespace
-
-Paxos::Paxos(std::size_t self, Incarnation incarnation, PeerState stored)
+Paxos::Paxos(std::size_t self, Incarnation incarnation, PeerState stored, const Seats& seats)
     : self_(self), incarnation_(incarnation) {
   peer_states_[self] = std::move(stored);
-  learn(mine().committed);
+  learn(mine().committed, seats);
 }
 
 Position Paxos::accepted_position() const {
@@ -44,8 +47,9 @@ void Paxos::hear(std::size_t peer, PeerState peer_state) {
   follow_peers();
 }
 
-void Paxos::learn(Position position) {
+void Paxos::learn(Position position, const Seats& seats) {
   assert(position >= mine().committed);
+  seats_ = seats;
   own().committed = position;
   if (mine().hard_state.vote.accepted <= position) own().hard_state.proposal = {};
   follow_peers();
@@ -61,7 +65,7 @@ std::optional<Bytes> Paxos::chosen() const {
     const Vote wanted{.promised = ballot, .accepted_in = ballot, .accepted = mine().committed + 1};
     const auto agrees = [&](const PeerState& peer_state) { return peer_state.synced == wanted; };
     // Every ballot after the one that chose an entry proposes the same entry.
-    if (best->vote.accepted_in >= ballot && quorum(peer_states_, agrees)) return best->proposal;
+    if (best->vote.accepted_in >= ballot && quorum(agrees)) return best->proposal;
   }
   return std::nullopt;
 }
@@ -137,10 +141,17 @@ bool Paxos::has_caught_up() const {
   return mine().committed >= first_heard_ || std::ranges::all_of(peer_states_, is_level);
 }
 
+bool Paxos::is_level_with(std::size_t peer) const {
+  const auto& theirs = peer_states_[peer];
+  return theirs && theirs->phase == Phase::kVoting && theirs->committed <= mine().committed &&
+         std::max(theirs->committed, theirs->hard_state.vote.accepted) >= mine().committed &&
+         knows_proposal_of(*theirs);
+}
+
 // An origin accepts only the entry after its committed ones, so one that is not ahead holds no later
 // proposal.
 bool Paxos::promised_by_quorum() const {
-  return quorum(peer_states_, [&](const PeerState& peer_state) {
+  return quorum([&](const PeerState& peer_state) {
     return peer_state.synced.promised == mine().hard_state.vote.promised &&
            peer_state.committed <= mine().committed && knows_proposal_of(peer_state);
   });

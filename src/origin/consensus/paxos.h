@@ -7,6 +7,12 @@
 // Invariant: a position has one chosen entry, which two origins have synced in one ballot. It assumes that
 // an origin joins only as may_rejoin() allows, and that a peer's state never goes back to an earlier one.
 //
+// An entry can set one origin aside. Each later one is then on both others, so either can start from the
+// other alone, whatever its disk holds. Three rules make that safe (journal/set-aside.md):
+//   1. An origin that is set aside has no part in any quorum: it is not counted, and counts none.
+//   2. One peer is enough to start from only while no entry that changes the seats is under way.
+//   3. A peer's state counts only if that peer had committed the last such entry.
+//
 // Does no I/O and reads no clock.
 #pragma once
 
@@ -22,10 +28,12 @@ using PeerStates = std::array<std::optional<PeerState>, kOrigins>;
 class Paxos {
  public:
   // `stored` is what the disk held, and does not vote yet.
-  Paxos(std::size_t self, Incarnation incarnation, PeerState stored);
+  Paxos(std::size_t self, Incarnation incarnation, PeerState stored, const Seats& seats = {});
 
+  std::size_t self() const { return self_; }
   const PeerState& mine() const { return *peer_states_[self_]; }
   const PeerStates& peer_states() const { return peer_states_; }
+  const Seats& seats() const { return seats_; }
   bool voting() const { return mine().phase == Phase::kVoting; }
   // The highest position that this origin has accepted an entry for, or knows to be committed.
   Position accepted_position() const;
@@ -33,14 +41,16 @@ class Paxos {
   void hear(std::size_t peer, PeerState peer_state);
   // The peer has restarted, so its old state no longer binds it.
   void forget(std::size_t peer) { peer_states_[peer].reset(); }
-  // The caller has applied the entries up to `position`.
-  void learn(Position position);
+  // The caller has applied the entries up to `position`, which leave these seats.
+  void learn(Position position, const Seats& seats = {});
   // Whoever holds the next position's entry of the highest ballot, or null.
   const HardState* best_proposal() const;
   // Whether this origin has every entry that an earlier run of it can have helped to choose, as far as the
   // peers heard so far tell. Busy peers may stay ahead of it for ever, with entries that it has had no part
   // in.
   bool has_caught_up() const;
+  // Whether the peer votes, and this origin has just what it has, but for an entry that it has only accepted.
+  bool is_level_with(std::size_t peer) const;
   // The next entry, once it is chosen.
   std::optional<Bytes> chosen() const;
 
@@ -61,6 +71,8 @@ class Paxos {
   Ballot highest_promise() const;
   // Whether this origin has that peer's accepted entry, or one that outranks it, or no need for either.
   bool knows_proposal_of(const PeerState& peer_state) const;
+  template <class Predicate>
+  bool quorum(Predicate holds) const;
   bool promised_by_quorum() const;
   void accept(Ballot ballot, Bytes entry);
   void follow_peers();
@@ -68,6 +80,7 @@ class Paxos {
   std::size_t self_;
   Incarnation incarnation_;
   PeerStates peer_states_;
+  Seats seats_;
   Position first_heard_ = 0;  // The highest that a peer had accepted when it was first heard.
 };
 

@@ -81,6 +81,10 @@ Bytes Proposer::renaming_entry(bool is_provisional, Instant now, WallTime wall_t
   return without_changes({.names_history = true, .is_provisional = is_provisional}, now, wall_time);
 }
 
+Bytes Proposer::seating_entry(const Seats& seats, Instant now, WallTime wall_time) {
+  return entry_of(ingest::empty_record(ledger_, clock(now), wall_time), now, wall_time, seats);
+}
+
 Bytes Proposer::final_name_entry(timeline::HistoryId name, Instant now, WallTime wall_time) {
   return without_changes({.final_name = name}, now, wall_time);
 }
@@ -93,8 +97,9 @@ Bytes Proposer::without_changes(timeline::TimelineEntry naming, Instant now, Wal
   return entry_of({.entry = codec::encode(naming)}, now, wall_time);
 }
 
-Bytes Proposer::entry_of(ingest::Record record, Instant now, WallTime wall_time) {
-  LogEntry entry{.record = std::move(record), .leader = self_};
+Bytes Proposer::entry_of(ingest::Record record, Instant now, WallTime wall_time,
+                         const std::optional<Seats>& seats) {
+  LogEntry entry{.record = std::move(record), .leader = self_, .seats = seats};
   entry.record.clocks = upload_clock_.note(clock(now), now, wall_time);
   made_ = Made{entry.record.entry, now};
   return Bytes(codec::encode(entry));

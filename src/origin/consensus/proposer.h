@@ -46,6 +46,8 @@ class Proposer {
                                   bool forced, Instant now, WallTime wall_time);
   // One that changes nothing but the history's name, which ends all sessions.
   Bytes renaming_entry(bool is_provisional, Instant now, WallTime wall_time);
+  // One that changes nothing but the seats.
+  Bytes seating_entry(const Seats& seats, Instant now, WallTime wall_time);
   // One that follows a provisional renaming, and confirms it or takes it back.
   Bytes final_name_entry(timeline::HistoryId name, Instant now, WallTime wall_time);
 
@@ -70,7 +72,8 @@ class Proposer {
 
  private:
   Bytes without_changes(timeline::TimelineEntry naming, Instant now, WallTime wall_time);
-  Bytes entry_of(ingest::Record record, Instant now, WallTime wall_time);
+  Bytes entry_of(ingest::Record record, Instant now, WallTime wall_time,
+                 const std::optional<Seats>& seats = {});
 
   struct Made {
     std::string entry;  // The timeline's.

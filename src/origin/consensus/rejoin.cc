@@ -19,9 +19,22 @@ tl::unexpected<JoinDelay> delay_join(std::string reason, std::optional<Hindrance
   return tl::unexpected(JoinDelay{std::move(reason), std::move(hindrance)});
 }
 
+// The origin from which this one can start alone, as it has had a part in every entry since the third was set
+// aside.
+std::optional<std::size_t> sole_partner(const Paxos& paxos, const StartUp& start_up) {
+  const auto aside = paxos.seats().aside;
+  if (!aside || aside == paxos.self() || paxos.peer_states()[*aside]) return std::nullopt;
+  // The partner may not know that the entry was chosen, and that others have followed without it.
+  if (start_up.seats_may_change) return std::nullopt;
+  const std::size_t partner = kOrigins - paxos.self() - *aside;
+  const auto& theirs = paxos.peer_states()[partner];
+  return theirs && theirs->phase == Phase::kVoting ? std::optional(partner) : std::nullopt;
+}
+
 }  // namespace
 
 tl::expected<void, JoinDelay> may_rejoin(const Paxos& paxos, const StartUp& start_up) {
+  const std::optional<std::size_t> partner = sole_partner(paxos, start_up);
   std::vector<std::string_view> silent;
   std::vector<std::string_view> blank;
   std::size_t voting = 0;
@@ -29,7 +42,7 @@ tl::expected<void, JoinDelay> may_rejoin(const Paxos& paxos, const StartUp& star
   for (std::size_t origin = 0; origin < kOrigins; ++origin) {
     const auto& peer_state = paxos.peer_states()[origin];
     if (!peer_state) {
-      silent.push_back(start_up.names[origin]);
+      if (!partner) silent.push_back(start_up.names[origin]);
       continue;
     }
     if (peer_state->phase == Phase::kBlank) blank.push_back(start_up.names[origin]);
@@ -37,7 +50,7 @@ tl::expected<void, JoinDelay> may_rejoin(const Paxos& paxos, const StartUp& star
     any_history = any_history || peer_state->committed > 0;
   }
   // It may take no entries until it has heard both, so a silent one is what it waits for.
-  const bool has_caught_up = paxos.has_caught_up();
+  const bool has_caught_up = partner ? paxos.is_level_with(*partner) : paxos.has_caught_up();
   if (!has_caught_up && silent.empty()) return delay_join("catching up with another origin");
   // A shield that has crashed looks like one that was stopped, so its word stands unless a restore gave the
   // entries up.

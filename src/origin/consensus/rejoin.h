@@ -1,5 +1,6 @@
 // Decides when a starting origin may vote and answer refreshes. Its disk may be an old copy that lacks
-// entries which it once acknowledged, and which only one of its peers then has. So it waits for both.
+// entries which it once acknowledged, and which only one of its peers then has. So it waits for both,
+// unless one is set aside.
 #pragma once
 
 #include <optional>
@@ -17,6 +18,7 @@ struct StartUp {
   Duration shields_silent_for{};  // Since such a shield last said so.
   bool has_heard_all_shields{};
   std::array<std::string_view, kOrigins> names;
+  bool seats_may_change{};  // By Paxos::best_proposal().
 };
 
 // What a starting origin is waiting for.

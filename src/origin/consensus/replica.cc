@@ -5,6 +5,7 @@
 
 #include "base/codec.h"
 #include "base/log.h"
+#include "base/set_aside.h"
 
 namespace tidewave::origin {
 namespace {
@@ -16,6 +17,9 @@ const metrics::CounterDef kSnapshots{
     "tidewave_origin_snapshots_installed_total",
     "Times that this origin was so far behind that it copied a peer's ledger."};
 const metrics::GaugeDef kPosition{"tidewave_origin_position", "The last entry known here to be committed."};
+const metrics::GaugeDef kSetAside{
+    "tidewave_origin_set_aside",
+    "1 while a lost origin is set aside, so that publishing needs both others and either can restart."};
 
 constexpr Duration kLazyStore = 1s;  // For what no vote depends on, and after a failure.
 constexpr Duration kJournalScrub = 10s;
@@ -33,9 +37,12 @@ Replica::Replica(const Context& context, const std::optional<HardState>& stored)
       campaigns_(context.registry.counter(kCampaigns)),
       snapshots_(context.registry.counter(kSnapshots)),
       position_(context.registry.gauge(kPosition)),
+      set_aside_(context.registry.gauge(kSetAside)),
       peers_(scheduler_, context.transport, context.fleet, context.self, *this),
       paxos_(context.self, peers_.incarnation(context.self),
-             {stored ? Phase::kStarting : Phase::kBlank, log_.position(), stored.value_or(HardState{})}),
+             {stored ? Phase::kStarting : Phase::kBlank, log_.position(), stored.value_or(HardState{})},
+             log_.seats()),
+      seat_keeper_(paxos_, peers_, context.set_aside_after),
       submissions_(scheduler_),
       sender_({scheduler_, context.transport, peers_, paxos_, election_, log_, submissions_}),
       upload_clock_(log_.ledger(), context.self, scheduler_.now(), scheduler_.wall_time()),
@@ -90,20 +97,27 @@ Result<> Replica::in_touch() const {
     if (snapshot_fetch_.active() || std::ranges::any_of(peers_.others(), lags))
       return fail("catching up with another origin");
     if (!peers_.any_contact()) return fail("has no contact with another origin");
-    const auto votes = [this](std::size_t peer) { return votes_within_reach(peer); };
+    const auto aside = log_.seats().aside;
+    if (aside == peers_.self()) return fail("is set aside, until both other origins take it back");
+    if (aside && !seat_keeper_.is_partner(peers_.third(*aside))) {
+      return fail("needs {0}, as {1} is set aside: start {0}, or mend the link",
+                  peers_.member(peers_.third(*aside)).name, peers_.member(*aside).name);
+    }
+    const auto votes = [this](std::size_t peer) { return seat_keeper_.is_partner(peer); };
     if (std::ranges::none_of(peers_.others(), votes))
       return fail("no other origin that it reaches has joined");
     const auto is_current = [this](std::size_t peer) {
-      return votes_within_reach(peer) && peers_.is_current(peer);
+      return seat_keeper_.is_partner(peer) && peers_.is_current(peer);
     };
     if (std::ranges::none_of(peers_.others(), is_current)) return fail("catching up with another origin");
     return can_vote();
   });
 }
 
-bool Replica::votes_within_reach(std::size_t peer) const {
-  const auto& theirs = paxos_.peer_states()[peer];
-  return peers_.contact(peer) && theirs && theirs->phase == Phase::kVoting;
+// Looks only while an origin is set aside, as an entry can be large.
+bool Replica::seats_may_change() const {
+  const HardState* best = paxos_.best_proposal();
+  return log_.seats().aside && best != nullptr && may_change_seats(best->proposal.view());
 }
 
 // To lag for a moment is normal, but not when contact has only just come back.
@@ -125,8 +139,9 @@ Duration Replica::commit_time(bool usual) const {
     const Heard& heard = heard_[peer];
     const bool may_queue = load_.is_busy() || heard.is_busy;
     ways[peer] = usual && !may_queue ? peers_.usual_round_trip(peer) : peers_.least_round_trip(peer);
-    votes[peer] =
-        votes_within_reach(peer) ? ways[peer] + (usual ? heard.usual_sync_time : heard.sync_time) : kHungDisk;
+    votes[peer] = seat_keeper_.is_partner(peer)
+                      ? ways[peer] + (usual ? heard.usual_sync_time : heard.sync_time)
+                      : kHungDisk;
   }
   std::ranges::sort(votes);
   if (votes[kQuorum - 1] >= kHungDisk) return {};
@@ -167,6 +182,7 @@ void Replica::add_status(NodeStatus& status) const {
                          name));
     }
   }
+  add_seats(status);
   if (const auto& failure = snapshot_fetch_.failure())
     report(Severity::kWarning, fmt::format("could not copy a peer's journal: {}", failure->message));
   if (const auto votes = can_vote(); !votes) {
@@ -176,6 +192,19 @@ void Replica::add_status(NodeStatus& status) const {
   if (paxos_.voting()) return;
   if (const auto may_join = caught_up(); !may_join && may_join.error().hindrance)
     status.hindrances.push_back(*may_join.error().hindrance);
+}
+
+void Replica::add_seats(NodeStatus& status) const {
+  const auto aside = log_.seats().aside;
+  if (!aside || aside == peers_.self() || !paxos_.voting()) return;
+  const std::string& name = peers_.member(*aside).name;
+  status.figures[seats_may_change() ? returning_figure(name) : set_aside_figure(name)] = 1;
+  status.problems.push_back(
+      {Problem::Severity::kWarning,
+       fmt::format(
+           "{} is set aside until it returns, so publishing needs both other origins, and pauses while "
+           "one restarts",
+           name)});
 }
 
 Message Replica::compose(std::size_t peer) {
@@ -241,8 +270,9 @@ void Replica::deliver(std::size_t peer, Message message) {
     heard.goal = message.peer_state.committed;
     heard.goal_since = now;
   }
-  const bool is_partner =
-      peers_.contact(peer) && paxos_.voting() && message.peer_state.phase == Phase::kVoting;
+  const bool is_partner = peers_.contact(peer) && paxos_.voting() &&
+                          message.peer_state.phase == Phase::kVoting &&
+                          log_.seats().are_held_by(peers_.self(), peer);
   if (is_partner) proposer_.in_touch(now);
   if (!heard.forked && message.peer_state.committed == log_.position())
     proposer_.hear_clock_gain(message.clock_gain, now);
@@ -348,7 +378,7 @@ void Replica::install_snapshot(std::string_view journal) {
   log::info("caught up from a snapshot", {{"position", log_.position()}});
   snapshots_.Increment();
   jumped_at_ = scheduler_.now();
-  paxos_.learn(log_.position());
+  paxos_.learn(log_.position(), log_.seats());
   proposer_.jumped(scheduler_.now());
   submissions_.give_up();
   observer_.jumped();
@@ -371,7 +401,12 @@ Result<> Replica::commit(const Bytes& entry) {
   log_.keep(needs());
   const auto applied = log_.append(entry);
   if (!applied) return fail(applied.error());
-  paxos_.learn(log_.position());
+  paxos_.learn(log_.position(), log_.seats());
+  if (applied->seats && paxos_.voting()) {
+    const auto aside = applied->seats->aside;
+    aside ? log::warn("an origin is set aside", {{"origin", peers_.member(*aside).name}})
+          : log::info("all three origins count again");
+  }
   if (applied->patch) {
     proposer_.jumped(scheduler_.now());
     observer_.jumped();
@@ -396,6 +431,8 @@ void Replica::tick() {
   }
   snapshot_fetch_.check_progress();
   position_.Set(static_cast<double>(log_.position()));
+  set_aside_.Set(log_.seats().aside ? 1 : 0);
+  seat_keeper_.tick(now);
   advance();
   peers_.beat();
   sender_.tick();
@@ -442,6 +479,10 @@ void Replica::propose() {
   }
   if (const auto name = final_name_to_propose()) {
     paxos_.propose(proposer_.final_name_entry(*name, scheduler_.now(), scheduler_.wall_time()));
+    return;
+  }
+  if (const auto seats = seat_keeper_.change(log_.state().level())) {
+    paxos_.propose(proposer_.seating_entry(*seats, scheduler_.now(), scheduler_.wall_time()));
     return;
   }
   const std::vector<Submission> own = submissions_.batch();

@@ -11,6 +11,7 @@
 #include "origin/consensus/proposer.h"
 #include "origin/consensus/rejoin.h"
 #include "origin/consensus/replication_sender.h"
+#include "origin/consensus/seat_keeper.h"
 #include "origin/consensus/shared_delays.h"
 #include "origin/consensus/shield_contact.h"
 #include "origin/consensus/snapshot_fetch.h"
@@ -47,6 +48,7 @@ class Replica : private Peers::Listener {
     metrics::Registry& registry;
     const ShieldContact& shields;
     std::function<Duration()> time_awake;  // As in Origin::Ports.
+    const Duration& set_aside_after;       // As in SeatKeeper.
   };
 
   // `context.log` has been loaded. `stored` is none if the journal's votes are lost.
@@ -68,7 +70,8 @@ class Replica : private Peers::Listener {
   Result<> joined() const;
   // Succeeds once it has joined, and the history's name is final.
   Result<> may_feed_shields() const;
-  // Succeeds while it has joined, is not far behind, reaches a peer to commit with, and can store its votes.
+  // Succeeds while it has joined, is not far behind or set aside, reaches a peer to commit with, and can
+  // store its votes.
   Result<> in_touch() const;
   bool leads() const { return paxos_.owns_ballot(); }
   Position accepted_position() const { return paxos_.accepted_position(); }
@@ -132,7 +135,8 @@ class Replica : private Peers::Listener {
   void tick();
   void advance();
   tl::expected<void, JoinDelay> caught_up() const;
-  bool votes_within_reach(std::size_t peer) const;
+  bool seats_may_change() const;
+  void add_seats(NodeStatus& status) const;
   bool lags_behind(std::size_t peer) const;
   Result<> can_vote() const;
   Duration sync_time() const { return can_vote() ? least_sync_time_.value() : kHungDisk; }
@@ -151,10 +155,12 @@ class Replica : private Peers::Listener {
   metrics::Counter& campaigns_;
   metrics::Counter& snapshots_;
   metrics::Gauge& position_;
+  metrics::Gauge& set_aside_;
 
   Peers peers_;
   Paxos paxos_;
   Election election_{paxos_, peers_};
+  SeatKeeper seat_keeper_;
   Submissions submissions_;
   ReplicationSender sender_;
   UploadClock upload_clock_;

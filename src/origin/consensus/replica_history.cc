@@ -50,13 +50,13 @@ Result<> Replica::has_one_history() const {
   const auto [one, other] = peers_.others();
   if (heard_[one].forked && heard_[other].forked) return fail("has another history than both other origins");
   const bool has_heard_both = paxos_.peer_states()[one] && paxos_.peer_states()[other];
-  if (!has_heard_both) return {};
+  if (!has_heard_both && !log_.seats().aside) return {};
   // What has been copied since a peer's last message can show a fork, which its next one marks.
   for (const std::size_t peer : {one, other}) {
-    if (!heard_[peer].forked && contradicts(heard_[peer]))
+    if (paxos_.peer_states()[peer] && !heard_[peer].forked && contradicts(heard_[peer]))
       return fail("has another history than {}", peers_.member(peer).name);
   }
-  if (!heard_[one].forked && !heard_[other].forked) return {};
+  if (!has_heard_both || (!heard_[one].forked && !heard_[other].forked)) return {};
   const auto [differs, agrees] = heard_[one].forked ? std::pair(one, other) : std::pair(other, one);
   const bool both_folders_tell =
       position_at_start_ > 0 && heard_[agrees].began_with_entries && heard_[differs].parts_from_both_folders;
@@ -72,7 +72,8 @@ tl::expected<void, JoinDelay> Replica::caught_up() const {
       .shields_know_more = lacks_timeline(known_to_shields_.first, known_to_shields_.second),
       .shields_silent_for = scheduler_.now() - shield_knew_more_at_,
       .has_heard_all_shields = shields_.has_heard_all(),
-      .names = {peers_.member(0).name, peers_.member(1).name, peers_.member(2).name}};
+      .names = {peers_.member(0).name, peers_.member(1).name, peers_.member(2).name},
+      .seats_may_change = seats_may_change()};
   return may_rejoin(paxos_, start_up);
 }
 

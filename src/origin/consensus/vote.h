@@ -4,6 +4,7 @@
 #include <array>
 #include <compare>
 #include <cstdint>
+#include <optional>
 
 #include "base/bytes.h"
 #include "base/tags.h"
@@ -53,6 +54,16 @@ struct HardState {
   Generations generations{};
 
   TIDEWAVE_TAGS(HardState, (1, vote), (2, proposal), (3, generations));
+};
+
+// Whose votes count for the next entry. Only an entry changes that.
+struct Seats {
+  std::optional<std::uint8_t> aside;  // Its vote does not count, so each entry needs both other origins.
+  Position since = 0;                 // Of the entry that made the last change.
+
+  bool are_held_by(std::size_t one, std::size_t other) const { return aside != one && aside != other; }
+
+  TIDEWAVE_TAGS(Seats, (1, aside), (2, since));
 };
 
 enum class Phase : std::uint8_t {

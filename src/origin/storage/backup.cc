@@ -10,9 +10,11 @@
 namespace tidewave::origin {
 namespace {
 
+// All three origins start from a restore, so none stays set aside.
 Result<> append_record(CommittedLog& log, ingest::Record record, Incarnation author) {
-  return log.append(Bytes(codec::encode(LogEntry{.record = std::move(record), .leader = author})))
-      .map([](const LogEntry& /*appended*/) {});
+  LogEntry entry{.record = std::move(record), .leader = author};
+  if (log.seats().aside) entry.seats = Seats{.since = log.position() + 1};
+  return log.append(Bytes(codec::encode(entry))).map([](const LogEntry& /*appended*/) {});
 }
 
 // Of the last entry, by the middle one of the origins' clocks. 1970 if the log does not say.

@@ -117,7 +117,8 @@ Result<JournalContent> decode_journal(std::string_view file, const JournalHeader
 
   JournalContent content{.snapshot = checkpoint->snapshot,
                          .hard_state = checkpoint->hard_state,
-                         .term_history = checkpoint->term_history};
+                         .term_history = checkpoint->term_history,
+                         .seats = checkpoint->seats};
   for (;;) {
     const auto next = take_record<Update>(file);
     if (!next) return fail(next.error());

@@ -31,9 +31,10 @@ struct JournalHeader {
 struct Checkpoint {
   Bytes snapshot;
   HardState hard_state;
-  TermHistory term_history;  // Up to the snapshot.
+  TermHistory term_history;    // Up to the snapshot.
+  std::optional<Seats> seats;  // None if no entry has changed them.
 
-  TIDEWAVE_TAGS(Checkpoint, (1, snapshot), (2, hard_state), (3, term_history));
+  TIDEWAVE_TAGS(Checkpoint, (1, snapshot), (2, hard_state), (3, term_history), (4, seats));
 };
 
 struct Update {
@@ -49,8 +50,9 @@ struct JournalContent {
   Bytes snapshot;      // Empty if there is no checkpoint.
   std::vector<Bytes> committed;
   HardState hard_state;
-  bool appendable = false;   // It is whole, and not torn.
-  TermHistory term_history;  // As in the checkpoint.
+  bool appendable = false;     // It is whole, and not torn.
+  TermHistory term_history;    // As in the checkpoint.
+  std::optional<Seats> seats;  // Likewise.
 };
 
 std::string encode_header(const JournalHeader& header);

@@ -82,6 +82,7 @@ export function lagToMiss(guard) {
     case LIBRARY_WAIT:
     case PUBLISH:
     case UPLOAD:
+    case "Upload while a second origin restarts":
       return /too late/.test(measured) ? Infinity : measuredMs(guard) - longestIn(limit);
     // They have 2.6 s to spare, of which a fault may take 0.5 s.
     case "Low-latency viewers":

@@ -47,8 +47,34 @@ plant(vote_before_catching_up origin/consensus/replica.cc "if (!caught_up())" "i
 plant(vote_before_catching_up_with_term_history origin/consensus/replica.cc "if (!caught_up())"
   "if (!has_one_history())" "not repaired|lost|backwards|changed")
 plant(copies_not_repaired origin/storage/repair.cc "batches_ < kBatchesAtOnce" "false" "not repaired")
-plant(entry_pushed_before_commit origin/consensus/paxos.cc "quorum(peer_states_, agrees)" "agrees(mine())"
+plant(entry_pushed_before_commit origin/consensus/paxos.cc "quorum(agrees)" "agrees(mine())"
   "lost|backwards|changed")
+
+# The three rules for setting an origin aside (origin/consensus/paxos.h). The first has two halves.
+set(rule_1 origin/consensus/paxos.cc "seats_.are_held_by(self_, origin)")
+set(rule_2 origin/consensus/rejoin.cc "(start_up.seats_may_change)" "(false)")
+set(simulate_options --set-aside)
+plant(aside_still_votes ${rule_1} true "lost|backwards|changed")
+plant(lone_start_during_a_return ${rule_2} "lost|backwards|changed")
+unset(simulate_options)
+# Some need an order of events that the simulator does not find. The model's script for each must fork.
+function(plant_in_model name file find put script)
+  edit_copy(${name} ${file} "${find}" "${put}")
+  add_executable(model_${name} EXCLUDE_FROM_ALL ${edited} $<TARGET_OBJECTS:seats_model>)
+  target_compile_options(model_${name} PRIVATE -w)
+  target_link_libraries(model_${name} PRIVATE test_support tidewave_origin)
+  add_custom_target(catch_${name} VERBATIM
+    COMMAND sh -c "$<TARGET_FILE:model_${name}> --gtest_filter=SeatsScript.${script} | grep -m1 'the log has forked'"
+    DEPENDS model_${name})
+  add_dependencies(planted_promises catch_${name})
+endfunction()
+add_library(seats_model OBJECT EXCLUDE_FROM_ALL src/origin/consensus/seats_test.cc)
+target_link_libraries(seats_model PRIVATE test_support tidewave_origin)
+plant_in_model(aside_is_counted ${rule_1} "(seats_.aside != self_)" TheOriginThatIsAsideIsNotCounted)
+plant_in_model(aside_counts_others ${rule_1} "(seats_.aside != origin)" TheOriginThatIsAsideCountsNoQuorum)
+plant_in_model(return_is_ignored ${rule_2} OnePeerIsNotEnoughWhileAReturnIsUnderWay)
+plant_in_model(old_promise_counts origin/consensus/paxos.cc "peer_state->committed < seats_.since" false
+  APromiseFromBeforeTheReturnDoesNotCount)
 
 # Each rule of the read barrier's proof, from the origins down to a request.
 plant(shield_lacks_what_was_accepted shield/refresher.cc "one.position <= state().position()" true backwards)
