@@ -23,7 +23,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Command, name, arguments)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeReport, name, cluster_id, version, revision, incarnation,
                                                 waiting_for, status, keys_revision, ticket, access_revision,
                                                 role_port, reloads, reload_error, key_proof, level,
-                                                newest_level, edition, edition_error, needs_restart)
+                                                newest_level, edition, edition_error, needs_restart,
+                                                certificate)
 
 void to_json(nlohmann::json& json, const SignedOrder& order) {
   json = order.command;

@@ -43,6 +43,7 @@ struct NodeReport {
   std::uint64_t edition = 0;    // The number of the settings in force. See timeline/edition.h.
   std::string edition_error;    // Why it does not run on the log's newer edition, if it has tried.
   std::string needs_restart;    // The applied settings that it takes up only at its next start.
+  std::string certificate;      // A checksum of the chain on `tls_port`, if it has one.
 };
 inline constexpr std::string_view kKeyProof = "tidewave: this node holds its key";
 

@@ -122,9 +122,13 @@ Result<> check_listen_addresses(const Cluster& cluster, const NodeList& nodes) {
   return {};
 }
 
+std::string https_chain(const Cluster& cluster, const NodeConfig& node) {
+  return read_file(https_certificate(cluster, node)).value_or("");
+}
+
 std::optional<net::Validity> https_validity(const Cluster& cluster, const NodeConfig& node) {
   if (node.tls_port == 0) return std::nullopt;
-  return net::validity_of(read_file(https_certificate(cluster, node)).value_or(""));
+  return net::validity_of(https_chain(cluster, node));
 }
 
 Result<> check_https_dates(const Cluster& cluster, const NodeConfig& node, WallTime now) {

@@ -11,6 +11,8 @@ namespace tidewave::config {
 Result<> check_secrets(const Cluster& cluster);
 // That none of `nodes` listens only where it is not called, as far as the file alone shows.
 Result<> check_listen_addresses(const Cluster& cluster, const NodeList& nodes);
+// The text of its `tls_certificate`. Empty if that cannot be read.
+std::string https_chain(const Cluster& cluster, const NodeConfig& node);
 // None for a node with no `tls_port`, or whose certificate cannot be read.
 std::optional<net::Validity> https_validity(const Cluster& cluster, const NodeConfig& node);
 // That its certificate is within its dates. The second is for all the nodes that the folder is for.

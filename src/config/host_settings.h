@@ -31,8 +31,9 @@ struct HttpsSettings {
 
   void describe(SettingVisitor& visit) {
     visit.text("tls_certificate", certificate,
-               "The PEM certificate chain for `tls_port`. A reload rereads it.");
-    visit.text("tls_key", key, "The PEM private key for `tls_port`.");
+               "The PEM certificate chain for `tls_port`, or an ECDSA chain and then an RSA one. A reload "
+               "rereads it.");
+    visit.text("tls_key", key, "The PEM private key of each chain.");
   }
 };
 

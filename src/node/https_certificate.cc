@@ -15,12 +15,15 @@ Result<> HttpsCertificate::check_replacement(const Setup& setup, WallTime now) c
 
 void HttpsCertificate::adopt(const Setup& setup) {
   in_use_ = config::https_validity(setup.cluster, setup.self);
+  revision_ = in_use_ ? config::revision_of(config::https_chain(setup.cluster, setup.self)) : "";
 }
 
-void HttpsCertificate::add_problems(NodeStatus& status, WallTime now) const {
+void HttpsCertificate::add_to(NodeReport& report, WallTime now) const {
+  report.certificate = revision_;
   if (!in_use_ || now <= in_use_->until) return;
-  status.problems.push_back({Problem::Severity::kCritical,
-                             "its HTTPS certificate has expired; replace it and run `tidewave reload`"});
+  report.status.problems.push_back(
+      {Problem::Severity::kCritical,
+       "its HTTPS certificate has expired; replace it with `tidewave certificate set`"});
 }
 
 void HttpsCertificate::collect_metrics(metrics::Registry& registry) const {

@@ -1,8 +1,10 @@
-// The dates of the certificate that a node serves on `tls_port`.
+// The dates and checksum of the certificate that a node serves on `tls_port`.
 #pragma once
 
 #include <optional>
+#include <string>
 
+#include "base/admin_messages.h"
 #include "config/check.h"
 #include "node/host.h"
 
@@ -15,11 +17,12 @@ class HttpsCertificate {
   // Call it once the role has loaded the files. A start takes any, as the clock may be wrong.
   void adopt(const Setup& setup);
 
-  void add_problems(NodeStatus& status, WallTime now) const;
+  void add_to(NodeReport& report, WallTime now) const;
   void collect_metrics(metrics::Registry& registry) const;
 
  private:
   std::optional<net::Validity> in_use_;
+  std::string revision_;
 };
 
 }  // namespace tidewave::node

@@ -127,12 +127,16 @@ Result<> nodes_can_take(Orders& orders, const Cluster& cluster, std::string_view
   });
 }
 
-Result<> report_spread(Orders& orders, const Cluster& cluster, const NodeList& nodes, std::uint64_t number) {
+}  // namespace
+
+Result<> report_spread(Orders& orders, const Cluster& cluster, const NodeList& nodes, std::uint64_t number,
+                       const std::string& certificate) {
   const std::string keys = keys_revision(cluster, Role::kEdge);
   const std::string no_keys = keys_revision(cluster, Role::kShield);
   const auto has_it = [&](const NodeReport& report) {
     return report.edition >= number && report.revision == cluster.revision &&
-           (report.keys_revision == keys || report.keys_revision == no_keys);
+           (report.keys_revision == keys || report.keys_revision == no_keys) &&
+           (certificate.empty() || report.certificate == certificate);
   };
   const auto is_settled = [&](const Result<NodeReport>& report) {
     const bool has_decided =
@@ -169,7 +173,10 @@ Result<> report_spread(Orders& orders, const Cluster& cluster, const NodeList& n
   for (const NodeConfig* node : nodes) {
     if (!up.contains(node)) notes.add("stopped or shut out; a node gets them when it returns", node);
   }
-  say("Applied {}. {} of {} nodes have these settings.", cluster.revision, confirmed, nodes.size());
+  if (certificate.empty())
+    say("Applied {}. {} of {} nodes have these settings.", cluster.revision, confirmed, nodes.size());
+  else
+    say("{} of {} nodes serve it.", confirmed, nodes.size());
   notes.print();
   faults.print();
   orders.name_waiting_settings(only(roll.answering, Role::kOrigin));
@@ -177,8 +184,6 @@ Result<> report_spread(Orders& orders, const Cluster& cluster, const NodeList& n
   return fail(
       "the settings are committed, but not in force everywhere; `tidewave status` shows when they are");
 }
-
-}  // namespace
 
 Result<> apply(const Cluster& cluster, const ApplyOptions& options) {
   if (const auto networks = packed_networks(cluster); !networks) return nothing_applied(networks.error());

@@ -2,7 +2,11 @@
 // and print their progress.
 #pragma once
 
+#include <cstdint>
+#include <string>
+
 #include "config/cluster.h"
+#include "ops/orders.h"
 
 namespace tidewave::ops {
 
@@ -19,7 +23,11 @@ struct ApplyOptions {
 
 // Fails, after the commit, if a node that may be running does not confirm it.
 Result<> apply(const config::Cluster& cluster, const ApplyOptions& options);
-// Prints what that would change, and changes nothing.
+// The last step of that: waits for `nodes` to take edition `number`, and to serve the chain whose checksum is
+// `certificate`, if one is given.
+Result<> report_spread(Orders& orders, const config::Cluster& cluster, const NodeList& nodes,
+                       std::uint64_t number, const std::string& certificate = "");
+// Prints what `apply` would change, and changes nothing.
 Result<> show_changes(const config::Cluster& cluster);
 // Gives the cluster.toml from before the last change, unless putting it back would lose something.
 Result<config::Cluster> previous_file(const config::Cluster& cluster);

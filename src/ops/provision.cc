@@ -183,26 +183,24 @@ Result<> hand_out_configuration(const Cluster& cluster, const std::map<std::stri
   return {};
 }
 
-// Gives the host the operator's HTTPS certificate, if that is from an outside authority. One that was put
-// into the host's folder by hand stays, and so does init's on an origin that the operator's does not name.
+fs::path https_record(const Cluster& cluster, const std::string& host) {
+  return host_folders(cluster) / host / "secrets" / "https.exported";
+}
+
+// Gives the host the operator's HTTPS certificate, if that is from an outside authority.
 Result<> pass_on_https(const Cluster& cluster, const std::string& host, const Machine& machine) {
   const config::HttpsSettings names;
   const fs::path folder = host_folders(cluster) / host;
   const auto chain = config::read_file(cluster.resolve(names.certificate));
-  if (!chain || serial_in(cluster, cluster.resolve(names.certificate))) return {};
-  if (std::ranges::none_of(machine.roles, config::faces_viewers) && !net::names_host(*chain, host)) return {};
-
-  const fs::path passed_on = folder / "secrets" / "https.exported";
-  const auto present = config::read_file(folder / names.certificate);
-  if (present && *present != *chain && !serial_in(cluster, folder / names.certificate) &&
-      config::read_file(passed_on).value_or("") != config::revision_of(*present))
+  if (!chain || serial_in(cluster, cluster.resolve(names.certificate)) ||
+      !takes_https(cluster, machine.nodes, *chain))
     return {};
   return net::TlsServer::load({.files = {cluster.resolve(names.certificate), cluster.resolve(names.key)}})
       .and_then([&](const auto&) {
         return copy_file(cluster.resolve(names.key), folder / names.key, Access::kOwner);
       })
       .and_then([&] { return config::write_file(folder / names.certificate, *chain); })
-      .and_then([&] { return config::write_file(passed_on, config::revision_of(*chain)); });
+      .and_then([&] { return config::write_file(https_record(cluster, host), config::revision_of(*chain)); });
 }
 
 Result<> write_host_folder(const Cluster& cluster, const std::string& host, const Machine& machine,
@@ -322,6 +320,29 @@ Result<> write_host_folders(const Cluster& cluster) {
   return issued->write(cluster).and_then([&] { return issuer.hand_out(); }).and_then([&] {
     return hand_out_configuration(cluster, machines);
   });
+}
+
+bool has_own_https(const Cluster& cluster, const std::string& host) {
+  const std::string name = config::HttpsSettings().certificate;
+  const fs::path file = host_folders(cluster) / host / name;
+  const auto present = config::read_file(file);
+  return present && config::read_file(cluster.resolve(name)) != *present && !serial_in(cluster, file) &&
+         config::read_file(https_record(cluster, host)).value_or("") != config::revision_of(*present);
+}
+
+bool takes_https(const Cluster& cluster, const config::NodeList& on_host, const std::string& chain) {
+  const std::string& host = on_host.front()->host;
+  const bool has_viewers = std::ranges::any_of(
+      on_host, [](const NodeConfig* node) { return faces_viewers(node->role) && node->tls_port != 0; });
+  return (has_viewers || net::names_host(chain, host)) && !has_own_https(cluster, host);
+}
+
+Result<> hand_out_https(const Cluster& cluster) {
+  for (const auto& [host, machine] : machines_of(cluster)) {
+    if (!machine.https) continue;
+    if (auto passed = pass_on_https(cluster, host, machine); !passed) return passed;
+  }
+  return {};
 }
 
 Result<> drop_replaced_secrets(const Cluster& before, const Cluster& after) {

@@ -4,6 +4,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "base/log_file.h"
 #include "ops/init.h"
 #include "ops/progress.h"
 #include "ops/provision.h"
@@ -135,8 +136,10 @@ std::optional<Supervisor::Failure> Supervisor::keep_running(const config::NodeCo
   }
   child.follow(node);
   if (!child.is_due(node)) return {};
-  const Result<> started =
-      child.start(node, Process::Options{.command = node_command(cluster_, node), .log = log});
+  const Result<> started = child.start(
+      node, Process::Options{.command = node_command(cluster_, node),
+                             .log = log,
+                             .environment = {fmt::format("{}={}", kLogFileVariable, log.string())}});
   if (!started) return Failure{started.error().message, is_first_start(node)};
   return {};
 }

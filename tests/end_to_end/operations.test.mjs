@@ -56,6 +56,19 @@ test("up says why a node cannot start", async (t) => {
   assert.match(await operator.run("tidewave up", 1), /`port` of shield-1: .*in use/);
 });
 
+test("the logs of up can be rotated by renaming, also after a restart", async (t) => {
+  const operator = await Operator.begin(t);
+  await operator.run("tidewave init --dir . --base-port 0");
+  const up = await operator.up();
+  await operator.run("tidewave restart edge-0");
+  await operator.run("mv logs/edge-0.log logs/origin-0.log .");
+  up.process.kill("SIGHUP");
+  for (const name of ["edge-0", "origin-0"])
+    await until(`a new log of ${name}`, async () =>
+      /reload/.test(await operator.run(`cat logs/${name}.log`)),
+    );
+});
+
 test("a bad file leaves the old configuration in force, and a good one replaces it", async (t) => {
   const { cluster, operator } = await runningCluster(t);
   const [edge] = cluster.edges;

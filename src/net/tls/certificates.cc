@@ -1,30 +1,31 @@
 #include "net/tls/certificates.h"
 
+#include <arpa/inet.h>
 #include <fmt/format.h>
 #include <openssl/pem.h>
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
 
+#include <algorithm>
+#include <array>
+
 #include "net/tls/openssl.h"
+#include "net/tls/pem.h"
 
 namespace tidewave::net {
 namespace {
 
-using Certificate = Owned<X509, X509_free>;
-using Key = Owned<EVP_PKEY, EVP_PKEY_free>;
-using Memory = Owned<BIO, BIO_free>;
+using pem::Certificate;
+using pem::Key;
 
 struct Extension {
   int id;
   std::string value;  // As in OpenSSL's configuration files.
 };
 
-Memory reader_of(const std::string& text) {
-  return Memory(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())));
-}
-
-Certificate parse(const std::string& pem) {
-  return Certificate(PEM_read_bio_X509(reader_of(pem).get(), nullptr, nullptr, nullptr));
+Certificate parse(const std::string& text) {
+  std::vector<Certificate> all = pem::read_certificates(text);
+  return all.empty() ? nullptr : std::move(all.front());
 }
 
 std::optional<Validity> dates_of(const X509* certificate) {
@@ -37,10 +38,20 @@ std::optional<Validity> dates_of(const X509* certificate) {
                   WallTime(std::chrono::seconds(timegm(&until)))};
 }
 
-std::string text_of(const Memory& memory) {
-  char* text = nullptr;
-  const long size = BIO_get_mem_data(memory.get(), &text);
-  return {text, static_cast<std::size_t>(size)};
+Validity overlap(const Validity& one, const Validity& other) {
+  return {std::max(one.from, other.from), std::min(one.until, other.until)};
+}
+
+// A client may trust any authority above the leaf's issuer, and ignore what else the chain says of it.
+std::optional<Validity> dates_of(const pem::Chain& chain) {
+  const std::optional<Validity> own = dates_of(chain.front().get());
+  std::optional<Validity> issuer;
+  for (const Certificate& other : chain) {
+    if (X509_check_issued(other.get(), chain.front().get()) != X509_V_OK) continue;
+    const auto dates = dates_of(other.get());
+    if (dates && (!issuer || dates->until > issuer->until)) issuer = dates;
+  }
+  return own && issuer ? overlap(*own, *issuer) : own;
 }
 
 bool describe(X509* certificate, const std::string& name, EVP_PKEY* key) {
@@ -79,17 +90,12 @@ Result<Credential> issue(const std::string& name, std::vector<Extension> extensi
   }
   extensions.push_back({NID_subject_key_identifier, "hash"});
   extensions.push_back({NID_authority_key_identifier, "keyid"});
-  const Memory certificate_text(BIO_new(BIO_s_mem()));
-  const Memory key_text(BIO_new(BIO_s_mem()));
-  const bool made =
-      key && certificate && describe(certificate.get(), name, key.get()) &&
-      X509_set_issuer_name(certificate.get(), X509_get_subject_name(issuer)) == 1 &&
-      extend(certificate.get(), issuer, extensions) &&
-      X509_sign(certificate.get(), issuer_key, EVP_sha256()) > 0 &&
-      PEM_write_bio_X509(certificate_text.get(), certificate.get()) == 1 &&
-      PEM_write_bio_PrivateKey(key_text.get(), key.get(), nullptr, nullptr, 0, nullptr, nullptr) == 1;
+  const bool made = key && certificate && describe(certificate.get(), name, key.get()) &&
+                    X509_set_issuer_name(certificate.get(), X509_get_subject_name(issuer)) == 1 &&
+                    extend(certificate.get(), issuer, extensions) &&
+                    X509_sign(certificate.get(), issuer_key, EVP_sha256()) > 0;
   if (!made) return fail("cannot make a certificate for {}: {}", name, take_openssl_error());
-  return Credential{text_of(certificate_text), text_of(key_text)};
+  return Credential{pem::write(certificate.get()), pem::write(key.get())};
 }
 
 bool is_ip_address(const std::string& host) {
@@ -113,28 +119,46 @@ std::optional<std::string> serial_of(const std::string& certificate, const std::
   return std::nullopt;
 }
 
-bool names_host(const std::string& certificate, const std::string& host) {
-  const Certificate parsed = parse(certificate);
-  const bool names = parsed && (X509_check_host(parsed.get(), host.data(), host.size(), 0, nullptr) == 1 ||
-                                X509_check_ip_asc(parsed.get(), host.c_str(), 0) == 1);
+bool names_host(const std::string& chains, const std::string& host) {
+  const std::vector<pem::Chain> all = pem::read_chains(chains);
+  const bool names = !all.empty() && std::ranges::all_of(all, [&](const pem::Chain& chain) {
+    X509* const own = chain.front().get();
+    return X509_check_host(own, host.data(), host.size(), X509_CHECK_FLAG_NEVER_CHECK_SUBJECT, nullptr) ==
+               1 ||
+           X509_check_ip_asc(own, host.c_str(), 0) == 1;
+  });
   ERR_clear_error();
   return names;
 }
 
-std::optional<Validity> validity_of(const std::string& chain) {
-  const Memory reader = reader_of(chain);
-  std::vector<Certificate> all;
-  while (X509* next = PEM_read_bio_X509(reader.get(), nullptr, nullptr, nullptr)) all.emplace_back(next);
-  std::optional<Validity> validity = all.empty() ? std::nullopt : dates_of(all.front().get());
-  // A client may trust any authority above the leaf's issuer, and ignore what else the chain says of it.
-  std::optional<Validity> issuer;
-  for (const Certificate& other : all) {
-    if (X509_check_issued(other.get(), all.front().get()) != X509_V_OK) continue;
-    const auto dates = dates_of(other.get());
-    if (dates && (!issuer || dates->until > issuer->until)) issuer = dates;
+std::vector<std::string> hosts_named_by(const std::string& chain) {
+  const Certificate own = parse(chain);
+  const Owned<GENERAL_NAMES, GENERAL_NAMES_free> names(
+      own ? static_cast<GENERAL_NAMES*>(X509_get_ext_d2i(own.get(), NID_subject_alt_name, nullptr, nullptr))
+          : nullptr);
+  std::vector<std::string> hosts;
+  for (int i = 0; i < sk_GENERAL_NAME_num(names.get()); ++i) {
+    int type = 0;
+    const auto* value = static_cast<const ASN1_STRING*>(
+        GENERAL_NAME_get0_value(sk_GENERAL_NAME_value(names.get(), i), &type));
+    if (type != GEN_DNS && type != GEN_IPADD) continue;
+    const unsigned char* const bytes = ASN1_STRING_get0_data(value);
+    const int size = ASN1_STRING_length(value);
+    std::array<char, INET6_ADDRSTRLEN> address{};
+    if (type == GEN_DNS)
+      hosts.emplace_back(bytes, bytes + size);
+    else if (size == 4 || size == 16)
+      hosts.emplace_back(inet_ntop(size == 4 ? AF_INET : AF_INET6, bytes, address.data(), address.size()));
   }
-  if (validity && issuer)
-    validity = Validity{std::max(validity->from, issuer->from), std::min(validity->until, issuer->until)};
+  ERR_clear_error();
+  return hosts;
+}
+
+std::optional<Validity> validity_of(const std::string& chains) {
+  std::optional<Validity> validity;
+  for (const pem::Chain& chain : pem::read_chains(chains)) {
+    if (const auto dates = dates_of(chain)) validity = overlap(validity.value_or(*dates), *dates);
+  }
   ERR_clear_error();
   return validity;
 }
@@ -148,9 +172,8 @@ Result<Credential> make_authority(const std::string& name) {
 Result<Credential> make_certificate(const Credential& authority, const std::string& name,
                                     const std::vector<std::string>& hosts) {
   const Certificate issuer = parse(authority.certificate);
-  const Key issuer_key(PEM_read_bio_PrivateKey(reader_of(authority.key).get(), nullptr, nullptr, nullptr));
-  if (!issuer || !issuer_key)
-    return fail("the authority is not a PEM certificate and key: {}", take_openssl_error());
+  const std::vector<Key> keys = issuer ? pem::read_keys(authority.key) : std::vector<Key>();
+  if (keys.empty()) return fail("the authority is not a PEM certificate and key: {}", take_openssl_error());
 
   std::vector<Extension> extensions{
       {NID_basic_constraints, "critical,CA:FALSE"},
@@ -162,7 +185,7 @@ Result<Credential> make_certificate(const Credential& authority, const std::stri
     names += fmt::format("{}{}:{}", names.empty() ? "" : ",", is_ip_address(host) ? "IP" : "DNS", host);
   }
   if (!names.empty()) extensions.push_back({NID_subject_alt_name, names});
-  return issue(name, std::move(extensions), issuer.get(), issuer_key.get());
+  return issue(name, std::move(extensions), issuer.get(), keys.front().get());
 }
 
 }  // namespace tidewave::net

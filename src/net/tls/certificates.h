@@ -37,9 +37,12 @@ struct Validity {
 
   bool operator==(const Validity&) const = default;
 };
-// Whether the first certificate in PEM text is for this name or address.
-bool names_host(const std::string& certificate, const std::string& host);
-// When the first certificate in PEM text is valid, and so is its issuer's if the text has that too.
-std::optional<Validity> validity_of(const std::string& chain);
+// `chains` is PEM text with one chain, or with one for each type of key.
+// Whether each is for this name or address. As in browsers, a common name does not count.
+bool names_host(const std::string& chains, const std::string& host);
+// The names, wildcards and addresses that the first is for.
+std::vector<std::string> hosts_named_by(const std::string& chain);
+// When each chain's first certificate is valid, and so is its issuer's if the chain has that too.
+std::optional<Validity> validity_of(const std::string& chains);
 
 }  // namespace tidewave::net

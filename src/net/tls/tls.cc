@@ -10,6 +10,7 @@
 #include "net/tls/client_records.h"
 #include "net/tls/key_schedule.h"
 #include "net/tls/openssl.h"
+#include "net/tls/pem.h"
 #include "net/tls/tls_engine.h"
 
 namespace tidewave::net {
@@ -22,16 +23,38 @@ constexpr const char* kTls13Ciphers =
     "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256";
 constexpr const char* kTls12Ciphers = "ECDHE+AES128+AESGCM:ECDHE+AESGCM:ECDHE+CHACHA20";
 
+template <class Objects>
+Result<Objects> read_pem_file(const std::string& path, Objects (*read)(const std::string&)) {
+  constexpr int kLargestFile = 1 << 20;
+  const Owned<BIO, BIO_free> file(BIO_new_file(path.c_str(), "r"));
+  std::string text(file ? kLargestFile : 0, '\0');
+  if (file) text.resize(std::max(BIO_read(file.get(), text.data(), kLargestFile), 0));
+  Objects objects = file ? read(text) : Objects();
+  if (objects.empty()) return fail("{}", take_openssl_error());
+  return objects;
+}
+
+// OpenSSL keeps a chain for each type of key, and gives a client the first that it can use.
 Result<> load_identity(SSL_CTX* context, const TlsFiles& files) {
-  // Without this, an encrypted key makes OpenSSL wait for a password on the terminal.
-  SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return 0; });
-  if (SSL_CTX_use_certificate_chain_file(context, files.certificate.c_str()) != 1) {
-    return fail("cannot read a PEM certificate from {}: {}", files.certificate, take_openssl_error());
-  }
-  if (SSL_CTX_use_PrivateKey_file(context, files.key.c_str(), SSL_FILETYPE_PEM) != 1 ||
-      SSL_CTX_check_private_key(context) != 1) {
+  const auto chains = read_pem_file(files.certificate, pem::read_chains);
+  if (!chains)
+    return fail("cannot read a PEM certificate from {}: {}", files.certificate, chains.error().message);
+  const auto lacks_key = [&](const std::string& why) {
     return fail("{} must hold the unencrypted PEM key of the certificate in {}: {}", files.key,
-                files.certificate, take_openssl_error());
+                files.certificate, why);
+  };
+  const auto keys = read_pem_file(files.key, pem::read_keys);
+  if (!keys) return lacks_key(keys.error().message);
+  for (const pem::Chain& chain : *chains) {
+    X509* const own = chain.front().get();
+    const auto key = std::ranges::find_if(
+        *keys, [&](const pem::Key& one) { return X509_check_private_key(own, one.get()) == 1; });
+    if (key == keys->end()) return lacks_key(take_openssl_error());
+    ERR_clear_error();
+    bool loaded = SSL_CTX_use_cert_and_key(context, own, key->get(), nullptr, 1) == 1;
+    for (std::size_t i = 1; i < chain.size(); ++i)
+      loaded = loaded && SSL_CTX_add1_chain_cert(context, chain[i].get()) == 1;
+    if (!loaded) return fail("cannot use the certificate in {}: {}", files.certificate, take_openssl_error());
   }
   return {};
 }
