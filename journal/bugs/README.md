@@ -34,6 +34,9 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [`rekey` left certificates valid](certificates-not-revoked.md)
 - [A change was decided twice after a snapshot](change-made-twice.md)
 - [A rendition that joined, came back or lagged as the source changed lost segments, or its ladder](changes-at-once.md)
+- [The logs of `tidewave up` could not be rotated by renaming](logs-cannot-be-rotated.md)
+- [A joined edge with a new address could not restart after its token had expired](moved-edge-is-refused.md)
+- [`add edge` could not make a site with a `url`](new-site-cannot-have-a-url.md)
 - [Seeds that were filed under a proof which was not about them](seeds-without-a-twin.md)
 - [One channel's changing settings held up every channel's revocations](changes-hold-up-revocations.md)
 - [A channel that had given its place away came back without one](channel-returns-without-a-place.md)

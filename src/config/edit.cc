@@ -4,6 +4,7 @@
 
 #include "base/text.h"
 #include "config/files.h"
+#include "config/sites.h"
 #include "config/toml_reader.h"
 
 namespace tidewave::config {
@@ -45,6 +46,7 @@ std::string edited_text(const TomlFile& file, const ClusterChanges& changes) {
     (tables.contains(node.name) ? blank_out(lines, *tables[node.name]) : lines.emplace_back()) =
         to_toml(node);
   }
+  lines.push_back(sites_to_toml({.sites = changes.new_sites}));
   for (const auto& [name, key] : changes.keys) set_key(lines, *tables.at(name), key);
   if (changes.admin_key) {
     lines.at(file.root.get("admin_public_key")->source().begin.line - 1) =

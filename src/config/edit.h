@@ -15,6 +15,7 @@ struct ClusterChanges {
   Revoked revoke;
   std::optional<TokenCheck> ingest_token;
   std::optional<PublicKey> admin_key;
+  std::map<std::string, overload::SiteSettings> new_sites;
 };
 
 // Returns the new cluster. The file is untouched if the result is invalid, or if it has changed since

@@ -59,6 +59,8 @@ struct Settings {
   // proxies' networks alone. See journal/addresses-and-names.md and
   // journal/bugs/one-client-takes-routers-turns.md.
   std::string trusted_proxies;
+  // Google's balancer keeps its idle connections for 600 s, and gives 502 if a request crosses their close.
+  Duration proxy_idle_timeout = 620s;
   // Gives the viewers' own addresses behind a TCP balancer. The gain was not measured. Off, as a balancer
   // that sends no PROXY header would pass on a client's own. Set it for balancers that always send one. See
   // journal/addresses-and-names.md.
@@ -128,6 +130,10 @@ struct Settings {
     visit.text("trusted_proxies", trusted_proxies,
                "The networks of HTTP proxies whose `X-Forwarded-For` is believed, like \"10.0.0.0/24, "
                "fd00::/64\". A change needs a restart.");
+    visit.duration(
+        "proxy_idle_timeout", proxy_idle_timeout, {5s, 24h},
+        "How long an idle connection from `trusted_proxies` stays open. Keep it above the proxy's own "
+        "timeout. A change needs a restart.");
     visit.text("proxy_protocol_from", proxy_protocol_from,
                "The networks of balancers whose connections begin with a PROXY header, of version 1 or 2. "
                "A change needs a restart.");

@@ -19,7 +19,8 @@ struct NewPlace {
   // One for each new node, or none.
   std::vector<std::string> floating_addresses;
   std::vector<std::string> public_urls;
-  std::string region;  // For shields and routers. May be empty if the others of the role are all in one.
+  std::string region;    // For shields and routers. May be empty if the others of the role are all in one.
+  std::string site_url;  // The `url` of a site that has no table yet.
 };
 
 Result<> change(const config::Cluster& cluster, const config::ClusterChanges& changes);

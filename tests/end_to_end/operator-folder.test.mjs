@@ -27,6 +27,8 @@ const ARGUMENTS = {
   "replace-origin": "x",
   invite: "--site x",
   restore: "x",
+  "certificate set": "x y",
+  route: "192.0.2.1",
   rotate: "session",
   rekey: "x",
   end: "x",
@@ -127,4 +129,28 @@ test("a fleet's origins have HTTPS unless it is refused, and push trusts the fle
       "-f hls -hls_time 2 -method PUT {url}/sound.m3u8",
   );
   assert.match(await fleet.run("status"), /match/);
+});
+
+test("an edge can begin a site that has only a url", async (t) => {
+  const operator = await Operator.begin(t);
+  const group = (/** @type {string} */ names, /** @type {string} */ nodes) =>
+    `[[hosts]]\nnames = "${names}.invalid"\n${nodes}\n`;
+  await writeFile(
+    operator.path("hosts.toml"),
+    group("origin{1..3}", "origins = 1\nshields = 1\nrouters = 1") +
+      group("lis{1..2}", 'edges = 1\nsites = "lisbon"\n[sites.lisbon]\nurl = "http://lisbon.invalid"'),
+  );
+  await operator.run("tidewave init --dir fleet --hosts hosts.toml");
+  const add = (/** @type {string} */ options, code = 0) =>
+    operator.run(`tidewave add edge --config fleet/cluster.toml --site madrid ${options}`, code);
+  assert.match(await add("--host mad1.invalid", 1), /for a new site --site-url/);
+  assert.match(await add("--host mad1.invalid --site-url 'madrid\"'", 1), /--site-url/);
+  await add("--host mad1.invalid --site-url http://madrid.invalid");
+  assert.match(await add("--host mad2.invalid --site-url http://other.invalid", 1), /set `url` there/);
+  await add("--host mad2.invalid");
+  assert.match(
+    await operator.run("tidewave check --config fleet/hosts/mad2.invalid/cluster.toml"),
+    /edges 4/,
+  );
+  assert.match(await operator.run("cat fleet/cluster.toml"), /madrid"]\nurl = "http:..madrid.invalid"/);
 });

@@ -329,9 +329,10 @@ Duration Connection::timeout() const {
   switch (phase_) {
     case Phase::kIdle:
       // A proxy will use its connection again, and may lose a request that crosses the close.
-      if (service_.has_many && !service_.options.trusted_proxies.contains(peer_))
-        return std::min(limits.idle_time, kCrowdedTimeout);
-      return std::min(limits.idle_time, cap);
+      if (service_.options.trusted_proxies.contains(peer_))
+        return std::min(limits.proxy_idle_time != Duration() ? limits.proxy_idle_time : limits.idle_time,
+                        cap);
+      return std::min(limits.idle_time, service_.has_many ? kCrowdedTimeout : cap);
     case Phase::kHead:
       return std::min(limits.head_time, cap);
     case Phase::kBody:

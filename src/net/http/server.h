@@ -32,6 +32,7 @@ struct ServerLimits {
   Duration answer_time = 120s;  // For the handler.
   Duration send_silence = 30s;  // For the client to take any of its reply.
   Duration idle_time = 75s;     // Between requests.
+  Duration proxy_idle_time{};   // Likewise for a trusted proxy, unless zero.
   // While a loop has more connections than this, idle ones are kept for only a few seconds.
   std::size_t many_connections = SIZE_MAX;
   Duration newcomer_wait = 1s;  // For spare time. Then a plain request takes its turn like any other.

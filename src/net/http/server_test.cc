@@ -411,6 +411,20 @@ TEST_F(ServerTest, OneThatTakesHalfTheLoopIsNotStarvedByLongTasks) {
   EXPECT_LT(tasks, kClients * 3 / 4);
 }
 
+TEST_F(ServerTest, OnlyATrustedProxysConnectionHasTheLongerIdleTime) {
+  options.limits.idle_time = 100ms;
+  options.limits.proxy_idle_time = 1h;
+  for (const bool is_proxy : {true, false}) {
+    options.trusted_proxies = parse_networks(is_proxy ? "127.0.0.0/8" : "192.0.2.0/24").value();
+    start();
+    RawClient client(loop, server->port());
+    client.send(get("/bytes/1"));
+    EXPECT_EQ(client.reply().body.size(), 1U);
+    if (is_proxy) idle_for(1s);
+    EXPECT_TRUE(eventually([&] { return server->stats().connections == (is_proxy ? 1U : 0U); }));
+  }
+}
+
 TEST_F(ServerTest, APauseDoesNotCutAReplyThatOnlyTheKernelStillHas) {
   constexpr std::size_t kSize = 300'000;
   options.limits.idle_time = 100ms;

@@ -556,6 +556,22 @@ TEST_F(Joining, AnExpiredTokenKeepsItsEdgesAndTakesNoMore) {
   EXPECT_TRUE(trio.origin(0).state().membership()->revoked->contains("brief"));
 }
 
+TEST_F(Joining, AMemberCanRestartAtAnotherAddressAfterItsTokenHasExpired) {
+  invite("brief", 100, 5s);
+  Newcomer& early = running_edge("10.0.0.1", "brief");
+  Newcomer& of_another_token = running_edge("10.0.0.2");
+  trio.world.run_for(2 * kLease);
+  const auto join_with_key = [&](const std::string& address, const Newcomer& holder) {
+    Newcomer& moved = machine(address, "brief");
+    moved.secret = holder.secret;
+    return join(moved);
+  };
+  EXPECT_THAT(join_with_key("10.0.0.3", of_another_token), HasSubstr("has expired"));
+  EXPECT_THAT(join_with_key("192.0.2.1", early), HasSubstr("and not for 192.0.2.1"));
+  early.host.kill();
+  EXPECT_EQ(join_with_key("10.0.0.4", early), "welcome");
+}
+
 TEST_F(Joining, OneOriginsWrongClockNeitherStopsAJoinNorDestroysAToken) {
   invite("second");
   for (std::size_t at = 0; at < origin::kOrigins; ++at) {

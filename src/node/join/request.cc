@@ -23,6 +23,16 @@ bool has_right_ports(const timeline::EdgePorts& ports, bool https, bool mutual_t
          (ports.control_port != 0) == mutual_tls && std::ranges::none_of(ports.all(), is_twice);
 }
 
+// A member that restarts at another address, as a pod does, has another name and the same key.
+bool is_a_members_key(const timeline::Membership& membership, const timeline::Invitation& invitation,
+                      const std::string& key) {
+  const auto site = membership.sites.find(invitation.site);
+  return site != membership.sites.end() &&
+         std::ranges::any_of(*site->second, [&](const timeline::JoinedEdge& member) {
+           return member.key == key && member.invitation == invitation.id;
+         });
+}
+
 template <class... Args>
 tl::unexpected<http::Response> refuse_join(int status, fmt::format_string<Args...> format, Args&&... args) {
   return tl::unexpected(http::text_response(status, fmt::format(format, std::forward<Args>(args)...)));
@@ -64,7 +74,7 @@ tl::expected<Approval, http::Response> review(const SignedJoin& join, const time
   if (known != nullptr) edge.cell = known->cell;
   if (known != nullptr && *known == edge) return Approval{{*invitation, edge}, true};
 
-  if (now > invitation->expires)
+  if (now > invitation->expires && !is_a_members_key(membership, *invitation, edge.key))
     return refuse_join(403, "the token has expired; `tidewave invite` makes another");
   const NetworkSet networks = parse_networks(invitation->networks).value_or(NetworkSet());
   for (const IpAddress& address : {*source, *host}) {
