@@ -16,7 +16,7 @@ JS_FILES = 'src/**/*.js' 'tools/**/*.js' 'tools/**/*.mjs' 'tests/**/*.mjs' 'play
 NODE_TEST = TIDEWAVE=$(abspath $(BUILD))/tidewave node --test --test-reporter=spec
 
 .PHONY: all run demo bench test test-programs unit-test end-to-end-test scenarios-test test-long fuzzers fuzz
-.PHONY: lint format docs package planted configure configure-files clean
+.PHONY: lint format docs package image planted configure configure-files clean
 .NOTPARALLEL:
 
 all: configure
@@ -43,6 +43,7 @@ unit-test: test-programs
 	$(BUILD)/simulate --jobs $(JOBS) --pool --seeds 20
 
 end-to-end-test: needs-test all
+	cmake --build $(BUILD) -j $(JOBS) --target tidewave-earlier
 	TIDEWAVE=$(abspath $(BUILD))/tidewave node tests/end_to_end/run.mjs $(CORES_EACH) $(END_TO_END)
 
 # Their guards are timed, so no other test runs beside them.
@@ -82,6 +83,9 @@ docs: all
 
 package: needs-package all
 	cd $(BUILD) && cpack
+
+image: needs-image package
+	packaging/make-image $(BUILD)/tidewave_$$($(BUILD)/tidewave --version | cut -d ' ' -f 2)_*.deb $(BUILD)/tidewave-image.tar
 
 configure: needs-build node_modules/.complete
 	@test -f $(BUILD)/build.ninja || cmake -S . -B $(BUILD) -G Ninja $(CMAKE_FLAGS)

@@ -138,6 +138,8 @@ All entries follow by subject. Those that were [replaced](#replaced) come last.
 - [Pacing and ordering replies on HTTP/2](http2-streams.md)
 - [Edges that join by themselves](joining-edges.md)
 - [Spreading settings through the log](applying-settings.md)
+- [Certificates](certificates.md)
+- [Units, the image and the walk-through](installing.md)
 - [A credential for each node](node-credentials.md)
 - [Revoking sessions and accounts](revocation.md)
 - [Session tokens and entries](session-tokens.md)

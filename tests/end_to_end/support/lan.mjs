@@ -14,6 +14,7 @@ export class Machine {
   constructor(workspace, number, pid) {
     this.workspace = workspace;
     this.address = `10.78.0.${number}`;
+    this.pid = pid;
     this.port = `port${number}`;
     /** Goes before a command that is to run on it. */
     this.prefix = ["nsenter", `--net=/proc/${pid}/ns/net`];
@@ -33,11 +34,11 @@ export class Machine {
   /**
    * @param {import("./process.mjs").Workspace} workspace
    * @param {number} number
+   * @param {string[]} [more] Options of `unshare`, for other namespaces.
    */
-  static async plugIn(workspace, number) {
-    const { pid } = workspace.start(["unshare", "--net", "sleep", "infinity"]).process;
-    const own = await readlink("/proc/self/ns/net");
-    await until("a namespace", async () => (await readlink(`/proc/${pid}/ns/net`)) !== own);
+  static async plugIn(workspace, number, more = []) {
+    const { pid } = workspace.start(["unshare", "--net", ...more, "sleep", "infinity"]).process;
+    await until("a namespace", async () => (await readlink(`/proc/${pid}/exe`)).endsWith("/sleep"));
     const machine = new Machine(workspace, number, pid);
     const { port, address, prefix } = machine;
     const outside = `ip link add ${port} type veth peer name eth0 netns ${pid}; ip link set ${port} master lan up`;
