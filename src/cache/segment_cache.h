@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <string>
 
 #include "cache/fetch/filler.h"
@@ -46,6 +47,7 @@ class SegmentCache {
   Filler& filler() { return filler_; }
 
  private:
+  void note_changed_channels(const timeline::State& next);
   void watch_fills();
   void watch_for_stuck_fills();
   void follow_relays();
@@ -71,6 +73,7 @@ class SegmentCache {
   Readiness readiness_;
   Handover handover_;
   bool has_neighbour_ = false;
+  std::set<std::string> unreleased_;    // Channels with slots that the site may have yet to list.
   timeline::ChannelPositions awaited_;  // The watched slots that are ready and not yet released.
   bool has_news_ = false;               // No query has told of some of them.
   std::optional<ObjectRef> stuck_;

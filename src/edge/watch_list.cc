@@ -73,14 +73,23 @@ std::vector<cache::ObjectRef> WatchList::news(const timeline::State& state, Inst
   std::vector<cache::ObjectRef> objects;
   const bool ceilings_changed = ceilings_ != state.ceilings();
   if (ceilings_changed) ceilings_ = state.ceilings();
+  auto channel = state.channels().end();
   for (auto entry = watches_.begin(); entry != watches_.end();) {
     auto& [id, watch] = *entry;
+    if (channel == state.channels().end() || channel->first != id.channel)
+      channel = state.channels().find(id.channel);
+    if (!ceilings_changed && channel != state.channels().end() && channel->second == watch.settled_in &&
+        now - watch.asked_at <= watch.lasts) {
+      ++entry;
+      continue;
+    }
     const timeline::Event* event = state.event(id.channel, id.event);
     manifest::View view = id.view(state);
     view.ahead = true;
     const auto version = event == nullptr ? std::nullopt : manifest::playlist_version(*event, view);
-    if (!version || now - watch.asked_at >
-                        std::chrono::seconds(kWatchedForTargetDurations * event->policy.target_duration)) {
+    if (version)
+      watch.lasts = std::chrono::seconds(kWatchedForTargetDurations * event->policy.target_duration);
+    if (!version || now - watch.asked_at > watch.lasts) {
       entry = watches_.erase(entry);
       continue;
     }
@@ -99,6 +108,8 @@ std::vector<cache::ObjectRef> WatchList::news(const timeline::State& state, Inst
       }
       watch.next = end;
     }
+    const bool is_settled = !id.is_low_latency && timeline::is_all_released(*event, view.site);
+    watch.settled_in = is_settled ? channel->second : nullptr;
     ++entry;
   }
   return objects;

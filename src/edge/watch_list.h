@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <vector>
 
 #include "cache/store/object_ref.h"
@@ -35,6 +36,9 @@ class WatchList {
     timeline::Number released = 0;  // A ceiling may yet change what is listed from here on.
     bool is_low_latency = false;
     timeline::Position parts_seen = 0;
+    Duration lasts{};  // After the last request.
+    // Most entries are of other channels. While this is the channel's version, only a ceiling can bring news.
+    std::shared_ptr<const timeline::Channel> settled_in;
 
     double requests_at(Instant now) const;
     double viewers_at(const timeline::Event& event, Instant now) const;

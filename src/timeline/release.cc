@@ -92,6 +92,12 @@ const Slot* newest_released(const Event& event, const Site& site) {
   return newest;
 }
 
+bool is_all_released(const Event& event, const Site& site) {
+  const Position through = released_through(event, site);
+  return std::ranges::all_of(event.tracks,
+                             [through](const auto& track) { return end_at(*track, through) == track->next; });
+}
+
 WallTime published_at(const Event& event, const Slot& slot) {
   StreamClock last = slot.added;
   for (const auto& track : event.tracks) {

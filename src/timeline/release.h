@@ -23,6 +23,7 @@ Position released_through(const Event& event, const Site& site);
 Number released_end(const Event& event, TrackId track, const Site& site);
 // Of any track. Null if there is none.
 const Slot* newest_released(const Event& event, const Site& site);
+bool is_all_released(const Event& event, const Site& site);
 // By the proposer's clock, for one of the event's last slots. For dashboards only.
 WallTime published_at(const Event& event, const Slot& slot);
 
