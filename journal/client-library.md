@@ -55,8 +55,10 @@ Not run: Safari, Firefox, ExoPlayer, AVPlayer, cookies, a viewer who really chan
 any right answer put an ejected site back in use, and hls.js always has a blocking reload under way at the site that it has just left. That does happen in virtual time, and now only a request that began after the ejection counts.
 The property tests had missed it, as their viewer makes one request at a time.
 
-**Open: a congested home link looks like a failing site.** While the eight players downloaded their own scripts, pings took up to 5 s. Each made 1 to 12 further requests before any fault, which leaves little or nothing for a real one, and some moved to a backup.
-My guess was that the timeout, three times the *quickest* first byte, is blind to a full queue. With three times the median, up to 1 s, they made 3 to 11, so I took that out again. The budget does bound the harm.
+**A congested home link looked like a failing site.** While the eight players downloaded their own scripts, pings took up to 5 s. Each made 1 to 12 further requests before any fault, which leaves little or nothing for a real one, and some moved to a backup.
+My guess was that the timeout, three times the *quickest* first byte, is blind to a full queue. With three times the median, up to 1 s, they made 3 to 11, so I took that out again.
+What tells the two apart is that a full queue delays every site alike. So once two sites in a row are slow to answer a ping, the library forgets its quick first bytes, and one quick answer brings the short timeout back.
+A site that was asked in vain is pinged, or a queue of 1 s would never show a second site. In virtual time, 30 s behind a queue of 1 to 3 s now cost at most 4 retries, where they took all 8. Real players were not run on such a link again.
 
 **Seen, and not the library's:** after a slow edge or site, players of ordinary playlists were still at the lowest rendition 30 s later, though they had left it. Their sessions probably keep their home site's ceiling.
 
@@ -72,6 +74,19 @@ My guess was that the timeout, three times the *quickest* first byte, is blind t
 | An ended session | A new token is put into the player's URLs | Loading the player again, which drops its buffer, and differs for each player |
 | Failback | Pings ride on the player's requests | A timer, which would ping for ever in a page whose player has gone |
 | One file to serve | Forty lines that join the modules | A bundler, as the build's first dependency that runs; or a request for each module |
+
+## In crowds
+
+A browser for each viewer stops at some dozens, so the rehearsal's audience has the rules in C++. A copy drifts, and a list of shared cases checks only what somebody thought of.
+So the test runs the real library through 150 random series of faults, records every input and output, and gives the copy the same inputs. Each request, ping, abort and answer must come at the same microsecond.
+
+The copy lacks the rules that hide a wrong answer or an ended session, as the rehearsal is there to see those. Its player neither times out at 2 s nor changes edge, so all that it gains is the library's doing.
+
+`region-silent` pauses a region for 18 s while 12,000 viewers arrive, on four cores at 1% of the bytes:
+
+@@RUNS@@
+
+The added requests are retries and pings, over the whole run. A viewer's first connection to another site is delayed by three round trips, and nothing else between viewers and edges is.
 
 ## The watch page
 

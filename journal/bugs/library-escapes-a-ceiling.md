@@ -1,12 +1,5 @@
-# The client library takes a start-over viewer past a ceiling
+**Fix.** The edge names the ceiling on each segment that it slows, and the library does not race such a segment. It still leaves a site that goes silent in the middle of one.
 
-Open. Found by: an independent tester (a model), who ran `replay.test.mjs` with the library under every player.
+**Not chosen.** The library could have gone by the playlist's ceiling, which needs no new header. But then it would race nothing at a lowered site, which is where segments are late.
 
-**How it showed.** Under a ceiling of 400 kbit/s, hls.js stayed at 900 kbit/s in 2 of 2 runs, in one of them for 90 s. Without the library it changed down after 15 s, in one run. Shaka Player changed down with the library too.
-
-**Cause.** The first segment after the ceiling came slowly, so the library raced it to another edge of the site, and stayed there. From then on hls.js fetched the top rendition every 2 s.
-Why that edge did not slow it enough was not traced.
-
-**Options, neither tried.** The library could leave a flowing segment alone if its answer names a ceiling. Or every edge could slow the session alike.
-
-**Test.** `library-escapes-a-ceiling` pins only the race, in virtual time.
+**Test.** `untidy.test.mjs` in virtual time, and hls.js with the library in `replay.test.mjs`.

@@ -33,4 +33,14 @@ That was printed for four such viewers. Only the top rendition was logged, and i
 
 **Wrong guess:** a TCP timeout, as the longest waits were about 1 s. Those are the last of a newcomer's seven parts, which are all due at once.
 
-**Nothing was changed.** No edge can deliver that part sooner. A player that waited for a second part before playing would not stall, but that changes the judge, and real players were not measured.
+**The audience is at fault, and not the edge.** The specification makes `PART-HOLD-BACK` the least distance from the end at which to begin. It does not say how little a player may begin with.
+Each real player joined twelve times, with 150 ms added to every request:
+
+| Player | In hand when `playing` fired | `waiting` afterwards |
+|---|---|---|
+| hls.js | 0.57 to 0.62 s. It too had only 0.05 to 0.12 s after its first part, and waited for the second | Never |
+| Shaka Player | About 0.5 s in six joins, and under 0.1 s in six | Never. It waits by setting the rate to 0, which was not watched |
+
+So for hls.js the wait that the audience counts as a stall is part of starting.
+
+**Nothing was changed.** The reference player is frozen, and to let it wait for a second part would ease the judge. A hold-back of 3.0 or 3.5 s would begin at a whole part, but only for parts of exactly 0.5 s.

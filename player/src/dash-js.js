@@ -20,6 +20,7 @@ export function installInDashJs(player, client = new Client()) {
      * @param {any} response
      */
     function load(request, response) {
+      request.url = client.currentUrl(request.url);
       if (request.method !== "GET" || !client.handles(request.url)) return stock.load(request, response);
       const { onloadend, onprogress, onabort, ontimeout } = request.customData;
       const control = new AbortController();

@@ -8,10 +8,28 @@ import { SETTINGS } from "./settings.js";
 export class AdaptiveTimeout {
   /** @type {number[]} */
   #firstBytes = [];
+  /** The last ping, if it was slow and nothing has been quick since. @type {{base: string, ms: number} | undefined} */
+  #slowPing;
 
   /** @param {number} ms From a request that no server had a reason to hold. */
   noteFirstByte(ms) {
+    if (ms < this.ms) this.#slowPing = undefined;
     this.#firstBytes = [...this.#firstBytes.slice(-15), ms];
+  }
+
+  /**
+   * No edge holds a ping. If two sites are slow to answer one, the viewer's own link is congested, and what was
+   * measured before no longer holds. One quick answer makes the timeout short again.
+   * @param {string} base
+   * @param {number} ms
+   */
+  notePing(base, ms) {
+    if (ms >= this.ms) {
+      const last = this.#slowPing;
+      this.#slowPing = { base, ms };
+      if (last && last.base !== base) this.#firstBytes = [last.ms];
+    }
+    this.noteFirstByte(ms);
   }
 
   get ms() {
@@ -88,7 +106,7 @@ export class Site {
       });
       this.hear();
       const isQuick = this.heardAt - sent < this.#timeout.ms;
-      this.#timeout.noteFirstByte(this.heardAt - sent);
+      this.#timeout.notePing(this.base, this.heardAt - sent);
       this.#report = isOk(reply) ? (JSON.parse(textOf(reply)) ?? {}) : {};
       this.#reportedAt = this.heardAt;
       return isQuick && reply.status < 500 && this.says("fresh") !== false && this.says("room") !== false;

@@ -136,6 +136,8 @@ export class Transfer {
   #hedgeIfLate(attempt, next, timing) {
     if (!isLate(attempt, timing)) return;
     const { kind, isBlocking } = this.#plan.target;
+    // The edge slows it on purpose, so that the player changes down.
+    if (kind === "segment" && attempt.headers?.get("CMSD-Dynamic")?.includes("tidewave-ceiling")) return;
     const isUrgent = attempt.received === 0 && !isBlocking;
     if (kind === "segment" && (!isBlocking || attempt.received > 0)) {
       if (next.says("room") !== false) this.#wasLate = this.#hedge(next, isUrgent);
@@ -197,6 +199,8 @@ export class Transfer {
         return this.#noteFailure(attempt, new Error(fault), !isExcused);
       }
       this.#overtake(attempt);
+      // If a site that was asked in vain is as slow, the delay is on the viewer's own link.
+      for (const vain of this.#running) if (vain.site !== site && vain.headAt === undefined) vain.site.ping();
       for (const backup of this.#doubted) this.#failover.eject(backup);
       this.#failover.noteSuccess(site, attempt.beganAt);
       const answeredAt = parseTarget(reply.url)?.base;

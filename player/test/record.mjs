@@ -24,6 +24,9 @@ const FAULTS = [
   { chunkMs: 150 },
   { chunkMs: 350 },
   { chunkMs: 350, report: { room: false } },
+  { chunkMs: 350, namesACeiling: true },
+  { delayMs: 1000 },
+  { delayMs: 3000 },
   { chunkMs: 700, lacksDigest: true },
   { chunkMs: 450, ignoresRange: true },
   { hangsAt: 2 * CHUNK },
@@ -91,6 +94,7 @@ class Recording {
     const whole = contentOf(/\/p?0-(\d+)/.exec(url)[1]);
     const digest = `sha-256=:${createHash("sha256").update(whole).digest("base64")}:`;
     const headers = how.lacksDigest ? {} : { "Repr-Digest": digest };
+    if (how.namesACeiling) headers["CMSD-Dynamic"] = '"tidewave";tidewave-ceiling=400';
     const isPiece = from > 0 && !how.ignoresRange;
     return { status: isPiece ? 206 : 200, body: whole.subarray(isPiece ? from : 0), headers };
   }
@@ -142,7 +146,8 @@ class Recording {
       if (how.isSilent) return;
       const ms = this.pathMs + 30 * edge + (how.delayMs ?? 0);
       if (how.isDead) return fail(ms);
-      later(ms, ["head", status, answeredAt, body.length, "Repr-Digest" in (head ?? {})], () => {
+      const stated = ["Repr-Digest", "CMSD-Dynamic"].map((header) => header in (head ?? {}));
+      later(ms, ["head", status, answeredAt, body.length, ...stated], () => {
         const response = new Response(new ReadableStream({ start: (control) => (stream = control) }), {
           status,
           headers: { "Content-Length": body.length, ...head },

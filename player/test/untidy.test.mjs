@@ -3,7 +3,6 @@ import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
 import { test } from "node:test";
 
-import { expectKnownIssue } from "../../tests/end_to_end/support/known_issue.mjs";
 import { hlsLoader } from "../src/hls-js.js";
 import { installInShaka } from "../src/shaka.js";
 import {
@@ -213,31 +212,35 @@ test("Content Steering follows a session that was replaced", async () => {
   }
 });
 
-test("a congested home link leaves retries for a real fault", async (t) => {
-  const { world, folder, load } = await playing();
-  // A full queue holds up every answer alike, and pings too.
-  world.fault = () => ({ delayMs: 3000 });
-  await world.run(watch(world, folder, world.now + 30_000));
-  const spent = world.client.counts.retries;
-  world.log.length = 0;
-  // Whichever two sites it tries first have died.
-  world.fault = () => ({ isDead: world.requests("playlist").length <= 2 });
-  const status = await load("0.m3u8").then((reply) => reply.status, String);
-  expectKnownIssue(
-    t,
-    "congested-link-spends-retries",
-    { spent, status },
-    { wanted: ({ status }) => status === 200, today: ({ spent }) => spent <= 9 },
-  );
-});
+for (const delayMs of [1000, 1500, 3000]) {
+  test(`a home link with a queue of ${delayMs} ms leaves retries for a real fault`, async () => {
+    const { world, folder, load, at } = await playing();
+    // A full queue holds up every answer alike, and pings too.
+    world.fault = () => ({ delayMs });
+    await world.run(watch(world, folder, world.now + 30_000));
+    assert.ok(world.client.counts.retries <= 4, `it spent ${world.client.counts.retries}`);
+    world.log.length = 0;
+    // Whichever two sites it tries first have died.
+    world.fault = () => ({ isDead: world.requests("playlist").length <= 2 });
+    assert.equal((await load("0.m3u8")).status, 200);
 
-test("a segment that is slowed for a ceiling is not fetched elsewhere", async (t) => {
-  const { world, load, at } = await playing();
-  at(HOME, { chunkMs: 450, headers: { "CMSD-Dynamic": '"tidewave";tidewave-ceiling=400' } });
-  await load(nameOf(7));
-  const elsewhere = world.requests("segment").filter(({ site }) => site !== HOME).length;
-  expectKnownIssue(t, "library-escapes-a-ceiling", elsewhere, {
-    wanted: (count) => count === 0,
-    today: (count) => count === 1,
+    // The link is clear again, so silence is noticed as soon as ever.
+    at(world.requests("playlist").at(-1).site, { isSilent: true });
+    const began = world.now;
+    await load(nameOf(7));
+    assert.ok(world.now - began < 1100);
   });
+}
+
+test("a segment that is slowed for a ceiling is not fetched elsewhere, unless it stops", async () => {
+  const { world, load, at } = await playing();
+  const headers = { "CMSD-Dynamic": '"tidewave";tidewave-ceiling=400' };
+  const elsewhere = () => world.requests("segment").filter(({ site }) => site !== HOME).length;
+  at(HOME, { chunkMs: 450, headers });
+  await load(nameOf(7));
+  assert.equal(elsewhere(), 0);
+  world.fault = ({ site, kind }) =>
+    site === HOME && { hangsHalfway: true, headers, isSilent: kind === "ping" };
+  assert.equal((await load(nameOf(8))).status, 200);
+  assert.equal(elsewhere(), 1);
 });

@@ -141,9 +141,18 @@ test("the archive", async (t) => {
   });
 
   await t.test("a ceiling lowers players that have started over", async (t) => {
-    const players = await Promise.all([open.browser("hls.js", from(0)), open.browser("Shaka", from(0))]);
+    const withLibrary = (page) =>
+      page.evaluate(
+        `import("${edge.url}/assets/tidewave.js").then((module) => void (window.tidewave = module))`,
+      );
+    const players = await Promise.all([
+      open.browser("hls.js", from(0)),
+      open.browser("Shaka", from(0)),
+      open.browser("hls.js", from(0), {}, withLibrary),
+    ]);
     // Or it would load all of the past before the ceiling.
-    await players[0].page.evaluate("player.config.maxMaxBufferLength = 10");
+    for (const { page } of [players[0], players[2]])
+      await page.evaluate("player.config.maxMaxBufferLength = 10");
     const fetching = new Map(); // The kbit/s of each one's last video segment.
     await each(players, (player) => {
       player.page.on("response", (reply) => {

@@ -196,8 +196,7 @@ void ObjectHandler::send(PendingRequest& pending, http::Response response, const
     const timeline::Event* event =
         is_playing ? context_.barrier.newest().event(pending.where.channel, pending.where.event) : nullptr;
     if (event != nullptr) context_.note_activity(pending, *event);
-    const bool is_throttled =
-        event != nullptr && throttle(pending, *event, located, response.body.size(), now);
+    const bool is_throttled = event != nullptr && throttle(pending, *event, located, response, now);
     if (!is_throttled &&
         context_.control.sending(pending.responder, response, *pending.grant, pending.arrived, now))
       context_.meters.wait_began(Wait::kLink);
@@ -207,7 +206,7 @@ void ObjectHandler::send(PendingRequest& pending, http::Response response, const
 
 // Whether it has begun to. A live viewer who lags is left to catch up.
 bool ObjectHandler::throttle(const PendingRequest& pending, const timeline::Event& event,
-                             const timeline::Located& located, std::size_t size, Instant now) {
+                             const timeline::Located& located, http::Response& response, Instant now) {
   if (near_live(located) || pending.is_pull || !pending.grant || !event.master) return false;
   const timeline::Event& holder = pending.archived ? pending.archived->excerpt : event;
   const timeline::Track& track = *holder.tracks[pending.object.track];
@@ -225,11 +224,15 @@ bool ObjectHandler::throttle(const PendingRequest& pending, const timeline::Even
   const std::uint64_t limit = RewindThrottle::limit_for(
       ceiling == ceilings.end() ? 0 : ceiling->second.in_force(), context_.actions.rewinds_are_late,
       std::ranges::max_element(master.variants, {}, &timeline::Variant::bandwidth)->bandwidth);
+  const std::size_t size = response.body.size();
   const Duration time = throttle_.plan(pending.session, {number, duration, size}, limit, now);
   if (time == 0s ||
       !context_.control.begin_throttled(pending.responder, static_cast<double>(size), *pending.grant, now))
     return false;
   throttle_.spread(pending.responder, size, time, now);
+  // Or the client library would take it for late, and fetch it elsewhere.
+  response.headers = Bytes(fmt::format("{}CMSD-Dynamic: \"tidewave\";tidewave-ceiling={}\r\n",
+                                       response.headers.view(), (limit + 999) / 1000));
   return true;
 }
 

@@ -45,7 +45,7 @@ class ObjectHandler {
                   const Result<VerifiedBody>& body, cache::Lookup lookup);
   void send(PendingRequest& pending, http::Response response, const timeline::Located& located, Instant now);
   bool throttle(const PendingRequest& pending, const timeline::Event& event, const timeline::Located& located,
-                std::size_t size, Instant now);
+                http::Response& response, Instant now);
 
   WorkerContext& context_;
   Fetch fetch_;

@@ -44,7 +44,8 @@ class Browser::Slot final : public net::ReplyReader {
     if (!location_.empty()) return;
     browser_.rules_.on_head(
         browser_.ports_.now(), fetch.id,
-        {head.status, edge, head.content_length.value_or(0), !reply.header("Repr-Digest").empty()});
+        {head.status, edge, head.content_length.value_or(0), !reply.header("Repr-Digest").empty(),
+         reply.header("CMSD-Dynamic").find("tidewave-ceiling") != std::string_view::npos});
   }
 
   void on_body(std::string_view piece) override {

@@ -137,7 +137,9 @@ void Rules::drop_outrun(Duration now) {
 }
 
 void Rules::hedge_if_late(Duration now, const Attempt& attempt, Site& next) {
-  if (!is_late(attempt, now)) return;
+  if (!is_late(attempt, now) ||
+      (request_.is_segment && attempt.head_at && attempt.reply.head.names_a_ceiling))
+    return;
   const bool is_urgent = attempt.received() == 0 && !request_.is_blocking;
   if (request_.is_segment && (!request_.is_blocking || attempt.received() > 0)) {
     if (next.says(&Site::room, now) != false) request_.was_late = hedge(now, &next, is_urgent);
@@ -164,7 +166,7 @@ void Rules::begin(Duration now, Site& site) {
   // Bytes of two servers are joined only if a digest will vouch for the whole.
   if (const Attempt* leader = request_.leader;
       leader != nullptr && leader->reply.head.has_digest && leader->received() < leader->reply.head.length)
-    attempt.reply.body = leader->reply.body;
+    attempt.reply = {{.names_a_ceiling = leader->reply.head.names_a_ceiling}, leader->reply.body};
   fetcher_.fetch({false, request_.attempts.size() - 1}, site.edge, request_.target,
                  attempt.reply.body.size());
 }
@@ -183,7 +185,7 @@ void Rules::on_head(Duration now, FetchId id, const Head& head) {
   attempt.head_at = attempt.heard_at = now;
   Answer& reply = attempt.reply;
   if (head.status == 206 && !reply.body.empty()) {
-    reply.head = {200, head.edge, reply.body.size() + head.length, true};
+    reply.head = {200, head.edge, reply.body.size() + head.length, true, reply.head.names_a_ceiling};
   } else {
     reply = {head};
   }
@@ -216,6 +218,9 @@ void Rules::on_complete(Duration now, FetchId id) {
   if (!request_.is_blocking) sites_.note_first_byte(attempt.head_at.value_or(now) - attempt.began_at);
   if (attempt.reply.head.status != 200) return note_refusal(now, attempt);
   overtake(now, attempt);
+  for (const Attempt* vain : running()) {
+    if (vain->site != attempt.site && !vain->head_at) sites_.ping(*vain->site, now);
+  }
   for (Site* backup : request_.doubted) sites_.eject(*backup, now);
   Sites::note_success(*attempt.site, attempt.began_at);
   if (attempt.reply.head.edge != attempt.site->edge) sites_.note_redirect(attempt.reply.head.edge, now);

@@ -40,6 +40,7 @@ struct Head {
   std::size_t edge = 0;  // After any redirects.
   std::size_t length = 0;
   bool has_digest = false;
+  bool names_a_ceiling = false;
 };
 
 struct Answer {

@@ -89,7 +89,7 @@ class Replay : public Fetcher {
     if (!open_.contains(subject)) return false;
     const FetchId id = open_.at(subject);
     if (what == "head") {
-      rules_.on_head(now_, id, {input.at(3), input.at(4), input.at(5), input.at(6)});
+      rules_.on_head(now_, id, {input.at(3), input.at(4), input.at(5), input.at(6), input.at(7)});
     } else if (what == "body") {
       const nlohmann::json& piece = input.at(3);
       rules_.on_body(

@@ -59,8 +59,18 @@ Duration Sites::timeout() const {
 }
 
 void Sites::note_first_byte(Duration took) {
+  if (took < timeout()) slow_ping_.reset();
   if (first_bytes_.size() == kFirstBytesKept) first_bytes_.erase(first_bytes_.begin());
   first_bytes_.push_back(took);
+}
+
+// If two sites are slow to answer a ping, the viewer's own link is congested.
+void Sites::note_ping(std::size_t edge, Duration took) {
+  if (took >= timeout()) {
+    const auto last = std::exchange(slow_ping_, std::pair(edge, took));
+    if (last && last->first != edge) first_bytes_ = {last->second};
+  }
+  note_first_byte(took);
 }
 
 bool Sites::is_silent(const Site& site, Duration now) const {
@@ -83,7 +93,7 @@ void Sites::end_ping(Site& site, Duration now, int status, std::string_view body
   if (status != 0) {
     site.hear(now);
     const bool is_quick = now - site.pinged_at < timeout();
-    note_first_byte(now - site.pinged_at);
+    note_ping(site.edge, now - site.pinged_at);
     site.fresh = status == 200 ? flag_in(body, "fresh") : std::nullopt;
     site.room = status == 200 ? flag_in(body, "room") : std::nullopt;
     site.reported_at = now;

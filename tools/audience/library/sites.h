@@ -8,6 +8,7 @@
 #include <functional>
 #include <optional>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/time.h"
@@ -78,6 +79,7 @@ class Sites {
   void check_ejected(Duration now);
 
  private:
+  void note_ping(std::size_t edge, Duration took);
   Duration ejection_time() const;
   void end_check(Site& site, Duration now, bool is_good) const;
 
@@ -86,6 +88,8 @@ class Sites {
   Ports ports_;
   std::deque<Site> sites_;
   std::vector<Duration> first_bytes_;
+  std::optional<std::pair<std::size_t, Duration>>
+      slow_ping_;  // Its edge and time, unless one was quick since.
   std::size_t redirected_to_ = 0;
   Duration redirected_until_ = kLongAgo;
 };
