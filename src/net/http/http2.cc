@@ -132,11 +132,14 @@ class Http2 final : public Protocol {
     return std::ranges::any_of(streams_, [](const auto& stream) { return stream.second.limit.has_value(); });
   }
 
-  // Also counts what is not framed yet, of replies that are free to go whole or in slices.
+  // Also counts what is not framed yet, of replies that are free to go whole or in slices. One that its
+  // receiver holds back is not: behind a proxy, that is one slow viewer among many on this connection.
   http::SocketCounters socket_counters() const override {
     http::SocketCounters counters = Protocol::socket_counters();
     for (const auto& [id, stream] : streams_) {
-      if (stream.limit != 0) counters.backlog += stream.unsent.size();
+      const bool is_free = stream.limit != 0 && !stream.unsent.empty() &&
+                           nghttp2_session_get_stream_remote_window_size(session_->use().get(), id) > 0;
+      if (is_free) counters.backlog += stream.unsent.size();
     }
     return counters;
   }

@@ -141,6 +141,18 @@ TEST_F(Http2Test, AReplyThatLeavesInSlicesCountsInTheBacklog) {
   EXPECT_GE(responder.socket_counters().backlog, 19'900);
 }
 
+TEST_F(Http2Test, AReplyThatItsReceiverHoldsBackIsNoBacklog) {
+  start_tls();
+  FrameClient client = connect2();
+  const std::string small_window = big_endian(NGHTTP2_SETTINGS_INITIAL_WINDOW_SIZE, 2) + big_endian(1000);
+  client.send(frame(NGHTTP2_SETTINGS, 0, 0, small_window) + head(1, "/hold"));
+  ASSERT_TRUE(eventually([&] { return !handler.held.empty(); }));
+  const http::Responder& responder = handler.held[0];
+  responder.send({.body = Bytes(random_bytes(20'000))});
+  EXPECT_THAT(client.next(), HasSubstr("1 :status=200"));
+  EXPECT_LT(responder.socket_counters().backlog, 10'000);
+}
+
 TEST_F(Http2Test, RepliesGoByTheirUrgencyAndOtherwiseTakeTurns) {
   start_tls();
   const auto first_to_end = [&](const Fields& of_large, const Fields& of_small) {
