@@ -99,15 +99,17 @@ global_defs {{
   startup_script "{1} {2}{3}"
 }}
 
-# A node whose port is closed holds no address.
+# A node that hangs, or whose port is closed, holds an address only if all others that could are as badly off.
+# Its machine then refuses connections, so that players go to a backup.
 vrrp_script live {{
   script "{4}/livez"
   interval 1
   timeout 2
+  weight -253
   init_fail
 }}
 
-# One that is stale or draining holds it only if no other is ready.
+# One that is stale or draining holds one only if no other is ready.
 vrrp_script ready {{
   script "{4}/readyz"
   interval 1

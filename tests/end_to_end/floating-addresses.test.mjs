@@ -1,5 +1,8 @@
 // keepalived gives a site's addresses to its ready edges, and failing those to any whose port is open.
+// If there is none, a machine refuses connections there.
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { connect } from "node:net";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -49,6 +52,17 @@ async function followAddresses(t) {
   await areHeld("one is drained", [0, 0]);
   await cluster.edges[0].kill();
   await areHeld("only the drained one is left", [1, 1]);
+
+  await cluster.edges[1].kill();
+  await sleep(SETTLING_MS);
+  await areHeld("none is left", [1, 1]);
+  // The first tries are ignored, as a takeover might have been under way.
+  const began = performance.now();
+  const [error] = await once(connect(Number(new URL(cluster.edges[0].url).port), FLOATING[0]), "error", {
+    signal: AbortSignal.timeout(10_000),
+  });
+  assert.equal(error.code, "ECONNREFUSED");
+  assert.ok(performance.now() - began > 2000);
 }
 
 if (process.env.TIDEWAVE_OWN_NETWORK) {
