@@ -74,6 +74,7 @@ All entries follow by subject. Those that were [replaced](#replaced) come last.
 - [Cutting parts](parts.md)
 - [Testing with real players](players.md)
 - [The client library](client-library.md)
+- [Steering stock players away from silence](steering-from-silence.md)
 - [Changing the text of playlists in a running cluster](playlist-format.md)
 - [What players make of our playlists, and what packagers send](playlist-text.md)
 - [Releasing segments to a thousand sites](releases.md)

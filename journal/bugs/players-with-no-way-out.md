@@ -4,7 +4,7 @@
 
 **Open,** as `players-with-no-way-out`.
 
-**Cause.** Masters for Chromium, ffmpeg and GStreamer name no backup site, and nor does an MPD.
+**Cause.** Masters for Chromium, ffmpeg and GStreamer name no backup site, and nor does an MPD outside a browser.
 
 **The attempt.** A trial build gave all HLS players the backups. One run, on MPEG-TS:
 
@@ -14,6 +14,6 @@
 | `playbin` and `playbin3` | Played | Failed |
 | Chromium | Played from a backup in another region, while its own site was healthy | Played on there |
 
-So they take backups for further variants, and none failed over. The change would only undo Chromium's routing and admission. Several `BaseURL`s in an MPD have not been tried.
+So they take backups for further variants, and none failed over. The change would only undo Chromium's routing and admission. Several `BaseURL`s in an MPD were tried [only in browsers](../steering-from-silence.md).
 
 **Test.** `SiteLoss.PlayersThatWouldOpenEveryVariantGetNoBackup`.

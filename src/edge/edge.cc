@@ -377,7 +377,7 @@ class RunningEdge final : public Edge {
   }
 
   Room room() const {
-    if (has_withdrawn_) return {};
+    if (has_withdrawn_) return {.is_leaving = true};
     // An edge that has met no limit yet is not trusted with more than this.
     const auto count = [](double places) {
       return static_cast<std::size_t>(std::min<double>(places, overload::kMostFree));
@@ -393,7 +393,8 @@ class RunningEdge final : public Edge {
             sessions_.share_of_redirected_that_play(),
             loop_.now() >= asked_at_ + kUnvisitedAfter,
             {static_cast<std::uint32_t>(sessions_.viewers()), decision_.few_late.viewers > 0},
-            sessions_.held_places()};
+            sessions_.held_places(),
+            draining_since_.has_value()};
   }
 
   overload::Situation situation() const {

@@ -66,7 +66,8 @@ void Balancer::report(const Room& room, overload::PlacesTable& places, Instant n
        .arriving = narrow(std::round(room.share_that_plays * arriving_)),
        .vacant = narrow(static_cast<double>(room.vacant)),
        .census = room.census,
-       .held = room.held.empty() ? std::nullopt : std::optional(room.held)},
+       .held = room.held.empty() ? std::nullopt : std::optional(room.held),
+       .is_leaving = room.is_leaving ? std::optional(true) : std::nullopt},
       now);
 
   const std::lock_guard lock(mutex_);

@@ -29,6 +29,7 @@ struct Room {
   bool unvisited = false;       // No viewer has called it lately.
   overload::Census census;
   std::vector<overload::HeldPlaces> held;  // Of the vacant places.
+  bool is_leaving = false;
 };
 
 class Balancer {

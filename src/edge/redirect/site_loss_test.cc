@@ -154,6 +154,66 @@ TEST_F(SiteLoss, PlayersAreSteeredHomeByAndByAndOnlyWhileItHasRoom) {
   EXPECT_EQ(sent_home(), 0);
 }
 
+class SilentEdge : public SiteLoss {
+ protected:
+  // As the master playlist of edge a gives it.
+  std::string offered_steering_url() {
+    current = 0;
+    const std::string master(get(kMaster).body.view());
+    const std::size_t from = master.find("SERVER-URI=\"") + 12;
+    std::string url = "http://a" + beside(kMaster, master.substr(from, master.find('"', from) - from));
+    steer(url, "main");
+    return url;
+  }
+
+  int told_to_be_at_home(std::string& url, std::string_view pathway) {
+    int count = 0;
+    for (int i = 0; i < 100; ++i) count += steer(url, pathway).starts_with(R"(["main")") ? 1 : 0;
+    return count;
+  }
+};
+
+TEST_F(SilentEdge, ItsPlayersAreSteeredAwayUntilItIsBack) {
+  std::string url = offered_steering_url();
+  cut_off("b");
+  world.run_for(3s);
+  EXPECT_EQ(told_to_be_at_home(url, "main"), 100);
+  cut_off("a");
+  world.run_for(2500ms);
+  EXPECT_EQ(told_to_be_at_home(url, "main"), 0);
+  EXPECT_EQ(told_to_be_at_home(url, "backup"), 0);
+  world.heal();
+  world.run_for(5s);
+  EXPECT_NEAR(told_to_be_at_home(url, "backup"), 25, 15);
+}
+
+TEST_F(SilentEdge, OneThatWasDrainedSendsNobodyAbroad) {
+  std::string url = offered_steering_url();
+  current = 0;
+  command("drain");
+  world.run_for(500ms);
+  cut_off("a");
+  world.run_for(3s);
+  EXPECT_EQ(told_to_be_at_home(url, "main"), 100);
+}
+
+TEST_F(SilentEdge, NorDoesOneWhoseAddressFloats) {
+  directory["north"].edges[0].host = "192.0.2.1";
+  configure_all();
+  std::string url = offered_steering_url();
+  cut_off("a");
+  world.run_for(3s);
+  EXPECT_EQ(told_to_be_at_home(url, "main"), 100);
+}
+
+TEST_F(SiteLoss, DashPlayersAreSteeredEverySecondByTheLastPathwayThatTheyName) {
+  std::string url = steering_url() + "&dash";
+  const std::string reply(follow(url + "&_DASH_pathway=%22main%2Cbackup2%22&main_edge=junk").body.view());
+  EXPECT_THAT(reply, HasSubstr(R"("TTL":1,)"));
+  EXPECT_THAT(follow(url).body.view(), HasSubstr(R"(&dash","PATHWAY)"));
+  EXPECT_THAT(reply, AnyOf(HasSubstr(R"(["backup2","main")"), HasSubstr(R"(["main","backup2")")));
+}
+
 TEST_F(SiteLoss, APathwayMayBeNamedInQuotes) {
   std::string url = steering_url();
   for (const std::string_view pathway : {"%22backup2%22", "\"backup2\""}) {

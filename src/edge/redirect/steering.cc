@@ -6,6 +6,7 @@
 #include <array>
 #include <cmath>
 
+#include "base/text.h"
 #include "edge/serve/replies.h"
 
 namespace tidewave::edge {
@@ -25,12 +26,28 @@ constexpr double kMostReturning = 0.25;
 // so it can ask for steering more often at no extra cost.
 constexpr std::chrono::seconds kPeriodOnCdn = 2s;
 
-// RFC 8216bis writes it in quotes, and most players leave them out.
+// dash.js must have been told by the time that it has played all that its last MPD lists.
+// See journal/steering-from-silence.md.
+constexpr std::chrono::seconds kPeriodForDash = 1s;
+constexpr std::string_view kIsDash = "dash";
+
+// RFC 8216bis writes it in quotes, and most players leave them out. DASH lists all that were lately used.
 std::string pathway_in_use(const http::Request& request) {
-  std::string pathway =
-      request.decoded_query("_HLS_pathway").value_or(std::string(request.query(kBeginsOn).value_or(kMain)));
+  std::string pathway = request.decoded_query(request.query(kIsDash) ? "_DASH_pathway" : "_HLS_pathway")
+                            .value_or(std::string(request.query(kBeginsOn).value_or(kMain)));
   std::erase(pathway, '"');
-  return pathway;
+  return pathway.substr(pathway.rfind(',') + 1);
+}
+
+// Says in a steering URL where a pathway leads. An `edge` of 0: to any edge there.
+std::string parameter_of(std::string_view pathway, std::string_view target, overload::EdgeId edge) {
+  return edge == 0 ? fmt::format("{}={}", pathway, target)
+                   : fmt::format("{0}={1}&{0}_edge={2}", pathway, target, edge);
+}
+
+overload::EdgeId edge_of(const http::Request& request, std::string_view pathway) {
+  return parse_number<overload::EdgeId>(request.query(fmt::format("{}_edge", pathway)).value_or(""))
+      .value_or(0);
 }
 
 // From 0 to 1.
@@ -62,9 +79,10 @@ manifest::Offer Steering::offer(const Route& session, SessionId id, const Join& 
   const Configuration& configuration = redirector_.configuration();
   manifest::Offer offer;
   std::vector<std::string> parameters;
-  const auto add = [&](std::string_view pathway, std::string_view target, std::string_view base_url) {
+  const auto add = [&](std::string_view pathway, std::string_view target, std::string_view base_url,
+                       overload::EdgeId edge = 0) {
     offer.pathways.emplace_back(session_pathway(session, base_url)).id = pathway;
-    parameters.push_back(fmt::format("{}={}", pathway, target));
+    parameters.push_back(parameter_of(pathway, target, edge));
   };
   const auto add_cdn = [&](const std::string& name) {
     const auto cdn = configuration.cdns.find(name);
@@ -77,14 +95,16 @@ manifest::Offer Steering::offer(const Route& session, SessionId id, const Join& 
   add_cdn(join.cdn);
   // When any host fails, Shaka Player shuns all relative pathways for a minute, and so could not leave a CDN.
   const std::string own_url = join.suits_cdn && follows_backups ? redirector_.own_url(join.approach) : "";
-  if (offer.pathways.empty() || follows_backups) add(kMain, configuration.site, own_url);
+  if (offer.pathways.empty() || follows_backups)
+    add(kMain, configuration.site, own_url, overload::edge_id(configuration.name));
   if (!configuration.settings.backup_url.empty()) {
     add(kBackups[0], {}, configuration.settings.backup_url);
   } else if (follows_backups && !join.stays) {
     const auto backups =
         balancer_.dispatcher().backups(redirector_.guest(id, join.channel, join.approach), kBackups.size());
     for (std::size_t i = 0; i < backups.size(); ++i)
-      add(kBackups.at(i), backups[i].site_name, redirector_.base_url(backups[i], join.approach));
+      add(kBackups.at(i), backups[i].site_name, redirector_.base_url(backups[i], join.approach),
+          backups[i].id);
   }
   if (join.cdn.empty() && join.suits_cdn && follows_backups) add_cdn(any_cdn(id));
   if (!join.cdn.empty()) parameters.push_back(fmt::format("{}={}", kBeginsOn, kCdnPathway));
@@ -95,6 +115,54 @@ manifest::Offer Steering::offer(const Route& session, SessionId id, const Join& 
     offer.steering_uri = fmt::format("{}?{}", steering_uri(session.token), fmt::join(parameters, "&"));
   }
   return offer;
+}
+
+std::string Steering::mpd_query(SessionId id, const Join& join) const {
+  const Configuration& configuration = redirector_.configuration();
+  if (join.stays || !configuration.settings.backup_url.empty()) return {};
+  const auto backups =
+      balancer_.dispatcher().backups(redirector_.guest(id, join.channel, join.approach), kBackups.size());
+  if (backups.empty()) return {};
+  std::string query = "?" + parameter_of(kMain, configuration.site, overload::edge_id(configuration.name));
+  for (std::size_t i = 0; i < backups.size(); ++i)
+    query += "&" + parameter_of(kBackups.at(i), backups[i].site_name, backups[i].id);
+  return query;
+}
+
+std::optional<manifest::MpdPathways> Steering::mpd_pathways(const http::Request& request,
+                                                            const Route& session) const {
+  if (!request.query(kMain)) return std::nullopt;
+  const Approach approach = redirector_.approach_of(request);
+  std::vector<std::pair<std::string_view, std::string>> base_urls;
+  std::vector<std::string> parameters;
+  for (const std::string_view pathway : {kMain, kBackups[0], kBackups[1]}) {
+    const std::string_view site = request.query(pathway).value_or("");
+    const overload::EdgeId edge = edge_of(request, pathway);
+    std::string url;
+    // This stands for a relative URL, which dash.js does not take beside others. So a redirect moves it.
+    if (site == redirector_.configuration().site) {
+      url = redirector_.own_url(approach);
+      if (url.empty()) return std::nullopt;
+    } else if (balancer_.dispatcher().is_open_to(site, request.client)) {
+      auto way = balancer_.dispatcher().way_to(site, 0);
+      if (!way) way = balancer_.dispatcher().way_to(site, edge);
+      if (way) url = redirector_.base_url(*way, approach);
+    }
+    if (url.empty() || (approach.secure && !overload::is_https(url))) continue;
+    base_urls.emplace_back(pathway, std::move(url));
+    parameters.push_back(parameter_of(pathway, site, edge));
+  }
+  if (base_urls.size() < 2) return std::nullopt;
+
+  const std::string query = fmt::format("?{}", fmt::join(parameters, "&"));
+  manifest::MpdPathways all{.steering_url =
+                                fmt::format("{}/live/{}/{}{}&{}", base_urls[1].second, session.channel,
+                                            steering_uri(session.token), query, kIsDash)};
+  for (const auto& [pathway, url] : base_urls) {
+    const std::string folder = session_pathway(session, url).before;
+    all.pathways.push_back({std::string(pathway), folder, fmt::format("{}{}{}", folder, kMpdFile, query)});
+  }
+  return all;
 }
 
 // The session's own site comes first.
@@ -109,7 +177,9 @@ std::vector<Steering::Way> Steering::site_ways(const http::Request& request, Sel
     const std::optional<double> vacancy = self.knows_the_fleet ? balancer_.dispatcher().vacancy_of(site) : 0;
     const bool returns =
         pathway == kMain && fraction_of(loop_.random()) < kMostReturning * vacancy.value_or(0);
-    return Way{pathway, site, site, !vacancy, returns};
+    const overload::EdgeId edge = edge_of(request, pathway);
+    const bool is_stranded = self.knows_the_fleet && balancer_.dispatcher().strands_its_viewers(site, edge);
+    return Way{pathway, site, site, !vacancy || is_stranded, returns, edge};
   };
   std::vector<Way> ways{way_of(kMain)};
   // `backup_url` stands in for this one edge, and only while it drains.
@@ -174,15 +244,19 @@ http::Response Steering::manifest(const http::Request& request, SessionId id, Se
   std::vector<std::string> parameters;
   for (const Way& way : ways) {
     pathways.push_back(way.pathway);
-    parameters.push_back(fmt::format("{}={}", way.pathway, way.target));
+    parameters.push_back(parameter_of(way.pathway, way.target, way.edge));
+  }
+  std::chrono::seconds period = pathways.front() == kCdnPathway ? kPeriodOnCdn : kSteeringPeriod;
+  if (request.query(kIsDash)) {
+    parameters.emplace_back(kIsDash);
+    period = kPeriodForDash;
   }
   // The token's signature vouches for the whole path, and the names are those of the configuration.
   std::string reload = next_server(request, ways, current, id, self);
   if (!reload.empty())
     reload = fmt::format(R"("RELOAD-URI":"{}{}?{}",)", reload, request.path(), fmt::join(parameters, "&"));
   return private_reply("application/json",
-                       fmt::format(R"({{"VERSION":1,"TTL":{},{}"PATHWAY-PRIORITY":["{}"]}})",
-                                   (pathways.front() == kCdnPathway ? kPeriodOnCdn : kSteeringPeriod).count(),
+                       fmt::format(R"({{"VERSION":1,"TTL":{},{}"PATHWAY-PRIORITY":["{}"]}})", period.count(),
                                    reload, fmt::join(pathways, R"(",")")),
                        false);
 }

@@ -7,6 +7,7 @@
 
 #include "edge/cdn/overflow_urls.h"
 #include "edge/redirect/redirector.h"
+#include "manifest/mpd_pathways.h"
 #include "manifest/playlist.h"
 
 namespace tidewave::edge {
@@ -32,6 +33,10 @@ class Steering {
 
   // `follows_backups`: the player uses a redundant variant only once the first has failed.
   manifest::Offer offer(const Route& session, SessionId id, const Join& join, bool follows_backups) const;
+  // The same for DASH, as the query of the session's MPD. Empty if it has no backup.
+  std::string mpd_query(SessionId id, const Join& join) const;
+  // What that query stands for. It does not depend on which sites are up.
+  std::optional<manifest::MpdPathways> mpd_pathways(const http::Request& request, const Route& session) const;
   http::Response manifest(const http::Request& request, SessionId id, Self self) const;
   // The line that tells the client library where else the session's URLs work. Empty if there is nowhere.
   std::string backups_header(SessionId id, std::string_view channel, const Approach& approach) const;
@@ -42,7 +47,8 @@ class Steering {
     std::string_view target;  // The site or CDN, as the steering URL names it. Empty for `backup_url`.
     std::string_view site;    // That serves its playlists.
     bool is_down = false;
-    bool is_wanted = false;  // The player should go there even if its own works.
+    bool is_wanted = false;     // The player should go there even if its own works.
+    overload::EdgeId edge = 0;  // The one that the player reaches there, if that is known.
   };
 
   std::vector<Way> site_ways(const http::Request& request, Self self) const;

@@ -95,7 +95,13 @@ void DashHandler::serve_live(const timeline::State& state, const timeline::Event
         presentation.static_location = fmt::format("{}{}", kMpdFile, kStaticMpdQuery);
       }
       mpd.replies.emplace(kMpdType, Bytes(manifest::write_mpd(event, presentation)), "");
+      mpd.reload_events = manifest::reload_events(presentation);
     }
+  }
+  if (pending.mpd_pathways && mpd.replies && !mpd.static_replies) {
+    std::string text =
+        manifest::with_pathways(mpd.replies->reply({}).body.view(), *pending.mpd_pathways, mpd.reload_events);
+    return context_.answer(pending, private_reply(kMpdType, std::move(text), false));
   }
   if (auto& replies = mpd.static_replies && pending.options.static_mpd ? mpd.static_replies : mpd.replies)
     return context_.answer(pending, manifest_reply(*replies, pending.options));

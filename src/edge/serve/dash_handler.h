@@ -30,6 +30,7 @@ class DashHandler {
 
  private:
   struct Mpd {
+    std::string reload_events;
     timeline::Position position = 0;  // Of the last state that was found to have this version.
     manifest::PlaylistVersion version;
     std::optional<TextReplies> replies;         // None: it lists nothing yet.

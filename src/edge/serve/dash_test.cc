@@ -50,6 +50,72 @@ TEST_F(Dash, AnMpdNamesTheBackups) {
   EXPECT_EQ(get(beside(mpd, "1-0.m4s")).header("Tidewave-Backups"), "");
 }
 
+class DashWithBackup : public Dash {
+ protected:
+  DashWithBackup() {
+    fleet.edges.push_back({"d", {"d", 80}, "south"});
+    add_edge(fleet.edges.back());
+    auto directory = std::make_shared<overload::Directory>();
+    for (const Member& edge : fleet.edges)
+      (*directory)[edge.site].edges.push_back({edge.name, "http://" + edge.name});
+    shield.places.reconfigure(fleet);
+    for (current = 0; current < edges.size(); ++current)
+      reconfigure([&](Configuration& configuration) { configuration.directory = directory; });
+    current = 0;
+    world.run_for(4s);
+    begin_fmp4();
+  }
+
+  // As a browser would ask the current edge.
+  http::Response browse(std::string_view target) {
+    const std::string host(1, static_cast<char>('a' + current));
+    return get(target,
+               {{"User-Agent", "Mozilla/5.0 Chrome/156"}, {"Host", host}, {"X-Forwarded-For", "::1"}});
+  }
+};
+
+TEST_F(DashWithBackup, ABrowsersMpdHasTheSamePathwaysAtEverySiteWhateverIsDown) {
+  const std::string mpd = beside(kMpd, browse(kMpd).header("Location"));
+  const std::string folder = mpd.substr(0, mpd.rfind('/') + 1);
+  const std::string text(browse(mpd).body.view());
+  EXPECT_THAT(text,
+              HasSubstr(fmt::format("<BaseURL serviceLocation=\"main\">http://a{0}</BaseURL>\n"
+                                    "<BaseURL serviceLocation=\"backup\">http://d{0}</BaseURL>\n"
+                                    "<Location serviceLocation=\"main\">http://a{0}manifest.mpd?main=north&",
+                                    folder)));
+  EXPECT_THAT(text, HasSubstr(R"(<ContentSteering defaultServiceLocation="main">http://d/live/match/s/)"));
+  EXPECT_THAT(text, HasSubstr(R"(<Event id="400" presentationTime="1600")"));
+  world.cut_both_ways(edges[0]->host, shield_host);
+  world.run_for(3s);
+  current = 3;
+  EXPECT_EQ(browse(mpd).body.view(), text);
+  // A redirect within the site takes the segments along.
+  current = 1;
+  EXPECT_THAT(browse(mpd).body.view(), HasSubstr(R"("main">http://b/live/)"));
+}
+
+TEST_F(DashWithBackup, NamesNoSiteThatIsForOtherNetworks) {
+  const std::string mpd = beside(kMpd, browse(kMpd).header("Location"));
+  reconfigure([](Configuration& configuration) {
+    auto directory = std::make_shared<overload::Directory>(*configuration.directory);
+    (*directory)["south"].settings.exclusive = true;
+    configuration.directory = directory;
+  });
+  world.run_for(1s);
+  EXPECT_THAT(browse(mpd).body.view(),
+              testing::AllOf(HasSubstr("<MPD"), testing::Not(HasSubstr("http://d"))));
+  EXPECT_THAT(browse(kMpd).header("Location"), testing::EndsWith("manifest.mpd"));
+}
+
+TEST_F(DashWithBackup, OtherPlayersAndMadeUpQueriesGetThePlainMpd) {
+  const std::string mpd = join_dash();
+  EXPECT_THAT(mpd, testing::EndsWith("manifest.mpd"));
+  const std::string plain(browse(mpd).body.view());
+  EXPECT_THAT(plain, testing::Not(HasSubstr("BaseURL")));
+  for (const char* query : {"?main", "?main=north&backup=%3C", "?main=north&backup=south&backup_edge=1"})
+    EXPECT_EQ(browse(mpd + query).body.view(), plain) << query;
+}
+
 TEST_F(Dash, ASessionPlaysOnAnyEdgeAndANumberGivesItsOwnBytesUnderACeiling) {
   begin_fmp4();
   const std::string mpd = join_dash();

@@ -229,7 +229,10 @@ void MasterHandler::start_dash(PendingRequest& pending, const timeline::Event& e
                .range = pending.where.range,
                .is_replay = pending.where.is_replay,
                .is_dash = true});
-  const std::string_view query = event.ended && !pending.where.range ? kStaticMpdQuery : "";
+  std::string query(event.ended && !pending.where.range ? kStaticMpdQuery : "");
+  // Other players pick among several base URLs at random, or have not been tried.
+  if (!event.ended && !pending.where.range && pending.options.mpd_for_script)
+    query = steering_.mpd_query(pending.session, *pending.join);
   pending.has_token = true;
   context_.answer(
       pending,

@@ -13,6 +13,7 @@
 #include "edge/serve/player.h"
 #include "edge/serve/request_options.h"
 #include "edge/signals.h"
+#include "manifest/mpd_pathways.h"
 #include "overload/pacing/loop_control.h"
 #include "timeline/archive.h"
 
@@ -35,6 +36,7 @@ struct PendingRequest {
   std::string subject;         // The "sub" of the viewer's access token.
   std::string cors_headers;    // In place of the usual ones, on a channel with web_origins.
   std::string backups_header;  // For a master or an MPD, if it is given.
+  std::shared_ptr<const manifest::MpdPathways> mpd_pathways;  // For an MPD whose session has backups.
 
   Player player = Player::kOther;        // A newcomer's.
   std::shared_ptr<Join> join;            // A newcomer's.

@@ -129,6 +129,8 @@ void Worker::take(const http::Request& request, http::Responder responder, bool 
       if (route.resource == Resource::kPlaylist && route.is_dash) {
         pending.backups_header =
             steering_.backups_header(pending.session, route.channel, redirector_.approach_of(request));
+        if (auto pathways = steering_.mpd_pathways(request, route))
+          pending.mpd_pathways = std::make_shared<const manifest::MpdPathways>(*std::move(pathways));
       }
       // A segment that has not reached a site that is cut off never will.
       if (route.resource == Resource::kObject && context_.actions.has_fresh_backup_site &&

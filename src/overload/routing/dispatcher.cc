@@ -245,6 +245,7 @@ void Dispatcher::update_site(Site& site, const SitePlaces& places) {
   site.for_the_patient = {};
   site.is_alive = true;
   site.alive_at = updated_at_;
+  site.silent = places.silent.value_or(std::vector<EdgeId>());
   site.spare = static_cast<double>(places.spare);
   site.hosts.clear();
   // The site's own name would lead a viewer back to the edge that it is at.

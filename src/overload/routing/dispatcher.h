@@ -125,6 +125,8 @@ class Dispatcher {
   std::uint64_t area_of(const IpAddress& address) const;
   // This node's share of those sites' vacant places.
   Vacancy vacancy_for(const IpAddress& address) const;
+  // Whether that edge of a living site has fallen silent, and has no floating address for another to take.
+  bool strands_its_viewers(std::string_view site, EdgeId id) const;
 
   // How many playing viewers the site's other edges could take over.
   std::size_t room_in_site() const;
@@ -193,6 +195,7 @@ class Dispatcher {
     double spare = 0;
     std::vector<Host> hosts;  // Its named edges that were alive when it last was.
     std::vector<Target> alive;
+    std::vector<EdgeId> silent;
     WeightedEdges for_newcomers;
     WeightedEdges for_the_patient;  // By the places that they would fill in the end.
     double free = 0;

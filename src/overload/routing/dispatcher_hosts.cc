@@ -147,6 +147,14 @@ std::optional<double> Dispatcher::vacancy_of(std::string_view site) const {
   return found != nullptr && found->is_alive ? std::optional(found->vacancy) : std::nullopt;
 }
 
+bool Dispatcher::strands_its_viewers(std::string_view site, EdgeId id) const {
+  const std::lock_guard lock(mutex_);
+  const Site* found = site_named(site);
+  if (found == nullptr || !std::ranges::binary_search(found->silent, id)) return false;
+  const auto target = std::ranges::find(found->named, id, &Target::id);
+  return target == found->named.end() || target->listing->host.empty() || target->listing->on_this_machine;
+}
+
 std::optional<Destination> Dispatcher::way_to(std::string_view site, EdgeId id) const {
   const std::lock_guard lock(mutex_);
   const Site* found = site_named(site);

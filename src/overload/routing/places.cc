@@ -212,6 +212,9 @@ Bytes PlacesTable::answer(const PlacesQuery& query, Instant now) {
         in_full ? site.edges.size() : std::max<std::size_t>(1, kSampleSize / selected_.size());
     table.places.push_back(
         {site.site, sample_of(site.edges, size, samples_drawn_), site.free, site.redirecting, site.spare});
+    // A shield that has only just begun to listen may not have heard of them all.
+    if (!in_full && (!own_site_.empty() || answering_since_ <= now - lifetime()))
+      table.places.back().silent = site.silent;
   }
   return answer->second = Bytes(codec::encode(table));
 }
@@ -225,7 +228,8 @@ bool PlacesTable::merge(const Places& places, bool from_below, Instant now) {
     for (const EdgePlaces& figures : told.edges) is_young |= merge(site->second, figures, from_below, now);
     any_young |= is_young;
     if (from_below || !is_young) continue;
-    auto& [listed, most_free, edges, free, redirecting, spare] = site->second;
+    auto& [listed, most_free, edges, free, redirecting, spare, silent] = site->second;
+    silent = told.silent.value_or(std::vector<EdgeId>());
     spare = std::min(told.spare, most_free);
     free = std::min(told.free, most_free);
     redirecting = std::min<std::size_t>(told.redirecting, listed.size());
@@ -247,7 +251,7 @@ Instant PlacesTable::Heard::bound_for(const EdgePlaces& figures) const {
 bool PlacesTable::merge(Site& site, EdgePlaces figures, bool from_below, Instant now) const {
   const auto listed = site.listed.find(figures.id);
   if (listed == site.listed.end()) return false;
-  auto& [most, last, earlier] = listed->second;
+  auto& [most, last, earlier, is_leaving] = listed->second;
   for (std::uint32_t* claim : {&figures.free, &figures.vacant, &figures.spare})
     *claim = std::min(*claim, most);
   if (figures.held && figures.held->size() > kMostReserves) figures.held->resize(kMostReserves);
@@ -276,6 +280,7 @@ bool PlacesTable::merge(Site& site, EdgePlaces figures, bool from_below, Instant
   const bool counts = measured_at + lifetime() > now;
   if (is_news) {
     site.edges[figures.id] = {figures, measured_at, from_below};
+    is_leaving = figures.is_leaving.value_or(false);
     if (former != earlier.end()) earlier.erase(former);
     if (last.run != 0 && last.run != figures.run) earlier.insert(earlier.begin(), last);
     if (earlier.size() > kMostEarlierRuns) earlier.pop_back();
@@ -289,6 +294,17 @@ bool PlacesTable::merge(Site& site, EdgePlaces figures, bool from_below, Instant
   Entry& entry = site.edges.try_emplace(figures.id, Entry{figures, vouched_for}).first->second;
   entry.measured_at = std::max(entry.measured_at, vouched_for);
   return counts || vouched_for + lifetime() > now;
+}
+
+std::vector<EdgeId> PlacesTable::silent_edges(const Site& site, const SitePlaces& live, bool is_sampled) {
+  std::vector<EdgeId> silent;
+  if (is_sampled ? site.silent.empty() : live.edges.size() == site.listed.size()) return silent;
+  for (const auto& [id, listing] : site.listed) {
+    const bool is_missed = is_sampled ? std::ranges::count(site.silent, id) > 0
+                                      : !std::ranges::binary_search(live.edges, id, {}, &EdgePlaces::id);
+    if (is_missed && !listing.is_leaving) silent.push_back(id);
+  }
+  return silent;
 }
 
 Places PlacesTable::select(Instant now) const {
@@ -313,6 +329,7 @@ Places PlacesTable::select(Instant now) const {
       live.spare = site.spare;
       live.redirecting = site.redirecting;
     }
+    if (auto silent = silent_edges(site, live, is_sampled); !silent.empty()) live.silent = std::move(silent);
     places.push_back(std::move(live));
   }
   // If all seem silent, the fault is more likely between the shields and the origins.

@@ -56,12 +56,15 @@ struct EdgePlaces {
   std::uint32_t uptime_ms = 0;   // Of that process, when it measured these. It wraps.
   std::optional<Census> census;  // Travels only while an edge of the site asks.
   std::optional<std::vector<HeldPlaces>> held;  // Of the vacant places, if any are.
+  // Travels only while it is draining or stopping, so that its silence will strand nobody.
+  std::optional<bool> is_leaving;
 
   Vacancy vacancy() const { return held ? Vacancy::of(vacant, *held) : Vacancy{static_cast<double>(vacant)}; }
 
   // With tags, an absent census takes no bytes.
   TIDEWAVE_TAGS(EdgePlaces, (1, id), (2, free), (3, spare), (4, redirecting), (5, condition), (6, age_ms),
-                (7, arriving), (8, vacant), (9, run), (10, uptime_ms), (11, census), (12, held));
+                (7, arriving), (8, vacant), (9, run), (10, uptime_ms), (11, census), (12, held),
+                (13, is_leaving));
 };
 
 struct SitePlaces {
@@ -71,8 +74,11 @@ struct SitePlaces {
   std::uint64_t free = 0;
   std::uint32_t redirecting = 0;
   std::uint64_t spare = 0;
+  // Its edges that do not report, and did not say that they would leave. Sorted. Travels only if there are
+  // any.
+  std::optional<std::vector<EdgeId>> silent;
 
-  TIDEWAVE_TAGS(SitePlaces, (1, site), (2, edges), (3, free), (4, redirecting), (5, spare));
+  TIDEWAVE_TAGS(SitePlaces, (1, site), (2, edges), (3, free), (4, redirecting), (5, spare), (7, silent));
 };
 
 using Places = std::vector<SitePlaces>;
@@ -153,6 +159,7 @@ class PlacesTable {
     std::uint32_t most = 0;  // The most room that it may claim.
     Heard last;
     std::vector<Heard> earlier;  // Of a few other processes, the most recent first.
+    bool is_leaving = false;
   };
   struct Site {
     boost::container::flat_map<EdgeId, Listing> listed;
@@ -161,12 +168,14 @@ class PlacesTable {
     std::uint64_t free = 0;  // As last heard from above, like the next two.
     std::uint32_t redirecting = 0;
     std::uint64_t spare = 0;
+    std::vector<EdgeId> silent;  // Likewise. A sample cannot show them.
   };
 
   // Both say whether any of the figures are young enough to count.
   bool merge(const Places& places, bool from_below, Instant now);
   bool merge(Site& site, EdgePlaces figures, bool from_below, Instant now) const;
   Places select(Instant now) const;
+  static std::vector<EdgeId> silent_edges(const Site& site, const SitePlaces& live, bool is_sampled);
   bool needs_other_sites(Instant now) const;
   std::optional<SilentSites::Names> silent_sites(Instant now);
 

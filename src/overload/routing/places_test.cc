@@ -63,6 +63,20 @@ class Tables : public testing::Test {
   Instant now_{100s};
 };
 
+TEST_F(Tables, AnEdgeThatHasOnlyASampleOfASiteKnowsWhichOfItsEdgesAreSilent) {
+  build(40, 10);
+  const auto silent_in_last_site = [&] { return edges_[0].live().at(33).silent; };
+  run(3s);
+  ASSERT_EQ(edges_[0].live().at(33).site, "site-39");
+  EXPECT_FALSE(silent_in_last_site());
+  free_[395].reset();
+  run(2100ms);
+  EXPECT_EQ(silent_in_last_site(), std::vector{edge_id("edge-395")});
+  free_[395] = 10;
+  run(1200ms);
+  EXPECT_FALSE(silent_in_last_site());
+}
+
 // 30,000 edges are listed, and one of each of three sites runs.
 class LargeFleet : public testing::Test {
  protected:
