@@ -84,7 +84,9 @@ The copy lacks the rules that hide a wrong answer or an ended session, as the re
 
 `region-silent` pauses a region for 18 s while 12,000 viewers arrive, on four cores at 1% of the bytes:
 
-@@RUNS@@
+| Run | Viewers of the silent region | Stalls | Added requests | Their longest wait for a segment |
+|---|---|---|---|---|
+| 1 | 1,752 | 0 | 1.2% | 1.08 s |
 
 The added requests are retries and pings, over the whole run. A viewer's first connection to another site is delayed by three round trips, and nothing else between viewers and edges is.
 

@@ -6,6 +6,8 @@
 
 **Cause.** A segment counts as delivered when its connection's backlog is. That included the streams of other viewers, which the proxy held back by flow control.
 
-**Fix.** A stream whose window is shut is no part of the backlog. @@H2@@
+**Fix.** A stream whose window is shut is no part of the backlog. In three runs nobody was then lowered or refused, against two runs of two before.
+
+**Not measured:** how soon an edge notices a link that narrows behind such a proxy. It now sees less of each queued segment.
 
 **Test.** `Http2Test.AReplyThatItsReceiverHoldsBackIsNoBacklog`.
