@@ -13,7 +13,7 @@ Three faults had one cause: nothing in a cluster said which rules it ran by.
 The log now commits a level, each event keeps the level at which it opened, and calls are signed for the level. Messages have tags, pinned like the stored format.
 [The reference](../docs/reference/levels.md) has the rules. 0.4.0 numbers its messages by position and signs for its version, so the step from it still stops the cluster. Speaking its dialect too would be code for an old program alone.
 
-Only level 1 exists. So nothing raises the level beyond it yet, and no two releases have run together. A restart also still closes the listening sockets.
+[Rolling upgrades](rolling-upgrades.md) tells how the level rises.
 
 ## Storage version 4
 
@@ -35,12 +35,12 @@ The price is that the apply path keeps 0.4.0's derivations, for entries that do 
 | The leader restates its channels in ordinary entries | Chosen. It knows no field, and caches apply it like any entry |
 
 The options that lost were reasoned away, not built. An entry takes channels until it holds 256 KiB, and the state remembers the last name, so a new leader goes on from there.
-The entry with the last channel begins level 1. Pages need no restating, as the leader seals them and they are named by their checksums.
+The entry with the last channel begins the program's level. Pages need no restating, as the leader seals them and they are named by their checksums.
 
 The leader writes these entries back to back, and decides nothing else until they are done. At first they rode on ordinary entries, and an independent tester (a model) found two faults in that:
 an event could open at level 0, and a cluster without channels stayed there. With 60 channels in journals of 18 to 25 MB, and an origin killed on the way, the first upload was answered 2.5 s after the start.
 
-A new cluster still writes no entry until it has to, as an empty folder fits every history and one with an entry does not. Its nodes report level 1, which its first entry sets.
+A new cluster still writes no entry until it has to, as an empty folder fits every history and one with an entry does not. Its nodes report their program's level, which its first entry sets.
 
 A channel above 8 MiB was first left out, so that an entry stays small enough to send, and origins that differed about it still differed.
 Now one above 256 KiB goes in pieces. Each has the events' own fields, and the slots of a range of positions, oldest first. The state notes how far that has come, so the lead may move, and the last piece has all that was added meanwhile.

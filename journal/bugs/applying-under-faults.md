@@ -43,10 +43,25 @@ The error said "No such file or directory", as a short write sets no `errno`.
 
 Each reading dropped one mark, so nodes had another checksum than the operator, and `apply` reported that none had the file. A reading now drops all. The test is in `src/config/config_test.cc`.
 
-## What is open
+## A refused file stopped the next start
 
-- `refused-file-stops-a-start`. Putting the old files back after a refusal is not simple, as nodes on one host share a folder and may judge differently. `apply` asks running nodes first, so this needs `--partly`, a node that was away, or a file of over 48 KiB.
-- `returning-router-has-old-rules`. It lets nobody in unpaid, as edges check access themselves. A router could leave that check to the edges while it is cut off, as it does for stored settings. That changes every fleet's routers, and was not tried.
+**How it showed.** After `apply --partly` with a certificate that one host lacked, its edge ran on. Once stopped, it never started again, and so never heard of the mended file.
+
+| Option | Why not, or why |
+|---|---|
+| Put the old files back after a refusal | Nodes on one host share a folder, and may judge differently. A node that is down judges nothing |
+| Check the file before writing it | The same, and only a start tries everything |
+| Each node keeps the last `cluster.toml` that it ran on | Chosen. After a failed start it runs itself again on that, and is then like a node that has refused the file while running: `status` names it, and it tries again every 5 s |
+
+It does not do so if the new file has removed it, or was edited on the host. Keys and certificates have no such copy, as `apply` checks those before it sends them.
+
+## A returning router refused viewers by its old rules
+
+**How it showed.** A router that had missed an `apply` which made a channel free answered 403 until it heard from a shield.
+
+**Fix.** A fleet's routers now treat applied settings as they did stored ones. A denial waits for a refresh that began after the request, and one that brings an edition counts only once that is in force.
+With no such refresh for a second, the check is left to the edges. Redirects in a fleet also carry a viewer's token for a channel that seems free, as the edge may know better.
+**Cost:** a denial at a fleet's router waits for one refresh.
 
 ## What held
 

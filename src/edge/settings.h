@@ -262,6 +262,8 @@ struct Configuration {
   // Changes whenever the rules may have.
   std::uint64_t rules_version() const { return stored_version + reloads; }
   bool follows_stored() const { return expects_stored || stored_version != 0; }
+  // Whether the timeline may bring other rules of any kind.
+  bool follows_rules() const { return follows_stored() || expects_applied; }
   // From the two databases. Empty for an address that is not known.
   std::function<std::string_view(const IpAddress&)> country_of = [](const IpAddress&) { return ""; };
   std::function<std::string_view(const IpAddress&)> isp_of = country_of;

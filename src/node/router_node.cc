@@ -11,6 +11,9 @@ namespace {
 
 // A browser would keep its connection for minutes, and never use it again.
 constexpr std::size_t kManyConnections = 4096;
+// For newcomers who are waiting when the process is told to stop.
+constexpr Duration kLongestRouterFarewell = 1s;
+constexpr Duration kFarewellPoll = 10ms;
 
 class RouterService final : public Service {
  public:
@@ -28,7 +31,8 @@ class RouterService final : public Service {
     configuration_ = configuration;
     router_ = std::make_unique<router::Router>(std::vector<Scheduler*>(loops_.begin(), loops_.end()),
                                                host.transport(), to_edges_.network(), setup.cluster.fleet(),
-                                               std::move(configuration), host.metrics());
+                                               std::move(configuration), host.metrics(),
+                                               [&host] { return host.awaits_settings(); });
     if (Result<> listening = listen(setup, setup.self.port); !listening) return listening;
     if (setup.self.tls_port != 0) {
       auto tls = net::TlsServer::load(tls_options(setup));
@@ -58,7 +62,32 @@ class RouterService final : public Service {
 
   const timeline::State& state() override { return router_->state(); }
 
+  void stop(std::function<void()> done) override {
+    const auto busy = std::make_shared<std::size_t>(servers_.size());
+    const auto finished = [this, busy, done = std::move(done)] {
+      loops_.front()->post([busy, done] {
+        if (--*busy == 0) done();
+      });
+    };
+    farewells_.resize(servers_.size());
+    for (std::size_t index = 0; index < servers_.size(); ++index) {
+      loop_of(index).post([this, index, finished] {
+        servers_[index]->close_port(net::Unanswered::kFinish);
+        await_farewell(index, loop_of(index).now() + kLongestRouterFarewell, finished);
+      });
+    }
+  }
+
  private:
+  net::Loop& loop_of(std::size_t server) const { return *loops_[server % loops_.size()]; }
+
+  void await_farewell(std::size_t server, Instant deadline, const std::function<void()>& finished) {
+    farewells_[server] = loop_of(server).after(kFarewellPoll, [this, server, deadline, finished] {
+      const bool is_over = servers_[server]->stats().connections == 0 || loop_of(server).now() >= deadline;
+      is_over ? finished() : await_farewell(server, deadline, finished);
+    });
+  }
+
   // With TLS once that has been loaded.
   Result<> listen(const Setup& setup, std::uint16_t port) {
     net::ServerOptions options = viewer_port_options(setup, port, loops_.size(), tls_);
@@ -78,6 +107,7 @@ class RouterService final : public Service {
   std::shared_ptr<net::TlsServer> tls_;
   std::unique_ptr<router::Router> router_;
   std::vector<std::unique_ptr<net::Server>> servers_;
+  std::vector<Handle> farewells_;  // For each server, on its loop.
   std::vector<std::jthread> threads_;
 };
 

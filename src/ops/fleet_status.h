@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/level.h"
+#include "base/program.h"
 #include "config/cluster.h"
 #include "ops/experience.h"
 #include "ops/loss_room.h"
@@ -57,6 +58,10 @@ struct FleetStatus {
 
   bool critical() const { return !problems.empty() && problems[0].severity == Problem::Severity::kCritical; }
 };
+
+inline bool runs_this_program(const NodeReport& report) {
+  return report.version == kVersion && report.newest_level == kLevel;
+}
 
 // Whether this program could take the place of that node's, with the cluster running.
 inline bool can_run_beside(const NodeReport& report) {

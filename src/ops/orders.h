@@ -13,6 +13,7 @@
 #include "ops/admin_client.h"
 #include "ops/spare.h"
 #include "timeline/membership.h"
+#include "timeline/stored_settings.h"
 
 namespace tidewave::ops {
 
@@ -44,8 +45,9 @@ class Orders {
   // Orders are taken for a name that no channel has yet, so a typing mistake must not look like success.
   void warn_if_unknown(const std::string& channel);
 
-  // Both as those origins tell it. See ops/stored.h.
+  // All three as those origins tell it. See ops/stored.h.
   Result<timeline::Membership> membership(const NodeList& origins);
+  Result<timeline::StoredSettings> stored_settings(const NodeList& origins);
   config::Cluster as_running(const NodeList& origins);
   // Of the channel's `lease` and the earlier ones that an edge may still keep. None if no origin says.
   std::optional<Duration> longest_lease(const NodeList& origins, const std::string& channel);
@@ -64,7 +66,8 @@ class Orders {
   // Call before a change that ends in a reload, as an edit by hand may make nodes refuse that. On one machine
   // it reloads those that run on another file than this. On many, the operator gives the reload.
   Result<> try_reload(const NodeList& excused = {});
-  // Fails if any of them says that it would refuse this cluster.toml, other than until a restart.
+  // Fails if any of them says that it would refuse this cluster.toml, other than until a restart, or if
+  // they run another program than this and none of those says that it can read it.
   Result<> can_apply(NodeList nodes);
   // Those that run, but not yet on the port at which the file has others call them.
   NodeList moved_among(const NodeList& nodes);

@@ -1,5 +1,6 @@
 // Has running nodes take the cluster.toml and the keys that are in their folders.
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "config/folder.h"
@@ -88,9 +89,28 @@ Result<> Orders::can_reload(const NodeList& nodes) {
 }
 
 Result<> Orders::can_apply(NodeList nodes) {
+  std::map<std::pair<std::string, Level>, NodeList> other_programs;
+  const auto answers = reports(nodes);
+  for (std::size_t i = 0; i < nodes.size(); ++i) {
+    if (answers[i] && !runs_this_program(*answers[i]))
+      other_programs[{answers[i]->version, answers[i]->newest_level}].push_back(nodes[i]);
+  }
   if (cluster_.text.size() > kLargestFileInAnOrder) nodes = only(nodes, Role::kOrigin);
   const Command check{"check-reload", {{"file", std::string(cluster_.text.view())}, {"apply", ""}}};
-  return none_objects(nodes, client_->order(nodes, check, kTrialTimeout));
+  const auto verdicts = client_->order(nodes, check, kTrialTimeout);
+  if (auto agreed = none_objects(nodes, verdicts); !agreed) return agreed;
+  std::set<const NodeConfig*> have_read_it;
+  for (std::size_t i = 0; i < nodes.size(); ++i) {
+    if (verdicts[i]) have_read_it.insert(nodes[i]);
+  }
+  for (const auto& [program, users] : other_programs) {
+    if (std::ranges::any_of(users, [&](const NodeConfig* node) { return have_read_it.contains(node); }))
+      continue;
+    return fail(
+        "version {} on {} could not be asked whether it can read this file; run `tidewave restart` first",
+        program.first, names_of(users));
+  }
+  return {};
 }
 
 // One that gives no verdict must not keep new keys from all the others.

@@ -76,7 +76,8 @@ void Orders::await_whole_segments(const NodeConfig& origin) {
 Result<> Orders::restart_together(const NodeList& nodes, const NodeList& callers) {
   if (auto able = can_restart(nodes); !able) return able;
   say("Restarting {}.", names_of(nodes));
-  const auto old_incarnations = client_->order(nodes, {"restart", {{"version", kVersion}}}, kOrderTimeout);
+  const auto old_incarnations =
+      client_->order(nodes, {"restart", {{"version", kVersion}, {"keep-ports", ""}}}, kOrderTimeout);
   if (auto obeyed = all_succeeded(nodes, old_incarnations); !obeyed) return obeyed;
   if (auto told = callers.empty() ? Result<>() : reload_answering(callers); !told) return told;
   const auto is_new = [&](const Result<NodeReport>& report) -> Result<> {
@@ -153,6 +154,12 @@ Result<> Orders::restart_in_turn(const NodeList& nodes) {
       those_that(cluster_.all(), [](const NodeReport& report) { return !can_run_beside(report); });
   // Those that an upgrade has left behind are shut out already, and only gain by a restart.
   if (only(unlike, Role::kOrigin).size() > 1) {
+    if (!those_that(unlike, [](const NodeReport& report) { return report.level > kLevel; }).empty()) {
+      return fail(
+          "nothing was restarted, as version {} speaks no level above {}, and the cluster's has been "
+          "raised: install the newer program again",
+          kVersion, kLevel);
+    }
     return fail(
         "nothing was restarted, as version {} cannot run beside that of {}: stop every node, and then start "
         "them all",
@@ -168,6 +175,9 @@ Result<> Orders::restart_in_turn(const NodeList& nodes) {
       return fail("nothing was restarted, as joined edges might not start again: {}",
                   supplied.error().message);
   }
+  if (auto read = can_take_over_settings(*this, cluster_); !read)
+    return fail("nothing was restarted, as version {} cannot read the settings in force: {}", kVersion,
+                read.error().message);
   if (auto fixed = fix_first_level(*this, cluster_); !fixed)
     return fail("nothing was restarted, as the cluster's level could not be committed: {}",
                 fixed.error().message);

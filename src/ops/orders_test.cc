@@ -1,6 +1,9 @@
 #include "ops/orders.h"
 
+#include "base/codec.h"
 #include "base/program.h"
+#include "base/text.h"
+#include "config/folder.h"
 #include "ops/cluster_fixture.h"
 #include "ops/confirmation.h"
 #include "ops/upgrade.h"
@@ -30,6 +33,7 @@ class ScriptedFleet final : public AdminClient {
     return replies;
   }
   Replies order(Nodes nodes, const Command& command, Duration /*timeout*/) override {
+    if (command.name == "read-editions" && !answer_) return {nodes.size(), std::string()};
     if (answer_) return {nodes.size(), answer_(command)};
     Replies replies;
     for (const config::NodeConfig* node : nodes) {
@@ -132,6 +136,32 @@ TEST_F(Waiting, AClusterWithNoEntryCommitsItsLevelBeforeItRollsForward) {
   });
   EXPECT_EQ(error_of(orders.restart_in_turn(named("edge-0"))), "no error");
   EXPECT_THAT(ordered_, testing::ElementsAre("origin-0", "edge-0"));
+}
+
+TEST_F(Waiting, NoRollBackBeginsWhileASettingIsInForceThatThisProgramLacks) {
+  std::filesystem::create_directories(config::host_folders(cluster_));
+  const timeline::Editions editions{
+      .last = std::make_shared<timeline::Edition>(timeline::Edition{
+          .text = Bytes(std::string(cluster_.text.view()) + "\n[channels.final]\nholograms = true\n")})};
+  Orders orders = with([](NodeReport& report) { report.newest_level = kLevel + 1; },
+                       [&](const Command& command) {
+                         EXPECT_EQ(command.name, "read-editions");
+                         return to_base64(codec::encode(editions));
+                       });
+  EXPECT_THAT(error_of(orders.restart_in_turn(named("edge-0"))),
+              testing::ContainsRegex("nothing was restarted.*cannot read the settings in force.*holograms"));
+}
+
+TEST_F(Waiting, AFileTooLargeToAskAnEdgeAboutWaitsUntilAnOriginRunsItsProgram) {
+  cluster_.text = Bytes(std::string(cluster_.text.view()) + std::string(64 << 10, '\n'));
+  for (const bool origin_is_old : {false, true}) {
+    const auto describe = [&](NodeReport& report) {
+      if (report.name == "edge-1" || (origin_is_old && report.name == "origin-2")) report.version = "0.1.0";
+    };
+    Orders orders = with(describe, [](const Command&) { return ""; });
+    EXPECT_THAT(error_of(orders.can_apply(cluster_.all())),
+                HasSubstr(origin_is_old ? "no error" : "version 0.1.0 on edge-1 could not be asked"));
+  }
 }
 
 TEST_F(Waiting, GoesOnPastItsLimitWhileAnOriginGainsCopies) {

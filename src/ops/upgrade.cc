@@ -5,6 +5,10 @@
 #include <algorithm>
 
 #include "base/level.h"
+#include "config/folder.h"
+#include "config/stored_settings.h"
+#include "ops/editions.h"
+#include "ops/fleet_status.h"
 #include "ops/progress.h"
 
 namespace tidewave::ops {
@@ -95,6 +99,29 @@ Result<> upgrade(Orders& orders, const config::Cluster& cluster, const UpgradeOp
   say("The cluster is at level {}. Earlier programs can no longer run in it.", kLevel);
   if (const auto spread = orders.await(programs.current, kLevelSpreadLimit, has_this_level); !spread)
     warn("{}.", spread.error().message);
+  return {};
+}
+
+Result<> can_take_over_settings(Orders& orders, const config::Cluster& cluster) {
+  bool goes_back = false;
+  const auto is_other = [&](const NodeReport& report) {
+    goes_back = goes_back || report.newest_level > kLevel;
+    return !runs_this_program(report);
+  };
+  if (orders.those_that(cluster.all(), is_other).empty()) return {};
+  // With no origin there is nothing to ask, and a restart may be the cure.
+  const timeline::Editions editions = read_editions(orders).value_or(timeline::Editions());
+  if (editions.last && spans_machines(cluster)) {
+    if (const auto read = config::parse(cluster.file, editions.last->text.view()); !read)
+      return fail("{}. Apply a file without that, using the program that runs now", read.error().message);
+  }
+  if (!goes_back) return {};
+  const auto stored =
+      orders.stored_settings(cluster.with_role(config::Role::kOrigin)).value_or(timeline::StoredSettings());
+  for (const auto& [name, channel] : stored.channels) {
+    if (const auto read = check_says_who_may_watch(cluster, name, channel.json.view()); !read)
+      return fail("channel \"{}\": {}. Change it through the API", name, read.error().message);
+  }
   return {};
 }
 

@@ -14,6 +14,10 @@ struct UpgradeOptions {
 // level.
 Result<> upgrade(Orders& orders, const config::Cluster& cluster, const UpgradeOptions& options);
 
+// Nodes start on the settings that were applied or stored, whatever the operator's file says now. Fails if
+// they would be restarted on this program, from another, and it cannot read those.
+Result<> can_take_over_settings(Orders& orders, const config::Cluster& cluster);
+
 // A cluster with no entry takes the level of the origin that makes its first. So before programs of two
 // levels run together, this commits the lower one.
 Result<> fix_first_level(Orders& orders, const config::Cluster& cluster);

@@ -16,13 +16,14 @@ constexpr Duration kSettingsCurrentFor = 1s;
 }  // namespace
 
 Router::Router(const std::vector<Scheduler*>& loops, Transport& shields, edge::PublicNetwork edges,
-               const Fleet& fleet, edge::Configuration configuration, metrics::Registry& registry)
+               const Fleet& fleet, edge::Configuration configuration, metrics::Registry& registry,
+               std::function<bool()> awaits_settings)
     : loop_(*loops.front()),
       registry_(registry),
       reachability_(loop_, edges, balancer_.dispatcher(), edge::Reachability::Asks::kEveryEdge),
       follower_(loop_, shields, registry, fleet, configuration.name,
-                [this](const cache::Refresh& refresh) {
-                  refreshed_at_ = std::max(refreshed_at_, refresh.began);
+                [this, awaits_settings = std::move(awaits_settings)](const cache::Refresh& refresh) {
+                  if (!awaits_settings()) refreshed_at_ = std::max(refreshed_at_, refresh.began);
                   on_refresh();
                 }),
       probe_(loop_, edges.http),
@@ -39,7 +40,7 @@ Router::Router(const std::vector<Scheduler*>& loops, Transport& shields, edge::P
 
 // As a router does that has just started, or is cut off.
 bool Router::may_lack_settings(const edge::Configuration& configuration) {
-  return configuration.follows_stored() &&
+  return configuration.follows_rules() &&
          (state().position() == 0 || loop_.now() > refreshed_at_ + kSettingsCurrentFor);
 }
 
@@ -72,7 +73,7 @@ void Router::guess_if_cut_off() {
 
 void Router::on_refresh() {
   follow_settings();
-  if (configuration_->follows_stored()) {
+  if (configuration_->follows_rules()) {
     for (const auto& worker : workers_)
       worker->loop().post([&worker = *worker, at = refreshed_at_] { worker.settle_denials(at); });
   }

@@ -21,9 +21,11 @@ namespace tidewave::router {
 // Belongs to the first loop. Make it before the other loops run.
 class Router final : public Node {
  public:
-  // The transports belong to the first loop.
-  Router(const std::vector<Scheduler*>& loops, Transport& shields, edge::PublicNetwork edges,
-         const Fleet& fleet, edge::Configuration configuration, metrics::Registry& registry);
+  // The transports belong to the first loop. `awaits_settings` is as in edge::Ports.
+  Router(
+      const std::vector<Scheduler*>& loops, Transport& shields, edge::PublicNetwork edges, const Fleet& fleet,
+      edge::Configuration configuration, metrics::Registry& registry,
+      std::function<bool()> awaits_settings = [] { return false; });
 
   // For the servers of that loop.
   http::Handler& worker(std::size_t loop) { return *workers_.at(loop); }
@@ -53,7 +55,7 @@ class Router final : public Node {
   EdgeProbe probe_;
   edge::CdnWatch cdns_;
   std::shared_ptr<const edge::Configuration> configuration_;
-  Instant refreshed_at_ = Instant::min();
+  Instant refreshed_at_ = Instant::min();  // It has all the rules that were in force then.
   bool is_draining_ = false;
   bool is_guessing_ = false;
   bool has_cdn_ = false;  // One that works.

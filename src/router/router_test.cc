@@ -73,6 +73,15 @@ class CutOffRouter : public testing::Test, public http::Handler {
     world_.run_for(1s);
   }
 
+  // As a node of a fleet does when it takes up an applied file.
+  void take_up_file(bool requires_entry) {
+    edge::Configuration applied = make_configuration();
+    applied.expects_applied = true;
+    applied.channel_defaults.require_entry = requires_entry;
+    router_.reconfigure(fleet_, applied);
+    awaits_settings_ = false;
+  }
+
   void store_settings(const std::string& channel) {
     const Bytes entry(feed_.state().next_entry({}, {}, {{channel, timeline::StoreSettings{Bytes("{}")}}}));
     feed_.append(entry, feed_.state().apply(entry.view()).value());
@@ -93,6 +102,7 @@ class CutOffRouter : public testing::Test, public http::Handler {
   sim::Host& a_ = world_.add_host("a");
   sim::Host& b_ = world_.add_host("b");
   std::uint32_t free_ = 500;
+  bool awaits_settings_ = false;
 
  private:
   static Fleet make_fleet() {
@@ -115,8 +125,25 @@ class CutOffRouter : public testing::Test, public http::Handler {
   cache::LogPublisher feed_;
   overload::PlacesTable table_{fleet_};
   metrics::Registry metrics_;
-  Router router_{{&host_}, host_, {host_, host_}, fleet_, make_configuration(), metrics_};
+  Router router_{{&host_},
+                 host_,
+                 {host_, host_},
+                 fleet_,
+                 make_configuration(),
+                 metrics_,
+                 [this] { return awaits_settings_; }};
 };
+
+TEST_F(CutOffRouter, RefusesNobodyByAFileThatMayBeOld) {
+  take_up_file(/*requires_entry=*/true);
+  store_settings("other");
+  world_.run_for(1s);
+  EXPECT_EQ(destination(), "refused");
+
+  awaits_settings_ = true;
+  const Handle loaded = shield_.after(500ms, [this] { take_up_file(/*requires_entry=*/false); });
+  EXPECT_THAT(destination(), testing::AnyOf("a", "b"));
+}
 
 TEST(RouterWithoutStoredSettings, LeavesAnAccessTokenToTheEdge) {
   struct Peer : http::Handler, http::ReplySink {

@@ -58,7 +58,7 @@ void Worker::handle(const http::Request& request, http::Responder responder) {
     return answer(exchange, fixed_reply(request, route));
 
   Result<edge::Join> join = redirector_.read_join(request, route.channel);
-  if (!join && !configuration_->follows_stored())
+  if (!join && !configuration_->follows_rules())
     return answer(exchange, edge::error_reply(403, join.error().message));
   exchange.via_proxy = request.via_proxy;
   exchange.arrived = loop_.now();
@@ -68,8 +68,8 @@ void Worker::handle(const http::Request& request, http::Responder responder) {
   }
   // A player gives up after a 403, and this router may have been cut off a moment ago.
   exchange.join = redirector_.read_unchecked_join(request, route.channel);
-  denials_.push_back({exchange.arrived, configuration_->stored_version, join.error().message,
-                      http::Parked(std::move(exchange))});
+  denials_.push_back(
+      {exchange.arrived, configuration_, join.error().message, http::Parked(std::move(exchange))});
 }
 
 void Worker::settle_denials(Instant current_at) {
@@ -79,7 +79,7 @@ void Worker::settle_denials(Instant current_at) {
     denials_.pop_front();
     const auto exchange = denial.exchange.get();
     if (!exchange) continue;
-    if (is_cut_off || denial.stored_version != configuration_->stored_version) {
+    if (is_cut_off || denial.judged_by != configuration_) {
       if (const Result<> allowed = redirector_.check_entry(exchange->join); !allowed) {
         denial.reason = allowed.error().message;
       } else {

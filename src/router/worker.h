@@ -22,7 +22,7 @@ class Worker final : public http::Handler {
 
   // Over all loops.
   static double refused(metrics::Registry& registry);
-  // Its stored settings were the newest at that time.
+  // Its settings were the newest at that time.
   void settle_denials(Instant current_at);
 
  private:
@@ -34,10 +34,10 @@ class Worker final : public http::Handler {
     Instant arrived;
   };
 
-  // It stands, unless the stored settings turn out to have been old.
+  // It stands, unless the settings turn out to have been old.
   struct Denial {
     Instant arrived;
-    std::uint64_t stored_version = 0;
+    std::shared_ptr<const edge::Configuration> judged_by;
     std::string reason;
     http::Parked<Exchange> exchange;
   };

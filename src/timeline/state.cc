@@ -7,15 +7,10 @@
 #include "timeline/edit.h"
 #include "timeline/repeats.h"
 #include "timeline/restatement.h"
+#include "timeline/spoken.h"
 
 namespace tidewave::timeline {
 namespace {
-
-Result<> check_level(Level level) {
-  if (level <= kLevel) return {};
-  return fail("the cluster is at level {}, and this program speaks level {}: install a newer release", level,
-              kLevel);
-}
 
 // No node runs by level 0, so any level may follow it.
 Result<> raise_level(State::Data& data, Level level) {

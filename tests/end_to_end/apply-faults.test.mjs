@@ -5,7 +5,6 @@ import { test } from "node:test";
 
 import { ask } from "./support/edge.mjs";
 import { Fleet } from "./support/fleet.mjs";
-import { expectKnownIssue } from "./support/known_issue.mjs";
 import { Workspace, until } from "./support/process.mjs";
 
 /** @param {import("node:test").TestContext} t */
@@ -107,10 +106,25 @@ test("a node that refuses an applied file can start again", async (t) => {
   const good = await readFile(fleet.config, "utf8");
   await writeFile(fleet.config, good.replace("[edge]\n", '[edge]\ntls_certificate = "missing.pem"\n'));
   assert.match(await fleet.run("apply --partly", 1), /on older settings.*missing\.pem/);
-  expectKnownIssue(t, "refused-file-stops-a-start", await startsAgain(fleet, await fleet.node("edge-0")), {
-    wanted: (starts) => starts === true,
-    today: () => /missing\.pem/.test(fleet.running.get("edge-0")?.output ?? ""),
-  });
+  const edge = await fleet.node("edge-0");
+  for (let start = 0; start < 2; ++start)
+    assert.ok(await startsAgain(fleet, edge), fleet.running.get(edge.name)?.output);
+  const isAmiss = async () =>
+    (await fleet.status()).problems.some(
+      ({ text, nodes }) => /missing\.pem/.test(text) && nodes.includes(edge.name),
+    );
+  assert.ok(await isAmiss());
+
+  await writeFile(fleet.config, good);
+  assert.match(await fleet.run("apply"), /9 of 9 nodes/);
+  assert.ok(!(await isAmiss()));
+
+  // A mistake that is made on the host itself still stops a start.
+  await writeFile(
+    fleet.operator.path(`${edge.host}/cluster.toml`),
+    good.replace("[edge]\n", '[edge]\ntls_key = "typo"\n'),
+  );
+  assert.equal(await startsAgain(fleet, edge), false);
 });
 
 test("a router that returns refuses nobody by its old rules", async (t) => {
@@ -127,8 +141,5 @@ test("a router that returns refuses nobody by its old rules", async (t) => {
   const { status } = await until("the router", () =>
     ask(`http://${router.host}:${router.port}/live/final/master.m3u8`),
   );
-  expectKnownIssue(t, "returning-router-has-old-rules", status, {
-    wanted: (given) => given !== 403,
-    today: (given) => given === 403,
-  });
+  assert.equal(status, 302);
 });

@@ -7,10 +7,11 @@ import { test } from "node:test";
 
 import { HlsJs, openBrowser } from "./support/browser.mjs";
 import { Cluster } from "./support/cluster.mjs";
+import { ask } from "./support/edge.mjs";
 import { UNSHARE, canMakeNetworks } from "./support/floating.mjs";
 import { BRIDGE_ADDRESS, Machine } from "./support/lan.mjs";
 import { FfmpegPlayer, words } from "./support/media.mjs";
-import { Workspace, until } from "./support/process.mjs";
+import { TIDEWAVE, Workspace, until } from "./support/process.mjs";
 import { configure } from "./support/site.mjs";
 import { TOP, testCardCommand } from "./support/test-card.mjs";
 import { Session } from "./support/viewer.mjs";
@@ -150,6 +151,15 @@ async function watchDirectly(t) {
     await edge.restart();
     await curl("--http1.1");
   });
+
+  await t.test("`tidewave restart` refuses no connection, and it then sends directly again", async () => {
+    const restart = workspace.start([TIDEWAVE, "restart", edge.name, "--config", cluster.config]);
+    const downloads = async () => {
+      while (restart.running) assert.ok(bytes.equals((await ask(url)).body));
+    };
+    await Promise.all([downloads(), downloads(), restart.finished()]);
+    await curl("--http1.1");
+  });
 }
 
 if (process.env.TIDEWAVE_OWN_NETWORK) {
@@ -159,6 +169,6 @@ if (process.env.TIDEWAVE_OWN_NETWORK) {
   test("clients use the direct transport, in a network of their own", { skip }, async (t) => {
     const command = [...UNSHARE, process.execPath, "--test-reporter=tap", new URL(import.meta.url).pathname];
     const env = { TIDEWAVE_OWN_NETWORK: "1", NODE_TEST_CONTEXT: "", no_proxy: "*" };
-    assert.match(await (await Workspace.open(t)).start(command, env).finished(), /^# pass 6$/m);
+    assert.match(await (await Workspace.open(t)).start(command, env).finished(), /^# pass 7$/m);
   });
 }

@@ -154,8 +154,8 @@ Join Redirector::read_unchecked_join(const http::Request& request, std::string_v
   join.token_is_in_url = has_flag(request, "entry");
   join.access_token = join.token_is_in_url || join.grant.access_token.empty() ? access_token_of(request)
                                                                               : join.grant.access_token;
-  // The next edge may know of stored settings that ask for a token.
-  if (configuration_->channel(channel).require_entry || configuration_->expects_stored)
+  // The next edge may know of newer settings that ask for a token.
+  if (configuration_->channel(channel).require_entry || configuration_->follows_rules())
     join.grant.access_token = join.token_is_in_url ? "" : join.access_token;
   return join;
 }

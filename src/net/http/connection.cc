@@ -106,6 +106,12 @@ http::SocketCounters Connection::socket_counters() const {
 
 void Connection::wind_down(Unanswered unanswered) {
   drop_unanswered_ = unanswered == Unanswered::kDrop;
+  // A client tries again if a connection that it has used closes, but not if a new one does.
+  if (!drop_unanswered_ && !close_announced_for_ && !has_asked_ && service_.options.is_public) {
+    close_announced_for_ = 0s;
+    closes_after_first_request_ = true;
+    return;
+  }
   owner_.schedule(*this);
   if (!drop_unanswered_ && !close_announced_for_ && protocol_ && protocol_->announce_close()) {
     close_announced_for_ = 0s;
@@ -141,6 +147,8 @@ bool Connection::advance() {
     long_turns_ = spent_ - spent_before < kUnauthenticatedTurn ? 0 : std::min(long_turns_ + 1, kLongTurns);
   if (!was_handshaking) spent_ += used;
   has_asked_ |= service_.stats.requests != requests_before || (protocol_ && protocol_->uploads());
+  if (has_asked_ && std::exchange(closes_after_first_request_, false) && !drop_unanswered_)
+    wind_down(Unanswered::kFinish);
   advancing_ = false;
   if (!moved) return settle();
   owner_.schedule(*this);

@@ -138,6 +138,7 @@ class Connection final : private Protocol::Carrier {
   bool unsent_is_limited_;
   bool may_go_direct_;
   bool is_direct_ = false;
+  bool closes_after_first_request_ = false;
   bool readable_ = false;
   bool writable_ = true;
   bool blocked_ = false;  // The last write filled the socket.

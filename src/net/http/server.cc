@@ -15,6 +15,7 @@
 #include "net/http/connection.h"
 #include "net/http/crowding.h"
 #include "net/http/first_bytes.h"
+#include "net/io/kept_listeners.h"
 #include "net/io/listen_queue.h"
 #include "net/io/memory_budget.h"
 #include "net/io/shared_port.h"
@@ -72,6 +73,7 @@ class EpollServer final : public Server, private Connection::Owner {
 
   ~EpollServer() override {
     service_.options.on_refusal = nullptr;
+    give_up_listener();
     while (!connections_.empty()) remove(*connections_.back());
     note_who_waits();
     if (service_.options.is_public) --public_servers;
@@ -82,8 +84,7 @@ class EpollServer final : public Server, private Connection::Owner {
   std::size_t count_ready() const override { return ready_.size() + demanding_.size(); }
 
   void stop_listening() override {
-    if (listener_.is_open()) watch(EPOLL_CTL_DEL, listener_, nullptr);
-    listener_ = Socket();
+    give_up_listener();
     port_membership_.reset();
     may_accept_ = false;
   }
@@ -97,7 +98,7 @@ class EpollServer final : public Server, private Connection::Owner {
     if (listener_.is_open()) return {};
     const Address& address = service_.options.address;
     Result<Socket> socket = service_.options.share_port ? listen_on_shared_port(address, port_membership_)
-                                                        : Socket::listen(address, false);
+                                                        : open_listener(address, false);
     if (!socket) return fail(socket.error());
     if (!watch(EPOLL_CTL_ADD, *socket, nullptr))
       return fail("the kernel has no room to watch another socket");
@@ -119,6 +120,14 @@ class EpollServer final : public Server, private Connection::Owner {
       boost::intrusive::list<Connection,
                              boost::intrusive::member_hook<Connection, decltype(Connection::unproven_hook),
                                                            &Connection::unproven_hook>>;
+
+  // Other nodes have somewhere else to go, and a refusal sends them there soonest.
+  void give_up_listener() {
+    if (!listener_.is_open()) return;
+    watch(EPOLL_CTL_DEL, listener_, nullptr);
+    Socket listener = std::move(listener_);
+    if (service_.options.is_public) release_listener(service_.options.address, std::move(listener));
+  }
 
   // The listener has no `connection`.
   bool watch(int operation, const Socket& socket, Connection* connection) {

@@ -62,7 +62,7 @@ struct ServerOptions {
   // It holds only a few, and closes the oldest that has asked nothing to make room.
   bool use_reserve = false;
   // Anybody can reach it. A client is a stranger until the handler favours its connection.
-  // Strangers get little beyond spare time.
+  // Strangers get little beyond spare time. Its port stays open through a restart: see kept_listeners.h.
   bool is_public = false;
   bool screens_uploads = false;  // For a credential, so that one whose upload is taken is no stranger either.
   // While requests wait, it gets as much of the loop as all else does. For one whose requests make that work.
@@ -123,7 +123,8 @@ class Server {
 
   // Leaves its connections as they are.
   virtual void stop_listening() = 0;
-  // Stops listening and closes idle connections. A reply that is being sent is always finished.
+  // Stops listening and closes idle connections. A reply that is being sent is always finished. On a public
+  // port, a new connection gets a moment for its first request.
   virtual void close_port(Unanswered unanswered) = 0;
   // Does nothing if the port is open.
   virtual Result<> reopen_port() = 0;

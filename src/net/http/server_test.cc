@@ -304,6 +304,18 @@ TEST_F(ServerTest, AClosedPortFinishesItsRequestsAndCanReopen) {
   EXPECT_EQ(RawClient(loop, server->port()).ask(get("/")).status, 200);
 }
 
+TEST_F(ServerTest, AClosedPublicPortAnswersTheFirstRequestOfAConnectionThatItHasTaken) {
+  options.is_public = true;
+  start();
+  RawClient late(loop, server->port());
+  RawClient silent(loop, server->port());
+  ASSERT_TRUE(eventually([&] { return server->stats().connections == 2; }));
+  server->close_port(Unanswered::kFinish);
+  EXPECT_EQ(late.ask(get("/")).status, 200);
+  EXPECT_TRUE(late.is_closed());
+  EXPECT_TRUE(silent.is_closed());
+}
+
 TEST_F(ServerTest, AClosedPortCanDropHeldRequestsButNeverCutsAReply) {
   start();
   RawClient reading(loop, server->port());

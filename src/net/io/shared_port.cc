@@ -5,6 +5,8 @@
 #include <map>
 #include <mutex>
 
+#include "net/io/kept_listeners.h"
+
 namespace tidewave::net {
 
 Result<Socket> listen_on_shared_port(const Address& address, std::shared_ptr<void>& membership) {
@@ -12,7 +14,7 @@ Result<Socket> listen_on_shared_port(const Address& address, std::shared_ptr<voi
   static std::map<std::pair<std::string, std::uint16_t>, std::weak_ptr<void>> ports;
   const std::lock_guard lock(mutex);
   std::shared_ptr<void> members = ports[{address.host, address.port}].lock();
-  Result<Socket> socket = Socket::listen(address, members != nullptr);
+  Result<Socket> socket = open_listener(address, members != nullptr);
   if (!socket) return socket;
   if (!members) {
     const int on = 1;

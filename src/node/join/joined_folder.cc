@@ -11,6 +11,7 @@
 #include "config/folder.h"
 #include "config/machine_tls.h"
 #include "config/sites.h"
+#include "net/io/kept_listeners.h"
 #include "net/io/loop.h"
 #include "net/io/socket.h"
 
@@ -103,6 +104,7 @@ Result<std::unique_ptr<JoinedFolder>> JoinedFolder::join(net::Loop& loop, const 
 Result<> JoinedFolder::check_ports() const {
   const std::string ip = config::is_loopback_host(options_.host) ? options_.host : "0.0.0.0";
   for (const std::uint16_t port : request_.ports.all()) {
+    if (net::has_kept_listener(port)) continue;
     if (const auto probe = net::Socket::listen({ip, port}, false); !probe)
       return fail("{}; --base-port chooses other ports", probe.error().message);
   }

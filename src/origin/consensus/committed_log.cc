@@ -4,6 +4,7 @@
 #include <cassert>
 
 #include "base/codec.h"
+#include "timeline/spoken.h"
 
 namespace tidewave::origin {
 namespace {
@@ -61,6 +62,9 @@ bool CommittedLog::keeps_oldest() const {
 
 Result<CommittedLog::Loaded> CommittedLog::load(const JournalContent& journal) {
   if (journal.seats && journal.seats->aside >= kOrigins) return fail("it sets an unknown origin aside");
+  // It may have been chosen, though this origin had yet to note that.
+  if (const auto spoken = check_level_of(journal.hard_state.proposal.view()); !spoken)
+    return fail(spoken.error());
   auto ledger = ingest::Ledger::from_snapshot(journal.snapshot.view());
   if (!ledger) return fail(ledger.error());
   ledger_ = std::move(*ledger);
@@ -70,8 +74,9 @@ Result<CommittedLog::Loaded> CommittedLog::load(const JournalContent& journal) {
   history_.clear();
   history_size_ = 0;
   for (const Bytes& entry : journal.committed) {
-    if (!append(entry))
-      return is_out_of_place(entry) ? Loaded::kUpToOneOutOfPlace : Loaded::kUpToOneUnreadable;
+    if (append(entry)) continue;
+    if (const auto spoken = check_level_of(entry.view()); !spoken) return fail(spoken.error());
+    return is_out_of_place(entry) ? Loaded::kUpToOneOutOfPlace : Loaded::kUpToOneUnreadable;
   }
   return Loaded::kAll;
 }
@@ -103,6 +108,12 @@ Result<Bytes> compacted(std::string_view journal, const JournalHeader& header) {
 bool may_change_seats(std::string_view entry) {
   const auto decoded = codec::decode<LogEntry>(entry);
   return !decoded || decoded->seats;
+}
+
+Result<> check_level_of(std::string_view entry) {
+  const auto decoded = codec::decode<LogEntry>(entry).and_then(
+      [](const LogEntry& read) { return timeline::decode_entry(read.record.entry); });
+  return decoded && decoded->level ? timeline::check_level(*decoded->level) : Result<>();
 }
 
 Result<Digest> chain_after(std::string_view entry) {

@@ -74,5 +74,7 @@ Result<Bytes> compacted(std::string_view journal, const JournalHeader& header);
 Result<Digest> chain_after(std::string_view entry);
 // Whether an encoded LogEntry changes the seats, or cannot be read.
 bool may_change_seats(std::string_view entry);
+// Fails if an encoded LogEntry raises the level above this program's.
+Result<> check_level_of(std::string_view entry);
 
 }  // namespace tidewave::origin

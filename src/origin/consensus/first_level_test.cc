@@ -1,7 +1,9 @@
 // Origins that start on journals from before levels reach their program's before they decide anything.
 #include <gmock/gmock.h>
 
+#include "base/codec.h"
 #include "ingest/ledger/ledger.h"
+#include "origin/consensus/committed_log.h"
 #include "origin/storage/journal_format.h"
 #include "support/origin_trio.h"
 #include "timeline/broadcast_fixture.h"
@@ -82,6 +84,20 @@ TEST_F(LaterLevel, IsRefusedIfTheLeaderDoesNotSpeakIt) {
               testing::HasSubstr("its program speaks level"));
   EXPECT_FALSE(raise_at(0, "two"));
   EXPECT_EQ(origin(0).state().level(), kLevel - 1);
+}
+
+TEST_F(LaterLevel, MakesAJournalUnreadableEvenIfItsEntryIsOnlyAccepted) {
+  const ingest::Ledger empty;
+  const Bytes entry(codec::encode(LogEntry{.record = {empty.state().next_entry({}, {}, {}, kLevel + 1)}}));
+  JournalContent accepted{.snapshot = Bytes(empty.snapshot())};
+  JournalContent committed = accepted;
+  accepted.hard_state.proposal = entry;
+  committed.committed = {entry};
+  for (const JournalContent& journal : {accepted, committed}) {
+    const auto loaded = CommittedLog(0).load(journal);
+    ASSERT_FALSE(loaded);
+    EXPECT_THAT(loaded.error().message, testing::HasSubstr("install a newer release"));
+  }
 }
 
 TEST_F(LaterLevel, IsNotTakenByANewClusterThatWasGivenTheOneBefore) {

@@ -79,6 +79,7 @@ void Replica::hear_shield(Position position, const Digest& chain) {
 }
 
 Result<> Replica::joined() const {
+  if (!speaks_level_) return speaks_level_;
   if (paxos_.voting())
     return doubts_history() ? fail("waiting for a running shield, or for the origins to end older sessions")
                             : Result<>();
@@ -255,7 +256,7 @@ void Replica::deliver(std::size_t peer, Message message) {
   const bool fits = !heard.is_ruled_out && !withholds && !message.rules_out_addressee &&
                     catch_up(message.first_entry, message.entries) && heard.misfit != log_.position() + 1 &&
                     !contradicts(heard);
-  const bool was_forked = std::exchange(heard.forked, !fits);
+  const bool was_forked = std::exchange(heard.forked, !fits && speaks_level_);
   if (heard.forked && !was_forked)
     log::error("a peer has another history", {{"peer", peers_.member(peer).name}});
   if (heard.forked) {
@@ -400,7 +401,10 @@ CommittedLog::Needs Replica::needs() const {
 Result<> Replica::commit(const Bytes& entry) {
   log_.keep(needs());
   const auto applied = log_.append(entry);
-  if (!applied) return fail(applied.error());
+  if (!applied) {
+    if (speaks_level_) speaks_level_ = check_level_of(entry.view());
+    return fail(applied.error());
+  }
   paxos_.learn(log_.position(), log_.seats());
   if (applied->seats && paxos_.voting()) {
     const auto aside = applied->seats->aside;

@@ -191,6 +191,7 @@ class Replica : private Peers::Listener {
   LoopLoad load_;
   Instant scrubbed_at_;
   std::optional<Error> disk_trouble_;
+  Result<> speaks_level_;  // If not, the entry that does not fit is no sign of a fork.
   bool is_journal_closed_ = false;
 
   Handle tick_;
