@@ -182,11 +182,16 @@ Result<> covers_all(const Chains& chains, PublicNames needed, const std::vector<
   return {};
 }
 
-// So that a job which runs daily makes the nodes reload only when there is something new.
+// So that a job which runs daily makes the nodes reload only when there is something new. The nodes are asked
+// too, because on one machine an edition does not hold the certificate.
 Result<std::uint64_t> commit_if_new(Orders& orders, const Cluster& cluster,
-                                    const timeline::Editions& editions) {
+                                    const timeline::Editions& editions, const NodeList& holders,
+                                    const std::string& revision) {
   const auto same = sign_edition(cluster, editions.last_number());
-  if (same && editions.last && same->signature == editions.last->signature) return same->number;
+  const auto lacks_it = [&](const NodeReport& report) { return report.certificate != revision; };
+  if (same && editions.last && same->signature == editions.last->signature &&
+      orders.those_that(holders, lacks_it).empty())
+    return same->number;
   return commit_edition(orders, cluster, editions);
 }
 
@@ -236,11 +241,11 @@ Result<> set_certificate(const Cluster& folder, const NewCertificate& wish) {
 
   describe_chains(*chains);
   if (auto stored = store_certificate(*cluster, credential); !stored) return stored;
-  const auto number = commit_if_new(*orders, *cluster, *editions);
+  const std::string revision = config::revision_of(credential.certificate);
+  const auto number = commit_if_new(*orders, *cluster, *editions, holders.getting, revision);
   if (!number) return fail("the origins did not confirm it: {}. Run this again", number.error().message);
   const Result<> supplied = update_invitations(*orders, *cluster, *membership);
-  const Result<> spread =
-      report_spread(*orders, *cluster, holders.getting, *number, config::revision_of(credential.certificate));
+  const Result<> spread = report_spread(*orders, *cluster, holders.getting, *number, revision);
   if (!holders.with_own.empty()) {
     say("{}: not changed, as `tls_certificate` or the host's folder in hosts/ has another certificate.",
         names_of(holders.with_own));

@@ -21,6 +21,15 @@ url = "https://south.example.net"
 
 /** @typedef {Record<string, string>} Node */
 
+/** The common name of its certificate. @param {Node} node @param {import("node:tls").ConnectionOptions} options */
+async function servedBy({ host, tls_port }, options) {
+  const socket = connect({ host, port: Number(tls_port), ...options });
+  await once(socket, "secureConnect");
+  const name = socket.getPeerCertificate().subject.CN;
+  socket.destroy();
+  return name;
+}
+
 /** @param {import("node:test").TestContext} t */
 async function fleetWithAuthority(t) {
   const fleet = new Fleet(await Workspace.open(t));
@@ -42,14 +51,8 @@ async function fleetWithAuthority(t) {
     edges: (await nodesIn(fleet.config)).filter(({ role }) => role === "edge"),
     set: (/** @type {string} */ files, code = 0) =>
       fleet.run(`certificate set ${files} --authority root.pem`, code),
-    /** The common name of what it serves. @param {Node} node @param {import("node:tls").ConnectionOptions} [options] */
-    served: async ({ host, tls_port }, options = {}) => {
-      const socket = connect({ host, port: Number(tls_port), servername: NAMES[0], ca, ...options });
-      await once(socket, "secureConnect");
-      const name = socket.getPeerCertificate().subject.CN;
-      socket.destroy();
-      return name;
-    },
+    /** @param {Node} node @param {import("node:tls").ConnectionOptions} [options] */
+    served: (node, options = {}) => servedBy(node, { servername: NAMES[0], ca, ...options }),
     ca,
   };
 }
@@ -100,6 +103,36 @@ test("it reaches listed, joined, stopped and hung edges under a stream, and no o
     edges.map(({ host }) => `${host}/secrets/https.key`),
   );
   await stream.finish();
+});
+
+test("no handshake fails or goes back while certificates change, with an origin and a shield dead", async (t) => {
+  const { fleet, authority, edges, set, served } = await fleetWithAuthority(t);
+  const pairs = [];
+  for (let number = 0; number < 6; number++) pairs.push(await authority.issue(`${number}`, NAMES));
+  await set(pairs[0]);
+  let [confirmed, handshakes, isOver] = [0, 0, false];
+  const clients = Promise.all(
+    [...edges, ...edges].map(async (edge) => {
+      for (let last = 0; !isOver; handshakes++) {
+        const least = Math.max(last, confirmed);
+        last = Number(await served(edge));
+        assert.ok(last >= least, `${edge.name} served ${last} after ${least}`);
+      }
+    }),
+  );
+  clients.catch(() => {}); // It is awaited below.
+  t.after(() => void (isOver = true));
+  const stream = await Stream.start(t, fleet.config);
+  await stream.watch([edges[0]]);
+  for (; confirmed + 1 < pairs.length; confirmed++) {
+    if (confirmed === 2)
+      await Promise.all(["origin-0", "shield-0"].map((name) => fleet.running.get(name)?.stop()));
+    await set(pairs[confirmed + 1]);
+  }
+  await stream.finish();
+  isOver = true;
+  await clients;
+  t.diagnostic(`${handshakes} handshakes`);
 });
 
 test("what a client would refuse changes nothing, and untidy files are taken", async (t) => {
@@ -255,10 +288,11 @@ test("on one machine it must name the address that viewers are sent to", async (
   assert.match(await set(good, 1), /nothing was changed/);
   await operator.up("--config local/cluster.toml");
   assert.match(await set(await authority.issue("local", ["localhost"]), 1), /does not cover 127.0.0.1/);
-  await set(good);
   const ca = await readFile(operator.path("root.pem"));
-  for (const { tls_port } of (await nodesIn(operator.path("local/cluster.toml"))).filter(
-    (node) => node.tls_port,
-  ))
-    assert.ok((await ask(`https://127.0.0.1:${tls_port}/`, { ca })).status);
+  const nodes = (await nodesIn(operator.path("local/cluster.toml"))).filter((node) => node.tls_port);
+  await authority.issue("renewed", ["localhost", "127.0.0.1"]);
+  for (const name of ["good", "renewed", "renewed", "good"]) {
+    await set(`${name}.chain ${name}.key`);
+    for (const node of nodes) assert.equal(await servedBy(node, { ca, servername: "localhost" }), name);
+  }
 });
