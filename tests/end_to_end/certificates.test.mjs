@@ -199,7 +199,7 @@ test("what a client would refuse changes nothing, and untidy files are taken", a
 test("a client gets RSA only if it knows no ECDSA, each with its own chain", async (t) => {
   const { fleet, authority, edges, set, served, ca } = await fleetWithAuthority(t);
   const stream = await Stream.start(t, fleet.config);
-  await stream.watch([edges[0]]);
+  const viewer = await stream.watch([edges[0]]);
   await authority.intermediate("other");
   const rsa = await authority.issue("rsa", NAMES, { key: "rsa", issuer: "other", days: 5 });
   const ecdsa = await authority.issue("ecdsa", NAMES);
@@ -216,8 +216,10 @@ test("a client gets RSA only if it knows no ECDSA, each with its own chain", asy
   assert.equal(await served(edge, { maxVersion: "TLSv1.2" }), "ecdsa");
   for (const options of televisions) {
     assert.equal(await served(edge, options), "rsa");
-    const master = `https://${edge.host}:${edge.tls_port}/live/match/master.m3u8`;
-    assert.match((await ask(master, { ca, servername: NAMES[0], ...options })).text, /^#EXTM3U/);
+    // Not the master, for which a busy edge may send a newcomer elsewhere.
+    const { url, bytes } = await until("a segment", () => viewer.entries[0]);
+    const overTls = `https://${edge.host}:${edge.tls_port}${new URL(url).pathname}`;
+    assert.deepEqual((await ask(overTls, { ca, servername: NAMES[0], ...options })).body, bytes);
   }
   const metrics = (await ask(`http://${edge.host}:${edge.admin_port}/metrics`)).text;
   const expiry = Number(/^tidewave_tls_certificate_expiry_timestamp_seconds (.*)/m.exec(metrics)?.[1]);
