@@ -15,6 +15,9 @@ processor time, and nothing sent their newcomers anywhere else. Routers also ref
 
 Backups still keep to the list. A fleet with no room at all now refuses before any round, where it used to search its sites five times for each refusal.
 
+The rehearsal's judge still excuses routers' refusals of a crowd while the fleet is full. The small form of `night-in-regions-short` has three sites, so its crowd overfills the whole fleet:
+495 were refused, from 83% of `max_viewers` on, of the 85% that newcomers may have. No routing can admit those.
+
 ## A sudden crowd at a router
 
 A router holds as many newcomers as the edges have vacant places, and refuses the rest at once. Two things made that number too small.

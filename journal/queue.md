@@ -8,6 +8,13 @@ Each edge holds the share of its own places, so no node needs a fleet-wide count
 Edges report what they hold with their vacant places. Without that, routers would send a free channel's crowd to edges that must refuse it, each of which would then offer less to everybody (reasoned only).
 The figure is absent without a reserve: an empty list cost two bytes an edge, and broke the bound on a table's size.
 
+| `full-house --small`: 1,500 newcomers for 1,008 places, one run each | Paying viewers refused | All refused | Stalls |
+|---|---|---|---|
+| Without a reserve | 229 | 508 | 0 |
+| With 70% | 0 | 624 | 0 |
+
+The price is the reserved places that nobody came for. The rehearsal counts them as in use when it judges the first refusal.
+
 ## The queue
 
 | Option | Outcome |
@@ -29,6 +36,27 @@ A newcomer may go for a place when fewer are ahead of it than places are vacant.
 
 **A bug that the test on real processes found.** Those ahead in a channel's own line were first set against its reserve, and nobody was then left to count as a rival. So the second in line took the reserve's last place.
 The unit tests had all had rivals from another channel.
+
+## Two routers
+
+On real processes, 198 of the library's clients waited at two routers. About 20 places were added six times, and one router was killed and restarted on the way. One run each.
+
+| Each router lets go | The most that anybody got in ahead of its turn |
+|---|---|
+| Twice its share of the vacant places, as it does with redirects | 17 places |
+| **Its share** | 3 places |
+
+## What a refusal costs
+
+Processor time in a full router's handler, with 667 sites, for 200,000 requests from as many addresses. Three runs, with no sockets or TLS.
+
+| The newcomer | µs |
+|---|---|
+| Does not queue. It gets a ticket all the same | 1.8 to 1.9 |
+| Joins the list | 5.4 to 5.6 |
+| Comes back with its ticket, into a list of 200,000 | 4.7 to 4.8 |
+
+So 325,000 a second take under two cores over all routers. The list has one lock, so a single router could not take more than about 300,000 a second into it (calculated).
 
 ## Limits
 

@@ -12,13 +12,23 @@ In virtual time, one edge is filled to a random share between 0 and 80% of its c
 | The real limit | Admission's figure is over 15% off | The edge now claims to know | Of those, over 15% off |
 |---|---|---|---|
 | `max_viewers` | 0 | 60 | 0 |
-| A declared link | 5 | 31 | 4 |
-| The processor | 16, by up to 3,400 times | 13 | 0 |
+| A declared link | 5 | 30 | 4 |
+| The processor | 16, by up to 3,400 times | 10 | 0 |
 | A link of unknown rate | 60 | 0 | |
 | A quota that cannot be read | 60 | 0 | |
 
 The misses that are left are an edge's last few places, and are under 3% of all its places. No estimate can have 15% of a difference that tends to nothing.
 With a sample of 100 viewers and not 200, one more seed was off by 6% of the places.
+
+## A real core
+
+One edge, with full-size segments over TLS on loopback, took a ramp of 58 viewers a second on a busy machine. It first refused at about 2,340 viewers, and ended with 2,580. One run.
+
+| Viewers | 1,514 | 1,676 | 1,837 | 2,002 | 2,166 | 2,328 |
+|---|---|---|---|---|---|---|
+| Its places, as it reckoned | 2,050 | 2,157 | 2,296 | 2,377 | 2,411 | 2,391 |
+
+The model's cost is linear, and had made me trust the figure from 70% on. On the real core *spare* was then 536, and 830 more got in before the first refusal. So places count from 80% on, and a processor's *spare* is only ever "at least".
 
 ## Options
 

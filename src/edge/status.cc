@@ -89,7 +89,11 @@ NodeStatus describe(const EdgeStatus& edge) {
     const double spare = std::max(0.0, *edge.places - static_cast<double>(edge.viewers));
     status.figures["places"] = *edge.places;
     status.figures[fmt::format("limited_by:{}", to_string(edge.limit))] = 1;
-    status.figures["spare"] = spare;
+    // Viewers get cheaper as a core fills, which is little beside its places, but much beside what is left.
+    const bool may_grow =
+        edge.limit == overload::Limit::kProcessor && spare > (1 - overload::kFullShare) * *edge.places;
+    status.figures[may_grow ? "spare_at_least" : "spare"] = spare;
+    if (may_grow) status.figures["spare_unknown"] = 1;
     status.figures["failover_room"] =
         std::floor(std::clamp<double>(edge.decision.spare, spare, spare + overload::kMostFree));
   } else {

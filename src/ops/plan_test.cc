@@ -87,6 +87,8 @@ TEST_F(Planning, StatusSaysWhatIsUnknown) {
   report("edge-0")->status.figures = {{"spare_unknown", 1}};
   EXPECT_THAT(status_text(status()), HasSubstr("spare at least 4,250"));
   EXPECT_FALSE(status().tiers["edge"].contains("spare"));
+  report("edge-0")->status.figures["spare_at_least"] = 50;
+  EXPECT_THAT(status_text(status()), HasSubstr("spare at least 4,300"));
   tell_all({{"spare_unknown", 1}, {"viewers", 3}});
   EXPECT_THAT(
       status_text(status()),

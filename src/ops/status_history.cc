@@ -38,7 +38,8 @@ void StatusHistory::record(const FleetStatus& status, WallTime time, Duration el
   Figures point{{"time", to_seconds(time.time_since_epoch())}, {"lowered_sites", lowered_sites(status)}};
   if (!status.experience.empty()) point.merge(Figures(status.experience.front().figures));
   for (const auto& [role, tier] : status.tiers) {
-    for (const char* name : {"viewers", "spare", "publish_delay_seconds", "pressure", "draining", "queued"}) {
+    for (const char* name :
+         {"viewers", "spare", "spare_at_least", "publish_delay_seconds", "pressure", "draining", "queued"}) {
       if (tier.contains(name)) point[role + "_" + name] = tier.at(name);
     }
   }

@@ -282,6 +282,7 @@ TEST_F(Dispatching, OneRouterOfManyHoldsACrowdThatTheFleetHasPlacesFor) {
   vacant_ = 1000;
   tell({{"a0", 0}});
   EXPECT_THAT(send(1100, {.may_wait_long = true}), ElementsAre(Pair("refused", 100), Pair("wait", 1000)));
+  EXPECT_NEAR(dispatcher_.vacancy_for({}).open, 1000.0 / 12, 0.01);
 }
 
 TEST_F(Dispatching, ASideChannelKeepsToItsSitesWhileTheyHaveRoom) {

@@ -36,7 +36,11 @@ Vacancy Dispatcher::vacancy_for(const IpAddress& address) const {
   std::vector<const Site*> sites;
   Vacancy vacancy = own_sites_of(viewer, sites) ? vacant_in_open_sites_ : Vacancy();
   for (const Site* site : sites) vacancy.add(site->vacant);
-  return vacancy;
+  if (own_site_ != nullptr || routers_ < 2) return vacancy;
+  // A router sends twice its share. If as many left its queue, they would race for the places.
+  Vacancy share;
+  share.add(vacancy, 0.5);
+  return share;
 }
 
 }  // namespace tidewave::overload
