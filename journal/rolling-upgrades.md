@@ -45,6 +45,9 @@ The options that lost were reasoned away, not built. Only the ports of viewers a
 | 35fdfe4d | 159 | 0 | 1.0 s | 2.0 s | 0.2 s |
 
 Pictures are 0.1 s apart, and the machine was busy. Both pairs of programs reached the same bytes from one journal.
+Seven more runs of the first row, one of them on two cores, had slowest segments of 1.5 to 1.7 s. A second run from 35fdfe4d had 171 refusals and one reset, and otherwise the same result.
+
+From the order until the new program ran, a router took 37 to 50 ms, an origin 50 to 64 ms, and the edge with hls.js 0.9 to 1.1 s. All but about 50 ms of the edge's time was the old process waiting for its connections to end.
 
 ## What went wrong
 

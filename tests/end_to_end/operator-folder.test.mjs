@@ -14,6 +14,7 @@ const ARGUMENTS = {
   "rehearse packager": "herd --start 4000000000",
   "rehearse judge": "herd --start 4000000000",
   keepalived: "--name x --interface lo",
+  plan: "--viewers 1",
   origin: "--name x",
   shield: "--name x",
   edge: "--name x",
