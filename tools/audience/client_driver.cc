@@ -17,6 +17,7 @@ constexpr Duration kIdlerCheck = 4s;
 void ClientDriver::start_viewer(const Viewer& viewer) {
   const Duration now = context_.now();
   edge_ = viewer.edge;
+  isp_ = context_.shared.plan.edges[viewer.edge].isp;
   slow_ = viewer.habit == Habit::kSlowReader;
   has_library_ = viewer.has_library;
   hops_ = viewer.habit == Habit::kHopper;
@@ -80,7 +81,18 @@ void ClientDriver::connect(std::size_t edge) {
 std::unique_ptr<ViewerConnection> ClientDriver::dial(std::size_t edge) {
   const Plan& plan = context_.shared.plan;
   const bool resumes = player_ != nullptr && player_->lot() < plan.resumers && player_->session().admitted();
-  return context_.dialer.dial_viewer(plan.edges[edge].address, slow_, resumes);
+  const Edge& to = plan.edges[edge];
+  const int isp = isp_.value_or(to.isp);
+  Tally& tally = context_.shared.tally;
+  if (to.isp != 0 && isp != to.isp) {
+    tally.report(&Figures::strangers, context_.now(), to.name,
+                 fmt::format("a viewer of {}.0.0/16 was sent to an exclusive site", address_prefix(isp)));
+  }
+  if (isp_.value_or(0) != 0 && to.site != kRouters) {
+    Figures& figures = tally.at(context_.now());
+    ++(isp == to.isp ? figures.isp_connections_at_home : figures.isp_connections_away);
+  }
+  return context_.dialer.dial_viewer(to.address, slow_, resumes, isp);
 }
 
 void ClientDriver::load_with_library(std::string_view target) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -63,8 +64,9 @@ class ClientDriver final : public Link, private net::ReplyReader {
   std::size_t edge_ = 0;  // Where the connection goes.
   std::vector<std::pair<std::size_t, std::unique_ptr<ViewerConnection>>> spares_;  // By edge, oldest first.
   std::unique_ptr<library::Browser>
-      browser_;          // It has the connections of an admitted viewer with the library.
-  std::string backups_;  // As its master playlist named them.
+      browser_;             // It has the connections of an admitted viewer with the library.
+  std::string backups_;     // As its master playlist named them.
+  std::optional<int> isp_;  // A viewer's. A probe belongs wherever it is.
   bool has_library_ = false;
   bool hops_ = false;
   bool idles_ = false;

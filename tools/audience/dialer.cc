@@ -4,6 +4,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 
+#include "audience/plan.h"
 #include "net/io/loop.h"
 #include "net/tls/tls.h"
 
@@ -63,13 +64,13 @@ std::unique_ptr<net::ClientConnection> Dialer::dial(const Address& to, bool slow
   return std::make_unique<net::ClientConnection>(loop_, to, options_for(to, slow, resume));
 }
 
-std::unique_ptr<ViewerConnection> Dialer::dial_viewer(const Address& to, bool slow, bool resume) {
-  const net::ClientOptions options = options_for(to, slow, resume);
+std::unique_ptr<ViewerConnection> Dialer::dial_viewer(const Address& to, bool slow, bool resume, int isp) {
+  const net::ClientOptions options = options_for(to, slow, resume, isp);
   if (speaks_http2_) return connect_http2(loop_, to, options);
   return std::make_unique<Http1Connection>(loop_, to, options);
 }
 
-net::ClientOptions Dialer::options_for(const Address& to, bool slow, bool resume) {
+net::ClientOptions Dialer::options_for(const Address& to, bool slow, bool resume, int isp) {
   net::ClientOptions options{.tls = tls_.get(),
                              .receive_buffer = slow ? kSlowReceiveBuffer : 0,
                              .reset_on_close = true,
@@ -78,7 +79,8 @@ net::ClientOptions Dialer::options_for(const Address& to, bool slow, bool resume
   const auto known = ip_by_host_.find(to.host);
   options.ip = known == ip_by_host_.end() ? to.host : known->second;
   if (options.ip.starts_with("127.")) {
-    options.source_ip = fmt::format("127.1.{}.{}", process_ % 256, 1 + dialed_++ % kSourcesPerProcess);
+    options.source_ip =
+        fmt::format("{}.{}.{}", address_prefix(isp), process_ % 256, 1 + dialed_++ % kSourcesPerProcess);
   }
   return options;
 }

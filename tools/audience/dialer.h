@@ -22,14 +22,14 @@ class Dialer {
   // One TLS ticket stands for those of all who `resume`.
   std::unique_ptr<net::ClientConnection> dial(const Address& to, bool slow = false, bool resume = false);
   // The same, in the viewers' version of HTTP.
-  std::unique_ptr<ViewerConnection> dial_viewer(const Address& to, bool slow, bool resume);
+  std::unique_ptr<ViewerConnection> dial_viewer(const Address& to, bool slow, bool resume, int isp = 0);
   // From now on only dial_viewer() may be used. It needs TLS.
   void speak_http2();
 
  private:
   Dialer(net::Loop& loop, std::size_t process) : loop_(loop), process_(process) {}
 
-  net::ClientOptions options_for(const Address& to, bool slow, bool resume);
+  net::ClientOptions options_for(const Address& to, bool slow, bool resume, int isp = 0);
 
   net::Loop& loop_;
   std::size_t process_;

@@ -41,7 +41,13 @@ struct Edge {
   // When it is stopped or cut off, until it is ready again. It is not probed then, and its viewers' waits are
   // counted apart. So are the waits of viewers whose connection an edge refuses or has closed.
   std::vector<Period> outages;
+  int isp = 0;  // Its site is only for this ISP, to which its share of the arrivals belongs. Zero: for all.
 };
+
+// The first two bytes of that ISP's addresses, all on loopback. Zero stands for everybody else.
+inline std::string address_prefix(int isp) {
+  return "127." + std::to_string(1 + isp);
+}
 
 // A time during which whole sites are stopped or cut off, while others work.
 struct SiteLoss {

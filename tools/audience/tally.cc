@@ -58,6 +58,9 @@ const FigureNames<std::uint64_t>& count_names() {
       {"library_stalls_in_a_loss", &Figures::library_stalls_in_a_loss},
       {"library_requests", &Figures::library_requests},
       {"library_retries", &Figures::library_retries},
+      {"strangers", &Figures::strangers},
+      {"isp_connections_at_home", &Figures::isp_connections_at_home},
+      {"isp_connections_away", &Figures::isp_connections_away},
       {"library_pings", &Figures::library_pings},
       {"local_failures", &Figures::local_failures}};
   return names;

@@ -50,6 +50,11 @@ struct Figures {
   std::uint64_t dark_edges = 0;          // Promise 4: probes that a live edge never gave a segment.
   std::uint64_t stalls = 0;              // Promise 5: an empty buffer, a skipped segment, or no start.
   std::uint64_t low_latency_stalls = 0;  // Those of them whose players had about a second to spare.
+  std::uint64_t strangers = 0;           // Connections to a site that is only for another ISP's viewers.
+
+  // Connections of viewers whose ISP has a site: to that, and to other sites.
+  std::uint64_t isp_connections_at_home = 0;
+  std::uint64_t isp_connections_away = 0;
 
   // The audience's own health.
   std::uint64_t local_failures = 0;  // It had no descriptor or port for a connection.

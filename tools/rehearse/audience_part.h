@@ -19,4 +19,9 @@ Result<> play_audience(const Run& run, const std::string& host);
 // One of those processes. It reports each second on standard output, and leaves its tally beside the plan.
 Result<> play_viewers(const std::filesystem::path& plan_file, audience::Part part);
 
+// From which that ISP's viewers call, counted from 1.
+inline std::string network_of_isp(int isp) {
+  return audience::address_prefix(isp) + ".0.0/16";
+}
+
 }  // namespace tidewave::rehearse

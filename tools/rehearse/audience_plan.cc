@@ -139,6 +139,14 @@ audience::Crowd extra_crowd(const Run& run, const Step& step, const StepNodes& s
   return crowd;
 }
 
+int isp_of_site(const Run& run, const std::string& name) {
+  const auto site = run.cluster.sites.find(name);
+  for (int isp = 1; isp <= run.scenario.isps && site != run.cluster.sites.end(); ++isp) {
+    if (site->second.networks == std::vector{network_of_isp(isp)}) return isp;
+  }
+  return 0;
+}
+
 std::vector<audience::Edge> edges(const Run& run, const std::vector<StepNodes>& nodes_by_step,
                                   const std::string& host) {
   const std::vector<double> weights = edge_weights(run);
@@ -155,7 +163,8 @@ std::vector<audience::Edge> edges(const Run& run, const std::vector<StepNodes>& 
                    .site = is_router ? std::string(audience::kRouters) : node.site,
                    .weight = weights[index] * share,
                    .probed = node.host == host && !is_router,
-                   .outages = outages(run, nodes_by_step, index)});
+                   .outages = outages(run, nodes_by_step, index),
+                   .isp = isp_of_site(run, node.site)});
   }
   return all;
 }

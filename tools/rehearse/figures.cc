@@ -128,6 +128,11 @@ void add_audience(const Findings& findings, std::map<std::string, double>& all) 
     all["retry_after_least_s"] = std::round(to_seconds(total.retry_after.quantile(0)));
     all["retry_after_most_s"] = to_seconds(total.retry_after.max());
   }
+  if (findings.run.scenario.isps > 0) {
+    all.insert({{"strangers_at_exclusive_sites", total.strangers},
+                {"isp_connections_at_home", total.isp_connections_at_home},
+                {"isp_connections_away", total.isp_connections_away}});
+  }
   if (findings.run.scenario.low_latency > 0) {
     all.insert({{"low_latency_viewers", total.low_latency_starts},
                 {"low_latency_stalls", total.low_latency_stalls},

@@ -385,6 +385,12 @@ void conclude(const Findings& findings, Report& report) {
     report.summary = fmt::format("A node or a command failed: {}.", findings.errors.front());
     return;
   }
+  if (findings.total.strangers > 0) {
+    report.outcome = Outcome::kBroken;
+    report.summary =
+        fmt::format("Strangers were sent to an exclusive site {} times.", findings.total.strangers);
+    return;
+  }
   const bool wrong_answer = findings.total.lost_segments + sweep_of(findings).missing > 0 ||
                             report.promises[0].state == State::kBroken ||
                             report.promises[2].state == State::kBroken;
@@ -448,6 +454,13 @@ Report judge(const Run& run, const Records& records) {
       used != report.figures.end()) {
     report.guards.push_back({"Places in use at the first refusal", held_if(used->second >= kLeastPlacesUsed),
                              fmt::format("{:.1f}%", used->second), "80%"});
+  }
+  if (run.scenario.isps > 0) {
+    const audience::Figures& total = findings.total;
+    const bool is_tested = total.strangers + total.isp_connections_at_home > 0;
+    report.guards.push_back({"Strangers sent to an exclusive site",
+                             is_tested ? held_if(total.strangers == 0) : State::kUnjudged,
+                             std::to_string(total.strangers), "0"});
   }
   add_expectations(run.scenario, report);
   for (const RunnerRecord& runner : records.runners) {

@@ -56,6 +56,15 @@ class Judge : public testing::Test {
   Records records_;
 };
 
+TEST_F(Judge, FailsARunInWhichAStrangerReachedAnExclusiveSite) {
+  run_.scenario.isps = 1;
+  at(5).isp_connections_at_home = 10;
+  EXPECT_EQ(report().outcome, Outcome::kHeld);
+  at(5).strangers = 1;
+  EXPECT_EQ(report().outcome, Outcome::kBroken);
+  EXPECT_THAT(missed_guards(), ElementsAre("Strangers sent to an exclusive site"));
+}
+
 TEST_F(Judge, PassesAFlawlessRun) {
   EXPECT_THAT(broken_promises(), IsEmpty());
   EXPECT_THAT(missed_guards(), IsEmpty());

@@ -54,6 +54,8 @@ bool is_direct(const config::Values& edge) {
 Result<std::unique_ptr<path::Path>> make_path(const Scenario& scenario, config::Cluster& cluster) {
   constexpr double kFullSizeViewersPerThread = 100;  // It also runs much of the edges' TCP.
   if (!scenario.path) return nullptr;
+  if (scenario.isps > 0)
+    return fail("ISPs are addresses on loopback, so a scenario cannot have both `isps` and a [path]");
   if (has_cap(scenario))
     return fail("a cap limits loopback, so a scenario cannot have both a cap and a [path]");
   const double load = static_cast<double>(scenario.peak_viewers()) * std::max(scenario.byte_scale, 0.05);
@@ -111,6 +113,10 @@ Result<Outcome> rehearse_on_this_machine(Run run) {
     shaper = *made;
   }
 
+  std::map<std::string, overload::SiteSettings> sites;
+  for (int isp = 1; isp <= scenario.isps; ++isp)
+    sites[fmt::format("site-{}", isp - 1)] = {.networks = {network_of_isp(isp)}, .exclusive = true};
+
   const ops::TemporaryFolder scratch;
   auto cluster = ops::init({.dir = scratch.path(),
                             .shields = scenario.shields,
@@ -121,7 +127,8 @@ Result<Outcome> rehearse_on_this_machine(Run run) {
                             .tls = scenario.tls,
                             .settings = scenario.settings,
                             .channel_defaults = scenario.channel_settings,
-                            .channels = {{"match", scenario.match_settings}}});
+                            .channels = {{"match", scenario.match_settings}},
+                            .site_settings = sites});
   if (!cluster) return fail(cluster.error());
   run.cluster = std::move(*cluster);
 

@@ -30,7 +30,7 @@ void shrink(Scenario& scenario, Size& size) {
   for (Step& step : scenario.steps) step.share = step.small_share > 0 ? step.small_share : step.share;
   if (!scenario.small_set_aside_after.empty())
     scenario.settings[config::Role::kOrigin]["set_aside_after"] = scenario.small_set_aside_after;
-  scenario.sites = std::min(scenario.sites, std::max(2, scenario.regions));
+  scenario.sites = std::min(scenario.sites, std::max(2 + scenario.isps, scenario.regions));
   scenario.side_channels = std::min(scenario.side_channels, scenario.small_side_channels);
   if (size.shields == 0) size.shields = std::min(scenario.shields, std::max(4, 2 * scenario.regions));
   if (size.edges == 0) size.edges = std::min(scenario.edges, kSmallSite * scenario.sites);
@@ -72,6 +72,7 @@ Scenario resized(Scenario scenario, Size size) {
   if (size.shields != 0) scenario.shields = size.shields;
   if (size.edges != 0) scenario.edges = size.edges;
   scenario.sites = std::min(scenario.sites, scenario.edges);
+  scenario.isps = std::min(scenario.isps, scenario.sites - 1);
   scenario.regions = std::min({scenario.regions, scenario.sites, scenario.shields});
 
   for (audience::CurvePoint& point : scenario.curve)

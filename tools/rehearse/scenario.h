@@ -126,6 +126,7 @@ struct Scenario {
   int shields = 4;
   int edges = 8;
   int sites = 1;
+  int isps = 0;  // So many of the first sites are exclusive, each to an ISP of its own.
   int regions = 1;
   Duration region_round_trip = 70ms;  // Between nodes of different regions.
   int routers = 0;                    // With any, viewers ask them first.

@@ -24,6 +24,7 @@ void read_fleet(TableReader table, Scenario& scenario) {
   scenario.shields = table.number("shields", {1, 1000}, scenario.shields);
   scenario.edges = table.number("edges", {1, 10'000}, scenario.edges);
   scenario.sites = table.number("sites", {1, scenario.edges}, scenario.sites);
+  scenario.isps = table.number("isps", {0, std::min(scenario.sites - 1, 200)}, scenario.isps);
   scenario.regions =
       table.number("regions", {1, std::min(scenario.sites, scenario.shields)}, scenario.regions);
   scenario.region_round_trip = table.duration("region_round_trip", {0s, 1s}, scenario.region_round_trip);
