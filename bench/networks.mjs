@@ -2,7 +2,7 @@
 // Each server has one core, and each request comes from a random address, of which the file holds about a tenth.
 //
 //   make needs-bench
-//   node bench/networks.mjs ROUTER_CORE EDGE_CORE LOAD_CORES      such as: 0 1 2-5
+//   node bench/networks.mjs ROUTER_CORE EDGE_CORE LOAD_CORES [ROUNDS]      such as: 0 1 2-5
 import { readFile, writeFile } from "node:fs/promises";
 import { test } from "node:test";
 
@@ -11,7 +11,7 @@ import { RandomChannel } from "../tests/end_to_end/support/edge.mjs";
 import { ipDatabase, ispRecord, manyNetworks } from "../tests/end_to_end/support/ip-database.mjs";
 import { configure } from "../tests/end_to_end/support/site.mjs";
 
-const [routerCore, edgeCore, loadCores] = process.argv.slice(2);
+const [routerCore, edgeCore, loadCores, rounds = "5"] = process.argv.slice(2);
 
 /** @param {import("../tests/end_to_end/support/cluster.mjs").Node} node @param {string} file */
 const proc = (node, file) => readFile(`/proc/${node.child?.process.pid}/${file}`, "utf8");
@@ -45,16 +45,19 @@ test("microseconds a join", async (t) => {
 
   const plain = await readFile(cluster.config, "utf8");
   const file = '[sites.site-3]\nexclusive = true\nnetworks_file = "routes.txt"\n';
-  const places = [0, 1, 2].map((i) => `[sites.site-${i}]\nlocation = [${20 * i}, 0]\nasns = [${64500 + i}]\n`);
+  const places = [0, 1, 2].map(
+    (i) => `[sites.site-${i}]\nlocation = [${20 * i}, 0]\nasns = [${64500 + i}]\n`,
+  );
   const databases = 'asn_database = "places.mmdb"\nlocation_database = "places.mmdb"\n';
   const variants = {
     nothing: plain,
     "a million networks": plain + file,
-    "and both databases": plain.replace(/role = "(edge|router)"\n/g, `$&${databases}`) + file + places.join(""),
+    "and both databases":
+      plain.replace(/role = "(edge|router)"\n/g, `$&${databases}`) + file + places.join(""),
   };
   /** @type {Record<string, number[]>} */
   const costs = {};
-  for (let round = 0; round < 5; ++round) {
+  for (let round = 0; round < Number(rounds); ++round) {
     for (const [name, text] of Object.entries(variants)) {
       await writeFile(cluster.config, text);
       const began = performance.now();
@@ -64,7 +67,18 @@ test("microseconds a join", async (t) => {
         const wrk = (/** @type {string} */ time) =>
           workspace
             .start([
-              ...["taskset", "-c", loadCores, "wrk", "-t2", "-c100", "-d", time, "-s", workspace.path("random.lua")],
+              ...[
+                "taskset",
+                "-c",
+                loadCores,
+                "wrk",
+                "-t2",
+                "-c100",
+                "-d",
+                time,
+                "-s",
+                workspace.path("random.lua"),
+              ],
               cluster.masterUrl("match", node),
             ])
             .finished();

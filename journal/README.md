@@ -152,6 +152,7 @@ All entries follow by subject. Those that were [replaced](#replaced) come last.
 
 ## Operating
 
+- [The session log is summed in memory, and written once a minute](session-log.md)
 - [Changing a running cluster](changing-a-running-cluster.md)
 - [Status of 2,043 nodes in two seconds](fleet-status.md)
 - [What viewers experience](viewer-experience.md)

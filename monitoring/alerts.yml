@@ -125,6 +125,12 @@ groups:
         annotations:
           summary: "{{ $value }} nodes refused their configuration, and run on an older one."
 
+      - alert: SessionRecordsDropped
+        expr: sum(increase(tidewave_edge_session_log_dropped_total[10m])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "Edges have dropped {{ $value | humanize }} records of the session log."
+
       # Each channel, and each large ISP, that has about a hundred viewers or more.
       - alert: ViewersRebuffer
         expr: >

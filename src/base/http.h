@@ -75,7 +75,8 @@ struct Response {
   int status = 200;
   Bytes headers;  // Whole lines, "Name: value\r\n" each, so that they can be written once and shared.
   Bytes body;
-  Bytes log_note;  // Not sent: given to the server's access log.
+  Bytes log_note;             // Not sent: given to the server's access log.
+  std::uint64_t receipt = 0;  // Not sent. Unless it is zero, Handler::on_cut_short() may be given it.
 
   // The value of a header, or empty. Names are compared ignoring case.
   std::string_view header(std::string_view name) const;
@@ -172,6 +173,8 @@ class Handler {
   virtual void handle(const Request& request, Responder responder) = 0;
   // A connection that was given a state has closed.
   virtual void on_closed(ConnectionState& /*state*/) {}
+  // So many bytes of the body of a reply with that receipt will never be handed to the network.
+  virtual void on_cut_short(std::uint64_t /*receipt*/, std::size_t /*unsent*/) {}
 };
 
 }  // namespace tidewave::http

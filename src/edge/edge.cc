@@ -175,7 +175,7 @@ class RunningEdge final : public Edge {
     workers_.push_back(std::make_unique<Worker>(
         home, registry_, configuration_,
         Worker::Links{sessions_, clients_, experience_, balancer_, fetch, segments_.filler().pages(), observe,
-                      [this, index] { return ports_.read_totals(index); }, hurry_proof}));
+                      [this, index] { return ports_.read_totals(index); }, hurry_proof, ports_.session_log}));
   }
 
   template <class Task>

@@ -12,6 +12,7 @@
 #include "base/node.h"
 #include "base/ports.h"
 #include "edge/redirect/site_watch.h"
+#include "edge/session_log.h"
 #include "edge/settings.h"
 #include "edge/signals.h"
 #include "overload/admission/controller.h"
@@ -32,7 +33,8 @@ struct Ports {
   std::function<void(CloseReason)> set_ports_closed = [](CloseReason) {};
   // Whether state() has brought a cluster.toml or keys that reconfigure() is about to give.
   std::function<bool()> awaits_settings = [] { return false; };
-  Disk* cache_disk = nullptr;  // Optional.
+  Disk* cache_disk = nullptr;         // Optional.
+  SessionLog* session_log = nullptr;  // Optional. It is used on every loop.
 };
 
 // Belongs to the first loop. Make it before the other loops run.

@@ -71,6 +71,9 @@ struct Settings {
   // Shows what viewers experience by ISP. Off for the same reason. Set it to tell one provider's trouble from
   // yours. See journal/viewer-experience.md.
   std::string asn_database;
+  // Gives the numbers to bill by. Off, as it needs a disk and somebody to collect and rotate the file, and
+  // holds accounts. Set it to bill by account, channel or ISP. See journal/session-log.md.
+  std::string session_log;
   // Sends viewers whom no site lists to the nearest one. Off for the same reason. Set it on the routers of a
   // fleet that spans countries. See journal/routing-by-isp.md.
   std::string location_database;
@@ -111,6 +114,10 @@ struct Settings {
     visit.text("country_database", country_database,
                "A file in the MaxMind DB format that gives an address's country, such as GeoLite2 Country. "
                "A reload reads it again.");
+    visit.text(
+        "session_log", session_log,
+        "A file to which the edge appends a line of JSON for each session and minute, with its account, "
+        "ISP, device and bytes.");
     describe_ports(visit);
   }
 

@@ -11,6 +11,7 @@
 #include "node/cache_disk.h"
 #include "node/edge_xdp.h"
 #include "node/public_calls.h"
+#include "node/session_log_file.h"
 #include "node/site_tickets.h"
 #include "node/viewer_ports.h"
 #include "node/vitals.h"
@@ -140,6 +141,7 @@ class EdgeService final : public Service, public Node {
 
   Result<> start(const Setup& setup, edge::Configuration configuration) {
     configuration_ = configuration;
+    session_log_->reconfigure(configuration);
     listeners_.emplace_back(host_.loop(), host_.metrics());
     for (net::Loop& loop : other_loops_) listeners_.emplace_back(loop, host_.metrics());
     direct_.resize(listeners_.size());
@@ -160,6 +162,7 @@ class EdgeService final : public Service, public Node {
         .awaits_settings = [this] { return host_.awaits_settings(); }};
     cache_disk_ = open_cache_disk(host_, setup, configuration.settings.disk);
     ports.cache_disk = cache_disk_.get();
+    ports.session_log = &session_log_->sums();
     for (const Listeners& listeners : listeners_) ports.loops.push_back(&listeners.loop());
     edge_ =
         edge::Edge::start(std::move(ports), setup.cluster.fleet(), std::move(configuration), host_.metrics());
@@ -192,6 +195,7 @@ class EdgeService final : public Service, public Node {
     NodeStatus status = edge_->status();
     status.figures["bytes_sent"] = host_.metrics().counter(kBytesSent).Value();
     status.figures["connections"] = connections();
+    session_log_->add_to(status);
     for (const std::string& what : missing_tuning_) status.figures[kLacks + what] = 1;
     if (const std::string why = why_not_direct(); !why.empty())
       status.problems.push_back({.text = "uses the kernel's TCP in place of the direct transport: " + why});
@@ -202,6 +206,7 @@ class EdgeService final : public Service, public Node {
     auto configuration = reread_configuration(setup, tls_.get());
     if (!configuration) return fail(configuration.error());
     configuration_ = *std::move(configuration);
+    session_log_->reconfigure(configuration_);
     reconfigure(setup.cluster.fleet());
     return {};
   }
@@ -300,6 +305,8 @@ class EdgeService final : public Service, public Node {
   std::shared_ptr<net::TlsServer> tls_;
   std::optional<TicketKeyFollower> ticket_keys_;
   std::unique_ptr<Disk> cache_disk_;
+  std::unique_ptr<SessionLogFile> session_log_ =
+      std::make_unique<SessionLogFile>(host_.loop(), host_.metrics());
   std::unique_ptr<edge::Edge> edge_;
   std::vector<std::shared_ptr<net::direct::Transport>> direct_;  // For each loop. Null with the kernel's TCP.
   Result<> direct_opened_;

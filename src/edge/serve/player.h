@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string_view>
 
 #include "base/http.h"
 
@@ -17,6 +18,9 @@ enum class Player : std::uint8_t {
 
 // From a request for a master.
 Player player_of(const http::Request& request);
+
+// "tv", "tablet", "phone", "computer" or "other".
+std::string_view device_of(std::string_view user_agent);
 
 // Whether it decodes all segments with the first init segment that it got.
 constexpr bool keeps_its_init(Player player) {

@@ -1,5 +1,7 @@
 #include "edge/serve/request_options.h"
 
+#include <algorithm>
+
 #include "base/text.h"
 #include "edge/serve/player.h"
 
@@ -39,13 +41,41 @@ std::optional<std::uint32_t> first_number(std::string_view value) {
   return parse_number<std::uint32_t>(value.substr(0, value.find_first_of("; )")));
 }
 
-void read_client_data(std::string_view pairs, ClientData& client) {
+// Up to the next comma that is outside quotes.
+std::string_view take_pair(std::string_view& pairs) {
+  std::size_t end = 0;
+  for (bool is_quoted = false; end < pairs.size() && (is_quoted || pairs[end] != ','); ++end) {
+    if (pairs[end] == '"') is_quoted = !is_quoted;
+    if (pairs[end] == '\\' && is_quoted) ++end;
+  }
+  const std::string_view pair = pairs.substr(0, end);
+  pairs.remove_prefix(std::min(pairs.size(), end + 1));
+  return pair;
+}
+
+// As long as the standard allows.
+std::string unquoted_id(std::string_view value) {
+  constexpr std::size_t kLongestId = 128;
+  std::string id;
+  take_prefix(value, "\"");
+  for (std::size_t at = 0; at < value.size() && value[at] != '"' && id.size() < kLongestId; ++at)
+    id += value[value[at] == '\\' && at + 1 < value.size() ? ++at : at];
+  return id;
+}
+
+void read_client_data(std::string_view pairs, RequestOptions& options) {
+  ClientData& client = options.client;
   client.present = true;
   while (!pairs.empty()) {
-    std::string_view value = trim(take_until(pairs, ','));
+    std::string_view value = trim(take_pair(pairs));
     const std::string_view key = take_until(value, '=');
     if (key == "bs") client.starved = value != "?0";
     if (key == "bl") client.buffer_ms = first_number(value);
+    if (!options.is_logged) continue;
+    if (key == "br") client.bitrate_kbps = first_number(value);
+    if (key == "mtp") client.throughput_kbps = first_number(value);
+    if (key == "sid") client.session_id = unquoted_id(value);
+    if (key == "cid") client.content_id = unquoted_id(value);
   }
 }
 
@@ -63,7 +93,9 @@ void read_header(const http::Header& header, RequestOptions& options) {
   } else if (is("If-Range")) {
     options.if_range = header.value.substr(0, kLongestCondition);
   } else if (is("CMCD-Request") || is("CMCD-Status") || is("CMCD-Object") || is("CMCD-Session")) {
-    read_client_data(header.value, options.client);
+    read_client_data(header.value, options);
+  } else if (options.is_logged && is("User-Agent")) {
+    options.user_agent = header.value.substr(0, kLongestCondition);
   }
 }
 
@@ -80,7 +112,7 @@ Result<> read_query(const http::Request& request, RequestOptions& options) {
   const auto skip = request.query("_HLS_skip");
   options.delta_update = skip == "YES" || skip == "v2";
   if (const auto pairs = request.decoded_query("CMCD"); pairs && !pairs->empty())
-    read_client_data(*pairs, options.client);
+    read_client_data(*pairs, options);
   return {};
 }
 

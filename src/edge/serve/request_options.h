@@ -24,6 +24,11 @@ struct ClientData {
   bool present = false;
   bool starved = false;
   std::optional<std::uint32_t> buffer_ms;
+  // These are read only for the session log.
+  std::optional<std::uint32_t> bitrate_kbps;
+  std::optional<std::uint32_t> throughput_kbps;
+  std::string session_id;
+  std::string content_id;
 };
 
 struct RequestOptions {
@@ -41,6 +46,8 @@ struct RequestOptions {
   bool mpd_for_script = false;
   // The MPD's folder, for ffmpeg. It resolves URLs against the one that it was given, and not the redirect's.
   std::string mpd_base;
+  bool is_logged = false;  // In the session log. Set it before the rest is read.
+  std::string user_agent;  // Only then.
 
   bool already_has(std::string_view etag) const;
 };

@@ -73,7 +73,9 @@ Worker::Worker(Scheduler& loop, metrics::Registry& registry,
       objects_(context_, std::move(links.fetch), pages_),
       observe_(std::move(links.observe)),
       read_totals_(std::move(links.read_totals)),
-      tick_timer_(loop.after(kTick, [this] { tick(); })) {}
+      tick_timer_(loop.after(kTick, [this] { tick(); })) {
+  context_.session_log = links.session_log;
+}
 
 void Worker::handle(const http::Request& request, http::Responder responder) {
   take(request, std::move(responder), false);
@@ -98,6 +100,7 @@ void Worker::take(const http::Request& request, http::Responder responder, bool 
   pending.cors_headers = redirector_.cors_headers_for(request, route);
 
   if (auto reply = reply_unless_reading(request)) return context_.answer(pending, *std::move(reply));
+  pending.options.is_logged = context_.logs_sessions();
   if (const Result<> read = read_options(request, pending.options); !read) {
     return context_.answer(pending, error_reply(400, read.error().message));
   }

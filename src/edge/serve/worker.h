@@ -33,6 +33,7 @@ class Worker final : public http::Handler {
     std::function<void(Observation)> observe;
     std::function<overload::LoopTotals()> read_totals;
     std::function<void()> hurry_proof;
+    SessionLog* session_log = nullptr;
   };
 
   Worker(Scheduler& loop, metrics::Registry& registry, std::shared_ptr<const Configuration> configuration,
@@ -40,6 +41,9 @@ class Worker final : public http::Handler {
 
   void handle(const http::Request& request, http::Responder responder) override;
   void on_closed(http::ConnectionState& state) override { context_.control.on_closed(state, loop().now()); }
+  void on_cut_short(std::uint64_t receipt, std::size_t unsent) override {
+    context_.session_log->take_back(receipt, unsent);
+  }
 
   void refresh(const cache::Refresh& refresh);
   void apply_actions(const OverloadActions& actions);

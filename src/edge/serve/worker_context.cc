@@ -13,12 +13,17 @@ namespace {
 // By then an edge that is cut off has begun to send its viewers to fresher ones, if there are any.
 constexpr Duration kLeaseUsedAfter = 2500ms;
 
-// "<session> <subject>". A newcomer that is sent away has no session.
+// A newcomer that is sent away has none.
+bool has_session(const PendingRequest& pending, const http::Response& response) {
+  return pending.session != 0 &&
+         (pending.resource != Resource::kMaster || response.status == 200 || pending.has_token);
+}
+
+// "<session> <subject>".
 Bytes log_note(const PendingRequest& pending, const http::Response& response) {
-  const bool has_session = pending.session != 0 && (pending.resource != Resource::kMaster ||
-                                                    response.status == 200 || pending.has_token);
-  return Bytes(
-      fmt::format("{} {}", has_session ? fmt::format("{:016x}", pending.session) : "", pending.subject));
+  return Bytes(fmt::format("{} {}",
+                           has_session(pending, response) ? fmt::format("{:016x}", pending.session) : "",
+                           pending.subject));
 }
 
 }  // namespace
@@ -45,7 +50,22 @@ void WorkerContext::answer(PendingRequest& pending, http::Response response) {
     response.headers = Bytes(std::string(response.headers.view()) + pending.backups_header);
   if (!pending.cors_headers.empty()) replace_cors_headers(response, pending.cors_headers);
   if (configuration->settings.access_log) response.log_note = log_note(pending, response);
+  if (pending.options.is_logged) response.receipt = log_reply(pending, response);
   pending.responder.send(std::move(response));
+}
+
+std::uint64_t WorkerContext::log_reply(const PendingRequest& pending, const http::Response& response) {
+  if (!has_session(pending, response) || pending.options.head_only || pending.responder.client_gone())
+    return 0;
+  const bool plays_on = response.status < 300 && pending.grant && pending.grant->advances;
+  return session_log->note({.session = pending.session,
+                            .channel = pending.where.channel,
+                            .account = pending.subject,
+                            .client = pending.client,
+                            .options = pending.options,
+                            .bytes = response.status == 304 ? 0 : response.body.size(),
+                            .media = plays_on ? pending.grant->duration : 0s},
+                           *configuration, loop.wall_time());
 }
 
 bool WorkerContext::is_restricted(const std::string& name) const {

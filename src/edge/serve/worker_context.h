@@ -16,6 +16,7 @@
 #include "edge/serve/lease_clock.h"
 #include "edge/serve/meters.h"
 #include "edge/serve/read_barrier.h"
+#include "edge/session_log.h"
 #include "edge/settings.h"
 #include "edge/signals.h"
 #include "overload/pacing/loop_control.h"
@@ -64,6 +65,10 @@ class WorkerContext {
   // Whether some viewers may not have what others get.
   bool is_restricted(const std::string& name) const;
 
+  bool logs_sessions() const {
+    return !configuration->settings.session_log.empty() && session_log != nullptr;
+  }
+
   Expiry expiry_after(Duration lifetime) const;
   // Fails if the session is over.
   Result<> check(const Expiry& expiry, Instant now) const;
@@ -88,8 +93,10 @@ class WorkerContext {
   std::vector<Experience::Delivery> deliveries;
   std::shared_ptr<const Configuration> configuration;
   OverflowUrls overflow_urls;
+  SessionLog* session_log = nullptr;
 
  private:
+  std::uint64_t log_reply(const PendingRequest& pending, const http::Response& response);
   void note_delivery(const PendingRequest& pending, std::size_t bytes);
 
   std::size_t held_for_admission_ = 0;

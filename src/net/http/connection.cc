@@ -250,7 +250,10 @@ bool Connection::write() {
     note_output(sent, queued - queue.size(), unsent() < before);
   }
   // Requests that came whole are still delivered when their replies have nowhere to go.
-  if (output_ended_) queue.consume(queue.size());
+  if (output_ended_) {
+    if (protocol_) protocol_->report_cut_replies();
+    queue.consume(queue.size());
+  }
   return unsent() < before;
 }
 

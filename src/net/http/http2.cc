@@ -128,6 +128,10 @@ class Http2 final : public Protocol {
     wake();
   }
 
+  void report_cut_replies() override {
+    for (auto& [id, stream] : streams_) report_if_cut(stream);
+  }
+
   bool is_pacing() const override {
     return std::ranges::any_of(streams_, [](const auto& stream) { return stream.second.limit.has_value(); });
   }
@@ -171,6 +175,7 @@ class Http2 final : public Protocol {
     std::size_t largest_body = 0;
     Exchange exchange;
     Bytes unsent;
+    std::uint64_t receipt = 0;
     Bytes frame_header;  // The last one. All full frames share theirs.
     std::optional<std::size_t> limit;
     std::optional<http::Response> held_head;
@@ -285,6 +290,7 @@ class Http2 final : public Protocol {
     stream.phase = Phase::kSend;
     std::string().swap(stream.head);
     std::string().swap(stream.body);
+    stream.receipt = response.receipt;
     http::Response logged = response;
     stream.unsent = end_exchange(std::move(stream.exchange), logged);
     if (stream.limit == 0) {
@@ -294,6 +300,12 @@ class Http2 final : public Protocol {
     }
     // Other viewers may be using it.
     if (asks_to_close(response) && !favoured && !is_from_proxy()) wind_down();
+  }
+
+  void report_if_cut(Stream& stream) {
+    if (const std::uint64_t receipt = std::exchange(stream.receipt, 0);
+        receipt != 0 && !stream.unsent.empty())
+      service().handler.on_cut_short(receipt, stream.unsent.size());
   }
 
   void submit(std::int32_t id, Stream& stream, const http::Response& response) {
@@ -400,7 +412,11 @@ class Http2 final : public Protocol {
     });
     nghttp2_session_callbacks_set_on_stream_close_callback(
         made, [](Session, std::int32_t id, std::uint32_t, void* user) {
-          self(user).streams_.erase(id);
+          auto& streams = self(user).streams_;
+          if (const auto closed = streams.find(id); closed != streams.end()) {
+            self(user).report_if_cut(closed->second);
+            streams.erase(closed);
+          }
           return 0;
         });
     nghttp2_session_callbacks_set_send_data_callback(made, queue_frame);

@@ -20,6 +20,7 @@ Refusal Refusal::body_too_large(const ServerLimits& limits) {
 void Protocol::detach() {
   if (phase() == Phase::kBody) reply_to({400, kCutShort});
   if (state) service_.handler.on_closed(*state);
+  report_cut_replies();
   output_ = {};
   release();
   carrier_ = nullptr;

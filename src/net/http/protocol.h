@@ -97,6 +97,8 @@ class Protocol : public http::ReplySink, public std::enable_shared_from_this<Pro
   SendQueue& output() { return output_; }
   // Whether a request or a body has moved on since the last call. Mere traffic does not count.
   bool take_progress() { return std::exchange(progress_, false); }
+  // Nothing more can be sent. Call it before output() is thrown away.
+  virtual void report_cut_replies() = 0;
   // The connection is gone. Responders may keep the protocol, but it no longer touches the server.
   void detach();
 

@@ -1,0 +1,29 @@
+# The session log is summed in memory, and written once a minute
+
+## The problem
+
+The access log has two lines for each viewer and segment, sixty a minute. Its numbers are strings, it lacks ISP, country, device and CMCD, and it shares a queue of 2,048 lines with the node's own messages. Nobody could bill by it.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Add fields to the access log, and sum elsewhere | Sixty times the lines, formatted on the viewers' loops |
+| POST records to a collector | A queue, retries, credentials and a protocol, all of which log shippers have |
+| A table for each loop, merged at the minute's end | No lock, but a session's connections reach several loops, and a minute could close only when all had reported |
+| One table in 64 shards, and a thread that formats and writes | Chosen. A request takes one lock that is seldom contended, and only while the log is on |
+
+The writer is a thread of its own, and not one of the node's workers, since a hung disk would keep a worker from other jobs and the process from ending. It is detached, and a stopping edge waits 2 s for it.
+
+## Bytes that add up
+
+Counting a body when it is given to the server is exact until a client breaks it off, as players do when they step down. So a reply carries a receipt, which is one integer, and the server hands it back with the bytes that never left the process.
+With a segment of 15 MB that is broken off at its head, the test then counts less than half of it, on HTTP/1.1 and on HTTP/2.
+
+- **Not subtracted: what the kernel still holds.** A connection can be closed while the kernel goes on delivering, so a whole reply would sometimes be counted short.
+- **Not chosen: counting when the last byte leaves.** That needs a hook on every write, also with the log off.
+- A minute stays open for 10 s after its end, so that a cut can be taken off the record that counted it. A negative record in the next minute would add up too, but would surprise whoever reads it.
+
+## A full disk
+
+A failed write drops its minute, and a half line is cut off the file. Keeping the records for a retry would lose less in a short outage, but an operator would hear of the loss only when memory ran out.
