@@ -1,4 +1,4 @@
-// What the session log adds to an edge's cheapest request, a playlist's reload, on one core with 5,000 sessions.
+// What the session log adds to an edge's cheapest request, a playlist's reload, on one core with 1,000 sessions.
 //
 //   make needs-bench
 //   node bench/session-log.mjs EDGE_CORE LOAD_CORES off|on...      such as: 0 1-4 off on
@@ -6,7 +6,7 @@ import { readFile, writeFile } from "node:fs/promises";
 import { test } from "node:test";
 
 import { Cluster } from "../tests/end_to_end/support/cluster.mjs";
-import { RandomChannel, listed } from "../tests/end_to_end/support/edge.mjs";
+import { RandomChannel, ask, urlsIn } from "../tests/end_to_end/support/edge.mjs";
 import { configure } from "../tests/end_to_end/support/site.mjs";
 
 const [core, loadCores, ...modes] = process.argv.slice(2);
@@ -22,8 +22,16 @@ for (const mode of modes) {
     });
     await RandomChannel.start(cluster);
     const { workspace, edges } = cluster;
+    /** @type {string[]} */
     const paths = [];
-    while (paths.length < 5000) paths.push(new URL((await listed(cluster.masterUrl("match")))[0]).pathname);
+    const master = cluster.masterUrl("match");
+    // An edge lets one address start only so many sessions a second.
+    const join = async (/** @type {number} */ viewer) => {
+      const { text } = await ask(master, { localAddress: `127.9.${viewer >> 7}.${1 + (viewer & 127)}` });
+      return new URL(urlsIn(text, master)[0]).pathname;
+    };
+    while (paths.length < 1000)
+      paths.push(...(await Promise.all(Array.from({ length: 20 }, (_, i) => join(paths.length + i)))));
     await writeFile(
       workspace.path("sessions.lua"),
       `local all, at = {"${paths.join('","')}"}, 0

@@ -41,3 +41,17 @@ BIRD 2.0.12 and FRR 8.4.4 were run with a session between them, and their output
 - `birdc` prints a command's error on its standard output, after its usual heading. So unknown lines are errors, and are not skipped.
 
 A default route is refused, as one line from an ISP would otherwise give its exclusive site every viewer.
+
+## What it costs
+
+`bench/networks.mjs`, on a 32-core AMD EPYC virtual machine, with one core for the server and a random address in each request. Processor time for a join in microseconds, as the median and range of six rounds of 2 s:
+
+| | Router | Edge's master | `apply` takes |
+|---|---|---|---|
+| No networks | 18.5 (14.3 to 22.6) | 35.9 (32.1 to 47.6) | 0.3 s |
+| A million networks, in an exclusive site | 19.1 (15.0 to 27.5), 3% more | 37.6 (27.6 to 42.4), 5% more | 2.1 s |
+| And `asns` and `location`, with both databases | 21.1 (18.8 to 30.2), 14% more | 41.8 (34.8 to 46.3), 16% more | 2.2 s |
+
+The rounds differ by more than the variants do, so these shares are rough. Five rounds on a busier machine gave medians of 9.3, 8.7 and 12.1 at the router. The file's cost is lost in that noise, and the databases' is not.
+They were small ones, of 25,600 networks, and real ones will cost more. A router's memory went from 20 MB to 53 MB, and to 86 MB after a further reload with the databases, with a peak of 137 MB.
+While a million networks were applied twice to ten hosts, the slowest segment reached a viewer 401 ms after its upload began.

@@ -45,9 +45,10 @@ std::string route_by_files(const config::Cluster& loaded, const IpAddress& addre
 }
 
 nlohmann::ordered_json find_route(const config::Cluster& cluster, const IpAddress& address) {
-  const config::NodeList routers = check(ops::Orders::open(cluster)).running(cluster.with_role(Role::kRouter));
-  const auto replies = check(ops::AdminClient::open(cluster))
-                           ->order(routers, {"route", {{"address", address.text()}}}, 3s);
+  const config::NodeList routers =
+      check(ops::Orders::open(cluster)).running(cluster.with_role(Role::kRouter));
+  const auto replies =
+      check(ops::AdminClient::open(cluster))->order(routers, {"route", {{"address", address.text()}}}, 3s);
   const auto reply = std::ranges::find_if(replies, [](const auto& one) { return one.has_value(); });
   const bool is_live = reply != replies.end();
   auto route = nlohmann::ordered_json::parse(is_live ? **reply : route_by_files(cluster, address));
@@ -87,7 +88,9 @@ void add_route(CLI::App& app) {
   const auto arguments = std::make_shared<RouteArguments>();
   CLI::App& command = *app.add_subcommand("route", "Show the site that a viewer's address gets, and why");
   add_config_option(command, arguments->config);
-  command.add_option("address", arguments->address, "The viewer's IP address")->required()->type_name("ADDRESS");
+  command.add_option("address", arguments->address, "The viewer's IP address")
+      ->required()
+      ->type_name("ADDRESS");
   // Gives the answer in a form for programs. There is no figure to measure. Off, as a person wants sentences.
   // Give it in scripts. See journal/routing-by-isp.md.
   command.add_flag("--json", arguments->json, "Print it as JSON");

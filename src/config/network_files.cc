@@ -1,5 +1,6 @@
 #include "config/network_files.h"
 
+#include <algorithm>
 #include <filesystem>
 #include <memory>
 #include <utility>
@@ -38,7 +39,8 @@ Result<NetworkLists> read_network_lists(const Cluster& cluster) {
 }
 
 bool names_network_files(const Cluster& cluster) {
-  return std::ranges::any_of(cluster.sites, [](const auto& site) { return !site.second.networks_file.empty(); });
+  return std::ranges::any_of(cluster.sites,
+                             [](const auto& site) { return !site.second.networks_file.empty(); });
 }
 
 }  // namespace
@@ -48,8 +50,9 @@ Result<std::string> packed_networks(const Cluster& cluster) {
   if (!cluster.packed_networks.empty()) return std::string(cluster.packed_networks.view());
   auto packed = read_network_lists(cluster).map(pack_network_lists);
   if (!packed || packed->size() <= kLargestPackedNetworks) return packed;
-  return fail("{}: the sites' networks files take {} KiB when packed, and the limit is {}; aggregate the routes",
-              cluster.file.string(), packed->size() >> 10, kLargestPackedNetworks >> 10);
+  return fail(
+      "{}: the sites' networks files take {} KiB when packed, and the limit is {}; aggregate the routes",
+      cluster.file.string(), packed->size() >> 10, kLargestPackedNetworks >> 10);
 }
 
 Result<Cluster> with_networks(Cluster cluster, Role role) {

@@ -22,7 +22,8 @@ class RouteLines {
     if (words.empty() || words.starts_with('#')) return "";
     if (words.starts_with("BGP table version ")) return change_to(Layout::kFrrLegend);
     if (words.starts_with("No BGP prefixes displayed")) return change_to(Layout::kPlain);
-    if (layout_ == Layout::kFrrLegend) return change_to(words.starts_with("Network ") ? Layout::kFrr : layout_);
+    if (layout_ == Layout::kFrrLegend)
+      return change_to(words.starts_with("Network ") ? Layout::kFrr : layout_);
     if (layout_ == Layout::kFrr) {
       if (words.starts_with("Displayed ") || words.starts_with("Total number of prefixes"))
         return change_to(Layout::kPlain);
@@ -79,7 +80,8 @@ Result<std::vector<IpNetwork>> from_front_coded(std::string_view coded) {
     const std::size_t bits = static_cast<std::uint8_t>(coded.front());
     const std::size_t shared = static_cast<std::uint8_t>(coded.size() > 1 ? coded[1] : 0);
     const std::size_t size = (bits + 7) / 8;
-    if (bits > 128 || shared > size || coded.size() < 2 + size - shared) return fail("a network is cut short");
+    if (bits > 128 || shared > size || coded.size() < 2 + size - shared)
+      return fail("a network is cut short");
     std::ranges::copy(coded.substr(2, size - shared), first.bytes.begin() + shared);
     first = first.first_bits(static_cast<int>(bits));
     networks.push_back({first, static_cast<int>(bits)});

@@ -19,7 +19,8 @@ std::string networks_of(std::string_view text) {
 
 // The two daemons wrote these while they had a session with each other.
 std::string daemons_output(std::string_view name) {
-  return read_file(fmt::format("{}/../fuzz/corpus/network_list_fuzz/{}.txt", TIDEWAVE_TEST_DATA, name)).value();
+  return read_file(fmt::format("{}/../fuzz/corpus/network_list_fuzz/{}.txt", TIDEWAVE_TEST_DATA, name))
+      .value();
 }
 
 TEST(NetworkList, ReadsWhatBirdAndFrrPrint) {
@@ -56,9 +57,10 @@ TEST(NetworkList, NamesTheLineOfAMistakeOrOfAnExportThatFailed) {
 }
 
 TEST(NetworkList, PackingLosesNothingAndDamageIsNoticed) {
-  const NetworkLists lists{{"a", parse_network_list(daemons_output("frr-8.4.4")).value()},
-                           {"b", parse_network_list("10.0.0.0/8\n10.0.0.0/9\n10.0.0.1\n::1\n8000::/1").value()},
-                           {"c", {}}};
+  const NetworkLists lists{
+      {"a", parse_network_list(daemons_output("frr-8.4.4")).value()},
+      {"b", parse_network_list("10.0.0.0/8\n10.0.0.0/9\n10.0.0.1\n::1\n8000::/1").value()},
+      {"c", {}}};
   const std::string packed = pack_network_lists(lists);
   EXPECT_EQ(unpack_network_lists(packed), lists);
   for (std::size_t at = 0; at < packed.size(); ++at) {

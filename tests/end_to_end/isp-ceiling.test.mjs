@@ -95,7 +95,8 @@ describe("an ISP", () => {
       }
     };
     const viewers = Array.from({ length: 25 }, () => [watch(TAGUS, 3000), watch(CABLE, 1500)]).flat();
-    const warning = /viewers of Tagus Telecom \(AS64500\) rebuffer .* run `tidewave ceiling --isp 64500 RATE`/;
+    const warning =
+      /viewers of Tagus Telecom \(AS64500\) rebuffer .* run `tidewave ceiling --isp 64500 RATE`/;
     const status = await until("the warning", async () => {
       const text = await cluster.command("status");
       return warning.test(text) && text;
@@ -106,7 +107,14 @@ describe("an ISP", () => {
     const { text } = await ask(`${cluster.edges[0].entry.admin_url}/metrics`);
     assert.match(text, /rebuffering_seconds_total\{isp="Tagus Telecom \(AS64500\)"\} [1-9]/);
 
-    for (const words of ["--isp 0 1M", "--isp x 1M", "--isp 4294967296 1M", "--isp 7 site-0 1M", "--isp 7 fast", "1M"])
+    for (const words of [
+      "--isp 0 1M",
+      "--isp x 1M",
+      "--isp 4294967296 1M",
+      "--isp 7 site-0 1M",
+      "--isp 7 fast",
+      "1M",
+    ])
       await assert.rejects(cluster.command("ceiling", ...words.split(" ")), /ended with 2/);
     for (let asn = 1; asn <= 32; ++asn) await cluster.command("ceiling", "--isp", `${asn}`, "1M");
     await assert.rejects(cluster.command("ceiling", "--isp", "33", "1M"), /at most 32 ISPs/);

@@ -35,7 +35,8 @@ test("viewers go to their ISP's site or the nearest, and strangers never to an e
     ask(cluster.masterUrl("match", node), { localAddress });
   const sentTo = async (/** @type {string} */ client, node = router) =>
     (await master(client, node)).headers.location?.split("/live")[0];
-  const route = async (/** @type {string} */ client) => JSON.parse(await cluster.command("route", client, "--json"));
+  const route = async (/** @type {string} */ client) =>
+    JSON.parse(await cluster.command("route", client, "--json"));
   await until("all sites", async () => (await route(member)).backups.length === 2);
 
   const expected = [
@@ -64,7 +65,10 @@ test("viewers go to their ISP's site or the nearest, and strangers never to an e
   assert.match(await cluster.command("route", neighbour), /is refused: no site that may take this address/);
 
   await router.kill();
-  assert.match(await cluster.command("route", neighbour), /goes to site-1: it is the nearest[^]*No router answers/);
+  assert.match(
+    await cluster.command("route", neighbour),
+    /goes to site-1: it is the nearest[^]*No router answers/,
+  );
 });
 
 test("`apply` spreads a file of a million networks under a running match", async (t) => {
@@ -79,12 +83,14 @@ test("`apply` spreads a file of a million networks under a running match", async
   await fleet.start();
   const stream = await Stream.start(t, fleet.config);
   const nodes = await nodesIn(fleet.config);
-  const [router, north, south] = await Promise.all(["router-0", "edge-0", "edge-2"].map((n) => fleet.node(n)));
+  const [router, north, south] = await Promise.all(
+    ["router-0", "edge-0", "edge-2"].map((n) => fleet.node(n)),
+  );
   /** Where the node sends that client. @param {Record<string, string>} node @param {string} localAddress */
   const answer = async ({ host, port }, localAddress) => {
     const { status, headers } = await ask(`http://${host}:${port}/live/match/master.m3u8`, { localAddress });
     const to = headers.location && new URL(headers.location).hostname;
- return to ? nodes.find((node) => node.host === to)?.site : status;
+    return to ? nodes.find((node) => node.host === to)?.site : status;
   };
   await until("the match", async () => (await answer(south, "127.0.0.1")) === 200);
   await stream.watch(nodes.filter(({ site }) => site === "south"));
@@ -94,7 +100,10 @@ test("`apply` spreads a file of a million networks under a running match", async
   const many = manyNetworks(1_000_000);
   await writeFile(file, `\uFEFF# From the ISP\r\n\r\n127.0.1.0/24\r\n${many}`);
   const settings = '[sites."north"]\nnetworks_file = "isp/routes.txt"\nexclusive = true\n';
-  await writeFile(fleet.config, (await readFile(fleet.config, "utf8")).replace('[sites."north"]\n', settings));
+  await writeFile(
+    fleet.config,
+    (await readFile(fleet.config, "utf8")).replace('[sites."north"]\n', settings),
+  );
   assert.match(await fleet.run("apply"), /10 of 10 nodes have these settings/);
   /** @param {string} member @param {string} stranger */
   const expectSplit = async (member, stranger) => {
@@ -126,7 +135,9 @@ test("`apply` spreads a file of a million networks under a running match", async
   });
 
   await t.test("an edge that joins gets it too", async () => {
-    await operator.run(`tidewave invite --config ${fleet.config} --site north --networks 127.0.0.0/8 > token`);
+    await operator.run(
+      `tidewave invite --config ${fleet.config} --site north --networks 127.0.0.0/8 > token`,
+    );
     const shield = await fleet.node("shield-0");
     const joined = { host: `${net}.21`, port: north.port };
     operator.start(

@@ -31,7 +31,7 @@ class Point {
 
 // What a node knows of addresses beyond cluster.toml. Each part is optional.
 struct AddressData {
-  std::shared_ptr<const SiteNetworks> networks;  // With those of the sites' files.
+  std::shared_ptr<const SiteNetworks> networks;           // With those of the sites' files.
   std::function<std::uint32_t(const IpAddress&)> asn_of;  // Zero if it is not known.
   std::function<std::optional<Location>(const IpAddress&)> location_of;
 };

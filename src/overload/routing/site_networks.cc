@@ -116,8 +116,8 @@ template <class Number>
 std::uint32_t SiteNetworks::Ranges<Number>::find(Number address) const {
   if (index.empty()) return ranges.front().matches;
   const auto top = static_cast<std::size_t>(address >> (kBitsOf<Number> - kIndexBits));
-  const auto after = std::ranges::upper_bound(ranges.begin() + index[top], ranges.begin() + index[top + 1] + 1,
-                                              address, {}, &Range::first);
+  const auto after = std::ranges::upper_bound(
+      ranges.begin() + index[top], ranges.begin() + index[top + 1] + 1, address, {}, &Range::first);
   return std::prev(after)->matches;
 }
 
