@@ -27,3 +27,15 @@ With a segment of 15 MB that is broken off at its head, the test then counts les
 ## A full disk
 
 A failed write drops its minute, and a half line is cut off the file. Keeping the records for a retry would lose less in a short outage, but an operator would hear of the loss only when memory ran out.
+
+## What it costs
+
+`bench/session-log.mjs` times an edge's cheapest request, a playlist's reload with CMCD, on one core of a busy machine, with 1,000 sessions. Six rounds of each, in two turns:
+
+| | Microseconds a request |
+|---|---|
+| Off | 12.0 to 13.1 |
+| On | 13.6 to 18.3, with a median of 14.3 |
+
+So a viewer, who asks once a second, costs about 2 microseconds a second more. With the log off, a profile of those rounds has no sample in its code: what is left is a test of one flag, and a few empty fields.
+The program from before the change was not timed beside it. A first try at that ran out of time, as the script joined its sessions one by one, and each master waits for its proof.
