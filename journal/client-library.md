@@ -87,6 +87,9 @@ The copy lacks the rules that hide a wrong answer or an ended session, as the re
 | Run | Viewers of the silent region | Stalls | Added requests | Their longest wait for a segment |
 |---|---|---|---|---|
 | 1 | 1,752 | 0 | 1.2% | 1.08 s |
+| 2 | 1,754 | 0 | 1.2% | 1.09 s |
+| 3 | 1,727 | 0 | 1.1% | 1.06 s |
+| 4 | 1,767 | 0 | 1.2% | 1.09 s |
 
 The added requests are retries and pings, over the whole run. A viewer's first connection to another site is delayed by three round trips, and nothing else between viewers and edges is.
 
