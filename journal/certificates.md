@@ -30,6 +30,7 @@ These were weighed on paper, and only the chosen ones were built.
 - "The same files make no edition" at first compared only editions. On one machine those hold no certificate, so a second renewal reloaded nothing, and the test had set only one. The command now asks the nodes too.
 - `export` gave the key to any host with an edge or a router and some `tls_port`, also if that port was an origin's. Now the edge or router itself must have one.
 - A wildcard that also covers the origins puts the viewers' key on them, and lets a stolen edge pose as an origin to an encoder. So the walk-through keeps viewers' names under a label of their own.
+- The RSA test asked for a master, and failed in three runs of nine on one core. The busy edge had answered 302, as it should. The test now fetches a playing viewer's segment, and compares its bytes.
 
 ## Not tried
 

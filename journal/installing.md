@@ -28,6 +28,9 @@ Names come from Pebble's DNS server, and certificates from Pebble by way of lego
 
 `ssh`, `sudo` and `systemctl` are stand-ins. The last runs the installed units' command lines with their user and capabilities. **systemd itself has not run these units:** `systemd-analyze verify` accepts them, but their sandboxes and restarts are untested.
 
+Its 20 viewers verify the certificate on a new connection for each request, and poll every 0.5 s for 2 s segments. In seven runs on a busy machine, the longest time between two segments was 2.4 s on three cores, 3.3 s on two,
+and 3.3 to 4.3 s with all hosts and Chromium on one. The one run that was traced had its longest while packages were being installed, and none over 2.9 s at the origins' restarts.
+
 What the test caught while the page was written:
 
 - The page gave push the origins' control port, 9004, for their HTTPS port.
