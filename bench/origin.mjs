@@ -278,10 +278,10 @@ async function timeSecondRestarts() {
   const [target, second, lost] = origins;
   for (const origin of origins) await until("the repair", () => isRepaired(origin), 600);
   publisher.target.url = target.url;
-  /** @param {string} phase @param {number} least Rounds. @param {import("../tests/end_to_end/support/cluster.mjs").Node} [repaired] */
-  const time = async (phase, least, repaired) => {
+  /** @param {string} phase @param {number} count Of rounds. */
+  const time = async (phase, count) => {
     let slowest = 0;
-    for (let round = 0; round < least || (repaired && !(await isRepaired(repaired))); round++) {
+    for (let round = 0; round < count; round++) {
       const [times] = await Promise.all([publishSpread(next++), sleep(2000)]);
       slowest = Math.max(slowest, ...times.flat());
     }
@@ -293,10 +293,10 @@ async function timeSecondRestarts() {
     await second.kill();
     if (disk === "empty") rmSync(second.entry.data_dir ?? "", { recursive: true });
     second.start();
-    await time(`second_on_${disk}_disk`, 3, second);
+    await time(`second_on_${disk}_disk`, 8);
   }
   lost.start();
-  await time("taken_back", 3, lost);
+  await time("taken_back", 5);
 }
 
 /** Gives the edge's processor time for each request, while the stream goes on. */

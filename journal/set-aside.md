@@ -68,6 +68,26 @@ The longest time for a segment and its playlist, with one origin lost for 15 s a
 
 On real processes, with one channel on a busy machine, it was 215 to 920 ms in 12 restarts. The origin had joined within 0.2 s of its start in the four whose logs were read. Where the rest went was not traced.
 
+The 1 s of an empty disk at 2 ms was not traced either. By reading, the peer's first batch of entries can arrive before its first message, is then dropped, and is sent again only after 1 s.
+
+With 256 channels and full windows, on tmpfs, with all three origins and the client on three cores of a busy machine (`node bench/origin.mjs --channels 256 --aside`, one run):
+
+| Phase | The slowest segment and playlist |
+|---|---|
+| One origin is lost | 72 ms |
+| A second restarts on its own disk | 1,250 ms |
+| It restarts on an empty disk | **229 uploads failed** |
+| The first is taken back | 869 ms |
+
+So an empty disk misses the goal at that size. Whether the copy of the journal, the refill of 460,000 files or the shared cores did it is not known. It needs a run on idle cores.
+
+| Check | Result |
+|---|---|
+| `simulate --set-aside --seed 9200001 --seeds 20000` | No violation in 307 simulated hours. 22,011 faults met an origin that was set aside, and 31,414 starts from one peer each took under 2 s |
+| The random model, 20,000 seeds | No fork, with 151,000 entries and 126,000 starts from one peer |
+| `set-aside.test.mjs`, 30 runs | All passed |
+| Both `night-in-regions` scenarios with `--small`, 70 ms apart and with TLS, two runs each | Uploads beside the restart took 496 to 850 ms |
+
 ## Not built
 
 A listed spare that takes the seat. Until then, `tidewave replace-origin` gives it to another machine.
