@@ -92,12 +92,33 @@ The packager itself is late. In one run, 90 feeds and eight busy loops shared fo
 It stayed late for several segments, and then caught up. Undated media is timed by when its packager hands it over, and one that stays late looks just like [an input that has paused](air-time.md#when-the-count-moves).
 So this is a limit of undated feeds, which the manual now states, and the check's 3 s are unchanged. The short check has 14 feeds on four cores of its own. 75 feeds beside five busy loops did not show the fault.
 
+## Holes that are close together
+
+The 47 failures from seed 200,001 were traced, and four causes removed. The first three were measured together, on those 20,000 seeds.
+
+| Cause | Fix | Failures left |
+|---|---|---|
+| Pictures between two holes of one segment had a third time | The stored place of the first hole counts the later holes too, so the segment is in every range from there on | |
+| Before a video segment of two frames, the sound's earlier segment counted as reaching its end, so DASH took too little sound and left both out | Sound must reach such a segment's middle | |
+| A period's first segment was timed by its upload, which the next hole had held up | A hole takes no more time than its timestamps skip | 23 |
+| Sound that had skipped one hole, and waited at a second, gave the video its clock. Run time then leapt with the timestamps, and the sound got no discontinuity | It has not had the time beyond its last entry | 21 |
+
+**Wrong guess.** The third fix first made the upload itself count as sooner. That hid how late it was, which the next segment's pause is counted from, and six other feeds failed.
+
+**9 of 20,000 fresh seeds now fail,** from 400,001 on. That block was not played before the fixes.
+
+## A leap inside a hole
+
+In real seed 7,057 the dates leap by 31 s, and are corrected for that. Then a leap of 277 s falls within a hole of 7.6 s, so ffmpeg takes both out of its timestamps and dates. Later clips were off by the hole, as the correction stayed the same.
+
+While dates are refuted, the time is Tidewave's own count. So it now follows the uploads, as an undated feed's does. It keeps the distance that it had from them, or an encoder behind a delay line would jump by that delay.
+`AirTimes.MoveOnAfterAPauseThatRefutedDatesLeaveOut` plays both. The rule that judges a date had two copies, one for the entries of 0.4.0. Both now call `timeline/clock_jumps`.
+
 ## What is left
 
-- `holes-close-together`: 46 of the 47 failures have two or three kinds of damage. Pictures between two holes of one segment have a third time, which is not stored. Sound between them gets a period in which the video has only a gap.
-  The few with a single hole have it in a segment's first two frames, and lose or misplace those (seeds 106450 and 113906). They were not traced.
+- `holes-close-together`. Where one segment has both a hole and a leap, nothing says which of the two took the time, so a clip can have or lack that segment wrongly. So it can if a second hole follows a segment's last picture.
+  Sound between two holes gets a period in which the video has only a gap, and DASH can then lack a video segment. And padding never takes a segment over the target duration, so two short holes leave lengths out for a few segments.
 - `sound-on-another-clock` is seed 2005. A silence and a leap add up to over 60 s, so ffmpeg takes that step out of the sound, and leaves the video's shorter one. The sound is then 14 s early, and nothing that ffmpeg sends says so exactly.
   A longer silence alone should do the same. No threshold avoids it, and a higher one floods players with segments of one frame. DASH could go on with silence in place of that sound, which was not built.
 
-Of 200 fresh real feeds from seed 7,000, one showed `holes-close-together` and one failed, which is `leap-inside-a-hole`. In seed 7,057 the dates leap by 31 s, and are corrected for that.
-Then a leap of 277 s falls within a hole of 7.6 s, so ffmpeg takes both out of its timestamps and dates. Later clips are off by the hole, as the correction stays the same.
+Of 200 fresh real feeds from seed 7,000, one showed `holes-close-together`, and one [a leap inside a hole](#a-leap-inside-a-hole).

@@ -31,3 +31,5 @@ It was meant to replace the first fix. Without that, 7 and 32 failed, so both st
   If it joined there, only slots that came before its first count, so the answer never changes.
 
 **Test.** `UnevenBroadcasts.ListNothingOutsideARangeThereEither`. The check itself is unchanged.
+
+**A sweep** of 51,200 fresh broadcasts from seed 300,000, three in four with timestamps that run on, had one finding, and that is the check's own. In seed 330,897, without stated times, it takes the clip's end from a tag that lies before the clip's beginning.

@@ -86,7 +86,15 @@ Now the time in which nothing of a run came is no lag even if a stand-in is to b
 ## What is left
 
 `storm` 666000679 puts unreadable, undated video 0.6 s off after lost playlists of uneven segments. That looks like `unreadable-media`, but no twin has been written, so it is pinned under `changes-at-once`.
-The losses of the second block that were traced are long subtitles after a silence, and segments that only the next start lists. Three were not traced: `push/uplink` 666000618, and `push/takeovers` 666000348 and 666000446.
+The losses of the second block that were traced are long subtitles after a silence, and segments that only the next start lists. Three more were traced later:
+
+| Seed | Cause | Now |
+|---|---|---|
+| `push/takeovers` 666000348 | The main's marker ended the event though a backup's segment had just come. Only playlists counted as signs of life, and the backup's was 1.5 s late | Fixed. A file that no playlist has followed puts the end off by up to 2.5 s |
+| `push/takeovers` 666000446 | Nothing of the backup came from before the marker until after the end | The twin of a dead backup. It is pinned as `late-or-gone` |
+| `push/uplink` 666000618 | The backup took over by its sound, before any master or pictures. Its first sound was older than the main's last, but its first video segment then began with it | Pinned under `changes-at-once`. Until the pictures come it looks like a radio channel, where that second would be a repeat |
+
+**Wrong guess.** At first any file of the backup counted. Then one whose video had stopped held the end off with its sound, which `StoppedVariants.KeepABackupFromHoldingOffTheEnd` forbids.
 
 
 In the first block, seven seeds still lose a segment. One is pinned under `changes-at-once`, and each of the others is like a twin of [`late-or-gone`](../ingest-placement.md#what-cannot-be-known):

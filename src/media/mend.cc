@@ -209,12 +209,15 @@ Duration after_first_hole(std::string_view segment, std::string_view mended, con
   const std::vector<FragmentTimes> before = times_of_track(segment, lead->id);
   const std::vector<FragmentTimes> after = times_of_track(mended, lead->id);
   std::optional<std::int64_t> ticks;
+  std::uint64_t taken = 0;  // Out of the last sample.
   for (std::size_t nth = 0; nth < std::min(before.size(), after.size()); ++nth) {
     // So much of the first sample's hole now lies before it.
     std::uint64_t moved = nth == 0 ? after[0].decode_time.value() - before[0].decode_time.value() : 0;
     for (std::size_t at = 0; at < std::min(before[nth].durations.size(), after[nth].durations.size()); ++at) {
       const std::uint64_t length = after[nth].durations[at].value();
-      if (ticks) *ticks += static_cast<std::int64_t>(length);
+      if (ticks)
+        *ticks += static_cast<std::int64_t>(length +
+                                            std::exchange(taken, before[nth].durations[at].value() - length));
       if (!ticks &&
           has_swallowed_hole(before[nth].durations[at].value() - std::exchange(moved, 0), length, *lead))
         ticks = 0;

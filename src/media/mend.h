@@ -33,7 +33,8 @@ class Mender {
   std::map<std::size_t, Seen> renditions_;
 };
 
-// How much of a mended segment's first track follows the first hole that lay between two of its samples.
+// How long a mended segment's first track went on after the first hole that lay between two of its samples.
+// Later holes count, if a sample follows them.
 Duration after_first_hole(std::string_view segment, std::string_view mended, const Reading& init);
 
 }  // namespace tidewave::media

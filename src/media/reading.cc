@@ -115,7 +115,7 @@ Description describe(const Reading& segment, const Reading* init) {
     if (length < description.timing.duration())
       lengths.after_hole = std::clamp(
           Duration(rescale(samples->after_longest.value_or(0), track.timescale, Duration::period::den)),
-          Duration(), length);
+          Duration(), description.timing.duration());
     description.edit_offset = Duration(rescale(track.edit_offset, track.timescale, Duration::period::den));
     if (track.stream.kind == Kind::kVideo) description.frames = samples->count;
   }

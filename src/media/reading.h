@@ -98,7 +98,7 @@ struct Lengths {
   Duration lead{};             // Of the stream that its timing is of.
   Duration longest{};          // Of any video or audio stream.
   bool may_hide_hole = false;  // It has too few samples to tell.
-  Duration after_hole{};       // So much of `lead` follows that hole.
+  Duration after_hole{};       // From the end of that hole to its own, with any later holes.
 
   bool operator==(const Lengths&) const = default;
 

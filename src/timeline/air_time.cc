@@ -10,10 +10,6 @@ using std::chrono::abs;
 
 // Packagers and uploads vary by less.
 constexpr Duration kLeastLateness = 1s;
-// Without dates no third clock can decide. So a clock that has stepped is believed once it has held for as
-// long as the one before it did, within these bounds.
-constexpr Duration kBriefestDoubt = 1min;
-constexpr Duration kMostDoubt = 1h;
 
 // Returns whether it has taken a new time of day.
 bool follow_wall_clock(AirClock& clock, const ClockReadings& now) {
@@ -27,9 +23,7 @@ bool follow_wall_clock(AirClock& clock, const ClockReadings& now) {
   if (clock.zero) {
     if (!std::exchange(clock.doubts_step, true))
       std::tie(clock.step, clock.stepped) = std::pair(step, now.upload);
-    if (now.upload - clock.stepped <=
-        std::clamp(clock.stepped - clock.believed_since, kBriefestDoubt, kMostDoubt))
-      return false;
+    if (now.upload - clock.stepped <= doubt_after(clock.stepped - clock.believed_since)) return false;
   }
   clock.zero = zero;
   clock.believed_since = now.upload;
@@ -59,29 +53,30 @@ class AirTimer {
   WallTime time_of_gap() const {
     if (slot_.date && beside_ == nullptr) return by_date();
     const Slot* known = twin_ != nullptr ? twin_ : beside_ != nullptr ? beside_ : newest_;
-    return known != nullptr ? counted_from(*known) : slot_.published_time();
+    return known != nullptr ? counted_from(*known, slot_) : slot_.published_time();
   }
 
-  WallTime time_of_segment(const AddSegment& change, Duration made, AirClock& clock) const {
+  WallTime time_of_segment(const AddSegment& change, Duration made, AirClock& clock, WallTime latest) const {
     if (newest_ == nullptr) clock = {};
     const bool is_first_to_come = is_lead_ && twin_ == nullptr;
     const bool has_new_time = (is_first_to_come || !clock.zero) && follow_wall_clock(clock, now_);
     const WallTime seen = clock.zero.value_or(WallTime()) + made - slot_.duration;
-    if (slot_.date) {
-      if (is_first_to_come) note_lateness(seen - claimed(), clock);
-      return by_date();
-    }
-    if (twin_ != nullptr) return counted_from(*twin_);
+    if (slot_.date) return is_first_to_come ? follow_uploads(by_date(), seen, clock) : by_date();
+    if (twin_ != nullptr) return counted_from(*twin_, slot_);
     if (beside_ == nullptr || (is_lead_ && !has_period_begun_)) {
       // A tag alone, as at an ad break, takes no time.
-      if (runs_on(change)) return counted_from(*last_);
-      if (is_lead_) note_lateness(0s, clock);
+      if (runs_on(change)) return counted_from(*last_, slot_);
+      const WallTime began = has_new_time ? seen : std::min(seen, latest);
+      if (is_lead_) {
+        clock.lateness = 0s;
+        note_lateness(seen - began, clock);
+      }
       // A date may have come from a wrong clock.
       return newest_ == nullptr || newest_->date || has_new_time || is_in_later_period(*newest_)
-                 ? seen
-                 : std::max(seen, counted_from(*newest_));
+                 ? began
+                 : std::max(began, counted_from(*newest_, slot_));
     }
-    const WallTime counted = counted_from(*beside_);
+    const WallTime counted = counted_from(*beside_, slot_);
     if (!is_lead_) return counted;
     if (has_new_time && seen < counted - kMostRenditionLag) return seen;
     return counted + correction(seen - counted, clock);
@@ -135,38 +130,27 @@ class AirTimer {
 
   WallTime claimed() const { return slot_.claimed_time().value_or(WallTime()); }
 
-  WallTime counted_from(const Slot& other) const {
-    return other.time().value_or(WallTime()) +
-           (shares_axis(other) ? slot_.place().time - other.place().time : other.duration);
-  }
-
-  static Duration correction_of(const Slot& slot) {
-    return slot.date ? slot.time().value_or(WallTime()) - slot.claimed_time().value_or(WallTime()) : 0s;
-  }
-
-  // Where the dates and the time that has passed disagree, the origins' time decides.
   WallTime by_date() const {
     const WallTime date = claimed();
     if (last_ != nullptr && last_->date && correction_of(*last_) == 0s && last_->end_time() == date)
       return date;
     if (twin_ != nullptr && twin_->date) return date + correction_of(*twin_);
-    if (newest_ == nullptr) return date;
-    const WallTime next = counted_from(*newest_);
-    const Duration passed = slot_.added - newest_->added;
-    // The segment before a hole is ended only after it.
-    const Duration most_passed = std::max(passed, slot_.published_time() - newest_->published_time()) +
-                                 (shares_axis(*newest_) ? 0s : newest_->behind);
-    const auto fits = [&](WallTime time) {
-      return next - kMostRenditionLag <= time && time <= next + most_passed + kLeastClockStep;
-    };
-    const WallTime witness = slot_.published_time();
-    WallTime counted = date + correction_of(*newest_);
-    if (!fits(counted)) {
-      if (fits(date)) return date;
-      counted = next + (shares_axis(*newest_) ? 0s : std::max<Duration>(passed - slot_.duration, 0s));
-      if (abs(counted - witness) > 2 * kMostRenditionLag) return date;  // It bears out neither.
+    return newest_ == nullptr ? date : judge_date(slot_, *newest_);
+  }
+
+  // Dates that were refuted cannot tell of a pause in the input either. So the count follows the uploads, as
+  // it does without dates, at the distance that it had from them.
+  WallTime follow_uploads(WallTime time, WallTime seen, AirClock& clock) const {
+    if (time == claimed()) {
+      note_lateness(seen - time, clock);
+      clock.usual_delay = clock.is_steady ? clock.lateness : 0s;
+    } else if (beside_ == nullptr) {
+      note_lateness(0s, clock);
+    } else {
+      time += correction(seen - clock.usual_delay - time, clock);
     }
-    return abs(date - witness) <= abs(counted - witness) + kLeastClockStep ? date : counted;
+    clock.date_error = time - claimed();
+    return time;
   }
 
   // Returns the last one.
@@ -217,8 +201,8 @@ class AirTimer {
 }  // namespace
 
 WallTime air_time(const Event& event, const AddSegment& change, Duration made, const ClockReadings& now,
-                  AirClock& clock) {
-  return AirTimer(event, change, now).time_of_segment(change, made, clock);
+                  AirClock& clock, WallTime latest) {
+  return AirTimer(event, change, now).time_of_segment(change, made, clock, latest);
 }
 
 WallTime air_time(const Event& event, const AddStandIn& change, const ClockReadings& now) {

@@ -4,12 +4,10 @@
 // beside it, so all tracks agree and a backlog keeps its times. See journal/air-time.md.
 #pragma once
 
+#include "timeline/clock_jumps.h"
 #include "timeline/event.h"
 
 namespace tidewave::timeline {
-
-// Right clocks differ by less, and the stream clock loses less in an election.
-inline constexpr Duration kLeastClockStep = 5s;
 
 // What a live event remembers of its clocks. It changes only when they disagree.
 struct AirClock {
@@ -22,11 +20,13 @@ struct AirClock {
   Duration lateness{};
   StreamClock late_since{};
   bool is_steady = false;  // The lateness has stopped falling, so it is no backlog.
+  Duration usual_delay{};  // The steady lateness of the last dates that were believed.
+  Duration date_error{};   // How much later than its date the newest dated media is played.
 
   bool operator==(const AirClock&) const = default;
 
   TIDEWAVE_TAGS(AirClock, (1, zero), (2, believed_since), (3, step), (4, stepped), (5, doubts_step),
-                (6, lateness), (7, late_since), (8, is_steady));
+                (6, lateness), (7, late_since), (8, is_steady), (9, usual_delay), (10, date_error));
 };
 
 // The leader's clocks as it lists a slot.
@@ -37,9 +37,9 @@ struct ClockReadings {
 };
 
 // Each is for the next slot of one of the event's tracks. `made` is when the segment was complete, on the
-// upload clock, and may be too late.
+// upload clock, and may be too late. If that times a new period, the period begins no later than `latest`.
 WallTime air_time(const Event& event, const AddSegment& change, Duration made, const ClockReadings& now,
-                  AirClock& clock);
+                  AirClock& clock, WallTime latest = WallTime::max());
 WallTime air_time(const Event& event, const AddStandIn& change, const ClockReadings& now);
 
 }  // namespace tidewave::timeline

@@ -128,7 +128,7 @@ struct AddSegment {
   Duration padding{};
   std::optional<WallTime> aired;  // See air_time.h. None in the entries of 0.4.0 and before.
   Duration behind{};              // How far its track has fallen behind real time. See live_window.h.
-  // So much of its end is from after a hole in the input, and so was on air just before the next slot.
+  // It went on after a hole in the input, and was on air again so long before the next slot.
   Duration after_hole{};
 
   TIDEWAVE_TAGS(AddSegment, (1, track), (2, number), (3, object), (4, duration), (5, date), (6, decoding),

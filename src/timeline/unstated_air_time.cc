@@ -1,18 +1,12 @@
 #include "timeline/unstated_air_time.h"
 
+#include "timeline/clock_jumps.h"
 #include "timeline/earlier_masters.h"
 
 namespace tidewave::timeline {
 namespace {
 
 using std::chrono::abs;
-
-// Right clocks differ by less, and the stream clock loses less in an election.
-constexpr Duration kLeastClockJump = 5s;
-// Without dates no third clock can decide. So a clock that has jumped is believed once it has held for as
-// long as the one before it did, within these bounds.
-constexpr Duration kShortestDoubt = 1min;
-constexpr Duration kLongestDoubt = 1h;
 
 class UnstatedAirTimer {
  public:
@@ -23,10 +17,10 @@ class UnstatedAirTimer {
   std::optional<WallTime> time() {
     const std::optional<WallTime> claimed = slot_.claimed_time();
     if (slot_.date && claimed && (slot_.kind != Slot::Kind::kGap || begins_run())) return by_date(*claimed);
-    if (twin_ != nullptr) return counted_from(*twin_);
+    if (twin_ != nullptr) return counted_from(*twin_, slot_);
     if (newest_ != nullptr && slot_.date && claimed) return *claimed + correction_of(*newest_);
     if (newest_ != nullptr && (!claimed || (!is_lead_ && shares_axis(*newest_))))
-      return counted_from(*newest_);
+      return counted_from(*newest_, slot_);
     return claimed && !slot_.date ? by_publication(*claimed + slot_.duration) - slot_.duration : claimed;
   }
 
@@ -65,33 +59,9 @@ class UnstatedAirTimer {
            newest_->placement.discontinuity_sequence < slot_.placement.discontinuity_sequence;
   }
 
-  WallTime counted_from(const Slot& other) const {
-    return other.time().value_or(WallTime()) +
-           (shares_axis(other) ? slot_.place().time - other.place().time : other.duration);
-  }
-
-  static Duration correction_of(const Slot& slot) {
-    return slot.date ? slot.time().value_or(WallTime()) - slot.claimed_time().value_or(WallTime()) : 0s;
-  }
-
-  // Where the dates and the time that has passed disagree, the proposer's clock decides.
   WallTime by_date(WallTime claimed) const {
     if (twin_ != nullptr && twin_->date) return claimed + correction_of(*twin_);
-    if (newest_ == nullptr) return claimed;
-    const WallTime next = counted_from(*newest_);
-    const Duration passed = slot_.added - newest_->added;
-    const Duration most_passed = std::max(passed, slot_.published_time() - newest_->published_time());
-    const auto fits = [&](WallTime time) {
-      return next - kMostRenditionLag <= time && time <= next + most_passed + kLeastClockJump;
-    };
-    const WallTime witness = slot_.published_time();
-    WallTime counted = claimed + correction_of(*newest_);
-    if (!fits(counted)) {
-      if (fits(claimed)) return claimed;
-      counted = next + (shares_axis(*newest_) ? 0s : std::max<Duration>(passed - slot_.duration, 0s));
-      if (abs(counted - witness) > 2 * kMostRenditionLag) return claimed;  // It bears out neither.
-    }
-    return abs(claimed - witness) <= abs(counted - witness) + kLeastClockJump ? claimed : counted;
+    return newest_ == nullptr ? claimed : judge_date(slot_, *newest_);
   }
 
   // Takes and gives the slot's end, which is when both clocks were read.
@@ -104,14 +74,13 @@ class UnstatedAirTimer {
     BelievedClock& clock = *event_.believed_clock;
     // The stream clock stands while there is no leader. A backlog then shows how long that was.
     const WallTime counted =
-        std::max(clock.zero + now, std::min(counted_from(*newest_) + slot_.duration, claimed));
+        std::max(clock.zero + now, std::min(counted_from(*newest_, slot_) + slot_.duration, claimed));
     const Duration passed = now - newest_->added;
     const Duration doubted = now - clock.until;
-    const bool agrees = abs(claimed - counted) <= kLeastClockJump + allowing_for_slew(passed) - passed;
+    const bool agrees = abs(claimed - counted) <= kLeastClockStep + allowing_for_slew(passed) - passed;
     const bool may_follow_outage =
         claimed > counted && !shares_axis(*newest_) && doubted - passed <= kMostRenditionLag;
-    const bool has_held =
-        doubted - passed > std::clamp(clock.until - clock.since, kShortestDoubt, kLongestDoubt);
+    const bool has_held = doubted - passed > doubt_after(clock.until - clock.since);
     if (!agrees && !may_follow_outage && !has_held) {
       clock.zero = counted - now;
       return counted;

@@ -1,8 +1,8 @@
 // The check of damaged feeds on fresh seeds. TIDEWAVE_FIRST_SEED and TIDEWAVE_SEEDS choose others, or repeat one.
+import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { checkDamagedFeeds } from "../end_to_end/damage/check.mjs";
-import { expectKnownIssue } from "../end_to_end/support/known_issue.mjs";
 
 const AT_ONCE = 40;
 const first = Number(process.env.TIDEWAVE_FIRST_SEED ?? Math.floor(Date.now() / 1000));
@@ -20,10 +20,5 @@ for (let seed = first; seed < end; seed += AT_ONCE) {
 }
 
 test("a dated feed leaps, and later leaps again within a hole", async (t) => {
-  await checkDamagedFeeds(t, [7057], (faults) =>
-    expectKnownIssue(t, "leap-inside-a-hole", faults, {
-      wanted: (all) => all.length === 0,
-      today: (all) => all.every((fault) => fault.startsWith("clip")),
-    }),
-  );
+  await checkDamagedFeeds(t, [7057], (faults) => assert.deepEqual(faults, []));
 });

@@ -397,11 +397,22 @@ TEST(BroadcastsThatGoWrong, AtARestartThatMeetsLostUploads) {
         {Naming::kNumbered, "stall", 555000743U, "flaw:slow"},
         {Naming::kNumbered, "hidden_proxy", 555000182U, "flaw:late-end"},
         {Naming::kNumbered, "storm", 555000426U, "flaw:out-of-step"},
+        {Naming::kPush, "uplink", 666000618U, "lost:a"},
         {Naming::kNewNames, "storm", 555000244U, "lost:v"}}) {
     EXPECT_KNOWN_ISSUE("changes-at-once", kinds_in(setting, seed, naming), IsEmpty(), Lines{kind}) << seed;
   }
   EXPECT_KNOWN_ISSUE("changes-at-once", kinds_in("storm", 666000679), IsEmpty(),
                      Lines{"flaw:misaligned", "flaw:out-of-step", "flaw:uneven-end", "wrong:slip"});
+}
+
+TEST(BroadcastsThatWentWrong, DoNotEndWhileABackupsPlaylistIsLateButItsSegmentHasCome) {
+  EXPECT_THAT(kinds_in("takeovers", 666000348, Naming::kPush), IsEmpty());
+}
+
+// From before the main's marker until after the end, nothing of it comes, just as if it had died.
+TEST(BroadcastsThatGoWrong, LoseABackupThatIsSilentAtAnEnd) {
+  EXPECT_KNOWN_ISSUE("late-or-gone", kinds_in("takeovers", 666000446, Naming::kPush), IsEmpty(),
+                     Lines{"lost:v"});
 }
 
 // The sound waits for a video segment, which has the same hole.

@@ -87,7 +87,7 @@ void complete_reading(ChannelDraft& channel, const Label& label, const Uploaded&
   }
 }
 
-// What comes after an end marker may be the first of the next process.
+// What comes after an end marker may be the first of the next process, or show that a backup lives.
 void put_off_end(ChannelDraft& channel, const Arrival& arrival) {
   const auto has_just_ended = [&](const auto& each) {
     if (!each.second->ended) return false;
@@ -99,6 +99,12 @@ void put_off_end(ChannelDraft& channel, const Arrival& arrival) {
   };
   if (std::ranges::any_of(channel.all<UploadedPlaylist>(), has_just_ended))
     channel.sequencer().note_upload(arrival.label.source);
+  const auto is_anothers_marker = [&](const auto& each) {
+    const Run& run = *channel.run(split_feed_key(each.first).first);
+    return each.second->ended && run.source != arrival.label.source && channel.now() <= run.fed + kMostLag;
+  };
+  if (channel.event() != nullptr && std::ranges::any_of(channel.all<UploadedPlaylist>(), is_anothers_marker))
+    channel.sequencer().note_sign_of_life(arrival.label);
 }
 
 tl::expected<Start, IngestResult> start_of(ChannelDraft& channel, const Arrival& arrival,

@@ -1,6 +1,7 @@
 // The times of day that the sequencer gives to media without dates.
 #include <gmock/gmock.h>
 
+#include "hls/date.h"
 #include "ingest/paths.h"
 #include "support/scripted_runs.h"
 #include "timeline/clip.h"
@@ -84,6 +85,27 @@ TEST_F(AirTimes, MoveOnAfterAPauseInTheInput) {
     push_at((number + 1) * 2s + (number < 5 ? 0s : 15s), encoder, number);
   EXPECT_NEAR(second_of(0, 4), 8, 0.1);
   for (Number number = 6; number < 12; ++number) EXPECT_NEAR(second_of(0, number), 15 + 2.0 * number, 0.1);
+}
+
+// So ffmpeg writes a leap of 31 s, and later a leap of minutes within a hole of 8 s.
+TEST_F(AirTimes, MoveOnAfterAPauseThatRefutedDatesLeaveOut) {
+  for (const Duration delay : {0s, 20s}) {
+    channel = fmt::format("match{}", delay / 1s);
+    const WallTime first = host.wall_time() - delay;
+    Encoder encoder{.rig = this, .label = "@main.1"};
+    for (int number = 0; number < 20; ++number) {
+      encoder.tags[number] =
+          fmt::format("{}#EXT-X-PROGRAM-DATE-TIME:{}\n", number == 5 ? "#EXT-X-DISCONTINUITY\n" : "",
+                      hls::date_text(first + number * 2s + (number < 5 ? 0s : 31s + 2 * delay)));
+      wait(number == 12 ? 10s : 2s);
+      ASSERT_EQ(encoder.push(number), 200);
+    }
+    const auto time_of = [&](Number number) {
+      return to_seconds(*event().tracks[0]->at(number).time() - first);
+    };
+    EXPECT_NEAR(time_of(11), 22, 0.5);
+    for (Number number = 13; number < 20; ++number) EXPECT_NEAR(time_of(number), 8 + 2.0 * number, 0.5);
+  }
 }
 
 TEST_F(AirTimes, ComeBackToTheClockAfterABurstAndNeverGoBack) {

@@ -315,13 +315,15 @@ TEST(DamagedFeeds, GiveViewersRightAnswers) {
 // Each has shown a cause of its own.
 TEST(DamagedFeeds, GiveThemInRareCasesToo) {
   for (const std::uint64_t seed :
-       {385, 396, 430, 711, 877, 1668, 1716, 1812, 1824, 2284, 2586, 2757, 2865, 3948, 7037, 10545})
+       {385,  396,  430,  711,  877,   1668,  1716,   1812,   1824,   2284,   2586,   2757,
+        2865, 3948, 4202, 7037, 10545, 16104, 202814, 208119, 209691, 212941, 213191, 216046})
     EXPECT_EQ(DamagedFeed(seed).faults(), "") << seed;
 }
 
 TEST(DamagedFeeds, GiveThemWhereOneSegmentHasSeveralHoles) {
   const auto is_wrong = [](std::uint64_t seed) { return !DamagedFeed(seed).faults().empty(); };
-  EXPECT_KNOWN_ISSUE("holes-close-together", std::ranges::count_if(std::array{4202, 8902, 16104}, is_wrong),
+  EXPECT_KNOWN_ISSUE("holes-close-together",
+                     std::ranges::count_if(std::array{8902, 202096, 205049, 214713}, is_wrong),
                      /*wanted=*/0, /*today=*/testing::Gt(0));
 }
 

@@ -52,14 +52,18 @@ std::optional<StreamClock> marker_due(const Context& context, const Run& run) {
                    resumed + target + kEndHold});
 }
 
-// A source whose playlists go on may only have lost a few uploads.
+// A source whose playlists go on may only have lost a few uploads. One whose files do may only be late with a
+// playlist.
 StreamClock may_take_over_until(const Context& context, const Run& run) {
   const StreamClock alive = alive_until(context.state, run);
   StreamClock listing = alive;
+  StreamClock fed = kLongAgo;
   for (const auto& [path, feed] : context.state.feeds.at(run.start.id)) {
+    fed = std::max(fed, feed.fed);
     if (context.role(run.start.id, path).is_main)
       listing = std::max(listing, feed.fed + feed.target + kSilence);
   }
+  if (run.uploaded > fed) listing = std::max(listing, run.uploaded + kTimeout);
   return std::min(listing, alive + kLongestAwaited);
 }
 

@@ -119,7 +119,8 @@ std::array<std::optional<Neighbour>, 2> neighbours_of(const Step& step,
 // the sign is that the clock from after it would put the entry too early.
 bool precedes_hole(const Step& step, const Neighbour& before, const Neighbour& after) {
   const SegmentTimes& holed = before.mark;
-  return before.distance + step.mark.duration < holed.duration - holed.after_hole + kLongestStep / 2 &&
+  return before.distance + step.mark.duration <
+             std::max<Duration>(holed.duration - holed.after_hole, 0s) + kLongestStep / 2 &&
          (holed.after_hole > 0s || after.start() + 2 * kTolerance < std::max(step.from, holed.start));
 }
 
@@ -150,6 +151,9 @@ Testimony testimony_of(const Witness& witness, const Step& step, bool is_of_vide
     const bool went_on = newest->end() > (step.from + step.to) / 2;
     return {went_on ? step.to : step.from, went_on || is_over || feed.kind == media::Kind::kSubtitles};
   }
+  // Sound that waits at a step has not had the time beyond it, whatever it has skipped before.
+  if (follows && by(*before) != step.to && by(*before) > std::max(step.from, newest->end()) + kLongestStep)
+    return {std::max(step.from, newest->end())};
   // Until it has come that far, it may show another hole.
   if (by(*before) != step.to) return {by(*before), before->reaches_it() || is_over};
   const bool went_on = std::max(newest->end(), before->mark.end()) + kTolerance >= step.to ||

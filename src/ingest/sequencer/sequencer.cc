@@ -212,6 +212,12 @@ void Sequencer::note_upload(std::string_view source) {
     state_.program.resumed = output_.now();
 }
 
+void Sequencer::note_sign_of_life(const Label& label) {
+  for (auto& [id, run] : state_.runs) {
+    if (run.start.label == label) run.uploaded = output_.now();
+  }
+}
+
 void Sequencer::end_event() {
   abandon_event("by an operator");
   for (auto& [id, run] : state_.runs) run.bar = Run::Bar::kOffAir;

@@ -52,6 +52,8 @@ class Sequencer {
   void add_master(const Label& label, MasterPlaylist playlist, bool vouched);
   // A new file has come from the source, which no playlist lists yet. That puts off an end that is held.
   void note_upload(std::string_view source);
+  // The same, while another source's end is held. Its playlist is then awaited.
+  void note_sign_of_life(const Label& label);
 
   // An operator's orders. The first lists what has come, ends the live event, and closes every run.
   void end_event();

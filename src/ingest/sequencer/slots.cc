@@ -146,9 +146,10 @@ class SlotWriter {
     change.padding = spot_.padding;
     change.placement.closing = pending.last && spot_.duration < 1s;
     const timeline::ClockReadings now = context_.output.read_clocks();
-    if (pause > 0s) change.after_hole = std::min(pending.entry.after_hole, spot_.duration);
+    if (pause > 0s) change.after_hole = std::min(pending.entry.after_hole, spot_.duration + pause);
     const UploadTime made = (pending.sender ? pending.sender->had : now.upload) - pause;
-    change.aired = air_time(*context_.event(), change, made, now, context_.state.air_clock);
+    change.aired =
+        air_time(*context_.event(), change, made, now, context_.state.air_clock, latest_after_hole(change));
     change.behind = behind_real_time(slots(), change.duration, now.stream, now.wall);
     context_.output.emit(std::move(change));
   }
@@ -178,6 +179,17 @@ class SlotWriter {
  private:
   const timeline::Track& slots() const { return context_.slots(track_); }
   const Slot* last() const { return slots().blocks.empty() ? nullptr : &slots().newest(); }
+
+  // A hole takes no more time than its timestamps skip, though the next hole can hold this segment's upload
+  // up.
+  WallTime latest_after_hole(const timeline::AddSegment& change) const {
+    if (!spot_.period.resumes_at || last() == nullptr || !last()->timing.is_known() ||
+        last()->placement.discontinuity_sequence + 1 != spot_.period.id)
+      return WallTime::max();
+    const Duration step = change.timing.start_time() - last()->timing.start_time();
+    const std::optional<WallTime> before = last()->time();
+    return step > 0s && before ? *before + step : WallTime::max();
+  }
 
   const Track& join() {
     Program& program = context_.program;

@@ -118,12 +118,13 @@ struct Run {
   bool sender_has_more = false;      // As in the last Listing that had a new entry.
   StreamClock caught_up = kLongAgo;  // When it last sent part of a backlog while it stood by.
   bool is_held_back = false;         // It is sending a backlog that began before the last event ended.
+  StreamClock uploaded = kLongAgo;   // When its last file came, if another source had sent an end marker.
 
   bool operator==(const Run&) const = default;
 
   TIDEWAVE_TAGS(Run, (1, start), (2, rules), (3, heard), (4, first), (5, turn), (6, bar), (7, steady_since),
                 (8, was_overdue), (9, edit_offset), (10, ended_at), (11, sender_has_more), (12, caught_up),
-                (13, is_held_back));
+                (13, is_held_back), (14, uploaded));
 };
 
 struct Period {

@@ -92,15 +92,15 @@ void add_clock_problems(const std::string& name, const timeline::Event& event, c
                      name, to_seconds(clock.step))});
   }
   const auto is_dated = [](const auto& track) { return !track->blocks.empty() && track->newest().date; };
-  if (clock.is_steady && std::chrono::abs(clock.lateness) > timeline::kLeastClockStep &&
-      std::ranges::any_of(event.tracks, is_dated)) {
+  const Duration delay = clock.is_steady ? clock.lateness : 0s;
+  const Duration off = clock.date_error == 0s ? delay : clock.date_error + clock.usual_delay;
+  if (std::chrono::abs(off) > timeline::kLeastClockStep && std::ranges::any_of(event.tracks, is_dated)) {
     status.problems.push_back(
         {Problem::Severity::kWarning,
          fmt::format(
              "{}: the encoder's dates are {:.0f} s {} its uploads, so clips may be off; correct its clock, "
              "or send no dates",
-             name, to_seconds(std::chrono::abs(clock.lateness)),
-             clock.lateness > 0s ? "behind" : "ahead of")});
+             name, to_seconds(std::chrono::abs(off)), off > 0s ? "behind" : "ahead of")});
   }
 }
 
