@@ -83,6 +83,20 @@ Now the time in which nothing of a run came is no lag even if a stand-in is to b
 
 **Wrong guess.** The first fix let any unplaced entry foretell a step, also one that waits at a step of its own. That mended the first case, but 44 of 6,000 damaged feeds then failed, where 13 had. Now 11 of those 13 do, and no others.
 
+## A third block
+
+Blocks of 400 to 1,000 seeds, from 888,000,001 and 891,000,001, showed two more causes. The first fix also mended fresh seed 891000109, and neither changed any other finding in 7,200 broadcasts.
+
+| Seed | How it showed | Cause | Fix |
+|---|---|---|---|
+| `holes` 888000308 | A hole of 1.2 s got no discontinuity, and the sound a gap | The video took it for a still picture, as a segment of sound that was cut a second later seemed to play through it | Sound that has shown the same hole has not played on |
+| `push/storm` 888000272 | A variant's first segment, which came late, was listed within the ad that followed | The ad began with the same timestamp, which was near enough to its date to refine it | A timestamp does not count beyond a tag that both the date and the playlist's count put later |
+
+Two wrong answers stay, and are pinned under `changes-at-once`. In `all_at_once` 891000069, unreadable and undated sound returns 0.6 s off. Preferring another language's numbers to the video's did not mend it, and was dropped.
+In `new_names/storm` 891000267, long sound at a fixed URL is listed before a restart's discontinuity. Neither cause was traced further.
+`holes` 888000417 loses a segment of sound that a hole holds up after the video's has come, which is `late-or-gone`. So is `takeovers` 888000021, whose segment comes just after a takeover has filled its time.
+The losses of `all_at_once` 891000132, subtitles between two takeovers, and of `new_names/storm` 891000290 were not traced.
+
 ## What is left
 
 `storm` 666000679 puts unreadable, undated video 0.6 s off after lost playlists of uneven segments. That looks like `unreadable-media`, but no twin has been written, so it is pinned under `changes-at-once`.

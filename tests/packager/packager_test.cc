@@ -398,6 +398,8 @@ TEST(BroadcastsThatGoWrong, AtARestartThatMeetsLostUploads) {
         {Naming::kNumbered, "hidden_proxy", 555000182U, "flaw:late-end"},
         {Naming::kNumbered, "storm", 555000426U, "flaw:out-of-step"},
         {Naming::kPush, "uplink", 666000618U, "lost:a"},
+        {Naming::kNumbered, "all_at_once", 891000069U, "wrong:slip"},
+        {Naming::kNewNames, "storm", 891000267U, "wrong:period-a"},
         {Naming::kNewNames, "storm", 555000244U, "lost:v"}}) {
     EXPECT_KNOWN_ISSUE("changes-at-once", kinds_in(setting, seed, naming), IsEmpty(), Lines{kind}) << seed;
   }
@@ -407,6 +409,14 @@ TEST(BroadcastsThatGoWrong, AtARestartThatMeetsLostUploads) {
 
 TEST(BroadcastsThatWentWrong, DoNotEndWhileABackupsPlaylistIsLateButItsSegmentHasCome) {
   EXPECT_THAT(kinds_in("takeovers", 666000348, Naming::kPush), IsEmpty());
+}
+
+TEST(BroadcastsThatWentWrong, TakeNoHoleForAStillPictureIfTheSoundHasItToo) {
+  EXPECT_THAT(kinds_in("holes", 888000308), IsEmpty());
+}
+
+TEST(BroadcastsThatWentWrong, KeepALateFirstSegmentOutOfAnAdWithItsTimestamps) {
+  EXPECT_THAT(kinds_in("storm", 888000272, Naming::kPush), IsEmpty());
 }
 
 // From before the main's marker until after the end, nothing of it comes, just as if it had died.

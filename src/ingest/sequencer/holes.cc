@@ -25,7 +25,7 @@ Duration true_length(Duration stated, const Segment& segment) {
              : stated;
 }
 
-// Whether a picture is long while another feed's sound, on the same clock, plays on.
+// Whether a picture is long while another feed's sound, on the same clock, plays on with no such hole.
 bool stands_still(const Feeds& feeds, const InputPlaylist& feed, const Segment& segment) {
   const Duration hole = segment.timing.duration() - segment.lengths.lead;
   if (feed.kind != media::Kind::kVideo || hole == 0s || !feed.done || !feed.is_done_placed) return false;
@@ -37,6 +37,8 @@ bool stands_still(const Feeds& feeds, const InputPlaylist& feed, const Segment& 
   return std::ranges::any_of(feeds, [&](const auto& each) {
     const std::optional<SegmentTimes> sound =
         each.second.kind == media::Kind::kAudio ? newest_mark(each.second) : std::nullopt;
+    const auto [holed, its_hole] = each.second.foretold;
+    if (sound && sound->sequence == holed && agree(its_hole, hole)) return false;
     return sound && agree(placed(*sound), sound->start) &&
            sound->end() >= placed(own) + segment.lengths.lead + hole / 2;
   });

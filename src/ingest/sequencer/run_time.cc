@@ -436,6 +436,12 @@ class Placer {
     };
     const bool may_recur = is_tagged || (dated && abs(*dated - expected) <= error &&
                                          std::ranges::any_of(context_.program.periods, has_ended));
+    // And so it is beyond a tag that both its date and its playlist's count put after it.
+    const auto lies_between = [&](const Period& period) {
+      return period.run == run_.start.id && period.packagers_sequence > mark.discontinuity_sequence &&
+             dated && *dated + mark.duration / 2 < period.start && stamped >= period.start - kTolerance;
+    };
+    if (std::ranges::any_of(context_.program.periods, lies_between)) return dated;
     const bool is_meant = stamped && (!may_recur || abs(*stamped - dated.value_or(expected)) <= error);
     return is_meant ? stamped : dated;
   }
