@@ -26,6 +26,10 @@ processes have no order, so the one that lives can be taken for the earlier. A n
 So after a shield's cut of 7 s, an edge that died got redirects again from 2.3 to 3.4 s after its death, in 8 of 8 rounds. The test is `Tables.NorDoThoseThatLaterOnesOvertookLongAgo`.
 Cost: a false uptime, from a stolen node or one restart in two million, can keep an edge out of the table for 5 minutes and not 10 s.
 
+**A router whose timeline was behind kept an old table,** as the outside check's seed 17 found. Its path dropped packets of over 1,200 bytes, and it sent 17 newcomers to an edge that had been dead for over a second, until the edge was back after 2.5 s.
+A router used a new table only at a refresh, and a reply that is ahead of its timeline makes none. The table still counted as heard, so the router did not ask the edges either, and stayed ready. It now also takes the newest table at each tick.
+Nine tries of that cut by hand did not show it, as eight cut the tables off too. The cause came from reading, and `CutOffRouter.LeavesOutAnEdgeThatDiesWhileOnlyItsTimelineIsBehind` failed before the fix.
+
 ## What is left
 
 This is `dead-edge-counts-too-long`, found by a tester of the promises, who saw a redirect 1,025 ms after the death. Figures count for five periods of 90 ms and a slack of 600 ms, and a node looks at them only when a table comes.

@@ -64,7 +64,8 @@ void Router::guess_if_cut_off() {
   // Early, so that the edges have answered before their figures expire.
   if (loop_.now() < places.heard_at() + places.lifetime() / 3) {
     if (std::exchange(is_guessing_, false)) probe_.forget();
-    return;
+    // Tables also come while the timeline is behind, and no refresh then follows them.
+    return balancer_.follow(places, reachability_, loop_.random(), loop_.now());
   }
   // A router that has only just started hears within a tick.
   if (std::exchange(is_guessing_, true)) probe_.ask_some();

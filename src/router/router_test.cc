@@ -42,8 +42,9 @@ class CutOffRouter : public testing::Test, public http::Handler {
     for (const sim::Host* edge : {&a_, &b_}) {
       if (edge->running()) places.heard[0].edges.push_back({overload::edge_id(edge->name()), free_});
     }
-    responder.send(
-        cache::to_response({.update = feed_.since(*query), .places = table_.answer(places, shield_.now())}));
+    cache::Update update = feed_.since(*query);
+    if (withholds_entries_) update.unsent += std::exchange(update.entries, {}).size();
+    responder.send(cache::to_response({.update = update, .places = table_.answer(places, shield_.now())}));
   }
 
   // Of newcomers who come one after another.
@@ -103,6 +104,7 @@ class CutOffRouter : public testing::Test, public http::Handler {
   sim::Host& b_ = world_.add_host("b");
   std::uint32_t free_ = 500;
   bool awaits_settings_ = false;
+  bool withholds_entries_ = false;  // As while the router takes a backlog from another shield.
 
  private:
   static Fleet make_fleet() {
@@ -222,6 +224,16 @@ TEST_F(CutOffRouter, LeavesOutAnEdgeThatGoesSilentLater) {
     world_.run_for(2s + round * 100ms);
     ASSERT_THAT(destinations(100ms), ElementsAre("a", "b")) << round;
   }
+}
+
+TEST_F(CutOffRouter, LeavesOutAnEdgeThatDiesWhileOnlyItsTimelineIsBehind) {
+  withholds_entries_ = true;
+  store_settings("other");
+  world_.run_for(2s);
+  ASSERT_THAT(destinations(100ms), ElementsAre("a", "b"));
+  a_.kill();
+  world_.run_for(1300ms);
+  EXPECT_THAT(destinations(1s), ElementsAre("b"));
 }
 
 TEST_F(CutOffRouter, PrefersAnEdgeThatItCannotReachToOneThatRefuses) {
