@@ -58,4 +58,4 @@ From the order until the new program ran, a router took 37 to 50 ms, an origin 5
 
 ## What is left
 
-Settings have no level. `apply` asks the running nodes instead, and `restart` checks what is in force before it goes back. The channels' API cannot ask edges, so a new setting that is stored half way closes its channel on old ones.
+At first settings had no level, and `apply` only asked the running nodes. [That let an old node keep old rules](bugs/new-rules-at-the-old-level.md). That entry also says what is still not tied to a level.

@@ -36,6 +36,7 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [A rendition that joined, came back or lagged as the source changed lost segments, or its ladder](changes-at-once.md)
 - [The logs of `tidewave up` could not be rotated by renaming](logs-cannot-be-rotated.md)
 - [A joined edge with a new address could not restart after its token had expired](moved-edge-is-refused.md)
+- [New rules were taken while the cluster was at the old level](new-rules-at-the-old-level.md)
 - [`add edge` could not make a site with a `url`](new-site-cannot-have-a-url.md)
 - [Seeds that were filed under a proof which was not about them](seeds-without-a-twin.md)
 - [One channel's changing settings held up every channel's revocations](changes-hold-up-revocations.md)

@@ -15,6 +15,12 @@ inline constexpr Level kLevelOfSettingAside = 2;
 // And an ISP may have a ceiling.
 inline constexpr Level kLevelOfIspCeilings = 2;
 
+// And an event ends once all its sources have. Before, only an operator ends such an event.
+inline constexpr Level kLevelOfAllSourcesEnd = 2;
+
+// And nodes serve RSA beside ECDSA, and report which certificate they serve.
+inline constexpr Level kLevelOfCertificateSet = 2;
+
 // The newest level that this program speaks. It is defined in release.cc, so that tests can link a program
 // with a lower one.
 extern const Level kLevel;

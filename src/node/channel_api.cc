@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/text.h"
+#include "config/setting_levels.h"
 #include "config/stored_settings.h"
 #include "ingest/ledger/case_variants.h"
 #include "ingest/ledger/notes.h"
@@ -157,6 +158,8 @@ tl::expected<config::Values, http::Response> ChannelApi::wanted_by(const Waiting
   if (const auto valid = check_stored_values(cluster_, request.channel, *wanted); !valid)
     return refuse(400, valid.error().message);
   const timeline::State& state = origin_.state();
+  if (const auto known = config::check_channel_at_level(*wanted, state.level()); !known)
+    return refuse(409, known.error().message);
   if (const auto spelt = ingest::check_case(request.channel, cluster_.channels,
                                             state.stored_settings().channels, state.channels());
       !spelt && !wanted->empty())

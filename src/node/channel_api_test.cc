@@ -77,6 +77,22 @@ TEST_F(ChannelApiTest, EveryOriginReadsWhatAnyHasConfirmed) {
   EXPECT_EQ(read(0), json::object());
 }
 
+TEST_F(ChannelApiTest, ASettingThatOldEdgesCannotReadWaitsForItsLevel) {
+  const auto raise_to = [this](Level level) {
+    trio.origin(0).command({"raise-level", {{"level", std::to_string(level)}}},
+                           [](const Result<std::string>& reply) { EXPECT_TRUE(reply); });
+    trio.world.run_for(2s);
+  };
+  raise_to(kLevel - 1);
+  const http::Response refusal = ask(1, kPatch, R"({"max_sites": 1, "reserve": "10%"})");
+  EXPECT_EQ(refusal.status, 409);
+  EXPECT_THAT(refusal.body.view(), HasSubstr("`reserve` needs level"));
+  EXPECT_EQ(read(0), json::object());
+  EXPECT_EQ(ask(1, kPatch, R"({"max_sites": 1, "reserve": null})").status, 200);
+  raise_to(kLevel);
+  EXPECT_EQ(ask(1, kPatch, R"({"reserve": "10%"})").status, 200);
+}
+
 TEST_F(ChannelApiTest, AnEventBeginsWithSettingsThatItsOriginHadNotHeardOf) {
   delay_news();
   ASSERT_EQ(trio.upload(2, "0.ts", Trio::segment(0)).status, 200);

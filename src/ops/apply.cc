@@ -9,6 +9,7 @@
 #include "config/host_settings.h"
 #include "config/network_files.h"
 #include "config/schema.h"
+#include "config/setting_levels.h"
 #include "net/tls/certificates.h"
 #include "ops/editions.h"
 #include "ops/fleet_status.h"
@@ -17,6 +18,7 @@
 #include "ops/process.h"
 #include "ops/progress.h"
 #include "ops/temporary_folder.h"
+#include "ops/upgrade.h"
 
 namespace tidewave::ops {
 namespace {
@@ -136,7 +138,8 @@ Result<> report_spread(Orders& orders, const Cluster& cluster, const NodeList& n
   const auto has_it = [&](const NodeReport& report) {
     return report.edition >= number && report.revision == cluster.revision &&
            (report.keys_revision == keys || report.keys_revision == no_keys) &&
-           (certificate.empty() || report.certificate == certificate);
+           (certificate.empty() || report.certificate == certificate ||
+            report.newest_level < kLevelOfCertificateSet);
   };
   const auto is_settled = [&](const Result<NodeReport>& report) {
     const bool has_decided =
@@ -194,6 +197,8 @@ Result<> apply(const Cluster& cluster, const ApplyOptions& options) {
   if (auto able = can_commit(cluster, *editions).and_then([&] { return check_shared_certificate(cluster); });
       !able)
     return nothing_applied(able.error());
+  if (auto known = check_file_at_level(cluster, level_of(*orders, cluster)); !known)
+    return nothing_applied(known.error());
   if (auto safe = options.overwrite ? Result<>() : undoes_nothing_unseen(cluster, *editions); !safe)
     return nothing_applied(safe.error());
   const auto membership = orders->membership(cluster.with_role(Role::kOrigin));

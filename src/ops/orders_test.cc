@@ -4,6 +4,8 @@
 #include "base/program.h"
 #include "base/text.h"
 #include "config/folder.h"
+#include "config/setting_levels.h"
+#include "ops/apply.h"
 #include "ops/cluster_fixture.h"
 #include "ops/confirmation.h"
 #include "ops/upgrade.h"
@@ -12,6 +14,7 @@ namespace tidewave::ops {
 namespace {
 
 using testing::HasSubstr;
+using namespace std::string_literals;
 
 // Nodes that are ready, obey every order, and say whatever else `describe` adds.
 class ScriptedFleet final : public AdminClient {
@@ -150,6 +153,35 @@ TEST_F(Waiting, NoRollBackBeginsWhileASettingIsInForceThatThisProgramLacks) {
                        });
   EXPECT_THAT(error_of(orders.restart_in_turn(named("edge-0"))),
               testing::ContainsRegex("nothing was restarted.*cannot read the settings in force.*holograms"));
+}
+
+TEST_F(Waiting, OnlyNewSettingsWaitForTheLevel) {
+  const auto error_with = [&](const std::string& more, Level level = kLevel - 1) {
+    const std::string text = std::string(cluster_.text.view()) + "\n" + more + "\n";
+    return error_of(config::check_file_at_level({.file = "file", .text = Bytes(text)}, level));
+  };
+  const std::string router = "[[node]]\nrole = 'router'\n";
+  for (const std::string& old : {router + "loops = 1"s, "[[node]]\nrole = 'edge'\nasn_database = 'a'"s,
+                                 "[channels.reserve]\nrequire_entry = true"s, "[sites.asns]\noverflow = []"s})
+    EXPECT_EQ(error_with(old), "no error");
+  for (const std::string& added : {router + "asn_database = 'a'", "[channels.final]\r\nreserve = '5%'"s,
+                                   "[sites]\nnorth = {asns = [1]}"s, "[holograms]"s}) {
+    EXPECT_THAT(error_with(added), testing::ContainsRegex("^file:[1-9][0-9]+: `[a-z_]+` needs level"));
+    EXPECT_EQ(error_with(added, kLevel), "no error");
+  }
+}
+
+TEST_F(Waiting, AnOldProgramNeedNotSayWhichCertificateItServes) {
+  for (const Level level : {kLevelOfCertificateSet - 1, kLevelOfCertificateSet}) {
+    Orders orders = with([&](NodeReport& report) {
+      report.newest_level = level;
+      report.edition = 8;
+      report.revision = cluster_.revision;
+      report.keys_revision = keys_revision(cluster_, config::Role::kEdge);
+    });
+    EXPECT_EQ(report_spread(orders, cluster_, named("edge-0"), 7, "checksum").has_value(),
+              level < kLevelOfCertificateSet);
+  }
 }
 
 TEST_F(Waiting, AFileTooLargeToAskAnEdgeAboutWaitsUntilAnOriginRunsItsProgram) {

@@ -102,6 +102,10 @@ Result<> upgrade(Orders& orders, const config::Cluster& cluster, const UpgradeOp
   return {};
 }
 
+Level level_of(Orders& orders, const config::Cluster& cluster) {
+  return ask_programs(orders, cluster.with_role(config::Role::kOrigin)).level;
+}
+
 Result<> can_take_over_settings(Orders& orders, const config::Cluster& cluster) {
   bool goes_back = false;
   const auto is_other = [&](const NodeReport& report) {

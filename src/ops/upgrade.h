@@ -1,6 +1,7 @@
 // Raises a running cluster's level. See docs/upgrading.md.
 #pragma once
 
+#include "base/level.h"
 #include "ops/orders.h"
 
 namespace tidewave::ops {
@@ -13,6 +14,9 @@ struct UpgradeOptions {
 // `cluster` must list the edges that have joined. Changes nothing unless every node speaks this program's
 // level.
 Result<> upgrade(Orders& orders, const config::Cluster& cluster, const UpgradeOptions& options);
+
+// As the origins report it. Zero if none does.
+Level level_of(Orders& orders, const config::Cluster& cluster);
 
 // Nodes start on the settings that were applied or stored, whatever the operator's file says now. Fails if
 // they would be restarted on this program, from another, and it cannot read those.

@@ -1,8 +1,9 @@
 // Upgrades between two programs whose levels differ. TIDEWAVE_EARLIER names another for the older.
 import assert from "node:assert/strict";
-import { copyFile, link, readFile, rename, rm, writeFile } from "node:fs/promises";
+import { appendFile, copyFile, link, readFile, rename, rm, writeFile } from "node:fs/promises";
 import { test } from "node:test";
 
+import { Authority } from "./support/authority.mjs";
 import { Cluster } from "./support/cluster.mjs";
 import { credential } from "./support/credentials.mjs";
 import { Crowd } from "./support/crowd.mjs";
@@ -201,4 +202,44 @@ test("a cluster with no entry keeps its level, and after the finish the old prog
   const status = await made.run("status");
   assert.match(status, /its program does not speak level 2/);
   assert.doesNotMatch(status, /another history/);
+});
+
+test("what the old program cannot read waits for the finish, also while no node that runs it answers", async (t) => {
+  const cluster = await Cluster.create(await Workspace.open(t), { edges: 2, init: ["--tls"] });
+  const operator = new Operator(cluster.workspace);
+  const run = (/** @type {string} */ command, code = 0) =>
+    operator.run(`tidewave ${command} --config ${cluster.config}`, code);
+  /** @param {string} program @param {import("./support/cluster.mjs").Node[]} nodes */
+  async function startOn(program, nodes) {
+    await Promise.all(cluster.nodes.map((node) => node.kill()));
+    for (const node of nodes) {
+      node.entry.command[0] = program;
+      node.start();
+    }
+    await Promise.all(nodes.map((node) => node.ready()));
+  }
+  await startOn(PROGRAMS.old, cluster.nodes);
+  await cluster.packager("match").publish("low", 0, "a segment");
+  await startOn(
+    PROGRAMS.new,
+    cluster.nodes.filter(({ name }) => name !== "edge-1"),
+  );
+
+  const authority = await Authority.make(operator);
+  const ecdsa = await authority.issue("ecdsa", ["127.0.0.1"]);
+  const rsa = await authority.issue("rsa", ["127.0.0.1"], { key: "rsa" });
+  const both = `certificate set ${ecdsa} ${rsa} --authority root.pem`;
+  await run("apply");
+  assert.match(await run(both, 1), /nothing was changed: RSA beside ECDSA needs level 2/);
+  await run(`certificate set ${rsa} --authority root.pem`);
+
+  await appendFile(cluster.config, '[channels.match]\nrequire_entry = true\nreserve = "10%"\n');
+  for (const command of ["apply", "apply --partly"])
+    assert.match(await run(command, 1), /nothing was applied: .*toml:\d+: `reserve` needs level 2/);
+  assert.notEqual((await ask(cluster.masterUrl("match"))).status, 403);
+
+  await run("upgrade --finish --without edge-1");
+  await run("apply");
+  await run(both);
+  assert.equal((await ask(cluster.masterUrl("match"))).status, 403);
 });

@@ -240,6 +240,11 @@ timeline::State at_wanted_level(const timeline::State& state, std::span<const In
   return state;
 }
 
+// A new cluster's first entry begins this program's level.
+timeline::State at_first_level(const timeline::State& state) {
+  return state.position() == 0 && state.level() == 0 ? *state.preview(kLevel) : state;
+}
+
 IngestResult verdict_on(const RaiseLevel& raise, Level reached) {
   if (raise.level <= reached) return {};
   return {Kind::kFailed,
@@ -297,7 +302,8 @@ void meet_deadline(Draft& draft, const std::string& name) {
 Decision decide(const Ledger& ledger, std::span<const IngestRequest> facts, StreamClock clock,
                 WallTime wall_time, const ClockNote& clocks, const Delays& delays,
                 const WantedWindows& wanted) {
-  Draft draft{ledger.notes(), clock, at_wanted_level(ledger.state(), facts), clocks, delays, wall_time};
+  const timeline::State leveled = at_wanted_level(ledger.state(), facts);
+  Draft draft{ledger.notes(), clock, at_first_level(leveled), clocks, delays, wall_time};
   Decision decision;
   for (const IngestRequest& fact : facts) {
     // An event's rewind window cannot grow once it has ended.
@@ -333,7 +339,7 @@ Decision decide(const Ledger& ledger, std::span<const IngestRequest> facts, Stre
 
   const auto deadline = ledger.next_deadline();
   const auto new_level =
-      draft.state.level() > ledger.state().level() ? std::optional(draft.state.level()) : std::nullopt;
+      leveled.level() > ledger.state().level() ? std::optional(leveled.level()) : std::nullopt;
   if (new_level || !draft.changes.empty() || !is_empty(draft.edits) || (deadline && *deadline <= clock)) {
     decision.record = {ledger.state().next_entry(clock, wall_time, std::move(draft.changes), new_level),
                        encode_notes(draft.edits), clocks};

@@ -57,6 +57,7 @@ class ChannelDraft : public sequencer::Output {
   ChannelDraft(Draft& parent, std::string name);
 
   const std::string& channel_name() const { return name_; }
+  Level level() const { return parent_.state.level(); }
   StreamClock now() const override { return own_.clock; }
   UploadTime upload_time() const { return now() + own_.clocks.lost; }
   timeline::ClockReadings read_clocks() const override { return {now(), upload_time(), parent_.wall_time}; }

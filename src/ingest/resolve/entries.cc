@@ -294,7 +294,7 @@ void enter(ChannelDraft& channel, Run& run, const Arrival& arrival, const MediaP
   const auto has_markers = [](const ListedSegment& segment) { return !segment.markers.empty(); };
   if (!has_new && !(is_current && (playlist.ended || std::ranges::any_of(playlist.segments, has_markers))))
     return;
-  sequencer::Listing listing = sequencer::listing_of(playlist);
+  sequencer::Listing listing = sequencer::listing_of(playlist, channel.level());
   const Sequence hidden = std::clamp<Sequence>(feed.floor - listing.first, 0, std::ssize(listing.entries));
   listing.entries.erase(listing.entries.begin(), listing.entries.begin() + hidden);
   listing.first += hidden;

@@ -131,7 +131,7 @@ IngestResult take_empty(ChannelDraft& channel, const Arrival& arrival, const Med
   if (playlist.ended && (run.label.start || run.began <= arrival.times.sent) &&
       channel.feed(run.id, playlist.path) != nullptr) {
     channel.edit<UploadedPlaylist>(feed_key(run.id, playlist.path)).ended = true;
-    channel.sequencer().add_listing(run.id, playlist.path, sequencer::listing_of(playlist));
+    channel.sequencer().add_listing(run.id, playlist.path, sequencer::listing_of(playlist, channel.level()));
   }
   return {};
 }

@@ -52,6 +52,15 @@ TEST_F(FirstLevel, IsThatOfAnEventWhoseUploadsComeDuringTheRestatement) {
   EXPECT_EQ(origin(0).state().channel("match")->newest().level, kLevel);
 }
 
+TEST_F(FirstLevel, HoldsForTheChangesOfANewClustersFirstEntry) {
+  ASSERT_TRUE(form());
+  ASSERT_EQ(origin(0).state().position(), 0U);
+  origin(0).command({"ceiling", {{"site", timeline::isp_key(64500)}, {"bandwidth", "1000000"}}},
+                    [](const Result<std::string>& reply) { EXPECT_TRUE(reply) << reply.error().message; });
+  world.run_for(2s);
+  EXPECT_EQ(origin(0).state().ceiling_for("north", 64500), 1'000'000U);
+}
+
 class LaterLevel : public FirstLevel {
  protected:
   Result<std::string> raise_at(std::size_t at, const std::string& level) {
