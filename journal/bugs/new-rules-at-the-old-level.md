@@ -9,7 +9,8 @@
 | Three of six edges gave 503 for a live channel | The channels' API stored `reserve`, and old edges close a channel whose settings they cannot read | The API gives 409 until the finish |
 | Clients that know only RSA failed their handshakes at old edges | Those serve the first chain alone | `certificate set` refuses two chains until the finish |
 | `certificate set` waited 10 s and failed, though every edge served the new certificate | Old nodes do not report their certificate | Their edition counts instead |
-| A new cluster refused an ISP's ceiling as its first entry, and asked for an upgrade. This one was found by reading | The entry was decided at level 0 | It is decided at the program's level |
+| The two programs would write different MPDs after a video segment of a few frames, and derive different periods from one log. This one was found by reading | [A new rule for its sound](../damaged-feeds.md#holes-that-are-close-together) held at every level | It goes by the event's level |
+| A new cluster refused an ISP's ceiling as its first entry, and asked for an upgrade. So was this | The entry was decided at level 0 | It is decided at the program's level |
 
 ## Which settings wait
 
@@ -21,7 +22,7 @@
 
 **Cost:** a new setting can no longer be tried before the finish, while the way back is still open. And until then, a channel with several sources and `operator_ends = false` waits for `tidewave end` if a new origin takes its uploads.
 
-**Tests.** The last of `rolling-upgrade.test.mjs`, `AllSourcesEnd.*Level*`, `ChannelApiTest.ASettingThatOldEdgesCannotReadWaitsForItsLevel`, `Waiting.OnlyNewSettingsWaitForTheLevel`, `Waiting.AnOldProgramNeedNotSayWhichCertificateItServes` and `FirstLevel.HoldsForTheChangesOfANewClustersFirstEntry`.
+**Tests.** The last of `rolling-upgrade.test.mjs`, `AllSourcesEnd.*Level*`, `ChannelApiTest.ASettingThatOldEdgesCannotReadWaitsForItsLevel`, `Waiting.OnlyNewSettingsWaitForTheLevel`, `Waiting.AnOldProgramNeedNotSayWhichCertificateItServes`, `Mpd.HasTheSoundOfAShortEndOnlyInEventsOfItsLevel` and `FirstLevel.HoldsForTheChangesOfANewClustersFirstEntry`.
 
 ## What held
 
@@ -32,5 +33,6 @@ Two edges and a router were restarted eight times under HTTPS clients. None of 8
 ## What is left
 
 - [The new rule for a range's end](growing-range-shrinks.md) is not chosen by level, as that would keep the faulty rule, which no release speaks at level 1. So 35fdfe4d's edges may differ from today's in the rare broadcasts that it mends. They agreed on 160 playlists of 80 ranges, in a broadcast with uneven discontinuities.
+- Three new fields of the leader's notes have no level: `Run::uploaded`, and `usual_delay` and `date_error` of `AirClock`. An old origin drops them, and then decides as it always did. No node derives anything from them.
 - `reload` and a node's own start read a file without asking for the level. An old program refuses that file and names the line.
 - 35fdfe4d has today's version number, so a node cannot tell that it is the program which is installed. Today's `restart` then hands it open ports, and the edge did not come back. Going back with the old program's command, as the manual says, works.

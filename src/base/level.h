@@ -18,6 +18,9 @@ inline constexpr Level kLevelOfIspCeilings = 2;
 // And an event ends once all its sources have. Before, only an operator ends such an event.
 inline constexpr Level kLevelOfAllSourcesEnd = 2;
 
+// And a new event's MPDs take as much sound as a video segment of a few frames needs.
+inline constexpr Level kLevelOfSoundForShortSegments = 2;
+
 // And nodes serve RSA beside ECDSA, and report which certificate they serve.
 inline constexpr Level kLevelOfCertificateSet = 2;
 

@@ -47,6 +47,26 @@ TEST(Mpd, ListsTheSegmentsOwnTimestampsAndTheLanguages) {
                     Not(HasSubstr("minimumUpdatePeriod"))));
 }
 
+// Edges that run the program of that level must write the same text, and all nodes derive the same periods.
+TEST(Mpd, HasTheSoundOfAShortEndOnlyInEventsOfItsLevel) {
+  Fmp4Broadcast match;
+  match.publish(2);
+  match.publish(1, [](AddSegment& segment) {
+    segment.duration = 80ms;
+    segment.timing = {segment.timing.start, segment.timing.timescale * 8 / 100, segment.timing.timescale};
+  });
+  match.restart();
+  match.publish(3);
+  const auto lists_it = [&](Level level) {
+    Event event = match.event();
+    event.level = level;
+    const auto presentation = manifest::live_presentation(match.state, event, "north");
+    return manifest::write_mpd(event, presentation).find(R"(d="7200")") != std::string::npos;
+  };
+  EXPECT_TRUE(lists_it(kLevelOfSoundForShortSegments));
+  EXPECT_FALSE(lists_it(kLevelOfSoundForShortSegments - 1));
+}
+
 TEST(Mpd, EndsJustBeforeItsShortestTrack) {
   Fmp4Broadcast match;
   match.publish(1, [](AddSegment& each) {

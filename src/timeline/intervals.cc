@@ -342,7 +342,9 @@ std::optional<Interval::Member> IntervalReader::member_of(const Cursor& cursor,
     --first;
     if (!holds_kind(track.at(first), media::Kind::kAudio) || !is_usable(first)) return std::nullopt;
   }
-  const Number wanted = first_reaching(track, first, end, end.media_time - std::min(kCutTolerance, slack));
+  const Duration may_lack =
+      event_.level < kLevelOfSoundForShortSegments ? kCutTolerance : std::min(kCutTolerance, slack);
+  const Number wanted = first_reaching(track, first, end, end.media_time - may_lack);
   Number last = first;
   while (last < wanted && is_usable(last + 1)) ++last;
   // A track that is cut at other times than the lead has its discontinuities at other times too.
