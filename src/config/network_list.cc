@@ -13,15 +13,21 @@
 namespace tidewave::config {
 namespace {
 
+constexpr std::string_view kFrrIsCutShort = "FRR's table lacks its last line, so it was cut short";
+
 // Finds the network in each line. A daemon's heading says how the lines after it are laid out.
 class RouteLines {
  public:
   // Empty if the line has none.
   Result<std::string_view> network_in(std::string_view line) {
+    take_prefix(line, "\xEF\xBB\xBF");  // Each of several files that were joined may have its mark.
     const std::string_view words = trim(line);
     if (words.empty() || words.starts_with('#')) return "";
-    if (words.starts_with("BGP table version ")) return change_to(Layout::kFrrLegend);
-    if (words.starts_with("No BGP prefixes displayed")) return change_to(Layout::kPlain);
+    const bool begins_table = words.starts_with("BGP table version ");
+    if (begins_table || words.starts_with("No BGP prefixes displayed")) {
+      if (is_cut_short()) return fail("{}", kFrrIsCutShort);
+      return change_to(begins_table ? Layout::kFrrLegend : Layout::kPlain);
+    }
     if (layout_ == Layout::kFrrLegend)
       return change_to(words.starts_with("Network ") ? Layout::kFrr : layout_);
     if (layout_ == Layout::kFrr) {
@@ -30,16 +36,17 @@ class RouteLines {
       // Status codes come first. A further path of one network leaves its column empty.
       constexpr std::size_t kWidestStatus = 8;
       const std::size_t at = line.find_first_not_of(" *>=sdhirxuSRVIN");
-      return at > kWidestStatus ? "" : with_length(line.substr(at));
+      if (at == std::string_view::npos) return "";
+      return first_column(line.substr(at), at > kWidestStatus);
     }
     if ((words.starts_with("BIRD ") && words.ends_with(" ready.")) || words == "Access restricted" ||
         (words.starts_with("Table ") && words.ends_with(':')))
       return change_to(Layout::kBird);
-    if (layout_ == Layout::kBird) return line.starts_with(words) ? with_length(words) : "";
+    if (layout_ == Layout::kBird) return first_column(words, !line.starts_with(words));
     return trim(words.substr(0, words.find('#')));
   }
 
-  bool is_cut_short() const { return layout_ == Layout::kFrr; }
+  bool is_cut_short() const { return layout_ == Layout::kFrrLegend || layout_ == Layout::kFrr; }
 
  private:
   enum class Layout : std::uint8_t { kPlain, kBird, kFrrLegend, kFrr };
@@ -50,9 +57,10 @@ class RouteLines {
   }
 
   // Early releases of FRR leave out the length of a classful network, which would pass for one address.
-  static Result<std::string_view> with_length(std::string_view row) {
+  static Result<std::string_view> first_column(std::string_view row, bool may_be_empty) {
     const std::string_view first = row.substr(0, row.find_first_of(" \t\r"));
     if (first.find('/') != std::string_view::npos) return first;
+    if (may_be_empty) return "";
     return fail(R"("{:.80}" does not begin with a network like "192.0.2.0/24")", trim(row));
   }
 
@@ -109,7 +117,7 @@ Result<std::vector<IpNetwork>> parse_network_list(std::string_view text) {
       return fail("{}: {} would give the site every viewer; filter the default route out", number, *written);
     networks.push_back(*network);
   }
-  if (lines.is_cut_short()) return fail("{}: FRR's table lacks its last line, so it was cut short", number);
+  if (lines.is_cut_short()) return fail("{}: {}", number, kFrrIsCutShort);
   std::ranges::sort(networks);
   networks.erase(std::ranges::unique(networks).begin(), networks.end());
   return networks;

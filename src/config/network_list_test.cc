@@ -56,6 +56,25 @@ TEST(NetworkList, NamesTheLineOfAMistakeOrOfAnExportThatFailed) {
   EXPECT_THAT(networks_of(std::regex_replace(frr, std::regex("2.0/24"), "2.0   ")), StartsWith("10: "));
 }
 
+TEST(NetworkList, AnFrrTableThatIsCutAnywhereIsRefusedAlsoIfAnotherFollows) {
+  const std::string frr = daemons_output("frr-8.4.4-neighbor");
+  for (std::size_t end = frr.find('\n'); end < frr.find("Displayed"); end = frr.find('\n', end + 1)) {
+    const std::string cut = frr.substr(0, end + 1);
+    for (const std::string& next : {std::string(), frr, std::string("No BGP prefixes displayed, 0 exist\n")})
+      EXPECT_THAT(networks_of(cut + next), testing::HasSubstr("it was cut short")) << cut + next;
+  }
+}
+
+TEST(NetworkList, LosesNoNetworkOfFilesThatWereJoinedOrIndented) {
+  for (const char* name : {"bird-2.0.12", "bird-2.0.12-all", "frr-8.4.4"}) {
+    const std::string text = daemons_output(name);
+    const std::string all = networks_of(text);
+    EXPECT_EQ(networks_of(std::regex_replace(text, std::regex("\n"), "\n          ")), all);
+    EXPECT_EQ(networks_of(text + "  10.0.0.0/8\n"), "10.0.0.0/8 " + all);
+    EXPECT_EQ(networks_of(text + "\uFEFF10.0.0.0/8\r\n"), "10.0.0.0/8 " + all);
+  }
+}
+
 TEST(NetworkList, PackingLosesNothingAndDamageIsNoticed) {
   const NetworkLists lists{
       {"a", parse_network_list(daemons_output("frr-8.4.4")).value()},
