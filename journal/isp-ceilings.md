@@ -28,6 +28,10 @@ The work at each trim grows with lowered sites times lowered ISPs, so the leader
 An edge writes each playlist once for all its viewers. With the AS number in the key it would write one for each of thousands of ISPs. So the number enters the key only while the timeline has steps for it, or a period of its own.
 This is decided each time that a request is tried, and not when it arrives: a blocking reload that came before the ceiling would otherwise be given the unlowered segment, and its next reload the lowered one.
 
+## The AS number is a label of its own
+
+At first the `isp` label ended in the number, which broke the queries of 0.4.0's users. A second label, `asn`, gives the alert its number too, and `isp="Example Net"` still matches.
+
 ## Not automatic
 
 An edge sees a full peering link only as many slow viewers, as it would see a storm in one city. A wrong guess lowers a whole ISP at every site, so `status` names the ISP and the command, and the operator decides.

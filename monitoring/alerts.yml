@@ -134,18 +134,18 @@ groups:
       # Each channel, and each large ISP, that has about a hundred viewers or more.
       - alert: ViewersRebuffer
         expr: >
-          sum by (channel, isp) (rate(tidewave_edge_viewer_rebuffering_seconds_total[2m]))
-          > 0.02 * (sum by (channel, isp) (rate(tidewave_edge_viewer_followed_seconds_total[2m])) > 100)
+          sum by (channel, isp, asn) (rate(tidewave_edge_viewer_rebuffering_seconds_total[2m]))
+          > 0.02 * (sum by (channel, isp, asn) (rate(tidewave_edge_viewer_followed_seconds_total[2m])) > 100)
         for: 1m
         labels: { severity: warning }
         annotations:
-          summary: "Viewers of {{ $labels.channel }}{{ $labels.isp }} rebuffer for over 2% of the time."
+          summary: "Viewers of {{ $labels.channel }}{{ $labels.isp }}{{ with $labels.asn }} (AS{{ . }}){{ end }} rebuffer for over 2% of the time."
 
       - alert: ViewersStartSlowly
         expr: >
-          histogram_quantile(0.95, sum by (channel, isp, le) (rate(tidewave_edge_viewer_startup_seconds_bucket[2m]))) > 4
-          and sum by (channel, isp) (rate(tidewave_edge_viewer_startup_seconds_count[2m])) > 1
+          histogram_quantile(0.95, sum by (channel, isp, asn, le) (rate(tidewave_edge_viewer_startup_seconds_bucket[2m]))) > 4
+          and sum by (channel, isp, asn) (rate(tidewave_edge_viewer_startup_seconds_count[2m])) > 1
         for: 1m
         labels: { severity: warning }
         annotations:
-          summary: "One in twenty newcomers of {{ $labels.channel }}{{ $labels.isp }} waits over 4 s to start."
+          summary: "One in twenty newcomers of {{ $labels.channel }}{{ $labels.isp }}{{ with $labels.asn }} (AS{{ . }}){{ end }} waits over 4 s to start."

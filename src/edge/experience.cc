@@ -12,7 +12,7 @@ namespace {
 const metrics::CounterDef kViewerBytes{"tidewave_edge_viewer_bytes_total",
                                        "Bytes of segments sent to viewers. Like each tidewave_edge_viewer_ "
                                        "metric it is counted by `channel`, and "
-                                       "again by `isp`, so select one of the two."};
+                                       "again by `isp` and its `asn`, so select one of the two."};
 const metrics::CounterDef kViewerPlayed{"tidewave_edge_viewer_media_seconds_total",
                                         "How long the segments that were sent last."};
 const metrics::CounterDef kViewerFollowed{
@@ -57,12 +57,8 @@ void Experience::note(std::span<const Delivery> deliveries, const IspOf& isp_of,
 void Experience::note_segment(const Delivery& delivery, const IspOf& isp_of, const AsnOf& asn_of) {
   const auto [found, is_new] = sessions_.try_emplace(delivery.session);
   Viewing& viewing = found->second;
-  if (is_new) {
-    viewing.isp = isp_of(delivery.client);
-    // An operator needs the number for `tidewave ceiling --isp`.
-    if (const std::uint32_t asn = asn_of ? asn_of(delivery.client) : 0; asn != 0)
-      viewing.isp += fmt::format("{}(AS{})", viewing.isp.empty() ? "" : " ", asn);
-  }
+  if (is_new)
+    viewing.isp = experience::isp_title(isp_of(delivery.client), asn_of ? asn_of(delivery.client) : 0);
   if (const auto start = starting_.find(delivery.session); start != starting_.end()) {
     viewing = {.isp = std::move(viewing.isp), .began = start->second};
     starting_.erase(start);
@@ -113,7 +109,9 @@ Experience::Groups Experience::publish(Groups groups, const std::string& label, 
   std::set<std::string>& values = labels_[label];
   for (const auto& [name, sums] : groups) {
     if (!name.empty() && sums.played >= least_played && values.size() < most_labels) values.insert(name);
-    const metrics::Labels labels{{label, values.contains(name) ? name : "(other)"}};
+    metrics::Labels labels{{label, values.contains(name) ? name : "(other)"}};
+    if (const auto [isp, asn] = experience::read_isp_title(labels[label]); !asn.empty())
+      labels = {{label, std::string(isp)}, {"asn", std::string(asn)}};
     registry_.counter(kViewerBytes, labels).Increment(sums.bytes);
     registry_.counter(kViewerPlayed, labels).Increment(sums.played);
     registry_.counter(kViewerFollowed, labels).Increment(sums.followed);

@@ -67,12 +67,9 @@ std::vector<std::string> troubles_of_isps(const std::vector<ViewerGroup>& groups
     const double others = all.followed - isp.followed;
     const double their_share = others < 1 ? 0 : std::max(0.0, stalled(all) - stalled(isp)) / others;
     if (others >= 1) text += fmt::format(", and the others for {:.0f}%", 100 * their_share);
-    const std::size_t number = isp.name.rfind("(AS");
-    if (2 * their_share < share && number != std::string::npos) {
-      std::string_view asn = std::string_view(isp.name).substr(number + 3);
-      text += fmt::format("; if the link to it is full, run `tidewave ceiling --isp {} RATE`",
-                          take_until(asn, ')'));
-    }
+    const std::string_view asn = experience::read_isp_title(isp.name).asn;
+    if (2 * their_share < share && !asn.empty())
+      text += fmt::format("; if the link to it is full, run `tidewave ceiling --isp {} RATE`", asn);
     troubles.push_back(std::move(text));
   }
   return troubles;

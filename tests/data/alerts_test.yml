@@ -69,6 +69,29 @@ tests:
         exp_samples:
           - { labels: '{isp="bad"}', value: 2 }
 
+  - name: the alert about an ISP gives the number that lowers it
+    interval: 5s
+    input_series:
+      - { series: 'tidewave_edge_viewer_followed_seconds_total{isp="Tagus",asn="64500"}', values: 0+5000x40 }
+      - { series: 'tidewave_edge_viewer_rebuffering_seconds_total{isp="Tagus",asn="64500"}', values: 0+500x40 }
+    alert_rule_test:
+      - alertname: ViewersRebuffer
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { severity: warning, isp: Tagus, asn: "64500" }
+            exp_annotations: { summary: Viewers of Tagus (AS64500) rebuffer for over 2% of the time. }
+
+  - name: an edge comes back from a crash that lost session records
+    interval: 5s
+    input_series:
+      - { series: "tidewave_edge_session_log_dropped_total", values: 0x12 stale _x3 700x150 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="SessionRecordsDropped"}', eval_time: 1m, exp_samples: [] }
+      - expr: 'count(ALERTS{alertstate="firing",alertname="SessionRecordsDropped"})'
+        eval_time: 2m
+        exp_samples: [{ labels: "{}", value: 1 }]
+      - { expr: 'ALERTS{alertname="SessionRecordsDropped"}', eval_time: 12m, exp_samples: [] }
+
   - name: only routers refuse newcomers
     interval: 5s
     input_series:

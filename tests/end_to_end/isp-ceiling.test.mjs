@@ -105,7 +105,7 @@ describe("an ISP", () => {
     await Promise.all(viewers);
     assert.doesNotMatch(status, /viewers of Lisbon Cable/);
     const { text } = await ask(`${cluster.edges[0].entry.admin_url}/metrics`);
-    assert.match(text, /rebuffering_seconds_total\{isp="Tagus Telecom \(AS64500\)"\} [1-9]/);
+    assert.match(text, /rebuffering_seconds_total\{asn="64500",isp="Tagus Telecom"\} [1-9]/);
 
     for (const words of [
       "--isp 0 1M",
