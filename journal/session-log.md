@@ -28,6 +28,11 @@ With a segment of 15 MB that is broken off at its head, the test then counts les
 
 A failed write drops its minute, and a half line is cut off the file. Keeping the records for a retry would lose less in a short outage, but an operator would hear of the loss only when memory ran out.
 
+## A crash
+
+A crash loses the minutes that are still in memory. Writing them out every few seconds would multiply the formatting, and the reader would have to tell a draft from a record.
+So only their number is kept, in a hidden file that the writer's thread overwrites once a second, and the next process adds it to the dropped records. It is not synced, so after a loss of power it can be older.
+
 ## What it costs
 
 `bench/session-log.mjs` times an edge's cheapest request, a playlist's reload with CMCD, on one core of a busy machine, with 1,000 sessions. Six rounds of each, in two turns:

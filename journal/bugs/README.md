@@ -195,6 +195,7 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [An interrupted `restart` undrained an edge](interrupted-restart-undrains.md)
 - [An expired join token could still read control ports](invitation-reads-control-ports.md)
 - [An edge that was cut off from all nodes kept its port open](isolated-edge-stays-open.md)
+- [What a test of the ISP features found](isp-features-tested.md)
 - [Renumbering changed the IV of AES-256 segments](iv-of-aes-256.md)
 - [Newcomers who joined near a gap gave up or hung](join-at-gap.md)
 - [A joined edge got retired keys](joined-edge-gets-retired-keys.md)

@@ -118,4 +118,13 @@ SessionLog::Finished SessionLog::take(std::optional<WallTime> now) {
   return all;
 }
 
+std::size_t SessionLog::count_records() {
+  std::size_t count = 0;
+  for (Shard& shard : shards_) {
+    const std::lock_guard lock(shard.mutex);
+    for (const auto& [time, minute] : shard.minutes) count += minute.places.size();
+  }
+  return count;
+}
+
 }  // namespace tidewave::edge

@@ -65,6 +65,7 @@ class SessionLog {
   };
   // The minutes that are over, or that the clock has stepped back from. Without a time, all.
   Finished take(std::optional<WallTime> now);
+  std::size_t count_records();
 
  private:
   struct Minute {

@@ -38,6 +38,7 @@ class SessionLogFile {
   std::string edge_;
   std::string site_;
   bool is_on_ = false;
+  std::optional<Instant> dropped_at_;
   std::shared_ptr<Writer> writer_;  // Its thread shares it, as that may hang for ever.
   Handle timer_;
 };

@@ -134,6 +134,35 @@ describe("the session log", { concurrency: true }, () => {
     for (const { bytes } of records) assert.ok(bytes < size / 2, `${bytes} bytes`);
   });
 
+  test("counts the records that a crash has lost, and none after a restart or a stop", async (t) => {
+    const cluster = await Cluster.start(t, {
+      ...{ shields: 1, edges: 1 },
+      prepare: (made) => configure(made, made.edges[0], { session_log: "sessions.jsonl" }),
+    });
+    const [edge] = cluster.edges;
+    const file = cluster.workspace.path("cluster/sessions.jsonl");
+    const note = cluster.workspace.path("cluster/.sessions.jsonl.edge-0.unwritten");
+    await RandomChannel.start(cluster);
+    // Each has one record, which is held for 10 s at the least.
+    const join = async (/** @type {number} */ sessions) => {
+      for (let i = 0; i < sessions; ++i) await listed(cluster.masterUrl("match"));
+      await until("the note", async () => Number(await readFile(note, "utf8")) === sessions);
+    };
+
+    await join(2);
+    await cluster.command("restart", edge.name);
+    await join(3);
+    assert.equal(await counted(edge, "dropped"), 0);
+    await edge.restart();
+    await until("the loss to be counted", async () => (await counted(edge, "dropped")) === 3);
+    assert.match(await cluster.command("status"), /edge-0.* lost 3 records of its `session_log`/);
+
+    await join(1);
+    await edge.child?.stop("SIGTERM");
+    await assert.rejects(readFile(note), /ENOENT/);
+    assert.equal((await recordsIn(file)).length, 3);
+  });
+
   test("on a disk that is full or hangs delays no viewer, and counts what it drops", async (t) => {
     const cluster = await Cluster.start(t, {
       ...{ shields: 1, edges: 2 },
@@ -148,6 +177,8 @@ describe("the session log", { concurrency: true }, () => {
     const sessions = await Promise.all(
       cluster.edges.map((edge) => channel.join(cluster.masterUrl("match", edge))),
     );
+    // They must not take the places of the minutes that wait for the disk.
+    for (let i = 0; i < 6; ++i) await cluster.command("reload");
     await until("a dropped record", async () => {
       for (const { playlist } of sessions) await listed(playlist);
       return (await counted(full, "dropped")) > 0;
@@ -158,6 +189,9 @@ describe("the session log", { concurrency: true }, () => {
       const status = await cluster.command("status");
       return /has dropped 1 records: No space left/.test(status) && /the disk does not answer/.test(status);
     });
+    await cluster.command("reload");
+    assert.match(await cluster.command("status"), /No space left/);
+    assert.equal(await counted(hung, "dropped"), 0);
     await hung.child?.stop("SIGTERM");
     assert.match(hung.log, /"session records were dropped","records":"[1-3]"/);
   });
