@@ -145,7 +145,7 @@ Outcome Session::follow_redirect(Duration now, Asked what) {
   asked_ = what;
   std::string& next = what == Asked::kMaster ? master_target_ : playlist_target_;
   if (following_ == Following::kStays) {
-    next = target() + "?stay=1";
+    next = target() + (target().find('?') == std::string::npos ? "?stay=1" : "&stay=1");
   } else {
     next = resolve({}, location_);
     if (what == Asked::kMaster) {

@@ -82,11 +82,13 @@ Plot cores(const Findings& findings) {
   return plot;
 }
 
+bool has_trouble(const Figures& second) {
+  return second.refusals + second.turned_away + second.stalls > 0;
+}
+
 // Those who played when the first viewer was refused or stalled. None if nobody was.
 Value viewers_before_trouble(const std::vector<Figures>& seconds) {
-  const auto first = std::ranges::find_if(seconds, [](const Figures& second) {
-    return second.refusals + second.turned_away + second.stalls > 0;
-  });
+  const auto first = std::ranges::find_if(seconds, has_trouble);
   if (first == seconds.end()) return std::nullopt;
   const double before = first == seconds.begin() ? 0 : (first - 1)->viewers;
   if (first->stalls > 0 || first->refusals == 0) return before;
@@ -118,9 +120,12 @@ void add_audience(const Findings& findings, std::map<std::string, double>& all) 
   if (capacity > 0) all["capacity_used_percent"] = 100 * peak / capacity;
   const Value untroubled = viewers_before_trouble(seconds);
   all["viewers_before_refusal_or_stall"] = untroubled.value_or(peak);
-  // A place that is held for the match is in use.
+  // A place that is held for the match is in use to other channels' newcomers, but it explains no stall, and
+  // no refusal of the match's own.
   std::vector<Figures> with_held = seconds;
-  const auto reserved = static_cast<std::uint64_t>(findings.run.reserved_places());
+  const auto first = std::ranges::find_if(seconds, has_trouble);
+  const bool met_reserve = first != seconds.end() && first->stalls + first->match_turned_away == 0;
+  const auto reserved = static_cast<std::uint64_t>(met_reserve ? findings.run.reserved_places() : 0);
   for (Figures& second : with_held) second.viewers += reserved - std::min(reserved, second.match_viewers);
   if (const Value in_use = viewers_before_trouble(with_held); capacity > 0 && in_use)
     all["capacity_used_before_refusal_percent"] = places_used_percent(findings.run, *in_use);

@@ -246,6 +246,21 @@ TEST_F(Judge, TheWaitIsJudgedInsideEachStep) {
   EXPECT_THAT(broken_promises(), IsEmpty());
 }
 
+TEST_F(Judge, AReserveExplainsOnlyOtherChannelsRefusals) {
+  const auto misses_it = [&] {
+    return std::ranges::count(missed_guards(), "Places in use at the first refusal") > 0;
+  };
+  run_.cluster.settings[config::Role::kEdge]["max_viewers"] = std::int64_t{1000};
+  run_.cluster.channels["match"]["reserve"] = std::string("100%");
+  at(55).turned_away = 1;
+  EXPECT_FALSE(misses_it());
+  for (const auto trouble : {&audience::Figures::match_turned_away, &audience::Figures::stalls}) {
+    at(55).*trouble = 1;
+    EXPECT_TRUE(misses_it());
+    at(55).*trouble = 0;
+  }
+}
+
 TEST_F(Judge, ACrowdExcusesOnlyItsOwnSitesRefusals) {
   run_.scenario.steps.push_back(
       {.action = Action::kCrowd, .period = {50s, 60s}, .on = {Target::Kind::kSite}});
