@@ -111,7 +111,7 @@ All entries follow by subject. Those that were [replaced](#replaced) come last.
 - [One controller](controller.md)
 - [A crowd at a busy edge](crowd.md)
 - [Refusals while there is room](last-resort.md)
-- [A full house: reserves, tiers and the queue](queue.md)
+- [A full house: reserves, tiers and the queue](queue.md), and [its bugs](bugs/full-house.md)
 - [Capacity figures that are true, or say that they are unknown](true-capacity.md)
 - [Estimating a narrowed link](link-estimate.md)
 - [Lowering viewers when a link is full](lowering.md)

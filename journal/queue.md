@@ -63,3 +63,5 @@ So 325,000 a second take under two cores over all routers. The list has one lock
 - Between routers the order is rough, and a newcomer who asks an edge directly passes the routers' lists. A fleet-wide "now serving" would have to travel with the free places.
 - Whoever is sent to an edge that has just died has spent its ticket, and goes to the back.
 - An account whose tokens each have a new `sid` can use one ticket once at each node.
+
+[An independent tester's finds](bugs/full-house.md) changed how areas and routers share the places.

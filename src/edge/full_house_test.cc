@@ -1,4 +1,5 @@
 // Who gets an edge's last places: reserves, tiers and the queue.
+#include <array>
 #include <cmath>
 #include <utility>
 
@@ -7,6 +8,7 @@
 #include "edge/auth/session.h"
 #include "edge/edge_fixture.h"
 #include "edge/serve/route.h"
+#include "support/known_issue.h"
 
 namespace tidewave::edge {
 namespace {
@@ -56,12 +58,13 @@ class FullHouse : public EdgeFixture {
       configuration.settings.max_viewers = static_cast<std::int64_t>(std::ceil(places / 0.85));
     });
   }
-  std::string entry(const std::string& subject, int tier) {
+  std::string entry(const std::string& subject, int tier, const std::string& sid = "") {
     return fmt::format(
-        "entry={}&",
-        make_access_token(
-            JwsKey::shared("entry key"),
-            {.channel = "match", .expires = here().host.wall_time() + 1h, .subject = subject, .tier = tier}));
+        "entry={}&", make_access_token(JwsKey::shared("entry key"), {.channel = "match",
+                                                                     .expires = here().host.wall_time() + 1h,
+                                                                     .subject = subject,
+                                                                     .sid = sid,
+                                                                     .tier = tier}));
   }
   void require_entry() {
     reconfigure([](Configuration& configuration) { configuration.channels["match"].require_entry = true; });
@@ -172,6 +175,20 @@ TEST_F(FullHouse, ATicketThatIsAlteredSpentOrAnothersCountsAsANewArrival) {
   EXPECT_EQ(try_to_join(second).status, 200);
 }
 
+TEST_F(FullHouse, OnlyItsOwnAccountGetsATicketsMasterAgain) {
+  require_entry();
+  ASSERT_EQ(admitted_of(17, entry("", 0)), 17);
+  Newcomer first{entry("a", 0)};
+  try_to_join(first);
+  set_places(18);
+  const auto status_of = [&](const std::string& subject, const std::string& query) {
+    return get(fmt::format("{}?{}queue={}{}", kMaster, entry(subject, 0), first.ticket, query)).status;
+  };
+  ASSERT_EQ(status_of("a", ""), 200);
+  EXPECT_EQ(status_of("a", "&again"), 200);
+  EXPECT_EQ(status_of("b", "&again"), 503);
+}
+
 TEST_F(FullHouse, ATicketStartsOneSessionWhereverItIsShown) {
   ASSERT_EQ(admitted_of(17), 17);
   Newcomer newcomer;
@@ -204,6 +221,36 @@ TEST_F(FullHouse, AViewerWhoSaysWhichSessionItLeavesKeepsItsPlaceOnce) {
   playing_.back() = before.front();
   for (int round = 0; round < 5; ++round) play_a_round();
   EXPECT_EQ(admitted_of(1, leaving(before.front())), 0);
+}
+
+TEST_F(FullHouse, ATicketPassesOneQueueOnly) {
+  std::array<Newcomer, 2> owners{{{entry("a", 0, "phone")}, {entry("a", 0, "television")}}};
+  int admitted = 0;
+  for (current = 0; current < owners.size(); ++current) {
+    require_entry();
+    set_places(17);
+    ASSERT_EQ(admitted_of(17, entry("", 0)), 17);
+    if (current == 0) try_to_join(owners[0]);
+    if (current == 1) owners[1].ticket = owners[0].ticket;
+    Newcomer next{entry("b", 0)};
+    try_to_join(next);
+    set_places(18);
+    admitted += try_to_join(owners.at(current)).status == 200 ? 1 : 0;
+  }
+  EXPECT_KNOWN_ISSUE("ticket-used-twice", admitted, 1, 2);
+}
+
+TEST_F(FullHouse, OnePlaceLetsOneSessionPassTheQueue) {
+  ASSERT_EQ(admitted_of(17), 17);
+  Newcomer waiting;
+  ASSERT_EQ(try_to_join(waiting).status, 503);
+  for (int round = 0; round < 10; ++round) {
+    admitted_of(1, fmt::format("leaves=match%2F{}&", parse_route(playing_.back()).token));
+    world.run_for(100ms);
+  }
+  for (int round = 0; round < 5; ++round) play_a_round();
+  EXPECT_KNOWN_ISSUE("place-handed-on", here().edge->status().figures.at("viewers"), testing::Le(18),
+                     testing::Le(27));
 }
 
 TEST_F(FullHouse, NoPlaceIsKeptForAPlayerThatMayNotComeBack) {

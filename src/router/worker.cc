@@ -117,9 +117,11 @@ void Worker::place(Exchange exchange) {
     if (held_until > exchange.arrived + kLongestWait) return refuse(exchange);
     return wait(held_until, std::move(exchange));
   }
-  if (redirector_.queue().is_behind(exchange.join)) {
+  using enum edge::Queue::Standing;
+  const edge::Queue::Standing standing = redirector_.queue().standing_of(exchange.join);
+  if (standing == kBehind) {
     exchange.join.turn_at.reset();
-  } else if (auto redirect = redirector_.send_elsewhere(exchange.join, now)) {
+  } else if (auto redirect = redirector_.send_elsewhere(exchange.join, now, standing == kMayWait)) {
     return answer(exchange, *std::move(redirect));
   }
   const std::optional<Instant> turn = exchange.join.turn_at;

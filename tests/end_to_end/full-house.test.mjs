@@ -7,8 +7,10 @@ import { Client } from "../../player/src/tidewave.js";
 import { openBrowser } from "./support/browser.mjs";
 import { Cluster } from "./support/cluster.mjs";
 import { RandomChannel, ask, editAndReload, listed, urlsIn } from "./support/edge.mjs";
+import { expectKnownIssue } from "./support/known_issue.mjs";
 import { FFMPEG, makeClip, words } from "./support/media.mjs";
 import { until } from "./support/process.mjs";
+import { configure } from "./support/site.mjs";
 
 /** @param {Cluster} cluster */
 const statusOf = async (cluster) => JSON.parse(await cluster.command("status", "--json"));
@@ -156,6 +158,50 @@ describe("a full house", { concurrency: true }, () => {
     await until("the router to have a place", async () => !(await isFull()));
     assert.deepEqual([(await queue(tickets[1])).status, (await queue(tickets[0])).status], [503, 302]);
     assert.equal((await queue(tickets[0])).status, 503);
+  });
+
+  test("an ISP's viewer keeps its turn for the sites that it shares with strangers", async (t) => {
+    const cluster = await Cluster.start(t, {
+      ...{ shields: 1, edges: 2, init: ["--routers", "1", "--sites", "2", "--edge-max-viewers", "1"] },
+      toml: '[sites.site-0]\nnetworks = ["127.5.0.0/16"]\nexclusive = true\n',
+    });
+    const [router] = cluster.routers;
+    const channel = await RandomChannel.start(cluster);
+    const master = cluster.masterUrl("match", router);
+    for (const edge of cluster.edges)
+      await occupy(t, (await channel.join(`${cluster.masterUrl("match", edge)}?stay`)).playlist);
+    const isFull = async () => (await router.metric("tidewave_router_free_places")) === 0;
+    await until("the router to be full", isFull);
+    let ticket = "new";
+    const member = async () => {
+      const { status, headers } = await ask(`${master}?queue=${ticket}`, { localAddress: "127.5.0.1" });
+      ticket = `${headers["tidewave-queue"]}`;
+      return status;
+    };
+    assert.equal(await member(), 503);
+    await configure(cluster, cluster.edges[1], { max_viewers: 3 });
+    await cluster.command("reload");
+    await until("the router to have a place", async () => !(await isFull()));
+    assert.deepEqual([(await ask(master)).status, await member()], [503, 302]);
+  });
+
+  test("nobody passes a router's queue by asking an edge", async (t) => {
+    const cluster = await Cluster.start(t, {
+      shields: 1,
+      init: ["--routers", "1", "--edge-max-viewers", "1"],
+    });
+    const [router] = cluster.routers;
+    await occupy(t, (await (await RandomChannel.start(cluster)).join()).playlist);
+    const isFull = async () => (await router.metric("tidewave_router_free_places")) === 0;
+    await until("the router to be full", isFull);
+    assert.equal((await ask(`${cluster.masterUrl("match", router)}?queue=new`)).status, 503);
+    await setPlaces(cluster, 2);
+    await until("the router to have a place", async () => !(await isFull()));
+    const { status } = await ask(cluster.masterUrl("match"));
+    expectKnownIssue(t, "queue-passed-at-an-edge", status, {
+      wanted: (seen) => seen === 503,
+      today: (seen) => seen === 200,
+    });
   });
 
   test("the watch page gets in by order of arrival, with hls.js and with the browser's own player", async (t) => {

@@ -161,6 +161,23 @@ TEST_F(OtherCdn, AFullEdgeGivesNewcomersItsSegmentsOnlyWhileItWorks) {
   EXPECT_EQ(get(kMaster).status, 503);
 }
 
+TEST_F(OtherCdn, NobodyIsSteeredBackIntoAnotherChannelsReserve) {
+  const auto returns_with_reserve_for = [&](const std::string& channel) {
+    configure_all([&](Configuration& configuration) {
+      configuration.settings.max_viewers = 100;
+      configuration.channels.clear();
+      configuration.channels[channel].reserve = "100%";
+    });
+    world.run_for(3s);
+    const std::string playlist = first_playlist();
+    int returns = 0;
+    for (int i = 0; i < 50; ++i) returns += priority(playlist, "cdn").starts_with(R"(["main")") ? 1 : 0;
+    return returns;
+  };
+  EXPECT_EQ(returns_with_reserve_for("final"), 0);
+  EXPECT_GT(returns_with_reserve_for("match"), 0);
+}
+
 TEST_F(OtherCdn, ASharedSessionIsListedThoughItsSegmentsAreElsewhere) {
   set_share(1);
   const std::string playlist = first_playlist();

@@ -63,22 +63,29 @@ overload::Waiter Queue::waiter_of(const Join& join) const {
           .area = balancer_.dispatcher().area_of(join.client)};
 }
 
-bool Queue::is_behind(Join& join, const overload::SessionTable* own) {
+void Queue::check_owner(Join& join) const {
+  const std::uint64_t owner = join.place.ticket.account;
+  if (join.claims && owner != 0 && owner != account_in_queue(join))
+    join.place = {.ticket = new_ticket(), .comes_back = true};
+}
+
+Queue::Standing Queue::standing_of(Join& join, const overload::SessionTable* own) {
   overload::WaitingList& list = balancer_.waiting_list();
   const Instant now = loop_.now();
-  if (QueuePlace& place = join.place; place.was_brought) {
-    const bool is_anothers =
-        join.claims && place.ticket.account != 0 && place.ticket.account != account_in_queue(join);
-    if (is_anothers || list.is_spent(place.ticket.id, place.ticket.issue, now))
-      place = {.ticket = new_ticket(), .comes_back = true};
-  }
-  if (list.is_empty()) return false;
-  overload::Vacancy vacancy = balancer_.dispatcher().vacancy_for(join.client);
-  if (own != nullptr) vacancy.add(own->vacancy());
+  check_owner(join);
+  if (QueuePlace& place = join.place;
+      place.was_brought && list.is_spent(place.ticket.id, place.ticket.issue, now))
+    place = {.ticket = new_ticket(), .comes_back = true};
+  if (list.is_empty()) return Standing::kMayGo;
+  overload::AreaVacancy vacancy = balancer_.dispatcher().vacancy_for(join.client);
+  if (own != nullptr) vacancy.common.add(own->vacancy());
   overload::Waiter waiter = waiter_of(join);
   // Of those who came at the same instant, it is the last.
   if (waiter.id == 0) waiter.id = ~std::uint64_t{0};
-  return list.is_behind(waiter, vacancy, now);
+  if (!list.is_behind(waiter, vacancy, now)) return Standing::kMayGo;
+  const bool may_wait = vacancy.sharers > 1 && vacancy.total().room_for(waiter.reserve) > 0 &&
+                        !list.is_behind(waiter, vacancy, now, vacancy.sharers);
+  return may_wait ? Standing::kMayWait : Standing::kBehind;
 }
 
 void Queue::hold(Join& join) {

@@ -23,9 +23,16 @@ class Queue {
   void reconfigure(std::shared_ptr<const Configuration> configuration);
 
   QueuePlace read_place(const http::Request& request, std::string_view channel) const;
-  // Whether it must leave the vacant places to others who are ahead of it. Call it before each try for one.
-  // An edge gives its `own` sessions.
-  bool is_behind(Join& join, const overload::SessionTable* own = nullptr);
+  // Makes it a new arrival if its ticket is another account's.
+  void check_owner(Join& join) const;
+
+  enum class Standing : std::uint8_t {
+    kMayGo,
+    kMayWait,  // Those who are ahead of it take this router's share of the places, but not all of them.
+    kBehind,
+  };
+  // Call it before each try for a place. An edge gives its `own` sessions.
+  Standing standing_of(Join& join, const overload::SessionTable* own = nullptr);
   // Its request is being held for a place.
   void hold(Join& join);
   // It has been given one, here or by a redirect.

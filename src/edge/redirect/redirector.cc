@@ -185,7 +185,7 @@ bool Redirector::is_stranger(const Join& join) const {
   return !join.stays && !balancer_.dispatcher().is_open_to(configuration_->site, join.client);
 }
 
-std::optional<http::Response> Redirector::send_elsewhere(Join& join, Instant now) {
+std::optional<http::Response> Redirector::send_elsewhere(Join& join, Instant now, bool must_wait) {
   if (join.turn_at > now) return std::nullopt;
   const bool has_waited = std::exchange(join.turn_at, std::nullopt).has_value();
   const bool is_router = configuration_->site.empty();
@@ -209,7 +209,8 @@ std::optional<http::Response> Redirector::send_elsewhere(Join& join, Instant now
        // An edge cannot afford to hold a crowd, but those who were sent to it are few.
        .may_wait_long = (is_router || join.grant.is_valid) && now < join.read_at + kLongestWait,
        .reserve = channel.reserve.empty() ? 0 : overload::channel_mark(join.channel),
-       .is_listed = join.has_rank()},
+       .is_listed = join.has_rank(),
+       .must_wait = must_wait},
       now);
   if (choice.wait > 0s) {
     join.turn_at = now + choice.wait;

@@ -40,8 +40,9 @@ class Redirector {
   // Call when it asks for a place. Counts it once, if a redirect brought it.
   void note_arrival(Join& join);
   // Gives the redirect if another edge has room. If that needs a short wait, sets `join.turn_at`: call again
-  // then. Otherwise there is no room, and it clears `join.turn_at`.
-  std::optional<http::Response> send_elsewhere(Join& join, Instant now);
+  // then. Otherwise there is no room, and it clears `join.turn_at`. With `must_wait` it gives no redirect
+  // yet.
+  std::optional<http::Response> send_elsewhere(Join& join, Instant now, bool must_wait = false);
 
   // For a media playlist: the redirect, if this session has been moved or must move now. Also tells
   // `sessions` how many could.

@@ -166,7 +166,8 @@ std::optional<manifest::MpdPathways> Steering::mpd_pathways(const http::Request&
 }
 
 // The session's own site comes first.
-std::vector<Steering::Way> Steering::site_ways(const http::Request& request, Self self) const {
+std::vector<Steering::Way> Steering::site_ways(const http::Request& request, std::string_view channel,
+                                               Self self) const {
   const Configuration& configuration = redirector_.configuration();
   const auto way_of = [&](std::string_view pathway) {
     const auto listed = configuration.directory->find(request.query(pathway).value_or(configuration.site));
@@ -174,7 +175,8 @@ std::vector<Steering::Way> Steering::site_ways(const http::Request& request, Sel
     const std::string& site = listed->first;
     // The viewer may have left that ISP's network, or the site may have become exclusive since.
     if (!balancer_.dispatcher().is_open_to(site, request.client)) return Way{pathway, site, site, true};
-    const std::optional<double> vacancy = self.knows_the_fleet ? balancer_.dispatcher().vacancy_of(site) : 0;
+    const std::optional<double> vacancy =
+        self.knows_the_fleet ? balancer_.dispatcher().vacancy_of(site, overload::channel_mark(channel)) : 0;
     const bool returns =
         pathway == kMain && fraction_of(loop_.random()) < kMostReturning * vacancy.value_or(0);
     const overload::EdgeId edge = edge_of(request, pathway);
@@ -232,9 +234,10 @@ std::string Steering::next_server(const http::Request& request, const std::vecto
   return {};
 }
 
-http::Response Steering::manifest(const http::Request& request, SessionId id, Self self) const {
+http::Response Steering::manifest(const http::Request& request, std::string_view channel, SessionId id,
+                                  Self self) const {
   const std::string current = pathway_in_use(request);
-  std::vector<Way> ways = site_ways(request, self);
+  std::vector<Way> ways = site_ways(request, channel, self);
   add_cdn_way(ways, request, id);
   std::ranges::stable_sort(ways, std::greater{}, [&](const Way& way) {
     return std::tuple(!way.is_down, way.is_wanted, way.pathway == current);

@@ -37,7 +37,8 @@ class Steering {
   std::string mpd_query(SessionId id, const Join& join) const;
   // What that query stands for. It does not depend on which sites are up.
   std::optional<manifest::MpdPathways> mpd_pathways(const http::Request& request, const Route& session) const;
-  http::Response manifest(const http::Request& request, SessionId id, Self self) const;
+  http::Response manifest(const http::Request& request, std::string_view channel, SessionId id,
+                          Self self) const;
   // The line that tells the client library where else the session's URLs work. Empty if there is nowhere.
   std::string backups_header(SessionId id, std::string_view channel, const Approach& approach) const;
 
@@ -51,7 +52,7 @@ class Steering {
     overload::EdgeId edge = 0;  // The one that the player reaches there, if that is known.
   };
 
-  std::vector<Way> site_ways(const http::Request& request, Self self) const;
+  std::vector<Way> site_ways(const http::Request& request, std::string_view channel, Self self) const;
   void add_cdn_way(std::vector<Way>& ways, const http::Request& request, SessionId id) const;
   std::string next_server(const http::Request& request, const std::vector<Way>& ways,
                           std::string_view current, SessionId id, Self self) const;

@@ -68,11 +68,12 @@ void MasterHandler::admit(PendingRequest& pending, const timeline::State& state,
     return pending.where.range ? start_in_range(pending, state, event) : start(pending, &event);
   if (redirector_.is_stranger(*pending.join)) return send_stranger_away(pending, now);
   Join& join = *pending.join;
+  redirector_.queue().check_owner(join);
   pending.session = access_.session_id_for(pending);
   const bool has_place = join.place.asks_again && context_.sessions.is_booked(pending.session);
   if (!pending.options.head_only) access_.free_left_place(join, now);
-  const bool is_behind =
-      !has_place && !join.has_left_a_place && redirector_.queue().is_behind(join, &context_.sessions);
+  const bool is_behind = !has_place && !join.has_left_a_place &&
+                         redirector_.queue().standing_of(join, &context_.sessions) != Queue::Standing::kMayGo;
   // Its ticket may have turned out to be spent.
   if (join.place.comes_back) pending.session = access_.session_id_for(pending);
   join.suits_cdn = suits_cdn(pending, event, now);

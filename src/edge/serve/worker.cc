@@ -260,7 +260,7 @@ void Worker::steer(const http::Request& request, PendingRequest& pending) {
   const Instant now = pending.arrived;
   const OverloadActions& actions = context_.actions;
   http::Response response = steering_.manifest(
-      request, pending.session,
+      request, pending.where.channel, pending.session,
       {.is_draining = actions.draining,
        .knows_the_fleet = actions.steady && now <= context_.refreshed_at + kCurrentWithin});
   if (context_.control.charge_request(pending.responder, pending.session, now) ||

@@ -30,6 +30,15 @@ TEST(KnownPlaces, AQuietProcessorsGuessesAreNeitherShownNorShakeAStatedLimit) {
   }
 }
 
+TEST(KnownPlaces, FollowABusyProcessorAndANewLimitAtOnce) {
+  KnownPlaces known(1);
+  for (int tick = 0; tick < 12s / kTick; ++tick) known.add(with_places(6800), 1, kTopRendition);
+  known.add(with_places(3000), 2500, kTopRendition);
+  EXPECT_EQ(known.places(), 3000);
+  known.add(with_places(3000, 17), 1, kTopRendition);
+  EXPECT_EQ(known.places(), 17);
+}
+
 TEST(KnownPlaces, MaxViewersIsNotBelievedWhereTheLinkOrTheProcessorMayFallShort) {
   const auto places_of = [](const Decision& decision) {
     KnownPlaces known(1);

@@ -35,4 +35,21 @@ double Vacancy::held_for(ChannelMark channel) const {
   return found == held.end() ? 0 : found->places;
 }
 
+double Vacancy::take(ChannelMark channel, double newcomers) {
+  const auto fill = [&](double& places) {
+    const double taken = std::min(places, newcomers);
+    places -= taken;
+    newcomers -= taken;
+  };
+  if (const auto own = std::ranges::find(held, channel, &Held::channel); own != held.end()) fill(own->places);
+  fill(open);
+  return newcomers;
+}
+
+Vacancy AreaVacancy::total() const {
+  Vacancy sum = common;
+  sum.add(own);
+  return sum;
+}
+
 }  // namespace tidewave::overload

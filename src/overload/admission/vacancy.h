@@ -51,6 +51,18 @@ struct Vacancy {
   double held_for(ChannelMark channel) const;
   // What this channel's newcomers may take.
   double room_for(ChannelMark channel) const { return open + held_for(channel); }
+  // Gives places to so many of them, from their reserve first. Says how many are left without one.
+  double take(ChannelMark channel, double newcomers);
+};
+
+// One node's share of the vacant places to which it can send the newcomers of one area.
+struct AreaVacancy {
+  Vacancy common;  // In the sites that all areas share.
+  Vacancy own;     // In the area's exclusive sites, or in those that it is confined to.
+  bool is_confined = false;
+  double sharers = 1;  // The routers that have such a share.
+
+  Vacancy total() const;
 };
 
 }  // namespace tidewave::overload

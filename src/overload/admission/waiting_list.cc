@@ -49,6 +49,7 @@ struct WaitingList::Line {
                   boost::multi_index::ranked_non_unique<boost::multi_index::key<&Listed::client_and_rank>>,
                   boost::multi_index::ordered_non_unique<boost::multi_index::key<&Listed::until>>>>;
 
+  AreaVacancy vacancy;  // When a newcomer of its area last asked.
   All by_id;
   All::nth_index<1>::type& by_rank = by_id.get<1>();
   All::nth_index<2>::type& by_client = by_id.get<2>();
@@ -58,21 +59,46 @@ struct WaitingList::Line {
 WaitingList::WaitingList() = default;
 WaitingList::~WaitingList() = default;
 
-// Those who fit into their channel's reserve compete with nobody else.
-bool WaitingList::is_behind(const Waiter& waiter, const Vacancy& vacancy, Instant now) {
+// It ends once the places are gone, so a full fleet's refusals do not each visit every area.
+bool WaitingList::yield_to_other_areas(const Waiter& waiter, Vacancy& common, double times) const {
+  bool has_rivals = false;
+  std::optional<std::uint64_t> area;
+  Vacancy own;
+  for (const auto& [name, line] : lines_) {
+    if (common.room_for(waiter.reserve) == 0) break;
+    if (name.first == waiter.area || line->vacancy.is_confined) continue;
+    if (std::exchange(area, name.first) != name.first) {
+      own = {};
+      own.add(line->vacancy.own, times);
+    }
+    const auto ahead = static_cast<double>(line->by_rank.lower_bound_rank(rank_in_line(waiter)));
+    const double rivals = own.take(name.second, ahead);
+    common.take(name.second, rivals);
+    has_rivals |= rivals > 0;
+  }
+  return has_rivals;
+}
+
+// Those who fit into their channel's reserve, or their area's own sites, compete with nobody else.
+bool WaitingList::is_behind(const Waiter& waiter, const AreaVacancy& of_area, Instant now, double times) {
   const std::lock_guard lock(mutex_);
   expire(now);
+  Vacancy vacancy;
+  vacancy.add(of_area.common, times);
+  const bool has_yielded = yield_to_other_areas(waiter, vacancy, times);
+  vacancy.add(of_area.own, times);
   double rivals = 0;  // For the open places.
   double ahead_in_line = 0;
   for (auto each = lines_.lower_bound({waiter.area, 0});
        each != lines_.end() && each->first.first == waiter.area; ++each) {
+    each->second->vacancy = of_area;
     const ChannelMark reserve = each->first.second;
     const auto ahead = static_cast<double>(each->second->by_rank.lower_bound_rank(rank_in_line(waiter)));
     rivals += std::max(0.0, ahead - vacancy.held_for(reserve));
     if (reserve == waiter.reserve) ahead_in_line = ahead;
   }
   if (ahead_in_line < vacancy.held_for(waiter.reserve)) return false;
-  return rivals + ahead_in_line > 0 && rivals >= vacancy.open;
+  return (has_yielded || rivals + ahead_in_line > 0) && rivals >= vacancy.open;
 }
 
 std::optional<std::size_t> WaitingList::list(const Waiter& waiter, Instant until) {

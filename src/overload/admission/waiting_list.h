@@ -43,9 +43,9 @@ class WaitingList {
   ~WaitingList();
 
   bool is_empty() const { return size_.load(std::memory_order_relaxed) == 0; }
-  // Whether those who are ahead of it would take all of the places that it could have. `vacancy` is its
-  // area's.
-  bool is_behind(const Waiter& waiter, const Vacancy& vacancy, Instant now);
+  // Whether those who are ahead of it would take all of the places that it could have, if there were `times`
+  // as many.
+  bool is_behind(const Waiter& waiter, const AreaVacancy& of_area, Instant now, double times = 1);
 
   // Lists one who is sent away, and says when it should come back: the nearer the front, the sooner. So the
   // requests of a long list grow only by one for each waiter and half minute.
@@ -66,6 +66,8 @@ class WaitingList {
   struct Line;
   using LineName = std::pair<std::uint64_t, ChannelMark>;  // Area and reserve.
 
+  // Takes from `common` what those who are ahead of it in other areas need. Says whether they need any.
+  bool yield_to_other_areas(const Waiter& waiter, Vacancy& common, double times) const;
   // Gives how many are ahead of it in its line, unless it is left out.
   std::optional<std::size_t> list(const Waiter& waiter, Instant until);
   void expire(Instant now);

@@ -40,21 +40,39 @@ TEST_F(Waiting, AsManyMayGoAsThereArePlacesByTierAndThenByArrival) {
 
 TEST_F(Waiting, NobodyWaitsBehindThoseWhoCannotHaveItsPlace) {
   for (std::uint64_t n = 1; n <= 5; ++n) list_.defer(nth(n, 9), now_);
-  Vacancy vacancy{0, {{kPaid, 2}}};
+  AreaVacancy vacancy{{0, {{kPaid, 2}}}};
   EXPECT_FALSE(list_.is_behind(nth(10, 0, kPaid), vacancy, now_));
   for (std::uint64_t n = 6; n <= 7; ++n) list_.defer(nth(n, 9, kPaid), now_);
   EXPECT_TRUE(list_.is_behind(nth(10, 0, kPaid), vacancy, now_));
-  vacancy.open = 6;
+  vacancy.common.open = 6;
   EXPECT_FALSE(list_.is_behind(nth(10), vacancy, now_));
   Waiter elsewhere = nth(10);
   elsewhere.area = 1;
-  EXPECT_FALSE(list_.is_behind(elsewhere, {1}, now_));
+  EXPECT_FALSE(list_.is_behind(elsewhere, {.own = {1}, .is_confined = true}, now_));
+}
+
+TEST_F(Waiting, AreasKeepOneOrderForTheSitesThatTheyShare) {
+  Waiter member = nth(2, 9);
+  member.area = 1;
+  list_.defer(nth(1), now_);
+  list_.defer(member, now_);
+  EXPECT_FALSE(list_.is_behind(member, {.common = {1}}, now_));
+  EXPECT_TRUE(list_.is_behind(nth(1), {.common = {1}}, now_));
+  EXPECT_FALSE(list_.is_behind(nth(1), {.common = {2}}, now_));
+  for (const AreaVacancy& elsewhere : {AreaVacancy{{1}, {1}}, AreaVacancy{.is_confined = true}}) {
+    EXPECT_FALSE(list_.is_behind(member, elsewhere, now_));
+    EXPECT_FALSE(list_.is_behind(nth(1), {.common = {1}}, now_));
+  }
+  Waiter late = nth(3);
+  late.area = 2;
+  EXPECT_TRUE(list_.is_behind(late, {.common = {1}}, now_));
+  EXPECT_FALSE(list_.is_behind(late, {.common = {1}, .own = {1}}, now_));
 }
 
 TEST_F(Waiting, AReservesLastPlaceGoesToTheFirstOfItsChannel) {
   list_.defer(nth(1, 0, kPaid), now_);
-  EXPECT_FALSE(list_.is_behind(nth(1, 0, kPaid), {0, {{kPaid, 1}}}, now_));
-  EXPECT_TRUE(list_.is_behind(nth(2, 0, kPaid), {0, {{kPaid, 1}}}, now_));
+  EXPECT_FALSE(list_.is_behind(nth(1, 0, kPaid), {{0, {{kPaid, 1}}}}, now_));
+  EXPECT_TRUE(list_.is_behind(nth(2, 0, kPaid), {{0, {{kPaid, 1}}}}, now_));
 }
 
 TEST_F(Waiting, OneWhoDoesNotComeBackKeepsAPlaceForSecondsOnly) {

@@ -251,11 +251,11 @@ void Dispatcher::update_site(Site& site, const SitePlaces& places) {
   // The site's own name would lead a viewer back to the edge that it is at.
   const bool by_site_name = &site != own_site_ && !site.listing->settings.url.empty();
   std::size_t late = 0;
-  double vacant = 0;
-  double spare = 0;
+  site.at_edges = {};
+  site.spare_at_edges = 0;
   for (const EdgePlaces& edge : places.edges) {
-    vacant += edge.vacant;
-    spare += edge.spare;
+    site.at_edges.add(edge.vacancy());
+    site.spare_at_edges += edge.spare;
     late += edge.condition == Condition::kLate ? 1 : 0;
     const auto target = std::ranges::lower_bound(site.named, edge.id, {}, &Target::id);
     const bool is_named = target != site.named.end() && target->id == edge.id;
@@ -271,7 +271,6 @@ void Dispatcher::update_site(Site& site, const SitePlaces& places) {
   // When half of a site is short, the rest is about to be, and moves would only add connections.
   const std::size_t short_of_room = std::ranges::count(places.edges, 0U, &EdgePlaces::spare);
   if (&site == own_site_) half_is_short_ = short_of_room > 1 && 2 * short_of_room >= places.edges.size();
-  site.vacancy = std::min(vacant, spare) / std::max(1.0, spare);
   site.late = 2 * late > places.edges.size();
   site.free = by_site_name ? static_cast<double>(places.free) : site.for_newcomers.total();
 }
@@ -283,14 +282,20 @@ Choice Dispatcher::place_newcomer(const Newcomer& newcomer, Instant now) {
   if (vacant_in_all_sites_.room_for(newcomer.reserve) == 0 &&
       (free_in_all_sites_ == 0 || !vacant_in_all_sites_.held.empty()))
     return {};
-  if (Choice choice = try_ever_longer(newcomer, viewer, now); is_made(choice) || !has_last_resorts_)
-    return choice;
-  Newcomer further = newcomer;
-  further.goes_beyond_overflow = true;
-  return try_ever_longer(further, viewer, now);
+  // One who is listed may wait where too many do already, but only if no site is left where fewer do.
+  Newcomer trying = newcomer;
+  trying.is_listed = false;
+  Choice choice = try_ever_longer(trying, viewer, now);
+  trying.goes_beyond_overflow = true;
+  if (!is_made(choice) && has_last_resorts_) choice = try_ever_longer(trying, viewer, now);
+  if (is_made(choice) || !newcomer.is_listed || !newcomer.may_wait_long) return choice;
+  trying.is_listed = true;
+  return try_sites(trying, viewer, kWithoutTurn, false, now);
 }
 
 Choice Dispatcher::try_ever_longer(const Newcomer& newcomer, const Whereabouts& viewer, Instant now) {
+  if (newcomer.must_wait)
+    return newcomer.may_wait_long ? try_sites(newcomer, viewer, kWithoutTurn, false, now) : Choice{};
   // A site's last places are promised by all of its edges at once. Whoever has missed two tries elsewhere.
   if (own_site_ != nullptr && has_missed_twice(newcomer)) {
     const double own_free = std::exchange(own_site_->free, 0);

@@ -48,6 +48,7 @@ struct Newcomer {
   bool may_wait_long = false;         // For places that the edges cannot fill within a turn.
   ChannelMark reserve = 0;            // Its channel's, if that has one.
   bool is_listed = false;             // The waiting list has found that there is a place for it.
+  bool must_wait = false;             // Others in that list go first.
   bool goes_beyond_overflow = false;  // Only the dispatcher sets this.
 };
 
@@ -118,13 +119,13 @@ class Dispatcher {
   // Takes no place.
   Explanation explain(const IpAddress& address);
   // The share of its spare places that newcomers may have: 0 when only the reserve is left. None if it is
-  // down.
-  std::optional<double> vacancy_of(std::string_view site) const;
+  // down. Places that are held for other channels than `channel` do not count.
+  std::optional<double> vacancy_of(std::string_view site, ChannelMark channel = 0) const;
 
   // Newcomers of one area can be sent to the same sites.
   std::uint64_t area_of(const IpAddress& address) const;
   // This node's share of those sites' vacant places.
-  Vacancy vacancy_for(const IpAddress& address) const;
+  AreaVacancy vacancy_for(const IpAddress& address) const;
   // Whether that edge of a living site has fallen silent, and has no floating address for another to take.
   bool strands_its_viewers(std::string_view site, EdgeId id) const;
 
@@ -191,7 +192,8 @@ class Dispatcher {
 
     bool is_alive = false;
     Instant alive_at = Instant::min();
-    double vacancy = 0;
+    Vacancy at_edges;  // In all of those whose figures it has, with:
+    double spare_at_edges = 0;
     double spare = 0;
     std::vector<Host> hosts;  // Its named edges that were alive when it last was.
     std::vector<Target> alive;

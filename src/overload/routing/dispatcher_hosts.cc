@@ -5,6 +5,7 @@
 
 #include "base/digest.h"
 #include "overload/routing/dispatcher.h"
+#include "overload/tuning.h"
 
 namespace tidewave::overload {
 namespace {
@@ -141,10 +142,11 @@ std::string Dispatcher::site_for(const IpAddress& address) const {
   return viewer.claims.empty() ? "" : std::string(viewer.claims.front().site);
 }
 
-std::optional<double> Dispatcher::vacancy_of(std::string_view site) const {
+std::optional<double> Dispatcher::vacancy_of(std::string_view site, ChannelMark channel) const {
   const std::lock_guard lock(mutex_);
   const Site* found = site_named(site);
-  return found != nullptr && found->is_alive ? std::optional(found->vacancy) : std::nullopt;
+  if (found == nullptr || !found->is_alive) return std::nullopt;
+  return std::min(1.0, ratio(found->at_edges.room_for(channel), found->spare_at_edges));
 }
 
 bool Dispatcher::strands_its_viewers(std::string_view site, EdgeId id) const {

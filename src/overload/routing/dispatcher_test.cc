@@ -240,7 +240,7 @@ TEST_F(Dispatching, OnlyAReservesOwnNewcomersAreSentToThePlacesThatItHolds) {
   EXPECT_THAT(send(9, {.reserve = 7}), ElementsAre(Pair("a0", 9)));
   dispatcher_.update({{"a", {edge("a0", {{7, 50}}), edge("a1", {{8, 20}})}, 100}}, 1, now_);
   EXPECT_THAT(send(9), ElementsAre(Pair("a1", 9)));
-  EXPECT_EQ(dispatcher_.vacancy_for({}).room_for(7), 80);
+  EXPECT_EQ(dispatcher_.vacancy_for({}).total().room_for(7), 80);
 }
 
 TEST_F(Dispatching, ARouterGoesByTheNarrowestNetworkAndThenByTheOverflowList) {
@@ -272,7 +272,7 @@ TEST_F(Dispatching, ANewcomerGoesBeyondTheOverflowListRatherThanBeRefused) {
       vacant_ = 50;
       tell({{"a1", 0}, {"b0", 0}, {"c0", 50}});
       EXPECT_THAT(send(9, newcomer), ElementsAre(Pair("wait", 9)));
-      EXPECT_EQ(dispatcher_.vacancy_for(newcomer.address).open, only ? 100 : 150);
+      EXPECT_EQ(dispatcher_.vacancy_for(newcomer.address).total().open, only ? 100 : 150);
     }
   }
 }
@@ -282,7 +282,7 @@ TEST_F(Dispatching, OneRouterOfManyHoldsACrowdThatTheFleetHasPlacesFor) {
   vacant_ = 1000;
   tell({{"a0", 0}});
   EXPECT_THAT(send(1100, {.may_wait_long = true}), ElementsAre(Pair("refused", 100), Pair("wait", 1000)));
-  EXPECT_NEAR(dispatcher_.vacancy_for({}).open, 1000.0 / 12, 0.01);
+  EXPECT_NEAR(dispatcher_.vacancy_for({}).total().open, 1000.0 / 12, 0.01);
 }
 
 TEST_F(Dispatching, ASideChannelKeepsToItsSitesWhileTheyHaveRoom) {

@@ -30,17 +30,17 @@ std::uint64_t Dispatcher::area_of(const IpAddress& address) const {
   return area;
 }
 
-Vacancy Dispatcher::vacancy_for(const IpAddress& address) const {
+AreaVacancy Dispatcher::vacancy_for(const IpAddress& address) const {
   const Whereabouts viewer = locate(address, &Locator::claims_on);
   const std::lock_guard lock(mutex_);
   std::vector<const Site*> sites;
-  Vacancy vacancy = own_sites_of(viewer, sites) ? vacant_in_open_sites_ : Vacancy();
-  for (const Site* site : sites) vacancy.add(site->vacant);
-  if (own_site_ != nullptr || routers_ < 2) return vacancy;
+  AreaVacancy vacancy{.is_confined = !own_sites_of(viewer, sites),
+                      .sharers = own_site_ == nullptr ? std::max(1.0, static_cast<double>(routers_)) : 1};
   // A router sends twice its share. If as many left its queue, they would race for the places.
-  Vacancy share;
-  share.add(vacancy, 0.5);
-  return share;
+  const double part = vacancy.sharers > 1 ? 0.5 : 1;
+  if (!vacancy.is_confined) vacancy.common.add(vacant_in_open_sites_, part);
+  for (const Site* site : sites) vacancy.own.add(site->vacant, part);
+  return vacancy;
 }
 
 }  // namespace tidewave::overload
