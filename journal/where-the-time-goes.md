@@ -123,3 +123,12 @@ An origin's busiest thread fell from 0.65 to 0.38 cores with 600,000 viewers, an
 - Up to three origin fetches for a segment with no fault, and the first refusal with under 1% of the places in use.
 
 **What stands in the way** of twice the limit, in order: machines that lose a third of their time with nothing to spare, which only cheaper handshakes and fewer wake-ups can offset; and a segment's way, which is 6.5 times its limit and nearly all waiting.
+
+## The third table
+
+The questions, written first:
+
+1. With [slow shields raced](slow-shields.md), cheaper handshakes and newcomers sent beyond a full overflow list, does the bitrate hold, and do stalls stay on the machines that lose their time?
+2. With a region lost, does publishing go on when a second origin restarts?
+
+A pilot with six machines of edges comes first. It proves the plumbing, and that the client library's viewers fit on the same machines.
