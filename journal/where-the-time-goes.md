@@ -132,3 +132,5 @@ The questions, written first:
 2. With a region lost, does publishing go on when a second origin restarts?
 
 A pilot with six machines of edges comes first. It proves the plumbing, and that the client library's viewers fit on the same machines.
+
+After the count, a pilot with 30 machines asks whether a machine that loses its time stays out of trouble if its newcomers are refused, and not sent through the tunnels.
