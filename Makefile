@@ -93,6 +93,7 @@ configure: needs-build node_modules/.complete
 # A second build, which compiles each file by itself.
 configure-files:
 	@$(MAKE) --no-print-directory configure BUILD=build-files CMAKE_FLAGS=-DCMAKE_UNITY_BUILD=OFF
+	@cmake --build build-files --target build.ninja
 
 node_modules/.complete: package-lock.json | needs-build
 	npm ci --no-audit --no-fund

@@ -10,8 +10,8 @@ namespace tidewave::timeline {
 // Right clocks differ by less, and the stream clock loses less in an election.
 inline constexpr Duration kLeastClockStep = 5s;
 
-// Without dates no third clock can decide. So a clock that has stepped is believed only after this time: about
-// as long as the one before it had held.
+// Without dates no third clock can decide. So a clock that has stepped is believed only after this time:
+// about as long as the one before it had held.
 Duration doubt_after(Duration held);
 
 // How much later than its date a slot is played.
