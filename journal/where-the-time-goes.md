@@ -131,6 +131,71 @@ The questions, written first:
 1. With [slow shields raced](slow-shields.md), cheaper handshakes and newcomers sent beyond a full overflow list, does the bitrate hold, and do stalls stay on the machines that lose their time?
 2. With a region lost, does publishing go on when a second origin restarts?
 
-A pilot with six machines of edges comes first. It proves the plumbing, and that the client library's viewers fit on the same machines.
+### The first pilot
 
-After the count, a pilot with 30 machines asks whether a machine that loses its time stays out of trouble if its newcomers are refused, and not sent through the tunnels.
+It had six machines of edges and 108,000 viewers, on 66b71e39, with all of the night's faults in 150 s.
+
+| Audience | Verdict | What it showed |
+|---|---|---|
+| The reference player | All five promises held, with no stall even at the region's loss | The crowd's site had `overflow = []`, so 7,441 were refused. The run ended before the region's origin had its copies again |
+| Half with the library, and the crowd free to overflow | Promise 5 broke: 83 stalls at the region's loss, 25 of them with the library | One machine lost 42% of its time for a while, and its newcomers went through the tunnels. Four machines then had no idle time for 3 s |
+
+### The count
+
+On 44fcb374, with 2,012 cores. Each machine first ran a probe for 8 s, and the 18 that lost most time to their hosts were left out. So 117 of the other 209 had ten edges, and there were nine routers.
+A first try was called off before any viewer came, as the files reached the machines after the start time.
+
+**The night failed again, and has no verdict on promises 4 and 5,** as the audience ran over 1.5 s late on twelve machines. No segment of 353 million was wrong, and no playlist of 383 million went backwards.
+All 43,956 acknowledged segments came back after the power cut.
+
+| | Second count | Third count |
+|---|---|---|
+| Viewers admitted | 98.5% | 99.89% |
+| Bitrate | 87.5% | 98.3% |
+| "Fills are late" | 4,401 | 812 |
+| Stalls in the first 100 s, in which one shield dies and one stutters | 37,500 | 6 |
+| Stalls in all | 426,482 | 396,847 |
+| Slowest upload while a second origin restarts | Not played | 1,649 ms |
+
+The shields' machines were healthier this time, so these rows do not isolate the racing of slow shields.
+
+| Phase | The limit | Half | 90% | Last | Up to the 90% | Why the last were last |
+|---|---|---|---|---|---|---|
+| 2,000 edges start, until ready | 280 | 932 | 1,058 | 2,979 | Not sampled finely enough | Not traced |
+| A segment, until each edge has served it: 600,000 viewers | 105 | 672 | 754 | 911 | **Waiting.** 12% computing, 12% in the kernel, 9% stolen, 63% idle | |
+| The same with 4 million | 105 | 655 | 803 | 6,800 | **Waiting.** 22% computing, 31% in the kernel, 6% stolen, 37% idle | Twenty machines, with 27% stolen, had 90% of the night's stalls |
+| 1.28 million viewers of a lost region play again | 1,500 to 2,100 | 1,901 | 3,146 | Over 33,000 | **Computing** handshakes: 31% computing, 33% in the kernel, 5% stolen, 28% idle | Machines that lost their time |
+| The region's edges return, until ready | 280 | 1,830 | 3,737 | 15,404 | **Waiting** for shields. Edges' machines were 37% idle | The same |
+
+| A single request | The limit | Typical; slowest 1%, with 600,000 viewers | With 4 million |
+|---|---|---|---|
+| Start-up | 75 | 225; 451 | 352; 11,796 |
+| A playlist | 70 | 102; 147 | 115; 573 |
+| A segment | Under 1 | Under 1; 35 | 4; 483 |
+
+An edge took 0.18 cores at the peak, a shield 0.28, and an origin 0.67. The probe predicted little: one machine lost 7% of its time in it, and 60% in the run.
+
+### The tunnels make it worse
+
+A slow machine's edges refuse in time, and routers send its newcomers elsewhere. But those viewers are played on that same machine, and now cost it a tunnel's packets, which is more than serving them did. They cost the other machine packets too.
+The median machine's tunnel carried 1,900 packets a second at the start and 17,700 at the peak. Real viewers have no such cost.
+
+The question for a second pilot, written first: does a machine that loses its time stay out of trouble if its newcomers are refused instead? It had 30 machines and 544,000 viewers, and played each setting once, five minutes apart.
+
+| Newcomers of a full machine | Median time stolen | Median tunnel | Admitted | Bitrate | Stalls |
+|---|---|---|---|---|---|
+| Are refused (`overflow_only`) | 15% | 2,100 packets a second | 88.9% | 98.1% | 4,688 |
+| Go to other machines | 22% | 22,700 | 99.6% | 92.9% | 176,325 |
+
+In the first run, 4,381 of the stalls were on one machine that lost two thirds of its time, and three others that lost half had none. Both runs were void by the audience's lateness.
+So overload control does protect the viewers of a slow machine. **These machines cannot both admit four million viewers and play them in time,** while their hosts are this busy.
+
+### What else was looked at
+
+| Idea | Finding |
+|---|---|
+| An edge counts its waits for a core as use, so it might refuse too early on a virtual machine | Those machines really were half busy, and an edge whose requests are its cost keeps half in reserve. Left as it is |
+| Each entry made an edge look at every watched playlist, and a relay at every channel | It now looks only at channels that have changed or await a release. With 101 channels those functions had about 15% of an edge's profile, and now have about 2% |
+| A cheaper handshake in the audience | A join costs it about 0.8 ms, of which a quarter is for two ECDSA checks. Skipping the chain's would save about a seventh. Not built |
+
+**Open.** A segment cost two origin fetches with no fault. Edges on slow machines refused a few newcomers while 17% of the fleet's places were in use. Neither was traced.
