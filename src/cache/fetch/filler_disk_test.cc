@@ -48,6 +48,31 @@ TEST_F(FillerDiskTest, WhatComesFromDiskIsKeptInPagesThatEvictionGivesBack) {
   EXPECT_TRUE(body.can_be_lent());
 }
 
+TEST_F(FillerDiskTest, ASegmentThatWasReadWholeIsCheckedInEachLaterRead) {
+  const auto from_disk = [&](timeline::Number number) {
+    filler.set_memory_limit(0);
+    filler.set_memory_limit(1 << 30);
+    return std::string(get(number).view());
+  };
+  const auto path_of = [&](timeline::Number number) {
+    for (const auto& [path, content] : host.disk().image()) {
+      if (path.find(broadcast.ref(0, number).digest().hex()) != std::string::npos) return path;
+    }
+    return std::string();
+  };
+  for (int read = 0; read < 2; ++read) {
+    for (const timeline::Number number : {0, 1, 2, 3})
+      ASSERT_EQ(Digest::of(from_disk(number)), broadcast.ref(0, number).digest());
+  }
+  auto image = host.disk().image();
+  image[path_of(0)] = image[path_of(1)];
+  image.erase(path_of(2));
+  host.disk().restore(image);
+  host.disk().corrupt(path_of(1));
+  for (const timeline::Number number : {0, 1, 2}) EXPECT_EQ(from_disk(number), "") << number;
+  EXPECT_NE(from_disk(3), "");
+}
+
 TEST_F(FillerDiskTest, TheEndOfAnEndedEventComesFromDisk) {
   broadcast.commit({{std::string(Broadcast::kChannel), timeline::EndEvent{}}});
   filler.follow(broadcast.state());
