@@ -17,6 +17,9 @@ using Figures = std::vector<Figure>;
 std::size_t connections_for(const Setup& setup, const Method& method) {
   constexpr std::size_t kMost = 16'000;  // Fits a limit of 20,000 descriptors.
   if (method.connections > 0) return method.connections;
+  // With fewer, each session would ask for small segments faster than an edge lets one.
+  if (method.measure == Measure::kViewers && !setup.cell.full_size)
+    return std::min(8000 * setup.edge_cores.size(), kMost);
   // A loop's cost depends on how many it has, so each gets as many as one alone would.
   if (method.measure == Measure::kViewers) return std::min(2000 * setup.edge_cores.size(), kMost);
   if (method.measure == Measure::kCadence) return kMost;

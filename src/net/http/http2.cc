@@ -63,6 +63,7 @@ class Http2 final : public Protocol {
   }
 
   void produce() override {
+    if (!session_->wants_write()) return;
     const auto session = session_->use();
     while (!failed_ && output().size() < kMostOutput) {
       const std::uint8_t* frame = nullptr;
@@ -89,8 +90,7 @@ class Http2 final : public Protocol {
   }
 
   Phase phase() const override {
-    const bool finished = nghttp2_session_want_read(session_->use().get()) == 0 &&
-                          nghttp2_session_want_write(session_->use().get()) == 0;
+    const bool finished = !session_->wants_read() && !session_->wants_write();
     if (failed_ || finished) return Phase::kClose;
     // Nothing else can arrive in the middle of a head, and only the newest stream can be in one.
     if (streams_.empty() ? !used_ : streams_.rbegin()->second.phase == Phase::kHead) return Phase::kHead;
@@ -424,8 +424,8 @@ class Http2 final : public Protocol {
   }
 
   std::map<std::int32_t, Stream> streams_;
-  mutable std::optional<Http2Session> session_;  // None once released.
-  std::size_t decoded_ = 0;                      // Of the head or trailers being read.
+  std::optional<Http2Session> session_;  // None once released.
+  std::size_t decoded_ = 0;              // Of the head or trailers being read.
   bool used_ = false;
   bool failed_ = false;
   bool has_announced_close_ = false;

@@ -25,11 +25,12 @@ void SwappedArena::swap_in(Tenant* tenant) {
     for (std::size_t index = 0; index < leaving->lines_used_; ++index) {
       if (!is_zero(lines_[index])) used.push_back(index);
     }
+    leaving->saved_.clear();
     leaving->saved_.reserve(used.size());
     for (const std::size_t index : used) leaving->saved_.push_back({index, std::exchange(lines_[index], {})});
   }
   if (tenant == nullptr) return;
-  for (const auto& [index, line] : std::exchange(tenant->saved_, {})) lines_[index] = line;
+  for (const auto& [index, line] : tenant->saved_) lines_[index] = line;
 }
 
 SwappedArena::Turn::Turn(Tenant& tenant)
@@ -43,9 +44,10 @@ SwappedArena::Turn::~Turn() {
   if (interrupted_ != nullptr) arena_.swap_in(interrupted_);
 }
 
-// NOLINTNEXTLINE(bugprone-exception-escape): swap_in() cannot overfill its static_vector.
 SwappedArena::Tenant::~Tenant() {
-  if (arena_->resident_ == this) arena_->swap_in(nullptr);
+  if (arena_->resident_ != this) return;
+  arena_->resident_ = nullptr;
+  std::fill_n(arena_->lines_.begin(), lines_used_, Line());
 }
 
 void* SwappedArena::Tenant::place(std::size_t size) {

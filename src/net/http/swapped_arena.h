@@ -58,7 +58,7 @@ class SwappedArena::Tenant {
   std::size_t room_from(const void* block) const;
 
   std::shared_ptr<SwappedArena> arena_;
-  std::vector<Saved> saved_;  // While another is resident.
+  std::vector<Saved> saved_;  // Stale while it is resident, but its room will be needed again.
   std::size_t lines_used_ = 0;
   std::size_t on_heap_ = 0;
   bool settled_ = false;
