@@ -74,3 +74,15 @@ test("a URL means the same with needless escapes, and end says how long the even
   assert.deepEqual(await overBoth(`${url.pathname}?_HLS_msn=0`), [200, text]);
   assert.match((await overBoth(`${url.pathname}?_HLS_msn=x`))[1], /_HLS_msn must be/);
 });
+
+test("check names a costly key exchange that the host puts first", async (t) => {
+  const operator = await Operator.begin(t);
+  await operator.run("tidewave init --dir . --base-port 0");
+  const check = async (/** @type {string} */ groups) => {
+    const policy = `openssl_conf=init\n[init]\nssl_conf=ssl\n[ssl]\nsystem_default=policy\n[policy]\nGroups=${groups}\n`;
+    await writeFile(operator.path("openssl.cnf"), policy);
+    return operator.run("env OPENSSL_CONF=openssl.cnf tidewave check");
+  };
+  assert.match(await check("P-384:X25519"), /key exchange secp384r1 first/);
+  for (const groups of ["X25519:P-384", "P-256"]) assert.doesNotMatch(await check(groups), /key exchange/);
+});

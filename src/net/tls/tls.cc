@@ -244,6 +244,21 @@ void TlsClient::offer_browser_groups() {
   SSL_CTX_set1_groups_list(context_.get(), "X25519:P-256:P-384");
 }
 
+// OpenSSL 3.0 cannot list a context's groups, so this looks at the key that it makes for a first message.
+std::optional<std::string> TlsClient::costly_key_exchange() const {
+  const Ssl ssl = new_connection("localhost");
+  SSL_set_bio(ssl.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  SSL_do_handshake(ssl.get());
+  EVP_PKEY* made = nullptr;
+  SSL_get_tmp_key(ssl.get(), &made);
+  const Owned<EVP_PKEY, EVP_PKEY_free> key(made);
+  std::array<char, 64> name{};
+  const bool is_costly = key && EVP_PKEY_is_a(made, "EC") == 1 && EVP_PKEY_get_bits(made) > 256 &&
+                         EVP_PKEY_get_group_name(made, name.data(), name.size(), nullptr) == 1;
+  ERR_clear_error();
+  return is_costly ? std::optional<std::string>(name.data()) : std::nullopt;
+}
+
 void TlsClient::offer_http2() {
   constexpr std::string_view kProtocols = "\2h2";
   SSL_CTX_set_alpn_protos(context_.get(), as_octets(kProtocols.data()), kProtocols.size());

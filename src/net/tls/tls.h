@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 
 #include "base/result.h"
@@ -69,6 +70,9 @@ class TlsClient {
 
   // Offers the key exchanges that browsers do, whatever the machine's configuration prefers. Call before use.
   void offer_browser_groups();
+  // The key exchange that its handshakes begin with, such as "secp384r1", if that costs several times what
+  // X25519 does. The machine's OpenSSL configuration chooses it.
+  std::optional<std::string> costly_key_exchange() const;
   // Offers HTTP/2 alone. Call before use.
   void offer_http2();
 
