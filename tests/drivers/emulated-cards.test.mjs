@@ -26,7 +26,9 @@ let machines = 10;
 test("the network is made", async (t) => {
   const workspace = await Workspace.open(t);
   await Machine.makeBridge(workspace);
-  await workspace.start(["sh", "-ec", "ip tuntap add tap0 mode tap; ip link set tap0 master lan up"]).finished();
+  await workspace
+    .start(["sh", "-ec", "ip tuntap add tap0 mode tap; ip link set tap0 master lan up"])
+    .finished();
 });
 
 /**
@@ -39,11 +41,18 @@ async function bootEdge(t, card, settings) {
   const everywhere = { listen: "::", admin_listen: "::" };
   const cluster = await Cluster.create(await Workspace.open(t));
   const [edge] = cluster.edges;
-  for (const shield of cluster.shields) await configure(cluster, shield, { host: BRIDGE_ADDRESS, ...everywhere });
+  for (const shield of cluster.shields)
+    await configure(cluster, shield, { host: BRIDGE_ADDRESS, ...everywhere });
   await configure(cluster, edge, { host: address, port: 80, ...everywhere, ...settings });
   edge.url = `http://${address}`;
   edge.entry.admin_url = edge.entry.admin_url.replace("127.0.0.1", address);
-  edge.entry.command.unshift(join(ROOT, "tests/drivers/boot"), KERNEL, card, address, dirname(cluster.config));
+  edge.entry.command.unshift(
+    join(ROOT, "tests/drivers/boot"),
+    KERNEL,
+    card,
+    address,
+    dirname(cluster.config),
+  );
   for (const node of cluster.nodes) node.start();
   // An emulated machine starts more slowly than ready() allows.
   for (const began = Date.now(); !edge.log.includes("started"); await sleep(200))
@@ -72,13 +81,18 @@ async function bootEdge(t, card, settings) {
 
 for (const card of ["virtio-net-pci", "e1000e", "vmxnet3"]) {
   test(`the direct transport on ${card}`, { timeout: 300_000 }, async (t) => {
-    const { cluster, edge, viewer } = await bootEdge(t, card, { transport: "direct", network_cards: "eth0, eth1" });
+    const { cluster, edge, viewer } = await bootEdge(t, card, {
+      transport: "direct",
+      network_cards: "eth0, eth1",
+    });
     const fetchSegment = await viewer();
     const first = await fetchSegment();
     assert.equal(await edge.metric(DIRECT), 1, edge.log);
 
     // libslirp offers no SACK.
-    await (await viewer("http://127.0.0.1:8080"))();
+    await (
+      await viewer("http://127.0.0.1:8080")
+    )();
     assert.equal(await edge.metric(DIRECT), 1);
 
     const shape = (/** @type {string} */ how) => cluster.workspace.start(["sh", "-ec", how]).finished();

@@ -178,7 +178,8 @@ void add_bench(CLI::App& app) {
       ->check(CLI::Range(1, 600))
       ->capture_default_str();
   add("--connections", options.method.connections, "N",
-      "2,000 unless told (viewers: for each edge core, or 8,000 with small segments, up to 16,000); 16,000 for cadence, 4,000 for memory "
+      "2,000 unless told (viewers: for each edge core, or 8,000 with small segments, up to 16,000); 16,000 "
+      "for cadence, 4,000 for memory "
       "and 500 for handshakes")
       ->check(CLI::Range(100, 1'000'000));
   add("--group", options.method.group, "NAME",

@@ -424,8 +424,8 @@ class Http2 final : public Protocol {
   }
 
   std::map<std::int32_t, Stream> streams_;
-  std::optional<Http2Session> session_;  // None once released.
-  std::size_t decoded_ = 0;              // Of the head or trailers being read.
+  mutable std::optional<Http2Session> session_;  // None once released.
+  std::size_t decoded_ = 0;                      // Of the head or trailers being read.
   bool used_ = false;
   bool failed_ = false;
   bool has_announced_close_ = false;

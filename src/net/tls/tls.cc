@@ -250,7 +250,7 @@ std::optional<std::string> TlsClient::costly_key_exchange() const {
   SSL_set_bio(ssl.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
   SSL_do_handshake(ssl.get());
   EVP_PKEY* made = nullptr;
-  SSL_get_tmp_key(ssl.get(), &made);
+  SSL_get_tmp_key(ssl.get(), &made);  // NOLINT(bugprone-multi-level-implicit-pointer-conversion)
   const Owned<EVP_PKEY, EVP_PKEY_free> key(made);
   std::array<char, 64> name{};
   const bool is_costly = key && EVP_PKEY_is_a(made, "EC") == 1 && EVP_PKEY_get_bits(made) > 256 &&
