@@ -135,6 +135,8 @@ All entries follow by subject. Those that were [replaced](#replaced) come last.
 - [What the direct transport does when its host is in the way](direct-safety.md)
 - [A broker keeps the direct transport's capabilities](direct-broker.md)
 - [Cheaper TLS handshakes](tls-handshakes.md)
+- [What an ordinary server gets, and the gates of the direct transport](default-transport.md)
+- [Figures of earlier releases](earlier-figures.md)
 - [The HTTP server, and what an edge core is spent on](http-server.md)
 - [Handshakes and transfers on other threads](socket-threads.md)
 - [Pacing and ordering replies on HTTP/2](http2-streams.md)

@@ -2,7 +2,7 @@
 
 ## Release 0.4.0
 
-[The manual](../docs/performance.md#release-040) has the figures. We expected fewer admitted viewers, since every body is now charged to a budget, and could see no difference: the two ranges nearly coincide, and a step of the climb is 5%.
+[Another entry](earlier-figures.md#release-040) has the figures. We expected fewer admitted viewers, since every body is now charged to a budget, and could see no difference: the two ranges nearly coincide, and a step of the climb is 5%.
 
 The delays changed between 825745ce and 61024726, when the [default `delta` became zero](bugs/frozen-clock.md). An hour earlier, by the same method, 825745ce had 1,273 viewers against 1,258, a publish of 737 ms against 714, and a start-up of 82 ms against 76.
 A whole run, with its audience, took 2% more processor time than 0.3.0's then, and 8% more afterwards.

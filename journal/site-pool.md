@@ -60,3 +60,7 @@ That is too slow to prevent a stall in a sudden overload. The limit for late old
 133 stalls hit them and 1,549 the live viewers while they arrived. With 13,000 the cores were full and everybody stalled, though hits within the site reached 99.8%. It needs a run on about eight cores, which must also tell whether the stalls at arrival were the machine's.
 
 From disk an edge does about half of what nginx does on a core. It reads each segment into memory and hashes it before the first byte, as promise 1 asks, where nginx calls `sendfile`.
+
+Two changes took that from 4.3, 4.6 and 4.7 Gbit/s a core to 6.4, 6.7 and 7.0, where the aim was 8 (medians of three passes, old and new side by side on a Zen 3 machine). They were not measured apart.
+A file is read straight into the pages that it is sent from. And only its first read is checked by SHA-256: that read also takes a GMAC of the checksum and the bytes, under a key that never leaves the process, and later reads must match it.
+XXH3 would be quicker still, but whoever can write to the disk could forge it. What is left is probably the zeroing of fresh pages, which led a profile before the change.

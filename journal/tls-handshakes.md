@@ -31,3 +31,9 @@ So the provider has its own HMAC and HKDF, of 40 lines. A test compares them wit
 | Making X25519 keys ahead, in idle time | 38 less in a burst, and nothing at a steady rate | The provider would have to take over the group, its keys and the exchange |
 
 What is left is 100 µs for the curves, 20 for the ticket, and no other item over 8.
+Keeping OpenSSL's buffers through a handshake, in place of getting and wiping one for each message, gained nothing: 216 against 216.
+
+## In an edge
+
+The aim was 1.5 times nginx's joins, and it was missed. On a quiet Zen 3 machine, joins per core second went from 1,762 and 1,881 to 2,053 and 2,023. nginx 1.31, on conda-forge's newer OpenSSL, did 1,997 and 2,025.
+In a third round, on a busy host, the new build refused joins and the old one did not. That was not traced.
