@@ -38,10 +38,13 @@ struct Settings {
   // Lets an edge keep its reserve on a link without filling it first. Unless set it is the network card's
   // speed, so set it in a virtual machine, or where the uplink is narrower. See journal/overload-redesign.md.
   std::string link_rate;
-  // With "direct" the edge sends its viewers' TCP itself, and a core admits about 1.2 times as many viewers.
-  // Off, as it needs privileges, bypasses the host's firewall and has met no real network card. Turn it on
-  // where the processor is an edge's limit. See journal/direct-transport.md.
+  // With "direct" the edge sends its viewers' TCP itself, and a core admits about 1.5 times as many viewers.
+  // Off, as it bypasses the host's firewall and has met no physical network card. Turn it on, one edge at a
+  // time, where the processor is an edge's limit. See journal/default-transport.md.
   std::string transport = "kernel";
+  // XDP drops acknowledgements more cheaply than the socket filter does, and the direct transport needs it.
+  // "auto" takes no physical card yet, as some drivers drop the link when a program comes. Name the cards
+  // once you have tried yours. See journal/xdp.md.
   std::string network_cards = "auto";
   ByteSize cache_memory{std::uint64_t{512} << 20};
   std::uint64_t spare_memory = cache::kUsualSpareMemory;  // No setting: it follows from the machine's memory.
