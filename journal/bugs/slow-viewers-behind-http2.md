@@ -11,3 +11,11 @@
 **Not measured:** how soon an edge notices a link that narrows behind such a proxy. It now sees less of each queued segment.
 
 **Test.** `Http2Test.AReplyThatItsReceiverHoldsBackIsNoBacklog`.
+
+## What is left
+
+This is `slow-viewers-behind-http2`. An independent tester (a model) ran the same case ten more times, on busy cores. In seven, 2 to 13 of 40 newcomers were refused, and in one of those, on the busiest cores, all 40 viewers were lowered too.
+One refusal's text was read, and it named the link. With HTTP/1.1 to the edge, two runs had no refusal.
+
+The cause is from reading only. The slow stream's own segment is still sampled, and `held_by_receiver` knows only TCP's window, so its wait is laid to the edge's link.
+`Http2Test.TheTimeForWhichAStreamIsHeldBackCountsAsItsReceivers` pins that counter, and not the refusals.

@@ -4,6 +4,7 @@
 
 #include "base/parked.h"
 #include "net/tls/tls_fixture.h"
+#include "support/known_issue.h"
 
 namespace tidewave::net {
 namespace {
@@ -151,6 +152,22 @@ TEST_F(Http2Test, AReplyThatItsReceiverHoldsBackIsNoBacklog) {
   responder.send({.body = Bytes(random_bytes(20'000))});
   EXPECT_THAT(client.next(), HasSubstr("1 :status=200"));
   EXPECT_LT(responder.socket_counters().backlog, 10'000);
+}
+
+// Otherwise the edge takes the wait for its own link's.
+TEST_F(Http2Test, TheTimeForWhichAStreamIsHeldBackCountsAsItsReceivers) {
+  start_tls();
+  FrameClient client = connect2();
+  const std::string small_window = big_endian(NGHTTP2_SETTINGS_INITIAL_WINDOW_SIZE, 2) + big_endian(1000);
+  client.send(frame(NGHTTP2_SETTINGS, 0, 0, small_window) + head(1, "/hold"));
+  ASSERT_TRUE(eventually([&] { return !handler.held.empty(); }));
+  const http::Responder& responder = handler.held[0];
+  responder.send({.body = Bytes(random_bytes(20'000))});
+  EXPECT_THAT(client.next(), HasSubstr("1 :status=200"));
+  const auto until = std::chrono::steady_clock::now() + 100ms;
+  ASSERT_TRUE(eventually([&] { return std::chrono::steady_clock::now() >= until; }));
+  EXPECT_KNOWN_ISSUE("slow-viewers-behind-http2", responder.socket_counters().held_by_receiver / 1ms,
+                     /*wanted=*/testing::Ge(50), /*today=*/testing::Eq(0));
 }
 
 TEST_F(Http2Test, RepliesGoByTheirUrgencyAndOtherwiseTakeTurns) {
