@@ -216,18 +216,19 @@ class UnevenBroadcast {
   }
 
   // A clip that ends at a discontinuity names no timestamp. It is that of the first lead's slot to tell of
-  // it.
-  MediaPlace with_timestamp(MediaPlace until, const TimeRange& range) {
+  // it. One that had the tag so early that it is over when the clip begins counts only if no other tells.
+  MediaPlace with_timestamp(MediaPlace until, MediaPlace from, const TimeRange& range) {
     if (until.time != Duration::min()) return until;
-    Position oldest = kNoEnd;
+    std::pair best{true, kNoEnd};
     for (const LeadTrack& lead : lead_tracks(event())) {
       const auto track = excerpt(event(), lead.track, 0, kNoEnd, archive_.source()).tracks[lead.track];
       for (Number number = track->first; number < track->next; ++number) {
         const Slot& slot = track->at(number);
-        const Position position = std::max(slot.position, lead.since);
+        const std::pair rank{!slot.goes_beyond({until.discontinuity_sequence, from.time}),
+                             std::max(slot.position, lead.since)};
         if (slot.breaks && slot.place().discontinuity_sequence == until.discontinuity_sequence &&
-            slot.time() >= range.end && position < oldest)
-          std::tie(oldest, until) = std::pair(position, slot.place());
+            slot.time() >= range.end && rank < best)
+          std::tie(best, until) = std::pair(rank, slot.place());
       }
     }
     return until;
@@ -236,7 +237,7 @@ class UnevenBroadcast {
   // It lists all of the track's segments between the cuts, and no other.
   void check_media(const Clip& clip, const TimeRange& range, TrackId id, const manifest::Bounds& bounds) {
     const Event whole = excerpt(event(), id, 0, kNoEnd, archive_.source());
-    const MediaPlace until = with_timestamp(clip.until.value_or(MediaPlace()), range);
+    const MediaPlace until = with_timestamp(clip.until.value_or(MediaPlace()), clip.from, range);
     for (Number number = whole.tracks[id]->first; number < whole.tracks[id]->next; ++number) {
       const Slot& slot = whole.tracks[id]->at(number);
       // The event has ended with its variants short of the range's end.

@@ -47,7 +47,7 @@ TEST(UnevenBroadcasts, DoSoThereFromEntriesThatStateNoTimes) {
 }
 
 TEST(UnevenBroadcasts, ListNothingOutsideARangeThereEither) {
-  play(101049, {.runs_on = true, .states_times = false});
+  for (const std::uint64_t seed : {101049, 330897}) play(seed, {.runs_on = true, .states_times = false});
   for (const std::uint64_t seed : {2100, 10667, 10676, 11468, 11998, 20515, 28484, 34323, 40376})
     play(seed, {.runs_on = true});
 }

@@ -321,10 +321,14 @@ TEST(DamagedFeeds, GiveThemInRareCasesToo) {
 }
 
 TEST(DamagedFeeds, GiveThemWhereOneSegmentHasSeveralHoles) {
-  const auto is_wrong = [](std::uint64_t seed) { return !DamagedFeed(seed).faults().empty(); };
-  EXPECT_KNOWN_ISSUE("holes-close-together",
-                     std::ranges::count_if(std::array{8902, 202096, 205049, 214713}, is_wrong),
-                     /*wanted=*/0, /*today=*/testing::Gt(0));
+  for (const auto& [seed, symptom] : {std::pair{8902U, "\nDASH: it lacks the pictures from 14 s"},
+                                      {202096U, "\nlengths: 24.02 is 1.08 s out"},
+                                      {205049U, "\nclip: that from 20 s lacks 16 s"},
+                                      {214713U, "\nclip: that from 21 s has 16 s"}}) {
+    EXPECT_KNOWN_ISSUE("holes-close-together", DamagedFeed(seed).faults(), /*wanted=*/testing::IsEmpty(),
+                       /*today=*/testing::HasSubstr(symptom))
+        << seed;
+  }
 }
 
 }  // namespace
