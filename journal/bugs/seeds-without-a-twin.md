@@ -94,8 +94,21 @@ Blocks of 400 to 1,000 seeds, from 888,000,001 and 891,000,001, showed two more 
 
 Two wrong answers stay, and are pinned under `changes-at-once`. In `all_at_once` 891000069, unreadable and undated sound returns 0.6 s off. Preferring another language's numbers to the video's did not mend it, and was dropped.
 In `new_names/storm` 891000267, long sound at a fixed URL is listed before a restart's discontinuity. Neither cause was traced further.
-`holes` 888000417 loses a segment of sound that a hole holds up after the video's has come, which is `late-or-gone`. So is `takeovers` 888000021, whose segment comes just after a takeover has filled its time.
-The losses of `all_at_once` 891000132, subtitles between two takeovers, and of `new_names/storm` 891000290 were not traced.
+
+A second reader (a model) traced four more losses. All four were there before these fixes.
+
+| Seed | Cause | Now |
+|---|---|---|
+| `all_at_once` 891000132 | After a switch, a gap made up for the subtitles' shortfall and so reached beyond the main's time on air. The main's next subtitles were dropped as covered. Then the backup died, and the main returned with just that time | Fixed. What a source makes after it has left the air stays for its return |
+| `holes` 888000417 | The input stopped between the video's cut and the sound's, 0.08 s later. At the deadline the sound had sent what a dead rendition has | Pinned as `late-or-gone` |
+| `takeovers` 888000021 | The main's uploads were held up, and a variant came 0.1 s after the backup's was published | Pinned as `late-or-gone` |
+| `new_names/storm` 891000290 | No master had come, and the event had one variant. A restart listed only the other, as its second playlist was held for 11 s. That looks like new names, so it waited until the next restart had taken its place | Pinned under `changes-at-once` |
+
+The fix changed no other finding in 4,400 broadcasts from seed 894,000,001. These sweeps found more, which were there before too:
+
+- `all_at_once` 894000272 loses sound in a like way. An ad cuts the video short at a switch, so the source's time on air ends later than its pictures. A gap fills the rest and covers the ad's first sound, with which the source then returns.
+  It is pinned under `changes-at-once`. Keeping every tagged entry could block the entries behind it, and was not tried.
+- `push/takeovers` 893000185 and 893000337 each lose a video segment, and `all_at_once` 894000097 ends unevenly. `push/uplink` has a needless discontinuity in 5 of 400 seeds, such as 893000039. None of these was traced or pinned.
 
 ## What is left
 

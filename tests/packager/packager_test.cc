@@ -400,9 +400,12 @@ TEST(BroadcastsThatGoWrong, AtARestartThatMeetsLostUploads) {
         {Naming::kPush, "uplink", 666000618U, "lost:a"},
         {Naming::kNumbered, "all_at_once", 891000069U, "wrong:slip"},
         {Naming::kNewNames, "storm", 891000267U, "wrong:period-a"},
+        {Naming::kNewNames, "storm", 891000290U, "lost:v"},
         {Naming::kNewNames, "storm", 555000244U, "lost:v"}}) {
     EXPECT_KNOWN_ISSUE("changes-at-once", kinds_in(setting, seed, naming), IsEmpty(), Lines{kind}) << seed;
   }
+  EXPECT_KNOWN_ISSUE("changes-at-once", kinds_in("all_at_once", 894000272), IsEmpty(),
+                     Lines{"lost:a", "lost:s"});
   EXPECT_KNOWN_ISSUE("changes-at-once", kinds_in("storm", 666000679), IsEmpty(),
                      Lines{"flaw:misaligned", "flaw:out-of-step", "flaw:uneven-end", "wrong:slip"});
 }
@@ -423,6 +426,23 @@ TEST(BroadcastsThatWentWrong, KeepALateFirstSegmentOutOfAnAdWithItsTimestamps) {
 TEST(BroadcastsThatGoWrong, LoseABackupThatIsSilentAtAnEnd) {
   EXPECT_KNOWN_ISSUE("late-or-gone", kinds_in("takeovers", 666000446, Naming::kPush), IsEmpty(),
                      Lines{"lost:v"});
+}
+
+// The input stops just before the sound's cut and just after the video's, so the sound looks dead.
+TEST(BroadcastsThatGoWrong, LoseSoundThatAHoleHoldsUpAfterItsPictures) {
+  EXPECT_KNOWN_ISSUE("late-or-gone", kinds_in("holes", 888000417), IsEmpty(),
+                     Lines{"flaw:refused", "lost:a", "wrong:filler"});
+}
+
+// One variant of the main is held up for 4 s, and comes 0.1 s after the backup's was published.
+TEST(BroadcastsThatGoWrong, LoseASegmentThatComesJustAfterATakeover) {
+  EXPECT_KNOWN_ISSUE("late-or-gone", kinds_in("takeovers", 888000021), IsEmpty(), Lines{"lost:v"});
+}
+
+// The backup dies just after a switch to it, and the main goes on from where it had left the air.
+TEST(BroadcastsThatWentWrong, KeepWhatASourceMadeOffAirForItsReturn) {
+  for (const Naming naming : {Naming::kNumbered, Naming::kPush, Naming::kNewNames})
+    EXPECT_THAT(kinds_in("all_at_once", 891000132, naming), IsEmpty());
 }
 
 // The sound waits for a video segment, which has the same hole.

@@ -117,11 +117,19 @@ class Cursor {
   void pass_old_entries() {
     while (track_ != nullptr && front() != nullptr && !is_sequel()) {
       const SegmentTimes mark = front_mark();
-      if (front()->start ? !is_old(mark) : !first_ready(*feed_)) return;
+      if (front()->start ? !is_old(mark) || is_off_air(mark) : !first_ready(*feed_)) return;
       if (front()->entry.discontinuity) feed_->owes_discontinuity = mark.start >= period_->start + half();
       const bool stood_by = period_->cause == Cause::kTakeover && mark.middle() < period_->start;
       pop_entry(*feed_, stood_by ? Fate::kStandingBy : Fate::kPassed, true);
     }
+  }
+
+  // A gap that makes up for a shortfall can reach beyond a takeover. The source may yet return with that
+  // time.
+  bool is_off_air(const SegmentTimes& mark) const {
+    const Period* next = next_period();
+    return next != nullptr && next->cause == Cause::kTakeover && period_->end &&
+           mark.start + kTolerance >= *period_->end && !is_of_this_period(mark) && !is_replaced_by_takeover();
   }
 
   // Another source has gone on from where this video broke off. What comes after that break would show twice.
