@@ -572,6 +572,7 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [One unnamed process was taken for two](unnamed-run-split.md)
 - [Unnamed runs were listed on guesses](unnamed-runs-guessed.md)
 - [A ladder that could not be read, and had no master, was never offered](unreadable-ladder-never-offered.md)
+- [A file that a killed origin had not synced stayed so for over 30 s](unsynced-file-skipped.md)
 - [A playlist got 200 though a segment was never published](untrue-200.md)
 - ["Came too late" for a segment that had not](untrue-refusal.md)
 - [`up` started a node again that `remove` or `replace-origin` had stopped](up-starts-a-removed-node.md)

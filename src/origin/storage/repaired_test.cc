@@ -43,6 +43,15 @@ TEST_F(Repaired, NotAfterACutUntilItHasWhatItMissed) {
   }
 }
 
+TEST_F(Repaired, FilesThatAKilledProcessLeftUnsyncedAreSyncedWithinThirtySeconds) {
+  host(2).disk().sync_time = 1h;
+  while (published < 900) ASSERT_EQ(publish(0).status, 200);
+  host(2).kill();
+  host(2).disk().sync_time = 50ms;
+  start(2);
+  EXPECT_TRUE(repaired_within(30s)) << summary();
+}
+
 // The third origin is sent no copies, and must fetch them.
 class StoppingOrigin : public Repaired, http::Handler {
  protected:

@@ -10,6 +10,8 @@ constexpr std::size_t kTicksPerPass = 15s / kScrubTick;
 constexpr std::size_t kFilesPerTick = 250;
 constexpr std::size_t kCostOfAFile = 512 << 10;
 constexpr std::size_t kMaxSyncs = 4;
+// Reads come in a burst at each tick, and the disk has until the next for their syncs.
+constexpr std::size_t kMostUnsyncedBytes = 16 << 20;
 constexpr std::size_t kReadsInFirstPass = 8;  // At once. Later passes read one file at a time.
 
 }  // namespace
@@ -67,9 +69,21 @@ void Scrubber::check(const Digest& digest, const ObjectStore::Copy& copy) {
 // An earlier process may have been killed between writing a file and syncing it. Those that a slow disk has
 // no time for wait for the next pass.
 void Scrubber::sync(const VerifiedBody& body) {
-  if (syncs_ == kMaxSyncs) return;
-  ++syncs_;
-  store_.make_durable(body, [this](const Result<>&) { --syncs_; });
+  if (unsynced_.size() == kFilesPerTick || unsynced_bytes_ > kMostUnsyncedBytes) return;
+  unsynced_.push_back(body);
+  unsynced_bytes_ += body.bytes().size();
+  start_syncs();
+}
+
+void Scrubber::start_syncs() {
+  for (; syncs_ < kMaxSyncs && !unsynced_.empty(); unsynced_.pop_front()) {
+    ++syncs_;
+    unsynced_bytes_ -= unsynced_.front().bytes().size();
+    store_.make_durable(unsynced_.front(), [this](const Result<>&) {
+      --syncs_;
+      start_syncs();
+    });
+  }
 }
 
 }  // namespace tidewave::origin

@@ -1,6 +1,8 @@
 // Reads every stored object again and again, so that the store finds a bad copy before anybody needs it.
 #pragma once
 
+#include <deque>
+
 #include "base/settings.h"
 #include "origin/storage/object_store.h"
 
@@ -25,6 +27,7 @@ class Scrubber {
   void check_next();
   void check(const Digest& digest, const ObjectStore::Copy& copy);
   void sync(const VerifiedBody& body);
+  void start_syncs();
 
   Scheduler& scheduler_;
   ObjectStore& store_;
@@ -38,6 +41,8 @@ class Scrubber {
   std::size_t suspects_ = 0;  // The files that are left of a whole pass since the last bad one.
   std::size_t reads_ = 0;
   std::size_t syncs_ = 0;
+  std::deque<VerifiedBody> unsynced_;
+  std::size_t unsynced_bytes_ = 0;
   Handle tick_;
 };
 
