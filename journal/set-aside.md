@@ -39,7 +39,7 @@ The return is proposed only while the partner is heard. At first it was not, and
 No rule can give both: if the first and third could take the first back, the third could then lose its disk, and start from a second that knows nothing of it.
 It is within the promises, which allow the next fault only once an origin is ready again. `set_aside_after = "0s"` gives the other behaviour.
 
-One test had relied on it. `NodesThatAreCutOffInTurn*` cut each origin off for 18 s, and the next in the same instant as it healed the last. It now runs as before with the setting at zero, and again with the default and 2 s between the faults.
+One test had relied on it. `NodesThatAreCutOffInTurn*` cut each origin off for 18 s, and the next in the same instant as it healed the last. It now runs as before with the setting at zero, and again with the default, where the next fault comes in the instant that the origin is ready.
 
 ## Each rule's absence
 
@@ -79,7 +79,7 @@ With 256 channels and full windows, on tmpfs, with all three origins and the cli
 | It restarts on an empty disk | **229 uploads failed** |
 | The first is taken back | 869 ms |
 
-So an empty disk misses the goal at that size. Whether the copy of the journal, the refill of 460,000 files or the shared cores did it is not known. It needs a run on idle cores.
+So an empty disk misses the goal at that size. [The refill did it](#the-refill-held-uploads-up).
 
 | Check | Result |
 |---|---|
@@ -87,6 +87,64 @@ So an empty disk misses the goal at that size. Whether the copy of the journal, 
 | The random model, 20,000 seeds | No fork, with 151,000 entries and 126,000 starts from one peer |
 | `set-aside.test.mjs`, 30 runs | All passed |
 | Both `night-in-regions` scenarios with `--small`, 70 ms apart and with TLS, two runs each | Uploads beside the restart took 496 to 850 ms |
+
+## What a second reader found
+
+An independent tester (a model) read the change and tried other sequences. Nothing forked, and nothing was lost: `Seats.OutlastAStorm*` cuts links one way, pauses and kills any number of origins, and spoils one journal at a time.
+It passed 1,200 seeds of 60 s, with 19,000 starts beside an origin that was set aside. It does not catch the absence of rule 2 in 150 seeds, so it adds to the scripts and replaces none.
+
+### A ready origin could be set aside
+
+The leader alone decided. So an origin that reached only the follower said that it was ready, and was then set aside, until the lead had moved and it was taken back.
+If the leader died in those few hundred milliseconds, publishing stopped until it was back. That broke the promise that another may fail once an origin is ready.
+It showed in 36 of 300 returns near the tenth second. One cut link was enough too, when the origin between its ends restarted.
+
+| Option | Verdict |
+|---|---|
+| Count silence only while leading | Reasoned only. It cures the cut link, but not the return |
+| The follower must also say that it has lost the origin | Reasoned only. Its word can be a round trip old when the entry comes |
+| **That, and the origin is unready while that word may still be acted on, or the entry is under way** | Chosen: none of the 300 fails (`NextFault`). It adds two fields to the message |
+
+An origin that has returned is ready within 0.3 s, or 0.5 s at 70 ms. A second fault before that, or while the first is still away, stops publishing until that second origin is back or replaced.
+0.4.0 went on in that case, without promising to. As shown above, no rule can keep that and also allow any disk.
+
+### The refill held uploads up
+
+The copy of the journal took 0.8 s. Then uploads took 1 to 4 s for as long as the refill ran, since each needs the loop and the disk threads of the origin that is being refilled.
+A profile showed 62% of that loop comparing checksums, in trees of 460,000 objects. The survey, which rests little while repair waits for it, went on hurrying though repair had work for a minute.
+
+With 256 full windows of segments under 4 KB, on tmpfs, with the client and both origins on three cores, one run each, and two of the last:
+
+| Build | The slowest upload in the first 2 s | In the next seven rounds | Files refilled a second |
+|---|---|---|---|
+| Before | 2,428 ms; in another run, 228 failed | 3,194 ms | 5,700 |
+| The survey hurries only while repair has no backlog | 1,933 ms | 2,870 ms | 6,600 |
+| Also, beside an origin that is set aside, repair fetches one batch at a time while uploads are delayed | 1,858; 1,751 ms | 515; 396 ms | 1,250; 2,450 |
+
+The first guess was that the survey alone did it. It only freed the cores for more repair. The price of the cure is a slower refill on a machine with nothing to spare, while the missing segments have one copy.
+With all three origins seated, uploads do not need the one that is being refilled, and repair does not yield.
+
+### Where the 2 s between regions went
+
+On real machines 70 ms apart, with 51 channels and TLS, the slowest upload took 1,954 and 1,978 ms. From the logs and the packager's record of the second run:
+
+| Step | Time |
+|---|---|
+| From the kill until the new process had opened its folder | 0.37 s |
+| New connections, and the exchange in which each hears the other | 0.47 s |
+| Until the third origin campaigned, and had its promise | 0.26 s |
+| The uploads that waited | 0.75 s |
+
+A segment and its playlist take 0.35 s there with no fault. Only uploads whose first try had met the stopped origin took the whole 0.75 s.
+By reading, the rehearsal's packager then sends its master playlist again first, and its connections to the other origin are too few for the uploads that wait. That was not confirmed.
+
+Two waits are gone. The third origin campaigns as soon as it hears that its partner is starting, which then joins with that ballot. And a batch that overtakes its sender's first message is refused, so that it is sent again at the next heartbeat and not after 1 s.
+
+| The slowest upload | Before | After |
+|---|---|---|
+| Simulated, 2 ms apart, the worst disk | 1,020 ms | 71 ms |
+| Simulated, 70 ms apart, the worst disk | 755 ms | 425 ms |
+| A rehearsal on one machine, 70 ms apart, with TLS and 51 channels, down for 350 ms, one run each | 1,534 ms | 1,317 ms |
 
 ## Not built
 

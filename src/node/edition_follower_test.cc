@@ -136,7 +136,10 @@ TEST_P(FollowingInTurn, NodesThatAreCutOffInTurnEndOnTheLastEditionAndNeverGoBac
     const std::size_t away = (label / 3) % origin::kOrigins;
     const std::size_t asked = (away + 1) % origin::kOrigins;
     trio.world.heal();
-    if (GetParam() && label % 3 == 0) trio.world.run_for(2s);
+    const auto is_back = [&] { return trio.origin((away + 2) % origin::kOrigins).ready().has_value(); };
+    if (GetParam() && label % 3 == 0) {
+      ASSERT_TRUE(trio.world.run_until(is_back, 1s));
+    }
     for (const std::size_t other : {asked, (away + 2) % origin::kOrigins})
       trio.world.cut_both_ways(trio.host(away), trio.host(other));
     trio.world.run_for(5s);

@@ -39,8 +39,14 @@ bool Election::should_campaign() const {
     return complaints_[peer] && theirs && peers_.contact(peer) && theirs->committed <= mine.committed &&
            theirs->hard_state.vote.promised == mine.hard_state.vote.promised;
   };
-  return paxos_.voting() && !paxos_.owns_ballot() && paxos_.seats().aside != peers_.self() &&
-         std::ranges::any_of(peers_.others(), complains);
+  const auto aside = paxos_.seats().aside;
+  if (!paxos_.voting() || paxos_.owns_ballot() || aside == peers_.self()) return false;
+  // No other origin can lead while the partner starts, and that then joins with this ballot.
+  if (aside) {
+    const auto& partner = paxos_.peer_states()[peers_.third(*aside)];
+    if (partner && partner->phase != Phase::kVoting) return true;
+  }
+  return std::ranges::any_of(peers_.others(), complains);
 }
 
 }  // namespace tidewave::origin

@@ -3,6 +3,7 @@
 // An origin that reaches the leader badly or not at all does not campaign itself. It says so, and a peer that
 // hears it campaigns. So a leader that is gone is replaced by either survivor, one cut link moves the lead to
 // the origin that reaches both others, and an origin that is isolated or keeps stalling disturbs nobody.
+// While one is set aside and another starts, the third waits for no such word.
 #pragma once
 
 #include <optional>

@@ -48,6 +48,8 @@ class Peers {
   bool any_contact() const { return contact(others()[0]) || contact(others()[1]); }
   // In contact, and its last message was written since that began. One that an outage held up is old news.
   bool is_current(std::size_t peer) const;
+  // When the newest message left here that the peer is known to have had.
+  Instant echoed(std::size_t peer) const { return links_[peer].echoed; }
   // What a few calls have all taken, the last to end or some still under way. One lost packet does not count.
   Duration round_trip(std::size_t peer) const;
   Duration least_round_trip(std::size_t peer) const { return links_[peer].least_round_trip.value(); }

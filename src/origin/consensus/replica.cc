@@ -108,9 +108,10 @@ Result<> Replica::in_touch() const {
     if (std::ranges::none_of(peers_.others(), votes))
       return fail("no other origin that it reaches has joined");
     const auto is_current = [this](std::size_t peer) {
-      return seat_keeper_.is_partner(peer) && peers_.is_current(peer);
+      return seat_keeper_.is_partner(peer) && peers_.is_current(peer) && !heard_[peer].may_set_this_aside;
     };
     if (std::ranges::none_of(peers_.others(), is_current)) return fail("catching up with another origin");
+    if (is_being_set_aside()) return fail("is being set aside, until both other origins take it back");
     return can_vote();
   });
 }
@@ -119,6 +120,13 @@ Result<> Replica::in_touch() const {
 bool Replica::seats_may_change() const {
   const HardState* best = paxos_.best_proposal();
   return log_.seats().aside && best != nullptr && may_change_seats(best->proposal.view());
+}
+
+bool Replica::is_being_set_aside() const {
+  const HardState* best = paxos_.best_proposal();
+  if (best == nullptr) return false;
+  const auto entry = codec::decode<LogEntry>(best->proposal.view());
+  return entry && entry->seats.value_or(Seats{}).aside == peers_.self();
 }
 
 // To lag for a moment is normal, but not when contact has only just come back.
@@ -224,7 +232,9 @@ Message Replica::compose(std::size_t peer) {
                   .began_at = {position_at_start_, log_.term_history().at(position_at_start_)},
                   .parts_from_both_folders = parts_from_both_folders(),
                   .doubts_history = doubts_history(),
-                  .final_name = final_name()};
+                  .final_name = final_name(),
+                  .has_lost_third = seat_keeper_.has_lost(peers_.third(peer)),
+                  .may_set_addressee_aside = seat_keeper_.may_yet_set_aside(peer)};
   sender_.pack(peer, message);
   return message;
 }
@@ -241,6 +251,8 @@ void Replica::deliver(std::size_t peer, Message message) {
   heard.usual_sync_time = message.usual_sync_time;
   heard.is_busy = message.is_busy;
   heard.leader = message.leader;
+  heard.may_set_this_aside = message.may_set_addressee_aside;
+  seat_keeper_.hear(peer, message.has_lost_third);
   heard.is_ruled_out =
       heard.lacks_what_was_stored || (heard.committed < log_.position() && contradicts(heard));
   // Whatever a starting origin has, a voting one can take once that has joined.
@@ -326,6 +338,9 @@ Result<> Replica::receive_batch(std::string_view encoded_batch, std::string_view
   if (auto sender = peers_.check_sender(peer, caller); !sender) return sender;
   if (batch->incarnation != peers_.incarnation(peer))
     return fail("this origin listens to another run of the sender");
+
+  // It may have overtaken the first message, without which its entries are not taken.
+  if (!paxos_.peer_states()[peer]) return fail("this origin has yet to hear the sender's state");
 
   Heard& heard = heard_[peer];
   if (!takes_entries_from(peer)) batch->entries.clear();

@@ -73,6 +73,8 @@ class Replica : private Peers::Listener {
   // Succeeds while it has joined, is not far behind or set aside, reaches a peer to commit with, and can
   // store its votes.
   Result<> in_touch() const;
+  // Whether uploads are being delayed, at any origin, while none can be published without this one.
+  bool may_hold_up_uploads() const { return log_.seats().aside && !delays_.longest().channels.empty(); }
   bool leads() const { return paxos_.owns_ballot(); }
   Position accepted_position() const { return paxos_.accepted_position(); }
   // As in ingest::Publisher.
@@ -97,6 +99,7 @@ class Replica : private Peers::Listener {
     Duration sync_time{};
     Duration usual_sync_time{};
     bool is_busy = false;
+    bool may_set_this_aside = false;
     bool began_with_entries = false;
     std::optional<LogEnd> began_at;
     bool parts_from_both_folders = false;
@@ -136,6 +139,7 @@ class Replica : private Peers::Listener {
   void advance();
   tl::expected<void, JoinDelay> caught_up() const;
   bool seats_may_change() const;
+  bool is_being_set_aside() const;
   void add_seats(NodeStatus& status) const;
   bool lags_behind(std::size_t peer) const;
   Result<> can_vote() const;

@@ -4,6 +4,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <map>
+
 #include "base/level.h"
 #include "origin/storage/backup.h"
 #include "origin/storage/journal_format.h"
@@ -72,6 +74,7 @@ TEST_P(SecondRestart, PausesPublishingForUnderTwoSecondsAndLosesNothing) {
   const Duration longest = keep_publishing(1 - victim, 5s);
   RecordProperty("longest_ms", static_cast<int>(longest / 1ms));
   EXPECT_LT(longest, 2s);
+  EXPECT_LT(longest, 100ms + 6 * std::chrono::milliseconds(2 * delay_ms)) << "it waited for a timer";
   EXPECT_TRUE(has_full_copies(victim)) << summary();
 
   start(2);
@@ -113,6 +116,53 @@ TEST_F(SettingAside, OneCutLinkSetsNobodyAside) {
   cut(leader(), far, 1);
   ASSERT_LT(keep_publishing(0, 30s), 2s);
   for (std::size_t at = 0; at < kOrigins; ++at) EXPECT_EQ(metric(at, "tidewave_origin_set_aside"), 0);
+}
+
+TEST_F(SettingAside, OneCutLinkSetsNobodyAsideWhenTheOriginBetweenRestarts) {
+  world.usual_link.delay = 35ms;
+  begin();
+  cut(0, 2, 1);
+  for (int round = 0; round < 6; ++round) {
+    world.run_for(12s);
+    restart(1);
+    const auto is_anybody_aside = [&] { return says_set_aside(0, 2) || says_set_aside(2, 0); };
+    ASSERT_FALSE(world.run_until(is_anybody_aside, 3s)) << round;
+  }
+}
+
+enum class Then : std::uint8_t { kFollowerDies, kLeaderDies, kLeaderStaysCutOffAndDies };
+
+// The one-way delay in milliseconds, and the second fault.
+class NextFault : public testing::TestWithParam<std::tuple<int, Then>> {};
+INSTANTIATE_TEST_SUITE_P(Anywhere, NextFault,
+                         testing::Combine(testing::Values(1, 35),
+                                          testing::Values(Then::kFollowerDies, Then::kLeaderDies,
+                                                          Then::kLeaderStaysCutOffAndDies)));
+
+// The origin returns just before, while or after it is set aside.
+TEST_P(NextFault, MayComeAsSoonAsAReturnedOriginIsReady) {
+  const auto [delay_ms, then] = GetParam();
+  for (Duration away = 9'500ms; away < 10'500ms; away += 20ms) {
+    for (const Duration later : {0ms, 40ms, 150ms}) {
+      Trio trio(away / 1ms);
+      trio.world.usual_link.delay = std::chrono::milliseconds(delay_ms);
+      ASSERT_TRUE(trio.form());
+      ASSERT_LT(trio.keep_publishing(0, 1s), 2s);
+      const std::size_t leader = trio.leader();
+      const std::size_t lost = (leader + 1) % kOrigins;
+      const std::size_t follower = (leader + 2) % kOrigins;
+      for (const std::size_t other : {leader, follower})
+        trio.world.cut_both_ways(trio.host(lost), trio.host(other));
+      trio.world.run_for(away);
+      trio.world.heal();
+      if (then == Then::kLeaderStaysCutOffAndDies)
+        trio.world.cut_both_ways(trio.host(lost), trio.host(leader));
+      ASSERT_TRUE(trio.world.run_until([&] { return trio.origin(lost).ready().has_value(); }, 2s));
+      trio.world.run_for(later);
+      trio.host(then == Then::kFollowerDies ? follower : leader).kill();
+      EXPECT_LT(trio.keep_publishing(lost, 1s), 1s) << away / 1ms << " ms away, " << later / 1ms << " later";
+    }
+  }
 }
 
 // What it costs: without the entry, origins 0 and 2 would publish.
@@ -174,6 +224,25 @@ TEST_F(SettingAside, ASnapshotAndACheckpointKeepTheSeats) {
   EXPECT_EQ(stored.value().committed.seats().aside, 2);
 }
 
+TEST_F(SettingAside, ARefillGoesSlowlyWhileUploadsAreDelayed) {
+  begin();
+  while (published < 4000) ASSERT_EQ(publish(0).status, 200);
+  lose_origin_2();
+  host(1).kill();
+  host(1).disk().restore({});
+  host(1).disk().sync_time = 200ms;
+  host(0).disk().sync_spread = 600ms;
+  start(1);
+  ASSERT_LT(keep_publishing(0, 4s), 4s);
+  const double missing = figure(1, "copies_missing");
+  ASSERT_LT(keep_publishing(0, 4s), 4s);
+  EXPECT_THAT(figure(1, "copies_missing"), testing::AllOf(testing::Gt(0), testing::Lt(missing)));
+
+  host(0).disk().sync_spread = 0s;
+  world.run_for(6s);
+  EXPECT_TRUE(has_full_copies(1)) << summary();
+}
+
 TEST_F(SettingAside, ARestoreGivesAllThreeTheirSeats) {
   begin();
   lose_origin_2();
@@ -191,6 +260,101 @@ TEST_F(SettingAside, ZeroTakesTheOriginBackAndKeepsTheOldWait) {
   restart(1);
   world.run_for(5s);
   EXPECT_THAT(waits_for(1), HasSubstr("waits for origin-2"));
+}
+
+// Cuts, pauses and kills any number of origins, and gives one at a time an old or empty journal.
+class Storm : public Trio {
+ public:
+  explicit Storm(std::uint64_t seed) : Trio(seed) {
+    settings.set_aside_after = 300ms;
+    if (seed % 2 == 0) settings.log_history.bytes = 1024;
+    world.usual_link.delay = seed % 3 == 0 ? 35ms : 1ms;
+    between_events = [this] { compare_logs(); };
+  }
+
+  void rage_for(Duration span) {
+    ends_at_ = world.elapsed() + span;
+    step();
+    for (; world.elapsed() < ends_at_; world.run_for(20ms)) publish(world.below(kOrigins));
+    world.run_for(5s);
+  }
+
+  std::size_t starts_beside_one_aside = 0;
+
+ private:
+  void compare_logs() {
+    for (std::size_t at = 0; at < kOrigins; ++at) {
+      const timeline::State& state = origin(at).state();
+      if (chains_.try_emplace(state.position(), state.chain()).first->second != state.chain())
+        ADD_FAILURE() << "a fork at " << state.position();
+    }
+  }
+
+  void step() {
+    if (world.elapsed() >= ends_at_) return;
+    world.schedule(world.between(0s, 1s), [this] { step(); });
+    const std::size_t at = world.below(kOrigins);
+    const Duration span = world.between(0s, world.chance(0.5) ? 300ms : 4s);
+    if (is_stopped_[at]) return;
+    if (world.chance(0.3)) journals_[at].push_back(host(at).disk().image()["journal"]);
+    note_repair(at);
+    const std::size_t kind = world.below(4);
+    if (kind < 2) return cut_off(at, /*wholly=*/kind == 0, span);
+    is_stopped_[at] = true;
+    const bool pauses = kind == 2 && world.chance(0.5);
+    pauses ? host(at).pause() : kill(at);
+    world.schedule(span, [=, this] {
+      is_stopped_[at] = false;
+      if (pauses) return host(at).resume();
+      starts_beside_one_aside += metric((at + 1) % kOrigins, "tidewave_origin_set_aside") == 1 ? 1 : 0;
+      start(at);
+    });
+  }
+
+  void cut_off(std::size_t at, bool wholly, Duration span) {
+    for (const std::size_t peer : {(at + 1) % kOrigins, (at + 2) % kOrigins}) {
+      for (sim::Link* link : {&world.link(host(at), host(peer)), &world.link(host(peer), host(at))}) {
+        if (!wholly && world.chance(0.6)) continue;
+        ++link->cut;
+        world.schedule(span, [link] { --link->cut; });
+      }
+    }
+  }
+
+  void kill(std::size_t at) {
+    host(at).kill();
+    if (spoiled_.value_or(at) != at || world.chance(0.3)) return;
+    spoiled_ = at;
+    sim::MemoryDisk::Image files = host(at).disk().image();
+    files.erase("journal");
+    if (!journals_[at].empty() && world.chance(0.7))
+      files["journal"] = journals_[at][world.below(journals_[at].size())];
+    host(at).disk().restore(files);
+  }
+
+  void note_repair(std::size_t at) {
+    if (spoiled_ == at && origin(at).ready() && figure(at, "copies_missing") == 0) spoiled_.reset();
+  }
+
+  Duration ends_at_{};
+  std::map<Position, Digest> chains_;
+  std::array<std::vector<std::string>, kOrigins> journals_;
+  std::array<bool, kOrigins> is_stopped_{};
+  std::optional<std::size_t> spoiled_;
+};
+
+TEST(Seats, OutlastAStormOfFaultsWithNoForkAndNoLoss) {
+  std::size_t starts = 0;
+  for (std::uint64_t seed = 1; seed <= 12 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Storm storm(seed);
+    ASSERT_TRUE(storm.form());
+    storm.rage_for(60s);
+    ASSERT_LT(storm.keep_publishing(0, 1s), 2s) << storm.summary();
+    EXPECT_TRUE(storm.repaired_within(30s)) << storm.summary();
+    starts += storm.starts_beside_one_aside;
+  }
+  EXPECT_GT(starts, 0);
 }
 
 TEST_F(SettingAside, WaitsForItsLevel) {

@@ -49,7 +49,9 @@ Reconciler::Reconciler(const Context& context)
       ledger_(context.ledger),
       replica_(context.replica),
       store_(context.store),
-      repair_(scheduler_, store_, context.fetcher, context.registry),
+      repair_(
+          scheduler_, store_, context.fetcher, [this] { return replica_.may_hold_up_uploads(); },
+          context.registry),
       pages_(scheduler_, store_, context.fetcher),
       missing_gauge_(context.registry.gauge(kMissing)),
       stored_gauge_(context.registry.gauge(kStored)),
@@ -147,8 +149,10 @@ void Reconciler::tick() {
   const Instant began = scheduler_.now();
   continue_survey(kSurveyedPerStep);
   const Duration step = scheduler_.now() - began;
+  // With a backlog, repair gains nothing from haste, and uploads may need this origin's loop.
+  const bool hurries = survey_.is_urgent && !repair_.has_backlog();
   const Duration rest =
-      survey_.is_urgent ? std::min(step, kStep) : std::clamp(kRestsPerStep * step, kStep, kReconcileTick);
+      hurries ? std::min(step, kStep) : std::clamp(kRestsPerStep * step, kStep, kReconcileTick);
   tick_ = scheduler_.after(survey_.in_use.empty() ? kReconcileTick : rest, [this] { tick(); });
   fetch_overdue();
   repair_.start_batches();

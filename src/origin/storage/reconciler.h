@@ -56,7 +56,7 @@ class Reconciler {
     std::vector<timeline::PageRef> pages_left;  // The same. The newest is last.
     std::size_t unread_pages = 0;
     Instant kept_through = Instant::min();  // For those pages, by when a copy came.
-    bool is_urgent = false;                 // Repair waits for it.
+    bool is_urgent = false;                 // Repair may wait for it.
   };
 
   // A copy that is probably on its way.

@@ -18,8 +18,13 @@ constexpr Duration kPauseForDisk = 2s;
 
 }  // namespace
 
-Repair::Repair(Scheduler& scheduler, ObjectStore& store, PeerFetcher& fetcher, metrics::Registry& registry)
-    : scheduler_(scheduler), store_(store), fetcher_(fetcher), repaired_(registry.counter(kRepaired)) {}
+Repair::Repair(Scheduler& scheduler, ObjectStore& store, PeerFetcher& fetcher,
+               std::function<bool()> must_yield, metrics::Registry& registry)
+    : scheduler_(scheduler),
+      store_(store),
+      fetcher_(fetcher),
+      must_yield_(std::move(must_yield)),
+      repaired_(registry.counter(kRepaired)) {}
 
 void Repair::want(const Digest& digest, std::uint64_t size, Urgency urgency) {
   missing_[digest].wanted_at = scheduler_.now();
@@ -50,9 +55,13 @@ std::vector<Digest> Repair::obtainable() const {
   return digests;
 }
 
+bool Repair::has_backlog() const {
+  return queue_.size() > kBatchesAtOnce * kBatchObjects;
+}
+
 void Repair::start_batches() {
   while (batches_ < kBatchesAtOnce && bytes_in_batches_ < kBytesAtOnce && scheduler_.now() >= paused_until_ &&
-         fetcher_.has_source()) {
+         fetcher_.has_source() && (batches_ == 0 || !must_yield_())) {
     const auto batch = std::make_shared<Batch>(take_batch());
     if (batch->digests.empty()) return;
     ++batches_;

@@ -18,7 +18,9 @@ class Repair {
   // The live window, and the pages that the state names, are fetched before the rest of the archive.
   enum class Urgency : std::uint8_t { kLive, kArchived };
 
-  Repair(Scheduler& scheduler, ObjectStore& store, PeerFetcher& fetcher, metrics::Registry& registry);
+  // While `must_yield`, it fetches one batch at a time.
+  Repair(Scheduler& scheduler, ObjectStore& store, PeerFetcher& fetcher, std::function<bool()> must_yield,
+         metrics::Registry& registry);
 
   // One that could not be had stays missing, and is tried again when it is next wanted.
   void want(const Digest& digest, std::uint64_t size, Urgency urgency = Urgency::kLive);
@@ -32,6 +34,8 @@ class Repair {
   std::size_t lost() const;
   // The missing that are not lost.
   std::vector<Digest> obtainable() const;
+  // Whether more is wanted than it can fetch at once.
+  bool has_backlog() const;
   // Call a few times a second.
   void start_batches();
 
@@ -59,6 +63,7 @@ class Repair {
   Scheduler& scheduler_;
   ObjectStore& store_;
   PeerFetcher& fetcher_;
+  std::function<bool()> must_yield_;
   metrics::Counter& repaired_;
   std::map<Digest, Missing> missing_;
   std::set<Digest> claimed_;                            // Queued or in a batch.
