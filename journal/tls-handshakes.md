@@ -13,14 +13,15 @@ The server's µs for a handshake in memory, on one core of a busy Xeon (family 6
 | | Full | Resumed (one run) | |
 |---|---|---|---|
 | OpenSSL 3.0.19 | 270 | 227 | |
-| A provider for the key schedule, on one `EVP_MAC` context for each thread | 256 | | Replaced below |
-| The provider tells the engine the secrets, so no key log is kept | 236 | | Kept |
-| **The provider on OpenSSL's plain SHA-2 functions** | **216** | 172 | Kept |
+| A provider for the key schedule, on one `EVP_MAC` context for each thread | 256 | | Kept |
+| **The provider tells the engine the secrets, so no key log is kept** | **236** | | Kept |
+| The provider on OpenSSL's plain SHA-2 functions | 216 | 172 | Taken back; it is in 3fb65fbf |
 
 With conda-forge's OpenSSL 3 in place of Debian's, one run went from 220 to 189.
 
 **Wrong guess:** that the lookups were nearly all of the key schedule's cost. OpenSSL's HMAC allocates at each use, and a context that is kept must be keyed once more to forget the secret.
-So the provider has its own HMAC and HKDF, of 40 lines. A test compares them with OpenSSL's in 2,000 random steps. In FIPS mode the provider is not loaded, and OpenSSL keeps such connections' records.
+So the last row had an HMAC of our own, on functions that OpenSSL deprecates. Saving 20 µs of a join's 500 is no reason to own a cryptographic primitive, so the provider uses OpenSSL's again, and only lays out TLS's labels.
+That code was written anew, and not timed again. A test compares it with OpenSSL's key schedule in 2,000 random steps. In FIPS mode the provider is not loaded, and OpenSSL keeps such connections' records.
 
 ## What was not done
 

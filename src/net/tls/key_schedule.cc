@@ -23,45 +23,50 @@ thread_local const SecretListener::OnSecret* secret_listener = nullptr;
 
 using HashOutput = std::array<char, SHA384_DIGEST_LENGTH>;
 
-// OpenSSL deprecates its plain hash functions. They alone neither allocate nor lock.
-#pragma GCC diagnostic push
-#pragma GCC diagnostic ignored "-Wdeprecated-declarations"
-template <class State, auto Begin, auto Add, auto End>
-HashOutput hash_both(std::string_view first, std::string_view second) {
-  HashOutput output{};
-  State state;
-  Begin(&state);
-  Add(&state, first.data(), first.size());
-  Add(&state, second.data(), second.size());
-  End(as_octets(output.data()), &state);
-  OPENSSL_cleanse(&state, sizeof state);
-  return output;
-}
+// A cipher suite's hash. One for each thread, since looking an algorithm up by name costs more than using it.
+class SuiteHash {
+ public:
+  explicit SuiteHash(const char* name) {
+    const Owned<EVP_MAC, EVP_MAC_free> mac(EVP_MAC_fetch(nullptr, OSSL_MAC_NAME_HMAC, nullptr));
+    if (mac) context_.reset(EVP_MAC_CTX_new(mac.get()));
+    const std::array parameters{
+        OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_DIGEST, const_cast<char*>(name), 0),
+        OSSL_PARAM_construct_end()};
+    if (!context_ || EVP_MAC_CTX_set_params(context_.get(), parameters.data()) != 1 ||
+        EVP_Q_digest(nullptr, name, nullptr, "", 0, as_octets(of_nothing_.data()), &size_) != 1)
+      size_ = 0;
+  }
 
-struct SuiteHash {
-  HashOutput (*of)(std::string_view first, std::string_view second);
-  std::size_t size;
-  std::size_t block_size;
+  std::size_t size() const { return size_; }
+  std::string_view of_nothing() const { return {of_nothing_.data(), size_}; }
+
+  // TLS never wants more than one output.
+  bool hmac(std::string_view key, std::string_view message, std::span<char> out) const {
+    if (size_ == 0 || out.size() > size_) return false;
+    HashOutput output{};
+    const bool is_done = set_key(key) &&
+                         EVP_MAC_update(context_.get(), as_octets(message.data()), message.size()) == 1 &&
+                         EVP_MAC_final(context_.get(), as_octets(output.data()), nullptr, output.size()) == 1;
+    std::copy_n(output.begin(), out.size(), out.begin());
+    OPENSSL_cleanse(output.data(), output.size());
+    // The context would keep the secret until its next use.
+    return set_key(of_nothing()) && is_done;
+  }
+
+ private:
+  bool set_key(std::string_view key) const {
+    return EVP_MAC_init(context_.get(), as_octets(key.data()), key.size(), nullptr) == 1;
+  }
+
+  Owned<EVP_MAC_CTX, EVP_MAC_CTX_free> context_;
+  HashOutput of_nothing_{};
+  std::size_t size_ = 0;  // Zero if OpenSSL lacks the hash.
 };
-constexpr SuiteHash kSha256{hash_both<SHA256_CTX, SHA256_Init, SHA256_Update, SHA256_Final>,
-                            SHA256_DIGEST_LENGTH, SHA256_CBLOCK};
-constexpr SuiteHash kSha384{hash_both<SHA512_CTX, SHA384_Init, SHA384_Update, SHA384_Final>,
-                            SHA384_DIGEST_LENGTH, SHA512_CBLOCK};
-#pragma GCC diagnostic pop
 
-// RFC 2104. TLS has no key longer than a block, and never wants more than one output.
-bool hmac(const SuiteHash& hash, std::string_view key, std::string_view message, std::span<char> out) {
-  if (key.size() > hash.block_size || out.size() > hash.size) return false;
-  std::array<char, SHA512_CBLOCK> pad{};
-  key.copy(pad.data(), pad.size());
-  for (char& byte : pad) byte ^= 0x36;
-  HashOutput output = hash.of({pad.data(), hash.block_size}, message);
-  for (char& byte : pad) byte ^= 0x36 ^ 0x5c;
-  output = hash.of({pad.data(), hash.block_size}, {output.data(), hash.size});
-  std::copy_n(output.begin(), out.size(), out.begin());
-  OPENSSL_cleanse(pad.data(), pad.size());
-  OPENSSL_cleanse(output.data(), output.size());
-  return true;
+const SuiteHash& suite_hash(bool is_sha384) {
+  thread_local const SuiteHash sha256(OSSL_DIGEST_NAME_SHA2_256);
+  thread_local const SuiteHash sha384(OSSL_DIGEST_NAME_SHA2_384);
+  return is_sha384 ? sha384 : sha256;
 }
 
 bool hkdf_expand(const SuiteHash& hash, std::string_view secret, std::string_view prefix,
@@ -76,7 +81,7 @@ bool hkdf_expand(const SuiteHash& hash, std::string_view secret, std::string_vie
   *end++ = static_cast<char>(context.size());
   end = std::ranges::copy(context, end).out;
   *end++ = 1;  // The block's number.
-  return hmac(hash, secret, {info.data(), end}, out);
+  return hash.hmac(secret, {info.data(), end}, out);
 }
 
 // The next stage's secret, from the last stage's and new input. Zeros stand for either if it is empty.
@@ -84,11 +89,10 @@ bool hkdf_extract(const SuiteHash& hash, std::string_view previous, std::string_
                   std::string_view label, std::string_view input, std::span<char> out) {
   constexpr HashOutput kZeros{};
   HashOutput salt{};
-  const bool has_salt =
-      previous.empty() || hkdf_expand(hash, previous, prefix, label, {hash.of("", "").data(), hash.size},
-                                      {salt.data(), hash.size});
-  if (input.empty()) input = {kZeros.data(), hash.size};
-  const bool is_done = has_salt && hmac(hash, {salt.data(), hash.size}, input, out);
+  const bool has_salt = previous.empty() || hkdf_expand(hash, previous, prefix, label, hash.of_nothing(),
+                                                        {salt.data(), hash.size()});
+  if (input.empty()) input = {kZeros.data(), hash.size()};
+  const bool is_done = has_salt && hash.hmac({salt.data(), hash.size()}, input, out);
   OPENSSL_cleanse(salt.data(), salt.size());
   return is_done;
 }
@@ -102,7 +106,7 @@ int derive_for_openssl(void* /*state*/, unsigned char* key, std::size_t size, co
   };
   int mode = 0;
   const std::string_view name = bytes(OSSL_KDF_PARAM_DIGEST);
-  const SuiteHash& hash = name == OSSL_DIGEST_NAME_SHA2_384 ? kSha384 : kSha256;
+  const SuiteHash& hash = suite_hash(name == OSSL_DIGEST_NAME_SHA2_384);
   if ((name != OSSL_DIGEST_NAME_SHA2_256 && name != OSSL_DIGEST_NAME_SHA2_384) ||
       OSSL_PARAM_get_int(OSSL_PARAM_locate_const(parameters, OSSL_KDF_PARAM_MODE), &mode) != 1)
     return 0;
@@ -150,7 +154,7 @@ int start_provider(const OSSL_CORE_HANDLE* /*core*/, const OSSL_DISPATCH* /*of_c
 }  // namespace
 
 void expand_label(Cipher cipher, std::string_view secret, std::string_view label, std::span<char> out) {
-  if (!hkdf_expand(cipher == Cipher::kAes256Gcm ? kSha384 : kSha256, secret, "tls13 ", label, {}, out))
+  if (!hkdf_expand(suite_hash(cipher == Cipher::kAes256Gcm), secret, "tls13 ", label, {}, out))
     throw std::logic_error("cannot derive a TLS key");
 }
 

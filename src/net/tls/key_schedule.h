@@ -1,4 +1,4 @@
-// The steps of TLS 1.3's key schedule (RFC 8446, 7.1), on OpenSSL's hashes. OpenSSL 3.0's own version looks
+// The steps of TLS 1.3's key schedule (RFC 8446, 7.1), on OpenSSL's HMAC. OpenSSL 3.0's own version looks
 // its algorithms up by name in each of a handshake's two dozen steps, so it is given this one as a provider.
 // See journal/tls-handshakes.md.
 #pragma once
