@@ -31,6 +31,8 @@ These were weighed on paper, and only the chosen ones were built.
 - `export` gave the key to any host with an edge or a router and some `tls_port`, also if that port was an origin's. Now the edge or router itself must have one.
 - A wildcard that also covers the origins puts the viewers' key on them, and lets a stolen edge pose as an origin to an encoder. So the walk-through keeps viewers' names under a label of their own.
 - The RSA test asked for a master, and failed in three runs of nine on one core. The busy edge had answered 302, as it should. The test now fetches a playing viewer's segment, and compares its bytes.
+- An independent tester (a model) found that a chain with blank or indented lines was refused, as were two files that `cat` had joined with no line break. The text is now tidied before OpenSSL reads it.
+  The same tester found that `apply` takes a site's `url` which the certificate does not cover, and that a syntax error in `cluster.toml` stops renewals. The manual now says both.
 
 ## Not tried
 

@@ -190,6 +190,10 @@ test("what a client would refuse changes nothing, and untidy files are taken", a
   await set("untidy untidy");
   assert.equal(await served(edges[0]), "next");
   assert.doesNotMatch(await operator.run(`cat ${edges[0].host}/secrets/https.pem`), /PRIVATE/);
+  const pasted = (await operator.run("cat good.key good.chain")).replaceAll("-\n-", "--");
+  await writeFile(operator.path("pasted"), pasted.replaceAll("\n", "\n\n  "));
+  await set("pasted pasted");
+  assert.equal(await served(edges[0]), "good");
   await set("fewer.chain fewer.key --without watch.example.net");
   await set(await authority.issue("wildcard", ["*.example.net"]));
   await set(await authority.issue("renewed", ["*.example.net"]));

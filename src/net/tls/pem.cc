@@ -3,6 +3,9 @@
 #include <openssl/x509v3.h>
 
 #include <new>
+#include <string_view>
+
+#include "base/text.h"
 
 namespace tidewave::net::pem {
 namespace {
@@ -14,9 +17,25 @@ int no_password(char*, int, int, void*) {
   return -1;
 }
 
+// OpenSSL refuses blank or indented lines, and a block that begins where `cat` has left the last one's end.
+std::string tidied(std::string_view text) {
+  constexpr std::string_view kDashes = "-----";
+  std::string tidy;
+  while (!text.empty()) {
+    std::string_view line = trim(take_until(text, '\n'));
+    if (const std::size_t at = line.find("----------BEGIN "); at != std::string_view::npos) {
+      tidy.append(line.substr(0, at + kDashes.size())) += '\n';
+      line.remove_prefix(at + kDashes.size());
+    }
+    if (!line.empty()) tidy.append(line) += '\n';
+  }
+  return tidy;
+}
+
 // `kind` is a label, as in PEM_STRING_X509.
 template <class Object, class Decode>
-std::vector<Object> read_all(const std::string& text, const char* kind, Decode decode) {
+std::vector<Object> read_all(const std::string& given, const char* kind, Decode decode) {
+  const std::string text = tidied(given);
   ERR_clear_error();
   const Memory reader(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())));
   std::vector<Object> all;
