@@ -13,7 +13,7 @@ import { startDns, startPebble } from "./support/acme.mjs";
 import { HlsJs, openPage } from "./support/browser.mjs";
 import { ask, urlsIn } from "./support/edge.mjs";
 import { canMakeNetworks, runInOwnNetwork } from "./support/floating.mjs";
-import { Host, resolveAtBridge } from "./support/hosts.mjs";
+import { Host, canLayerFolders, resolveAtBridge } from "./support/hosts.mjs";
 import { Machine } from "./support/lan.mjs";
 import { Operator } from "./support/operator.mjs";
 import { ROOT, TIDEWAVE, Workspace, until } from "./support/process.mjs";
@@ -272,7 +272,8 @@ const TITLE = "the production walk-through works, and its viewers play on";
 if (process.env.TIDEWAVE_OWN_NETWORK) {
   test(TITLE, followThePage);
 } else {
-  test(TITLE, { skip: !canMakeNetworks() && "needs root and network namespaces" }, async (t) => {
+  const skip = !(canMakeNetworks() && canLayerFolders()) && "needs root, network namespaces and overlayfs";
+  test(TITLE, { skip }, async (t) => {
     t.diagnostic(/\d+ segments.*/.exec(await runInOwnNetwork(t, import.meta.url))?.[0] ?? "");
   });
 }

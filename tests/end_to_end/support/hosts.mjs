@@ -1,5 +1,6 @@
 // Debian hosts that share no folder: each has its own network, and its own writable layer over this machine's system.
 // Their `ssh`, `sudo` and `systemctl` are stand-ins, which a host has in /usr/local/bin.
+import { spawnSync } from "node:child_process";
 import { writeFile } from "node:fs/promises";
 
 import { BRIDGE_ADDRESS, Machine } from "./lan.mjs";
@@ -18,6 +19,12 @@ const SET_UP = `mount -t sysfs sys /sys; mount -t tmpfs -o mode=755 run /run
   rm -f /etc/resolv.conf; echo nameserver ${BRIDGE_ADDRESS} >/etc/resolv.conf
   for folder in "$PWD" /tmp /home /var/lib/apt/lists; do mount -t tmpfs empty "$folder"; done`;
 const LOGIN = ["env", "-i", "-C", "/home", "HOME=/home", "PATH=/usr/local/bin:/usr/sbin:/usr/bin"];
+
+export function canLayerFolders() {
+  const probe = `mount -t tmpfs run /run; mkdir /run/layer /run/work
+    mount -t overlay etc -o lowerdir=/etc,upperdir=/run/layer,workdir=/run/work /etc`;
+  return spawnSync("unshare", ["--mount", "sh", "-ec", probe]).status === 0;
+}
 
 export class Host {
   /** @param {Machine} machine */
