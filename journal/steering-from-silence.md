@@ -25,7 +25,7 @@ The steering URL names the edge that gave the master, and each backup's edge if 
 | The backup calls the edge | A handshake for each pair of edges |
 | Shields list each sampled site's silent edges in the table of places | **Chosen.** It takes no bytes while all are well |
 
-Other sites' figures are asked for every tenth period, which is about 1 s up to 2,000 edges, and 15 s at 30,000. Only the small fleet above was run with players.
+Other sites' figures are asked for every tenth period, which is about 1 s up to 2,000 edges, and 15 s at 30,000. Only the small fleet above was run with players. [A tester's runs](bugs/steering-is-late-or-wrong.md) then led to four changes.
 
 **Cost.** A backup cannot tell a silent edge from a dead one whose viewers have moved on to its neighbour under the same name. Those go to another site too, until the edge is back or removed.
 An edge says when it drains, and its silence then moves nobody. A floating address is left to its takeover.

@@ -490,6 +490,7 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [Strangers on `control_port` took the descriptors kept for files](silent-connections-take-descriptors.md)
 - [A slate was listed after all three origins had deleted it](slate-deleted.md)
 - [A few slow viewers behind an HTTP/2 proxy lowered the site](slow-viewers-behind-http2.md)
+- [Steering came too late, or led to the wrong place](steering-is-late-or-wrong.md)
 - [Over HTTP/2 an edge noticed a narrowed link seconds late](slices-hide-a-backlog.md)
 - [A router with a slow clock locked out Bearer tokens](slow-clock-locks-out-tokens.md)
 - [A slow provider stalled the viewers of other providers](slow-provider.md)

@@ -159,7 +159,11 @@ class SilentEdge : public SiteLoss {
   // As the master playlist of edge a gives it.
   std::string offered_steering_url() {
     current = 0;
-    const std::string master(get(kMaster).body.view());
+    return steering_url_in(get(kMaster));
+  }
+
+  std::string steering_url_in(const http::Response& reply) {
+    const std::string master(reply.body.view());
     const std::size_t from = master.find("SERVER-URI=\"") + 12;
     std::string url = "http://a" + beside(kMaster, master.substr(from, master.find('"', from) - from));
     steer(url, "main");
@@ -204,6 +208,64 @@ TEST_F(SilentEdge, NorDoesOneWhoseAddressFloats) {
   cut_off("a");
   world.run_for(3s);
   EXPECT_EQ(told_to_be_at_home(url, "main"), 100);
+}
+
+TEST_F(SilentEdge, ThoseWhoHaveComeToItFromAnotherEdgeAreSteeredAwayToo) {
+  const http::Response master = get(kMaster);
+  const std::string playlist = beside(kMaster, uris(master).at(0));
+  std::string url = steering_url_in(master);
+  ASSERT_EQ(follow("http://b" + playlist).status, 200);
+  cut_off("b");
+  world.run_for(3s);
+  EXPECT_KNOWN_ISSUE("moved-viewers-are-not-steered", told_to_be_at_home(url, "main"), 0, 100);
+}
+
+// As when a joined edge's lease runs out.
+TEST_F(SilentEdge, NobodyIsSentBackToOneThatHasLeftTheCluster) {
+  std::string url = offered_steering_url();
+  cut_off("a");
+  std::erase_if(fleet.edges, [](const Member& edge) { return edge.name == "a"; });
+  directory["north"].edges.erase(directory["north"].edges.begin());
+  shield.places.reconfigure(fleet);
+  configure_all();
+  EXPECT_EQ(told_to_be_at_home(url, "backup"), 0);
+  EXPECT_THAT(steer(url, "backup"), StartsWith(R"(["backup","backup2","main"])"));
+  // This one has found another edge under the site's name.
+  EXPECT_EQ(told_to_be_at_home(url, "main"), 100);
+}
+
+// They may be playing from another edge of their site, which keeps room for them.
+TEST_F(SilentEdge, ItsPlayersAreNotSentToASiteWithNoPlaceToSpare) {
+  std::string url = fmt::format("{}&main_edge={}", steering_url(), overload::edge_id("a"));
+  steer(url, "main");
+  const auto fill = [&](char name) {
+    current = name - 'a';
+    reconfigure([](Configuration& configuration) { configuration.settings.max_viewers = 1; });
+    world.run_for(2500ms);
+  };
+  cut_off("a");
+  fill('e');
+  EXPECT_THAT(steer(url, "main"), StartsWith(R"(["backup2",)"));
+  fill('g');
+  EXPECT_EQ(told_to_be_at_home(url, "main"), 100);
+  EXPECT_EQ(told_to_be_at_home(url, "backup"), 0);
+  cut_off("bc");
+  world.run_for(2500ms);
+  EXPECT_EQ(told_to_be_at_home(url, "main"), 0);
+}
+
+TEST_F(SilentEdge, PlayersOfShortSegmentsAskEverySecondAndGoHomeNoSooner) {
+  EXPECT_THAT(follow(offered_steering_url()).body.view(), HasSubstr(R"("TTL":5,)"));
+  shield.commit({timeline::EndEvent{}});
+  shield.commit({timeline::OpenEvent{{.target_duration = 1}}, timeline::AddTrack{0}});
+  shield.commit({timeline::AddSegment{0, 0, {Digest::of("segment"), 7, timeline::Format::kTs}, 1s}});
+  shield.commit({timeline::SetMaster{{.variants = {{0, 1'000'000}}}}});
+  world.run_for(1s);
+  std::string url = offered_steering_url();
+  EXPECT_THAT(follow(url).body.view(), HasSubstr(R"("TTL":1,)"));
+  int sent_home = 0;
+  for (int second = 0; second < 5; ++second) sent_home += told_to_be_at_home(url, "backup");
+  EXPECT_NEAR(sent_home, 25, 15);
 }
 
 TEST_F(SiteLoss, DashPlayersAreSteeredEverySecondByTheLastPathwayThatTheyName) {

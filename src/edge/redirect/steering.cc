@@ -18,7 +18,7 @@ constexpr std::array<std::string_view, 2> kBackups{"backup", "backup2"};
 constexpr std::string_view kCdnPathway = "cdn";
 // The parameter that stands for `_HLS_pathway`, which Shaka Player leaves out of its first question.
 constexpr std::string_view kBeginsOn = "first";
-// An empty site gets back this share of its viewers at each of their questions, and a fuller one fewer. So it
+// An empty site gets back this share of its viewers in each kSteeringPeriod, and a fuller one fewer. So it
 // has the time to say when it is full.
 constexpr double kMostReturning = 0.25;
 
@@ -26,10 +26,15 @@ constexpr double kMostReturning = 0.25;
 // so it can ask for steering more often at no extra cost.
 constexpr std::chrono::seconds kPeriodOnCdn = 2s;
 
-// dash.js must have been told by the time that it has played all that its last MPD lists.
-// See journal/steering-from-silence.md.
-constexpr std::chrono::seconds kPeriodForDash = 1s;
+// dash.js must have been told by the time that it has played all that its last MPD lists, and a player with a
+// short buffer before that is empty. See journal/steering-from-silence.md.
+constexpr std::chrono::seconds kShortPeriod = 1s;
 constexpr std::string_view kIsDash = "dash";
+constexpr std::string_view kBuffersLittle = "short";
+
+bool asks_often(const http::Request& request) {
+  return request.query(kIsDash) || request.query(kBuffersLittle);
+}
 
 // RFC 8216bis writes it in quotes, and most players leave them out. DASH lists all that were lately used.
 std::string pathway_in_use(const http::Request& request) {
@@ -74,8 +79,8 @@ std::string Steering::any_cdn(SessionId id) const {
              : std::next(working.begin(), static_cast<std::ptrdiff_t>(id % working.size()))->first;
 }
 
-manifest::Offer Steering::offer(const Route& session, SessionId id, const Join& join,
-                                bool follows_backups) const {
+manifest::Offer Steering::offer(const Route& session, SessionId id, const Join& join, bool follows_backups,
+                                bool buffers_little) const {
   const Configuration& configuration = redirector_.configuration();
   manifest::Offer offer;
   std::vector<std::string> parameters;
@@ -108,6 +113,7 @@ manifest::Offer Steering::offer(const Route& session, SessionId id, const Join& 
   }
   if (join.cdn.empty() && join.suits_cdn && follows_backups) add_cdn(any_cdn(id));
   if (!join.cdn.empty()) parameters.push_back(fmt::format("{}={}", kBeginsOn, kCdnPathway));
+  if (buffers_little) parameters.emplace_back(kBuffersLittle);
 
   if (offer.pathways.size() == 1) {
     offer.pathways.front().id.clear();
@@ -169,24 +175,31 @@ std::optional<manifest::MpdPathways> Steering::mpd_pathways(const http::Request&
 std::vector<Steering::Way> Steering::site_ways(const http::Request& request, std::string_view channel,
                                                Self self) const {
   const Configuration& configuration = redirector_.configuration();
+  const overload::Dispatcher& dispatcher = balancer_.dispatcher();
+  const double returning =
+      kMostReturning * (asks_often(request) ? to_seconds(kShortPeriod) / to_seconds(kSteeringPeriod) : 1);
   const auto way_of = [&](std::string_view pathway) {
     const auto listed = configuration.directory->find(request.query(pathway).value_or(configuration.site));
     if (listed == configuration.directory->end()) return Way{.pathway = pathway, .is_down = true};
     const std::string& site = listed->first;
     // The viewer may have left that ISP's network, or the site may have become exclusive since.
-    if (!balancer_.dispatcher().is_open_to(site, request.client)) return Way{pathway, site, site, true};
+    if (!dispatcher.is_open_to(site, request.client)) return Way{pathway, site, site, true};
     const std::optional<double> vacancy =
-        self.knows_the_fleet ? balancer_.dispatcher().vacancy_of(site, overload::channel_mark(channel)) : 0;
-    const bool returns =
-        pathway == kMain && fraction_of(loop_.random()) < kMostReturning * vacancy.value_or(0);
-    const overload::EdgeId edge = edge_of(request, pathway);
-    const bool is_stranded = self.knows_the_fleet && balancer_.dispatcher().strands_its_viewers(site, edge);
-    return Way{pathway, site, site, !vacancy || is_stranded, returns, edge};
+        self.knows_the_fleet ? dispatcher.vacancy_of(site, overload::channel_mark(channel)) : 0;
+    Way way{pathway, site, site, !vacancy};
+    way.edge = edge_of(request, pathway);
+    way.is_silent = self.knows_the_fleet && dispatcher.strands_its_viewers(site, way.edge);
+    way.is_gone = way.edge != 0 && !dispatcher.has_member(site, way.edge);
+    way.is_full = self.knows_the_fleet && pathway != kMain && !dispatcher.has_spare_place(site);
+    way.is_wanted = pathway == kMain && fraction_of(loop_.random()) < returning * vacancy.value_or(0) &&
+                    !way.is_silent && !way.is_gone;
+    return way;
   };
   std::vector<Way> ways{way_of(kMain)};
   // `backup_url` stands in for this one edge, and only while it drains.
   if (!configuration.settings.backup_url.empty() && request.query(kBackups[0]).value_or("").empty()) {
     ways.front().is_down = self.is_draining;
+    ways.front().is_silent = false;
     ways.front().is_wanted |= pathway_in_use(request) == kBackups[0];
     ways.push_back({kBackups[0]});
     return ways;
@@ -209,7 +222,7 @@ void Steering::add_cdn_way(std::vector<Way>& ways, const http::Request& request,
   home.is_wanted &= works != health.end() && !is_in_share;
   ways.push_back({kCdnPathway, cdn->first, home.site,
                   home.is_down || cdn->second.url.empty() || (works != health.end() && !works->second),
-                  is_in_share});
+                  is_in_share && !home.is_silent && !home.is_gone, 0, home.is_silent, home.is_gone});
 }
 
 // Empty if this edge goes on answering.
@@ -222,7 +235,7 @@ std::string Steering::next_server(const http::Request& request, const std::vecto
     for (const Way& way : ways) {
       const bool is_in_use =
           way.site == ways.front().site || (playing != ways.end() && way.site == playing->site);
-      if (way.is_down || (is_in_use && !may_be_in_use)) continue;
+      if (way.is_down || way.is_silent || (is_in_use && !may_be_in_use)) continue;
       if (way.site == redirector_.configuration().site) {
         if (self.knows_the_fleet) return {};
       } else if (const auto server =
@@ -240,7 +253,10 @@ http::Response Steering::manifest(const http::Request& request, std::string_view
   std::vector<Way> ways = site_ways(request, channel, self);
   add_cdn_way(ways, request, id);
   std::ranges::stable_sort(ways, std::greater{}, [&](const Way& way) {
-    return std::tuple(!way.is_down, way.is_wanted, way.pathway == current);
+    const bool is_current = way.pathway == current;
+    // A silent edge is left only for a site that can take the player, as it may well be playing.
+    const bool is_sound = !way.is_silent && (is_current || !(way.is_full || way.is_gone));
+    return std::tuple(!way.is_down, way.is_wanted, is_sound, is_current, !way.is_silent && !way.is_gone);
   });
 
   std::vector<std::string_view> pathways;
@@ -250,9 +266,9 @@ http::Response Steering::manifest(const http::Request& request, std::string_view
     parameters.push_back(parameter_of(way.pathway, way.target, way.edge));
   }
   std::chrono::seconds period = pathways.front() == kCdnPathway ? kPeriodOnCdn : kSteeringPeriod;
-  if (request.query(kIsDash)) {
-    parameters.emplace_back(kIsDash);
-    period = kPeriodForDash;
+  if (asks_often(request)) {
+    parameters.emplace_back(request.query(kIsDash) ? kIsDash : kBuffersLittle);
+    period = kShortPeriod;
   }
   // The token's signature vouches for the whole path, and the names are those of the configuration.
   std::string reload = next_server(request, ways, current, id, self);

@@ -32,7 +32,9 @@ class Steering {
   std::string any_cdn(SessionId id) const;
 
   // `follows_backups`: the player uses a redundant variant only once the first has failed.
-  manifest::Offer offer(const Route& session, SessionId id, const Join& join, bool follows_backups) const;
+  // `buffers_little`: it would run dry within one usual period of steering.
+  manifest::Offer offer(const Route& session, SessionId id, const Join& join, bool follows_backups,
+                        bool buffers_little) const;
   // The same for DASH, as the query of the session's MPD. Empty if it has no backup.
   std::string mpd_query(SessionId id, const Join& join) const;
   // What that query stands for. It does not depend on which sites are up.
@@ -50,6 +52,9 @@ class Steering {
     bool is_down = false;
     bool is_wanted = false;     // The player should go there even if its own works.
     overload::EdgeId edge = 0;  // The one that the player reaches there, if that is known.
+    bool is_silent = false;     // That edge is. The player may have found another under the site's name.
+    bool is_gone = false;       // That edge has left the cluster, so nothing is known of it.
+    bool is_full = false;
   };
 
   std::vector<Way> site_ways(const http::Request& request, std::string_view channel, Self self) const;

@@ -311,8 +311,11 @@ std::string MasterHandler::master_playlist(const PendingRequest& pending, const 
                 .is_low_latency = pending.where.is_low_latency});
 
   session.token = token;
-  manifest::Offer offer =
-      steering_.offer(session, pending.session, *pending.join, follows_backups(pending.player));
+  // Players buffer three segments.
+  const bool buffers_little =
+      !pending.where.is_replay && 3 * std::chrono::seconds(event.policy.target_duration) < kSteeringPeriod;
+  manifest::Offer offer = steering_.offer(session, pending.session, *pending.join,
+                                          follows_backups(pending.player), buffers_little);
   // A replay cannot be lowered later, as it is listed whole at once.
   if (pending.where.is_replay && !pending.options.all_variants) {
     offer.max_bandwidth =

@@ -108,6 +108,7 @@ void Dispatcher::Site::take_over(const Site& before) {
   Site next = before;
   next.name = name;
   next.listing = listing;
+  next.members = std::move(members);
   next.named = std::move(named);
   next.overflow = std::move(overflow);
   next.point = point;
@@ -136,8 +137,10 @@ void Dispatcher::reconfigure(std::shared_ptr<const Directory> directory, const S
     site.listing = &listing;
     site.hash = Digest::of(name).prefix();
     for (const EdgeListing& edge : listing.edges) {
-      if (edge.has_own_name() && edge.name != self.name) site.named.push_back({&edge, edge_id(edge.name)});
+      const EdgeId id = site.members.emplace_back(edge_id(edge.name));
+      if (edge.has_own_name() && edge.name != self.name) site.named.push_back({&edge, id});
     }
+    std::ranges::sort(site.members);
     std::ranges::sort(site.named, {}, &Target::id);
     if (listing.settings.overflow) {
       site.overflow.emplace();

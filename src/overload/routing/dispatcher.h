@@ -128,6 +128,9 @@ class Dispatcher {
   AreaVacancy vacancy_for(const IpAddress& address) const;
   // Whether that edge of a living site has fallen silent, and has no floating address for another to take.
   bool strands_its_viewers(std::string_view site, EdgeId id) const;
+  bool has_member(std::string_view site, EdgeId id) const;
+  // Whether it could take over a playing viewer, if need be into its reserve.
+  bool has_spare_place(std::string_view site) const;
 
   // How many playing viewers the site's other edges could take over.
   std::size_t room_in_site() const;
@@ -186,7 +189,8 @@ class Dispatcher {
     std::string_view name;
     const SiteListing* listing = nullptr;
     std::uint64_t hash = 0;
-    std::vector<Target> named;  // The edges that have names of their own, by rising id. Not this one.
+    std::vector<EdgeId> members;  // Sorted.
+    std::vector<Target> named;    // The edges that have names of their own, by rising id. Not this one.
     std::optional<std::vector<Site*>> overflow;
     std::optional<Point> point;
 

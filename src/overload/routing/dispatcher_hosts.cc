@@ -157,6 +157,18 @@ bool Dispatcher::strands_its_viewers(std::string_view site, EdgeId id) const {
   return target == found->named.end() || target->listing->host.empty() || target->listing->on_this_machine;
 }
 
+bool Dispatcher::has_member(std::string_view site, EdgeId id) const {
+  const std::lock_guard lock(mutex_);
+  const Site* found = site_named(site);
+  return found != nullptr && std::ranges::binary_search(found->members, id);
+}
+
+bool Dispatcher::has_spare_place(std::string_view site) const {
+  const std::lock_guard lock(mutex_);
+  const Site* found = site_named(site);
+  return found != nullptr && found->is_alive && found->spare > 0;
+}
+
 std::optional<Destination> Dispatcher::way_to(std::string_view site, EdgeId id) const {
   const std::lock_guard lock(mutex_);
   const Site* found = site_named(site);

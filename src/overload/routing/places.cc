@@ -102,7 +102,14 @@ void PlacesTable::report(const EdgePlaces& own, Instant now) {
     listed->second.last = {figures.run, figures.uptime_ms, now, now, now};
 }
 
+// Each relay that asked seldom would add as much to the time in which players are steered away from a lost
+// site. A larger fleet's shields could not afford this.
+bool PlacesTable::relays_promptly(Instant now) const {
+  return !own_site_.empty() && period_ == kShortestPeriod && now <= answered_at_ + kSlack;
+}
+
 bool PlacesTable::needs_other_sites(Instant now) const {
+  if (relays_promptly(now)) return true;
   const auto own = sites_.find(own_site_);
   if (own == sites_.end() || now >= heard_of_others_at_ + kPeriodsForOtherSites * period_) return true;
   return std::ranges::any_of(own->second.edges,
@@ -197,7 +204,7 @@ Bytes PlacesTable::answer(const PlacesQuery& query, Instant now) {
   }
   if (now >= answers_made_at_ + period_ / 4) {
     answers_.clear();
-    selected_ = select(now);
+    selected_ = select(now, relays_promptly(now) && answering_since_ <= now - kSlack);
     answers_made_at_ = now;
   }
   const auto [answer, is_new] = answers_.try_emplace({query.site, query.own_site_only});
@@ -307,13 +314,13 @@ std::vector<EdgeId> PlacesTable::silent_edges(const Site& site, const SitePlaces
   return silent;
 }
 
-Places PlacesTable::select(Instant now) const {
+Places PlacesTable::select(Instant now, bool has_asked_for_all) const {
   Places places;
   for (const auto& [name, site] : sites_) {
     SitePlaces live{name};
     const bool is_sampled = !own_site_.empty() && name != own_site_;
     // Figures that were not asked for do not age.
-    const Instant at = is_sampled && heard_at_ != Instant::min()
+    const Instant at = is_sampled && !has_asked_for_all && heard_at_ != Instant::min()
                            ? std::max(heard_of_others_at_, now - kPeriodsForOtherSites * period_)
                            : now;
     for (const auto& [id, entry] : site.edges) {

@@ -174,8 +174,10 @@ class PlacesTable {
   // Both say whether any of the figures are young enough to count.
   bool merge(const Places& places, bool from_below, Instant now);
   bool merge(Site& site, EdgePlaces figures, bool from_below, Instant now) const;
-  Places select(Instant now) const;
+  // `has_asked_for_all`: other sites' figures are as fresh as its own, and so age like them.
+  Places select(Instant now, bool has_asked_for_all = false) const;
   static std::vector<EdgeId> silent_edges(const Site& site, const SitePlaces& live, bool is_sampled);
+  bool relays_promptly(Instant now) const;
   bool needs_other_sites(Instant now) const;
   std::optional<SilentSites::Names> silent_sites(Instant now);
 

@@ -40,7 +40,7 @@ class Tables : public testing::Test {
         EdgePlaces own{edge_id(fleet_.edges[i].name), free_[i].value_or(0), 0, redirecting_};
         own.census = {5, i == 0 && first_edge_asks_};
         edges_[i].report(own, now_);
-        poll(edges_[i], shields_[i % 2]);
+        poll(edges_[i], i < relays_ ? edges_[i + 1] : shields_[i % 2]);
       }
     }
   }
@@ -57,6 +57,7 @@ class Tables : public testing::Test {
   PlacesTable router_;
   std::vector<PlacesTable> edges_;
   std::vector<std::optional<std::uint32_t>> free_;  // None: it is dead.
+  std::size_t relays_ = 0;                          // Between the first edge and a shield.
   bool redirecting_ = false;
   bool first_edge_asks_ = false;
   std::size_t bytes_to_first_edge_ = 0;
@@ -75,6 +76,26 @@ TEST_F(Tables, AnEdgeThatHasOnlyASampleOfASiteKnowsWhichOfItsEdgesAreSilent) {
   free_[395] = 10;
   run(1200ms);
   EXPECT_FALSE(silent_in_last_site());
+}
+
+// Steering is answered at another site, and dash.js stops for good if it is told late.
+TEST_F(Tables, RelaysHardlyDelayTheNewsOfAnotherSitesLoss) {
+  build(2, 10);
+  relays_ = 2;
+  const auto time_until = [&](const auto& is_known) {
+    const Instant began = now_;
+    while (!is_known(edges_[0].live()) && now_ < began + 10s) run(50ms);
+    return (now_ - began) / 1ms;
+  };
+  for (Duration phase = 0s; phase < 1s; phase += 50ms) {
+    free_.assign(edges_.size(), 10);
+    run(5s + phase);
+    free_[19].reset();
+    EXPECT_LE(time_until([](const Places& live) { return live.at(1).silent.has_value(); }), 2300);
+    run(3s + phase);
+    std::fill(free_.begin() + 10, free_.end(), std::nullopt);
+    EXPECT_LE(time_until([](const Places& live) { return live.size() == 1; }), 2300);
+  }
 }
 
 // 30,000 edges are listed, and one of each of three sites runs.
