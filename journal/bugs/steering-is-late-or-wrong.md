@@ -18,3 +18,10 @@ Players that ask every second were also sent home five times as fast as the manu
 **What held.** Paid and bound sessions, `rewind.m3u8`, low latency (0.6 s in six players), a drain under dash.js, and the end of an event at a backup.
 
 **What is left.** Steering knows the edge that gave the master. A viewer who was moved since, or whose later connections reach another edge under the site's name, is not steered away when that other edge goes silent. That is the known issue `moved-viewers-are-not-steered`.
+
+## Measured afterwards
+
+Steering told of a killed site of ten edges after 1.1 to 2.1 s, and none of four dash.js players froze. Nor did three hls.js players with 1 s segments. Each is one run.
+Forty sessions asked 10,269 times while two origins and a shield were paused in turn and every node was restarted, and none was told to leave. Their 2,584 MPDs, from any of 20 edges, never went back in `publishTime`.
+
+By an edge's processor time under wrk, in two rounds on a busy machine, an MPD with backups cost 45 µs and a plain one 25 µs, both at 2,000 a second. A reply is 4.6 KB against 1.3 KB with gzip. A steering reply cost 11 µs at 70,000 a second.
