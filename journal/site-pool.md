@@ -61,6 +61,11 @@ That is too slow to prevent a stall in a sudden overload. The limit for late old
 
 From disk an edge does about half of what nginx does on a core. It reads each segment into memory and hashes it before the first byte, as promise 1 asks, where nginx calls `sendfile`.
 
-Two changes took that from 4.3, 4.6 and 4.7 Gbit/s a core to 6.4, 6.7 and 7.0, where the aim was 8 (medians of three passes, old and new side by side on a Zen 3 machine). They were not measured apart.
-A file is read straight into the pages that it is sent from. And only its first read is checked by SHA-256: that read also takes a GMAC of the checksum and the bytes, under a key that never leaves the process, and later reads must match it.
+Two changes, both since reverted, took that from 4.3, 4.6 and 4.7 Gbit/s a core to 6.4, 6.7 and 7.0, where the aim was 8 (medians of three passes, old and new side by side on a Zen 3 machine). They were not measured apart.
+A file was read straight into the pages that it is sent from. And only its first read was checked by SHA-256: that read also took a GMAC of the checksum and the bytes, under a key that never left the process, and later reads had to match it.
 XXH3 would be quicker still, but whoever can write to the disk could forge it. What is left is probably the zeroing of fresh pages, which led a profile before the change.
+
+**Why ebb3d057 was reverted.** An independent reader (a model) found that the file's length went to OpenSSL as an `int`. On a real edge, a file that grew by 2 GiB after its first read aborted the process.
+One that grew by exactly 4 GiB passed the check and stayed in the cache, as only its first bytes were covered. Nothing but the read's timeout of 500 ms kept it from a viewer.
+The scheme itself held: flipped, cut, extended, swapped and deleted files of ordinary sizes gave no wrong byte in 5,845 answers, through restarts and a shield's death.
+To bring it back, keep the length beside the tag and compare it first, test both lengths, and reword promise 1 and [the manual](../docs/reference/replay.md#disk-caches), which say that every read is checked by SHA-256.

@@ -40,11 +40,6 @@ std::optional<std::string_view> unseal(std::string_view sealed);
 class VerifiedBody {
  public:
   static std::optional<VerifiedBody> check(Bytes bytes, const Digest& published);
-  // For bytes that will be checked again. It takes a fifth of SHA-256's time, and nobody can make other bytes
-  // fit it, as long as it stays within this process.
-  using Fingerprint = std::array<unsigned char, 16>;
-  Fingerprint fingerprint() const;
-  static std::optional<VerifiedBody> check_again(Bytes bytes, const Digest& published, Fingerprint earlier);
   // For ingest alone, where the checksum is first fixed.
   static VerifiedBody at_ingest(const Bytes& bytes) { return {bytes, Digest::of(bytes)}; }
 

@@ -11,7 +11,7 @@ std::unique_ptr<Disk> open_cache_disk(Host& host, const Setup& setup, const cach
   if (settings.cache_dir.empty()) return nullptr;
   const auto folder = setup.cluster.resolve(settings.cache_dir) / setup.self.name;
   return net::open_expendable_disk(host.loop(), [folder](Scheduler& scheduler) {
-    auto disk = net::open_disk_for_sending(scheduler, folder);
+    auto disk = net::open_disk(scheduler, folder);
     if (!disk)
       log::error("running without a disk cache, as `cache_dir` cannot be used",
                  {{"cause", disk.error().message}});

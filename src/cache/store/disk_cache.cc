@@ -105,22 +105,13 @@ void DiskCache::read(const Digest& digest, Found found) {
     if (body) hits_.Increment();
     read->found(body ? std::optional(*body) : std::nullopt);
   };
-  const auto note = [this, digest](const VerifiedBody::Fingerprint& fingerprint) {
-    if (const auto kept = index_.find(digest); kept != index_.end()) kept->second->fingerprint = fingerprint;
-  };
-  const auto check = [this, digest, earlier = item->fingerprint, note,
-                      finish](const Result<std::optional<Bytes>>& file) {
+  const auto check = [this, digest, finish](const Result<std::optional<Bytes>>& file) {
     if (!file) return finish(fail(file.error()));
-    scheduler_.offload(
-        Scheduler::Lane::kShort, [bytes = file->value_or(Bytes()), digest, earlier, note, finish] {
-          const auto body = earlier ? VerifiedBody::check_again(bytes.for_sending(), digest, *earlier)
-                                    : VerifiedBody::check(bytes.for_sending(), digest);
-          return [note, finish, body,
-                  first = body && !earlier ? std::optional(body->fingerprint()) : std::nullopt] {
-            if (first) note(*first);
-            body ? finish(*body) : finish(fail("a file is gone, or has wrong bytes"));
-          };
-        });
+    scheduler_.offload(Scheduler::Lane::kShort, [bytes = file->value_or(Bytes()), digest, finish] {
+      return [finish, body = VerifiedBody::check(bytes.for_sending(), digest)] {
+        body ? finish(*body) : finish(fail("a file is gone, or has wrong bytes"));
+      };
+    });
   };
   disk_.read(Disk::Lane::kLiveRead, file_path(digest, item->listed->first), check);
 }

@@ -40,7 +40,6 @@ class DiskCache {
     ByListing::iterator listed;
     std::uint64_t cost = 0;
     bool is_written = true;
-    std::optional<VerifiedBody::Fingerprint> fingerprint;  // Once a read has matched the checksum.
   };
   using Items = std::list<Item>;  // The next to be evicted comes first.
 

@@ -12,7 +12,6 @@
 #include <mutex>
 #include <system_error>
 
-#include "base/body_buffer.h"
 #include "base/object_size.h"
 
 namespace tidewave::net {
@@ -56,21 +55,6 @@ class OpenFile {
       filled += got;
     }
     return {buffer, {buffer.get(), filled}};
-  }
-
-  // Through a buffer that stays in the processor's cache.
-  Bytes read_for_sending() const {
-    thread_local std::string piece(128 << 10, '\0');
-    const std::size_t size = credible_size();
-    BodyBuffer body;
-    body.reserve_for_sending(size);
-    while (body.size() < size) {
-      const std::size_t got = check(
-          ::pread(descriptor_, piece.data(), std::min(piece.size(), size - body.size()), off_t(body.size())));
-      if (got == 0) break;
-      body.append({piece.data(), got});
-    }
-    return body.take();
   }
 
  private:
@@ -122,10 +106,10 @@ void check_reserve(const fs::path& root, const fs::space_info& space, std::size_
   }
 }
 
-std::optional<Bytes> read_file(const fs::path& path, bool from_device, bool for_sending) try {
+std::optional<Bytes> read_file(const fs::path& path, bool from_device) try {
   const OpenFile file(path, O_RDONLY);
   if (from_device) file.drop_cached();
-  return for_sending ? file.read_for_sending() : file.read();
+  return file.read();
 } catch (const std::system_error& error) {
   if (error.code() != std::errc::no_such_file_or_directory) throw;
   return std::nullopt;
@@ -161,12 +145,8 @@ Result<Value> attempt(const Operation& operation) try {
 
 class FolderDisk final : public Disk {
  public:
-  FolderDisk(Scheduler& scheduler, const fs::path& root, SpaceGauge gauge, bool for_sending)
-      : scheduler_(scheduler),
-        root_(root),
-        gauge_(std::move(gauge)),
-        for_sending_(for_sending),
-        lock_(root, O_RDONLY | O_DIRECTORY) {}
+  FolderDisk(Scheduler& scheduler, const fs::path& root, SpaceGauge gauge)
+      : scheduler_(scheduler), root_(root), gauge_(std::move(gauge)), lock_(root, O_RDONLY | O_DIRECTORY) {}
 
   bool try_lock() const { return lock_.try_lock(); }
 
@@ -193,8 +173,7 @@ class FolderDisk final : public Disk {
     run(lane, std::move(done), [=, this] { fs::remove(root_ / path); });
   }
   void read(Lane lane, std::string path, std::function<void(Result<std::optional<Bytes>>)> done) override {
-    run(lane, std::move(done),
-        [=, this] { return read_file(root_ / path, lane == Lane::kBackground, for_sending_); });
+    run(lane, std::move(done), [=, this] { return read_file(root_ / path, lane == Lane::kBackground); });
   }
   void list(Lane lane, std::string folder, std::function<void(Result<std::vector<File>>)> done) override {
     run(lane, std::move(done), [=, this] { return list_files(root_ / folder); });
@@ -242,28 +221,11 @@ class FolderDisk final : public Disk {
   Scheduler& scheduler_;
   fs::path root_;
   SpaceGauge gauge_;
-  bool for_sending_;
   OpenFile lock_;
   std::mutex mutex_;
   std::map<Folder, std::vector<Done>> unsynced_names_;  // For each folder that is being synced.
   std::array<Pool, 5> lanes_{Pool(kSyncsAtOnce), Pool(4), Pool(8), Pool(1), Pool(kSyncsAtOnce)};
 };
-
-Result<std::unique_ptr<Disk>> open_folder(Scheduler& scheduler, const fs::path& folder, SpaceGauge gauge,
-                                          bool for_sending) {
-  auto disk = attempt([&] {
-    const fs::path root = fs::absolute(folder);
-    create_durable_folder(root);
-    return std::make_unique<FolderDisk>(scheduler, root, std::move(gauge), for_sending);
-  });
-  if (!disk) return fail("the data folder cannot be opened: {}", disk.error().message);
-  if (!(*disk)->try_lock()) {
-    return fail(
-        "another process is using the data folder {}: stop it, or give each origin a folder of its own",
-        folder.string());
-  }
-  return std::move(*disk);
-}
 
 }  // namespace
 
@@ -272,11 +234,18 @@ fs::space_info free_space(const fs::path& folder) {
 }
 
 Result<std::unique_ptr<Disk>> open_disk(Scheduler& scheduler, const fs::path& folder, SpaceGauge gauge) {
-  return open_folder(scheduler, folder, std::move(gauge), false);
-}
-
-Result<std::unique_ptr<Disk>> open_disk_for_sending(Scheduler& scheduler, const fs::path& folder) {
-  return open_folder(scheduler, folder, free_space, true);
+  auto disk = attempt([&] {
+    const fs::path root = fs::absolute(folder);
+    create_durable_folder(root);
+    return std::make_unique<FolderDisk>(scheduler, root, std::move(gauge));
+  });
+  if (!disk) return fail("the data folder cannot be opened: {}", disk.error().message);
+  if (!(*disk)->try_lock()) {
+    return fail(
+        "another process is using the data folder {}: stop it, or give each origin a folder of its own",
+        folder.string());
+  }
+  return std::move(*disk);
 }
 
 }  // namespace tidewave::net

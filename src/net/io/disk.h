@@ -22,8 +22,5 @@ std::filesystem::space_info free_space(const std::filesystem::path& folder);
 // must outlive the disk. Destroying the disk waits for the operations that have begun.
 Result<std::unique_ptr<Disk>> open_disk(Scheduler& scheduler, const std::filesystem::path& folder,
                                         SpaceGauge gauge = free_space);
-// The same, but what it reads needs no copy in Bytes::for_sending().
-Result<std::unique_ptr<Disk>> open_disk_for_sending(Scheduler& scheduler,
-                                                    const std::filesystem::path& folder);
 
 }  // namespace tidewave::net
