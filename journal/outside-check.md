@@ -1312,3 +1312,59 @@ Power cuts, browsers, stolen nodes, floods and long soaks were not tried.
 | P113 | 22,912 | hinted-part-404 (72); the same after a stalled uplink (2) |
 | P116 | 23,829 | torn-segment-overstated (1) |
 | P124 | 5 | a mistake of the check, since mended (1) |
+
+## All 166 promises, on 44fcb374 and fcf485b3
+
+By an independent tester (a model), on four busy cores. It added 14 rows for 0.5.0 to the 152 of 0.4.0: the proof, rolling upgrades, levels, `apply` (two), certificates, an origin set aside, the client library, steering, reserves, the queue, exclusive sites, ISP ceilings and slow shields.
+In 15 runs of its recorders, with 411 faults, **148 rows held, 12 broke, and 6 were not judged.** No run lost confirmed data, served wrong bytes or sent a playlist backwards. All 14 new rows held, with viewers on TLS and HTTP/2.
+
+| Broken row | Cases | By (broken cases) |
+|---|---|---|
+| P7, P43 | 55,741 | changed on purpose: a cold start ends sessions (7); `sessions-outlast-their-end` (1) |
+| P11 | 42 | changed on purpose: a second origin that restarts before the first is set aside stops publishing (1) |
+| P12, P60 | 25,575 | changed on purpose: a URL needs a run number (1), and a second encoder closes the run (1) |
+| P13 | 190,914 | `entry-over-target` (20), `repeat-for-a-gap` (2) |
+| P25 | 727 | `silent-site-stalls-all` (1) |
+| P78 | 262 | `players-with-no-way-out` (1) |
+| P86 | 3,123 | `revocation-is-outlived` (1) |
+| P88 | 2,144 | changed on purpose: sound follows the variants' cuts (81) |
+| P98 | 3 | `spread-sharing-unseen` (1) |
+| P113 | 4,259 | `hinted-part-404` (18) |
+
+P29, P30 and P33 held there, and broke in the runs below. P35 held in 3,400 cases, also with regions mute, so the earlier case of 7 fetches did not recur and stays untraced.
+
+| Run of `tests/outside` | Result |
+|---|---|
+| Seed 17, with `--cuts --rough 4 --orders --rules --relentless` | 17 of 390 redirects led to a dead edge, from [a router whose timeline was behind](bugs/redirects-to-a-dead-edge.md). That is fixed. Of two runs afterwards, one held in all, and one was void, as the machine fell behind 565 times. The void one had an origin whole only after 45 s, which was not traced |
+| Through virtual cards, with a crowd of 250 on TLS and HTTP/2, once for each transport | No wrong answer and no stall. Both were void, as masters in the crowd took over 2 s near a lag |
+| The same with links of 120 Mbit/s that limit admission | No wrong answer, no lowering, and no stall in 281 sessions (direct) and 291 (kernel) |
+| With links of 40 Mbit/s | No wrong answer and no stall. The direct run was lowered after an edge died |
+| A first direct run, whose routers had no HTTPS name to send viewers to | One stall of 21 ms after an encoder's restart. A backup died between its sound and its pictures, so the pictures had a gap and the sound repeated 2.7 s. The manual allows that repeat, and `faithful` does not |
+
+On full links `fourSeconds` missed 218 of 7,252 cases, by up to 5 s in those that we read, and five rewinds waited over 5 s. We take both for downloads that got only spare capacity, as a probe fetches every rendition. That was not traced, so P21 has no verdict on a full link.
+
+### The scripts of earlier bugs
+
+Of 311 scripts, 291 said "fixed" at once, and six more on quieter cores or with a missing tool built. A seventh does with the new `--site-url`. None showed a regression.
+
+| The other 13 | |
+|---|---|
+| Slow viewers behind an HTTP/2 proxy | [Only partly fixed](bugs/slow-viewers-behind-http2.md#what-is-left), and now a known issue |
+| 4 | Known issues: `half-a-segment` (2), `shaka-shuns-its-backup`, and `rare-overload-misses` with one stall in 500 runs, as before |
+| 2,400 cold rewinders | All stalled. The script needs five idle cores, so this is no verdict |
+| 2 | No verdict, as on 0.4.0: one sends to a URL that is refused, and one's master gets 404 |
+| 5 | Not run, as they need the program of 0.2.0 or 0.3.0 |
+
+### Mistakes of the check
+
+- Its fMP4 had one sample of 1.96 s, which push took for a hole and mended. Bytes then differed from the encoder's, though not from their checksum. With samples of 40 ms none did.
+- Its HTTP/2 viewers closed their connection 2 s after each request, which frees a place. 84 then played on edges with 80 places, and 6 of 186 pairs left the queue out of order. With connections that stay, both held. A real player that does this would be miscounted too.
+- An upgrade from 35fdfe4d refused 6 connections, as that build does not keep its ports. From `tidewave-earlier` none was refused.
+- It once began to read a playlist too late for its window (P5), read a counter a tick early (P124), and expected steering's old URL (P78).
+
+The first three runs were repeated after the mend, and are not in the table. The last three misses are not counted as broken.
+
+### Left out
+
+**Not judged:** P53, P122, P123 and P145, which need an earlier release's program, and P151 and P152. No run lasted ten minutes, and none had far regions, full processors, power cuts, browsers, or more than about 210 viewers.
+The upgrade ran without faults. The pause at a second origin's restart was met by only 4 uploads, and 65 of the rows that held had under ten cases. Nobody has checked the judge of the new rows, and most of its checks were never seen to fail.
