@@ -254,6 +254,7 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [A variant's long segment repeated its stand-ins](long-variant-repeats.md)
 - [The pacer stalled viewers whose paths had only grown longer](longer-paths-stall.md)
 - [An edge's loops closed their ports apart](loops-close-apart.md)
+- [A stopping edge missed new connections](stop-misses-new-connections.md)
 - [An origin takes a lossy link for a full one](lossy-link-looks-full.md)
 - [A lossy relay kept its cell waiting](lossy-relay-keeps-its-cell.md)
 - [A file that no origin had blocked every restart of an origin](lost-file-blocks-restart.md)

@@ -278,22 +278,33 @@ class EdgeService final : public Service, public Node {
     is_listening_ = close_reason == edge::CloseReason::kNone;
     // A player that loses its connection tries once more at once, and only a refusal sends it to another
     // edge.
-    const auto listening = std::make_shared<std::atomic<std::size_t>>(listeners_.size());
+    on_every_loop([close_reason](Listeners& listeners) { listeners.set_ports_closed(close_reason); },
+                  [this] {
+                    for (Listeners& each : listeners_)
+                      each.loop().post([&each] { each.wind_down_if_closed(); });
+                  });
+  }
+
+  // `then` runs on the loop that takes its step last.
+  void on_every_loop(const std::function<void(Listeners&)>& step, const std::function<void()>& then) {
+    const auto left = std::make_shared<std::atomic<std::size_t>>(listeners_.size());
     for (Listeners& listeners : listeners_) {
-      listeners.loop().post([this, &listeners, close_reason, listening] {
-        listeners.set_ports_closed(close_reason);
-        if (--*listening > 0) return;
-        for (Listeners& each : listeners_) each.loop().post([&each] { each.wind_down_if_closed(); });
+      listeners.loop().post([&listeners, step, then, left] {
+        step(listeners);
+        if (--*left == 0) then();
       });
     }
   }
 
   double connections() const { return host_.metrics().gauge(kConnections).Value(); }
 
+  // Each loop counts afresh, as it may have accepted connections since it last published.
   void await_farewell(Instant deadline, std::function<void()> done) {
     farewell_timer_ = host_.loop().after(edge::kTick, [this, deadline, done = std::move(done)] {
-      listeners_.front().publish_metrics();
-      connections() == 0 || host_.loop().now() >= deadline ? done() : await_farewell(deadline, done);
+      const auto decide = [this, deadline, done] {
+        connections() == 0 || host_.loop().now() >= deadline ? done() : await_farewell(deadline, done);
+      };
+      on_every_loop(&Listeners::publish_metrics, [this, decide] { host_.loop().post(decide); });
     });
   }
 

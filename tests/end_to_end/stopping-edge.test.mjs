@@ -39,18 +39,32 @@ async function lastRedirect(t) {
   return Math.round(last);
 }
 
+/** @param {import("node:test").TestContext} t */
+async function startEdgeOfManyLoops(t) {
+  const cluster = await Cluster.start(t, {
+    shields: 1,
+    prepare: async ({ config }) =>
+      writeFile(config, (await readFile(config, "utf8")).replace(/^loops = \d+/m, "loops = 16")),
+  });
+  return cluster.edges[0];
+}
+
+/** The other end has an inode once a process has accepted it. @param {import("node:net").Socket} socket */
+async function isAccepted(socket) {
+  const hex = (port = 0) => port.toString(16).toUpperCase().padStart(4, "0");
+  const otherEnd = new RegExp(
+    `:${hex(socket.remotePort)} \\w+:${hex(socket.localPort)} 01(?: +\\S+){5} +[1-9]`,
+  );
+  return otherEnd.test(await readFile("/proc/net/tcp", "utf8"));
+}
+
 test("newcomers are not sent to the closed port of a stopping edge", async (t) => {
   const ms = await lastRedirect(t);
   assert.ok(ms < 1000, `the last came after ${ms} ms`);
 });
 
 test("no loop of a stopping edge accepts once another has closed a connection", async (t) => {
-  const cluster = await Cluster.start(t, {
-    shields: 1,
-    prepare: async ({ config }) =>
-      writeFile(config, (await readFile(config, "utf8")).replace(/^loops = \d+/m, "loops = 16")),
-  });
-  const [edge] = cluster.edges;
+  const edge = await startEdgeOfManyLoops(t);
   const { hostname, port } = new URL(edge.url);
   const open = () => connect(Number(port), hostname).on("error", () => {});
   for (let round = 0; round < 5; ++round) {
@@ -69,6 +83,22 @@ test("no loop of a stopping edge accepts once another has closed a connection", 
     });
     await edge.kill("SIGTERM");
     assert.deepEqual(new Set(await Promise.all(retries)), new Set(["ECONNREFUSED"]));
+    await edge.restart();
+  }
+});
+
+test("a stopping edge waits for a connection that any loop has only just accepted", async (t) => {
+  const edge = await startEdgeOfManyLoops(t);
+  const { hostname, port } = new URL(edge.url);
+  for (let round = 0; round < 5; ++round) {
+    const socket = connect(Number(port), hostname).on("error", () => {});
+    await once(socket, "connect");
+    socket.write("GET /");
+    await until("the edge to accept", () => isAccepted(socket));
+    const began = performance.now();
+    const closed = new Promise((resolve) => socket.resume().on("close", resolve));
+    const [ms] = await Promise.all([closed.then(() => performance.now() - began), edge.kill("SIGTERM")]);
+    assert.ok(ms >= 500, `it had only ${ms} ms for its request`);
     await edge.restart();
   }
 });
