@@ -195,7 +195,8 @@ So overload control does protect the viewers of a slow machine. **These machines
 | Idea | Finding |
 |---|---|
 | An edge counts its waits for a core as use, so it might refuse too early on a virtual machine | Those machines really were half busy, and an edge whose requests are its cost keeps half in reserve. Left as it is |
-| Each entry made an edge look at every watched playlist, and a relay at every channel | It now looks only at channels that have changed or await a release. With 101 channels those functions had about 15% of an edge's profile, and now have about 2% |
+| Each entry made an edge look at every watched playlist, and a relay at every channel | It now looks only at channels that have changed or await a release. With 101 channels those functions had about 15% of an edge's profile, and now have about 2%. With 201 channels and 20,000 viewers, eight edges took 118, 112 and 110 s of processor time on 35fdfe4d, and 100, 94 and 96 s on f18ced50, in alternated runs |
+| Rewinds beside many channels were reported to wait 1.7 s | In those six runs half of the viewers went back for 18 s, at 1/100 of the bytes. Segments waited 9 to 12 ms at p99.9 on both commits, and nobody was lowered. The report's other conditions are not known, so it was not reproduced |
 | A cheaper handshake in the audience | A join costs it about 0.8 ms, of which a quarter is for two ECDSA checks. Skipping the chain's would save about a seventh. Not built |
 
 **Open.** A segment cost two origin fetches with no fault. Edges on slow machines refused a few newcomers while 17% of the fleet's places were in use. Neither was traced.
