@@ -66,7 +66,7 @@ Worst first. Each name links to a test that shows the bug, and fails if it goes 
 
 ## Seen, but without a test of their own
 
-- With four million viewers, a region's loss caused 5,713 stalls, and its return 799,000. The return has since been changed, but not played again at that size. [Figures](full-count.md#the-night-in-three-regions-the-result).
+- With four million viewers, machines that lost their time to their hosts stalled their viewers, edges refused a few newcomers while the fleet had room, and a segment cost two origin fetches with no fault. [Figures](where-the-time-goes.md#the-third-table).
 - One of 2,000 edges crashed once, on starved cores, while a lost region came back. [A fault that fits](bugs/edge-crash.md) has been removed, but the crash left no trace to show that it was the cause.
 - Seed 119 of `halve-uneven-site` has one stall on an edge of 12 viewers.
 - With origins 60 to 80 ms apart, a few uploads take just over 1 s during a fault.
@@ -89,3 +89,12 @@ Since then `packager-moves-late` has stopped showing between near origins: three
 - With one origin left on 0.4.0, `tidewave restart` begins with a shield that cannot get ready, and was still waiting after 90 s.
 - If `target_duration` is too low and the first master raises it, `status` says that the setting waits for the next event. This is from reading.
 - A vote for a rule that no journal contradicts still counts at a restore. After an earlier restore that lacked it, it can undo later lifts.
+- The random packager loses a video segment in `push/takeovers` 893000185 and 893000337, ends unevenly in `all_at_once` 894000097, and adds a needless discontinuity in 5 of 400 seeds of `push/uplink`. None is traced.
+- In the clip of `UnevenBroadcasts` seed 330897, three renditions whose discontinuities came 10 s or more early list nothing.
+- Between the two levels, [a range's end has no gate](bugs/new-rules-at-the-old-level.md), so an old and a new edge may end a rare clip differently.
+- If a returned origin is still set aside when a second fails, publishing stops until that second one is back. The window is 0.3 to 0.5 s.
+- Three slow shields that are a segment's best three [can still lower a site](slow-shields.md#the-options), in the first round of their fault.
+- [The session log](bugs/isp-features-tested.md) counts what the sockets took of a reply that its client broke off.
+- The rehearsal's guard on places in use [counts dead edges](bugs/full-house.md).
+- With a dead backup and a main that has ended, `status` says "stalled", and does not suggest `tidewave end`.
+- hls.js was stuck in `replay.test.mjs` in three runs on busy cores, one of them on an older commit. It is not traced.
