@@ -3,6 +3,7 @@
 #include <linux/if_packet.h>
 #include <net/if.h>
 #include <netinet/in.h>
+#include <pthread.h>
 
 #include "net/direct/transport.h"
 #include "net/tls/tls_fixture.h"
@@ -15,6 +16,18 @@ extern "C" const char* __tsan_default_options() {  // NOLINT
 
 namespace tidewave::path {
 namespace {
+
+// A child reuses the stacks of its parent's threads, and with them ids that ThreadSanitizer takes for still
+// in use. Larger stacks must be new ones.
+[[maybe_unused]] const int kChildrenGetNewStacks = pthread_atfork(nullptr, nullptr, [] {
+  pthread_attr_t attributes;
+  std::size_t size = 0;
+  pthread_getattr_default_np(&attributes);
+  pthread_attr_getstacksize(&attributes, &size);
+  pthread_attr_setstacksize(&attributes, 2 * size);
+  pthread_setattr_default_np(&attributes);
+  pthread_attr_destroy(&attributes);
+});
 
 // Sees what the servers' card sends.
 class Tap {
