@@ -36,6 +36,13 @@ Nothing overtakes in a shared queue. So if a transfer is slow while a later one 
 
 **What is left.** Both narrow runs that were still lowered met, in the fault's first round, a segment whose best three shields were the slow three. No cache knew an outlier yet. That takes four faulty shields at once, where the promises allow one.
 
+## A shield that has just stopped, with regions
+
+The small nights in three regions missed the guard on segment waits in some runs, with 508 to 719 ms, while a shield stuttered. That was so in 2 of 6 runs of 35fdfe4d, and in 2 of 10 after the changes above, with eight runs side by side.
+A shield's timeout for another is 300 ms and three times its usual fetch, which with regions includes a long trip. So a segment that nobody had watched took up to 670 ms in virtual time.
+A shield that is only waiting answers its health check. So if a viewer waits, and that check is 50 ms late, the next shield is now asked too. An origin is asked no sooner than before.
+Six small nights then held, with 434 ms at most. That is too few to give a rate.
+
 ## One edge spoke for the whole fleet
 
 A fill says whether its sender has met queues. On hearing that once, a shield gave its silent peers 3 s and not 0.6, for the next 5 s. Among 2,000 edges one always has a full uplink.

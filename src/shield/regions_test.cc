@@ -109,6 +109,25 @@ TEST(Regions, OneThatGoesSilentHoldsUpTheOthersOnlyAtFirst) {
   }
 }
 
+TEST(Regions, AShieldThatHasJustStoppedHoldsUpNoViewerForHalfASecond) {
+  for (std::size_t stopped = 0; stopped < 6; ++stopped) {
+    Tree tree(stopped, 6, 3, kRenditions, false, 3);
+    Rounds rounds(tree);
+    rounds.play(4);
+    // Nobody watches these, so only their keepers have them.
+    std::vector<ObjectRef> cold;
+    for (int round = 0; round < 2; ++round) {
+      for (timeline::TrackId track = 0; track < kRenditions; ++track) {
+        const ObjectRef ref = tree.broadcast.publish(track, 2000 + stopped);
+        if (round == 0) cold.push_back(ref);
+      }
+    }
+    tree.world.run_for(1s);
+    tree.shields[stopped].host.pause();
+    EXPECT_LT(tree.serve_everywhere(cold).value_or(10s) / 1ms, 500) << stopped;
+  }
+}
+
 // Each pair of an edge and a shield that have not spoken since one of them started costs a TLS handshake.
 TEST(Regions, OneThatReturnsCostsFewConnectionsWithTheOthers) {
   constexpr int kEdgesInRegion = 4;

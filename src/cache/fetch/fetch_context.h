@@ -83,6 +83,7 @@ struct FetchContext {
   ShieldHealth health;
   OriginTally origins;
   Duration origins_distance{};                    // For a shield: the round trip to the nearest.
+  Duration regions_distance{};                    // And to the farthest.
   Instant told_congested_until = Instant::min();  // By a neighbour that fetches for this cache.
   std::map<Address, Instant> poll_queued_at;      // By shield.
   // It gave the newest refresh, so it goes next when the shields that a fetch has asked are silent.

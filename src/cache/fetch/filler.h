@@ -103,7 +103,7 @@ class Filler {
   }
   void set_origins_distance(Duration round_trip) { context_.origins_distance = round_trip; }
   // For a shield, whose fetches of old segments mostly cross regions.
-  void set_regions_distance(Duration round_trip) { regions_distance_ = round_trip; }
+  void set_regions_distance(Duration round_trip) { context_.regions_distance = round_trip; }
   void reconfigure(const Fleet& fleet, std::string_view own_name, std::string_view region) {
     context_.links.reconfigure(fleet, region);
     context_.health.reconfigure(fleet, own_name, region);
@@ -236,7 +236,6 @@ class Filler {
   std::uint64_t store_limit_ = 0;
   std::uint64_t spare_memory_ = 0;
   Handle room_timer_;
-  Duration regions_distance_{};
   Instant next_sweep_;
   std::map<std::string, Instant> live_channels_;
   std::uint64_t verified_bytes_ = 0;  // Of all fetches.

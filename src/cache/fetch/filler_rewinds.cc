@@ -57,7 +57,7 @@ bool Filler::has_rewind_place(Queue queue) const {
 // On a full link, more would only wait in its queue, ahead of the live end.
 bool Filler::uplink_takes_more_than(std::size_t rewinds, std::uint64_t bytes) const {
   const Duration round_trip = std::max(
-      {context_.links.usual_round_trip().value_or(0s), context_.origins_distance, regions_distance_});
+      {context_.links.usual_round_trip().value_or(0s), context_.origins_distance, context_.regions_distance});
   const std::size_t shares =
       context_.congested(context_.scheduler.now())
           ? 1

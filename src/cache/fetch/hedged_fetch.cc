@@ -15,6 +15,7 @@ constexpr Duration kLongestSilence = 3s;
 constexpr Duration kLongestCacheSilence = kLongestHold + 1s;
 constexpr Duration kLongestTransfer = 30s;
 constexpr Duration kCheckAfter = ParentLinks::kQueueTarget;
+constexpr Duration kCheckIsLateAfter = kCheckAfter / 2;
 constexpr Duration kBudgetRetry = 20ms;
 // A fetch that is all of the demand lets those go first that begin this much later.
 constexpr Duration kLongestYield = 1s;
@@ -443,7 +444,7 @@ void HedgedFetch::set_timer(Instant now) {
     wake = std::min(wake, gone_at(attempt, now));
     if (const Instant due = next_piece_due(attempt, now); due > now) wake = std::min(wake, due);
   }
-  wake = std::clamp(wake, now, now + ParentLinks::kQueueTarget);
+  wake = std::clamp(wake, now, now + (is_awaited_across_regions() ? kCheckIsLateAfter : kCheckAfter));
   timer_ = context_.scheduler.after(wake - now, [this, wake] {
     const Duration stall = context_.scheduler.now() - wake;
     // After a stall of its own, a reply may lie unread in its socket.
@@ -458,8 +459,17 @@ bool HedgedFetch::running() const {
 
 // An outlier is still asked, which shows when it is well again, but only an origin's turn waits for it.
 bool HedgedFetch::is_raced(const Attempt& attempt) const {
-  return context_.links.is_outlier(attempt.source.address, context_.scheduler.now()) &&
-         (attempts_.size() == route_.size() || route_[attempts_.size()].tier != Tier::kOrigin);
+  if (attempts_.size() < route_.size() && route_[attempts_.size()].tier == Tier::kOrigin) return false;
+  if (context_.links.is_outlier(attempt.source.address, context_.scheduler.now())) return true;
+  // Between regions a timeout allows for several long trips. A shield that waits for those answers its
+  // checks.
+  const Duration distance = attempt.source.tier == Tier::kOtherRegion ? context_.regions_distance : 0s;
+  return is_awaited_across_regions() &&
+         context_.health.is_late(attempt.source.address, kCheckIsLateAfter + distance);
+}
+
+bool HedgedFetch::is_awaited_across_regions() const {
+  return urgency_.awaited && std::ranges::count(route_, Tier::kOtherRegion, &Source::tier) > 0;
 }
 
 Duration HedgedFetch::timeout_with(const Attempt& attempt) const {

@@ -106,6 +106,7 @@ class HedgedFetch {
   bool is_unanswered(Instant now) const;
   bool is_only_way_left(const Source& source, Instant now) const;
   bool is_from_shields(Instant now) const;
+  bool is_awaited_across_regions() const;
   bool is_raced(const Attempt& attempt) const;
   Duration timeout_with(const Attempt& attempt) const;
   Instant gone_at(const Attempt& attempt, Instant now) const;

@@ -72,6 +72,13 @@ bool ShieldHealth::is_silent(const Address& shield) const {
   return found != shields_.end() && found->second.is_silent;
 }
 
+bool ShieldHealth::is_late(const Address& shield, Duration allowed) const {
+  const auto found = shields_.find(shield);
+  if (found == shields_.end() || !found->second.is_connected) return false;
+  const std::optional<Instant>& since = found->second.unanswered_since;
+  return since && is_overdue(shield, *since, allowed) && !congested_();
+}
+
 void ShieldHealth::check_next() {
   if (!turns_.empty() && needed_()) check(turns_[turns_taken_++ % turns_.size()]);
   turn_timer_ = scheduler_.after(turns_taken_ < turns_.size() ? first_round_rest_ : kLaterRest,

@@ -34,6 +34,8 @@ class ShieldHealth {
   void check(const Address& shield);
   void heard(const Address& shield);
   bool is_silent(const Address& shield) const;
+  // Whether a check on an open connection has waited for longer than this, on links that are not full.
+  bool is_late(const Address& shield, Duration allowed) const;
 
  private:
   struct Shield {
