@@ -13,6 +13,8 @@ endfunction()
 add_executable(tidewave-earlier tests/support/earlier_release.cc)
 target_link_libraries(tidewave-earlier PRIVATE command_line commands)
 
+add_executable(delay-line tests/support/delay_line.cc)
+
 file(GLOB world_sources CONFIGURE_DEPENDS tests/sim/world/*.cc)
 add_library(sim_world STATIC ${world_sources})
 target_include_directories(sim_world PUBLIC tests)
@@ -63,7 +65,7 @@ endfunction()
 tidewave_rig(origin_trio SOURCES tests/support/origin_trio.cc USES tidewave_origin FOR rehearse origin migration push node)
 tidewave_rig(cache_parent SOURCES tests/cache/broadcast.cc tests/cache/parent.cc USES tidewave_cache FOR cache)
 tidewave_rig(cache_tree SOURCES tests/cache/tree.cc USES cache_parent tidewave_shield FOR shield)
-tidewave_rig(edge_fixture SOURCES src/edge/edge_fixture.cc USES tidewave_edge FOR edge)
+tidewave_rig(edge_fixture SOURCES src/edge/edge_fixture.cc USES tidewave_edge FOR edge router)
 tidewave_rig(server_fixture SOURCES src/net/http/server_fixture.cc USES tidewave_net FOR net path audience)
 
 file(GLOB sim_sources CONFIGURE_DEPENDS tests/sim/*.cc)

@@ -2,7 +2,7 @@
 
 Each entry records a decision or a bug as it was understood at the time: the problem, the options and their numbers, and the wrong guesses.
 The [manual](../README.md#manual) describes the present. [Bugs](bugs/README.md) have a folder of their own, and [the open ones](open-bugs.md) a page.
-Entries from before 0.5.0 use [the code's old names](build-time.md#the-names).
+Every developer, tester, reviewer and reader that an entry names is a model. Entries from before 0.5.0 use [the code's old names](build-time.md#the-names).
 
 ## The decisions in force
 
@@ -27,6 +27,10 @@ Entries from before 0.5.0 use [the code's old names](build-time.md#the-names).
 | Roles do no I/O, so the simulator runs the real code | [Simulation](simulation.md) |
 | What to speed up is chosen from a table of the full count | [Where the time goes](where-the-time-goes.md) |
 | Shields and origins lend their sockets to other threads for handshakes and large bodies | [Socket threads](socket-threads.md) |
+| Settings, keys and certificates spread through the log, signed by the operator | [Applying](applying-settings.md), [certificates](certificates.md) |
+| Two origins set a lost third aside, so that either can restart | [Setting aside](set-aside.md) |
+| A lost site's viewers go to backups that their master named | [Site loss](site-loss.md) |
+| An edge uses the kernel's TCP, unless the operator chooses the direct transport | [The default transport](default-transport.md) |
 | Capacity is measured on a realistic path, not on loopback | [The realistic path](realistic-path.md) |
 
 All entries follow by subject. Those that were [replaced](#replaced) come last.
@@ -45,6 +49,7 @@ All entries follow by subject. Those that were [replaced](#replaced) come last.
 - [Holes and leaps are settled once, at ingest](holes.md)
 - [The time of day is decided at ingest](air-time.md)
 - [Lost sound becomes silence](silence.md)
+- [Sound and pictures whose clocks have parted](parted-clocks.md)
 - [Feeds are damaged before real packagers](damaged-feeds.md)
 - [The random packager](random-packager.md)
 - [Ingest no longer guesses who sent a file](ingest-no-inference.md)
@@ -111,6 +116,7 @@ All entries follow by subject. Those that were [replaced](#replaced) come last.
 - [One controller](controller.md)
 - [A crowd at a busy edge](crowd.md)
 - [Refusals while there is room](last-resort.md)
+- [Keeping a small channel to a few sites](site-preferences.md)
 - [A full house: reserves, tiers and the queue](queue.md), and [its bugs](bugs/full-house.md)
 - [Capacity figures that are true, or say that they are unknown](true-capacity.md)
 - [Estimating a narrowed link](link-estimate.md)
@@ -126,7 +132,6 @@ All entries follow by subject. Those that were [replaced](#replaced) come last.
 
 - [Access tokens with private keys](access-tokens.md)
 - [Defaults that left a token or a channel open](safe-fleet-defaults.md)
-- [Where the guarantees said less than 0.4.0's](promises-of-0.4.0.md)
 - [Clients' addresses, names and ports](addresses-and-names.md)
 - [Channels' settings by HTTP](channel-api.md)
 - [Memory that connections hold](connection-memory.md)
@@ -136,7 +141,6 @@ All entries follow by subject. Those that were [replaced](#replaced) come last.
 - [A broker keeps the direct transport's capabilities](direct-broker.md)
 - [Cheaper TLS handshakes](tls-handshakes.md)
 - [What an ordinary server gets, and the gates of the direct transport](default-transport.md)
-- [Figures of earlier releases](earlier-figures.md)
 - [The HTTP server, and what an edge core is spent on](http-server.md)
 - [Handshakes and transfers on other threads](socket-threads.md)
 - [Pacing and ordering replies on HTTP/2](http2-streams.md)
@@ -168,11 +172,11 @@ All entries follow by subject. Those that were [replaced](#replaced) come last.
 - [Cores and a network for each test](test-isolation.md)
 - [Eased tests, narrowed promises and unsteady tests](eased-tests.md)
 - [Expected failures that can fail](expected-failures.md)
-- [The first figures of XDP and the direct transport](direct-figures.md)
 - [An edge core's roofline](edge-roofline.md)
-- [The fleet's figures before cells](fleet-figures.md)
+- [The figures of 0.5.0, and rehearsals under the direct transport](release-figures.md)
 - [Growing to four million viewers](full-count.md)
 - [Where the time goes](where-the-time-goes.md)
+- [An audience that a slow machine cannot spoil](audience-on-many-machines.md)
 - [A check from the outside](outside-check.md)
 - [Measuring the edge on a realistic path](realistic-path.md)
 - [Charging the edge for its receive queue](receive-queue.md)
@@ -184,6 +188,8 @@ All entries follow by subject. Those that were [replaced](#replaced) come last.
 - [What the releases of fixes cost](cost-of-the-fixes.md)
 - [Freezes that were only printed](freezes-that-were-only-printed.md)
 - [Where the manual disagreed with itself](manual-contradictions.md)
+- [Where the guarantees said less than 0.4.0's](promises-of-0.4.0.md)
+- [Figures of earlier releases](earlier-figures.md)
 - [Restored tests of the generator, and what they find](restored-generator-tests.md)
 - [Work that is only in the history](unreleased-work.md)
 - [CI plays the whole overload sweep](whole-overload-sweep.md)
@@ -202,4 +208,6 @@ All entries follow by subject. Those that were [replaced](#replaced) come last.
 | [Admission by measured pressure](admission.md) | [One controller](controller.md) |
 | [A pacer that cannot do harm](pacer.md) | [One controller](controller.md) |
 | [Loopback figures at 919eca0](loopback-figures.md) | [Measuring the edge on a realistic path](realistic-path.md) |
+| [The fleet's figures before cells](fleet-figures.md) | [Where the time goes](where-the-time-goes.md) |
+| [The first figures of XDP and the direct transport](direct-figures.md) | [What an ordinary server gets](default-transport.md) |
 | [Stale-while-revalidate, and the choice of δ](stale-while-revalidate.md) | [Every answer waits for its proof](proof-for-every-answer.md) |

@@ -26,7 +26,7 @@ The sequencer calls `timeline/air_time`, and writes the result in `AddSegment` a
 The first plan had two rules: move at once if a sender's age says so, and otherwise wait for the usual pace. But push's age is also late when a feed stalls and then bursts, so one rule serves both.
 Lateness that falls is a backlog. Lateness of over 1 s that stays for a second segment is a pause, and the count moves forward. It waits for a variant that is in the middle of a long segment, as that may be on time.
 
-The plan also never went back. Then an encoder whose clock runs 100 ppm fast would be 9 s ahead after a day, and a congested uplink would leave its delay behind for good. So while media stays early, each slot begins up to half a segment sooner. Starts still rise.
+Our first design also never went back. Then an encoder whose clock runs 100 ppm fast would be 9 s ahead after a day, and a congested uplink would leave its delay behind for good. So while media stays early, each slot begins up to half a segment sooner. Starts still rise.
 
 It was wrong to expect that no clock would need to be remembered. Without dates, a step of the origins' time looks just like a pause. The upload clock tells them apart, as it never stands still, and the sequencer keeps its offset in `AirClock`. That is a note of its own: as a part of `Program`, it took a late segment's record to 1,089 bytes, where a test allows 1,000.
 That replaced three special cases for the stream clock, which stands in an outage. `status` reads its two warnings from there. The rules for dates are [unchanged](ranges.md#which-time).

@@ -49,6 +49,36 @@ With the library Chromium had the service worker, and the others their adapters.
 `library.test.mjs` ends the service worker before its site goes silent. Byte ranges ran only in virtual time, apart from Chromium's range of everything.
 Not run: Safari, Firefox, ExoPlayer, AVPlayer, cookies, a viewer who really changes network, another CDN with a real player, and more than four players a site.
 
+## Three runs of three
+
+The rig above was a script outside the project. `tests/long/players-in-faults.test.mjs` is now its test: each fault has a cluster and a network of its own, and fails if a video's clock stands still between two looks 100 ms apart.
+All runs were on a quiet machine of 32 cores. The program was the same in both series, and only the test's set-up differed.
+
+| Series | Run | Ten faults, four players with the library | Stock hls.js, silent edge | Stock dash.js, killed site |
+|---|---|---|---|---|
+| First | 1 | 0 s in 36 trials. One fault was not played | 0 s in 24 | 0 s in 4. One case was not played |
+| | 2 | 0 s in 36. One was not played | 0 s in 24 | 0 s in 4. One was not played |
+| | 3 | 0 s in 24. Four were not played | 0 s in 24 | Neither case was played |
+| Second | 1 | 0 s in all 40 | 0 s in 8 | 0 s in 8 |
+| | 2 | 0 s in all 40 | 0 s in 8 | 0 s in 8 |
+| | 3 | 0 s in all 40 | 0 s in 8 | 0 s in 8 |
+
+**The first series failed in its set-up,** before any fault: some player was not at the edge that was to fail, and would have passed for nothing. The test now replaces such a player, and says so.
+In the second series that was 10 of 178. Each had been at a backup site from its first segment. Why a nearly empty edge sent them there was not traced. All players share one address, so the limit on one client's sessions is the suspect.
+
+Beside the first series, in its three runs:
+
+| Test | Results |
+|---|---|
+| `region-silent`, on eight cores | No stall among 12,000 viewers, of whom 1,737, 1,739 and 1,741 were in the silent region. 1.14% more requests in each. Their longest wait was 1.08, 1.06 and 1.06 s |
+| `library.test.mjs`: the packed package, in a project outside the checkout, through a silent site | Passed three times. Pictures are 0.1 s apart, and none was shown for over 0.2 s |
+| `steering.test.mjs` | Passed three times, likewise |
+
+## Not built: a higher share for edges whose viewers have the library
+
+In a simulation of 0.4.0 with a model of the library, an edge that admitted 88% of its capacity had a stall in 4 of 360 ordinary runs, against 3 at 70% without the library, and 55 at 88%. With the library in half of the players, 85% gave 14.
+That model gave the other site room and had no retry budget, so it is an upper bound. It was not run again, nor on real processes, and sessions do not say whether they have the library. So the share does not depend on it.
+
 ## What went wrong
 
 **Back and forth.** In the 4.7 s, hls.js made 9 failovers among three sites and spent its whole budget. Two further trials, with a trace, did not show it again, so the cause is from reading the code:

@@ -18,7 +18,7 @@ that repeated the master took every place.
 | Constants | About 130 | 30, in `overload/tuning.h` |
 
 The count flatters a little. Several constants serve more than one rule, some rules use halves and doubles of them, and the order in which
-`net/http/server.cc` takes connections keeps its own ten or so.
+`net/http/server_turns.cc` takes connections keeps its own ten or so.
 
 A fixed limit for each session was the first idea (reasoned only). It would also hold back a download on an idle edge, and every benchmark that uses
 few sessions. So excess gets what is left, and is not limited at all while nobody else plays.

@@ -114,11 +114,63 @@ In real seed 7,057 the dates leap by 31 s, and are corrected for that. Then a le
 While dates are refuted, the time is Tidewave's own count. So it now follows the uploads, as an undated feed's does. It keeps the distance that it had from them, or an encoder behind a delay line would jump by that delay.
 `AirTimes.MoveOnAfterAPauseThatRefutedDatesLeaveOut` plays both. The rule that judges a date had two copies, one for the entries of 0.4.0. Both now call `timeline/clock_jumps`.
 
+## A second sweep
+
+Of 60,000 seeds from 600,001 on, 52 failed. These are their causes, with the failures that were left after each step. Fixes in one row were measured together.
+
+| Cause | Fix | Failures left |
+|---|---|---|
+| Padding that was owed from before a discontinuity was added after it, where players take their time afresh | Padding ends at a discontinuity | |
+| DASH left out a video segment of a few frames that had a discontinuity on both sides | It is a period of its own | 29 |
+| Sound from between two holes of one video segment went by the clock from after both, so its period began before that segment | It begins no earlier than that segment | |
+| Sound that had skipped one step took the video's clock for a stranger's | An earlier segment that lies beside the step shows that they share it | |
+| DASH decided on a short last segment before the sound's discontinuity had come | The video's discontinuity will do | |
+| A hole in a segment's first frames held up the segment before, which had a leap, and was taken for part of that | An upload whose pause is shorter than its step still counts as late. A period begins no later than the upload that stated its hole | 15 |
+| After that change, a leap took the pause of the hole and leap before it | The pause passes on only to a hole in the first frames | 13 |
+
+**Wrong guess.** The upload first counted as late whenever its pause was shorter than its step. If the one before had been late too, the two looked like a steady delay, and moved the time of day. That left 59 failures, which was more than at first.
+
+**The price** of the first fix: renditions' lengths can add up to totals that differ by what was owed, mostly under a second for each such hole. Timestamps still put them in step after the discontinuity.
+
+**On 60,000 fresh seeds from 700,001 on, failures fell from 47 to 18.** One of the 18 is new. Those seeds were not played before the fixes.
+
+## A third sweep
+
+Three of those 18 had not been traced, and four were known to be curable. A fourth cause came from the seeds from 800,001 on.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 717,723 and 744,964 | Two holes each lay in a segment's first frames, so each held up the upload before. Two late uploads in a row looked like a steady delay, which moved the time of day | A segment with pictures after a hole cannot confirm such a delay |
+| 757,086 | Sound returned after a second hole, within 100 ms of the first one's discontinuity. Silence then filled the whole period, over that sound | That silence is as short as a slot can be. The next fix alone passes this seed too, but loses 0.24 s of sound |
+| 819,391 | Sound that was passed over for silence took its discontinuity with it | The next segment gets it, if it has left the period's clock |
+| Four, such as 730,433 | MPEG-TS states no durations, so a segment with one picture was listed as long as its hole | It gets 100 ms, if it would be over the target duration and the segment before had several pictures |
+
+The last fix stores no frame rate, since a slot whose length could be read had several pictures. Slides among slides keep their lengths, and so does a picture under sound.
+**Its price:** in a feed with no sound, a picture that really stands still for so long is taken for a hole, as it already was in a segment with more pictures.
+
+| 60,000 seeds from | Failures before | After | Studied for the fixes |
+|---|---|---|---|
+| 700,001 | 18 | 11 | Yes |
+| 800,001 | 23 | 21 | For one fix |
+| 900,001 | 12 | 9 | No |
+
+No seed fails that passed before. The gain is much smaller on seeds that were not studied, as what is left has many rare causes.
+
 ## What is left
 
-- `holes-close-together`. Where one segment has both a hole and a leap, nothing says which of the two took the time, so a clip can have or lack that segment wrongly. So it can if a second hole follows a segment's last picture.
-  Sound between two holes gets a period in which the video has only a gap, and DASH can then lack a video segment. And padding never takes a segment over the target duration, so two short holes leave lengths out for a few segments.
-- `sound-on-another-clock` is seed 2005. A silence and a leap add up to over 60 s, so ffmpeg takes that step out of the sound, and leaves the video's shorter one. The sound is then 14 s early, and nothing that ffmpeg sends says so exactly.
-  A longer silence alone should do the same. No threshold avoids it, and a higher one floods players with segments of one frame. DASH could go on with silence in place of that sound, which was not built.
+- `holes-close-together`. The 32 failures from 700,001 and 800,001 on were sorted by their damage and symptoms. Those from 800,001 on were not each traced, and those from 900,001 on were not looked at.
+
+  | Failures | Cause | Why it stays |
+  |---|---|---|
+  | 20 | A leap lies in one segment with a hole or another leap, or in the next | The video's uploads show how much time passed, but not in which step. Any other split gives the same bytes at the same times, and needs other clips. Separate sound can sometimes tell, and is not asked |
+  | 4 | A second hole follows the last picture of a segment that has one already | It can be fixed, with a second time in the slot and in push's tag. That changes the stored format, and was not built |
+  | 6 | Sound that comes late overlaps the silence before it, by up to 0.6 s | The other choice is to drop that sound |
+  | 1 | Seed 845,097 has a hole and a leap in one segment, and a silence. Its lengths are out by the leap of 13 s, and DASH lacks 4 s of pictures | Not traced. It is pinned |
+  | 1 | Seed 843,796 has a silence just after a hole, and its sound is 2.1 s out for one segment | Not traced |
+
+  Padding also never takes a segment over the target duration, so two short holes leave lengths out for a few segments.
+- `sound-on-another-clock` was found as seed 2005, and [has an entry of its own](parted-clocks.md).
 
 Of 200 fresh real feeds from seed 7,000, one showed `holes-close-together`, and one [a leap inside a hole](#a-leap-inside-a-hole).
+After the second sweep, one of 200 from seed 20,001 showed the former, and none had another fault. In that one, seed 20,008, a leap lay within a hole, so ffmpeg took both out of its timestamps.
+All of 200 more, from seed 30,001, then passed with no known issue.

@@ -1,6 +1,6 @@
 # What an ordinary server gets, and the gates of the direct transport
 
-All figures are from Zen 3 virtual machines of 32 cores, with no physical card. They are of this work before it was rebased on that day's other changes.
+All figures are from Zen 3 virtual machines of 32 cores, with no physical card. They are of this work without the other changes that were made beside it. [Later figures](release-figures.md) have replaced them in the manual.
 
 ## The default was slower than 0.4.0
 
@@ -48,6 +48,20 @@ conda-forge has neither AWS-LC nor BoringSSL. The transmit ring and the layout o
 **Wrong guess: that HTTP/2 with small segments was at 0.7 of nginx.** That figure came from `h2load` with 60 sessions, which our edge served at 3,000 requests a second with its core 14% busy, so it measured wake-ups.
 With 6,000 of the benchmark's own viewers it is 1.27 to 1.33 times nginx. Over HTTP/1.1, 2,000 sessions stalled, on 0.4.0 too, and 10,000 did not: each probably asked faster than a session may. Small segments now get 8,000.
 
+## Rows that only the manual had
+
+b582678e wrote these into the manual and not here. They are copied from there, and were not measured again.
+
+| Three rounds | Tidewave | nginx |
+|---|---|---|
+| Direct, viewers per core at 750 viewers, HTTP/1.1 | 1,292; 2,099; 2,340 | |
+| The same over HTTP/2 | 1,145; 2,085; 2,055 | Failed; 1,223; 1,197 |
+| The default over HTTP/2 on loopback, with small segments | 24,053; 28,116; 31,638 | 18,733; 22,144; 23,785 |
+| [TLS joins](tls-handshakes.md#in-an-edge) per core second | Refused some; 2,053; 2,023 | 1,293; 1,997; 2,025 |
+| [Start-over from disk](site-pool.md), Gbit/s a core | 4.3; 4.6; 4.7 | 18.0; 19.6; 18.0 |
+
+The manual also said that the XDP program gives nginx 1.28 times as many viewers. That was the smaller of [two rounds](direct-figures.md): the other gave 1.54. It now has both.
+
 ## The gates
 
 The direct transport was to become the default on drivers that pass all of these. None has, so there is no `transport = "auto"`: it would choose nothing.
@@ -55,7 +69,7 @@ The direct transport was to become the default on drivers that pass all of these
 | Gate | State |
 |---|---|
 | 1. The loops hold no capability | Passed, but for `CAP_NET_BIND_SERVICE`: see [the broker](direct-broker.md) |
-| 2. The rehearsals hold with it | Partly. Eight small ones held all five promises, once each: `edge-failure`, `low-latency`, `overload-capacity`, `change-upgrade`, `halve-edge-processor`, `storm-restart`, `slow-clients` and `full-size-tls`. On a busy machine three missed a guard, which was not traced: 2 of 350 refused, no viewer moved, and a wait of 1.6 s. Nothing was soaked or run over HTTP/2 |
+| 2. The rehearsals hold with it | Partly. Eight small ones held all five promises, once each: `edge-failure`, `low-latency`, `overload-capacity`, `change-upgrade`, `halve-edge-processor`, `storm-restart`, `slow-clients` and `full-size-tls`. On a busy machine three missed a guard, which was not traced: 2 of 350 refused, no viewer moved, and a wait of 1.6 s. [Later, 44 held them](release-figures.md#rehearsals-under-the-direct-transport). Nothing was soaked or run over HTTP/2 |
 | 3. It refuses before it falls behind in ten climbs of ten | No. It did in these three, but slowed down in two of the four before |
 | 4. Fuzzing, and other stacks | Partly. `tcp_fuzz` found nothing in two runs of 68 minutes at idle priority, with 6.6 million inputs. libslirp's connections stay with the kernel, and lwIP's should, as it offers no SACK by default. So direct has still met only Linux's TCP |
 | 5. It falls back by itself | [Passed](direct-safety.md#falling-back-while-it-runs) |

@@ -1,6 +1,7 @@
 # The first figures of XDP and the direct transport
 
 How many viewers does one core admit and carry, beside nginx and 0.2.0? These runs are of [work that was not released](unreleased-work.md), at bf4a59c2 unless stated. It admitted up to 80% of the processor.
+[Later figures](default-transport.md) have replaced these.
 
 ## Method
 

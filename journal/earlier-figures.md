@@ -36,3 +36,20 @@ Viewers per core, medians of four rounds. Do not plan with these.
 | 1/100 size, plain | 53,160 | 53,837 | 36,616 |
 
 See also [storage](../docs/reference/storage.md#measured) and [caching](../docs/reference/caching.md#measured). [The journal](loopback-figures.md) has older figures on loopback, with more peers.
+
+## Origins with many channels
+
+`node bench/origin.mjs --channels N`, single runs on three cores of a busy Xeon VM, before [the origins' loop was made cheaper](origin-loop.md). The manual keeps the first three columns.
+
+| | 1 channel | 51 channels | 51 channels | 510 channels |
+|---|---|---|---|---|
+| Data folders on | disk | disk | tmpfs | tmpfs |
+| Objects stored | 1,850 | 94,600 | 94,600 | 946,000 |
+| A segment and its playlist, median | 33 ms | 142 ms | 93 ms | 694 ms |
+| The same, p99 | 45 ms | 168 ms | 101 ms | 1,100 ms |
+| Busiest origin, cores | 0.11 | 0.15 | 0.19 | 0.42 |
+| Largest origin's memory | 37 MB | 137 MB | 139 MB | 1,390 MB |
+| Its peak (`VmHWM`) | 54 MB | 397 MB | 398 MB | 3,830 MB |
+| Start to ready, with its data | 0.04 s | 0.7 s | 0.8 s | 8.0 s |
+| Start to ready, empty | 0.16 s | 0.6 s | 0.6 s | 7.5 s |
+| Empty to full copies | 3.0 s | 14 s | 8.1 s | 76 s |

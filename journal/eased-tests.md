@@ -107,3 +107,29 @@ the other edge hears of the handover, and without that step two tests in `node_f
 
 The flood is 3 s again, and passes. The 900 newcomers are back too, over one second, since a crowd is let in gradually on purpose. They are dealt in the old proportion where free places alone
 count, and otherwise exactly by the cap on a site's share.
+
+## The changes between 35fdfe4d and b94c155a
+
+A second reader (a model) compared these with their old forms.
+
+| Change | Verdict |
+|---|---|
+| The wait in `isp-routing.test.mjs` | **Eased, and restored.** It waited for the very redirect that it then asserted, so any number of wrong ones passed. It now waits until the edge offers that site as a backup, and the first ten redirects must go there. That passed 30 times of 30 |
+| `with_timestamp` | As strict. Of 13.6 million slots whose timestamps run on, it judges 34 more and 10 fewer. For those 10 the old check took the clip's end from a tag before its beginning |
+| `SecondRestart` | Stricter: it gained a limit of six round trips and 100 ms |
+| `NodesThatAreCutOffInTurn` | The old test is kept whole with `set_aside_after = "0s"`. With the default, the next cut waits up to 1 s for the returned origin. That is weaker because [the product is](set-aside.md), which the guarantees say and another test pins |
+| The pins of `holes-close-together` | Stricter: each seed has its symptom, where any one of three had to fail. A further fault on a pinned seed would still pass |
+| `paxos_fixture.h` | The same steps and assertions. The new ones are only for seats |
+| `sim/faults.cc`, `tally.cc` | Functions moved and a table was formatted. No fault or figure is gone |
+| `edge/status_test.cc` | Deleted with `SteadyPlaces`. `known_places_test.cc` demands the same of a busy edge, and that an idle one's guesses are not shown at all |
+| `planted/bugs.cmake` | No bug is gone. Two texts follow the code, and plant the same faults |
+
+These older allowances remain:
+
+- CI lets 16 scenarios be skipped when every promise held, and a measured pause of the machine is as long as a guard's miss, or the audience ran late. Without that, one pause would fail CI by chance.
+- [Seed 119](link-estimate.md#seed-119-of-halve-uneven-site) of `halve-uneven-site` may have its one stall.
+- The random packager's judge excuses losses after a second start under a fixed number, which closes the run.
+- `players.test.mjs` turns Shaka Player's adaptation off before the end. The player's fault has its own pin.
+
+The timeline's invariants are checked by the simulator and by random broadcasts, in `tests/support/timeline_invariants.h`. They are not assertions in `edit.cc`: those stay on in a release, and one that failed on a committed entry would stop every node, at each start.
+With a slot's time set back on purpose, the simulator failed on 4 seeds of 4.

@@ -15,8 +15,8 @@ empty, 100 busy edges die at once, and one site is offered twice its capacity. I
 viewers, 8 for the shields and 3 for the origins. One viewer in twenty began on another machine's edge, and hops and failovers
 crossed machines too.
 
-All five promises held, and every guard but the one on origin fetches. Here are [the report](../docs/night/report.html) and
-[its figures](../docs/night/result.json), from commit e32e12e. [The journal](full-count.md) has three earlier runs, in which viewers stalled.
+All five promises held, and every guard but the one on origin fetches. Here are [the report](night-without-tls/report.html) and
+[its figures](night-without-tls/result.json), from commit e32e12e. [The journal](full-count.md) has three earlier runs, in which viewers stalled.
 
 | | Measured |
 |---|---|

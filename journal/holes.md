@@ -60,6 +60,29 @@ Its first 2,400 seeds found two faults. Without push, ffmpeg's long first sample
 
 Of 2,000 fresh seeds, none then had a wrong listing under push. Without push one lost a video segment, in a hole of over 30 s: the audio had listed that time before the hole, so the video got a gap, as in any outage of that length.
 
+## Why origins do not mend
+
+An origin fixes a segment's checksum as the upload ends, so it was asked whether origins could run push's `Mender` just before that. It was not built, as it is unsound.
+
+1. A packager may send a copy to each origin, or retry at another. Copies count as one segment only if their checksums are equal. So each origin must write the same bytes from the same upload, whatever else it has seen.
+2. An origin may have just restarted, or have missed any other upload. So the result may depend on the upload alone.
+3. But the same upload needs different results:
+   - A picture of 4 s is a hole if the sound has one too, and a still picture if the sound plays on. The sound is another upload, and may come later (`Mending.LeavesAPictureThatStandsStillWhileAnotherRenditionHasSound`).
+   - A long first picture belongs before its hole or after it, by the `EXTINF`. The playlist comes after the segment (`Mending.LeavesAFirstPictureBeforeAHoleThatThePlaylistCounts`).
+   - A fragment does not say whether it is sound, nor how long a tick is. The init segment does, and only the playlist says which one that is.
+
+So a rule that sees only the upload is wrong for some feeds. A rule that sees more lets two origins store different bytes for one segment, and a healthy encoder's copies then look as if they had diverged.
+Push has none of these problems, as it is one process that sees every upload and the playlist first.
+
+**A second reader (a model) found steps 1 and 2 too strong.** Copies are compared by `Reading::content`, and copies whose `prft` boxes differ already count as one. So an origin could compare what came, and store what it has mended.
+The conclusion still holds, by the first two cases of step 3: what decides them comes after the upload, so no origin knows it in time. That rules out only mending that is always right and is done as the upload ends. The design below is not ruled out.
+
+Promise 1 as worded would survive, since the checksum would still be fixed at ingest, and a `Content-Digest` could be checked before the mending. But a packager that states a digest could no longer find it in what is published.
+Parts cannot be mended by anyone, as viewers have them before the segment ends.
+
+**A sound design exists, and is a large one.** The leader would decide once the playlist and the sound have come, and have two origins write and sync a second object, before it lists that.
+This adds a round of storage to publishing, a kind of entry, and repair for objects that no packager has. Push gives the same result today, so the issue stays listed with that remedy.
+
 ## What is left
 
 - Without push the long sample is served, and a leap can freeze Shaka Player (`leap-without-push`). So it is with segments that are encrypted whole, or whose parts have gone out.

@@ -124,3 +124,17 @@ Two is the least that is no kinder than Linux. The burst still takes all of its 
 
 0.4.0 was released with the old model, and with [slices](bugs/rated-full-edges-stall.md) of 15 ms. The model was put right for 0.5.0, when a change to [the loss that counts](bugs/crowded-homes-look-like-a-full-link.md)
 drew new lots: in seed 8 of `link-returns`, one segment of 20 KB was dropped whole eight times running. Nine cases then got smaller allowances or more seeds. With short queues, 1 run of 600 now has a stall, against 7 of 200.
+
+## Seed 119 of `halve-uneven-site`
+
+The edge has 12 viewers, six of them on the two highest renditions, and its link falls to 65% of what they need. Two rounds of segments are beyond the ceiling's reach.
+Their segments alone need 5.7 s of the link, and the last viewer's buffer lasts 6.4 s. The link is known within 0.9 s, but while segments wait the pace climbs to 1.3 times the link, to try the limit.
+So the queue moves to the link, which knows no deadlines. Four lowered segments with 1.6 s to spare pass the last viewer's, which comes 60 ms late.
+
+| Runs with a stall | Seed 119 | `halve-uneven-site`, 6,000 fresh seeds | `halve-small-site`, 6,000 | `halve-twice-link`, 600 |
+|---|---|---|---|---|
+| As it is | Stalls | 1 | 22 | 6 |
+| No pace above the measured rate while the link queues 0.4 s | 0.2 s to spare | 1 | 17 | 7 |
+
+That rule was not kept: it mends this seed, but changes no rate by more than chance. Never pacing above the measured rate also mends it, and leaves no case of the usual sweep worse than its record.
+But by reading, an edge whose viewers need more than a wrong estimate could then not correct it. That was not tried on real links.

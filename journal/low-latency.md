@@ -45,7 +45,7 @@ falls in those 30 ms. That was not built. A hint at an encoder's death still get
 | **1.65 s,** at 42 | 2.50 s | 2.05 s |
 | The same with the folders in memory, at 76 | 2.32 s | 2.14 s |
 
-The plan had 1.8 s, for a change of leader of 0.4 to 0.8 s. In nine rehearsals with nearby origins that delayed a part by 0.33 s at most, so three parts suffice, as the specification recommends.
+Our first design had 1.8 s, for a change of leader of 0.4 to 0.8 s. In nine rehearsals with nearby origins that delayed a part by 0.33 s at most, so three parts suffice, as the specification recommends.
 One of the manual's runs of each fault, and those of the links, had 1.8 s. Single joins differ by up to 1 s, so five of them cannot tell these rows well apart.
 On the shared disk, each segment's last part of four renditions came 100 to 430 ms late. That was not traced.
 
@@ -62,5 +62,5 @@ A cap to half the load at 1% of the bytes stalled ordinary viewers too (11 of 15
 ## Not done
 
 - **Viewers per core.** 300 full-size viewers made 3.4 times the requests with parts, and the edge took 2.2 s of processor time against 2.5 s. At that size the difference is noise. No peer was measured.
-- **Dealing out δ,** so that a full edge's viewers do not all fetch at one instant. The 60% comes from the plan's arithmetic, not from a measurement.
+- **Dealing out δ,** so that a full edge's viewers do not all fetch at one instant. The 60% comes from arithmetic, not from a measurement.
 - **A quicker ceiling for a narrow uplink.** It is still found by whole segments.

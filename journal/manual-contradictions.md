@@ -1,6 +1,6 @@
 # Where the manual disagreed with itself
 
-An independent reader (a model) listed all that the manual promises, and found twenty places where two pages, or a page and the brief, said different things.
+An independent reader (a model) listed all that the manual promises, and found twenty places where two pages, or a page and the project's goals, said different things.
 The easy way to settle one is to keep the weaker sentence. We did that only where the stronger one was no promise but a loose summary. Where the product falls short of a promise,
 the promise stands and the shortfall is a known issue.
 
@@ -25,4 +25,4 @@ the promise stands and the shortfall is a known issue.
 | Backup sites | Only for players that can use them |
 | Small numbers | One figure for a restart's wait. Redirects to a dead edge past 1 s are a known issue |
 | Rebuffering | It is no lower bound, as a pause counts. The metric's text says so |
-| Hashing | The brief maps a segment to one shield. Its first keeper is that one, and the second is its stand-by |
+| Hashing | The goal was to map a segment to one shield. Its first keeper is that one, and the second is its stand-by |

@@ -1368,3 +1368,84 @@ The first three runs were repeated after the mend, and are not in the table. The
 
 **Not judged:** P53, P122, P123 and P145, which need an earlier release's program, and P151 and P152. No run lasted ten minutes, and none had far regions, full processors, power cuts, browsers, or more than about 210 viewers.
 The upgrade ran without faults. The pause at a second origin's restart was met by only 4 uploads, and 65 of the rows that held had under ten cases. Nobody has checked the judge of the new rows, and most of its checks were never seen to fail.
+
+## All 171 promises after the last fixes, on e9fed163
+
+By an independent tester (a model). The whole check ran three times on fresh seeds, as fixes were still landing: on fa720a82, 243ded07 and e9fed163. That is 51 runs with 1,171 faults, and none is left out.
+**Of 171 rows, 145 held, 20 broke, and 6 were not judged.** No run lost confirmed data, served wrong bytes or sent a playlist backwards. On e9fed163 alone, 147 held, 16 broke and 8 were not judged.
+The table leaves out the runs of `tests/outside`, which follow it.
+
+| New row | Cases | Broken | Broken on b94c155a, before the fixes |
+|---|---|---|---|
+| P167. A redirected newcomer is not refused while sites have room, and gets at most seven redirects | 1,759 newcomers | 0 | 0 of 445. Nobody got over three redirects, so the new rule was not met |
+| P168. Nobody passes a router's queue by asking an edge | 870 | 0 | 181 of 284 |
+| P169. A viewer who changes channel keeps its place, and counts once | 15 | 1, before 05e60aff | 4 of 5 |
+| P170. A torn segment has a stand-in or a gap in ordinary playlists | 90 | 0 | 8 of 8 |
+| P171. The session log has whole replies exactly, and broken ones as far as acknowledged | 30 accounts | 0 | 5 of 10 |
+
+| Broken row | Cases | By (broken cases) |
+|---|---|---|
+| P7, P43 | 179,657 | changed on purpose: a cold start ends sessions (12); `sessions-outlast-their-end` (3) |
+| P8 | 16,408 | a slow restart, below (6) |
+| P11 | 93 | changed on purpose: a second origin that restarts before the first is set aside stops publishing (3) |
+| P12, P60 | 61,751 | changed on purpose: a URL needs a run number (3), and a second encoder closes the run (3) |
+| P13 | 497,066 | `entry-over-target` (54), `repeat-for-a-gap` (1) |
+| P25 | 3,539 | `silent-site-stalls-all` (16) |
+| P29 | 24,187 | **new:** a short silence lowers a site, below (64) |
+| P30 | 22,967 | `cut-off-router-guesses` (1), `dead-edge-counts-too-long` (1) |
+| P36 | 3 | shields got three requests where two are allowed (1). It was seen once before, is not traced, and did not recur in six more tries |
+| P78 | 1,141 | `players-with-no-way-out` (3) |
+| P86 | 7,795 | `revocation-is-outlived` (3) |
+| P88 | 8,867 | changed on purpose: sound follows the variants' cuts (271) |
+| P98 | 9 | `spread-sharing-unseen` (3) |
+| P113 | 11,133 | `hinted-part-404` (35) |
+| P116 | 21,045 | `torn-segment-overstated` (88) |
+| P117, P137 | 5,788 | **new:** push resumes late, below (24) |
+| P169 | 15 | [a viewer lost its place on its kept connection](bugs/full-house.md#a-browser-that-changed-channel-lost-its-place) (1), fixed in 05e60aff |
+
+### What is new, and still open
+
+Each was seen once, on a machine that did not lag, and has no test.
+
+| Fault | What is known |
+|---|---|
+| After its uplink had been silent for 16 s, push resumed a low-latency channel 12.4 s after the link came back. The bound is 12 s | Push logged "no reply in 15 s" for each origin. By reading, it waits out that timeout while TCP backs off |
+| A site was lowered to its lowest rendition for 22 s, and was whole after 30 s | That began as its only edge came back from 0.9 s of lost packets. The edge was then silent for 7 s more. `delay-looks-like-a-full-link` names only a longer round trip |
+| One segment of 415 was above an operator's ceiling | It was the first after a restart in fMP4. The lowest variant had lost the segment before, and its playlist came 46 ms after the higher one's. Not traced |
+| A restart's first playlists took 2.1 s | The run before had died 0.4 s into its first uploads, and an origin went silent for 1.1 s. It looks like `changes-at-once`. Whether 867a9dd2's waits cause it is not known |
+| An edge sent a viewer to another that had been dead for 1.55 s | It had itself been cut off for 0.9 s. The known issues say 1.15 s, and except only routers |
+
+### Crowds, full links and both transports
+
+| Runs of `tests/outside` | Result |
+|---|---|
+| A crowd of 250 on TLS and HTTP/2, three times on each transport | Five held in all. One with the kernel's TCP was void, as the machine fell behind 20 times, and had 25 stalls near those lags |
+| The same with 150, on links of 120 Mbit/s, three times on each transport | No wrong answer, and no stall in 1,719 sessions. One site was lowered for 13 s, when an edge paused in a crowd. Three masters got no answer in 2 s (`crowd-starts-slowly`) |
+| Three with `--cuts --rough 4 --orders --rules --relentless` | One was void, with 171 lags and no wrong answer. The others had the segment above a ceiling, and the redirect after 1.55 s. Other redirects to a dead edge came within 1.15 s |
+
+On full links `fourSeconds` missed 330 of 10,376 cases, and this time we traced it. A probe fetches every rendition in one session, so its excess gets only spare capacity. It gives up after 1 s, and asks again.
+Of 380 segments that a probe got late, a viewer at the same edge had 244 within 4 s, and no viewer asked for the rest in their first 3 s. So no viewer waited, and the probe is at fault. Eleven rewinds got nothing for 2 s, which we take for the same rule.
+One redirect seemed to lead to an edge that had been paused for 4.6 s. It had been held, and was answered as that edge resumed.
+
+The first of the three passes ran at a load of about 200 on 32 cores. One more of its runs had 19 stalls and 10 slow uploads while its own timers were up to 1.8 s late. The same story had none in the other two passes.
+
+### The scripts of earlier bugs
+
+All 311 ran on fa720a82, and 297 said "fixed". Two more did on e9fed163 with quieter cores, among them the 2,400 cold rewinders that had no verdict before. The other 12 are as they were:
+four are known issues, one lacks the new `--site-url`, two give no verdict, and five need the program of 0.2.0 or 0.3.0.
+
+### A second reading of the changed tests
+
+We read every existing test and judge that changed between b94c155a and e9fed163, and found none that was eased without cause.
+
+- The packager's oracle excuses one more discontinuity (824c9625), but only if another run's segment is listed in between. Seed 666000679 moved from a known issue to a limit, with the same symptoms pinned.
+- The test of ISP routing is stricter again (a7c94414). The numbers that changed in steering's tests follow its period of 3 s.
+- The audience's `batch` and `handover` hide no stall, refusal, lost viewer or lateness. A viewer who is refused before and after a handover counts twice. One whose handover is taken after its timeout plays twice, which nothing counts.
+- `lost_site_stalls` also takes in a stall that comes minutes after the loss. No verdict reads it.
+
+### Left out
+
+**Not judged:** P53, P122, P123 and P145, which need an earlier release's program, and P151 and P152. The bound of 2 s for stock players at a silent edge needs browsers, so only steering's answers were judged (P161).
+No run lasted ten minutes, and none had far regions, full processors or more than about 220 viewers. The upgrades ran without faults, and 42 of the rows that held had under ten cases.
+Nobody else has read the judge of the new rows. Six trial runs while it was written are not counted. Two had mistakes of the check, and one showed P169's fault.
+That one also refused a viewer who changed channel again before its first segment, as it held no place yet. The counted runs let it play first, so that case is not judged.

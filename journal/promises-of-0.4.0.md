@@ -15,9 +15,21 @@
 `operator_ends` is off again. What is left is the case itself: one source has died with no marker, and the other sends one. A backup that fails and one that ends well send the same bytes, so one rule must serve both.
 The default keeps the event open, as a false end cannot be taken back. `all_sources_end = false` gives 0.4.0's rule. The tests are `AllSourcesEnd.*`.
 
+Three narrower rules would end an event whose backup has died. Each was checked against that pair, and none was built.
+
+| Rule | The false end that it brings back |
+|---|---|
+| A marker waits only for the sources before its own in `sources` | The main fails with a marker while the backup restarts. It is the same fault with the names swapped |
+| Forget a source that has been silent for some minutes | An outage of the main that lasts longer, in which the backup then fails |
+| Obey at once a marker that push sends after exit code 0 | ffmpeg exits with 0 when its feed drops, unless a script says otherwise, as the recipes do |
+
+What could be mended is that nobody was told. `status` said only "stalled". It now names the sources whose marker has come and those whose has not, and the command.
+It does so for `operator_ends` too. The test is `ChannelStatus.SaysWhyAnEndMarkerHasNotEndedTheEvent`.
+
 ## Push's marker waits for the exit: cannot be restored
 
 0.4.0 passed a marker on after 3 s, or after a minute for a script, and listed both limits as wrong answers. An encoder that lives on after a true end and [one that is slow to fail](bugs/push-slow-failure-ended-event.md) look the same to push until the second exits.
+Take two that send the same bytes and their marker at the same time. One exits with 1 after 5 s. 0.4.0's bound demands the end within 4 s of the other, and until then push has seen no difference.
 So any time limit ends some event falsely, and only the operator can choose, with `--ends-at-marker`. An encoder that exits well still ends its event within the bound.
 
 ## A paid channel's lease of 5 minutes: cannot be restored
@@ -25,6 +37,7 @@ So any time limit ends some event falsely, and only the operator can choose, wit
 The lease is both how long replays outlast the origins, and how long a cut-off edge can miss a revocation. To the edge [the two are one state](bugs/revocation-is-outlived.md), so 30 minutes of the first are 30 minutes of the second.
 
 An edge could keep the longer lease while it still hears shields that are stale too. But a region that is cut off with its shields looks just like that, so commands would have to name 30 minutes again. It was not built.
+Nor does it help to ask every shield: the origins may be running, and cut off from all of them.
 `lease = "30min"` gives 0.4.0's rule, and the changelog says so among the upgrade steps.
 
 ## A frozen machine: nothing was lost

@@ -58,9 +58,32 @@ Processor time in a full router's handler, with 667 sites, for 200,000 requests 
 
 So 325,000 a second take under two cores over all routers. The list has one lock, so a single router could not take more than about 300,000 a second into it (calculated).
 
+## A newcomer who asks an edge
+
+An edge's URL is in every redirect, and whoever asked there passed the routers' lists, whatever their tier.
+
+| Option | Outcome |
+|---|---|
+| Edges admit only those whom a router has sent | Not built. It would shut out audiences that come by a site's name, and make routers a single point of failure |
+| The grant tells the edge of the queue | Not built. The first place that falls vacant would be unguarded, and in a full house each is the first |
+| Routers tell how many wait | Not built. An edge knows only a sample of the fleet's vacant places to set that against |
+| **Routers tell a cutoff: the first tier and time of arrival for which their queue leaves no place** | Chosen |
+
+Each router finds it every 100 ms, by bisection with the test that it applies to its own newcomers. There is one for the shared sites, and one for each exclusive or confined site that has a line, each by reserve.
+They travel with the free places, take no bytes while there are none, and lapse as those do. A shield believes none from an edge.
+
+Two rules keep it from refusing anybody while there is room. The queue is set against the whole fleet's places, and not the router's share. And an edge whose own vacant places would hold that whole queue ignores it, as when it has just started.
+The price is that a direct newcomer can pass while no one router's queue would fill the fleet, and that one whose turn has come can wait a second longer at an edge than at a router.
+
+A queue that has only just begun is not yet known at the edges. On real processes a newcomer passed it in 7 of 120 trials, all within 215 ms of the first refusal. The test had assumed no delay, and now waits for the edge to hear. A test in virtual time holds that to the manual's half second.
+
+**Wrong first design.** Each area's cutoff was searched with the shared places included. That visits every other area, so a thousand ISPs would have cost a router seconds in each tick (calculated).
+An area's cutoff is now the later of the shared one and that of its own sites alone.
+
 ## Limits
 
-- Between routers the order is rough, and a newcomer who asks an edge directly passes the routers' lists. A fleet-wide "now serving" would have to travel with the free places.
+- Between routers the order is rough.
+- A redirect's grant can be shown again for 60 s, so one who has got through can let others in at that time, as it could by sharing its session's URL.
 - Whoever is sent to an edge that has just died has spent its ticket, and goes to the back.
 - An account whose tokens each have a new `sid` can use one ticket once at each node.
 

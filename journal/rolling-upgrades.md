@@ -19,6 +19,9 @@ So signatures do not shut an old program out after the finish. The log does: it 
 
 The raise is an ordinary request to the leader. The whole entry is decided at the new level, as it is applied at that. An open event keeps its own.
 
+It cannot be undone, so `upgrade` raises the level only with `--finish`, and only when every node answers with the new program. In a large fleet some host is always down, so `--without` names those that need not answer.
+They must get the new program before they return. An origin cannot be left out, as one that returned on the old program could not vote.
+
 A cluster from 0.4.0 goes straight to level 2. All its nodes have stopped, and no release speaks only level 1, so there is nothing to go back to.
 
 A cluster with no entry takes the level of whoever makes the first. During a roll that could have been a new origin among old edges, so `restart` first commits the lower level.

@@ -20,7 +20,20 @@ The writer is a thread of its own, and not one of the node's workers, since a hu
 Counting a body when it is given to the server is exact until a client breaks it off, as players do when they step down. So a reply carries a receipt, which is one integer, and the server hands it back with the bytes that never left the process.
 With a segment of 15 MB that is broken off at its head, the test then counts less than half of it, on HTTP/1.1 and on HTTP/2.
 
-- **Not subtracted: what the kernel still holds.** A connection can be closed while the kernel goes on delivering, so a whole reply would sometimes be counted short.
+- **What the kernel still held was counted at first,** since a closed connection can go on delivering. That was up to 4 MB too much for each break, and a segment that fitted into the socket always counted whole.
+  Now a connection remembers where each body lies in its output (`src/net/http/sent_bodies.h`), and takes back what is unacknowledged at a reset, a timeout or HTTP/2's `RST_STREAM`.
+  After a client's FIN it stays open until a reset or the last acknowledgement tells whether the client has gone. It asks the kernel once in eight replies, to forget those that have arrived, and only while the log is on.
+- **What no edge can know** is how much of the acknowledged bytes the player read. A client that reads all and one that reads none of its socket's buffer send the same packets, apart from their windows, which the client's kernel sizes as it likes.
+  Without TLS the count is the acknowledged bytes exactly. With TLS it is short by the records' overhead on the lost part, about 0.14% of that.
+
+  A client with a socket buffer of 128 KB read about 0.7 MB of a segment of 3 MB from a real edge, and closed. One run each, without the session's playlists:
+
+  | Reached the client's machine; in the log | Plain | TLS |
+  |---|---|---|
+  | Before | 847,481; 2,139,871 | 751,775; 2,391,709 |
+  | Now | 788,469; 788,469 | 708,001; 705,757 |
+  | Now, with the direct transport | 855,231; 855,231 | 792,627; 792,451 |
+
 - **Not chosen: counting when the last byte leaves.** That needs a hook on every write, also with the log off.
 - A minute stays open for 10 s after its end, so that a cut can be taken off the record that counted it. A negative record in the next minute would add up too, but would surprise whoever reads it.
 

@@ -107,6 +107,7 @@ It showed in 36 of 300 returns near the tenth second. One cut link was enough to
 
 An origin that has returned is ready within 0.3 s, or 0.5 s at 70 ms. A second fault before that, or while the first is still away, stops publishing until that second origin is back or replaced.
 0.4.0 went on in that case, without promising to. As shown above, no rule can keep that and also allow any disk.
+It is no open bug: 0.4.0's guarantees too allow the next fault only once `/readyz` answers 200. `SettingAside.TheReturnedOriginCannotStepIn*` pins the wait before that, and `NextFault` that there is none after it.
 
 ### The refill held uploads up
 

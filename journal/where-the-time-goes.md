@@ -199,4 +199,102 @@ So overload control does protect the viewers of a slow machine. **These machines
 | Rewinds beside many channels were reported to wait 1.7 s | In those six runs half of the viewers went back for 18 s, at 1/100 of the bytes. Segments waited 9 to 12 ms at p99.9 on both commits, and nobody was lowered. The report's other conditions are not known, so it was not reproduced |
 | A cheaper handshake in the audience | A join costs it about 0.8 ms, of which a quarter is for two ECDSA checks. Skipping the chain's would save about a seventh. Not built |
 
-**Open.** A segment cost two origin fetches with no fault. Edges on slow machines refused a few newcomers while 17% of the fleet's places were in use. Neither was traced.
+**Open.** A segment cost two origin fetches with no fault. That was not traced. Edges on slow machines refused a few newcomers while 17% of the fleet's places were in use: [the ways to that](last-resort.md#refused-by-an-edge-after-a-redirect) were found later.
+
+## The fourth count, which was broken off
+
+The question, written first: with [batches and handovers](audience-on-many-machines.md), does the night get a verdict, and do the stalls that are left belong to the lost region's viewers?
+
+It ran on the commit that added `lost_site_stalls`, in the third count's layout. **I stopped it after 60 s, as it had already failed,** so it has no record from the audience. These figures are from progress lines and samples.
+
+| | Seen |
+|---|---|
+| Edges' machines that lost 45% of their time or more, with 1,500 viewers each | 19 of the 73 that I looked at. In the third count 3 of 209 lost over 40% as the region died |
+| Shields' machines that did | 7 of 13, and one origin's |
+| Packets a second in a shield machine's tunnel | 28,000 to 37,000 on the sound ones, and 12,000 to 25,000 on the starved. The third count had 21,000 |
+| Stalls | About 20 on each machine in the first 10 s, while the shields made their first handshakes, and more when a shield was killed |
+| Newcomers refused | From 25 s on, all of them |
+
+A probe of 7 s had shown under 3% stolen on some of the machines that then lost half. The hosts were simply much busier than in any earlier count.
+
+**What it says about the product.** With half of the shields slow, which is far beyond the promises, fills were late everywhere. Sites were then lowered. By reading, a lowered site keeps the room that this makes for its own viewers, and so takes no newcomers.
+So the whole fleet refused everybody, though its edges were four fifths idle, and one more viewer costs a shield nothing. That errs on the safe side, and it is not mended.
+
+**What it says about the rig.** A tunnel has one thread, and three shields fill half of it. The next count gives the shields twice as many machines.
+
+## The harder target's parts
+
+The question, written first: does one site still hold at full size, now that every playlist waits for its proof, and do the origins now carry 256 channels to 1,000 real sites? Each was played once, on the fourth count's build, while the hosts were busy.
+
+| | `full-size-site` | `thousand-sites` |
+|---|---|---|
+| Machines | 30 edges on 8 cores each, with their viewers; 3 origins, and 6 shields on three | 2,000 edges on 100 machines; 40 shields and 3 origins on 4 cores each, 70 ms apart |
+| Load | 65,010 TLS viewers at full size, while a shield and then the leading origin die | 256 channels at 1/100 size, each sent to all origins; 100,000 viewers |
+| Verdict | **All five promises held, and no guard was missed** | **Failed,** and void, as one machine's audience ran 1,509 ms late |
+| Stalls | 0 | 7 in the first 25 s, and 855,036 in all |
+| Segment wait at p99.9; publish to fetched at p99 | 217 ms; 426 ms | 901 ms; 4,981 ms |
+| Uploads | All acknowledged, within 444 ms | 15,794 of 59,904 never acknowledged |
+| Wrong or lost | Nothing | Nothing. All 44,110 acknowledged segments came back |
+| Processor | About one core for an edge with 2,200 viewers, on loopback | An origin's loop ran for 71 to 76% of the time, and a shield took 0.4 to 0.8 cores |
+
+The site's three missed guards of [the earlier run](full-count.md#the-night-in-three-regions-the-result) are gone. Four of its machines lost over 40% of their time, and the slowest simply took fewer viewers.
+
+**The origins are the limit for 256 channels.** Their loops ran for three quarters of the time, and lost the rest to waiting for a core and to their hosts, which took a quarter from one of them. After 25 s they fell behind for good, and an origin began to take the lead eleven times.
+The earlier run had 43,591 uploads unacknowledged. `match` had no `priority` in this scenario, so its uploads were refused too. I did not look for the number of channels that these machines do carry: 51 is known to work.
+
+## The fifth count
+
+The question, written first, is the fourth count's. It begins when a probe of 24 machines shows quiet hosts.
+
+A first request for the machines was refused, as none were free. Eleven minutes later 254 started, with 1,904 cores, and their hosts were no longer so quiet. The build was 05e60aff.
+The shields had 24 machines, and 209 had nine or ten edges each. A probe left out the seven slowest, and the 100 edges that die were on those that it found quickest, as in the third count.
+The origins' power was cut 1 to 4 s after all nodes had been killed in mid-stream.
+
+**The night failed, and is void,** as one machine's audience ran 1,963 ms late in the last second. On all others it was at most 861 ms late. [The manual](../docs/sizing.md#the-full-count) has the judge's figures.
+
+| | Third count | Fifth count |
+|---|---|---|
+| Time stolen from the edges' machines at the peak, on average | 10%, and none lost over 40% | 13%, and twelve did |
+| Machines whose audience was too late | 12 | 1 |
+| The audience's lateness at p99 | 143 ms | 28 ms |
+| Newcomers refused | 4,460 | 104 |
+| Stalls | 396,847 | 22,888 |
+| The slowest probe | 23.6 s | 4.5 s |
+| Packets a second in the median machine's tunnel, at the peak | 17,700 | 2,100 |
+| Start-up at p99, with 600,000 viewers | 451 ms | **4,237 ms** |
+
+The rig and the product both changed, so these rows credit neither alone. 628,140 newcomers were handed over, and machines had from 4,300 to 24,900 viewers each.
+
+| When | Stalls | Where |
+|---|---|---|
+| The first 130 s: two shields and the leading origin fail | 0 | |
+| At about 135 s | 97 | One machine, whose stolen time had just risen from almost none to 68% |
+| 100 edges die | 810 | Three machines, with 48, 37 and 18% stolen |
+| The crowd | 0 | |
+| The region dies | 11,688 | 100 machines. All but 4 were viewers of that region |
+| A second origin restarts | 0 | |
+| After the region's return | 10,293 | 10,194 on one machine, which had taken 24,400 viewers while it was quick, and then lost 58% of its time |
+
+| Phase, in ms | The limit | Half | 90% | Last | Up to the 90% | Why the last were last |
+|---|---|---|---|---|---|---|
+| A segment, until each edge has served it: 600,000 viewers | 105 | 688 | 770 | 1,223 | **Waiting.** 15% computing, 13% in the kernel, 19% stolen, 54% idle | Not traced |
+| The same with 3.85 million | 105 | 655 | 754 | 1,368 | **Waiting.** 25% computing, 20% in the kernel, 12% stolen, 43% idle | Not traced |
+| 1.33 million viewers of a lost region play again | 1,500 to 2,100 | 1,671 | 2,753 | 7,994 | **Computing** handshakes at both ends: 32% computing, 20% in the kernel, 10% stolen, 39% idle | Machines that lost their time, or had the most viewers |
+| The region's edges return, until ready | 280 | 1,589 | 2,462 | 4,489 | **Waiting** for shields, which took 0.9 cores each | Not traced |
+
+| A single request, in ms | The limit | Typical; slowest 1%, with 600,000 viewers | With 3.85 million |
+|---|---|---|---|
+| Start-up | 75 | 377; 4,237 | 336; 3,801 |
+| A playlist | 70 | 111; 205 | 113; 221 |
+| A segment | Under 1 | 10; 59 | 7; 78 |
+
+The audience's batches add up to 10 ms to each. The shares of time are of all the edges' machines.
+
+**My wrong guesses.**
+
+- I expected stalls at the region's loss only on slow machines, as in the pilot. But 68 of the 149 machines with under 10% stolen had some, 4,526 in all. Handovers had given the quick machines about 22,000 viewers where the pilot's had 20,000,
+  and so over 7,000 handshakes to make in 2 s, at both ends. Routers fill an edge by what its viewers cost while they play, and an edge's reserve never goes beyond half, though at this size a handshake costs as much as about ten seconds of play.
+- I gave the routers the third count's nine machines of four cores, which were then a third idle. Now five of them were under 10% idle, and a tenth of the joins timed out once. Their hosts took more, and a router also ran for 1.6 cores where it had needed 1.2.
+  Repeated joins explain a third of that. **Whether the rest is slower processors or this release's changes to routing was not separated.**
+
+**What stands in the way,** in order: a mass failover's handshakes; an edge that loses half of its core while it is full of requests, which lowering cannot relieve; and room at the routers. No machine time was left for another count.

@@ -1,6 +1,7 @@
 # Bugs
 
 Each entry has how a bug showed, its cause, and what was tried. [The journal's index](../README.md) has the decisions.
+Every developer, tester and reviewer that an entry names is a model.
 
 - [An ad marker was listed twice](ad-marker-twice.md)
 - [An ad that was played again was cut off](ad-played-again.md)
@@ -39,11 +40,14 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [New rules were taken while the cluster was at the old level](new-rules-at-the-old-level.md)
 - [`add edge` could not make a site with a `url`](new-site-cannot-have-a-url.md)
 - [Seeds that were filed under a proof which was not about them](seeds-without-a-twin.md)
+- [Restarts and takeovers decided before the evidence had come](changes-of-source.md)
 - [One channel's changing settings held up every channel's revocations](changes-hold-up-revocations.md)
+- [An edge with a full disk kept its old rules, and restarts held viewers up](changes-in-any-order.md)
 - [A channel that had given its place away came back without one](channel-returns-without-a-place.md)
 - [Chromium could not play the manual's fMP4 command](chromium-cannot-start.md)
 - [Chromium gave up at a repeated segment of MPEG-TS](chromium-dies-at-repeat.md)
 - [Chromium's sound was 2 s off for good](chromium-out-of-step.md)
+- [A clip between two renditions' discontinuities can lack one of them](clip-between-discontinuities.md)
 - [A clip that began at a segment's date froze hls.js](clip-on-a-cut.md)
 - [After `end`, an unnamed encoder that numbers from the clock stays refused](clock-numbers-stay-ended.md)
 - [A small step of an edge's clock stopped its replays](clock-step-ends-the-lease.md)
@@ -156,6 +160,7 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [A fresh range had no audio if that lagged](fresh-range-lacks-audio.md)
 - [A thawed edge answered blocking reloads from its old timeline](frozen-blocking-reload.md)
 - [A thawed machine sent playlists backwards](frozen-clock.md)
+- [A full house refused paying viewers, and gave its reserve away](full-house.md)
 - [A gap after a discontinuity had the old run's date](gap-date.md)
 - [One gap froze a stood-in variant for 30 s](gap-froze-variant.md)
 - [A restart at a fixed URL went unseen if its dates went on](gapless-restart.md)
@@ -239,6 +244,7 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [A length that the next playlist corrects was published as 0](length-comes-later.md)
 - [The client library trusted its backups, its page and its own memory too far](library-among-untidy-backups.md)
 - [The client library takes a start-over viewer past a ceiling](library-escapes-a-ceiling.md)
+- [A start-over viewer who had loaded far ahead was never slowed](rested-player-escapes-a-ceiling.md)
 - [`revoke --lift` missed a revocation by id that 0.3.0 had stored](lift-misses-old-revocation.md)
 - [Four limits were used up by the past](limits-never-freed.md)
 - [A segment that was listed before a ceiling was fetched last](listed-segment-goes-last.md)
@@ -254,6 +260,7 @@ Each entry has how a bug showed, its cause, and what was tried. [The journal's i
 - [A variant's long segment repeated its stand-ins](long-variant-repeats.md)
 - [The pacer stalled viewers whose paths had only grown longer](longer-paths-stall.md)
 - [An edge's loops closed their ports apart](loops-close-apart.md)
+- [One slow reader held a restarting edge's viewers up for a second](slow-readers-hold-a-restart.md)
 - [A stopping edge missed new connections](stop-misses-new-connections.md)
 - [An origin takes a lossy link for a full one](lossy-link-looks-full.md)
 - [A lossy relay kept its cell waiting](lossy-relay-keeps-its-cell.md)

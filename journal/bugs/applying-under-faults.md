@@ -75,3 +75,4 @@ A fleet that the real 0.4.0 had run, with two invitations and a joined edge, ope
 If it took its new folder within those 300 ms, it was ready, then not ready for about 400 ms, and then ready. Polling its status showed that in two of eight runs. The test failed in 5 of 40 runs.
 It now waits until the origin says that it has no contact, and only then copies the folder. Waiting for any 503 from `/readyz` still failed once in 174 runs, probably as an origin is also unready for a moment when it loses one peer. That run was not traced.
 In 235 more runs with that looser wait, on 35fdfe4d and with `/readyz` polled every 5 ms, none failed, and the first 503 always said "no contact". So the guess is unconfirmed.
+The wait that is in use passed 60 more runs of 60, three at a time on three busy cores.

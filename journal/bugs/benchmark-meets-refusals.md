@@ -1,6 +1,6 @@
 # Rounds of the benchmark failed on refusals and closed connections
 
-**Found by:** a developer, in runs of the project's own tests and tools.
+**Found by:** a developer (a model), in runs of the project's own tests and tools.
 
 **How it showed.** `--measure joins` failed with 503, over TLS only since the reserve grew to 30%. `--measure cadence` with full-size TLS failed in every round.
 

@@ -1,6 +1,6 @@
 # A test of admission failed once on a starved machine
 
-**Found by:** a developer, in one run of `edge-sessions.test.mjs` at a load of about 100.
+**Found by:** a developer (a model), in one run of `edge-sessions.test.mjs` at a load of about 100.
 
 **How it showed.** Of 40 newcomers at an edge with 17 places, none was refused, where 23 should be.
 

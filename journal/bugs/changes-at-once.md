@@ -1,6 +1,6 @@
 # A rendition that joined, came back or lagged as the source changed lost segments, or its ladder
 
-**Found by:** a developer, in sweeps of simulated broadcasts.
+**Found by:** a developer (a model), in sweeps of simulated broadcasts.
 
 **How it showed.** With all features mixed, 21 of 2,000 fresh varied broadcasts were wrong. One of 20,016 others lost its first video segment to audio that began late.
 

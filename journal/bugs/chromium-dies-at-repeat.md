@@ -1,6 +1,6 @@
 # Chromium gave up at a repeated segment of MPEG-TS
 
-**Found by:** a developer, in runs of the project's own tests and tools.
+**Found by:** a developer (a model), in runs of the project's own tests and tools.
 
 **How it showed.** On MPEG-TS with an audio group, a restart left the pictures one segment short. Their last segment was listed again, and Chromium's
 player failed with "Parsed buffers not in DTS sequence". The [fix for its sound](chromium-out-of-step.md) then spread that to any lost segment of

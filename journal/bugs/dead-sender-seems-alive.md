@@ -1,6 +1,6 @@
 # A dead process's upload passed for a live one's, if its close came after it
 
-**Found by:** a developer, by reading.
+**Found by:** a developer (a model), by reading.
 
 **How it showed.** By reading. On a connection that is kept open, a request counted as sent on arrival unless the sender had closed. A dead process's kernel sends a lost request again, and the close can follow
 a round trip later. Only playlists that were a second overdue waited for it. The rough simulation always knew of the close at once. With it 40 ms late, 149 of 6,000 broadcasts were wrong.

@@ -16,7 +16,26 @@ segment, as ffmpeg does over a hole in its input. Only these answers are left:
 | State a shorter length | RFC 8216 too, and the dates no longer add up. |
 | End the event, and begin one with a higher tag | Every viewer's session stops, for one long segment. |
 
-So the RFC cannot hold together with the promises on bytes, on publishing and on stalls. An operator who knows the longest segment can set
-`target_duration` to it, and `status` names each entry that exceeds the tag.
+So the RFC cannot hold together with the promises on bytes, on publishing and on stalls.
 
-**Test.** `Entries.NoneExceedsTheTargetDurationWhichNeverChanges`, which is expected to fail.
+## Would cutting do?
+
+[An independent reader (a model)](../remaining-limits.md) objected that push could cut clear media before its checksum is fixed. `EXT-X-BYTERANGE` could even list pieces of the unchanged bytes.
+Neither keeps the RFC. Section 6.2.1 also demands a new segment within 1.5 target durations of the last. Under a tag of 2 s that is 3 s, and a segment of 6 s arrives after 6 s.
+Until then there is nothing to list but gaps, which would take the place of its media. So pieces would trade one breach for another, and come no sooner. The later ones would also lack a key frame, where players start and switch.
+
+| Other idea | Why not |
+|---|---|
+| Cut only segments of up to 1.5 target durations, or those that come in chunks | It keeps the RFC for those. It needs clear media, several numbers for one segment in every variant, and leaves all longer segments. Not built |
+| Never raise the tag | One breach fewer, but ExoPlayer gives up after 3.5 target durations without news |
+| Raise it only for new sessions | Those that play keep both the breach and that failure |
+| Begin with a margin | It bounds nothing, and each second of the tag puts every viewer 3 s further behind |
+
+The event begins with the packager's own tag. So this needs a packager that breaks the RFC itself, or a backup or restart with longer segments.
+
+## The remedy
+
+Give all encoders the same fixed interval between key frames. If you cannot, as when a file is passed through, set the channel's `target_duration` to the longest segment before the event. Players then stay three times that behind.
+`status` names an entry that exceeds the tag, and both remedies.
+
+**Tests.** `Entries.NoneExceedsTheTargetDurationWhichNeverChanges`, which is expected to fail, and `Entries.NoneExceedsATargetDurationThatIsSetToTheLongest`.

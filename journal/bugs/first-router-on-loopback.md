@@ -10,6 +10,6 @@
 **Fix.** It is always written. In an older file `add` gives the router the edges' `listen`, and `check` refuses a node on loopback
 whose host is elsewhere.
 
-**Test.** `ops/upgrade_test.cc`.
+**Test.** `ops/control/upgrade_test.cc`.
 
 **Cost.** None.

@@ -9,6 +9,6 @@
 **Fix.** Any node whose port takes connections counts as running. An edge has confirmed only if it also has a refresh that began after the order, and one of another history accepts none.
 Comparing the histories' names was rejected, as folders that are put back by hand can keep theirs.
 
-**Tests.** `AnEdgeOfAnotherHistoryDoesNotCountThoughItIsFurtherAhead` in `src/ops/orders_test.cc`, and "a paused edge of cluster.toml keeps a restore from running" in `tests/end_to_end/joining-edges.test.mjs`.
+**Tests.** `AnEdgeOfAnotherHistoryDoesNotCountThoughItIsFurtherAhead` in `src/ops/control/orders_test.cc`, and "a paused edge of cluster.toml keeps a restore from running" in `tests/end_to_end/joining-edges.test.mjs`.
 
 **Cost.** `take-down`, `revoke` and `blackout` often ask the edges once more, 0.1 s later. `restore` waits up to 3 s longer for a machine that is off.

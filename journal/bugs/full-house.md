@@ -31,9 +31,45 @@ A newcomer who met a reserve was sent to the overflow CDN. Steering then saw the
 
 Until the ticket's session had its first segment, any other account got a master with it. The account is now checked first.
 
+## One place was handed on to many sessions
+
+A client could leave each session for a new one with `?leaves=`, and then play them all. Ten in a row passed the queue, and 27 viewers played on 17 places. That was `place-handed-on`.
+
+| Option | Outcome |
+|---|---|
+| Allow a place one change in some seconds | Not built. It only slows the client, and sends a viewer who flicks through channels to the back of the queue |
+| Refuse the old session | Not built. Only that edge would know, and the sessions would play at the others |
+| Give the new session the old one's id | Not built. An access token's `sid` fixes the id, and revocations go by it |
+| **The new session's token names the place, and how often it has changed hands** | Chosen. Every edge counts and rations by the place, and gives its share to the latest session. The eleven are now one viewer, there and at any other edge |
+
+So the client gains only what it would by sharing one session's URL. The count of changes is needed as the share follows segment numbers, and the next channel has others.
+A second hole showed on the way: if the edge could not admit the new session, it redirected it past the queue. It now queues like any newcomer.
+
+## A router's queue closed edges to those who had room
+
+A second independent tester (a model) found these in [cutoffs](../queue.md#a-newcomer-who-asks-an-edge). An edge does not redirect a newcomer who is behind a cutoff, as the redirect would pass the queue.
+But it chose the cutoff by its own places and its own site, and not by where the newcomer could go. Their tests are in `src/router/with_edges_test.cc`.
+
+| Who waited at a router | Who asked an edge | Before | Now |
+|---|---|---|---|
+| One viewer of a free channel | A paying viewer, whose reserve was vacant only at another edge | 503 | Redirected |
+| One viewer whom `overflow_only` confines | A viewer of the full site that it overflows to, while a third had room | 503 | Redirected |
+| Only an exclusive site's viewers, with all shared sites full | Another of them | It passed the queue | 503 |
+
+The first two were seen on real processes too, where the router redirected the same newcomer. With 220 free viewers waiting at two routers, 76 paying ones asked one of four edges, while a shield and a router died.
+Before, 56 of them were refused, and now none (one run each). An edge knows other sites by a sample, so it can still miss a reserve's last places there.
+
+On real processes, an edge admitted again 1.0 to 1.1 s after a router with 200 waiting was killed or paused. Queueing and changing channel also worked with one edge, shield, router or origin on the program from before cutoffs.
+
+## A browser that changed channel lost its place
+
+An independent checker (a model) found that `?leaves=` passed the queue only on a new connection. On the connection that the viewer had played on, the master first freed that session's place, so there was nothing left to hand on, and the viewer got 503.
+A master that names what it leaves now keeps the place until it is handed on. The test is in `full-house.test.mjs`.
+
 ## The rehearsal
 
 - "Places in use at the first refusal" counted the match's unused reserve also when the first trouble was a stall, or a refusal of the match's own viewer. It now does so only for other channels' refusals.
+- Routers' refusals of a crowd were excused from 80% of `max_viewers` on, though newcomers may have 85%. They now count unless the crowd would not have fitted.
 - A probe that was redirected on a paid channel spoilt its access token with a second `?`.
 
 ## What held
@@ -60,10 +96,16 @@ So the lists cost something in a narrow band: those who wait for a listed site l
 
 ## Still open
 
-| Known issue | Why it is open |
-|---|---|
-| `place-handed-on` | Ten sessions in a row passed the queue with one place, and 27 viewers then played on 17 places. An edge cannot tell a session that has left from one that pauses. Allowing a session only one change in some seconds would send a viewer who flicks through channels to the back of the queue |
-| `ticket-used-twice` | Binding a ticket to the `sid` would close it. But the library renews its token while it waits, and the manual advises a new `sid` for each token, so honest viewers would lose their place |
-| `queue-passed-at-an-edge` | Edges do not hear of the routers' queues |
+`ticket-used-twice` cannot be closed by nodes that each check a ticket alone. Take two stories that end with the same request at router B, with the ticket and a fresh `sid`:
 
-"Places in use at the first refusal" also counts the places of dead edges. It read 57% in the rehearsal above, in which every living place was taken.
+1. A viewer waited at router A, renewed its token as the library does, and DNS now sends it to B.
+2. Its first device has just got in at A, and this is its second.
+
+B sees the same bytes in both, so it must admit both or neither. Binding the ticket to its `sid` or its router refuses the honest one, and binding it to an address admits both devices of a home.
+Only a record that all nodes share could tell them apart, at a round trip for each admission that fails when a site is cut off. Even that would not stop the second device from playing the first one's session URL.
+
+The remedy is at the backend, which does have such a record. Each further use needs a token with a new `sid`, so an account that is limited to three streams gets three at most, and without `sid` every use starts the same session.
+
+`queue-passed-at-an-edge` is closed by [cutoffs](../queue.md#a-newcomer-who-asks-an-edge).
+
+"Places in use at the first refusal" also counts the places of dead edges. It read 57% in the rehearsal above, in which every living place was taken. That can only fail a good run, and never pass a bad one.

@@ -1,6 +1,6 @@
 # Greedy downloads made an edge underrate its link
 
-**Found by:** a developer, in runs of the project's own tests and tools.
+**Found by:** a developer (a model), in runs of the project's own tests and tools.
 
 **How it shows.** In `share-greedy`, 2 of 42 small runs lowered their site, and 1 of 4 at full size refused all its newcomers. Nobody stalled. The small runs had about a core each.
 The one whose log was read was lowered before the crowd came, and the full-size run refused from its first newcomer on, so the crowd's size is not the cause. The small form is in CI, which it can therefore fail.

@@ -1,6 +1,6 @@
 # One greedy session stalled everybody on a narrow link
 
-**Found by** a developer, who added a greedy session to the simulation of full edges. It was not played on the real programs.
+**Found by** a developer (a model), who added a greedy session to the simulation of full edges. It was not played on the real programs.
 
 **How it showed.** On a full link of 6 Mbit/s, about every viewer stalled, in all of 40 runs.
 

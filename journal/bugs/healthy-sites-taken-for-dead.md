@@ -8,4 +8,4 @@
 
 **Test.** `Tables.AnEdgeBehindRelaysTakesOnlyADeadSiteForDead`.
 
-**Cost.** An edge behind relays can take up to 0.9 s longer for each to drop a dead site, unless its own site is redirecting, or [its fleet has at most 1,800 edges](steering-is-late-or-wrong.md).
+**Cost.** An edge behind relays can take up to 0.9 s longer for each to drop a dead site, unless its own site is redirecting, or [its fleet has at most 3,600 edges](../steering-from-silence.md#fleets-of-over-1800-edges).

@@ -24,5 +24,5 @@ An independent tester (a model) tried routing by ISP, ISP ceilings and the sessi
 
 ## Left as it is
 
-- A client that reads slowly and then breaks a reply off is counted for what its own socket had taken. curl read 0.7 to 1.9 MB of 8 MB, and the log had 3.8 to 5.4 MB. Those bytes did leave the edge.
+- A client that reads slowly and then breaks a reply off is counted for what its own socket had taken. curl read 0.7 to 1.9 MB of 8 MB, and the log had 3.8 to 5.4 MB. That included the edge's own socket, which [is now left out](../session-log.md#bytes-that-add-up).
 - If no viewer of an ISP gets a playlist between its first ceiling and the next segment, that one lower segment is not prefetched, as the ISP's playlists are watched only once they are served. All later ones were, also beside a site's ceiling.

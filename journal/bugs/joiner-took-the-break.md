@@ -1,6 +1,6 @@
 # In formats 1 and 2, a joiner took the others' discontinuity away
 
-**Found by:** a developer, in sweeps of simulated broadcasts.
+**Found by:** a developer (a model), in sweeps of simulated broadcasts.
 
 **How it showed.** Varied broadcasts were played in the earlier formats, to check an upgrade. In 4 of about 330, a restart or an ad had no discontinuity in any playlist.
 The last release does the same.

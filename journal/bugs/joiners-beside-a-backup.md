@@ -1,6 +1,6 @@
 # Renditions that join beside a backup or a restart lost segments, or their ladder
 
-**Found by:** a developer, in sweeps of simulated broadcasts.
+**Found by:** a developer (a model), in sweeps of simulated broadcasts.
 
 **How it showed.** Each setting of the varied broadcasts has a few features. With all of them at once, 16 broadcasts of 300 were wrong.
 

@@ -1,6 +1,6 @@
 # A variant whose first playlist was held up left its ladder for good
 
-**Found by:** a developer, in sweeps of simulated broadcasts.
+**Found by:** a developer (a model), in sweeps of simulated broadcasts.
 
 **How it showed.** 20 of 15,000 named rough broadcasts behind a proxy had variants out of step. One variant's first playlist had come 5 to 16 s late. Its old segment was listed as new, and it had no stand-ins
 for the rest of the event, through restarts too.

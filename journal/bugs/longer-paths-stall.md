@@ -1,6 +1,6 @@
 # The pacer stalled viewers whose paths had only grown longer
 
-**Found by:** a developer, while giving the demands of deleted tests to the simulator.
+**Found by:** a developer (a model), while giving the demands of deleted tests to the simulator.
 
 **How it showed.** On a wide link, every viewer's round trip grew by 300 ms. Viewers stalled in 19 of 40 seeds, 1,735 in all. With the pacer taken out, none did in 20.
 

@@ -28,6 +28,7 @@ Found by: the simulator's sweep (`FaultStorm`), and a run of the outside check (
 **Left** (`lossy-relays`). In all six lowered storms a relay or a shield lost packets, or had just done so, and in five a probed shield or the only witness was cut, paused or flapping at that moment. So every witness did meet a bad way. The slowest late one, 3.0 s,
 had the segment's first keeper losing packets while both relays were paused. Not tried, as each would delay the finding of a real full link and needs many real runs: a second inquiry before the first verdict, and a veto by an edge's own quick pieces.
 
-Seed 1325 fits the same description. At 31.4 s two edges report late fills: one has lost packets for 3 s, and the other came back from a flap 0.3 s before. A shield is cut off, and the third edge has just been.
+Seed 1325 is of that kind, and was traced. The cell has three edges. The relay loses packets, and its only witness, which is flapping, answers its probe with 503. One refusal is then most of the witnesses, and at 30.9 s the relay finds the link shared.
+At 31.1 s the other relay is cut off. The witness now hears only the late one and repeats its verdict, with no late fill of its own. So the second report, for which the governor waits, is an echo of the first.
 
 **Cost.** A probe that takes over 130 ms is asked again at that interval, within the cell.

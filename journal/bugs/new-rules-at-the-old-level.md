@@ -33,6 +33,8 @@ Two edges and a router were restarted eight times under HTTPS clients. None of 8
 ## What is left
 
 - [The new rule for a range's end](growing-range-shrinks.md) is not chosen by level, as that would keep the faulty rule, which no release speaks at level 1. So 35fdfe4d's edges may differ from today's in the rare broadcasts that it mends. They agreed on 160 playlists of 80 ranges, in a broadcast with uneven discontinuities.
+  No two releases can differ so. 0.5.0 is the first release with levels, the step from 0.4.0 stops the cluster and ends its sessions, and 0.5.0 writes one text at both levels.
+  A gate would give the faulty rule to every event that was converted from 0.4.0. `UnevenBroadcasts` plays events of level 0, so its pinned seeds would fail with one.
 - Three new fields of the leader's notes have no level: `Run::uploaded`, and `usual_delay` and `date_error` of `AirClock`. An old origin drops them, and then decides as it always did. No node derives anything from them.
 - `reload` and a node's own start read a file without asking for the level. An old program refuses that file and names the line.
 - 35fdfe4d has today's version number, so a node cannot tell that it is the program which is installed. Today's `restart` then hands it open ports, and the edge did not come back. Going back with the old program's command, as the manual says, works.

@@ -12,6 +12,6 @@ tells its nodes the newest format that it reads, and says when it cannot read th
 `add` and `replace-origin` then refuse. Having `up` replace itself was rejected: a new program that refused the file would take
 every node with it.
 
-**Test.** `ops/upgrade_test.cc`. `safe-commands.test.mjs`: "renews a drained edge" and "an up of an older release".
+**Test.** `ops/control/upgrade_test.cc`. `safe-commands.test.mjs`: "renews a drained edge" and "an up of an older release".
 
 **Cost.** `up` must be stopped and started once. A drained edge may admit viewers for a moment during `restart`.

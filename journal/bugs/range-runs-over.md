@@ -35,4 +35,4 @@ It was meant to replace the first fix. Without that, 7 and 32 failed, so both st
 **A sweep** of 51,200 fresh broadcasts from seed 300,000, three in four with timestamps that run on, had one finding, and that is the check's own. In seed 330,897, without stated times, it takes the clip's end from a tag that lies before the clip's beginning.
 A second reader (a model) confirmed that. The clip runs from 56.36 s to 63.36 s, and the segment that was called surplus begins at 56.36 s. The check had put the end at 52.59 s, where another variant had the tag.
 It now prefers a tag whose segment reaches into the clip, and demands the same as before.
-In that clip three renditions whose tags came 10 s or more before the first variant's list nothing. The check cannot see that, as it passes over slots on which tags and timestamps disagree.
+In that clip three renditions whose tags came 10 s or more before the first variant's list nothing. The check cannot see that, as it passes over slots on which tags and timestamps disagree. [That has been traced](clip-between-discontinuities.md).

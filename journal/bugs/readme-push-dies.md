@@ -1,6 +1,6 @@
 # The README's push ended with its origin
 
-**Found by:** a developer, in runs of the project's own tests and tools.
+**Found by:** a developer (a model), in runs of the project's own tests and tools.
 
 **How it showed.** With the README's commands, killing origin-0 stopped the stream for good, though `up` had it back in a second. So it did on 5c03064.
 

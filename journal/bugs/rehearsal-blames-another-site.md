@@ -1,6 +1,6 @@
 # A rehearsal blamed a site for another site's crowd
 
-**Found by:** a developer, in runs of the project's own tests and tools.
+**Found by:** a developer (a model), in runs of the project's own tests and tools.
 
 **How it showed.** The small `night` missed "Viewers admitted" in every run, at 94 to 96%, although no regular viewer arrived while anybody was refused.
 

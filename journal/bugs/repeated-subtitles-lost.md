@@ -1,6 +1,6 @@
 # A restart's subtitles were lost if they all came before its video
 
-**Found by:** a developer, in runs of the project's own tests and tools.
+**Found by:** a developer (a model), in runs of the project's own tests and tools.
 
 **How it showed.** The test of Shaka Packager's restart failed now and then on a busy machine: 5 of 36 runs. The second process's subtitles got 200, and were never listed.
 

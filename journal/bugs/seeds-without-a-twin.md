@@ -112,6 +112,8 @@ The fix changed no other finding in 4,400 broadcasts from seed 894,000,001. Thes
 
 ## What is left
 
+This is what was left then. [All of it has been traced since, and most of it mended](changes-of-source.md).
+
 `storm` 666000679 puts unreadable, undated video 0.6 s off after lost playlists of uneven segments. That looks like `unreadable-media`, but no twin has been written, so it is pinned under `changes-at-once`.
 The losses of the second block that were traced are long subtitles after a silence, and segments that only the next start lists. Three more were traced later:
 

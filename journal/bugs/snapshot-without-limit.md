@@ -1,6 +1,6 @@
 # A cache took a snapshot of any size
 
-**Found by:** a developer, by reading.
+**Found by:** a developer (a model), by reading.
 
 **How it showed.** By reading. [The fix for large timelines](snapshot-never-finishes.md) had removed the limit, so a parent or relay that never stopped sending would fill the cache's memory.
 

@@ -11,7 +11,7 @@
 
 Players that ask every second were also sent home five times as fast as the manual says. Their chance at each question is now a fifth.
 
-**Cost.** In a fleet of up to 1,800 edges, relays always fetch the table that they used to fetch only while their site redirected. Larger fleets are unchanged.
+**Cost.** In a fleet of up to 1,800 edges, relays always fetch the table that they used to fetch only while their site redirected. That has since been [extended to 3,600](../steering-from-silence.md#fleets-of-over-1800-edges).
 
 **Not chosen.** Telling every edge at once when a site's state changes: in a large fleet some edge is always coming or going, so all would get the whole table all the time.
 

@@ -1,6 +1,6 @@
 # On a halved link, old transfers starved beside new ones
 
-**Found by:** a developer, in runs of the project's own tests and tools.
+**Found by:** a developer (a model), in runs of the project's own tests and tools.
 
 **How it showed.** The small `halve-site-link` stalled one of its 35 viewers in about 5% of real runs. With a share of 0.52 in place of 0.59, 2 of 8 did.
 

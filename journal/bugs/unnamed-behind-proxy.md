@@ -1,6 +1,6 @@
 # Behind a proxy, an unnamed restart was listed with another process's files
 
-**Found by:** a developer, in sweeps of simulated broadcasts.
+**Found by:** a developer (a model), in sweeps of simulated broadcasts.
 
 **How it showed.** 8 of 5,400 rough broadcasts were wrong, and 5 of 2,100 others.
 

@@ -1,6 +1,6 @@
 # One unnamed process was taken for two
 
-**Found by:** a developer, in sweeps of simulated broadcasts.
+**Found by:** a developer (a model), in sweeps of simulated broadcasts.
 
 **How it showed.** Rough broadcasts had a row of gaps, a diverged copy on air, or an untrue 409.
 

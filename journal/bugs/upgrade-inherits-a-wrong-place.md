@@ -1,6 +1,6 @@
 # After an upgrade, a late variant gave its ladder a discontinuity too many
 
-**Found by:** a developer, in sweeps of simulated broadcasts.
+**Found by:** a developer (a model), in sweeps of simulated broadcasts.
 
 **How it showed.** The last release's ingest and this one were run in one process on varied broadcasts, with the leader changing from one to the other. 14 of 4,000 had a kind of fault that neither has alone.
 

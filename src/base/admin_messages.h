@@ -12,7 +12,7 @@ namespace tidewave {
 
 inline constexpr const char* kStatusPath = "/status";
 inline constexpr const char* kCommandPath = "/command";
-// An origin gives these parts of its timeline, encoded. See ops/stored.h.
+// An origin gives these parts of its timeline, encoded. See ops/control/stored.h.
 inline constexpr const char* kMembershipPath = "/membership";
 inline constexpr const char* kStoredSettingsPath = "/stored-settings";
 

@@ -21,6 +21,12 @@ inline constexpr Level kLevelOfAllSourcesEnd = 2;
 // And a new event's MPDs take as much sound as a video segment of a few frames needs.
 inline constexpr Level kLevelOfSoundForShortSegments = 2;
 
+// And a new event's torn segment that is too short for its slot gets a stand-in or a gap.
+inline constexpr Level kLevelOfFillersForTornSegments = 2;
+
+// And lost sound becomes silence though it is encrypted, or is not AAC-LC in mono or stereo.
+inline constexpr Level kLevelOfSilenceInOtherSound = 2;
+
 // And nodes serve RSA beside ECDSA, and report which certificate they serve.
 inline constexpr Level kLevelOfCertificateSet = 2;
 

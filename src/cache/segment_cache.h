@@ -45,6 +45,7 @@ class SegmentCache {
   // This edge has been polled by that one.
   void hear_from(std::string_view edge) { handover_.hear_from(edge); }
   Filler& filler() { return filler_; }
+  const Filler& filler() const { return filler_; }
 
  private:
   void note_changed_channels(const timeline::State& next);

@@ -8,7 +8,7 @@
 #include "config/secrets.h"
 #include "config/settings.h"
 #include "edge/auth/access_token.h"
-#include "ops/stored.h"
+#include "ops/control/stored.h"
 #include "overload/admission/waiting_list.h"
 #include "timeline/names.h"
 

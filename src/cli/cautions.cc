@@ -8,7 +8,7 @@
 #include "edge/auth/jws.h"
 #include "edge/settings.h"
 #include "node/link_rate.h"
-#include "ops/status_format.h"
+#include "ops/status/status_format.h"
 
 namespace tidewave::cli {
 

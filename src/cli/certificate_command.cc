@@ -1,5 +1,5 @@
 #include "cli/commands.h"
-#include "ops/certificate.h"
+#include "ops/control/certificate.h"
 #include "ops/folder_lock.h"
 
 namespace tidewave::cli {

@@ -7,10 +7,10 @@
 #include "config/units.h"
 #include "edge/settings.h"
 #include "ingest/settings.h"
-#include "ops/confirmation.h"
-#include "ops/orders.h"
+#include "ops/control/confirmation.h"
+#include "ops/control/orders.h"
+#include "ops/control/stored.h"
 #include "ops/progress.h"
-#include "ops/stored.h"
 #include "timeline/site.h"
 
 namespace tidewave::cli {

@@ -1,7 +1,7 @@
 // tidewave invite: tokens with which edges join a site by themselves, and listed hosts get their files.
 #include "cli/commands.h"
 #include "config/units.h"
-#include "ops/invitations.h"
+#include "ops/control/invitations.h"
 
 namespace tidewave::cli {
 namespace {

@@ -1,6 +1,6 @@
 #include "base/program.h"
 #include "cli/commands.h"
-#include "ops/keepalived.h"
+#include "ops/setup/keepalived.h"
 
 namespace tidewave::cli {
 namespace {

@@ -4,8 +4,8 @@
 #include <memory>
 
 #include "cli/commands.h"
-#include "ops/plan.h"
-#include "ops/stored.h"
+#include "ops/control/stored.h"
+#include "ops/status/plan.h"
 
 namespace tidewave::cli {
 namespace {

@@ -6,12 +6,12 @@
 #include "config/files.h"
 #include "config/secrets.h"
 #include "net/io/signals.h"
-#include "ops/background_backlog.h"
-#include "ops/masked_log.h"
-#include "ops/origins_watch.h"
 #include "ops/progress.h"
-#include "ops/pusher.h"
-#include "ops/spool_folder.h"
+#include "ops/push/background_backlog.h"
+#include "ops/push/masked_log.h"
+#include "ops/push/origins_watch.h"
+#include "ops/push/pusher.h"
+#include "ops/push/spool_folder.h"
 
 namespace tidewave::cli {
 namespace {

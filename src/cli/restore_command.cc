@@ -1,5 +1,5 @@
 #include "cli/commands.h"
-#include "ops/restore.h"
+#include "ops/copies/restore.h"
 
 namespace tidewave::cli {
 namespace {

@@ -5,10 +5,10 @@
 #include "config/settings.h"
 #include "edge/settings.h"
 #include "ingest/access/restriction_orders.h"
-#include "ops/confirmation.h"
-#include "ops/orders.h"
+#include "ops/control/confirmation.h"
+#include "ops/control/orders.h"
+#include "ops/control/stored.h"
 #include "ops/progress.h"
-#include "ops/stored.h"
 
 namespace tidewave::cli {
 namespace {

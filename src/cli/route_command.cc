@@ -8,8 +8,8 @@
 #include "config/ip_database.h"
 #include "config/network_files.h"
 #include "config/settings.h"
-#include "ops/admin_client.h"
-#include "ops/orders.h"
+#include "ops/control/admin_client.h"
+#include "ops/control/orders.h"
 #include "overload/routing/dispatcher.h"
 
 namespace tidewave::cli {

@@ -4,8 +4,8 @@
 #include "cli/commands.h"
 #include "config/cluster.h"
 #include "hls/date.h"
+#include "ops/copies/save.h"
 #include "ops/progress.h"
-#include "ops/save.h"
 #include "timeline/names.h"
 
 namespace tidewave::cli {

@@ -5,10 +5,10 @@
 #include "cli/cautions.h"
 #include "cli/commands.h"
 #include "net/io/signals.h"
-#include "ops/orders.h"
-#include "ops/status_format.h"
-#include "ops/status_page.h"
-#include "ops/stored.h"
+#include "ops/control/orders.h"
+#include "ops/control/stored.h"
+#include "ops/status/status_format.h"
+#include "ops/status/status_page.h"
 
 namespace tidewave::cli {
 namespace {

@@ -1,6 +1,6 @@
 // The rehearsal and the benchmarks, whose code is a second program so that no node carries it.
 #include "cli/commands.h"
-#include "ops/process.h"
+#include "ops/process/process.h"
 
 namespace tidewave::cli {
 namespace {

@@ -1,7 +1,7 @@
 #include "cli/commands.h"
 #include "config/joined_edges.h"
+#include "ops/control/upgrade.h"
 #include "ops/folder_lock.h"
-#include "ops/upgrade.h"
 
 namespace tidewave::cli {
 namespace {

@@ -20,7 +20,7 @@ inline constexpr std::string_view kIngestTokens = "ingest.tokens";  // See confi
 // Signs access tokens, in PEM. The second is its successor, between the two steps of a rotation.
 inline constexpr std::string_view kEntryPrivateKey = "entry.pem";
 inline constexpr std::string_view kNextEntryPrivateKey = "entry.next.pem";
-inline constexpr std::string_view kIssuedCertificates = "certificates.issued";  // See ops/issued.h.
+inline constexpr std::string_view kIssuedCertificates = "certificates.issued";  // See ops/setup/issued.h.
 
 // Edges. Each file has a key a line: the first signs, and all verify. Those for access tokens may be public
 // keys.

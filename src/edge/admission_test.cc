@@ -346,12 +346,12 @@ TEST_F(Admission, ADrainSteersPlayersAwayBeforeItClosesThePort) {
   EXPECT_THAT(get(steering).body.view(), HasSubstr(R"(["main","backup"])"));
 
   command("drain");
-  world.run_for(kSteeringPeriod);
+  world.run_for(kSteeringNotice / 2);
   EXPECT_EQ(admitted_of(1), 0);
   EXPECT_THAT(get(steering).body.view(), HasSubstr(R"(["backup","main"])"));
   EXPECT_EQ(get(playlist).status, 200);
   EXPECT_EQ(here().close_reason, CloseReason::kNone);
-  world.run_for(2 * kSteeringPeriod);
+  world.run_for(kSteeringNotice);
   EXPECT_EQ(here().close_reason, CloseReason::kDrained);
   command("undrain");
   EXPECT_EQ(here().close_reason, CloseReason::kNone);

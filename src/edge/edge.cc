@@ -97,6 +97,7 @@ class RunningEdge final : public Edge {
     add_reserves(status);
     clients_.add_most_shared(status);
     experience_.add_figures(status);
+    segments_.filler().add_problems(status);
     if (!state_.restrictions().blackouts.empty() && configuration_->settings.country_database.empty())
       status.problems.push_back(
           {Problem::Severity::kCritical, "cannot keep a blackout: it has no `country_database`"});
@@ -462,7 +463,7 @@ class RunningEdge final : public Edge {
 
   void consider_closing(Instant now) {
     // Players that follow content steering are given the time to move by themselves.
-    const Duration notice = configuration_->settings.backup_url.empty() ? 0s : 2 * kSteeringPeriod;
+    const Duration notice = configuration_->settings.backup_url.empty() ? 0s : kSteeringNotice;
     CloseReason reason = CloseReason::kNone;
     if (draining_since_ && now - *draining_since_ >= notice && !is_depended_on(now) &&
         !expects_newcomers(now))

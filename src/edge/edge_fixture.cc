@@ -78,6 +78,17 @@ EdgeFixture::EdgeFixture() {
 
 EdgeFixture::~EdgeFixture() = default;
 
+void EdgeFixture::give_public_names() {
+  auto directory = std::make_shared<overload::Directory>();
+  for (const Member& edge : fleet.edges)
+    (*directory)[edge.site].edges.push_back({edge.name, "http://" + edge.name});
+  shield.places.reconfigure(fleet);
+  for (current = 0; current < edges.size(); ++current)
+    reconfigure([&](Configuration& configuration) { configuration.directory = directory; });
+  current = 0;
+  world.run_for(4s);
+}
+
 void EdgeFixture::add_edge(const Member& member, const std::optional<std::string>& name) {
   sim::Host& host = world.add_host(member.name);
   TestEdge& made = *edges.emplace_back(std::make_unique<TestEdge>(host));

@@ -82,6 +82,8 @@ class EdgeFixture : public testing::Test {
 
   // Each edge has two workers, which share the clock and so the loop of its host.
   void add_edge(const Member& member, const std::optional<std::string>& name = std::nullopt);
+  // Calls each edge of the fleet http://NAME, and waits until they have heard of each other.
+  void give_public_names();
 
   TestEdge& here() { return *edges[current]; }
 

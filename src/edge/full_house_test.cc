@@ -249,8 +249,52 @@ TEST_F(FullHouse, OnePlaceLetsOneSessionPassTheQueue) {
     world.run_for(100ms);
   }
   for (int round = 0; round < 5; ++round) play_a_round();
-  EXPECT_KNOWN_ISSUE("place-handed-on", here().edge->status().figures.at("viewers"), testing::Le(18),
-                     testing::Le(27));
+  EXPECT_EQ(here().edge->status().figures.at("viewers"), 17);
+  const std::vector<std::string> chain(playing_.begin() + 16, playing_.end());
+  ASSERT_EQ(chain.size(), 11);
+
+  // With nothing to spare, only the last of them has a share. The rest get a trickle on each of two loops.
+  here().vitals.socket_memory = 0.5;
+  publish();
+  std::vector<std::string> segments;
+  segments.reserve(chain.size());
+  for (const std::string& playlist : chain) segments.push_back(newest_segment(playlist));
+  for (int loop = 0; loop < 2; ++loop) get(segments.back());
+  const std::string latest = segments.back();
+  segments.pop_back();
+  const auto served_at_once = [&](const std::vector<std::string>& targets) {
+    std::vector<std::shared_ptr<Answer>> answers;
+    answers.reserve(targets.size());
+    for (const std::string& target : targets) answers.push_back(ask(target));
+    world.run_for(10ms);
+    return std::ranges::count_if(answers, [](const auto& answer) { return answer->response.has_value(); });
+  };
+  world.run_for(4s);
+  EXPECT_LE(served_at_once(segments), 2);
+  EXPECT_EQ(served_at_once({latest}), 1);
+
+  current = 1;
+  playing_ = chain;
+  play_a_round();
+  EXPECT_EQ(here().edge->status().figures.at("viewers"), 1);
+}
+
+TEST_F(FullHouse, APlaceThatIsHandedOnLeadsPastTheQueueToNoOtherEdge) {
+  shield.places.reconfigure(fleet);
+  const overload::Directory directory{{"north", {.edges = {{"a", "http://a"}, {"b", "http://b"}}}}};
+  ASSERT_EQ(admitted_of(17), 17);
+  std::vector<Newcomer> waiting(30);
+  for (Newcomer& newcomer : waiting) ASSERT_EQ(try_to_join(newcomer).status, 503);
+  current = 1;
+  set_places(17);
+  current = 0;
+  reconfigure([&](Configuration& configuration) {
+    configuration.directory = std::make_shared<const overload::Directory>(directory);
+    configuration.channels["final"].reserve = "100%";
+  });
+  play_a_round();
+  EXPECT_EQ(get(fmt::format("{}?leaves=match%2F{}", kMaster, parse_route(playing_.back()).token)).status,
+            503);
 }
 
 TEST_F(FullHouse, NoPlaceIsKeptForAPlayerThatMayNotComeBack) {

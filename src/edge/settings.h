@@ -158,7 +158,7 @@ struct ChannelSettings {
   Duration session_lifetime = 24h;
   Duration lease = 30min;
   // Fewer edges fetch the channel. The saving was not measured. Off, as viewers are then sent past nearer
-  // sites. Set it for a channel with a small, scattered audience. See journal/site-preferences.md.
+  // sites. Set it for a channel with a small, scattered audience. See journal/routing-by-isp.md.
   std::int64_t max_sites = 0;
   // A stolen edge then holds no key that makes access tokens. There is no figure to measure. Off, as the
   // backend must sign with a key pair of its own. Set it for a paid channel whose edges stand in other

@@ -12,6 +12,10 @@
 namespace tidewave::manifest {
 namespace {
 
+bool is_gap_with_no_parts(const Slot& slot) {
+  return slot.kind == Slot::Kind::kGap && !slot.torn;
+}
+
 // None until both tracks have come far enough to tell. The playlist's own track must have the number.
 std::optional<TrackId> decided_source(const Event& event, const View& view, Number number) {
   const std::optional<TrackId> source = parts_source(event, view, number);
@@ -19,7 +23,7 @@ std::optional<TrackId> decided_source(const Event& event, const View& view, Numb
   if (number >= event.tracks[*source]->next) return std::nullopt;
   // If it continues, its parts may have been listed. Those are forgotten before it is, so they cannot decide.
   const Slot& slot = event.tracks[*source]->at(number);
-  const bool continues = slot.kind == Slot::Kind::kSegment && !slot.breaks;
+  const bool continues = (slot.kind == Slot::Kind::kSegment || slot.torn) && !slot.breaks;
   return continues || can_replace(event.tracks[view.track]->at(number), slot) ? source : view.track;
 }
 
@@ -79,7 +83,7 @@ Number low_latency_end(const Event& event, const View& view) {
   Number end = std::max(own.first, std::min(gaps_held_from, reached_by_sources(event, view.track)));
   for (; end < own.next; ++end) {
     const std::optional<TrackId> source = decided_source(event, view, end);
-    if (!source || (end >= gaps_held_from && event.tracks[*source]->at(end).kind == Slot::Kind::kGap)) break;
+    if (!source || (end >= gaps_held_from && is_gap_with_no_parts(event.tracks[*source]->at(end)))) break;
   }
   return end;
 }

@@ -1,6 +1,8 @@
 // Random broadcasts with parts, ceilings, gaps and restarts, read as low-latency players read them.
 #include "manifest/low_latency.h"
 
+#include <gmock/gmock.h>
+
 #include "support/known_issue.h"
 #include "timeline/parts.h"
 #include "timeline/random_broadcast_fixture.h"
@@ -10,12 +12,13 @@ namespace {
 
 class BroadcastWithParts : public Broadcast {
  public:
-  explicit BroadcastWithParts(bool is_random = true)
+  explicit BroadcastWithParts(bool is_random = true, Level level = kLevel)
       : Broadcast({.live_window = is_random ? one_of(6s, 30s) : 30s,
                    .rewind_window = 0s,
                    .retention = 0s,
                    .awaits_release = true,
-                   .part_target = 550ms}),
+                   .part_target = 550ms},
+                  level),
         is_random_(is_random) {
     for (TrackId track = 0; track < 3; ++track) close(track);
   }
@@ -31,15 +34,19 @@ class BroadcastWithParts : public Broadcast {
     if (one_in(20)) return expire();
     const Track& slots = *event().tracks[track];
     const SegmentParts* open = open_segment(slots);
-    if (open == nullptr && one_in(12)) {
-      AddStandIn gap{
-          .track = track, .number = slots.next, .duration = 2s, .placement = slots.newest().placement};
+    if (one_in(12)) {
+      const AddStandIn gap = next_gap(track);
       AddStandIn stand_in = gap;
       stand_in.source = (track + 1) % 3;
       return commit({one_in(2) && attempt({stand_in}) ? stand_in : gap});
     }
     if (slots.newest().kind != Slot::Kind::kSegment || one_in(open == nullptr ? 5 : 2)) return close(track);
     add_part(track, 500ms);
+  }
+
+  AddStandIn next_gap(TrackId track) const {
+    const Track& slots = *event().tracks[track];
+    return {.track = track, .number = slots.next, .duration = 2s, .placement = slots.newest().placement};
   }
 
   void add_part(TrackId track, Duration length) {
@@ -115,6 +122,11 @@ class LowLatencyReader {
         hinted_.erase(std::string(uri_in(line)));
       } else if (!line.starts_with('#')) {
         stays(fmt::format("segment {}", place.first), all_of());
+        const ObjectName name = ObjectName::parse(line).value_or(ObjectName());
+        RC_ASSERT(locate(event, name) || gap_body(event, name));
+        if (const SegmentParts* parts = parts_of(*event.tracks[name.track], place.first);
+            parts != nullptr && told_.contains(fmt::format("part {}.0", place.first)))
+          RC_ASSERT(name.checksum_prefix == parts->joined().digest.prefix());
         stays(fmt::format("source of {}", place.first), take_until(line, '-'));
         place = {place.first + 1, 0};
         date = {};
@@ -182,6 +194,43 @@ TEST(LowLatencyPlaylist, ItsLastHintIsToldFromOtherMissingParts) {
   match.commit({EndEvent{}});
   EXPECT_TRUE(find_part(match.event(), view, number, 1).follows_last);
   EXPECT_FALSE(find_part(match.event(), view, number, 2).follows_last);
+}
+
+TEST(LowLatencyPlaylist, AloneListsATornSegmentThatIsTooShortForItsSlot) {
+  for (const bool has_stand_in : {false, true}) {
+    BroadcastWithParts match(false);
+    match.add_part(0, 500ms);
+    match.close(1);
+    AddStandIn filler = match.next_gap(0);
+    if (has_stand_in) filler.source = 1;
+    const Object joined = open_segment(*match.event().tracks[0])->joined();
+    match.commit({filler});
+    const ObjectName torn = ObjectName::of(0, filler.number, joined);
+    EXPECT_THAT(match.playlist({.low_latency = true}), testing::HasSubstr(torn.text()));
+    for (int more = 0; more < 12; ++more) {
+      match.clock += 2s;
+      match.close(0);
+    }
+    match.commit({EndEvent{}});
+    ASSERT_EQ(parts_of(*match.event().tracks[0], filler.number), nullptr);
+
+    const std::string with_parts = match.playlist({.low_latency = true});
+    EXPECT_THAT(with_parts, testing::HasSubstr(torn.text()));
+    EXPECT_THAT(with_parts, testing::Not(testing::HasSubstr("#EXT-X-GAP")));
+    EXPECT_THAT(match.playlist({}), testing::Not(testing::HasSubstr(torn.text())));
+    EXPECT_THAT(match.playlist({}),
+                testing::HasSubstr(has_stand_in ? match.name(1, filler.number) : "#EXT-X-GAP"));
+    EXPECT_TRUE(locate(match.event(), torn));
+    bool is_kept = false;
+    match.event().tracks[0]->for_each_object([&](const Object& object) { is_kept |= object == joined; });
+    EXPECT_TRUE(is_kept);
+  }
+}
+
+TEST(LowLatencyPlaylist, GetsNoFillerAfterPartsInAnEventOfTheLevelBefore) {
+  BroadcastWithParts match(false, kLevelOfFillersForTornSegments - 1);
+  match.add_part(0, 500ms);
+  EXPECT_FALSE(match.attempt({match.next_gap(0)}));
 }
 
 TEST(LowLatencyPlaylist, ListsNoPartOfAForbiddenLength) {

@@ -186,6 +186,11 @@ class MediaWriter {
                                                      : std::nullopt;
   }
 
+  // What this player gets in place of the source's slot, if that is not the slot itself.
+  std::optional<Slot> instead_of(const Slot& slot, TrackId source) const {
+    return view_.low_latency && slot.torn ? as_torn_segment(slot, source) : gap_for(slot);
+  }
+
   // A gap after a restart may have no date.
   std::optional<WallTime> first_date(Number number) const {
     while (number + 1 < next_ && !listed_slot(event_, view_, number).date) ++number;
@@ -265,7 +270,8 @@ class MediaWriter {
       const timeline::SegmentParts* open = parts_of(*track, next_);
       if (open != nullptr && before->placement.discontinuity_sequence > discontinuities_before(next_))
         line("#EXT-X-DISCONTINUITY");
-      if (open != nullptr || !event_.ended) decoding(*before);
+      if (open != nullptr || !event_.ended)
+        decoding(before->torn ? as_torn_segment(*before, *source) : *before);
       if (open != nullptr && open->date) date(listed_date_after(before, *open->date));
       parts(next_);
       const PartName hinted = name_of_part(event_, view_, next_, listed_parts(event_, view_, next_).size());
@@ -276,8 +282,9 @@ class MediaWriter {
 
   void entry(Number number) {
     const Slot& listed = listed_slot(event_, view_, number);
-    const std::optional<Slot> gap = gap_for(listed);
-    const Slot& slot = gap ? *gap : listed;
+    const TrackId source = listed_source(event_, view_, number);
+    const std::optional<Slot> other = instead_of(listed, source);
+    const Slot& slot = other ? *other : listed;
     for (std::uint64_t left = breaks_before(number); left > 0; --left) line("#EXT-X-DISCONTINUITY");
     decoding(slot);
     if (slot.date) date(slot.listed_date());
@@ -286,8 +293,9 @@ class MediaWriter {
     if (marked.markers) {
       for (const Marker& marker : *marked.markers) line("{}", marker.line);
     }
-    const TrackId source = listed_source(event_, view_, number);
-    const Shown shown = gap ? shown_as_gap(*gap) : shown_at(event_, source, number, view_.repeats());
+    const Shown shown = !other                          ? shown_at(event_, source, number, view_.repeats())
+                        : slot.kind == Slot::Kind::kGap ? shown_as_gap(slot)
+                                                        : Shown{slot.object};
     ObjectName name = ObjectName::of(slot.source, number, shown.object);
     const auto repeated =
         shown.marked && view_.skips_gaps ? repeated_for(*event_.tracks[source], number) : std::nullopt;

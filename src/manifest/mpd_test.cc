@@ -375,6 +375,69 @@ TEST(ClipPlaylists, HaveTheirSoundThoughItsDiscontinuityIsSeveralSegmentsAway) {
   }
 }
 
+// Timestamps run on. The video has a discontinuity before number 6, and the sound before `audio_breaks_at`.
+Fmp4Broadcast with_unequal_breaks(Number audio_breaks_at, const std::function<void(AddSegment&)>& after_break,
+                                  bool loses_a_segment = false) {
+  Fmp4Broadcast match;
+  for (Number number = 1; number < 15; ++number) {
+    match.clock += 2s;
+    for (TrackId track = 0; track < Fmp4Broadcast::kTracks; ++track) {
+      const bool is_audio = track >= Fmp4Broadcast::kEnglish;
+      AddSegment each = match.next_segment(track);
+      each.placement.family = is_audio ? 1 : 0;
+      if (number >= (is_audio ? audio_breaks_at : 6)) {
+        each.placement.discontinuity_sequence = 1;
+        after_break(each);
+      }
+      if (loses_a_segment && is_audio && number == audio_breaks_at) {
+        match.commit(
+            {AddStandIn{.track = track, .number = number, .duration = 2s, .placement = each.placement}});
+      } else {
+        match.commit({each});
+      }
+    }
+  }
+  return match;
+}
+
+// The numbers and discontinuity sequences that a clip's English playlist lists.
+std::string sound_of(Fmp4Broadcast match, Duration start, Duration end) {
+  const auto audio = manifest::excerpt_for(match.event(), {Fmp4Broadcast::kEnglish},
+                                           TimeRange{WallTime(start), WallTime(end)}, match.archive.source());
+  if (!audio) return "nothing";
+  const manifest::Bounds bounds = audio->view.bounds.value_or(manifest::Bounds());
+  const auto [first, last] = sequences_of(write_media_playlist(audio->event, audio->view));
+  return fmt::format("{}-{} in {}-{}", bounds.first, bounds.next - 1, first, last);
+}
+
+TEST(ClipPlaylists, HaveTheirSoundThoughItsDiscontinuityBringsAnotherInitSegment) {
+  const auto new_init = [](AddSegment& each) {
+    each.decoding.init = object_of(fmt::format("new init {}", each.track), Format::kInit);
+  };
+  Fmp4Broadcast early = with_unequal_breaks(3, new_init);
+  EXPECT_EQ(sound_of(early, 6s, 10s), "3-4 in 0-0");
+  EXPECT_EQ(sound_of(early, 2s, 10s), "1-4 in 0-0");
+  EXPECT_EQ(sound_of(with_unequal_breaks(10, new_init), 14s, 18s), "7-8 in 1-1");
+
+  // A period has one init segment for each rendition.
+  const auto dash =
+      manifest::replay_excerpt(early.event(), {WallTime(2s), WallTime(10s)}, early.archive.source());
+  if (!dash) FAIL() << "it has no MPD";
+  EXPECT_THAT(outline(manifest::replay_presentation(*dash)), ElementsAre("0-4 01234", "4-8 01234"));
+}
+
+TEST(ClipPlaylists, ThatEndInAJumpOfTheDatesHaveTheirSoundUpToTheVideosDiscontinuity) {
+  const Fmp4Broadcast match =
+      with_unequal_breaks(3, [](AddSegment& each) { each.date = WallTime(1min + each.number * 2s); });
+  EXPECT_EQ(sound_of(match, 6s, 30s), "3-5 in 0-0");
+}
+
+TEST(ClipPlaylists, HaveTheirSoundThoughAGapStandsAtItsDiscontinuity) {
+  const Fmp4Broadcast match = with_unequal_breaks(
+      2, [](AddSegment&) {}, true);
+  EXPECT_KNOWN_ISSUE("clip-between-discontinuities", sound_of(match, 6s, 10s), "3-4 in 0-0", "nothing");
+}
+
 TEST(ClipPlaylists, ThatEndWellBeforeTheirSoundsDiscontinuityNeverListTheSoundUpToIt) {
   Fmp4Broadcast match;
   std::optional<manifest::Bounds> bounds;

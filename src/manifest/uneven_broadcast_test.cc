@@ -48,7 +48,7 @@ TEST(UnevenBroadcasts, DoSoThereFromEntriesThatStateNoTimes) {
 
 TEST(UnevenBroadcasts, ListNothingOutsideARangeThereEither) {
   for (const std::uint64_t seed : {101049, 330897}) play(seed, {.runs_on = true, .states_times = false});
-  for (const std::uint64_t seed : {2100, 10667, 10676, 11468, 11998, 20515, 28484, 34323, 40376})
+  for (const std::uint64_t seed : {2100, 10667, 10676, 10686, 11468, 11998, 20515, 28484, 34323, 40376})
     play(seed, {.runs_on = true});
 }
 
@@ -58,6 +58,10 @@ TEST(UnevenBroadcasts, NeverTakeAnEntryBackFromAGrowingRange) {
 
 TEST(UnevenBroadcasts, NeverAddAnEntryToARangeThatHasEnded) {
   for (const std::uint64_t seed : {216605, 229280}) play(seed, {.runs_on = true, .states_times = false});
+}
+
+TEST(UnevenBroadcasts, NeverTakeARangesEndMarkerBack) {
+  play(10873, {.runs_on = true});
 }
 
 TEST(UnevenBroadcasts, KeepTheLastEntryOfARangesSound) {

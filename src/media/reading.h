@@ -34,11 +34,13 @@ struct Track {
   std::uint32_t default_duration = 0;  // Of a sample, from `trex`.
   // Such as "cbcs", if its first sample entry is encrypted. Some of its fragments may be clear.
   std::optional<std::string> scheme;
+  // Of sound in fMP4, if one can be written, and the stream alone does not tell it.
+  std::optional<SilentFrame> silent_frame;
 
   bool operator==(const Track&) const = default;
 
   TIDEWAVE_TAGS(Track, (1, id), (2, stream), (3, timescale), (4, edit_offset), (5, default_duration),
-                (6, scheme));
+                (6, scheme), (7, silent_frame));
 };
 
 // One track's samples in an upload, in that track's ticks.

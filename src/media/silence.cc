@@ -4,21 +4,20 @@
 
 #include "media/parse/audio_headers.h"
 #include "media/parse/containers.h"
+#include "media/silent_frames.h"
 
 namespace tidewave::media {
 namespace {
 
-using namespace std::string_view_literals;
+constexpr std::uint32_t kVersion1 = 0x0100'0000;
 
-// A raw_data_block (ISO 14496-3, 4.4.2) of one channel element, and ID_END. Each channel has a global_gain of
-// 100 and a long window with a max_sfb of zero, so it has no spectrum. A pair has no common window.
-std::string_view silent_frame(const Stream& stream) {
-  return stream.channels == 1 ? "\x00\xC8\x00\x07"sv : "\x20\x64\x00\x01\x90\x00\x0E"sv;
+std::string padded(const SilentFrame& frame) {
+  return frame.bytes + std::string(frame.padding, '\0');
 }
 
-std::int64_t frames_in(const Stream& stream, const Timing& timing) {
+std::int64_t frames_in(const Stream& stream, const SilentFrame& frame, const Timing& timing) {
   const std::int64_t samples = rescale(timing.length, timing.timescale, stream.sample_rate);
-  return std::max<std::int64_t>((samples + kAacFrameSamples / 2) / kAacFrameSamples, 1);
+  return std::max<std::int64_t>(rescale(samples, frame.samples, 1), 1);
 }
 
 std::string in_bytes(std::uint64_t number, std::size_t size = 4) {
@@ -31,11 +30,18 @@ std::string boxed(const char* type, const std::string& content) {
   return in_bytes(8 + content.size()) + type + content;
 }
 
+// Puts all of a fragment's samples in a group whose isProtected is zero (ISO 23001-7, 6).
+std::string clear_sample_group(std::int64_t count) {
+  constexpr std::uint32_t kFirstInFragment = 0x1'0001;
+  const std::string entry(20, '\0');
+  return boxed("sbgp", in_bytes(0) + "seig" + in_bytes(1) + in_bytes(count) + in_bytes(kFirstInFragment)) +
+         boxed("sgpd", in_bytes(kVersion1) + "seig" + in_bytes(entry.size()) + in_bytes(1) + entry);
+}
+
 }  // namespace
 
-bool can_be_silent(const Stream& stream) {
-  return stream.codec == "mp4a.40.2" && (stream.channels == 1 || stream.channels == 2) &&
-         aac_rate_code(stream.sample_rate);
+std::optional<SilentFrame> silent_frame_of(const Stream& stream, const std::optional<MovieTrack>& track) {
+  return track && track->silent_frame ? track->silent_frame : usual_silent_frame(stream);
 }
 
 // ISO 14496-12, 8.8.
@@ -43,12 +49,12 @@ std::string silent_fragment(const Stream& stream, const Timing& timing, const Mo
   constexpr std::uint32_t kBaseIsMoofWithSizeAndFlags = 0x02'0030;
   constexpr std::uint32_t kDependsOnNone = 0x0200'0000;
   constexpr std::uint32_t kOffsetAndDurations = 0x0101;
-  constexpr std::uint32_t kVersion1 = 0x0100'0000;
-  const std::string_view frame = silent_frame(stream);
-  const std::int64_t count = frames_in(stream, timing);
+  const SilentFrame silent = silent_frame_of(stream, track).value_or(SilentFrame());
+  const std::string frame = padded(silent);
+  const std::int64_t count = frames_in(stream, silent, timing);
   const auto start_of = [&](std::int64_t index) -> std::int64_t {
     return index == count ? timing.length
-                          : rescale(index * kAacFrameSamples, stream.sample_rate, timing.timescale);
+                          : rescale(index * silent.samples, stream.sample_rate, timing.timescale);
   };
   std::string durations;
   std::string frames;
@@ -60,9 +66,10 @@ std::string silent_fragment(const Stream& stream, const Timing& timing, const Mo
       boxed("tfhd", in_bytes(kBaseIsMoofWithSizeAndFlags) + in_bytes(track.id) + in_bytes(frame.size()) +
                         in_bytes(kDependsOnNone)) +
       boxed("tfdt", in_bytes(kVersion1) + in_bytes(timing.start - track.edit_offset, 8));
+  const std::string group = track.is_protected ? clear_sample_group(count) : "";
   const auto fragment = [&](std::size_t offset) {
     const std::string run = in_bytes(kOffsetAndDurations) + in_bytes(count) + in_bytes(offset) + durations;
-    return boxed("moof", boxed("mfhd", in_bytes(1, 8)) + boxed("traf", headers + boxed("trun", run)));
+    return boxed("moof", boxed("mfhd", in_bytes(1, 8)) + boxed("traf", headers + boxed("trun", run) + group));
   };
   return fragment(fragment(0).size() + 8) + boxed("mdat", frames);
 }
@@ -76,12 +83,13 @@ std::string silent_packed_audio(const Stream& stream, const Timing& timing) {
 
   constexpr std::size_t kHeaderSize = 7;
   constexpr std::uint64_t kLcAtVariableRate = 0xFFF1'4000'001F'FC;
-  const std::string_view frame = silent_frame(stream);
+  const SilentFrame frame = usual_silent_frame(stream).value_or(SilentFrame());
   const std::uint64_t rate = aac_rate_code(stream.sample_rate).value_or(0);
   const std::string header = in_bytes(kLcAtVariableRate | rate << 34 | std::uint64_t{stream.channels} << 30 |
-                                          (kHeaderSize + frame.size()) << 13,
+                                          (kHeaderSize + frame.bytes.size()) << 13,
                                       kHeaderSize);
-  for (std::int64_t left = frames_in(stream, timing); left > 0; --left) bytes.append(header).append(frame);
+  for (std::int64_t left = frames_in(stream, frame, timing); left > 0; --left)
+    bytes.append(header).append(frame.bytes);
   return bytes;
 }
 

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -59,15 +60,28 @@ struct Timing {
   TIDEWAVE_TAGS(Timing, (1, start), (2, length), (3, timescale));
 };
 
+// One frame of sound that decodes to silence.
+struct SilentFrame {
+  std::string bytes;
+  std::uint32_t samples = 0;  // At its stream's rate.
+  std::uint32_t padding = 0;  // So many zeros follow the bytes.
+
+  bool operator==(const SilentFrame&) const = default;
+
+  TIDEWAVE_TAGS(SilentFrame, (1, bytes), (2, samples), (3, padding));
+};
+
 // What a fragment must agree in with its init segment.
 struct MovieTrack {
   std::uint32_t id = 0;
   std::uint32_t timescale = 0;
-  std::int64_t edit_offset = 0;  // What its edit list adds to every time, in ticks.
+  std::int64_t edit_offset = 0;             // What its edit list adds to every time, in ticks.
+  std::optional<SilentFrame> silent_frame;  // As in Track.
+  bool is_protected = false;                // By Common Encryption, unless a fragment says otherwise.
 
   bool operator==(const MovieTrack&) const = default;
 
-  TIDEWAVE_TAGS(MovieTrack, (1, id), (2, timescale), (3, edit_offset));
+  TIDEWAVE_TAGS(MovieTrack, (1, id), (2, timescale), (3, edit_offset), (4, silent_frame), (5, is_protected));
 };
 
 // Ticks of one timescale as the nearest of another. It saturates far enough from overflow for sums to be

@@ -1,4 +1,6 @@
 // Wires an Edge to its process: a thread and a pair of viewers' ports for each loop.
+#include <algorithm>
+#include <atomic>
 #include <deque>
 #include <thread>
 
@@ -82,6 +84,13 @@ class Listeners {
     return totals;
   }
 
+  void note_what_to_await() {
+    is_worth_awaiting_ =
+        std::ranges::any_of(servers_, [](const Port& port) { return port.server->is_worth_awaiting(); });
+  }
+  // As last noted. Safe on any thread.
+  bool is_worth_awaiting() const { return is_worth_awaiting_; }
+
   void publish_metrics() {
     for (Port& port : servers_) {
       const net::ServerStats& stats = port.server->stats();
@@ -126,6 +135,7 @@ class Listeners {
   metrics::Registry& registry_;
   std::vector<Port> servers_;
   edge::CloseReason close_reason_ = edge::CloseReason::kNone;
+  std::atomic<bool> is_worth_awaiting_ = true;
   Handle timer_;
 };
 
@@ -298,13 +308,14 @@ class EdgeService final : public Service, public Node {
 
   double connections() const { return host_.metrics().gauge(kConnections).Value(); }
 
-  // Each loop counts afresh, as it may have accepted connections since it last published.
+  // In a restart, new connections wait for as long as this does.
   void await_farewell(Instant deadline, std::function<void()> done) {
     farewell_timer_ = host_.loop().after(edge::kTick, [this, deadline, done = std::move(done)] {
       const auto decide = [this, deadline, done] {
-        connections() == 0 || host_.loop().now() >= deadline ? done() : await_farewell(deadline, done);
+        const bool is_over = std::ranges::none_of(listeners_, &Listeners::is_worth_awaiting);
+        is_over || host_.loop().now() >= deadline ? done() : await_farewell(deadline, done);
       };
-      on_every_loop(&Listeners::publish_metrics, [this, decide] { host_.loop().post(decide); });
+      on_every_loop(&Listeners::note_what_to_await, [this, decide] { host_.loop().post(decide); });
     });
   }
 

@@ -14,16 +14,20 @@ constexpr Duration kEditionRetry = 5s;
 
 struct EditionFollower::Loaded {
   // Runs off the loop.
-  static Loaded read(const std::filesystem::path& file, const timeline::SharedEdition& edition, Role role) {
+  static Loaded read(const std::filesystem::path& file, const timeline::SharedEdition& edition, Role role,
+                     const std::string& revision_in_force) {
     Loaded loaded{.tried = edition ? edition->number : 0,
                   .is_operators = config::is_operators_folder({.file = file})};
-    const Result<> installed =
-        edition && !loaded.is_operators ? config::install_edition(file, *edition) : Result<>();
+    if (edition && !loaded.is_operators) loaded.installed = config::install_edition(file, *edition);
     if (!loaded.is_operators) loaded.number = config::last_edition({.file = file}).number;
+    // A full or read-only disk must not keep a paid channel open, so the edition's settings then count
+    // unwritten.
+    const bool takes_unwritten = !loaded.installed && edition->number > loaded.number &&
+                                 config::revision_of(edition->text.view()) != revision_in_force;
     loaded.cluster =
-        installed.and_then([&] { return config::load(file); }).and_then([&](config::Cluster cluster) {
-          return with_networks(std::move(cluster), role);
-        });
+        (takes_unwritten ? config::parse(file, edition->text.view()) : loaded.installed.and_then([&] {
+          return config::load(file);
+        })).and_then([&](config::Cluster cluster) { return with_networks(std::move(cluster), role); });
     loaded.is_applied = edition && loaded.cluster && loaded.cluster->text.view() == edition->text.view();
     if (loaded.is_applied) loaded.number = std::max(loaded.number, edition->number);
     return loaded;
@@ -31,6 +35,7 @@ struct EditionFollower::Loaded {
 
   std::uint64_t tried = 0;
   bool is_operators = false;
+  Result<> installed;
   Result<config::Cluster> cluster;
   std::uint64_t number = 0;
   bool is_applied = false;
@@ -85,8 +90,9 @@ void EditionFollower::load() {
   look_at_timeline();
   is_loading_ = true;
   ports_.loop.offload(Scheduler::Lane::kLong, [this, file = file_, edition = newest_, role = ports_.role,
+                                               revision = ports_.in_force.revision,
                                                waiting = std::exchange(waiting_, {})]() mutable {
-    return [this, loaded = std::make_shared<Loaded>(Loaded::read(file, edition, role)),
+    return [this, loaded = std::make_shared<Loaded>(Loaded::read(file, edition, role, revision)),
             waiting = std::move(waiting)] { finish(std::move(*loaded), waiting); };
   });
 }
@@ -94,8 +100,11 @@ void EditionFollower::load() {
 void EditionFollower::finish(Loaded loaded, const std::vector<Done>& waiting) {
   // The operator may be in the middle of the next edit.
   const bool is_unwanted = loaded.is_operators && !loaded.is_applied && waiting.empty();
-  const Result<> outcome = is_unwanted ? fail("{} is not the file that was applied", file_.string())
-                                       : ports_.use(std::move(loaded.cluster), loaded.is_applied);
+  const Result<> outcome = is_unwanted
+                               ? fail("{} is not the file that was applied", file_.string())
+                               : ports_.use(std::move(loaded.cluster), loaded.is_applied).and_then([&] {
+                                   return loaded.installed;
+                                 });
   if (outcome) number_ = std::max({number_, loaded.number, loaded.tried});
   tried_ = loaded.tried;
   retry_at_ = ports_.loop.now() + kEditionRetry;

@@ -11,6 +11,7 @@
 #include "config/files.h"
 #include "config/node_keys.h"
 #include "config/secrets.h"
+#include "support/known_issue.h"
 #include "support/origin_trio.h"
 
 namespace tidewave::node {
@@ -238,6 +239,8 @@ TEST_F(Following, ANodeThatRefusesAnEditionSaysSoAndTriesAgain) {
   commit(edition(1));
   EXPECT_EQ(edge.report().edition_error, "it refuses");
   EXPECT_EQ(edge.report().status.problems.size(), 1);
+  EXPECT_KNOWN_ISSUE("lacks-the-edition", edge.editions.ready() && edge.label() == 0, /*wanted=*/false,
+                     /*today=*/true);
   edge.refuses = false;
   trio.world.run_for(6s);
   EXPECT_EQ(edge.label(), 1);
@@ -251,6 +254,22 @@ TEST_F(Following, AnEditionThatCannotBeWrittenWholeChangesNoFile) {
   commit(edition(2));
   EXPECT_THAT(edge.report().edition_error, testing::HasSubstr("cluster.toml: cannot be written"));
   EXPECT_EQ(read_secret(edge.in_force, config::secret::kSessionKeys), session_key(1));
+}
+
+TEST_F(Following, ANodeThatCannotWriteAnEditionObeysItsSettingsAndSaysThatItLacksIt) {
+  const Follower& edge = start("edge4");
+  commit(edition(1));
+  const fs::path in_the_way = fmt::format("{}.{}.new", file_of("edge4").string(), getpid());
+  fs::create_directories(in_the_way / "full");
+  commit(edition(2), 0, 20s);
+  commit(edition(3), 0, 20s);
+  EXPECT_THAT(edge.taken, testing::ElementsAre(1, 2, 3));
+  EXPECT_EQ(edge.report().edition, 1);
+  EXPECT_THAT(edge.report().edition_error, testing::HasSubstr("cannot be written"));
+  fs::remove_all(in_the_way);
+  trio.world.run_for(6s);
+  EXPECT_EQ(edge.report().edition, 3);
+  EXPECT_EQ(read_secret(edge.in_force, config::secret::kSessionKeys), session_key(3));
 }
 
 TEST_F(Following, ANodeThatRunsFromTheOperatorsFolderNeitherWritesItNorTakesAnUnfinishedEdit) {

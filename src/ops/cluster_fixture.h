@@ -4,7 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "config/files.h"
-#include "ops/init.h"
+#include "ops/setup/init.h"
 #include "ops/temporary_folder.h"
 
 namespace tidewave::ops {

@@ -54,6 +54,8 @@ void Router::tick() {
   timer_ = loop_.after(kTick, [this] { tick(); });
   guess_if_cut_off();
   follow_settings();
+  if (!is_guessing_)
+    follower_.places().report_cutoffs(edge::find_cutoffs(balancer_, loop_.now()), loop_.now());
   edge::CdnHealth health = cdns_.update(*configuration_, true);
   has_cdn_ = std::ranges::any_of(health, &edge::CdnHealth::value_type::second);
   balancer_.set_cdn_health(std::move(health));

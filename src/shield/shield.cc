@@ -171,6 +171,7 @@ NodeStatus Shield::status() const {
                                 {"cache_bytes", static_cast<double>(filler_.store().bytes())},
                                 {"position", static_cast<double>(refresher_.state().position())}}};
   if (const auto age = refresher_.age()) status.figures["refresh_age_seconds"] = to_seconds(*age);
+  filler_.add_problems(status);
   if (const Result<> fit = ready(); !fit) {
     status.problems.push_back({Problem::Severity::kCritical, fit.error().message});
     return status;

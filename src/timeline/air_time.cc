@@ -79,6 +79,8 @@ class AirTimer {
     const WallTime counted = counted_from(*beside_, slot_);
     if (!is_lead_) return counted;
     if (has_new_time && seen < counted - kMostRenditionLag) return seen;
+    // Its hole may have held up the last upload, and the next hole this one. That is no steady delay.
+    if (change.after_hole > 0s && !clock.is_steady) clock.lateness = 0s;
     return counted + correction(seen - counted, clock);
   }
 

@@ -27,7 +27,8 @@ inline Object object_of(std::string_view content, Format format = Format::kTs) {
 // One channel with three variants, of 1, 2 and 3 Mbit/s.
 class Broadcast {
  public:
-  explicit Broadcast(Policy policy = {}) {
+  explicit Broadcast(Policy policy = {}, Level level = 0) {
+    if (level != 0) state = state.apply(state.next_entry(clock, {}, {}, level)).value();
     commit({OpenEvent{policy}, AddTrack{0}, AddTrack{1}, AddTrack{2}});
     publish_round();
     Master master;

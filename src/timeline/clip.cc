@@ -2,6 +2,7 @@
 
 #include "timeline/earlier_masters.h"
 #include "timeline/gaps.h"
+#include "timeline/splicing.h"
 
 namespace tidewave::timeline {
 namespace {
@@ -26,6 +27,13 @@ bool leaves_media_to_next(Slot slot, MediaPlace place) {
   if (slot.timing.duration() == 0s || !slot.reaches(place)) return false;
   slot.duration = slot.timing.duration();
   return !slot.reaches(place);
+}
+
+// Whether the two can be listed in a row with no discontinuity. HLS needs none for another init segment.
+bool needs_no_break(const Slot& before, Slot after) {
+  if (!can_splice(before, after)) return false;
+  after.decoding = before.decoding;
+  return after.runs_on_from(before);
 }
 
 void move_to(Slot& slot, MediaPlace place) {
@@ -83,7 +91,7 @@ class ClipFinder {
       if (numbers.next >= numbers.first + kMostInRange)
         numbers.next = numbers.settled_by = numbers.first + kMostInRange;
       numbers.moved.erase(numbers.moved.lower_bound(numbers.next), numbers.moved.end());
-      if (closing) note_moved(end, true, id, numbers);
+      if (closing) note_moved(before_break(end), true, id, numbers);
     }
     return slots_.has_missed() ? std::nullopt : std::optional(std::move(clip));
   }
@@ -184,6 +192,9 @@ class ClipFinder {
       if (!last) continue;
       const Slot& slot = slots_.at(lead.track, *last);
       Cut cut = cut_at(lead, *last, slot.time() < range_.end);
+      // Slots that are moved at the clip's beginning are in it only once their track's tag has come.
+      if (const auto& moved = clip.tracks[lead.track].moved; moved.contains(*last))
+        cut.position = std::max(cut.position, slots_.at(lead.track, moved.rbegin()->first + 1).position);
       // Another track may begin sooner after the discontinuity.
       if (!cut.is_after && slot.breaks) cut.place.time = Duration::min();
       keep_older(closing, cut);
@@ -225,9 +236,10 @@ class ClipFinder {
     const std::uint64_t sequence = furthest.place.discontinuity_sequence;
     Cut end = furthest;
     for (const Cut& cut : cuts) {
-      if (cut.place.discontinuity_sequence >= sequence ||
+      const std::uint64_t own = cut.place.discontinuity_sequence - (cut.is_at_break() ? 1 : 0);
+      if (own >= sequence ||
           cut.run_time() <= std::max(end.run_time(), furthest.run_time() + kFewFramesApart) ||
-          !has_one_axis(furthest.track, cut.place.discontinuity_sequence, furthest.number))
+          !has_one_axis(furthest.track, own, furthest.number))
         continue;
       end.place = {furthest.is_at_break() ? sequence - 1 : sequence, cut.run_time()};
       end.has_left_slot = true;
@@ -281,7 +293,7 @@ class ClipFinder {
     if (number <= event_.oldest_number(id) || number >= event_.tracks[id]->next) return std::nullopt;
     const Slot& before = slots_.at(id, number - 1);
     const Slot& after = slots_.at(id, number);
-    if (!after.breaks || !after.runs_on_from(before)) return std::nullopt;
+    if (!after.breaks || !needs_no_break(before, after)) return std::nullopt;
     const Duration apart = before.place().discontinuity_sequence == cut.place.discontinuity_sequence
                                ? cut.place.time - before.end_place().time
                                : after.place().time - cut.place.time;
@@ -302,9 +314,17 @@ class ClipFinder {
   }
 
   // It only moves on, as the track's slots before its tag may have been listed.
-  Cut closing_cut_in(TrackId id, Cut cut) {
-    cut.place = std::max(cut.place, cut_in(id, cut).place);
-    return cut;
+  Cut closing_cut_in(TrackId id, const Cut& cut) {
+    const Cut own = cut_in(id, before_break(cut));
+    return own.place > cut.place ? own : cut;
+  }
+
+  // A cut at a discontinuity, as the end of the lead's slot before that.
+  Cut before_break(const Cut& cut) {
+    if (!cut.is_at_break() || cut.number == event_.oldest_number(cut.track)) return cut;
+    Cut before = cut_at({cut.track}, cut.number - 1, true);
+    before.has_left_slot = true;
+    return before;
   }
 
   // Whether the track's run time goes on unbroken from that discontinuity sequence up to this number.

@@ -38,7 +38,7 @@ struct Decoding {
   std::vector<Key> init_keys;                    // In force at the EXT-X-MAP line.
   std::vector<Key> keys;                         // In force at the segment. None: it is not encrypted.
   std::vector<media::Stream> streams;            // None: the segment could not be read.
-  std::optional<media::MovieTrack> movie_track;  // Of clear sound that is alone in its fMP4.
+  std::optional<media::MovieTrack> movie_track;  // Of sound that is alone in its fMP4.
 
   template <class Visit>
   void for_each_object(const Visit& visit) const {

@@ -1,4 +1,5 @@
-// Applies one change to a state's data. The rules that entry.h states are checked here.
+// Applies one change to a state's data. The rules that entry.h states are checked here, and tests check what
+// must hold from one state to the next by tests/support/timeline_invariants.h.
 #pragma once
 
 #include "timeline/state.h"

@@ -117,6 +117,7 @@ void Track::for_each_object(const std::function<void(const Object&)>& visit) con
   for (Number number = first; number < next; ++number) {
     const Slot& slot = at(number);
     if (slot.kind == Slot::Kind::kSegment) visit(slot.object);
+    if (slot.torn) visit(slot.torn->object);
     if (slot.decoding && slot.decoding.get() != visited) slot.decoding->for_each_object(visit);
     if (slot.own_decoding) slot.own_decoding->for_each_object(visit);
     visited = slot.decoding.get();

@@ -30,6 +30,14 @@ struct MediaPlace {
   TIDEWAVE_TAGS(MediaPlace, (1, discontinuity_sequence), (2, time));
 };
 
+// The parts of a segment that never became whole, where a stand-in or a gap has its slot. See parts.h.
+struct TornSegment {
+  Object object;                 // Their bytes in a row.
+  std::optional<WallTime> date;  // As it was listed with them.
+
+  TIDEWAVE_TAGS(TornSegment, (1, object), (2, date));
+};
+
 // What stands at one number of one track.
 struct Slot {
   enum class Kind : std::uint8_t { kSegment = 0, kStandIn = 1, kGap = 2 };
@@ -59,6 +67,7 @@ struct Slot {
   Duration padding{};           // These three are as in AddSegment.
   Duration behind{};
   Duration after_hole{};
+  std::shared_ptr<const TornSegment> torn;  // What low-latency playlists list instead, if not null.
 
   const std::shared_ptr<const Decoding>& tracks_decoding() const {
     return own_decoding ? own_decoding : decoding;
@@ -88,7 +97,7 @@ struct Slot {
                 (7, markers), (8, kind), (9, source), (10, date_rounding), (11, duration_rounding),
                 (12, declared), (13, placement), (14, breaks), (15, own_decoding), (16, is_sound),
                 (17, timing), (18, published), (19, aired), (20, followers), (25, padding), (26, behind),
-                (27, after_hole));
+                (27, after_hole), (35, torn));
 };
 
 // A marker with an `until`, and the first number that carried it. One with no line only renews its `id`.

@@ -47,7 +47,7 @@ Shown shown_as_gap(const Slot& gap);
 // one is near and it can play that twice.
 std::optional<Number> repeated_for(const Track& track, Number gap);
 
-// Whether a gap after this slot can be silence: it is clear AAC-LC, mono or stereo, in fMP4 or packed.
+// Whether a gap after this slot can be silence: a silent frame is known, and needs no key.
 bool takes_silence(const Slot& last);
 // The slot must take it.
 Silence silence_after(const Slot& last, const media::Timing& timing);

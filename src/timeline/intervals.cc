@@ -74,6 +74,12 @@ bool is_short_end(const Track& track, Number number) {
          !runs_on(track, number + 1);
 }
 
+// Likewise, with a discontinuity before it too.
+bool is_short_period(const Track& track, Number number) {
+  return track.has(number + 1) && is_short(track.at(number)) && track.at(number).breaks &&
+         track.at(number + 1).breaks && !runs_on(track, number + 1);
+}
+
 // The entry that shows that a slot can lead an interval.
 Position leads_from(const Track& track, Number number) {
   return track.at(is_short(track.at(number)) ? number + 1 : number).position;
@@ -208,7 +214,9 @@ const IntervalReader::Cursor* IntervalReader::find_lead() {
   const auto can_lead = [&](const Track& track, Number number) {
     const Slot& slot = track.at(number);
     if (!is_dash_segment(slot)) return false;
-    if (is_short(slot)) {
+    if (event_.level >= kLevelOfSoundForShortSegments && is_short_period(track, number)) {
+      if (slot.placement.discontinuity_sequence <= end_.discontinuity_sequence) return false;
+    } else if (is_short(slot)) {
       // It only lengthens a period.
       if (event_.level == 0 || !is_short_end(track, number) || !end_.representations ||
           slot.placement.discontinuity_sequence != end_.discontinuity_sequence ||
@@ -361,8 +369,12 @@ std::optional<Interval::Member> IntervalReader::member_of(const Cursor& cursor,
            (track.at(number).breaks || track.at(number).padding > 0s);
   };
   const Duration reach = std::max(furthest_media_time(track, first, last), end_to_end);
+  // A short lead has a discontinuity after it, though the sound's may be yet to come.
+  const bool ends_early = sound_breaks_at(last + 1) ||
+                          (event_.level >= kLevelOfSoundForShortSegments && is_short(*interval.lead) &&
+                           holds_kind(track.at(last), media::Kind::kAudio));
   if (late_by() >= (sound_breaks_at(first) ? end.media_time - start : slack) ||
-      reach <= (sound_breaks_at(last + 1) ? start - kCutTolerance : end.media_time - slack))
+      reach <= (ends_early ? start - kCutTolerance : end.media_time - slack))
     return std::nullopt;
   return member(first, last);
 }

@@ -3,19 +3,22 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
+#include "support/known_issue.h"
 #include "timeline/archive_fixture.h"
 #include "timeline/broadcast_fixture.h"
 
 namespace tidewave::timeline {
 namespace {
 
+void publish_now(Broadcast& match, TrackId id) {
+  AddSegment segment = match.next_segment(id);
+  segment.behind = behind_real_time(*match.event().tracks[id], segment.duration, match.clock, {});
+  match.commit({segment});
+}
+
 void publish_at_once(Broadcast& match, int rounds) {
   for (; rounds > 0; --rounds) {
-    for (TrackId id = 0; id < 3; ++id) {
-      AddSegment segment = match.next_segment(id);
-      segment.behind = behind_real_time(*match.event().tracks[id], segment.duration, match.clock, {});
-      match.commit({segment});
-    }
+    for (TrackId id = 0; id < 3; ++id) publish_now(match, id);
   }
 }
 
@@ -32,6 +35,23 @@ TEST(LiveWindow, ListsABacklogWholeForTwoTargetDurations) {
   EXPECT_EQ(first_listed(match.event(), {0}), 1);
   match.publish_round();
   EXPECT_EQ(first_listed(match.event(), {0}), 53 - 15);
+}
+
+// The uplink fails between two variants' uploads of number 1. A lowered playlist lists that only after the
+// outage.
+TEST(LiveWindow, ListsABacklogWholeAtALoweredSite) {
+  Broadcast match;
+  match.commit({SetCeiling{"north", 2'500'000}});
+  match.clock += 2s;
+  publish_now(match, 2);
+  ASSERT_EQ(match.playlist({2, match.state.site("north")}).find(match.name(2, 1)), std::string::npos);
+  match.clock += 100s;
+  publish_now(match, 0);
+  publish_now(match, 1);
+  publish_at_once(match, 50);
+  EXPECT_EQ(first_listed(match.event(), {1}), 1);
+  EXPECT_KNOWN_ISSUE("lowered-backlog-skips-one", first_listed(match.event(), {2, match.state.site("north")}),
+                     1, 2);
 }
 
 TEST(LiveWindow, KeepsNoBurstThatIsAheadOfRealTime) {

@@ -60,6 +60,8 @@ std::optional<Located> locate_segment(const Event& event, const ObjectName& name
   const Track& track = *event.tracks[name.track];
   if (!track.has(number)) return std::nullopt;
   const Slot& slot = track.at(number);
+  if (slot.torn && ObjectName::of(name.track, number, slot.torn->object) == name)
+    return Located{slot.torn->object, slot.position, track.next - 1 - number};
   const Shown shown = shown_at(event, name.track, number, Repeats::kAlways);
   const bool is_stored = slot.kind != Slot::Kind::kStandIn && !shown.marked && !shown.is_filler;
   if (!is_stored || ObjectName::of(name.track, number, shown.object) != name) return std::nullopt;

@@ -1,6 +1,9 @@
 #include "timeline/parts.h"
 
 #include <algorithm>
+#include <utility>
+
+#include "timeline/edit.h"
 
 namespace tidewave::timeline {
 
@@ -48,6 +51,23 @@ AddSegment closing_of(const Track& track, TrackId id) {
   return change;
 }
 
+Slot as_torn_segment(Slot filler, TrackId track) {
+  filler.kind = Slot::Kind::kSegment;
+  filler.source = track;
+  filler.object = filler.torn->object;
+  filler.date = filler.torn->date;
+  filler.date_rounding = 0;
+  if (filler.own_decoding) filler.decoding = std::exchange(filler.own_decoding, nullptr);
+  return filler;
+}
+
+std::shared_ptr<const TornSegment> torn_segment_of(const Track& track, TrackId id) {
+  if (open_segment(track) == nullptr) return nullptr;
+  AddSegment parts = closing_of(track, id);
+  if (parts.date) parts.date = listed_date_after(&track.newest(), *parts.date);
+  return std::make_shared<TornSegment>(TornSegment{parts.object, parts.date});
+}
+
 Result<> add_part(Track& track, const AddPart& change, Position position, WallTime published) {
   const SegmentParts* open = open_segment(track);
   if (change.number != track.next || change.index != (open == nullptr ? 0 : open->parts.size()))
@@ -69,6 +89,7 @@ bool agrees_with_parts(const Track& track, const Slot& slot) {
   const SegmentParts* open = open_segment(track);
   if (open == nullptr) return true;
   const auto decoding = [](const Slot& of) { return of.decoding ? *of.decoding : Decoding{}; };
+  if (slot.torn) return !slot.breaks;
   const Object joined = open->joined();
   return slot.kind == Slot::Kind::kSegment && slot.object == joined && slot.object.size == joined.size &&
          slot.date == open->date && !slot.breaks && decoding(slot) == decoding(track.newest());

@@ -4,7 +4,8 @@
 // that nothing which a playlist has said of it changes when it closes:
 // - It continues the slot before it, which is the track's own segment: no discontinuity, and the same
 // Decoding.
-// - It closes as a Slot::Kind::kSegment with the date of its first part, whose bytes are exactly its parts.
+// - It closes as a segment with the date of its first part, whose bytes are exactly its parts. If those are
+// too few for its time, that segment is only Slot::torn, and playlists without parts get a stand-in or a gap.
 // Any segment may have no parts at all, as the first of each encoder does. Parts await no release.
 //
 // A part's bytes go by ObjectName::of(track, number, part.object), like a segment's.
@@ -38,8 +39,13 @@ inline const SegmentParts* open_segment(const Track& track) {
 // such a segment whole at first.
 AddSegment closing_of(const Track& track, TrackId id);
 
+// The slot as low-latency playlists list it. It must have a torn segment.
+Slot as_torn_segment(Slot filler, TrackId track);
+
 // For edit.cc.
 Result<> add_part(Track& track, const AddPart& change, Position position, WallTime published);
+// Null if the track has no open segment.
+std::shared_ptr<const TornSegment> torn_segment_of(const Track& track, TrackId id);
 // Whether the slot may be the track's next, by the rules above.
 bool agrees_with_parts(const Track& track, const Slot& slot);
 void forget_old_parts(Track& track, const Policy& policy);

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "manifest/attributes.h"
+#include "support/timeline_invariants.h"
 #include "timeline/random_broadcast_fixture.h"
 
 namespace tidewave::timeline {
@@ -83,6 +84,33 @@ void expect_no_step_back_ever(const Policy& policy) {
     }
   }
   RC_ASSERT(State::from_snapshot(match.state.snapshot()).has_value());
+}
+
+std::string broken_invariant(const State& before, const State& after) {
+  const Result<> kept = check_invariants(before, after);
+  return kept ? "" : kept.error().message;
+}
+
+RC_GTEST_PROP(RandomTimeline, KeepsItsInvariants, ()) {
+  RandomBroadcast match({.live_window = 6s, .rewind_window = 0s, .retention = 0s});
+  const State first = match.state;
+  for (int step = 0; step < 200; ++step) {
+    const State earlier = match.state;
+    match.step();
+    RC_ASSERT(broken_invariant(earlier, match.state) == std::string());
+    RC_ASSERT(broken_invariant(first, match.attempt({EndEvent{}}).value()) == std::string());
+  }
+}
+
+TEST(TimelineInvariants, AreBrokenByAForkAStepBackAndAnEndThatIsUndone) {
+  const Broadcast match;
+  const State one = match.attempt({match.next_segment(1)}).value();
+  const State other = match.attempt({match.next_segment(1, 1s)}).value();
+  const State ended = match.attempt({EndEvent{}}).value();
+  EXPECT_EQ(broken_invariant(match.state, one), "");
+  EXPECT_EQ(broken_invariant(one, other), "event 1 of match: track 1: slot 1 has changed");
+  EXPECT_EQ(broken_invariant(one, match.state), "event 1 of match: track 1: its numbers have fallen");
+  EXPECT_EQ(broken_invariant(ended, one), "event 1 of match: its end has changed");
 }
 
 RC_GTEST_PROP(MediaPlaylist, NeverGoesBackwardsAndListsOnlyWhatCanBeFetched, ()) {

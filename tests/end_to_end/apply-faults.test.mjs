@@ -5,6 +5,7 @@ import { test } from "node:test";
 
 import { ask } from "./support/edge.mjs";
 import { Fleet } from "./support/fleet.mjs";
+import { expectKnownIssue } from "./support/known_issue.mjs";
 import { Workspace, until } from "./support/process.mjs";
 
 /** @param {import("node:test").TestContext} t */
@@ -142,4 +143,29 @@ test("a router that returns refuses nobody by its old rules", async (t) => {
     ask(`http://${router.host}:${router.port}/live/final/master.m3u8`),
   );
   assert.equal(status, 302);
+});
+
+test("an edge that was away while both shields were rekeyed", async (t) => {
+  const fleet = await runningFleet(t);
+  const edge = await fleet.node("edge-0");
+  await fleet.running.get(edge.name)?.stop();
+  for (const shield of [await fleet.node("shield-0"), await fleet.node("shield-1")]) {
+    await fleet.run(`rekey ${shield.host}`);
+    await fleet.running.get(shield.name)?.stop();
+    await fleet.run("apply");
+    await fleet.operator.run(`cp -r fleet/hosts/${shield.host}/. ${shield.host}`);
+    assert.ok(await startsAgain(fleet, shield));
+  }
+  fleet.startNode(edge);
+  const { text } = await until("it to be ready or refused", async () => {
+    const reply = await ask(`http://${edge.host}:${edge.admin_port}/readyz`);
+    return (reply.status === 200 || /status 401/.test(reply.text)) && reply;
+  });
+  expectKnownIssue(t, "away-while-all-shields-change", text, {
+    wanted: (said) => !/status 401/.test(said),
+    today: (said) => /no shield gives a fresh timeline/.test(said),
+  });
+
+  await fleet.operator.run(`cp -r fleet/hosts/${edge.host}/. ${edge.host}`);
+  assert.ok(await startsAgain(fleet, edge));
 });

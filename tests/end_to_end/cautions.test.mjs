@@ -31,6 +31,22 @@ test("a cluster.toml that was put on one shield by hand never goes unnoticed", a
   await fleet.run("status --check");
 });
 
+test("status names the caches that cannot use their cache_dir", async (t) => {
+  const cluster = await Cluster.start(t, {
+    prepare: async ({ config }) => {
+      const text = await readFile(config, "utf8");
+      await writeFile(config, text.replace(/^\[(edge|shield)\]\n/gm, '$&cache_dir = "cluster.toml"\n'));
+    },
+  });
+  await until("all three to be named", async () => {
+    const { problems } = await new Operator(cluster.workspace, "cluster").status();
+    const unusable = problems.filter(({ text }) =>
+      /cannot use its `cache_dir`: .*cannot create directory/.test(text),
+    );
+    return unusable.flatMap(({ nodes }) => nodes).length === 3;
+  });
+});
+
 test("check and status warn of paid channels' risks until those are settled", async (t) => {
   const operator = await Operator.begin(t);
   await operator.run("tidewave init --dir . --base-port 0");

@@ -328,6 +328,23 @@ const CASES = {
     assert.doesNotMatch(await status(), /uses the kernel's TCP/);
   },
 
+  async "a restart does not hold viewers up for a paused broker"(t) {
+    const { cluster, edge, viewer, status, childNamed } = await startEdge(t);
+    const broker = await childNamed("tidewave-broker");
+    process.kill(broker, "SIGSTOP");
+    try {
+      const restart = cluster.command("restart", "edge-0");
+      await until("the restart", () => /"restarting"/.test(edge.log));
+      const began = performance.now();
+      await viewer()();
+      assert.ok(performance.now() - began < 4000, "a segment must be fetchable within 4 s");
+      await restart;
+      assert.match(await status(), /tidewave-broker does not answer/);
+    } finally {
+      process.kill(broker, "SIGCONT");
+    }
+  },
+
   async "it serves on when its broker is killed"(t) {
     const { cluster, edge, viewer, status, childNamed } = await startEdge(t);
     const earlier = viewer();

@@ -1,5 +1,6 @@
 // A full fleet's last places: a reserve, tiers and the queue, as the client library and the watch page meet them.
 import assert from "node:assert/strict";
+import { Agent } from "node:http";
 import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -7,7 +8,6 @@ import { Client } from "../../player/src/tidewave.js";
 import { openBrowser } from "./support/browser.mjs";
 import { Cluster } from "./support/cluster.mjs";
 import { RandomChannel, ask, editAndReload, listed, urlsIn } from "./support/edge.mjs";
-import { expectKnownIssue } from "./support/known_issue.mjs";
 import { FFMPEG, makeClip, words } from "./support/media.mjs";
 import { until } from "./support/process.mjs";
 import { configure } from "./support/site.mjs";
@@ -195,13 +195,12 @@ describe("a full house", { concurrency: true }, () => {
     const isFull = async () => (await router.metric("tidewave_router_free_places")) === 0;
     await until("the router to be full", isFull);
     assert.equal((await ask(`${cluster.masterUrl("match", router)}?queue=new`)).status, 503);
+    await until("the edge to hear of the queue", async () =>
+      (await ask(cluster.masterUrl("match"))).text.includes("(queue)"),
+    );
     await setPlaces(cluster, 2);
     await until("the router to have a place", async () => !(await isFull()));
-    const { status } = await ask(cluster.masterUrl("match"));
-    expectKnownIssue(t, "queue-passed-at-an-edge", status, {
-      wanted: (seen) => seen === 503,
-      today: (seen) => seen === 200,
-    });
+    assert.equal((await ask(cluster.masterUrl("match"))).status, 503);
   });
 
   test("the watch page gets in by order of arrival, with hls.js and with the browser's own player", async (t) => {
@@ -232,3 +231,34 @@ describe("a full house", { concurrency: true }, () => {
     await says(1, /Playing/);
   });
 });
+
+for (const isKept of [true, false]) {
+  test(`a viewer who changes channel passes the queue, on ${isKept ? "its kept" : "a new"} connection`, async (t) => {
+    const cluster = await Cluster.start(t, {
+      shields: 1,
+      init: ["--routers", "1", "--edge-max-viewers", "1"],
+    });
+    const [router] = cluster.routers;
+    await Promise.all([RandomChannel.start(cluster), RandomChannel.start(cluster, "next")]);
+    const agent = new Agent({ keepAlive: true, maxSockets: 1 });
+    t.after(() => agent.destroy());
+    const [playlist] = urlsIn(
+      (await ask(cluster.masterUrl("match"), { agent })).text,
+      cluster.masterUrl("match"),
+    );
+    const play = async () =>
+      ask(urlsIn((await ask(playlist, { agent })).text, playlist).at(-1) ?? "", { agent });
+    await play();
+    await sleep(2000);
+    await play();
+    await until("a full router", async () => (await router.metric("tidewave_router_free_places")) === 0);
+    for (let i = 0; i < 2; ++i)
+      assert.equal((await ask(`${cluster.masterUrl("match", router)}?queue=new`)).status, 503);
+    await until("the edge to hear of the queue", async () =>
+      (await ask(cluster.masterUrl("match"))).text.includes("(queue)"),
+    );
+    const token = /\/s\/([^/]+)\//.exec(playlist)?.[1];
+    const reply = await ask(`${cluster.masterUrl("next")}?leaves=match/${token}`, isKept ? { agent } : {});
+    assert.equal(reply.status, 200, reply.text);
+  });
+}

@@ -50,8 +50,10 @@ test("viewers go to their ISP's site or the nearest, and strangers never to an e
     assert.equal((await route(client)).reason, reason);
   }
   assert.deepEqual((await route(neighbour)).backups, ["site-2"]);
-  // An edge hears of other sites' room by itself, and may do so after the router.
-  await until("room there, by the edge's word", async () => (await sentTo(neighbour, cache)) === madrid.url);
+  // An edge hears of other sites by itself, and may do so after the router.
+  await until("the edge to offer that site as a backup", async () =>
+    (await master(member, cache)).headers["tidewave-backups"]?.includes(madrid.url),
+  );
   for (let i = 0; i < 10; ++i) assert.equal(await sentTo(neighbour, cache), madrid.url);
   await until("the ISP's own backup", async () => (await master(member, madrid)).text.includes(cache.url));
   for (let i = 0; i < 20; ++i) {

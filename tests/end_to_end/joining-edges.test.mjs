@@ -11,7 +11,7 @@ import { HlsJs, openPage } from "./support/browser.mjs";
 import { Cluster } from "./support/cluster.mjs";
 import { ask, listed } from "./support/edge.mjs";
 import { Fleet, nodesIn } from "./support/fleet.mjs";
-import { Operator } from "./support/operator.mjs";
+import { Operator, printed } from "./support/operator.mjs";
 import { Workspace, freePorts, until } from "./support/process.mjs";
 import { testCardCommand } from "./support/test-card.mjs";
 
@@ -312,6 +312,39 @@ test("on one machine, a rotation waits for a joined edge whose shield hears of t
   for (let round = 0; round < 8; ++round) {
     for (const step of ["", " --retire"]) await operator.run(`tidewave rotate session${step}`);
   }
+});
+
+test("a restart goes on when a joined edge leaves before its turn", async (t) => {
+  const cluster = await Cluster.start(t);
+  const operator = new Operator(cluster.workspace, "cluster");
+  await operator.run("tidewave invite --site site-0 > token");
+  const port = await freePorts();
+  const edge = operator.start(
+    `tidewave edge --join ${cluster.shields[0].url} --token-file token --base-port ${port}`,
+  );
+  await until("it to join", async () => (await ask(`http://127.0.0.1:${port + 1}/readyz`)).status === 200);
+  const restart = operator.start("tidewave restart edge shield-1 origin-0");
+  await printed(restart, /Restarting shield-1/);
+  await edge.stop();
+  assert.match(await restart.finished(), /Restarting origin-0\.\nRestarted 3 of 4 nodes/);
+});
+
+test("a joined edge that restarts does not hold viewers up for shields that hang", async (t) => {
+  const cluster = await Cluster.start(t, { shields: 4 });
+  const operator = new Operator(cluster.workspace, "cluster");
+  await operator.run("tidewave invite --site site-0 > token");
+  const port = await freePorts();
+  const edge = operator.start(
+    `tidewave edge --join ${cluster.shields[0].url} --token-file token --base-port ${port}`,
+  );
+  await until("it to join", async () => (await ask(`http://127.0.0.1:${port + 1}/readyz`)).status === 200);
+  for (const shield of cluster.shields.slice(1)) shield.child?.process.kill("SIGSTOP");
+  const restart = operator.start(`tidewave restart site-0-127-0-0-1-${port}`);
+  await printed(edge, /"restarting"/);
+  const began = performance.now();
+  await ask(`http://127.0.0.1:${port}/ping`);
+  assert.ok(performance.now() - began < 4000, "a segment must be fetchable within 4 s");
+  await restart.finished();
 });
 
 test("a paused edge of cluster.toml keeps a restore from running", async (t) => {

@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { readFile, writeFile } from "node:fs/promises";
 import { test } from "node:test";
 
-import { HlsJs, openPage } from "./support/browser.mjs";
+import { HlsJs, openPage, tooWide } from "./support/browser.mjs";
 import { Operator, printed } from "./support/operator.mjs";
 import { ROOT, until } from "./support/process.mjs";
 
@@ -91,6 +91,12 @@ test("a live cluster shows in Prometheus and on the status page", async (t) => {
     }
   });
 
+  await t.test("its tables fit a phone", async (t) => {
+    t.after(() => page.setViewportSize({ width: 1280, height: 720 }));
+    await page.setViewportSize({ width: 390, height: 720 });
+    assert.deepEqual(await tooWide(page), []);
+  });
+
   await t.test(
     "a router that is added sends viewers on, and is on the page until it is removed",
     async () => {
@@ -104,6 +110,16 @@ test("a live cluster shows in Prometheus and on the status page", async (t) => {
       await until("the router to go", async () => (await page.locator("#tree .node").count()) === 8);
     },
   );
+
+  await t.test("the page names a shield that was killed and restarted at once", async () => {
+    assert.doesNotMatch(await page.locator("#started").innerText(), /shield-0/);
+    const children = await readFile(`/proc/${up.process.pid}/task/${up.process.pid}/children`, "utf8");
+    for (const pid of children.trim().split(" ")) {
+      if (/shield-0\0/.test(await readFile(`/proc/${pid}/cmdline`, "utf8")))
+        process.kill(Number(pid), "SIGKILL");
+    }
+    await shows("#started", /restarted lately: shield-0 \(\d+ s ago\)/);
+  });
 
   await t.test("both show that the origins are gone", async () => {
     const children = await readFile(`/proc/${up.process.pid}/task/${up.process.pid}/children`, "utf8");

@@ -6,7 +6,7 @@ import { LossyUplink } from "./support/lossy-uplink.mjs";
 import { documentedCommand } from "./support/media.mjs";
 import { each, openPlayers } from "./support/players.mjs";
 import { until } from "./support/process.mjs";
-import { FRAME_RATE, SOUND, SURROUND, TestCard } from "./support/test-card.mjs";
+import { FRAME_RATE, SOUND, TestCard, WITHOUT_SILENCE } from "./support/test-card.mjs";
 import { Session } from "./support/viewer.mjs";
 
 const BROWSERS = ["hls.js", "Shaka", "Chromium"];
@@ -37,7 +37,7 @@ for (const heading of ["ffmpeg, MPEG-TS", "ffmpeg, fMP4 to all three origins"]) 
 test("newcomers start just after a lost segment of sound, and under a ceiling below every variant", async (t) => {
   const cluster = await Cluster.start(t, { shields: 1, edges: 1 });
   const uplink = await LossyUplink.open(t, cluster);
-  const card = new TestCard(cluster, uplink, SURROUND);
+  const card = new TestCard(cluster, uplink, WITHOUT_SILENCE);
   const players = await openPlayers(t, cluster.workspace, []);
   const url = cluster.masterUrl("fmp4");
   await fourSegments(url);

@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { copyFile, readFile, readdir, writeFile } from "node:fs/promises";
 import { test } from "node:test";
 
-import { openPage } from "./support/browser.mjs";
+import { openPage, tooWide } from "./support/browser.mjs";
 import { TIDEWAVE, Workspace, until } from "./support/process.mjs";
 import { brokenPromises, rehearse, startRehearsal } from "./support/rehearse.mjs";
 
@@ -130,6 +130,8 @@ async function checkReportPage(t, file) {
   assert.deepEqual(await page.locator("#promises .mark").allTextContents(), Array(5).fill("✓ held"));
   assert.match(await page.locator("#steps").innerText(), /kill leading origin \(origin-\d\)/);
   assert.equal(await page.locator("figure .fault").count(), 10);
+  await page.setViewportSize({ width: 390, height: 720 });
+  assert.deepEqual(await tooWide(page), []);
   await writeFile(file, (await readFile(file, "utf8")).replace(/"refusals":[\d.]+/, '"refusals":500'));
   await page.reload();
   assert.match(await page.locator("#outcome.caveat").innerText(), /Refusals of newcomers: 500/);

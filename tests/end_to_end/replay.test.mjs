@@ -125,9 +125,11 @@ test("the archive", async (t) => {
     const [hls, shaka] = await Promise.all([open.browser("hls.js", url), open.browser("Shaka", url)]);
     await each([hls, shaka], (player) => player.shows("start", () => true));
     await shaka.page.evaluate(`player.trickPlay(8); document.querySelector("video").currentTime = 40`);
+    // As docs/reference/playback.md advises, it is asked for no picture until it is attached.
     await hls.page.evaluate(`window.preview = player.createIFramePlayer();
       player.detachMedia();
-      preview.attachMedia(Object.assign(document.querySelector("video"), { autoplay: false }))`);
+      preview.attachMedia(Object.assign(document.querySelector("video"), { autoplay: false }));
+      new Promise((resolve) => preview.once(Hls.Events.MEDIA_ATTACHED, () => resolve()))`);
     for (const second of [60, 10, 84]) {
       await hls.page.evaluate(`preview.loadMediaAt(${second + 1})`);
       await hls.until(

@@ -5,13 +5,13 @@ import { Cluster } from "../end_to_end/support/cluster.mjs";
 import { expectKnownIssue } from "../end_to_end/support/known_issue.mjs";
 import { LossyUplink } from "../end_to_end/support/lossy-uplink.mjs";
 import { each, openPlayers } from "../end_to_end/support/players.mjs";
-import { LOWEST, SOUND, SURROUND, TOP, TestCard } from "../end_to_end/support/test-card.mjs";
+import { LOWEST, SOUND, TOP, TestCard, WITHOUT_SILENCE } from "../end_to_end/support/test-card.mjs";
 import { Session } from "../end_to_end/support/viewer.mjs";
 
-test("Shaka Player plays past six lost segments of surround sound", async (t) => {
+test("Shaka Player plays past six lost segments of sound that has no silence", async (t) => {
   const cluster = await Cluster.start(t, { shields: 1 });
   const uplink = await LossyUplink.open(t, cluster);
-  const card = new TestCard(cluster, uplink, SURROUND);
+  const card = new TestCard(cluster, uplink, WITHOUT_SILENCE);
   const players = await openPlayers(t, cluster.workspace, []);
   const url = cluster.masterUrl("fmp4");
   await (await Session.join(url)).watchUntil("four segments", ({ entries }) => entries.length >= 4);

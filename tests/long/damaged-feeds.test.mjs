@@ -19,6 +19,10 @@ for (let seed = first; seed < end; seed += AT_ONCE) {
   });
 }
 
+test("ffmpeg closes a step in the sound, and leaves a shorter one in the pictures", async (t) => {
+  await checkDamagedFeeds(t, [2005], (faults) => assert.deepEqual(faults, []));
+});
+
 test("a dated feed leaps, and later leaps again within a hole", async (t) => {
   await checkDamagedFeeds(t, [7057], (faults) => assert.deepEqual(faults, []));
 });

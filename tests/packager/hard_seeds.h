@@ -1,4 +1,4 @@
-// Judges a seed that once had a wrong answer, in each of its forms.
+// Judges a seed that is hard to get right, in each of its forms.
 #pragma once
 
 #include <fmt/ranges.h>

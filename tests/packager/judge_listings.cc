@@ -25,6 +25,7 @@ class ListingJudge {
       : broadcast_(trial.broadcast), plan_(broadcast_.plan), evidence_(evidence), findings_(findings) {}
 
   void judge(const SeenEvent& event) {
+    event_ = &event;
     const Evidence::Tracks tracks = Evidence::tracks_of(event);
     for (const auto& [name, track] : tracks) {
       judge_entries(name, track->listing, false);
@@ -108,8 +109,13 @@ class ListingJudge {
         add(kWrong, "slip", entry, &last);
       return;
     }
-    // An operator may have put another run on air, and this one back, before this rendition's next segment.
-    const bool was_away = plan_.has(kSwitches) && entry.period > last.period + 1;
+    // Another run may have gone on air, and this one back, before this rendition's next segment. All tracks
+    // must count the same discontinuities. An operator can put a run on air that has only a declared gap.
+    const auto shows_another = [&](const SeenTrack& track) {
+      return shows_another_run(track.listing, *segment.run, last.period, entry.period);
+    };
+    const bool was_away = entry.period > last.period + 1 &&
+                          (plan_.has(kSwitches) || std::ranges::any_of(event_->tracks, shows_another));
     const bool is_one_copy = (before.original == nullptr) == (segment.original == nullptr);
     if (goes_on && segment.start < before.end + kFrames && !was_away && is_one_copy)
       add(kFlaw, "needless-discontinuity", entry, &last);
@@ -283,6 +289,7 @@ class ListingJudge {
   const Plan& plan_;
   const Evidence& evidence_;
   Findings& findings_;
+  const SeenEvent* event_ = nullptr;                                     // The one that is being judged.
   std::map<timeline::Number, Duration> owed_at_;                         // In the track that is being judged.
   std::map<std::pair<std::string, std::string>, const Entry*> last_of_;  // By rendition and source.
 };

@@ -390,26 +390,6 @@ TEST(BroadcastsThatGoWrong, OnlyGetTheirLastStandInLate) {
   }
 }
 
-// One seed for each symptom.
-TEST(BroadcastsThatGoWrong, AtARestartThatMeetsLostUploads) {
-  for (const auto& [naming, setting, seed, kind] :
-       {std::tuple{Naming::kNumbered, "proxy", 555000636U, "flaw:gap-in-all"},
-        {Naming::kNumbered, "stall", 555000743U, "flaw:slow"},
-        {Naming::kNumbered, "hidden_proxy", 555000182U, "flaw:late-end"},
-        {Naming::kNumbered, "storm", 555000426U, "flaw:out-of-step"},
-        {Naming::kPush, "uplink", 666000618U, "lost:a"},
-        {Naming::kNumbered, "all_at_once", 891000069U, "wrong:slip"},
-        {Naming::kNewNames, "storm", 891000267U, "wrong:period-a"},
-        {Naming::kNewNames, "storm", 891000290U, "lost:v"},
-        {Naming::kNewNames, "storm", 555000244U, "lost:v"}}) {
-    EXPECT_KNOWN_ISSUE("changes-at-once", kinds_in(setting, seed, naming), IsEmpty(), Lines{kind}) << seed;
-  }
-  EXPECT_KNOWN_ISSUE("changes-at-once", kinds_in("all_at_once", 894000272), IsEmpty(),
-                     Lines{"lost:a", "lost:s"});
-  EXPECT_KNOWN_ISSUE("changes-at-once", kinds_in("storm", 666000679), IsEmpty(),
-                     Lines{"flaw:misaligned", "flaw:out-of-step", "flaw:uneven-end", "wrong:slip"});
-}
-
 TEST(BroadcastsThatWentWrong, DoNotEndWhileABackupsPlaylistIsLateButItsSegmentHasCome) {
   EXPECT_THAT(kinds_in("takeovers", 666000348, Naming::kPush), IsEmpty());
 }

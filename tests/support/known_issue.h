@@ -1,4 +1,4 @@
-// Pins an open bug between two bounds. The name is that of its line in README.md.
+// Pins an open bug between two bounds. The name is that of its line in the known issues or the limits.
 //
 //   EXPECT_KNOWN_ISSUE("slow-relays", delay(), /*wanted=*/Lt(4s), /*today=*/Le(4600ms));
 //

@@ -15,7 +15,7 @@
 
 namespace tidewave::segments {
 
-enum class Codec : std::uint8_t { kH264, kHevc, kAac, kAc3 };
+enum class Codec : std::uint8_t { kH264, kHevc, kAac, kAc3, kAc4 };  // AC-4 is only for fMP4.
 
 struct Clip {
   std::vector<Codec> codecs{Codec::kH264};  // A stream for each. Audio is stereo at 48 kHz.
@@ -148,6 +148,7 @@ inline std::string box(std::string_view type, const std::string& content) {
 inline std::string sample_entry(Codec codec, const Clip& clip) {
   const std::string audio = big_endian(1, 8) + zeros(8) + hex("0002001000000000bb800000");
   if (codec == Codec::kAc3) return box("ac-3", audio + box("dac3", hex("101000")));
+  if (codec == Codec::kAc4) return box("ac-4", audio);
   if (codec == Codec::kAac)
     return box("mp4a",
                audio + box("esds", hex("00000000031900000004114015") + zeros(11) + hex("05021190060102")));

@@ -14,20 +14,28 @@ constexpr Duration kIdlerCheck = 4s;
 
 }  // namespace
 
-void ClientDriver::start_viewer(const Viewer& viewer) {
-  const Duration now = context_.now();
+void ClientDriver::become(const Viewer& viewer) {
+  viewer_ = viewer;
   edge_ = viewer.edge;
   isp_ = context_.shared.plan.edges[viewer.edge].isp;
-  slow_ = viewer.habit == Habit::kSlowReader;
-  has_library_ = viewer.has_library;
-  hops_ = viewer.habit == Habit::kHopper;
-  idles_ = viewer.habit == Habit::kIdler;
-  if (!idles_ && now < context_.shared.plan.channels[viewer.channel].until) {
-    auto player = std::make_unique<Player>(context_.shared, *this, viewer, now);
-    player_ = player.get();
-    client_ = std::move(player);
-  }
-  step(now);
+}
+
+void ClientDriver::start_viewer(const Viewer& viewer) {
+  const Duration now = context_.now();
+  become(viewer);
+  if (viewer.habit == Habit::kIdler || now >= context_.shared.plan.channels[viewer.channel].until)
+    return step(now);
+  start_player(std::make_unique<Player>(context_.shared, *this, viewer, now));
+}
+
+void ClientDriver::start_newcomer(const Newcomer& newcomer) {
+  become(newcomer.viewer);
+  start_player(std::make_unique<Player>(context_.shared, *this, newcomer));
+}
+
+void ClientDriver::start_player(std::unique_ptr<Player> player) {
+  player_ = player.get();
+  start_client(std::move(player));
 }
 
 void ClientDriver::start_client(std::unique_ptr<Client> client) {
@@ -36,9 +44,10 @@ void ClientDriver::start_client(std::unique_ptr<Client> client) {
 }
 
 void ClientDriver::step(Duration now) {
-  if (idles_) return idle(now);
+  if (viewer_.habit == Habit::kIdler) return idle(now);
   if (!client_) return;
-  const Duration until = context_.shared.plan.channels[client_->session().channel()].until;
+  const Duration until =
+      std::min(viewer_.leaves_at, context_.shared.plan.channels[client_->session().channel()].until);
   if (now >= until) return leave(now);
   if (browser_) take_from_library(now);
   Duration next = std::min(client_->step(now), until);
@@ -60,12 +69,13 @@ void ClientDriver::leave(Duration now) {
 }
 
 void ClientDriver::hang_up() {
+  handing_over_.reset();
   connection_.reset();
   browser_.reset();
 }
 
 void ClientDriver::connect(std::size_t edge) {
-  const bool comes_back = hops_ || (client_ && client_->session().uses_two_edges());
+  const bool comes_back = viewer_.habit == Habit::kHopper || (client_ && client_->session().uses_two_edges());
   if (comes_back && connection_) spares_.emplace_back(edge_, std::move(connection_));
   edge_ = edge;
   connection_.reset();
@@ -92,7 +102,7 @@ std::unique_ptr<ViewerConnection> ClientDriver::dial(std::size_t edge) {
     Figures& figures = tally.at(context_.now());
     ++(isp == to.isp ? figures.isp_connections_at_home : figures.isp_connections_away);
   }
-  return context_.dialer.dial_viewer(to.address, slow_, resumes, isp);
+  return context_.dialer.dial_viewer(to.address, viewer_.habit == Habit::kSlowReader, resumes, isp);
 }
 
 void ClientDriver::load_with_library(std::string_view target) {
@@ -128,7 +138,26 @@ void ClientDriver::take_from_library(Duration now) {
 }
 
 void ClientDriver::get(std::size_t edge, std::string_view target, std::size_t bytes_per_second) {
-  if (has_library_ && player_->is_served_by_library()) return load_with_library(target);
+  if (viewer_.has_library && player_->is_served_by_library()) return load_with_library(target);
+  const bool is_newcomer =
+      player_ != nullptr && !player_->session().admitted() && player_->session().join_redirects() > 0;
+  if (is_newcomer && context_.shared.plan.edges[edge].audience) return hand_over(edge, target);
+  send(edge, target, bytes_per_second);
+}
+
+void ClientDriver::hand_over(std::size_t edge, std::string_view target) {
+  const Newcomer newcomer{.viewer = viewer_,
+                          .edge = edge,
+                          .target = std::string(target),
+                          .joined_at = player_->joined_at(),
+                          .redirects = player_->session().join_redirects()};
+  handing_over_ = context_.handover->send(newcomer, [this, newcomer](bool is_taken) {
+    if (is_taken) return leave(context_.now());
+    send(newcomer.edge, newcomer.target, 0);
+  });
+}
+
+void ClientDriver::send(std::size_t edge, std::string_view target, std::size_t bytes_per_second) {
   if (!connection_ || edge != edge_) connect(edge);
   connection_->send({.target = target, .read_bytes_per_second = bytes_per_second}, *this);
 }
@@ -138,7 +167,7 @@ void ClientDriver::send_copy(std::size_t edge, std::string_view target) {
 }
 
 void ClientDriver::on_head(const net::ReplyHead& head) {
-  if (has_library_)
+  if (viewer_.has_library)
     backups_ = http::Response{.headers = Bytes(nullptr, head.headers)}.header("Tidewave-Backups");
   client_->session().on_head(context_.now(), head.status, head.headers);
 }

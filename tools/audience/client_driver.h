@@ -8,6 +8,7 @@
 
 #include "audience/copies.h"
 #include "audience/dialer.h"
+#include "audience/handover.h"
 #include "audience/library/browser.h"
 #include "audience/player.h"
 #include "audience/timer_wheel.h"
@@ -23,6 +24,7 @@ struct DriverContext {
   SharedState& shared;
   Dialer& dialer;
   Copies& copies;
+  Handover* handover = nullptr;  // Needed if an edge of the plan has another audience.
   TimerWheel wheel;
 };
 
@@ -33,6 +35,7 @@ class ClientDriver final : public Link, private net::ReplyReader {
 
   // Call one of these, once.
   void start_viewer(const Viewer& viewer);
+  void start_newcomer(const Newcomer& newcomer);
   // The client's link must be this driver.
   void start_client(std::unique_ptr<Client> client);
 
@@ -50,6 +53,10 @@ class ClientDriver final : public Link, private net::ReplyReader {
   void on_body(std::string_view piece) override;
   void on_complete() override;
   void on_failure(const net::ClientFailure& failure) override;
+  void become(const Viewer& viewer);
+  void start_player(std::unique_ptr<Player> player);
+  void hand_over(std::size_t edge, std::string_view target);
+  void send(std::size_t edge, std::string_view target, std::size_t bytes_per_second);
   void idle(Duration now);
   void connect(std::size_t edge);
   std::unique_ptr<ViewerConnection> dial(std::size_t edge);
@@ -67,10 +74,8 @@ class ClientDriver final : public Link, private net::ReplyReader {
       browser_;             // It has the connections of an admitted viewer with the library.
   std::string backups_;     // As its master playlist named them.
   std::optional<int> isp_;  // A viewer's. A probe belongs wherever it is.
-  bool has_library_ = false;
-  bool hops_ = false;
-  bool idles_ = false;
-  bool slow_ = false;
+  Viewer viewer_;           // A probe has no habit and no library.
+  Handle handing_over_;
 };
 
 }  // namespace tidewave::audience

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -42,6 +43,8 @@ struct Edge {
   // counted apart. So are the waits of viewers whose connection an edge refuses or has closed.
   std::vector<Period> outages;
   int isp = 0;  // Its site is only for this ISP, to which its share of the arrivals belongs. Zero: for all.
+  // The audience of the edge's machine, if that is another one, and plays the newcomers who are sent there.
+  std::optional<Address> audience;
 };
 
 // The first two bytes of that ISP's addresses, all on loopback. Zero stands for everybody else.
@@ -126,6 +129,13 @@ struct Plan {
   double low_latency = 0;
   // The share of viewers with no habit who follow the client library's rules. They are never quitters.
   double library = 0;
+  // How long the viewers' loop sleeps whenever it has nothing left to do, instead of waking for each reply
+  // and timer. Every wait that it measures is overstated by up to this much.
+  Duration batch{};
+  // Where it takes newcomers from other machines' audiences. Each of those addresses is the first of
+  // `handover_ports`, which are dealt to that machine's processes, so no sender needs to know their number.
+  std::optional<Address> handover_address;
+  std::size_t handover_ports = 1;
 };
 
 }  // namespace tidewave::audience

@@ -34,6 +34,19 @@ double nth_lot(double lot, int nth) {
 }  // namespace
 
 Player::Player(SharedState& shared, Link& link, const Viewer& viewer, Duration now)
+    : Player(shared, link, viewer) {
+  arrive(now);
+}
+
+Player::Player(SharedState& shared, Link& link, const Newcomer& newcomer)
+    : Player(shared, link, newcomer.viewer) {
+  state_.arrived_at = entrance_;
+  state_.joining = true;
+  state_.joined_at = newcomer.joined_at;
+  session_.take_up_redirect(newcomer.edge, newcomer.target, newcomer.redirects);
+}
+
+Player::Player(SharedState& shared, Link& link, const Viewer& viewer)
     : shared_(shared),
       session_(shared, link, viewer.channel, viewer.rendition, viewer.edge,
                nth_lot(viewer.lot, 2) < 0.5 ? Following::kKeepsNewUrl : Following::kAsksOldUrl),
@@ -47,7 +60,6 @@ Player::Player(SharedState& shared, Link& link, const Viewer& viewer, Duration n
   const bool keeps_to_live = habit_ != Habit::kRewinder && habit_ != Habit::kSlowReader;
   if (viewer.channel == 0 && keeps_to_live && nth_lot(lot_, 3) < shared.plan.low_latency)
     session_.want_low_latency();
-  arrive(now);
 }
 
 void Player::arrive(Duration now) {
@@ -168,6 +180,7 @@ Duration Player::segment_due() const {
 void Player::watch_buffer(Duration now) {
   if (state_.stalled || state_.ended || !session_.admitted()) return;
   if (state_.loss == nullptr) state_.loss = shared_.loss_at(session_.edge(), now);
+  state_.has_lost_its_site |= state_.loss != nullptr;
   if (state_.playing && now > state_.buffer_end) {
     stall(state_.buffer_end, fmt::format("the buffer ran empty before number {}, which was {}listed",
                                          state_.next, state_.next >= state_.known ? "not " : ""));
@@ -179,6 +192,7 @@ void Player::watch_buffer(Duration now) {
 void Player::stall(Duration time, std::string_view why) {
   if (std::exchange(state_.stalled, true) || habit_ == Habit::kSlowReader) return;
   if (session_.has_low_latency()) ++shared_.tally.at(time).low_latency_stalls;
+  if (state_.has_lost_its_site) ++shared_.tally.at(time).lost_site_stalls;
   const std::string& failure = session_.last_failure();
   if (has_library_) {
     Figures& figures = shared_.tally.at(time);

@@ -14,6 +14,7 @@
 #pragma once
 
 #include <array>
+#include <string>
 
 #include "audience/session.h"
 
@@ -31,11 +32,23 @@ struct Viewer {
   Habit habit = Habit::kNone;
   double lot = 0;  // Between 0 and 1. The viewer joins the surges whose share is higher.
   bool has_library = false;
+  Duration leaves_at = Duration::max();
+};
+
+// A viewer who has followed a redirect for its master playlist, and has yet to ask the edge that it names.
+struct Newcomer {
+  Viewer viewer;
+  std::size_t edge = 0;
+  std::string target;
+  Duration joined_at{};
+  int redirects = 0;
 };
 
 class Player final : public Client {
  public:
   Player(SharedState& shared, Link& link, const Viewer& viewer, Duration now);
+  // Goes on with a join that another player began, and counted as an arrival.
+  Player(SharedState& shared, Link& link, const Newcomer& newcomer);
 
   Session& session() override { return session_; }
   Duration step(Duration now) override;
@@ -45,6 +58,7 @@ class Player final : public Client {
   // Drops everything and begins again at the master playlist. A step must follow.
   void restart(Duration now);
 
+  Duration joined_at() const { return state_.joined_at; }
   bool ended() const { return state_.ended; }
   bool stalled() const { return state_.stalled; }
   double lot() const { return lot_; }
@@ -72,6 +86,7 @@ class Player final : public Client {
     int failures_in_a_row = 0;
     int failed_edges = 0;            // In a row, at one site.
     const SiteLoss* loss = nullptr;  // Of its site, until it has a segment from a working one.
+    bool has_lost_its_site = false;
     bool positioned = false;
     bool playing = false;
     bool stalled = false;
@@ -82,6 +97,8 @@ class Player final : public Client {
     bool ended = false;
     bool gave_up = false;
   };
+
+  Player(SharedState& shared, Link& link, const Viewer& viewer);
 
   void arrive(Duration now);
   void ask_what_is_due(Duration now);

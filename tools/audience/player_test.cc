@@ -176,6 +176,11 @@ TEST_F(Play, AStallCountsThoughItsSiteIsSilentAndItsRecoveryIsTimed) {
   });
   EXPECT_EQ(seen.stalls, 1);
   EXPECT_EQ(seen.recovery.max(), 5130ms);
+  EXPECT_EQ(seen.lost_site_stalls, 1);
+  plan_.site_losses.clear();
+  const Figures no_loss = watch(20s, silence);
+  EXPECT_EQ(no_loss.stalls, 1);
+  EXPECT_EQ(no_loss.lost_site_stalls, 0);
 }
 
 TEST_F(Play, IsCountedAsTurnedAwayWhereItArrivedWhoeverRefusesIt) {

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <atomic>
+#include <boost/asio/io_context.hpp>
 #include <cmath>
 #include <future>
+#include <thread>
 
 #include "audience/client_driver.h"
 #include "audience/probe.h"
@@ -40,12 +42,19 @@ class AudienceDriver {
     for (ViewerMix& mix : population.crowds) crowds_.push_back({std::move(mix)});
   }
 
-  void play(net::Loop& loop) {
+  Result<> play(net::Loop& loop) {
+    if (plan_.handover_address && !has_probes_) {
+      Result<> listens = context_.handover->listen(part_, [this](const Newcomer& newcomer) {
+        ++tally_.at(context_.now()).handovers;
+        add_driver().start_newcomer(newcomer);
+      });
+      if (!listens) return listens;
+    }
     timer_ = loop.after(-context_.now(), [this, &loop] {
       if (has_probes_) start_probes();
       tick(loop);
     });
-    loop.run();
+    run_loop(loop);
     const Duration end = std::min(context_.now(), plan_.length - 1us);
     for (const auto& driver : drivers_) {
       if (driver) driver->leave(end);
@@ -56,6 +65,7 @@ class AudienceDriver {
       tally_.seconds.pop_back();
       tally_.seconds.back().merge(extra);
     }
+    return {};
   }
 
  private:
@@ -63,6 +73,12 @@ class AudienceDriver {
     ViewerMix mix;
     std::vector<std::size_t> drivers;  // In order of arrival.
   };
+
+  // Probes time the tree, so they see each reply at once, and only their timers are batched.
+  void run_loop(net::Loop& loop) const {
+    if (has_probes_ || plan_.batch == 0s) return loop.run();
+    for (; !loop.context().stopped(); std::this_thread::sleep_for(plan_.batch)) loop.context().poll();
+  }
 
   void tick(net::Loop& loop) {
     const Duration now = context_.now();
@@ -80,7 +96,8 @@ class AudienceDriver {
       if (begins && surge.kind == Surge::Kind::kRestart) restart(surge.share);
     }
     last_tick_ = now;
-    timer_ = loop.after(context_.wheel.next_tick() - context_.now(), [this, &loop] { tick(loop); });
+    const Duration pause = context_.wheel.next_tick() - context_.now();
+    timer_ = loop.after(has_probes_ ? std::max(pause, plan_.batch) : pause, [this, &loop] { tick(loop); });
   }
 
   ClientDriver& add_driver() {
@@ -105,8 +122,10 @@ class AudienceDriver {
   void follow_curve(Present& crowd, const std::vector<CurvePoint>& curve, Duration now) {
     const std::size_t ours = (viewers_at(curve, now) + part_.count - 1 - part_.index) / part_.count;
     while (crowd.drivers.size() < ours) {
+      Viewer viewer = crowd.mix.draw(context_.shared.random);
+      viewer.leaves_at = time_to_leave(curve, now, crowd.drivers.size() * part_.count + part_.index);
       crowd.drivers.push_back(drivers_.size());
-      add_driver().start_viewer(crowd.mix.draw(context_.shared.random));
+      add_driver().start_viewer(viewer);
     }
     for (; crowd.drivers.size() > ours; crowd.drivers.pop_back()) {
       drivers_[crowd.drivers.back()]->leave(now);
@@ -174,8 +193,10 @@ Result<Tally> play(const Plan& plan, Part part, Population population, const Pro
   SharedState shared(plan, plan.seed * part.count + part.index);
   const Instant start = loop.now() + (plan.start - plan.clock_offset - loop.wall_time());
   Copies copies(loop, *dialer, [&] { ++shared.tally.at(loop.now() - start).local_failures; });
-  DriverContext context{loop, start, shared, *dialer, copies};
-  AudienceDriver(context, part, std::move(population), progress).play(loop);
+  Handover handover(loop, plan);
+  DriverContext context{loop, start, shared, *dialer, copies, &handover};
+  const Result<> played = AudienceDriver(context, part, std::move(population), progress).play(loop);
+  if (!played) return fail(played.error());
   return std::move(shared.tally);
 }
 

@@ -4,9 +4,11 @@
 #include <atomic>
 #include <filesystem>
 #include <fstream>
+#include <future>
 #include <thread>
 
 #include "audience/pretend_tree_test.h"
+#include "audience/viewer_mix.h"
 #include "net/http/server.h"
 #include "net/tls/certificates.h"
 #include "net/tls/tls.h"
@@ -28,6 +30,11 @@ class Run : public testing::Test, public http::Handler {
     if (is_frozen_) exchange.at = 0s;
     ++requests_;
     answer_rightly(exchange);
+    if (!sends_newcomers_to_.empty() && exchange.target.ends_with("master.m3u8")) {
+      const std::string location =
+          fmt::format("Location: {}{}?sent\r\n", sends_newcomers_to_, exchange.target);
+      return responder.send({.status = 302, .headers = Bytes(location)});
+    }
     if (corrupt_ && exchange.is_segment()) exchange.body.back() ^= 1;
     responder.send({.body = Bytes(std::move(exchange.body))});
   }
@@ -64,6 +71,7 @@ class Run : public testing::Test, public http::Handler {
   Tally tally_;
   bool corrupt_ = false;
   bool is_frozen_ = false;
+  std::string sends_newcomers_to_;
   std::atomic<int> requests_ = 0;
   net::Loop loop_;
   std::vector<std::unique_ptr<net::Server>> servers_;
@@ -142,6 +150,90 @@ TEST_F(Run, SeesAWrongByteThroughTls) {
   const Figures seen = play_until([](const Figures& all) { return all.wrong_segments > 0; });
   EXPECT_GT(seen.wrong_segments, 0);
   EXPECT_EQ(seen.segments, 0);
+}
+
+TEST_F(Run, PlaysAndProbesInBatches) {
+  add_edge();
+  plan_.batch = 10ms;
+  const Figures seen = play_until([](const Figures& all) { return all.playlist_wait.count() > 82; });
+  EXPECT_EQ(seen.start_up.count(), 41);
+  EXPECT_EQ(seen.wrong_segments + seen.bad_playlists + seen.errors + seen.dark_edges, 0);
+  EXPECT_GT(seen.segments, 3 * 41);
+}
+
+// All viewers arrive at the first edge, which sends them to the second. That has an audience of its own.
+class TwoAudiences : public Run {
+ protected:
+  TwoAudiences() {
+    add_edge();
+    add_edge();
+    plan_.edges[0].probed = plan_.edges[1].probed = false;
+    plan_.edges[1].weight = 0;
+    sends_newcomers_to_ = fmt::format("http://127.0.0.1:{}", servers_[1]->port());
+    // A port that was free a moment ago.
+    const Address address{"localhost",
+                          net::Server::listen(loop_, *this, {.address = {"127.0.0.1", 0}}).value()->port()};
+    other_ = plan_;
+    other_.crowds.clear();
+    other_.handover_address = plan_.edges[1].audience = address;
+  }
+
+  // Plays the other audience, and from its first second on this one, until the other has seen enough.
+  std::pair<Figures, Tally> play_both(const std::function<bool(const Figures& second)>& enough) {
+    std::atomic<bool> is_over = false;
+    std::future<Figures> own;
+    other_.start = loop_.wall_time();
+    const Tally other = run(other_, {}, [&](std::size_t second, const Tally& so_far) {
+                          if (second == 0) {
+                            own = std::async(std::launch::async, [&] {
+                              return play_until([&](const Figures&) { return is_over.load(); });
+                            });
+                          }
+                          return !enough(so_far.seconds.at(second));
+                        }).value();
+    is_over = true;
+    return {own.get(), other};
+  }
+
+  Plan other_;
+};
+
+TEST_F(TwoAudiences, ARedirectedNewcomerIsPlayedBesideItsEdgeAndCountedOnce) {
+  const auto [own, tally] = play_both([](const Figures& second) { return second.playing == 41; });
+  const Figures other = tally.total();
+  EXPECT_EQ(own.arrivals, 41);
+  EXPECT_EQ(own.redirects, 41);
+  EXPECT_EQ(other.arrivals + other.redirects, 0);
+  EXPECT_EQ(other.handovers, 41);
+  EXPECT_EQ(other.admissions, 41);
+}
+
+TEST_F(TwoAudiences, ANewcomerLeavesWhenItsCrowdDoes) {
+  plan_.crowds[0].curve = {{0s, 41}, {4s, 41}, {4s, 10}};
+  bool all_came = false;
+  const auto [own, other] = play_both([&](const Figures& second) {
+    all_came |= second.viewers == 41;
+    return all_came && second.viewers == 10;
+  });
+  EXPECT_TRUE(all_came);
+  EXPECT_LT(other.seconds.size(), 30);
+}
+
+TEST_F(TwoAudiences, ANewcomerWhomNobodyTakesIsPlayedFromAfar) {
+  const Figures seen = play_until([](const Figures& all) { return all.start_up.count() == 41; });
+  EXPECT_EQ(seen.start_up.count(), 41);
+  EXPECT_EQ(seen.handovers, 0);
+}
+
+TEST(Curve, AViewerLeavesAsItFallsBelowItsPlace) {
+  const std::vector<CurvePoint> curve{{0s, 0}, {10s, 100}, {20s, 100}, {30s, 50}, {40s, 100}};
+  EXPECT_EQ(time_to_leave(curve, 5s, 49), Duration::max());
+  EXPECT_EQ(time_to_leave(curve, 35s, 70), Duration::max());
+  for (const std::uint64_t earlier : {50, 74, 99}) {
+    const Duration time = time_to_leave(curve, 10s, earlier);
+    EXPECT_EQ(viewers_at(curve, time - 1ms), earlier + 1);
+    EXPECT_EQ(viewers_at(curve, time + 1ms), earlier);
+  }
 }
 
 class Hoppers : public Run {

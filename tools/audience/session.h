@@ -74,6 +74,12 @@ class Session {
     edge_ = edge;
     reloads_at_.reset();
   }
+  // Its next request for the master playlist goes where that many redirects have led another session.
+  void take_up_redirect(std::size_t edge, std::string target, int redirects) {
+    edge_ = edge;
+    master_target_ = std::move(target);
+    join_redirects_ = redirects;
+  }
   // Goes on to the next site that its master listed, and from the last to the first. False if it listed one.
   bool move_to_backup();
   // Hangs up, and forgets the session and where the master's redirects led.

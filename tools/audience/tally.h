@@ -27,6 +27,7 @@ struct Figures {
   std::uint64_t refusals = 0;           // 503s to a master playlist, repeats included.
   std::uint64_t redirects = 0;          // Replies that sent a newcomer elsewhere.
   std::uint64_t long_joins = 0;         // Admissions that took more than one of those.
+  std::uint64_t handovers = 0;          // Newcomers who were taken from another machine's audience.
   std::uint64_t moves = 0;              // Playing viewers who were redirected to another edge.
   std::uint64_t requests = 0;           // Of every kind, copies and probes included.
   std::uint64_t errors = 0;             // Other replies than 200, refusals aside.
@@ -50,6 +51,7 @@ struct Figures {
   std::uint64_t dark_edges = 0;          // Promise 4: probes that a live edge never gave a segment.
   std::uint64_t stalls = 0;              // Promise 5: an empty buffer, a skipped segment, or no start.
   std::uint64_t low_latency_stalls = 0;  // Those of them whose players had about a second to spare.
+  std::uint64_t lost_site_stalls = 0;    // Those of them whose viewers had lost their site by then.
   std::uint64_t strangers = 0;           // Connections to a site that is only for another ISP's viewers.
 
   // Connections of viewers whose ISP has a site: to that, and to other sites.

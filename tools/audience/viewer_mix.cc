@@ -30,6 +30,17 @@ std::uint64_t viewers_at(const std::vector<CurvePoint>& curve, Duration time) {
       std::lerp(static_cast<double>(before.viewers), static_cast<double>(after->viewers), fraction));
 }
 
+Duration time_to_leave(const std::vector<CurvePoint>& curve, Duration now, std::uint64_t earlier) {
+  const auto low = std::ranges::find_if(
+      curve, [&](const CurvePoint& point) { return point.at > now && point.viewers <= earlier; });
+  if (low == curve.end()) return Duration::max();
+  if (low == curve.begin() || (low - 1)->viewers <= earlier) return now;
+  const CurvePoint& high = *(low - 1);
+  const double fraction =
+      static_cast<double>(high.viewers - earlier - 1) / static_cast<double>(high.viewers - low->viewers);
+  return high.at + std::chrono::duration_cast<Duration>((low->at - high.at) * fraction);
+}
+
 Result<ViewerMix> ViewerMix::make(const Plan& plan, const Crowd& crowd) {
   if (!std::ranges::is_sorted(crowd.curve, {}, &CurvePoint::at)) {
     return fail("the points of a crowd's curve are not in order of time");

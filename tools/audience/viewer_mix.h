@@ -10,6 +10,8 @@
 namespace tidewave::audience {
 
 std::uint64_t viewers_at(const std::vector<CurvePoint>& curve, Duration time);
+// The first time after `now` at which the curve has no place for a viewer who came after `earlier` others.
+Duration time_to_leave(const std::vector<CurvePoint>& curve, Duration now, std::uint64_t earlier);
 
 class ViewerMix {
  public:

@@ -6,7 +6,7 @@
 #include "bench/load.h"
 #include "bench/meter.h"
 #include "bench/series.h"
-#include "ops/free_ports.h"
+#include "ops/setup/free_ports.h"
 
 namespace tidewave::bench {
 namespace {

@@ -9,7 +9,7 @@
 #include "audience/plan.h"
 #include "bench/machine.h"
 #include "bench/source.h"
-#include "ops/process.h"
+#include "ops/process/process.h"
 
 namespace tidewave::bench {
 

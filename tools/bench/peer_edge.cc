@@ -11,7 +11,7 @@
 #include "bench/contender.h"
 #include "config/files.h"
 #include "net/tls/certificates.h"
-#include "ops/free_ports.h"
+#include "ops/setup/free_ports.h"
 #include "rehearse/assets.h"
 
 namespace tidewave::bench {

@@ -6,7 +6,7 @@
 #include "config/cluster.h"
 #include "config/files.h"
 #include "config/secrets.h"
-#include "ops/free_ports.h"
+#include "ops/setup/free_ports.h"
 #include "path/path.h"
 
 namespace tidewave::bench {

@@ -8,7 +8,7 @@
 #include "config/machine_tls.h"
 #include "config/node_keys.h"
 #include "net/tls/certificates.h"
-#include "ops/init.h"
+#include "ops/setup/init.h"
 
 namespace tidewave::fleet {
 namespace {

@@ -16,8 +16,8 @@
 #include "ingest/paths.h"
 #include "net/io/descriptor_limit.h"
 #include "net/io/loop.h"
-#include "ops/admin_client.h"
-#include "ops/process.h"
+#include "ops/control/admin_client.h"
+#include "ops/process/process.h"
 #include "ops/temporary_folder.h"
 #include "rehearse/packager.h"
 

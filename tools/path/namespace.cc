@@ -11,7 +11,7 @@
 #include <fstream>
 
 #include "config/files.h"
-#include "ops/process.h"
+#include "ops/process/process.h"
 
 namespace tidewave::path {
 namespace {

@@ -9,7 +9,7 @@
 
 #include "base/codec.h"
 #include "config/files.h"
-#include "ops/process.h"
+#include "ops/process/process.h"
 #include "rehearse/records.h"
 
 namespace tidewave::rehearse {

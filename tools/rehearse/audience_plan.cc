@@ -10,6 +10,9 @@
 namespace tidewave::rehearse {
 namespace {
 
+constexpr std::uint16_t kHandoverPort = 8124;
+constexpr std::size_t kHandoverPorts = 64;
+
 using audience::Surge;
 using config::NodeConfig;
 using config::Role;
@@ -165,6 +168,8 @@ std::vector<audience::Edge> edges(const Run& run, const std::vector<StepNodes>& 
                    .probed = node.host == host && !is_router,
                    .outages = outages(run, nodes_by_step, index),
                    .isp = isp_of_site(run, node.site)});
+    if (run.scenario.handover && !is_router && node.host != host)
+      all.back().audience = Address{node.host, kHandoverPort};
   }
   return all;
 }
@@ -187,7 +192,10 @@ audience::Plan audience_plan(const Run& run, const std::vector<StepNodes>& nodes
                       .resumers = scenario.resumers,
                       .quitters = scenario.quitters,
                       .low_latency = scenario.low_latency,
-                      .library = scenario.library};
+                      .library = scenario.library,
+                      .batch = scenario.batch,
+                      .handover_ports = kHandoverPorts};
+  if (scenario.handover && hosts.size() > 1) plan.handover_address = Address{host, kHandoverPort};
   // For TCP, TLS and the first request. Inside a machine there is no such delay.
   if (scenario.regions > 1 && spans_regions(run, host)) plan.time_to_backup = 3 * scenario.region_round_trip;
   if (scenario.tls) plan.tls_authority = config::secret_path(run.cluster, config::secret::kAuthority);

@@ -162,9 +162,19 @@ bool was_full_when_it_refused(const Findings& findings) {
   return true;
 }
 
+// Whether those who played and those who had been turned away were ever more than newcomers may fill.
+bool was_more_than_fits(const Findings& findings) {
+  double turned_away = 0;
+  return std::ranges::any_of(findings.records.audience.seconds, [&](const Figures& second) {
+    turned_away += static_cast<double>(second.turned_away);
+    return places_used_percent(findings.run, static_cast<double>(second.viewers) + turned_away) >
+           100 * overload::kAdmissionShare;
+  });
+}
+
 // The audience counts by second and by site, but not by both. So a refusal is excused only if it is in
 // neither the seconds without a crowd nor the sites without one. Routers stand for every site, so a crowd
-// excuses their refusals only if it has filled the whole fleet.
+// excuses their refusals only if it has filled the whole fleet, and would not have fitted.
 Check admission(const Findings& findings) {
   const Figures calm = findings.during_seconds([&](const Period& second) {
     const auto crowded = [&](const Step& step) {
@@ -174,7 +184,8 @@ Check admission(const Findings& findings) {
   });
   Check check{.name = "Viewers admitted", .limit = "99.9%"};
   std::set<std::string> crowded = crowded_sites(findings.run);
-  if (!crowded.empty() && was_full_when_it_refused(findings)) crowded.emplace(audience::kRouters);
+  if (!crowded.empty() && was_full_when_it_refused(findings) && was_more_than_fits(findings))
+    crowded.emplace(audience::kRouters);
   std::uint64_t refused_elsewhere = 0;
   for (const auto& [name, site] : findings.records.audience.sites) {
     if (!crowded.empty() && !crowded.contains(name)) refused_elsewhere += site.turned_away;
@@ -185,6 +196,8 @@ Check admission(const Findings& findings) {
   check.state = held_if(admitted >= kLeastAdmitted, findings.total.arrivals);
   check.measured = fmt::format("{:.2f}% of {}{}", 100 * admitted, calm.arrivals,
                                crowded.empty() ? "" : ", extra crowds aside");
+  if (admitted < 0)
+    check.measured = fmt::format("{} were refused at routers or at sites with no crowd", refused_elsewhere);
   return check;
 }
 

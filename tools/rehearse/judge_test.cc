@@ -270,6 +270,14 @@ TEST_F(Judge, ACrowdExcusesOnlyItsOwnSitesRefusals) {
   EXPECT_THAT(missed_guards(), ElementsAre("Viewers admitted"));
 }
 
+TEST_F(Judge, GivesACountWhereMoreWereRefusedThanCameOutsideACrowd) {
+  run_.scenario.steps.push_back(
+      {.action = Action::kCrowd, .period = {50s, 60s}, .on = {Target::Kind::kSite}});
+  at(55).turned_away = records_.audience.sites["elsewhere"].turned_away = 1'000'000;
+  EXPECT_THAT(missed_guards(), testing::Contains("Viewers admitted"));
+  EXPECT_EQ(report().guards.at(0).measured, "1000000 were refused at routers or at sites with no crowd");
+}
+
 TEST_F(Judge, ACrowdExcusesTheRoutersRefusalsOnlyWhileItFillsTheFleet) {
   run_.scenario.steps.push_back(
       {.action = Action::kCrowd, .period = {50s, 60s}, .on = {Target::Kind::kSite}});
@@ -286,6 +294,19 @@ TEST_F(Judge, ACrowdExcusesTheRoutersRefusalsOnlyWhileItFillsTheFleet) {
   EXPECT_THAT(missed_guards(), IsEmpty());
   at(65).turned_away = 1;  // The crowd has gone.
   EXPECT_THAT(missed_guards(), ElementsAre("Viewers admitted"));
+}
+
+TEST_F(Judge, ACrowdThatFitsExcusesNoRefusalByRouters) {
+  run_.scenario.steps.push_back(
+      {.action = Action::kCrowd, .period = {50s, 60s}, .on = {Target::Kind::kSite}});
+  run_.cluster.settings[config::Role::kEdge]["max_viewers"] = std::int64_t{1000};
+  const std::uint64_t percent = 10 * run_.cluster.with_role(config::Role::kEdge).size();
+  at(50).viewers = at(51).viewers = 81 * percent;
+  std::uint64_t& by_routers = records_.audience.sites[std::string(audience::kRouters)].turned_away;
+  at(51).turned_away = by_routers = 3 * percent;
+  EXPECT_THAT(missed_guards(), ElementsAre("Viewers admitted"));
+  at(51).turned_away = by_routers = 5 * percent;
+  EXPECT_THAT(missed_guards(), IsEmpty());
 }
 
 TEST_F(Judge, AnOriginThatIsNeverWholeAgainMissesItsGuard) {

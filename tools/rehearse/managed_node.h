@@ -7,7 +7,7 @@
 #include <mutex>
 #include <optional>
 
-#include "ops/node_process.h"
+#include "ops/process/node_process.h"
 #include "rehearse/servers.h"
 #include "shim/controls.h"
 

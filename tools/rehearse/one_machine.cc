@@ -4,7 +4,7 @@
 #include <future>
 
 #include "net/io/host_tuning.h"
-#include "ops/init.h"
+#include "ops/setup/init.h"
 #include "ops/temporary_folder.h"
 #include "path/path.h"
 #include "rehearse/audience_part.h"

@@ -131,7 +131,7 @@ struct Scenario {
   Duration region_round_trip = 70ms;  // Between nodes of different regions.
   int routers = 0;                    // With any, viewers ask them first.
   // Makes the viewers use HTTPS, as real ones do. Off, as it takes over three times the processor for each
-  // full-size viewer (docs/performance.md). Set it to size a fleet. See journal/tls-records.md.
+  // full-size viewer on loopback. Set it to size a fleet. See journal/tls-records.md.
   bool tls = false;
   int edge_descriptors = 0;           // 0: as many as the machine allows.
   std::string small_set_aside_after;  // That setting in its small form, where faults are shorter.
@@ -151,6 +151,11 @@ struct Scenario {
   std::uint64_t small_viewers = 0;  // At the peak of its small form, if the usual few would show nothing.
   double busiest_edge = 1;          // Its viewers, as a multiple of the mean.
   double across_machines = 0.05;
+  // Both are for many virtual machines, where they save the audience a fifth of its processor time and keep
+  // viewers' traffic off the network. They are off because `batch` adds itself to every wait, and `handover`
+  // needs a port and hides the network between the machines. See journal/audience-on-many-machines.md.
+  Duration batch{};
+  bool handover = false;
   double resumers = 0;
   double quitters = 0;
   double low_latency = 0;  // Of the match's viewers. With any, the match is chunked CMAF.

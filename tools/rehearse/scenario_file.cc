@@ -85,6 +85,8 @@ void read_audience(TableReader table, Scenario& scenario) {
     scenario.curve = parse_curve(*curve).value_or(Scenario{}.curve);
   scenario.busiest_edge = table.real("busiest_edge", {1, 5}, scenario.busiest_edge);
   scenario.across_machines = table.real("across_machines", kShareRange, scenario.across_machines);
+  scenario.batch = table.duration("batch", {0s, 50ms}, scenario.batch);
+  scenario.handover = table.flag("handover", scenario.handover);
   scenario.resumers = table.real("resumers", kShareRange, scenario.resumers);
   scenario.small_viewers = table.number("small_viewers", {0, 10'000}, scenario.small_viewers);
   scenario.quitters = table.real("quitters", kShareRange, scenario.quitters);

@@ -1,7 +1,7 @@
 #include "base/admin_messages.h"
 #include "base/text.h"
-#include "ops/admin_client.h"
-#include "ops/init.h"
+#include "ops/control/admin_client.h"
+#include "ops/setup/init.h"
 #include "rehearse/servers.h"
 
 namespace tidewave::rehearse {

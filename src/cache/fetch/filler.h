@@ -15,6 +15,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/node.h"
 #include "cache/fetch/hedged_fetch.h"
 #include "cache/fetch/path_probe.h"
 #include "cache/replication/readiness.h"
@@ -96,6 +97,10 @@ class Filler {
   // `disk` must outlive this. Call it once, before any fetch.
   void use_disk(Disk& disk, std::uint64_t limit) {
     disk_ = std::make_unique<DiskCache>(context_.scheduler, disk, metrics_, limit);
+  }
+  void add_problems(NodeStatus& status) const {
+    if (disk_ && !disk_->listing_error().empty())
+      status.problems.push_back({.text = "cannot use its `cache_dir`: " + disk_->listing_error()});
   }
   // `should_keep` says of each fetched object whether this cache is the one to keep it once it is old.
   void share_keeping(std::function<bool(const Digest&)> should_keep) {

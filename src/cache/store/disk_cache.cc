@@ -54,6 +54,7 @@ void DiskCache::list_from(unsigned first) {
   const unsigned folder = unlisted_folders_.extract(next).value();
   disk_.list(Disk::Lane::kBackground, fmt::format("{:02x}", folder),
              [this, folder](const Result<std::vector<Disk::File>>& files) {
+               listing_error_ = files ? "" : files.error().message;
                if (!files) list_again(folder, files.error());
                for (const Disk::File& file : files.value_or(std::vector<Disk::File>()))
                  adopt(fmt::format("{:02x}/{}", folder, file.name), file.size);

@@ -8,6 +8,7 @@
 #include <list>
 #include <map>
 #include <set>
+#include <string>
 
 #include "base/metrics.h"
 #include "base/ports.h"
@@ -34,6 +35,8 @@ class DiskCache {
   void sweep(const timeline::State& state);
 
   std::uint64_t bytes() const { return bytes_; }
+  // Why the last listing of a folder failed. Otherwise empty.
+  const std::string& listing_error() const { return listing_error_; }
 
  private:
   struct Item {
@@ -68,6 +71,7 @@ class DiskCache {
   std::size_t reads_ = 0;  // Also those that have timed out.
   std::size_t removals_ = 0;
   std::set<unsigned> unlisted_folders_;  // They may have files that the index lacks.
+  std::string listing_error_;
   Instant unread_until_ = Instant::min();
   Instant next_listing_ = Instant::max();
   Instant next_complaint_ = Instant::min();

@@ -20,7 +20,10 @@ namespace tidewave::edge {
 
 // The nodes that have redirected a request, in order. After this many it is served or refused.
 using Hops = std::vector<overload::EdgeId>;
-inline constexpr std::size_t kMostHops = 4;
+// ffmpeg follows eight redirects, and an MPD's session takes one of them.
+inline constexpr std::size_t kMostHops = 7;
+// Most playing viewers go through all of their redirects again at each reload.
+inline constexpr std::size_t kMostMoves = 4;
 
 std::string write_hops(const Hops& hops);
 // Reads as far as the text is well-formed.

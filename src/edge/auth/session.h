@@ -44,7 +44,13 @@ struct Session {
   bool is_low_latency = false;
   std::optional<std::uint32_t> audience;  // Of an access token that is not carried: see session_checker.h.
   std::uint32_t asn = 0;                  // Of the ISP in which it began, whose ceilings lower it too.
+  // Set if it has taken over the place of a session that its viewer has left: the id of the first session to
+  // hold that place, and how many have held it before this one.
+  SessionId place = 0;
+  std::uint32_t handovers = 0;
 
+  // What edges count it by, and ration it by.
+  SessionId place_id() const { return place != 0 ? place : id; }
   bool operator==(const Session&) const = default;
 };
 

@@ -36,6 +36,11 @@ void Balancer::reconfigure(const Configuration& configuration) {
 void Balancer::follow(const overload::PlacesTable& places, Reachability& reachability, std::uint64_t random,
                       Instant now) {
   if (std::exchange(followed_, places.revision()) == places.revision()) return;
+  if (!is_router_ && (has_cutoffs_ || !places.cutoffs().is_empty())) {
+    const std::lock_guard lock(mutex_);
+    cutoffs_ = std::make_shared<const overload::Cutoffs>(places.cutoffs());
+    has_cutoffs_ = !cutoffs_->is_empty();
+  }
   // An edge that sends nobody away has no need to call the others.
   const bool sends_viewers = is_router_ || is_moving() || now < turned_away_at_ + kMoveRemembered;
   if (!sends_viewers) return dispatcher_.update(places.live(), random, now);
@@ -79,6 +84,12 @@ void Balancer::report(const Room& room, overload::PlacesTable& places, Instant n
         moves_, [&](const auto& move) { return now - move.second.asked_at > kMoveRemembered; });
   }
   is_moving_ = excess_ > 0 || !moves_.empty();
+}
+
+std::shared_ptr<const overload::Cutoffs> Balancer::cutoffs() {
+  if (!has_cutoffs_.load(std::memory_order_relaxed)) return nullptr;
+  const std::lock_guard lock(mutex_);
+  return cutoffs_;
 }
 
 void Balancer::note_turned_away(bool was_sent_here) {

@@ -46,6 +46,9 @@ class Balancer {
   // How many playing viewers the site's other edges could take over.
   std::size_t room_in_site() const { return dispatcher_.room_in_site(); }
 
+  // Of the routers' queues. Null, with no lock, while they have none.
+  std::shared_ptr<const overload::Cutoffs> cutoffs();
+
   void note_arrival() { ++arrived_; }
   // This edge had no place for a newcomer, who may have been sent here for one.
   void note_turned_away(bool was_sent_here);
@@ -95,7 +98,9 @@ class Balancer {
   Instant reported_at_;
 
   std::atomic<bool> is_moving_ = false;
+  std::atomic<bool> has_cutoffs_ = false;
   std::mutex mutex_;
+  std::shared_ptr<const overload::Cutoffs> cutoffs_;
   std::size_t excess_ = 0;
   bool is_over_max_viewers_ = false;
   boost::unordered_flat_map<SessionId, Move> moves_;

@@ -34,7 +34,6 @@ struct Join {
   Instant read_at;
   QueuePlace place;
   std::string leaves;              // "CHANNEL/TOKEN" of a session whose place it wants.
-  bool has_left_a_place = false;   // Here, so it does not queue.
   std::optional<Instant> turn_at;  // Once it has been told to wait.
   bool has_turn = false;           // At that time, and not only another try.
   bool has_arrived = false;

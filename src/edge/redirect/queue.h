@@ -6,6 +6,7 @@
 
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/metrics.h"
 #include "base/node.h"
@@ -43,12 +44,16 @@ class Queue {
  private:
   overload::Waiter waiter_of(const Join& join) const;
   QueueTicket new_ticket() const;
+  bool is_behind_at_routers(const Join& join, const overload::SessionTable& own) const;
 
   Scheduler& loop_;
   Balancer& balancer_;
   std::shared_ptr<const Configuration> configuration_;
   QueueTickets tickets_;
 };
+
+// For a router to tell the edges: the first tier and time of arrival for which its queue leaves no place.
+std::vector<overload::Cutoff> find_cutoffs(Balancer& balancer, Instant now);
 
 // How many are waiting, for an operator: "queued", and "queued_tier:N" for each tier above 0 that has any.
 void add_queue_figures(overload::WaitingList& list, Instant now, NodeStatus::Figures& figures);

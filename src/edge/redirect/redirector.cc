@@ -241,7 +241,7 @@ overload::Constraints Redirector::constraints_of_move(const Approach& approach, 
 
 bool Redirector::can_move(const http::Request& request) const {
   const Hops hops = read_hops(request.query(kVia).value_or(""));
-  return !has_flag(request, "stay") && hops.size() < kMostHops &&
+  return !has_flag(request, "stay") && hops.size() < kMostMoves &&
          balancer_.dispatcher().allows_any_move(constraints_of_move(approach_of(request), hops));
 }
 
@@ -258,7 +258,7 @@ std::optional<http::Response> Redirector::move(const http::Request& request, Ses
     balancer_.forget(session);
     return std::nullopt;
   }
-  if (hops.size() >= kMostHops) return std::nullopt;
+  if (hops.size() >= kMostMoves) return std::nullopt;
 
   const Approach approach = approach_of(request);
   const overload::Constraints constraints = constraints_of_move(approach, hops);
@@ -291,7 +291,7 @@ overload::Guest Redirector::guest(SessionId session, std::string_view channel,
 
 std::optional<Visit> Redirector::read_visit(const http::Request& request) const {
   Hops hops = read_hops(request.query(kVia).value_or(""));
-  if (has_flag(request, "stay") || hops.size() >= kMostHops || std::ranges::count(hops, id_) > 0)
+  if (has_flag(request, "stay") || hops.size() >= kMostMoves || std::ranges::count(hops, id_) > 0)
     return std::nullopt;
   return Visit{target_without(request, kVia), approach_of(request), std::move(hops)};
 }

@@ -188,7 +188,7 @@ TEST_F(SilentEdge, ItsPlayersAreSteeredAwayUntilItIsBack) {
   EXPECT_EQ(told_to_be_at_home(url, "backup"), 0);
   world.heal();
   world.run_for(5s);
-  EXPECT_NEAR(told_to_be_at_home(url, "backup"), 25, 15);
+  EXPECT_NEAR(told_to_be_at_home(url, "backup"), 15, 9);
 }
 
 TEST_F(SilentEdge, OneThatWasDrainedSendsNobodyAbroad) {
@@ -255,7 +255,7 @@ TEST_F(SilentEdge, ItsPlayersAreNotSentToASiteWithNoPlaceToSpare) {
 }
 
 TEST_F(SilentEdge, PlayersOfShortSegmentsAskEverySecondAndGoHomeNoSooner) {
-  EXPECT_THAT(follow(offered_steering_url()).body.view(), HasSubstr(R"("TTL":5,)"));
+  EXPECT_THAT(follow(offered_steering_url()).body.view(), HasSubstr(R"("TTL":3,)"));
   shield.commit({timeline::EndEvent{}});
   shield.commit({timeline::OpenEvent{{.target_duration = 1}}, timeline::AddTrack{0}});
   shield.commit({timeline::AddSegment{0, 0, {Digest::of("segment"), 7, timeline::Format::kTs}, 1s}});

@@ -18,9 +18,9 @@ constexpr std::array<std::string_view, 2> kBackups{"backup", "backup2"};
 constexpr std::string_view kCdnPathway = "cdn";
 // The parameter that stands for `_HLS_pathway`, which Shaka Player leaves out of its first question.
 constexpr std::string_view kBeginsOn = "first";
-// An empty site gets back this share of its viewers in each kSteeringPeriod, and a fuller one fewer. So it
+// An empty site gets back this share of its viewers in each second, and a fuller one fewer. So it
 // has the time to say when it is full.
-constexpr double kMostReturning = 0.25;
+constexpr double kMostReturning = 0.05;
 
 // A player on a CDN gives up on one variant after another once that fails. It asks the edge for no segments,
 // so it can ask for steering more often at no extra cost.
@@ -176,8 +176,7 @@ std::vector<Steering::Way> Steering::site_ways(const http::Request& request, std
                                                Self self) const {
   const Configuration& configuration = redirector_.configuration();
   const overload::Dispatcher& dispatcher = balancer_.dispatcher();
-  const double returning =
-      kMostReturning * (asks_often(request) ? to_seconds(kShortPeriod) / to_seconds(kSteeringPeriod) : 1);
+  const double returning = kMostReturning * to_seconds(asks_often(request) ? kShortPeriod : kSteeringPeriod);
   const auto way_of = [&](std::string_view pathway) {
     const auto listed = configuration.directory->find(request.query(pathway).value_or(configuration.site));
     if (listed == configuration.directory->end()) return Way{.pathway = pathway, .is_down = true};

@@ -12,8 +12,11 @@
 
 namespace tidewave::edge {
 
-// How often players that follow Content Steering ask where to go.
-inline constexpr std::chrono::seconds kSteeringPeriod = 5s;
+// How often players that follow Content Steering ask where to go. The news of a silent edge takes over 2 s
+// more, and a player may have only two segments left. See journal/steering-from-silence.md.
+inline constexpr std::chrono::seconds kSteeringPeriod = 3s;
+// For how long they are told to leave before an edge with a `backup_url` drains.
+inline constexpr std::chrono::seconds kSteeringNotice = 10s;
 
 class Steering {
  public:

@@ -17,14 +17,7 @@ class ClientLibrary : public EdgeFixture {
       fleet.edges.push_back({name, {name, 80}, name});
       add_edge(fleet.edges.back());
     }
-    auto directory = std::make_shared<overload::Directory>();
-    for (const Member& edge : fleet.edges)
-      (*directory)[edge.site].edges.push_back({edge.name, "http://" + edge.name});
-    shield.places.reconfigure(fleet);
-    for (current = 0; current < edges.size(); ++current)
-      reconfigure([&](Configuration& configuration) { configuration.directory = directory; });
-    current = 0;
-    world.run_for(4s);
+    give_public_names();
   }
 
   std::string backups(std::string_view target = kMaster, const Headers& headers = {}) {

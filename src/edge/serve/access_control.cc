@@ -48,6 +48,8 @@ Result<Session> AccessControl::check_session(std::string_view token, PendingRequ
   if (!checked) return fail(checked.error());
   Session& session = checked->session;
   pending.session = session.id;
+  pending.place = session.place;
+  pending.handovers = session.handovers;
   pending.expiry = session.expiry;
   pending.subject = std::move(session.subject);
   pending.account = checked->account;
@@ -118,13 +120,15 @@ void AccessControl::note_admitted(const PendingRequest& newcomer, Instant now) {
   clients_.note_admitted(newcomer.sighting(overload::kFirstRequest), now);
 }
 
-void AccessControl::free_left_place(Join& join, Instant now) {
-  const std::string leaves = std::exchange(join.leaves, {});
+void AccessControl::free_left_place(PendingRequest& newcomer, Instant now) {
+  const std::string leaves = std::exchange(newcomer.join->leaves, {});
   if (leaves.empty()) return;
   std::string_view token = leaves;
   const std::string_view channel = take_until(token, '/');
   const auto session = checker_.tokens().read(channel, token);
-  join.has_left_a_place = session && context_.sessions.give_up(session->id, now);
+  if (!session || !context_.sessions.give_up(session->id, session->place_id(), now)) return;
+  newcomer.place = session->place_id();
+  newcomer.handovers = session->handovers + 1;
 }
 
 SessionId AccessControl::session_id_for(const PendingRequest& newcomer) const {
@@ -138,6 +142,8 @@ std::string AccessControl::issue(const PendingRequest& newcomer, Session session
   const Join& join = *newcomer.join;
   session.lifetime =
       std::chrono::ceil<std::chrono::seconds>(context_.configuration->channel(join.channel).session_lifetime);
+  session.place = newcomer.place;
+  session.handovers = newcomer.handovers;
   session.has_access = join.claims.has_value();
   if (!session.site.empty()) session.asn = context_.configuration->asn_of(newcomer.client);
   if (join.claims && join.claims->is_proof) {

@@ -21,8 +21,9 @@ class AccessControl {
   // False while the newcomer's client has its share of new sessions.
   bool may_start(const PendingRequest& newcomer, Instant now);
   void note_admitted(const PendingRequest& newcomer, Instant now);
-  // Frees the place of the session that it says it leaves, if it has that one's token.
-  void free_left_place(Join& join, Instant now);
+  // Frees the place of the session that it says it leaves, if it has that one's token, and makes that its
+  // own.
+  void free_left_place(PendingRequest& newcomer, Instant now);
   SessionId session_id_for(const PendingRequest& newcomer) const;
   // Adds who the viewer is to `session`, and gives its token.
   std::string issue(const PendingRequest& newcomer, Session session) const;

@@ -55,14 +55,7 @@ class DashWithBackup : public Dash {
   DashWithBackup() {
     fleet.edges.push_back({"d", {"d", 80}, "south"});
     add_edge(fleet.edges.back());
-    auto directory = std::make_shared<overload::Directory>();
-    for (const Member& edge : fleet.edges)
-      (*directory)[edge.site].edges.push_back({edge.name, "http://" + edge.name});
-    shield.places.reconfigure(fleet);
-    for (current = 0; current < edges.size(); ++current)
-      reconfigure([&](Configuration& configuration) { configuration.directory = directory; });
-    current = 0;
-    world.run_for(4s);
+    give_public_names();
     begin_fmp4();
   }
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <memory>
 #include <utility>
 
 #include "edge/serve/dash_handler.h"
@@ -71,8 +72,8 @@ void MasterHandler::admit(PendingRequest& pending, const timeline::State& state,
   redirector_.queue().check_owner(join);
   pending.session = access_.session_id_for(pending);
   const bool has_place = join.place.asks_again && context_.sessions.is_booked(pending.session);
-  if (!pending.options.head_only) access_.free_left_place(join, now);
-  const bool is_behind = !has_place && !join.has_left_a_place &&
+  if (!pending.options.head_only) access_.free_left_place(pending, now);
+  const bool is_behind = !has_place && pending.place == 0 &&
                          redirector_.queue().standing_of(join, &context_.sessions) != Queue::Standing::kMayGo;
   // Its ticket may have turned out to be spent.
   if (join.place.comes_back) pending.session = access_.session_id_for(pending);
@@ -86,6 +87,8 @@ void MasterHandler::admit(PendingRequest& pending, const timeline::State& state,
     context_.meters.sent_to_cdn();
   } else if (!pending.options.head_only && !has_place) {
     redirector_.note_arrival(*pending.join);
+    // Whoever was sent here has passed a queue, and yields only this edge's places to those who wait.
+    if (is_behind && join.grant.is_valid) return turn_away(pending, overload::Limit::kQueue, false, now);
     if (is_behind) return overflow_or_refuse(pending, overload::Limit::kQueue);
     // Without the origins, old segments are late because they cannot come, and not for want of capacity.
     if (pending.where.rewind && context_.actions.rewinds_are_late &&
@@ -94,12 +97,12 @@ void MasterHandler::admit(PendingRequest& pending, const timeline::State& state,
     if (!access_.may_start(pending, now)) return turn_away(pending, overload::Limit::kViewers, false, now);
     const bool may_wait = context_.held_for_admission() < overload::kCrowd;
     const overload::Verdict verdict = context_.sessions.admit(
-        pending.session, may_wait ? pending.queued + (now - pending.arrived) : Duration::max(),
+        pending.place_id(), may_wait ? pending.queued + (now - pending.arrived) : Duration::max(),
         may_wait && !pending.join->grant.hops.empty(), now, overload::channel_mark(join.channel));
     if (verdict.answer != overload::Verdict::kAdmit)
       return turn_away(pending, verdict.limit, verdict.answer == overload::Verdict::kWait, now);
     redirector_.queue().serve(join, false);
-    context_.control.note_booking(pending.responder, pending.session);
+    context_.control.note_booking(pending.responder, pending.place_id());
     context_.meters.admitted();
     access_.note_admitted(pending, now);
   }
@@ -166,12 +169,7 @@ void MasterHandler::start_in_range(PendingRequest& pending, const timeline::Stat
     if (!waiting) return;
     if (!read) {
       // It has its place already.
-      waiting->resume = [this, asked](PendingRequest& woken) {
-        woken.where = asked;
-        const timeline::State& newest = context_.barrier.newest();
-        const timeline::Event* left = open_event(newest, asked);
-        left == nullptr ? start(woken, nullptr) : start_in_range(woken, newest, *left);
-      };
+      waiting->next_step = std::make_unique<NextStep>(step::FindRange{asked});
       if (hold_for_range(context_, *waiting, context_.loop.now())) return;
       return context_.answer(*waiting,
                              error_reply(503, "no shield has given that time's pages", "Retry-After: 1\r\n"));
@@ -185,6 +183,13 @@ void MasterHandler::start_in_range(PendingRequest& pending, const timeline::Stat
     offer(*waiting, event, (is_saved ? manifest::whole_clip_master : manifest::clip_master)(event, *clip),
           std::move(comments));
   });
+}
+
+void MasterHandler::resume(PendingRequest& pending, const step::FindRange& next) {
+  pending.where = next.asked;
+  const timeline::State& newest = context_.barrier.newest();
+  const timeline::Event* left = open_event(newest, next.asked);
+  left == nullptr ? start(pending, nullptr) : start_in_range(pending, newest, *left);
 }
 
 void MasterHandler::start(PendingRequest& pending, const timeline::Event* event) {
@@ -247,7 +252,12 @@ void MasterHandler::turn_away(PendingRequest& pending, overload::Limit limit, bo
     context_.hold_for_admission(pending);
   };
   // A short wait is better than a second redirect.
-  if (may_wait && !pending.join->grant.hops.empty()) return hold();
+  if (may_wait && (!pending.join->grant.hops.empty() || pending.place != 0)) return hold();
+  // The place that it has left is here. For any other it must queue, so it tries again without.
+  if (std::exchange(pending.place, 0) != 0) {
+    pending.handovers = 0;
+    return hold();
+  }
   if (auto redirect = redirector_.send_elsewhere(*pending.join, now))
     return context_.answer(pending, *std::move(redirect));
   if (may_wait || pending.join->turn_at) return hold();
@@ -311,9 +321,9 @@ std::string MasterHandler::master_playlist(const PendingRequest& pending, const 
                 .is_low_latency = pending.where.is_low_latency});
 
   session.token = token;
-  // Players buffer three segments.
+  // A player has as few as two segments left.
   const bool buffers_little =
-      !pending.where.is_replay && 3 * std::chrono::seconds(event.policy.target_duration) < kSteeringPeriod;
+      !pending.where.is_replay && 2 * std::chrono::seconds(event.policy.target_duration) < kSteeringPeriod;
   manifest::Offer offer = steering_.offer(session, pending.session, *pending.join,
                                           follows_backups(pending.player), buffers_little);
   // A replay cannot be lowered later, as it is listed whole at once.

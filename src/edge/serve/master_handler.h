@@ -18,6 +18,8 @@ class MasterHandler {
 
   // Answers or holds the request.
   void serve(PendingRequest& pending, Instant now);
+  void resume(PendingRequest& pending, const step::FindRange& next);
+  void resume(PendingRequest& pending, const step::PassStartGate& next) { gate_.resume(pending, next); }
   void on_new_state() { gate_.on_new_state(); }
 
  private:

@@ -129,7 +129,7 @@ overload::Grant ObjectHandler::charge(const PendingRequest& pending, const timel
                                       const timeline::Located& located, Instant now) {
   const std::optional<timeline::Number> number = pending.object.number;
   if (!number)
-    return {.is_excess = !context_.control.charge_request(pending.responder, pending.session, now)};
+    return {.is_excess = !context_.control.charge_request(pending.responder, pending.place_id(), now)};
   // Scrubbing is no playing, and gets what is spare.
   const auto& range = pending.options.range;
   if (range && range->first == 0 && range->last && *range->last + 1 == located.object.key_frame_end &&
@@ -139,10 +139,11 @@ overload::Grant ObjectHandler::charge(const PendingRequest& pending, const timel
   const timeline::TrackId own = pending.object.track;
   overload::Segment segment = as_charged(event, own, *number, located);
   segment.is_live = near_live(located);
+  segment.handovers = pending.handovers;
   segment.stride = timeline::kMaxParts;
   segment.is_alternative =
       event.master && std::ranges::count(event.master->alternatives, own, &timeline::Alternative::track) > 0;
-  return context_.control.charge_segment(pending.responder, pending.session, subscriber_of(pending.client),
+  return context_.control.charge_segment(pending.responder, pending.place_id(), subscriber_of(pending.client),
                                          segment, now);
 }
 
@@ -150,7 +151,7 @@ void ObjectHandler::await(PendingRequest& pending, const timeline::Located& loca
   const cache::ObjectRef ref{pending.where.channel, pending.where.event, pending.object, located};
   // No player waits for a HEAD.
   const bool is_excess = pending.options.head_only || (pending.grant && pending.grant->is_excess);
-  const overload::SessionId excess_of = !ref.live() && is_excess ? pending.session : 0;
+  const overload::SessionId excess_of = !ref.live() && is_excess ? pending.place_id() : 0;
   const auto [entry, is_new] = awaited_.try_emplace({ref.digest(), excess_of});
   entry->second.emplace_back(std::move(pending));
   if (!is_new) return;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -10,6 +9,7 @@
 #include "edge/auth/session.h"
 #include "edge/redirect/approach.h"
 #include "edge/serve/meters.h"
+#include "edge/serve/next_step.h"
 #include "edge/serve/player.h"
 #include "edge/serve/request_options.h"
 #include "edge/signals.h"
@@ -30,6 +30,8 @@ struct PendingRequest {
   timeline::ObjectName object;
   std::optional<std::uint32_t> part;  // As in Route, until its object is known.
   SessionId session = 0;
+  SessionId place = 0;  // These two are as in Session.
+  std::uint32_t handovers = 0;
   std::uint32_t asn = 0;         // Its session's.
   std::optional<Expiry> expiry;  // None for a newcomer.
   RequestOptions options;
@@ -49,8 +51,8 @@ struct PendingRequest {
   bool has_only_overflow_key = false;                  // A pull's, which then gets no restricted channel.
   std::optional<Instant> put_off_until;
   std::optional<Wait> waiting_for;
-  // Where it goes on when it is next woken, if not from the start.
-  std::function<void(PendingRequest&)> resume;
+  // Null to go to its handler, from the start. Few have one, and thousands may be held.
+  std::unique_ptr<NextStep> next_step;
 
   IpAddress client;
   std::optional<timeline::RevocationKey> account;  // These two are as in CheckedSession.
@@ -58,6 +60,7 @@ struct PendingRequest {
   std::uint64_t rules_version = 0;  // Of the configuration by which it was checked.
   std::string early_token;          // Its session's, if it came before the first timeline.
 
+  SessionId place_id() const { return place != 0 ? place : session; }
   ClientTable::ClientId client_id() const;
   ClientTable::Sighting sighting(Duration linger) const;
 };

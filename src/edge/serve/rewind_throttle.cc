@@ -23,15 +23,14 @@ Duration RewindThrottle::plan(std::uint64_t session, const Segment& segment, std
                               Instant now) {
   Playback& playback = sessions_.try_emplace(session, Playback{segment.number, now}).first->second;
   const std::uint64_t last = std::exchange(playback.number, segment.number);
-  // A seek empties the buffer, and a change of variant may. No player is taken to hold over three segments.
-  const Duration buffered = segment.number == last + 1
-                                ? std::clamp<Duration>(playback.buffer_end - now, 0s, 2 * segment.duration)
-                                : 0s;
+  // A seek empties the buffer, and a change of variant may.
+  const Duration buffered =
+      segment.number == last + 1 ? std::max<Duration>(playback.buffer_end - now, 0s) : 0s;
   playback.buffer_end = now + buffered + segment.duration;
   if (limit == 0) return 0s;
   const Duration at_limit =
       from_seconds(8 * static_cast<double>(segment.size) / (kThrottleHeadroom * static_cast<double>(limit)));
-  const Duration time = std::min(at_limit, buffered - segment.duration);
+  const Duration time = std::min({at_limit, segment.duration, buffered - segment.duration});
   return time < kThrottleStep ? 0s : time;
 }
 

@@ -56,6 +56,12 @@ TEST_F(Throttled, APlayerThatKeepsItsVariantGetsRealTimeAndKeepsASegmentInHand) 
   EXPECT_GT(host.now() - began, 990s);
 }
 
+TEST_F(Throttled, APlayerThatLoadedFarAheadAndRestedIsSlowedToo) {
+  for (int number = 0; number < 15; ++number) fetch(number, 8 * kLimit, 0);
+  world.run_for(20s);
+  EXPECT_NEAR(to_seconds(fetch(15, 8 * kLimit)), 2, 0.11);
+}
+
 TEST_F(Throttled, TheBufferFillsAtFullSpeedAfterASeek) {
   for (const std::uint64_t first : {100, 500, 20}) {
     EXPECT_EQ(fetch(first, 8 * kLimit), 0s);

@@ -20,7 +20,7 @@ bool has_gap_for(Player player, const timeline::Event& event, const timeline::Si
 
 // Players hang or give up if they start at a gap. Chromium starts each playlist three entries from its own
 // end, so its sound is out of step for good if they are uneven, or go on between its first two requests.
-Duration StartGate::longest_hold(const timeline::State& state, const Group& group) const {
+Duration StartGate::longest_hold(const timeline::State& state, const StartGroup& group) const {
   const timeline::Event* event = state.event(group.channel, group.event);
   if (event == nullptr) return 0s;
   const timeline::Site site = state.site(context_.configuration->site);
@@ -36,19 +36,21 @@ void StartGate::pass(PendingRequest& pending, const timeline::State& state, cons
   const bool is_robust = pending.player == Player::kOther || pending.player == Player::kFfmpeg;
   if (is_robust || pending.options.head_only) return start_(pending, &event);
   const timeline::Site site = state.site(context_.configuration->site);
-  Group group{pending.where.channel, event.id, pending.player, has_gap_for(pending.player, event, site)};
+  StartGroup group{pending.where.channel, event.id, pending.player, has_gap_for(pending.player, event, site)};
   if (group.player == Player::kChromium && !manifest::is_uneven(event, site))
     group.stale_end = manifest::end_beside_sound(event, site);
   start_or_hold(pending, state, group, now, now);
 }
 
-void StartGate::start_or_hold(PendingRequest& pending, const timeline::State& state, const Group& group,
+void StartGate::resume(PendingRequest& pending, const step::PassStartGate& next) {
+  start_or_hold(pending, context_.barrier.newest(), next.group, next.since, context_.loop.now());
+}
+
+void StartGate::start_or_hold(PendingRequest& pending, const timeline::State& state, const StartGroup& group,
                               Instant since, Instant now) {
   const Duration longest = longest_hold(state, group);
   if (now >= since + longest) return start_(pending, state.event(group.channel, group.event));
-  pending.resume = [this, group, since](PendingRequest& woken) {
-    start_or_hold(woken, context_.barrier.newest(), group, since, context_.loop.now());
-  };
+  pending.next_step = std::make_unique<NextStep>(step::PassStartGate{group, since});
   Duration& hold = holds_[group];
   if (std::exchange(hold, longest) != longest) context_.held.wake(&hold);
   context_.hold(pending, Wait::kNextSegment, {.key = &hold, .deadline = since + longest});

@@ -17,28 +17,19 @@ class StartGate {
 
   // Starts it now or later.
   void pass(PendingRequest& pending, const timeline::State& state, const timeline::Event& event, Instant now);
+  void resume(PendingRequest& pending, const step::PassStartGate& next);
   // Wakes the newcomers for whom things have changed.
   void on_new_state();
 
  private:
-  struct Group {
-    std::string channel;
-    timeline::EventId event = 0;
-    Player player = Player::kOther;
-    bool met_gap = false;
-    std::optional<timeline::Number> stale_end;  // They wait for the playlists to get past this.
-
-    auto operator<=>(const Group&) const = default;
-  };
-
   // How long a newcomer may be held as things stand. Zero: it can start.
-  Duration longest_hold(const timeline::State& state, const Group& group) const;
-  void start_or_hold(PendingRequest& pending, const timeline::State& state, const Group& group, Instant since,
-                     Instant now);
+  Duration longest_hold(const timeline::State& state, const StartGroup& group) const;
+  void start_or_hold(PendingRequest& pending, const timeline::State& state, const StartGroup& group,
+                     Instant since, Instant now);
 
   WorkerContext& context_;
   Start start_;
-  std::map<Group, Duration> holds_;  // The longest_hold() of each group that waits.
+  std::map<StartGroup, Duration> holds_;  // The longest_hold() of each group that waits.
 };
 
 }  // namespace tidewave::edge

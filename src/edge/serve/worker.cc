@@ -1,6 +1,7 @@
 #include "edge/serve/worker.h"
 
 #include <algorithm>
+#include <memory>
 #include <utility>
 
 #include "edge/redirect/site_watch.h"
@@ -36,7 +37,7 @@ bool has_own_playlists(const timeline::State& state, const PendingRequest& pendi
 
 }  // namespace
 
-struct Worker::KeptRequest {
+struct KeptRequest {
   explicit KeptRequest(const http::Request& given) : target(given.target), request(given) {
     for (const auto& [name, value] : given.headers) texts.emplace_back(name, value);
     for (const auto& [name, value] : texts) headers.push_back({name, value});
@@ -124,7 +125,7 @@ void Worker::take(const http::Request& request, http::Responder responder, bool 
         return put_off(request, route, pending);
       if (!allowed) return context_.answer(pending, error_reply(403, allowed.error().message));
       if (route.resource == Resource::kPlaylist) {
-        if (auto moved = redirector_.move(request, pending.session, context_.sessions, pending.arrived))
+        if (auto moved = redirector_.move(request, pending.place_id(), context_.sessions, pending.arrived))
           return context_.answer(pending, *std::move(moved));
       }
       if (route.resource == Resource::kSteering) return steer(request, pending);
@@ -202,13 +203,15 @@ void Worker::await_rules(std::shared_ptr<const KeptRequest> kept, PendingRequest
     if (!is_current()) return reject_until_fresh(pending);
     wake.deadline = context_.refreshed_at + kRulesCurrentFor + 1us;
   }
-  pending.resume = [this, kept = std::move(kept)](PendingRequest& later) {
-    if (later.is_pull ? is_starting() : !context_.barrier.has_proof(later.arrived))
-      return await_rules(kept, later);
-    context_.note_wait(later, std::nullopt);
-    take(kept->request, std::move(later.responder), true);
-  };
+  pending.next_step = std::make_unique<NextStep>(step::CheckAgain{std::move(kept)});
   context_.hold(pending, Wait::kBarrier, wake);
+}
+
+void Worker::check_again(const std::shared_ptr<const KeptRequest>& kept, PendingRequest& pending) {
+  if (pending.is_pull ? is_starting() : !context_.barrier.has_proof(pending.arrived))
+    return await_rules(kept, pending);
+  context_.note_wait(pending, std::nullopt);
+  take(kept->request, std::move(pending.responder), true);
 }
 
 // A pull stands for many viewers, so it takes no place and is not rationed.
@@ -263,7 +266,7 @@ void Worker::steer(const http::Request& request, PendingRequest& pending) {
       request, pending.where.channel, pending.session,
       {.is_draining = actions.draining,
        .knows_the_fleet = actions.steady && now <= context_.refreshed_at + kCurrentWithin});
-  if (context_.control.charge_request(pending.responder, pending.session, now) ||
+  if (context_.control.charge_request(pending.responder, pending.place_id(), now) ||
       context_.control.take_spare(0, now))
     return context_.answer(pending, std::move(response));
   context_.await_spare(pending, 0,
@@ -287,10 +290,11 @@ bool Worker::evacuate(PendingRequest& pending) {
 void Worker::charge_and_dispatch(PendingRequest& pending) {
   overload::LoopControl& control = context_.control;
   const Instant now = pending.arrived;
+  const bool names_what_it_leaves = pending.join && !pending.join->leaves.empty();
   const bool is_within_share = pending.resource == Resource::kObject ||
                                (pending.resource == Resource::kMaster
-                                    ? control.charge_master(pending.responder, now)
-                                    : control.charge_request(pending.responder, pending.session, now));
+                                    ? control.charge_master(pending.responder, now, names_what_it_leaves)
+                                    : control.charge_request(pending.responder, pending.place_id(), now));
   if (pending.resource == Resource::kMaster) pending.queued = pending.responder.socket_counters().input_age;
   if (is_within_share || control.take_spare(0, now)) return dispatch(pending, now);
   context_.await_spare(pending, 0, [this](PendingRequest& later) { dispatch(later, loop().now()); });
@@ -343,7 +347,10 @@ void Worker::refresh(const cache::Refresh& refresh) {
 }
 
 void Worker::retry(PendingRequest& pending) {
-  if (const auto resume = std::exchange(pending.resume, nullptr)) return resume(pending);
+  const std::unique_ptr<NextStep> next = std::move(pending.next_step);
+  if (const auto* check = std::get_if<step::CheckAgain>(next.get())) return check_again(check->kept, pending);
+  if (const auto* find = std::get_if<step::FindRange>(next.get())) return masters_.resume(pending, *find);
+  if (const auto* pass = std::get_if<step::PassStartGate>(next.get())) return masters_.resume(pending, *pass);
   if (!evacuate(pending)) dispatch(pending, loop().now());
 }
 

@@ -53,8 +53,6 @@ class Worker final : public http::Handler {
   Scheduler& loop() const { return context_.loop; }
 
  private:
-  struct KeptRequest;
-
   void take(const http::Request& request, http::Responder responder, bool has_awaited_rules);
   http::Response fixed_reply(const http::Request& request, const Route& route, const RequestOptions& options);
   void serve_pull(const http::Request& request, const Route& route, PendingRequest& pending);
@@ -64,6 +62,7 @@ class Worker final : public http::Handler {
   // Handles the request anew once this edge has a timeline that is no older than it, unless another site
   // takes it first.
   void await_rules(std::shared_ptr<const KeptRequest> kept, PendingRequest& pending);
+  void check_again(const std::shared_ptr<const KeptRequest>& kept, PendingRequest& pending);
   bool is_current() const;
   bool is_starting() const { return context_.refreshed_at == Instant::min(); }
   void steer(const http::Request& request, PendingRequest& pending);

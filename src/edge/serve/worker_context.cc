@@ -186,7 +186,7 @@ void WorkerContext::note_activity(const PendingRequest& pending, const timeline:
       std::max<Duration>(overload::kLinger, 3 * std::chrono::seconds(event.policy.target_duration));
   if (is_segment || !pending.where.cdn_ticket.empty())
     sightings.emplace_back(pending.sighting(linger)).takes_place = is_segment;
-  control.note({pending.session, overload::channel_mark(pending.where.channel),
+  control.note({pending.place_id(), overload::channel_mark(pending.where.channel),
                 static_cast<std::uint32_t>(track.next), linger, is_segment});
 }
 

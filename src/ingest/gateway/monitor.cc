@@ -29,7 +29,8 @@ const metrics::CounterDef kStreamChanges{
     "What this origin decided about packagers' streams, by `kind`: "
     "began, restarted, switched, ended; stood_in, gap and "
     "left_out for segments that never came; torn for those that closed "
-    "with only some of their parts; long_sample for those with a hole within one sample; failed."};
+    "with only some of their parts; long_sample for those with a hole within one sample; "
+    "other_clock for those whose timestamps are too far behind the other renditions'; failed."};
 
 constexpr Duration kTroubleMemory = 30s;
 
@@ -64,7 +65,7 @@ struct Wording {
 };
 
 // In the order of Notice::Kind.
-constexpr std::array<Wording, 10> kWordings = {{
+constexpr std::array<Wording, 11> kWordings = {{
     {"began", "an event began", false},
     {"restarted", "the packager restarted", false},
     {"ended", "the event ended", false},
@@ -78,6 +79,11 @@ constexpr std::array<Wording, 10> kWordings = {{
      "the encoder's input had a hole or a leap, and one sample holds all of it, which can freeze players. "
      "Run the encoder under `tidewave push`, which mends segments unless they are encrypted whole or sent in "
      "parts",
+     true},
+    {"other_clock",
+     "a rendition's timestamps are over 30 s behind the others', so its segments are not listed. If this "
+     "lasts, restart the encoder: ffmpeg does that to a stream that was missing for longer than "
+     "-dts_delta_threshold",
      true},
 }};
 
@@ -116,7 +122,14 @@ http::Response Monitor::refuse(const Location& where, const Refusal& refusal) {
   metrics_.counter(kRefused, {{"reason", std::string(reason)}}).Increment();
   // Anybody can make up channels' names, so strangers share one allowance of memory and log lines.
   const bool trusted = refusal.reason != Refusal::Reason::kUnauthorized;
-  const std::string text = fmt::format("{}/{} was refused: {}", where.channel, where.path, refusal.message);
+  // After an end no file is at fault, and all origins then report the same.
+  const std::string text =
+      refusal.reason == Refusal::Reason::kEnded
+          ? fmt::format(
+                "{}: an encoder still sends, but an operator or an end marker has ended this event. To "
+                "go on air again, restart the encoder or use `tidewave allow`",
+                where.channel)
+          : fmt::format("{}/{} was refused: {}", where.channel, where.path, refusal.message);
   if (remember(trusted ? where.channel : "", reason, text)) {
     log::warn(
         "upload refused",

@@ -1,4 +1,4 @@
-// Uploads that once crashed an origin, or never let it return.
+// Uploads that must neither crash an origin nor keep it from returning.
 #include <gmock/gmock.h>
 
 #include "support/ingest_rig.h"

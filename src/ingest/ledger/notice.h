@@ -17,7 +17,8 @@ struct Notice {
     kFailed,
     kSwitched,
     kTorn,
-    kLongSample
+    kLongSample,
+    kOtherClock
   };
 
   Kind kind = Kind::kBegan;

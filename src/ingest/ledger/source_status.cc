@@ -10,7 +10,13 @@ SourceStatus source_status(const Ledger& ledger, const std::string& name) {
   Draft draft{ledger.notes(), ledger.state().clock(), ledger.state(), ledger.clocks()};
   ChannelDraft channel(draft, name);
   if (channel.event() == nullptr) return {};
-  return {sequencer::source_states(channel.sequencer_state(), channel.now())};
+  const sequencer::State& state = channel.sequencer_state();
+  SourceStatus status{sequencer::source_states(state, channel.now()), sequencer::end_markers(state)};
+  if (const auto air = state.runs.find(state.program.air); air != state.runs.end()) {
+    status.operator_ends = air->second.rules.operator_ends;
+    status.all_sources_end = air->second.rules.all_sources_end;
+  }
+  return status;
 }
 
 std::vector<Problem> unclaimed_uploads(const Ledger& ledger) {

@@ -14,6 +14,9 @@ struct SourceStatus {
   using State = sequencer::SourceState;
 
   std::map<std::string, State> sources;  // By the name that `tidewave switch` takes.
+  sequencer::EndMarkers end_markers;
+  bool operator_ends = false;  // These two are the rules of the run on air.
+  bool all_sources_end = false;
 };
 
 SourceStatus source_status(const Ledger& ledger, const std::string& channel);

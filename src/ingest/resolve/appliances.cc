@@ -33,6 +33,8 @@ class StartFinder {
   StartFinder(ChannelDraft& channel, const Arrival& arrival, const MediaPlaylist& playlist)
       : channel_(channel), arrival_(arrival), playlist_(playlist), runs_(runs_of(channel, arrival.label)) {
     std::erase_if(runs_, [](const Run* run) { return !run->first_date; });
+    named_ = run_by_names(first_, playlist_.next());
+    dated_ = run_by_date(named_ == nullptr ? end_ - kSameDate : middle_of(playlist_.next() - 1));
   }
 
   Found find() {
@@ -44,21 +46,32 @@ class StartFinder {
     });
   }
 
+  std::optional<Start> find_known() const {
+    if (runs_.empty()) return std::nullopt;
+    if (named_ != nullptr && (dated_ == nullptr || dated_->id <= named_->id))
+      return Start{named_->id, std::max(own_floor(), floor_before(*named_))};
+    // The run may have been heard of by a later playlist first.
+    if (named_ == nullptr && leads_into(*runs_.back())) return Start{runs_.back()->id, own_floor()};
+    if (dated_ == nullptr) return std::nullopt;
+    const Sequence floor = floor_in(dated_->id);
+    if (floor == playlist_.next() || !fits(*dated_, std::max(floor, first_))) return std::nullopt;
+    return Start{dated_->id, std::max(floor, own_floor())};
+  }
+
+  // Whether it is a start's that has sent its last file here, but none of whose playlists has come.
+  bool is_unheard() const {
+    const NameNote& name = channel_.name(arrival_.label, playlist_.segments.back().path);
+    return !name.files.empty() && name.uses.empty() &&
+           (runs_.empty() || date_of(first_) + kSameDate >= end_of(*runs_.back()));
+  }
+  Sequence own_floor() const { return first_ == playlist_.first ? 0 : first_; }
+
  private:
   Found find_run() {
     if (runs_.empty()) return Start{};
-    const Run* named = run_by_names(first_, playlist_.next());
-    const Run* dated = run_by_date(named == nullptr ? end_ - kSameDate : middle_of(playlist_.next() - 1));
-    if (named != nullptr && (dated == nullptr || dated->id <= named->id)) return Start{named->id};
-    const Run& newest = *runs_.back();
-    // The run may have been heard of by a later playlist first.
-    if (named == nullptr && leads_into(newest)) return Start{newest.id};
-    if (dated == nullptr) return from_the_past();
-    const Sequence floor = floor_in(dated->id);
-    if (floor == playlist_.next()) return from_the_past();
-    if (fits(*dated, std::max(floor, first_))) return Start{dated->id, floor};
-    if (dated != &newest) return from_the_past();
-    return after(newest);
+    if (const std::optional<Start> known = find_known()) return *known;
+    if (dated_ != runs_.back() || floor_in(dated_->id) == playlist_.next()) return from_the_past();
+    return after(*dated_);
   }
 
   WallTime date_of(Sequence sequence) const { return playlist_.at(sequence).date.value_or(WallTime()); }
@@ -111,6 +124,13 @@ class StartFinder {
     return floor == first_ ? 0 : floor;
   }
 
+  // A playlist that was held up can reach back into the time of the run before.
+  Sequence floor_before(const Run& run) const {
+    const auto at = std::ranges::find(runs_, &run);
+    if (at == runs_.begin() || date_of(first_) >= run.first_date) return 0;
+    return floor_at(std::min(run.first_date.value_or(WallTime()), end_of(**std::prev(at))));
+  }
+
   // So that the rendition lists no time twice.
   Sequence floor_in(RunId id) const {
     for (const Run* run : runs_ | std::views::reverse) {
@@ -130,15 +150,23 @@ class StartFinder {
     if (feed != nullptr && begin <= end_of(feed) + kSameDate &&
         (from > feed->next || feed->is_dropped_by(playlist_)))
       return false;
-    // A rendition that begins where the run leaves off is the run's only if that goes on.
-    if (feed == nullptr)
-      return begin < end_of(run) - kSameDate || begin < run.first_date.value_or(begin) + kSameDate;
+    // A rendition that begins where the run leaves off is the run's only if that goes on. One that begins
+    // later may have lost its first playlists.
+    const auto keeps_pace = [&](const auto& each) {
+      return from > each.second->next && follows_lost_playlists(*each.second, from);
+    };
+    if (feed == nullptr) {
+      return begin < end_of(run) - kSameDate || begin < run.first_date.value_or(begin) + kSameDate ||
+             std::ranges::any_of(channel_.all<UploadedPlaylist>(feed_key(run.id, "")), keeps_pace);
+    }
     return begin < end_of(run) + kSameDate || follows_lost_playlists(*feed, from);
   }
 
   // Whether its numbers have risen with its dates. What is missing between becomes a discontinuity anyway.
   bool follows_lost_playlists(const UploadedPlaylist& feed, Sequence from) const {
     if (from == feed.next || playlist_.window() < kShortestWindow) return false;
+    // It shows a restart itself.
+    if (playlist_.first < first_) return false;
     const Duration each = (date_of(from) - end_of(&feed)) / (from - feed.next);
     const Duration shortest = std::ranges::min(playlist_.segments, {}, &ListedSegment::duration).duration;
     return shortest - kSameDate < each &&
@@ -152,7 +180,9 @@ class StartFinder {
     const Sequence floor = floor_at(end);
     if (date_of(first_) + kSameDate >= end) {
       const bool may_join = feed == nullptr || (first_ >= feed->next && end_of(feed) + run.target < end);
-      if (!may_join || !is_alive) return Start{};
+      // What was held up on its way here shows only that the run lived when it was sent.
+      const bool was_alive = arrival_.times.sent < run.made + run.target + kSilence;
+      if (!may_join || !is_alive || !was_alive) return Start{};
       return refuse(IngestResult::Kind::kOutOfOrder, "the other renditions have yet to reach its dates");
     }
     // Only this rendition has restarted.
@@ -182,6 +212,8 @@ class StartFinder {
   const Sequence first_ = first_own_entry(playlist_);
   const WallTime end_ = date_of(playlist_.next() - 1) + playlist_.segments.back().duration;
   std::vector<const Run*> runs_;  // Those that have dates, oldest first.
+  const Run* named_ = nullptr;    // The one that has listed one of its names,
+  const Run* dated_ = nullptr;    // and the one that has its dates.
 };
 
 }  // namespace
@@ -189,6 +221,22 @@ class StartFinder {
 tl::expected<Start, IngestResult> start_at_fixed_url(ChannelDraft& channel, const Arrival& arrival,
                                                      const MediaPlaylist& playlist) {
   return StartFinder(channel, arrival, playlist).find();
+}
+
+std::optional<ReadBack> unheard_read_back(ChannelDraft& channel, const Arrival& arrival,
+                                          const MediaPlaylist& playlist) {
+  const Sequence own = arrival.label.start ? playlist.first : first_own_entry(playlist);
+  if (own == playlist.first) return std::nullopt;
+  MediaPlaylist earlier = playlist;
+  earlier.segments.resize(own - playlist.first);
+  earlier.ended = earlier.is_making = earlier.sender_has_more = false;
+  const StartFinder finder(channel, arrival, earlier);
+  const std::optional<Start> start = finder.find_known();
+  if (!start && finder.is_unheard()) return ReadBack{{.floor = finder.own_floor()}, std::move(earlier)};
+  if (!start) return std::nullopt;
+  const UploadedPlaylist* feed = channel.feed(start->run, playlist.path);
+  if (feed != nullptr && feed->next >= own) return std::nullopt;
+  return ReadBack{*start, std::move(earlier)};
 }
 
 }  // namespace tidewave::ingest::resolve

@@ -22,4 +22,14 @@ inline std::string name_for_gaps(const MediaPlaylist& playlist) {
 tl::expected<Start, IngestResult> start_at_fixed_url(ChannelDraft& channel, const Arrival& arrival,
                                                      const MediaPlaylist& playlist);
 
+// The entries that a start has read back from the one before, as that one's playlist.
+struct ReadBack {
+  Start start;
+  MediaPlaylist playlist;
+};
+
+// None if that one's own playlists have brought them all, or if they come too late to begin a run.
+std::optional<ReadBack> unheard_read_back(ChannelDraft& channel, const Arrival& arrival,
+                                          const MediaPlaylist& playlist);
+
 }  // namespace tidewave::ingest::resolve

@@ -157,7 +157,8 @@ void move_on(const ChannelDraft& channel, Run& run, UploadedPlaylist& feed, cons
       std::min(std::max({run.target, feed.usual, tag <= 2 * feed.usual ? tag : 0s}), kLongestAwaited);
 }
 
-sequencer::Segment segment_of(const ListedSegment& listed, const File& file, const Lookup& lookup) {
+sequencer::Segment segment_of(const ListedSegment& listed, const File& file, const Lookup& lookup,
+                              Level level) {
   const auto shared = [&](std::string_view path) -> const File& {
     return std::ranges::find(lookup.shared, path, &Lookup::Shared::path)->file;
   };
@@ -186,8 +187,11 @@ sequencer::Segment segment_of(const ListedSegment& listed, const File& file, con
   if (init != nullptr && init->reading.container == media::Container::kFmp4Init &&
       init->reading.tracks.size() == 1) {
     const media::Track& track = init->reading.tracks.front();
-    if (track.stream.kind == media::Kind::kAudio && !track.scheme)
-      segment.decoding.movie_track = {track.id, track.timescale, track.edit_offset};
+    const bool is_plain = !track.scheme && !track.silent_frame;
+    if (track.stream.kind == media::Kind::kAudio && (is_plain || level >= kLevelOfSilenceInOtherSound)) {
+      segment.decoding.movie_track = {track.id, track.timescale, track.edit_offset, track.silent_frame,
+                                      track.scheme.has_value()};
+    }
   }
   segment.timing = description.timing;
   segment.lengths = description.lengths;
@@ -254,7 +258,7 @@ bool bind(ChannelDraft& channel, const Place& place) {
   if (!in_force.empty() && in_force != place.feed.shared)
     channel.edit<UploadedPlaylist>(feed_key(run.id, place.path)).shared = std::move(in_force);
   channel.sequencer().add_segment(run.id, std::string(place.path), place.sequence,
-                                  segment_of(place.entry.segment, *lookup.segment, lookup));
+                                  segment_of(place.entry.segment, *lookup.segment, lookup, channel.level()));
   return true;
 }
 
@@ -266,9 +270,10 @@ void enter(ChannelDraft& channel, Run& run, const Arrival& arrival, const MediaP
   UploadedPlaylist& feed = channel.edit<UploadedPlaylist>(feed_key(run.id, playlist.path));
   if (is_new) {
     feed.first = feed.unbroken_from = feed.next = playlist.first;
-    feed.floor = floor;
     feed.usual = playlist.longest_segment();
   }
+  // The playlist that shows where the run begins may come after one that no longer reaches back so far.
+  if (is_new || floor <= feed.first) feed.floor = std::max(feed.floor, floor);
   feed.refused_before = std::max(feed.refused_before, refused_before(channel, run.label, playlist));
   feed.first = std::max(std::min(feed.first, playlist.first), feed.floor);
   if (Progress& last = feed.origins.at(arrival.stamp.origin); playlist.next() > last.next)

@@ -5,7 +5,7 @@
 
 namespace tidewave::ingest::resolve {
 
-// A feed that it begins leaves out the entries below `floor`.
+// The feed leaves out the entries below `floor`, unless it has had one already.
 void enter(ChannelDraft& channel, Run& run, const Arrival& arrival, const MediaPlaylist& playlist,
            Sequence floor);
 

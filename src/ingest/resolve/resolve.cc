@@ -157,7 +157,12 @@ IngestResult place(ChannelDraft& channel, Run& run, const Arrival& arrival, cons
       return {Kind::kOutOfOrder, "it may be a second encoder's"};
     }
     const std::optional<WallTime> first = run.first_date;
+    // After a restart, its segments would be passed while it waited.
+    const auto is_later = [&](const auto& each) {
+      return each.second->source == run.source && each.second->label.start > run.label.start;
+    };
     if (!compare_clocks(channel, run, arrival, playlist) &&
+        std::ranges::none_of(channel.all<Run>(), is_later) &&
         channel.upload_time() < arrival.times.done + kTimeout)
       return {Kind::kUndecided, "this copy's dates cannot yet be compared with the others'"};
     note_new_list(channel, run, arrival, playlist);
@@ -170,6 +175,20 @@ IngestResult place(ChannelDraft& channel, Run& run, const Arrival& arrival, cons
   if (!is_odd) enter(channel, run, arrival, playlist, floor);
   return refusal_of(channel, run, arrival.stamp.origin)
       .value_or(IngestResult{.kind = Kind::kPlaced, .run = run.id, .clock = channel.now()});
+}
+
+// A start that goes on with the last one's playlists may be the first to list that one's last segments.
+void take_read_back(ChannelDraft& channel, Arrival arrival, const MediaPlaylist& playlist) {
+  const std::optional<ReadBack> earlier = unheard_read_back(channel, arrival, playlist);
+  // The start that has sent them needs room too.
+  if (!earlier || (earlier->start.run == 0 && channel.all<Run>().size() + 2 > kMostRuns)) return;
+  arrival.times.sent -= playlist.duration_from(earlier->playlist.next());
+  Run& run = earlier->start.run == 0 ? begin_run(channel, arrival, earlier->playlist, 0)
+                                     : channel.edit<Run>(run_key(earlier->start.run));
+  // They are no sign that it lives.
+  const auto fed = run.fed;
+  place(channel, run, arrival, earlier->playlist, earlier->start.floor);
+  run.fed = fed;
 }
 
 }  // namespace
@@ -199,6 +218,7 @@ IngestResult take_playlist(ChannelDraft& channel, const Arrival& arrival, const 
   if (playlist.segments.empty()) return take_empty(channel, arrival, playlist);
   if (playlist.next() <= refused_before(channel, arrival.label, playlist))
     return {Kind::kTakenDown, "its segments were made while an operator had taken this channel down"};
+  take_read_back(channel, arrival, playlist);
   const auto start = start_of(channel, arrival, playlist);
   if (!start) return start.error();
   if (start->run == 0 && !has_room_for_run(channel))

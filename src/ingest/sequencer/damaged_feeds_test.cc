@@ -315,15 +315,39 @@ TEST(DamagedFeeds, GiveViewersRightAnswers) {
 // Each has shown a cause of its own.
 TEST(DamagedFeeds, GiveThemInRareCasesToo) {
   for (const std::uint64_t seed :
-       {385,  396,  430,  711,  877,   1668,  1716,   1812,   1824,   2284,   2586,   2757,
-        2865, 3948, 4202, 7037, 10545, 16104, 202814, 208119, 209691, 212941, 213191, 216046})
+       {385,  396,    430,    711,    877,    1668,   1716,   1812,   1824,   2284,   2586,   2757,
+        2865, 3948,   4202,   7037,   10545,  16104,  202814, 208119, 209691, 212941, 213191, 216046,
+        8902, 600945, 602124, 603718, 603942, 604816, 605080, 606579, 607068, 619014, 623625, 655089})
+    EXPECT_EQ(DamagedFeed(seed).faults(), "") << seed;
+}
+
+TEST(DamagedFeeds, GiveThemWhereHolesHoldUpTwoUploadsInARow) {
+  for (const std::uint64_t seed : {717723, 744964}) EXPECT_EQ(DamagedFeed(seed).faults(), "") << seed;
+}
+
+TEST(DamagedFeeds, GiveThemWhereSoundReturnsAsAPeriodBegins) {
+  for (const std::uint64_t seed : {757086, 819391}) EXPECT_EQ(DamagedFeed(seed).faults(), "") << seed;
+}
+
+TEST(DamagedFeeds, KeepSoundThatReturnsAsAPeriodBegins) {
+  const DamagedFeed feed(757086);
+  const timeline::Track& sound = *feed.event().tracks[0];
+  const auto is_first_sound = [&](Number number) {
+    const Slot& slot = sound.at(number);
+    return slot.kind == Slot::Kind::kSegment && std::chrono::abs(slot.timing.start_time() - 47'770ms) < 50ms;
+  };
+  EXPECT_TRUE(std::ranges::any_of(std::views::iota(sound.first, sound.next), is_first_sound));
+}
+
+TEST(DamagedFeeds, GiveThemWhereAHoleLeavesOnePictureInMpegTs) {
+  for (const std::uint64_t seed : {707498, 713768, 730433, 730631})
     EXPECT_EQ(DamagedFeed(seed).faults(), "") << seed;
 }
 
 TEST(DamagedFeeds, GiveThemWhereOneSegmentHasSeveralHoles) {
-  for (const auto& [seed, symptom] : {std::pair{8902U, "\nDASH: it lacks the pictures from 14 s"},
-                                      {202096U, "\nlengths: 24.02 is 1.08 s out"},
+  for (const auto& [seed, symptom] : {std::pair{202096U, "\nlengths: 24.02 is 1.08 s out"},
                                       {205049U, "\nclip: that from 20 s lacks 16 s"},
+                                      {845097U, "\nDASH: it lacks the pictures from 16 s"},
                                       {214713U, "\nclip: that from 21 s has 16 s"}}) {
     EXPECT_KNOWN_ISSUE("holes-close-together", DamagedFeed(seed).faults(), /*wanted=*/testing::IsEmpty(),
                        /*today=*/testing::HasSubstr(symptom))

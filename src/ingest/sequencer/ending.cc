@@ -12,15 +12,15 @@
 namespace tidewave::ingest::sequencer {
 namespace {
 
-bool has_end_marker(const Context& context, const Run& run) {
-  return std::ranges::any_of(context.state.feeds.at(run.start.id),
+bool has_end_marker(const State& state, const Run& run) {
+  return std::ranges::any_of(state.feeds.at(run.start.id),
                              [](const auto& each) { return each.second.ended.has_value(); });
 }
 
 // When the run's own end marker has been held for long enough, if it has one that counts.
 std::optional<StreamClock> marker_due(const Context& context, const Run& run) {
   const Feeds& feeds = context.state.feeds.at(run.start.id);
-  if (!has_end_marker(context, run)) return std::nullopt;
+  if (!has_end_marker(context.state, run)) return std::nullopt;
   // When the last period or variant's segment was added. A rendition that only catches up adds nothing.
   StreamClock advanced = kLongAgo;
   const Period& period = context.program.periods.back();
@@ -84,19 +84,6 @@ std::optional<StreamClock> end_due(const Context& context, const Run& run) {
   return due;
 }
 
-// Whether a source has sent during the event, and its last run that did has no end marker.
-bool awaits_a_source(const Context& context) {
-  std::map<std::string_view, const Run*> last_runs;
-  for (const auto& [id, run] : context.state.runs) {
-    const auto has_sent = [&](const auto& each) { return each.second.fed >= context.program.opened; };
-    if (run.bar == Run::Bar::kOffAir || std::ranges::none_of(context.state.feeds.at(id), has_sent)) continue;
-    const Run*& last = last_runs[run.start.source];
-    if (last == nullptr || !follows(*last, run)) last = &run;
-  }
-  return std::ranges::any_of(last_runs,
-                             [&](const auto& each) { return !has_end_marker(context, *each.second); });
-}
-
 // With the date ranges that were waiting for a next segment.
 timeline::EndEvent end_marker(const Context& context) {
   timeline::EndEvent end;
@@ -113,9 +100,23 @@ timeline::EndEvent end_marker(const Context& context) {
 
 }  // namespace
 
+EndMarkers end_markers(const State& state) {
+  std::map<std::string_view, const Run*> last_runs;
+  for (const auto& [id, run] : state.runs) {
+    const auto has_sent = [&](const auto& each) { return each.second.fed >= state.program.opened; };
+    if (run.bar == Run::Bar::kOffAir || std::ranges::none_of(state.feeds.at(id), has_sent)) continue;
+    const Run*& last = last_runs[run.start.source];
+    if (last == nullptr || !follows(*last, run)) last = &run;
+  }
+  EndMarkers markers;
+  for (const auto& [source, run] : last_runs)
+    (has_end_marker(state, *run) ? markers.sent : markers.missing).emplace_back(source);
+  return markers;
+}
+
 void obey_end_marker(Context& context) {
   if (context.event() == nullptr || context.air()->rules.operator_ends) return;
-  if (context.air()->rules.all_sources_end && awaits_a_source(context)) return;
+  if (context.air()->rules.all_sources_end && !end_markers(context.state).missing.empty()) return;
   Run* ender = nullptr;
   StreamClock due = kNever;
   for (auto& [id, run] : context.state.runs) {

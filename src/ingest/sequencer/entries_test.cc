@@ -430,5 +430,18 @@ TEST_F(Entries, NoneExceedsTheTargetDurationWhichNeverChanges) {
                      ElementsAre("6"));
 }
 
+TEST_F(Entries, NoneExceedsATargetDurationThatIsSetToTheLongest) {
+  rig.settings.defaults.target_duration = 6s;
+  rig.reconfigure();
+  rig.put("master.m3u8", master_of("avc1.64001f"), 0, "@main.1");
+  std::vector<std::string> lengths;
+  for (const char* length : {"2", "2", "6", "6"}) {
+    upload(static_cast<int>(lengths.size()));
+    lengths.emplace_back(length);
+    ASSERT_EQ(list(lengths), 200);
+    EXPECT_THAT(values("#EXT-X-TARGETDURATION:"), ElementsAre("6"));
+  }
+}
+
 }  // namespace
 }  // namespace tidewave::ingest

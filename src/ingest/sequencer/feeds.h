@@ -26,9 +26,19 @@ inline bool is_sending(const Context& context, const InputPlaylist& feed) {
   return !feed.ended && !context.reached(next_due(feed) + kSilence);
 }
 
+// Uploads can outlive their encoder. They are awaited for as long as its restart's first segment can wait.
+inline StreamClock in_flight_until(const Run& restart) {
+  return restart.heard + kDoubt;
+}
+
 // Whether its sender had an entry for longer than it takes on an uplink that keeps up, however full that is.
 inline bool was_in_backlog(const InputPlaylist& feed, StreamClock spooled, StreamClock came) {
   return spooled + feed.usual + kSilence < came;
+}
+
+// Whether an entry that its sender did not hold is further behind that time than a rendition may lag.
+inline bool is_out_of_reach(const InputPlaylist& feed, const SegmentTimes& mark, Duration time) {
+  return mark.timestamp && mark.end() + kMostLag < time && !was_in_backlog(feed, mark.spooled, mark.made);
 }
 
 // Whether it may give and get stand-ins, and be lowered. `feed` may be null.

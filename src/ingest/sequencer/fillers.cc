@@ -101,9 +101,14 @@ class Wait {
   void measure(Duration shortfall) {
     const auto own =
         feed_ == nullptr || feed_->pending.empty() ? std::nullopt : feed_->pending.begin()->second.start;
+    // Sound that returns after the period's hole has the rest of its time, however soon that is.
+    const bool resumes = own && next_ != nullptr && next_->resumes_at && feed_->kind == media::Kind::kAudio &&
+                         feed_->pending.begin()->second.follows_hole;
     if (missing_ != nullptr) {
       spot_.start = missing_->start.value_or(spot_.start);
       spot_.duration = missing_->entry.duration;
+    } else if (resumes && agree(*own, spot_.start)) {
+      spot_.duration = kTolerance;
     } else if (twin_ != nullptr && (own <= spot_.start + kTolerance || own >= end_of(*twin_) - kTolerance)) {
       spot_.start = twin_->placement.start;
       spot_.duration = twin_->duration;
@@ -168,9 +173,16 @@ class Wait {
       const bool may_live = context_.state.runs.at(period_.run).start.source != context_.program.air_source;
       const bool may_come = is_coming && may_live;
       if (may_live && !has_lender && !context_.reached(lender_due())) return lender_due();
-      if (has_later_run()) return may_come ? next_due(*feed_) + kSilence : kLongAgo;
+      if (has_later_run()) {
+        if (may_come) return next_due(*feed_) + kSilence;
+        const bool may_be_in_flight = !may_live && feed_ != nullptr && (!feed_->ended || missing_ != nullptr);
+        return may_be_in_flight ? std::min(listed + kTimeout, in_flight_until(*context_.air())) : kLongAgo;
+      }
       return std::max(listed, is_coming ? next_due(*feed_) : kLongAgo) + kTimeout;
     }
+    // What it still sends is passed, so waiting would only hold viewers up.
+    if (newest && feed_->kind == media::Kind::kAudio && is_out_of_reach(*feed_, *newest, spot_.start))
+      return needed + kTimeout;
     if (missing_ != nullptr) return std::max(listed, missing_->since) + kTimeout;
     if (later_)
       return feed_->done && feed_->done->sequence + 1 == later_->sequence ? kLongAgo : listed + kTimeout;
@@ -178,6 +190,10 @@ class Wait {
       const StreamClock expected = needed + lag_before_restart();
       return std::max(expected, has_lender ? kLongAgo : context_.air()->heard + kLongestAwaited) + kTimeout;
     }
+    // A run's first segments are not given up while their place is being found.
+    if (!newest &&
+        std::ranges::any_of(feed_->pending, [](const auto& each) { return each.second.segment != nullptr; }))
+      return kNever;
     // It lists segments whose files do not come, so their time is unknown until a later one's do.
     if (!feed_->pending.empty())
       return std::max(listed, feed_->pending.begin()->second.since + (has_lender ? 0s : feed_->promised)) +
@@ -263,9 +279,10 @@ class Wait {
     });
   }
 
-  // No playlist ends with a gap.
+  // No playlist ends with a gap, unless the packager has declared it for the ladder.
   bool has_more() const {
-    return later_ || has_later_run() || lender_for(context_, spot_) || has_sibling_ahead();
+    return later_ || has_later_run() || lender_for(context_, spot_) || has_sibling_ahead() ||
+           is_declared_by_ladder(context_, spot_);
   }
 
   const Context& context_;
@@ -373,7 +390,10 @@ Hole fate_of_hole(const Context& context, const Spot& hole) {
   const auto is_main = [&](const auto& each) { return context.role(hole.period.run, each.first).is_main; };
   const bool awaits_variants =
       std::ranges::none_of(feeds, is_main) && context.now() < context.air()->heard + kLongestAwaited;
-  Hole fate = awaits_variants || context.live_edge() > middle ? Hole::kFilled : Hole::kLeftOut;
+  // Subtitles that are far ahead would be left in the wrong period.
+  const bool is_passed =
+      context.live_edge() > middle || is_listed_elsewhere(context, hole.period, end, end + kLongestAwaited);
+  Hole fate = awaits_variants || is_passed ? Hole::kFilled : Hole::kLeftOut;
   for (const auto& [path, feed] : feeds) {
     const std::optional<SegmentTimes> ready = first_ready(feed);
     const std::optional<SegmentTimes> newest = newest_mark(feed);

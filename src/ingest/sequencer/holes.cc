@@ -98,11 +98,13 @@ struct Neighbour {
 std::array<std::optional<Neighbour>, 2> neighbours_of(const Step& step,
                                                       const std::vector<SegmentTimes>& marks) {
   std::array<std::optional<Neighbour>, 2> nearest;
+  bool was_behind = false;  // Lately, though it may since have skipped other holes than this step.
   for (const SegmentTimes& mark : marks) {
     const std::optional<Duration> distance = timestamp_distance(mark, step.mark);
     if (!distance) continue;
     const Neighbour other{mark, *distance};
     const bool is_after = *distance <= kTolerance;
+    was_behind |= !is_after && mark.start <= step.from && step.from <= mark.end() + kLongestStep;
     if (other.start() > step.to + kLongestStep || (is_after ? mark.duration > 0s && mark.end() <= step.from
                                                             : other.start() + kLongestAwaited < step.from))
       continue;
@@ -113,7 +115,8 @@ std::array<std::optional<Neighbour>, 2> neighbours_of(const Step& step,
     if (!best || rank(other) < rank(*best)) best = other;
   }
   // One so far ahead has another clock, unless an earlier one shows that it has had a further step.
-  if (!nearest[0] && nearest[1] && nearest[1]->start() + kLongestAwaited < step.from) return {};
+  if (!nearest[0] && !was_behind && nearest[1] && nearest[1]->start() + kLongestAwaited < step.from)
+    return {};
   return nearest;
 }
 
@@ -147,7 +150,10 @@ Testimony testimony_of(const Witness& witness, const Step& step, bool is_of_vide
                : std::max(other.start(), step.from);
   };
   // A hole may lie anywhere in a segment, so the one that tells is the first to begin after it.
-  if (after) return {by(before && precedes_hole(step, *before, *after) ? *before : *after)};
+  if (after && before && precedes_hole(step, *before, *after)) return {by(*before)};
+  // If it lies between two holes of one segment, neither clock is its own. It is no earlier than that
+  // segment.
+  if (after) return {std::max(by(*after), before ? std::min(before->mark.start, by(*before)) : step.from)};
   if (!before) {
     // It shares no clock, so only its lengths can tell.
     const bool went_on = newest->end() > (step.from + step.to) / 2;
@@ -164,6 +170,22 @@ Testimony testimony_of(const Witness& witness, const Step& step, bool is_of_vide
 }
 
 }  // namespace
+
+void measure_lone_picture(const Context& context, std::string_view path, const InputPlaylist& feed,
+                          Duration stated, Segment& segment) {
+  const Track* track = find(context.program.tracks, path);
+  if (track == nullptr || feed.kind != media::Kind::kVideo ||
+      segment.object.format != timeline::Format::kTs || !segment.timing.is_known() ||
+      segment.timing.length > 0 || !segment.lengths.may_hide_hole ||
+      stated <= context.event()->policy.target_duration * 1s + kLongestStep)
+    return;
+  const timeline::Track& slots = context.slots(*track);
+  Number last = slots.next - 1;
+  while (slots.has(last) && slots.at(last).kind != Slot::Kind::kSegment) --last;
+  if (!slots.has(last) || slots.at(last).timing.duration() <= kTolerance) return;
+  segment.lengths.lead = kTolerance;
+  segment.timing.length = media::rescale(stated.count(), Duration::period::den, segment.timing.timescale);
+}
 
 bool take_true_length(const Feeds& feeds, InputPlaylist& feed, Sequence sequence, Segment& segment) {
   PlaylistEntry& entry = feed.pending.at(sequence).entry;
@@ -194,17 +216,22 @@ bool take_true_length(const Feeds& feeds, InputPlaylist& feed, Sequence sequence
 }
 
 // A packager ends such a segment when the next one begins, so its first picture came as the one before ended.
-Duration pause_within(const InputPlaylist& feed, const timeline::AirClock& clock) {
-  if (!feed.done) return 0s;
+Pause pause_within(const InputPlaylist& feed, const timeline::AirClock& clock) {
+  if (!feed.done) return {};
   const auto& [sequence, pending] = *feed.pending.begin();
   const Duration* hole = find(feed.overstated, sequence);
-  if (hole == nullptr || *hole <= kLongestStep || feed.done->sequence + 1 != sequence) return 0s;
+  if (hole == nullptr || *hole <= kLongestStep || feed.done->sequence + 1 != sequence) return {};
   const Duration passed = pending.sender && feed.done->sender ? pending.sender->had - feed.done->sender->had
                                                               : pending.made - feed.done->made;
   // A hole in its first few frames holds up the one before too.
-  const Duration held = clock.is_steady ? 0s : std::max<Duration>(clock.lateness, 0s);
+  // If that has a step of its own, it may be late for either. Then the place of this one's hole tells.
+  constexpr Duration kFirstFrames = 200ms;
+  const Duration* before = find(feed.overstated, sequence - 1);
+  const bool is_later = before != nullptr && *before > kLongestStep && pending.entry.after_hole > 0s &&
+                        pending.entry.after_hole + kFirstFrames < pending.entry.duration;
+  const Duration held = clock.is_steady || is_later ? 0s : std::max<Duration>(clock.lateness, 0s);
   const Duration pause = std::min(held + passed - pending.entry.duration, *hole);
-  return pause > kLongestStep / 2 ? pause : 0s;
+  return pause > kLongestStep / 2 ? Pause{pause, held == 0s && pause + kLongestStep < *hole} : Pause();
 }
 
 std::optional<Duration> start_after_step(const Context& context, const InputPlaylist& feed, const Step& step,

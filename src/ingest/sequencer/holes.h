@@ -9,12 +9,23 @@
 
 namespace tidewave::ingest::sequencer {
 
+// MPEG-TS does not say how long a segment's only picture lasts. If that is stated to be over the target
+// duration, and the track's last segment had several, this marks it as one that may have swallowed a hole.
+void measure_lone_picture(const Context& context, std::string_view path, const InputPlaylist& feed,
+                          Duration stated, Segment& segment);
+
 // Gives an entry, and the segment that has come for it, the length that its media has. False if players will
 // still find a hole within one of its fMP4 samples.
 bool take_true_length(const Feeds& feeds, InputPlaylist& feed, Sequence sequence, Segment& segment);
 
 // How long the input stood still while the feed's first entry was being made. A leap takes no time.
-Duration pause_within(const InputPlaylist& feed, const timeline::AirClock& clock);
+struct Pause {
+  Duration length{};
+  // It is shorter than the entry's step, which may be a leap, while a hole in the next one's first frames
+  // held it up.
+  bool may_be_next_ones = false;
+};
+Pause pause_within(const InputPlaylist& feed, const timeline::AirClock& clock);
 
 // Another feed of the run, with the entries that it has placed lately.
 struct Witness {

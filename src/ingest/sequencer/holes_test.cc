@@ -64,6 +64,14 @@ class Holes : public testing::Test, public Rig {
         fmt::format("#EXTM3U\n#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"a\",NAME=\"a\",URI=\"a.m3u8\"\n{}",
                     variants));
   }
+  // With new numbers and timestamps.
+  void restart() {
+    playlists_.clear();
+    replies_.clear();
+    last_ = 0s;
+    ++start_number;
+    begin(channel);
+  }
   void play() {
     wait(std::exchange(last_, 0s) + 5s);
     for (const auto& reply : std::exchange(replies_, {})) EXPECT_LT(reply->response.status, 300) << channel;
@@ -259,8 +267,17 @@ TEST_F(Holes, CostDashNoPictureWhereTheSoundBreaksOffFirst) {
   EXPECT_THAT(listed, testing::ElementsAre(0, 2, 4, 6, 8, 14, 16, 18)) << outline("a");
 }
 
-TEST_F(Holes, InSoundOfAnotherCodecAreGaps) {
+TEST_F(Holes, InAc3BecomeSilenceToo) {
   sound_codec = Codec::kAc3;
+  begin("match");
+  play_without_sound(8s);
+  EXPECT_FALSE(shown_at(event(), track("a").at(3).source, 3).marked);
+  EXPECT_EQ(track("a").at(3).timing.length % 1536, 0);
+  EXPECT_EQ(lacking_in_dash(), 0);
+}
+
+TEST_F(Holes, InSoundOfAnotherCodecAreGaps) {
+  sound_codec = Codec::kAc4;
   begin("match");
   play_without_sound(8s);
   EXPECT_TRUE(shown_at(event(), track("a").at(3).source, 3).marked);
@@ -326,8 +343,109 @@ TEST_F(Holes, ThatThePackagerClosesInTheSoundAloneLeaveDashItsPictures) {
   send_plain(24s, "a", 6s, 9);
   wait(45s);
   const manifest::Presentation live = manifest::live_presentation(state(), event(), "");
-  EXPECT_KNOWN_ISSUE("sound-on-another-clock", live.periods.back().intervals.back().media_time() > 68s,
-                     /*wanted=*/true, /*today=*/false);
+  EXPECT_GT(live.periods.back().intervals.back().media_time(), 68s);
+  EXPECT_KNOWN_ISSUE("sound-on-another-clock", track("a").newest().is_silence(), /*wanted=*/false,
+                     /*today=*/true);
+}
+
+// The sound is missing for `silence`, in which all lacks `step`, or leaps by it. ffmpeg then closes the
+// sound's step.
+TEST_F(Holes, ThatThePackagerClosesInTheSoundAloneLeaveSilenceThatIsOnTime) {
+  struct Case {
+    Duration silence, step, paused;
+  };
+  for (const auto [silence, step, paused] :
+       {Case{62s, 0s, 0s}, {200s, 0s, 0s}, {62s, 50s, 50s}, {14s, 50s, 0s}, {4s, 58s, 0s}, {2s, 59s, 0s}}) {
+    begin(fmt::format("of{}-{}-{}", silence / 1s, step / 1s, paused / 1s));
+    const Duration end = silence + 150s;
+    send_plain(2s, "v", 0s, 4);
+    send_plain(10s + paused, "v", 8s + step, (end - paused) / 2s);
+    send_plain(2s, "a", 0s, 3);
+    send_plain(8s + silence, "a", 6s, (end + 2s - silence) / 2s);
+    wait(silence + 14s);
+    Duration most_behind{};
+    for (int left = 130; left > 0; --left) {
+      wait(1s);
+      most_behind =
+          std::max(most_behind, track("v").newest().placement.start - track("a").newest().placement.start);
+    }
+    EXPECT_LE(most_behind, 4100ms) << channel;
+    EXPECT_THAT(outline("v"), Not(HasSubstr("filler"))) << channel;
+    EXPECT_THAT(outline("a"), testing::MatchesRegex("0\\+2 2\\+2 4\\+2 ([68]\\+2 )*(\\| |filler[^ ]* ?)+"))
+        << channel;
+    EXPECT_NEAR(offset("a"), offset("v"), 0.05) << channel;
+    timeline::IntervalReader reader(event());
+    Number listed = 0;
+    while (const auto interval = reader.next()) listed += interval->members.empty() ? 0 : 1;
+    EXPECT_GE(listed + 3, track("v").next) << channel;
+    EXPECT_GT(std::ranges::count(std::exchange(publisher.notices, {}), Notice::Kind::kOtherClock), 0)
+        << channel;
+    wait(20s);
+  }
+}
+
+TEST_F(Holes, ThatThePackagerClosesInThePicturesAloneLeaveThemOnAir) {
+  for (const Duration hole : {36s, 62s, 200s}) {
+    for (const Duration second_lag : {0ms, 300ms, 2300ms}) {
+      begin(fmt::format("of{}-{}", hole / 1s, second_lag / 1ms),
+            "#EXT-X-STREAM-INF:BANDWIDTH=1,AUDIO=\"a\"\nv.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2,AUDIO="
+            "\"a\"\nv2.m3u8\n");
+      for (const auto& [name, lag] : {std::pair("v", Duration(100ms)), std::pair("v2", 100ms + second_lag)}) {
+        send_plain(2s + lag, name, 0s, 4);
+        send_plain(10s + hole + lag, name, 8s, 50);
+      }
+      send_plain(2s, "a", 0s, 54 + hole / 2s);
+      wait(hole + 114s);
+      for (const std::string name : {"v", "v2"}) {
+        EXPECT_THAT(outline(name),
+                    testing::MatchesRegex("0\\+2 2\\+2 4\\+2 6\\+2 (filler[^ ]* )+\\| 20\\+2[^|f]* 106\\+2"))
+            << channel;
+      }
+      EXPECT_THAT(outline("a"), testing::MatchesRegex("[^|f]*\\| (filler[^ ]* ?)+")) << channel;
+      EXPECT_NEAR(offset("a"), offset("v"), 0.05) << channel;
+      timeline::IntervalReader reader(event());
+      int listed = 0;
+      while (const auto interval = reader.next()) listed += interval->members.empty() ? 0 : 1;
+      EXPECT_EQ(listed, 4 + 44) << channel;
+    }
+  }
+}
+
+TEST_F(Holes, ThatHavePartedTheClocksLastOnlyUntilTheEncoderRestarts) {
+  for (const std::string closed : {"v", "a"}) {
+    begin(closed);
+    // All leaps by 5 s later on.
+    const std::string other = closed == "v" ? "a" : "v";
+    send_plain(2s, other, 0s, 55);
+    send_plain(112s, other, 115s, 15);
+    send_plain(2s, closed, 0s, 4);
+    send_plain(80s, closed, 8s, 16);
+    send_plain(112s, closed, 45s, 15);
+    wait(146s);
+    EXPECT_THAT(outline("v"), testing::MatchesRegex(".*\\| (45|115)\\+2[^|f]*")) << closed;
+    EXPECT_TRUE(track("a").newest().is_silence()) << closed;
+    EXPECT_NEAR(offset("a"), offset("v"), 0.05) << closed;
+
+    restart();
+    for (const std::string name : {"v", "a"}) send_plain(2s, name, 0s, 4);
+    play();
+    for (const std::string name : {"v", "a"})
+      EXPECT_THAT(outline(name), testing::EndsWith("| 0+2 2+2 4+2 6+2")) << closed;
+  }
+}
+
+// Its timestamps are right, so the pictures and the sound come together again.
+TEST_F(Holes, ARenditionThatIsLongHeldUpCatchesUpOnTheSameClock) {
+  for (const std::string held : {"v", "a"}) {
+    begin(held);
+    send_plain(2s, held == "v" ? "a" : "v", 0s, 100);
+    send_plain(2s, held, 0s, 4);
+    for (int nth = 4; nth < 100; ++nth)
+      send_plain(std::max<Duration>(80s + nth * 1s, 2s + nth * 2s), held, nth * 2s, 1);
+    wait(205s);
+    EXPECT_THAT(outline(held), testing::MatchesRegex("[^|]* 196\\+2 198\\+2"));
+    EXPECT_NEAR(offset("a"), offset("v"), 0.05);
+  }
 }
 
 TEST_F(Holes, InOneVariantKeepItsNumbersLevel) {
@@ -373,6 +491,53 @@ TEST_F(Holes, APictureThatStandsStillUnderSoundIsNone) {
   send_plain(12s, "v", 10s, 3);
   play();
   EXPECT_EQ(outline("v"), "0+2 2+2 4+6 10+2 12+2 14+2");
+}
+
+TEST_F(Holes, ThatLeaveOnePictureInMpegTsAreTakenOut) {
+  is_mp4 = false;
+  for (const std::string name : {"v", "m"}) {
+    channel = name;
+    send_plain(2s, name, 0s, 2);
+    send_at(12s, name, {4s, {40ms}, 8s});
+    send_plain(14s, name, 12s, 2);
+    play();
+    EXPECT_EQ(outline(name), "0+2 2+2 4+0.1 | 12+2 14+2");
+  }
+  begin("apart");
+  for (const std::string name : {"a", "v"}) send_plain(2s, name, 0s, 2);
+  send_at(5s, "a", {4s, frames_of(200ms), 200ms});
+  send_at(12s, "v", {4s, {40ms}, 8s});
+  for (const std::string name : {"a", "v"}) send_plain(14s, name, 12s, 2);
+  play();
+  EXPECT_EQ(outline("v"), "0+2 2+2 4+0.1 | 12+2 14+2");
+}
+
+TEST_F(Holes, OnePictureInMpegTsIsNoneUnderSound) {
+  is_mp4 = false;
+  begin("match");
+  send_plain(2s, "a", 0s, 8);
+  send_plain(2s, "v", 0s, 2);
+  send_at(10s, "v", {4s, {40ms}, 6s});
+  send_plain(12s, "v", 10s, 3);
+  play();
+  EXPECT_EQ(outline("v"), "0+2 2+2 4+6 10+2 12+2 14+2");
+
+  channel = "muxed";
+  send_plain(2s, "m", 0s, 2);
+  send_at(10s, "m", {4s, {40ms}, 6s}, frames_of(6s));
+  send_plain(12s, "m", 10s, 2);
+  play();
+  EXPECT_EQ(outline("m"), "0+2 2+2 4+6 10+2 12+2");
+}
+
+TEST_F(Holes, ALongSlideAmongSlidesInMpegTsIsNone) {
+  is_mp4 = false;
+  send_at(2s, "v", {0s, {40ms}, 2s});
+  send_at(4s, "v", {2s, {40ms}, 2s});
+  send_at(10s, "v", {4s, {40ms}, 6s});
+  send_at(12s, "v", {10s, {40ms}, 2s});
+  play();
+  EXPECT_EQ(outline("v"), "0+2 2+2 4+6 10+2");
 }
 
 }  // namespace

@@ -22,6 +22,21 @@ class LagAtARestart : public testing::Test, public ScriptedRuns {
   }
 };
 
+TEST_F(LagAtARestart, SoundThatIsStillInFlightComesBeforeTheRestarts) {
+  play("main.1", 0, {{"v1", "2*4"}, {.name = "a", .lengths = "1*8", .held = {7.9, 9.5}}});
+  play("main.2", 8.2, {{"v1", "2*2"}, {"a", "1*4"}});
+  finish();
+  EXPECT_THAT(listing("a"), HasSubstr("main.1:a:7 | main.2:a:8.2"));
+  EXPECT_THAT(refusals, IsEmpty());
+}
+
+TEST_F(LagAtARestart, SoundThatNeverComesHoldsTheRestartsUpForUnderASecond) {
+  play("main.1", 0, {{"v1", "2*4"}, {"a", "1*7"}});
+  play("main.2", 8.2, {{"v1", "2*2"}, {"a", "1*4"}});
+  wait(9200ms + 600ms);
+  EXPECT_THAT(listing("a"), EndsWith("main.1:a:6 gap | main.2:a:8.2"));
+}
+
 TEST_F(LagAtARestart, CostsNoSegment) {
   for (const std::string name : {"v2", "a"}) {
     for (const double lag : {1, 3, 5, 9, 15, 25}) {

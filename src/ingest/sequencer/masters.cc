@@ -87,12 +87,6 @@ StreamClock newest_entry_at(const Feeds& feeds) {
   return newest;
 }
 
-// Its segments must then wait no longer, or the next run would pass them.
-bool has_restarted(const State& state, const Run& run) {
-  return std::ranges::any_of(
-      state.runs, [&](const auto& each) { return each.first > run.start.id && follows(each.second, run); });
-}
-
 bool is_opaque(const Feeds& feeds) {
   return std::ranges::none_of(feeds, [](const auto& each) { return each.second.kind.has_value(); });
 }
@@ -196,16 +190,6 @@ bool is_offered_variant(const Context& context, std::string_view path) {
   const Track* track = find(context.program.tracks, path);
   return track != nullptr &&
          std::ranges::count(context.event()->master->variants, track->id, &timeline::Variant::track) > 0;
-}
-
-// At a fixed URL the next run may be the same process, so only an offered variant shows that names have
-// stayed.
-bool is_followed_by_offered(const Context& context) {
-  const auto is_offered = [&](const auto& each) { return is_offered_variant(context, each.first); };
-  return std::ranges::any_of(context.state.runs, [&](const auto& each) {
-    return follows(each.second, *context.air()) &&
-           std::ranges::any_of(context.state.feeds.at(each.first), is_offered);
-  });
 }
 
 // Since when the run on air has been overdue with all offered variants, and has fed only playlists that its
@@ -413,6 +397,13 @@ bool awaits_master(const Context& context, const Run& run) {
          std::ranges::any_of(context.state.runs, came_before_it) && !context.reached(run.heard + kDoubt);
 }
 
+bool may_lack_pictures(const Context& context, const Run& run) {
+  const auto is_no_video = [](const auto& each) { return each.second.kind > media::Kind::kVideo; };
+  return context.event() != nullptr && !context.event()->master && master_of(context.state, run) == nullptr &&
+         std::ranges::all_of(context.state.feeds.at(run.start.id), is_no_video) &&
+         !context.reached(run.heard + kLongestAwaited);
+}
+
 Admission admission_of(const Context& context, RunId run) {
   // One entry of the timeline opens one event at most.
   if (context.event() == nullptr)
@@ -427,9 +418,7 @@ Admission admission_of(const Context& context, RunId run) {
     if (!goes_on_elsewhere(context, since)) return Admission::kNow;
     if (!owes_a_playlist(context, since)) return Admission::kInNextEvent;
   }
-  const bool is_over = context.air()->start.label.start ? has_restarted(context.state, *context.air())
-                                                        : is_followed_by_offered(context);
-  return is_over ? Admission::kNow : Admission::kNotYet;
+  return has_restarted(context.state, *context.air()) ? Admission::kNow : Admission::kNotYet;
 }
 
 bool renames_all(const State& state, RunId run) {

@@ -25,6 +25,9 @@ bool names_another_codec(const Context& context, RunId run);
 // codecs.
 bool awaits_master(const Context& context, const Run& run);
 
+// Whether nobody can be playing yet, and the run has sent no master and no pictures, but still may.
+bool may_lack_pictures(const Context& context, const Run& run);
+
 // When a playlist of the run that is no track yet may become one.
 enum class Admission : std::uint8_t { kNow, kNotYet, kInNextEvent, kNever };
 Admission admission_of(const Context& context, RunId run);

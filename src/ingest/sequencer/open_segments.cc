@@ -1,6 +1,8 @@
 #include "ingest/sequencer/open_segments.h"
 
 #include <algorithm>
+#include <functional>
+#include <map>
 
 #include "ingest/sequencer/feeds.h"
 #include "ingest/sequencer/holes.h"
@@ -59,7 +61,7 @@ std::optional<IngestResult::Kind> why_not_open(Context& context, const TrackEnd&
   return std::nullopt;
 }
 
-// Variants must stay level, so a torn segment counts as long as the longest of its ladder.
+// Variants must stay level, so a torn segment's slot is as long as the longest of its ladder.
 Duration length_in_ladder(const Context& context, const std::string& path, const TrackEnd& end) {
   Duration length = end.open->duration();
   for (const auto& [other, track] : context.program.tracks) {
@@ -79,6 +81,8 @@ void tear(Context& context, const std::string& path, Duration least, Fate fate) 
   const timeline::AddSegment parts = timeline::closing_of(end.slots, end.id);
   const Spot spot{path, end.period, parts.placement.start,
                   std::max(least, length_in_ladder(context, path, end))};
+  const bool needs_filler =
+      !agree(spot.duration, parts.duration) && context.event()->level >= kLevelOfFillersForTornSegments;
   Pending torn{.entry = {.date = parts.date},
                .segment = std::make_shared<Segment>(Segment{parts.object, parts.decoding, parts.timing}),
                .last = true};
@@ -88,12 +92,12 @@ void tear(Context& context, const std::string& path, Duration least, Fate fate) 
                            .made = last->made + last->duration};
     Pending& own = end.feed->pending.try_emplace(last->sequence + 1, unlisted).first->second;
     own.start = spot.start;
-    torn.entry.markers = std::exchange(own.entry.markers, {});
+    if (!needs_filler) torn.entry.markers = std::exchange(own.entry.markers, {});
     end.feed->owes_discontinuity = own.entry.discontinuity;
-    pop_entry(*end.feed, fate, false);
+    pop_entry(*end.feed, fate, needs_filler);
   }
   context.output.notify(Notice::Kind::kTorn, fmt::format("{} at number {}", path, parts.number));
-  list_segment(context, spot, torn);
+  needs_filler ? list_filler(context, spot) : list_segment(context, spot, torn);
 }
 
 }  // namespace
@@ -140,7 +144,7 @@ bool close_whole_segment(Context& context, const std::string& path) {
   const Duration reach = end_of(end.slots.newest());
   const Spot spot{path, end.period, own->start && agree(*own->start, reach) ? *own->start : reach,
                   own->entry.duration};
-  const Duration pause = pause_within(*end.feed, context.state.air_clock);
+  const Pause pause = pause_within(*end.feed, context.state.air_clock);
   Pending listed = *own;
   listed.entry.date = end.open->date;
   own->start = spot.start;
@@ -186,12 +190,14 @@ Duration shown_in_parts(const Context& context) {
 bool close_open_segments(Context& context, Fate if_torn) {
   bool has_closed = false;
   for (const auto& [path, track] : context.program.tracks) has_closed |= close_whole_segment(context, path);
+  // The longest go first, as they can stand in for the others.
+  std::multimap<Duration, const std::string*, std::greater<>> by_length;
   for (const auto& [path, track] : context.program.tracks) {
-    if (!is_open(context, path)) continue;
-    tear(context, path, 0s, if_torn);
-    has_closed = true;
+    if (const auto* open = timeline::open_segment(context.slots(track)))
+      by_length.emplace(open->duration(), &path);
   }
-  return has_closed;
+  for (const auto& [length, path] : by_length) tear(context, *path, 0s, if_torn);
+  return has_closed || !by_length.empty();
 }
 
 }  // namespace tidewave::ingest::sequencer

@@ -26,8 +26,8 @@ IngestResult::Kind add_parts(Context& context, const std::string& path, const Pa
 bool close_whole_segment(Context& context, const std::string& path);
 // Whether the feed's next entry may be the open segment, whose last parts are on their way.
 bool awaits_last_parts(const Context& context, const std::string& path);
-// Closes the track's open segment as torn. It is as long as `in_place_of`, if that is the same slot. False if
-// there is none.
+// Closes the track's open segment as torn. If `in_place_of` is the same slot and longer, that gets a stand-in
+// or a gap. False if there is none.
 bool close_torn_segment(Context& context, const Spot& in_place_of);
 // Before a period's end is fixed. `if_torn` is what the packager is then told. False if there is none.
 bool close_open_segments(Context& context, Fate if_torn);

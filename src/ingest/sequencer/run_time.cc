@@ -4,6 +4,7 @@
 
 #include "ingest/sequencer/feeds.h"
 #include "ingest/sequencer/holes.h"
+#include "ingest/sequencer/parted_clocks.h"
 #include "ingest/sequencer/slots.h"
 
 namespace tidewave::ingest::sequencer {
@@ -55,6 +56,10 @@ class Placer {
   Placer(const Context& context, Run& run, InputPlaylist& feed) : context_(context), run_(run), feed_(feed) {}
 
   void place() {
+    // Until something is listed, a new entry may show that the guess at the first one's place was wrong.
+    if (feed_.doubted && !feed_.done && feed_.fed == context_.now()) {
+      for (auto& [sequence, pending] : feed_.pending) pending.start.reset();
+    }
     std::optional<SegmentTimes> last = feed_.is_done_placed ? feed_.done : std::nullopt;
     for (auto at = feed_.pending.begin(); at != feed_.pending.end();) {
       auto stop = std::adjacent_find(at, feed_.pending.end(), [](const auto& one, const auto& next) {
@@ -114,7 +119,12 @@ class Placer {
     // Timestamps that stand still are a slate's, which is played again and again.
     if (step.to == last.start || step.to < step.from - std::max(last.duration / 2, media::kLongestStep))
       return step.from;
-    if (step.to <= step.from + media::kLongestStep) return start_by_others(step).value_or(step.to);
+    if (step.to <= step.from + media::kLongestStep) {
+      if (const auto start = start_of_parted_sound(context_, run_.start.id, feed_, step)) return start;
+      const auto resumed = start_of_parted_pictures(context_, run_.start.id, feed_, last, step);
+      pending.entry.discontinuity = pending.follows_hole = resumed.has_value();
+      return resumed ? resumed : start_by_others(step).value_or(step.to);
+    }
     std::vector<Witness> witnesses;
     for (const auto& [path, other] : feeds()) {
       if (&other != &feed_ && !other.doubted) add_marks(path, other, witnesses.emplace_back(&other).marks);
@@ -315,7 +325,10 @@ class Placer {
       if (prompt && is_level(*prompt, arrived)) clocked = prompt;
     }
     const bool is_plausible = clocked && std::min(abs(*clocked - start), abs(*clocked - arrived)) <= kTimeout;
-    if (!last && !is_plausible && awaits_timestamps(mark)) return;
+    // A date that is far from what its timestamp gives may be of an ad that has begun the timestamps again.
+    const std::optional<Duration> dated = by_clock(by_dates, mark, earliest, start, kMostLag);
+    const bool is_dated = mark.date && !(clocked && dated > *clocked + kTimeout);
+    if (!last && !is_dated && !is_plausible && awaits_timestamps(mark)) return;
     if (clocked) {
       // Each rendition's dates may come from its own reading of the clock.
       if (!is_numbered || mark.timestamp || abs(*clocked - start) >= shortest() / 2) start = *clocked;
@@ -339,14 +352,16 @@ class Placer {
     first->second.start = start - before;
   }
 
-  // Where it begins if the entries since `last` were all as long as these two, and it came when that would be
-  // due.
+  // Where it begins if the entries since `last` were all as long as one of these two, and it came when that
+  // would be due.
   static std::optional<Duration> by_own_pace(const SegmentTimes& last, const SegmentTimes& mark) {
     const Sequence count = mark.sequence - last.sequence;
-    if (count > Sequence{kMostAwaited} || !agree(last.duration, mark.duration) ||
-        !agree(mark.made - last.made, count * mark.duration))
-      return std::nullopt;
-    return last.end() + (count - 1) * mark.duration;
+    if (count > Sequence{kMostAwaited} || !agree(last.duration, mark.duration)) return std::nullopt;
+    for (const Duration length : {mark.duration, last.duration}) {
+      if (agree(mark.made - last.made, (count - 1) * length + mark.duration))
+        return last.end() + (count - 1) * length;
+    }
+    return std::nullopt;
   }
 
   // Audio of 1.92 s passes for being cut like video of 2 s, but its numbers run ahead. `numbered` is where
@@ -361,7 +376,7 @@ class Placer {
   // Whether another feed may yet bring the segment of the same time, as from an ad that none has shown so
   // far. One whose own place is in doubt cannot place another.
   bool awaits_timestamps(const SegmentTimes& mark) const {
-    return mark.timestamp && !mark.date && std::ranges::any_of(feeds(), [&](const auto& each) {
+    return mark.timestamp && std::ranges::any_of(feeds(), [&](const auto& each) {
              const InputPlaylist& other = each.second;
              return !other.doubted && other.done && other.done->timestamp &&
                     other.fed < mark.made + kTimeout && is_sending(context_, other);

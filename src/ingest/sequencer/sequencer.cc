@@ -157,8 +157,7 @@ void Sequencer::add_listing(RunId run, const std::string& path, const Listing& l
   InputPlaylist& feed = feeds[path];
   if (listing.next() - 1 > newest_sequence(feed)) {
     state_.runs.at(run).sender_has_more = listing.sender_has_more;
-    if (feed.supplied + feed.target + kSilence < context.now())
-      note_lateness(context, state_.runs.at(run), path);
+    note_lateness(context, state_.runs.at(run), path);
   }
   // The files before it were the ending run's own.
   if (run == state_.program.air && listing.ended && !feed.ended) state_.program.resumed = kLongAgo;
@@ -191,6 +190,7 @@ void Sequencer::add_segment(RunId run, const std::string& path, Sequence sequenc
           media::rescale(segment.edit_offset.count(), Duration::period::den, segment.timing.timescale);
     }
   }
+  measure_lone_picture(context, path, *feed, pending->entry.duration, segment);
   if (!take_true_length(state_.feeds.at(run), *feed, sequence, segment))
     output_.notify(Notice::Kind::kLongSample, path);
   pending->segment = std::make_shared<Segment>(std::move(segment));

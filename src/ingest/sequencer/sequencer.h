@@ -86,4 +86,11 @@ void forget_run(State& state, RunId run);
 enum class SourceState : std::uint8_t { kSilent, kStandingBy, kOnAir };
 std::map<std::string, SourceState> source_states(const State& state, StreamClock now);
 
+// The sources that have sent during the event, by whether their last run that did has an end marker.
+struct EndMarkers {
+  std::vector<std::string> sent;
+  std::vector<std::string> missing;
+};
+EndMarkers end_markers(const State& state);
+
 }  // namespace tidewave::ingest::sequencer

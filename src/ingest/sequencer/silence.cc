@@ -6,17 +6,21 @@
 namespace tidewave::ingest::sequencer {
 namespace {
 
+// It bounds the number of frames, whatever an init segment claims.
+constexpr std::uint32_t kHighestSampleRate = 96'000;
+
 // Counts run time in whole frames from one origin, so that rounding does not add up along a silence.
 struct FrameGrid {
   std::uint32_t sample_rate = 0;
   std::uint32_t timescale = 0;
+  std::uint32_t frame_samples = 0;
 
   std::int64_t ticks_between(Duration from, Duration to) const { return ticks_at(to) - ticks_at(from); }
 
   std::int64_t ticks_at(Duration time) const {
     const std::int64_t samples = media::rescale(time.count(), Duration::period::den, sample_rate);
-    const std::int64_t frames = media::rescale(samples, media::kAacFrameSamples, 1);
-    return media::rescale(frames * media::kAacFrameSamples, sample_rate, timescale);
+    const std::int64_t frames = media::rescale(samples, frame_samples, 1);
+    return media::rescale(frames * frame_samples, sample_rate, timescale);
   }
 };
 
@@ -30,10 +34,12 @@ const Slot* newest_timed(const timeline::Track& track, const Period& period) {
   return nullptr;
 }
 
-// The timestamp of the spot's start, by any track.
-std::optional<Duration> timestamp_by_others(const Context& context, const Spot& spot) {
+// The timestamp of the spot's start, by any track, or only by those with pictures.
+std::optional<Duration> timestamp_by_others(const Context& context, const Spot& spot, bool by_pictures) {
   for (const auto& [path, track] : context.program.tracks) {
-    if (const Slot* slot = newest_timed(context.slots(track), spot.period))
+    const Slot* slot = newest_timed(context.slots(track), spot.period);
+    if (slot != nullptr &&
+        (!by_pictures || (slot->decoding && has_kind(slot->decoding->streams, media::Kind::kVideo))))
       return slot->timing.start_time() + (spot.start - slot->placement.start);
   }
   return std::nullopt;
@@ -70,9 +76,13 @@ std::optional<timeline::Silence> silence_at(const Context& context, const timeli
   const Slot& last = track.newest();
   const timeline::Decoding& decoding = *last.tracks_decoding();
   const bool is_own = last.timing.is_known() && !last.own_decoding;
-  const FrameGrid grid{decoding.streams.front().sample_rate,
-                       decoding.movie_track ? decoding.movie_track->timescale : last_timescale(track)};
-  if (grid.timescale == 0 || spot.duration > 2 * timeline::kLongestTarget) return std::nullopt;
+  const media::Stream& stream = decoding.streams.front();
+  const FrameGrid grid{
+      stream.sample_rate, decoding.movie_track ? decoding.movie_track->timescale : last_timescale(track),
+      media::silent_frame_of(stream, decoding.movie_track).value_or(media::SilentFrame()).samples};
+  if (grid.timescale == 0 || grid.sample_rate == 0 || grid.sample_rate > kHighestSampleRate ||
+      spot.duration > 2 * timeline::kLongestTarget)
+    return std::nullopt;
   // Sums of these must not overflow.
   const auto is_sane = [](std::int64_t ticks) { return media::rescale(ticks, 1, 1) == ticks; };
   if (!is_sane(last.timing.start) || (decoding.movie_track && !is_sane(decoding.movie_track->edit_offset)))
@@ -80,10 +90,16 @@ std::optional<timeline::Silence> silence_at(const Context& context, const timeli
 
   Duration from = spot.start;
   std::int64_t start = 0;
-  if (is_own && last.timing.length > 0 && last.placement.discontinuity_sequence == spot.period.id) {
+  // After a hole, sound may have got in that is not on the pictures' clock.
+  const std::optional<Duration> pictured =
+      spot.period.resumes_at ? timestamp_by_others(context, spot, true) : std::nullopt;
+  const Duration own = last.timing.start_time() + (spot.start - last.placement.start);
+  const bool has_parted = pictured && std::chrono::abs(*pictured - own) > media::kLongestStep;
+  if (is_own && !has_parted && last.timing.length > 0 &&
+      last.placement.discontinuity_sequence == spot.period.id) {
     if (std::chrono::abs(from - end_of(last)) <= media::kLongestStep) from = end_of(last);
     start = last.timing.start + last.timing.length + grid.ticks_between(end_of(last), from);
-  } else if (const std::optional<Duration> timestamp = timestamp_by_others(context, spot)) {
+  } else if (const auto timestamp = pictured ? pictured : timestamp_by_others(context, spot, false)) {
     start = media::rescale(timestamp->count(), Duration::period::den, grid.timescale);
   } else {
     return std::nullopt;
@@ -93,7 +109,7 @@ std::optional<timeline::Silence> silence_at(const Context& context, const timeli
                      start + grid.ticks_between(from, spot.start + spot.duration), grid.timescale);
   // A fragment's own time cannot be negative.
   if (decoding.movie_track) start = std::max(start, decoding.movie_track->edit_offset);
-  const std::int64_t frame = media::rescale(media::kAacFrameSamples, grid.sample_rate, grid.timescale);
+  const std::int64_t frame = media::rescale(grid.frame_samples, grid.sample_rate, grid.timescale);
   const std::int64_t length = std::max(end - start, frame);
   if (!std::in_range<std::uint32_t>(length)) return std::nullopt;
   return timeline::silence_after(last, {start, static_cast<std::uint32_t>(length), grid.timescale});

@@ -98,7 +98,9 @@ Joining joining_at(const Context& context, const Spot& spot) {
     bool is_alike = has_time_of(slot, spot);
     if (const Duration early = slot.placement.start - spot.start; its == &spot.period && early > kTolerance) {
       const auto between = (early + length / 2) / length;
-      is_alike = is_sibling && agree(early, between * length);
+      // The master that makes it a sibling may be late, so equal lengths serve too.
+      is_alike = (is_sibling || (agree(slot.duration, spot.duration) && between <= number)) &&
+                 agree(early, between * length);
       number -= is_alike ? between : 0;
     } else if (is_sibling && its != nullptr && its->id > spot.period.id) {
       // It has joined in a later period, as its uploads overtook this one's.
@@ -132,7 +134,7 @@ class SlotWriter {
   SlotWriter(Context& context, const Spot& spot)
       : context_(context), spot_(spot), feed_(context.feed(spot.period.run, spot.path)), track_(join()) {}
 
-  void add_segment(Pending& pending, Duration pause) {
+  void add_segment(Pending& pending, const Pause& pause) {
     const Segment& segment = *pending.segment;
     timeline::AddSegment change{.track = track_.id,
                                 .number = slots().next,
@@ -146,10 +148,16 @@ class SlotWriter {
     change.padding = spot_.padding;
     change.placement.closing = pending.last && spot_.duration < 1s;
     const timeline::ClockReadings now = context_.output.read_clocks();
-    if (pause > 0s) change.after_hole = std::min(pending.entry.after_hole, spot_.duration + pause);
-    const UploadTime made = (pending.sender ? pending.sender->had : now.upload) - pause;
-    change.aired =
-        air_time(*context_.event(), change, made, now, context_.state.air_clock, latest_after_hole(change));
+    if (pause.length > 0s)
+      change.after_hole = std::min(pending.entry.after_hole, spot_.duration + pause.length);
+    timeline::AirClock& clock = context_.state.air_clock;
+    const UploadTime had = pending.sender ? pending.sender->had : now.upload;
+    WallTime latest = latest_after_hole(change);
+    if (pause.may_be_next_ones && clock.zero)
+      latest = std::min(latest, *clock.zero + had - pause.length - change.duration);
+    // The next segment's pause is counted from how late this upload was.
+    const UploadTime made = pause.may_be_next_ones ? had : had - pause.length;
+    change.aired = air_time(*context_.event(), change, made, now, clock, latest);
     change.behind = behind_real_time(slots(), change.duration, now.stream, now.wall);
     context_.output.emit(std::move(change));
   }
@@ -166,6 +174,9 @@ class SlotWriter {
       change.date = declared->entry.date;
       change.format = declared->entry.format;
       change.markers = take_markers(*declared);
+    } else if (context_.is_ending && !change.source && is_declared_by_ladder(context_, spot_)) {
+      change.declared = true;
+      change.format = slots().newest().object.format;
     } else {
       context_.output.notify(change.source ? Notice::Kind::kStoodIn : Notice::Kind::kGap,
                              fmt::format("{} at number {}", spot_.path, change.number));
@@ -180,15 +191,25 @@ class SlotWriter {
   const timeline::Track& slots() const { return context_.slots(track_); }
   const Slot* last() const { return slots().blocks.empty() ? nullptr : &slots().newest(); }
 
-  // A hole takes no more time than its timestamps skip, though the next hole can hold this segment's upload
-  // up.
+  // The next hole can hold this segment's upload up. But a hole takes no more time than its timestamps skip,
+  // and is over when the packager hands over the segment that states it.
   WallTime latest_after_hole(const timeline::AddSegment& change) const {
-    if (!spot_.period.resumes_at || last() == nullptr || !last()->timing.is_known() ||
-        last()->placement.discontinuity_sequence + 1 != spot_.period.id)
+    Number number = slots().next - 1;
+    while (slots().has(number) && slots().at(number).breaks && !slots().at(number).timing.is_known())
+      --number;
+    if (!spot_.period.resumes_at || !slots().has(number)) return WallTime::max();
+    const Slot& slot = slots().at(number);
+    const Duration step = change.timing.start_time() - slot.timing.start_time();
+    const std::optional<WallTime> before = slot.time();
+    if (!slot.timing.is_known() || step <= 0s || !before ||
+        slot.placement.discontinuity_sequence + (slots().next - number) != spot_.period.id)
       return WallTime::max();
-    const Duration step = change.timing.start_time() - last()->timing.start_time();
-    const std::optional<WallTime> before = last()->time();
-    return step > 0s && before ? *before + step : WallTime::max();
+    const std::optional<WallTime>& zero = context_.state.air_clock.zero;
+    const std::optional<SegmentTimes>& done = feed_->done;
+    const Duration* stated = done ? find(feed_->overstated, done->sequence) : nullptr;
+    const bool was_stated =
+        zero && done && done->sender && stated != nullptr && *stated > media::kLongestStep;
+    return std::min(*before + step, was_stated ? *zero + done->sender->had : WallTime::max());
   }
 
   const Track& join() {
@@ -322,7 +343,7 @@ void list_entry(Context& context, const Spot& spot, InputPlaylist& feed) {
   pop_entry(feed, Fate::kListed, false);
 }
 
-void list_segment(Context& context, const Spot& spot, Pending& pending, Duration pause) {
+void list_segment(Context& context, const Spot& spot, Pending& pending, const Pause& pause) {
   SlotWriter(context, spot).add_segment(pending, pause);
 }
 
@@ -351,6 +372,15 @@ std::optional<timeline::TrackId> lender_for(const Context& context, const Spot& 
     if (!best || distance < *best) best = distance;
   }
   return best ? std::optional(std::get<2>(*best)) : std::nullopt;
+}
+
+bool is_declared_by_ladder(const Context& context, const Spot& spot) {
+  const Number number = context.slots(context.program.tracks.at(spot.path)).next;
+  return std::ranges::any_of(context.program.tracks, [&](const auto& each) {
+    const timeline::Track& other = context.slots(each.second);
+    return other.has(number) && other.at(number).declared && has_time_of(other.at(number), spot) &&
+           share_ladder(context, spot.period.run, spot.path, each.first);
+  });
 }
 
 bool is_outside_ladder(const Context& context, const Spot& spot) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "ingest/sequencer/context.h"
+#include "ingest/sequencer/holes.h"
 
 namespace tidewave::ingest::sequencer {
 
@@ -17,12 +18,15 @@ struct Spot {
 // Lists the feed's first pending entry, which must be whole. A new track joins the event, or begins it.
 void list_entry(Context& context, const Spot& spot, InputPlaylist& feed);
 // Lists a segment that is in no feed. The input stood still for `pause` while it was made.
-void list_segment(Context& context, const Spot& spot, Pending& pending, Duration pause = 0s);
+void list_segment(Context& context, const Spot& spot, Pending& pending, const Pause& pause = {});
 // Lists a stand-in, or else a gap.
 void list_filler(Context& context, const Spot& spot);
 
 // The variant whose segment best stands in: the nearest below, else above, that has the same time.
 std::optional<timeline::TrackId> lender_for(const Context& context, const Spot& spot);
+
+// Whether the packager has declared the track's next number a gap in another variant of its ladder.
+bool is_declared_by_ladder(const Context& context, const Spot& spot);
 
 // Whether a new track cannot begin there, as its ladder has no number for that time.
 bool is_outside_ladder(const Context& context, const Spot& spot);

@@ -127,7 +127,7 @@ class Chooser {
       if (const auto start = continuation(*run)) return Choice{run, Cause::kTakeover, *start};
     }
     const auto restart = first_start([&](const Run& run) { return follows(run, *air_); });
-    if (has_more(!restart)) return std::nullopt;
+    if (has_more(!restart) || (restart && awaits_uploads(*restart->run))) return std::nullopt;
     if (restart) return restart;
     return context_.reached(health_.variants_silent) ? takeover() : std::nullopt;
   }
@@ -197,12 +197,27 @@ class Chooser {
     });
   }
 
+  // Whether the run on air has sent only the file of a segment, or only the playlist of one beyond the live
+  // edge.
+  bool awaits_uploads(const Run& restart) const {
+    if (context_.output.has_unlisted_file(air_->start.id) && !context_.reached(in_flight_until(restart)))
+      return true;
+    return std::ranges::any_of(feeds_of(*air_), [&](const auto& each) {
+      if (each.second.pending.empty()) return false;
+      const Pending& newest = each.second.pending.rbegin()->second;
+      return !newest.is_whole() && newest.start >= context_.live_edge() - kTolerance &&
+             !context_.reached(std::min(newest.since + kTimeout, in_flight_until(restart)));
+    });
+  }
+
   Run* preferred() const {
     for (Run* run : candidates_) {
       if (rank_of(*run) >= rank_of(*air_)) break;
       const bool is_proven =
           rank_of(*run) < 0 || context_.now() >= std::max(run->steady_since, run->caught_up) + kProbation;
-      if (is_proven && !has_successor(*run) && !context_.reached(alive_until(state_, *run))) return run;
+      if (is_proven && !has_successor(*run) && !may_lack_pictures(context_, *run) &&
+          !context_.reached(alive_until(state_, *run)))
+        return run;
     }
     return nullptr;
   }
@@ -224,8 +239,10 @@ class Chooser {
     for (Run* run : candidates_) {
       if (awaited && *awaited < rank_of(*run)) break;
       if (has_successor(*run) || (may_be_late && !has_outlived_variants(*run))) continue;
+      if (may_lack_pictures(context_, *run)) continue;
       std::optional<Duration> start = continuation(*run);
-      if (!start && had_no_variants && !may_be_late)
+      // Its pictures decide where it begins, unless they are overdue too.
+      if (!start && had_no_variants && !may_be_late && context_.reached(alive_until(state_, *run)))
         start = first_made_after(*run, {last_fed(state_, *air_)}, false);
       if (start) return Choice{run, Cause::kTakeover, *start};
       if (!context_.reached(std::min(alive_until(state_, *run), health_.variants_silent + kTimeout)))
@@ -411,6 +428,11 @@ bool follows(const Run& run, const Run& other) {
   return std::pair(one.label.start, one.id) > std::pair(two.label.start, two.id);
 }
 
+bool has_restarted(const State& state, const Run& run) {
+  return std::ranges::any_of(
+      state.runs, [&](const auto& each) { return each.first > run.start.id && follows(each.second, run); });
+}
+
 bool is_superseded(const State& state, const Run& run) {
   const Run* last = nullptr;
   for (const auto& [id, other] : state.runs) {
@@ -444,12 +466,17 @@ void backdate_oldest(InputPlaylist& feed) {
 }
 
 void note_lateness(const Context& context, Run& run, std::string_view path) {
+  const InputPlaylist& feed = *context.feed(run.start.id, path);
+  const bool is_late = feed.supplied + feed.target + kSilence < context.now();
+  const bool has_paused = last_fed(context.state, run) + kTimeout < context.now();
+  if (!is_late && !has_paused) return;
   const Health health = health_of(context.state, run);
+  // The first to come after an outage may have segments so long that it is not overdue itself.
+  if (!is_late && health.variants_silent >= context.now()) return;
   const StreamClock silent =
       context.role(run.start.id, path).is_main ? health.variants_silent : health.all_silent;
   // Its link may have failed before its first video, or before renditions with longer segments were overdue.
-  if (std::min(health.all_silent, last_fed(context.state, run) + kTimeout) < context.now())
-    run.steady_since = context.now();
+  if (has_paused || health.all_silent < context.now()) run.steady_since = context.now();
   if (health.supplied == kLongAgo || silent >= context.now()) return;
   run.steady_since = context.now();
   run.was_overdue = context.now() - health.variants_silent;

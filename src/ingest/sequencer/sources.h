@@ -34,6 +34,8 @@ Moment shown_until(const Context& context);
 
 // Whether `run` is a later start of the same source.
 bool follows(const Run& run, const Run& other);
+// Its segments must then wait no longer, or the next run would pass them.
+bool has_restarted(const State& state, const Run& run);
 // Whether a later run of its source has been on air.
 bool is_superseded(const State& state, const Run& run);
 // Whether an end keeps it off the air.
@@ -41,7 +43,7 @@ bool is_closed(const Program& program, const Run& run);
 // Until when it could go on air.
 StreamClock alive_until(const State& state, const Run& run);
 
-// Before the run's playlist lists a new segment that is overdue.
+// Before the run's playlist lists a new segment, which may show that the run was held up.
 void note_lateness(const Context& context, Run& run, std::string_view path);
 // A run that stands by is not steady while it sends a backlog.
 void note_backlog(const Context& context, Run& run);

@@ -344,6 +344,10 @@ TEST_F(Runs, AnUnnamedRestartThatReadsItsPlaylistBackIsRefusedAfterAnOperatorsEn
   const http::Response refusal = await(restarted.start_push(12));
   EXPECT_EQ(refusal.status, 409);
   EXPECT_THAT(refusal.body.view(), testing::AllOf(HasSubstr("clause 8"), HasSubstr("tidewave allow")));
+  NodeStatus status;
+  gateways[0]->add_problems(status);
+  EXPECT_THAT(status.problems, testing::ElementsAre(testing::Field(
+                                   &Problem::text, testing::StartsWith("match: an encoder still sends"))));
   EXPECT_EQ(events(), 1);
   ASSERT_TRUE(command({"allow", {{"channel", "match"}}}));
   broadcast({restarted}, 13, 15);

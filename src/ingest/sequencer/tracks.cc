@@ -12,6 +12,7 @@
 #include "ingest/sequencer/open_segments.h"
 #include "ingest/sequencer/run_time.h"
 #include "ingest/sequencer/slots.h"
+#include "ingest/sequencer/sources.h"
 #include "timeline/gaps.h"
 
 namespace tidewave::ingest::sequencer {
@@ -57,6 +58,7 @@ class Cursor {
   bool step(bool may_fill) {
     for (;; cross()) {
       pass_old_entries();
+      if (awaits_last_pictures()) return false;
       if (!is_period_over()) break;
     }
     Pending* next = entry_here();
@@ -110,7 +112,13 @@ class Cursor {
   bool is_sequel() const {
     return track_ != nullptr && feed_ == last_feed_ && feed_->done &&
            feed_->done->sequence + 1 == feed_->pending.begin()->first &&
-           feed_->fates.rbegin()->second == Fate::kListed && feed_->done->end() == reach_;
+           feed_->fates.rbegin()->second == Fate::kListed && feed_->done->end() == reach_ && !has_gone_back();
+  }
+  // As start_of_parted_sound() makes it.
+  bool has_gone_back() const {
+    return feed_->kind == media::Kind::kAudio && !front()->entry.discontinuity && front()->segment &&
+           front()->segment->timing.is_known() &&
+           front()->start.value_or(reach_) + media::kLongestStep < reach_;
   }
 
   // Those whose time the track has listed, or that are from before the period.
@@ -118,8 +126,13 @@ class Cursor {
     while (track_ != nullptr && front() != nullptr && !is_sequel()) {
       const SegmentTimes mark = front_mark();
       if (front()->start ? !is_old(mark) || is_off_air(mark) : !first_ready(*feed_)) return;
-      if (front()->entry.discontinuity) feed_->owes_discontinuity = mark.start >= period_->start + half();
+      if (front()->entry.discontinuity)
+        feed_->owes_discontinuity =
+            mark.start >= period_->start + half() || (front()->follows_hole && has_left_clock_of_period());
       const bool stood_by = period_->cause == Cause::kTakeover && mark.middle() < period_->start;
+      if (!stood_by && front()->start && period_->run == context_.program.air && !period_->end &&
+          is_out_of_reach(*feed_, mark, context_.live_edge()))
+        context_.output.notify(Notice::Kind::kOtherClock, path_);
       pop_entry(*feed_, stood_by ? Fate::kStandingBy : Fate::kPassed, true);
     }
   }
@@ -276,18 +289,19 @@ class Cursor {
     return feed_->doubted || period_->cause == Cause::kTag || at <= period_->start + kTolerance;
   }
 
-  // For a period that a hole has begun.
-  bool is_on_clock_of_period(const SegmentTimes& mark) const {
+  // Whether a hole has begun the period, and the feed's first entry has had another step since.
+  bool has_left_clock_of_period() const {
+    if (!period_->resumes_at) return false;
+    const SegmentTimes mark = front_mark();
     const Duration since = clock_distance({.timestamp = period_->resumes_at}, mark).value_or(0s);
-    return std::chrono::abs(period_->start + since - mark.start) <= media::kLongestStep;
+    return std::chrono::abs(period_->start + since - mark.start) > media::kLongestStep;
   }
 
   // Whether a discontinuity must stand before the entry, and none does yet.
   bool needs_period(const Pending& pending) const {
     if (!is_tagged(pending)) return false;
-    if (track_ != nullptr && pending.follows_hole && period_->resumes_at &&
-        !is_on_clock_of_period(front_mark()))
-      return true;
+    const bool follows_step = pending.follows_hole || (feed_->owes_discontinuity && front_mark().timestamp);
+    if (track_ != nullptr && follows_step && has_left_clock_of_period()) return true;
     if (is_at_start_)
       return track_ != nullptr && pending.entry.discontinuity &&
              !is_tag_of_period(pending.start.value_or(reach_));
@@ -334,6 +348,55 @@ class Cursor {
     if (lives_on && may_be_cut_short()) return false;
     const Duration owed = next->cause == Cause::kTag || (lives_on && shortfall_ < 0s) ? 0s : shortfall_;
     return reach_ + std::max(half() - kTolerance, kTolerance) >= period_->end.value_or(0s) + owed;
+  }
+
+  // Whether the period's end is still a guess at where the source that has given way will cut its pictures.
+  bool is_end_guessed() const {
+    const Period* next = next_period();
+    return next != nullptr && next->cause == Cause::kTakeover && !is_locked(*next) &&
+           std::ranges::none_of(context_.program.tracks, [&](const auto& each) {
+             return context_.slots(each.second).newest().placement.discontinuity_sequence > period_->id;
+           });
+  }
+
+  // Whether the run has stayed on air from that period to this one.
+  bool has_stayed_since(const Period& earlier) const {
+    return std::ranges::none_of(context_.program.periods, [&](const Period& each) {
+      return earlier.id <= each.id && each.id < period_->id && each.run != period_->run;
+    });
+  }
+
+  // Sound and subtitles leave a source once its pictures have shown where. Nobody can play on before that.
+  bool awaits_last_pictures() const {
+    if (track_ == nullptr || !is_end_guessed() || context_.role(period_->run, path_).is_main ||
+        entry_here() != nullptr)
+      return false;
+    bool is_awaited = false;
+    for (const auto& [path, track] : context_.program.tracks) {
+      const InputPlaylist* feed = context_.feed(period_->run, path);
+      const Slot& newest = context_.slots(track).newest();
+      // The segment that it is making may be the first after one of the run's own discontinuities.
+      const Period* its = context_.period(newest.placement.discontinuity_sequence);
+      if (feed == nullptr || !context_.role(period_->run, path).is_main || its == nullptr ||
+          !has_stayed_since(*its))
+        continue;
+      if (end_of(newest) > reach_ + half() || end_of(newest) + kTolerance >= period_->end) return false;
+      is_awaited |= (feed->pending.empty() || its != period_) && is_sending(context_, *feed);
+    }
+    return is_awaited;
+  }
+
+  // If this is the variants' last segment before a takeover, the guess gives way to its end.
+  void settle_end(const Spot& spot) {
+    if (!is_end_guessed() || !context_.role(period_->run, path_).is_main) return;
+    Duration end = spot.start + spot.duration;
+    if (end + std::max(half() - kTolerance, kTolerance) < period_->end) return;
+    for (const auto& [path, track] : context_.program.tracks) {
+      const timeline::Track& slots = context_.slots(track);
+      if (slots.newest().placement.discontinuity_sequence == period_->id && !is_subtitles(slots))
+        end = std::max(end, std::min(end_of(slots.newest()), period_->end.value_or(end)));
+    }
+    context_.period(period_->id)->end = end;
   }
 
   // Whether its next segment may end with the period, as before an ad. It would then come with the variants'
@@ -399,10 +462,10 @@ class Cursor {
     Spot spot = spot_of(pending);
     const bool is_moved = begins_with_period();
     if (is_moved) spot.start = period_->start;
-    if (pending.segment && pending.segment->timing.is_known() && is_sequel() &&
-        (!is_at_start_ || pending.follows_hole))
+    if (pending.segment && pending.segment->timing.is_known() && is_sequel() && !is_at_start_)
       spot.padding = take_padding(context_, *feed_, spot.start - reach_, spot.duration);
     leave_last_period(spot);
+    settle_end(spot);
     list_entry(context_, spot, *feed_);
     if (is_moved) place_entries(context_, context_.state.runs.at(period_->run), *feed_);
     return true;
@@ -438,6 +501,8 @@ class Cursor {
 
   void leave_last_period(const Spot& spot) {
     if (track_ == nullptr || !is_at_start_) return;
+    // Players take their time afresh from the timestamps after a discontinuity.
+    if (feed_ != nullptr) feed_->unlisted = 0s;
     if (period_->cause != Cause::kTag) track_->shortfall = shortfall_ + spot.start - reach_;
     if (feed_ != nullptr && last_feed_ != nullptr && feed_ != last_feed_)
       hand_on_date_ranges(*last_feed_, *feed_);
@@ -553,7 +618,17 @@ bool must_wait(const Context& context, const std::string& path, const Period& pe
   const bool has_counted_more = counted && *counted < first.discontinuity_sequence && !is_tagged;
   const bool is_ahead = others_go_on && context.live_edge() + kTolerance < first.start;
   return (has_counted_more || is_ahead) && !period.end && context.live_edge() < first.middle() &&
+         !has_restarted(context.state, context.state.runs.at(period.run)) &&
          !context.reached(since + kLongestAwaited);
+}
+
+// At a fixed URL the origins hold a joiner's playlists until the run has reached their dates. They then try
+// all again at once, and the newest, which reaches back least, can come first.
+bool may_overtake_held_playlists(const Context& context, const Period& period, const InputPlaylist& feed,
+                                 const SegmentTimes& first) {
+  return !context.state.runs.at(period.run).start.label.start && !feed.done && feed.pending.size() > 1 &&
+         first.start > period.start + kTolerance &&
+         !context.reached(feed.pending.at(first.sequence).since + kOnTime);
 }
 
 // Once a later run has made it a track, the earlier one's segments would have no place.
@@ -596,6 +671,7 @@ bool join(Context& context, RunId run, const std::string& path, InputPlaylist& f
     pop_entry(feed, Fate::kPassed, true);
   }
   if (must_wait(context, path, *period, *first) || waits_in_earlier_run(context, path, *period)) return false;
+  if (may_overtake_held_playlists(context, *period, feed, *first)) return false;
   if (may_precede_tag(*period, feed, *first) && feed.pending.size() == 1 && is_sending(context, feed))
     return false;
   if (const std::optional<Spot> hole = hole_before(context, path, *period, *first)) {

@@ -74,6 +74,39 @@ TEST_F(PlacementTwins, ARunThatHasRestartedMayHaveDiedBeforeItsLastSegmentOrHave
   EXPECT_KNOWN_ISSUE("late-or-gone", first.push(3), 200, 409);
 }
 
+TEST_F(PlacementTwins, VideoThatIsMissingBesideItsSoundMayBeDeadOrHeldUp) {
+  // The backup must be on air 2.8 s after the main's last pictures, which came at 8 s.
+  const auto video_at_deadline = [&](const std::string& lengths) {
+    play("main.1", 0, {{"a", "2*5"}, {.name = "v", .lengths = lengths, .held = {9.9, 11.5}}});
+    play("backup.1", 0.6, {{"a", "2*10"}, {"v", "2*10"}});
+    wait(8s + 2800ms + 100ms);
+    EXPECT_THAT(listing("v"), HasSubstr("| backup.1"));
+    finish();
+    return listing("v");
+  };
+  EXPECT_THAT(video_at_deadline("2*4"), HasSubstr("main.1:v:6 gap | backup.1"));
+  channel = "twin";
+  EXPECT_KNOWN_ISSUE("late-or-gone", video_at_deadline("2*5"), HasSubstr("main.1:v:8"),
+                     HasSubstr("main.1:v:6 gap | backup.1"));
+}
+
+TEST_F(PlacementTwins, AMainBesideABackupWithoutPicturesMayBeDeadOrHeldUp) {
+  const auto sound_after = [&](const std::string& lengths) {
+    play("main.1", 0,
+         {{.name = "a", .lengths = lengths, .held = {9.9, 20}},
+          {.name = "v", .lengths = lengths, .held = {9.9, 20}}});
+    play("backup.1", 0.6, {{"a", "2*9"}});
+    finish();
+    return listing("a");
+  };
+  // A takeover by sound alone would have cost these pictures.
+  EXPECT_THAT(sound_after("2*12"), testing::Not(HasSubstr("backup")));
+  EXPECT_EQ(entries("v").size(), 12);
+  channel = "twin";
+  EXPECT_KNOWN_ISSUE("late-or-gone", sound_after("2*4"), HasSubstr("backup"),
+                     testing::EndsWith("main.1:a:6"));
+}
+
 // Its only segment, of half a second, comes at 9 s. An ad has begun at 8 s.
 TEST_F(PlacementTwins, AudioWithNoClockMayJoinJustBeforeOrJustAfterATag) {
   has_dates = false;

@@ -17,13 +17,9 @@ using Table = std::array<std::uint32_t, Size>;  // Reserved codes give zero.
 constexpr Table<16> kAacRates{96000, 88200, 64000, 48000, 44100, 32000, 24000,
                               22050, 16000, 12000, 11025, 8000,  7350};
 constexpr Table<16> kAacChannels{0, 1, 2, 3, 4, 5, 6, 8, 0, 0, 0, 7, 8, 24, 8};
+constexpr std::uint32_t kHeAac = 5;
+constexpr std::uint32_t kHeAacV2 = 29;
 constexpr Table<4> kDolbyRates{48000, 44100, 32000};
-
-// From `acmod`, followed by the bit `lfeon`.
-std::uint8_t dolby_channels(std::uint32_t code) {
-  constexpr Table<8> kFullRange{2, 1, 2, 3, 3, 4, 4, 5};
-  return kFullRange[code >> 1 & 7] + (code & 1);
-}
 
 // ISO 14496-3, 1.A.2.2.
 AudioFrame adts_frame(std::string_view bytes) {
@@ -102,25 +98,46 @@ std::string_view descriptor(std::string_view bytes, std::uint8_t tag) {
   return after(bytes, at + 1).substr(0, size);
 }
 
-// ISO 14496-3, 1.6.2.1.
-void read_audio_specific_config(std::string_view bytes, Stream& stream) {
-  constexpr std::uint32_t kHeAac = 5;
-  constexpr std::uint32_t kHeAacV2 = 29;
-  BitReader config(bytes);
-  const auto rate = [&] {
-    const std::uint32_t code = config.bits(4);
-    return code == 15 ? config.bits(24) : kAacRates[code];
-  };
-  std::uint32_t object_type = config.bits(5);
-  if (object_type == 31) object_type = 32 + config.bits(6);
-  stream.codec = fmt::format("mp4a.40.{}", object_type);
-  stream.sample_rate = rate();
-  const std::uint32_t channels = kAacChannels[config.bits(4)];
-  if (channels != 0) stream.channels = object_type == kHeAacV2 ? 2 : channels;
-  if (object_type == kHeAac || object_type == kHeAacV2) stream.sample_rate = rate();
+// The DecoderConfigDescriptor of an `esds` box (ISO 14496-1, 7.2.6.5 and 7.2.6.6).
+std::string_view decoder_in(std::string_view box) {
+  std::string_view rest = descriptor(after(box, 4), 3);
+  const std::uint64_t flags = number_at(rest, 2);
+  rest = after(rest, (flags & 0x80) != 0 ? 5 : 3);
+  if ((flags & 0x40) != 0) rest = after(rest, 1 + number_at(rest, 0));
+  if ((flags & 0x20) != 0) rest = after(rest, 2);
+  return descriptor(rest, 4);
 }
 
 }  // namespace
+
+std::uint8_t dolby_channels(std::uint32_t code) {
+  constexpr Table<8> kFullRange{2, 1, 2, 3, 3, 4, 4, 5};
+  return kFullRange[code >> 1 & 7] + (code & 1);
+}
+
+std::optional<AacConfig> aac_config_in(std::string_view box) {
+  const std::string_view decoder = decoder_in(box);
+  const std::string_view bytes = descriptor(after(decoder, 13), 5);
+  const std::uint64_t type = number_at(decoder, 0);
+  if ((type != 0x40 && (type < 0x66 || type > 0x68)) || bytes.size() < 2) return std::nullopt;
+  AacConfig config{.rest = BitReader(bytes)};
+  const auto object_type = [&] {
+    const std::uint32_t code = config.rest.bits(5);
+    return code == 31 ? 32 + config.rest.bits(6) : code;
+  };
+  const auto rate = [&] {
+    const std::uint32_t code = config.rest.bits(4);
+    return code == 15 ? config.rest.bits(24) : kAacRates[code];
+  };
+  config.core_type = config.object_type = object_type();
+  config.core_rate = config.sample_rate = rate();
+  config.channels_code = config.rest.bits(4);
+  if (config.object_type == kHeAac || config.object_type == kHeAacV2) {
+    config.sample_rate = rate();
+    config.core_type = object_type();
+  }
+  return config;
+}
 
 std::optional<std::uint32_t> aac_rate_code(std::uint32_t sample_rate) {
   const auto* found = std::ranges::find(kAacRates, sample_rate);
@@ -170,19 +187,15 @@ std::int64_t length_of_audio(std::string_view bytes, std::uint32_t timescale) {
   return rescale(samples, sample_rate, timescale);
 }
 
-// ISO 14496-1, 7.2.6.5 and 7.2.6.6.
 void read_esds(std::string_view box, Stream& stream) {
-  std::string_view rest = descriptor(after(box, 4), 3);
-  const std::uint64_t flags = number_at(rest, 2);
-  rest = after(rest, (flags & 0x80) != 0 ? 5 : 3);
-  if ((flags & 0x40) != 0) rest = after(rest, 1 + number_at(rest, 0));
-  if ((flags & 0x20) != 0) rest = after(rest, 2);
-  const std::string_view decoder = descriptor(rest, 4);
-  const std::string_view config = descriptor(after(decoder, 13), 5);
-  const std::uint64_t type = number_at(decoder, 0);
+  const std::uint64_t type = number_at(decoder_in(box), 0);
   if (type == 0x69 || type == 0x6B) stream.codec = "mp4a.40.34";
-  if ((type == 0x40 || (type >= 0x66 && type <= 0x68)) && config.size() >= 2)
-    read_audio_specific_config(config, stream);
+  const std::optional<AacConfig> config = aac_config_in(box);
+  if (!config) return;
+  stream.codec = fmt::format("mp4a.40.{}", config->object_type);
+  stream.sample_rate = config->sample_rate;
+  const std::uint32_t channels = kAacChannels[config->channels_code];
+  if (channels != 0) stream.channels = config->object_type == kHeAacV2 ? 2 : channels;
 }
 
 // ETSI TS 102 366, F.4.

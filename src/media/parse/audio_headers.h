@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "media/parse/bits.h"
 #include "media/stream.h"
 
 namespace tidewave::media {
@@ -15,6 +16,22 @@ inline constexpr std::string_view kTimestampOwner = "com.apple.streaming.transpo
 
 // AAC's sampling_frequency_index. None if the rate has none.
 std::optional<std::uint32_t> aac_rate_code(std::uint32_t sample_rate);
+
+// From AC-3's `acmod`, followed by the bit `lfeon`.
+std::uint8_t dolby_channels(std::uint32_t code);
+
+// An AudioSpecificConfig (ISO 14496-3, 1.6.2.1).
+struct AacConfig {
+  std::uint32_t object_type = 0;
+  std::uint32_t sample_rate = 0;
+  std::uint32_t core_type = 0;  // These two differ from those in HE-AAC.
+  std::uint32_t core_rate = 0;
+  std::uint32_t channels_code = 0;
+  BitReader rest;  // What is specific to the core's type.
+};
+
+// From the content of an `esds` box, which it refers to. None if that is of another codec.
+std::optional<AacConfig> aac_config_in(std::string_view box);
 
 // The header of an ADTS, MPEG audio, AC-3 or E-AC-3 frame. SAMPLE-AES leaves it in the clear.
 struct AudioFrame {

@@ -8,6 +8,7 @@
 #include "media/parse/boxes.h"
 #include "media/parse/containers.h"
 #include "media/parse/video_headers.h"
+#include "media/silent_frames.h"
 
 namespace tidewave::media {
 namespace {
@@ -97,12 +98,19 @@ void read_movie(std::string_view movie, Reading& reading) {
     const std::string_view header = box_at(media, {"mdhd"});
     const std::uint32_t timescale = field_after_times(header);
     stream->language = language_in(header);
+    std::optional<SilentFrame> silent_frame;
+    if (stream->kind == Kind::kAudio) silent_frame = silent_frame_in(boxes_of_entry(Kind::kAudio, entry));
+    if (silent_frame == usual_silent_frame(*stream)) silent_frame.reset();
     reading.tracks.push_back(
         {.id = field_after_times(box_at(box->content, {"tkhd"})),
          .stream = std::move(*stream),
          .timescale = timescale,
          .edit_offset = edit_offset(box_at(box->content, {"edts", "elst"}), movie_timescale, timescale),
-         .scheme = scheme_of(kind->second, entry)});
+         .scheme = scheme_of(kind->second, entry),
+         .silent_frame = std::move(silent_frame)});
+  }
+  if (reading.tracks.size() > 1) {
+    for (Track& track : reading.tracks) track.silent_frame.reset();
   }
   while (const auto box = take_box(defaults)) {
     const auto track = std::ranges::find(reading.tracks, number_at(box->content, 4, 4), &Track::id);

@@ -20,6 +20,8 @@ namespace {
 
 constexpr const char* kBrokerVariable = "TIDEWAVE_BROKER";
 constexpr Duration kBrokerOpensIn = 5s;
+// In a restart, viewers wait at the open ports meanwhile, and their players give up after 2 s.
+constexpr Duration kInheritedBrokerOpensIn = 1s;
 // A hand-over takes it some 30 µs, and the loop serves nobody meanwhile.
 constexpr Duration kBrokerAnswersIn = 500ms;
 
@@ -89,6 +91,7 @@ int Broker::bequeath() const {
 std::optional<Broker> Broker::inherit() {
   Broker broker;
   broker.control_ = inherit_descriptor(kBrokerVariable);
+  broker.is_inherited_ = true;
   return broker.control_.is_open() ? std::optional(std::move(broker)) : std::nullopt;
 }
 
@@ -98,7 +101,7 @@ Result<Broker::ForLoop> Broker::open_loop(std::uint32_t loop) const {
   auto& [ours, theirs] = *ends;
   send_with_descriptors(control_, raw_bytes(ChannelRequest{.loop = loop}), std::array{theirs.descriptor()});
   theirs = Socket();
-  wait_at_most(ours, kBrokerOpensIn);
+  wait_at_most(ours, is_inherited_ ? kInheritedBrokerOpensIn : kBrokerOpensIn);
   PassedMessage answer = receive_with_descriptors(ours);
   if (answer.bytes.empty()) return fail("{}", kBrokerIsSilent);
   if (answer.bytes != kChannelOpened) return fail("{}", answer.bytes);

@@ -59,6 +59,7 @@ class Broker {
 
  private:
   Socket control_;
+  bool is_inherited_ = false;
 };
 
 }  // namespace tidewave::net::direct

@@ -72,6 +72,11 @@ class DirectStream final : public Stream {
 
   void discard_on_close(const Socket& /*socket*/) override { must_discard_ = true; }
   std::size_t undelivered(const Socket& /*socket*/) const override { return endpoint_.undelivered(); }
+  std::optional<std::size_t> lost(const Socket& /*socket*/) const override {
+    if (!endpoint_.has_ended()) return std::nullopt;
+    const PinnedStream& output = endpoint_.output();
+    return output.end() + output.abandoned() - endpoint_.tcp().acknowledged();
+  }
   bool must_stay_open() override { return endpoint_.ask_if_delivering(); }
 
   http::SocketCounters counters(const Socket& /*socket*/) const override {

@@ -47,6 +47,7 @@ void PinnedStream::finish() {
 }
 
 void PinnedStream::abandon() {
+  abandoned_ += waiting();
   pushed_ = plain_read_;
   owes_close_notify_ = false;
 }

@@ -36,6 +36,8 @@ class PinnedStream {
 
   // Plaintext that has never been read.
   std::size_t waiting() const { return pushed_ - plain_read_; }
+  // Plaintext that abandon() has dropped.
+  std::size_t abandoned() const { return abandoned_; }
   bool holds_plaintext() const { return !pieces_.empty(); }
   std::size_t memory() const;
 
@@ -64,6 +66,7 @@ class PinnedStream {
   std::deque<Record> records_;
   std::uint64_t pushed_ = 0;
   std::uint64_t plain_read_ = 0;
+  std::size_t abandoned_ = 0;
   std::uint64_t records_end_ = 0;
   bool owes_close_notify_ = false;
 };

@@ -25,6 +25,8 @@ constexpr int kLongTurns = 2;
 constexpr Duration kLingerTime = 2s;
 constexpr Duration kLongestRoundTrip = 500ms;
 constexpr std::size_t kSmallReply = 1200;
+// TLS's closing alert and TCP's FIN. A client that has had all of its replies need not wait for them.
+constexpr std::uint8_t kLargestGoodbye = 32;
 // A reply of this size is taken for a segment, which more will follow.
 constexpr std::size_t kWorthGoingDirect = 8 << 10;
 // Players come back every segment, so this spares them.
@@ -60,7 +62,7 @@ Connection::Connection(Owner& owner, Service& service, Socket socket, const IpAd
 
 Connection::~Connection() {
   offload_.reset();
-  if (protocol_) protocol_->detach();
+  if (protocol_) protocol_->detach(lost());
   if (!output_ended_) stream_->say_goodbye(socket_);
   if (is_direct_) --service_.stats.direct_connections;
 }
@@ -102,6 +104,12 @@ http::SocketCounters Connection::socket_counters() const {
   http::SocketCounters counters = stream_->counters(socket_);
   counters.backlog = is_offloaded() ? offload_->backlog(counters, unsent()) : counters.backlog + unsent();
   return counters;
+}
+
+bool Connection::has_stopped_reading() const {
+  if (phase_ != Phase::kSend && !output_ended_) return false;
+  const http::SocketCounters counters = socket_counters();
+  return counters.backlog > kLargestGoodbye && counters.output_age >= kLongestRoundTrip;
 }
 
 void Connection::wind_down(Unanswered unanswered) {
@@ -251,7 +259,7 @@ bool Connection::write() {
   }
   // Requests that came whole are still delivered when their replies have nowhere to go.
   if (output_ended_) {
-    if (protocol_) protocol_->report_cut_replies();
+    if (protocol_) protocol_->report_cut_replies(lost());
     queue.consume(queue.size());
   }
   return unsent() < before;
@@ -259,6 +267,7 @@ bool Connection::write() {
 
 void Connection::note_output(Stream::Sent sent, std::size_t taken, bool has_moved) {
   service_.stats.bytes_sent += taken;
+  if (protocol_) protocol_->note_taken(taken);
   sent_since_ += static_cast<std::int64_t>(taken);
   if (std::exchange(blocked_, sent == Stream::Sent::kBlocked) && has_moved) restart_wait();
   writable_ |= sent == Stream::Sent::kAll;
@@ -303,6 +312,20 @@ std::size_t Connection::unsent() const {
   return (protocol_ ? protocol_->output().size() : 0) + (output_ended_ ? 0 : in_stream);
 }
 
+// Of the bytes that have left the protocol's output. Call it only when nothing more will be sent.
+std::size_t Connection::lost() const {
+  if (!protocol_->has_receipts()) return 0;
+  const std::size_t in_stream =
+      stream_->lost(socket_).value_or(discards_ ? stream_->undelivered(socket_) : 0) + stream_->unsent();
+  return in_stream - std::min<std::size_t>(in_stream, goodbye_size_);
+}
+
+// A client that has closed may have gone, or may still be reading. Only a reset or an acknowledgement tells.
+bool Connection::awaits_acknowledgement() const {
+  return protocol_ && protocol_->has_receipts() && stream_->undelivered(socket_) > goodbye_size_ &&
+         !stream_->lost(socket_);
+}
+
 Phase Connection::current_phase() const {
   if (handshaking()) return Phase::kHead;
   if (unsent() > 0) return Phase::kSend;
@@ -317,10 +340,11 @@ bool Connection::settle() {
   if ((protocol_ && protocol_->take_progress()) || phase_ != previous) restart_wait();
   if (phase_ == Phase::kClose && !output_ended_) {
     output_ended_ = true;
+    goodbye_size_ = kLargestGoodbye;
     stream_->say_goodbye(socket_);
     stream_->close_output(socket_);
   }
-  return has_work() || stream_->must_stay_open();
+  return has_work() || stream_->must_stay_open() || awaits_acknowledgement();
 }
 
 bool Connection::has_work() const {

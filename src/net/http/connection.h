@@ -37,7 +37,10 @@ class Connection final : private Protocol::Carrier {
   [[nodiscard]] bool take_proxy_header();
 
   const Socket& socket() const { return socket_; }
-  void discard_on_close() const { stream_->discard_on_close(socket_); }
+  void discard_on_close() {
+    discards_ = true;
+    stream_->discard_on_close(socket_);
+  }
   const IpAddress& peer() const override { return peer_; }
   bool balancer_ended_tls() const override { return balancer_ended_tls_; }
   bool handshaking() const { return !protocol_; }
@@ -46,6 +49,8 @@ class Connection final : private Protocol::Carrier {
   // A worker has its stream, or will soon.
   bool is_offloaded() const { return offload_ && offload_->is_busy(); }
   bool output_ended() const { return output_ended_; }
+  // Bytes wait for its client, who has taken none for longer than a round trip. Costs a system call.
+  bool has_stopped_reading() const;
   // It has asked nothing yet, or is a stranger that is owed no answer, or is surplus on a crowded server.
   bool is_unproven() const;
   bool is_idle() const { return phase_ == Phase::kIdle; }
@@ -108,6 +113,8 @@ class Connection final : private Protocol::Carrier {
   std::size_t offer(std::string_view input);
   std::size_t read_ahead() const;
   std::size_t unsent() const;
+  std::size_t lost() const;
+  bool awaits_acknowledgement() const;
   Phase current_phase() const;
   bool settle();
   bool has_work() const;
@@ -145,6 +152,8 @@ class Connection final : private Protocol::Carrier {
   bool hung_up_ = false;  // The end of the input is in the socket, perhaps behind data.
   bool input_ended_ = false;
   bool output_ended_ = false;
+  std::uint8_t goodbye_size_ = 0;  // At most so many bytes have followed its last reply.
+  bool discards_ = false;          // What is unacknowledged when it closes.
   bool handshake_begun_ = false;
   bool has_asked_ = false;
   bool kernel_is_clear_ = true;  // Nothing was read or written since the kernel was seen to hold nothing.

@@ -60,12 +60,6 @@ class Http1 final : public Protocol {
     return true;
   }
 
-  // The next request is not read until this reply has left the output.
-  void report_cut_replies() override {
-    if (const std::uint64_t receipt = std::exchange(receipt_, 0); receipt != 0 && !output().empty())
-      service().handler.on_cut_short(receipt, std::min(output().size(), body_size_));
-  }
-
   void wind_down() override {
     closing_ = true;
     is_streaming() ? end_stream() : stream_.reset();
@@ -268,9 +262,7 @@ class Http1 final : public Protocol {
     if (!closing_ && http10_) head.append("Connection: keep-alive\r\n"sv);
     head.append("\r\n"sv);
     output().push(Bytes(fmt::to_string(head)));
-    receipt_ = response.receipt;
-    body_size_ = response.body.size();
-    output().push(end_exchange(*std::exchange(exchange_, std::nullopt), response));
+    push_body(end_exchange(*std::exchange(exchange_, std::nullopt), response), ticket_, response.receipt);
   }
 
   std::optional<Exchange> exchange_;  // The request that awaits its answer.
@@ -278,8 +270,6 @@ class Http1 final : public Protocol {
   std::unique_ptr<MessageStream> stream_;  // Set if the exchange offers one.
   std::uint64_t ticket_ = 0;
   std::size_t head_size_ = 0;  // Of the latest request. The handler may keep any of it until it answers.
-  std::uint64_t receipt_ = 0;  // These two are of the latest reply.
-  std::size_t body_size_ = 0;
   bool closing_ = false;
   bool http10_ = false;
   bool uploads_ = false;

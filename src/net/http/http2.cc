@@ -128,7 +128,7 @@ class Http2 final : public Protocol {
     wake();
   }
 
-  void report_cut_replies() override {
+  void report_bodies_in_hand() override {
     for (auto& [id, stream] : streams_) report_if_cut(stream);
   }
 
@@ -234,6 +234,7 @@ class Http2 final : public Protocol {
   void on_frame(const nghttp2_frame_hd& frame) {
     if (frame.type == NGHTTP2_PING && (frame.flags & NGHTTP2_FLAG_ACK) != 0 && has_announced_close_)
       wind_down();
+    if (frame.type == NGHTTP2_RST_STREAM) report_cancelled(frame.stream_id);
     if (frame.type != NGHTTP2_HEADERS && frame.type != NGHTTP2_DATA) return;
     const bool last = (frame.flags & NGHTTP2_FLAG_END_STREAM) != 0;
     if (Stream* stream = find(frame.stream_id, Phase::kHead)) on_head(frame.stream_id, *stream, !last);
@@ -354,14 +355,14 @@ class Http2 final : public Protocol {
     return static_cast<ssize_t>(size);
   }
 
-  static int queue_frame(nghttp2_session*, nghttp2_frame*, const std::uint8_t* header, std::size_t size,
+  static int queue_frame(nghttp2_session*, nghttp2_frame* frame, const std::uint8_t* header, std::size_t size,
                          nghttp2_data_source* source, void* user) {
     Stream& stream = *static_cast<Stream*>(source->ptr);
     SendQueue& output = self(user).output();
     if (const std::string_view text = text_of(header, kFrameHeaderSize); text != stream.frame_header.view())
       stream.frame_header = Bytes(std::string(text));
     output.push(stream.frame_header);
-    output.push(stream.unsent.slice(0, size));
+    self(user).push_body(stream.unsent.slice(0, size), frame->hd.stream_id, stream.receipt);
     stream.unsent = stream.unsent.slice(size);
     self(user).note_progress();
     return output.size() < kMostOutput ? 0 : NGHTTP2_ERR_PAUSE;

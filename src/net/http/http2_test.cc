@@ -106,6 +106,32 @@ TEST_F(Http2Test, AHeldRequestDoesNotBlockTheNextAndAResetReleasesIt) {
   EXPECT_THAT(client.next(), HasSubstr("3 :status=304"));
 }
 
+TEST_F(Http2Test, AReplyThatIsCancelledCountsOnlyAsFarAsItHadArrived) {
+  constexpr std::size_t kSize = 1'000'000;
+  constexpr int kBuffer = 32 << 10;
+  start_tls();
+  FrameClient client = connect2();
+  setsockopt(client.socket().descriptor(), SOL_SOCKET, SO_RCVBUF, &kBuffer, sizeof kBuffer);
+  client.send(head(1, "/hold") + head(3, "/hold"));
+  for (const int stream : {0, 1, 3})
+    client.send(frame(NGHTTP2_WINDOW_UPDATE, 0, stream, big_endian(4 * kSize)));
+  ASSERT_TRUE(eventually([&] { return handler.held.size() == 2; }));
+  handler.held[0].send({.body = Bytes(random_bytes(kSize)), .receipt = 1});
+  ASSERT_TRUE(eventually([&] { return handler.held[0].socket_counters().held_by_receiver > 100ms; }));
+  const auto arrived = static_cast<double>(handler.held[0].socket_counters().acknowledged);
+  client.send(frame(NGHTTP2_RST_STREAM, 0, 1, big_endian(NGHTTP2_CANCEL)));
+  idle_for(50ms);
+  handler.held[1].send({.body = Bytes(random_bytes(kSize)), .receipt = 3});
+  for (std::string next; next != "3 ends"; next = client.next(true)) ASSERT_NE(next, "closed");
+  client.send(head(5, "/a"));
+  EXPECT_THAT(client.next(), HasSubstr("5 :status=200"));
+  client.close();
+  ASSERT_TRUE(all_closed());
+  EXPECT_NEAR(static_cast<double>(kSize - handler.cut[1]), arrived,
+              5000);  // The handshake, and TLS's records.
+  EXPECT_EQ(handler.cut[3], 0);
+}
+
 TEST_F(Http2Test, APacedReplyHoldsUpNoOtherAndIsReleasedAlone) {
   start_tls();
   FrameClient client = connect2();

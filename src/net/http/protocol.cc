@@ -2,6 +2,7 @@
 
 #include <fmt/chrono.h>
 
+#include <algorithm>
 #include <ctime>
 
 #include "net/http/forwarding.h"
@@ -17,10 +18,32 @@ Refusal Refusal::body_too_large(const ServerLimits& limits) {
   return {413, fmt::format("a request's body may have {} bytes at most", limits.body_size)};
 }
 
-void Protocol::detach() {
+std::uint64_t Protocol::acknowledged() const {
+  const std::uint64_t end = taken_ + output_.size();
+  return end - std::min(end, socket_counters().backlog);
+}
+
+void Protocol::push_body(Bytes part, std::uint64_t reply, std::uint64_t receipt) {
+  const std::size_t size = part.size();
+  output_.push(std::move(part));
+  if (receipt == 0 || size == 0) return;
+  sent_.add(reply, receipt, size, taken_ + output_.size());
+  if (sent_.is_worth_pruning()) sent_.forget_before(acknowledged());
+}
+
+void Protocol::report_cancelled(std::uint64_t reply) {
+  if (has_receipts()) sent_.take_back(acknowledged(), reply, service_.handler);
+}
+
+void Protocol::report_cut_replies(std::size_t lost) {
+  report_bodies_in_hand();
+  sent_.take_back(taken_ - std::min<std::uint64_t>(taken_, lost), std::nullopt, service_.handler);
+}
+
+void Protocol::detach(std::size_t lost) {
   if (phase() == Phase::kBody) reply_to({400, kCutShort});
   if (state) service_.handler.on_closed(*state);
-  report_cut_replies();
+  report_cut_replies(lost);
   output_ = {};
   release();
   carrier_ = nullptr;

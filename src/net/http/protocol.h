@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "base/http.h"
+#include "net/http/sent_bodies.h"
 #include "net/http/server.h"
 #include "net/http/swapped_arena.h"
 #include "net/io/buffers.h"
@@ -97,10 +98,15 @@ class Protocol : public http::ReplySink, public std::enable_shared_from_this<Pro
   SendQueue& output() { return output_; }
   // Whether a request or a body has moved on since the last call. Mere traffic does not count.
   bool take_progress() { return std::exchange(progress_, false); }
-  // Nothing more can be sent. Call it before output() is thrown away.
-  virtual void report_cut_replies() = 0;
+  // So many bytes have left output() for the network.
+  void note_taken(std::size_t bytes) { taken_ += bytes; }
+  // Whether the handler may yet have to hear of a reply that did not arrive.
+  bool has_receipts() const { return !sent_.is_empty(); }
+  // Nothing more can be sent, and the last `lost` bytes that were taken will not arrive either. Call it
+  // before output() is thrown away.
+  void report_cut_replies(std::size_t lost);
   // The connection is gone. Responders may keep the protocol, but it no longer touches the server.
-  void detach();
+  void detach(std::size_t lost = 0);
 
  protected:
   // What is remembered of a request until it is answered.
@@ -120,6 +126,13 @@ class Protocol : public http::ReplySink, public std::enable_shared_from_this<Pro
 
   // Frees all that is left, which a handler's Responder would otherwise keep.
   virtual void release() = 0;
+
+  // Reports the bodies that it has yet to put into output(), which it now never will.
+  virtual void report_bodies_in_hand() {}
+  // Adds a body, or its next part, to output(). `reply` tells the connection's replies apart.
+  void push_body(Bytes part, std::uint64_t reply, std::uint64_t receipt);
+  // The client will throw away what has yet to reach it of that reply.
+  void report_cancelled(std::uint64_t reply);
 
   static http::Method method_named(std::string_view name);
   // For the Date header.
@@ -145,9 +158,14 @@ class Protocol : public http::ReplySink, public std::enable_shared_from_this<Pro
   http::Response reply_to(const Refusal& refusal);
 
  private:
+  // The position in the output up to which the client has it all.
+  std::uint64_t acknowledged() const;
+
   Service& service_;
   Carrier* carrier_;
   SendQueue output_;
+  std::uint64_t taken_ = 0;
+  SentBodies sent_;
   bool progress_ = false;
   bool is_urgent_ = false;
 };

@@ -120,6 +120,8 @@ class Server {
   virtual const ServerStats& stats() const = 0;
   // Counts the connections that wait for their turn.
   virtual std::size_t count_ready() const = 0;
+  // Whether a stopping process should wait for any connection: not for one whose client has stopped reading.
+  virtual bool is_worth_awaiting() const = 0;
 
   // Leaves its connections as they are.
   virtual void stop_listening() = 0;

@@ -9,6 +9,7 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <map>
 #include <random>
 #include <thread>
 
@@ -30,8 +31,10 @@ class RecordingHandler final : public http::Handler {
   }
 
   void handle(const http::Request& request, http::Responder responder) override;
+  void on_cut_short(std::uint64_t receipt, std::size_t bytes) override { cut[receipt] += bytes; }
 
-  Duration cost{};  // Of each request.
+  std::map<std::uint64_t, std::size_t> cut;  // By receipt.
+  Duration cost{};                           // Of each request.
   std::vector<std::string> seen;
   std::vector<http::Responder> held;
 };

@@ -329,6 +329,22 @@ TEST_F(ServerTest, AClosedPortCanDropHeldRequestsButNeverCutsAReply) {
   EXPECT_TRUE(reading.is_closed());
 }
 
+TEST_F(ServerTest, AStopWaitsForAHeldRequestButNotForAClientThatHasStoppedReading) {
+  start();
+  RawClient stuck(loop, server->port());
+  RawClient waiting(loop, server->port());
+  stuck.send(get("/bytes/30000000"));
+  waiting.send(get("/hold"));
+  ASSERT_TRUE(eventually([&] { return handler.seen.size() == 2; }));
+  server->close_port(Unanswered::kFinish);
+  ASSERT_TRUE(eventually([&] { return handler.held[0].socket_counters().output_age > 1s; }));
+  EXPECT_TRUE(server->is_worth_awaiting());
+  server->close_port(Unanswered::kDrop);
+  EXPECT_TRUE(waiting.is_closed());
+  EXPECT_TRUE(eventually([&] { return !server->is_worth_awaiting(); }));
+  EXPECT_EQ(server->stats().connections, 1);
+}
+
 TEST_F(ServerTest, SharesAPortOnlyWhenAskedTo) {
   start();
   options.address.port = server->port();

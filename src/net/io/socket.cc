@@ -178,6 +178,11 @@ Duration Socket::input_age() const {
   return std::chrono::milliseconds(tcp_info_of(descriptor_).tcpi_last_data_recv);
 }
 
+bool Socket::has_ended() const {
+  constexpr int kClosed = 7;  // <linux/tcp.h> has no names for the states.
+  return tcp_info_of(descriptor_).tcpi_state == kClosed;
+}
+
 http::SocketCounters Socket::counters() const {
   const tcp_info info = tcp_info_of(descriptor_);
   constexpr int kEstablished = 1;  // <linux/tcp.h> has no names for the states.

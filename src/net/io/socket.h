@@ -64,6 +64,8 @@ class Socket {
   void discard_on_close() const;
   // Bytes that the kernel holds because the client has not acknowledged them.
   std::size_t undelivered() const;
+  // Nothing more can be sent or received, as after a reset.
+  bool has_ended() const;
   // What the kernel holds for it, in both directions.
   std::size_t kernel_memory() const;
   // Since data last came from the client.

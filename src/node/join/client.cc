@@ -13,6 +13,8 @@ constexpr std::size_t kMostSecondOpinions = 2;
 constexpr Duration kLongestJoinPause = 1s;
 // A shield may have to pass over two origins that hang.
 constexpr Duration kJoinTimeout = 12s;
+// Several such steps fit in the 2 s after which players give up.
+constexpr Duration kJoinRaceStep = 200ms;
 
 }  // namespace
 
@@ -32,9 +34,32 @@ void JoinClient::ask(std::vector<Address> shields, const SignedJoin& join, Durat
   send();
 }
 
+void JoinClient::hurry() {
+  race_.unasked = shields_;
+  race_.step = loop_.after(kJoinRaceStep, [this] { race_another(); });
+}
+
+// In a random order, as shields that fail together are often listed together. Only a welcome counts, so that
+// refusals are weighed as in any other join.
+void JoinClient::race_another() {
+  if (race_.unasked.empty()) return;
+  std::swap(race_.unasked[loop_.random() % race_.unasked.size()], race_.unasked.back());
+  const Address shield = race_.unasked.back();
+  race_.unasked.pop_back();
+  race_.calls.push_back(
+      transport_.send(shield, join_call(), [this, shield](const Result<http::Response>& reply) {
+        http::body_of(reply) ? on_reply(shield, reply) : race_another();
+      }));
+  race_.step = loop_.after(kJoinRaceStep, [this] { race_another(); });
+}
+
+Call JoinClient::join_call() const {
+  return {.method = http::Method::kPost, .target = kJoinPath, .body = body_, .timeout = kJoinTimeout};
+}
+
 void JoinClient::send() {
   const Address& shield = shields_[turn_ % shields_.size()];
-  Call call{.method = http::Method::kPost, .target = kJoinPath, .body = body_, .timeout = kJoinTimeout};
+  Call call = join_call();
   call.on_progress = [this](std::size_t /*received*/) { silence_ = {}; };
   next_ = transport_.send(shield, std::move(call), std::bind_front(&JoinClient::on_reply, this, shield));
   // One that hangs must not use up the time of those that have not been asked.
@@ -84,6 +109,8 @@ void JoinClient::on_reply(const Address& shield, const Result<http::Response>& r
 }
 
 void JoinClient::finish(const tl::expected<Welcome, JoinFailure>& outcome) {
+  next_ = {};
+  race_ = {};
   for (const Done& done : std::exchange(waiting_, {})) done(outcome);
 }
 

@@ -22,13 +22,24 @@ class JoinClient {
   // it too.
   void ask(std::vector<Address> shields, const SignedJoin& join, Duration limit, Done done,
            std::string wanted = "");
+  // For the request under way, while viewers wait. Asks ever more shields at the same time, until one
+  // welcomes it.
+  void hurry();
   bool is_asking() const { return !waiting_.empty(); }
 
   // Told why the first welcome has not come yet.
   std::function<void(const std::string&)> on_wait = [](const std::string&) {};
 
  private:
+  struct Race {
+    std::vector<Address> unasked;
+    std::vector<Handle> calls;
+    Handle step;
+  };
+
+  Call join_call() const;
   void send();
+  void race_another();
   void on_reply(const Address& shield, const Result<http::Response>& reply);
   void finish(const tl::expected<Welcome, JoinFailure>& outcome);
 
@@ -49,6 +60,7 @@ class JoinClient {
   std::vector<Done> waiting_;
   Handle next_;  // The call, or the wait before it.
   Handle silence_;
+  Race race_;
 };
 
 }  // namespace tidewave::node

@@ -445,6 +445,23 @@ TEST_F(Joining, AnEdgeInAHurryPassesOverAShieldThatHangs) {
   }
 }
 
+TEST_F(Joining, ARestartingEdgeIsNotHeldUpByShieldsThatHangOrAreGone) {
+  Newcomer& one = machine("10.0.0.1");
+  ASSERT_EQ(join(one), "welcome");
+  std::vector<Address> known{{"shield-0", 80}, {"shield-1", 80}};
+  for (std::uint16_t closed = 91; closed < 99; ++closed) known.push_back({"shield-1", closed});
+  shields[0].host.pause();
+  for (int restart = 0; restart < 30; ++restart) {
+    JoinClient client(one.host, one.host);
+    int welcomes = 0;
+    client.ask(known, sign_join(one.request, one.token, one.secret), 60s,
+               [&](const auto& answer) { welcomes += answer ? 1 : 0; });
+    client.hurry();
+    trio.world.run_for(1s);
+    EXPECT_EQ(welcomes, 1) << restart;
+  }
+}
+
 TEST_F(Joining, AnEdgePassesOverAShieldThatVouchesForAnotherFileThanItIsToldToGet) {
   Newcomer& one = machine("10.0.0.1");
   ASSERT_EQ(join(one), "welcome");

@@ -95,6 +95,8 @@ Result<std::unique_ptr<JoinedFolder>> JoinedFolder::join(net::Loop& loop, const 
   if (!opened) return fail(opened.error());
   tl::expected<bool, JoinFailure> outcome = tl::unexpected(JoinFailure{"no shield answered"});
   folder->ask(kFirstJoinLimit, "", [&](const auto& synced) { outcome = synced; });
+  // In a restart, viewers wait at the open port until the join is done.
+  if (net::has_kept_listener(folder->request_.ports.port)) folder->client_->hurry();
   loop.run_until([&] { return !folder->client_->is_asking(); }, 2 * kFirstJoinLimit);
   if (!outcome) return fail("cannot join: {}", outcome.error().message);
   return folder;

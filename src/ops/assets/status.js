@@ -210,6 +210,16 @@ function showTree({ nodes, sites, tiers }) {
   );
 }
 
+/** A restart can be over between two surveys. @param {NodeState[]} nodes @param {Figures[]} history */
+function showStarts(nodes, history) {
+  const [since, now] = [history[0].time, history[history.length - 1].time];
+  const starts = nodes
+    .filter(({ figures }) => figures.uptime_seconds < now - since)
+    .sort((a, b) => a.figures.uptime_seconds - b.figures.uptime_seconds)
+    .map(({ name, figures }) => `${name} (${whole(figures.uptime_seconds)} s ago)`);
+  show("started", starts.length === 0 ? "" : `Started or restarted lately: ${listBriefly(starts)}`);
+}
+
 /** @param {Figures} channel */
 function channelState(channel) {
   if (!("ended" in channel || "taken_down" in channel)) return "unknown";
@@ -305,6 +315,7 @@ function showAll({ status, history }) {
       .map(({ session, addresses, channel, subject }) => [session, whole(addresses), channel, subject]),
   );
   showTree(status);
+  showStarts(status.nodes, history);
   showChannels(status.channels, "spare" in status.tiers.edge);
 }
 

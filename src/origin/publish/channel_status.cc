@@ -1,5 +1,7 @@
 #include "origin/publish/channel_status.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "ingest/ledger/source_status.h"
@@ -52,9 +54,11 @@ void add_duration_problems(const std::string& name, const timeline::Event& event
     }
   }
   if (longest == Duration::zero()) return;
-  status.problems.push_back({Problem::Severity::kWarning,
-                             fmt::format("{}: a segment of {:.1f} s exceeds the target duration of {} s",
-                                         name, to_seconds(longest), target)});
+  status.problems.push_back(
+      {Problem::Severity::kWarning,
+       fmt::format("{}: a segment of {:.1f} s exceeds the target duration of {} s; "
+                   "make key frames regular, or set `target_duration` for the next event",
+                   name, to_seconds(longest), target)});
 }
 
 // Names the highest variant that a ceiling cannot bring down to the lowest of its kind.
@@ -111,10 +115,24 @@ bool lowers(const timeline::Event& event, std::uint64_t ceiling) {
          });
 }
 
+// For a stalled channel whose encoder has sent an end marker that does not count.
+void add_held_end(const std::string& name, const ingest::SourceStatus& sources, NodeStatus& status) {
+  const auto& [sent, missing] = sources.end_markers;
+  if (sent.empty() || !(sources.operator_ends || (sources.all_sources_end && !missing.empty()))) return;
+  const std::string cause = sources.operator_ends
+                                ? "its encoder has sent an end marker, but only an operator ends this event"
+                                : fmt::format("an end marker has come from {}, but none from {}",
+                                              fmt::join(sent, ", "), fmt::join(missing, ", "));
+  status.problems.push_back(
+      {Problem::Severity::kWarning,
+       fmt::format("{0}: {1}; if the event is over, run `tidewave end {0}`", name, cause)});
+}
+
 void add_sources(const std::string& name, const ingest::Ledger& ledger, NodeStatus& status) {
   using State = ingest::SourceStatus::State;
   const ingest::SourceStatus sources = ingest::source_status(ledger, name);
   NodeStatus::Figures& figures = status.channels[name];
+  if (figure(figures, "stalled") != 0) add_held_end(name, sources, status);
   double& backups = figures["backups"] = 0;
   for (const auto& [source, state] : sources.sources) {
     // The last source stays on air when it stops.

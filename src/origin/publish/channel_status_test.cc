@@ -61,6 +61,39 @@ TEST(ChannelStatus, WarnsOfASourceThatHasDiedUntilItSendsAgain) {
   EXPECT_EQ(warnings(), "");
 }
 
+TEST(ChannelStatus, SaysWhyAnEndMarkerHasNotEndedTheEvent) {
+  for (const bool operator_ends : {false, true}) {
+    ingest::Rig rig;
+    rig.settings.defaults.sources = {"main", "backup"};
+    rig.settings.defaults.all_sources_end = true;
+    rig.settings.defaults.operator_ends = operator_ends;
+    rig.reconfigure();
+    const ingest::Encoder main{.rig = &rig, .content = "m", .label = "@main.1"};
+    const auto advice = [&] {
+      NodeStatus status;
+      add_channels(rig.publisher.ledger(), {}, status);
+      std::string all;
+      for (const auto& [severity, text] : status.problems)
+        all += text.ends_with("run `tidewave end match`") ? text.substr(0, text.find(';')) : "";
+      return all;
+    };
+    broadcast({main, main.holding("b").as("@backup.1")}, 0, 4);
+    broadcast({main}, 4, 8);
+    rig.wait(15s);
+    EXPECT_EQ(advice(), "");
+    ASSERT_EQ(main.end(7), 200);
+    for (const Duration later : {Duration(15s), Duration(1h)}) {
+      rig.wait(later);
+      EXPECT_EQ(advice(),
+                operator_ends
+                    ? "match: its encoder has sent an end marker, but only an operator ends this event"
+                    : "match: an end marker has come from main, but none from backup");
+    }
+    broadcast({main.as("@main.2")}, 0, 3);
+    EXPECT_EQ(advice(), "");
+  }
+}
+
 std::string clock_warnings(const ingest::Rig& rig) {
   NodeStatus status;
   add_channels(rig.publisher.ledger(), {}, status);

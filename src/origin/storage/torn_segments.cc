@@ -10,7 +10,9 @@ void TornSegments::follow(const timeline::State& state) {
       if (event->policy.part_target == 0s) continue;
       for (const auto& track : event->tracks) {
         for (const auto& segment : track->parts) {
-          if (track->has(segment->number) && track->at(segment->number).object.holders == 0) join(*segment);
+          if (!track->has(segment->number)) continue;
+          const timeline::Slot& slot = track->at(segment->number);
+          if (slot.torn || slot.object.holders == 0) join(*segment);
         }
       }
     }

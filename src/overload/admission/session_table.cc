@@ -179,12 +179,12 @@ void SessionTable::release(SessionId session, Instant now) {
   moved_at_[session] = now;
 }
 
-bool SessionTable::give_up(SessionId session, Instant now) {
+bool SessionTable::give_up(SessionId session, SessionId place, Instant now) {
   {
     const std::lock_guard lock(mutex_);
-    if (!viewers_.contains(session) || !given_up_at_.try_emplace(session, now).second) return false;
+    if (!viewers_.contains(place) || !given_up_at_.try_emplace(session, now).second) return false;
   }
-  release(session, now);
+  leave(place);
   return true;
 }
 

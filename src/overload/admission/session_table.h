@@ -71,7 +71,8 @@ class SessionTable {
   void leave(SessionId session);
   void release(SessionId session, Instant now);
   // Its viewer has gone on to another channel here. False if it held no place, or has given one up before.
-  bool give_up(SessionId session, Instant now);
+  // Sessions that have handed a place on to each other are all counted by `place`, the id of the first.
+  bool give_up(SessionId session, SessionId place, Instant now);
   bool counts(SessionId session) const;
   // Whether a redirect could take this viewer to another edge. A sample of the viewers is enough.
   void note_mobility(SessionId session, bool can_move);

@@ -50,6 +50,7 @@ struct WaitingList::Line {
                   boost::multi_index::ordered_non_unique<boost::multi_index::key<&Listed::until>>>>;
 
   AreaVacancy vacancy;  // When a newcomer of its area last asked.
+  Waiter latest;
   All by_id;
   All::nth_index<1>::type& by_rank = by_id.get<1>();
   All::nth_index<2>::type& by_client = by_id.get<2>();
@@ -105,6 +106,7 @@ std::optional<std::size_t> WaitingList::list(const Waiter& waiter, Instant until
   std::unique_ptr<Line>& made = lines_[{waiter.area, waiter.reserve}];
   if (!made) made = std::make_unique<Line>();
   Line& line = *made;
+  line.latest = waiter;
   const Listed entry{waiter.id, rank_in_line(waiter), waiter.client, until};
   if (const auto known = line.by_id.find(waiter.id); known != line.by_id.end()) {
     line.by_id.replace(known, entry);
@@ -190,6 +192,15 @@ void WaitingList::expire(Instant now) {
   if (now < spent_since_ + kTicketLifetime && spent_[0].size() < kMostSpent) return;
   spent_since_ = now;
   spent_[1] = std::exchange(spent_[0], {});
+}
+
+std::vector<Waiter> WaitingList::one_of_each_line(Instant now) {
+  const std::lock_guard lock(mutex_);
+  expire(now);
+  std::vector<Waiter> waiters;
+  waiters.reserve(lines_.size());
+  for (const auto& [name, line] : lines_) waiters.push_back(line->latest);
+  return waiters;
 }
 
 std::array<std::size_t, kHighestTier + 1> WaitingList::count(Instant now) {

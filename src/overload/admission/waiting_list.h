@@ -14,7 +14,9 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <vector>
 
+#include "base/ip.h"
 #include "base/time.h"
 #include "overload/admission/vacancy.h"
 
@@ -31,6 +33,7 @@ struct Waiter {
   std::uint64_t client = 0;  // Its account, or else its address.
   ChannelMark reserve = 0;   // Its channel's, if that has one.
   std::uint64_t area = 0;    // Those of one area can be sent to the same sites.
+  IpAddress address;
 };
 
 class WaitingList {
@@ -43,6 +46,9 @@ class WaitingList {
   ~WaitingList();
 
   bool is_empty() const { return size_.load(std::memory_order_relaxed) == 0; }
+  std::size_t size() const { return size_.load(std::memory_order_relaxed); }
+  // One who has lately waited, of each area and reserve.
+  std::vector<Waiter> one_of_each_line(Instant now);
   // Whether those who are ahead of it would take all of the places that it could have, if there were `times`
   // as many.
   bool is_behind(const Waiter& waiter, const AreaVacancy& of_area, Instant now, double times = 1);

@@ -27,6 +27,11 @@ void add_reports_for_guests(std::vector<Report>& reports, const PlacesTable& pla
 void check_places(PlacesQuery& query, const Caller& caller, const SiteDirectory& sites) {
   query.callers.clear();
   if (caller.role == Role::kEdge) query.callers.push_back(caller.site);
+  if (caller.role != Role::kRouter && caller.role != Role::kShield) query.cutoffs.reset();
+  if (query.cutoffs)
+    std::erase_if(*query.cutoffs, [&](const Cutoff& cutoff) {
+      return !cutoff.site.empty() && sites.edges_in(cutoff.site) == 0;
+    });
   std::erase_if(query.heard, [&](const SitePlaces& places) { return !caller.speaks_for(places.site); });
   if (query.heard.empty() || caller.role != Role::kEdge) return;
   std::vector<EdgeId> neighbours;

@@ -13,7 +13,7 @@ namespace tidewave::overload {
 // the directory.
 void check_reports(std::vector<Report>& reports, const Caller& caller, const SiteDirectory& sites);
 
-// Drops the figures of the edges that `caller` does not speak for.
+// Drops the figures of the edges that `caller` does not speak for, and cutoffs that are not a router's.
 void check_places(PlacesQuery& query, const Caller& caller, const SiteDirectory& sites);
 
 // At an origin. A session is lowered only by the ceiling of the site where it began. While that site is down

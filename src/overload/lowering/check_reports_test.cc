@@ -59,6 +59,16 @@ TEST(CheckReports, InALargeSiteAnEdgeSpeaksOnlyForThoseThatCouldBeInItsCell) {
   EXPECT_EQ(query.heard[0].edges.size(), 71);
 }
 
+TEST(CheckReports, OnlyARoutersCutoffsCountAndOnlyForSitesThatExist) {
+  const auto kept_of = [](const Caller& caller) {
+    PlacesQuery query{.cutoffs = std::vector<Cutoff>{{.site = ""}, {.site = "north"}, {.site = "nowhere"}}};
+    check_places(query, caller, SiteDirectory(Fleet{.edges = {{"n0", {}, "north"}}}));
+    return query.cutoffs.value_or(std::vector<Cutoff>()).size();
+  };
+  EXPECT_EQ(kept_of({"router-0", Role::kRouter}), 2);
+  EXPECT_EQ(kept_of({"n0", Role::kEdge, "north"}), 0);
+}
+
 TEST(CheckReports, ARouterReportsNothing) {
   EXPECT_THAT(believed({"router-0", Role::kRouter, "north"}), IsEmpty());
 }

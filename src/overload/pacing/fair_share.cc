@@ -15,6 +15,9 @@ bool FairShare::RealTime::take(Duration time, Duration burst, Instant now) {
 
 Grant FairShare::charge(SessionId session, const Segment& segment, bool is_starting, Instant now) {
   Account& account = accounts_[session];
+  // A place has one share, which is its latest session's. That may watch another channel, with other numbers.
+  if (segment.handovers < account.handovers) return {.is_excess = true};
+  if (segment.handovers > account.handovers) account = {.handovers = segment.handovers};
   const Duration ahead = std::max(account.charged_until, now) - now;
   const Duration cost = from_seconds(to_seconds(segment.duration) * segment.share_of_top / kShare);
   const Duration burst = account.burst = std::max(kShareBurst, segment.duration * (kShareBurst / 2s));

@@ -18,6 +18,7 @@ struct Segment {
   bool is_live = false;
   bool is_alternative = false;  // Audio or subtitles, which a player fetches beside its variant.
   std::uint64_t stride = 1;     // By how much its number can exceed that of the one before.
+  std::uint32_t handovers = 0;  // How many sessions had held the place before the one that asks.
 };
 
 struct Grant {
@@ -78,6 +79,7 @@ class FairShare {
     RealTime alternatives;
     std::uint64_t next_alternative = 0;
     bool has_variant = false;  // If not, as for a listener, its alternatives stand for one.
+    std::uint32_t handovers = 0;
   };
 
   static void judge_progress(Account& account, double taken, const Segment& segment, Grant& grant,

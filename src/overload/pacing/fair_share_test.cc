@@ -13,6 +13,11 @@ class FairShareTest : public testing::Test {
   Grant audio(std::uint64_t number) { return shares_.charge(1, {number, 2s, 0.02, true, true}, false, now); }
   Grant rewound(std::uint64_t number) { return shares_.charge(1, {number, 2s, 1, false}, false, now); }
 
+  Grant after_handovers(std::uint32_t handovers, std::uint64_t number) {
+    return shares_.charge(1, {.number = number, .duration = 2s, .is_live = true, .handovers = handovers},
+                          false, now);
+  }
+
   Instant now{1h};
 
  private:
@@ -28,6 +33,15 @@ TEST_F(FairShareTest, TheVideoSpeaksForASessionThatAsksForItsAudioFirst) {
     EXPECT_TRUE(small.is_needed);
     EXPECT_FALSE(small.votes || small.advances);
     EXPECT_TRUE(video(number).votes);
+  }
+}
+
+TEST_F(FairShareTest, APlaceThatIsHandedOnHasOneShareWhichIsItsLatestSessions) {
+  video(500);
+  for (std::uint64_t number = 1; number < 10; ++number, now += 2s) {
+    EXPECT_TRUE(after_handovers(2, number).is_needed);
+    EXPECT_TRUE(after_handovers(1, 100 + number).is_excess);
+    EXPECT_TRUE(video(500 + number).is_excess);
   }
 }
 

@@ -29,8 +29,12 @@ LoopControl::LoopControl(Scheduler& loop, SessionTable& sessions, std::function<
 
 // A player that restarts gets its own place back. Only one that has had the connection to itself is believed,
 // and only once, since a proxy's connection brings one viewer after another.
-bool LoopControl::charge_master(const http::Responder& responder, Instant now) {
+bool LoopControl::charge_master(const http::Responder& responder, Instant now, bool names_what_it_leaves) {
   Connection& connection = Connection::of(responder);
+  if (names_what_it_leaves) {
+    flush_activity(now);
+    connection.is_alone = false;
+  }
   vacate(connection, now);
   connection.is_shared |= connection.session != 0;
   return !std::exchange(connection.awaits_playing, true);

@@ -22,7 +22,9 @@ class LoopControl {
   LoopControl(Scheduler& loop, SessionTable& sessions, std::function<std::size_t()> count_ready);
 
   // Call one of these three for each request. The first two say whether it is within a share.
-  bool charge_master(const http::Responder& responder, Instant now);
+  // A master frees the place of its connection's session, unless it `names_what_it_leaves`: that place is
+  // handed on to its new session later.
+  bool charge_master(const http::Responder& responder, Instant now, bool names_what_it_leaves = false);
   bool charge_request(const http::Responder& responder, SessionId session, Instant now);
   Grant charge_segment(const http::Responder& responder, SessionId session, Subscriber subscriber,
                        const Segment& segment, Instant now);

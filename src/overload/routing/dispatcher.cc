@@ -29,6 +29,11 @@ bool has_missed_twice(const Newcomer& newcomer) {
   return newcomer.constraints.passed.size() >= 2;
 }
 
+// Sites that overflow to each other often share what has stopped them, and all report it late.
+bool is_running_out_of_hops(const Newcomer& newcomer) {
+  return newcomer.constraints.passed.size() >= 4;
+}
+
 bool is_made(const Choice& choice) {
   return choice.destination || choice.wait > 0s;
 }
@@ -160,6 +165,8 @@ void Dispatcher::reconfigure(std::shared_ptr<const Directory> directory, const S
   has_exclusive_sites_ = has_exclusive_sites;
   has_last_resorts_ = std::ranges::any_of(
       sites_, [](const auto& site) { return site.second.overflow && !site.second.is_confined(); });
+  has_confined_sites_ =
+      std::ranges::any_of(sites_, [](const auto& site) { return site.second.is_confined(); });
   const auto own = sites_.find(self.site);
   own_site_ = own == sites_.end() ? nullptr : &own->second;
   routers_ = self.routers;
@@ -288,9 +295,11 @@ Choice Dispatcher::place_newcomer(const Newcomer& newcomer, Instant now) {
   // One who is listed may wait where too many do already, but only if no site is left where fewer do.
   Newcomer trying = newcomer;
   trying.is_listed = false;
+  trying.goes_beyond_overflow = is_running_out_of_hops(newcomer);
   Choice choice = try_ever_longer(trying, viewer, now);
-  trying.goes_beyond_overflow = true;
-  if (!is_made(choice) && has_last_resorts_) choice = try_ever_longer(trying, viewer, now);
+  const bool has_gone_beyond = std::exchange(trying.goes_beyond_overflow, true);
+  if (!is_made(choice) && has_last_resorts_ && !has_gone_beyond)
+    choice = try_ever_longer(trying, viewer, now);
   if (is_made(choice) || !newcomer.is_listed || !newcomer.may_wait_long) return choice;
   trying.is_listed = true;
   return try_sites(trying, viewer, kWithoutTurn, false, now);
@@ -301,10 +310,9 @@ Choice Dispatcher::try_ever_longer(const Newcomer& newcomer, const Whereabouts& 
     return newcomer.may_wait_long ? try_sites(newcomer, viewer, kWithoutTurn, false, now) : Choice{};
   // A site's last places are promised by all of its edges at once. Whoever has missed two tries elsewhere.
   if (own_site_ != nullptr && has_missed_twice(newcomer)) {
-    const double own_free = std::exchange(own_site_->free, 0);
-    Choice choice = try_sites(newcomer, viewer, kLongWait, false, now);
-    own_site_->free = own_free;
-    if (is_made(choice)) return choice;
+    Newcomer elsewhere = newcomer;
+    elsewhere.avoids_sites_tried = true;
+    if (Choice choice = try_sites(elsewhere, viewer, kLongWait, false, now); is_made(choice)) return choice;
   }
   for (const bool late : {false, true}) {
     for (const Duration timeout : {kShortWait, kLongWait}) {
@@ -312,6 +320,12 @@ Choice Dispatcher::try_ever_longer(const Newcomer& newcomer, const Whereabouts& 
     }
   }
   return newcomer.may_wait_long ? try_sites(newcomer, viewer, kWithoutTurn, false, now) : Choice{};
+}
+
+bool Dispatcher::is_avoided(const Site& site, const Newcomer& newcomer) const {
+  return newcomer.avoids_sites_tried &&
+         (&site == own_site_ ||
+          std::ranges::any_of(newcomer.constraints.passed, [&](EdgeId id) { return site.has(id); }));
 }
 
 Choice Dispatcher::try_sites(const Newcomer& newcomer, const Whereabouts& viewer, Duration timeout, bool late,
@@ -341,7 +355,7 @@ std::size_t Dispatcher::draw_site(std::span<Site* const> sites, const Newcomer& 
   for (Site* site : sites) {
     const bool has_token = newcomer.has_waited ? site->turns.next_token(0s, now).has_value()
                                                : site->budget.next_token(timeout, now).has_value();
-    site->weight = site->late == late && has_token ? site->free : 0;
+    site->weight = site->late == late && has_token && !is_avoided(*site, newcomer) ? site->free : 0;
     free += site->weight;
     edges += site->weight > 0 ? edges_of(site) : 0;
   }
@@ -373,7 +387,7 @@ Choice Dispatcher::try_by_weight(std::span<Site* const> sites, const Newcomer& n
 
 Choice Dispatcher::try_site(Site& site, const Newcomer& newcomer, Duration timeout, bool late, Instant now) {
   if (timeout == kWithoutTurn) return wait_without_turn(site, newcomer, now);
-  if (site.free == 0 || site.late != late) return {};
+  if (site.free == 0 || site.late != late || is_avoided(site, newcomer)) return {};
   if (!site.vacant.held.empty() && site.vacant.room_for(newcomer.reserve) == 0) return {};
   const double cursor = site.for_newcomers.cursor;
   const Target* target = site.for_newcomers.pick(newcomer.constraints, newcomer.reserve);
@@ -405,7 +419,8 @@ Choice Dispatcher::wait_without_turn(Site& site, const Newcomer& newcomer, Insta
   }
   double& waiting = site.without_turn[newcomer.reserve != 0 ? 1 : 0];
   // A crowd may all come to one router, and holding too many only makes their refusals late.
-  const double most = own_site_ == nullptr ? std::round(room * site.sharing) : room;
+  // Among many edges, each one's share is a fraction of a place.
+  const double most = own_site_ == nullptr ? std::round(room * site.sharing) : std::ceil(room);
   if (waiting + 1 > most && !newcomer.is_listed) return {};
   ++waiting;
   return {.wait = kShortWait, .is_turn = false};

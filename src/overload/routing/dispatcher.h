@@ -49,7 +49,8 @@ struct Newcomer {
   ChannelMark reserve = 0;            // Its channel's, if that has one.
   bool is_listed = false;             // The waiting list has found that there is a place for it.
   bool must_wait = false;             // Others in that list go first.
-  bool goes_beyond_overflow = false;  // Only the dispatcher sets this.
+  bool goes_beyond_overflow = false;  // Only the dispatcher sets this and the next.
+  bool avoids_sites_tried = false;
 };
 
 // A session for which another site is sought.
@@ -124,8 +125,14 @@ class Dispatcher {
 
   // Newcomers of one area can be sent to the same sites.
   std::uint64_t area_of(const IpAddress& address) const;
-  // This node's share of those sites' vacant places.
+  // The sites that they are confined to, or else their exclusive ones.
+  std::vector<std::string> sites_of_area(const IpAddress& address) const;
+  // Whether a router would confine them.
+  bool has_confined_home(const IpAddress& address) const;
+  // This node's share of the vacant places in the sites that they can be sent to.
   AreaVacancy vacancy_for(const IpAddress& address) const;
+  // The same for a newcomer whom no site claims.
+  AreaVacancy shared_vacancy() const { return vacancy_open_to({}); }
   // Whether that edge of a living site has fallen silent, and has no floating address for another to take.
   bool strands_its_viewers(std::string_view site, EdgeId id) const;
   bool has_member(std::string_view site, EdgeId id) const;
@@ -221,6 +228,7 @@ class Dispatcher {
     // What was learnt of it under the last directory. Edges join in a crowd, when its queue must not be lost.
     void take_over(const Site& before);
     bool is_open_to(const Whereabouts& viewer) const;
+    bool has(EdgeId edge) const;
     // Its newcomers go to its `overflow` or nowhere.
     bool is_confined() const { return overflow && (overflow->empty() || listing->settings.overflow_only); }
   };
@@ -231,6 +239,9 @@ class Dispatcher {
   // Call these two without the lock.
   Whereabouts locate(const IpAddress& address, Whereabouts (Locator::*ask)(const IpAddress&) const) const;
   Whereabouts claims_on(const Guest& guest) const;
+  // The site whose rules say where the newcomer may go. Null: a router's do.
+  Site* starting_site(const Newcomer& newcomer, const Whereabouts& viewer);
+  bool is_avoided(const Site& site, const Newcomer& newcomer) const;
   // Both offer groups of sites, the best first, until one has taken the newcomer.
   bool offer_in_order(const Newcomer& newcomer, const Whereabouts& viewer, const Offer& offer);
   static bool offer_by_distance(std::span<Site* const> sites, const std::optional<Point>& from, Reason reason,
@@ -239,6 +250,7 @@ class Dispatcher {
   // Gives the sites that this viewer is confined to, or else its exclusive ones. Says whether it can also go
   // to all that are not exclusive.
   bool own_sites_of(const Whereabouts& viewer, std::vector<const Site*>& sites) const;
+  AreaVacancy vacancy_open_to(const Whereabouts& viewer) const;
   const Site* site_named(std::string_view name) const;
   std::optional<Destination> entrance(const Site& site, const Guest& guest) const;
   std::vector<Destination> hosts_other_than(const Site* home, const Guest& guest, const Whereabouts& viewer,
@@ -276,7 +288,8 @@ class Dispatcher {
   Vacancy vacant_in_all_sites_;
   double free_in_all_sites_ = 0;
   bool has_last_resorts_ = false;  // Some site's newcomers may go beyond its `overflow`.
-  Vacancy vacant_in_open_sites_;   // This node's share.
+  bool has_confined_sites_ = false;
+  Vacancy vacant_in_open_sites_;  // This node's share.
   double cursor_ = 0;
   WeightedEdges for_viewers_;
   bool half_is_short_ = false;  // Of its own site.

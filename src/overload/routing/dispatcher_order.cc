@@ -28,6 +28,24 @@ bool Dispatcher::Site::is_open_to(const Whereabouts& viewer) const {
   return listing != nullptr && (!listing->settings.exclusive || viewer.is_claimed_by(name));
 }
 
+bool Dispatcher::Site::has(EdgeId edge) const {
+  return std::ranges::binary_search(members, edge);
+}
+
+// An edge's own, unless it or the node that was first asked would confine the newcomer. A guest is bound by
+// the contracts of its home, and not by those of its host.
+Dispatcher::Site* Dispatcher::starting_site(const Newcomer& newcomer, const Whereabouts& viewer) {
+  const std::span<const EdgeId> passed = newcomer.constraints.passed;
+  if (!has_confined_sites_ || own_site_ == nullptr || passed.empty() || own_site_->has(passed.front()))
+    return own_site_;
+  const auto found =
+      std::ranges::find_if(sites_, [&](const auto& site) { return site.second.has(passed.front()); });
+  Site* const first = found != sites_.end() && found->second.is_open_to(viewer) ? &found->second : nullptr;
+  const Site* home =
+      first != nullptr || viewer.claims.empty() ? first : site_named(viewer.claims.front().site);
+  return own_site_->is_confined() || (home != nullptr && home->is_confined()) ? first : own_site_;
+}
+
 bool Dispatcher::is_open_to(std::string_view site, const IpAddress& address) const {
   if (!has_exclusive_sites_) return true;
   const Whereabouts viewer = locate(address, &Locator::claims_on);
@@ -63,17 +81,19 @@ bool Dispatcher::offer_by_distance(std::span<Site* const> sites, const std::opti
   return false;
 }
 
-// The viewer's home first, and then the sites to which that overflows. At an edge the home is its own site.
+// The viewer's home first, and then the sites to which that overflows. At an edge the home is its starting
+// site.
 bool Dispatcher::offer_in_order(const Newcomer& newcomer, const Whereabouts& viewer, const Offer& offer) {
   SiteList homes;
   SiteList claimants;  // The other sites that are meant for it.
-  if (own_site_ != nullptr && own_site_->is_open_to(viewer)) homes.push_back(own_site_);
+  Site* const start = starting_site(newcomer, viewer);
+  if (start != nullptr && start->is_open_to(viewer)) homes.push_back(start);
   int narrowest = 0;
   for (const Whereabouts::Claim& claim : viewer.claims) {
     const auto found = sites_.find(claim.site);
-    if (found == sites_.end() || found->second.listing == nullptr || &found->second == own_site_) continue;
+    if (found == sites_.end() || found->second.listing == nullptr || &found->second == start) continue;
     if (homes.empty()) narrowest = claim.bits;
-    const bool is_home = homes.empty() || (homes.front() != own_site_ && claim.bits == narrowest);
+    const bool is_home = homes.empty() || (homes.front() != start && claim.bits == narrowest);
     (is_home ? homes : claimants).push_back(&found->second);
   }
   const std::optional<Point>& from = viewer.point           ? viewer.point

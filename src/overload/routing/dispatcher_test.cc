@@ -181,6 +181,13 @@ TEST_F(Dispatching, NobodyWaitsForPlacesThatItCannotBeSentTo) {
   EXPECT_EQ(answer_to({std::span(passed).first(1)}), "wait");
 }
 
+TEST_F(Dispatching, AnEdgeHoldsANewcomerThoughItsShareOfTheVacantPlacesIsUnderOne) {
+  start({"a0", "a"});
+  vacant_ = 100;
+  tell({{"b0", 0}}, 200);
+  EXPECT_THAT(send(2, {.may_wait_long = true}), ElementsAre(Pair("refused", 1), Pair("wait", 1)));
+}
+
 TEST_F(Dispatching, AClientThatAsksOverAndOverCostsOthersNoRefusal) {
   start({"router"});
   for (int round = 0; round < 5000; ++round) {

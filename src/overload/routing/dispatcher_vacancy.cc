@@ -30,8 +30,29 @@ std::uint64_t Dispatcher::area_of(const IpAddress& address) const {
   return area;
 }
 
-AreaVacancy Dispatcher::vacancy_for(const IpAddress& address) const {
+std::vector<std::string> Dispatcher::sites_of_area(const IpAddress& address) const {
   const Whereabouts viewer = locate(address, &Locator::claims_on);
+  const std::lock_guard lock(mutex_);
+  std::vector<const Site*> sites;
+  own_sites_of(viewer, sites);
+  std::vector<std::string> names;
+  names.reserve(sites.size());
+  for (const Site* site : sites) names.emplace_back(site->name);
+  return names;
+}
+
+bool Dispatcher::has_confined_home(const IpAddress& address) const {
+  const Whereabouts viewer = locate(address, &Locator::claims_on);
+  const std::lock_guard lock(mutex_);
+  const Site* home = viewer.claims.empty() ? nullptr : site_named(viewer.claims.front().site);
+  return home != nullptr && home->is_confined();
+}
+
+AreaVacancy Dispatcher::vacancy_for(const IpAddress& address) const {
+  return vacancy_open_to(locate(address, &Locator::claims_on));
+}
+
+AreaVacancy Dispatcher::vacancy_open_to(const Whereabouts& viewer) const {
   const std::lock_guard lock(mutex_);
   std::vector<const Site*> sites;
   AreaVacancy vacancy{.is_confined = !own_sites_of(viewer, sites),

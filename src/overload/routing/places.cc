@@ -49,6 +49,13 @@ std::vector<EdgePlaces> sample_of(const std::vector<EdgePlaces>& edges, std::siz
   return sample;
 }
 
+std::optional<std::vector<Cutoff>> cutoffs_to_send(std::initializer_list<const Cutoffs*> sources,
+                                                   std::string_view site, Instant now) {
+  std::vector<Cutoff> listed;
+  for (const Cutoffs* source : sources) source->list(site, now, listed);
+  return listed.empty() ? std::nullopt : std::optional(std::move(listed));
+}
+
 }  // namespace
 
 EdgeId edge_id(std::string_view name) {
@@ -102,10 +109,15 @@ void PlacesTable::report(const EdgePlaces& own, Instant now) {
     listed->second.last = {figures.run, figures.uptime_ms, now, now, now};
 }
 
+void PlacesTable::report_cutoffs(std::vector<Cutoff> cutoffs, Instant now) {
+  for (Cutoff& cutoff : cutoffs) cutoff.lasts_ms = lifetime() / 1ms;
+  cutoffs_from_below_.hear(cutoffs, lifetime(), now);
+}
+
 // Each relay that asked seldom would add as much to the time in which players are steered away from a lost
-// site. A larger fleet's shields could not afford this.
+// site. Once figures last longer, SilentSites tells of that instead.
 bool PlacesTable::relays_promptly(Instant now) const {
-  return !own_site_.empty() && period_ == kShortestPeriod && now <= answered_at_ + kSlack;
+  return !own_site_.empty() && lifetime() <= kLongestUnwatchedLifetime && now <= answered_at_ + kSlack;
 }
 
 bool PlacesTable::needs_other_sites(Instant now) const {
@@ -124,7 +136,8 @@ PlacesQuery PlacesTable::ask(Instant now) {
   PlacesQuery query{.wants_table = true,
                     .site = own_site_,
                     .own_site_only = !needs_other_sites(now),
-                    .callers = std::move(callers)};
+                    .callers = std::move(callers),
+                    .cutoffs = cutoffs_to_send({&cutoffs_from_below_}, {}, now)};
   for (auto& [name, site] : sites_) {
     SitePlaces news{name};
     for (auto& [id, entry] : site.edges) {
@@ -153,6 +166,7 @@ void PlacesTable::hear(const Bytes& table, Instant now) {
   // A table that was long on its way would leave this node with no edge at all.
   if (!decoded || !merge(decoded->places, false, now)) return;
   heard_at_ = now;
+  cutoffs_from_above_.hear(decoded->cutoffs.value_or(std::vector<Cutoff>()), lifetime(), now);
   if (std::ranges::any_of(decoded->places, [&](const SitePlaces& told) { return told.site != own_site_; }))
     heard_of_others_at_ = now;
 }
@@ -194,6 +208,7 @@ bool PlacesTable::is_heard(std::string_view site, EdgeId edge, Instant now) cons
 
 Bytes PlacesTable::answer(const PlacesQuery& query, Instant now) {
   merge(query.heard, true, now);
+  if (query.cutoffs) cutoffs_from_below_.hear(*query.cutoffs, lifetime(), now);
   if (std::exchange(answered_at_, now) + kSlack < now) answering_since_ = now;
   for (const std::string& site : query.callers) {
     if (lifetime() > kLongestUnwatchedLifetime && sites_.contains(site)) silent_.note_call(site, now);
@@ -210,7 +225,8 @@ Bytes PlacesTable::answer(const PlacesQuery& query, Instant now) {
   const auto [answer, is_new] = answers_.try_emplace({query.site, query.own_site_only});
   if (!is_new) return answer->second;
 
-  PlacesAnswer table;
+  PlacesAnswer table{.cutoffs =
+                         cutoffs_to_send({&cutoffs_from_below_, &cutoffs_from_above_}, query.site, now)};
   samples_drawn_ += query.own_site_only ? 0 : 1;
   for (const SitePlaces& site : selected_) {
     const bool in_full = query.site.empty() || site.site == query.site;
@@ -315,14 +331,17 @@ std::vector<EdgeId> PlacesTable::silent_edges(const Site& site, const SitePlaces
 }
 
 Places PlacesTable::select(Instant now, bool has_asked_for_all) const {
+  // Figures do not age while they are not asked for, nor while the table that would renew them is overdue.
+  const Instant aged_until =
+      has_asked_for_all ? heard_at_ + std::max(period_, calm_period_) : heard_of_others_at_;
+  // Before the first table, live() has no time to give.
+  const Instant others_at =
+      heard_at_ == Instant::min() ? now : std::clamp(aged_until, now - kPeriodsForOtherSites * period_, now);
   Places places;
   for (const auto& [name, site] : sites_) {
     SitePlaces live{name};
     const bool is_sampled = !own_site_.empty() && name != own_site_;
-    // Figures that were not asked for do not age.
-    const Instant at = is_sampled && !has_asked_for_all && heard_at_ != Instant::min()
-                           ? std::max(heard_of_others_at_, now - kPeriodsForOtherSites * period_)
-                           : now;
+    const Instant at = is_sampled ? others_at : now;
     for (const auto& [id, entry] : site.edges) {
       if (entry.measured_at + lifetime() <= at) continue;
       live.edges.emplace_back(entry.figures).age_ms = std::max<Duration>(at - entry.measured_at, 0s) / 1ms;

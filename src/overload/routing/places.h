@@ -21,6 +21,7 @@
 #include "base/tags.h"
 #include "base/time.h"
 #include "overload/admission/vacancy.h"
+#include "overload/routing/cutoffs.h"
 #include "overload/routing/silent_sites.h"
 
 namespace tidewave::overload {
@@ -87,8 +88,9 @@ using Places = std::vector<SitePlaces>;
 struct PlacesAnswer {
   Places places;
   std::optional<SilentSites::Names> silent;
+  std::optional<std::vector<Cutoff>> cutoffs;  // Travels only if there are any.
 
-  TIDEWAVE_TAGS(PlacesAnswer, (1, places), (2, silent));
+  TIDEWAVE_TAGS(PlacesAnswer, (1, places), (2, silent), (3, cutoffs));
 };
 
 struct PlacesQuery {
@@ -97,8 +99,10 @@ struct PlacesQuery {
   std::string site;            // Whose edges it wants in full, with a sample of the others'. Empty: all.
   bool own_site_only = false;  // It can do without the others for now.
   SilentSites::Names callers;  // The sites that call a shield. See check_places() for an edge.
+  std::optional<std::vector<Cutoff>> cutoffs;  // From a router, or from those that call a shield.
 
-  TIDEWAVE_TAGS(PlacesQuery, (1, heard), (2, wants_table), (3, site), (4, own_site_only), (5, callers));
+  TIDEWAVE_TAGS(PlacesQuery, (1, heard), (2, wants_table), (3, site), (4, own_site_only), (5, callers),
+                (6, cutoffs));
 };
 
 // Belongs to one loop. Does no I/O and reads no clock.
@@ -112,6 +116,11 @@ class PlacesTable {
 
   // An edge's own figures. Call it at least ten times a second.
   void report(const EdgePlaces& own, Instant now);
+
+  // A router's own. They count for lifetime().
+  void report_cutoffs(std::vector<Cutoff> cutoffs, Instant now);
+  // At an edge: those that the routers have for its site.
+  const Cutoffs& cutoffs() const { return cutoffs_from_above_; }
 
   // Call it for every poll. Most give an empty query.
   PlacesQuery ask(Instant now);
@@ -174,7 +183,8 @@ class PlacesTable {
   // Both say whether any of the figures are young enough to count.
   bool merge(const Places& places, bool from_below, Instant now);
   bool merge(Site& site, EdgePlaces figures, bool from_below, Instant now) const;
-  // `has_asked_for_all`: other sites' figures are as fresh as its own, and so age like them.
+  // `has_asked_for_all`: other sites' figures are as fresh as its own, and so age like them until the next
+  // are due.
   Places select(Instant now, bool has_asked_for_all = false) const;
   static std::vector<EdgeId> silent_edges(const Site& site, const SitePlaces& live, bool is_sampled);
   bool relays_promptly(Instant now) const;
@@ -195,6 +205,8 @@ class PlacesTable {
   Instant answers_made_at_ = Instant::min();
   std::size_t samples_drawn_ = 0;
   SilentSites silent_;
+  Cutoffs cutoffs_from_below_;  // Only these are passed up, or they would go round for ever.
+  Cutoffs cutoffs_from_above_;
   Instant answered_at_ = Instant::min();
   Instant answering_since_ = Instant::max();
 };

@@ -98,6 +98,95 @@ TEST_F(Tables, RelaysHardlyDelayTheNewsOfAnotherSitesLoss) {
   }
 }
 
+// A fleet in sites of three edges. Those of the first and the last site run, and ask at their own moments of
+// each refresh: one asks a shield in its turns, and each other the one before it.
+class Cells : public testing::TestWithParam<std::size_t> {
+ protected:
+  static constexpr int kSteps = 5;  // Of a refresh.
+
+  Cells() {
+    Fleet fleet;
+    for (std::size_t i = 0; i < GetParam(); ++i) {
+      const std::string site = i < 3 ? "a" : i < 6 ? "b" : fmt::format("idle-{}", i / 3);
+      fleet.edges.push_back({.name = fmt::format("edge-{}", i), .site = site});
+    }
+    for (PlacesTable* table : {&origin_, &shields_[0], &shields_[1]}) table->reconfigure(fleet);
+    for (std::size_t i = 0; i < edges_.size(); ++i) edges_[i].reconfigure(fleet, fleet.edges[i].site);
+  }
+
+  void step() {
+    now_ += 10ms;
+    const auto is_due = [&](std::size_t node) {
+      return now_.time_since_epoch() / 10ms % kSteps == phases_[node];
+    };
+    for (std::size_t i = 0; i < shields_.size(); ++i) {
+      if (is_due(edges_.size() + i)) shields_[i].hear(origin_.answer(shields_[i].ask(now_), now_), now_);
+    }
+    for (std::size_t i = 0; i < running_; ++i) {
+      if (!is_due(i)) continue;
+      PlacesTable& edge = edges_[i];
+      edge.report({edge_id(fmt::format("edge-{}", i)), 10}, now_);
+      PlacesQuery query = edge.ask(now_);
+      const bool is_first = i % 3 == 0;
+      if (is_first) query.wants_table = query.wants_table && edge.take_turn_at_shield(now_);
+      const Bytes table = (is_first ? shields_[i / 3] : edges_[i - 1]).answer(query, now_);
+      if (i > 0 || now_ >= lost_until_) edge.hear(table, now_);
+    }
+  }
+
+  void settle() {
+    running_ = edges_.size();
+    for (int& phase : phases_) phase = static_cast<int>(random_() % kSteps);
+    for (std::size_t left = 600 + random_() % 200; left > 0; --left) step();
+  }
+
+  // The longest that the last edge of "a" takes to know that only so many edges run, over 100 trials.
+  template <typename Predicate>
+  std::int64_t longest_ms_until(std::size_t running, const Predicate& is_known) {
+    Duration longest{};
+    for (int trial = 0; trial < 100; ++trial) {
+      settle();
+      EXPECT_FALSE(is_known(edges_[2].live())) << trial;
+      running_ = running;
+      const Instant began = now_;
+      while (!is_known(edges_[2].live()) && now_ < began + 30s) step();
+      longest = std::max(longest, now_ - began);
+    }
+    return longest / 1ms;
+  }
+
+  PlacesTable origin_;
+  std::array<PlacesTable, 2> shields_;
+  std::array<PlacesTable, 6> edges_;
+  std::array<int, 8> phases_{};
+  std::size_t running_ = 0;
+  Instant lost_until_{};  // The first edge's tables are.
+  std::mt19937 random_{1};
+  Instant now_{100s};
+};
+
+TEST_P(Cells, HearSoonOfAnotherSitesSilentEdge) {
+  EXPECT_LE(longest_ms_until(5, [](const Places& live) { return live.size() < 2 || live[1].silent; }), 2400);
+}
+
+TEST_P(Cells, HearSoonOfAnotherSitesLoss) {
+  EXPECT_LE(longest_ms_until(3, [](const Places& live) { return live.size() == 1; }), 2400);
+}
+
+TEST_P(Cells, TakeNoSiteForDeadWhenTheirShieldPauses) {
+  for (int trial = 0; trial < 100; ++trial) {
+    settle();
+    lost_until_ = now_ + 900ms;
+    while (now_ < lost_until_ + 2s) {
+      step();
+      const Places live = edges_[1].live();
+      ASSERT_TRUE(live.size() == 2 && live[1].edges.size() == 3) << trial;
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Edges, Cells, testing::Values(6, 2000), testing::PrintToStringParamName());
+
 // 30,000 edges are listed, and one of each of three sites runs.
 class LargeFleet : public testing::Test {
  protected:

@@ -37,6 +37,15 @@ export async function openPage(test) {
   return (await openBrowser(test))();
 }
 
+/** The text of the tables that reach beyond what holds them. @param {import("playwright-core").Page} page */
+export function tooWide(page) {
+  return page.$$eval("table", (tables) =>
+    tables
+      .filter((table) => table.offsetWidth > (table.parentElement?.clientWidth ?? 0))
+      .map((table) => table.innerText),
+  );
+}
+
 /**
  * Runs in the page.
  * @param {string} url

@@ -43,6 +43,8 @@ export class LossyUplink {
     const newest = /r(\d+)_(\d+)\.\w+\s*$/.exec(isPlaylist ? body.toString() : path);
     const [track, number] = [Number(newest?.[1]), Number(newest?.[2])];
     if (newest && this.#loses(track, number, isPlaylist)) return;
+    // Browsers decode AAC's Main profile, but take only a master that calls it LC.
+    if (path.endsWith("master.m3u8")) body = Buffer.from(`${body}`.replaceAll("mp4a.40.1", "mp4a.40.2"));
     // The cluster is gone before ffmpeg when the test ends.
     await cluster.put(path, body).catch(() => {});
     if (newest && isPlaylist) this.#listed[track] = number;

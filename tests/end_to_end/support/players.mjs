@@ -341,15 +341,16 @@ class GStreamer extends ProgramPlayer {
  * @param {import("node:test").TestContext} test
  * @param {import("./process.mjs").Workspace} workspace
  * @param {string[]} prefix Goes before every player's command.
+ * @param {string[]} [flags] Further ones for Chromium.
  */
-export async function openPlayers(test, workspace, prefix) {
+export async function openPlayers(test, workspace, prefix, flags = []) {
   const executablePath = workspace.path("chromium");
   const quoted = [...prefix, CHROMIUM].map((word) => `'${word}'`).join(" ");
   await writeFile(executablePath, `#!/bin/sh\nexec ${quoted} "$@"\n`, { mode: 0o755 });
   // Chromium's built-in resolver does not try a name's second address.
   const newPage = await openBrowser(test, {
     executablePath,
-    args: ["--disable-features=AsyncDns", `--host-resolver-rules=MAP ${INSECURE_HOST} 127.0.0.1`],
+    args: ["--disable-features=AsyncDns", `--host-resolver-rules=MAP ${INSECURE_HOST} 127.0.0.1`, ...flags],
   });
   const start = (/** @type {string[]} */ command) => workspace.start([...prefix, ...command]);
   return {

@@ -6,8 +6,9 @@ import { FFMPEG, words } from "./media.mjs";
 
 export const BARS = 16;
 export const FRAME_RATE = 10;
-/** With so many channels, lost sound is a gap and not silence. */
-export const SURROUND = 6;
+const MONO = "-ac 1";
+/** Origins can make no silence for this profile of AAC, so lost sound is a gap. */
+export const WITHOUT_SILENCE = "-ac 6 -profile:a aac_main";
 export const [LOWEST, MIDDLE, TOP, SOUND] = [0, 1, 2, 3];
 export const FRAME_NUMBERS = 2 ** (BARS - 2);
 const LADDER = [
@@ -72,7 +73,7 @@ function video(rendition, firstFrame) {
  * @param {string} folder A URL.
  * @param {number} [offset] The first timestamp, in seconds.
  */
-export function testCardCommand(format, folder, firstFrame = 0, offset = 0, channels = 1) {
+export function testCardCommand(format, folder, firstFrame = 0, offset = 0, sound = MONO) {
   const videos = LADDER.map((_, rendition) => video(rendition, firstFrame));
   return [
     ...FFMPEG,
@@ -81,7 +82,7 @@ export function testCardCommand(format, folder, firstFrame = 0, offset = 0, chan
     ...videos.flatMap(({ output }) => output),
     ...words(`-map 0:a -c:v libx264 -pix_fmt yuv420p -preset ultrafast -tune zerolatency -threads 1
         -x264-params nal-hrd=cbr -g ${2 * FRAME_RATE} -sc_threshold 0 -flags +global_header
-        -c:a aac -aac_coder fast -b:a 32k -ac ${channels} -output_ts_offset ${offset} -method PUT -http_persistent 1`),
+        -c:a aac -aac_coder fast -b:a 32k ${sound} -output_ts_offset ${offset} -method PUT -http_persistent 1`),
     ...FORMATS[format](folder),
   ];
 }
@@ -95,10 +96,10 @@ export class TestCard {
   /**
    * @param {import("./cluster.mjs").Cluster} cluster
    * @param {import("./lossy-uplink.mjs").LossyUplink} uplink Carries the fMP4.
-   * @param {number} [channels] Of its sound.
+   * @param {string} [sound] ffmpeg's options for it.
    */
-  constructor(cluster, uplink, channels = 1) {
-    this.channels = channels;
+  constructor(cluster, uplink, sound = MONO) {
+    this.sound = sound;
     this.cluster = cluster;
     this.uplink = uplink;
     this.start();
@@ -121,9 +122,7 @@ export class TestCard {
       fmp4: `${this.uplink.url}/${newRun("fmp4")}`,
     };
     this.#packagers = /** @type {const} */ (["ts", "fmp4"]).map((format) =>
-      this.cluster.workspace.start(
-        testCardCommand(format, folders[format], liveFrame, offset, this.channels),
-      ),
+      this.cluster.workspace.start(testCardCommand(format, folders[format], liveFrame, offset, this.sound)),
     );
   }
 

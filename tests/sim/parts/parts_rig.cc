@@ -13,6 +13,12 @@ World& with_distance(World& world, Duration one_way) {
   return world;
 }
 
+// Null for a stand-in or a gap that had no parts.
+const timeline::Object* own_bytes(const timeline::Slot& slot) {
+  if (slot.torn) return &slot.torn->object;
+  return slot.kind == timeline::Slot::Kind::kSegment ? &slot.object : nullptr;
+}
+
 }  // namespace
 
 PartsRig::PartsRig(const ingest::ChannelSettings& channel, std::uint64_t seed, Duration one_way)
@@ -99,9 +105,8 @@ void PartsRig::look_at(timeline::TrackId id, const timeline::Track& track) {
   }
   for (timeline::Number number = track.first; number < track.next; ++number) {
     const timeline::Slot& slot = track.at(number);
-    if (!slots_.try_emplace({id, number}, slot).second || slot.kind != timeline::Slot::Kind::kSegment)
-      continue;
-    for (const std::string& edge : tree.edges()) fetch(edge, {id, number}, slot.object, {});
+    if (!slots_.try_emplace({id, number}, slot).second || own_bytes(slot) == nullptr) continue;
+    for (const std::string& edge : tree.edges()) fetch(edge, {id, number}, *own_bytes(slot), {});
   }
 }
 
@@ -157,9 +162,10 @@ std::string PartsRig::listed(std::size_t rendition) const {
     text += slot.breaks ? " | " : text.empty() ? "" : " ";
     if (slot.kind != timeline::Slot::Kind::kSegment) {
       text += slot.kind == timeline::Slot::Kind::kGap ? "gap" : "stand-in";
-      continue;
+      if (!slot.torn) continue;
+      text += '/';
     }
-    const auto chunks = chunks_of(slot.object.digest);
+    const auto chunks = chunks_of(own_bytes(slot)->digest);
     text += fmt::format("{}-{}{}", chunks.front()->serial, chunks.back()->serial,
                         parts_.contains(place) ? "*" : "");
   }
@@ -169,8 +175,8 @@ std::string PartsRig::listed(std::size_t rendition) const {
 std::size_t PartsRig::chunks_lost() const {
   std::set<const MadeChunk*> listed;
   for (const auto& [place, slot] : slots_) {
-    if (slot.kind == timeline::Slot::Kind::kSegment)
-      std::ranges::copy(chunks_of(slot.object.digest), std::inserter(listed, listed.end()));
+    if (const timeline::Object* own = own_bytes(slot))
+      std::ranges::copy(chunks_of(own->digest), std::inserter(listed, listed.end()));
   }
   return made.size() - listed.size();
 }
@@ -181,9 +187,10 @@ void PartsRig::check_in_the_end() {
   world.run_for(1s);
   std::map<timeline::TrackId, const MadeChunk*> last;
   for (const auto& [place, slot] : slots_) {
-    if (slot.kind != timeline::Slot::Kind::kSegment) continue;
-    check_copies(slot.object);
-    for (const MadeChunk* chunk : chunks_of(slot.object.digest)) {
+    const timeline::Object* own = own_bytes(slot);
+    if (own == nullptr) continue;
+    check_copies(*own);
+    for (const MadeChunk* chunk : chunks_of(own->digest)) {
       const MadeChunk* before = std::exchange(last[place.first], chunk);
       if (before == nullptr) continue;
       EXPECT_EQ(chunk->rendition, before->rendition);
@@ -194,10 +201,13 @@ void PartsRig::check_in_the_end() {
     std::string in_a_row;
     for (const timeline::Part& part : parts) in_a_row += delivered_.at(part.object.digest);
     const timeline::Slot& slot = slots_.at(place);
-    EXPECT_TRUE(in_a_row == delivered_.at(slot.object.digest)) << "a segment is not its parts";
+    const timeline::Object* own = own_bytes(slot);
+    ASSERT_NE(own, nullptr) << "parts have become no segment";
+    EXPECT_TRUE(in_a_row == delivered_.at(own->digest)) << "a segment is not its parts";
     EXPECT_GE(slot.duration, std::ssize(parts) * kChunkLength);
-    if (parts.size() > 1)
-      joined.insert(timeline::ObjectName::of(place.first, place.second, slot.object).text());
+    const timeline::SegmentParts segment{.parts = parts};
+    EXPECT_TRUE(slot.torn || slot.duration <= segment.duration()) << "a segment is listed longer than it is";
+    if (parts.size() > 1) joined.insert(timeline::ObjectName::of(place.first, place.second, *own).text());
   }
   const auto& variants = event().master->variants;
   const timeline::Track& one = *event().tracks[variants.at(0).track];

@@ -24,7 +24,7 @@ class PartsRig {
 
   const timeline::Event& event() const { return state_.channel(kChannel)->newest(); }
   // Each slot of a rendition, as the serials of its chunks, such as "8-11". "*" follows if it had parts, and
-  // "|" is a discontinuity.
+  // "|" is a discontinuity. In "stand-in/12-12*", only low-latency playlists list the chunks.
   std::string listed(std::size_t rendition) const;
   // The chunks that are in no segment.
   std::size_t chunks_lost() const;

@@ -1,10 +1,12 @@
 #include <gmock/gmock.h>
 
+#include "manifest/playlist.h"
 #include "origin/origin.h"
 #include "sim/parts/parts_rig.h"
 #include "support/known_issue.h"
 #include "support/seeds.h"
 #include "timeline/clip.h"
+#include "timeline/names.h"
 
 namespace tidewave::sim {
 namespace {
@@ -146,6 +148,20 @@ TEST(Parts, OfOneVariantStandInForAnotherThatHasNone) {
   }
 }
 
+TEST(Parts, OfOneVariantStandInForAnotherThatHasFewer) {
+  for (const std::size_t first : {0, 1}) {
+    PartsRig rig;
+    ChunkedEncoder::Options options = rig.direct();
+    std::swap(options.lags[0], options.lags[first]);
+    auto encoder = rig.start(options);
+    rig.world.run_for(7030ms);
+    encoder = rig.start(rig.direct());
+    finish(rig, *encoder, 3s);
+    EXPECT_EQ(rig.listed(first), "0-3 4-7 8-11* 12-13* | 0-3 4-7");
+    EXPECT_EQ(rig.listed(1 - first), "0-3 4-7 8-11* stand-in/12-12* | 0-3 4-7");
+  }
+}
+
 TEST(Parts, ComeOnlyFromTheSourceOnAir) {
   PartsRig rig;
   auto main = rig.start(rig.direct());
@@ -276,11 +292,20 @@ TEST(Parts, OfALostSegmentKeepItsPlace) {
     rig.world.run_for(6800ms);
     encoder->cut(rendition);
     finish(rig, *encoder, 6s);
-    EXPECT_THAT(rig.listed(rendition),
-                testing::MatchesRegex(R"(0-3 4-7 8-11\* 12-12\* 16-19\*? 20-23\* 24-27\*)"));
+    EXPECT_EQ(rig.listed(rendition), fmt::format("0-3 4-7 8-11* {}/12-12* 16-19 20-23* 24-27*",
+                                                 rendition == 0 ? "stand-in" : "gap"));
     EXPECT_EQ(rig.chunks_lost(), 3);
-    EXPECT_KNOWN_ISSUE("torn-segment-overstated", rig.event().tracks[rendition]->at(3).duration / 1ms, 500,
-                       2000);
+    const auto track = static_cast<timeline::TrackId>(rendition);
+    const timeline::Slot& slot = rig.event().tracks[track]->at(3);
+    ASSERT_NE(slot.torn, nullptr);
+    const std::string entry =
+        "#EXTINF:2.000,\n" + timeline::ObjectName::of(track, 3, slot.torn->object).text();
+    const auto overstates = [&](bool low_latency) {
+      return manifest::write_media_playlist(rig.event(), {.track = track, .low_latency = low_latency})
+                 .find(entry) != std::string::npos;
+    };
+    EXPECT_FALSE(overstates(false));
+    EXPECT_KNOWN_ISSUE("torn-segment-overstated", overstates(true), false, true);
   }
 }
 

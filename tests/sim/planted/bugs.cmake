@@ -144,7 +144,7 @@ mislist(any_bytes_will_do resolve/resolve.cc "check_contents(channel, run->id, p
 mislist(any_init_will_do resolve/copies.cc "if (contents.size() == 1)" "if (contents.size() == 1 || name.shared)"
   numbered/replacement wrong:init)
 mislist(any_key_opens resolve/lookup.cc "trial == Trial::kFails" false fixed_number/frozen wrong:key)
-mislist(restart_goes_unseen resolve/appliances.cc "if (fits(*dated, std::max(floor, first_)))" "if (true)"
+mislist(restart_goes_unseen resolve/appliances.cc "!fits(*dated_, std::max(floor, first_))" false
   new_names/restarts lost:v)
 mislist(encoders_are_one resolve/resolve.cc "if (awaits_old_list(channel, run, arrival, playlist))" "if (false)"
   numbered/intruder wrong)
