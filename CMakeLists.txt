@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(tidewave VERSION 0.5.0 LANGUAGES CXX)
+project(tidewave VERSION 0.6.0 LANGUAGES CXX)
 
 option(TIDEWAVE_TESTS "Build the tests" ON)
 # Searches for inputs that break the parsers: three minutes found a fault in the HTTP server's that 20 s had

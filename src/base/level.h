@@ -21,14 +21,11 @@ inline constexpr Level kLevelOfAllSourcesEnd = 2;
 // And a new event's MPDs take as much sound as a video segment of a few frames needs.
 inline constexpr Level kLevelOfSoundForShortSegments = 2;
 
-// And a new event's torn segment that is too short for its slot gets a stand-in or a gap.
-inline constexpr Level kLevelOfFillersForTornSegments = 2;
-
-// And lost sound becomes silence though it is encrypted, or is not AAC-LC in mono or stereo.
-inline constexpr Level kLevelOfSilenceInOtherSound = 2;
-
 // And nodes serve RSA beside ECDSA, and report which certificate they serve.
 inline constexpr Level kLevelOfCertificateSet = 2;
+
+// From this level on, the rules that 0.6.0 changed hold. The manual's table of levels lists them.
+inline constexpr Level kLevelThree = 3;
 
 // The newest level that this program speaks. It is defined in release.cc, so that tests can link a program
 // with a lower one.

@@ -5,6 +5,6 @@
 namespace tidewave {
 
 const char* const kVersion = TIDEWAVE_VERSION;
-const Level kLevel = 2;
+const Level kLevel = 3;
 
 }  // namespace tidewave

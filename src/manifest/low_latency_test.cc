@@ -228,7 +228,7 @@ TEST(LowLatencyPlaylist, AloneListsATornSegmentThatIsTooShortForItsSlot) {
 }
 
 TEST(LowLatencyPlaylist, GetsNoFillerAfterPartsInAnEventOfTheLevelBefore) {
-  BroadcastWithParts match(false, kLevelOfFillersForTornSegments - 1);
+  BroadcastWithParts match(false, kLevelThree - 1);
   match.add_part(0, 500ms);
   EXPECT_FALSE(match.attempt({match.next_gap(0)}));
 }

@@ -193,7 +193,8 @@ class ClipFinder {
       const Slot& slot = slots_.at(lead.track, *last);
       Cut cut = cut_at(lead, *last, slot.time() < range_.end);
       // Slots that are moved at the clip's beginning are in it only once their track's tag has come.
-      if (const auto& moved = clip.tracks[lead.track].moved; moved.contains(*last))
+      if (const auto& moved = clip.tracks[lead.track].moved;
+          event_.level >= kLevelThree && moved.contains(*last))
         cut.position = std::max(cut.position, slots_.at(lead.track, moved.rbegin()->first + 1).position);
       // Another track may begin sooner after the discontinuity.
       if (!cut.is_after && slot.breaks) cut.place.time = Duration::min();
@@ -236,7 +237,8 @@ class ClipFinder {
     const std::uint64_t sequence = furthest.place.discontinuity_sequence;
     Cut end = furthest;
     for (const Cut& cut : cuts) {
-      const std::uint64_t own = cut.place.discontinuity_sequence - (cut.is_at_break() ? 1 : 0);
+      const std::uint64_t own =
+          cut.place.discontinuity_sequence - (event_.level >= kLevelThree && cut.is_at_break() ? 1 : 0);
       if (own >= sequence ||
           cut.run_time() <= std::max(end.run_time(), furthest.run_time() + kFewFramesApart) ||
           !has_one_axis(furthest.track, own, furthest.number))
@@ -293,7 +295,9 @@ class ClipFinder {
     if (number <= event_.oldest_number(id) || number >= event_.tracks[id]->next) return std::nullopt;
     const Slot& before = slots_.at(id, number - 1);
     const Slot& after = slots_.at(id, number);
-    if (!after.breaks || !needs_no_break(before, after)) return std::nullopt;
+    const bool runs_on =
+        event_.level >= kLevelThree ? needs_no_break(before, after) : after.runs_on_from(before);
+    if (!after.breaks || !runs_on) return std::nullopt;
     const Duration apart = before.place().discontinuity_sequence == cut.place.discontinuity_sequence
                                ? cut.place.time - before.end_place().time
                                : after.place().time - cut.place.time;
@@ -321,7 +325,8 @@ class ClipFinder {
 
   // A cut at a discontinuity, as the end of the lead's slot before that.
   Cut before_break(const Cut& cut) {
-    if (!cut.is_at_break() || cut.number == event_.oldest_number(cut.track)) return cut;
+    if (event_.level < kLevelThree || !cut.is_at_break() || cut.number == event_.oldest_number(cut.track))
+      return cut;
     Cut before = cut_at({cut.track}, cut.number - 1, true);
     before.has_left_slot = true;
     return before;

@@ -214,7 +214,7 @@ const IntervalReader::Cursor* IntervalReader::find_lead() {
   const auto can_lead = [&](const Track& track, Number number) {
     const Slot& slot = track.at(number);
     if (!is_dash_segment(slot)) return false;
-    if (event_.level >= kLevelOfSoundForShortSegments && is_short_period(track, number)) {
+    if (event_.level >= kLevelThree && is_short_period(track, number)) {
       if (slot.placement.discontinuity_sequence <= end_.discontinuity_sequence) return false;
     } else if (is_short(slot)) {
       // It only lengthens a period.
@@ -370,9 +370,9 @@ std::optional<Interval::Member> IntervalReader::member_of(const Cursor& cursor,
   };
   const Duration reach = std::max(furthest_media_time(track, first, last), end_to_end);
   // A short lead has a discontinuity after it, though the sound's may be yet to come.
-  const bool ends_early = sound_breaks_at(last + 1) ||
-                          (event_.level >= kLevelOfSoundForShortSegments && is_short(*interval.lead) &&
-                           holds_kind(track.at(last), media::Kind::kAudio));
+  const bool ends_early =
+      sound_breaks_at(last + 1) || (event_.level >= kLevelThree && is_short(*interval.lead) &&
+                                    holds_kind(track.at(last), media::Kind::kAudio));
   if (late_by() >= (sound_breaks_at(first) ? end.media_time - start : slack) ||
       reach <= (ends_early ? start - kCutTolerance : end.media_time - slack))
     return std::nullopt;

@@ -4,7 +4,7 @@
 
 namespace tidewave {
 
-const char* const kVersion = "0.4.99";
-const Level kLevel = 1;
+const char* const kVersion = "0.5.99";
+const Level kLevel = 2;
 
 }  // namespace tidewave

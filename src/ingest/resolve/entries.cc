@@ -188,7 +188,7 @@ sequencer::Segment segment_of(const ListedSegment& listed, const File& file, con
       init->reading.tracks.size() == 1) {
     const media::Track& track = init->reading.tracks.front();
     const bool is_plain = !track.scheme && !track.silent_frame;
-    if (track.stream.kind == media::Kind::kAudio && (is_plain || level >= kLevelOfSilenceInOtherSound)) {
+    if (track.stream.kind == media::Kind::kAudio && (is_plain || level >= kLevelThree)) {
       segment.decoding.movie_track = {track.id, track.timescale, track.edit_offset, track.silent_frame,
                                       track.scheme.has_value()};
     }

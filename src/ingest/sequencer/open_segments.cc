@@ -81,8 +81,7 @@ void tear(Context& context, const std::string& path, Duration least, Fate fate) 
   const timeline::AddSegment parts = timeline::closing_of(end.slots, end.id);
   const Spot spot{path, end.period, parts.placement.start,
                   std::max(least, length_in_ladder(context, path, end))};
-  const bool needs_filler =
-      !agree(spot.duration, parts.duration) && context.event()->level >= kLevelOfFillersForTornSegments;
+  const bool needs_filler = !agree(spot.duration, parts.duration) && context.event()->level >= kLevelThree;
   Pending torn{.entry = {.date = parts.date},
                .segment = std::make_shared<Segment>(Segment{parts.object, parts.decoding, parts.timing}),
                .last = true};
