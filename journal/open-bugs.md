@@ -1,6 +1,6 @@
 # The open bugs in full
 
-The manual's [known issues](../docs/known-issues.md) and [limits](../docs/limits.md) are the lists of what is open. This page is an older and shorter list, which is kept for its conditions and rates.
+The manual's [known issues](../README.md#known-issues) and [limits](../docs/limits.md) are the lists of what is open. This page is an older and shorter list, which is kept for its conditions and rates.
 Each row begins with where that bug stands now. [Leads with no test](#seen-but-without-a-test-of-their-own) come last.
 
 Each name links to its test. Rates are from simulation unless a row says otherwise, and were measured when the row was written.

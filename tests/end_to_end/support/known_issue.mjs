@@ -8,7 +8,7 @@ import { inspect } from "node:util";
  * miss the bug, take the value from `playUntilShown`.
  * @template Value
  * @param {import("node:test").TestContext} t
- * @param {string} name That of its line in docs/known-issues.md or docs/limits.md.
+ * @param {string} name That of its line in README.md or docs/limits.md.
  * @param {Value} value
  * @param {{ wanted: (value: Value) => boolean, today: (value: Value) => boolean }} bounds
  */
