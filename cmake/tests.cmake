@@ -53,6 +53,16 @@ endforeach()
 target_link_libraries(ingest_test PRIVATE ingest_rig)
 target_link_libraries(origin_test PRIVATE ingest_rig)
 
+# The sanitizers do not look into the system's libraries, and Valgrind does. So it runs the tests that feed
+# nghttp2, OpenSSL and c-ares with bad input.
+if(NOT TIDEWAVE_SANITIZE)
+  foreach(suite IN ITEMS HostileFrames HostileTls HostileDns)
+    add_test(NAME net.valgrind.${suite}
+      COMMAND valgrind --quiet --error-exitcode=1 $<TARGET_FILE:net_test> --gtest_filter=${suite}.*)
+    set_tests_properties(net.valgrind.${suite} PROPERTIES TIMEOUT 600 FAIL_REGULAR_EXPRESSION "Running 0 tests")
+  endforeach()
+endif()
+
 # A rig is compiled once, for all the tests that share it.
 function(tidewave_rig name)
   cmake_parse_arguments(rig "" "" "SOURCES;USES;FOR" ${ARGN})

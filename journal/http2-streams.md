@@ -12,7 +12,7 @@ Other mismatches with the specifications, from the same review:
 
 | Was | Is |
 |---|---|
-| RFC 9218 priorities were ignored | They are obeyed. The RFC's default sends replies one after another, which would put a playlist behind a whole segment, so requests with no `Priority` take turns |
+| RFC 9218 priorities were ignored | The header is obeyed, but [not the frame](bugs/early-priority-corrupts-the-heap.md). The RFC's default sends replies one after another, which would put a playlist behind a whole segment, so requests with no `Priority` take turns |
 | 1 MiB was framed ahead of an urgent reply | 128 KiB, which is what TLS seals for one write anyway. The kernel's buffer still stands before it |
 | One GOAWAY, which refused requests that crossed it | A notice, a ping, and the final one on its answer or after about 0.5 s. An edge that is cut off still sends only the final one, as it can answer nothing |
 | Refusing a newcomer ended its connection | Not if a viewer or a trusted proxy uses it |

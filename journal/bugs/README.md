@@ -35,6 +35,7 @@ Every developer, tester and reviewer that an entry names is a model.
 - [`rekey` left certificates valid](certificates-not-revoked.md)
 - [A change was decided twice after a snapshot](change-made-twice.md)
 - [A rendition that joined, came back or lagged as the source changed lost segments, or its ladder](changes-at-once.md)
+- [One HTTP/2 client could corrupt the heap of an edge or a router](early-priority-corrupts-the-heap.md)
 - [The logs of `tidewave up` could not be rotated by renaming](logs-cannot-be-rotated.md)
 - [A joined edge with a new address could not restart after its token had expired](moved-edge-is-refused.md)
 - [New rules were taken while the cluster was at the old level](new-rules-at-the-old-level.md)

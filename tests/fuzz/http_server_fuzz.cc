@@ -44,6 +44,7 @@ void feed(bool http2, std::size_t piece_size, std::string_view input) {
   static Loop loop;
   Peer peer;
   Service service{loop, peer, {.limits = kLimits, .trusted_proxies = *parse_networks("10.0.0.0/8")}};
+  service.http2_memory = std::make_shared<SwappedArena>(SwappedArena::Blocks::kOnHeap);
   const std::shared_ptr<Protocol> protocol = (http2 ? make_http2 : make_http1)(service, peer);
   std::string held = http2 ? std::string("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0", 33) : "";
   while (protocol->phase() != Phase::kClose) {

@@ -7,6 +7,8 @@
 
 #include "net/client/transport.h"
 #include "net/http/server_fixture.h"
+#include "support/garble.h"
+#include "support/seeds.h"
 
 namespace tidewave::net {
 namespace {
@@ -27,6 +29,7 @@ class DnsServer {
   int ignores_next = 0;              // Questions.
   std::vector<char> last_octets{1};  // Empty: no such name.
   int lookups = 0;
+  std::function<std::string(const std::string&)> forge;  // Makes a reply that goes before each true one.
 
  private:
   void receive() {
@@ -47,6 +50,7 @@ class DnsServer {
     std::string reply = query.substr(0, 2) + (last_octets.empty() ? "\x81\x83" : "\x81\x80") + "\0\1\0"s +
                         static_cast<char>(octets.size()) + "\0\0\0\0"s + question;
     for (const char octet : octets) reply += "\xc0\x0c\0\1\0\1\0\0\0\0\0\4\x7f\0\0"s + octet;
+    if (forge) socket_.send_to(boost::asio::buffer(forge(reply)), client_);
     socket_.send_to(boost::asio::buffer(reply), client_);
   }
 
@@ -133,6 +137,25 @@ TEST_F(ResolverTest, AnswersMoreNamesThanItAsksForAtOnceAndStartsNoThread) {
   }
   EXPECT_EQ(threads(), before);
   EXPECT_TRUE(eventually([&] { return answered == 100; }));
+}
+
+using HostileDns = ResolverTest;
+
+// CI also runs this under Valgrind.
+TEST_F(HostileDns, AGarbledReplyEndsAtMostItsOwnLookup) {
+  dns.last_octets = {1, 2, 3};
+  for (const std::uint64_t seed : seeds(1000)) {
+    Dice dice(seed, "dns");
+    dns.forge = [&](const std::string& reply) {
+      std::string forged = garbled(reply, dice);
+      if (forged.size() > 2) forged[2] &= ~2;  // Not truncated, as this server has no TCP port.
+      return forged;
+    };
+    address_of(fmt::format("shield-{}.example.", seed));
+  }
+  dns.forge = nullptr;
+  dns.last_octets = {1};
+  EXPECT_EQ(address_of("shield."), "127.0.0.1");
 }
 
 }  // namespace

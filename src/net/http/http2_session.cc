@@ -3,12 +3,13 @@
 namespace tidewave::net {
 namespace {
 
+// PRIORITY_UPDATE frames stay ignored, as RFC 9218 allows. If nghttp2 1.52 acts on one that comes before its
+// request, it later writes to freed memory. See journal/bugs/early-priority-corrupts-the-heap.md.
 const nghttp2_option* options() {
   static const nghttp2_option* const shared = [] {
     nghttp2_option* made = nullptr;
     nghttp2_option_new(&made);
     nghttp2_option_set_no_closed_streams(made, 1);
-    nghttp2_option_set_builtin_recv_extension_type(made, NGHTTP2_PRIORITY_UPDATE);
     // Remembering the headers that we sent would save a reply some 200 bytes, and cost a viewer kilobytes.
     nghttp2_option_set_max_deflate_dynamic_table_size(made, 0);
     return made;

@@ -3,6 +3,7 @@
 #include <list>
 
 #include "base/parked.h"
+#include "net/http/http2_fixture.h"
 #include "net/tls/tls_fixture.h"
 #include "support/known_issue.h"
 
@@ -11,34 +12,6 @@ namespace {
 
 using namespace std::string_literals;
 using testing::HasSubstr;
-using Fields = std::vector<std::pair<std::string, std::string>>;
-
-std::string big_endian(std::uint32_t value, int bytes = 4) {
-  std::string text;
-  while (bytes-- > 0) text += static_cast<char>(value >> (8 * bytes));
-  return text;
-}
-
-std::string frame(int type, int flags, int stream, const std::string& payload = {}) {
-  return big_endian(payload.size(), 3) + big_endian(type, 1) + big_endian(flags, 1) + big_endian(stream) +
-         payload;
-}
-
-// Names and values must be shorter than 127 bytes, which makes each an HPACK literal with a one-byte length.
-std::string head(int stream, const std::string& path, const Fields& extra = {}, bool has_body = false) {
-  Fields fields{
-      {":method", has_body ? "PUT" : "GET"}, {":scheme", "https"}, {":authority", "a"}, {":path", path}};
-  fields.insert(fields.end(), extra.begin(), extra.end());
-  std::string block;
-  for (const auto& [name, value] : fields) {
-    block +=
-        fmt::format("{}{}{}{}{}", '\0', big_endian(name.size(), 1), name, big_endian(value.size(), 1), value);
-  }
-  return frame(NGHTTP2_HEADERS, has_body ? 0 : NGHTTP2_FLAG_END_STREAM, stream, block.substr(0, 10)) +
-         frame(NGHTTP2_CONTINUATION, 0, stream, block.substr(10, 16000)) +
-         frame(NGHTTP2_CONTINUATION, NGHTTP2_FLAG_END_HEADERS, stream,
-               block.substr(std::min<std::size_t>(16010, block.size())));
-}
 
 class FrameClient : public SecureClient {
  public:
@@ -212,6 +185,16 @@ TEST_F(Http2Test, RepliesGoByTheirUrgencyAndOtherwiseTakeTurns) {
   EXPECT_EQ(first_to_end({}, {}), "3 ends");
   EXPECT_EQ(first_to_end({{"priority", "u=1"}}, {{"priority", "u=5"}}), "1 ends");
   EXPECT_EQ(first_to_end({{"priority", "u=5"}}, {{"priority", "u=1"}}), "3 ends");
+}
+
+// RFC 9218, section 7, lets a client state the priority of a request that it has yet to send.
+TEST_F(Http2Test, APriorityMayComeBeforeItsRequest) {
+  start_tls();
+  FrameClient client = connect2();
+  for (int stream = 1; stream < 250; stream += 2) {
+    client.send(frame(NGHTTP2_PRIORITY_UPDATE, 0, 0, big_endian(stream) + "u=2") + head(stream, "/"));
+    ASSERT_THAT(client.next(), HasSubstr(fmt::format("{} :status=200", stream)));
+  }
 }
 
 TEST_F(Http2Test, ARefusedNewcomerEndsOnlyAConnectionThatNoViewerUses) {

@@ -18,6 +18,10 @@ class SwappedArena {
   class Tenant;
   class Turn;
 
+  // Valgrind and the sanitizers cannot see the bounds of a block in the arena, so tests also try the heap.
+  enum class Blocks : std::uint8_t { kSwapped, kOnHeap };
+  explicit SwappedArena(Blocks blocks = Blocks::kSwapped) : blocks_(blocks) {}
+
  private:
   using Line = std::array<std::uint64_t, 8>;
   static constexpr std::size_t kLines = 512;
@@ -27,11 +31,13 @@ class SwappedArena {
   alignas(sizeof(Line)) std::array<Line, kLines> lines_{};
   Tenant* resident_ = nullptr;  // Whose content the lines hold.
   Tenant* working_ = nullptr;   // Whose turn it is.
+  Blocks blocks_;
 };
 
 class SwappedArena::Tenant {
  public:
-  explicit Tenant(std::shared_ptr<SwappedArena> arena) : arena_(std::move(arena)) {}
+  explicit Tenant(std::shared_ptr<SwappedArena> arena)
+      : arena_(std::move(arena)), settled_(arena_->blocks_ == Blocks::kOnHeap) {}
   Tenant(const Tenant&) = delete;
   ~Tenant();
 
@@ -61,7 +67,7 @@ class SwappedArena::Tenant {
   std::vector<Saved> saved_;  // Stale while it is resident, but its room will be needed again.
   std::size_t lines_used_ = 0;
   std::size_t on_heap_ = 0;
-  bool settled_ = false;
+  bool settled_;
 };
 
 // One may begin inside another, whose tenant is then back in place when it ends.
