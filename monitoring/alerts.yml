@@ -131,6 +131,13 @@ groups:
         annotations:
           summary: "Edges have dropped {{ $value | humanize }} records of the session log."
 
+      - alert: SessionRecordsWait
+        expr: sum(tidewave_edge_session_log_waiting_records) > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanize }} records of the session log wait for a disk that does not take them."
+
       # Each channel, and each large ISP, that has about a hundred viewers or more.
       - alert: ViewersRebuffer
         expr: >

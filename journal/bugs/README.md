@@ -479,6 +479,7 @@ Every developer, tester and reviewer that an entry names is a model.
 - [Traffic secrets of closed TLS connections stayed in memory](secrets-in-freed-memory.md)
 - [An upload that the network held up went on air after `allow` (partly open)](sent-before-allow.md)
 - [A session that began at a cut-off edge lost the length of the cut](session-begun-in-a-cut.md)
+- [A crash or a full disk lost minutes of the session log](session-log-loses-minutes.md)
 - [On an upgraded cluster, `restore` did not end sessions](sessions-of-an-unnamed-history.md)
 - [Sessions do not age while the origins are down (open)](sessions-outlast-their-end.md)
 - [Sessions outlived folders that were put back by hand](sessions-outlive-a-restore.md)

@@ -127,4 +127,16 @@ std::size_t SessionLog::count_records() {
   return count;
 }
 
+void SessionLog::for_each(const std::function<void(const SessionRecord&)>& visit) {
+  for (Shard& shard : shards_) {
+    std::vector<SessionRecord> records;
+    {
+      const std::lock_guard lock(shard.mutex);
+      for (const auto& [time, minute] : shard.minutes)
+        std::ranges::copy(minute.so_far.records, std::back_inserter(records));
+    }
+    std::ranges::for_each(records, visit);
+  }
+}
+
 }  // namespace tidewave::edge

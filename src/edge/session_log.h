@@ -6,6 +6,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -66,6 +67,8 @@ class SessionLog {
   // The minutes that are over, or that the clock has stepped back from. Without a time, all.
   Finished take(std::optional<WallTime> now);
   std::size_t count_records();
+  // Visits copies of the records that have not been taken, so that no loop waits for `visit`.
+  void for_each(const std::function<void(const SessionRecord&)>& visit);
 
  private:
   struct Minute {

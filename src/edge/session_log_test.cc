@@ -71,5 +71,11 @@ TEST(Device, IsGuessedFromTheUserAgent) {
   EXPECT_EQ(device_of("Lavf/59.27.100"), "other");
 }
 
+TEST(ClientDataInAQuery, HasAPlusForASpace) {
+  RequestOptions options{.is_logged = true};
+  ASSERT_TRUE(read_options({http::Method::kGet, "/1.ts?CMCD=cid%3D%22Cup+final%20U21%2B%22", {}}, options));
+  EXPECT_EQ(options.client.content_id, "Cup final U21+");
+}
+
 }  // namespace
 }  // namespace tidewave::edge

@@ -1,21 +1,14 @@
 #include "node/session_log_file.h"
 
-#include <fcntl.h>
-#include <sys/stat.h>
-#include <unistd.h>
-
 #include <algorithm>
-#include <cerrno>
 #include <condition_variable>
-#include <deque>
+#include <iterator>
 #include <mutex>
-#include <system_error>
 #include <thread>
 #include <utility>
-#include <vector>
 
 #include "base/log.h"
-#include "node/unwritten_note.h"
+#include "node/session_files.h"
 
 namespace tidewave::node {
 namespace {
@@ -24,129 +17,88 @@ const metrics::CounterDef kRecordsWritten{"tidewave_edge_session_log_written_tot
                                           "Records that were appended to the `session_log`."};
 const metrics::CounterDef kRecordsDropped{
     "tidewave_edge_session_log_dropped_total",
-    "Records that the `session_log` lacks, as its disk failed, was "
-    "full or hung, or the edge's last process crashed. Beyond 400,000 sessions in a "
-    "minute, each further reply counts as one."};
+    "Records that the `session_log` lacks, as its disk took none for too long, or the edge's last process "
+    "crashed before they were in its draft. Beyond 400,000 sessions in a minute, each further reply counts "
+    "as "
+    "one."};
+const metrics::GaugeDef kRecordsWaiting{"tidewave_edge_session_log_waiting_records",
+                                        "Finished records that the `session_log` has not taken yet."};
 
 constexpr Duration kAlertLasts = 10min;  // SessionRecordsDropped.
-
-struct SessionBatch {
-  std::string file;
-  std::string edge;
-  std::string site;
-  std::vector<edge::SessionRecord> records;
-};
-
-// Gives how much of `lines` is in the file, and sets `error` if that is not all.
-std::size_t append_whole_lines(int file, std::string_view lines, int& error) {
-  std::size_t done = 0;
-  while (done < lines.size()) {
-    const ssize_t wrote = TEMP_FAILURE_RETRY(write(file, lines.data() + done, lines.size() - done));
-    if (wrote <= 0) {
-      error = wrote < 0 ? errno : EIO;
-      break;
-    }
-    done += wrote;
-  }
-  // Half a line would spoil the next one too.
-  const std::size_t whole = lines.substr(0, done).rfind('\n') + 1;
-  struct stat facts {};
-  if (whole < done && fstat(file, &facts) == 0 && facts.st_size == lseek(file, 0, SEEK_CUR))
-    std::ignore = ftruncate(file, facts.st_size - static_cast<off_t>(done - whole));
-  return whole;
-}
-
-struct Appended {
-  bool has_opened = false;
-  std::size_t records = 0;
-  int error = 0;
-};
-
-// The file is opened for each batch, so it can be rotated by renaming it.
-Appended append_batch(const SessionBatch& batch) {
-  constexpr std::size_t kBytesAtOnce = 256 << 10;
-  const int file = open(batch.file.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0640);
-  if (file < 0) return {.error = errno};
-  int error = 0;
-  std::size_t written = 0;
-  std::string lines;
-  for (auto next = batch.records.begin(); next != batch.records.end() && error == 0; lines.clear()) {
-    while (next != batch.records.end() && lines.size() < kBytesAtOnce)
-      lines += to_json_line(*next++, batch.edge, batch.site);
-    lines.resize(append_whole_lines(file, lines, error));
-    written += std::ranges::count(lines, '\n');
-  }
-  // A pipe cannot be synced. On a network's disk a write may fail only now.
-  if (fdatasync(file) != 0 && errno != EINVAL && errno != EROFS) {
-    error = errno;
-    written = 0;
-  }
-  close(file);
-  return {true, written, error};
-}
 
 }  // namespace
 
 class SessionLogFile::Writer {
  public:
-  struct Counts {
-    std::size_t written = 0;
-    std::size_t dropped = 0;
-  };
+  explicit Writer(std::shared_ptr<edge::SessionLog> open) : open_(std::move(open)) {}
 
-  void add(SessionBatch batch, std::size_t left_out) {
-    constexpr std::size_t kMostBatches = 5;
+  // It then finds out whether the file can be opened.
+  void aim_at(const edge::Configuration& configuration) {
     const std::lock_guard lock(mutex_);
-    counts_.dropped += left_out;
-    if (batches_.size() >= kMostBatches ||
-        waiting_ + batch.records.size() > edge::SessionLog::kMostInAMinute) {
-      counts_.dropped += batch.records.size();
-      return;
+    work_.log = configuration.settings.session_log;
+    work_.edge = configuration.name;
+    work_.site = configuration.site;
+    work_.tries_the_log = true;
+  }
+
+  void add(edge::SessionLog::Finished finished, bool is_last) {
+    constexpr std::size_t kMinutesThatWait = 5;
+    constexpr std::size_t kFewestThatWait = 50'000;
+    const std::size_t count = finished.records.size();
+    const std::lock_guard lock(mutex_);
+    counts_.dropped += finished.left_out;
+    if (waiting() + count >
+        std::clamp(kMinutesThatWait * count, kFewestThatWait, edge::SessionLog::kMostInAMinute)) {
+      counts_.dropped += count;
+    } else {
+      std::ranges::move(finished.records, std::back_inserter(work_.finished));
     }
-    waiting_ += batch.records.size();
-    batches_.push_back(std::move(batch));
-    changed_.notify_all();
-  }
-
-  // Finds out whether the file can be opened, unless records are about to.
-  void try_out(const std::string& file) {
-    const std::lock_guard lock(mutex_);
-    if (batches_.empty()) batches_.push_back({file});
-    changed_.notify_all();
-  }
-
-  // The records of the minutes that are not over.
-  void tell_of_open(UnwrittenNote::Facts open) {
-    const std::lock_guard lock(mutex_);
-    open_ = std::move(open);
+    work_.is_last = is_last;
+    work_.tries_the_log |= is_last;
+    is_due_ = true;
     changed_.notify_all();
   }
 
   void run() {
     std::unique_lock lock(mutex_);
-    for (;;) {
-      changed_.wait(lock, [this] { return is_closed_ || !is_idle(); });
-      if (is_idle()) return;
-      busy_since_ = std::chrono::steady_clock::now();
-      if (noted_ != unwritten()) write_note(lock);
-      if (!batches_.empty()) write_batch(lock);
+    while (!has_ended_) {
+      changed_.wait(lock, [this] { return is_due_; });
+      is_due_ = false;
+      const SessionFiles::Work work = std::exchange(work_, {work_.log, work_.edge, work_.site});
+      held_ += work.finished.size();
+      const auto began = std::chrono::steady_clock::now();
+      busy_since_ = began;
+      lock.unlock();
+      const auto counts =
+          files_.write(work, *open_, Instant(std::chrono::duration_cast<Duration>(began.time_since_epoch())));
+      lock.lock();
       busy_since_.reset();
-      changed_.notify_all();
+      counts_.written += counts.written;
+      counts_.dropped += counts.dropped;
+      counts_.recovered += counts.recovered;
+      // The next process will find those of a draft.
+      held_ = work.is_last && files_.has_draft() ? 0 : files_.held();
+      error_ = files_.error();
+      has_ended_ = work.is_last;
     }
-  }
-
-  // Gives the count of records that are lost.
-  std::size_t close() {
-    std::unique_lock lock(mutex_);
-    is_closed_ = true;
     changed_.notify_all();
-    changed_.wait_for(lock, 2s, [this] { return is_idle(); });
-    return waiting_ + counts_.dropped;
   }
 
-  Counts take_counts() {
+  // After the last work. Gives the count of records that are lost.
+  std::size_t await_end() {
+    std::unique_lock lock(mutex_);
+    changed_.wait_for(lock, 2s, [this] { return has_ended_; });
+    return waiting() + counts_.dropped;
+  }
+
+  SessionFiles::Counts take_counts() {
     const std::lock_guard lock(mutex_);
     return std::exchange(counts_, {});
+  }
+
+  std::size_t count_waiting() {
+    const std::lock_guard lock(mutex_);
+    return waiting();
   }
 
   std::string trouble() {
@@ -156,46 +108,19 @@ class SessionLogFile::Writer {
   }
 
  private:
-  UnwrittenNote::Facts unwritten() const { return {open_.log, open_.edge, open_.records + waiting_}; }
-  bool is_idle() const { return batches_.empty() && noted_ == unwritten(); }
+  std::size_t waiting() const { return held_ + work_.finished.size(); }
 
-  void write_note(std::unique_lock<std::mutex>& lock) {
-    UnwrittenNote::Facts facts = unwritten();
-    lock.unlock();
-    const std::size_t lost_in_crash = note_.write(facts);
-    lock.lock();
-    noted_ = std::move(facts);
-    counts_.dropped += lost_in_crash;
-  }
-
-  void write_batch(std::unique_lock<std::mutex>& lock) {
-    SessionBatch batch = std::move(batches_.front());
-    lock.unlock();
-    const auto [has_opened, written, error] = append_batch(batch);
-    const std::size_t count = std::exchange(batch.records, {}).size();
-    lock.lock();
-    batches_.pop_front();
-    waiting_ -= count;
-    counts_.written += written;
-    counts_.dropped += count - written;
-    // A file opens on a full disk too.
-    if (count == 0 && error == 0 && batch.file == takes_no_records_) return;
-    takes_no_records_ = has_opened && error != 0 ? batch.file : "";
-    error_ = error == 0 ? "" : std::generic_category().message(error);
-  }
-
-  UnwrittenNote note_;  // Only for the thread.
+  std::shared_ptr<edge::SessionLog> open_;
+  SessionFiles files_;  // Only for the thread.
   std::mutex mutex_;
   std::condition_variable changed_;
-  std::deque<SessionBatch> batches_;  // The first stays, emptied, while it is being written.
-  std::size_t waiting_ = 0;           // Records, with those of the first.
-  UnwrittenNote::Facts open_;
-  UnwrittenNote::Facts noted_;
-  Counts counts_;
+  SessionFiles::Work work_;
+  bool is_due_ = false;
+  std::size_t held_ = 0;  // By `files_`.
+  SessionFiles::Counts counts_;
   std::optional<std::chrono::steady_clock::time_point> busy_since_;
-  std::string error_;             // Of the last batch.
-  std::string takes_no_records_;  // That batch's file, if it opened and then failed.
-  bool is_closed_ = false;
+  std::string error_;
+  bool has_ended_ = false;
 };
 
 SessionLogFile::SessionLogFile(Scheduler& loop, metrics::Registry& registry)
@@ -203,8 +128,8 @@ SessionLogFile::SessionLogFile(Scheduler& loop, metrics::Registry& registry)
 
 SessionLogFile::~SessionLogFile() {
   if (!writer_) return;
-  pass_on(std::nullopt);
-  if (const std::size_t lost = writer_->close(); lost > 0)
+  writer_->add(sums_->take(std::nullopt), true);
+  if (const std::size_t lost = writer_->await_end(); lost > 0)
     log::error("session records were dropped", {{"records", lost}, {"file", file_}});
 }
 
@@ -212,32 +137,29 @@ void SessionLogFile::reconfigure(const edge::Configuration& configuration) {
   is_on_ = !configuration.settings.session_log.empty();
   if (!is_on_) return;
   file_ = configuration.settings.session_log;
-  edge_ = configuration.name;
-  site_ = configuration.site;
   if (!writer_) {
-    writer_ = std::make_shared<Writer>();
+    writer_ = std::make_shared<Writer>(sums_);
     std::thread([writer = writer_] { writer->run(); }).detach();
-    tick();
   }
-  // So that a wrong path shows before the first viewer comes.
-  writer_->try_out(file_);
+  writer_->aim_at(configuration);
+  tick();
 }
 
 void SessionLogFile::tick() {
   timer_ = loop_.after(1s, [this] { tick(); });
-  pass_on(loop_.wall_time());
-  const auto [written, dropped] = writer_->take_counts();
+  registry_.gauge(kRecordsWaiting).Set(static_cast<double>(writer_->count_waiting()));
+  writer_->add(sums_->take(loop_.wall_time()), false);
+  const auto [written, dropped, recovered] = writer_->take_counts();
   registry_.counter(kRecordsWritten).Increment(static_cast<double>(written));
   registry_.counter(kRecordsDropped).Increment(static_cast<double>(dropped));
+  if (recovered > 0) {
+    recovered_ = recovered;
+    recovered_at_ = loop_.now();
+    log::warn("session records were recovered from a draft", {{"records", recovered}, {"file", file_}});
+  }
   if (dropped == 0) return;
   dropped_at_ = loop_.now();
   log::error("session records were dropped", {{"records", dropped}, {"file", file_}});
-}
-
-void SessionLogFile::pass_on(std::optional<WallTime> now) {
-  auto [records, left_out] = sums_.take(now);
-  writer_->tell_of_open({file_, edge_, sums_.count_records()});
-  if (!records.empty()) writer_->add({file_, edge_, site_, std::move(records)}, left_out);
 }
 
 void SessionLogFile::add_to(NodeStatus& status) {
@@ -247,11 +169,17 @@ void SessionLogFile::add_to(NodeStatus& status) {
   status.figures["session_records_dropped"] = dropped;
   if (const std::string trouble = writer_->trouble(); !trouble.empty()) {
     status.problems.push_back(
-        {.text = fmt::format("cannot write its `session_log`, and has dropped {:.0f} records: {}", dropped,
-                             trouble)});
+        {.text =
+             fmt::format("cannot write its `session_log`, holds {} records back, and has dropped {:.0f}: {}",
+                         writer_->count_waiting(), dropped, trouble)});
   } else if (dropped_at_ && loop_.now() < *dropped_at_ + kAlertLasts) {
     status.problems.push_back(
         {Problem::Severity::kNotice, fmt::format("has lost {:.0f} records of its `session_log`", dropped)});
+  } else if (recovered_at_ && loop_.now() < *recovered_at_ + kAlertLasts) {
+    status.problems.push_back(
+        {Problem::Severity::kNotice,
+         fmt::format("has recovered {} records of its `session_log`, which may lack their last seconds",
+                     recovered_)});
   }
 }
 

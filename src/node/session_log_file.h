@@ -21,7 +21,7 @@ class SessionLogFile {
   // Writes the minutes that are still open too, if the disk takes them within two seconds.
   ~SessionLogFile();
 
-  edge::SessionLog& sums() { return sums_; }
+  edge::SessionLog& sums() { return *sums_; }
   void reconfigure(const edge::Configuration& configuration);
   void add_to(NodeStatus& status);
 
@@ -29,16 +29,15 @@ class SessionLogFile {
   class Writer;
 
   void tick();
-  void pass_on(std::optional<WallTime> now);
 
   Scheduler& loop_;
   metrics::Registry& registry_;
-  edge::SessionLog sums_;
+  std::shared_ptr<edge::SessionLog> sums_ = std::make_shared<edge::SessionLog>();
   std::string file_;  // The last that was set.
-  std::string edge_;
-  std::string site_;
   bool is_on_ = false;
   std::optional<Instant> dropped_at_;
+  std::size_t recovered_ = 0;
+  std::optional<Instant> recovered_at_;
   std::shared_ptr<Writer> writer_;  // Its thread shares it, as that may hang for ever.
   Handle timer_;
 };

@@ -134,19 +134,19 @@ describe("the session log", { concurrency: true }, () => {
     for (const { bytes } of records) assert.ok(bytes < size / 2, `${bytes} bytes`);
   });
 
-  test("counts the records that a crash has lost, and none after a restart or a stop", async (t) => {
+  test("recovers the records that a crash has left, and repeats none after a restart or a stop", async (t) => {
     const cluster = await Cluster.start(t, {
       ...{ shields: 1, edges: 1 },
       prepare: (made) => configure(made, made.edges[0], { session_log: "sessions.jsonl" }),
     });
     const [edge] = cluster.edges;
     const file = cluster.workspace.path("cluster/sessions.jsonl");
-    const note = cluster.workspace.path("cluster/.sessions.jsonl.edge-0.unwritten");
+    const draft = cluster.workspace.path("cluster/.sessions.jsonl.edge-0.draft");
     await RandomChannel.start(cluster);
     // Each has one record, which is held for 10 s at the least.
     const join = async (/** @type {number} */ sessions) => {
       for (let i = 0; i < sessions; ++i) await listed(cluster.masterUrl("match"));
-      await until("the note", async () => Number(await readFile(note, "utf8")) === sessions);
+      await until("the draft", async () => (await recordsIn(draft)).length === sessions);
     };
 
     await join(2);
@@ -154,16 +154,17 @@ describe("the session log", { concurrency: true }, () => {
     await join(3);
     assert.equal(await counted(edge, "dropped"), 0);
     await edge.restart();
-    await until("the loss to be counted", async () => (await counted(edge, "dropped")) === 3);
-    assert.match(await cluster.command("status"), /edge-0.* lost 3 records of its `session_log`/);
+    await until("the records", async () => (await counted(edge, "written")) === 3);
+    assert.equal(await counted(edge, "dropped"), 0);
+    assert.match(await cluster.command("status"), /edge-0.* recovered 3 records of its `session_log`/);
 
     await join(1);
     await edge.child?.stop("SIGTERM");
-    await assert.rejects(readFile(note), /ENOENT/);
-    assert.equal((await recordsIn(file)).length, 3);
+    await assert.rejects(readFile(draft), /ENOENT/);
+    assert.equal((await recordsIn(file)).length, 6);
   });
 
-  test("on a disk that is full or hangs delays no viewer, and counts what it drops", async (t) => {
+  test("on a disk that is full or hangs delays no viewer, and holds its records back", async (t) => {
     const cluster = await Cluster.start(t, {
       ...{ shields: 1, edges: 2 },
       prepare: async (made) => {
@@ -179,18 +180,26 @@ describe("the session log", { concurrency: true }, () => {
     );
     // They must not take the places of the minutes that wait for the disk.
     for (let i = 0; i < 6; ++i) await cluster.command("reload");
-    await until("a dropped record", async () => {
+    await until("a record that waits", async () => {
       for (const { playlist } of sessions) await listed(playlist);
-      return (await counted(full, "dropped")) > 0;
+      return /holds [12] records back, and has dropped 0: No space left/.test(
+        await cluster.command("status"),
+      );
     });
     for (const { segment, bytes } of sessions) assert.ok((await ask(segment)).body.equals(bytes));
     assert.equal(await counted(full, "written"), 0);
     await until("both warnings", async () => {
       const status = await cluster.command("status");
-      return /has dropped 1 records: No space left/.test(status) && /the disk does not answer/.test(status);
+      return /has dropped 0: No space left/.test(status) && /the disk does not answer/.test(status);
     });
     await cluster.command("reload");
     assert.match(await cluster.command("status"), /No space left/);
+    const mended = cluster.workspace.path("mended.jsonl");
+    await configure(cluster, full, { session_log: mended });
+    await cluster.command("reload");
+    await until("the records that waited", async () => (await counted(full, "written")) > 0);
+    assert.ok(sum(await recordsIn(mended)) > 0);
+    assert.equal(await counted(full, "dropped"), 0);
     assert.equal(await counted(hung, "dropped"), 0);
     await hung.child?.stop("SIGTERM");
     assert.match(hung.log, /"session records were dropped","records":"[1-3]"/);

@@ -1,6 +1,7 @@
 #include "edge/serve/request_options.h"
 
 #include <algorithm>
+#include <boost/url/pct_string_view.hpp>
 
 #include "base/text.h"
 #include "edge/serve/player.h"
@@ -111,8 +112,10 @@ Result<> read_query(const http::Request& request, RequestOptions& options) {
   }
   const auto skip = request.query("_HLS_skip");
   options.delta_update = skip == "YES" || skip == "v2";
-  if (const auto pairs = request.decoded_query("CMCD"); pairs && !pairs->empty())
-    read_client_data(*pairs, options);
+  // hls.js writes a space as a plus, as forms do. Every player escapes a true plus.
+  if (const auto pairs = boost::urls::make_pct_string_view(request.query("CMCD").value_or(""));
+      pairs && !pairs->empty())
+    read_client_data(pairs->decode(boost::urls::encoding_opts(true)), options);
   return {};
 }
 
