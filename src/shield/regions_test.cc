@@ -128,6 +128,25 @@ TEST(Regions, AShieldThatHasJustStoppedHoldsUpNoViewerForHalfASecond) {
   }
 }
 
+// A site lists at once what none of its viewers watch, so a newcomer may ask for it before any shield has it.
+TEST(Regions, NorDoesOneThatStopsAsAnUnwatchedSegmentIsPublished) {
+  for (std::uint64_t seed = 0; seed < 24; ++seed) {
+    for (const Duration asked_after : {80ms, 200ms, 400ms}) {
+      Tree tree(seed, 6, 3, kRenditions, false, 3);
+      Rounds rounds(tree);
+      rounds.play(4);
+      for (Tree::EdgeNode& edge : tree.edges) edge.has_viewers = false;
+      tree.shields[seed % 6].host.pause();
+      std::vector<ObjectRef> round(kRenditions);
+      for (timeline::TrackId track = 0; track < kRenditions; ++track)
+        round[track] = tree.broadcast.publish(track, 2000 + seed);
+      EXPECT_LT(tree.serve_everywhere(round, asked_after).value_or(10s) / 1ms, 400)
+          << seed << " " << asked_after / 1ms;
+      for (const ObjectRef& ref : round) EXPECT_LE(tree.origin_fetches(ref), 2);
+    }
+  }
+}
+
 // Each pair of an edge and a shield that have not spoken since one of them started costs a TLS handshake.
 TEST(Regions, OneThatReturnsCostsFewConnectionsWithTheOthers) {
   constexpr int kEdgesInRegion = 4;

@@ -14,7 +14,7 @@ Tree::EdgeNode::EdgeNode(sim::Host& host, const Fleet& fleet)
 void Tree::EdgeNode::follow(const timeline::State& state) {
   cache.follow(state);
   server.on_refresh();
-  if (state.position() <= position) return;
+  if (state.position() <= position || !has_viewers) return;
   position = state.position();
   const timeline::Event& event = *state.event(Broadcast::kChannel, Broadcast::kEvent);
   for (std::size_t id = 0; id < event.tracks.size(); ++id) {

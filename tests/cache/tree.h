@@ -36,6 +36,7 @@ class Tree {
     CellServer server;
     Corrupter port;
     bool corrupts = false;
+    bool has_viewers = true;
     timeline::Position position = 0;
   };
 

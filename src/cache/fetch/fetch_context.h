@@ -82,6 +82,7 @@ struct FetchContext {
   ParentLinks links;
   ShieldHealth health;
   OriginTally origins;
+  bool has_regions = false;
   Duration origins_distance{};                    // For a shield: the round trip to the nearest.
   Duration regions_distance{};                    // And to the farthest.
   Instant told_congested_until = Instant::min();  // By a neighbour that fetches for this cache.

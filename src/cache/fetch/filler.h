@@ -9,6 +9,7 @@
 // Belongs to one loop.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <functional>
 #include <map>
@@ -110,6 +111,8 @@ class Filler {
   // For a shield, whose fetches of old segments mostly cross regions.
   void set_regions_distance(Duration round_trip) { context_.regions_distance = round_trip; }
   void reconfigure(const Fleet& fleet, std::string_view own_name, std::string_view region) {
+    context_.has_regions =
+        std::ranges::any_of(fleet.shields, [&](const Member& shield) { return shield.region != region; });
     context_.links.reconfigure(fleet, region);
     context_.health.reconfigure(fleet, own_name, region);
   }

@@ -310,8 +310,8 @@ void HedgedFetch::advance() {
     if (attempt.request && attempt.request->range &&
         context_.stalls.running_since(attempt.request->progress.last_heard) > kCongestedTimeout)
       context_.links.note_silence(attempt.source.address, now);
-    if (attempt.request && now >= context_.links.last_heard(attempt.source.address) + kCheckAfter &&
-        now >= attempt.request->sent + kCheckAfter && !std::exchange(attempt.request->is_checked, true))
+    if (attempt.request && now >= context_.links.last_heard(attempt.source.address) + check_after() &&
+        now >= attempt.request->sent + check_after() && !std::exchange(attempt.request->is_checked, true))
       context_.health.check(attempt.source.address);
     ask_again_if_lost(attempt, now);
     if (now < gone_at(attempt, now)) continue;
@@ -444,7 +444,7 @@ void HedgedFetch::set_timer(Instant now) {
     wake = std::min(wake, gone_at(attempt, now));
     if (const Instant due = next_piece_due(attempt, now); due > now) wake = std::min(wake, due);
   }
-  wake = std::clamp(wake, now, now + (is_awaited_across_regions() ? kCheckIsLateAfter : kCheckAfter));
+  wake = std::clamp(wake, now, now + check_after());
   timer_ = context_.scheduler.after(wake - now, [this, wake] {
     const Duration stall = context_.scheduler.now() - wake;
     // After a stall of its own, a reply may lie unread in its socket.
@@ -460,16 +460,23 @@ bool HedgedFetch::running() const {
 // An outlier is still asked, which shows when it is well again, but only an origin's turn waits for it.
 bool HedgedFetch::is_raced(const Attempt& attempt) const {
   if (attempts_.size() < route_.size() && route_[attempts_.size()].tier == Tier::kOrigin) return false;
-  if (context_.links.is_outlier(attempt.source.address, context_.scheduler.now())) return true;
-  // Between regions a timeout allows for several long trips. A shield that waits for those answers its
-  // checks.
+  return context_.links.is_outlier(attempt.source.address, context_.scheduler.now()) || has_stopped(attempt);
+}
+
+// With regions a timeout allows for several long trips. A shield that waits for those answers its checks.
+bool HedgedFetch::has_stopped(const Attempt& attempt) const {
   const Duration distance = attempt.source.tier == Tier::kOtherRegion ? context_.regions_distance : 0s;
   return is_awaited_across_regions() &&
          context_.health.is_late(attempt.source.address, kCheckIsLateAfter + distance);
 }
 
 bool HedgedFetch::is_awaited_across_regions() const {
-  return urgency_.awaited && std::ranges::count(route_, Tier::kOtherRegion, &Source::tier) > 0;
+  return urgency_.awaited && context_.has_regions;
+}
+
+// A viewer's wait may have to cover this at each tier, and the long trips too.
+Duration HedgedFetch::check_after() const {
+  return is_awaited_across_regions() ? kCheckIsLateAfter : kCheckAfter;
 }
 
 Duration HedgedFetch::timeout_with(const Attempt& attempt) const {
@@ -486,6 +493,8 @@ Duration HedgedFetch::timeout_with(const Attempt& attempt) const {
     const Duration left = urgency_.timeout - (attempt.progress.began - attempts_.front().progress.began);
     return usual.timeout(std::max(left, kLeastOriginTimeout), distance);
   }
+  // An origin is next, and is asked as soon as this keeper counts as faulty.
+  if (has_stopped(attempt)) return UsualTime().timeout(urgency_.timeout, distance);
   // A neighbour is given the time for a hedge of its own.
   const Duration least = urgency_.timeout * (attempt.source.tier == Tier::kNeighbour ? 2 : 1);
   return std::max(usual.timeout(least, distance), usual.known() ? 0s : route_.front().first_timeout);

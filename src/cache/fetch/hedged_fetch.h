@@ -108,6 +108,8 @@ class HedgedFetch {
   bool is_from_shields(Instant now) const;
   bool is_awaited_across_regions() const;
   bool is_raced(const Attempt& attempt) const;
+  bool has_stopped(const Attempt& attempt) const;
+  Duration check_after() const;
   Duration timeout_with(const Attempt& attempt) const;
   Instant gone_at(const Attempt& attempt, Instant now) const;
   std::optional<std::pair<Instant, ByteRange>> first_stuck(Instant now) const;

@@ -1,0 +1,24 @@
+# With regions, an unwatched segment took over 500 ms when a shield had just stopped
+
+**Found by:** an independent tester (a model), after `night-in-regions-library --small` had missed its guard on segment waits in 1 of 8 runs.
+
+**How it showed.** A site lists at once what none of its viewers watch, and a newcomer then asks for it. If a shield stopped at that moment, the wait was 518 to 769 ms.
+
+**Cause.** A timeout is a least time plus three usual fetches, and with regions a usual fetch has one or two trips of 70 ms in it. [An earlier fix](../slow-shields.md) let a late health check cut that short, but in only one of three places.
+An edge still waited out its whole timeout for its region's shield. So did the second keeper for the first, because its next source is an origin.
+
+**Fix.** With regions, every cache that fetches for a waiting viewer now uses the check, and sends it after 50 ms and not 100. Once it is late the next shield is asked.
+An origin is asked once the keeper has been silent for 300 ms plus three round trips to the nearest origin, which is when the manual has always called it faulty.
+
+The tester proposed asking the origin at once too. That would have saved about 80 ms more (reasoned only), but a keeper that paused for a fifth of a second would then have cost a second origin fetch, where one is promised.
+
+The longest wait of any edge for a round, in virtual time, over 120 seeds. The viewer asks 80 ms after the segment is published.
+
+| | Longest | Seeds over 400 ms |
+|---|---|---|
+| Before | 500 to 520 ms | 17 |
+| After | 320 to 340 ms | 0 |
+
+**Test.** `Regions.NorDoesOneThatStopsAsAnUnwatchedSegmentIsPublished`, which measured 516 ms before.
+
+**Cost.** With regions, a fetch that a viewer waits for and that crosses regions now sends a health check at each tier. A shield has at most one open from each cache.
