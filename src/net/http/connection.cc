@@ -134,7 +134,7 @@ void Connection::wind_down(Unanswered unanswered) {
 bool Connection::advance() {
   if (awaits_proxy_header_) return false;  // It has been told to wind down.
   // A client that gave up in the queue can never finish, and work for it would only lengthen the queue.
-  if (handshaking() && hung_up_ && !handshake_begun_ && !is_offloaded()) return false;
+  if (hung_up_ && is_ungreeted()) return false;
   advancing_ = true;
   kernel_is_clear_ = false;
   const std::uint64_t requests_before = service_.stats.requests;

@@ -46,6 +46,8 @@ class Connection final : private Protocol::Carrier {
   bool handshaking() const { return !protocol_; }
   bool is_urgent() const { return protocol_ && protocol_->is_urgent(); }
   bool handshake_begun() const { return handshake_begun_; }
+  // Its handshake has cost nothing so far.
+  bool is_ungreeted() const { return handshaking() && !handshake_begun_ && !is_offloaded(); }
   // A worker has its stream, or will soon.
   bool is_offloaded() const { return offload_ && offload_->is_busy(); }
   bool output_ended() const { return output_ended_; }

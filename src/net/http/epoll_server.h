@@ -71,6 +71,7 @@ class EpollServer final : public Server, private Connection::Owner {
   void on_events(Connection& connection, std::uint32_t events);
   void take_turn(Connection& connection, std::uint32_t events);
   Turn turn_of(const Connection& connection) const;
+  void advance_handshake();
   void advance_first(Queue& queue);
   bool advance(Connection& connection);
   bool newcomer_is_overdue() const;

@@ -41,8 +41,39 @@ class Newcomers : public TlsFixture {
     return std::ranges::count(handler.seen, "/new ");
   }
 
+  // Sends a hello, which offers the ticket of `earlier` if there is one.
+  SecureClient& greet(const SecureClient* earlier) {
+    SecureClient& client = greeters_.emplace_back(loop, server->port(), trusting->new_connection("localhost"));
+    if (earlier != nullptr) SSL_set_session(client.ssl(), SSL_get_session(earlier->ssl()));
+    SSL_do_handshake(client.ssl());
+    return client;
+  }
+
+  // Has a crowd wait for its handshakes for so long, and one more client come. Gives how many of the crowd were
+  // answered between its coming and its answer.
+  std::ptrdiff_t greeted_before_a_latecomer(Duration waited, bool with_tickets) {
+    start_tls();
+    SecureClient earlier = connect();
+    earlier.ask(get("/"));
+    for (int i = 0; i < kCrowd; ++i) greet(with_tickets ? &earlier : nullptr);
+    EXPECT_TRUE(eventually([&] { return std::ranges::any_of(greeters_, has_heard); }));
+    const std::ptrdiff_t before = std::ranges::count_if(greeters_, has_heard);
+    std::this_thread::sleep_for(waited);
+    const SecureClient& latecomer = greet(with_tickets ? &earlier : nullptr);
+    EXPECT_TRUE(eventually([&] { return has_heard(latecomer); }));
+    const std::ptrdiff_t between = std::ranges::count_if(greeters_, has_heard) - before - 1;
+    for (SecureClient& client : greeters_) EXPECT_EQ(client.ask(get("/")).status, 200);
+    return between;
+  }
+
+  static bool has_heard(const SecureClient& client) {
+    std::array<char, 1> byte{};
+    return !peek(client.socket(), byte).empty();
+  }
+
  private:
   std::list<RawClient> clients_;
+  std::list<SecureClient> greeters_;
 };
 
 TEST_F(Newcomers, AViewerWhoConnectsBehindACrowdIsServedBeforeIt) {
@@ -133,14 +164,36 @@ TEST_F(Newcomers, AClientWithATicketShakesHandsBeforeACrowdWithout) {
     SSL_do_handshake(again.ssl());
     add_crowd();
 
-    const auto has_heard = [](const SecureClient& client) {
-      std::array<char, 1> byte{};
-      return !peek(client.socket(), byte).empty();
-    };
     ASSERT_TRUE(eventually([&] { return has_heard(again); }));
     EXPECT_LT(std::ranges::count_if(crowd, has_heard), kCrowd / 2) << version;
     for (SecureClient& client : crowd) EXPECT_EQ(client.ask(get("/")).status, 200);
   }
+}
+
+TEST_F(Newcomers, WithTicketsShakeHandsInTheOrderOfTheirComing) {
+  options.limits.handshake_wait = 1h;
+  EXPECT_GT(greeted_before_a_latecomer(0s, true), kCrowd / 2);
+}
+
+TEST_F(Newcomers, WithTicketsGoNewestFirstOnceTheOldestMayBeAboutToLeave) {
+  EXPECT_LT(greeted_before_a_latecomer(options.limits.handshake_wait, true), kCrowd / 4);
+}
+
+TEST_F(Newcomers, GoNewestFirstLikewiseOnAPortThatTellsNoneApart) {
+  options.is_newcomer = nullptr;
+  EXPECT_LT(greeted_before_a_latecomer(options.limits.handshake_wait, false), kCrowd / 4);
+}
+
+TEST_F(Newcomers, WhoLeaveTheQueueForHandshakesAreClosedOutOfTurn) {
+  options.is_newcomer = nullptr;
+  options.limits.handshake_wait = 1h;
+  start_tls();
+  std::vector<SecureClient*> crowd(kCrowd);
+  for (SecureClient*& client : crowd) client = &greet(nullptr);
+  ASSERT_TRUE(eventually([&] { return has_heard(*crowd.front()); }));
+  crowd.back()->close();
+  ASSERT_TRUE(eventually([&] { return server->stats().connections < kCrowd; }));
+  EXPECT_FALSE(has_heard(*crowd[kCrowd / 2]));
 }
 
 TEST_F(Newcomers, AHelloThatComesInPiecesIsWaitedFor) {

@@ -36,6 +36,8 @@ struct ServerLimits {
   // While a loop has more connections than this, idle ones are kept for only a few seconds.
   std::size_t many_connections = SIZE_MAX;
   Duration newcomer_wait = 1s;  // For spare time. Then a plain request takes its turn like any other.
+  // While the oldest handshake has waited for longer than this, the newest goes first.
+  Duration handshake_wait = 1s;
   // Once requests have queued for so long without a break, new connections get a small share of the time.
   Duration backlog_time = 300ms;
 };

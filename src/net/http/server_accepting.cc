@@ -109,9 +109,10 @@ bool EpollServer::limit_unauthenticated(double allowed) {
          !service_.crowded;
 }
 
-// Only on a port that admits viewers, where a refusal makes the crowd leave.
+// Only on a viewers' port, where an answer makes the crowd leave.
 void EpollServer::size_listen_queue() {
-  if (!service_.options.is_newcomer || !listener_.is_open()) return;
+  const ServerOptions& options = service_.options;
+  if (!options.is_public || options.screens_uploads || !listener_.is_open()) return;
   const std::optional<std::size_t> length = listen_queue_.short_length(loop_.now());
   if (std::exchange(short_queue_, length) != length) listener_.limit_queue(length);
 }

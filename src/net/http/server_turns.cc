@@ -85,7 +85,7 @@ void EpollServer::serve() {
   SpareTime& spare = loop_.spare_time();
   if (is_connecting()) {
     within_share(spare.for_connecting, spare.servers_behind > 0, [&] {
-      if (!handshakes_.empty()) return advance_first(handshakes_);
+      if (!handshakes_.empty()) return advance_handshake();
       const bool has_spare_time = !has_ready() && !more_events && !more_to_accept;
       do {
         serve_newcomer();
@@ -192,7 +192,9 @@ void EpollServer::on_events(Connection& connection, std::uint32_t events) {
 
 void EpollServer::take_turn(Connection& connection, std::uint32_t events) {
   const bool hung_up = (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
-  if (connection.turn == Turn::kAfterOthers && connection.handshaking() && hung_up) return remove(connection);
+  // It may be a long way from the head of its queue.
+  const bool awaits_handshake = connection.turn == Turn::kAfterOthers || connection.is_ungreeted();
+  if (awaits_handshake && connection.handshaking() && hung_up) return remove(connection);
   if (connection.turn == Turn::kUnknown && (events & EPOLLIN) != 0) connection.turn = turn_of(connection);
   if (connection.turn != Turn::kUnknown || hung_up) schedule(connection);
 }
@@ -208,6 +210,16 @@ EpollServer::Turn EpollServer::turn_of(const Connection& connection) const {
   const std::optional<bool> resumes = offers_ticket(bytes);
   if (!resumes && bytes.size() < buffer.size()) return Turn::kUnknown;
   return resumes == true ? Turn::kUsual : Turn::kAfterOthers;
+}
+
+// In a queue that is longer than the clients' patience, each handshake would go to one that is about to leave,
+// and their retries would keep it so. Those that are passed over get their turn once the arrivals allow.
+void EpollServer::advance_handshake() {
+  const Connection& oldest = handshakes_.front();
+  if (!oldest.handshake_begun() &&
+      loop_.now() - oldest.awaited_since >= service_.options.limits.handshake_wait)
+    handshakes_.splice(handshakes_.begin(), handshakes_, std::prev(handshakes_.end()));
+  advance_first(handshakes_);
 }
 
 void EpollServer::advance_first(Queue& queue) {
