@@ -175,7 +175,7 @@ class RunningEdge final : public Edge {
     const auto hurry_proof = [this, &home] { run_on_first_loop(home, [this] { follower_.hurry_proof(); }); };
     workers_.push_back(std::make_unique<Worker>(
         home, registry_, configuration_,
-        Worker::Links{sessions_, clients_, experience_, balancer_, fetch, segments_.filler().pages(), observe,
+        Worker::Links{sessions_, shares_, clients_, experience_, balancer_, fetch, segments_.filler().pages(), observe,
                       [this, index] { return ports_.read_totals(index); }, hurry_proof, ports_.session_log}));
   }
 
@@ -529,6 +529,7 @@ class RunningEdge final : public Edge {
   std::optional<Duration> last_publish_delay_;
 
   overload::SessionTable sessions_;
+  overload::FairShare shares_;
   ClientTable clients_;
   Experience experience_{registry_};
   Balancer balancer_;

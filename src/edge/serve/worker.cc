@@ -57,7 +57,7 @@ struct KeptRequest {
 Worker::Worker(Scheduler& loop, metrics::Registry& registry,
                std::shared_ptr<const Configuration> configuration, Links links)
     : context_(
-          loop, links.sessions, registry, std::move(configuration), std::bind_front(&Worker::retry, this),
+          loop, links.sessions, links.shares, registry, std::move(configuration), std::bind_front(&Worker::retry, this),
           [this] { return read_totals_().ready; }, std::move(links.hurry_proof)),
       access_(context_, links.clients, registry),
       experience_(links.experience),

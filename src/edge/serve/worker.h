@@ -25,6 +25,7 @@ class Worker final : public http::Handler {
   // The worker's ways to the control part.
   struct Links {
     overload::SessionTable& sessions;
+    overload::FairShare& shares;
     ClientTable& clients;
     Experience& experience;
     Balancer& balancer;

@@ -25,12 +25,12 @@ namespace tidewave::edge {
 
 class WorkerContext {
  public:
-  WorkerContext(Scheduler& loop, overload::SessionTable& sessions, metrics::Registry& registry,
+  WorkerContext(Scheduler& loop, overload::SessionTable& sessions, overload::FairShare& shares, metrics::Registry& registry,
                 std::shared_ptr<const Configuration> configuration, HeldRequests::Retry retry,
                 std::function<std::size_t()> count_ready, std::function<void()> hurry_proof)
       : loop(loop),
         sessions(sessions),
-        control(loop, sessions, std::move(count_ready)),
+        control(loop, sessions, shares, std::move(count_ready)),
         meters(registry),
         held(loop, std::move(retry)),
         configuration(std::move(configuration)),

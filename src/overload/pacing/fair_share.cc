@@ -14,7 +14,9 @@ bool FairShare::RealTime::take(Duration time, Duration burst, Instant now) {
 }
 
 Grant FairShare::charge(SessionId session, const Segment& segment, bool is_starting, Instant now) {
-  Account& account = accounts_[session];
+  Shard& shard = shard_of(session);
+  const std::lock_guard lock(shard.mutex);
+  Account& account = shard.accounts[session];
   // A place has one share, which is its latest session's. That may watch another channel, with other numbers.
   if (segment.handovers < account.handovers) return {.is_excess = true};
   if (segment.handovers > account.handovers) account = {.handovers = segment.handovers};
@@ -88,7 +90,9 @@ void FairShare::judge_progress(Account& account, double taken, const Segment& se
 
 // Small requests may run further ahead, so that a session's excess of segments does not hold up its reloads.
 bool FairShare::charge(SessionId session, Instant now) {
-  Account& account = accounts_[session];
+  Shard& shard = shard_of(session);
+  const std::lock_guard lock(shard.mutex);
+  Account& account = shard.accounts[session];
   const Instant charged_until = std::max(account.charged_until, now) + kTick;
   if (charged_until - now > 2 * account.burst) return false;
   account.charged_until = charged_until;
@@ -96,13 +100,16 @@ bool FairShare::charge(SessionId session, Instant now) {
 }
 
 void FairShare::forget_idle(Instant now) {
-  if (now - swept_at_ < kLongestSilence) return;
-  swept_at_ = now;
-  boost::unordered::erase_if(accounts_, [&](const auto& entry) {
-    const Account& account = entry.second;
-    return account.charged_until <= now &&
-           std::max(account.front.buffer_end, account.back.buffer_end) + kLinger <= now;
-  });
+  Instant swept_at = swept_at_;
+  if (now - swept_at < kLongestSilence || !swept_at_.compare_exchange_strong(swept_at, now)) return;
+  for (Shard& shard : shards_) {
+    const std::lock_guard lock(shard.mutex);
+    boost::unordered::erase_if(shard.accounts, [&](const auto& entry) {
+      const Account& account = entry.second;
+      return account.charged_until <= now &&
+             std::max(account.front.buffer_end, account.back.buffer_end) + kLinger <= now;
+    });
+  }
 }
 
 }  // namespace tidewave::overload

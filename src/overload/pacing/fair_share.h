@@ -1,10 +1,15 @@
 // Splits a session's requests, over all its connections, into what a player needs and the excess.
 //
 // A session's next live segment is always within its share. Everything else draws on an allowance of about
-// twice the top rendition. Belongs to one loop, does no I/O and reads no clock.
+// twice the top rendition. Does no I/O and reads no clock.
+//
+// Safe on any thread. All of an edge's loops use one, since a session's connections land on any of them.
 #pragma once
 
+#include <array>
+#include <atomic>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <mutex>
 
 #include "overload/admission/session_table.h"
 #include "overload/tuning.h"
@@ -82,11 +87,18 @@ class FairShare {
     std::uint32_t handovers = 0;
   };
 
+  // Each request takes the lock of one, so there are enough for two loops to meet seldom.
+  struct Shard {
+    std::mutex mutex;
+    boost::unordered_flat_map<SessionId, Account> accounts;
+  };
+
+  Shard& shard_of(SessionId session) { return shards_[session % shards_.size()]; }
   static void judge_progress(Account& account, double taken, const Segment& segment, Grant& grant,
                              Instant now);
 
-  boost::unordered_flat_map<SessionId, Account> accounts_;
-  Instant swept_at_;
+  std::array<Shard, 256> shards_;
+  std::atomic<Instant> swept_at_{};
 };
 
 }  // namespace tidewave::overload

@@ -16,8 +16,9 @@ constexpr std::uint32_t kMostConnectionsOfSession = 8;
 
 }  // namespace
 
-LoopControl::LoopControl(Scheduler& loop, SessionTable& sessions, std::function<std::size_t()> count_ready)
+LoopControl::LoopControl(Scheduler& loop, SessionTable& sessions, FairShare& shares, std::function<std::size_t()> count_ready)
     : sessions_(sessions),
+      shares_(shares),
       turns_(
           loop,
           [this, count = std::move(count_ready)] { return least_ready_ - std::min(least_ready_, count()); }),

@@ -1,8 +1,7 @@
 // Overload control on one of an edge's loops: measures what it serves, and keeps to the controller's rates.
 //
 // What a session takes beyond its share is answered only as capacity is spare. On a full link or processor,
-// segments wait in order of need, and playlists pass them. Belongs to its loop, and takes no lock but once a
-// tick.
+// segments wait in order of need, and playlists pass them. Belongs to its loop.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -19,7 +18,7 @@ namespace tidewave::overload {
 class LoopControl {
  public:
   // `count_ready` gives the connections that wait for their turn on the loop.
-  LoopControl(Scheduler& loop, SessionTable& sessions, std::function<std::size_t()> count_ready);
+  LoopControl(Scheduler& loop, SessionTable& sessions, FairShare& shares, std::function<std::size_t()> count_ready);
 
   // Call one of these three for each request. The first two say whether it is within a share.
   // A master frees the place of its connection's session, unless it `names_what_it_leaves`: that place is
@@ -74,7 +73,7 @@ class LoopControl {
   void flush_activity(Instant now);
 
   SessionTable& sessions_;
-  FairShare shares_;
+  FairShare& shares_;
   boost::unordered_flat_map<SessionId, std::uint32_t> connections_of_;  // By their first session.
   DeliverySampler sampler_;
   std::size_t least_ready_ = 0;

@@ -63,7 +63,8 @@ class Pacing : public testing::Test {
   sim::Host& host_ = world_.add_host("edge");
   SessionTable sessions_;
   std::size_t ready_ = 0;
-  LoopControl control_{host_, sessions_, [this] { return ready_; }};
+  FairShare shares_;
+  LoopControl control_{host_, sessions_, shares_, [this] { return ready_; }};
   const http::Response segment_{.body = Bytes(std::string(kSize, 'x'))};
   std::vector<std::shared_ptr<Viewer>> viewers_;
 };
