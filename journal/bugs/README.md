@@ -36,6 +36,7 @@ Every developer, tester and reviewer that an entry names is a model.
 - [A change was decided twice after a snapshot](change-made-twice.md)
 - [A rendition that joined, came back or lagged as the source changed lost segments, or its ladder](changes-at-once.md)
 - [One HTTP/2 client could corrupt the heap of an edge or a router](early-priority-corrupts-the-heap.md)
+- [An overloaded router stopped answering, and did not recover](handshake-queue-collapses.md)
 - [The logs of `tidewave up` could not be rotated by renaming](logs-cannot-be-rotated.md)
 - [A joined edge with a new address could not restart after its token had expired](moved-edge-is-refused.md)
 - [New rules were taken while the cluster was at the old level](new-rules-at-the-old-level.md)
@@ -262,6 +263,7 @@ Every developer, tester and reviewer that an entry names is a model.
 - [The pacer stalled viewers whose paths had only grown longer](longer-paths-stall.md)
 - [An edge's loops closed their ports apart](loops-close-apart.md)
 - [One slow reader held a restarting edge's viewers up for a second](slow-readers-hold-a-restart.md)
+- [With several loops, separate sound counted as a second viewer](sound-counts-as-a-viewer.md)
 - [A stopping edge missed new connections](stop-misses-new-connections.md)
 - [An origin takes a lossy link for a full one](lossy-link-looks-full.md)
 - [A lossy relay kept its cell waiting](lossy-relay-keeps-its-cell.md)
@@ -586,6 +588,7 @@ Every developer, tester and reviewer that an entry names is a model.
 - [A file that a killed origin had not synced stayed so for over 30 s](unsynced-file-skipped.md)
 - [A playlist got 200 though a segment was never published](untrue-200.md)
 - ["Came too late" for a segment that had not](untrue-refusal.md)
+- [With regions, an unwatched segment took over 500 ms when a shield had just stopped](unwatched-segment-waits.md)
 - [`up` started a node again that `remove` or `replace-origin` had stopped](up-starts-a-removed-node.md)
 - [`up` stopped every node when it could not print, or got SIGHUP](up-stops-every-node.md)
 - [The upgrade from 919eca0 could ignore a new key, or refuse a packager for good](upgrade-forgets-addresses.md)
