@@ -175,8 +175,9 @@ class RunningEdge final : public Edge {
     const auto hurry_proof = [this, &home] { run_on_first_loop(home, [this] { follower_.hurry_proof(); }); };
     workers_.push_back(std::make_unique<Worker>(
         home, registry_, configuration_,
-        Worker::Links{sessions_, shares_, clients_, experience_, balancer_, fetch, segments_.filler().pages(), observe,
-                      [this, index] { return ports_.read_totals(index); }, hurry_proof, ports_.session_log}));
+        Worker::Links{sessions_, shares_, clients_, experience_, balancer_, fetch, segments_.filler().pages(),
+                      observe, [this, index] { return ports_.read_totals(index); }, hurry_proof,
+                      ports_.session_log}));
   }
 
   template <class Task>

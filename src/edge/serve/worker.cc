@@ -57,8 +57,9 @@ struct KeptRequest {
 Worker::Worker(Scheduler& loop, metrics::Registry& registry,
                std::shared_ptr<const Configuration> configuration, Links links)
     : context_(
-          loop, links.sessions, links.shares, registry, std::move(configuration), std::bind_front(&Worker::retry, this),
-          [this] { return read_totals_().ready; }, std::move(links.hurry_proof)),
+          loop, links.sessions, links.shares, registry, std::move(configuration),
+          std::bind_front(&Worker::retry, this), [this] { return read_totals_().ready; },
+          std::move(links.hurry_proof)),
       access_(context_, links.clients, registry),
       experience_(links.experience),
       redirector_(loop, links.balancer, registry, context_.configuration),

@@ -25,9 +25,10 @@ namespace tidewave::edge {
 
 class WorkerContext {
  public:
-  WorkerContext(Scheduler& loop, overload::SessionTable& sessions, overload::FairShare& shares, metrics::Registry& registry,
-                std::shared_ptr<const Configuration> configuration, HeldRequests::Retry retry,
-                std::function<std::size_t()> count_ready, std::function<void()> hurry_proof)
+  WorkerContext(Scheduler& loop, overload::SessionTable& sessions, overload::FairShare& shares,
+                metrics::Registry& registry, std::shared_ptr<const Configuration> configuration,
+                HeldRequests::Retry retry, std::function<std::size_t()> count_ready,
+                std::function<void()> hurry_proof)
       : loop(loop),
         sessions(sessions),
         control(loop, sessions, shares, std::move(count_ready)),

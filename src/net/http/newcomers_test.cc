@@ -43,14 +43,15 @@ class Newcomers : public TlsFixture {
 
   // Sends a hello, which offers the ticket of `earlier` if there is one.
   SecureClient& greet(const SecureClient* earlier) {
-    SecureClient& client = greeters_.emplace_back(loop, server->port(), trusting->new_connection("localhost"));
+    SecureClient& client =
+        greeters_.emplace_back(loop, server->port(), trusting->new_connection("localhost"));
     if (earlier != nullptr) SSL_set_session(client.ssl(), SSL_get_session(earlier->ssl()));
     SSL_do_handshake(client.ssl());
     return client;
   }
 
-  // Has a crowd wait for its handshakes for so long, and one more client come. Gives how many of the crowd were
-  // answered between its coming and its answer.
+  // Has a crowd wait for its handshakes for so long, and one more client come. Gives how many of the crowd
+  // were answered between its coming and its answer.
   std::ptrdiff_t greeted_before_a_latecomer(Duration waited, bool with_tickets) {
     start_tls();
     SecureClient earlier = connect();

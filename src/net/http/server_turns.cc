@@ -212,8 +212,9 @@ EpollServer::Turn EpollServer::turn_of(const Connection& connection) const {
   return resumes == true ? Turn::kUsual : Turn::kAfterOthers;
 }
 
-// In a queue that is longer than the clients' patience, each handshake would go to one that is about to leave,
-// and their retries would keep it so. Those that are passed over get their turn once the arrivals allow.
+// In a queue that is longer than the clients' patience, each handshake would go to one that is about to
+// leave, and their retries would keep it so. Those that are passed over get their turn once the arrivals
+// allow.
 void EpollServer::advance_handshake() {
   const Connection& oldest = handshakes_.front();
   if (!oldest.handshake_begun() &&

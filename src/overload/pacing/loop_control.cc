@@ -16,7 +16,8 @@ constexpr std::uint32_t kMostConnectionsOfSession = 8;
 
 }  // namespace
 
-LoopControl::LoopControl(Scheduler& loop, SessionTable& sessions, FairShare& shares, std::function<std::size_t()> count_ready)
+LoopControl::LoopControl(Scheduler& loop, SessionTable& sessions, FairShare& shares,
+                         std::function<std::size_t()> count_ready)
     : sessions_(sessions),
       shares_(shares),
       turns_(

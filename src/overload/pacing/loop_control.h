@@ -18,7 +18,8 @@ namespace tidewave::overload {
 class LoopControl {
  public:
   // `count_ready` gives the connections that wait for their turn on the loop.
-  LoopControl(Scheduler& loop, SessionTable& sessions, FairShare& shares, std::function<std::size_t()> count_ready);
+  LoopControl(Scheduler& loop, SessionTable& sessions, FairShare& shares,
+              std::function<std::size_t()> count_ready);
 
   // Call one of these three for each request. The first two say whether it is within a share.
   // A master frees the place of its connection's session, unless it `names_what_it_leaves`: that place is
