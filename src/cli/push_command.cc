@@ -4,7 +4,7 @@
 #include "base/text.h"
 #include "cli/commands.h"
 #include "config/files.h"
-#include "config/secrets.h"
+#include "config/machine_tls.h"
 #include "net/io/signals.h"
 #include "ops/progress.h"
 #include "ops/push/background_backlog.h"
@@ -53,8 +53,7 @@ void push(PushArguments arguments) {
   if (options.origins.empty()) {
     cluster = check(config::load(arguments.config));
     options.origins = ops::ingest_urls(*cluster);
-    if (const auto authority = secret_path(*cluster, config::secret::kAuthority); exists(authority))
-      options.authority = authority;
+    options.authority = config::authority_if_any(*cluster);
     if (arguments.token_file.empty())
       arguments.token_file = secret_path(*cluster, config::secret::kIngestToken);
   }

@@ -3,6 +3,7 @@
 
 #include "cli/commands.h"
 #include "config/cluster.h"
+#include "config/machine_tls.h"
 #include "hls/date.h"
 #include "ops/copies/save.h"
 #include "ops/progress.h"
@@ -27,15 +28,28 @@ WallTime time_of(std::string_view option, const std::string& text) {
   return *time;
 }
 
+// An access token and its session must not travel in the clear, so only HTTPS is used if there is any.
 std::vector<std::string> edge_urls(const config::Cluster& cluster) {
   std::vector<std::string> urls;
+  const auto add = [&](const std::string& url) {
+    if (!url.empty() && std::ranges::count(urls, url) == 0) urls.push_back(url);
+  };
   for (const config::NodeConfig* edge : cluster.with_role(Role::kEdge)) {
-    if (!edge->public_url.empty()) {
-      urls.push_back(edge->public_url);
+    const auto site = cluster.sites.find(edge->site);
+    const std::string site_url = site == cluster.sites.end() ? "" : site->second.url;
+    if (overload::is_https(edge->public_url)) {
+      add(edge->public_url);
+    } else if (overload::is_https(site_url)) {
+      add(site_url);
+    } else if (edge->tls_port != 0) {
+      add("https://" + config::to_string(Address{edge->host, edge->tls_port}));
+    } else if (!edge->public_url.empty()) {
+      add(edge->public_url);
     } else if (edge->port != 0) {
-      urls.push_back("http://" + config::to_string(edge->address()));
+      add("http://" + config::to_string(edge->address()));
     }
   }
+  if (std::ranges::any_of(urls, overload::is_https)) std::erase_if(urls, std::not_fn(overload::is_https));
   return urls;
 }
 
@@ -59,7 +73,11 @@ void save(SaveArguments arguments) {
   if (std::ranges::any_of(options.access_token, [](unsigned char c) { return c <= ' '; }))
     give_up({"--entry takes one access token, as `tidewave entry` prints it"});
   options.range = {time_of("--start", arguments.start), time_of("--end", arguments.end)};
-  if (options.servers.empty()) options.servers = edge_urls(check(config::load(arguments.config)));
+  if (options.servers.empty()) {
+    const config::Cluster cluster = check(config::load(arguments.config));
+    options.servers = edge_urls(cluster);
+    options.authority = config::authority_if_any(cluster);
+  }
   options.on_progress = show;
   const ops::SaveProgress saved = check(ops::save(options));
   ops::say("Saved {:.0f} s of {} as {}", to_seconds(saved.length), options.channel,

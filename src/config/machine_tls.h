@@ -15,4 +15,11 @@ inline net::TlsFiles machine_tls_files(const Cluster& cluster) {
           }};
 }
 
+// The file of the cluster's own authority, which signs the certificates that `init` makes. Empty: it has
+// none.
+inline std::string authority_if_any(const Cluster& cluster) {
+  const std::filesystem::path file = secret_path(cluster, secret::kAuthority);
+  return exists(file) ? file : "";
+}
+
 }  // namespace tidewave::config

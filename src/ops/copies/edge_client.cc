@@ -21,8 +21,8 @@ std::optional<boost::urls::url> web_url(std::string_view text) {
 
 }  // namespace
 
-Result<std::unique_ptr<EdgeClient>> EdgeClient::open(net::Loop& loop,
-                                                     const std::vector<std::string>& servers) {
+Result<std::unique_ptr<EdgeClient>> EdgeClient::open(net::Loop& loop, const std::vector<std::string>& servers,
+                                                     const std::string& authority) {
   std::vector<boost::urls::url> urls;
   for (const std::string& server : servers) {
     const auto url = web_url(server);
@@ -31,7 +31,7 @@ Result<std::unique_ptr<EdgeClient>> EdgeClient::open(net::Loop& loop,
     urls.push_back(*url);
   }
   if (urls.empty()) return fail("there is no edge to ask: give --url");
-  return net::TlsClient::load({}).map([&](std::shared_ptr<net::TlsClient> tls) {
+  return net::TlsClient::load_public(authority).map([&](std::shared_ptr<net::TlsClient> tls) {
     return std::unique_ptr<EdgeClient>(new EdgeClient(loop, std::move(tls), std::move(urls)));
   });
 }
@@ -74,6 +74,8 @@ void EdgeClient::on_reply(Place request, const boost::urls::url& server,
   if (!reply && ++request->unanswered < servers_.size()) request->deadline = loop_.now() + kEdgesTriedFor;
   const bool has_time = loop_.now() < request->deadline;
   if (const auto moved = kind == 3 && has_time ? web_url(reply->header("Location")) : std::nullopt) {
+    if (server.scheme() == "https" && moved->scheme() != "https")
+      return on_reply(request, server, fail("it redirects to plain HTTP"));
     server_ = *moved;
     return send(request, std::string(moved->encoded_target()));
   }

@@ -16,7 +16,8 @@ class EdgeClient {
   using Done = std::function<void(const Result<Bytes>&)>;
 
   // `servers` are base URLs. `loop` must outlive the result.
-  static Result<std::unique_ptr<EdgeClient>> open(net::Loop& loop, const std::vector<std::string>& servers);
+  static Result<std::unique_ptr<EdgeClient>> open(net::Loop& loop, const std::vector<std::string>& servers,
+                                                  const std::string& authority);
 
   // Gives up at once on a 4xx, and on anything else after half a minute. That begins anew when a server
   // does not answer and another is left to try.

@@ -262,9 +262,8 @@ Result<SaveProgress> save(const SaveOptions& options) {
   if (std::error_code ignored; exists(options.folder / "master.m3u8", ignored))
     return fail("{} already has a master.m3u8: choose another folder", options.folder.string());
   net::Loop loop;
-  return EdgeClient::open(loop, options.servers).and_then([&](const std::unique_ptr<EdgeClient>& edges) {
-    return Saver(loop, *edges, options).run();
-  });
+  return EdgeClient::open(loop, options.servers, options.authority)
+      .and_then([&](const std::unique_ptr<EdgeClient>& edges) { return Saver(loop, *edges, options).run(); });
 }
 
 }  // namespace tidewave::ops

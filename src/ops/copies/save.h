@@ -31,6 +31,7 @@ struct SaveProgress {
 
 struct SaveOptions {
   std::vector<std::string> servers;  // The base URLs of edges or routers. When one fails, the next is asked.
+  std::string authority;             // A file with one that is trusted beside the system's. Empty: none.
   std::string channel;
   timeline::TimeRange range;
   std::string access_token;  // Empty: none.

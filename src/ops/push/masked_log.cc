@@ -50,9 +50,11 @@ std::vector<std::string> secrets_of(const std::vector<std::string>& command) {
 std::string masked(std::string line, const std::vector<std::string>& secrets) {
   static const boost::regex kForms = with_secret_name(
       R"((?:NAME=|\s-[-\w]{0,32}NAME |Authorization: \w{1,16} |rtmp\w{0,2}://[^\s/]{1,256}/[^\s/]{1,256}/))"
-      R"(['"]?\K[^\s&'"]+|://[^\s/:@]{0,256}:\K[^\s/@]{1,256}(?=@))");
+      R"(['"]?\K[^\s&'"]+)");
+  // It has a pass of its own, as it can lie within what leads up to another secret.
+  static const boost::regex kPassword(R"(://[^\s/:@]{0,256}:\K[^\s/]{1,256}(?=@))");
   for (const std::string& secret : secrets) boost::replace_all(line, secret, "***");
-  return boost::regex_replace(line, kForms, "***");
+  return boost::regex_replace(boost::regex_replace(line, kPassword, "***"), kForms, "***");
 }
 
 Result<std::unique_ptr<MaskedLog>> MaskedLog::attach(Process::Options& options) {

@@ -10,6 +10,8 @@ TEST(MaskedLog, HidesWhatHasTheFormOfASecret) {
       {"srt://h:1?passphrase=abc&mode=listener: failed", "srt://h:1?passphrase=***&mode=listener: failed"},
       {"from 'rtsp://camera:abc@h/1':", "from 'rtsp://camera:***@h/1':"},
       {"from 'rtmps://h/live/abc':", "from 'rtmps://h/live/***':"},
+      {"rtmp://venue:abc@h/live/def failed", "rtmp://venue:***@h/live/*** failed"},
+      {"rtsp://venue:a@b:c@h/1?token=d", "rtsp://venue:***@h/1?token=***"},
       {"--keys key_id=01:key=abc", "--keys key_id=01:key=***"},
       {"+ ffmpeg -passphrase abc -i x", "+ ffmpeg -passphrase *** -i x"},
       {"Authorization: Bearer abc\r\n", "Authorization: Bearer ***\r\n"}};
