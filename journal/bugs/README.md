@@ -41,6 +41,10 @@ Every developer, tester and reviewer that an entry names is a model.
 - [A joined edge with a new address could not restart after its token had expired](moved-edge-is-refused.md)
 - [New rules were taken while the cluster was at the old level](new-rules-at-the-old-level.md)
 - [`add edge` could not make a site with a `url`](new-site-cannot-have-a-url.md)
+- [An upgrade tore the open segment of a low-latency event's sound](open-segment-torn-by-an-upgrade.md)
+- [The password of an RTMP URL reached push's log](password-beside-a-stream-key.md)
+- [No origin opened a journal of 0.3.0 in which an encoder had restarted](retired-tag-used-again.md)
+- [`save` sent its access token in the clear](save-in-the-clear.md)
 - [Seeds that were filed under a proof which was not about them](seeds-without-a-twin.md)
 - [Restarts and takeovers decided before the evidence had come](changes-of-source.md)
 - [One channel's changing settings held up every channel's revocations](changes-hold-up-revocations.md)

@@ -8,6 +8,7 @@
 #include "origin/consensus/messages.h"
 #include "origin/storage/journal_format.h"
 #include "support/known_issue.h"
+#include "timeline/parts.h"
 
 namespace tidewave::migration {
 namespace {
@@ -123,13 +124,7 @@ TEST(StoredFormat, AnInvitationOf030IsKept) {
   constexpr const char* kId = "13f52381c6bc";
   const Folder files = read_data_folder("cluster-0.3.0");
   UpgradedTrio trio;
-  trio.fleet.cluster_id = "b3cc53e7a96ef988";
-  for (std::size_t at = 0; at < kOrigins; ++at) {
-    Folder folder = files;
-    std::erase_if(folder, [](const auto& file) { return !file.first.starts_with("objects/"); });
-    folder["journal"] = files.at(fmt::format("origin-{}.journal", at));
-    trio.upgrade(at, folder);
-  }
+  trio.upgrade_all(files);
   ASSERT_TRUE(trio.form());
   trio.world.run_for(1min);
 
@@ -143,6 +138,45 @@ TEST(StoredFormat, AnInvitationOf030IsKept) {
     EXPECT_EQ(state.membership()->count_edges(*invitation), 0U);
     EXPECT_EQ(std::chrono::floor<std::chrono::seconds>(invitation->expires), WallTime(1'799'545'263s));
   }
+}
+
+// Each has an encoder that restarted, and a take-down. For those, 0.3.0 and 0.5.0 gave one tag two meanings.
+TEST(StoredFormat, TheUntidyFoldersOfEachReleaseOpenWhole) {
+  for (const char* name : {"untidy-0.3.0", "untidy-0.4.0", "untidy-0.5.0"}) {
+    SCOPED_TRACE(name);
+    UpgradedTrio trio;
+    trio.upgrade_all(read_data_folder(name));
+    ASSERT_TRUE(trio.form());
+    trio.world.run_for(10s);
+    for (std::size_t at = 0; at < kOrigins; ++at) {
+      EXPECT_EQ(trio.origin(at).status().figures.at("copies_missing"), 0);
+      EXPECT_EQ(trio.metric(at, "tidewave_origin_journal_damage_total"), 0);
+      EXPECT_EQ(breaks_in(trio.origin(at).state().channel("restarted")->newest()).size(), 2U);
+    }
+  }
+}
+
+// Today's program learns more from the init segment than 0.4.0 stored with the slots before.
+TEST(StoredFormat, ASegmentThatWasOpenAtTheUpgradeClosesWhole) {
+  const Folder files = read_data_folder("cluster-0.4.0");
+  UpgradedTrio trio;
+  trio.upgrade_all(files);
+  ASSERT_TRUE(trio.form());
+  const auto sound = [&] { return *trio.origin(0).state().channel("parts")->newest().tracks.at(0); };
+  const timeline::Object part = timeline::open_segment(sound())->joined();
+  const auto put = [&](std::string_view name, std::string body) {
+    const std::string target = fmt::format("/ingest/parts@main.1799547002016/{}", name);
+    return trio.call(0, trio.kIngestPort, "ingest", {http::Method::kPut, target, "", Bytes(std::move(body))});
+  };
+  const timeline::Object init = sound().newest().decoding->init.value();
+  ASSERT_EQ(put("0-v1-init-stream1.m4s", files.at("objects/" + init.digest.hex())).status, 200);
+  ASSERT_EQ(put("0-5-chunk-stream1-00005.m4s", files.at("objects/" + part.digest.hex())).status, 200);
+  const http::Response reply = put(
+      "media_1.m3u8",
+      "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:5\n#EXT-X-MAP:URI=\"0-v1-init-stream1.m4s\"\n"
+      "#EXTINF:0.512,\n0-5-chunk-stream1-00005.m4s\n");
+  EXPECT_EQ(reply.status, 200) << reply.body.view();
+  EXPECT_EQ(sound().newest().object, part);
 }
 
 TEST(StoredFormat, AJournalOfVersion3KeepsItsFramesUnderTodaysHeader) {

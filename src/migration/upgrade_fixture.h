@@ -3,7 +3,9 @@
 
 #include <gtest/gtest.h>
 
+#include "base/codec.h"
 #include "migration/migrate.h"
+#include "origin/storage/journal_format.h"
 #include "support/data_folder.h"
 #include "support/origin_trio.h"
 
@@ -34,6 +36,18 @@ class UpgradedTrio : public origin::Trio {
     host(at).disk().restore(folder);
     const Result<> migrated = migrate(at);
     EXPECT_TRUE(migrated) << migrated.error().message;
+  }
+
+  // From a cluster of tests/data, which has its objects once, and a journal for each origin.
+  void upgrade_all(const Folder& files) {
+    std::string_view first = files.at("origin-0.journal");
+    fleet.cluster_id = codec::decode<origin::JournalHeader>(origin::take_frame(first).value())->cluster_id;
+    for (std::size_t at = 0; at < kOrigins; ++at) {
+      Folder folder = files;
+      std::erase_if(folder, [](const auto& file) { return !file.first.starts_with("objects/"); });
+      folder["journal"] = files.at(fmt::format("origin-{}.journal", at));
+      upgrade(at, folder);
+    }
   }
 };
 

@@ -163,27 +163,13 @@ test("the folders of 0.3.0 serve what they did, and deny what they did", async (
   assert.match(await fleet.run("invite --revoke 13f52381c6bc"), /Revoked/);
 });
 
-// Release 0.4.0 wrote these, and was then killed. origin-2 was killed some segments before the others.
-// - final: live and dated, with a date range, stand-ins, pages, and a second run without the top variant
-// - quiz: undated, with stored settings, an ended event and a live one
-// - radio: ended, with gaps in its audio rendition
-// - film: ended fMP4 from ffmpeg
-// - parts: chunked CMAF from ffmpeg, which was killed in mid-segment
-// - paid, gone and regional: a subject and a session revoked, a take-down, and a blackout of ES
-// site-0 had a ceiling of 500k for five segments, and has one of 5M. Each file in served/ has a path, and what
-// 0.4.0 gave for it.
-test("the folders of 0.4.0 serve what they did, and deny what they did", async (t) => {
-  const released = fileURLToPath(new URL("../data/cluster-0.4.0", import.meta.url));
-  const fleet = new Fleet(await Workspace.open(t));
-  await putInPlace(fleet, released);
-  const countries = ipDatabase({ "127.0.0.0/8": { country: { iso_code: "ES" } } });
-  await writeFile(fleet.operator.path("fleet/countries.mmdb"), countries);
-  fleet.operator.start("tidewave up --config fleet/cluster.toml");
-  await fleet.ready();
-
-  const edge = `http://127.0.0.1:${(await fleet.node("edge-0")).port}`;
+/**
+ * Each file in served/ has a path, and what the release gave for it.
+ * @param {import("node:test").TestContext} t @param {string} released @param {string} edge @param {number} count
+ */
+async function assertServedAsBefore(t, released, edge, count) {
   const served = await readdir(`${released}/served`);
-  assert.equal(served.length, 12);
+  assert.equal(served.length, count);
   for (const name of served) {
     await t.test(name, async () => {
       const [path, ...before] = (await readFile(`${released}/served/${name}`, "utf8")).split("\n");
@@ -195,6 +181,27 @@ test("the folders of 0.4.0 serve what they did, and deny what they did", async (
       }
     });
   }
+}
+
+// Release 0.4.0 wrote these, and was then killed. origin-2 was killed some segments before the others.
+// - final: live and dated, with a date range, stand-ins, pages, and a second run without the top variant
+// - quiz: undated, with stored settings, an ended event and a live one
+// - radio: ended, with gaps in its audio rendition
+// - film: ended fMP4 from ffmpeg
+// - parts: chunked CMAF from ffmpeg, which was killed in mid-segment
+// - paid, gone and regional: a subject and a session revoked, a take-down, and a blackout of ES
+// site-0 had a ceiling of 500k for five segments, and has one of 5M.
+test("the folders of 0.4.0 serve what they did, and deny what they did", async (t) => {
+  const released = fileURLToPath(new URL("../data/cluster-0.4.0", import.meta.url));
+  const fleet = new Fleet(await Workspace.open(t));
+  await putInPlace(fleet, released);
+  const countries = ipDatabase({ "127.0.0.0/8": { country: { iso_code: "ES" } } });
+  await writeFile(fleet.operator.path("fleet/countries.mmdb"), countries);
+  fleet.operator.start("tidewave up --config fleet/cluster.toml");
+  await fleet.ready();
+
+  const edge = `http://127.0.0.1:${(await fleet.node("edge-0")).port}`;
+  await assertServedAsBefore(t, released, edge, 12);
 
   const statusFor = async (/** @type {string} */ who) =>
     (await fetch((await fleet.run(`entry paid ${who} --edge-url ${edge}`)).trim())).status;
@@ -204,12 +211,30 @@ test("the folders of 0.4.0 serve what they did, and deny what they did", async (
   assert.equal(await statusFor("--subject banned"), 403);
   assert.equal(await statusFor("--subject fan --sid stolen"), 403);
   assert.equal(await statusFor("--subject fan"), 200);
-  assert.match(await fleet.run("status"), /Level 2\./);
+  assert.match(await fleet.run("status"), /Level 3\./);
   assert.equal(
     (await fleet.status()).nodes.find(({ name }) => name === "edge-0")?.figures.ceiling,
     5_000_000,
   );
 });
+
+// support/make-folders.mjs says what these hold. 0.4.0 changed the MPD of an ended event, so 0.3.0's has none.
+for (const version of ["0.3.0", "0.4.0", "0.5.0"]) {
+  test(`the untidy folders of ${version} serve what they did, and deny what they did`, async (t) => {
+    const released = fileURLToPath(new URL(`../data/untidy-${version}`, import.meta.url));
+    const fleet = new Fleet(await Workspace.open(t));
+    await putInPlace(fleet, released);
+    fleet.operator.start("tidewave up --config fleet/cluster.toml");
+    await fleet.ready();
+
+    const edge = `http://127.0.0.1:${(await fleet.node("edge-0")).port}`;
+    await assertServedAsBefore(t, released, edge, version === "0.3.0" ? 4 : 6);
+    const statusFor = async (/** @type {string} */ subject) =>
+      (await fetch((await fleet.run(`entry paid --subject ${subject} --edge-url ${edge}`)).trim())).status;
+    assert.deepEqual(await Promise.all(["banned", "late", "fan"].map(statusFor)), [403, 403, 200]);
+    assert.equal((await fetch(`${edge}/live/gone/master.m3u8`)).status, 404);
+  });
+}
 
 test("a node of 0.2.0 is refused, and status says why", async (t) => {
   const fleet = new Fleet(await Workspace.open(t));

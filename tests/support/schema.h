@@ -6,6 +6,7 @@
 #include <boost/core/type_name.hpp>
 #include <fstream>
 #include <map>
+#include <set>
 #include <sstream>
 
 #include "base/codec.h"
@@ -48,16 +49,52 @@ class Schema {
     return all;
   }
 
-  // Compares it with a file of tests/data, which TIDEWAVE_WRITE_FORMAT=1 rewrites.
+  // Compares it with a file of tests/data, which TIDEWAVE_WRITE_FORMAT=1 rewrites. Tags that leave
+  // it then are added to retired-tags.txt, and may not come back.
   void expect_pinned(std::string_view file, const std::string& heading) const {
     const std::string path = fmt::format("{}/{}", TIDEWAVE_TEST_DATA, file);
-    std::ostringstream pinned;
-    pinned << std::ifstream(path).rdbuf();
-    if (std::getenv("TIDEWAVE_WRITE_FORMAT") != nullptr) std::ofstream(path) << text(heading + "\n");
-    EXPECT_EQ(text(heading + "\n"), pinned.str());
+    const std::string retired_path = fmt::format("{}/retired-tags.txt", TIDEWAVE_TEST_DATA);
+    const std::string pinned = contents_of(path);
+    const std::string today = text(heading + "\n");
+    const std::set<std::string> in_use = tags_in(today);
+    if (std::getenv("TIDEWAVE_WRITE_FORMAT") != nullptr) {
+      std::ofstream(path) << today;
+      for (const std::string& tag : tags_in(pinned)) {
+        if (!in_use.contains(tag)) std::ofstream(retired_path, std::ios::app) << tag << '\n';
+      }
+    }
+    EXPECT_EQ(today, pinned);
+    std::istringstream retired(contents_of(retired_path));
+    for (std::string tag; std::getline(retired, tag);)
+      EXPECT_FALSE(in_use.contains(tag)) << tag << " is retired, and stored data can still hold it";
   }
 
  private:
+  static std::string contents_of(const std::string& path) {
+    return (std::ostringstream() << std::ifstream(path).rdbuf()).str();
+  }
+
+  // Like "timeline::Slot 7" for a field, and "timeline::Restrict 1.3" for an alternative of its field 1.
+  static std::set<std::string> tags_in(const std::string& text) {
+    std::set<std::string> tags;
+    std::string holder;
+    std::string field;
+    std::istringstream lines(text);
+    for (std::string line; std::getline(lines, line);) {
+      std::string word;
+      std::istringstream(line) >> word;
+      if (line.starts_with("    ")) {
+        tags.insert(fmt::format("{} {}.{}", holder, field, word));
+      } else if (line.starts_with("  ")) {
+        field = word;
+        tags.insert(fmt::format("{} {}", holder, field));
+      } else {
+        holder = line;
+      }
+    }
+    return tags;
+  }
+
   template <class... Each>
   std::string add_alternatives(std::variant<Each...>* /*variant*/) {
     std::string all = "one of";

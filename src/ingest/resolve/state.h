@@ -5,6 +5,7 @@
 #pragma once
 
 #include <map>
+#include <protozero/pbf_reader.hpp>
 #include <set>
 
 #include "base/tags.h"
@@ -193,6 +194,9 @@ struct RefusedPlaylist {
 
   TIDEWAVE_TAGS(RefusedPlaylist, (1, next), (2, end_date), (3, came));
 };
+
+// The codec finds this in place of its own. Journals of 0.3.0 have something else under this field's tag.
+void read_field(protozero::pbf_reader& in, std::map<std::uint32_t, RefusedPlaylist>& refused);
 
 // What has come under one label.
 struct LabelNote {

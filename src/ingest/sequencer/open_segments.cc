@@ -137,8 +137,11 @@ bool close_whole_segment(Context& context, const std::string& path) {
   if (!is_open(context, path)) return false;
   const TrackEnd end(context, path);
   Pending* own = end.next_entry();
-  if (own == nullptr || !own->segment || own->segment->object != end.open->joined() ||
-      own->segment->decoding != *end.slots.newest().decoding)
+  if (own == nullptr || !own->segment || own->segment->object != end.open->joined()) return false;
+  // The rest of a Decoding is read from the init segment, and another release may have read that otherwise.
+  const timeline::Decoding& of_parts = *end.slots.newest().decoding;
+  const timeline::Decoding& stated = own->segment->decoding;
+  if (stated.init != of_parts.init || stated.init_keys != of_parts.init_keys || stated.keys != of_parts.keys)
     return false;
   const Duration reach = end_of(end.slots.newest());
   const Spot spot{path, end.period, own->start && agree(*own->start, reach) ? *own->start : reach,
@@ -146,6 +149,9 @@ bool close_whole_segment(Context& context, const std::string& path) {
   const Pause pause = pause_within(*end.feed, context.state.air_clock);
   Pending listed = *own;
   listed.entry.date = end.open->date;
+  Segment segment = *own->segment;
+  segment.decoding = of_parts;
+  listed.segment = std::make_shared<Segment>(std::move(segment));
   own->start = spot.start;
   own->entry.markers.clear();
   end.feed->owes_discontinuity = own->entry.discontinuity;
