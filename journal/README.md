@@ -69,6 +69,7 @@ All entries follow by subject. Those that were [replaced](#replaced) come last.
 - [Storage at the origins](origin-storage.md)
 - [The stored format, and one migration](stored-format.md)
 - [Levels, and one state after an upgrade](levels.md)
+- [Level 3](level-3.md)
 - [Rolling upgrades](rolling-upgrades.md)
 
 ## The timeline and playlists

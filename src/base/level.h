@@ -9,20 +9,8 @@ namespace tidewave {
 // Zero stands for all that was written before 0.5.0. It can be read, but no node runs by it.
 using Level = std::uint32_t;
 
-// From this level on, an origin may be set aside.
-inline constexpr Level kLevelOfSettingAside = 2;
-
-// And an ISP may have a ceiling.
-inline constexpr Level kLevelOfIspCeilings = 2;
-
-// And an event ends once all its sources have. Before, only an operator ends such an event.
-inline constexpr Level kLevelOfAllSourcesEnd = 2;
-
-// And a new event's MPDs take as much sound as a video segment of a few frames needs.
+// From this level on, a new event's MPDs take as much sound as a video segment of a few frames needs.
 inline constexpr Level kLevelOfSoundForShortSegments = 2;
-
-// And nodes serve RSA beside ECDSA, and report which certificate they serve.
-inline constexpr Level kLevelOfCertificateSet = 2;
 
 // From this level on, the rules that 0.6.0 changed hold. The manual's table of levels lists them.
 inline constexpr Level kLevelThree = 3;

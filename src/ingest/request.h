@@ -166,7 +166,7 @@ struct MediaPlaylist {
   Duration target_duration{};          // The packager's.
   std::uint64_t settings_version = 0;  // Of the channel's stored settings, as far as its origin had them.
   bool sender_has_more = false;        // It has kMoreTag.
-  // Takes the place of `operator_ends`, which is set too, for a leader below kLevelOfAllSourcesEnd.
+  // Takes the place of `operator_ends`, which may be set too.
   bool all_sources_end = false;
 
   Sequence next() const { return first + std::ssize(segments); }

@@ -77,20 +77,15 @@ TEST_F(ChannelApiTest, EveryOriginReadsWhatAnyHasConfirmed) {
   EXPECT_EQ(read(0), json::object());
 }
 
-TEST_F(ChannelApiTest, ASettingThatOldEdgesCannotReadWaitsForItsLevel) {
+TEST_F(ChannelApiTest, TheLastReleasesSettingsNeedNotWaitForTheLevel) {
   const auto raise_to = [this](Level level) {
     trio.origin(0).command({"raise-level", {{"level", std::to_string(level)}}},
                            [](const Result<std::string>& reply) { EXPECT_TRUE(reply); });
     trio.world.run_for(2s);
   };
   raise_to(kLevel - 1);
-  const http::Response refusal = ask(1, kPatch, R"({"max_sites": 1, "reserve": "10%"})");
-  EXPECT_EQ(refusal.status, 409);
-  EXPECT_THAT(refusal.body.view(), HasSubstr("`reserve` needs level"));
-  EXPECT_EQ(read(0), json::object());
-  EXPECT_EQ(ask(1, kPatch, R"({"max_sites": 1, "reserve": null})").status, 200);
-  raise_to(kLevel);
-  EXPECT_EQ(ask(1, kPatch, R"({"reserve": "10%"})").status, 200);
+  EXPECT_EQ(ask(1, kPatch, R"({"all_sources_end": true, "reserve": "10%"})").status, 200);
+  EXPECT_EQ(trio.origin(1).state().level(), kLevel - 1);
 }
 
 TEST_F(ChannelApiTest, AnEventBeginsWithSettingsThatItsOriginHadNotHeardOf) {

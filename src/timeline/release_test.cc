@@ -161,14 +161,5 @@ TEST(Ceilings, AreForgottenWithTheLastSlotThatTheyLowered) {
   EXPECT_EQ(lowered(match.event(), match.state.site("south"), 2, 2), 0);
 }
 
-TEST(IspCeiling, WaitsForLevel2) {
-  const std::vector<Change> ceiling{{"", SetCeiling{isp_key(64500), 1'000'000, true}}};
-  State state = State().apply(codec::encode(TimelineEntry{.position = 1, .level = 1})).value();
-  EXPECT_THAT(state.apply(state.next_entry({}, {}, ceiling)).error().message, HasSubstr("upgrade --finish"));
-  state =
-      state.apply(codec::encode(TimelineEntry{.position = 2, .previous = state.chain(), .level = 2})).value();
-  EXPECT_EQ(state.apply(state.next_entry({}, {}, ceiling)).value().ceiling_for("north", 64500), 1'000'000);
-}
-
 }  // namespace
 }  // namespace tidewave::timeline

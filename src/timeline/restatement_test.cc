@@ -109,9 +109,9 @@ TEST(Levels, ANewTimelineAndItsEventsHaveTheProgramsNewest) {
 TEST(Levels, AnEntryOrSnapshotOfALaterOneIsRefusedByName) {
   const Broadcast match;
   EXPECT_THAT(match.state.apply(entry_with_level(match.state, kLevel + 1)).error().message,
-              testing::HasSubstr("level 3, and this program speaks level 2"));
+              testing::HasSubstr("level 4, and this program speaks level 3"));
   EXPECT_THAT(State::from_snapshot(seal(codec::encode(State::Data{.level = kLevel + 1}))).error().message,
-              testing::HasSubstr("level 3, and this program speaks level 2"));
+              testing::HasSubstr("level 4, and this program speaks level 3"));
 }
 
 TEST(Levels, OnlyRise) {

@@ -113,7 +113,7 @@ async function makePackages(workspace) {
   await builder.run("mv tidewave_*.deb new.deb");
   await builder.run("dpkg-deb --raw-extract new.deb old");
   await builder.run(`strip -o old/usr/bin/tidewave ${TIDEWAVE}-earlier`);
-  await builder.run("sed -i 's/^Version: .*/Version: 0.4.99/' old/DEBIAN/control");
+  await builder.run("sed -i 's/^Version: .*/Version: 0.5.99/' old/DEBIAN/control");
   await builder.run("dpkg-deb -Znone --build old old.deb");
   return { older: await readFile(builder.path("old.deb")), newer: await readFile(builder.path("new.deb")) };
 }
@@ -239,11 +239,11 @@ async function followThePage(t) {
   await hosts.edge1.run("systemctl reload tidewave-edge@joined");
   await playOn();
 
-  assert.match(await tidewave("status"), /Level 1\. .*0\.4\.99 on 9 nodes/);
+  assert.match(await tidewave("status"), /Level 2\. .*0\.5\.99 on 9 nodes/);
   await desk.run("cat > tidewave.deb", packages.newer);
-  assert.doesNotMatch(await reader.type(/tidewave restart/), /0\.4\.99 on/);
+  assert.doesNotMatch(await reader.type(/tidewave restart/), /0\.5\.99 on/);
   await reader.type(/upgrade --finish/);
-  assert.match(await tidewave("status --check"), /Level 2\./);
+  assert.match(await tidewave("status --check"), /Level 3\./);
   await playOn();
   await crowd.finish();
   assert.deepEqual(reader.blocks, []);

@@ -18,7 +18,7 @@ test("another release of the same level is rolled out, and a node takes no relea
   });
   const run = (/** @type {string} */ command) =>
     workspace.start([next, command, "--config", config]).finished();
-  assert.match(await run("status"), /^Level 2\./m);
+  assert.match(await run("status"), /^Level 3\./m);
   assert.match(await run("status"), /this is 9.* run `tidewave restart`/);
   await assert.rejects(run("restart"), /has version 0\S+ installed/);
 

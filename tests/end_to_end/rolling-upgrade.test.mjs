@@ -124,22 +124,22 @@ test("an upgrade goes forward, back and to its finish under viewers, while nodes
   await made.run("restart edge-0 shield-1");
   assert.match(
     await made.run("upgrade --finish", 1),
-    /stays at level 1. The old program still runs on origin-0/,
+    /stays at level 2. The old program still runs on origin-0/,
   );
   await restartAndKill("origin-1", /Restarting router-0/);
-  assert.deepEqual(await levels(), everywhere("1 of 2"));
+  assert.deepEqual(await levels(), everywhere("2 of 3"));
   journals.push(await readFile(journalOf(cluster.origins[0])));
 
   await made.install("old");
   await restartAndKill("shield-0", /Restarting edge-0/);
-  assert.deepEqual(await levels(), everywhere("1 of 1"));
+  assert.deepEqual(await levels(), everywhere("2 of 2"));
   journals.push(await readFile(journalOf(cluster.origins[0])));
 
   await made.install("new");
   await restartAndKill("edge-1", /Restarting origin-0/);
   assert.match(await made.run("status"), /`tidewave upgrade --finish` ends the upgrade/);
-  assert.match(await made.run("upgrade --finish"), /is at level 2/);
-  assert.deepEqual(await levels(), everywhere("2 of 2"));
+  assert.match(await made.run("upgrade --finish"), /is at level 3/);
+  assert.deepEqual(await levels(), everywhere("3 of 3"));
 
   await player.shows("play on", () => true);
   await crowd.leave();
@@ -165,7 +165,7 @@ test("a cluster with no entry keeps its level, and after the finish the old prog
   const packager = cluster.packager("match");
   await packager.putMaster({ low: 400_000 });
   await packager.publish("low", 0, "a segment");
-  assert.match(await made.run("upgrade"), /is at level 1, and can still go back/);
+  assert.match(await made.run("upgrade"), /is at level 2, and can still go back/);
 
   const [edge] = cluster.edges;
   const edgePid = pidOf(up, edge.name);
@@ -173,7 +173,7 @@ test("a cluster with no entry keeps its level, and after the finish the old prog
   assert.match(await made.run("upgrade --finish", 1), /No answer came from edge-0/);
   await made.run("upgrade --finish --without edge-0");
   process.kill(edgePid, "SIGCONT");
-  await until("the edge to learn it", async () => (await reportOf(edge)).level === 2);
+  await until("the edge to learn it", async () => (await reportOf(edge)).level === 3);
   assert.match(await made.run("restart", 1, "old"), /nothing was restarted.*install the newer program/);
 
   await up.stop("SIGTERM");
@@ -181,7 +181,7 @@ test("a cluster with no entry keeps its level, and after the finish the old prog
   const checksums = () => made.operator.run(`find ${origin.entry.data_dir} -type f -exec sha256sum {} +`);
   const before = await checksums();
   const refusing = made.operator.start(`./old origin --name ${origin.name} --config ${cluster.config}`);
-  await printed(refusing, /level 2, and this program speaks level 1/);
+  await printed(refusing, /level 3, and this program speaks level 2/);
   assert.equal(await refusing.ended, 1);
   assert.equal(await checksums(), before);
 
@@ -195,12 +195,12 @@ test("a cluster with no entry keeps its level, and after the finish the old prog
   }
   for (const node of [origin, edge]) {
     await until(`${node.name} to say why it waits`, async () =>
-      /speaks level 1/.test(node.log + JSON.stringify(await reportOf(node))),
+      /speaks level 2/.test(node.log + JSON.stringify(await reportOf(node))),
     );
   }
   assert.deepEqual([await origin.isReady(), await edge.isReady()], [false, false]);
   const status = await made.run("status");
-  assert.match(status, /its program does not speak level 2/);
+  assert.match(status, /its program does not speak level 3/);
   assert.doesNotMatch(status, /another history/);
 });
 
@@ -230,12 +230,12 @@ test("what the old program cannot read waits for the finish, also while no node 
   const rsa = await authority.issue("rsa", ["127.0.0.1"], { key: "rsa" });
   const both = `certificate set ${ecdsa} ${rsa} --authority root.pem`;
   await run("apply");
-  assert.match(await run(both, 1), /nothing was changed: RSA beside ECDSA needs level 2/);
+  assert.match(await run(both, 1), /nothing was changed: RSA beside ECDSA needs level 3/);
   await run(`certificate set ${rsa} --authority root.pem`);
 
   await appendFile(cluster.config, '[channels.match]\nrequire_entry = true\nreserve = "10%"\n');
   for (const command of ["apply", "apply --partly"])
-    assert.match(await run(command, 1), /nothing was applied: .*toml:\d+: `reserve` needs level 2/);
+    assert.match(await run(command, 1), /nothing was applied: .*toml:\d+: `reserve` needs level 3/);
   assert.notEqual((await ask(cluster.masterUrl("match"))).status, 403);
 
   await run("upgrade --finish --without edge-1");

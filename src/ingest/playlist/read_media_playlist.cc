@@ -302,7 +302,7 @@ void apply_settings(MediaPlaylist& playlist, const ChannelSettings& settings) {
   for (ListedSegment& segment : playlist.segments)
     segment.unreadable = !settings.splice_encrypted && is_unreadable(segment);
   playlist.policy = policy_of(settings, playlist.target_duration);
-  playlist.operator_ends = settings.operator_ends || settings.all_sources_end;
+  playlist.operator_ends = settings.operator_ends;
   playlist.all_sources_end = settings.all_sources_end && !settings.operator_ends;
   playlist.locked_encoders = settings.locked_encoders;
   playlist.sources = settings.sources;

@@ -187,8 +187,7 @@ sequencer::Segment segment_of(const ListedSegment& listed, const File& file, con
   if (init != nullptr && init->reading.container == media::Container::kFmp4Init &&
       init->reading.tracks.size() == 1) {
     const media::Track& track = init->reading.tracks.front();
-    const bool is_plain = !track.scheme && !track.silent_frame;
-    if (track.stream.kind == media::Kind::kAudio && (is_plain || level >= kLevelThree)) {
+    if (track.stream.kind == media::Kind::kAudio && (!track.scheme || level >= kLevelThree)) {
       segment.decoding.movie_track = {track.id, track.timescale, track.edit_offset, track.silent_frame,
                                       track.scheme.has_value()};
     }
@@ -299,7 +298,7 @@ void enter(ChannelDraft& channel, Run& run, const Arrival& arrival, const MediaP
   const auto has_markers = [](const ListedSegment& segment) { return !segment.markers.empty(); };
   if (!has_new && !(is_current && (playlist.ended || std::ranges::any_of(playlist.segments, has_markers))))
     return;
-  sequencer::Listing listing = sequencer::listing_of(playlist, channel.level());
+  sequencer::Listing listing = sequencer::listing_of(playlist);
   const Sequence hidden = std::clamp<Sequence>(feed.floor - listing.first, 0, std::ssize(listing.entries));
   listing.entries.erase(listing.entries.begin(), listing.entries.begin() + hidden);
   listing.first += hidden;

@@ -32,7 +32,11 @@ bool has_room_for_feed(ChannelDraft& channel, const Run& run, std::string_view p
 }
 
 File file_of(const ChannelDraft& channel, const Arrival& arrival, const Uploaded& uploaded) {
-  return {uploaded.object, uploaded.reading, uploaded.sample, arrival.times, arrival.stamp, channel.now()};
+  File file{uploaded.object, uploaded.reading, uploaded.sample, arrival.times, arrival.stamp, channel.now()};
+  if (channel.level() < kLevelThree) {
+    for (media::Track& track : file.reading.tracks) track.silent_frame.reset();
+  }
+  return file;
 }
 
 // The newest run that has listed the name, or else the one that the label's number stands for. May be null.
@@ -131,7 +135,7 @@ IngestResult take_empty(ChannelDraft& channel, const Arrival& arrival, const Med
   if (playlist.ended && (run.label.start || run.began <= arrival.times.sent) &&
       channel.feed(run.id, playlist.path) != nullptr) {
     channel.edit<UploadedPlaylist>(feed_key(run.id, playlist.path)).ended = true;
-    channel.sequencer().add_listing(run.id, playlist.path, sequencer::listing_of(playlist, channel.level()));
+    channel.sequencer().add_listing(run.id, playlist.path, sequencer::listing_of(playlist));
   }
   return {};
 }

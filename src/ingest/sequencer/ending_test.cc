@@ -55,21 +55,6 @@ TEST_F(AllSourcesEnd, NotByABackupThatFailsWhileTheMainIsDown) {
   EXPECT_EQ(state().channel(channel)->events.size(), 1);
 }
 
-// Such a leader knows only `operator_ends`, and a false end cannot be taken back.
-TEST_F(AllSourcesEnd, IsLeftToTheOperatorByALeaderOfTheLevelBefore) {
-  broadcast({main_}, 0, 1);
-  EXPECT_TRUE(std::get<MediaPlaylist>(publisher.facts.back().what).operator_ends);
-}
-
-TEST_F(AllSourcesEnd, WaitsForItsLevel) {
-  publisher.commit(std::array{IngestRequest{.what = RaiseLevel{kLevelOfAllSourcesEnd - 1}}});
-  broadcast({main_, backup_}, 0, 5);
-  main_.end(4);
-  backup_.end(4);
-  wait(1min);
-  EXPECT_FALSE(event().ended);
-}
-
 TEST_F(AllSourcesEnd, YieldsToOperatorEnds) {
   settings.defaults.operator_ends = true;
   reconfigure();

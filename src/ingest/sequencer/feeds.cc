@@ -62,12 +62,11 @@ void note_fate(InputPlaylist& feed, Sequence from, Fate fate) {
 
 }  // namespace
 
-Listing listing_of(const MediaPlaylist& playlist, Level level) {
-  const bool all_sources_end = playlist.all_sources_end && level >= kLevelOfAllSourcesEnd;
+Listing listing_of(const MediaPlaylist& playlist) {
   Listing listing{.first = playlist.first,
                   .ended = playlist.ended,
-                  .rules = {playlist.policy, playlist.operator_ends && !all_sources_end,
-                            playlist.locked_encoders, playlist.sources, all_sources_end},
+                  .rules = {playlist.policy, playlist.operator_ends && !playlist.all_sources_end,
+                            playlist.locked_encoders, playlist.sources, playlist.all_sources_end},
                   .sender_has_more = playlist.sender_has_more};
   listing.entries.reserve(playlist.segments.size());
   for (const ListedSegment& each : playlist.segments)

@@ -87,7 +87,7 @@ struct Listing {
   Sequence next() const { return first + std::ssize(entries); }
 };
 
-Listing listing_of(const MediaPlaylist& playlist, Level level);
+Listing listing_of(const MediaPlaylist& playlist);
 
 // The files of one entry. Final.
 struct Segment {

@@ -138,8 +138,7 @@ Result<> report_spread(Orders& orders, const Cluster& cluster, const NodeList& n
   const auto has_it = [&](const NodeReport& report) {
     return report.edition >= number && report.revision == cluster.revision &&
            (report.keys_revision == keys || report.keys_revision == no_keys) &&
-           (certificate.empty() || report.certificate == certificate ||
-            report.newest_level < kLevelOfCertificateSet);
+           (certificate.empty() || report.certificate == certificate);
   };
   const auto is_settled = [&](const Result<NodeReport>& report) {
     const bool has_decided =

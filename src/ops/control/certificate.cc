@@ -231,12 +231,6 @@ Result<> set_certificate(const Cluster& folder, const NewCertificate& wish) {
   const auto membership =
       orders.and_then([&](Orders& open) { return open.membership(cluster->with_role(Role::kOrigin)); });
   if (!membership) return refuse(membership.error());
-  // Programs of the level before this one would serve the first chain alone.
-  if (chains->size() > 1 && level_of(*orders, *cluster) < std::min(kLevel, kLevelOfCertificateSet)) {
-    return refuse({fmt::format(
-        "RSA beside ECDSA needs level {}; give one of them, or run `tidewave upgrade --finish` first",
-        kLevelOfCertificateSet)});
-  }
 
   Holders holders = find_holders(*cluster, credential.certificate);
   add_joined_edges(*cluster, orders->joined_edges(*membership), *membership, holders);

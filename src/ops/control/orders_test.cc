@@ -164,23 +164,26 @@ TEST_F(Waiting, OnlyNewSettingsWaitForTheLevel) {
   for (const std::string& old : {router + "loops = 1"s, "[[node]]\nrole = 'edge'\nasn_database = 'a'"s,
                                  "[channels.reserve]\nrequire_entry = true"s, "[sites.asns]\noverflow = []"s})
     EXPECT_EQ(error_with(old), "no error");
-  for (const std::string& added : {router + "asn_database = 'a'", "[channels.final]\r\nreserve = '5%'"s,
-                                   "[sites]\nnorth = {asns = [1]}"s, "[holograms]"s}) {
+  for (const std::string& added : {router + "session_log = 'a'", "[channels.final]\r\nscents = '5%'"s,
+                                   "[sites]\nnorth = {moons = [1]}"s, "[holograms]"s}) {
     EXPECT_THAT(error_with(added), testing::ContainsRegex("^file:[1-9][0-9]+: `[a-z_]+` needs level"));
     EXPECT_EQ(error_with(added, kLevel), "no error");
   }
+  const config::Values added = {{"scents", true}};
+  EXPECT_THAT(error_of(config::check_channel_at_level(added, kLevel - 1)), HasSubstr("`scents` needs level"));
+  EXPECT_EQ(error_of(config::check_channel_at_level(added, kLevel)), "no error");
 }
 
-TEST_F(Waiting, AnOldProgramNeedNotSayWhichCertificateItServes) {
-  for (const Level level : {kLevelOfCertificateSet - 1, kLevelOfCertificateSet}) {
+TEST_F(Waiting, ANodeMustSayThatItServesTheNewCertificate) {
+  for (const std::string certificate : {"", "another", "checksum"}) {
     Orders orders = with([&](NodeReport& report) {
-      report.newest_level = level;
+      report.certificate = certificate;
       report.edition = 8;
       report.revision = cluster_.revision;
       report.keys_revision = keys_revision(cluster_, config::Role::kEdge);
     });
     EXPECT_EQ(report_spread(orders, cluster_, named("edge-0"), 7, "checksum").has_value(),
-              level < kLevelOfCertificateSet);
+              certificate == "checksum");
   }
 }
 

@@ -71,14 +71,14 @@ TEST_F(Upgrade, StatusAdvisesARestartOnlyWhileThisProgramSpeaksTheLevel) {
     std::vector<Result<NodeReport>> reports(cluster.nodes.size(), other);
     return status_text(summarize(cluster, reports));
   };
-  EXPECT_THAT(text_with(1, 2),
-              HasSubstr(fmt::format("Level 1. Programs: 9.0.0 on {} nodes.", cluster.nodes.size())));
-  EXPECT_THAT(text_with(1, 2), HasSubstr("run `tidewave restart`"));
-  EXPECT_THAT(text_with(1, 2), HasSubstr("`tidewave upgrade --finish` ends the upgrade"));
-  EXPECT_THAT(text_with(1, 1), HasSubstr("run `tidewave restart`"));
-  EXPECT_THAT(text_with(1, 1), testing::Not(HasSubstr("--finish")));
-  EXPECT_THAT(text_with(2, 1), HasSubstr("its program does not speak level 2"));
-  EXPECT_THAT(text_with(3, 3), HasSubstr("stop every node"));
+  EXPECT_THAT(text_with(2, 3),
+              HasSubstr(fmt::format("Level 2. Programs: 9.0.0 on {} nodes.", cluster.nodes.size())));
+  EXPECT_THAT(text_with(2, 3), HasSubstr("run `tidewave restart`"));
+  EXPECT_THAT(text_with(2, 3), HasSubstr("`tidewave upgrade --finish` ends the upgrade"));
+  EXPECT_THAT(text_with(2, 2), HasSubstr("run `tidewave restart`"));
+  EXPECT_THAT(text_with(2, 2), testing::Not(HasSubstr("--finish")));
+  EXPECT_THAT(text_with(3, 2), HasSubstr("its program does not speak level 3"));
+  EXPECT_THAT(text_with(4, 4), HasSubstr("stop every node"));
   EXPECT_THAT(text_with(0, 0), HasSubstr("stop every node"));
 }
 

@@ -53,7 +53,7 @@ struct LogEntry {
       uploaded;                      // By its facts, so that each origin can look for its copies at once.
   Incarnation leader = 0;            // Zero in entries that were stored before 0.2.0.
   std::optional<LedgerPatch> patch;  // In place of the record.
-  std::optional<Seats> seats;        // If it changes them. From kLevelOfSettingAside on.
+  std::optional<Seats> seats;        // If it changes them.
 
   TIDEWAVE_TAGS(LogEntry, (1, record), (2, receipts), (3, uploaded), (4, leader), (5, patch), (6, seats));
 };

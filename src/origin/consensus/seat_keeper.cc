@@ -28,7 +28,7 @@ std::optional<Seats> SeatKeeper::change(Level level) const {
     return is_back && is_partner(peers_.third(*seats.aside)) ? std::optional(Seats{.since = next})
                                                              : std::nullopt;
   }
-  if (level < kLevelOfSettingAside) return std::nullopt;
+  if (level == 0) return std::nullopt;
   for (const std::size_t peer : peers_.others()) {
     if (has_lost(peer) && is_lost_to_third_[peer] && is_partner(peers_.third(peer)))
       return Seats{static_cast<std::uint8_t>(peer), next};

@@ -357,23 +357,5 @@ TEST(Seats, OutlastAStormOfFaultsWithNoForkAndNoLoss) {
   EXPECT_GT(starts, 0);
 }
 
-TEST_F(SettingAside, WaitsForItsLevel) {
-  const auto raise_to = [this](Level level) {
-    origin(0).command({"raise-level", {{"level", std::to_string(level)}}},
-                      [](const Result<std::string>& reply) { EXPECT_TRUE(reply); });
-    world.run_for(2s);
-  };
-  ASSERT_TRUE(form());
-  raise_to(kLevelOfSettingAside - 1);
-  lose_origin_2();
-  for (const std::size_t at : {0, 1}) {
-    const auto stored = log_in(host(at).disk().image().at("journal"), {.cluster_id = fleet.cluster_id});
-    EXPECT_FALSE(stored.value().committed.checkpoint({}).seats);
-  }
-  raise_to(kLevelOfSettingAside);
-  restart(1);
-  EXPECT_LT(keep_publishing(0, 3s), 2s);
-}
-
 }  // namespace
 }  // namespace tidewave::origin
