@@ -147,6 +147,7 @@ All entries follow by subject. Those that were [replaced](#replaced) come last.
 - [Pacing and ordering replies on HTTP/2](http2-streams.md)
 - [Edges that join by themselves](joining-edges.md)
 - [Spreading settings through the log](applying-settings.md)
+- [Who says which rules are in force](rules-in-force.md)
 - [Certificates](certificates.md)
 - [Units, the image and the walk-through](installing.md)
 - [A credential for each node](node-credentials.md)

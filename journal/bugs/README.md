@@ -45,6 +45,7 @@ Every developer, tester and reviewer that an entry names is a model.
 - [The password of an RTMP URL reached push's log](password-beside-a-stream-key.md)
 - [No origin opened a journal of 0.3.0 in which an encoder had restarted](retired-tag-used-again.md)
 - [`save` sent its access token in the clear](save-in-the-clear.md)
+- [A power cut before the restart that a new `data_dir` waited for started all origins empty](power-cut-before-a-move.md)
 - [Seeds that were filed under a proof which was not about them](seeds-without-a-twin.md)
 - [Restarts and takeovers decided before the evidence had come](changes-of-source.md)
 - [One channel's changing settings held up every channel's revocations](changes-hold-up-revocations.md)
@@ -266,6 +267,7 @@ Every developer, tester and reviewer that an entry names is a model.
 - [A variant's long segment repeated its stand-ins](long-variant-repeats.md)
 - [The pacer stalled viewers whose paths had only grown longer](longer-paths-stall.md)
 - [An edge's loops closed their ports apart](loops-close-apart.md)
+- [Nodes served by rules that they knew to be old](served-by-old-rules.md)
 - [One slow reader held a restarting edge's viewers up for a second](slow-readers-hold-a-restart.md)
 - [With several loops, separate sound counted as a second viewer](sound-counts-as-a-viewer.md)
 - [A stopping edge missed new connections](stop-misses-new-connections.md)

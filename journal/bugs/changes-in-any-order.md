@@ -55,7 +55,7 @@ A listed node that goes down still stops it, as the new program may be the cause
 
 ## Still open
 
-**`lacks-the-edition`.** A node that cannot write an edition keeps retired keys, and one that refuses it keeps old access rules too. Both go on serving. `status` is critical, and `rotate` goes no further while such a node runs.
+`lacks-the-edition` was [fixed in 0.6.0](served-by-old-rules.md).
 
 **`away-while-all-shields-change`.** An edge or router was away while both shields were rekeyed. It signs its calls for the shields' old keys, so it got 401 and stayed unready. An edge closes its port.
 `status` advises `apply`, which cannot reach it. Joined edges, and enrolled hosts that started with their token, caught up. For rekeyed shields, a node could fetch the signed edition with its machine's certificate alone. That was not built.

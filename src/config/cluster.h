@@ -118,6 +118,8 @@ struct Cluster {
   // What the sites' `networks_file`s hold, once with_networks() has read them.
   Bytes packed_networks;
   std::shared_ptr<const overload::SiteNetworks> networks;
+  // Files of secrets/ that have come in the timeline, by name. They count in place of the folder's.
+  std::map<std::string, std::string, std::less<>> sent_secrets;
 
   Fleet fleet() const;
   overload::Directory directory() const;

@@ -23,7 +23,6 @@ namespace {
 
 namespace fs = std::filesystem;
 using timeline::Edition;
-using ParcelFiles = std::map<std::string, std::string>;  // By name in secrets/.
 
 constexpr std::string_view kParcelContext = "parcel";
 constexpr std::string_view kNetworksParcel = "networks ";  // Its checksum follows.
@@ -69,28 +68,6 @@ Result<std::string> add_parcel(const std::map<std::string, fs::path>& sources, c
   const std::string name = revision_of(key);
   edition.parcels[name] = Bytes(edge::Sealer({&key, 1}).seal(kParcelContext, plain));
   return name + ' ' + key;
-}
-
-// Nodes on one host share a folder, so each writes the files of all.
-Result<ParcelFiles> open_parcel(const Cluster& cluster, const Edition& edition) {
-  const auto keys = NodeKeys::read(cluster);
-  if (!keys) return fail(keys.error());
-  for (const NodeConfig& node : cluster.nodes) {
-    const auto sealed = edition.parcel_keys.find(node.name);
-    const auto secret = keys->secret_of(cluster, node);
-    if (sealed == edition.parcel_keys.end() || !secret) continue;
-    const std::string label =
-        edge::Sealer({&*secret, 1}).open(kParcelKeyContext, sealed->second).value_or("");
-    std::string_view rest = label;
-    const auto parcel = edition.parcels.find(std::string(take_until(rest, ' ')));
-    const std::string key(rest);
-    const auto plain = parcel == edition.parcels.end()
-                           ? std::nullopt
-                           : edge::Sealer({&key, 1}).open(kParcelContext, parcel->second.view());
-    if (!plain) return fail("the keys that were sent to {} cannot be decrypted with its own", node.name);
-    return codec::decode<ParcelFiles>(*plain);
-  }
-  return ParcelFiles();
 }
 
 Result<> keep_changed_file(const Cluster& next, const EditionName& held) {
@@ -211,6 +188,30 @@ Result<Edition> sign_edition(const Cluster& cluster, std::uint64_t number) {
     }
   }
   return signed_with(std::move(edition), *admin_token);
+}
+
+Result<ParcelFiles> open_parcel(const Edition& edition, const std::string& node, const std::string& secret) {
+  const auto sealed = edition.parcel_keys.find(node);
+  if (sealed == edition.parcel_keys.end()) return ParcelFiles();
+  const std::string label = edge::Sealer({&secret, 1}).open(kParcelKeyContext, sealed->second).value_or("");
+  std::string_view rest = label;
+  const auto parcel = edition.parcels.find(std::string(take_until(rest, ' ')));
+  const std::string key(rest);
+  const auto plain = parcel == edition.parcels.end()
+                         ? std::nullopt
+                         : edge::Sealer({&key, 1}).open(kParcelContext, parcel->second.view());
+  if (!plain) return fail("the keys that were sent to {} cannot be decrypted with its own", node);
+  return codec::decode<ParcelFiles>(*plain);
+}
+
+Result<ParcelFiles> open_parcel(const Cluster& cluster, const Edition& edition) {
+  const auto keys = NodeKeys::read(cluster);
+  if (!keys) return fail(keys.error());
+  for (const NodeConfig& node : cluster.nodes) {
+    const auto secret = keys->secret_of(cluster, node);
+    if (secret && edition.parcel_keys.contains(node.name)) return open_parcel(edition, node.name, *secret);
+  }
+  return ParcelFiles();
 }
 
 std::string_view networks_in(const Edition& edition) {

@@ -36,6 +36,13 @@ Result<EditionName> name_edition(const Cluster& cluster, std::uint64_t after = 0
 // The same files always give the same parcels.
 Result<timeline::Edition> sign_edition(const Cluster& cluster, std::uint64_t number);
 
+using ParcelFiles = std::map<std::string, std::string>;  // By name in secrets/.
+// What the edition carries for that node's host, if anything. `secret` is the node's own.
+Result<ParcelFiles> open_parcel(const timeline::Edition& edition, const std::string& node,
+                                const std::string& secret);
+// Likewise with any key in the folder, which the nodes of one host share.
+Result<ParcelFiles> open_parcel(const Cluster& cluster, const timeline::Edition& edition);
+
 // What the edition carries of the sites' `networks_file`s, as packed_networks() gave it.
 std::string_view networks_in(const timeline::Edition& edition);
 

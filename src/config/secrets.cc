@@ -11,6 +11,14 @@
 #include "edge/auth/jws.h"
 
 namespace tidewave::config {
+namespace {
+
+Result<std::string> text_of_secret(const Cluster& cluster, std::string_view name) {
+  const auto sent = cluster.sent_secrets.find(name);
+  return sent == cluster.sent_secrets.end() ? read_file(secret_path(cluster, name)) : sent->second;
+}
+
+}  // namespace
 
 std::filesystem::path secret_path(const Cluster& cluster, std::string_view name) {
   return cluster.resolve("secrets") / name;
@@ -19,7 +27,7 @@ std::filesystem::path secret_path(const Cluster& cluster, std::string_view name)
 Result<std::vector<std::string>> read_keys(const Cluster& cluster, std::string_view name) {
   constexpr std::size_t kShortestKey = 32;
   const auto path = secret_path(cluster, name);
-  const auto text = read_file(path);
+  const auto text = text_of_secret(cluster, name);
   if (!text) return fail("{}; copy it from the folder that `tidewave init` wrote", text.error().message);
 
   std::vector<std::string> keys;
@@ -41,7 +49,7 @@ Result<std::vector<std::string>> read_keys(const Cluster& cluster, std::string_v
 constexpr std::string_view kRetiredMark = "# Retired at ";
 
 edge::RetiredKeys read_retired_keys(const Cluster& cluster, std::string_view name) {
-  const std::string text = read_file(secret_path(cluster, name)).value_or("");
+  const std::string text = text_of_secret(cluster, name).value_or("");
   edge::RetiredKeys retired;
   for (std::string_view rest = text; !rest.empty();) {
     std::string_view line = trim(take_until(rest, '\n'));

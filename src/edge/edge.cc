@@ -103,9 +103,9 @@ class RunningEdge final : public Edge {
           {Problem::Severity::kCritical, "cannot keep a blackout: it has no `country_database`"});
     for (const auto& [name, channel] : configuration_->channels) {
       if (channel.why_closed.empty()) continue;
-      status.problems.push_back({Problem::Severity::kCritical,
-                                 fmt::format("keeps {} closed until its stored settings are mended: {}", name,
-                                             channel.why_closed)});
+      status.problems.push_back(
+          {Problem::Severity::kCritical,
+           fmt::format("keeps {} closed until its settings are mended: {}", name, channel.why_closed)});
     }
     const auto viewers = sessions_.viewers_by_channel();
     for (const auto& [name, channel] : state_.channels()) {

@@ -273,9 +273,11 @@ struct IngestRequest {
   SettingsVersions settings_versions;       // It has no effect unless these are still the newest.
   std::optional<Digest> key;                // Of the ingest key that an upload came with.
   std::vector<std::string> settings_given;  // The names of those that a StoreSettings sets or removes.
+  // The number of the edition by which its key was checked. It has no effect unless that is still the last.
+  std::optional<std::uint64_t> edition;
 
   TIDEWAVE_TAGS(IngestRequest, (1, channel), (2, what), (3, stamp), (4, sender), (5, order),
-                (6, settings_versions), (7, key), (8, settings_given));
+                (6, settings_versions), (7, key), (8, settings_given), (9, edition));
 };
 
 // What became of a fact. It holds once the decision's record, and every record before it, is committed.

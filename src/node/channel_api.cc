@@ -18,6 +18,7 @@ constexpr std::string_view kChannelsPath = "/channels";
 constexpr std::string_view kOpenApiPath = "/openapi.json";
 constexpr Duration kBetweenRounds = 100ms;
 constexpr std::size_t kMostWaitingRequests = 256;
+constexpr const char* kMayLackKey = "this origin does not know that key, but is not up to date";
 
 // What follows "/channels/". None for any other path.
 std::optional<std::string_view> channel_named_in(const http::Request& request) {
@@ -42,6 +43,11 @@ http::Response json_error(int status, std::string_view message, std::string_view
                        headers);
 }
 
+http::Response refusal_of_api_key() {
+  return json_error(401, "this needs the key whose checksum is `api_key_sha256`, under [origin]",
+                    "WWW-Authenticate: Bearer\r\n");
+}
+
 config::Values table_in_file(const config::Cluster& cluster, const std::string& channel) {
   const auto found = cluster.channels.find(channel);
   return found == cluster.channels.end() ? config::Values() : found->second;
@@ -49,21 +55,22 @@ config::Values table_in_file(const config::Cluster& cluster, const std::string& 
 
 }  // namespace
 
+// A client gives up after a 401, and its key may be in settings that this origin has yet to hear of.
+bool ChannelApi::may_lack_keys(const http::Request& head) const {
+  const bool follows_rules = key_ || origin_.state().membership()->editions.last;
+  return follows_rules && !head.header("Authorization").empty() && (!origin_.ready() || awaits_settings_());
+}
+
 std::optional<http::Response> ChannelApi::screen(const http::Request& head) {
   const auto channel = channel_named_in(head);
   if (!channel) {
     auto refusal = others_.screen(head);
-    // A client gives up after a 401, and its key may be in settings that this origin has yet to hear of.
-    if (refusal && refusal->status == 401 && key_ && !head.header("Authorization").empty() &&
-        !origin_.ready())
-      return http::text_response(503, "this origin does not know that key, but is not up to date",
-                                 "Retry-After: 1\r\n");
+    if (refusal && refusal->status == 401 && may_lack_keys(head))
+      return http::text_response(503, kMayLackKey, "Retry-After: 1\r\n");
     return refusal;
   }
-  if (!key_ || !key_->accepts(head)) {
-    return json_error(401, "this needs the key whose checksum is `api_key_sha256`, under [origin]",
-                      "WWW-Authenticate: Bearer\r\n");
-  }
+  if (!key_ || !key_->accepts(head))
+    return may_lack_keys(head) ? json_error(503, kMayLackKey, "Retry-After: 1\r\n") : refusal_of_api_key();
   if (!channel->empty() && !config::is_plain_name(*channel))
     return json_error(404, "a channel's name is 1 to 64 letters, digits, dots, dashes or underscores");
   if (parse_number<std::size_t>(head.header("Content-Length")).value_or(head.body.size()) >
@@ -98,9 +105,9 @@ void ChannelApi::handle(const http::Request& request, http::Responder responder)
         429, fmt::format("{} requests are waiting already", kMostWaitingRequests), "Retry-After: 1\r\n"));
   }
   responder.favour_connection();
-  waiting_.push_back({request.method, std::string(*channel),
-                      request.method == Method::kDelete ? Bytes("{}") : request.body,
-                      std::string(request.header("If-Match")), std::move(responder)});
+  waiting_.push_back(
+      {request.method, std::string(*channel), request.method == Method::kDelete ? Bytes("{}") : request.body,
+       std::string(request.header("If-Match")), std::string(bearer_token(request)), std::move(responder)});
   schedule_round();
 }
 
@@ -130,6 +137,7 @@ void ChannelApi::begin_round() {
 void ChannelApi::serve(const Waiting& request) {
   // Its sender may have made a later change since, at another origin.
   if (request.responder.client_gone()) return;
+  if (!key_ || !key_->accepts(request.key)) return request.responder.send(refusal_of_api_key());
   const timeline::StoredSettings& stored = origin_.state().stored_settings();
   if (request.channel.empty()) {
     auto all = nlohmann::json::object();

@@ -16,8 +16,15 @@ namespace tidewave::node {
 class ChannelApi final : public http::Handler {
  public:
   // `cluster` may change. It and `origin`, which gets all other requests, must outlive this.
-  ChannelApi(Scheduler& loop, const config::Cluster& cluster, origin::Origin& origin)
-      : loop_(loop), cluster_(cluster), origin_(origin), others_(origin.ingest_handler()) {}
+  // `awaits_settings` is as in the origin's ports.
+  ChannelApi(
+      Scheduler& loop, const config::Cluster& cluster, origin::Origin& origin,
+      std::function<bool()> awaits_settings = [] { return false; })
+      : loop_(loop),
+        cluster_(cluster),
+        origin_(origin),
+        others_(origin.ingest_handler()),
+        awaits_settings_(std::move(awaits_settings)) {}
 
   // With none, every request is refused.
   void set_key(std::optional<TokenCheck> key) { key_ = std::move(key); }
@@ -34,9 +41,11 @@ class ChannelApi final : public http::Handler {
     std::string channel;  // Empty for the list.
     Bytes body;
     std::string if_match;
+    std::string key;
     http::Responder responder;
   };
 
+  bool may_lack_keys(const http::Request& head) const;
   void schedule_round();
   void begin_round();
   void serve(const Waiting& request);
@@ -51,6 +60,7 @@ class ChannelApi final : public http::Handler {
   const config::Cluster& cluster_;
   origin::Origin& origin_;
   http::Handler& others_;
+  std::function<bool()> awaits_settings_;
   std::optional<TokenCheck> key_;
   std::vector<Waiting> waiting_;    // In the order of their arrival.
   std::set<std::string> changing_;  // The channels whose change is being committed.

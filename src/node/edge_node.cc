@@ -228,6 +228,16 @@ class EdgeService final : public Service, public Node {
     reconfigure(setup.cluster.fleet());
   }
 
+  void take_rules(const Setup& setup) override {
+    take_viewers_rules(setup, configuration_);
+    change_fleet(setup);
+  }
+
+  void close_channels(const Setup& setup, const std::string& why) override {
+    close_every_channel(why, configuration_);
+    change_fleet(setup);
+  }
+
   const timeline::State& state() override { return edge_->state(); }
 
   void collect_metrics() override {

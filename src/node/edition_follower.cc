@@ -9,6 +9,9 @@ namespace {
 constexpr Duration kEditionPeriod = 50ms;
 // What kept it from an edition, such as a full disk or a missing certificate, may have been mended.
 constexpr Duration kEditionRetry = 5s;
+// An edge holds its timeline back for twice as long. The files are worth a wait, as a new rule may need one.
+// An origin waits for none, as it holds uploads back meanwhile.
+constexpr Duration kEdgesWaitForFiles = 500ms;
 
 }  // namespace
 
@@ -28,6 +31,10 @@ struct EditionFollower::Loaded {
         (takes_unwritten ? config::parse(file, edition->text.view()) : loaded.installed.and_then([&] {
           return config::load(file);
         })).and_then([&](config::Cluster cluster) { return with_networks(std::move(cluster), role); });
+    if (takes_unwritten && loaded.cluster) {
+      const auto keys = open_parcel(*loaded.cluster, *edition).value_or(config::ParcelFiles());
+      loaded.cluster->sent_secrets = {keys.begin(), keys.end()};
+    }
     loaded.is_applied = edition && loaded.cluster && loaded.cluster->text.view() == edition->text.view();
     if (loaded.is_applied) loaded.number = std::max(loaded.number, edition->number);
     return loaded;
@@ -44,6 +51,7 @@ struct EditionFollower::Loaded {
 void EditionFollower::start(std::filesystem::path file, std::uint64_t number) {
   file_ = std::move(file);
   number_ = number;
+  is_operators_ = config::is_operators_folder({.file = file_});
   follow();
   if (!waiting_.empty() && !is_loading_) load();
 }
@@ -64,15 +72,36 @@ void EditionFollower::look_at_timeline() {
       newest_revision_ = config::revision_of(last->text.view());
     }
   }
-  has_caught_up_ |= state.position() > 0 && (!is_behind() || tried_ == newest_->number);
+  has_caught_up_ |= state.position() > 0 && !lacks_rules();
 }
 
 bool EditionFollower::is_taking_one() {
   if (file_.empty()) return false;
   look_at_timeline();
-  const bool is_new = is_behind() && newest_->number > tried_;
-  if (is_new && !is_loading_) load();
-  return is_new;
+  if (is_behind() && newest_->number > tried_ && !is_loading_) load();
+  if (!lacks_rules()) {
+    takes_rules_at_.reset();
+    return false;
+  }
+  const Instant now = ports_.loop.now();
+  if (!takes_rules_at_) takes_rules_at_ = now + (ports_.role == Role::kOrigin ? 0s : kEdgesWaitForFiles);
+  // The operator's own folder may hold later rules than the log.
+  if (tried_ == newest_->number || (!is_operators_ && now >= *takes_rules_at_)) take_rules();
+  return true;
+}
+
+// Not in the lane of load(), which a disk may block.
+void EditionFollower::take_rules() {
+  if (std::exchange(is_parsing_, true)) return;
+  ports_.loop.offload(Scheduler::Lane::kShort, [this, file = file_, edition = newest_] {
+    const auto parsed = std::make_shared<Result<config::Cluster>>(config::parse(file, edition->text.view()));
+    return [this, parsed, edition] {
+      is_parsing_ = false;
+      if (edition->number <= std::max(number_, obeyed_)) return;
+      obeyed_ = edition->number;
+      ports_.obey(*parsed, *edition);
+    };
+  });
 }
 
 Result<> EditionFollower::ready() {
@@ -98,8 +127,14 @@ void EditionFollower::load() {
 }
 
 void EditionFollower::finish(Loaded loaded, const std::vector<Done>& waiting) {
+  // These files would take the rules of a later edition back.
+  if (loaded.tried < obeyed_) {
+    waiting_.insert(waiting_.begin(), waiting.begin(), waiting.end());
+    return load();
+  }
   // The operator may be in the middle of the next edit.
   const bool is_unwanted = loaded.is_operators && !loaded.is_applied && waiting.empty();
+  if (is_unwanted) obeyed_ = loaded.tried;
   const Result<> outcome = is_unwanted
                                ? fail("{} is not the file that was applied", file_.string())
                                : ports_.use(std::move(loaded.cluster), loaded.is_applied).and_then([&] {

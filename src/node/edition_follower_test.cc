@@ -11,7 +11,6 @@
 #include "config/files.h"
 #include "config/node_keys.h"
 #include "config/secrets.h"
-#include "support/known_issue.h"
 #include "support/origin_trio.h"
 
 namespace tidewave::node {
@@ -32,7 +31,11 @@ class Following : public testing::Test {
                       in_force = *std::move(loaded);
                       taken.push_back(label());
                       return {};
-                    }}) {
+                    },
+                    [this](const Result<config::Cluster>& parsed, const timeline::Edition& edition) {
+                      obeyed.push_back(parsed ? static_cast<int>(edition.number) : -1);
+                    },
+                    Role::kEdge}) {
       editions.start(file, last_edition(in_force).number);
     }
 
@@ -47,6 +50,7 @@ class Following : public testing::Test {
     config::Cluster in_force;
     bool refuses = false;
     std::vector<int> taken;
+    std::vector<int> obeyed;  // Those whose access rules it got alone, or -1 if it could not read them.
     EditionFollower editions;
   };
 
@@ -239,12 +243,27 @@ TEST_F(Following, ANodeThatRefusesAnEditionSaysSoAndTriesAgain) {
   commit(edition(1));
   EXPECT_EQ(edge.report().edition_error, "it refuses");
   EXPECT_EQ(edge.report().status.problems.size(), 1);
-  EXPECT_KNOWN_ISSUE("lacks-the-edition", edge.editions.ready() && edge.label() == 0, /*wanted=*/false,
-                     /*today=*/true);
+  EXPECT_TRUE(edge.editions.ready());
+  EXPECT_THAT(edge.obeyed, testing::ElementsAre(1));
   edge.refuses = false;
   trio.world.run_for(6s);
   EXPECT_EQ(edge.label(), 1);
   EXPECT_EQ(edge.report().edition_error, "");
+}
+
+TEST_F(Following, ANodeThatCannotReadAnEditionIsToldSo) {
+  Follower& edge = start("edge4");
+  timeline::Edition unreadable = edition(1);
+  unreadable.text = Bytes("a_later_setting = true");
+  commit(config::signed_with(unreadable, admin_token));
+  EXPECT_THAT(edge.obeyed, testing::ElementsAre(-1));
+}
+
+TEST_F(Following, ADraftThatACrashHasLeftIsNoObstacle) {
+  const Follower& edge = start("edge4");
+  write(fmt::format("{}.{}.new", file_of("edge4").string(), getpid()), "half");
+  commit(edition(1));
+  EXPECT_EQ(edge.report().edition, 1);
 }
 
 TEST_F(Following, AnEditionThatCannotBeWrittenWholeChangesNoFile) {
@@ -253,7 +272,7 @@ TEST_F(Following, AnEditionThatCannotBeWrittenWholeChangesNoFile) {
   fs::create_directory(fmt::format("{}.{}.new", file_of("edge4").string(), getpid()));
   commit(edition(2));
   EXPECT_THAT(edge.report().edition_error, testing::HasSubstr("cluster.toml: cannot be written"));
-  EXPECT_EQ(read_secret(edge.in_force, config::secret::kSessionKeys), session_key(1));
+  EXPECT_EQ(config::read_secret({.file = file_of("edge4")}, config::secret::kSessionKeys), session_key(1));
 }
 
 TEST_F(Following, ANodeThatCannotWriteAnEditionObeysItsSettingsAndSaysThatItLacksIt) {
@@ -264,6 +283,7 @@ TEST_F(Following, ANodeThatCannotWriteAnEditionObeysItsSettingsAndSaysThatItLack
   commit(edition(2), 0, 20s);
   commit(edition(3), 0, 20s);
   EXPECT_THAT(edge.taken, testing::ElementsAre(1, 2, 3));
+  EXPECT_EQ(read_secret(edge.in_force, config::secret::kSessionKeys), session_key(3));
   EXPECT_EQ(edge.report().edition, 1);
   EXPECT_THAT(edge.report().edition_error, testing::HasSubstr("cannot be written"));
   fs::remove_all(in_the_way);

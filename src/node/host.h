@@ -52,7 +52,7 @@ class Host {
   // Opens the port on which other nodes call this origin or shield, likewise. The handler must refuse a
   // request that has no `caller`.
   virtual Result<> serve_peers(http::Handler& handler) = 0;
-  // Whether the role's timeline has an edition that is being put in force.
+  // Whether the role's timeline has access rules or keys that are not in force yet. They soon will be.
   virtual bool awaits_settings() = 0;
   // The process's limit, which has been raised as far as it goes.
   virtual std::uint64_t descriptor_limit() const = 0;
@@ -72,6 +72,10 @@ class Service {
   virtual Result<> check(const Setup& setup) const = 0;
   // Edges have joined or left, and all else is as it was. Reads no file.
   virtual void change_fleet(const Setup& setup) = 0;
+  // The access rules have changed too (config/access_rules.h), and any keys that were sent. Reads no file.
+  virtual void take_rules(const Setup& setup) { change_fleet(setup); }
+  // There are newer access rules, which this program cannot read. Holds until it gets others.
+  virtual void close_channels(const Setup& /*setup*/, const std::string& /*why*/) {}
   // The newest timeline that it has.
   virtual const timeline::State& state() = 0;
   // Whether its role's port is open.

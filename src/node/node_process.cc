@@ -11,6 +11,7 @@
 #include "base/log.h"
 #include "base/log_file.h"
 #include "base/program.h"
+#include "config/access_rules.h"
 #include "config/check.h"
 #include "config/editions.h"
 #include "config/files.h"
@@ -24,6 +25,7 @@
 #include "net/io/memory_budget.h"
 #include "net/io/signals.h"
 #include "node/cache_memory.h"
+#include "node/data_folder.h"
 #include "node/last_good_file.h"
 #include "node/vitals.h"
 
@@ -109,14 +111,21 @@ Result<> NodeProcess::run() {
   Result<config::Cluster> loaded = load_for(role_, file_);
   if (const char* reason = std::getenv(kRefusedFile)) {
     last_reload_ = fail("{}", reason);
-    if (auto good = last_good_file(file_, identity_.name)) loaded = with_networks(*std::move(good), role_);
+    if (auto good = last_good_file(file_, identity_.name)) {
+      // The channels' rules, which may be why it failed, come with the timeline, before any viewer is served.
+      if (const auto refused = config::load(file_)) take_node_keys(*good, *refused, identity_.name);
+      loaded = with_networks(*std::move(good), role_);
+    }
     edition = 0;
     unsetenv(kRefusedFile);
   }
+  if (loaded && role_ == Role::kOrigin && stay_in_data_folder(*loaded, identity_.name))
+    identity_.needs_restart = "`data_dir`";
   if (auto started = put_in_force(std::move(loaded), std::bind_front(&NodeProcess::start, this)); !started)
     return stopping_ ? Result<>() : fall_back(started.error());
   net::close_kept_listeners();
   note_good_file();
+  if (role_ == Role::kOrigin) note_data_folder(cluster_, identity_.name);
   if (std::getenv(kWasDrained) != nullptr) service_->node().command({"drain"}, [](const auto&) {});
   log::info("started", {{"role", to_string(role_)}, {"version", identity_.version}});
   const std::jthread reloads(take_reloads);
@@ -127,6 +136,7 @@ Result<> NodeProcess::run() {
   loop_.run();
   // The successor keeps this process's id and environment, and says READY=1 again.
   if (restarting_) sd_notify(0, "RELOADING=1");
+  if (restarting_ && role_ == Role::kOrigin) forget_data_folder(cluster_, identity_.name);
   log::info(restarting_ ? "restarting" : "stopped");
   return end_;
 }
@@ -209,8 +219,10 @@ void NodeProcess::adopt(const Setup& setup) {
   identity_.revision = setup.cluster.revision;
   identity_.keys_revision = keys_revision(setup.cluster, role_);
   identity_.access_revision = access_revision(setup.cluster);
-  if (const auto secret = read_node_secret(setup.cluster, setup.self))
-    identity_.key_proof = config::sign(kKeyProof, *secret);
+  if (const auto secret = read_node_secret(setup.cluster, setup.self)) {
+    secret_ = *secret;
+    identity_.key_proof = config::sign(kKeyProof, secret_);
+  }
   https_.adopt(setup);
   rekey_watch_.adopt(setup.cluster);
   machine_survey_.configure(setup);

@@ -58,7 +58,7 @@ class NodeProcess final : public Host, public Administered {
   const config::Cluster& cluster() const override { return cluster_; }
   Transport& transport() override { return *links_; }
   Result<> serve_peers(http::Handler& handler) override { return links_->serve_peers(handler); }
-  bool awaits_settings() override { return editions_.is_taking_one(); }
+  bool awaits_settings() override;
   std::uint64_t descriptor_limit() const override { return descriptor_limit_; }
   const EdgeBpf& bpf() const override { return *bpf_; }
 
@@ -103,6 +103,8 @@ class NodeProcess final : public Host, public Administered {
   Result<> can_change_to(const Setup& setup);
   std::string defer_to_restart(config::Cluster& cluster) const;
   Result<> apply(Result<config::Cluster> loaded, bool is_applied);
+  void obey_edition(const Result<config::Cluster>& parsed, const timeline::Edition& edition);
+  void put_rules_in_force();
 
   // Following the edges that join and leave: node_process_membership.cc.
   void follow_membership();
@@ -119,6 +121,7 @@ class NodeProcess final : public Host, public Administered {
   config::NodeConfig started_as_;
   std::vector<std::string> origins_;
   config::PublicKey admin_key_;
+  std::string secret_;  // This node's own.
   HttpsCertificate https_;
   config::Cluster cluster_;
   std::shared_ptr<const timeline::Membership> membership_ =
@@ -135,10 +138,11 @@ class NodeProcess final : public Host, public Administered {
   Instant started_at_ = loop_.now();
   Handle signals_;
   Handle membership_timer_;
+  Handle keys_timer_;
   std::unique_ptr<JoinedFolder> joined_;  // Null for a node of the file.
-  EditionFollower editions_{{loop_, cluster_,
-                             [this]() -> const timeline::State& { return service_->state(); },
-                             std::bind_front(&NodeProcess::apply, this), role_}};
+  EditionFollower editions_{
+      {loop_, cluster_, [this]() -> const timeline::State& { return service_->state(); },
+       std::bind_front(&NodeProcess::apply, this), std::bind_front(&NodeProcess::obey_edition, this), role_}};
   RekeyWatch rekey_watch_{loop_, [this] { reload([](const auto&) {}); }};
   MachineSurvey machine_survey_{loop_};
   AdminRoutes routes_{loop_, *this};

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "config/access_rules.h"
 #include "config/editions.h"
 #include "config/joined_edges.h"
 #include "config/schema.h"
@@ -89,6 +90,7 @@ std::string NodeProcess::defer_to_restart(config::Cluster& cluster) const {
 
 Result<> NodeProcess::apply(Result<config::Cluster> loaded, bool is_applied) {
   const std::string deferred = loaded && (is_applied || joined_) ? defer_to_restart(*loaded) : "";
+  if (loaded && joined_) loaded->sent_secrets = joined_->keys_in(service_->state());
   last_reload_ = put_in_force(std::move(loaded), [this](const Setup& setup) -> Result<> {
     if (auto able = can_change_to(setup); !able) return able;
     return links_->reload(setup, [&] { return service_->reload(setup); }).map([&] { adopt(setup); });
@@ -104,6 +106,37 @@ Result<> NodeProcess::apply(Result<config::Cluster> loaded, bool is_applied) {
   else
     log::error("reload failed", {{"reason", last_reload_.error().message}});
   return last_reload_;
+}
+
+void NodeProcess::obey_edition(const Result<config::Cluster>& parsed, const timeline::Edition& edition) {
+  if (!parsed) return service_->close_channels({cluster_, **cluster_.find(name())}, parsed.error().message);
+  take_access_rules(cluster_, *parsed, name());
+  for (const auto& [file, text] :
+       config::open_parcel(edition, name(), secret_).value_or(config::ParcelFiles()))
+    cluster_.sent_secrets[file] = text;
+  put_rules_in_force();
+}
+
+void NodeProcess::put_rules_in_force() {
+  set_joined_edges(cluster_, *membership_);
+  const auto self = cluster_.find(name());
+  if (!self) return give_up(self.error().message);
+  links_->change_fleet({cluster_, **self});
+  service_->take_rules({cluster_, **self});
+}
+
+// An edition has no keys for an edge that has joined. Those are in its invitation.
+bool NodeProcess::awaits_settings() {
+  const bool lacks_keys = joined_ && joined_->has_newer_keys(service_->state());
+  if (lacks_keys && !keys_timer_) {
+    keys_timer_ = loop_.after(0s, [this] {
+      const Handle ended = std::move(keys_timer_);
+      cluster_.sent_secrets = joined_->keys_in(service_->state());
+      joined_->note_keys_taken(service_->state());
+      put_rules_in_force();
+    });
+  }
+  return editions_.is_taking_one() || lacks_keys;
 }
 
 }  // namespace tidewave::node

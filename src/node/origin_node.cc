@@ -44,11 +44,8 @@ ingest::RevocationRules read_revocation_rules(const config::Cluster& cluster) {
   return rules;
 }
 
-Result<origin::Settings> read_settings(const Setup& setup) {
-  const auto max_buffered = max_buffered_of(setup.cluster, setup.self, Allotment::read().memory);
-  if (!max_buffered) return fail(max_buffered.error());
-  auto settings = setup.settings<origin::Settings>();
-  settings.ingest.max_buffered = *max_buffered;
+void set_ingest_rules(const Setup& setup, origin::Settings& settings) {
+  settings.api_key_sha256 = setup.settings<origin::Settings>().api_key_sha256;
   settings.ingest.token = setup.cluster.ingest_token;
   settings.take_stored = [file = channel_tables(setup.cluster)](const timeline::StoredSettings& stored,
                                                                 origin::Settings& all) {
@@ -59,6 +56,14 @@ Result<origin::Settings> read_settings(const Setup& setup) {
     all.revocation = read_revocation_rules(tables);
   };
   settings.take_stored({}, settings);
+}
+
+Result<origin::Settings> read_settings(const Setup& setup) {
+  const auto max_buffered = max_buffered_of(setup.cluster, setup.self, Allotment::read().memory);
+  if (!max_buffered) return fail(max_buffered.error());
+  auto settings = setup.settings<origin::Settings>();
+  settings.ingest.max_buffered = *max_buffered;
+  set_ingest_rules(setup, settings);
   return settings;
 }
 
@@ -121,6 +126,13 @@ class OriginService final : public Service, public Node {
 
   void stop(std::function<void()> done) override { origin_->stop(std::move(done)); }
   void change_fleet(const Setup& setup) override { origin_->reconfigure(setup.cluster.fleet(), settings_); }
+  void take_rules(const Setup& setup) override {
+    origin::Settings settings = settings_;
+    set_ingest_rules(setup, settings);
+    keep(settings);
+    change_fleet(setup);
+  }
+
   const timeline::State& state() override { return origin_->state(); }
 
   void collect_metrics() override {
@@ -164,10 +176,10 @@ class OriginService final : public Service, public Node {
       return fail("{}: {}", folder.string(), migrated.error().message);
     const auto index =
         std::ranges::find(fleet.origins, setup.self.name, &Member::name) - fleet.origins.begin();
-    origin_ = origin::Origin::start(
-        {host_.loop(), host_.transport(), *disk_, host_.metrics(), time_awake, time_running}, fleet, index,
-        *settings);
-    channel_api_.emplace(host_.loop(), host_.cluster(), *origin_);
+    origin_ = origin::Origin::start({host_.loop(), host_.transport(), *disk_, host_.metrics(), time_awake,
+                                     time_running, [this] { return host_.awaits_settings(); }},
+                                    fleet, index, *settings);
+    channel_api_.emplace(host_.loop(), host_.cluster(), *origin_, [this] { return host_.awaits_settings(); });
     keep(*settings);
     host_.loop().run_until([&] { return origin_->opened().has_value(); }, 10min);
     const Result<> opened = origin_->opened().value_or(fail("the data folder was not read to its end"));

@@ -60,6 +60,11 @@ class RouterService final : public Service {
     router_->reconfigure(setup.cluster.fleet(), configuration_);
   }
 
+  void take_rules(const Setup& setup) override {
+    take_viewers_rules(setup, configuration_);
+    change_fleet(setup);
+  }
+
   const timeline::State& state() override { return router_->state(); }
 
   void stop(std::function<void()> done) override {

@@ -14,6 +14,9 @@ Result<edge::Configuration> read_configuration(const Setup& setup);
 Result<edge::Configuration> reread_configuration(const Setup& setup, net::TlsServer* tls);
 // Fails if that would.
 Result<> check_configuration(const Setup& setup);
+// These two are for Service::take_rules() and close_channels().
+void take_viewers_rules(const Setup& setup, edge::Configuration& configuration);
+void close_every_channel(const std::string& why, edge::Configuration& configuration);
 net::TlsServerOptions tls_options(const Setup& setup);
 
 std::size_t loop_count(const edge::Settings& settings);

@@ -29,6 +29,8 @@ class Origin : public Node {
     std::function<Duration()> time_awake = [] { return Duration(); };
     // The part of that in which it has run.
     std::function<Duration()> time_running = [] { return Duration(); };
+    // Whether state() has an edition whose keys and channels' settings have yet to come by reconfigure().
+    std::function<bool()> awaits_settings = [] { return false; };
   };
 
   // `index` is its place in `fleet.origins`. It begins to read its disk at once.
@@ -46,7 +48,7 @@ class Origin : public Node {
   // What it knows to be committed.
   virtual const timeline::State& state() const = 0;
   // Once `done` has a verdict, state() has the fact's effect, and all that was committed before this call.
-  // That also holds with no fact.
+  // That also holds with no fact, and the settings are then those of its edition too.
   using Decided = std::function<void(Result<ingest::IngestResult>)>;
   virtual void commit(const std::optional<ingest::IngestRequest>& fact, Decided done) = 0;
 

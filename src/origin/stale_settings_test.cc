@@ -77,6 +77,30 @@ class StaleSettings : public testing::Test, public Trio {
   std::vector<Handle> calls_;
 };
 
+TEST_F(StaleSettings, AKeyThatAnEditionHasWithdrawnUploadsNothingAndRevokesNobody) {
+  start_all();
+  cut_off(1);
+  const timeline::ChangeMembership change{timeline::PutEdition{{.number = 1}}};
+  origin(lead).commit(ingest::IngestRequest{.what = change}, [](const auto&) {});
+  world.run_for(1s);
+  awaits_settings = [this](std::size_t at) {
+    return at == stale && origin(at).state().membership()->editions.last;
+  };
+  const int& master = send(http::Method::kPut, "/ingest/match@main.1/master.m3u8", kMaster);
+  const int& revocation = send(http::Method::kPost, "/revocations/match", kAnn);
+  world.run_for(300ms);
+  cut_off(0);
+  ASSERT_TRUE(world.run_until([&] { return awaits_settings(stale); }, 5s));
+  world.run_for(300ms);
+  settings.ingest.token = TokenCheck::of({"new"});
+  settings.revocation.defaults = {TokenCheck::of({"new"}), 5s};
+  ASSERT_TRUE(origin(stale).reconfigure(fleet, settings));
+  awaits_settings = [](std::size_t) { return false; };
+  world.run_for(5s);
+  EXPECT_THAT((std::array{master, revocation}), testing::ElementsAre(401, 401));
+  EXPECT_FALSE(is_revoked("match"));
+}
+
 TEST_F(StaleSettings, AWithdrawnKeyUploadsNothingAndRevokesNobody) {
   change_unheard("new");
   const int& file = send(http::Method::kPut, "/ingest/match@main.1/0.ts", "false");

@@ -22,7 +22,7 @@ void Trio::start(std::size_t at) {
   process.origin = Origin::start(
       {host(at), host(at), host(at).disk(), *process.metrics,
        [this, &host = host(at)] { return shares_cores ? world.elapsed() : host.time_computed(); },
-       [&host = host(at)] { return host.time_computed(); }},
+       [&host = host(at)] { return host.time_computed(); }, [this, at] { return awaits_settings(at); }},
       fleet, at, settings);
   host(at).serve(kPeerPort, process.origin->peer_handler());
   host(at).serve(kIngestPort, process.origin->ingest_handler());

@@ -64,6 +64,7 @@ class Trio {
   std::size_t published = 0;
   bool shares_cores = false;  // A loop that is not running counts as waiting for a core.
   bool to_all_three = false;  // Each upload also goes to the other origins, at their own pace.
+  std::function<bool(std::size_t)> awaits_settings = [](std::size_t) { return false; };
   std::function<void()> between_events = [] {};  // Of the world, while a call is under way.
 
  private:

@@ -21,6 +21,26 @@ namespace tidewave::edge {
 
 struct Join;
 
+// Text in a request's buffer. It is copied only if the request has to wait, which moves it.
+class TextOfRequest {
+ public:
+  TextOfRequest() = default;
+  TextOfRequest(TextOfRequest&& other) noexcept { *this = std::move(other); }
+  TextOfRequest& operator=(TextOfRequest&& other) noexcept {
+    kept_ = other.lent_.empty() ? std::move(other.kept_) : std::string(other.lent_);
+    lent_ = {};
+    return *this;
+  }
+  ~TextOfRequest() = default;
+
+  void borrow(std::string_view text) { lent_ = text; }
+  std::string_view view() const { return lent_.empty() ? kept_ : lent_; }
+
+ private:
+  std::string_view lent_;
+  std::string kept_;
+};
+
 // A viewer's request that has passed its checks. It owns all that is needed to answer it later.
 struct PendingRequest {
   http::Responder responder;
@@ -58,7 +78,7 @@ struct PendingRequest {
   std::optional<timeline::RevocationKey> account;  // These two are as in CheckedSession.
   WallTime latest_end = WallTime::max();
   std::uint64_t rules_version = 0;  // Of the configuration by which it was checked.
-  std::string early_token;          // Its session's, if it came before the first timeline.
+  TextOfRequest credential;         // Its session's token, or a pull's key.
 
   SessionId place_id() const { return place != 0 ? place : session; }
   ClientTable::ClientId client_id() const;

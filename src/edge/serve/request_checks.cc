@@ -23,7 +23,7 @@ Result<> RequestChecks::check_newcomer(const http::Request& request, PendingRequ
 Result<> RequestChecks::check_session(const Route& route, PendingRequest& pending) {
   Result<Session> session = access_.check_session(route.token, pending);
   if (!session) return fail(session.error());
-  if (context_.barrier.newest().position() == 0) pending.early_token = route.token;
+  pending.credential.borrow(route.token);
   pending.where.site = std::move(session->site);
   pending.asn = session->asn;
   pending.where.for_chromium = session->is_chromium;
@@ -34,7 +34,14 @@ Result<> RequestChecks::check_session(const Route& route, PendingRequest& pendin
 }
 
 Result<> RequestChecks::check_again(PendingRequest& pending) {
-  if (pending.is_pull) return check_overflow_key(pending);
+  if (pending.is_pull) {
+    const auto has_its_key = [&](const auto& cdn) {
+      return cdn.second.key.accepts(pending.credential.view());
+    };
+    if (std::ranges::none_of(context_.configuration->cdns, has_its_key))
+      return fail("this key has been withdrawn");
+    return check_overflow_key(pending);
+  }
   const std::uint64_t version = context_.configuration->rules_version();
   if (std::exchange(pending.rules_version, version) != version) {
     if (pending.join) {
@@ -42,8 +49,7 @@ Result<> RequestChecks::check_again(PendingRequest& pending) {
         return access_.check_newcomer(*pending.join, pending);
       });
     }
-    if (!pending.early_token.empty())
-      return access_.check_session(pending.early_token, pending).map([](const Session&) {});
+    return access_.check_session(pending.credential.view(), pending).map([](const Session&) {});
   }
   return access_.check_timeline(pending);
 }
@@ -63,6 +69,7 @@ Result<> RequestChecks::check_pull(const http::Request& request, const Route& ro
   const auto has_its_key = [&](const auto& cdn) { return cdn.second.key.accepts(request); };
   if (std::ranges::none_of(context_.configuration->cdns, has_its_key))
     return fail("this needs the key of a [cdns.NAME] table, as `Authorization: Bearer KEY`");
+  pending.credential.borrow(bearer_token(request));
   if (!route.pass.empty())
     return context_.overflow_urls.check_pass(route, context_.session_clock.read(context_.loop.now()));
   const auto stands_in_front = [&](const auto& cdn) { return cdn.second.url.empty() && has_its_key(cdn); };

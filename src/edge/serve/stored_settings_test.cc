@@ -65,6 +65,19 @@ TEST_F(AppliedSettingsAtEdge, HoldForRequestsThatWaitedAtAnEdgeWhichHadMissedThe
     EXPECT_EQ(answers[nth]->response.value().status, 403) << targets[nth];
 }
 
+TEST_F(AppliedSettingsAtEdge, HoldForAPlaylistThatWaitedAtAnEdgeWhichWasCutOff) {
+  const std::string playlist = join();
+  shield_host.pause();
+  world.run_for(500ms);
+  const auto held = ask(playlist);
+  world.run_for(200ms);
+  ASSERT_FALSE(held->response);
+  reconfigure([](Configuration& all) { all.channel_defaults.require_entry = true; });
+  shield_host.resume();
+  world.run_for(5s);
+  EXPECT_EQ(held->response.value().status, 403);
+}
+
 TEST_F(AppliedSettingsAtEdge, AreAwaitedBeforeASessionWithANewKeyIsRefused) {
   const std::string playlist = join();
   const auto keys = here().configuration.keys;

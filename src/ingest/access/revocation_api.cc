@@ -156,7 +156,8 @@ void RevocationApi::submit(const Batch& requests) {
     if (!verdict) {
       response = http::text_response(503, verdict.error().message, "Retry-After: 1\r\n");
     } else if (verdict->kind != IngestResult::Kind::kDone) {
-      if (!are_current(versions, publisher_.ledger().state().stored_settings()))
+      if (verdict->kind == IngestResult::Kind::kUndecided ||
+          !are_current(versions, publisher_.ledger().state().stored_settings()))
         return submit_again(taken, versions);
       response = http::text_response(409, verdict->message);
     }

@@ -309,13 +309,12 @@ void Outbox::end_submission(const std::string& channel, std::size_t weight) {
   }
 }
 
-// Applies the stored settings that have come since an upload was read. False if they shut its sender out.
+// Applies the settings that have come since an upload was read. False if they shut its sender out.
 bool Outbox::follow_settings(Job& job) const {
   const std::string& channel = job.upload.where.channel;
   const timeline::StoredSettings& stored = publisher_.ledger().state().stored_settings();
-  const std::uint64_t version = stored.version_of(channel);
-  if (auto* playlist = std::get_if<MediaPlaylist>(&job.upload.fact.what);
-      playlist != nullptr && std::exchange(playlist->settings_version, version) != version) {
+  if (auto* playlist = std::get_if<MediaPlaylist>(&job.upload.fact.what)) {
+    playlist->settings_version = stored.version_of(channel);
     apply_settings(*playlist, settings_.of(channel));
     apply_settings(job.whole, settings_.of(channel));
   }

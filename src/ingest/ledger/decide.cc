@@ -254,7 +254,8 @@ IngestResult verdict_on(const RaiseLevel& raise, Level reached) {
 
 IngestResult take_fact(Draft& draft, const IngestRequest& fact) {
   if (const auto* raise = std::get_if<RaiseLevel>(&fact.what)) return verdict_on(*raise, draft.state.level());
-  if (!rests_on_current_settings(fact, draft.state.stored_settings()))
+  if (!rests_on_current_settings(fact, draft.state.stored_settings()) ||
+      (fact.edition && *fact.edition != draft.state.membership()->editions.last_number()))
     return {Kind::kFailed, "this origin has yet to hear of the channel's new settings"};
   if (const auto* ceiling = std::get_if<timeline::SetCeiling>(&fact.what))
     return set_ceiling(draft, *ceiling);

@@ -99,6 +99,7 @@ Result<std::unique_ptr<JoinedFolder>> JoinedFolder::join(net::Loop& loop, const 
   if (net::has_kept_listener(folder->request_.ports.port)) folder->client_->hurry();
   loop.run_until([&] { return !folder->client_->is_asking(); }, 2 * kFirstJoinLimit);
   if (!outcome) return fail("cannot join: {}", outcome.error().message);
+  folder->taken_files_ = folder->welcome_.invitation.files;
   return folder;
 }
 
@@ -243,6 +244,23 @@ bool JoinedFolder::is_listed_in(const timeline::Membership& membership) const {
 bool JoinedFolder::has_files_of(const timeline::Membership& membership) const {
   const timeline::Invitation* invitation = membership.invitation(token_.invitation);
   return invitation == nullptr || invitation->files.view() == welcome_.invitation.files.view();
+}
+
+const Bytes& JoinedFolder::newest_files(const timeline::State& state) const {
+  const timeline::Invitation* invitation = state.membership()->invitation(token_.invitation);
+  const bool is_later =
+      invitation != nullptr && invitation->rotations >= welcome_.invitation.rotations &&
+      (state.position() >= welcome_.position || invitation->rotations > welcome_.invitation.rotations);
+  return is_later ? invitation->files : welcome_.invitation.files;
+}
+
+bool JoinedFolder::has_newer_keys(const timeline::State& state) const {
+  return newest_files(state).view() != taken_files_.view();
+}
+
+decltype(config::Cluster::sent_secrets) JoinedFolder::keys_in(const timeline::State& state) const {
+  const auto files = token_.decrypt(newest_files(state).view()).value_or(config::JoinToken::Files());
+  return {files.begin(), files.end()};
 }
 
 bool JoinedFolder::is_revoked_in(const timeline::Membership& membership) const {

@@ -7,6 +7,7 @@
 #include "net/client/transport.h"
 #include "node/join/client.h"
 #include "node/join/options.h"
+#include "timeline/state.h"
 
 namespace tidewave::node {
 
@@ -28,6 +29,12 @@ class JoinedFolder {
   // Whether it is time for that. It is soon if the edge seems to be shut out, or has missed a change.
   bool is_due(const timeline::Membership& newest, bool is_served) const;
 
+  // The newest shared keys that it knows of, whether or not they have been written.
+  decltype(config::Cluster::sent_secrets) keys_in(const timeline::State& state) const;
+  void note_keys_taken(const timeline::State& state) { taken_files_ = newest_files(state); }
+  // Whether they have changed since.
+  bool has_newer_keys(const timeline::State& state) const;
+
   std::filesystem::path file() const { return options_.dir / "cluster.toml"; }
   const std::string& name() const { return welcome_.edge.name; }
   const std::string& admin_key() const { return token_.admin_key; }
@@ -48,6 +55,7 @@ class JoinedFolder {
   void read_last_file();
   Result<> open_transport();
   bool has_files_of(const timeline::Membership& membership) const;
+  const Bytes& newest_files(const timeline::State& state) const;
   void ask(Duration limit, const std::string& revision, Synced done);
   Result<bool> write(const Welcome& welcome);
   Result<> write_secrets(const config::JoinToken::Files& files) const;
@@ -62,7 +70,8 @@ class JoinedFolder {
   std::string first_revision_;
   std::string secret_;  // The edge's own.
   JoinRequest request_;
-  Welcome welcome_;              // The last, without the file.
+  Welcome welcome_;  // The last, without the file.
+  Bytes taken_files_;
   std::size_t revocations_ = 0;  // How many `cluster_` had when it last asked.
   Instant asked_at_;
   bool has_failed_ = false;
