@@ -34,6 +34,7 @@ class ObjectStore {
 
   // Puts are refused while about so many bytes wait for the disk.
   void limit_writes(std::uint64_t bytes);
+  std::uint64_t write_limit() const { return most_in_writes_; }
 
   // Lists the folder. Call nothing else before it succeeds. It does not wait for the whole of a large folder.
   void open(Disk::Done done);

@@ -39,12 +39,13 @@ Replicator::Replicator(Scheduler& scheduler, Transport& transport, const Fleet& 
 
 void Replicator::replicate(VerifiedBody body, bool has_priority, Done done, const ingest::CopyHints& hints) {
   const Duration allowed = time_allowed(body.bytes().size());
+  const Digest digest = body.digest();
   const auto upload = std::make_shared<Upload>(
       Upload{++uploads_, std::move(body), has_priority, scheduler_.now() + allowed, std::move(done)});
   if (!hints.parts.empty()) upload->list_of_parts = Bytes(codec::encode(hints.parts));
   upload->is_sent_to_all = hints.is_sent_to_all;
-  upload->may_hold.fill(hints.is_sent_to_all || !hints.parts.empty() || store_.holds(upload->body.digest()) ||
-                        store_.writing(upload->body.digest()));
+  upload->may_hold.fill(hints.is_sent_to_all || !hints.parts.empty() || store_.holds(digest) ||
+                        store_.writing(digest));
   unfinished_[upload->number] = upload;
   upload->timeout =
       scheduler_.after(allowed, [this, weak = std::weak_ptr(upload)] { time_out(weak.lock()); });
@@ -63,13 +64,13 @@ void Replicator::resend(std::size_t peer) {
 }
 
 void Replicator::copy_to(std::size_t origin, const Shared& upload) {
+  if (!upload->body) return;
   if (origin == self_) {
-    return store_.put(upload->body, lane_of_upload(upload->has_priority),
+    return store_.put(*upload->body, lane_of_upload(upload->has_priority),
                       [this, upload](const Result<>& result) { copied(self_, upload, result); });
   }
   Queue& queue = queues_[origin][(upload->has_priority ? 1 : 0) + (upload->is_expected_by(origin) ? 2 : 0)];
-  queue.waiting.push_back(upload);
-  queue.waiting_bytes += upload->bytes_for(origin).size();
+  queue.waiting_bytes += queue.waiting.emplace_back(upload, upload->bytes_for(origin).size()).second;
   pump(origin, queue);
 }
 
@@ -94,19 +95,21 @@ void Replicator::send(std::size_t peer, Queue& queue) {
   std::size_t size = 0;
   Duration time_left{};
   for (; !queue.waiting.empty() && copies.size() < kBatchObjects; queue.waiting.pop_front()) {
-    const Shared& upload = queue.waiting.front();
-    const Bytes bytes = upload->bytes_for(peer);
-    if (!copies.empty() && size + bytes.size() > kBatchBytes) break;
-    queue.waiting_bytes -= bytes.size();
+    const auto& [upload, added] = queue.waiting.front();
+    if (!copies.empty() && size + added > kBatchBytes) break;
+    queue.waiting_bytes -= added;
     const Duration left = upload->deadline - scheduler_.now();
-    if (left <= 0s) continue;  // Repair makes this copy.
+    if (left <= 0s || !upload->body) continue;  // Repair makes this copy.
+    const Bytes bytes = upload->bytes_for(peer);
     time_left = std::max(time_left, left);
     size += bytes.size();
-    copies.push_back({upload->body.digest(), bytes, upload->may_hold[peer] && !bytes.empty()});
+    copies.push_back({upload->body->digest(), bytes, upload->may_hold[peer] && !bytes.empty()});
     transfer.uploads.push_back(upload);
+    upload->carried_by[peer] = {&queue, transfer.uploads.front()->number};
   }
   if (copies.empty()) return;
 
+  transfer.has_bytes = size > 0;
   const Upload& first = *transfer.uploads.front();
   Call call = copy_request(copies, {first.has_priority, first.is_expected_by(peer)});
   bytes_sent_.Increment(static_cast<double>(size));
@@ -162,7 +165,30 @@ void Replicator::finish(Upload& upload, Result<std::uint8_t> result) {
   scheduler_.post([done = std::exchange(upload.done, nullptr), result = std::move(result)] { done(result); });
   upload.timeout.reset();
   upload.retries = {};
+  bound_third_copy(upload);
   unfinished_.erase(upload.number);
+}
+
+// The newest gives way, so that a slow peer still gets the copies that it has begun to receive.
+void Replicator::bound_third_copy(Upload& upload) {
+  const std::size_t size = upload.body.value().bytes().size();
+  if (third_copies_.bytes() + size <= store_.write_limit() / 4) {
+    upload.charge = third_copies_.charge(size);
+  } else {
+    upload.body.reset();
+  }
+  // A call has the bytes too. It ends once no upload waits for it.
+  for (std::size_t peer = 0; peer < kOrigins; ++peer) {
+    const auto [queue, key] = upload.carried_by[peer];
+    if (queue == nullptr || !queue->transfers.contains(key)) continue;
+    const auto& [uploads, has_bytes, call] = queue->transfers.at(key);
+    if (!has_bytes || std::ranges::any_of(uploads, [](const Shared& one) { return one->done != nullptr; }) ||
+        std::ranges::all_of(uploads, [](const Shared& one) { return one->body.has_value(); })) {
+      continue;
+    }
+    queue->transfers.erase(key);
+    pump(peer, *queue);
+  }
 }
 
 }  // namespace tidewave::origin

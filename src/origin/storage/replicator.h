@@ -2,12 +2,16 @@
 //
 // Small objects share a call, so that many channels need few connections however far apart the origins are.
 // What an encoder sends to all origins is offered by its checksum, and sent only to a peer that asks for it.
+//
+// The gateway counts an upload's memory until it is on two disks. Those that then lack only their third copy
+// may hold a quarter of the store's write limit. Beyond that the copy is left to repair.
 #pragma once
 
 #include <deque>
 #include <map>
 #include <memory>
 
+#include "base/memory_tally.h"
 #include "base/metrics.h"
 #include "ingest/gateway/publisher.h"
 #include "origin/consensus/vote.h"
@@ -33,9 +37,10 @@ class Replicator {
   bool is_busy() const { return !unfinished_.empty(); }
 
  private:
+  struct Queue;
   struct Upload {
     std::uint64_t number = 0;
-    VerifiedBody body;
+    std::optional<VerifiedBody> body;  // None once its third copy is left to repair.
     bool has_priority = false;
     Instant deadline;
     Done done;  // Empty once called.
@@ -47,18 +52,22 @@ class Replicator {
     Handle timeout;
     Bytes list_of_parts;  // Empty if it has none.
     bool is_sent_to_all = false;
+    MemoryTally::Charge charge;  // In `third_copies_`.
+    // The last call to each peer that it was in.
+    std::array<std::pair<Queue*, std::uint64_t>, kOrigins> carried_by{};
 
     bool is_expected_by(std::size_t peer) const { return is_sent_to_all && may_hold[peer]; }
-    Bytes bytes_for(std::size_t peer) const { return may_hold[peer] ? list_of_parts : body.bytes(); }
+    Bytes bytes_for(std::size_t peer) const { return may_hold[peer] ? list_of_parts : body.value().bytes(); }
   };
   using Shared = std::shared_ptr<Upload>;
   struct Transfer {
     std::vector<Shared> uploads;
+    bool has_bytes = false;
     Handle call;
   };
   // For the copies to one peer on the same CopyTerms. A reply waits for all objects of its call.
   struct Queue {
-    std::deque<Shared> waiting;
+    std::deque<std::pair<Shared, std::size_t>> waiting;  // With the bytes that each adds to a call.
     std::size_t waiting_bytes = 0;
     std::map<std::uint64_t, Transfer> transfers;  // By the first upload.
     Handle gathering;
@@ -71,6 +80,7 @@ class Replicator {
   void copied(std::size_t origin, const Shared& upload, const Result<>& result);
   void time_out(const Shared& upload);
   void finish(Upload& upload, Result<std::uint8_t> result);
+  void bound_third_copy(Upload& upload);
 
   Scheduler& scheduler_;
   Transport& transport_;
@@ -80,6 +90,7 @@ class Replicator {
   metrics::Counter& bytes_sent_;
   std::array<std::array<Queue, 4>, kOrigins> queues_;
   std::map<std::uint64_t, Shared> unfinished_;
+  MemoryTally third_copies_;
   std::uint64_t uploads_ = 0;
 };
 
