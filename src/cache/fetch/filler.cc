@@ -317,8 +317,9 @@ void Filler::on_success(Fetch& fetch, const VerifiedBody& verified, bool spare) 
   assert(verified.digest() == fetch.ref.digest());
   const Instant now = context_.scheduler.now();
   spare |= fetch.ref.located.is_part;
-  make_room(verified.bytes().size());
-  const VerifiedBody body = verified.for_sending().keeping(bodies_.charge(verified.bytes().size()));
+  make_room(Store::cost(verified));
+  const VerifiedBody sendable = verified.for_sending();
+  const VerifiedBody body = sendable.keeping(bodies_.charge(Store::cost(sendable)));
   const bool is_guest =
       !fetch.reads_disk && fetch.ref.name.format != timeline::Format::kPage && !should_keep_(body.digest());
   store_.put(body, {fetch.ref.live(), now, Listing::of(fetch.ref), is_guest}, spare);

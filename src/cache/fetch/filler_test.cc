@@ -192,7 +192,9 @@ TEST_F(FillerTest, RewindsQueueAndTheLiveEndDoesNot) {
 
 TEST_F(FillerTest, BodiesThatRepliesHoldCountAfterEvictionAndHoldUpOnlyRewinds) {
   constexpr std::size_t kSize = 100'000;
-  filler->set_memory_limit(10 * kSize, 5 * kSize);
+  const std::uint64_t cost =
+      Store::cost(VerifiedBody::at_ingest(Bytes(std::string(kSize, 'a'))).for_sending());
+  filler->set_memory_limit(10 * cost, 5 * cost);
   for (int count = 0; count < 40; ++count) broadcast.publish(0, kSize);
   std::vector<Bytes> replies;
   for (timeline::Number number = 0; number < 25; ++number) {

@@ -1,5 +1,7 @@
 #include "cache/store/store.h"
 
+#include "base/pages.h"
+
 namespace tidewave::cache {
 namespace {
 
@@ -7,11 +9,15 @@ const metrics::GaugeDef kCachedBytes{"tidewave_cache_bytes", "Memory that cached
 const metrics::CounterDef kEvictions{"tidewave_cache_evictions_total",
                                      "Segments dropped before their time, to keep within the memory limit."};
 
-std::uint64_t cost(const VerifiedBody& body) {
-  return body.bytes().size() + Store::kOverheadPerBody;
-}
-
 }  // namespace
+
+// A body that can be lent has whole pages to itself, each with an entry in the kernel's page tables.
+std::uint64_t Store::cost(const VerifiedBody& body) {
+  constexpr std::uint64_t kPageTableEntry = 8;
+  const Bytes& bytes = body.bytes();
+  return kOverheadPerBody +
+         (bytes.can_be_lent() ? pages_for(bytes.size()) * (page_size() + kPageTableEntry) : bytes.size());
+}
 
 Store::Store(metrics::Registry& metrics, std::uint64_t limit)
     : limit_(limit), bytes_gauge_(metrics.gauge(kCachedBytes)), evictions_(metrics.counter(kEvictions)) {}

@@ -22,7 +22,10 @@ namespace tidewave::cache {
 class Store {
  public:
   static constexpr Duration kLiveFor = 20s;
-  static constexpr std::uint64_t kOverheadPerBody = 256;
+  static constexpr std::uint64_t kOverheadPerBody = 768;  // Its entries here, and its owners' counts.
+
+  // The memory that a stored body takes.
+  static std::uint64_t cost(const VerifiedBody& body);
 
   struct Use {
     bool live = false;

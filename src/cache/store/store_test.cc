@@ -1,8 +1,11 @@
 #include "cache/store/store.h"
 
 #include <gtest/gtest.h>
+#include <malloc.h>
 #include <rapidcheck/gtest.h>
 
+#include "base/memory_tally.h"
+#include "base/pages.h"
 #include "cache/broadcast.h"
 
 namespace tidewave::cache {
@@ -69,6 +72,20 @@ TEST_F(StoreTest, SweepsSpareCopiesAndWhatTheTimelineForgot) {
   broadcast.commit({{std::string(Broadcast::kChannel), timeline::TakeDown{}}});
   store.sweep(broadcast.state(), Instant(Store::kLiveFor));
   EXPECT_EQ(store.bytes(), 0);
+}
+
+TEST(StoreMemory, ItsCountCoversTheWholePagesOfEachBodyAndWhatItsEntryTakes) {
+  metrics::Registry metrics;
+  Store store(metrics, 1 << 30);
+  MemoryTally tally;
+  constexpr std::size_t kBodies = 500;
+  std::ignore = Digest::of("OpenSSL allocates at its first use");
+  const std::size_t heap_before = mallinfo2().uordblks;
+  for (std::size_t nth = 0; nth < kBodies; ++nth) {
+    const auto body = VerifiedBody::at_ingest(Bytes(fmt::format("{:<{}}", nth, kSmallestLent + 1)));
+    store.put(body.for_sending().keeping(tally.charge(1)), kRewind);
+  }
+  EXPECT_GE(store.bytes(), kBodies * (kSmallestLent + page_size()) + (mallinfo2().uordblks - heap_before));
 }
 
 RC_GTEST_FIXTURE_PROP(StoreTest, NeverExceedsItsLimit, (const std::vector<bool>& uses)) {
