@@ -92,9 +92,9 @@ void create_durable_folder(const fs::path& folder) {
   sync_path(folder.parent_path());
 }
 
-void write_file(const fs::path& path, int mode, const Bytes& content, bool writes_back = false) {
+void write_file(const fs::path& path, const Bytes& content, bool writes_back) {
   create_durable_folder(path.parent_path());
-  const OpenFile file(path, O_WRONLY | O_CREAT | mode);
+  const OpenFile file(path, O_WRONLY | O_CREAT | O_TRUNC);
   file.write(content.view());
   if (writes_back) file.begin_write_back();
 }
@@ -153,11 +153,12 @@ class FolderDisk final : public Disk {
   void write(Lane lane, std::string path, Bytes content, Done done) override {
     run(lane, std::move(done), [=, this] {
       if (fs::path(path).has_parent_path()) check_reserve(root_, gauge_(root_), content.size());
-      write_file(root_ / path, O_TRUNC, content, lane == Lane::kBackground);
+      write_file(root_ / path, content, lane == Lane::kBackground);
     });
   }
   void append(Lane lane, std::string path, Bytes content, Done done) override {
-    run(lane, std::move(done), [=, this] { write_file(root_ / path, O_APPEND, content); });
+    run(lane, std::move(done),
+        [=, this] { OpenFile(root_ / path, O_WRONLY | O_APPEND).write(content.view()); });
   }
   void sync(Lane lane, std::string path, Done done) override {
     on_thread(lane, [this, lane, file = root_ / path, done = std::move(done)]() mutable {

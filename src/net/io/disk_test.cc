@@ -79,7 +79,8 @@ TEST_F(DiskTest, HolesThatAnUploadCouldHaveAreRead) {
   EXPECT_TRUE(read("file").value_or(Bytes()).view().ends_with("more"));
 }
 
-TEST_F(DiskTest, AMissingFileIsAnErrorOnlyForASync) {
+TEST_F(DiskTest, AMissingFileIsAnErrorOnlyForASyncOrAnAppend) {
+  EXPECT_FALSE(run(&Disk::append, "none", Bytes("an update")));
   EXPECT_TRUE(run(&Disk::remove, "none"));
   EXPECT_TRUE(run<std::vector<Disk::File>>(&Disk::list, "none").value().empty());
   EXPECT_THAT(run(&Disk::sync, "none").error().message, testing::HasSubstr("none: No such file"));
@@ -97,7 +98,7 @@ TEST_F(DiskTest, SegmentsLeaveAReserveInWhichTheJournalCanStillBeWritten) {
     EXPECT_THAT(refused.error().message, testing::HasSubstr("down to its reserve"));
     EXPECT_FALSE(read("objects/more"));
     EXPECT_TRUE(run(&Disk::write, "journal.new", Bytes("a checkpoint")));
-    EXPECT_TRUE(run(&Disk::append, "journal", Bytes("an update")));
+    EXPECT_TRUE(run(&Disk::append, "journal.new", Bytes("an update")));
     EXPECT_TRUE(run(&Disk::remove, "objects/fits"));
   }
 }

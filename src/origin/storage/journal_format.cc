@@ -105,6 +105,8 @@ std::string encode_update(const Update& update) {
 }
 
 Result<JournalContent> decode_journal(std::string_view file, const JournalHeader& expected) {
+  // The file was emptied while its origin went on appending. No release's header decodes as an update.
+  if (std::string_view start = file; take_record<Update>(start)) return JournalContent{};
   const auto first = take_record<JournalHeader>(file);
   if (!first) return fail(first.error());
   const std::optional<JournalHeader>& header = *first;

@@ -63,6 +63,15 @@ TEST(JournalFormat, RefusesAnotherClusterOrVersionByName) {
   EXPECT_THAT(error_for({.version = 5, .cluster_id = "harbor"}), testing::HasSubstr("has storage version 5"));
 }
 
+TEST(JournalFormat, AFileThatWasEmptiedUnderItsOriginIsDamagedAndNotAnotherReleases) {
+  for (const Update& update : {Update{}, Update{{Bytes("entry")}, {.vote = {.accepted = 1}}}}) {
+    const auto content = decode_journal(encode_update(update) + encode_update(update), kHeader);
+    ASSERT_TRUE(content) << content.error().message;
+    EXPECT_FALSE(content->whole);
+    EXPECT_TRUE(content->committed.empty());
+  }
+}
+
 TEST(JournalFormat, TakesNoVotesFromAnotherOriginsFolder) {
   EXPECT_FALSE(
       decode_journal(encode_journal({.cluster_id = "harbor", .origin = "origin-1"}, {}), kHeader)->whole);

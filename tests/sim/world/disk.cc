@@ -32,10 +32,10 @@ void MemoryDisk::write(Lane /*lane*/, std::string path, Bytes content, Done done
 }
 
 void MemoryDisk::append(Lane /*lane*/, std::string path, Bytes content, Done done) {
-  const auto effect = [=, this] {
-    auto& inode = names_[path];
-    if (!inode) inode = std::make_shared<Inode>();
-    return add(*inode, content.view());
+  const auto effect = [=, this]() -> Result<> {
+    const auto found = names_.find(path);
+    if (found == names_.end()) return fail("{}: no such file", path);
+    return add(*found->second, content.view());
   };
   perform(other_time, effect, std::move(done));
 }
