@@ -107,6 +107,9 @@ Result<> Replica::in_touch() const {
     const auto votes = [this](std::size_t peer) { return seat_keeper_.is_partner(peer); };
     if (std::ranges::none_of(peers_.others(), votes))
       return fail("no other origin that it reaches has joined");
+    const auto stores = [&](std::size_t peer) { return votes(peer) && heard_[peer].sync_time < kHungDisk; };
+    if (std::ranges::none_of(peers_.others(), stores))
+      return fail("no other origin that it reaches can store its votes");
     const auto is_current = [this](std::size_t peer) {
       return seat_keeper_.is_partner(peer) && peers_.is_current(peer) && !heard_[peer].may_set_this_aside;
     };
@@ -166,6 +169,11 @@ Result<> Replica::can_vote() const {
   if (journal_.busy() && scheduler_.now() - stored_at_ > kHungDisk)
     return fail("cannot vote: a write to the journal has taken over {} s", kHungDisk / 1s);
   return {};
+}
+
+// Once an origin is set aside, nothing commits without both other disks. An idle one can fail unnoticed.
+bool Replica::has_proven_disk() const {
+  return can_vote() && synced_at_ && scheduler_.now() - *synced_at_ < 2 * kLazyStore;
 }
 
 void Replica::add_status(NodeStatus& status) const {
@@ -233,7 +241,7 @@ Message Replica::compose(std::size_t peer) {
                   .parts_from_both_folders = parts_from_both_folders(),
                   .doubts_history = doubts_history(),
                   .final_name = final_name(),
-                  .has_lost_third = seat_keeper_.has_lost(peers_.third(peer)),
+                  .has_lost_third = seat_keeper_.has_lost(peers_.third(peer)) && has_proven_disk(),
                   .may_set_addressee_aside = seat_keeper_.may_yet_set_aside(peer)};
   sender_.pack(peer, message);
   return message;
@@ -500,7 +508,8 @@ void Replica::propose() {
     paxos_.propose(proposer_.final_name_entry(*name, scheduler_.now(), scheduler_.wall_time()));
     return;
   }
-  if (const auto seats = seat_keeper_.change(log_.state().level())) {
+  if (const auto seats = seat_keeper_.change(log_.state().level());
+      seats && (!seats->aside || has_proven_disk())) {
     paxos_.propose(proposer_.seating_entry(*seats, scheduler_.now(), scheduler_.wall_time()));
     return;
   }
@@ -535,7 +544,9 @@ void Replica::store() {
   assert(synced_position_ <= stored_position_ && stored_position_ <= log_.position());
   const PeerState& mine = paxos_.mine();
   const bool urgent = !disk_trouble_ && (mine.hard_state.vote != mine.synced || journal_.needs_checkpoint());
-  const bool wanted = disk_trouble_ || stored_position_ < log_.position();
+  const auto is_lost = [this](std::size_t peer) { return seat_keeper_.has_lost(peer); };
+  const bool must_prove_disk = !log_.seats().aside && std::ranges::any_of(peers_.others(), is_lost);
+  const bool wanted = disk_trouble_ || stored_position_ < log_.position() || must_prove_disk;
   if (!urgent && !(wanted && scheduler_.now() - stored_at_ >= kLazyStore)) return;
 
   const HardState hard_state = paxos_.to_store();
@@ -545,6 +556,7 @@ void Replica::store() {
       disk_trouble_.reset();
       least_sync_time_.add(scheduler_.now() - stored_at_, scheduler_.now());
       synced_position_ = stored_position_;
+      synced_at_ = scheduler_.now();
       paxos_.synced(hard_state);
       peers_.tell_all();
     } else {

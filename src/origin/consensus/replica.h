@@ -143,6 +143,7 @@ class Replica : private Peers::Listener {
   void add_seats(NodeStatus& status) const;
   bool lags_behind(std::size_t peer) const;
   Result<> can_vote() const;
+  bool has_proven_disk() const;
   Duration sync_time() const { return can_vote() ? least_sync_time_.value() : kHungDisk; }
   Duration usual_sync_time() const { return std::max(sync_time(), sync_timer_.usual()); }
   Duration commit_time(bool usual) const;
@@ -190,6 +191,7 @@ class Replica : private Peers::Listener {
   Position stored_position_ = 0;  // As of the last write, which may be under way.
   Position synced_position_ = 0;
   Instant stored_at_;
+  std::optional<Instant> synced_at_;
   RecentMinimum least_sync_time_;
   SyncTimer sync_timer_{scheduler_};
   LoopLoad load_;
