@@ -16,7 +16,7 @@ namespace {
 using namespace std::string_literals;
 
 // Answers questions for IPv4 addresses with 127.0.0.N. A name that begins with "slow" gets no answer, and nor
-// does any once it is down.
+// does any once it is down. The domain "broken" gives SERVFAIL, and "empty" has no names.
 class DnsServer {
  public:
   explicit DnsServer(Loop& loop) : socket_(loop.context(), {boost::asio::ip::address_v4::loopback(), 0}) {
@@ -29,6 +29,7 @@ class DnsServer {
   int ignores_next = 0;              // Questions.
   std::vector<char> last_octets{1};  // Empty: no such name.
   int lookups = 0;
+  std::string found;  // The last name that got addresses, with the length before each label.
   std::function<std::string(const std::string&)> forge;  // Makes a reply that goes before each true one.
 
  private:
@@ -46,9 +47,12 @@ class DnsServer {
     const bool asks_for_ipv4 = question.ends_with("\0\1\0\1"s);
     lookups += asks_for_ipv4 ? 1 : 0;
     if (down || question.substr(1).starts_with("slow") || ignores_next-- > 0) return;
-    const std::vector<char> octets = asks_for_ipv4 ? last_octets : std::vector<char>();
-    std::string reply = query.substr(0, 2) + (last_octets.empty() ? "\x81\x83" : "\x81\x80") + "\0\1\0"s +
-                        static_cast<char>(octets.size()) + "\0\0\0\0"s + question;
+    const auto is_in = [&](const std::string& domain) { return question.find(domain) != std::string::npos; };
+    const char code = is_in("\6broken") ? '\x82' : is_in("\5empty") || last_octets.empty() ? '\x83' : '\x80';
+    const std::vector<char> octets = asks_for_ipv4 && code == '\x80' ? last_octets : std::vector<char>();
+    if (!octets.empty()) found = question.substr(0, question.find('\0'));
+    std::string reply = query.substr(0, 2) + '\x81' + code + "\0\1\0"s + static_cast<char>(octets.size()) +
+                        "\0\0\0\0"s + question;
     for (const char octet : octets) reply += "\xc0\x0c\0\1\0\1\0\0\0\0\0\4\x7f\0\0"s + octet;
     if (forge) socket_.send_to(boost::asio::buffer(forge(reply)), client_);
     socket_.send_to(boost::asio::buffer(reply), client_);
@@ -118,6 +122,38 @@ TEST_F(ResolverTest, AsksAgainWhenAQuestionIsLost) {
   dns.ignores_next = 2;
   EXPECT_EQ(address_of("shield."), "127.0.0.1");
   EXPECT_EQ(dns.lookups, 2);
+}
+
+// Commands wait 1.6 s for a node, and c-ares by itself waits 5 s for a server.
+TEST_F(ResolverTest, ADeadServerHoldsALookupUpForLessThanASecond) {
+  DnsServer dead(loop);
+  dead.down = true;
+  resolver.servers = dead.address() + "," + dns.address();
+  resolver.resolve("shield.", [](const auto&) {});
+  // Timers fire in order, however busy the machine is.
+  bool is_late = false;
+  const Handle timer = loop.after(1s, [&] { is_late = true; });
+  ASSERT_TRUE(eventually([&] { return is_late; }));
+  EXPECT_TRUE(loop.run_until([&] { return dns.lookups > 0; }, 2s));
+  EXPECT_EQ(address_of("shield."), "127.0.0.1");
+}
+
+TEST_F(ResolverTest, SearchesTheDomainsAsTheSystemsResolverDoes) {
+  const auto name_found = [this](const std::string& host, const char* domains, const char* options) {
+    setenv("LOCALDOMAIN", domains, 1);
+    setenv("RES_OPTIONS", options, 1);
+    return address_of(host) == "none" ? "none" : dns.found;
+  };
+  EXPECT_EQ(name_found("a", "empty one two", "ndots:1"), "\1a\3one");
+  EXPECT_EQ(name_found("b", "broken one", "ndots:1"), "\1b\3one");
+  EXPECT_EQ(name_found("c", ".", "ndots:1"), "\1c");
+  EXPECT_EQ(name_found("d", "one.", "ndots:1"), "\1d\3one");
+  EXPECT_EQ(name_found("e.net", "one", "ndots:1"), "\1e\3net");
+  EXPECT_EQ(name_found("f.net", "one", "ndots:5"), "\1f\3net\3one");
+  EXPECT_EQ(name_found("g.net", "broken empty", "ndots:5"), "\1g\3net");
+  EXPECT_EQ(name_found("h.broken", "one", "ndots:1"), "none");
+  unsetenv("LOCALDOMAIN");
+  unsetenv("RES_OPTIONS");
 }
 
 TEST_F(ResolverTest, FindsLocalhostWhileDnsIsDown) {
