@@ -39,8 +39,9 @@ class Scheduler {
   // Runs `task` soon, in order of posting. The only call that other threads may make.
   virtual void post(std::function<void()> task) = 0;
 
-  // Each lane has a thread of its own, so that work of seconds cannot hold up work of milliseconds.
-  enum class Lane : std::uint8_t { kShort, kLong };
+  // Each lane has a thread of its own, so that work of seconds cannot hold up work of milliseconds. Only
+  // kDisk may touch a file, as that can take for ever.
+  enum class Lane : std::uint8_t { kShort, kLong, kDisk };
   // Runs `work` off the loop, in order within its lane, and then the task that it gives on the loop. The work
   // may touch only what it owns: the node can be gone before it ends.
   using Work = std::function<std::function<void()>()>;
@@ -109,7 +110,7 @@ class Disk {
 
   // Creates or replaces a file, and creates its folders.
   virtual void write(Lane lane, std::string path, Bytes content, Done done) = 0;
-  // Creates the file if need be. A failure may leave part of `content` appended.
+  // Fails if there is no such file. A failure may leave part of `content` appended.
   virtual void append(Lane lane, std::string path, Bytes content, Done done) = 0;
   // Makes the file's content and its name durable.
   virtual void sync(Lane lane, std::string path, Done done) = 0;

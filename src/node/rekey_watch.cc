@@ -44,7 +44,7 @@ void RekeyWatch::adopt(const config::Cluster& cluster) {
 // A copy may be half way, so a reload that fails is tried again.
 void RekeyWatch::look() {
   timer_ = loop_.after(kPeriod, [this] {
-    loop_.offload(Scheduler::Lane::kLong, [this, files = files_] {
+    loop_.offload(Scheduler::Lane::kDisk, [this, files = files_] {
       return [this, is_revoked = files->revoke_the_one_in_use()] {
         if (is_revoked) reload_();
         look();

@@ -62,7 +62,8 @@ class SessionLogFile::Writer {
   void run() {
     std::unique_lock lock(mutex_);
     while (!has_ended_) {
-      changed_.wait(lock, [this] { return is_due_; });
+      changed_.wait(lock, [this] { return is_due_ || has_ended_; });
+      if (has_ended_) return;
       is_due_ = false;
       const SessionFiles::Work work = std::exchange(work_, {work_.log, work_.edge, work_.site});
       held_ += work.finished.size();
@@ -81,6 +82,13 @@ class SessionLogFile::Writer {
       error_ = files_.error();
       has_ended_ = work.is_last;
     }
+    changed_.notify_all();
+  }
+
+  // For one that has never had work.
+  void dismiss() {
+    const std::lock_guard lock(mutex_);
+    has_ended_ = true;
     changed_.notify_all();
   }
 
@@ -124,10 +132,16 @@ class SessionLogFile::Writer {
 };
 
 SessionLogFile::SessionLogFile(Scheduler& loop, metrics::Registry& registry)
-    : loop_(loop), registry_(registry) {}
+    : loop_(loop), registry_(registry), writer_(std::make_shared<Writer>(sums_)) {
+  // Also while the log is off, as a reload that turns it on may come at a limit of tasks.
+  std::thread([writer = writer_] { writer->run(); }).detach();
+}
 
 SessionLogFile::~SessionLogFile() {
-  if (!writer_) return;
+  if (file_.empty()) {
+    writer_->dismiss();
+    return;
+  }
   writer_->add(sums_->take(std::nullopt), true);
   if (const std::size_t lost = writer_->await_end(); lost > 0)
     log::error("session records were dropped", {{"records", lost}, {"file", file_}});
@@ -137,10 +151,6 @@ void SessionLogFile::reconfigure(const edge::Configuration& configuration) {
   is_on_ = !configuration.settings.session_log.empty();
   if (!is_on_) return;
   file_ = configuration.settings.session_log;
-  if (!writer_) {
-    writer_ = std::make_shared<Writer>(sums_);
-    std::thread([writer = writer_] { writer->run(); }).detach();
-  }
   writer_->aim_at(configuration);
   tick();
 }

@@ -96,9 +96,14 @@ void serve_as_broker(const Socket& control, const BpfObject& program) {
                             "its broker is another release's, so restart the service");
       continue;
     }
-    std::thread([&program, loop = request.loop, channel = std::move(message.descriptors[0])] {
-      BrokerThread(program, loop).serve(channel);
-    }).detach();
+    const auto channel = std::make_shared<Socket>(std::move(message.descriptors[0]));
+    try {
+      std::thread([&program, loop = request.loop, channel] {
+        BrokerThread(program, loop).serve(*channel);
+      }).detach();
+    } catch (const std::system_error&) {
+      send_with_descriptors(*channel, "its broker is at the limit of tasks");
+    }
   }
 }
 

@@ -10,6 +10,7 @@
 #include <ctime>
 #include <thread>
 
+#include "net/io/disk_lane.h"
 #include "net/io/workers.h"
 
 namespace tidewave::net {
@@ -58,6 +59,7 @@ Loop::Loop()
       random_(fresh_seed()) {
   context_->get_executor().on_work_started();  // Having nothing to wait for does not stop the loop.
   std::signal(SIGPIPE, SIG_IGN);               // splice() has no MSG_NOSIGNAL.
+  std::signal(SIGXFSZ, SIG_IGN);               // A file at its limit is a write that fails.
 }
 
 Loop::~Loop() = default;
@@ -107,7 +109,15 @@ asio::thread_pool& Loop::thread_of(Lane lane) {
   return *thread;
 }
 
+void Loop::start_disk_lane() {
+  if (!disk_lane_) disk_lane_ = std::make_unique<DiskLane>(*this);
+}
+
 void Loop::offload(Lane lane, Work work) {
+  if (lane == Lane::kDisk) {
+    start_disk_lane();
+    return disk_lane_->add(std::move(work));
+  }
   asio::post(thread_of(lane), [this, lane, work = std::move(work)]() mutable {
     post(std::exchange(work, nullptr)());
     // Long work, such as a second copy of the ledger, leaves this thread's arena large.

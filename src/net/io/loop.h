@@ -15,10 +15,12 @@ class thread_pool;
 
 namespace tidewave::net {
 
+class DiskLane;
 class Workers;
 
 // Belongs to the thread that calls run(). Only post(), stop() and the clocks may be used from another.
-// It must outlive its timers, servers and sockets. Making one sets the process to ignore SIGPIPE.
+// It must outlive its timers, servers and sockets. Making one sets the process to ignore SIGPIPE
+// and SIGXFSZ.
 class Loop final : public Scheduler {
  public:
   Loop();
@@ -27,6 +29,8 @@ class Loop final : public Scheduler {
   // Returns only after stop(), which may also come first. It starts the lanes' threads at once, so that a
   // limit of tasks that is reached later does no harm.
   void run();
+  // That of Lane::kDisk otherwise starts at its first use, as most loops never need it.
+  void start_disk_lane();
   void stop();
   // Runs until `done` is true, and says whether that happened within `limit`. May be called again.
   bool run_until(const std::function<bool()>& done, Duration limit);
@@ -53,6 +57,7 @@ class Loop final : public Scheduler {
 
   std::unique_ptr<boost::asio::io_context> context_;
   std::array<std::unique_ptr<boost::asio::thread_pool>, 2> lanes_;
+  std::unique_ptr<DiskLane> disk_lane_;
   std::unique_ptr<Workers> workers_;
   std::mt19937_64 random_;
   SpareTime spare_time_;

@@ -1,7 +1,11 @@
 #include "net/io/loop.h"
 
 #include <gtest/gtest.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
+#include <atomic>
 #include <future>
 #include <thread>
 
@@ -61,6 +65,36 @@ TEST(Loop, WaitsForWorkFromAnotherThread) {
   });
   loop.run();
   EXPECT_TRUE(ran);
+}
+
+TEST(Loop, ADiskThatHangsHoldsUpNeitherLongWorkNorTheEnd) {
+  std::promise<void> disk_answers;
+  std::atomic<bool> has_begun = false;
+  {
+    Loop loop;
+    loop.offload(Loop::Lane::kDisk, [&has_begun, answer = disk_answers.get_future().share()] {
+      has_begun = true;
+      answer.wait();
+      return [] { FAIL() << "its loop is gone"; };
+    });
+    bool long_work_is_done = false;
+    loop.offload(Loop::Lane::kLong, [&] { return [&] { long_work_is_done = true; }; });
+    EXPECT_TRUE(loop.run_until([&] { return has_begun && long_work_is_done; }, 30s));
+  }
+  disk_answers.set_value();
+}
+
+TEST(Loop, AFileAtItsLimitOfSizeIsAnErrorAndNoSignal) {
+  const Loop loop;
+  const int file = memfd_create("limited", MFD_CLOEXEC);
+  rlimit usual{};
+  getrlimit(RLIMIT_FSIZE, &usual);
+  const rlimit none{0, usual.rlim_max};
+  setrlimit(RLIMIT_FSIZE, &none);
+  const int error = write(file, "a", 1) < 0 ? errno : 0;
+  setrlimit(RLIMIT_FSIZE, &usual);
+  close(file);
+  EXPECT_EQ(error, EFBIG);
 }
 
 TEST(Loop, LongWorkHoldsUpNeitherTheLoopNorShortWork) {

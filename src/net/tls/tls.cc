@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/read_ahead.h"
 #include "net/tls/certificates.h"
 #include "net/tls/client_records.h"
 #include "net/tls/key_schedule.h"
@@ -23,15 +24,35 @@ constexpr const char* kTls13Ciphers =
     "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256";
 constexpr const char* kTls12Ciphers = "ECDHE+AES128+AESGCM:ECDHE+AESGCM:ECDHE+CHACHA20";
 
+Result<std::string> read_pem_text(const std::string& path) {
+  return ReadAhead::read("pem " + path, [&]() -> Result<std::string> {
+    constexpr int kLargestFile = 1 << 20;
+    const Owned<BIO, BIO_free> file(BIO_new_file(path.c_str(), "r"));
+    if (!file) return fail("{}", take_openssl_error());
+    std::string text(kLargestFile, '\0');
+    text.resize(std::max(BIO_read(file.get(), text.data(), kLargestFile), 0));
+    return text;
+  });
+}
+
 template <class Objects>
 Result<Objects> read_pem_file(const std::string& path, Objects (*read)(const std::string&)) {
-  constexpr int kLargestFile = 1 << 20;
-  const Owned<BIO, BIO_free> file(BIO_new_file(path.c_str(), "r"));
-  std::string text(file ? kLargestFile : 0, '\0');
-  if (file) text.resize(std::max(BIO_read(file.get(), text.data(), kLargestFile), 0));
-  Objects objects = file ? read(text) : Objects();
-  if (objects.empty()) return fail("{}", take_openssl_error());
-  return objects;
+  return read_pem_text(path).and_then([&](const std::string& text) -> Result<Objects> {
+    Objects objects = read(text);
+    if (objects.empty()) return fail("{}", take_openssl_error());
+    return objects;
+  });
+}
+
+Result<> load_authorities(SSL_CTX* context, const std::string& path) {
+  const auto authorities = read_pem_file(path, pem::read_certificates);
+  if (!authorities)
+    return fail("cannot read a PEM certificate from {}: {}", path, authorities.error().message);
+  for (const pem::Certificate& authority : *authorities) {
+    if (X509_STORE_add_cert(SSL_CTX_get_cert_store(context), authority.get()) != 1) throw std::bad_alloc();
+  }
+  ERR_clear_error();
+  return {};
 }
 
 // OpenSSL keeps a chain for each type of key, and gives a client the first that it can use.
@@ -154,8 +175,9 @@ Result<Context> make_context(const SSL_METHOD* method, const TlsFiles& files, bo
   if (needs_identity) {
     if (const Result<> loaded = load_identity(context.get(), files); !loaded) return fail(loaded.error());
   }
-  if (!files.authority.empty() && SSL_CTX_load_verify_file(context.get(), files.authority.c_str()) != 1) {
-    return fail("cannot read a PEM certificate from {}: {}", files.authority, take_openssl_error());
+  if (!files.authority.empty()) {
+    if (const Result<> loaded = load_authorities(context.get(), files.authority); !loaded)
+      return fail(loaded.error());
   }
   decode_extensions_of_authorities(context.get());
   return context;

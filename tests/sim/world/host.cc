@@ -68,7 +68,7 @@ void Host::post(std::function<void()> task) {
 }
 
 void Host::offload(Lane lane, Work work) {
-  world_.schedule(lane == Lane::kLong ? 5ms : 1ms, in_process(work()));
+  world_.schedule(lane == Lane::kShort ? 1ms : 5ms, in_process(work()));
 }
 
 // As long as a real one. Tests forge none but by calling this on the wrong host.
