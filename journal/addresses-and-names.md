@@ -35,7 +35,7 @@ A hosts file now gives `listen = "::"`, dual-stack. Choosing by the hosts' spell
 
 An edge at a container's limit of tasks exited when a shield died: the next lookup could not start its thread. Catching that failure would have left a node that never follows a moved host.
 So lookups now use c-ares on the loop, under the same cache, which had been the real cure for a dead resolver. The thread's race with `pthread_detach` went with it, and so did its test.
-Each lookup has a channel of its own, because c-ares 1.18 reads `resolv.conf` only when one is made. The price is as the table says: of `nsswitch.conf`, only `files` and `dns` count.
+Each lookup has a channel of its own, because c-ares 1.18 reads `resolv.conf` only when one is made. The price is as the table says: of `nsswitch.conf`, only `files` and `dns` count. We [search the domains ourselves](bugs/names-that-c-ares-missed.md).
 
 The loop's two lanes and the disk's priority lane also started at first use. They now start with the node, where a limit gives an error at once.
 That first broke an origin under a cap of 600 MiB on its data, which counts stacks: 77 of 8 MiB. It would have crashed likewise at its first channel with `priority`. Stacks now have 2 MiB.

@@ -29,6 +29,7 @@ Every developer, tester and reviewer that an entry names is a model.
 - [`bind_session` left running sessions unbound](binding-misses-running-sessions.md)
 - [An edge with no country database ignored a blackout](blackout-fails-open.md)
 - [A test of admission failed once on a starved machine](bookings-lapse.md)
+- [A large cache ran out of mappings, or outgrew its limit](cache-runs-out-of-mappings.md)
 - [The ceiling of a removed site could not be lifted](ceiling-of-a-removed-site.md)
 - [A ceiling stopped Shaka Player](ceiling-stops-shaka.md)
 - [A ceiling froze the top playlist while the lowest variant lagged](ceiling-waits-for-a-laggard.md)
@@ -37,8 +38,10 @@ Every developer, tester and reviewer that an entry names is a model.
 - [A rendition that joined, came back or lagged as the source changed lost segments, or its ladder](changes-at-once.md)
 - [One HTTP/2 client could corrupt the heap of an edge or a router](early-priority-corrupts-the-heap.md)
 - [An overloaded router stopped answering, and did not recover](handshake-queue-collapses.md)
+- [An origin whose folder was emptied under it never started again](journal-emptied-under-its-origin.md)
 - [The logs of `tidewave up` could not be rotated by renaming](logs-cannot-be-rotated.md)
 - [A joined edge with a new address could not restart after its token had expired](moved-edge-is-refused.md)
+- [Host names that the system's resolver found were not found](names-that-c-ares-missed.md)
 - [New rules were taken while the cluster was at the old level](new-rules-at-the-old-level.md)
 - [`add edge` could not make a site with a `url`](new-site-cannot-have-a-url.md)
 - [An upgrade tore the open segment of a low-latency event's sound](open-segment-torn-by-an-upgrade.md)
@@ -268,6 +271,8 @@ Every developer, tester and reviewer that an entry names is a model.
 - [The pacer stalled viewers whose paths had only grown longer](longer-paths-stall.md)
 - [An edge's loops closed their ports apart](loops-close-apart.md)
 - [Nodes served by rules that they knew to be old](served-by-old-rules.md)
+- [Beside a bad disk, an origin that returned was set aside by its own vote](set-aside-beside-a-bad-disk.md)
+- [One silent origin made the other two run out of memory](silent-origin-fills-memory.md)
 - [One slow reader held a restarting edge's viewers up for a second](slow-readers-hold-a-restart.md)
 - [With several loops, separate sound counted as a second viewer](sound-counts-as-a-viewer.md)
 - [A stopping edge missed new connections](stop-misses-new-connections.md)
