@@ -9,4 +9,4 @@ Like push, it also trusts the cluster's own authority, or it would fail on the c
 
 **Cost.** A fleet whose public certificate lacks the edges' own host names, and which has no HTTPS `url`, must give `--url`.
 
-**Test.** The first test of `https.test.mjs`.
+**Test.** The first test of `save.test.mjs`.

@@ -28,26 +28,21 @@ WallTime time_of(std::string_view option, const std::string& text) {
   return *time;
 }
 
+// Its HTTPS URL if it has one.
+std::string url_of(const config::Cluster& cluster, const config::NodeConfig& edge) {
+  if (overload::is_https(edge.public_url)) return edge.public_url;
+  const auto site = cluster.sites.find(edge.site);
+  if (site != cluster.sites.end() && overload::is_https(site->second.url)) return site->second.url;
+  if (edge.tls_port != 0) return "https://" + config::to_string(Address{edge.host, edge.tls_port});
+  return edge.public_url.empty() ? "http://" + config::to_string(edge.address()) : edge.public_url;
+}
+
 // An access token and its session must not travel in the clear, so only HTTPS is used if there is any.
 std::vector<std::string> edge_urls(const config::Cluster& cluster) {
   std::vector<std::string> urls;
-  const auto add = [&](const std::string& url) {
-    if (!url.empty() && std::ranges::count(urls, url) == 0) urls.push_back(url);
-  };
   for (const config::NodeConfig* edge : cluster.with_role(Role::kEdge)) {
-    const auto site = cluster.sites.find(edge->site);
-    const std::string site_url = site == cluster.sites.end() ? "" : site->second.url;
-    if (overload::is_https(edge->public_url)) {
-      add(edge->public_url);
-    } else if (overload::is_https(site_url)) {
-      add(site_url);
-    } else if (edge->tls_port != 0) {
-      add("https://" + config::to_string(Address{edge->host, edge->tls_port}));
-    } else if (!edge->public_url.empty()) {
-      add(edge->public_url);
-    } else if (edge->port != 0) {
-      add("http://" + config::to_string(edge->address()));
-    }
+    std::string url = url_of(cluster, *edge);
+    if (std::ranges::count(urls, url) == 0) urls.push_back(std::move(url));
   }
   if (std::ranges::any_of(urls, overload::is_https)) std::erase_if(urls, std::not_fn(overload::is_https));
   return urls;

@@ -8,23 +8,6 @@ import { FfmpegPlayer, documentedCommand, words } from "./support/media.mjs";
 import { until } from "./support/process.mjs";
 import { Session } from "./support/viewer.mjs";
 
-test("`save` asks by HTTPS where an edge has it, and trusts the cluster's authority", async (t) => {
-  const cluster = await Cluster.start(t, { init: ["--tls"] });
-  const tags = (/** @type {string} */ _, /** @type {number} */ number) => [
-    `#EXT-X-PROGRAM-DATE-TIME:${new Date(start * 1000 + number * 2000).toISOString()}`,
-  ];
-  const start = Math.floor(Date.now() / 1000) - 6;
-  const packager = cluster.packager("match", { tags });
-  await packager.putMaster({ low: 400_000 });
-  for (const number of [0, 1, 2]) await packager.publish("low", number, `segment ${number}`);
-  await cluster.command("end", "match");
-  const range = ["--start", `${start}`, "--end", `${start + 60}`];
-  await until("the range to be saved", () =>
-    cluster.command("save", "match", ...range, "--out", cluster.workspace.path("saved")),
-  );
-  await until("a handshake", async () => (await cluster.metric("tidewave_edge_tls_handshakes_total")) > 0);
-});
-
 test("curl, ffmpeg and Chromium play through HTTPS and a new certificate", async (t) => {
   const [cluster, page] = await Promise.all([Cluster.start(t, { init: ["--tls"] }), openPage(t)]);
   const { workspace } = cluster;

@@ -1,5 +1,8 @@
 #include "ops/copies/save.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <fstream>
 #include <map>
 #include <regex>
@@ -58,6 +61,16 @@ bool is_saved(const std::filesystem::path& file, const ObjectName& name) {
   return in && matches(bytes.view(), name);
 }
 
+// One call for all segments, which also covers those of an earlier try.
+Result<> sync_all_in(const std::filesystem::path& folder) {
+  const int opened = open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  const int error = opened >= 0 && syncfs(opened) == 0 ? 0 : errno;
+  if (opened >= 0) close(opened);
+  if (error != 0)
+    return fail("{} cannot be synced: {}", folder.string(), std::generic_category().message(error));
+  return {};
+}
+
 Result<> write_segment(const std::filesystem::path& file, std::string_view bytes) {
   std::ofstream out(file, std::ios::binary);
   out << bytes;
@@ -77,7 +90,8 @@ class Saver {
     progress_.files = files_.size();
     fetch_files();
     wait();
-    return outcome_.and_then([this] { return config::write_file(options_.folder / "master.m3u8", master_); })
+    return outcome_.and_then([this] { return sync_all_in(options_.folder); })
+        .and_then([this] { return config::write_file(options_.folder / "master.m3u8", master_); })
         .map([this] { return progress_; });
   }
 
