@@ -46,9 +46,11 @@ Every developer, tester and reviewer that an entry names is a model.
 - [`add edge` could not make a site with a `url`](new-site-cannot-have-a-url.md)
 - [An upgrade tore the open segment of a low-latency event's sound](open-segment-torn-by-an-upgrade.md)
 - [The password of an RTMP URL reached push's log](password-beside-a-stream-key.md)
+- [A test let GStreamer's old `playbin` hang, in about one run of 80](playbin-hangs-in-a-test.md)
 - [No origin opened a journal of 0.3.0 in which an encoder had restarted](retired-tag-used-again.md)
 - [`save` sent its access token in the clear](save-in-the-clear.md)
 - [A power cut before the restart that a new `data_dir` waited for started all origins empty](power-cut-before-a-move.md)
+- [`save` exited with 0 before its segments were on the disk](save-was-not-synced.md)
 - [Seeds that were filed under a proof which was not about them](seeds-without-a-twin.md)
 - [Restarts and takeovers decided before the evidence had come](changes-of-source.md)
 - [One channel's changing settings held up every channel's revocations](changes-hold-up-revocations.md)

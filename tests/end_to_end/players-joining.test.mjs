@@ -27,7 +27,12 @@ for (const heading of ["ffmpeg, MPEG-TS", "ffmpeg, fMP4 to all three origins"]) 
     const players = await openPlayers(t, cluster.workspace, []);
     const url = cluster.masterUrl("match");
     await fourSegments(url);
-    const all = [players.gstreamer("playbin", url), players.gstreamer("playbin3", url), players.ffmpeg(url)];
+    const format = heading.includes("fMP4") ? "fmp4" : "ts";
+    const all = [
+      players.gstreamer("playbin", url, format),
+      players.gstreamer("playbin3", url),
+      players.ffmpeg(url),
+    ];
     for (const library of BROWSERS) all.push(await players.browser(library, url));
     // More than the three segments with which they start.
     await each(all, (player) => player.until("show 200 pictures", () => player.pictures.length >= 200));

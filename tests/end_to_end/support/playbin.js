@@ -1,6 +1,6 @@
 // A GStreamer application with no recovery code, because gst-launch can neither seek nor switch.
 //
-//   gjs -m playbin.js playbin3 URL VIDEO_SINK
+//   gjs -m playbin.js playbin3 URL VIDEO_SINK [fmp4]
 //
 // Each line of its input is a command: "rewind", or "speed KBIT_S". It exits with 0 at the end of the stream.
 /* global console */
@@ -9,12 +9,12 @@ import GLib from "gi://GLib";
 import Gst from "gi://Gst";
 import System from "system";
 
-const [element, url, videoSink] = System.programArgs;
+const [element, url, videoSink, format] = System.programArgs;
 Gst.init(null);
 const player = Gst.ElementFactory.make(element, null);
 player.set_property("uri", url);
 // Left to measure its link, the old one switches as it starts, and on fMP4 may then hang: see docs/reference/playback.md.
-if (element === "playbin" && url.includes("/fmp4/")) player.set_property("connection-speed", 100_000);
+if (element === "playbin" && format === "fmp4") player.set_property("connection-speed", 100_000);
 player.set_property("video-sink", Gst.parse_bin_from_description(videoSink, true));
 player.set_property("audio-sink", Gst.parse_launch("fakesink sync=true"));
 

@@ -319,11 +319,15 @@ class GStreamer extends ProgramPlayer {
    * @param {Start} start
    * @param {"playbin" | "playbin3"} element
    * @param {string} url
+   * @param {"ts" | "fmp4"} format
    */
-  constructor(name, start, element, url) {
+  constructor(name, start, element, url, format) {
     const sink = `videoconvertscale method=bilinear add-borders=false
       ! video/x-raw,format=GRAY8,width=${BARS},height=1 ! fdsink sync=true`;
-    super(name, start(["gjs", "-m", join(ROOT, "tests/end_to_end/support/playbin.js"), element, url, sink]));
+    super(
+      name,
+      start(["gjs", "-m", join(ROOT, "tests/end_to_end/support/playbin.js"), element, url, sink, format]),
+    );
   }
 
   /** @param {number} rendition */
@@ -365,8 +369,9 @@ export async function openPlayers(test, workspace, prefix, flags = []) {
       await prepare?.(page);
       return new BrowserPlayer(`${library} on ${url}`, page).play(library, url, settings);
     },
-    /** @param {"playbin" | "playbin3"} element @param {string} url */
-    gstreamer: (element, url) => new GStreamer(`${element} on ${url}`, start, element, url),
+    /** @param {"playbin" | "playbin3"} element @param {string} url @param {"ts" | "fmp4"} [format] The test card's channels are named by it. */
+    gstreamer: (element, url, format = url.includes("/fmp4/") ? "fmp4" : "ts") =>
+      new GStreamer(`${element} on ${url}`, start, element, url, format),
     /** @param {string} url @param {string[]} [options] */
     ffmpeg: (url, options) => new Ffmpeg(`ffmpeg on ${url}`, start, url, options),
   };
