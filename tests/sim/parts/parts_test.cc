@@ -262,7 +262,7 @@ TEST(Parts, AddNoTimeOverManySwitches) {
   for (const Duration apart : {300ms, 600ms, 900ms, 1000ms, 1100ms, 1400ms, 1700ms})
     most = std::max(most, added_by_seven_switches(apart));
   EXPECT_KNOWN_ISSUE("switches-repeat-parts", most / 1ms, /*wanted=*/testing::Le(2000),
-                     /*today=*/testing::Le(9700));
+                     /*today=*/testing::Le(5000));
 }
 
 TEST(Parts, BecomeTheLastSegmentWhenAnOperatorEndsTheEvent) {
