@@ -11,12 +11,15 @@ FOLDERS ?=
 SCENARIOS = tests/end_to_end/scenarios.test.mjs
 END_TO_END ?= $(filter-out $(SCENARIOS),$(wildcard tests/end_to_end/*.test.mjs tests/known_issues/*.test.mjs player/test/*.test.mjs))
 
+# The commit of the last release.
+RELEASED_COMMIT = b94c155a
+
 CXX_FILES = $(shell find src tools tests -name '*.cc' -o -name '*.c' -o -name '*.h')
 JS_FILES = 'src/**/*.js' 'tools/**/*.js' 'tools/**/*.mjs' 'tests/**/*.mjs' 'player/src/*.js' 'player/*.mjs' 'player/test/*.mjs'
 NODE_TEST = TIDEWAVE=$(abspath $(BUILD))/tidewave node --test --test-reporter=spec
 
 .PHONY: all run demo bench test test-programs unit-test end-to-end-test scenarios-test test-long fuzzers fuzz
-.PHONY: lint format docs package image planted configure configure-files clean
+.PHONY: lint format docs package image released planted configure configure-files clean
 .NOTPARALLEL:
 
 all: configure
@@ -45,6 +48,11 @@ unit-test: test-programs
 end-to-end-test: needs-test all
 	cmake --build $(BUILD) -j $(JOBS) --target tidewave-earlier
 	TIDEWAVE=$(abspath $(BUILD))/tidewave node tests/end_to_end/run.mjs $(CORES_EACH) $(END_TO_END)
+
+# The last release's program, from this repository's history. Tests upgrade from it if TIDEWAVE_EARLIER names it.
+released:
+	test -d build-released || git archive --prefix=build-released/ $(RELEASED_COMMIT) | tar -x
+	$(MAKE) -C build-released BUILD=build CMAKE_FLAGS=-DTIDEWAVE_TESTS=OFF
 
 # Their guards are timed, so no other test runs beside them.
 scenarios-test: needs-test all

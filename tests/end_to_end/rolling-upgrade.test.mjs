@@ -1,18 +1,21 @@
-// Upgrades between two programs whose levels differ. TIDEWAVE_EARLIER names another for the older.
+// Upgrades between two programs whose levels differ. The older is today's code at the level before, or else
+// TIDEWAVE_EARLIER, which CI sets to the last release.
 import assert from "node:assert/strict";
-import { appendFile, copyFile, link, readFile, rename, rm, writeFile } from "node:fs/promises";
+import { copyFile, link, readFile, rename, rm, writeFile } from "node:fs/promises";
 import { test } from "node:test";
 
-import { Authority } from "./support/authority.mjs";
-import { Cluster } from "./support/cluster.mjs";
+import { Cluster, newRun } from "./support/cluster.mjs";
 import { credential } from "./support/credentials.mjs";
 import { Crowd } from "./support/crowd.mjs";
 import { ask } from "./support/edge.mjs";
 import { Stream, nodesIn } from "./support/fleet.mjs";
+import { LossyUplink } from "./support/lossy-uplink.mjs";
 import { Operator, pidOf, printed } from "./support/operator.mjs";
 import { openPlayers, timeFreezes } from "./support/players.mjs";
 import { TIDEWAVE, Workspace, until } from "./support/process.mjs";
-import { testCardCommand } from "./support/test-card.mjs";
+import { servedAt } from "./support/served.mjs";
+import { holdSameState } from "./support/snapshots.mjs";
+import { SOUND, TestCard, testCardCommand } from "./support/test-card.mjs";
 
 const PROGRAMS = { old: process.env.TIDEWAVE_EARLIER ?? `${TIDEWAVE}-earlier`, new: TIDEWAVE };
 
@@ -154,7 +157,7 @@ test("an upgrade goes forward, back and to its finish under viewers, while nodes
   await up.stop("SIGTERM");
   for (const journal of journals) {
     const [ofOld, ofNew] = await statesFrom(made, journal);
-    assert.ok(ofOld.includes("card") && ofOld.equals(ofNew), "the programs reach different states");
+    assert.ok(ofOld.includes("card") && holdSameState(ofNew, ofOld), "the programs reach different states");
   }
 });
 
@@ -204,42 +207,87 @@ test("a cluster with no entry keeps its level, and after the finish the old prog
   assert.doesNotMatch(status, /another history/);
 });
 
-test("what the old program cannot read waits for the finish, also while no node that runs it answers", async (t) => {
-  const cluster = await Cluster.create(await Workspace.open(t), { edges: 2, init: ["--tls"] });
-  const operator = new Operator(cluster.workspace);
-  const run = (/** @type {string} */ command, code = 0) =>
-    operator.run(`tidewave ${command} --config ${cluster.config}`, code);
-  /** @param {string} program @param {import("./support/cluster.mjs").Node[]} nodes */
-  async function startOn(program, nodes) {
-    await Promise.all(cluster.nodes.map((node) => node.kill()));
-    for (const node of nodes) {
-      node.entry.command[0] = program;
-      node.start();
-    }
-    await Promise.all(nodes.map((node) => node.ready()));
+test("under a new leader, both programs serve the same for untidy feeds, and reach the same state", async (t) => {
+  const toml = "[channels.parts]\nlow_latency = true\n";
+  const cluster = await Cluster.create(await Workspace.open(t), { edges: 2, toml });
+  const made = new Installation(cluster);
+  for (const [name, file] of Object.entries(PROGRAMS)) await copyFile(file, made.operator.path(name));
+  /** @param {keyof typeof PROGRAMS} program @param {import("./support/cluster.mjs").Node[]} nodes */
+  async function restartOn(program, nodes) {
+    for (const node of nodes) node.entry.command[0] = made.operator.path(program);
+    await Promise.all(nodes.map((node) => node.restart()));
   }
-  await startOn(PROGRAMS.old, cluster.nodes);
-  await cluster.packager("match").publish("low", 0, "a segment");
-  await startOn(
-    PROGRAMS.new,
-    cluster.nodes.filter(({ name }) => name !== "edge-1"),
+  await restartOn("old", cluster.nodes);
+  await cluster.packager("first").publish("low", 0, "a segment");
+  const [newEdge, oldEdge] = cluster.edges;
+  const oldOrigin = cluster.origins[2];
+  for (const node of [cluster.origins[0], cluster.origins[1], cluster.shields[0], newEdge])
+    await restartOn("new", [node]);
+  await oldOrigin.kill();
+  await cluster.packager("first").publish("low", 1, "another");
+  await restartOn("old", [oldOrigin]);
+
+  // 0.6.0 makes silence of surround sound, and stands in for a torn segment.
+  const began = Math.floor(Date.now() / 1000);
+  const uplink = await LossyUplink.open(t, cluster);
+  const card = new TestCard(cluster, uplink, "-ac 6");
+  const chunked = () =>
+    cluster.workspace.start(testCardCommand("chunked", cluster.ingestUrl(newRun("parts"))));
+  const encoder = chunked();
+  /** @param {string} channel @param {number} more */
+  async function awaitSegments(channel, more) {
+    const last = async () => (await reportOf(oldOrigin)).status.channels[channel]?.last_segment ?? -1;
+    const goal = (await last()) + more;
+    await until(`segment ${goal} of ${channel}`, async () => (await last()) >= goal);
+  }
+  await awaitSegments("fmp4", 3);
+  await uplink.loseSegment(SOUND, 2);
+  await until("a segment's first parts", async () => {
+    const { text } = await servedAt(`${newEdge.url}/live/parts/low-latency.m3u8?stay`);
+    return /^#EXT-X-PART:.*\n#EXT-X-PRELOAD-HINT/m.test(text);
+  });
+  await Promise.all([card.stop("SIGKILL"), encoder.stop("SIGKILL")]);
+  await uplink.mend();
+  card.start();
+  const restarted = chunked();
+  await Promise.all(["ts", "fmp4", "parts"].map((channel) => awaitSegments(channel, 3)));
+  await Promise.all([card.stop("SIGKILL"), restarted.stop("SIGKILL")]);
+
+  const paths = ["ts/rewind.m3u8?stay", "parts/low-latency.m3u8?stay"];
+  for (const channel of ["fmp4", "parts"]) {
+    paths.push(`${channel}/rewind.m3u8?stay`, `${channel}/manifest.mpd?stay`);
+    for (let start = began + 2; start < Date.now() / 1000 - 8; start++) {
+      for (const file of ["master.m3u8", "manifest.mpd"])
+        paths.push(`${channel}/${file}?stay&start=${start}&end=${start + 8}`);
+    }
+  }
+  for (const channel of ["ts", "fmp4", "parts"]) await made.run(`end ${channel}`, 0, "new");
+  const positions = async () =>
+    (await Promise.all(cluster.nodes.map(reportOf))).map(({ status }) => status.figures.position);
+  const [ended] = await positions();
+  await until("every node to have the ends", async () => (await positions()).every((at) => at >= ended));
+  for (const path of paths) {
+    const [ofNew, ofOld] = await Promise.all(
+      [newEdge, oldEdge].map(({ url }) => servedAt(`${url}/live/${path}`)),
+    );
+    const ownHosts = /^.*(BaseURL|ContentSteering|CONTENT-STEERING).*\n/gm;
+    assert.equal(ofNew.text.replace(ownHosts, ""), ofOld.text.replace(ownHosts, ""), path);
+  }
+  assert.deepEqual(
+    new Set((await Promise.all(cluster.nodes.map(reportOf))).map(({ level }) => level)),
+    new Set([2]),
   );
 
-  const authority = await Authority.make(operator);
-  const ecdsa = await authority.issue("ecdsa", ["127.0.0.1"]);
-  const rsa = await authority.issue("rsa", ["127.0.0.1"], { key: "rsa" });
-  const both = `certificate set ${ecdsa} ${rsa} --authority root.pem`;
-  await run("apply");
-  assert.match(await run(both, 1), /nothing was changed: RSA beside ECDSA needs level 3/);
-  await run(`certificate set ${rsa} --authority root.pem`);
+  await Promise.all(cluster.nodes.map((node) => node.kill()));
+  const [ofOld, ofNew] = await statesFrom(made, await readFile(journalOf(cluster.origins[0])));
+  assert.ok(ofOld.includes("parts") && holdSameState(ofNew, ofOld), "the programs reach different states");
+});
 
-  await appendFile(cluster.config, '[channels.match]\nrequire_entry = true\nreserve = "10%"\n');
-  for (const command of ["apply", "apply --partly"])
-    assert.match(await run(command, 1), /nothing was applied: .*toml:\d+: `reserve` needs level 3/);
-  assert.notEqual((await ask(cluster.masterUrl("match"))).status, 403);
-
-  await run("upgrade --finish --without edge-1");
-  await run("apply");
-  await run(both);
-  assert.equal((await ask(cluster.masterUrl("match"))).status, 403);
+test("snapshots differ by anything but a new field that is empty", () => {
+  /** @param {number[]} inner A message, which becomes field 1. */
+  const snapshot = (...inner) => Buffer.from([10, inner.length, ...inner, ...Array(32).fill(inner.length)]);
+  const earlier = snapshot(8, 7);
+  assert.ok(holdSameState(snapshot(8, 7, 16, 0, 26, 0), earlier));
+  for (const inner of [[], [8, 6], [8, 7, 16, 1], [8, 7, 26, 2, 8, 0], [8, 7, 8, 0]])
+    assert.ok(!holdSameState(snapshot(...inner), earlier), `${inner}`);
 });
