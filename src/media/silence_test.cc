@@ -24,10 +24,14 @@ std::optional<SilentFrame> silent_frame_for(std::string_view type, std::string_v
   return silent_frame_in(segments::detail::box(type, from_hex(content)));
 }
 
-std::optional<SilentFrame> silent_aac_for(std::string_view config) {
+std::string esds_with(std::string_view config) {
   const std::size_t size = config.size() / 2;
-  return silent_frame_for("esds", fmt::format("0000000003{:02x}00000004{:02x}4015{:022}05{:02x}{}", size + 20,
-                                              size + 15, 0, size, config));
+  return fmt::format("0000000003{:02x}00000004{:02x}4015{:022}05{:02x}{}", size + 20, size + 15, 0, size,
+                     config);
+}
+
+std::optional<SilentFrame> silent_aac_for(std::string_view config) {
+  return silent_frame_for("esds", esds_with(config));
 }
 
 TEST(Silence, NeedsOnlyTheStreamOfAacLcInMonoOrStereo) {
@@ -51,6 +55,14 @@ TEST(Silence, FollowsTheConfigurationOfAac) {
   EXPECT_FALSE(silent_aac_for("118004c4"));
   EXPECT_FALSE(silent_aac_for("11c0"));    // A reserved layout.
   EXPECT_FALSE(silent_aac_for("f94640"));  // xHE-AAC.
+}
+
+// ffmpeg's "5.1(side)". Its sample entry says 2.
+TEST(Silence, IsNotThatOfStereoIfAProgramHasMoreChannels) {
+  Stream stream = aac_lc(48000, 2);
+  read_esds(from_hex(esds_with("118004c844002000c400")), stream);
+  EXPECT_EQ(stream.channels, 6);
+  EXPECT_FALSE(usual_silent_frame(stream));
 }
 
 TEST(Silence, InDolbysCodecsHasTheStreamsHeader) {

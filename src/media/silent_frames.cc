@@ -36,41 +36,6 @@ class BitWriter {
 constexpr std::uint32_t kAacLc = 2;
 constexpr std::uint32_t kAacSamples = 1024;
 
-struct AacElement {
-  enum Type : std::uint8_t { kSingle = 0, kPair = 1, kLowFrequency = 3 };
-
-  Type type = kSingle;
-  std::uint32_t tag = 0;
-};
-
-// Table 1.19. Empty for a reserved configuration, and for 22.2.
-std::vector<AacElement> elements_of(std::uint32_t configuration) {
-  constexpr std::array<std::string_view, 16> kLayouts{"", "S", "P", "SP",    "SPS",   "SPP", "SPPL", "SPPPL",
-                                                      "", "",  "",  "SPPSL", "SPPPL", "",    "SPPLP"};
-  std::vector<AacElement> elements;
-  std::array<std::uint32_t, 4> counts{};
-  for (const char letter : kLayouts.at(configuration)) {
-    const auto type = static_cast<AacElement::Type>(std::string_view("SP L").find(letter));
-    elements.push_back({type, counts.at(type)++});
-  }
-  return elements;
-}
-
-// From a program_config_element (4.4.1.1).
-std::vector<AacElement> elements_in(BitReader& program) {
-  program.skip(10);
-  std::uint32_t full_range = 0;
-  for (int side = 0; side < 3; ++side) full_range += program.bits(4);
-  std::uint32_t low = program.bits(2);
-  program.skip(7);
-  for (const std::size_t mixdown : {4, 4, 3}) program.skip(program.flag() ? mixdown : 0);
-  std::vector<AacElement> elements;
-  while (full_range-- > 0)
-    elements.push_back({program.flag() ? AacElement::kPair : AacElement::kSingle, program.bits(4)});
-  while (low-- > 0) elements.push_back({AacElement::kLowFrequency, program.bits(4)});
-  return program.ran_out() ? std::vector<AacElement>() : elements;
-}
-
 // 4.4.2. Each channel has a long window with a max_sfb of zero, so it has no spectrum.
 std::string raw_data_block(const std::vector<AacElement>& elements) {
   constexpr std::uint32_t kGlobalGain = 100;
@@ -90,15 +55,11 @@ std::string raw_data_block(const std::vector<AacElement>& elements) {
 }
 
 // HE-AAC gets a frame of its core alone, which a decoder upsamples.
-std::optional<SilentFrame> silent_aac(AacConfig config) {
+std::optional<SilentFrame> silent_aac(const AacConfig& config) {
   if (config.core_type != kAacLc || config.core_rate == 0) return std::nullopt;
-  const std::uint32_t samples = config.rest.flag() ? 960 : kAacSamples;
-  config.rest.skip(config.rest.flag() ? 15 : 1);  // coreCoderDelay and extensionFlag
-  const auto elements =
-      config.channels_code == 0 ? elements_in(config.rest) : elements_of(config.channels_code);
   const bool is_doubled = config.sample_rate == 2 * config.core_rate;
-  if (elements.empty() || (!is_doubled && config.sample_rate != config.core_rate)) return std::nullopt;
-  return SilentFrame{raw_data_block(elements), is_doubled ? 2 * samples : samples};
+  if (config.elements.empty() || (!is_doubled && config.sample_rate != config.core_rate)) return std::nullopt;
+  return SilentFrame{raw_data_block(config.elements), (is_doubled ? 2 : 1) * config.frame_samples};
 }
 
 // AC-3 and E-AC-3: ETSI TS 102 366. With SNR offsets of zero, no mantissa has any bits, and without dither
@@ -282,7 +243,7 @@ std::optional<SilentFrame> usual_silent_frame(const Stream& stream) {
   if (stream.codec != "mp4a.40.2" || (stream.channels != 1 && stream.channels != 2) ||
       !aac_rate_code(stream.sample_rate))
     return std::nullopt;
-  return SilentFrame{raw_data_block(elements_of(stream.channels)), kAacSamples};
+  return SilentFrame{raw_data_block(aac_elements_of(stream.channels)), kAacSamples};
 }
 
 }  // namespace tidewave::media

@@ -108,7 +108,35 @@ std::string_view decoder_in(std::string_view box) {
   return descriptor(rest, 4);
 }
 
+// From a program_config_element (ISO 14496-3, 4.4.1.1).
+std::vector<AacElement> elements_in(BitReader& program) {
+  program.skip(10);
+  std::uint32_t full_range = 0;
+  for (int side = 0; side < 3; ++side) full_range += program.bits(4);
+  std::uint32_t low = program.bits(2);
+  program.skip(7);
+  for (const std::size_t mixdown : {4, 4, 3}) program.skip(program.flag() ? mixdown : 0);
+  std::vector<AacElement> elements;
+  while (full_range-- > 0)
+    elements.push_back({program.flag() ? AacElement::kPair : AacElement::kSingle, program.bits(4)});
+  while (low-- > 0) elements.push_back({AacElement::kLowFrequency, program.bits(4)});
+  return program.ran_out() ? std::vector<AacElement>() : elements;
+}
+
 }  // namespace
+
+// ISO 14496-3, table 1.19.
+std::vector<AacElement> aac_elements_of(std::uint32_t configuration) {
+  constexpr std::array<std::string_view, 16> kLayouts{"", "S", "P", "SP",    "SPS",   "SPP", "SPPL", "SPPPL",
+                                                      "", "",  "",  "SPPSL", "SPPPL", "",    "SPPLP"};
+  std::vector<AacElement> elements;
+  std::array<std::uint32_t, 4> counts{};
+  for (const char letter : kLayouts.at(configuration)) {
+    const auto type = static_cast<AacElement::Type>(std::string_view("SP L").find(letter));
+    elements.push_back({type, counts.at(type)++});
+  }
+  return elements;
+}
 
 std::uint8_t dolby_channels(std::uint32_t code) {
   constexpr Table<8> kFullRange{2, 1, 2, 3, 3, 4, 4, 5};
@@ -120,22 +148,27 @@ std::optional<AacConfig> aac_config_in(std::string_view box) {
   const std::string_view bytes = descriptor(after(decoder, 13), 5);
   const std::uint64_t type = number_at(decoder, 0);
   if ((type != 0x40 && (type < 0x66 || type > 0x68)) || bytes.size() < 2) return std::nullopt;
-  AacConfig config{.rest = BitReader(bytes)};
+  AacConfig config;
+  BitReader rest(bytes);
   const auto object_type = [&] {
-    const std::uint32_t code = config.rest.bits(5);
-    return code == 31 ? 32 + config.rest.bits(6) : code;
+    const std::uint32_t code = rest.bits(5);
+    return code == 31 ? 32 + rest.bits(6) : code;
   };
   const auto rate = [&] {
-    const std::uint32_t code = config.rest.bits(4);
-    return code == 15 ? config.rest.bits(24) : kAacRates[code];
+    const std::uint32_t code = rest.bits(4);
+    return code == 15 ? rest.bits(24) : kAacRates[code];
   };
   config.core_type = config.object_type = object_type();
   config.core_rate = config.sample_rate = rate();
-  config.channels_code = config.rest.bits(4);
+  config.channels_code = rest.bits(4);
   if (config.object_type == kHeAac || config.object_type == kHeAacV2) {
     config.sample_rate = rate();
     config.core_type = object_type();
   }
+  if (config.core_type < 1 || config.core_type > 4) return config;
+  config.frame_samples = rest.flag() ? 960 : 1024;
+  rest.skip(rest.flag() ? 15 : 1);  // coreCoderDelay and extensionFlag
+  config.elements = config.channels_code == 0 ? elements_in(rest) : aac_elements_of(config.channels_code);
   return config;
 }
 
@@ -194,7 +227,10 @@ void read_esds(std::string_view box, Stream& stream) {
   if (!config) return;
   stream.codec = fmt::format("mp4a.40.{}", config->object_type);
   stream.sample_rate = config->sample_rate;
-  const std::uint32_t channels = kAacChannels[config->channels_code];
+  // Without a configuration, a program has the layout. The sample entry may then say 2 for any.
+  const auto pairs = std::ranges::count(config->elements, AacElement::kPair, &AacElement::type);
+  const std::size_t channels =
+      config->channels_code == 0 ? config->elements.size() + pairs : kAacChannels[config->channels_code];
   if (channels != 0) stream.channels = config->object_type == kHeAacV2 ? 2 : channels;
 }
 

@@ -5,8 +5,8 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
-#include "media/parse/bits.h"
 #include "media/stream.h"
 
 namespace tidewave::media {
@@ -20,6 +20,17 @@ std::optional<std::uint32_t> aac_rate_code(std::uint32_t sample_rate);
 // From AC-3's `acmod`, followed by the bit `lfeon`.
 std::uint8_t dolby_channels(std::uint32_t code);
 
+// One channel of AAC, or a pair.
+struct AacElement {
+  enum Type : std::uint8_t { kSingle = 0, kPair = 1, kLowFrequency = 3 };
+
+  Type type = kSingle;
+  std::uint32_t tag = 0;
+};
+
+// Of a channelConfiguration. Empty for a reserved one, and for 22.2.
+std::vector<AacElement> aac_elements_of(std::uint32_t configuration);
+
 // An AudioSpecificConfig (ISO 14496-3, 1.6.2.1).
 struct AacConfig {
   std::uint32_t object_type = 0;
@@ -27,10 +38,11 @@ struct AacConfig {
   std::uint32_t core_type = 0;  // These two differ from those in HE-AAC.
   std::uint32_t core_rate = 0;
   std::uint32_t channels_code = 0;
-  BitReader rest;  // What is specific to the core's type.
+  std::uint32_t frame_samples = 0;  // These two are known if the core is AAC Main, LC, SSR or LTP.
+  std::vector<AacElement> elements;
 };
 
-// From the content of an `esds` box, which it refers to. None if that is of another codec.
+// From the content of an `esds` box. None if that is of another codec.
 std::optional<AacConfig> aac_config_in(std::string_view box);
 
 // The header of an ADTS, MPEG audio, AC-3 or E-AC-3 frame. SAMPLE-AES leaves it in the clear.
