@@ -1,6 +1,7 @@
 #include "media/mend.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "media/parse/boxes.h"
@@ -20,56 +21,107 @@ Field field_at(std::string_view content, std::size_t at, std::size_t size = 4) {
   return {at + size <= content.size() ? content.substr(at, size) : std::string_view()};
 }
 
-// The times in one `traf`.
-struct FragmentTimes {
-  Field decode_time;
-  std::vector<Field> durations;  // Of each sample. Empty unless all have one of their own.
-  std::vector<Field> composition_offsets;
+// Its times are in ticks from the first sample's decode time. A field is empty unless it is the sample's own.
+struct SampleTimes {
+  std::int64_t decoded = 0;
+  std::int64_t shown = 0;
+  std::uint32_t duration = 0;
+  Field decode_time;  // Of its fragment, if it is the first there.
+  Field own_duration;
+  Field composition_offset;
 };
+using TrackTimes = std::vector<SampleTimes>;
 
-FragmentTimes times_in(std::string_view fragment) {
+// Adds those of a `traf`. False if they are more than any segment has.
+bool add_times(std::string_view fragment, const Track& track, TrackTimes& all) {
+  constexpr std::size_t kMostSamples = 1 << 16;
   const std::string_view header = box_at(fragment, {"tfhd"});
   const std::string_view time = box_at(fragment, {"tfdt"});
-  FragmentTimes times{field_at(time, 4, time_size(time))};
-  std::uint64_t samples = 0;
+  const std::optional<std::size_t> place = place_of_default_duration(header);
+  const Field shared = place ? field_at(header, *place) : Field();
+  const std::size_t first = all.size();
   while (const auto box = take_box(fragment)) {
     if (box->type != "trun") continue;
     const RunTable run(box->content);
-    samples += run.count;
-    for (std::size_t at = 0; at < run.stride * run.count; at += run.stride) {
-      if (run.has_durations) times.durations.push_back(field_at(run.rows, at));
-      if (run.has_offsets) times.composition_offsets.push_back(field_at(run.rows, at + run.stride - 4));
+    if (all.size() + run.count > kMostSamples) return false;
+    for (std::size_t row = 0; row < run.count; ++row) {
+      SampleTimes sample{.decoded = all.empty() ? 0 : all.back().decoded + all.back().duration};
+      if (run.has_durations) sample.own_duration = field_at(run.rows, row * run.stride);
+      if (run.has_offsets) sample.composition_offset = field_at(run.rows, (row + 1) * run.stride - 4);
+      sample.duration = run.has_durations ? sample.own_duration.value()
+                        : place           ? shared.value()
+                                          : track.default_duration;
+      sample.shown = sample.decoded + static_cast<std::int32_t>(sample.composition_offset.value());
+      all.push_back(sample);
     }
   }
-  if (const auto at = place_of_default_duration(header); at && samples == 1 && times.durations.empty())
-    times.durations.push_back(field_at(header, *at));
-  if (times.durations.size() != samples) times.durations.clear();
-  return times;
+  if (all.size() > first) all[first].decode_time = field_at(time, 4, time_size(time));
+  if (all.size() == first + 1 && all.back().own_duration.bytes.empty()) all.back().own_duration = shared;
+  return true;
 }
 
-std::vector<FragmentTimes> times_of_track(std::string_view segment, std::uint32_t track) {
-  std::vector<FragmentTimes> all;
+// In the order of decoding.
+TrackTimes times_of_track(std::string_view segment, const Track& track) {
+  TrackTimes all;
   while (const auto outer = take_box(segment)) {
     for (std::string_view rest = outer->type == "moof" ? outer->content : "";
          const auto box = take_box(rest);) {
-      if (box->type == "traf" && number_at(box_at(box->content, {"tfhd"}), 4, 4) == track)
-        all.push_back(times_in(box->content));
+      if (box->type == "traf" && number_at(box_at(box->content, {"tfhd"}), 4, 4) == track.id &&
+          !add_times(box->content, track, all))
+        return {};
     }
   }
   return all;
 }
 
-// None if no fragment gives each of its samples a duration.
-std::optional<std::uint32_t> median_duration(const std::vector<FragmentTimes>& fragments) {
-  std::vector<std::uint32_t> all;
-  for (const FragmentTimes& fragment : fragments) {
-    for (const Field& duration : fragment.durations) all.push_back(duration.value());
-  }
-  if (all.empty()) return std::nullopt;
-  const auto middle = all.begin() + (std::ssize(all) - 1) / 2;
-  std::ranges::nth_element(all, middle);
-  return *middle;
+std::uint32_t median_duration(TrackTimes samples) {
+  const auto middle = samples.begin() + (std::ssize(samples) - 1) / 2;
+  std::ranges::nth_element(samples, middle, {}, &SampleTimes::duration);
+  return middle->duration;
 }
+
+std::int64_t first_shown(const TrackTimes& samples) {
+  return std::ranges::min(samples, {}, &SampleTimes::shown).shown;
+}
+
+bool holds_hole(const SampleTimes& sample, std::uint32_t usual, const Track& track) {
+  return !sample.own_duration.bytes.empty() && has_swallowed_hole(sample.duration, usual, track);
+}
+
+// The holes in a track's times. An encoder that reorders pictures reaches a hole some samples later in its
+// decode times than in its presentation times, so each time is moved by where it lies, and not by its sample.
+class Holes {
+ public:
+  Holes(TrackTimes samples, std::uint32_t usual, const Track& track) {
+    for (const SampleTimes& sample : samples) {
+      if (holds_hole(sample, usual, track)) add(sample.decoded, sample.decoded + sample.duration, usual);
+    }
+    // The decode times may reach the last one only in the next segment. No codec reorders by over 16
+    // pictures.
+    constexpr std::int64_t kWidestStep = 17;
+    const std::int64_t end = samples.back().decoded + samples.back().duration;
+    std::ranges::sort(samples, {}, &SampleTimes::shown);
+    for (std::size_t at = 1; at < samples.size() && track.stream.kind == Kind::kVideo; ++at) {
+      const std::int64_t from = samples[at - 1].shown;
+      const std::int64_t to = samples[at].shown;
+      if (std::midpoint(from, to) > end && to - from > kWidestStep * usual &&
+          has_swallowed_hole(to - from, usual, track))
+        add(from, to, usual);
+    }
+  }
+
+  // The ticks of all that lie before this time.
+  std::int64_t before(std::int64_t time = INT64_MAX) const {
+    return std::prev(sums_.lower_bound(time))->second;
+  }
+
+ private:
+  void add(std::int64_t from, std::int64_t to, std::uint32_t usual) {
+    sums_.emplace(std::midpoint(from, to), before() + to - from - usual);
+  }
+
+  std::map<std::int64_t, std::int64_t> sums_{{INT64_MIN, 0}};  // By the middle of each.
+};
 
 std::optional<Samples> samples_in(std::string_view boxes, std::uint32_t track) {
   const std::vector<Samples> all = read_mp4(boxes).samples;
@@ -82,30 +134,25 @@ class Patch {
  public:
   explicit Patch(std::string_view segment) : segment_(segment) {}
 
-  // Gives the ticks that it has taken out. At most `unstated` of them lie before the first sample.
-  std::int64_t close_holes(const std::vector<FragmentTimes>& fragments, std::uint32_t usual,
-                           const Track& track, std::int64_t unstated) {
-    std::int64_t taken = 0;
-    std::int64_t before_first = 0;
-    for (const FragmentTimes& fragment : fragments) {
-      add(fragment.decode_time, before_first - taken);
-      for (const Field& duration : fragment.durations) {
-        if (!has_swallowed_hole(duration.value(), usual, track)) continue;
-        taken += static_cast<std::int64_t>(duration.value() - usual);
-        set(duration, usual);
-        if (&duration != fragments.front().durations.data()) continue;
-        // ffmpeg begins a segment where the last one ended, so its first sample belongs after the hole.
-        before_first = std::min(taken, unstated);
-        add(fragment.decode_time, before_first);
-      }
+  // The first picture keeps its presentation time, unless it holds a hole. At most `unstated` ticks of that
+  // one lie before it.
+  void close(const Holes& holes, const TrackTimes& samples, std::uint32_t usual, const Track& track,
+             std::int64_t unstated) {
+    std::int64_t before_first = holes.before(first_shown(samples));
+    // ffmpeg begins a segment where the last one ended, so its first sample belongs after the hole.
+    if (before_first == 0 && holds_hole(samples.front(), usual, track))
+      before_first = std::min<std::int64_t>(samples.front().duration - usual, unstated);
+    for (const SampleTimes& sample : samples) {
+      add(sample.decode_time, before_first - holes.before(sample.decoded));
+      if (holds_hole(sample, usual, track)) set(sample.own_duration, usual);
       // If that was its only sample, ffmpeg shows the next segment's first one before the hole too.
-      for (const Field& offset : fragment.composition_offsets) {
-        const std::int64_t early = -std::int64_t{static_cast<std::int32_t>(offset.value())};
-        if (track.stream.kind == Kind::kAudio && early > 0 && has_swallowed_hole(early, usual, track))
-          set(offset, 0);
+      const std::int64_t early = sample.decoded - sample.shown;
+      if (track.stream.kind == Kind::kAudio && early > 0 && has_swallowed_hole(early, usual, track)) {
+        set(sample.composition_offset, 0);
+      } else {
+        add(sample.composition_offset, holes.before(sample.decoded) - holes.before(sample.shown));
       }
     }
-    return taken;
   }
 
   bool is_empty() const { return copy_.empty(); }
@@ -153,77 +200,132 @@ class Patch {
   std::string copy_;
 };
 
+Duration duration_of(std::int64_t ticks, const Track& track) {
+  return Duration(rescale(ticks, track.timescale, Duration::period::den));
+}
+
 }  // namespace
 
-std::optional<std::string> Mender::mend(std::size_t rendition, std::string_view segment, const Reading& init,
-                                        Duration stated) {
-  Seen& seen = renditions_[rendition];
-  const auto last_medians = std::exchange(seen.medians, {});
+// What a segment's own samples say.
+struct Mender::Draft {
+  std::size_t rendition = 0;
+  std::optional<std::string> mended;
+  Medians medians;
+  Duration from{};  // Its timestamps as it came.
+  Duration until{};
+  // If it has a hole: another track that lasts until then plays through that.
+  std::optional<Duration> within_hole;
+  bool has_pictures = false;
+};
+
+Mender::Draft Mender::draft_of(std::size_t rendition, std::string_view segment, const Reading& init,
+                               Duration stated) const {
+  const auto seen = renditions_.find(rendition);
+  const Medians last_medians = seen == renditions_.end() ? Medians() : seen->second.medians;
+  Draft draft{.rendition = rendition};
   Patch patch(segment);
-  Duration longest{};                      // Of the tracks, once they are mended.
-  Duration within_hole = Duration::max();  // A track that lasts longer plays through another's hole.
+  Duration longest{};  // Of the tracks, once they are mended.
+  Duration within_hole = Duration::max();
   for (const Track& track : init.tracks) {
     const std::optional<Samples> samples = samples_in(segment, track.id);
     const Timing timing = samples ? timing_of(track, *samples) : Timing{};
-    if (!samples || timing.length == 0 || track.stream.kind > Kind::kAudio) continue;
-    const std::vector<FragmentTimes> fragments = times_of_track(segment, track.id);
-    std::uint32_t usual = seen.medians[track.id] =
-        median_duration(fragments).value_or(timing.length / samples->count);
-    if (samples->count < kFewestToCompare && last_medians.contains(track.id))
+    if (timing.length == 0 || track.stream.kind > Kind::kAudio) continue;
+    const TrackTimes times = times_of_track(segment, track);
+    if (times.empty()) return {};
+    std::uint32_t usual = draft.medians[track.id] = median_duration(times);
+    if (times.size() < kFewestToCompare && last_medians.contains(track.id))
       usual = std::min(usual, last_medians.at(track.id));
     const Duration excess = timing.duration() - (track.stream.kind == Kind::kVideo ? stated : 0s);
     const std::int64_t unstated =
         excess > kLongestStep / 2 ? rescale(excess.count(), Duration::period::den, track.timescale) : 0;
-    const Duration taken(rescale(patch.close_holes(fragments, usual, track, unstated), track.timescale,
-                                 Duration::period::den));
-    const Duration left = timing.duration() - taken;
+    const Holes holes(times, usual, track);
+    patch.close(holes, times, usual, track, unstated);
+    const Duration left = timing.duration() - duration_of(holes.before(timing.length), track);
     longest = std::max(longest, left);
-    if (taken > 0s) within_hole = std::min(within_hole, left + taken / 2);
+    // One before the first picture moves none.
+    if (const std::int64_t inner = holes.before() - holes.before(first_shown(times)); inner > 0)
+      within_hole = std::min(within_hole, left + duration_of(inner, track) / 2);
   }
-  std::optional<std::string> mended =
-      patch.is_empty() || longest > within_hole ? std::nullopt : patch.finish(init);
-  const Description whole = describe(read_mp4(mended ? *mended : segment), &init);
-  const Duration start = whole.timing.start_time();
-  if (has_kind(whole.streams, Kind::kVideo)) {
-    if (mended && within_hole != Duration::max()) {
-      const Duration from = describe(read_mp4(segment), &init).timing.start_time();
-      if (has_sound(from, from + within_hole)) return std::nullopt;
-    }
-  } else if (has_kind(whole.streams, Kind::kAudio)) {
-    if (std::chrono::abs(start - seen.sound_until) > kLongestStep / 2) seen.sound_from = start;
-    seen.sound_until = start + whole.timing.duration();
-  }
-  return mended;
+  if (patch.is_empty() || longest > within_hole) return draft;
+  draft.mended = patch.finish(init);
+  const Description sent = describe(read_mp4(segment), &init);
+  draft.from = sent.timing.start_time();
+  draft.until = draft.from + sent.timing.duration();
+  if (within_hole != Duration::max()) draft.within_hole = draft.from + within_hole;
+  draft.has_pictures = has_kind(sent.streams, Kind::kVideo);
+  return draft;
 }
 
-bool Mender::has_sound(Duration from, Duration until) const {
-  return std::ranges::any_of(renditions_, [&](const auto& each) {
-    return each.second.sound_from <= from + kLongestStep / 2 && until <= each.second.sound_until;
-  });
+// Variants must agree, though sound may have come since the first of them was mended.
+bool Mender::depends_on_sound(const Draft& draft) const {
+  return draft.has_pictures && draft.within_hole && std::ranges::none_of(renditions_, [&](const auto& each) {
+           return each.first != draft.rendition &&
+                  each.second.last_mended == std::pair(draft.from, draft.until);
+         });
+}
+
+bool Mender::stands_still(const Draft& draft) const {
+  return depends_on_sound(draft) && std::ranges::any_of(renditions_, [&](const auto& each) {
+           const std::optional<Sound>& sound = each.second.sound;
+           return sound && sound->from <= draft.from + kLongestStep / 2 && draft.within_hole <= sound->until;
+         });
+}
+
+Duration Mender::wait_for_sound(std::size_t rendition, std::string_view segment, const Reading& init,
+                                Duration stated) const {
+  const Draft draft = draft_of(rendition, segment, init, stated);
+  Duration wait{};
+  if (!depends_on_sound(draft) || stands_still(draft)) return wait;
+  for (const auto& [id, seen] : renditions_) {
+    const std::optional<Sound>& sound = seen.sound;
+    if (!sound || sound->from > draft.from + kLongestStep / 2 ||
+        (sound->ends_with_hole && sound->until > draft.from))
+      continue;
+    // If it plays on, its next segment ends so much after these pictures. A multiplex may have it later
+    // still.
+    const Duration ahead = sound->until + sound->last_length - draft.until;
+    wait = std::max(wait, std::clamp(ahead, Duration(), sound->last_length) + kLongestStep);
+  }
+  return wait;
+}
+
+std::optional<std::string> Mender::mend(std::size_t rendition, std::string_view segment, const Reading& init,
+                                        Duration stated) {
+  Draft draft = draft_of(rendition, segment, init, stated);
+  Seen& seen = renditions_[rendition];
+  seen.medians = draft.medians;
+  if (stands_still(draft)) return std::nullopt;
+  if (depends_on_sound(draft)) seen.last_mended = {draft.from, draft.until};
+  const Description whole = describe(read_mp4(draft.mended ? *draft.mended : segment), &init);
+  if (!has_kind(whole.streams, Kind::kVideo) && has_kind(whole.streams, Kind::kAudio)) {
+    const Duration start = whole.timing.start_time();
+    const bool goes_on = seen.sound && std::chrono::abs(start - seen.sound->until) <= kLongestStep / 2;
+    seen.sound = Sound{goes_on ? seen.sound->from : start, start + whole.timing.duration(),
+                       whole.timing.duration(), draft.within_hole.has_value()};
+  }
+  return std::move(draft.mended);
 }
 
 Duration after_first_hole(std::string_view segment, std::string_view mended, const Reading& init) {
   const auto lead =
       std::ranges::min_element(init.tracks, {}, [](const Track& track) { return track.stream.kind; });
   if (lead == init.tracks.end()) return 0s;
-  const std::vector<FragmentTimes> before = times_of_track(segment, lead->id);
-  const std::vector<FragmentTimes> after = times_of_track(mended, lead->id);
-  std::optional<std::int64_t> ticks;
-  std::uint64_t taken = 0;  // Out of the last sample.
-  for (std::size_t nth = 0; nth < std::min(before.size(), after.size()); ++nth) {
-    // So much of the first sample's hole now lies before it.
-    std::uint64_t moved = nth == 0 ? after[0].decode_time.value() - before[0].decode_time.value() : 0;
-    for (std::size_t at = 0; at < std::min(before[nth].durations.size(), after[nth].durations.size()); ++at) {
-      const std::uint64_t length = after[nth].durations[at].value();
-      if (ticks)
-        *ticks += static_cast<std::int64_t>(length +
-                                            std::exchange(taken, before[nth].durations[at].value() - length));
-      if (!ticks &&
-          has_swallowed_hole(before[nth].durations[at].value() - std::exchange(moved, 0), length, *lead))
-        ticks = 0;
-    }
+  const TrackTimes before = times_of_track(segment, *lead);
+  const TrackTimes after = times_of_track(mended, *lead);
+  if (before.empty() || before.size() != after.size()) return 0s;
+  const std::int64_t moved =
+      rescale(static_cast<std::int64_t>(after[0].decode_time.value() - before[0].decode_time.value()), 1, 1);
+  const auto is_hole = [&](std::int64_t ticks) { return duration_of(ticks, *lead) > kLongestStep; };
+  // Only its decode times began before that hole.
+  const bool is_all_after = is_hole(first_shown(before) - first_shown(after));
+  std::int64_t from = INT64_MAX;
+  std::int64_t until = INT64_MIN;
+  for (std::size_t at = 0; at < before.size(); ++at) {
+    if (!is_all_after && !is_hole(before[at].shown - after[at].shown - moved)) continue;
+    from = std::min(from, before[at].shown);
+    until = std::max(until, before[at].shown + after[at].duration);
   }
-  return Duration(rescale(ticks.value_or(0), lead->timescale, Duration::period::den));
+  return from < until ? duration_of(until - from, *lead) : 0s;
 }
 
 }  // namespace tidewave::media

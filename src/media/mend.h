@@ -10,7 +10,7 @@
 
 namespace tidewave::media {
 
-// For the segments of one encoder. Each rendition's come in order.
+// For the segments of one start of an encoder. Each rendition's come in order.
 class Mender {
  public:
   // Gives each sample that has swallowed a hole the usual duration, so that the hole lies between two
@@ -20,20 +20,34 @@ class Mender {
   // `stated` is its EXTINF. A hole in the first picture lies after that picture only if this counts it.
   std::optional<std::string> mend(std::size_t rendition, std::string_view segment, const Reading& init,
                                   Duration stated = 0s);
+  // How long after it came a segment should wait before that, as sound may yet show that its long picture
+  // stands still. Ask again when sound has come.
+  Duration wait_for_sound(std::size_t rendition, std::string_view segment, const Reading& init,
+                          Duration stated) const;
 
  private:
+  struct Draft;
+  using Medians = std::map<std::uint32_t, std::uint32_t>;  // Of a segment's durations, by track.
+  struct Sound {
+    Duration from{};   // Since when it has played without a hole,
+    Duration until{};  // and until when. Both are timestamps.
+    Duration last_length{};
+    bool ends_with_hole = false;  // Its last segment had one.
+  };
   struct Seen {
-    std::map<std::uint32_t, std::uint32_t> medians;  // Of the durations in the last segment, by track.
-    Duration sound_from{};                           // Since when it has had sound without a hole,
-    Duration sound_until{};                          // and until when. Both are timestamps.
+    Medians medians;  // Of its last segment.
+    std::optional<Sound> sound;
+    std::pair<Duration, Duration> last_mended;  // The timestamps of its last pictures with a hole.
   };
 
-  bool has_sound(Duration from, Duration until) const;
+  Draft draft_of(std::size_t rendition, std::string_view segment, const Reading& init, Duration stated) const;
+  bool depends_on_sound(const Draft& draft) const;
+  bool stands_still(const Draft& draft) const;
 
   std::map<std::size_t, Seen> renditions_;
 };
 
-// How long a mended segment's first track went on after the first hole that lay between two of its samples.
+// How long a mended segment's first track went on after the first hole that lay among its samples.
 // Later holes count, if a sample follows them.
 Duration after_first_hole(std::string_view segment, std::string_view mended, const Reading& init);
 

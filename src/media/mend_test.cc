@@ -72,6 +72,40 @@ TEST_F(Mending, ClosesEveryHoleAndMovesTheFragmentsAfterIt) {
             chunk(10s, 0s, 0s) + chunk(11s, 0s, 0s) + chunk(12s, 0s, 0s));
 }
 
+// ffmpeg's other chunks state one duration for all their samples.
+TEST_F(Mending, ClosesAHoleInASampleThatIsAloneInItsChunk) {
+  const auto with_hole = [&](Duration hole) {
+    return segments::fmp4_even_chunk(10s, 25) + fmp4_frames(from(11s), {{40ms + hole}}) +
+           segments::fmp4_even_chunk(11040ms + hole, 24);
+  };
+  EXPECT_EQ(mend(with_hole(5s)), with_hole(0s));
+}
+
+TEST_F(Mending, KeepsReorderedPicturesInOrderWhereverTheHoleLies) {
+  constexpr int kGroup = 50;
+  const Reading init = read(segments::fmp4_init(clip));
+  for (int first_after = kGroup + 1; first_after <= 2 * kGroup + 3; ++first_after) {
+    std::vector<Duration> times(std::size_t{4} * kGroup);
+    for (int at = 0; at < 4 * kGroup; ++at) times[at] = 10s + at * 40ms + (at < first_after ? 0s : 9s);
+    const std::vector<segments::Picture> sent = segments::reordered(times, kGroup);
+    for (const int first : {kGroup, 2 * kGroup}) {
+      std::vector<Duration> whole(times.size());
+      for (int at = 0; at < 4 * kGroup; ++at) whole[at] = times[first] + (at - first) * 40ms;
+      const std::string segment = segments::fmp4_pictures(std::span(sent).subspan(first, kGroup + 1));
+      const std::string wanted = segments::fmp4_pictures(
+          std::span<const segments::Picture>(segments::reordered(whole, kGroup)).subspan(first, kGroup + 1));
+      // Shaka Packager states the sum of the durations.
+      const Duration stated = sent[first + kGroup].decoded - sent[first].decoded;
+      const std::string mended = mender.mend(0, segment, init, stated).value_or(segment);
+      ASSERT_TRUE(mended == wanted) << first_after << ' ' << first;
+      const bool has_hole = mended != segment;
+      EXPECT_EQ(after_first_hole(segment, mended, init),
+                has_hole ? std::min(first + kGroup - first_after, kGroup) * 40ms : 0s)
+          << first_after << ' ' << first;
+    }
+  }
+}
+
 TEST_F(Mending, LeavesShortHolesAndSlowPictures) {
   EXPECT_FALSE(mend(fmp4_frames(clip, {frames_of(2s, 1s, 1s)})));
   EXPECT_FALSE(mend(fmp4_frames(clip, {{500ms, 500ms, 3s, 500ms}})));
@@ -96,6 +130,18 @@ TEST_F(Mending, LeavesAPictureThatStandsStillWhileAnotherRenditionHasSound) {
   };
   EXPECT_TRUE(video_after_sound_until(11s));
   EXPECT_FALSE(video_after_sound_until(15s));
+}
+
+TEST_F(Mending, TreatsVariantsAlikeThoughSoundHasComeBetweenThem) {
+  const Reading init = read(segments::fmp4_init(clip));
+  const std::string pictures = fmp4_frames(clip, {frames_of(2s, 4s, 1s)});
+  clip.codecs = {Codec::kAac};
+  EXPECT_FALSE(mend(fmp4_frames(clip, {frames_of(2s)})));
+  EXPECT_EQ(mender.wait_for_sound(0, pictures, init, 6s), 1s);
+  EXPECT_TRUE(mender.mend(0, pictures, init, 6s));
+  EXPECT_EQ(mender.wait_for_sound(2, pictures, init, 6s), 0s);
+  EXPECT_FALSE(mend(fmp4_frames(from(12s), {frames_of(4s)})));
+  EXPECT_TRUE(mender.mend(2, pictures, init, 6s));
 }
 
 RC_GTEST_FIXTURE_PROP(Mending, KeepsTheSizeAndTheMediaOfAnyBytes, ()) {

@@ -110,6 +110,20 @@ class PushRig {
     return fmt::format("{}", fmt::join(words, " "));
   }
 
+  // Those of the event's sealed pages, and then the rest.
+  std::vector<timeline::Slot> slots(timeline::TrackId id, std::size_t origin) {
+    std::vector<timeline::Slot> all;
+    const auto add = [&](const timeline::Track& track) {
+      for (timeline::Number number = track.first; number < track.next; ++number)
+        all.push_back(track.at(number));
+    };
+    const sim::MemoryDisk::Image files = trio.host(origin).disk().synced_image();
+    for (const timeline::PageRef& ref : event(origin).pages())
+      add(timeline::decode_page(files.at("objects/" + ref.object.digest.hex()), ref).value().tracks.at(id));
+    add(*event(origin).tracks.at(id));
+    return all;
+  }
+
   origin::Trio trio;
   sim::Host& host = trio.world.add_host("encoder");
   EndsAt ends_at = EndsAt::kExit;
@@ -123,20 +137,6 @@ class PushRig {
     spool.emplace(host, std::vector{destination(0), destination(1), destination(2)}, "match@main",
                   [this](std::string_view line) { reports.emplace_back(line); });
     spool->resume(backlog);
-  }
-
-  // Those of the event's sealed pages, and then the rest.
-  std::vector<timeline::Slot> slots(timeline::TrackId id, std::size_t origin) {
-    std::vector<timeline::Slot> all;
-    const auto add = [&](const timeline::Track& track) {
-      for (timeline::Number number = track.first; number < track.next; ++number)
-        all.push_back(track.at(number));
-    };
-    const sim::MemoryDisk::Image files = trio.host(origin).disk().synced_image();
-    for (const timeline::PageRef& ref : event(origin).pages())
-      add(timeline::decode_page(files.at("objects/" + ref.object.digest.hex()), ref).value().tracks.at(id));
-    add(*event(origin).tracks.at(id));
-    return all;
   }
 
   struct Sink : http::ReplySink {

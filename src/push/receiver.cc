@@ -204,6 +204,7 @@ http::Response Receiver::take_playlist(const ingest::Location& where, const Byte
   if (is_new) ++next_id_;
   if (parsed) {
     at->second.add(std::move(playlist));
+    advance();  // Pictures may have waited for this sound.
   } else {
     // The origins say what is wrong with it, also in `tidewave status`, or leave it out.
     const std::string path = escaped(where.path);
@@ -214,6 +215,8 @@ http::Response Receiver::take_playlist(const ingest::Location& where, const Byte
 
 void Receiver::begin_next_run() {
   for (auto& [path, rendition] : renditions_) rendition.leave_run();
+  // The next start may have the same timestamps.
+  mender_ = {};
   spool_.begin_run();
   master_due_ = {};
 }

@@ -18,6 +18,8 @@ namespace {
 constexpr Duration kReplayWait = 500ms;
 // For a name that holds nothing. Origins allow a playlist the same lead.
 constexpr Duration kUploadWait = 2500ms;
+// Origins tell a still picture by its sound too, so that must reach them first.
+constexpr Duration kLeadOfSound = 100ms;
 // Segments this soon after a discontinuity may be an ad or a slate, which will be played again.
 constexpr Duration kLongestBreak = 5min;
 constexpr std::size_t kMostDecodingTags = 32;  // In force at once. Origins take fewer.
@@ -201,13 +203,29 @@ Instant Rendition::find_files(Held& held) {
   return due;
 }
 
+// Gives the time until which its pictures should wait for sound that tells a still picture from a hole.
+Instant Rendition::await_sound(Held& held) {
+  const Instant now = scheduler_.now();
+  Duration wait{};
+  for (const NewSegment& segment : held.segments) {
+    const std::optional<media::Reading> init = init_of(segment);
+    if (!init || !segment.file.version || segment.file.version->streamed) continue;
+    wait = std::max(wait, mender_.wait_for_sound(id_, body_of(segment.file.version).view(), *init,
+                                                 held.playlist.parsed.segments[segment.index].duration));
+  }
+  if (wait > 0s) return *(held.awaits_sound_since = held.awaits_sound_since.value_or(now)) + wait;
+  if (!held.awaits_sound_since) return now;
+  return *(held.had_sound = held.had_sound.value_or(now)) + kLeadOfSound;
+}
+
 void Rendition::advance() {
   const Instant now = scheduler_.now();
   std::vector<Instant> due;
   due.reserve(held_.size());
   for (Held& held : held_) due.push_back(find_files(held));
-  for (const Instant each : due) {
+  for (Instant each : due) {
     if (each == Instant::max()) return;
+    if (each <= now) each = await_sound(held_.front());
     if (each > now) {
       timer_ = scheduler_.after(std::min(each - now, kReplayWait), [this] { advance(); });
       return;
@@ -243,7 +261,9 @@ void Rendition::stop_waiting(bool for_open_uploads) {
 
 void Rendition::release(const Held& held) {
   const hls::MediaPlaylist& parsed = held.playlist.parsed;
-  for (const NewSegment& segment : held.segments) spool_segment(parsed.segments[segment.index], segment);
+  const Duration waited = scheduler_.now() - held.awaits_sound_since.value_or(scheduler_.now());
+  for (const NewSegment& segment : held.segments)
+    spool_segment(parsed.segments[segment.index], segment, waited);
   while (decoding_from_.size() > 1 && std::next(decoding_from_.begin())->first <= parsed.media_sequence)
     decoding_from_.erase(decoding_from_.begin());
   after_holes_.erase(after_holes_.begin(), after_holes_.lower_bound(parsed.media_sequence));
@@ -254,7 +274,8 @@ void Rendition::release(const Held& held) {
     last_playlist_ = {.kind = Upload::Kind::kMediaPlaylist,
                       .file = {target_, Bytes(std::move(text))},
                       .first = parsed.media_sequence,
-                      .end = parsed.media_sequence + finished_entries(parsed)};
+                      .end = parsed.media_sequence + finished_entries(parsed),
+                      .waited = waited};
     spool_.add(target_, last_playlist_);
   }
   holds_end_ = parsed.ended && ends_at_ == EndsAt::kExit;
@@ -277,7 +298,7 @@ void Rendition::note_missing(const hls::Segment& entry) {
 }
 
 // A file that never came is listed all the same. The origins then stand in for it, or say what is missing.
-void Rendition::spool_segment(const hls::Segment& entry, const NewSegment& segment) {
+void Rendition::spool_segment(const hls::Segment& entry, const NewSegment& segment, Duration waited) {
   const std::string folder(ingest::folder_of(target_));
   Upload upload{.file = {folder + new_name("", entry.number, entry.uri), body_of(segment.file.version)}};
   std::string tags;
@@ -304,6 +325,7 @@ void Rendition::spool_segment(const hls::Segment& entry, const NewSegment& segme
   last_segment_ = upload.file.body;
   if (last_segment_.empty()) return note_missing(entry);
   upload.first = entry.number;
+  upload.waited = waited;
   upload.has_no_length = entry.duration == 0s && !entry.has_bad_duration;
   last_paths_ = {last_paths_[1], segment.file.version->path};
   upload.streamed = std::move(segment.file.version->streamed);
@@ -313,16 +335,21 @@ void Rendition::spool_segment(const hls::Segment& entry, const NewSegment& segme
   spool_.add(target_, std::move(upload));
 }
 
+std::optional<media::Reading> Rendition::init_of(const NewSegment& segment) {
+  const auto map =
+      std::ranges::find(segment.decoding, kMap, [](const DecodingTag& each) { return each.tag.name; });
+  return map == segment.decoding.end() ? std::nullopt
+                                       : std::optional(media::read(body_of(map->file.version).view()));
+}
+
 // Origins fix a segment's checksum when it reaches them, so one whose parts have gone out must stay as it is.
 // Its EXTINF stays too: origins list the length of its media, and the difference tells them of the hole.
 void Rendition::mend(const NewSegment& segment, Duration stated, Upload& upload) {
-  const auto map =
-      std::ranges::find(segment.decoding, kMap, [](const DecodingTag& each) { return each.tag.name; });
-  if (map == segment.decoding.end()) return;
-  const media::Reading init = media::read(body_of(map->file.version).view());
-  std::optional<std::string> mended = mender_.mend(id_, upload.file.body.view(), init, stated);
+  const std::optional<media::Reading> init = init_of(segment);
+  if (!init) return;
+  std::optional<std::string> mended = mender_.mend(id_, upload.file.body.view(), *init, stated);
   if (!mended || upload.streamed) return;
-  after_holes_[upload.first] = media::after_first_hole(upload.file.body.view(), *mended, init);
+  after_holes_[upload.first] = media::after_first_hole(upload.file.body.view(), *mended, *init);
   upload.file.body = Bytes(std::move(*mended));
   spool_.report_rarely(
       "mended",

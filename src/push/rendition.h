@@ -64,19 +64,23 @@ class Rendition {
     Wanted file;            // With no URI for a gap.
     std::vector<DecodingTag> decoding;
   };
-  // A playlist that waits for its files, or for the playlist before it.
+  // A playlist that waits for its files, for the sound of their time, or for the playlist before it.
   struct Held {
     Playlist playlist;
     Instant came;
     std::vector<NewSegment> segments;
+    std::optional<Instant> awaits_sound_since;
+    std::optional<Instant> had_sound;  // When what it awaited came.
   };
 
   bool is_new(const VersionPtr& version) const;
   void apply(const hls::Tag& tag, std::vector<DecodingTag>& in_force) const;
   Instant find_files(Held& held);
+  Instant await_sound(Held& held);
   void stop_waiting(bool for_open_uploads);
   void release(const Held& held);
-  void spool_segment(const hls::Segment& entry, const NewSegment& segment);
+  void spool_segment(const hls::Segment& entry, const NewSegment& segment, Duration waited);
+  static std::optional<media::Reading> init_of(const NewSegment& segment);
   void mend(const NewSegment& segment, Duration stated, Upload& upload);
   std::string new_name(std::string_view role, std::uint64_t number, std::string_view uri) const;
   std::string rewrite(const Playlist& playlist) const;

@@ -313,7 +313,7 @@ void Spool::send(Queue& queue, std::size_t origin) {
       ((expects_more_ && queue.run == runs_.current()) || std::ranges::any_of(queues_, has_more)))
     call.body = Bytes(fmt::format("{}\n#{}\n", file.body.view(), ingest::kMoreTag));
   // An age of zero counts as none.
-  const Duration age = std::max<Duration>(scheduler_.now() - queue.at(index).added, 1ms);
+  const Duration age = std::max<Duration>(scheduler_.now() - queue.at(index).added + upload.waited, 1ms);
   call.headers += fmt::format("{}: {}\r\n", ingest::kAgeHeader, age / 1ms);
   const auto done = [this, &queue, origin, index, path = file.path](const Result<http::Response>& reply) {
     // A copy, as the reply ends the call that owns this function.

@@ -25,6 +25,7 @@ struct Upload {
   std::uint64_t end = 0;
   bool has_end_marker = false;
   bool has_no_length = false;  // A segment without which viewers lack nothing.
+  Duration waited{};           // Before it was spooled. This counts in its age.
 };
 
 }  // namespace tidewave::push

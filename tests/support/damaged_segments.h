@@ -1,6 +1,8 @@
 // Segments with many frames, as packagers write them around a hole in their input. See support/segments.h.
 #pragma once
 
+#include <span>
+
 #include "support/segments.h"
 
 namespace tidewave::segments {
@@ -52,7 +54,48 @@ inline std::string fmp4_frames(const Clip& clip, const std::vector<Frames>& trac
          media;
 }
 
-// The same in MPEG-TS, which does not state how long a stream's last frame lasts.
+// A chunk of H.264 whose `tfhd` gives each of its pictures 40 ms.
+inline std::string fmp4_even_chunk(Duration start, std::size_t count) {
+  using namespace detail;
+  const std::string times = box("tfhd", hex("0002000800000001") + big_endian(ticks(40ms), 4)) +
+                            box("tfdt", hex("01000000") + big_endian(ticks(start), 8)) +
+                            box("trun", hex("00000000") + big_endian(count, 4));
+  return box("moof", box("mfhd", big_endian(1, 8)) + box("traf", times)) + box("mdat", "pictures");
+}
+
+struct Picture {
+  Duration decoded{};
+  Duration shown{};
+};
+
+// What an encoder with B-frames makes of pictures that are shown at these times, in groups of `group` that
+// are multiples of two. It decodes each at the time of the picture two before, so a hole comes later in that
+// order.
+inline std::vector<Picture> reordered(const std::vector<Duration>& times, std::size_t group) {
+  std::vector<Picture> pictures;
+  for (std::size_t at = 0; at < times.size(); ++at) {
+    const std::size_t place = at % group;
+    const std::size_t shown = place == 0 || place + 1 == group ? at : place % 2 == 1 ? at + 1 : at - 1;
+    pictures.push_back({at < 2 ? times[at] - 80ms : times[at - 2], times.at(shown)});
+  }
+  return pictures;
+}
+
+// One fragment of H.264 with all but the last of these, which only gives the one before its duration.
+inline std::string fmp4_pictures(std::span<const Picture> pictures) {
+  using namespace detail;
+  std::string rows;
+  for (std::size_t at = 0; at + 1 < pictures.size(); ++at) {
+    const auto [decoded, shown] = pictures[at];
+    rows += big_endian(ticks(pictures[at + 1].decoded - decoded), 4) + big_endian(ticks(shown - decoded), 4);
+  }
+  const std::string times = box("tfhd", hex("0002000000000001")) +
+                            box("tfdt", hex("01000000") + big_endian(ticks(pictures[0].decoded), 8)) +
+                            box("trun", hex("00000900") + big_endian(pictures.size() - 1, 4) + rows);
+  return box("moof", box("mfhd", big_endian(1, 8)) + box("traf", times)) + box("mdat", "pictures");
+}
+
+// As fmp4_frames() in MPEG-TS, which does not state how long a stream's last frame lasts.
 inline std::string ts_frames(const Clip& clip, const std::vector<Frames>& tracks) {
   using namespace detail;
   std::string all = ts_segment(clip).substr(0, std::size_t{2} * 188);
