@@ -94,5 +94,31 @@ TEST(StraddledHoles, AreNotAssumedWhereAllTracksResumeTogether) {
   EXPECT_EQ(match.first_of_clip(19s), 5);
 }
 
+// The sound is cut 1.3 s after the pictures, and each encoder's init segment has the time at which it began.
+TEST(StraddledTakeovers, LeaveDashNoSoundToLose) {
+  for (const std::uint8_t channels : {2, 1}) {
+    Fmp4Broadcast match;
+    const auto cut = [&](AddSegment& each) {
+      const bool is_backups = each.number >= 3;
+      each.placement.discontinuity_sequence = is_backups ? 1 : 0;
+      if (is_backups) each.decoding.init = object_of(fmt::format("backup {}", each.track), Format::kInit);
+      if (each.track < Fmp4Broadcast::kEnglish) return;
+      each.decoding.movie_track = {1, 48'000};
+      if (is_backups) each.decoding.streams.front().channels = channels;
+      if (each.number == 1) {
+        each.timing.length += 62'400;
+      } else {
+        each.timing.start += 62'400;
+      }
+    };
+    match.publish(5, cut);
+    const std::vector<DashPeriod> periods = match.live().periods;
+    const Interval::Member sound = periods.back().intervals.front().members.back();
+    // Another layout cannot be played with the backup's init segment.
+    EXPECT_EQ(sound.first, channels == 2 ? 2U : 3U);
+    EXPECT_EQ(periods.back().start.media_time, 6s);
+  }
+}
+
 }  // namespace
 }  // namespace tidewave::timeline

@@ -60,6 +60,19 @@ bool runs_on(const Track& track, Number number) {
   return is_dash_segment(before) && is_dash_segment(slot) && slot.runs_on_from(before);
 }
 
+// Whether the sound before this segment runs on into it, and plays with its init segment, though it had
+// another. Those of two locked encoders may differ only in when they were written.
+bool shares_sound_with_last(const Track& track, Number number) {
+  const Slot& before = track.at(number - 1);
+  const Slot& slot = track.at(number);
+  if (!is_dash_segment(before) || !is_dash_segment(slot)) return false;
+  const Decoding& own = *slot.decoding;
+  const Decoding& its = *before.decoding;
+  const Duration step = slot.timing.start_time() - before.timing.start_time() - before.timing.duration();
+  return own.movie_track && !own.movie_track->is_protected && own.movie_track == its.movie_track &&
+         own.streams == its.streams && std::chrono::abs(step) <= kCutTolerance;
+}
+
 bool follows_short_segment(const Track& track, Number number) {
   const Slot& before = track.at(number - 1);
   return is_short(before) && runs_on(track, number) &&
@@ -357,7 +370,9 @@ std::optional<Interval::Member> IntervalReader::member_of(const Cursor& cursor,
   while (last < wanted && is_usable(last + 1)) ++last;
   // A track that is cut at other times than the lead has its discontinuities at other times too.
   const auto late_by = [&] { return track.at(first).timing.start_time() - start; };
-  if (late_by() > kCutTolerance && first > oldest_needed(cursor) && runs_on(track, first)) --first;
+  if (late_by() > kCutTolerance && first > oldest_needed(cursor) &&
+      (runs_on(track, first) || (event_.level >= kLevelThree && shares_sound_with_last(track, first))))
+    --first;
   while (first > cursor.reached && follows_short_segment(track, first)) --first;
   if (last < wanted && has_come(last + 1) && runs_on(track, last + 1)) ++last;
   Duration end_to_end = track.at(first).timing.start_time();
