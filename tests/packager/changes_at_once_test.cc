@@ -133,10 +133,22 @@ TEST(ChangesAtOnce, EveryTrackCountsAShortTimeOffAir) {
   expect_right({{kPush, "uplink", 893000039}, {kNumbered, "takeovers", 902000394}});
 }
 
+TEST(ChangesAtOnce, ATakeoverWaitsForPicturesThatPushStillHolds) {
+  expect_right({{kPush, "takeovers", 893000185}, {kPush, "takeovers", 893000337}});
+}
+
+TEST(ChangesAtOnce, SoundWaitsForLastPicturesThatComeInTheSameTurn) {
+  expect_right({{kPush, "uplink", 971000073}});
+}
+
+TEST(ChangesAtOnce, AVariantThatLagsListsPicturesOnceThoughTheirSourceHasLeftAndReturned) {
+  expect_right({{kNumbered, "takeovers", 971000594}});
+}
+
 // PlacementTwins has a twin for each.
 TEST(ChangesAtOnce, LoseWhatComesAfterViewersHadToGoOn) {
-  for (const std::uint64_t number : {893000185, 893000337})
-    expect_open("late-or-gone", {kPush, "takeovers", number}, {"lost:v"});
+  // The backup's end marker comes while the main's uploads are held up.
+  expect_open("late-or-gone", {kNumbered, "takeovers", 971002783}, {"lost:v"});
   expect_open("late-or-gone", {kPush, "storm", 555000891}, {"lost:v"});
   expect_open("late-or-gone", {kNumbered, "takeovers", 902000586}, {"lost:a"});
   expect_open("late-or-gone", {kNumbered, "all_at_once", 902000153}, {"lost:s"});
@@ -155,6 +167,15 @@ TEST(ChangesAtOnce, SlideABacklogPastAViewerWhoReloadsRarely) {
               {"lost:v", "untrue:200", "wrong:skipped", "wrong:slip"});
   expect_open("reloads-too-rarely", {kPush, "uplink", 904000910},
               {"wrong:lowered-time", "wrong:skipped", "wrong:slip"});
+  expect_open("reloads-too-rarely", {kPush, "uplink", 971000240},
+              {"lost:v", "untrue:200", "wrong:skipped", "wrong:slip"});
+}
+
+TEST(ChangesAtOnce, ShowAllOfThoseBacklogsToAViewerWhoReloadsInTime) {
+  for (const std::uint64_t number : {904000064, 904000910, 971000240}) {
+    for (const Duration period : {1000ms, 2000ms, 2300ms, 3000ms, 3900ms})
+      EXPECT_EQ(findings_of({number, kPush, setting_named("uplink")}, period).text(), "") << number;
+  }
 }
 
 TEST(ChangesAtOnce, MisplaceMediaThatHasNoClock) {

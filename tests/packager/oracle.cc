@@ -28,10 +28,10 @@ void judge(Trial& trial) {
   judge_ends(trial, findings);
 }
 
-Findings findings_of(const Plan& plan) {
+Findings findings_of(const Plan& plan, Duration look_every) {
   Broadcast broadcast(plan);
   generate(broadcast);
-  Trial trial(broadcast);
+  Trial trial(broadcast, look_every);
   judge(trial);
   return trial.findings;
 }

@@ -8,7 +8,7 @@ namespace tidewave::packager {
 
 // Adds to the trial's findings.
 void judge(Trial& trial);
-Findings findings_of(const Plan& plan);
+Findings findings_of(const Plan& plan, Duration look_every = kLookEvery);
 
 // The parts of judge().
 void judge_listings(const Trial& trial, const Evidence& evidence, Findings& findings);

@@ -374,20 +374,20 @@ Lines kinds_in(std::string_view setting, std::uint64_t seed, Naming naming = Nam
   return kinds;
 }
 
-// The encoder stops between two variants. In the last seed, a restart also adds a variant ahead of its
-// master.
+// The encoder stops between two variants.
 TEST(BroadcastsThatGoWrong, OnlyGetTheirLastStandInLate) {
   for (const auto& [naming, setting, seed] : {std::tuple{Naming::kNumbered, "rare_cues", 1000373U},
                                               {Naming::kNumbered, "rare_cues", 1000481U},
                                               {Naming::kPush, "rare_cues", 1000311U},
                                               {Naming::kPush, "rare_cues", 1000373U},
                                               {Naming::kPush, "rare_cues", 1000461U},
-                                              {Naming::kPush, "rare_cues", 1000481U},
-                                              {Naming::kPush, "ladders", 71000001U}}) {
+                                              {Naming::kPush, "rare_cues", 1000481U}}) {
     EXPECT_KNOWN_ISSUE("last-stand-in-late", kinds_in(setting, seed, naming), IsEmpty(),
                        Lines{"flaw:slow-stand-in"})
         << seed;
   }
+  // A restart also adds a variant ahead of its master.
+  EXPECT_THAT(kinds_in("ladders", 71000001U, Naming::kPush), IsEmpty());
 }
 
 TEST(BroadcastsThatWentWrong, DoNotEndWhileABackupsPlaylistIsLateButItsSegmentHasCome) {

@@ -1,5 +1,6 @@
 #include "packager/trial.h"
 
+#include "ingest/paths.h"
 #include "support/ingest_rig.h"
 
 namespace tidewave::packager {
@@ -8,7 +9,6 @@ namespace {
 constexpr Duration kStart = 1min;  // Of the broadcast, in the rig's time.
 constexpr Duration kTimeToStore = 3ms;
 constexpr Duration kRoundTrip = 40ms;
-constexpr Duration kLookEvery = 5s;
 
 // A connection as the origin's kernel reports it.
 struct Connection : http::ReplySink {
@@ -24,7 +24,8 @@ struct Connection : http::ReplySink {
 
 class Trial::Player {
  public:
-  explicit Player(Trial& trial) : trial_(trial), broadcast_(trial.broadcast), plan_(broadcast_.plan) {
+  Player(Trial& trial, Duration look_every)
+      : trial_(trial), broadcast_(trial.broadcast), plan_(broadcast_.plan), look_every_(look_every) {
     rig_.publisher.decides_twice = plan_.seed % 4 == 0;
     ingest::ChannelSettings& channel = rig_.settings.defaults;
     channel.operator_ends = plan_.has(kOperatorEnds);
@@ -35,6 +36,9 @@ class Trial::Player {
     }
     if (plan_.has(kNoRetention)) std::tie(channel.retention, channel.rewind_window) = std::tuple(1s, 0s);
     rig_.reconfigure();
+    for (const Request& request : broadcast_.requests) {
+      if (!request.upload->listed.empty()) first_came_.try_emplace(&*request.upload, request.came);
+    }
   }
 
   void play() {
@@ -59,7 +63,7 @@ class Trial::Player {
   Duration now() const { return rig_.world.elapsed() - kStart; }
 
   void wait_until(Duration time) {
-    for (; next_look_ < time; next_look_ += kLookEvery) {
+    for (; next_look_ < time; next_look_ += look_every_) {
       watch_until(next_look_);
       viewer_.look();
     }
@@ -100,6 +104,15 @@ class Trial::Player {
     }
   }
 
+  // Whether push then holds a playlist of another rendition that no origin has yet.
+  bool holds_more(const Request& request) const {
+    return std::ranges::any_of(first_came_, [&](const auto& each) {
+      const auto& [other, came] = each;
+      return other->run == request.upload->run && other->path != request.upload->path &&
+             other->ready <= request.sent && request.sent < came;
+    });
+  }
+
   void send(const Request& request) {
     for (; outage_ != broadcast_.outages.end() && outage_->to <= request.came; ++outage_) {
       wait_until(std::max(outage_->from + 2 * kTimeToStore, now() + kTimeToStore));
@@ -126,10 +139,13 @@ class Trial::Player {
         std::to_string(std::max<Duration>(request.sent - request.upload->ready, 1ms) / 1ms);
     std::vector<http::Header> headers = headers_;
     if (plan_.network.gives_ages) headers.push_back({"Tidewave-Age", age});
+    std::string body = request.upload->body;
+    if (plan_.naming == Naming::kPush && !request.upload->listed.empty() && holds_more(request))
+      body += fmt::format("\n#{}\n", ingest::kMoreTag);
     const http::Request put{http::Method::kPut,
                             target,
                             headers,
-                            Bytes(request.upload->body),
+                            Bytes(std::move(body)),
                             nullptr,
                             IpAddress::from_bytes(request.address),
                             false,
@@ -141,6 +157,7 @@ class Trial::Player {
   Trial& trial_;
   const Broadcast& broadcast_;
   const Plan& plan_;
+  const Duration look_every_;
   ingest::Rig rig_;
   Viewer viewer_{rig_, kStart, trial_.findings};
   const std::string bearer_ = fmt::format("Bearer {}", ingest::Rig::kToken);
@@ -149,14 +166,17 @@ class Trial::Player {
                                            {"Tidewave-Run", plan_.naming == Naming::kPush ? "unique" : ""}};
   std::map<int, std::shared_ptr<Connection>> connections_;
   std::vector<Interval>::const_iterator outage_ = broadcast_.outages.begin();
+  std::map<const Upload*, Duration> first_came_;  // Of each media playlist.
   std::set<const Segment*> listed_;
   Dice reloads_ = plan_.dice("reloads");
   Duration next_look_ = 3s;
   Duration busy_since_ = kNever;  // Since then, the next decision has always been due at once.
 };
 
-Trial::Trial(const Broadcast& broadcast)
-    : broadcast(broadcast), replies(broadcast.requests.size()), player_(std::make_unique<Player>(*this)) {
+Trial::Trial(const Broadcast& broadcast, Duration look_every)
+    : broadcast(broadcast),
+      replies(broadcast.requests.size()),
+      player_(std::make_unique<Player>(*this, look_every)) {
   player_->play();
 }
 

@@ -11,6 +11,9 @@ namespace tidewave::packager {
 // With kExpiry.
 inline constexpr Duration kShortRetention = 20s;
 
+// How often the viewer loads every playlist.
+inline constexpr Duration kLookEvery = 5s;
+
 struct Reply {
   int status = 0;
   std::string text;
@@ -21,7 +24,7 @@ class Trial {
  public:
   // `findings` gets what needs no knowledge of the broadcast: a decision that never ends, an entry
   // that changes, and a channel that cannot be taken down.
-  explicit Trial(const Broadcast& broadcast);
+  explicit Trial(const Broadcast& broadcast, Duration look_every = kLookEvery);
   ~Trial();
 
   const Broadcast& broadcast;

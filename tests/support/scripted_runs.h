@@ -8,6 +8,7 @@
 #include <set>
 #include <sstream>
 
+#include "ingest/paths.h"
 #include "support/ingest_rig.h"
 #include "support/segments.h"
 
@@ -26,6 +27,8 @@ struct Script {
   int target = 1;                        // At least.
   bool awaits_replies = false;           // It sends nothing while a request of its own is open.
   std::optional<segments::Codec> codec;  // With `has_media`. None: as its name says.
+  std::pair<int, double> hole;           // Before this segment, its input lacks so many seconds.
+  bool has_more = false;                 // Its playlists say so, as those of `tidewave push` do.
 };
 
 class ScriptedRuns : public Rig {
@@ -77,6 +80,7 @@ class ScriptedRuns : public Rig {
   double first_timestamp = 0;
   std::optional<double> timestamp_reset;  // In a run's time: they begin again there, with or without a tag.
   double date_jump = 0;                   // At each discontinuity.
+  double clock_error = 0;                 // In the dates of the runs that are played from now on.
   std::vector<std::string> refusals;
 
  private:
@@ -122,6 +126,7 @@ class ScriptedRuns : public Rig {
     const int target = std::max<int>(script.target, std::ceil(std::ranges::max(cuts).first));
     std::string text =
         fmt::format("#EXTM3U\n#EXT-X-TARGETDURATION:{}\n#EXT-X-MEDIA-SEQUENCE:{}\n", target, script.first);
+    if (script.has_more) text += fmt::format("#{}\n", kMoreTag);
     double time = from + script.from;
     const std::string clock =
         run.find('.') == std::string::npos ? fmt::format("{}_", clock_reading(span(time))) : "";
@@ -129,6 +134,7 @@ class ScriptedRuns : public Rig {
     Lane* lane = script.awaits_replies ? &lanes_.emplace_back() : nullptr;
     for (int nth = 0; nth < std::ssize(cuts); ++nth) {
       const auto [length, breaks] = cuts[nth];
+      if (nth == script.hole.first) time += script.hole.second;
       const std::string file = fmt::format("{}_{}{}.{}", script.name, clock, script.first + nth,
                                            script.name[0] == 's' ? "vtt" : "ts");
       std::string bytes = fmt::format("{}:{}:{:g}", run, script.name, time);
@@ -138,7 +144,7 @@ class ScriptedRuns : public Rig {
       if (script.gaps.contains(nth)) text += "#EXT-X-GAP\n";
       if (has_dates) {
         jumped += breaks ? span(date_jump) : 0s;
-        const Duration date = 1h + span(time) + jumped;
+        const Duration date = 1h + span(time + clock_error) + jumped;
         text += fmt::format("#EXT-X-PROGRAM-DATE-TIME:{:%FT%T}.{:03}Z\n",
                             fmt::gmtime(std::time_t{1'799'996'400} + date / 1s), date / 1ms % 1000);
       }

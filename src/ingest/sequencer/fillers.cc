@@ -174,7 +174,8 @@ class Wait {
       const bool may_come = is_coming && may_live;
       if (may_live && !has_lender && !context_.reached(lender_due())) return lender_due();
       if (has_later_run()) {
-        if (may_come) return next_due(*feed_) + kSilence;
+        if (may_come)
+          return std::max(next_due(*feed_) + kSilence, is_on_its_way(listed) ? listed + kTimeout : kLongAgo);
         const bool may_be_in_flight = !may_live && feed_ != nullptr && (!feed_->ended || missing_ != nullptr);
         return may_be_in_flight ? std::min(listed + kTimeout, in_flight_until(*context_.air())) : kLongAgo;
       }
@@ -184,6 +185,11 @@ class Wait {
     if (newest && feed_->kind == media::Kind::kAudio && is_out_of_reach(*feed_, *newest, spot_.start))
       return needed + kTimeout;
     if (missing_ != nullptr) return std::max(listed, missing_->since) + kTimeout;
+    // Its own segment of this time has been passed.
+    if (has_lender && feed_ != nullptr && feed_->done && feed_->is_done_placed &&
+        feed_->fates.rbegin()->second == Fate::kPassed &&
+        feed_->done->end() > spot_.start + spot_.duration / 2)
+      return kLongAgo;
     if (later_)
       return feed_->done && feed_->done->sequence + 1 == later_->sequence ? kLongAgo : listed + kTimeout;
     if (feed_ == nullptr) {
@@ -215,6 +221,15 @@ class Wait {
     // If it was not due with the others', the encoder may as well have died before it.
     const bool was_made = feed_->fed + spot_.duration <= needed + kTolerance;
     return was_made || may_be_in_backlog() ? kNever : std::max(due, needed + 2 * kLongestAwaited);
+  }
+
+  // Whether pictures that a takeover has overtaken are only late: before it, their sound had come for all of
+  // their time, and its sender had said that more follows.
+  bool is_on_its_way(StreamClock listed) const {
+    return listed < next_->opened &&
+           spot_.duration + kTolerance >= usual_length(context_, spot_.path, feed_) &&
+           context_.role(period_.run, spot_.path).is_main &&
+           context_.state.runs.at(period_.run).sender_has_more;
   }
 
   // Its lag in the run that has restarted, if it kept coming for as long as that did. The same encoder will
@@ -376,6 +391,26 @@ bool awaits_lender(const Context& context, const Spot& spot, const Pending& gap)
            context.slots(each.second).next <= context.slots(*own).next;
   };
   return std::ranges::any_of(context.program.tracks, may_lend) && !context.reached(gap.since + kTimeout);
+}
+
+LostCut lost_cut_in(const Context& context, const Spot& spot, StreamClock since) {
+  const timeline::Track& own = context.slots(*find(context.program.tracks, spot.path));
+  // After a stand-in, a long segment shows that the variant is now cut otherwise.
+  if (spot.period.end || own.newest().kind != Slot::Kind::kSegment) return {};
+  const Slot* twin = twin_of(context, spot.path, spot.period, spot.start);
+  if (twin == nullptr || !agree(twin->placement.start, spot.start) || spot.duration < twin->duration * 3 / 2)
+    return {};
+  const Spot first{spot.path, spot.period, twin->placement.start, twin->duration};
+  const std::optional<timeline::TrackId> lender = lender_for(context, first);
+  if (!lender) return {};
+  const timeline::Track& slots = *context.event()->tracks.at(*lender);
+  const Duration end = spot.start + spot.duration;
+  for (Number number = own.next + 1; slots.has(number); ++number) {
+    const Slot& slot = slots.at(number);
+    if (slot.kind != Slot::Kind::kSegment || slot.breaks || end_of(slot) > end + kTolerance) return {};
+    if (agree(end_of(slot), end)) return {first};
+  }
+  return {.is_awaited = !context.reached(since + kSilence)};
 }
 
 Hole fate_of_hole(const Context& context, const Spot& hole) {

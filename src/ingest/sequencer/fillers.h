@@ -25,6 +25,15 @@ std::optional<Spot> due_filler(const Context& context, const Spot& from, const P
 // Whether a variant may yet bring a stand-in for a gap that the packager has declared.
 bool awaits_lender(const Context& context, const Spot& spot, const Pending& gap);
 
+// A variant that has lost a key frame has one segment where its ladder has several. Their numbers would never
+// be level again, which ends lowering and stand-ins. So the ladder stands in for that segment.
+struct LostCut {
+  std::optional<Spot> stand_in;  // The first.
+  bool is_awaited = false;       // The ladder has yet to show how it cuts the rest.
+};
+// For a segment that has waited `since` then.
+LostCut lost_cut_in(const Context& context, const Spot& spot, StreamClock since);
+
 // What becomes of the time before the feed's next ready entry, while no track has listed it.
 enum class Hole : std::uint8_t {
   kWaits,

@@ -44,6 +44,18 @@ bool stands_still(const Feeds& feeds, const InputPlaylist& feed, const Segment& 
   });
 }
 
+void correct_length(InputPlaylist& feed, Sequence sequence, Duration own) {
+  Duration& length = feed.pending.at(sequence).entry.duration;
+  if (length >= feed.usual) feed.usual = std::max(own, std::min(feed.usual, feed.target));
+  feed.overstated[sequence] = std::exchange(length, own) - own;
+}
+
+// None unless the entry is pending, or is the last to have left.
+std::optional<Duration> length_of_entry(const InputPlaylist& feed, Sequence sequence) {
+  if (const Pending* pending = find(feed.pending, sequence)) return pending->entry.duration;
+  return feed.done && feed.done->sequence == sequence ? std::optional(feed.done->duration) : std::nullopt;
+}
+
 // What one witness says of where the entry after a step begins.
 struct Testimony {
   Duration start{};
@@ -203,16 +215,40 @@ bool take_true_length(const Feeds& feeds, InputPlaylist& feed, Sequence sequence
   };
   if (own != length && std::ranges::none_of(feeds, has_shown_hole) && stands_still(feeds, feed, segment))
     return true;
+  // With reordered pictures, a packager may count a hole that ends at its first one.
+  const bool follows_its_hole = std::chrono::abs(entry.after_hole - segment.timing.duration()) <= 1ms;
   if (const Duration hole = std::max(length, segment.timing.duration()) - own;
-      own > 0s && hole > kLongestStep)
+      own > 0s && hole > kLongestStep && !follows_its_hole)
     feed.foretold = {sequence, hole};
-  if (own != length) {
-    if (length >= feed.usual) feed.usual = std::max(own, std::min(feed.usual, feed.target));
-    feed.overstated[sequence] = std::exchange(length, own) - own;
-  }
+  if (own != length) correct_length(feed, sequence, own);
   if (length == 0s || segment.timing.duration() <= length + kLongestStep / 2) return true;
   segment.timing.length = media::rescale(length.count(), Duration::period::den, segment.timing.timescale);
   return segment.object.format != timeline::Format::kMp4;
+}
+
+bool correct_subtitles(const Context& context, const Feeds& feeds, InputPlaylist& feed, Sequence sequence) {
+  const Pending& own = feed.pending.at(sequence);
+  const Duration stated = own.entry.duration;
+  const std::optional<Duration> before = length_of_entry(feed, sequence - 1);
+  if (own.entry.format != timeline::Format::kVtt || feed.overstated.contains(sequence) || !before ||
+      stated <= *before + kLongestStep)
+    return true;
+  bool awaits_pictures = false;
+  for (const auto& [path, video] : feeds) {
+    if (video.kind != media::Kind::kVideo) continue;
+    // Without its slot, only its usual length tells what was left of an entry that others have followed.
+    if (const Duration* hole = find(video.overstated, sequence);
+        hole != nullptr && *hole > kLongestStep && *hole < stated) {
+      const std::optional<Duration> left = length_of_entry(video, sequence);
+      if (left ? !agree(*left + *hole, stated) : stated - *hole > video.usual + kTolerance) continue;
+      correct_length(feed, sequence, stated - *hole);
+      return true;
+    }
+    const Pending* same = find(video.pending, sequence);
+    const std::optional<Duration> its_before = length_of_entry(video, sequence - 1);
+    awaits_pictures |= its_before && agree(*its_before, *before) && (same == nullptr || !same->is_whole());
+  }
+  return !awaits_pictures || context.reached(own.since + kTimeout);
 }
 
 // A packager ends such a segment when the next one begins, so its first picture came as the one before ended.

@@ -18,6 +18,10 @@ void measure_lone_picture(const Context& context, std::string_view path, const I
 // still find a hole within one of its fMP4 samples.
 bool take_true_length(const Feeds& feeds, InputPlaylist& feed, Sequence sequence, Segment& segment);
 
+// WebVTT has no length of its own. If it is cut with the pictures, it has their false one too, and this gives
+// it their true one. False while the entry, which is longer than the one before, waits for those pictures.
+bool correct_subtitles(const Context& context, const Feeds& feeds, InputPlaylist& feed, Sequence sequence);
+
 // How long the input stood still while the feed's first entry was being made. A leap takes no time.
 struct Pause {
   Duration length{};

@@ -52,6 +52,17 @@ class Holes : public testing::Test, public Rig {
     });
     last_ = std::max(last_, time);
   }
+  // One of s.m3u8.
+  void send_subtitles_at(Duration time, Duration stated) {
+    std::string& text = playlists_[channel + "s"];
+    if (text.empty()) text = "#EXTM3U\n#EXT-X-TARGETDURATION:2\n";
+    const std::string file = fmt::format("s-{}.vtt", text.size());
+    text += fmt::format("#EXTINF:{:.3f},\n{}\n", to_seconds(stated), file);
+    world.schedule(time, [=, this] {
+      replies_.push_back(start_put(file, "WEBVTT\n\nNOTE " + file));
+      replies_.push_back(start_put("s.m3u8", text));
+    });
+  }
   // Segments of 2 s with timestamps from `start`. The first is sent at `time`.
   void send_plain(Duration time, const std::string& name, Duration start, int count) {
     for (int nth = 0; nth < count; ++nth)
@@ -168,6 +179,39 @@ TEST_F(Holes, LeaveAnMpdThatGoesOnFromWhatItHad) {
         manifest::write_mpd(event(), live),
         testing::AllOf(HasSubstr(R"(<S t="0" d="180000" r=)"), Not(HasSubstr(R"( d="1"/>)")),
                        HasSubstr(fmt::format(R"(<S t="{}" d="180000" r="2"/>)", (10 + hole) * 90'000))));
+  }
+}
+
+// ffmpeg cuts them with the pictures, and gives them the same false length.
+TEST_F(Holes, AreLeftOutOfSubtitlesToo) {
+  for (const Duration lag : {-50ms, 50ms, 1500ms}) {
+    begin(fmt::format("lag{}", lag / 1ms + 50),
+          "#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID=\"s\",NAME=\"s\",URI=\"s.m3u8\"\n"
+          "#EXT-X-STREAM-INF:BANDWIDTH=1,AUDIO=\"a\",SUBTITLES=\"s\"\nv.m3u8\n");
+    for (int nth = 0; nth < 8; ++nth)
+      send_subtitles_at(2s + nth * 2s + (nth < 4 ? 0s : 8s) + lag, nth == 4 ? 10s : 2s);
+    play_shaka(8s, 8s, -100ms);
+    EXPECT_THAT(outline("v") + outline("a") + outline("s"), Not(HasSubstr("filler"))) << channel;
+    EXPECT_NEAR(offset("v"), 8, 0.05) << channel;
+    EXPECT_NEAR(offset("a"), 8, 0.05) << channel;
+    EXPECT_EQ(track("s").newest().placement.start, track("v").newest().placement.start) << channel;
+    EXPECT_THAT(outline("s"), HasSubstr("0+2 0+2 0+2 0+2 0+2 | 0+2")) << channel;
+  }
+}
+
+TEST_F(Holes, InThePicturesAloneAreNotListedTwiceHoweverLong) {
+  for (const int still : {20, 34, 46, 90}) {
+    begin(fmt::format("still{}", still));
+    send_plain(2s, "a", 0s, 8 + still / 2);
+    send_plain(2s, "v", 0s, 4);
+    send_at(10100ms + still * 1s, "v", {8s, frames_of(2s, still * 1s, 1s), 2s + still * 1s});
+    send_plain(12100ms + still * 1s, "v", 10s + still * 1s, 3);
+    wait(20s + still * 1s);
+    Duration listed{};
+    for (Number number = 0; number < track("v").next; ++number)
+      listed += track("v").at(number).listed_duration();
+    EXPECT_EQ(listed, 16s + still * 1s) << outline("v");
+    EXPECT_NEAR(offset("v"), 0, 0.01) << channel;
   }
 }
 

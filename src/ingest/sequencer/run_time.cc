@@ -11,19 +11,9 @@ namespace tidewave::ingest::sequencer {
 namespace {
 
 using std::chrono::abs;
-using Clock = std::optional<Duration> (*)(const SegmentTimes& from, const SegmentTimes& to);
 using Entries = std::map<Sequence, Pending>;
 
 constexpr Sequence kUnnumbered = -1;
-
-// MPEG-TS counts 33 bits at 90 kHz, so the shorter way round is meant.
-std::optional<Duration> by_timestamps(const SegmentTimes& from, const SegmentTimes& to) {
-  constexpr Duration kWrap = Duration(1s) * (std::int64_t{1} << 33) / 90'000;
-  if (!from.timestamp || !to.timestamp) return std::nullopt;
-  const Duration distance = *to.timestamp - *from.timestamp;
-  if (abs(abs(distance) - kWrap) > kWrap / 2) return distance;
-  return distance > 0s ? distance - kWrap : distance + kWrap;
-}
 
 // A lower timestamp is a wrap only if the container has one, and the time then fits the feed's `pause`.
 bool steps_back(const SegmentTimes& last, const SegmentTimes& next, timeline::Format format, Duration pause) {
@@ -37,10 +27,6 @@ bool steps_back(const SegmentTimes& last, const SegmentTimes& next, timeline::Fo
 // Timestamps may begin again at a discontinuity, so those from before one that `to` has counted say nothing.
 std::optional<Duration> by_timestamps_since_tag(const SegmentTimes& from, const SegmentTimes& to) {
   return from.discontinuity_sequence < to.discontinuity_sequence ? std::nullopt : by_timestamps(from, to);
-}
-
-std::optional<Duration> by_dates(const SegmentTimes& from, const SegmentTimes& to) {
-  return from.date && to.date ? std::optional<Duration>(*to.date - *from.date) : std::nullopt;
 }
 
 std::optional<Duration> by_either_between_tags(const SegmentTimes& from, const SegmentTimes& to) {
@@ -96,6 +82,7 @@ class Placer {
   // Where an entry begins that follows `last`. Timestamps keep rounded lengths from adding up to a drift.
   // None: it waits for another feed to show that.
   std::optional<Duration> start_after(const SegmentTimes& last, Pending& pending) {
+    if (!correct_subtitles(context_, feeds(), feed_, last.sequence + 1)) return std::nullopt;
     const SegmentTimes mark = mark_of(last.sequence + 1, pending);
     const std::optional<Duration> stamped = by_timestamps(last, mark);
     const Duration pause = mark.made - last.made - mark.duration;
@@ -251,7 +238,8 @@ class Placer {
     const auto is_far_ahead = [&](const SegmentTimes& other) { return other.start > last.end() + kMostLag; };
     if (std::ranges::none_of(others(), is_far_ahead)) return last.end();
     mark.made = made_in_backlog(feed_.pending.find(mark.sequence));
-    if (mark.made - last.made - mark.duration <= kMostLag) return last.end();
+    // What its sender has held has had no pause, however late it comes.
+    if (std::min(mark.made, mark.spooled) - last.made - mark.duration <= kMostLag) return last.end();
     if (awaits_backlog()) return std::nullopt;
     feed_.doubted = true;
     return by_arrival(mark, last);
@@ -462,7 +450,7 @@ class Placer {
   }
 
   // Of several answers, the nearest to `expected`.
-  std::optional<Duration> by_clock(Clock clock, const SegmentTimes& mark, Duration earliest,
+  std::optional<Duration> by_clock(SharedClock clock, const SegmentTimes& mark, Duration earliest,
                                    Duration expected, Duration range) {
     Duration edge = Duration::min();
     for (const SegmentTimes& other : others()) edge = clock(other, mark) ? std::max(edge, other.end()) : edge;
@@ -619,6 +607,19 @@ Duration start_by_arrival(const Context& context, Run& run, InputPlaylist& feed,
 bool runs_through_tag(const Context& context, Run& run, InputPlaylist& feed, const SegmentTimes& last,
                       const SegmentTimes& mark) {
   return Placer(context, run, feed).runs_through_tag(last, mark);
+}
+
+// MPEG-TS counts 33 bits at 90 kHz, so the shorter way round is meant.
+std::optional<Duration> by_timestamps(const SegmentTimes& from, const SegmentTimes& to) {
+  constexpr Duration kWrap = Duration(1s) * (std::int64_t{1} << 33) / 90'000;
+  if (!from.timestamp || !to.timestamp) return std::nullopt;
+  const Duration distance = *to.timestamp - *from.timestamp;
+  if (abs(abs(distance) - kWrap) > kWrap / 2) return distance;
+  return distance > 0s ? distance - kWrap : distance + kWrap;
+}
+
+std::optional<Duration> by_dates(const SegmentTimes& from, const SegmentTimes& to) {
+  return from.date && to.date ? std::optional<Duration>(*to.date - *from.date) : std::nullopt;
 }
 
 std::optional<Duration> timestamp_distance(const SegmentTimes& from, const SegmentTimes& to) {

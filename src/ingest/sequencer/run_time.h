@@ -18,10 +18,15 @@ Duration start_by_arrival(const Context& context, Run& run, InputPlaylist& feed,
 bool runs_through_tag(const Context& context, Run& run, InputPlaylist& feed, const SegmentTimes& last,
                       const SegmentTimes& mark);
 
-// How much later `to` begins than `from`, by their timestamps. None if a discontinuity lies between them.
+// How much later `to` begins than `from`. None unless both are on that clock.
+using SharedClock = std::optional<Duration> (*)(const SegmentTimes& from, const SegmentTimes& to);
+std::optional<Duration> by_timestamps(const SegmentTimes& from, const SegmentTimes& to);
+std::optional<Duration> by_dates(const SegmentTimes& from, const SegmentTimes& to);
+
+// By their timestamps. None if a discontinuity lies between them.
 std::optional<Duration> timestamp_distance(const SegmentTimes& from, const SegmentTimes& to);
 
-// How much later `to` begins than `from`, by their timestamps, or else by their dates.
+// By their timestamps, or else by their dates.
 std::optional<Duration> clock_distance(const SegmentTimes& from, const SegmentTimes& to);
 
 }  // namespace tidewave::ingest::sequencer

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "ingest/sequencer/feeds.h"
+#include "ingest/sequencer/locked_clock.h"
 #include "ingest/sequencer/masters.h"
 #include "ingest/sequencer/open_segments.h"
 #include "ingest/sequencer/run_time.h"
@@ -111,7 +112,7 @@ class Chooser {
     if (run == nullptr) return false;
     // A source that cannot take over after all must not keep the channel off the air. A locked one that lags
     // has to catch up.
-    if (run->rules.locked_encoders && locked_edge(*run))
+    if (run->rules.locked_encoders && locked_edge(context_, *run))
       return !context_.reached(given_up_at() + kLongestAwaited);
     return (is_near_a_cut(*run) || first_made_after(*run, {listed_at() + kNewer}, true)) &&
            !context_.reached(given_up_at());
@@ -283,7 +284,7 @@ class Chooser {
 
   // Where a run that stood by takes up from the one on air, if it has that segment yet.
   std::optional<Duration> continuation(const Run& run) const {
-    if (const auto same_time = run.rules.locked_encoders ? locked_edge(run) : std::nullopt) {
+    if (const auto same_time = run.rules.locked_encoders ? locked_edge(context_, run) : std::nullopt) {
       const auto has_it = [&](const auto& each) {
         return is_main(run, each.first) && first_ready(each.second, *same_time);
       };
@@ -334,23 +335,6 @@ class Chooser {
       if (ready) start = std::min(start.value_or(ready->start), ready->start);
     }
     return start;
-  }
-
-  // The live edge in the time of a run that shares the clock of the one on air.
-  std::optional<Duration> locked_edge(const Run& run) const {
-    for (const auto& [path, feed] : feeds_of(run)) {
-      const InputPlaylist* on_air = context_.feed(air_->start.id, path);
-      const std::optional<SegmentTimes> ours = newest_mark(feed);
-      const std::optional<SegmentTimes> theirs =
-          on_air == nullptr || !on_air->is_done_placed ? std::nullopt : on_air->done;
-      const std::optional<SegmentTimes> timed = first_ready(feed);
-      if (!ours || !theirs || !is_main(run, path)) continue;
-      const SegmentTimes& mark = timed ? *timed : *ours;
-      const std::optional<Duration> ahead = clock_distance(*theirs, mark);
-      if (ahead && std::chrono::abs(*ahead) <= 2 * kMostLag)
-        return mark.start - *ahead + context_.live_edge(true) - theirs->start;
-    }
-    return std::nullopt;
   }
 
   StreamClock given_up_at() const { return listed_at() + health_.target + kSilence + kTimeout; }

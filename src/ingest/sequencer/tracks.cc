@@ -75,7 +75,11 @@ class Cursor {
       pop_entry(*feed_, Fate::kPassed, true);
       return true;
     }
-    if (next != nullptr && next->segment) return list(*next);
+    if (next != nullptr && next->segment) {
+      if (track_ == nullptr || is_at_start_) return list(*next);
+      const LostCut lost = lost_cut_in(context_, spot_of(*next), next->since);
+      return lost.stand_in ? fill(*lost.stand_in, nullptr) : !lost.is_awaited && list(*next);
+    }
     if (!may_fill) return false;
     if (next != nullptr && next->entry.gap)
       return !awaits_lender(context_, spot_of(*next), *next) && list(*next);
@@ -141,8 +145,18 @@ class Cursor {
   // time.
   bool is_off_air(const SegmentTimes& mark) const {
     const Period* next = next_period();
-    return next != nullptr && next->cause == Cause::kTakeover && period_->end &&
-           mark.start + kTolerance >= *period_->end && !is_of_this_period(mark) && !is_replaced_by_takeover();
+    return is_back_on_air(mark) || (next != nullptr && next->cause == Cause::kTakeover && period_->end &&
+                                    mark.start + kTolerance >= *period_->end && !is_of_this_period(mark) &&
+                                    !is_replaced_by_takeover());
+  }
+
+  // Whether the run has since returned with the pictures of that time. The ladder has them there.
+  bool is_back_on_air(const SegmentTimes& mark) const {
+    return context_.role(period_->run, path_).is_main &&
+           std::ranges::any_of(context_.program.periods, [&](const Period& later) {
+             return later.id > period_->id && later.run == period_->run && later.cause == Cause::kTakeover &&
+                    later.start <= mark.start + kTolerance;
+           });
   }
 
   // Another source has gone on from where this video broke off. What comes after that break would show twice.
@@ -171,10 +185,13 @@ class Cursor {
         mark.start + 2 * kTolerance < reach_)
       return true;
     // Players add up lengths, so one that overlaps a gap would shift all that follows it. That is
-    // borne only for a segment that was long, and not late.
+    // borne only for a segment that was long, and not late, and never for pictures that it would put far
+    // behind.
     if (!is_at_start_ && context_.slots(*track_).newest().kind == Slot::Kind::kGap &&
         mark.start + 2 * kTolerance < reach_of_gaps() &&
-        (is_listed_elsewhere(context_, *period_, mark.end(), mark.end() + mark.duration) ||
+        ((feed_->kind == media::Kind::kVideo && mark.timestamp &&
+          mark.start + media::kLongestStep < reach_) ||
+         is_listed_elsewhere(context_, *period_, mark.end(), mark.end() + mark.duration) ||
          is_listed_elsewhere(context_, *period_, mark.end() - 2 * kTolerance, mark.end(),
                              front()->since - kTimeout)))
       return true;
@@ -242,7 +259,7 @@ class Cursor {
   bool is_of_this_period(const SegmentTimes& mark) const {
     const Period* next = next_period();
     if (next == nullptr) return true;
-    if (needs_period(*front())) return false;
+    if (needs_period(*front()) || is_back_on_air(mark)) return false;
     if (next->cause == Cause::kTag)
       return mark.start + kTolerance < next->start || mark.end() <= next->start + half() ||
              is_before_own_tag() || is_at_cut_before_tag(mark) || is_before_hole(mark, *next);
@@ -381,7 +398,11 @@ class Cursor {
           !has_stayed_since(*its))
         continue;
       if (end_of(newest) > reach_ + half() || end_of(newest) + kTolerance >= period_->end) return false;
-      is_awaited |= (feed->pending.empty() || its != period_) && is_sending(context_, *feed);
+      // One that has just come is listed in its turn.
+      const Pending* next = feed->pending.empty() ? nullptr : &feed->pending.begin()->second;
+      const bool has_come =
+          next != nullptr && next->segment && next->start && agree(*next->start, end_of(newest));
+      is_awaited |= (next == nullptr || has_come || its != period_) && is_sending(context_, *feed);
     }
     return is_awaited;
   }
