@@ -38,7 +38,7 @@ This is what the packagers write when 3 s are lost from 11 s on. Each cell is a 
 
 **A wrong guess:** that a feed which covers the hole's end has had that time. A mended video segment has the frames from after the hole too, so it can cover it. Only a segment that *begins* after the hole tells for sure.
 
-**Not every long picture is a hole.** A screen capture may stand still. So push and the origins leave a picture alone if they have seen sound for at least half of its time. If that sound comes later than the picture, the picture is cut short, and a gap or padding follows it.
+**Not every long picture is a hole.** A screen capture may stand still. So push and the origins leave a picture alone if they have seen sound for at least half of its time. Push [waits for that sound](bugs/mending-made-faults.md#a-still-picture). Without push, if it comes later than the picture, the picture is cut short, and a gap or padding follows it.
 
 **A decision can still be wrong,** if the sound alone has a hole while the video is held up for over 2.5 s. The sound then closes its hole, and moves up behind gaps once the video has run through (`start_by_others`).
 That is all that is left of the rule that any feed whose timestamps had leapt may move up.
@@ -86,7 +86,7 @@ This adds a round of storage to publishing, a kind of entry, and repair for obje
 ## What is left
 
 - Without push the long sample is served, and a leap can freeze Shaka Player (`leap-without-push`). So it is with segments that are encrypted whole, or whose parts have gone out.
-- WebVTT has no timestamps. Subtitles that come in time, and count the hole in their lengths, keep it in run time, so the other renditions get gaps. Subtitles that come later are ahead by the hole. This was reasoned, and not tried.
+- WebVTT has no timestamps. Subtitles that are cut with the pictures [get their true length](bugs/subtitles-at-a-hole.md). Others that count the hole keep it in run time if they come in time, so the other renditions get gaps, and are ahead by the hole if they come later. That was reasoned, and not tried.
 
 ## One number is one process
 

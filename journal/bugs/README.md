@@ -39,7 +39,12 @@ Every developer, tester and reviewer that an entry names is a model.
 - [One HTTP/2 client could corrupt the heap of an edge or a router](early-priority-corrupts-the-heap.md)
 - [An overloaded router stopped answering, and did not recover](handshake-queue-collapses.md)
 - [An origin whose folder was emptied under it never started again](journal-emptied-under-its-origin.md)
+- [A takeover did not wait for pictures that push still held](late-pictures-at-a-takeover.md)
+- [Takeovers between locked encoders lost up to 10 s](locked-takeovers-lose-media.md)
 - [The logs of `tidewave up` could not be rotated by renaming](logs-cannot-be-rotated.md)
+- [Pictures that paused for over 30 s were listed twice over](long-still-listed-twice.md)
+- [One lost key frame ended lowering for the rest of the event](lost-key-frame-ends-lowering.md)
+- [Push's mending made faults of its own, and missed holes](mending-made-faults.md)
 - [A joined edge with a new address could not restart after its token had expired](moved-edge-is-refused.md)
 - [Host names that the system's resolver found were not found](names-that-c-ares-missed.md)
 - [New rules were taken while the cluster was at the old level](new-rules-at-the-old-level.md)
@@ -277,6 +282,7 @@ Every developer, tester and reviewer that an entry names is a model.
 - [One silent origin made the other two run out of memory](silent-origin-fills-memory.md)
 - [One slow reader held a restarting edge's viewers up for a second](slow-readers-hold-a-restart.md)
 - [With several loops, separate sound counted as a second viewer](sound-counts-as-a-viewer.md)
+- [After a cut that outlasted the spool, a rendition lost all that push still held](spool-lost-after-a-long-cut.md)
 - [A stopping edge missed new connections](stop-misses-new-connections.md)
 - [An origin takes a lossy link for a full one](lossy-link-looks-full.md)
 - [A lossy relay kept its cell waiting](lossy-relay-keeps-its-cell.md)
@@ -561,9 +567,11 @@ Every developer, tester and reviewer that an entry names is a model.
 - [Another server at a former edge's address blocked `rotate everything`](stranger-blocks-rotation.md)
 - [On a halved link, old transfers starved beside new ones](stuck-transfers-starve.md)
 - [An edge that only stuttered lowered its site](stuttering-edge-lowers-its-site.md)
+- [With subtitles, one hole spoiled the time after it](subtitles-at-a-hole.md)
 - [Long subtitles hid a short outage](subtitles-hide-an-outage.md)
 - [Late subtitles overlapped their gaps by more than is allowed](subtitles-slip.md)
 - [Subtitles that were ahead turned the video into gaps](subtitles-turn-video-into-gaps.md)
+- [5.1 sound was taken for stereo](surround-taken-for-stereo.md)
 - [`switch` said "done", held the playlists, and was dropped](switch-dropped.md)
 - [Low-latency switches repeat what parts have shown (open)](switches-repeat-parts.md)
 - [A take-down held up another channel's segment](take-down-holds-equal-bytes.md)

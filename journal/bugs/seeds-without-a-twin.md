@@ -108,7 +108,7 @@ The fix changed no other finding in 4,400 broadcasts from seed 894,000,001. Thes
 
 - `all_at_once` 894000272 loses sound in a like way. An ad cuts the video short at a switch, so the source's time on air ends later than its pictures. A gap fills the rest and covers the ad's first sound, with which the source then returns.
   It is pinned under `changes-at-once`. Keeping every tagged entry could block the entries behind it, and was not tried.
-- `push/takeovers` 893000185 and 893000337 each lose a video segment, and `all_at_once` 894000097 ends unevenly. `push/uplink` has a needless discontinuity in 5 of 400 seeds, such as 893000039. None of these was traced or pinned.
+- `push/takeovers` 893000185 and 893000337 each lose a video segment, and `all_at_once` 894000097 ends unevenly. `push/uplink` has a needless discontinuity in 5 of 400 seeds, such as 893000039. All are now pinned as right in `ChangesAtOnce.*`: see [late pictures](late-pictures-at-a-takeover.md) and [changes of source](changes-of-source.md).
 
 ## What is left
 
