@@ -10,6 +10,17 @@ import { parseTarget } from "./urls.js";
 
 /** An edge may hold a newcomer for a second. */
 const TAKE_OVER_MS = 3000;
+const TICKET_LIFETIME_MS = 180_000;
+/** Between tries at a server that has failed during a wait. */
+const OUTAGE_PAUSE_MS = 2000;
+/** A master's URL with any other may be another company's, and signed. */
+const OWN_PARAMETERS = new Set(["entry", "start", "end", "stay", "all_variants", "queue", "CMCD"]);
+
+/**
+ * The session that a new one follows, and the site that last served it. With `renews` it has ended, and the player
+ * goes on with its URLs.
+ * @typedef {{base: string, channel: string, token: string, renews?: boolean}} Left
+ */
 
 /**
  * @param {Reply} reply
@@ -37,6 +48,21 @@ function withTicket(url, ticket) {
   return `${bare}${bare.includes("?") ? "&" : "?"}queue=${encodeURIComponent(ticket)}`;
 }
 
+/** @param {string} url */
+const hasOnlyOwnParameters = (url) =>
+  [...new URLSearchParams(/\?([^#]*)/.exec(url)?.[1]).keys()].every((name) => OWN_PARAMETERS.has(name));
+
+/**
+ * @param {string} url
+ * @param {Left} [left]
+ */
+function naming(url, left) {
+  // A token that came over HTTPS must not travel in the clear.
+  if (!left || (left.base.startsWith("https:") && !parseTarget(url)?.base.startsWith("https:"))) return url;
+  const bare = url.replace(/#.*/, "");
+  return `${bare}${bare.includes("?") ? "&" : "?"}leaves=${left.channel}/${left.token}${left.renews ? "&renews" : ""}`;
+}
+
 export class Admission {
   /** By site and channel. It outlasts a request, so a player that gives up and tries again waits all the same. */
   #notBefore = /** @type {Map<string, number>} */ (new Map());
@@ -58,12 +84,14 @@ export class Admission {
    * @param {Target} master
    * @param {(hasWaited: boolean) => string | Promise<string>} findUrl
    * @param {LoadOptions} options
-   * @param {{base: string, channel: string, token: string}} [left] A session whose place it may have instead.
+   * @param {Left} [left]
    */
   async join(master, findUrl, options, left) {
     const platform = this.#platform;
     const queue = `${master.base} ${master.channel}`;
     const limits = { signal: options.signal, timeoutMs: options.timeoutMs || SETTINGS.requestTimeoutMs };
+    let mayTakeOver = true;
+    let refusedAt = -Infinity;
     for (let hasWaited = false; ;) {
       for (
         let leftMs;
@@ -74,15 +102,28 @@ export class Admission {
         await sleep(platform, Math.min(leftMs, 1000), options.signal);
       }
       const url = await within(platform, findUrl(hasWaited), limits);
-      const reply = await fetchWhole(platform, withTicket(url, this.#tickets.get(queue) ?? "new"), options);
+      const shown = this.#tickets.get(queue) ?? (left || hasOnlyOwnParameters(url) ? "new" : "");
+      const asked = shown ? withTicket(naming(url, left), shown) : url;
+      const isInQueue = () => platform.now() < refusedAt + TICKET_LIFETIME_MS && !options.signal?.aborted;
+      const reply = await fetchWhole(platform, asked, options).catch((error) => {
+        if (!isInQueue()) throw error;
+      });
+      const afterMs = reply && retryAfterMs(reply);
+      // The whole wait is one request to the player, which would give up.
+      if (!reply || (reply.status >= 500 && afterMs === undefined && isInQueue())) {
+        this.#notBefore.set(queue, platform.now() + OUTAGE_PAUSE_MS * (1 + platform.random()));
+        continue;
+      }
       const ticket = reply.headers.get("Tidewave-Queue");
       if (ticket) this.#tickets.set(queue, ticket);
       // After a failure that is no refusal, the place may still be there.
       else if (reply.status < 400) this.#tickets.delete(queue);
-      const afterMs = retryAfterMs(reply);
       if (afterMs === undefined) return reply;
-      const handedOver = left && (await this.#takeOver(left, url, options));
-      left = undefined;
+      // No place is kept for it until it has asked for one.
+      if (ticket && !shown) continue;
+      if (ticket) refusedAt = platform.now();
+      const handedOver = left && mayTakeOver && (await this.#takeOver(left, url, options));
+      mayTakeOver = false;
       if (handedOver) {
         this.#tickets.delete(queue);
         return handedOver;
@@ -96,14 +137,14 @@ export class Admission {
 
   /**
    * Only the edge that served the session knows that its place is free.
-   * @param {{base: string, channel: string, token: string}} left
-   * @param {string} url
+   * @param {Left} left
+   * @param {string} url That has just been refused.
    * @param {LoadOptions} options
    */
-  async #takeOver({ base, channel, token }, url, options) {
-    const path = parseTarget(url)?.path;
-    if (!path) return undefined;
-    const there = `${base}${path}${path.includes("?") ? "&" : "?"}leaves=${channel}/${token}`;
+  async #takeOver(left, url, options) {
+    const refused = parseTarget(url);
+    if (!refused || refused.base === left.base) return undefined;
+    const there = naming(left.base + refused.path, left);
     const reply = await fetchWhole(this.#platform, there, { ...options, timeoutMs: TAKE_OVER_MS }).catch(
       () => undefined,
     );

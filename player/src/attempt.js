@@ -22,12 +22,15 @@ export class Attempt {
   hasFailed = false;
   #control = new AbortController();
   #platform;
+  #cache;
 
   /**
    * @param {Platform} platform
    * @param {Site} site
+   * @param {RequestCache} [cache]
    */
-  constructor(platform, site) {
+  constructor(platform, site, cache) {
+    this.#cache = cache;
     this.#platform = platform;
     this.site = site;
     this.beganAt = this.heardAt = platform.now();
@@ -51,6 +54,7 @@ export class Attempt {
     const response = await this.#platform.fetch(this.site.base + path, {
       headers: from > 0 ? { ...headers, Range: `bytes=${from}-` } : headers,
       credentials,
+      ...(this.#cache && { cache: this.#cache }),
       signal: this.#control.signal,
     });
     this.headAt = this.#hear();

@@ -92,6 +92,8 @@ export class Client {
     let reply = await this.#transfer(session, target, options);
     if (hasEndedSession(reply) && (await this.#renew(session, token, target, reply, options)))
       reply = await this.#transfer(session, target, options);
+    if (target.kind === "segment" && target.token && isOk(reply))
+      session.servedBy = parseTarget(reply.url)?.base;
     // The player goes on with the URLs that it knows.
     return { ...reply, url: target.base + target.path };
   }
@@ -129,14 +131,14 @@ export class Client {
     const findUrl = (/** @type {boolean} */ hasWaited) => (hasWaited ? this.#renewUrl(url) : url);
     const old = this.#hasLeft && this.#latest?.entrance === target.base ? this.#latest.first : undefined;
     this.#hasLeft = false;
-    const left = old && { ...old, token: this.session(old.token).token };
+    const left = old && this.session(old.token).asLeft(old);
     const reply = await this.#admission.join(target, findUrl, options, left);
     const first = isOk(reply) && firstTargetOf(reply);
     if (first) {
       this.#latest = { first, entrance: target.base };
       const session = this.session(first.token);
       session.master = { target, options: { headers: options.headers, credentials: options.credentials } };
-      session.backups = backupsIn(reply.headers);
+      session.noteBackups([...backupsIn(reply.headers), first.base]);
       if (first.file.endsWith(".mpd")) session.show(first, reply, this.#platform.now());
     }
     return reply;
@@ -181,7 +183,7 @@ export class Client {
     const fault = session.show(target, reply, this.#platform.now());
     if (fault) this.counts.badPlaylists++;
     // Each MPD names the backups of the site that gave it, which leave that site out.
-    else session.backups = [...new Set([...session.backups, ...backupsIn(reply.headers)])].slice(0, 4);
+    else session.noteBackups([...session.backups, ...backupsIn(reply.headers)]);
     return fault;
   }
 
@@ -216,7 +218,9 @@ export class Client {
     if (session.token !== endedToken) return this.#mayRetry(true);
     if (!master || !this.#mayRetry(true)) return false;
     // The site that refused is alive, and the one at which the session began may not be.
-    const url = (parseTarget(refusal.url) ?? target).base + master.target.path;
+    const refuser = parseTarget(refusal.url) ?? target;
+    const url = refuser.base + master.target.path;
+    const left = { ...session.asLeft(refuser), renews: true };
     const { signal, onWait } = options;
     const asked = {
       ...master.options,
@@ -227,7 +231,7 @@ export class Client {
     // The access token with which the session began has probably expired.
     const Authorization = new Headers(options.headers).get("Authorization");
     if (Authorization) asked.headers = { ...withoutAuthorization(asked.headers), Authorization };
-    const joining = this.#admission.join(master.target, () => this.#renewUrl(url), asked);
+    const joining = this.#admission.join(master.target, () => this.#renewUrl(url), asked, left);
     session.renewal = joining.catch(() => {});
     try {
       const reply = await joining;
@@ -238,7 +242,7 @@ export class Client {
       session.token = first.token;
       // A steering manifest, or a server's own `Response`, can tell the player the new token.
       this.#keep(first.token, session);
-      session.backups = backupsIn(reply.headers);
+      session.noteBackups([first.base, ...backupsIn(reply.headers), ...session.backups]);
       if (first.base !== target.base) this.#failover.noteRedirect(target.base, first.base);
       return this.#mayRetry(true);
     } finally {

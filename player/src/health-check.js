@@ -39,6 +39,8 @@ export class AdaptiveTimeout {
 }
 
 export class Site {
+  /** The paths of the last few segments that came wrong, and may be in the browser's cache. @type {string[]} */
+  #wrong = [];
   /** When a byte last came from it. */
   heardAt = -Infinity;
   /** When it last failed, unless it has done well since. @type {number | undefined} */
@@ -65,6 +67,21 @@ export class Site {
     this.#platform = platform;
     this.#timeout = timeout;
     this.#onPing = onPing;
+  }
+
+  /** @param {string} path */
+  noteWrong(path) {
+    this.#wrong = [...this.#wrong.slice(-20), path.replace(/\?.*/, "")];
+  }
+
+  /**
+   * Gives whether it had come wrong.
+   * @param {string} path
+   */
+  forgetWrong(path) {
+    const before = this.#wrong.length;
+    this.#wrong = this.#wrong.filter((wrong) => !path.startsWith(wrong));
+    return this.#wrong.length < before;
   }
 
   hear() {

@@ -2,6 +2,7 @@
 import { Client } from "./client.js";
 import { isOk, textOf } from "./exchange.js";
 import { isTimeout } from "./platform.js";
+import { parseTarget } from "./urls.js";
 
 /** @import { LoadOptions, Reply } from "./exchange.js" */
 
@@ -21,6 +22,17 @@ async function hlsRequestOf(xhrSetup, context) {
   await xhrSetup?.(xhr, url, context);
   if (context.rangeEnd) headers.Range = `bytes=${context.rangeStart}-${context.rangeEnd - 1}`;
   return { url, headers, credentials: xhr.withCredentials ? "include" : "same-origin" };
+}
+
+/**
+ * With parts, hls.js can freeze for seconds when steering changes its pathway. The library needs no steering to move it.
+ * @param {Reply} reply
+ */
+function textForHlsJs(reply) {
+  const text = textOf(reply);
+  const hasParts =
+    parseTarget(reply.url)?.file === "low-latency.m3u8" && !text.includes("# Without low latency");
+  return hasParts ? text.replace(/^#EXT-X-CONTENT-STEERING:.*\n/m, "") : text;
 }
 
 /**
@@ -145,7 +157,7 @@ export function hlsLoader(Hls, client = new Client()) {
      */
     #succeed(context, reply) {
       const { stats } = this;
-      const data = context.responseType === "arraybuffer" ? reply.body.buffer : textOf(reply);
+      const data = context.responseType === "arraybuffer" ? reply.body.buffer : textForHlsJs(reply);
       stats.loading.end = performance.now();
       stats.loading.first ||= stats.loading.end;
       stats.loaded = stats.total = reply.body.length;

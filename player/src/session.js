@@ -9,8 +9,10 @@ import { parseTarget } from "./urls.js";
 /** @import { Target } from "./urls.js" */
 
 export class Session {
-  /** @type {string[]} */
+  /** With the site that gave the session, as the player may be steered away from that. @type {string[]} */
   backups = [];
+  /** The site that gave its last segment, and so holds its place. @type {string | undefined} */
+  servedBy;
   /** How it began. @type {{target: Target, options: LoadOptions} | undefined} */
   master;
   /** While it is being replaced. @type {Promise<unknown> | undefined} */
@@ -23,6 +25,19 @@ export class Session {
   /** @param {string} token After a renewal it differs from the one in the player's URLs. */
   constructor(token) {
     this.token = token;
+  }
+
+  /** @param {string[]} sites */
+  noteBackups(sites) {
+    this.backups = [...new Set(sites)].slice(0, SETTINGS.keptBackups);
+  }
+
+  /**
+   * For the session that follows it.
+   * @param {Target} target Any of its own.
+   */
+  asLeft({ base, channel }) {
+    return { base: this.servedBy ?? base, channel, token: this.token };
   }
 
   /**

@@ -19,6 +19,8 @@ export const SETTINGS = {
   healthyAfter: 3,
   /** For a player that states no timeout of its own. */
   requestTimeoutMs: 120_000,
+  /** For each session. */
+  keptBackups: 5,
   /** A service worker has those of all its site's pages. */
   keptSessions: 100,
 };

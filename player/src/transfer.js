@@ -177,11 +177,21 @@ export class Transfer {
     return { ...options, headers: withoutAuthorization(options.headers) };
   }
 
+  /**
+   * A browser's cache holds a request up while another for that URL waits, and keeps what the library refuses.
+   * @param {Site} site
+   * @returns {RequestCache | undefined}
+   */
+  #cacheModeFor(site) {
+    if (this.#running.some((attempt) => attempt.site === site)) return "no-store";
+    return site.forgetWrong(this.#plan.path) ? "reload" : undefined;
+  }
+
   /** @param {Site} site */
   async #begin(site) {
-    const attempt = new Attempt(this.#platform, site);
-    this.#attempts.push(attempt);
     const { target, path, findFault } = this.#plan;
+    const attempt = new Attempt(this.#platform, site, this.#cacheModeFor(site));
+    this.#attempts.push(attempt);
     try {
       const onChunk = (/** @type {Bytes} */ chunk) => this.#noteChunk(attempt, chunk);
       const reply = await attempt.run(path, this.#optionsFor(site), this.#forerunner(), onChunk);
@@ -194,6 +204,7 @@ export class Transfer {
       if (!attempt.isRunning) return;
       if (fault) {
         this.#leader = undefined;
+        if (target.kind === "segment") for (const asked of this.#attempts) asked.site.noteWrong(path);
         // The wrong bytes may be those that it took over, and a playlist may have been the newest when it was sent.
         const isExcused = attempt.isResumed || this.#plan.shownAt() > attempt.beganAt;
         return this.#noteFailure(attempt, new Error(fault), !isExcused);

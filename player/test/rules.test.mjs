@@ -202,12 +202,12 @@ test("a refused viewer joins at the time that it was given, however often its pl
 test("a refused viewer brings its latest ticket back, also after an error, and never one that got it in", async () => {
   const world = new World();
   const refusal = (ticket) => ({ status: 503, headers: { "Retry-After": "2", "Tidewave-Queue": ticket } });
-  const answers = [refusal("a.1"), refusal("a 2&"), { status: 502 }];
+  const answers = [refusal("a.1"), refusal("a 2&"), { status: 404 }];
   world.fault = () => answers.shift();
   const statuses = [];
   for (const query of ["?queue=stale&start=5", "", ""])
     statuses.push((await world.run(world.client.load(MASTER + query))).status);
-  assert.deepEqual(statuses, [502, 200, 200]);
+  assert.deepEqual(statuses, [404, 200, 200]);
   assert.deepEqual(
     world.log.map(({ url }) => new URL(url).search),
     ["?start=5&queue=new", "?start=5&queue=a.1", "?start=5&queue=a%202%26", "?queue=a%202%26", "?queue=new"],
@@ -216,7 +216,7 @@ test("a refused viewer brings its latest ticket back, also after an error, and n
 
 test("an ended session is replaced once, with a new access token, and the player keeps its URLs", async () => {
   const { world, folder } = await playing({ renew: (url) => `${url}?entry=new` });
-  world.fault = ({ url }) => (url.includes("token1") ? EXPIRED : {});
+  world.fault = ({ url }) => (url.includes("/token1/") ? EXPIRED : {});
   const urls = [`${folder}0.m3u8`, folder + nameOf(7)];
   const replies = await world.run(Promise.all(urls.map((url) => world.client.load(url))));
   assert.deepEqual(
@@ -225,7 +225,7 @@ test("an ended session is replaced once, with a new access token, and the player
   );
   assert.deepEqual(
     world.requests("master").map(({ url }) => url),
-    [`${MASTER}?entry=new&queue=new`],
+    [`${MASTER}?entry=new&leaves=match/token1&renews&queue=new`],
   );
 });
 

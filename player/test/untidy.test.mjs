@@ -4,6 +4,7 @@ import { readFile } from "node:fs/promises";
 import { test } from "node:test";
 
 import { hlsLoader } from "../src/hls-js.js";
+import { registerWorker } from "../src/register-worker.js";
 import { installInShaka } from "../src/shaka.js";
 import {
   EAST,
@@ -164,8 +165,8 @@ test("the manual's renew keeps a clip a clip", async () => {
   assert.equal(world.log[1].url, `${MASTER}?start=100&end=200&entry=new&queue=new`);
 });
 
-/** Loads as hls.js does. Gives the answer's status, or the URL that was left to hls.js's own loader. */
-function loadInHlsJs(world, url, xhrSetup) {
+/** Loads as hls.js does. Gives that field of the answer, or the URL that was left to hls.js's own loader. */
+function loadInHlsJs(world, url, xhrSetup, field = "code") {
   globalThis.XMLHttpRequest = class extends EventTarget {};
   const loading = new Promise((resolve, reject) => {
     class Stock {
@@ -178,7 +179,7 @@ function loadInHlsJs(world, url, xhrSetup) {
     }
     const Loader = hlsLoader({ DefaultConfig: { loader: Stock } }, world.client);
     const callbacks = {
-      onSuccess: ({ code }) => resolve(code),
+      onSuccess: (answer) => resolve(answer[field]),
       onError: ({ text }) => reject(new Error(text)),
     };
     new Loader({ xhrSetup }).load({ url }, { loadPolicy: {} }, callbacks);
@@ -192,6 +193,23 @@ test("an xhrSetup that listens to its request, or sends it through a proxy, stil
   assert.equal(await loadInHlsJs(world, url, (xhr) => xhr.addEventListener("load", () => {})), 200);
   const proxied = (xhr) => xhr.open("GET", `https://page.test/proxy?to=${encodeURIComponent(url)}`);
   assert.equal(await loadInHlsJs(world, url, proxied), url);
+});
+
+test("hls.js is not steered while it plays parts, as the library moves it and a change of pathway freezes it", async () => {
+  const steered =
+    '#EXTM3U\n#EXT-X-CONTENT-STEERING:SERVER-URI="s/a/steering.json",PATHWAY-ID="main"\ns/a/1/0.m3u8\n';
+  const isSteered = async (file, comment = "") => {
+    const world = Object.assign(new World(), { fault: () => ({ text: steered + comment }) });
+    const master = await loadInHlsJs(world, `${HOME}/live/match/${file}`, undefined, "data");
+    assert.match(master, /^#EXTM3U\n(.*\n)?s\/a\/1\/0\.m3u8\n/);
+    return master.includes("STEERING");
+  };
+  assert.equal(await isSteered("low-latency.m3u8"), false);
+  assert.equal(
+    await isSteered("low-latency.m3u8", "# Without low latency, as this edge is too full\n"),
+    true,
+  );
+  assert.equal(await isSteered("master.m3u8"), true);
 });
 
 test("Content Steering follows a session that was replaced", async () => {
@@ -243,4 +261,22 @@ test("a segment that is slowed for a ceiling is not fetched elsewhere, unless it
     site === HOME && { hangsHalfway: true, headers, isSilent: kind === "ping" };
   assert.equal((await load(nameOf(8))).status, 200);
   assert.equal(elsewhere(), 1);
+});
+
+test("a page whose browser refuses a service worker, or never hands it over, goes on without", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  t.mock.method(console, "warn", () => {});
+  const setGlobal = (name, value) => {
+    const before = Object.getOwnPropertyDescriptor(globalThis, name);
+    Object.defineProperty(globalThis, name, { value, configurable: true });
+    t.after(() => (before ? Object.defineProperty(globalThis, name, before) : delete globalThis[name]));
+  };
+  const serviceWorker = { addEventListener() {} };
+  setGlobal("navigator", { serviceWorker });
+  setGlobal("location", { href: "https://tv.test/" });
+  serviceWorker.register = () => Promise.reject(new DOMException("denied", "NotSupportedError"));
+  assert.equal(await registerWorker("/worker.js"), false);
+  const active = { postMessage: () => queueMicrotask(() => t.mock.timers.tick(10_000)) };
+  serviceWorker.register = async () => ({ scope: "https://tv.test/", active });
+  assert.equal(await registerWorker("/worker.js"), false);
 });

@@ -24,7 +24,7 @@ export function seeded(seed) {
 
 export class World {
   now = 0;
-  /** Every request that left the viewer: {at, site, kind, url, range, headers, bytes, isOpen}. */
+  /** Every request that left the viewer: {at, site, kind, url, range, headers, cache, bytes, isOpen}. */
   log = [];
   /**
    * Given a request, says what its site does otherwise than usual: isSilent, isDead, status and text, headers,
@@ -71,6 +71,12 @@ export class World {
     return new Promise((resolve) => this.after(ms, resolve));
   }
 
+  abortAfter(ms) {
+    const control = new AbortController();
+    this.after(ms, () => control.abort());
+    return control.signal;
+  }
+
   /** Lets time pass until the promise has settled. */
   async run(promise) {
     let isSettled = false;
@@ -98,11 +104,21 @@ export class World {
     return Math.ceil((this.now + ms) / this.throttleMs) * this.throttleMs - this.now;
   }
 
-  async #fetch(url, { headers = {}, signal }) {
+  async #fetch(url, { headers = {}, signal, cache }) {
     if (url.startsWith("blob:")) throw new TypeError("the page's Content Security Policy forbids it");
     const { origin: site, pathname } = new URL(url);
     const kind = /master|ping/.exec(pathname)?.[0] ?? (pathname.endsWith(".m3u8") ? "playlist" : "segment");
-    const request = { at: this.now, site, kind, url, headers, range: headers.Range, bytes: 0, isOpen: true };
+    const request = {
+      at: this.now,
+      site,
+      kind,
+      url,
+      headers,
+      cache,
+      range: headers.Range,
+      bytes: 0,
+      isOpen: true,
+    };
     this.log.push(request);
     const aborted = new Promise((_, reject) => signal.addEventListener("abort", () => reject(signal.reason)));
     aborted.catch(() => (request.isOpen = false));
