@@ -46,8 +46,34 @@ MMDB_entry_s record_for(const MMDB_s& database, const IpAddress& address) {
   return status == MMDB_SUCCESS && found.found_entry ? found.entry : MMDB_entry_s{};
 }
 
+// The format has five types of integer, and a writer may choose any. Zero if it is no AS number.
+std::uint32_t as_asn(const MMDB_entry_data_s& value) {
+  const auto checked = [](auto number) {
+    return number > 0 && number == static_cast<decltype(number)>(static_cast<std::uint32_t>(number))
+               ? static_cast<std::uint32_t>(number)
+               : 0;
+  };
+  switch (value.type) {
+    case MMDB_DATA_TYPE_UINT16:
+      return value.uint16;
+    case MMDB_DATA_TYPE_UINT32:
+      return value.uint32;
+    case MMDB_DATA_TYPE_INT32:
+      return checked(value.int32);
+    case MMDB_DATA_TYPE_UINT64:
+      return checked(value.uint64);
+    case MMDB_DATA_TYPE_UINT128:
+      return checked(value.uint128);
+    default:
+      return 0;
+  }
+}
+
 bool any_record_has(const MMDB_s& database, IpDatabase::Field field) {
-  const auto has_field = [&](MMDB_entry_s record) { return value_at(record, path_of(field)).type != 0; };
+  const auto has_field = [&](MMDB_entry_s record) {
+    const MMDB_entry_data_s value = value_at(record, path_of(field));
+    return field == IpDatabase::Field::kAsn ? as_asn(value) != 0 : value.type != 0;
+  };
   for (std::uint32_t number = 0; number < database.metadata.node_count; ++number) {
     MMDB_search_node_s node{};
     if (MMDB_read_node(&database, number, &node) != MMDB_SUCCESS) return false;
@@ -101,8 +127,7 @@ std::string_view IpDatabase::operator()(const IpAddress& address) const {
 }
 
 std::uint32_t IpDatabase::asn_of(const IpAddress& address) const {
-  const auto value = value_at(record_for(*database_, address), path_of(Field::kAsn));
-  return value.type == MMDB_DATA_TYPE_UINT32 ? value.uint32 : 0;
+  return as_asn(value_at(record_for(*database_, address), path_of(Field::kAsn)));
 }
 
 std::optional<overload::Location> IpDatabase::location_of(const IpAddress& address) const {

@@ -3,6 +3,7 @@
 #include <zstd.h>
 
 #include <algorithm>
+#include <cmath>
 #include <cstdint>
 #include <memory>
 #include <utility>
@@ -67,6 +68,31 @@ class RouteLines {
   Layout layout_ = Layout::kPlain;
 };
 
+// It may end in LF, CRLF or CR.
+std::string_view take_line(std::string_view& text) {
+  const std::string_view line = text.substr(0, text.find_first_of("\r\n"));
+  text.remove_prefix(line.size());
+  take_prefix(text, "\r");
+  take_prefix(text, "\n");
+  return line;
+}
+
+// How much of `whole` the sorted `networks` cover.
+double share_of(const IpNetwork& whole, const std::vector<IpNetwork>& networks) {
+  const auto covers = [](const IpNetwork& outer, const IpNetwork& inner) {
+    return outer.bits <= inner.bits && inner.first.first_bits(outer.bits) == outer.first;
+  };
+  double share = 0;
+  const IpNetwork* counted = nullptr;
+  for (const IpNetwork& network : networks) {
+    if (covers(network, whole)) return 1;
+    if (!covers(whole, network) || (counted != nullptr && covers(*counted, network))) continue;
+    counted = &network;
+    share += std::ldexp(1, whole.bits - network.bits);
+  }
+  return share;
+}
+
 // Each network is its length, the count of bytes that it shares with the one before, and its other bytes.
 std::string front_coded(const std::vector<IpNetwork>& networks) {
   std::string coded;
@@ -108,7 +134,7 @@ Result<std::vector<IpNetwork>> parse_network_list(std::string_view text) {
   std::size_t number = 0;
   while (!text.empty()) {
     ++number;
-    const auto written = lines.network_in(take_until(text, '\n'));
+    const auto written = lines.network_in(take_line(text));
     if (written && written->empty()) continue;
     const auto network =
         written.and_then([](std::string_view one) { return IpNetwork::parse(one.substr(0, 80)); });
@@ -120,6 +146,13 @@ Result<std::vector<IpNetwork>> parse_network_list(std::string_view text) {
   if (lines.is_cut_short()) return fail("{}: {}", number, kFrrIsCutShort);
   std::ranges::sort(networks);
   networks.erase(std::ranges::unique(networks).begin(), networks.end());
+  for (const char* internet : {"0.0.0.0/0", "2000::/3"}) {
+    if (share_of(IpNetwork::parse(internet).value(), networks) >= 0.5)
+      return fail(
+          "{}: the networks cover half of the Internet or more, as a default route in pieces or a full "
+          "table does; list only the site's own",
+          number);
+  }
   return networks;
 }
 

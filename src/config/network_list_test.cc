@@ -90,5 +90,23 @@ TEST(NetworkList, PackingLosesNothingAndDamageIsNoticed) {
   }
 }
 
+TEST(NetworkList, ReadsLinesThatEndInACarriageReturnAlone) {
+  EXPECT_EQ(networks_of("# Ours\r192.0.2.0/24\r10.0.0.0/8\r"), "10.0.0.0/8 192.0.2.0/24 ");
+  EXPECT_THAT(networks_of("# Ours\r\n\r10.0.0.0/33"), testing::StartsWith("3: "));
+}
+
+TEST(NetworkList, RefusesADefaultRouteInPiecesAndAFullTable) {
+  std::string most;
+  std::string some;
+  for (int first = 1; first < 224; ++first) (first < 100 ? some : most) += fmt::format("{}.0.0.0/8\n", first);
+  for (const std::string& wide :
+       std::vector<std::string>{"10.0.0.0/8\n0.0.0.0/1\n128.0.0.0/1", "128.0.0.0/1", some + most, "2000::/3",
+                                "2000::/4", "::/1", "::/64"})
+    EXPECT_THAT(networks_of(wide), testing::HasSubstr("half of the Internet")) << wide;
+  for (const std::string& regional :
+       std::vector<std::string>{some + "0.0.0.0/2\n0.0.0.0/3", "2a00::/12\n2600::/12\nfc00::/7"})
+    EXPECT_TRUE(parse_network_list(regional)) << regional;
+}
+
 }  // namespace
 }  // namespace tidewave::config

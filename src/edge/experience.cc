@@ -93,22 +93,29 @@ void Experience::note_segment(const Delivery& delivery, const IspOf& isp_of, con
 }
 
 void Experience::close_window(Instant now) {
-  last_seconds_ = to_seconds(now - std::exchange(window_began_, now).value_or(now));
-  double played = 0;
-  for (const auto& [name, sums] : isps_) played += sums.played;
+  const Instant began = std::exchange(window_began_, now).value_or(now);
+  last_seconds_ = to_seconds(now - began);
+  // Not by what they were sent, or those who wait most would count least.
+  double viewers = 0;
+  for (const auto& [session, viewing] : sessions_) {
+    const auto isp = viewing.last_seen >= began ? isps_.find(viewing.isp) : isps_.end();
+    if (isp == isps_.end()) continue;
+    ++isp->second.viewers;
+    ++viewers;
+  }
   last_channels_ = publish(std::exchange(channels_, {}), "channel", 0, kMostChannelLabels);
-  last_isps_ = publish(std::exchange(isps_, {}), "isp",
-                       std::max(kLeastIspShare * played, kLeastIspViewers * last_seconds_), kMostIspLabels);
+  last_isps_ = publish(std::exchange(isps_, {}), "isp", std::max(kLeastIspShare * viewers, kLeastIspViewers),
+                       kMostIspLabels);
   const Instant long_ago = now - kForgetViewerAfter;
   boost::unordered::erase_if(starting_, [&](const auto& start) { return start.second < long_ago; });
   boost::unordered::erase_if(sessions_, [&](const auto& each) { return each.second.last_seen < long_ago; });
 }
 
-Experience::Groups Experience::publish(Groups groups, const std::string& label, double least_played,
+Experience::Groups Experience::publish(Groups groups, const std::string& label, double fewest_viewers,
                                        std::size_t most_labels) {
   std::set<std::string>& values = labels_[label];
   for (const auto& [name, sums] : groups) {
-    if (!name.empty() && sums.played >= least_played && values.size() < most_labels) values.insert(name);
+    if (!name.empty() && sums.viewers >= fewest_viewers && values.size() < most_labels) values.insert(name);
     metrics::Labels labels{{label, values.contains(name) ? name : "(other)"}};
     if (const auto [isp, asn] = experience::read_isp_title(labels[label]); !asn.empty())
       labels = {{label, std::string(isp)}, {"asn", std::string(asn)}};

@@ -43,6 +43,7 @@ class Experience {
 
  private:
   struct Sums {
+    double viewers = 0;  // Only of an ISP, once its window closes.
     double bytes = 0;
     double played = 0;    // In seconds, as are the next two.
     double followed = 0;  // The part of it in sessions whose buffer is known.
@@ -63,7 +64,7 @@ class Experience {
   void note_segment(const Delivery& delivery, const IspOf& isp_of, const AsnOf& asn_of);
   void close_window(Instant now);
   // Adds them to the metrics, and gives those that have a label of their own.
-  Groups publish(Groups groups, const std::string& label, double least_played, std::size_t most_labels);
+  Groups publish(Groups groups, const std::string& label, double fewest_viewers, std::size_t most_labels);
 
   metrics::Registry& registry_;
   mutable std::mutex mutex_;

@@ -78,5 +78,16 @@ TEST_F(ViewersExperience, OnlySoManyLargeIspsGetALabel) {
   EXPECT_THAT(text, HasSubstr("isp=\"(other)\""));
 }
 
+TEST_F(ViewersExperience, AnIspIsNamedThoughItsViewersGetFewSegments) {
+  for (int number = 0; number < 5; ++number) {
+    for (int viewer = 0; viewer < (number < 2 ? 200 : 182); ++viewer) {
+      isp = viewer < 182 ? "well" : "starved";
+      send(viewer, number * 2s, number);
+    }
+  }
+  sum("played");
+  EXPECT_THAT(registry.text(), HasSubstr(R"(isp="starved")"));
+}
+
 }  // namespace
 }  // namespace tidewave::edge

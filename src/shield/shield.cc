@@ -102,6 +102,8 @@ bool Shield::has_spare_fetch(const Digest& digest) const {
 void Shield::on_advanced(const std::deque<Bytes>& entries) {
   const timeline::State& state = refresher_.state();
   filler_.follow(state);
+  fill_watch_.note(filler_.requests_to(cache::Source::Tier::kOrigin), filler_.verified_bytes(),
+                   scheduler_.now());
   filler_.set_origins_distance(refresher_.round_trips().min);
   for (auto encoded = entries.rbegin(); encoded != entries.rend(); ++encoded) {
     const auto entry = timeline::decode_entry(encoded->view());
@@ -176,6 +178,9 @@ NodeStatus Shield::status() const {
     status.problems.push_back({Problem::Severity::kCritical, fit.error().message});
     return status;
   }
+  if (fill_watch_.is_stuck(filler_.verified_bytes(), scheduler_.now()))
+    status.problems.push_back(
+        {.text = "gets the timeline but no segments, as when a wrong MTU loses large packets"});
   for (const std::string& error : refresher_.errors()) {
     status.problems.push_back({Problem::Severity::kNotice, "no refresh from " + error});
   }

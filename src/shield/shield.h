@@ -10,6 +10,7 @@
 #include "base/node.h"
 #include "base/site_directory.h"
 #include "cache/fetch/fill_server.h"
+#include "shield/fill_watch.h"
 #include "shield/refresher.h"
 #include "shield/routes.h"
 #include "shield/settings.h"
@@ -60,6 +61,7 @@ class Shield final : public http::Handler, public Node {
   std::size_t cells_ = 0;
   std::size_t shields_ = 0;
   std::map<Digest, Handle> second_copies_;  // Timers.
+  FillWatch fill_watch_;
   Instant no_second_copies_until_ = Instant::min();
 };
 

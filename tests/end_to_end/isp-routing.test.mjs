@@ -15,12 +15,17 @@ test("viewers go to their ISP's site or the nearest, and strangers never to an e
   const toml = `[sites.site-0]\nlocation = [38.7, -9.1]\nasns = [64500]\nexclusive = true
     [sites.site-1]\nlocation = [40.4, -3.7]\n[sites.site-2]\nlocation = [52, 13]\n`;
   const [member, neighbour, berliner] = ["127.1.0.1", "127.2.0.1", "127.3.0.1"];
+  // 64500 as a uint16, an int32, a uint64 and a uint128.
+  const otherTypes = [[0xa2], [2, 1], [2, 2], [2, 3]].map((type) => Buffer.of(...type, 0xfb, 0xf4));
   const cluster = await Cluster.start(t, {
     ...{ shields: 1, edges: 3, init: ["--routers", "1", "--sites", "3"], toml },
     prepare: async (made) => {
       const file = made.workspace.path("places.mmdb");
       const records = {
         "127.1.0.0/16": ispRecord(64500, "Tagus Telecom", [38.7, -9.1]),
+        ...Object.fromEntries(
+          otherTypes.map((number, at) => [`127.4.${at}.0/24`, { autonomous_system_number: number }]),
+        ),
         "127.2.0.0/16": ispRecord(64501, "Lisbon Cable", [38.7, -9.1]),
         "127.3.0.0/16": ispRecord(64502, "Spree Net", [52.5, 13.4]),
       };
@@ -49,6 +54,7 @@ test("viewers go to their ISP's site or the nearest, and strangers never to an e
     for (let i = 0; i < 10; ++i) assert.equal(await sentTo(client), edge.url);
     assert.equal((await route(client)).reason, reason);
   }
+  for (const at of otherTypes.keys()) assert.equal((await route(`127.4.${at}.1`)).matches[0]?.by, "AS64500");
   assert.deepEqual((await route(neighbour)).backups, ["site-2"]);
   // An edge hears of other sites by itself, and may do so after the router.
   await until("the edge to offer that site as a backup", async () =>

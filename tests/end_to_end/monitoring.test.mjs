@@ -145,8 +145,10 @@ test("a live cluster shows in Prometheus and on the status page", async (t) => {
     }
     live.status.tiers.edge.nodes += 2000;
     live.status.problems = [{ severity: "warning", text: "<b>bold</b>", nodes: [] }];
+    live.status.ceilings = { "AS 64500": 2e6 };
     await page.route("**/live.json", (route) => route.fulfill({ json: live }));
     await shows("#problems", /<b>bold<\/b>/);
+    await shows("#ceilings", /AS 64500 2/);
     const tree = await page.locator("#tree").boundingBox();
     assert.ok(tree && tree.height < 720 && tree.x + tree.width <= 1280, JSON.stringify(tree));
   });

@@ -297,10 +297,12 @@ describe("commands", { concurrency: 3 }, () => {
   test("reload and status name the settings that wait for the next event", async (t) => {
     const { cluster, operator } = await running(t);
     await RandomChannel.start(cluster);
+    // The segments last 2 s, so the next event would not take that target duration either.
+    const settings = 'live_window = "1min"\nhold_back = "9s"\ntarget_duration = "1s"\n';
     await editAndReload(cluster, "cluster.toml", (text) =>
-      text.replace("[channels]\n", '[channels]\nlive_window = "1min"\nhold_back = "9s"\n'),
+      text.replace("[channels]\n", `[channels]\n${settings}`),
     );
-    const notice = /match: only its next event takes the new `live_window`, `hold_back`/;
+    const notice = /match: only its next event takes the new `live_window`, `hold_back`(?!, `target)/;
     for (const command of ["reload", "status"])
       assert.match(await operator.run(`tidewave ${command}`), notice);
     await operator.run("tidewave end match");

@@ -153,6 +153,7 @@ class Filler {
 
   // Cumulative.
   double lookups(Lookup kind) const { return lookups_[static_cast<std::size_t>(kind)]->Value(); }
+  std::uint64_t verified_bytes() const { return verified_bytes_; }
   double requests_to(Source::Tier tier) const { return context_.requests_to(tier).Value(); }
   ShieldHealth& shield_health() { return context_.health; }
   const ShieldHealth& shield_health() const { return context_.health; }

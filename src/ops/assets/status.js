@@ -12,6 +12,7 @@ import { clockTime, drawPlot } from "./plot.js";
  * @property {Record<string, Figures>} tiers
  * @property {Record<string, Figures>} sites
  * @property {Record<string, Figures>} channels
+ * @property {Figures} ceilings
  * @property {NodeState[]} nodes
  * @property {{kind: string, name: string, figures: Figures}[]} experience
  * @property {{channel: string, session: string, subject: string, addresses: number}[]} shared_sessions
@@ -317,6 +318,8 @@ function showAll({ status, history }) {
   showTree(status);
   showStarts(status.nodes, history);
   showChannels(status.channels, "spare" in status.tiers.edge);
+  const ceilings = Object.entries(status.ceilings).map(([key, rate]) => `${key} ${compact(rate)}bit/s`);
+  show("ceilings", ceilings.length === 0 ? "" : `Ceilings: ${ceilings.join(", ")}`);
 }
 
 async function poll() {

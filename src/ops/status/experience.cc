@@ -4,6 +4,8 @@
 
 #include "base/experience.h"
 #include "base/text.h"
+#include "ops/status/status_format.h"
+#include "timeline/site.h"
 
 namespace tidewave::ops {
 namespace {
@@ -16,6 +18,38 @@ NodeStatus::Figures quality_of(const NodeStatus::Figures& sums) {
   if (sum(kStarts) > 0) quality["startup_seconds"] = sum(kStarting) / sum(kStarts);
   if (sum(kFollowed) > 0) quality["rebuffering"] = sum(kStalled) / (sum(kFollowed) + sum(kStalled));
   return quality;
+}
+
+constexpr double kHarmfulShare = 0.02;  // As in the alert ViewersRebuffer.
+constexpr double kFewestFollowed = 5;
+
+// Both are counts of viewers.
+struct Waiting {
+  double followed = 0;
+  double stalled = 0;
+
+  double share() const { return followed < 1 ? 0 : stalled / followed; }
+  bool is_harmful() const { return followed >= kFewestFollowed && share() > kHarmfulShare; }
+  Waiting without(const Waiting& some) const {
+    return {followed - some.followed, std::max(0.0, stalled - some.stalled)};
+  }
+};
+
+Waiting waiting_of(const ViewerGroup& group) {
+  return {group.followed, group.followed * figure(group.figures, "rebuffering")};
+}
+
+std::string trouble_of_isp(const ViewerGroup& isp, const Waiting& others,
+                           const NodeStatus::Figures& ceilings) {
+  const double share = waiting_of(isp).share();
+  std::string text = fmt::format("viewers of {} rebuffer for {:.0f}% of the time", isp.name, 100 * share);
+  const std::string_view asn = experience::read_isp_title(isp.name).asn;
+  const double ceiling = figure(ceilings, timeline::isp_key(parse_number<std::uint32_t>(asn).value_or(0)));
+  if (ceiling != 0) text += fmt::format(", under its ceiling of {:.2f} Mbit/s", ceiling / 1e6);
+  if (others.followed >= 1) text += fmt::format(", and the others for {:.0f}%", 100 * others.share());
+  if (2 * others.share() < share && !asn.empty() && ceiling == 0)
+    text += fmt::format("; if the link to it is full, run `tidewave ceiling --isp {} RATE`", asn);
+  return text;
 }
 
 }  // namespace
@@ -54,23 +88,26 @@ std::vector<ViewerGroup> experience_of(const config::Cluster& cluster,
   return groups;
 }
 
-std::vector<std::string> troubles_of_isps(const std::vector<ViewerGroup>& groups) {
-  constexpr double kHarmfulShare = 0.02;  // As in the alert ViewersRebuffer.
-  constexpr double kFewestViewers = 5;
-  const auto stalled = [](const ViewerGroup& of) { return of.followed * figure(of.figures, "rebuffering"); };
+std::vector<std::string> troubles_of_viewers(const std::vector<ViewerGroup>& groups,
+                                             const NodeStatus::Figures& ceilings) {
+  if (groups.empty()) return {};
+  const Waiting all = waiting_of(groups.front());
+  Waiting unexplained = all;
   std::vector<std::string> troubles;
-  for (const ViewerGroup& isp : groups) {
-    const double share = figure(isp.figures, "rebuffering");
-    if (isp.kind != "ISP" || isp.followed < kFewestViewers || share <= kHarmfulShare) continue;
-    std::string text = fmt::format("viewers of {} rebuffer for {:.0f}% of the time", isp.name, 100 * share);
-    const ViewerGroup& all = groups.front();
-    const double others = all.followed - isp.followed;
-    const double their_share = others < 1 ? 0 : std::max(0.0, stalled(all) - stalled(isp)) / others;
-    if (others >= 1) text += fmt::format(", and the others for {:.0f}%", 100 * their_share);
-    const std::string_view asn = experience::read_isp_title(isp.name).asn;
-    if (2 * their_share < share && !asn.empty())
-      text += fmt::format("; if the link to it is full, run `tidewave ceiling --isp {} RATE`", asn);
-    troubles.push_back(std::move(text));
+  std::vector<std::string> sites;
+  for (const ViewerGroup& group : groups) {
+    const Waiting own = waiting_of(group);
+    if (group.kind == "site" && own.is_harmful()) sites.push_back(group.name);
+    if (group.kind != "ISP" || !own.is_harmful()) continue;
+    troubles.push_back(trouble_of_isp(group, all.without(own), ceilings));
+    unexplained = unexplained.without(own);
+  }
+  if (unexplained.is_harmful()) {
+    troubles.push_back(fmt::format("{}viewers rebuffer for {:.0f}% of the time",
+                                   troubles.empty() ? "" : "the other ", 100 * unexplained.share()));
+  } else if (troubles.empty() && !sites.empty()) {
+    troubles.push_back(fmt::format("viewers rebuffer for over {:.0f}% of the time at {}", 100 * kHarmfulShare,
+                                   list_briefly(sites)));
   }
   return troubles;
 }

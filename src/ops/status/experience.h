@@ -20,7 +20,9 @@ struct ViewerGroup {
 std::vector<ViewerGroup> experience_of(const config::Cluster& cluster,
                                        const std::vector<Result<NodeReport>>& reports);
 
-// A sentence for each ISP whose viewers rebuffer, the largest first.
-std::vector<std::string> troubles_of_isps(const std::vector<ViewerGroup>& groups);
+// A sentence for each ISP whose viewers rebuffer, the largest first, and one if other viewers do.
+// `ceilings` are as in FleetStatus.
+std::vector<std::string> troubles_of_viewers(const std::vector<ViewerGroup>& groups,
+                                             const NodeStatus::Figures& ceilings);
 
 }  // namespace tidewave::ops

@@ -29,7 +29,7 @@ constexpr double kHarmlessClockSeconds = 120;
 
 bool adds_up(std::string_view name) {
   return !name.ends_with("_seconds") && !name.ends_with("_max") && name != "pressure" && name != "position" &&
-         name != "ceiling";
+         !name.starts_with("ceiling");
 }
 
 void add_to(Figures& group, const NodeState& node) {
@@ -243,24 +243,28 @@ void note_fleet_problems(ProblemList& problems, const FleetStatus& status) {
   if (!dark.empty()) add(Role::kEdge, "no edge is ready in " + list_briefly(dark));
 }
 
-// Edges count a channel's viewers. The rest comes from the origin that is furthest ahead, of the ready ones
-// if there are any: another may be of another history.
-std::map<std::string, Figures> channels_of(const Cluster& cluster,
-                                           const std::vector<Result<NodeReport>>& reports) {
-  std::map<std::string, Figures> channels;
+// Of the ready ones if there are any, as another may be of another history. Empty if none answers.
+NodeStatus of_furthest_origin(const Cluster& cluster, const std::vector<Result<NodeReport>>& reports) {
+  NodeStatus status;
   std::pair furthest(false, -1.0);
   for (std::size_t i = 0; i < reports.size(); ++i) {
     if (!reports[i] || cluster.nodes[i].role != Role::kOrigin) continue;
     const std::pair rank(reports[i]->waiting_for.empty(), figure(reports[i]->status.figures, "position"));
-    if (rank > std::exchange(furthest, std::max(furthest, rank))) channels = reports[i]->status.channels;
+    if (rank > std::exchange(furthest, std::max(furthest, rank))) status = reports[i]->status;
   }
+  return status;
+}
+
+// Adds what edges count to an origin's `channels`.
+std::map<std::string, Figures> with_viewers(std::map<std::string, Figures> channels, const Cluster& cluster,
+                                            const std::vector<Result<NodeReport>>& reports) {
   for (std::size_t i = 0; i < reports.size(); ++i) {
     if (!reports[i] || cluster.nodes[i].role != Role::kEdge) continue;
     for (const auto& [name, figures] : reports[i]->status.channels) {
       channels[name]["viewers"] += figure(figures, "viewers");
       if (!figures.contains("reserve_percent")) continue;
       channels[name]["reserve_percent"] = figures.at("reserve_percent");
-      channels[name]["reserve_left"] += figure(figures, "reserve_left");
+      channels[name]["reserve_left"] += reports[i]->waiting_for.empty() ? figure(figures, "reserve_left") : 0;
     }
   }
   return channels;
@@ -299,7 +303,12 @@ std::vector<SharedSession> most_shared_sessions(const std::vector<Result<NodeRep
 }  // namespace
 
 FleetStatus summarize(const Cluster& cluster, const std::vector<Result<NodeReport>>& reports) {
-  FleetStatus status{.cluster_id = cluster.id, .channels = channels_of(cluster, reports)};
+  const NodeStatus origin = of_furthest_origin(cluster, reports);
+  FleetStatus status{.cluster_id = cluster.id, .channels = with_viewers(origin.channels, cluster, reports)};
+  for (const auto& [name, bandwidth] : origin.figures) {
+    if (std::string_view key = name; take_prefix(key, "ceiling:"))
+      status.ceilings[std::string(key)] = bandwidth;
+  }
   ProblemList problems;
   for (std::size_t i = 0; i < reports.size(); ++i) {
     const NodeState& node = status.nodes.emplace_back(state_of(cluster.nodes[i], reports[i]));
@@ -336,7 +345,7 @@ FleetStatus summarize(const Cluster& cluster, const std::vector<Result<NodeRepor
   }
   note_fleet_problems(problems, status);
   status.experience = experience_of(cluster, reports);
-  for (const std::string& trouble : troubles_of_isps(status.experience))
+  for (const std::string& trouble : troubles_of_viewers(status.experience, status.ceilings))
     problems.add(Severity::kWarning, {Role::kEdge, Stage::kTier}, trouble);
   for (auto& [name, figures] : status.sites) {
     if (const auto site = cluster.sites.find(name); site != cluster.sites.end() && site->second.exclusive)

@@ -48,6 +48,7 @@ struct FleetStatus {
   std::map<std::string, Figures> tiers;  // By role.
   std::map<std::string, Figures> sites;
   std::map<std::string, Figures> channels;
+  Figures ceilings;                    // In bit/s, by site or by ISP, as in "AS 64500".
   std::vector<FleetProblem> problems;  // Worst first.
   std::vector<NodeState> nodes;
   std::vector<LossRoom> losses;

@@ -78,6 +78,33 @@ std::string limits_text(const Plan& plan) {
   return limits.empty() ? "" : fmt::format(" The limit is {}.", fmt::join(limits, ", and "));
 }
 
+// The places that are left at exclusive sites, for which those have no viewers of their own. The audience is
+// taken to be spread as the places are, and a lost exclusive site's viewers may use those in its `overflow`.
+double idle_exclusive_places(const overload::Directory& directory,
+                             const std::map<std::string, SiteLoad>& sites, const std::set<std::string>& lost,
+                             double viewers) {
+  double all = 0;
+  for (const auto& [name, site] : sites) all += site.room;
+  const double taken = std::min(1.0, overload::ratio(viewers, all));
+  std::map<std::string, double> idle;
+  for (const auto& [name, site] : sites) {
+    if (directory.at(name).settings.exclusive && !lost.contains(name)) idle[name] = site.room * (1 - taken);
+  }
+  for (const auto& [name, site] : sites) {
+    const overload::SiteSettings& settings = directory.at(name).settings;
+    if (!lost.contains(name) || !settings.exclusive || !settings.overflow) continue;
+    double guests = site.room * taken;
+    for (const std::string& host : *settings.overflow) {
+      const double moved = std::min(guests, idle[host]);
+      guests -= moved;
+      idle[host] -= moved;
+    }
+  }
+  double sum = 0;
+  for (const auto& [name, places] : idle) sum += places;
+  return std::floor(sum + 0.5);
+}
+
 // The audience is taken to be spread as the places are.
 void check_failover(const overload::Directory& directory, std::map<std::string, SiteLoad> sites,
                     const std::set<std::string>& lost, Plan& plan) {
@@ -131,6 +158,13 @@ Result<Plan> make_plan(const config::Cluster& cluster, const FleetStatus& status
     unproven += is_known && !size.is_proven ? 1 : 0;
   }
 
+  if (const double idle = idle_exclusive_places(directory, sites, *lost, plan.viewers); idle > 0) {
+    plan.places -= idle;
+    plan.notes.push_back(
+        fmt::format("Places at exclusive sites that are left out, as their own viewers would not "
+                    "need them if the audience is spread as the places are: {:.0f}",
+                    idle));
+  }
   if (plan.viewers > plan.places && plan.edges_of_unknown_size == 0)
     plan.shortages.push_back(
         {"places", fmt::format("{:.0f} viewers would be refused", plan.viewers - plan.places)});

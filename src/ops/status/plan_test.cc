@@ -95,5 +95,16 @@ TEST_F(Planning, StatusSaysWhatIsUnknown) {
       testing::AllOf(HasSubstr("spare unknown"), HasSubstr("It is unknown whether there is room to lose")));
 }
 
+TEST_F(Planning, AnExclusiveSitesPlacesAreOnlyForItsOwnViewers) {
+  cluster_.sites["site-2"].exclusive = true;
+  EXPECT_THAT(runs_out({5100}), IsEmpty());
+  EXPECT_THAT(runs_out({2550, "site-0"}), IsEmpty());
+  EXPECT_THAT(plan_text(plan({2700, "site-0"})),
+              testing::AllOf(HasSubstr("100 viewers would be refused"), HasSubstr("at exclusive sites")));
+  cluster_.sites["site-0"].exclusive = true;
+  cluster_.sites["site-0"].overflow = std::vector<std::string>{"site-2", "site-1"};
+  EXPECT_THAT(runs_out({3400, "site-0"}), IsEmpty());
+}
+
 }  // namespace
 }  // namespace tidewave::ops

@@ -213,6 +213,17 @@ std::string channels_text(const FleetStatus& status) {
   return table(rows);
 }
 
+// They outlast events, and may lower no channel just now. The ISPs' come first, as only an operator lifts
+// those.
+std::string ceilings_text(const FleetStatus& status) {
+  std::vector<Row> rows{{"CEILING FOR", "MBIT/S"}};
+  for (const auto& [key, bandwidth] : status.ceilings)
+    rows.push_back({key, fmt::format("{:.2f}", bandwidth / 1e6)});
+  std::stable_partition(rows.begin() + 1, rows.end(),
+                        [](const Row& row) { return row[0].starts_with("AS "); });
+  return status.ceilings.empty() ? "" : table(rows);
+}
+
 std::string experience_text(const FleetStatus& status) {
   constexpr int kOfEachKind = 3;
   std::vector<Row> rows{
@@ -250,7 +261,7 @@ std::string list_briefly(const std::vector<std::string>& names) {
 std::string status_text(const FleetStatus& status) {
   return problems_text(status.problems) + tuning_text(status) + experience_text(status) + tiers_text(status) +
          programs_text(status) + sites_text(status) + losses_text(status.losses) + reserves_text(status) +
-         queue_text(status) + channels_text(status) + shared_sessions_text(status);
+         queue_text(status) + channels_text(status) + ceilings_text(status) + shared_sessions_text(status);
 }
 
 std::string status_json(const FleetStatus& status) {
@@ -270,6 +281,7 @@ std::string status_json(const FleetStatus& status) {
                             {"tiers", status.tiers},
                             {"sites", status.sites},
                             {"channels", status.channels},
+                            {"ceilings", status.ceilings},
                             {"nodes", status.nodes},
                             {"experience", status.experience},
                             {"shared_sessions", status.shared_sessions}};

@@ -213,7 +213,7 @@ TEST_F(Status, NamesAnIspWhoseViewersRebufferAndAdvisesACeilingOnlyIfTheOthersAr
                         "others for 0%; if the link to it is full, run `tidewave ceiling --isp 64500"));
   figures["viewing_stalled"] = 20;
   EXPECT_THAT(status().problems.at(0).text, testing::EndsWith("and the others for 9%"));
-  figures["viewing_stalled@Tagus (AS64500)"] = 1;
+  figures["viewing_stalled@Tagus (AS64500)"] = figures["viewing_stalled"] = 1;
   EXPECT_THAT(status().problems, testing::IsEmpty());
 }
 
@@ -231,6 +231,34 @@ TEST_F(Status, WeighsWhatViewersExperienceByHowMuchTheyWatch) {
       (Figures{{"traffic", 72.8e6}, {"bitrate", 7.28e6}, {"rebuffering", 0.05}, {"reported_stalls", 0}}));
   EXPECT_EQ(groups[2].figures.at("rebuffering"), 0.5);
   EXPECT_THAT(status_text(status()), HasSubstr("ISP Net @ Home"));
+}
+
+TEST_F(Status, WarnsOfViewersWhoRebufferThoughNoIspIsNamed) {
+  report("edge-0")->status.figures = {
+      {"viewing_bytes", 1e6}, {"viewing_followed", 62}, {"viewing_stalled", 38}};
+  EXPECT_THAT(status_text(status()), HasSubstr("viewers rebuffer for 38% of the time"));
+  report("edge-399")->status.figures = {{"viewing_bytes", 1e9}, {"viewing_followed", 1e5}};
+  EXPECT_THAT(status_text(status()), HasSubstr("viewers rebuffer for over 2% of the time at site-0\n"));
+}
+
+TEST_F(Status, ListsEveryCeilingWhateverTheChannelsDoAndAdvisesNoneThatIsSet) {
+  report("origin-1")->status.figures = {{"position", 1}, {"ceiling:AS 64500", 2e6}};
+  for (int site = 0; site < 6; ++site)
+    report("origin-1")->status.figures[fmt::format("ceiling:site-{}", site)] = 800e3;
+  for (const std::string of : {"", "@Tagus (AS64500)"}) {
+    report("edge-0")->status.figures.merge(
+        Figures{{"viewing_bytes" + of, 1e6}, {"viewing_followed" + of, 90}, {"viewing_stalled" + of, 10}});
+  }
+  EXPECT_THAT(status_text(status()),
+              AllOf(testing::ContainsRegex("AS 64500 +2.00\n"), testing::ContainsRegex("site-5 +0.80\n"),
+                    HasSubstr("10% of the time, under its ceiling of 2.00 Mbit/s"), Not(HasSubstr("--isp"))));
+}
+
+TEST_F(Status, OnlyEdgesThatAreReadyHaveVacantPlacesInAReserve) {
+  for (const char* edge : {"edge-0", "edge-1"})
+    report(edge)->status.channels["final"] = {{"reserve_percent", 50}, {"reserve_left", 42}};
+  report("edge-1")->waiting_for = "no shield gives a fresh timeline";
+  EXPECT_EQ(status().channels.at("final").at("reserve_left"), 42);
 }
 
 }  // namespace

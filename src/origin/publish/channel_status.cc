@@ -154,6 +154,9 @@ void add_sources(const std::string& name, const ingest::Ledger& ledger, NodeStat
 
 void add_channels(const ingest::Ledger& ledger, WallTime now, NodeStatus& status) {
   const timeline::State& state = ledger.state();
+  for (const auto& [key, ceiling] : state.ceilings()) {
+    if (ceiling.in_force() != 0) status.figures["ceiling:" + key] = static_cast<double>(ceiling.in_force());
+  }
   // An operator's orders outlast the channel's events.
   for (const auto& [name, note] : ledger.notes().tables().channels) {
     if (note.taken_down) status.channels[name]["taken_down"] = 1;

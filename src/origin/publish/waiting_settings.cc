@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "ingest/ledger/keeping.h"
 
 namespace tidewave::origin {
@@ -16,6 +18,11 @@ void add_waiting_settings(const ingest::Ledger& ledger, const ingest::Settings& 
     const Duration raised =
         ingest::raised_retention(ingest::find_note(ledger.notes().tables().channels, name), event.id);
     const auto target = std::chrono::ceil<std::chrono::seconds>(wanted.target_duration).count();
+    // An event whose segments exceed the setting is given a higher target, and so would the next.
+    const bool is_too_low =
+        target < policy.target_duration && std::ranges::any_of(event.tracks, [&](const auto& track) {
+          return !track->blocks.empty() && (track->newest().duration + 500ms) / 1s > target;
+        });
     const std::pair<std::string_view, bool> changes[] = {
         {"`live_window`", wanted.live_window != policy.live_window},
         {"`rewind_window`", wanted.rewind_window < policy.rewind_window},
@@ -23,8 +30,8 @@ void add_waiting_settings(const ingest::Ledger& ledger, const ingest::Settings& 
         {"`hold_back`", wanted.hold_back != policy.hold_back},
         {"`low_latency`", wanted.low_latency != (policy.part_target > 0s)},
         {"`part_target`", policy.part_target > 0s && wanted.part_target != policy.part_target},
-        {"`target_duration`",
-         target != 0 && target != policy.target_duration && target != event.first_target_duration}};
+        {"`target_duration`", target != 0 && !is_too_low && target != policy.target_duration &&
+                                  target != event.first_target_duration}};
     std::vector<std::string_view> waiting;
     for (const auto& [setting, has_changed] : changes) {
       if (has_changed) waiting.push_back(setting);
