@@ -88,7 +88,6 @@ Each name links to its test. Rates are from simulation unless a row says otherwi
 - Once each, on overloaded cores: dash.js never started, Shaka Packager's fMP4 playlists got 409 and 412 for 77 s, and the test `RoamingPackager` failed. None has been traced or has recurred.
 - A joined edge cannot read a cached `cluster.toml` that still has a setting which 0.5.0 removed. The upgrade step avoids that.
 - With one origin left on 0.4.0, `tidewave restart` begins with a shield that cannot get ready, and was still waiting after 90 s.
-- If `target_duration` is too low and the first master raises it, `status` says that the setting waits for the next event. This is from reading.
 - A vote for a rule that no journal contradicts still counts at a restore. After an earlier restore that lacked it, it can undo later lifts.
 - Three slow shields that are a segment's best three [can still lower a site](slow-shields.md#the-options), in the first round of their fault.
 - [The session log](bugs/isp-features-tested.md) counted what the sockets took of a reply that its client broke off. It now counts what was acknowledged.

@@ -556,7 +556,9 @@ Every developer, tester and reviewer that an entry names is a model.
 - [Relays that were short of processor time lowered their site](starved-relays-lower-the-site.md)
 - [`status` showed the channels of an origin that was kept out](status-of-another-history.md)
 - [A stranger could put a terminal control into `tidewave status`](status-prints-controls.md)
+- [`status` said that nothing was wrong while viewers were refused or rebuffered](status-says-nothing-is-wrong.md)
 - [Steering assumed the players that we test](steering-and-other-players.md)
+- [Content Steering stranded dash.js, and froze low-latency hls.js](steering-strands-players.md)
 - [A stolen edge could block the rotation of the keys that it held](stolen-edge-blocks-rotation.md)
 - [A stolen edge can copy sessions, and under HS256 make them (open)](stolen-edge-makes-sessions.md)
 - [A stolen relay could give its cell a false timeline](stolen-relay.md)

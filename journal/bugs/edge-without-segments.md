@@ -29,7 +29,7 @@ A stuck relay answers that it is cut off, so a fault above a whole site shows at
 | Comparing with the neighbours' reports | An edge whose viewers watch only a broken channel would look worse than they do |
 
 **Limits.** While a parent lacks any live segment that the edge wants, the fault goes unseen. A stuck edge with no healthy neighbour keeps its viewers: only steering and the client library take them to another site.
-A shield with this fault is worked around, but `status` does not name it.
+A shield with this fault is worked around, and [`status` names it](status-says-nothing-is-wrong.md).
 
 **Tests.** `StuckFills`.
 

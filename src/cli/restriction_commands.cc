@@ -45,6 +45,10 @@ void revoke(const RestrictionArguments& arguments) {
                         {"session", arguments.session},
                         {"outlast", fmt::to_string(arguments.seconds == 0)},
                         {"seconds", std::to_string(arguments.lift ? 0 : seconds)}}});
+  if (!arguments.session.empty() && !arguments.lift)
+    ops::say(
+        "Its viewer can start another session, unless its access token has a `sid`. To keep an account out, "
+        "give --subject.");
 }
 
 void black_out(const RestrictionArguments& arguments) {

@@ -69,7 +69,10 @@ void print_route(const RouteArguments& arguments) {
     return all.empty() ? "none" : fmt::format("{}", fmt::join(all, ", "));
   };
   const bool is_placed = !route["site"].is_null();
-  fmt::print("{} {}: {}.\n", address->text(), is_placed ? "goes to " + text(route["site"]) : "is refused",
+  const std::string unplaced = route.value("cdn", false)
+                                   ? "gets an overflow CDN for live HLS, and no place for anything else"
+                                   : "is refused";
+  fmt::print("{} {}: {}.\n", address->text(), is_placed ? "goes to " + text(route["site"]) : unplaced,
              text(route["reason"]));
   if (!route["shared_with"].empty())
     fmt::print("It shares such viewers, by free places, with {}.\n", names("shared_with"));

@@ -189,6 +189,36 @@ TEST_F(Admission, APlayerThatKeepsClosingItsConnectionsStillTakesAPlace) {
   }
 }
 
+TEST_F(Admission, PlayersThatReconnectAfterEverySecondSegmentDoNotOverfillAnEdge) {
+  set_capacity(20);
+  std::vector<std::string> playlists;
+  for (int round = 0; round < 3; ++round) {
+    for (http::Response master; (master = get(kMaster)).status == 200;) {
+      playlists.push_back(beside(kMaster, uris(master).back()));
+      get(newest_segment(playlists.back()));
+    }
+    std::vector<Connection> connections(playlists.size());
+    for (int segment = 0; segment < 2; ++segment) {
+      publish();
+      for (std::size_t at = 0; at < playlists.size(); ++at)
+        get_on(connections[at], newest_segment(playlists[at]));
+      world.run_for(segment == 0 ? 1s : 2 * kTick);
+    }
+    for (Connection& connection : connections) close(connection);
+  }
+  // They all have one address, so the first newcomer is taken for one of them that has restarted.
+  EXPECT_LE(playlists.size(), 18);
+  world.run_for(3100ms);
+  EXPECT_EQ(viewers(), 0);
+}
+
+TEST_F(Admission, ReloadsOfAnEventThatHasEndedKeepNoPlace) {
+  const std::string playlist = play();
+  shield.commit({timeline::EndEvent{}});
+  for (int reload = 0; reload < 5; ++reload, world.run_for(2s)) get(playlist);
+  EXPECT_EQ(viewers(), 0);
+}
+
 TEST_F(Admission, AHoppersReloadsTakeNoPlace) {
   const std::string playlist = join();
   current = 1;

@@ -66,6 +66,12 @@ class FullHouse : public EdgeFixture {
                                                                      .sid = sid,
                                                                      .tier = tier}));
   }
+  std::string leaving_the_last() {
+    world.run_for(100ms);  // Until its segment has been noted.
+    const std::string playlist = std::move(playing_.back());
+    playing_.pop_back();
+    return fmt::format("leaves=match/{}&", parse_route(playlist).token);
+  }
   void require_entry() {
     reconfigure([](Configuration& configuration) { configuration.channels["match"].require_entry = true; });
   }
@@ -223,6 +229,49 @@ TEST_F(FullHouse, AViewerWhoSaysWhichSessionItLeavesKeepsItsPlaceOnce) {
   EXPECT_EQ(admitted_of(1, leaving(before.front())), 0);
 }
 
+TEST_F(FullHouse, AViewerKeepsItsPlaceThoughTheEdgeHasMoreViewersThanPlaces) {
+  ASSERT_EQ(admitted_of(17), 17);
+  set_places(15);
+  EXPECT_EQ(admitted_of(1, leaving_the_last()), 1);
+  command("drain");
+  world.run_for(100ms);
+  EXPECT_EQ(admitted_of(1, leaving_the_last()), 0);
+}
+
+TEST_F(FullHouse, AViewerWithASidKeepsItsPlaceAtEveryChange) {
+  require_entry();
+  ASSERT_EQ(admitted_of(16, entry("", 0)), 16);
+  ASSERT_EQ(admitted_of(1, entry("a", 0, "tv")), 1);
+  Newcomer waiting{entry("b", 0)};
+  for (int change = 0; change < 5; ++change) {
+    play_a_round();
+    ASSERT_EQ(try_to_join(waiting).status, 503);
+    ASSERT_EQ(admitted_of(1, entry("a", 0, "tv") + leaving_the_last()), 1) << change;
+  }
+}
+
+TEST_F(FullHouse, ARenewedSessionKeepsItsPlaceAlsoInAnothersNewReserve) {
+  ASSERT_EQ(admitted_of(17), 17);
+  reconfigure([](Configuration& configuration) { configuration.channels["final"].reserve = "100%"; });
+  EXPECT_EQ(admitted_of(1, leaving_the_last() + "renews"), 1);
+}
+
+TEST_F(FullHouse, ARenewedSessionKeepsItsPlaylistsAtAnotherSiteAndIsp) {
+  reconfigure([](Configuration& configuration) {
+    configuration.addresses.asn_of = [](const IpAddress&) { return 7; };
+  });
+  const std::string old = join();
+  shield.commit({timeline::SetCeiling{"north", 2'000'000}});
+  publish();
+  shield.commit({timeline::SetCeiling{timeline::isp_key(7), 1'000'000, true}});
+  publish();
+  current = 1;
+  reconfigure([](Configuration& configuration) { configuration.site = "south"; });
+  const std::string leaves = fmt::format("{}?leaves=match/{}", kMaster, parse_route(old).token);
+  EXPECT_EQ(uris(get(join(leaves + "&renews"))), uris(get(old)));
+  EXPECT_NE(uris(get(join(leaves))), uris(get(old)));
+}
+
 TEST_F(FullHouse, ATicketPassesOneQueueOnly) {
   std::array<Newcomer, 2> owners{{{entry("a", 0, "phone")}, {entry("a", 0, "television")}}};
   int admitted = 0;
@@ -238,6 +287,14 @@ TEST_F(FullHouse, ATicketPassesOneQueueOnly) {
     admitted += try_to_join(owners.at(current)).status == 200 ? 1 : 0;
   }
   EXPECT_KNOWN_ISSUE("ticket-used-twice", admitted, 1, 2);
+
+  // Wherever they meet, they are one viewer.
+  current = 2;
+  require_entry();
+  playing_ = {owners[0].playlist, owners[1].playlist};
+  play_a_round();
+  world.run_for(100ms);
+  EXPECT_EQ(here().edge->status().figures.at("viewers"), 1);
 }
 
 TEST_F(FullHouse, OnePlaceLetsOneSessionPassTheQueue) {

@@ -3,6 +3,9 @@
 namespace tidewave::router {
 namespace {
 
+// The longest that a refused newcomer stays away.
+constexpr Duration kRefusalsAreToldFor = 15s;
+
 const metrics::GaugeDef kFreePlaces{"tidewave_router_free_places",
                                     "Newcomers that the edges would admit now, as far as this router knows."};
 const metrics::GaugeDef kReachesNoRoom{
@@ -59,6 +62,8 @@ void Router::tick() {
   edge::CdnHealth health = cdns_.update(*configuration_, true);
   has_cdn_ = std::ranges::any_of(health, &edge::CdnHealth::value_type::second);
   balancer_.set_cdn_health(std::move(health));
+  if (const double refused = Worker::refused(registry_); std::exchange(refused_, refused) != refused)
+    refusing_until_ = loop_.now() + kRefusalsAreToldFor;
 }
 
 void Router::guess_if_cut_off() {
@@ -104,7 +109,12 @@ void Router::command(const Command& command, CommandDone done) {
     const auto given = command.arguments.find("address");
     const auto address = IpAddress::parse(given == command.arguments.end() ? "" : given->second);
     if (!address) return done(fail("this needs an IP address"));
-    return done(to_json(balancer_.dispatcher().explain(*address), *address));
+    overload::Dispatcher& dispatcher = balancer_.dispatcher();
+    overload::Explanation told = dispatcher.explain(*address);
+    told.has_cdn = has_cdn_ && told.sites.empty() &&
+                   dispatcher.host_of(dispatcher.site_for(*address),
+                                      {.constraints = {.reaches_this_machine = true}, .address = address});
+    return done(to_json(told, *address));
   }
   if (command.name != "drain" && command.name != "undrain") return Node::command(command, std::move(done));
   is_draining_ = command.name == "drain";
@@ -139,9 +149,13 @@ NodeStatus Router::status() const {
                            "public names, firewalls and certificates"
                          : "")});
   }
-  if (ready() && totals.free == 0)
+  if (ready() && totals.free == 0) {
     status.problems.push_back({.text = has_cdn_ ? "sends newcomers to a CDN: no edge has room"
                                                 : "refuses newcomers: no edge has room"});
+  } else if (loop_.now() < refusing_until_) {
+    status.problems.push_back({.text = "refuses some newcomers, or did a moment ago: the vacant places are "
+                                       "reserved, kept for the queue, or at sites that they may not use"});
+  }
   return status;
 }
 

@@ -59,6 +59,8 @@ class Router final : public Node {
   bool is_draining_ = false;
   bool is_guessing_ = false;
   bool has_cdn_ = false;  // One that works.
+  double refused_ = 0;
+  Instant refusing_until_ = Instant::min();
   std::vector<std::unique_ptr<Worker>> workers_;
   Handle timer_;
 };

@@ -43,6 +43,7 @@ class SlowEdges : public edge::EdgeFixture {
     for (const auto& each : edges) {
       each->configuration.directory = directory;
       each->configuration.routers = 1;
+      each->configuration.cdns = cdns_;
       each->configuration.settings.max_viewers = 1000;
       each->edge->reconfigure(fleet, each->configuration);
     }
@@ -109,8 +110,11 @@ class SlowEdges : public edge::EdgeFixture {
     return get(fmt::format("{}?{}", kMaster, query));
   }
 
+  Router& router() { return router_.value(); }
+
   Tally admitted_;  // By site.
   Tally refused_;
+  edge::Cdns cdns_;
 
  private:
   struct Follower : http::ReplySink {
@@ -335,6 +339,80 @@ TEST_F(RoutersQueue, HoldsAnExclusiveSiteThoughNobodyElseWaits) {
   queue_at_router(1);
   open(1 * kEdgesOfSite, 1);
   EXPECT_EQ(ask_edge(1, 1 * kEdgesOfSite).status, 503);
+}
+
+TEST_F(RoutersQueue, SaysThatItRefusesThoughAReserveIsVacant) {
+  for (const auto& each : edges) each->configuration.channels["final"].reserve = "100%";
+  start();
+  EXPECT_THAT(router().status().problems, IsEmpty());
+  EXPECT_EQ(ask_router(1, "").status, 503);
+  world.run_for(1s);
+  EXPECT_THAT(router().status().problems,
+              ElementsAre(testing::Field(&Problem::text, testing::StartsWith("refuses some newcomers"))));
+  world.run_for(20s);
+  EXPECT_THAT(router().status().problems, IsEmpty());
+}
+
+// The CDN is a host that adds its key and asks the last edge.
+class QueueBesideACdn : public RoutersQueue, public http::Handler {
+ protected:
+  QueueBesideACdn() {
+    world.add_host("cdn").serve(80, *this);
+    cdns_["big"] = {"http://cdn", TokenCheck::of({"cdn key"})};
+  }
+
+  void handle(const http::Request& request, http::Responder responder) override {
+    const Headers with_key{{"Authorization", "Bearer cdn key"}};
+    edges.back()->edge->worker(0).handle({request.method, request.target, with_key}, std::move(responder));
+  }
+
+  // Every edge has processor time, and no place.
+  void start_reserved() {
+    for (const auto& each : edges) each->configuration.channels["final"].reserve = "100%";
+    start();
+  }
+  http::Response follow(std::size_t home, const http::Response& redirect) {
+    const std::string url(redirect.header("Location"));
+    const std::size_t query = url.find('?');
+    if (query == std::string::npos) return redirect;
+    const auto edge = std::ranges::find(fleet.edges, url.substr(7, url.find("/live/") - 7), &Member::name);
+    return ask_edge(home, edge - fleet.edges.begin(), url.substr(query + 1));
+  }
+};
+
+TEST_F(QueueBesideACdn, HoldsThoseWhomTheCdnCannotTake) {
+  start_reserved();
+  EXPECT_THAT(follow(1, ask_router(1, "queue=new")).body.view(), testing::HasSubstr("?cdn="));
+  for (const char* master :
+       {"/live/match/rewind.m3u8", "/live/match/manifest.mpd", "/live/match/previous.m3u8"})
+    EXPECT_EQ(ask_router(1, "queue=new", master).status, 503) << master;
+  EXPECT_EQ(ask_router(1, "queue=new&start=1").status, 503);
+  EXPECT_EQ(router().status().figures.at("queued"), 4);
+}
+
+TEST_F(QueueBesideACdn, IsNotPassedByThoseWhoAreSentOnForTheCdn) {
+  start_full();
+  for (int waiting = 0; waiting < 4; ++waiting) ask_router(1, "queue=new", "/live/match/rewind.m3u8");
+  open(3, 2);
+  world.run_for(1s);
+  for (int newcomer = 0; newcomer < 20; ++newcomer) {
+    const std::string url(ask_router(1, "").header("Location"));
+    EXPECT_THAT(ask_edge(1, 3, url.substr(url.find('?') + 1)).body.view(), testing::HasSubstr("?cdn="));
+  }
+}
+
+TEST_F(QueueBesideACdn, AStrangerAtAnExclusiveSiteGetsTheCdnToo) {
+  settings_of(2).exclusive = true;
+  start_reserved();
+  EXPECT_THAT(follow(1, ask_edge(1, 2 * kEdgesOfSite)).body.view(), testing::HasSubstr("?cdn="));
+}
+
+TEST_F(QueueBesideACdn, IsKnownToRoute) {
+  start_full();
+  std::string told;
+  router().command({"route", {{"address", "10.1.0.1"}}},
+                   [&](const Result<std::string>& reply) { told = reply.value(); });
+  EXPECT_THAT(told, testing::HasSubstr(R"("cdn":true)"));
 }
 
 }  // namespace

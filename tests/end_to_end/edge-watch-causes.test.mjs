@@ -23,6 +23,7 @@ for (const player of ["hls.js", "the native player"]) {
     await says("fútbol", /No channel named “fútbol”/);
     await says("paid/", /needs a valid access token/);
     await says("match?start=banana", /This link is wrong: .*start/);
+    await says("match?low-latency", /has no low latency/);
     await cluster.command("take-down", "match");
     await says("match", /taken down/);
     await page.route(/master\.m3u8/, (route) => route.fulfill({ status: 503, body: "no shield answers" }));

@@ -47,6 +47,7 @@ test("the watch page follows a channel that pauses, ends, is taken down and is a
     const late = await open(false);
     await say(/has ended/, late);
     await pause(late);
+    await say(/will play the next one/, scripted);
     await cluster.command("take-down", "match");
     await say(/has gone off the air/, scripted, native, late);
     for (const page of [scripted, native, late])
@@ -57,6 +58,7 @@ test("the watch page follows a channel that pauses, ends, is taken down and is a
   await t.test("a take-down while live, and what follows it", async () => {
     await cluster.command("allow", "match");
     await say(/^(Playing|Paused)$/, scripted, native);
+    await say(/^Playing$/, scripted);
     await pause(native);
     await cluster.command("take-down", "match");
     await say(/has gone off the air/, scripted, native);

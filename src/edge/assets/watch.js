@@ -182,6 +182,8 @@ function explain({ status, text }) {
       if (text.includes("needs an access token")) return "This channel needs a valid access token";
       return sentence || "This session has ended";
     case 404:
+      if (/low.latency/.test(text))
+        return "This stream has no low latency; open the page without ?low-latency";
       if (text.includes("from that time")) return `${sentence}; this page keeps trying`;
       if (hasPlayed) return `“${channel}” has gone off the air; this page keeps trying`;
       return `No channel named “${channel}” is on the air: it has not begun, was taken down, or has another name. This page keeps trying`;
@@ -198,19 +200,21 @@ function explain({ status, text }) {
  * @param {number} seconds Until the next try.
  */
 function failAndRetry(reply, seconds = Number(reply.retryAfter) || 3) {
-  // Only a picture that is there can have been paused by the viewer.
+  // Only a picture that is there can have been paused by the viewer. One that has ended counts as paused too.
   if (video.readyState > HTMLMediaElement.HAVE_NOTHING && hasPlayed && !video.error)
-    video.autoplay = !video.paused;
+    video.autoplay = !video.paused || video.ended;
   if (video.readyState > HTMLMediaElement.HAVE_NOTHING) place = findPlace() ?? place;
   leaveEvent();
   show("state", explain(reply));
   for (const figure of ["rendition", "buffer", "delay"]) show(figure, "–");
   quality.replaceChildren();
-  setTimeout(play, 1000 * seconds);
+  // A new session would undo what the operator has ordered.
+  if (!reply.text.includes("this session has been revoked")) setTimeout(play, 1000 * seconds);
 }
 
 function leaveEvent() {
   stop();
+  client.leave();
   ownPlaylist = () => undefined;
   clearTimeout(nextLook);
   nextLook = undefined;
@@ -345,6 +349,22 @@ function isStuckAtEnd(player) {
   return hasRunDry && [main, audio].every((track) => !/LOADING|WAITING|PARSING/.test(track?.state ?? ""));
 }
 
+/**
+ * Takes a seek to before a live playlist's beginning to the earliest point that can be played. hls.js would go to the
+ * live edge, or wait for ever.
+ * @param {Player} player
+ */
+function keepInWindow(player) {
+  const playlist = player.latestLevelDetails;
+  const { buffered, currentTime } = video;
+  if (!playlist?.live || currentTime >= playlist.fragmentStart) return;
+  for (let at = 0; at < buffered.length; at++)
+    if (buffered.start(at) <= currentTime && currentTime < buffered.end(at)) return;
+  // Once the window moves, its first segment is about to leave.
+  const isMoving = playlist.fragmentStart > playlist.targetduration / 2;
+  video.currentTime = playlist.fragmentStart + (isMoving ? 1.5 * playlist.targetduration : 0.5);
+}
+
 /** @param {unknown} networkDetails Of an event of hls.js. */
 const answerIn = (networkDetails) =>
   networkDetails instanceof XMLHttpRequest
@@ -356,6 +376,8 @@ function playWithHlsJs() {
   let stuckLooks = 0;
   const meter = setInterval(() => {
     showFigures(player);
+    // Where the first segment begins is known only once it has been loaded.
+    if (video.seeking) keepInWindow(player);
     // One look may fall between two requests.
     stuckLooks = isStuckAtEnd(player) ? stuckLooks + 1 : 0;
     if (stuckLooks >= 2) player.trigger(Hls.Events.BUFFER_EOS, { type: null });
@@ -366,6 +388,7 @@ function playWithHlsJs() {
     stopped.abort();
     player.destroy();
   };
+  video.addEventListener("seeking", () => keepInWindow(player), { signal: stopped.signal });
   catchUp = () => (video.currentTime = player.liveSyncPosition ?? video.currentTime);
   /** @type {import("hls.js").Fragment | undefined} */
   let playing;

@@ -45,7 +45,8 @@ struct Session {
   std::optional<std::uint32_t> audience;  // Of an access token that is not carried: see session_checker.h.
   std::uint32_t asn = 0;                  // Of the ISP in which it began, whose ceilings lower it too.
   // Set if it has taken over the place of a session that its viewer has left: the id of the first session to
-  // hold that place, and how many have held it before this one.
+  // hold that place, and how many have held it before this one. A session with a `sid` that came by the queue
+  // has its ticket's id as its place.
   SessionId place = 0;
   std::uint32_t handovers = 0;
 

@@ -245,5 +245,23 @@ TEST_F(OtherCdn, ASegmentsUrlEndsWithItsSession) {
   EXPECT_KNOWN_ISSUE("revocation-is-outlived", get(segment, with_key).status, /*wanted=*/403, /*today=*/200);
 }
 
+TEST_F(OtherCdn, AViewerOnHttpsIsSentToNoPlainCdn) {
+  set_share(1);
+  is_behind_tls_proxy = true;
+  EXPECT_THAT(get(kMaster).body.view(), Not(HasSubstr("cdn")));
+  fill_site();
+  EXPECT_EQ(get(kMaster).status, 503);
+}
+
+TEST_F(OtherCdn, AnIdleEdgesFirstNewcomerWaitsForItsAnswer) {
+  configure_all([](Configuration& configuration) {
+    configuration.settings.max_viewers = 100;
+    configuration.channels["final"].reserve = "100%";
+  });
+  world.run_for(5min);
+  publish();
+  EXPECT_THAT(get(kMaster).body.view(), HasSubstr("?cdn="));
+}
+
 }  // namespace
 }  // namespace tidewave::edge

@@ -8,7 +8,9 @@
 #include "edge/auth/access_token.h"
 #include "edge/auth/grant.h"
 #include "edge/auth/queue_ticket.h"
+#include "edge/auth/session.h"
 #include "edge/redirect/approach.h"
+#include "overload/admission/session_table.h"
 
 namespace tidewave::edge {
 
@@ -34,6 +36,11 @@ struct Join {
   Instant read_at;
   QueuePlace place;
   std::string leaves;              // "CHANNEL/TOKEN" of a session whose place it wants.
+  bool renews = false;             // That session has ended, and its player goes on with the same URLs.
+  std::optional<Session> renewed;  // That session, once its token has been checked.
+  overload::SessionTable::Outcome left = overload::SessionTable::Outcome::kNoPlace;
+  bool is_for_cdn = false;         // It was sent here for want of a place, so that it gets an overflow CDN.
+  bool may_suit_cdn = false;       // As far as its request tells.
   std::optional<Instant> turn_at;  // Once it has been told to wait.
   bool has_turn = false;           // At that time, and not only another try.
   bool has_arrived = false;
@@ -41,6 +48,9 @@ struct Join {
   bool suits_cdn = false;      // Its segments could come from another CDN.
   std::string cdn;             // The one that it begins with, if any.
 
+  bool has_left_a_place() const { return left != overload::SessionTable::Outcome::kNoPlace; }
+  bool keeps_its_place() const { return left == overload::SessionTable::Outcome::kKept; }
+  bool has_passed_a_queue() const { return grant.is_valid && !is_for_cdn; }
   // All others rank alike, and take their turns as they come.
   bool has_rank() const { return (place.was_brought || (claims && claims->tier > 0)) && !place.is_left_out; }
 };

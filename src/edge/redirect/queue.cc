@@ -99,7 +99,7 @@ void Queue::check_owner(Join& join) const {
 
 // One who has been redirected has had its turn.
 bool Queue::is_behind_at_routers(const Join& join, const overload::SessionTable& own) const {
-  const auto cutoffs = join.grant.is_valid ? nullptr : balancer_.cutoffs();
+  const auto cutoffs = join.has_passed_a_queue() ? nullptr : balancer_.cutoffs();
   if (!cutoffs) return false;
   const auto site = configuration_->directory->find(configuration_->site);
   if (site == configuration_->directory->end()) return false;

@@ -22,6 +22,7 @@ const metrics::CounterDef kEvacuated{
 
 constexpr std::string_view kGrant = "grant";
 constexpr std::string_view kVia = "via";
+constexpr std::string_view kForCdn = "overflow";
 // A turn can add a second. ExoPlayer, the least patient, gives a master playlist 8 s.
 constexpr Duration kLongestWait = 6s;
 // Players leave a silent connection after 2 s. Whoever has waited for room here has had that much of its
@@ -147,7 +148,11 @@ Join Redirector::read_unchecked_join(const http::Request& request, std::string_v
             .stays = has_flag(request, "stay"),
             .read_at = loop_.now(),
             .place = queue_.read_place(request, channel),
-            .leaves = request.decoded_query("leaves").value_or("")};
+            .leaves = request.decoded_query("leaves").value_or(""),
+            .renews = has_flag(request, "renews"),
+            .is_for_cdn = has_flag(request, kForCdn)};
+  const Route route = parse_route(request.path());
+  join.may_suit_cdn = !route.rewind && !route.is_dash && !has_flag(request, "start") && !join.stays;
   // A grant may seem old because its writer's clock is slow. Its token has an expiry of its own.
   if (grant && !join.grant.is_valid && access_token_of(request).empty())
     join.grant.access_token = grants_.read(channel, *grant, std::nullopt).access_token;
@@ -312,11 +317,24 @@ std::optional<http::Response> Redirector::evacuate(const Visit& visit, SessionId
 }
 
 std::optional<http::Response> Redirector::send_to_overflow(Join& join) {
-  if (std::ranges::none_of(balancer_.cdn_health(), &CdnHealth::value_type::second)) return std::nullopt;
+  // One that an edge has sent back, as for want of processor time, waits in the queue.
+  if (!join.may_suit_cdn || join.place.ticket.issue > 0 || join.grant.hops.size() >= kMostHops ||
+      std::ranges::none_of(cdn_health(join.approach), &CdnHealth::value_type::second))
+    return std::nullopt;
   const overload::Dispatcher& dispatcher = balancer_.dispatcher();
   const auto to = dispatcher.host_of(dispatcher.site_for(join.client),
                                      guest(loop_.random(), join.channel, join.approach));
-  return to ? std::optional(send_newcomer(join, *to)) : std::nullopt;
+  if (!to) return std::nullopt;
+  if (!join.is_for_cdn) (join.target += kForCdn) += '&';
+  return send_newcomer(join, *to);
+}
+
+CdnHealth Redirector::cdn_health(const Approach& approach) const {
+  CdnHealth health = balancer_.cdn_health();
+  for (const auto& [name, cdn] : configuration_->cdns) {
+    if (cdn.url.empty() || (approach.secure && !overload::is_https(cdn.url))) health[name] = false;
+  }
+  return health;
 }
 
 std::optional<http::Response> Redirector::send_home(const http::Request& request, std::string_view channel,

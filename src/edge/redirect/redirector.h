@@ -56,6 +56,8 @@ class Redirector {
   std::optional<http::Response> evacuate(const Visit& visit, SessionId session);
   // For a router that finds no room: the redirect to any edge, if that can have a CDN send the segments.
   std::optional<http::Response> send_to_overflow(Join& join);
+  // For this viewer, who gets no plain URL if it came over HTTPS. A CDN that has yet to answer is missing.
+  CdnHealth cdn_health(const Approach& approach) const;
   // For a router: the redirect of any URL of a session to its site, or to another if that is down.
   std::optional<http::Response> send_home(const http::Request& request, std::string_view channel,
                                           const Session& session) const;

@@ -276,6 +276,14 @@ TEST_F(SiteLoss, DashPlayersAreSteeredEverySecondByTheLastPathwayThatTheyName) {
   EXPECT_THAT(reply, AnyOf(HasSubstr(R"(["backup2","main")"), HasSubstr(R"(["main","backup2")")));
 }
 
+TEST_F(SiteLoss, DashPlayersAreToldWhereToAskAlsoIfThatStaysTheSame) {
+  const std::string target = steering_url().substr(8) + "&dash&_DASH_pathway=backup";
+  cut_off("abc");
+  world.run_for(10s);
+  current = 'g' - 'a';
+  EXPECT_THAT(get(target, {{"Host", "g"}}).body.view(), HasSubstr(R"("RELOAD-URI":"http://g)"));
+}
+
 TEST_F(SiteLoss, APathwayMayBeNamedInQuotes) {
   std::string url = steering_url();
   for (const std::string_view pathway : {"%22backup2%22", "\"backup2\""}) {

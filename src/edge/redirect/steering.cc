@@ -62,17 +62,17 @@ double fraction_of(std::uint64_t random) {
 
 }  // namespace
 
-std::string Steering::cdn_by_share(SessionId id) const {
+std::string Steering::cdn_by_share(SessionId id, const Approach& approach) const {
   double lot = fraction_of(id);
   for (const auto& [name, cdn] : redirector_.configuration().cdns) {
     lot -= cdn.share;
-    if (lot < 0) return balancer_.cdn_health()[name] ? name : "";
+    if (lot < 0) return redirector_.cdn_health(approach)[name] ? name : "";
   }
   return {};
 }
 
-std::string Steering::any_cdn(SessionId id) const {
-  CdnHealth working = balancer_.cdn_health();
+std::string Steering::any_cdn(SessionId id, const Approach& approach) const {
+  CdnHealth working = redirector_.cdn_health(approach);
   std::erase_if(working, [](const auto& cdn) { return !cdn.second; });
   return working.empty()
              ? ""
@@ -111,7 +111,7 @@ manifest::Offer Steering::offer(const Route& session, SessionId id, const Join& 
       add(kBackups.at(i), backups[i].site_name, redirector_.base_url(backups[i], join.approach),
           backups[i].id);
   }
-  if (join.cdn.empty() && join.suits_cdn && follows_backups) add_cdn(any_cdn(id));
+  if (join.cdn.empty() && join.suits_cdn && follows_backups) add_cdn(any_cdn(id, join.approach));
   if (!join.cdn.empty()) parameters.push_back(fmt::format("{}={}", kBeginsOn, kCdnPathway));
   if (buffers_little) parameters.emplace_back(kBuffersLittle);
 
@@ -214,9 +214,10 @@ void Steering::add_cdn_way(std::vector<Way>& ways, const http::Request& request,
   const Cdns& cdns = redirector_.configuration().cdns;
   const auto cdn = cdns.find(request.query(kCdnPathway).value_or(""));
   if (cdn == cdns.end()) return;
-  const CdnHealth health = balancer_.cdn_health();
+  const Approach approach = redirector_.approach_of(request);
+  const CdnHealth health = redirector_.cdn_health(approach);
   const auto works = health.find(cdn->first);
-  const bool is_in_share = cdn_by_share(id) == cdn->first;
+  const bool is_in_share = cdn_by_share(id, approach) == cdn->first;
   Way& home = ways.front();
   home.is_wanted &= works != health.end() && !is_in_share;
   ways.push_back({kCdnPathway, cdn->first, home.site,
@@ -271,6 +272,9 @@ http::Response Steering::manifest(const http::Request& request, std::string_view
   }
   // The token's signature vouches for the whole path, and the names are those of the configuration.
   std::string reload = next_server(request, ways, current, id, self);
+  // Without one, dash.js goes back to the MPD's, which may be the site that it plays from.
+  if (reload.empty() && request.query(kIsDash))
+    reload = redirector_.own_url(redirector_.approach_of(request));
   if (!reload.empty())
     reload = fmt::format(R"("RELOAD-URI":"{}{}?{}",)", reload, request.path(), fmt::join(parameters, "&"));
   return private_reply("application/json",

@@ -31,8 +31,8 @@ class Steering {
       : loop_(loop), balancer_(balancer), redirector_(redirector), overflow_urls_(overflow_urls) {}
 
   // Both give the name of a CDN that works, or nothing. The first goes by the CDNs' `share`.
-  std::string cdn_by_share(SessionId id) const;
-  std::string any_cdn(SessionId id) const;
+  std::string cdn_by_share(SessionId id, const Approach& approach) const;
+  std::string any_cdn(SessionId id, const Approach& approach) const;
 
   // `follows_backups`: the player uses a redundant variant only once the first has failed.
   // `buffers_little`: it would run dry within one usual period of steering.

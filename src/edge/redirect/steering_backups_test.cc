@@ -37,12 +37,12 @@ TEST_F(ClientLibrary, BackupsAreTwoOtherSitesAndThenAnEdgeOfItsOwn) {
   EXPECT_EQ(backups(join()), "");
 }
 
-TEST_F(ClientLibrary, InOneSiteBackupsAreItsOtherLiveEdges) {
+TEST_F(ClientLibrary, InOneSiteBackupsAreItsOtherEdgesAndOneThatIsAwayComesLast) {
   name_edges("");
   EXPECT_THAT(backups(), MatchesRegex("http://b, http://c|http://c, http://b"));
   world.cut_both_ways(edges[1]->host, shield_host);
   world.run_for(10s);
-  EXPECT_EQ(backups(), "http://c");
+  for (int session = 0; session < 3; ++session) EXPECT_EQ(backups(), "http://c, http://b");
 }
 
 TEST_F(ClientLibrary, ASecureViewerIsToldOfNoPlainBackup) {

@@ -1,8 +1,10 @@
 #include "edge/serve/access_control.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
+#include "base/digest.h"
 #include "base/text.h"
 #include "edge/auth/networks.h"
 
@@ -120,22 +122,38 @@ void AccessControl::note_admitted(const PendingRequest& newcomer, Instant now) {
   clients_.note_admitted(newcomer.sighting(overload::kFirstRequest), now);
 }
 
-void AccessControl::free_left_place(PendingRequest& newcomer, Instant now) {
-  const std::string leaves = std::exchange(newcomer.join->leaves, {});
+void AccessControl::take_over_place(PendingRequest& newcomer, bool may_keep, Instant now) {
+  Join& join = *newcomer.join;
+  const std::string leaves = std::exchange(join.leaves, {});
   if (leaves.empty()) return;
   std::string_view token = leaves;
   const std::string_view channel = take_until(token, '/');
   const auto session = checker_.tokens().read(channel, token);
-  if (!session || !context_.sessions.give_up(session->id, session->place_id(), now)) return;
+  if (!session) return;
+  if (join.renews && channel == join.channel) join.renewed = session;
+  // Sessions of one `sid` have one id, and differ in these.
+  const std::string mark =
+      fmt::format("{} {} {} {}", session->id, channel, session->handovers, session->expiry.time.count());
+  join.left = context_.sessions.hand_on({.place = session->place_id(),
+                                         .token = Digest::of(mark).prefix(),
+                                         .channel = overload::channel_mark(join.channel),
+                                         .may_keep = may_keep,
+                                         .is_renewal = join.renewed.has_value()},
+                                        now);
+  if (!join.has_left_a_place()) return;
   newcomer.place = session->place_id();
   newcomer.handovers = session->handovers + 1;
 }
 
-SessionId AccessControl::session_id_for(const PendingRequest& newcomer) const {
-  const auto& claims = newcomer.join->claims;
-  if (claims && !claims->sid.empty()) return newcomer.session;
-  const QueuePlace& place = newcomer.join->place;
-  return place.was_brought ? place.ticket.id : context_.loop.random();
+void AccessControl::name_session(PendingRequest& newcomer) const {
+  const Join& join = *newcomer.join;
+  const SessionId ticket = join.place.was_brought ? join.place.ticket.id : 0;
+  const bool has_sid = join.claims && !join.claims->sid.empty();
+  if (!has_sid) newcomer.session = ticket != 0 ? ticket : context_.loop.random();
+  if (join.has_left_a_place()) return;
+  // A ticket is good for one place, whatever the sessions that it starts are called.
+  newcomer.place = has_sid ? ticket : 0;
+  newcomer.handovers = 0;
 }
 
 std::string AccessControl::issue(const PendingRequest& newcomer, Session session) const {
@@ -146,6 +164,8 @@ std::string AccessControl::issue(const PendingRequest& newcomer, Session session
   session.handovers = newcomer.handovers;
   session.has_access = join.claims.has_value();
   if (!session.site.empty()) session.asn = context_.configuration->asn_of(newcomer.client);
+  // Its player's playlists must go on as they were, and so under the same ceilings.
+  if (join.renewed) std::tie(session.site, session.asn) = std::tie(join.renewed->site, join.renewed->asn);
   if (join.claims && join.claims->is_proof) {
     session.access_token = join.access_token;
   } else {

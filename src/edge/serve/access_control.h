@@ -21,10 +21,10 @@ class AccessControl {
   // False while the newcomer's client has its share of new sessions.
   bool may_start(const PendingRequest& newcomer, Instant now);
   void note_admitted(const PendingRequest& newcomer, Instant now);
-  // Frees the place of the session that it says it leaves, if it has that one's token, and makes that its
-  // own.
-  void free_left_place(PendingRequest& newcomer, Instant now);
-  SessionId session_id_for(const PendingRequest& newcomer) const;
+  // For a newcomer who names the session that it leaves. Without `may_keep`, that place is only freed.
+  void take_over_place(PendingRequest& newcomer, bool may_keep, Instant now);
+  // Gives it the ids of its session and its place, by its access token's `sid` or its ticket, or at random.
+  void name_session(PendingRequest& newcomer) const;
   // Adds who the viewer is to `session`, and gives its token.
   std::string issue(const PendingRequest& newcomer, Session session) const;
 

@@ -1,4 +1,5 @@
 #include "edge/edge_fixture.h"
+#include "edge/serve/route.h"
 #include "edge/serve/worker.h"
 #include "support/known_issue.h"
 
@@ -306,6 +307,8 @@ TEST_F(LowLatency, AnEdgeThatIsOverSixtyPercentFullGivesNewcomersOrdinaryPlaylis
   EXPECT_THAT(text(kLowLatency), HasSubstr("# Without low latency, as this edge is too full"));
   EXPECT_THAT(text(join(kLowLatency)), AllOf(HasSubstr("#EXTINF"), Not(HasSubstr("PART"))));
   EXPECT_THAT(text(first), HasSubstr("#EXT-X-PART:"));
+  const std::string renewal = fmt::format("{}?leaves=match/{}&renews", kLowLatency, parse_route(first).token);
+  EXPECT_THAT(text(join(renewal)), HasSubstr("#EXT-X-PART:"));
 }
 
 TEST_F(LowLatency, AChannelThatCannotHaveItSaysWhy) {

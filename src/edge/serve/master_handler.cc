@@ -6,6 +6,7 @@
 #include <memory>
 #include <utility>
 
+#include "edge/auth/networks.h"
 #include "edge/serve/dash_handler.h"
 #include "edge/serve/event_choice.h"
 #include "edge/serve/range_wait.h"
@@ -20,6 +21,8 @@ namespace tidewave::edge {
 namespace {
 
 constexpr std::uint64_t kLeastRetrySeconds = 2;
+// Players leave a silent connection after 2 s.
+constexpr Duration kLongestWaitForCdn = 1500ms;
 
 // The others open every variant, or may begin with any of equal bandwidth.
 bool follows_backups(Player player) {
@@ -43,6 +46,7 @@ Result<> check_offer(const timeline::Event& event, const PendingRequest& newcome
 std::string_view why_ordinary(const timeline::Event& event, const PendingRequest& newcomer,
                               const OverloadActions& actions) {
   if (newcomer.is_pull || !newcomer.join->cdn.empty()) return "parts are not offered through another CDN";
+  if (const auto& old = newcomer.join->renewed) return old->is_low_latency ? "" : "the session began without";
   if (newcomer.where.range || event.ended) return "this is not live";
   if (keeps_its_init(newcomer.player) || newcomer.player == Player::kChromium)
     return "this player ignores parts";
@@ -70,30 +74,35 @@ void MasterHandler::admit(PendingRequest& pending, const timeline::State& state,
   if (redirector_.is_stranger(*pending.join)) return send_stranger_away(pending, now);
   Join& join = *pending.join;
   redirector_.queue().check_owner(join);
-  pending.session = access_.session_id_for(pending);
-  const bool has_place = join.place.asks_again && context_.sessions.is_booked(pending.session);
-  if (!pending.options.head_only) access_.free_left_place(pending, now);
-  const bool is_behind = !has_place && pending.place == 0 &&
+  access_.name_session(pending);
+  // Without the origins, old segments are late because they cannot come, and not for want of capacity.
+  const bool is_archive_full = pending.where.rewind && context_.actions.rewinds_are_late &&
+                               context_.under_lease(pending, now) == nullptr;
+  if (!pending.options.head_only) {
+    access_.take_over_place(pending, !context_.actions.draining && (join.renews || !is_archive_full), now);
+    context_.sessions.reclaim(subscriber_of(pending.client));
+  }
+  const bool has_place =
+      join.keeps_its_place() || (join.place.asks_again && context_.sessions.is_booked(pending.place_id()));
+  const bool is_behind = !has_place && !join.has_left_a_place() &&
                          redirector_.queue().standing_of(join, &context_.sessions) != Queue::Standing::kMayGo;
   // Its ticket may have turned out to be spent.
-  if (join.place.comes_back) pending.session = access_.session_id_for(pending);
+  if (join.place.comes_back) access_.name_session(pending);
   join.suits_cdn = suits_cdn(pending, event, now);
   // Only a player that follows steering can be taken back from a CDN, so no other is sent there by choice.
   if (join.cdn.empty() && join.suits_cdn && context_.actions.takes_cdn_viewers &&
       follows_backups(pending.player))
-    join.cdn = steering_.cdn_by_share(pending.session);
+    join.cdn = steering_.cdn_by_share(pending.session, join.approach);
   // HEAD gets no token, and a CDN's viewer no segments, so neither takes a place.
   if (!join.cdn.empty()) {
     context_.meters.sent_to_cdn();
   } else if (!pending.options.head_only && !has_place) {
     redirector_.note_arrival(*pending.join);
     // Whoever was sent here has passed a queue, and yields only this edge's places to those who wait.
-    if (is_behind && join.grant.is_valid) return turn_away(pending, overload::Limit::kQueue, false, now);
+    if (is_behind && join.has_passed_a_queue())
+      return turn_away(pending, overload::Limit::kQueue, false, now);
     if (is_behind) return overflow_or_refuse(pending, overload::Limit::kQueue);
-    // Without the origins, old segments are late because they cannot come, and not for want of capacity.
-    if (pending.where.rewind && context_.actions.rewinds_are_late &&
-        context_.under_lease(pending, now) == nullptr)
-      return turn_away(pending, overload::Limit::kArchive, false, now);
+    if (is_archive_full) return turn_away(pending, overload::Limit::kArchive, false, now);
     if (!access_.may_start(pending, now)) return turn_away(pending, overload::Limit::kViewers, false, now);
     const bool may_wait = context_.held_for_admission() < overload::kCrowd;
     const overload::Verdict verdict = context_.sessions.admit(
@@ -252,10 +261,10 @@ void MasterHandler::turn_away(PendingRequest& pending, overload::Limit limit, bo
     context_.hold_for_admission(pending);
   };
   // A short wait is better than a second redirect.
-  if (may_wait && (!pending.join->grant.hops.empty() || pending.place != 0)) return hold();
+  if (may_wait && (!pending.join->grant.hops.empty() || pending.join->has_left_a_place())) return hold();
   // The place that it has left is here. For any other it must queue, so it tries again without.
-  if (std::exchange(pending.place, 0) != 0) {
-    pending.handovers = 0;
+  if (pending.join->has_left_a_place()) {
+    pending.join->left = {};
     return hold();
   }
   if (auto redirect = redirector_.send_elsewhere(*pending.join, now))
@@ -267,16 +276,28 @@ void MasterHandler::turn_away(PendingRequest& pending, overload::Limit limit, bo
 void MasterHandler::overflow_or_refuse(PendingRequest& pending, overload::Limit limit) {
   using enum overload::Limit;
   const bool lacks_bytes = limit == kLink || limit == kViewers || limit == kReserve || limit == kQueue;
-  if (lacks_bytes && pending.join->suits_cdn && context_.actions.takes_cdn_viewers)
-    pending.join->cdn = steering_.any_cdn(pending.session);
-  if (!pending.join->cdn.empty()) return context_.hold_for_admission(pending);
+  Join& join = *pending.join;
+  if (lacks_bytes && join.suits_cdn && context_.actions.takes_cdn_viewers) {
+    join.cdn = steering_.any_cdn(pending.session, join.approach);
+    if (!join.cdn.empty() || awaits_a_cdn(pending)) return context_.hold_for_admission(pending);
+  }
   refuse(pending, limit);
+}
+
+// An idle edge begins to check its CDNs only when it needs one.
+bool MasterHandler::awaits_a_cdn(const PendingRequest& pending) const {
+  return redirector_.cdn_health(pending.join->approach).size() < context_.configuration->cdns.size() &&
+         context_.loop.now() < pending.arrived + kLongestWaitForCdn &&
+         context_.held_for_admission() < overload::kCrowd;
 }
 
 void MasterHandler::send_stranger_away(PendingRequest& pending, Instant now) {
   if (auto redirect = redirector_.send_elsewhere(*pending.join, now))
     return context_.answer(pending, *std::move(redirect));
   if (pending.join->turn_at) return context_.hold_for_admission(pending);
+  if (auto redirect = redirector_.send_to_overflow(*pending.join))
+    return context_.answer(pending, *std::move(redirect));
+  if (pending.join->may_suit_cdn && awaits_a_cdn(pending)) return context_.hold_for_admission(pending);
   context_.answer(pending, error_reply(503, "this site is only for its own networks, and no other has room",
                                        "Retry-After: 5\r\nConnection: close\r\n"));
 }

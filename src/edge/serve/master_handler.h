@@ -35,6 +35,7 @@ class MasterHandler {
              std::string comments);
   void start_dash(PendingRequest& pending, const timeline::Event& event, const timeline::Master& master);
   bool suits_cdn(const PendingRequest& pending, const timeline::Event& event, Instant now) const;
+  bool awaits_a_cdn(const PendingRequest& pending) const;
   void send_stranger_away(PendingRequest& pending, Instant now);
   void refuse(PendingRequest& pending, overload::Limit limit);
   std::string master_playlist(const PendingRequest& pending, const timeline::Event& event,

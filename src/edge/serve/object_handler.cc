@@ -220,10 +220,10 @@ bool ObjectHandler::throttle(const PendingRequest& pending, const timeline::Even
   if (static_cast<std::int64_t>(located.behind_live) * duration <= event.policy.listed_span(false))
     return false;
 
-  const auto& ceilings = context_.barrier.newest().ceilings();
-  const auto ceiling = ceilings.find(context_.configuration->site);
+  const Configuration& configuration = *context_.configuration;
   const std::uint64_t limit = RewindThrottle::limit_for(
-      ceiling == ceilings.end() ? 0 : ceiling->second.in_force(), context_.actions.rewinds_are_late,
+      context_.barrier.newest().ceiling_for(configuration.site, configuration.asn_of(pending.client)),
+      context_.actions.rewinds_are_late,
       std::ranges::max_element(master.variants, {}, &timeline::Variant::bandwidth)->bandwidth);
   const std::size_t size = response.body.size();
   const Duration time = throttle_.plan(pending.session, {number, duration, size}, limit, now);

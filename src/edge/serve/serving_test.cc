@@ -10,6 +10,14 @@ using testing::StartsWith;
 
 class Serving : public EdgeFixture {
  protected:
+  // As on one connection.
+  http::Response get_on_first_loop(std::string_view target) {
+    const auto answer = std::make_shared<Answer>();
+    here().edge->worker(0).handle({.target = target, .client = client}, http::Responder(answer, 0));
+    world.run_until([&] { return answer->response.has_value(); }, 20s);
+    return answer->response.value();
+  }
+
   std::string playlist = join();
 };
 
@@ -254,6 +262,37 @@ TEST_F(Serving, AnEventHasNoMediaPlaylistUntilItsMasterHasSettledTheCeiling) {
   shield.commit({timeline::SetMaster{{.variants = {{0, 1}}}}});
   world.run_for(2s);
   EXPECT_EQ(get(playlist).status, 200);
+}
+
+TEST_F(Serving, ADownloadCountsEachSegmentsMediaOnce) {
+  publish(29);
+  const std::string rewind = join("/live/match/rewind.m3u8");
+  for (const std::string& segment : uris(get(rewind))) {
+    for (int copy = 0; copy < 2; ++copy) ASSERT_EQ(get_on_first_loop(beside(rewind, segment)).status, 200);
+  }
+  world.run_for(20s);
+  EXPECT_THAT(
+      here().metrics.text(),
+      testing::ContainsRegex("tidewave_edge_viewer_media_seconds_total.channel=\"match\"[^\n]* 60\n"));
+}
+
+TEST_F(Serving, AnIspsCeilingSlowsItsViewersWhoAreBehindLive) {
+  reconfigure([](Configuration& configuration) {
+    configuration.addresses.asn_of = [](const IpAddress& address) { return address.bytes.back(); };
+  });
+  publish(39);
+  shield.commit({timeline::SetCeiling{timeline::isp_key(7), 200, true}});  // Its segments have 35 bytes.
+  world.run_for(1s);
+  const auto is_slowed = [&](std::uint8_t asn) {
+    client.bytes.back() = asn;
+    const std::string rewind = join("/live/match/rewind.m3u8");
+    const std::vector<std::string> old = uris(get(rewind));
+    http::Response reply;
+    for (int at = 0; at < 3; ++at) reply = get_on_first_loop(beside(rewind, old.at(at)));
+    return !reply.header("CMSD-Dynamic").empty();
+  };
+  EXPECT_TRUE(is_slowed(7));
+  EXPECT_FALSE(is_slowed(8));
 }
 
 }  // namespace

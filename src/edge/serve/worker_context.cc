@@ -57,14 +57,14 @@ void WorkerContext::answer(PendingRequest& pending, http::Response response) {
 std::uint64_t WorkerContext::log_reply(const PendingRequest& pending, const http::Response& response) {
   if (!has_session(pending, response) || pending.options.head_only || pending.responder.client_gone())
     return 0;
-  const bool plays_on = response.status < 300 && pending.grant && pending.grant->advances;
+  const bool plays_on = response.status < 300 && pending.grant;
   return session_log->note({.session = pending.session,
                             .channel = pending.where.channel,
                             .account = pending.subject,
                             .client = pending.client,
                             .options = pending.options,
                             .bytes = response.status == 304 ? 0 : response.body.size(),
-                            .media = plays_on ? pending.grant->duration : 0s},
+                            .media = plays_on ? pending.grant->played : 0s},
                            *configuration, loop.wall_time());
 }
 
@@ -79,8 +79,8 @@ void WorkerContext::note_delivery(const PendingRequest& pending, std::size_t byt
     deliveries.push_back({.session = pending.session, .at = pending.arrived - pending.queued});
   } else if (pending.expiry && pending.grant && pending.object.number) {
     deliveries.push_back({pending.session, pending.where.channel, pending.client, loop.now(),
-                          pending.object.number, pending.grant->advances ? pending.grant->duration : 0s,
-                          bytes, pending.options.client.starved});
+                          pending.object.number, pending.grant->played, bytes,
+                          pending.options.client.starved});
   }
 }
 
@@ -186,8 +186,11 @@ void WorkerContext::note_activity(const PendingRequest& pending, const timeline:
       std::max<Duration>(overload::kLinger, 3 * std::chrono::seconds(event.policy.target_duration));
   if (is_segment || !pending.where.cdn_ticket.empty())
     sightings.emplace_back(pending.sighting(linger)).takes_place = is_segment;
-  control.note({pending.place_id(), overload::channel_mark(pending.where.channel),
-                static_cast<std::uint32_t>(track.next), linger, is_segment});
+  // Reloads keep a place while a viewer waits for the next segment, and none follows an event's end.
+  const std::uint32_t live_end =
+      event.ended && !is_segment ? UINT32_MAX : static_cast<std::uint32_t>(track.next);
+  control.note(
+      {pending.place_id(), overload::channel_mark(pending.where.channel), live_end, linger, is_segment});
 }
 
 }  // namespace tidewave::edge

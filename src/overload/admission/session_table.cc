@@ -179,13 +179,40 @@ void SessionTable::release(SessionId session, Instant now) {
   moved_at_[session] = now;
 }
 
-bool SessionTable::give_up(SessionId session, SessionId place, Instant now) {
-  {
-    const std::lock_guard lock(mutex_);
-    if (!viewers_.contains(place) || !given_up_at_.try_emplace(session, now).second) return false;
+void SessionTable::note_closed(SessionId session, Subscriber subscriber, Instant until) {
+  const std::lock_guard lock(mutex_);
+  const auto viewer = viewers_.find(session);
+  if (viewer == viewers_.end()) return;
+  viewer->second.leaves = std::min(viewer->second.leaves, until);
+  const auto [closed, is_new] = closed_.try_emplace(subscriber);
+  if (is_new || closed->second.session != 0) closed->second = {session, viewer->second.leaves};
+}
+
+void SessionTable::reclaim(Subscriber subscriber) {
+  const std::lock_guard lock(mutex_);
+  const auto closed = closed_.find(subscriber);
+  const auto viewer = closed == closed_.end() ? viewers_.end() : viewers_.find(closed->second.session);
+  // It may have asked for more since.
+  if (viewer == viewers_.end() || viewer->second.leaves != closed->second.until) return;
+  closed->second.session = 0;
+  forget(viewer->second);
+  viewers_.erase(viewer);
+}
+
+SessionTable::Outcome SessionTable::hand_on(const Handover& handover, Instant now) {
+  const std::lock_guard lock(mutex_);
+  const auto viewer = viewers_.find(handover.place);
+  if (viewer == viewers_.end() || !given_up_at_.try_emplace(handover.token, now).second)
+    return Outcome::kNoPlace;
+  forget(viewer->second);
+  if (!handover.may_keep || (!handover.is_renewal && held_against(handover.channel) > 0)) {
+    viewers_.erase(viewer);
+    return Outcome::kFreed;
   }
-  leave(place);
-  return true;
+  viewer->second.leaves = now + kLinger;
+  viewer->second.channel = handover.channel;
+  ++counts_[handover.channel].viewers;
+  return Outcome::kKept;
 }
 
 bool SessionTable::counts(SessionId session) const {
@@ -228,6 +255,7 @@ void SessionTable::allow(const Allowance& allowance, Instant now) {
   swept_at_ = now;
   boost::unordered::erase_if(given_up_at_,
                              [&](const auto& given) { return now - given.second > kGivenUpFor; });
+  boost::unordered::erase_if(closed_, [&](const auto& closed) { return closed.second.until <= now; });
   boost::unordered::erase_if(moved_at_, [&](const auto& moved) { return now - moved.second > kTrendWindow; });
   boost::unordered::erase_if(viewers_, [&](const auto& viewer) {
     const bool has_left = viewer.second.leaves <= now;

@@ -70,9 +70,24 @@ class SessionTable {
   // is for one that was sent to another edge, whose player may still fetch a last segment here.
   void leave(SessionId session);
   void release(SessionId session, Instant now);
-  // Its viewer has gone on to another channel here. False if it held no place, or has given one up before.
-  // Sessions that have handed a place on to each other are all counted by `place`, the id of the first.
-  bool give_up(SessionId session, SessionId place, Instant now);
+  // Its player has closed its connection. Some open another for their next segment, so it keeps its place
+  // `until` then, but for reclaim().
+  void note_closed(SessionId session, Subscriber subscriber, Instant until);
+  // A newcomer is taken for the last player of its subscriber that has closed, whose place is freed at once.
+  // One subscriber can be a crowd, so no other follows before that place would have been freed anyway.
+  void reclaim(Subscriber subscriber);
+
+  struct Handover {
+    SessionId place = 0;      // The id of the first session to have held it, by which all are counted.
+    std::uint64_t token = 0;  // Stands for the one that gives it up, which can do so only once.
+    ChannelMark channel = 0;  // Of the next session.
+    bool may_keep = true;
+    bool is_renewal = false;  // It plays on, and so yields to no reserve.
+  };
+  enum class Outcome : std::uint8_t { kNoPlace, kFreed, kKept };
+  // A viewer goes on here in a new session. It keeps its place however full the edge is, unless a reserve
+  // has a claim on that.
+  Outcome hand_on(const Handover& handover, Instant now);
   bool counts(SessionId session) const;
   // Whether a redirect could take this viewer to another edge. A sample of the viewers is enough.
   void note_mobility(SessionId session, bool can_move);
@@ -120,6 +135,10 @@ class SessionTable {
     bool is_doubted = false;
   };
 
+  struct Closed {
+    SessionId session = 0;  // Zero once it has been reclaimed.
+    Instant until;
+  };
   struct Count {
     std::size_t viewers = 0;
     std::size_t bookings = 0;
@@ -139,7 +158,8 @@ class SessionTable {
   boost::unordered_flat_map<SessionId, Viewer> viewers_;
   boost::unordered_flat_map<SessionId, Booking> bookings_;
   boost::unordered_flat_map<SessionId, Instant> moved_at_;
-  boost::unordered_flat_map<SessionId, Instant> given_up_at_;
+  boost::unordered_flat_map<std::uint64_t, Instant> given_up_at_;  // By token.
+  boost::unordered_flat_map<Subscriber, Closed> closed_;
   boost::unordered_flat_map<ChannelMark, Count> counts_;
   std::vector<Reserve> reserves_;
   Allowance allowance_;

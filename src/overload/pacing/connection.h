@@ -16,8 +16,9 @@ struct Connection final : http::ConnectionState {
   SessionId session = 0;
   SessionId first_session = 0;
   Instant session_since;
-  Subscriber subscriber = 0;  // Of its last segment.
-  SessionId booked = 0;       // By its last master, until it carries a segment.
+  Subscriber subscriber = 0;  // These two are of its last segment.
+  Duration segment{};
+  SessionId booked = 0;  // By its last master, until it carries a segment.
   bool is_closed = false;
   bool is_shared = false;       // It has carried more than one session, as a proxy's does.
   bool is_alone = false;        // One player has kept it to itself from one segment to a later one.

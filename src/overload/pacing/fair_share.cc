@@ -13,24 +13,36 @@ bool FairShare::RealTime::take(Duration time, Duration burst, Instant now) {
   return true;
 }
 
+// Whether it takes the player further.
+bool FairShare::Progress::note(const Segment& segment) {
+  const bool is_back = !segment.is_live && segment.number + 1 < front;
+  if (is_back ? segment.number + 1 == back : segment.number < front) return false;
+  (is_back ? back : front) = segment.number + 1;
+  return true;
+}
+
 Grant FairShare::charge(SessionId session, const Segment& segment, bool is_starting, Instant now) {
   Shard& shard = shard_of(session);
   const std::lock_guard lock(shard.mutex);
   Account& account = shard.accounts[session];
   // A place has one share, which is its latest session's. That may watch another channel, with other numbers.
-  if (segment.handovers < account.handovers) return {.is_excess = true};
+  if (segment.handovers < account.handovers)
+    return {.is_excess = true, .played = segment.is_alternative ? 0s : segment.duration};
   if (segment.handovers > account.handovers) account = {.handovers = segment.handovers};
   const Duration ahead = std::max(account.charged_until, now) - now;
   const Duration cost = from_seconds(to_seconds(segment.duration) * segment.share_of_top / kShare);
   const Duration burst = account.burst = std::max(kShareBurst, segment.duration * (kShareBurst / 2s));
-  if (!segment.is_alternative && !std::exchange(account.has_variant, true))
+  if (!segment.is_alternative && !std::exchange(account.has_variant, true)) {
     account.next_alternative = std::exchange(account.front.next, 0);
+    account.progress = {};
+  }
   const bool is_beside = segment.is_alternative && account.has_variant;
+  const Duration played = !is_beside && account.progress.note(segment) ? segment.duration : 0s;
   const bool is_new = segment.number >= (is_beside ? account.next_alternative : account.front.next);
   // No player wants many copies of the live segments. One that rewinds needs all the buffer that it can get.
   if (!(is_new && segment.is_live) && ahead + cost > (segment.is_live ? burst / 2 : burst)) {
     account.took_excess = true;
-    return {.is_excess = true};
+    return {.is_excess = true, .played = played};
   }
 
   account.charged_until = now + std::min(ahead + cost, burst + cost);
@@ -44,7 +56,9 @@ Grant FairShare::charge(SessionId session, const Segment& segment, bool is_start
   }
   const bool is_back = !segment.is_live && segment.number + 1 < account.front.next;
   Playhead& head = is_back ? account.back : account.front;
-  Grant grant{.advances = is_back ? segment.number + 1 != head.next : is_new, .duration = segment.duration};
+  Grant grant{.advances = is_back ? segment.number + 1 != head.next : is_new,
+              .duration = segment.duration,
+              .played = played};
   grant.votes = grant.advances && !std::exchange(account.took_excess, false) && 2 * ahead <= burst;
   if (grant.advances) {
     // A player asks for its second segment as soon as it has the first, and begins to play.

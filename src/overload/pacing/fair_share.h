@@ -36,7 +36,8 @@ struct Grant {
   Instant needed_by;          // When the player's buffer could first run empty without it.
   Duration start_delay{};     // It is likely to last this much longer, as its first segment took so long.
   Duration duration{};
-  Duration media{};  // The playing time that its bytes are to be counted against.
+  Duration media{};   // The playing time that its bytes are to be counted against.
+  Duration played{};  // How much further it takes the player, also if it is excess. For billing.
 };
 
 class FairShare {
@@ -70,6 +71,13 @@ class FairShare {
     RealTime given;
     bool is_far_ahead = false;  // Of real time, with the last number.
   };
+  // The numbers that follow those of a Playhead, whatever the session's share.
+  struct Progress {
+    bool note(const Segment& segment);
+
+    std::uint64_t front = 0;
+    std::uint64_t back = 0;
+  };
   struct Account {
     Instant charged_until;         // The allowance is used up to this time.
     Duration burst = kShareBurst;  // More with long segments.
@@ -80,6 +88,7 @@ class FairShare {
     Instant began = Instant::max();
     Playhead front;  // At the highest number that it has had.
     Playhead back;   // After a seek, or in a replay beside the live stream.
+    Progress progress;
     RealTime media;
     RealTime alternatives;
     std::uint64_t next_alternative = 0;

@@ -11,6 +11,8 @@ namespace {
 constexpr std::size_t kFraming = 128;
 // About what a playlist takes of the link, where it never waits.
 constexpr double kSmallReply = 1000;
+// Between two requests of a player that takes a new connection, however short its segments or parts are.
+constexpr Duration kShortestPause = 2s;
 // On one loop. A browser opens six.
 constexpr std::uint32_t kMostConnectionsOfSession = 8;
 
@@ -77,6 +79,7 @@ Grant LoopControl::charge_segment(const http::Responder& responder, SessionId se
   connection.is_alone = now - connection.session_since >= segment.duration / 2;
   connection.booked = 0;
   connection.subscriber = subscriber;
+  connection.segment = segment.duration;
   const bool is_starting = std::exchange(connection.awaits_playing, false);
   const Grant grant = shares_.charge(session, segment, is_starting, now);
   usage_.joins += is_starting ? 1 : 0;
@@ -203,7 +206,9 @@ void LoopControl::vacate(Connection& connection, Instant now) {
   if (connection.booked != 0) sessions_.doubt(std::exchange(connection.booked, 0));
   if (!connection.is_alone || connection.is_shared) return;
   flush_activity(now);
-  sessions_.leave(connection.session);
+  if (!connection.is_closed) return sessions_.leave(connection.session);
+  sessions_.note_closed(connection.session, connection.subscriber,
+                        now + std::max(connection.segment, kShortestPause) * 5 / 4);
 }
 
 void LoopControl::apply(const Rates& rates) {

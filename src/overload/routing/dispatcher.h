@@ -105,7 +105,8 @@ class Dispatcher {
   // regions than this site and than each other, as far as the fleet allows. One that seems down
   // comes last, as this edge may only have missed its figures.
   std::vector<Destination> backups(const Guest& guest, std::size_t count) const;
-  // Other edges of this site that are alive and have names of their own, drawn in the same way.
+  // Other edges of this site that have names of their own, drawn in the same way. Those that are away come
+  // last.
   std::vector<Destination> siblings(const Guest& guest, std::size_t count) const;
   // The session's own site while that lives, and otherwise its first backup.
   std::optional<Destination> host_of(std::string_view home, const Guest& guest) const;

@@ -105,6 +105,13 @@ std::vector<Destination> Dispatcher::siblings(const Guest& guest, std::size_t co
     if (guest.constraints.allow(*host.target.listing, host.target.id))
       drawn.emplace_back(score(host.spare + 1, guest.lot, host.target.id), &host.target);
   }
+  // An HLS session never hears of its backups again, and an edge that is away may only be restarting.
+  for (const Target& target : own_site_->named) {
+    if (drawn.size() >= count) break;
+    const auto is_drawn = [&](const auto& one) { return one.second->id == target.id; };
+    if (std::ranges::none_of(drawn, is_drawn) && guest.constraints.allow(*target.listing, target.id))
+      drawn.emplace_back(0, &target);
+  }
   const auto last = drawn.begin() + static_cast<std::ptrdiff_t>(std::min(count, drawn.size()));
   std::ranges::partial_sort(drawn, last, std::greater{});
   std::vector<Destination> edges;

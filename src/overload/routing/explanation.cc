@@ -38,6 +38,7 @@ std::string to_json(const Explanation& told, const IpAddress& address) {
   const bool is_placed = !told.sites.empty();
   return Json{{"address", address.text()},
               {"site", is_placed ? Json(told.sites.front()) : Json()},
+              {"cdn", told.has_cdn},
               {"reason", why_chosen(told, address)},
               {"shared_with", std::vector(told.sites.begin() + (is_placed ? 1 : 0), told.sites.end())},
               {"backups", told.backups},

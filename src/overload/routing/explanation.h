@@ -20,6 +20,7 @@ struct Explanation {
   std::vector<std::string> full;  // Of the sites that are meant for it, like the next.
   std::vector<std::string> down;
   std::vector<std::string> backups;  // Of one session at the first site.
+  bool has_cdn = false;              // No site has room, and one would give it an overflow CDN.
 };
 
 std::string to_json(const Explanation& told, const IpAddress& address);
