@@ -12,7 +12,9 @@ test("another release of the same level is rolled out, and a node takes no relea
   const [version] = /[\d.]+$/m.exec(await workspace.start([TIDEWAVE, "--version"]).finished()) ?? [""];
   const next = workspace.path("next");
   const program = await readFile(TIDEWAVE, "latin1");
-  await writeFile(next, program.replaceAll(`${version}\0`, `${version.replace(/^\d/, "9")}\0`), {
+  // Not where it ends the version of a library's symbol, as in LIBBPF_0.6.0.
+  const ownVersion = new RegExp(`(?<!_)${version.replaceAll(".", "\\.")}\0`, "g");
+  await writeFile(next, program.replace(ownVersion, `${version.replace(/^\d/, "9")}\0`), {
     encoding: "latin1",
     mode: 0o755,
   });
