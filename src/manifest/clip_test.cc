@@ -27,6 +27,12 @@ TEST_F(Clips, KeepTheRenditionsOfTheirTime) {
   }
 }
 
+// UndefinedBehaviorSanitizer watches the sums.
+TEST_F(Clips, ThatBeginAheadOfLiveAndHaveNoEndAreNotFoundYet) {
+  run_for(20s);
+  EXPECT_FALSE(clip_of(event(), {range(30s, 40s).start, WallTime::max()}, archive.source()));
+}
+
 TEST_F(Clips, OfferPlayersNoVariantThatLacksTheirBeginning) {
   run_for(20s);
   feeds.push_back({.is_video = true, .time = 20s});

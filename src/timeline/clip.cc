@@ -152,8 +152,9 @@ class ClipFinder {
   // slot.
   std::optional<Cut> start_cut_in(const LeadTrack& lead) {
     const std::optional<Number> first = first_in_range(lead.track);
+    const WallTime latest = std::min(range_.end, WallTime::max() - kLongestTarget) + kLongestTarget;
     const std::optional<Number> next =
-        first ? first : slots_.first_overlapping(lead.track, 0, {range_.end, range_.end + kLongestTarget});
+        first ? first : slots_.first_overlapping(lead.track, 0, {range_.end, latest});
     if (!next) return std::nullopt;
     const Cut cut = cut_at(lead, *next, false);
     // Gaps may stand for sound that lay between two of its holes.
