@@ -24,6 +24,7 @@ Every developer, tester and reviewer that an entry names is a model.
 - [A backup that had been cut off never went on air, or got the main's init segment](backup-cut-off.md)
 - [A live backup did not take over, or took as long as the main's longest segment](backup-waits.md)
 - [One bad EXTINF took the channel off the air](bad-duration.md)
+- [A folder that failed, hung or was full ended or froze its node](bad-folder-stops-a-node.md)
 - [A base URL lost renditions, and a remote ad got the programme's bytes](base-url-with-folders.md)
 - [Rounds of the benchmark failed on refusals and closed connections](benchmark-meets-refusals.md)
 - [`bind_session` left running sessions unbound](binding-misses-running-sessions.md)
@@ -40,6 +41,7 @@ Every developer, tester and reviewer that an entry names is a model.
 - [An overloaded router stopped answering, and did not recover](handshake-queue-collapses.md)
 - [An origin whose folder was emptied under it never started again](journal-emptied-under-its-origin.md)
 - [A takeover did not wait for pictures that push still held](late-pictures-at-a-takeover.md)
+- [A limit on a file's size, or on tasks, ended an edge](limits-that-ended-an-edge.md)
 - [Takeovers between locked encoders lost up to 10 s](locked-takeovers-lose-media.md)
 - [The logs of `tidewave up` could not be rotated by renaming](logs-cannot-be-rotated.md)
 - [Pictures that paused for over 30 s were listed twice over](long-still-listed-twice.md)
@@ -49,6 +51,7 @@ Every developer, tester and reviewer that an entry names is a model.
 - [Host names that the system's resolver found were not found](names-that-c-ares-missed.md)
 - [New rules were taken while the cluster was at the old level](new-rules-at-the-old-level.md)
 - [`add edge` could not make a site with a `url`](new-site-cannot-have-a-url.md)
+- [A start ahead of live, with no end, overflowed a sum](open-ended-clip-overflows.md)
 - [An upgrade tore the open segment of a low-latency event's sound](open-segment-torn-by-an-upgrade.md)
 - [The password of an RTMP URL reached push's log](password-beside-a-stream-key.md)
 - [A test let GStreamer's old `playbin` hang, in about one run of 80](playbin-hangs-in-a-test.md)

@@ -15,4 +15,7 @@
 
 **Test.** `ThirdCopies.*` held all 60 MB without the fix, and holds under 19 MB with it.
 
+**What else a silent peer holds,** by reading, and not by trial. Between origins, the log has one batch under way to each peer, and messages time out after 1 s. Repair has 32 MiB under way, and the disk's queue has its own limit.
+A follower of the timeline holds a window of 256 KiB. Replies to any client count against the limit on connections' memory, and a cache's bodies against its spare memory.
+
 **Cost.** A peer that falls behind by more than the budget gets those copies from repair.

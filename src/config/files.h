@@ -13,6 +13,10 @@ namespace tidewave::config {
 // Without any byte order mark.
 Result<std::string> read_file(const std::filesystem::path& path, std::size_t most_mib = 16);
 
+// It is unknown if the disk fails, or the folder may not be read.
+enum class Presence : std::uint8_t { kThere, kMissing, kUnknown };
+Presence presence_of(const std::filesystem::path& path);
+
 enum class Access : std::uint8_t { kEveryone, kOwner };
 
 // Creates the folders, and replaces the file in one step: a reader sees all of the old or all of the new.

@@ -67,8 +67,8 @@ fs::path host_folders(const Cluster& cluster) {
 }
 
 bool spans_machines(const Cluster& cluster) {
-  return fs::exists(host_folders(cluster)) || folder_host(cluster) ||
-         fs::exists(secret_path(cluster, secret::kIssuedCertificates));
+  return presence_of(host_folders(cluster)) == Presence::kThere || folder_host(cluster) ||
+         presence_of(secret_path(cluster, secret::kIssuedCertificates)) == Presence::kThere;
 }
 
 std::optional<std::string> folder_host(const Cluster& cluster) {

@@ -10,6 +10,7 @@
 #include <cstring>
 #include <fstream>
 
+#include "base/read_ahead.h"
 #include "config/settings.h"
 
 namespace tidewave::config {
@@ -99,6 +100,11 @@ Result<> open_copy(const std::filesystem::path& file, MMDB_s& database) {
 }  // namespace
 
 Result<IpDatabase> IpDatabase::read(const std::filesystem::path& file, Field field) {
+  return ReadAhead::read(fmt::format("field {} of {}", static_cast<int>(field), file.string()),
+                         [&] { return read_from_disk(file, field); });
+}
+
+Result<IpDatabase> IpDatabase::read_from_disk(const std::filesystem::path& file, Field field) {
   constexpr std::uintmax_t kLargestFile = 1 << 30;
   std::error_code error;
   if (std::filesystem::file_size(file, error) > kLargestFile)

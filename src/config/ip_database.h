@@ -28,6 +28,8 @@ class IpDatabase {
   std::optional<overload::Location> location_of(const IpAddress& address) const;
 
  private:
+  static Result<IpDatabase> read_from_disk(const std::filesystem::path& file, Field field);
+
   std::shared_ptr<MMDB_s> database_;
   Field field_ = Field::kCountry;
 };

@@ -11,7 +11,7 @@ namespace {
 template <class Take>
 Result<> for_each_key(const Cluster& cluster, const Take& take) {
   const auto path = secret_path(cluster, secret::kNodeKeys);
-  if (!std::filesystem::exists(path)) return {};
+  if (presence_of(path) == Presence::kMissing) return {};
   return read_file(path).and_then([&](std::string_view rest) -> Result<> {
     for (int number = 1; !rest.empty(); ++number) {
       std::string_view line = trim(take_until(rest, '\n'));

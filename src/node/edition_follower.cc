@@ -2,6 +2,7 @@
 
 #include "config/editions.h"
 #include "config/network_files.h"
+#include "node/reload_files.h"
 
 namespace tidewave::node {
 namespace {
@@ -44,12 +45,14 @@ struct EditionFollower::Loaded {
   bool is_operators = false;
   Result<> installed;
   Result<config::Cluster> cluster;
+  std::shared_ptr<ReadAhead> files;
   std::uint64_t number = 0;
   bool is_applied = false;
 };
 
-void EditionFollower::start(std::filesystem::path file, std::uint64_t number) {
+void EditionFollower::start(std::filesystem::path file, std::uint64_t number, std::string name) {
   file_ = std::move(file);
+  name_ = std::move(name);
   number_ = number;
   is_operators_ = config::is_operators_folder({.file = file_});
   follow();
@@ -118,11 +121,13 @@ void EditionFollower::reload(Done done) {
 void EditionFollower::load() {
   look_at_timeline();
   is_loading_ = true;
-  ports_.loop.offload(Scheduler::Lane::kLong, [this, file = file_, edition = newest_, role = ports_.role,
-                                               revision = ports_.in_force.revision,
+  const auto self = ports_.in_force.find(name_).map([](const config::NodeConfig* node) { return *node; });
+  ports_.loop.offload(Scheduler::Lane::kDisk, [this, file = file_, edition = newest_, role = ports_.role,
+                                               self, revision = ports_.in_force.revision,
                                                waiting = std::exchange(waiting_, {})]() mutable {
-    return [this, loaded = std::make_shared<Loaded>(Loaded::read(file, edition, role, revision)),
-            waiting = std::move(waiting)] { finish(std::move(*loaded), waiting); };
+    const auto loaded = std::make_shared<Loaded>(Loaded::read(file, edition, role, revision));
+    if (self && loaded->cluster) loaded->files = read_for_reload(*loaded->cluster, *self);
+    return [this, loaded, waiting = std::move(waiting)] { finish(std::move(*loaded), waiting); };
   });
 }
 
@@ -135,11 +140,13 @@ void EditionFollower::finish(Loaded loaded, const std::vector<Done>& waiting) {
   // The operator may be in the middle of the next edit.
   const bool is_unwanted = loaded.is_operators && !loaded.is_applied && waiting.empty();
   if (is_unwanted) obeyed_ = loaded.tried;
-  const Result<> outcome = is_unwanted
-                               ? fail("{} is not the file that was applied", file_.string())
-                               : ports_.use(std::move(loaded.cluster), loaded.is_applied).and_then([&] {
-                                   return loaded.installed;
-                                 });
+  const auto use = [&] {
+    const ReadAhead::Use files(loaded.files.get());
+    return ports_.use(std::move(loaded.cluster), loaded.is_applied).and_then([&] {
+      return loaded.installed;
+    });
+  };
+  const Result<> outcome = is_unwanted ? fail("{} is not the file that was applied", file_.string()) : use();
   if (outcome) number_ = std::max({number_, loaded.number, loaded.tried});
   tried_ = loaded.tried;
   retry_at_ = ports_.loop.now() + kEditionRetry;

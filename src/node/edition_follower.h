@@ -26,8 +26,9 @@ class EditionFollower {
 
   explicit EditionFollower(Ports ports) : ports_(std::move(ports)) {}
 
-  // Once the node has started on `file`, whose folder had edition `number`.
-  void start(std::filesystem::path file, std::uint64_t number);
+  // Once the node has started on `file`, whose folder had edition `number`. The other files of the node
+  // `name` are read ahead for each use.
+  void start(std::filesystem::path file, std::uint64_t number, std::string name = "");
   // Reads the folder again. If the log has a later edition, it first writes that there.
   void reload(Done done);
   // Whether the timeline has an edition whose access rules are not in force yet. If so, it begins at once.
@@ -49,6 +50,7 @@ class EditionFollower {
 
   Ports ports_;
   std::filesystem::path file_;
+  std::string name_;
   timeline::SharedEdition seen_;    // The timeline's, which may be forged or old.
   timeline::SharedEdition newest_;  // Of those that were verified.
   std::string newest_revision_;

@@ -101,8 +101,12 @@ Result<> NodeProcess::join(const JoinOptions& options) {
 
 Result<> NodeProcess::run() {
   signals_ = net::watch_signals(loop_, {SIGINT, SIGTERM, SIGHUP}, [this](int number) {
-    if (number == SIGHUP) reopen_log_file();
-    number == SIGHUP ? reload([](const auto&) {}) : stop();
+    if (number != SIGHUP) return stop();
+    loop_.offload(Scheduler::Lane::kDisk, [] {
+      reopen_log_file();
+      return [] {};
+    });
+    reload([](const auto&) {});
   });
   // If this fails, the node may start on the older files, and then tries again and reports it.
   std::ignore = config::finish_edition(file_);
@@ -119,6 +123,7 @@ Result<> NodeProcess::run() {
     edition = 0;
     unsetenv(kRefusedFile);
   }
+  if (loaded && joined_) loaded->sent_secrets = joined_->keys_in(service_->state());
   if (loaded && role_ == Role::kOrigin && stay_in_data_folder(*loaded, identity_.name))
     identity_.needs_restart = "`data_dir`";
   if (auto started = put_in_force(std::move(loaded), std::bind_front(&NodeProcess::start, this)); !started)
@@ -132,7 +137,7 @@ Result<> NodeProcess::run() {
   // Not ready(), which waits for other nodes: they may start in any order.
   sd_notify(0, "READY=1");
   follow_membership();
-  editions_.start(file_, edition);
+  editions_.start(file_, edition, name());
   loop_.run();
   // The successor keeps this process's id and environment, and says READY=1 again.
   if (restarting_) sd_notify(0, "RELOADING=1");
@@ -166,7 +171,7 @@ Result<> NodeProcess::fall_back(const Error& error) {
 
 void NodeProcess::note_good_file() {
   if (joined_ || !identity_.needs_restart.empty()) return;
-  loop_.offload(Scheduler::Lane::kLong, [file = file_, name = identity_.name, text = cluster_.text] {
+  loop_.offload(Scheduler::Lane::kDisk, [file = file_, name = identity_.name, text = cluster_.text] {
     keep_last_good_file(file, name, text.view());
     return [] {};
   });
@@ -197,6 +202,7 @@ Result<> NodeProcess::put_in_force(Result<config::Cluster> loaded, const UseSetu
 Result<> NodeProcess::start(const Setup& setup) {
   if (role_ == Role::kEdge && !bpf_) attach_xdp(XdpPlan::of(setup));
   log::start(identity_.name);  // The first thread.
+  loop_.start_disk_lane();
   origins_ = origin_names(setup.cluster);
   identity_.role_port = setup.self.role_port();
   fixed_ = config::fixed_at_start(setup.cluster, setup.self);

@@ -90,6 +90,8 @@ class NodeProcess final : public Host, public Administered {
   void stop();
 
   // The operator's orders: node_process_admin.cc.
+  // After `deadline` the operator has been told that the order failed.
+  void end_if_able(const Command& command, Instant deadline, const Node::CommandDone& done);
   void end_process(const Command& command, const Node::CommandDone& done);
   void try_shields(const Command& command, Node::CommandDone done);
   Result<> can_start_again(const Setup& setup);
@@ -97,7 +99,10 @@ class NodeProcess final : public Host, public Administered {
   // Taking up a new configuration: node_process_reload.cc.
   Result<> is_same_cluster(const Setup& setup) const;
   void reload(Node::CommandDone done, const std::string& revision = "");
-  void load_file(std::function<void(Result<config::Cluster>)> use);
+  enum class Purpose : std::uint8_t { kReload, kApply, kRestart };
+  // Off the loop. `text` stands for the folder's cluster.toml. All that `use` needs has been read ahead.
+  void load_file(Purpose purpose, std::optional<std::string> text,
+                 std::function<void(Result<config::Cluster>)> use);
   void reload_files(Node::CommandDone done);
   void check_reload(const Command& command, Node::CommandDone done);
   Result<> can_change_to(const Setup& setup);

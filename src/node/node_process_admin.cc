@@ -92,27 +92,32 @@ void NodeProcess::obey(const Command& command, Node::CommandDone done) {
   if (command.name == "try-shields") return try_shields(command, std::move(done));
   if (command.name != "stop" && command.name != "restart")
     return service_->node().command(command, std::move(done));
-  if (!command.arguments.contains("version")) return end_process(command, done);
-  loop_.offload(
-      Scheduler::Lane::kLong, [this, program = command_.front(), command, done = std::move(done)]() mutable {
-        return [this, installed = installed_version(program), command, done = std::move(done)] {
-          const std::string& wanted = command.arguments.at("version");
-          if (protocol_version(installed.value_or(wanted)) == protocol_version(wanted))
-            return end_process(command, done);
-          done(fail("its machine has version {} installed, and not {}", installed.value_or(""), wanted));
-        };
-      });
+  const Instant deadline = loop_.now() + command.time_left;
+  if (!command.arguments.contains("version")) return end_if_able(command, deadline, done);
+  loop_.offload(Scheduler::Lane::kDisk, [this, program = command_.front(), command, deadline,
+                                         done = std::move(done)]() mutable {
+    return [this, installed = installed_version(program), command, deadline, done = std::move(done)] {
+      const std::string& wanted = command.arguments.at("version");
+      if (protocol_version(installed.value_or(wanted)) == protocol_version(wanted))
+        return end_if_able(command, deadline, done);
+      done(fail("its machine has version {} installed, and not {}", installed.value_or(""), wanted));
+    };
+  });
 }
 
-void NodeProcess::end_process(const Command& command, const Node::CommandDone& done) {
+void NodeProcess::end_if_able(const Command& command, Instant deadline, const Node::CommandDone& done) {
   if (const auto meant = command.arguments.find("incarnation");
       meant != command.arguments.end() && meant->second != identity_.incarnation)
     return done(fail("the order is for an earlier process of this node"));
-  if (command.name == "restart") {
-    auto loaded = load_for(role_, file_);
-    if (auto able = with_setup(loaded, std::bind_front(&NodeProcess::can_start_again, this)); !able)
-      return done(fail(able.error()));
-  }
+  if (command.name != "restart") return end_process(command, done);
+  load_file(Purpose::kRestart, std::nullopt, [this, command, done, deadline](Result<config::Cluster> loaded) {
+    if (loop_.now() > deadline) return done(fail("its disk answered too late"));
+    const auto able = with_setup(loaded, std::bind_front(&NodeProcess::can_start_again, this));
+    able ? end_process(command, done) : done(fail(able.error()));
+  });
+}
+
+void NodeProcess::end_process(const Command& command, const Node::CommandDone& done) {
   done(identity_.incarnation);
   if (stopping_) return;
   stop();

@@ -5,10 +5,12 @@
 
 #include "base/log.h"
 #include "config/access_rules.h"
+#include "config/check.h"
 #include "config/editions.h"
 #include "config/joined_edges.h"
 #include "config/schema.h"
 #include "node/node_process.h"
+#include "node/reload_files.h"
 
 namespace tidewave::node {
 
@@ -28,10 +30,30 @@ void NodeProcess::reload(Node::CommandDone done, const std::string& revision) {
   });
 }
 
-void NodeProcess::load_file(std::function<void(Result<config::Cluster>)> use) {
-  loop_.offload(Scheduler::Lane::kLong, [role = role_, file = file_, use = std::move(use)]() mutable {
-    auto loaded = std::make_shared<Result<config::Cluster>>(load_for(role, file));
-    return [loaded, use = std::move(use)] { use(std::move(*loaded)); };
+void NodeProcess::load_file(Purpose purpose, std::optional<std::string> text,
+                            std::function<void(Result<config::Cluster>)> use) {
+  loop_.offload(Scheduler::Lane::kDisk, [purpose, role = role_, file = file_, text = std::move(text),
+                                         self = *cluster_.find(name()).value_or(&started_as_), fixed = fixed_,
+                                         token = joined_ ? joined_->token_file() : "",
+                                         use = std::move(use)]() mutable {
+    const auto loaded =
+        std::make_shared<Result<config::Cluster>>(text ? config::parse(file, *text) : load_for(role, file));
+    const auto read_for_restart = [&] {
+      const config::NodeConfig& next = *(*loaded)->find(self.name).value_or(&self);
+      const bool may_restart =
+          purpose == Purpose::kRestart ||
+          (purpose == Purpose::kApply && config::fixed_at_start(**loaded, next) != fixed);
+      if (!token.empty()) {
+        std::ignore = read_join_token(token);
+      } else if (may_restart) {
+        std::ignore = config::check_secrets(**loaded);
+      }
+    };
+    const auto files = *loaded ? read_for_reload(**loaded, self, read_for_restart) : nullptr;
+    return [loaded, files, use = std::move(use)] {
+      const ReadAhead::Use in_use(files.get());
+      use(std::move(*loaded));
+    };
   });
 }
 
@@ -44,8 +66,8 @@ void NodeProcess::reload_files(Node::CommandDone done) {
 // Answers with the reason for which a reload would fail, or else with nothing. A node that has yet to get
 // the cluster.toml judges the one that comes with the order.
 void NodeProcess::check_reload(const Command& command, Node::CommandDone done) {
-  const auto judge = [this, is_applied = command.arguments.contains("apply"),
-                      done = std::move(done)](Result<config::Cluster> loaded) {
+  const bool is_applied = command.arguments.contains("apply");
+  const auto judge = [this, is_applied, done = std::move(done)](Result<config::Cluster> loaded) {
     if (is_applied && loaded) {
       Result<config::Cluster> whole = loaded;
       const Result<> restarts = defer_to_restart(*loaded).empty()
@@ -62,7 +84,8 @@ void NodeProcess::check_reload(const Command& command, Node::CommandDone done) {
     done(able ? "" : able.error().message);
   };
   const auto text = command.arguments.find("file");
-  text == command.arguments.end() ? load_file(judge) : judge(config::parse(file_, text->second));
+  load_file(is_applied ? Purpose::kApply : Purpose::kReload,
+            text == command.arguments.end() ? std::nullopt : std::optional(text->second), judge);
 }
 
 Result<> NodeProcess::can_change_to(const Setup& setup) {

@@ -6,6 +6,7 @@
 #include "node/cache_memory.h"
 #include "node/host.h"
 #include "node/join/servers.h"
+#include "node/reload_files.h"
 #include "node/site_tickets.h"
 #include "node/vitals.h"
 #include "node/workers.h"
@@ -41,7 +42,7 @@ class ShieldService final : public Service {
   Result<> reload(const Setup& setup) override {
     return read_shield_settings(setup).map([&](const shield::Settings& settings) {
       settings_ = settings;
-      joins_.set_folder(edition_of(setup.cluster), key_rotations(setup.cluster));
+      joins_.set_folder(edition_in_folder(setup.cluster), key_rotations(setup.cluster));
       change_fleet(setup);
     });
   }

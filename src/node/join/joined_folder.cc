@@ -37,6 +37,14 @@ timeline::EdgePorts ports_from(const JoinOptions& options, const config::JoinTok
           .control_port = nth(3, !token.authority.empty())};
 }
 
+Result<> write_joined_secrets(const std::filesystem::path& dir, const config::JoinToken::Files& files) {
+  for (const auto& [name, content] : files) {
+    if (auto written = write_file(dir / "secrets" / name, content, config::Access::kOwner); !written)
+      return written;
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<config::JoinToken> read_join_token(const std::filesystem::path& file) {
@@ -151,7 +159,7 @@ Result<> JoinedFolder::open_transport() {
     files.emplace(secret::kMachineCertificate, token_.certificate);
     files.emplace(secret::kMachineKey, token_.certificate_key);
   }
-  if (auto written = write_secrets(files); !written) return written;
+  if (auto written = write_joined_secrets(options_.dir, files); !written) return written;
   if (!token_.authority.empty()) {
     net::TlsFiles paths = config::machine_tls_files({.file = file()});
     paths.is_revoked = [this](const std::string& serial) {
@@ -173,7 +181,7 @@ void JoinedFolder::sync(const std::string& revision, Synced done) {
 }
 
 bool JoinedFolder::is_due(const timeline::Membership& newest, bool is_served) const {
-  const Duration usual = has_files_of(newest) ? period_ : kSyncWhenBehind;
+  const Duration usual = writes_ > 0 || has_files_of(newest) ? period_ : kSyncWhenBehind;
   return !client_->is_asking() &&
          loop_.now() - asked_at_ >= (is_served && !has_failed_ ? usual : kSyncWhenShutOut);
 }
@@ -195,37 +203,51 @@ void JoinedFolder::ask(Duration limit, const std::string& revision, Synced done)
       [this, done = std::move(done)](const tl::expected<Welcome, JoinFailure>& answer) {
         asked_at_ = loop_.now();
         has_failed_ = !answer;
-        done(answer.and_then([this](const Welcome& welcome) {
-          return write(welcome).map_error([](const Error& error) { return JoinFailure{error.message}; });
-        }));
+        answer ? take(*answer, done) : done(tl::unexpected(answer.error()));
       },
       revision);
 }
 
-Result<bool> JoinedFolder::write(const Welcome& welcome) {
+void JoinedFolder::take(const Welcome& welcome, const Synced& done) {
+  const auto give_up = [done](const std::string& why) { done(tl::unexpected(JoinFailure{why})); };
   const timeline::SharedEdition& edition = welcome.edition;
   const auto admin_key = config::PublicKey::from_hex(token_.admin_key);
   if (edition && !(admin_key && config::is_signed_by(*edition, *admin_key)))
-    return fail("a shield sent a cluster.toml that the operator has not signed");
+    return give_up("a shield sent a cluster.toml that the operator has not signed");
   welcome_.position = welcome.position;
-  if (!edition && welcome.invitation.files.view() == welcome_.invitation.files.view()) return false;
+  if (!edition && writes_ == 0 && welcome.invitation.files.view() == written_files_.view())
+    return done(false);
   const auto files = token_.decrypt(welcome.invitation.files.view());
-  if (!files) return fail(files.error());
-  auto written = write_secrets(*files);
-  if (written) written = config::write_file(options_.dir / config::kHostFile, welcome.edge.host + "\n");
-  if (written && edition) written = config::install_edition(file(), *edition);
-  if (!written) return fail(written.error());
+  if (!files) return give_up(files.error().message);
   welcome_ = {welcome.invitation, welcome.edge, welcome.position};
   request_.host = welcome.edge.host;
-  return true;
+
+  const auto work = [dir = options_.dir, file = file(), files = *files, host = welcome.edge.host, edition] {
+    auto written = write_joined_secrets(dir, files);
+    if (written) written = config::write_file(dir / config::kHostFile, host + "\n");
+    return written && edition ? config::install_edition(file, *edition) : written;
+  };
+  write(work, [this, done, give_up, sealed = welcome.invitation.files](const Result<>& written) {
+    has_failed_ = !written;
+    if (written) written_files_ = sealed;
+    // It can start on the files that it last ran on. The timeline brings the newer settings and keys.
+    const bool can_start = cluster_.nodes.empty() && !first_revision_.empty();
+    written || can_start ? done(true) : give_up(written.error().message);
+  });
 }
 
-Result<> JoinedFolder::write_secrets(const config::JoinToken::Files& files) const {
-  for (const auto& [name, content] : files) {
-    auto written = write_file(options_.dir / "secrets" / name, content, config::Access::kOwner);
-    if (!written) return written;
-  }
-  return {};
+// Before the node has started there is no viewer, and must be no thread.
+void JoinedFolder::write(std::function<Result<>()> work, const std::function<void(const Result<>&)>& done) {
+  constexpr std::size_t kMostWrites = 4;
+  if (cluster_.nodes.empty()) return done(work());
+  if (writes_ == kMostWrites) return done(fail("{}: the disk does not answer", options_.dir.string()));
+  ++writes_;
+  loop_.offload(Scheduler::Lane::kDisk, [this, work = std::move(work), done = done]() mutable {
+    return [this, written = work(), done = std::move(done)] {
+      --writes_;
+      done(written);
+    };
+  });
 }
 
 std::shared_ptr<const timeline::Membership> JoinedFolder::own_membership() const {
@@ -243,7 +265,7 @@ bool JoinedFolder::is_listed_in(const timeline::Membership& membership) const {
 
 bool JoinedFolder::has_files_of(const timeline::Membership& membership) const {
   const timeline::Invitation* invitation = membership.invitation(token_.invitation);
-  return invitation == nullptr || invitation->files.view() == welcome_.invitation.files.view();
+  return invitation == nullptr || invitation->files.view() == written_files_.view();
 }
 
 const Bytes& JoinedFolder::newest_files(const timeline::State& state) const {

@@ -36,6 +36,7 @@ class JoinedFolder {
   bool has_newer_keys(const timeline::State& state) const;
 
   std::filesystem::path file() const { return options_.dir / "cluster.toml"; }
+  const std::filesystem::path& token_file() const { return options_.token_file; }
   const std::string& name() const { return welcome_.edge.name; }
   const std::string& admin_key() const { return token_.admin_key; }
   // One that has only this edge, for until the timeline has come.
@@ -57,8 +58,8 @@ class JoinedFolder {
   bool has_files_of(const timeline::Membership& membership) const;
   const Bytes& newest_files(const timeline::State& state) const;
   void ask(Duration limit, const std::string& revision, Synced done);
-  Result<bool> write(const Welcome& welcome);
-  Result<> write_secrets(const config::JoinToken::Files& files) const;
+  void take(const Welcome& welcome, const Synced& done);
+  void write(std::function<Result<>()> work, const std::function<void(const Result<>&)>& done);
 
   net::Loop& loop_;
   JoinOptions options_;
@@ -72,6 +73,8 @@ class JoinedFolder {
   JoinRequest request_;
   Welcome welcome_;  // The last, without the file.
   Bytes taken_files_;
+  Bytes written_files_;
+  std::size_t writes_ = 0;       // Under way.
   std::size_t revocations_ = 0;  // How many `cluster_` had when it last asked.
   Instant asked_at_;
   bool has_failed_ = false;
