@@ -38,6 +38,7 @@ Every developer, tester and reviewer that an entry names is a model.
 - [A change was decided twice after a snapshot](change-made-twice.md)
 - [A rendition that joined, came back or lagged as the source changed lost segments, or its ladder](changes-at-once.md)
 - [One HTTP/2 client could corrupt the heap of an edge or a router](early-priority-corrupts-the-heap.md)
+- [`apply` took files that stopped viewers, and refused some that were needed](files-that-stop-viewers.md)
 - [An overloaded router stopped answering, and did not recover](handshake-queue-collapses.md)
 - [An origin whose folder was emptied under it never started again](journal-emptied-under-its-origin.md)
 - [A takeover did not wait for pictures that push still held](late-pictures-at-a-takeover.md)
@@ -52,6 +53,7 @@ Every developer, tester and reviewer that an entry names is a model.
 - [New rules were taken while the cluster was at the old level](new-rules-at-the-old-level.md)
 - [`add edge` could not make a site with a `url`](new-site-cannot-have-a-url.md)
 - [A start ahead of live, with no end, overflowed a sum](open-ended-clip-overflows.md)
+- [Commands brought old keys, certificates and files back](old-keys-came-back.md)
 - [An upgrade tore the open segment of a low-latency event's sound](open-segment-torn-by-an-upgrade.md)
 - [The password of an RTMP URL reached push's log](password-beside-a-stream-key.md)
 - [A test let GStreamer's old `playbin` hang, in about one run of 80](playbin-hangs-in-a-test.md)

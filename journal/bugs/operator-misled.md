@@ -13,4 +13,4 @@ Independent testers (models) found these by following the manual.
 **Which hosts get the operator's certificate.** Giving it to all would break two working setups: origins that packagers call by a name which it lacks, and hosts with certificates of their own in `hosts/`.
 So an origin gets it only if it is named, and `https.exported` records what `export` wrote, so that it replaces only that or `init`'s. A certificate that exists only on the host is still overwritten by a copy of the folder.
 
-**Why not every date in the chain.** An expired cross-signature at a chain's end is sometimes served on purpose, and clients that trust the newer root ignore it. An expired certificate above the leaf's issuer is therefore not noticed.
+**Why not every date in the chain.** An expired cross-signature at a chain's end is sometimes served on purpose, and clients that trust the newer root ignore it. Since 0.6.0 `apply` refuses such a chain [unless it reaches a trusted root without that certificate](files-that-stop-viewers.md).

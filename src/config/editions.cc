@@ -13,6 +13,7 @@
 #include "config/files.h"
 #include "config/folder.h"
 #include "config/host_settings.h"
+#include "config/keys.h"
 #include "config/network_files.h"
 #include "config/node_keys.h"
 #include "config/secrets.h"
@@ -26,6 +27,7 @@ using timeline::Edition;
 
 constexpr std::string_view kParcelContext = "parcel";
 constexpr std::string_view kNetworksParcel = "networks ";  // Its checksum follows.
+constexpr std::string_view kKeyListParcel = "list of keys";
 constexpr std::string_view kParcelKeyContext = "key of a parcel";
 
 std::uint64_t edition_number_at(std::chrono::system_clock::time_point time) {
@@ -37,29 +39,28 @@ std::string edition_message(Edition edition) {
   return "tidewave edition " + Digest::of(codec::encode(edition)).hex();
 }
 
-// Where each file of a host's parcel is in the operator's folder. The HTTPS certificate is among them if
+// The files of a host's parcel, by name in secrets/. The HTTPS certificate is among them if
 // `export` has passed the operator's on to that host.
-std::map<std::string, fs::path> parcel_sources(const Cluster& cluster, const NodeList& on_host) {
-  std::map<std::string, fs::path> sources;
+std::set<std::string> parcel_sources(const Cluster& cluster, const NodeList& on_host) {
+  std::set<std::string> sources;
   for (const NodeConfig* node : on_host) {
-    for (const std::string& name : secrets_of(node->role)) sources[name] = secret_path(cluster, name);
+    for (const std::string& name : secrets_of(node->role)) sources.insert(name);
   }
   const HttpsSettings https;
   const auto exported = read_file(host_folders(cluster) / on_host.front()->host / https.certificate);
   if (std::ranges::any_of(on_host, &NodeConfig::tls_port) && exported &&
       read_file(cluster.resolve(https.certificate)) == *exported) {
-    for (const fs::path path : {https.certificate, https.key})
-      sources[path.filename()] = cluster.resolve(path);
+    for (const fs::path path : {https.certificate, https.key}) sources.insert(path.filename());
   }
   return sources;
 }
 
 // Gives its name, a space and its key.
-Result<std::string> add_parcel(const std::map<std::string, fs::path>& sources, const std::string& admin_token,
-                               Edition& edition) {
+Result<std::string> add_parcel(const Cluster& cluster, const std::set<std::string>& sources,
+                               const std::string& admin_token, Edition& edition) {
   ParcelFiles files;
-  for (const auto& [name, path] : sources) {
-    auto content = read_file(path);
+  for (const std::string& name : sources) {
+    auto content = text_of_secret(cluster, name);
     if (!content) return content;
     files.emplace(name, *std::move(content));
   }
@@ -168,16 +169,17 @@ Result<Edition> sign_edition(const Cluster& cluster, std::uint64_t number) {
   if (!networks) return fail(networks.error());
   if (!networks->empty())
     edition.parcels[std::string(kNetworksParcel) + revision_of(*networks)] = Bytes(*networks);
+  edition.parcels[std::string(kKeyListParcel)] = Bytes(list_shared_keys(cluster));
   std::map<std::string_view, NodeList> hosts;
   for (const NodeConfig& node : cluster.nodes) {
     if (!node.joined_cell) hosts[node.host].push_back(&node);
   }
-  std::map<std::map<std::string, fs::path>, std::string> labels;
+  std::map<std::set<std::string>, std::string> labels;
   for (const auto& [host, nodes] : hosts) {
     const auto sources = parcel_sources(cluster, nodes);
     if (sources.empty()) continue;
     if (!labels.contains(sources)) {
-      auto label = add_parcel(sources, *admin_token, edition);
+      auto label = add_parcel(cluster, sources, *admin_token, edition);
       if (!label) return fail(label.error());
       labels.emplace(sources, *std::move(label));
     }
@@ -219,6 +221,11 @@ std::string_view networks_in(const Edition& edition) {
     if (name.starts_with(kNetworksParcel)) return parcel.view();
   }
   return {};
+}
+
+std::string_view shared_keys_in(const Edition& edition) {
+  const auto list = edition.parcels.find(std::string(kKeyListParcel));
+  return list == edition.parcels.end() ? "" : list->second.view();
 }
 
 Edition signed_with(Edition edition, std::string_view admin_token) {

@@ -45,6 +45,8 @@ Result<ParcelFiles> open_parcel(const Cluster& cluster, const timeline::Edition&
 
 // What the edition carries of the sites' `networks_file`s, as packed_networks() gave it.
 std::string_view networks_in(const timeline::Edition& edition);
+// As list_shared_keys() gave them.
+std::string_view shared_keys_in(const timeline::Edition& edition);
 
 timeline::Edition signed_with(timeline::Edition edition, std::string_view admin_token);
 bool is_signed_by(const timeline::Edition& edition, const PublicKey& admin_key);

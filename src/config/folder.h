@@ -8,7 +8,7 @@ namespace tidewave::config {
 
 // In a host's folder. It holds the host's name.
 inline constexpr std::string_view kHostFile = "host";
-// Counts the steps by which the edges' keys have been rotated. Every host has it, so a shield can tell
+// Counts the steps by which the shared keys have been rotated. Every host has it, so a shield can tell
 // outdated keys without holding any.
 inline constexpr std::string_view kKeyRotationsFile = "key-rotations";
 

@@ -11,14 +11,11 @@
 #include "edge/auth/jws.h"
 
 namespace tidewave::config {
-namespace {
 
 Result<std::string> text_of_secret(const Cluster& cluster, std::string_view name) {
   const auto sent = cluster.sent_secrets.find(name);
   return sent == cluster.sent_secrets.end() ? read_file(secret_path(cluster, name)) : sent->second;
 }
-
-}  // namespace
 
 std::filesystem::path secret_path(const Cluster& cluster, std::string_view name) {
   return cluster.resolve("secrets") / name;

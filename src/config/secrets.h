@@ -51,4 +51,7 @@ Result<std::string> read_secret(const Cluster& cluster, std::string_view name);
 // 256 random bits, as 64 hex digits.
 std::string make_secret();
 
+// The whole file, unless the cluster has been sent another.
+Result<std::string> text_of_secret(const Cluster& cluster, std::string_view name);
+
 }  // namespace tidewave::config

@@ -168,8 +168,9 @@ tl::expected<config::Values, http::Response> ChannelApi::wanted_by(const Waiting
   const timeline::State& state = origin_.state();
   if (const auto known = config::check_channel_at_level(*wanted, state.level()); !known)
     return refuse(409, known.error().message);
-  if (const auto spelt = ingest::check_case(request.channel, cluster_.channels,
-                                            state.stored_settings().channels, state.channels());
+  if (const auto spelt =
+          ingest::check_case(request.channel, cluster_.channels, state.stored_settings().channels,
+                             state.channels(), state.restrictions().blackouts);
       !spelt && !wanted->empty())
     return refuse(409, spelt.error().message);
   for (const auto& [name, value] : table_in_file(cluster_, request.channel)) {

@@ -75,6 +75,9 @@ NodeReport NodeProcess::report() {
         {.text = "runs on an older configuration: " + last_reload_.error().message});
   if (!report.needs_restart.empty())
     report.status.problems.push_back({.text = "needs `tidewave restart` to take up " + report.needs_restart});
+  if (joined_ && joined_->has_withdrawn_certificate(service_->state()))
+    report.status.problems.push_back(
+        {.text = "has an HTTPS certificate that was replaced; run `tidewave apply`"});
   editions_.add_to(report);
   return report;
 }

@@ -104,6 +104,13 @@ class MembershipEditor {
     const Bytes& earlier =
         editions.last && change.previous_text.empty() ? editions.last->text : change.previous_text;
     if (earlier.view() != change.edition.text.view()) editions.previous_text = earlier;
+    // A thief of the admin token may have withdrawn any key.
+    if (editions.last && editions.last->admin_key != change.edition.admin_key) editions.withdrawn = {};
+    if (!change.withdraws.empty()) {
+      std::string marks = std::string(editions.withdrawn.view()).append(change.withdraws.view());
+      marks.erase(0, marks.size() - std::min(marks.size(), Editions::kMostWithdrawn * Editions::kMarkSize));
+      editions.withdrawn = Bytes(std::move(marks));
+    }
     editions.last = std::make_shared<Edition>(change.edition);
     return {};
   }

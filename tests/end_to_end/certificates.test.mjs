@@ -253,12 +253,14 @@ test("a renewal leaves an unfinished edit alone, and repeating it reloads nothin
   const elsewhere = `tidewave certificate set ${files} --authority root.pem --config stale/cluster.toml`;
   assert.match(await operator.run(elsewhere, 1), /another folder has applied/);
   await set(await authority.issue("second", NAMES));
-  await fleet.run("apply --undo");
-  assert.doesNotMatch(await onHost(), /\[channels.match\]/);
+  assert.match(await fleet.run("apply --undo", 1), /the last change was one of keys, a certificate/);
+  assert.match(await onHost(), /\[channels.match\]/);
   assert.equal(await served(edges[0]), "second");
 
-  await appendFile(fleet.config, "\n# Exported, and so perhaps on some hosts.\n");
+  await appendFile(fleet.config, "\n# Exported, and in force on one host.\n");
   await fleet.run("export");
+  await operator.run(`cp -r fleet/hosts/${edges[0].host}/. ${edges[0].host}`);
+  await fleet.run(`reload ${edges[0].name}`);
   assert.match(await set(files, 1), /run `tidewave apply` first/);
 });
 

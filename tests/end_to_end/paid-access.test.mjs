@@ -174,9 +174,13 @@ test("a reload that leaves stored keys guarding nothing closes the channel", asy
     body: '{"entry_audience": "tv"}',
   });
   assert.ok(stored.ok, await stored.text());
-  await reload(free.replace("[channels]\n", "$&require_entry = false\n"));
+  await assert.rejects(
+    reload(free.replace("[channels]\n", "$&require_entry = false\n")),
+    /the stored settings of match would not fit it/,
+  );
+  await cluster.command("reload", "--partly");
   await until("the channel to close", async () =>
-    (await ask(cluster.masterUrl("match"))).text.includes("stored settings"),
+    (await ask(cluster.masterUrl("match"))).text.includes("cannot use the channel's"),
   );
 });
 

@@ -52,6 +52,25 @@ Result<std::string> public_key_type(const EVP_PKEY* key) {
   return fail("browsers do not take its type of key; use ECDSA with P-256 or P-384, or RSA");
 }
 
+bool is_within_its_dates(const pem::Certificate& one) {
+  return X509_cmp_current_time(X509_get0_notBefore(one.get())) < 0 &&
+         X509_cmp_current_time(X509_get0_notAfter(one.get())) > 0;
+}
+
+// OpenSSL also builds the path from intermediates that this machine has, and clients have only the root.
+Result<> has_whole_path(const pem::Chain& chain, const STACK_OF(X509) * path) {
+  for (int depth = 1; depth + 1 < sk_X509_num(path); ++depth) {
+    const X509_NAME* const needed = X509_get_subject_name(sk_X509_value(path, depth));
+    const auto stands_for_it = [&](const pem::Certificate& one) {
+      return X509_NAME_cmp(X509_get_subject_name(one.get()), needed) == 0 && is_within_its_dates(one);
+    };
+    if (std::ranges::none_of(chain, stands_for_it))
+      return fail("it lacks a valid certificate of the intermediate {}; add that to the chain",
+                  name_text(needed));
+  }
+  return {};
+}
+
 Result<> verify_path(const pem::Chain& chain, const std::string& authorities) {
   // RSA of 2,048 bits, and no SHA-1.
   constexpr int kBrowsersSecurityLevel = 2;
@@ -67,7 +86,8 @@ Result<> verify_path(const pem::Chain& chain, const std::string& authorities) {
   X509_STORE_CTX_init(check.get(), trusted.get(), chain.front().get(), sent.get());
   X509_STORE_CTX_set_default(check.get(), "ssl_server");
   X509_VERIFY_PARAM_set_auth_level(X509_STORE_CTX_get0_param(check.get()), kBrowsersSecurityLevel);
-  if (X509_verify_cert(check.get()) == 1) return {};
+  if (X509_verify_cert(check.get()) == 1)
+    return has_whole_path(chain, X509_STORE_CTX_get0_chain(check.get()));
 
   const int error = X509_STORE_CTX_get_error(check.get());
   const X509* const culprit = X509_STORE_CTX_get_current_cert(check.get());
@@ -107,6 +127,17 @@ Result<PublicChain> verify_public_chain(const Credential& given, const std::stri
   auto verified = read_one_chain(given.certificate).and_then([&](const pem::Chain& chain) {
     return verify_with_key(chain, given.key, authorities);
   });
+  ERR_clear_error();
+  return verified;
+}
+
+// An expired cross-signature at the end does no harm if the path reaches a root before it.
+Result<> check_dates_of_path(const std::string& chains) {
+  Result<> verified;
+  for (const pem::Chain& chain : pem::read_chains(chains)) {
+    if (!verified || std::ranges::all_of(chain, is_within_its_dates) || verify_path(chain, "")) continue;
+    verified = fail("a certificate of the chain has expired, or is not valid yet; replace it");
+  }
   ERR_clear_error();
   return verified;
 }

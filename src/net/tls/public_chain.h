@@ -16,4 +16,7 @@ struct PublicChain {
 // The chain must lead to one of this machine's authorities, or to one in the PEM text `authorities`.
 Result<PublicChain> verify_public_chain(const Credential& given, const std::string& authorities);
 
+// Fails if one of the chains has a certificate outside its dates, and reaches no trusted root without it.
+Result<> check_dates_of_path(const std::string& chains);
+
 }  // namespace tidewave::net

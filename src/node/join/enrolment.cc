@@ -21,7 +21,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Holds a checksum of the token from which the folder has its keys.
+// Has a line with the checksum of each token from which the folder has had keys.
 constexpr std::string_view kEnrolledFile = "enrolled";
 constexpr std::string_view kEnrolmentMessage = "tidewave: this node asks for its files";
 constexpr Duration kEnrolmentLimit = 60s;
@@ -35,10 +35,23 @@ Result<std::string> choose_node(Role role, const config::JoinToken& token, const
   return fail("give --name with one of this token's nodes: {}", fmt::join(token.nodes, ", "));
 }
 
+std::string lines_of_both(std::string_view first, std::string_view second) {
+  std::string all;
+  for (std::string_view rest : {first, second}) {
+    while (!rest.empty()) {
+      const std::string line = fmt::format("{}\n", trim(take_until(rest, '\n')));
+      if (line != "\n" && all.find(line) == std::string::npos) all += line;
+    }
+  }
+  return all;
+}
+
 // A token that was used before only adds what is missing, so that it brings back no keys that were replaced.
 Result<> write_host_keys(const config::Cluster& folder, const config::JoinToken& token) {
   const std::string checksum = Digest::of(token.text()).hex() + "\n";
-  const bool is_new = config::read_file(folder.resolve(kEnrolledFile)) != checksum;
+  std::string used = config::read_file(folder.resolve(kEnrolledFile)).value_or("");
+  const bool is_new = used.find(checksum) == std::string::npos;
+  if (is_new) used += checksum;
   std::error_code error;
   if (is_new && folder_host(folder).value_or(exists(folder.file, error) ? "" : token.host) != token.host) {
     return fail("{} has other files of a cluster, which would be overwritten; choose another --dir",
@@ -49,11 +62,17 @@ Result<> write_host_keys(const config::Cluster& folder, const config::JoinToken&
     config::forget_edition(folder.file);
   const std::string host = token.host + "\n";
   std::vector<config::NewFile> files{{folder.resolve(config::kHostFile), host}};
+  std::string node_keys;  // The host may have nodes that are newer than the token.
   for (const auto& [name, content] : token.host_files) {
-    if (is_new || !exists(secret_path(folder, name), error))
+    if (name == config::secret::kNodeKeys) {
+      const std::string held = text_of_secret(folder, name).value_or("");
+      node_keys = is_new ? lines_of_both(content, held) : lines_of_both(held, content);
+      files.push_back({secret_path(folder, name), node_keys, config::Access::kOwner});
+    } else if (is_new || !exists(secret_path(folder, name), error)) {
       files.push_back({secret_path(folder, name), content, config::Access::kOwner});
+    }
   }
-  files.push_back({folder.resolve(kEnrolledFile), checksum});
+  files.push_back({folder.resolve(kEnrolledFile), used});
   return write_files(files);
 }
 

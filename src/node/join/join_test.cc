@@ -9,6 +9,7 @@
 #include "edge/edge.h"
 #include "node/join/client.h"
 #include "node/join/servers.h"
+#include "support/cluster_text.h"
 #include "support/origin_trio.h"
 
 namespace tidewave::node {
@@ -23,9 +24,17 @@ class Joining : public testing::Test {
  protected:
   static constexpr Duration kLease = 10s;
 
+  // Origins take only valid files, so a test's are told apart by a comment.
+  static Bytes labelled(std::string_view label) {
+    return Bytes(fmt::format("# {}\n{}", label, config::cluster_text()));
+  }
+  static std::string_view label_of(const Bytes& text) {
+    return text.view().substr(2, text.view().find('\n') - 2);
+  }
+
   static timeline::Edition edition(const std::string& file, std::uint64_t number,
                                    std::string_view signer = "admin") {
-    return config::signed_with({.number = number, .text = Bytes(file)}, signer);
+    return config::signed_with({.number = number, .text = labelled(file)}, signer);
   }
 
   struct RunningShield {
@@ -196,11 +205,11 @@ class Joining : public testing::Test {
     one.answer.reset();
     one.request.key = config::PublicKey::of(one.secret).hex();
     SignedJoin request = sign_join(one.request, one.token, one.secret);
-    request.revision = config::revision_of(its_file);
+    request.revision = config::revision_of(labelled(its_file).view());
     one.client.ask({{shield, 80}}, request, 3s, [&one](const auto& answer) { one.answer = answer; });
     if (std::string outcome = outcome_of(one); outcome != "welcome") return outcome;
     const Welcome& welcome = one.answer.value().value();
-    return fmt::format("{}, {}", welcome.edition ? welcome.edition->text.view() : "",
+    return fmt::format("{}, {}", welcome.edition ? label_of(welcome.edition->text) : "",
                        welcome.invitation.files.view());
   }
 
@@ -231,7 +240,10 @@ class Joining : public testing::Test {
   }
 
   Trio trio;
-  config::Cluster cluster{.revision = "1", .id = "harbor", .admin_key = config::PublicKey::of("admin")};
+  config::Cluster cluster{.file = "/nowhere/cluster.toml",
+                          .revision = "1",
+                          .id = "harbor",
+                          .admin_key = config::PublicKey::of("admin")};
   std::array<std::optional<OriginJoins>, origin::kOrigins> origin_joins;
   std::deque<RunningShield> shields;
   std::deque<Newcomer> newcomers;
@@ -245,7 +257,7 @@ TEST_F(Joining, AnEdgeGetsItsFilesAndServesWithTheLeaderAndAShieldDead) {
   const Duration began = trio.world.elapsed();
   const Newcomer& one = running_edge("10.0.0.1");
   EXPECT_EQ(one.answer->value().edge.name, "pier-10-0-0-1-80");
-  EXPECT_EQ(one.answer->value().edition->text.view(), "the file");
+  EXPECT_EQ(label_of(one.answer->value().edition->text), "the file");
   EXPECT_EQ(one.answer->value().invitation.files.view(), "keys");
   EXPECT_TRUE(trio.world.run_until([&] { return one.edge->ready().has_value(); }, 1min));
   EXPECT_LT(trio.world.elapsed() - began, 30s);
@@ -368,7 +380,7 @@ TEST_F(Joining, AShieldThatMissedACopyHandsOutTheNewestFile) {
   shields[0].reload("the file", 3);
   trio.world.run_for(1s);
   EXPECT_EQ(given_by("shield-1"), "the file, keys");
-  EXPECT_EQ(editions().previous_text.view(), "paid");
+  EXPECT_EQ(label_of(editions().previous_text), "paid");
 }
 
 TEST_F(Joining, ShieldsThatAgreeOnANewFileAddNothingMoreToTheLog) {
@@ -377,7 +389,7 @@ TEST_F(Joining, ShieldsThatAgreeOnANewFileAddNothingMoreToTheLog) {
   const auto settled = trio.origin(0).state().membership();
   trio.world.run_for(3s);
   EXPECT_EQ(trio.origin(0).state().membership(), settled);
-  EXPECT_EQ(settled->editions.last->text.view(), "paid");
+  EXPECT_EQ(label_of(settled->editions.last->text), "paid");
 }
 
 TEST_F(Joining, OfTwoOperatorsWhoApplyAtOnceOneIsToldOfTheOther) {
@@ -390,7 +402,7 @@ TEST_F(Joining, OfTwoOperatorsWhoApplyAtOnceOneIsToldOfTheOther) {
     trio.world.run_for(2s);
     EXPECT_THAT(outcomes, testing::UnorderedElementsAre("done", HasSubstr("applied meanwhile")));
     for (std::size_t at = 0; at < origin::kOrigins; ++at)
-      EXPECT_EQ(editions(at).last->text.view(), files[outcomes[0] == "done" ? 0 : 1]);
+      EXPECT_EQ(label_of(editions(at).last->text), files[outcomes[0] == "done" ? 0 : 1]);
   }
 }
 
@@ -399,7 +411,7 @@ TEST_F(Joining, AnApplyThatIsSentAgainCountsOnce) {
   EXPECT_EQ(put(change), "done");
   EXPECT_EQ(put(change), "done");
   EXPECT_EQ(apply("paid"), "done");
-  EXPECT_EQ(editions().previous_text.view(), "the file");
+  EXPECT_EQ(label_of(editions().previous_text), "the file");
 }
 
 TEST_F(Joining, AStolenShieldCanCommitNoFileOfItsOwn) {
@@ -407,7 +419,7 @@ TEST_F(Joining, AStolenShieldCanCommitNoFileOfItsOwn) {
   timeline::Edition altered = edition("the file", 1);
   altered.number = 3;
   timeline::Edition rewritten = edition("paid", 3);
-  rewritten.text = Bytes("free");
+  rewritten.text = labelled("free");
   for (const timeline::Edition& forged :
        {altered, rewritten, edition("free", 3, "thief"), edition("the file", 1)}) {
     shields[0].joins.set_folder(std::make_shared<timeline::Edition>(forged));
@@ -417,12 +429,12 @@ TEST_F(Joining, AStolenShieldCanCommitNoFileOfItsOwn) {
 }
 
 TEST_F(Joining, AnExportFromAFolderThatMissedARotationBringsNoKeysBack) {
-  ASSERT_EQ(put({config::signed_with({.number = 2, .text = Bytes("rotated"), .rotations = 3}, "admin")}),
+  ASSERT_EQ(put({config::signed_with({.number = 2, .text = labelled("rotated"), .rotations = 3}, "admin")}),
             "done");
   shields[0].reload("stale", 3);
   trio.world.run_for(2s);
   EXPECT_NE(put({edition("stale", 4)}), "done");
-  EXPECT_EQ(editions().last->text.view(), "rotated");
+  EXPECT_EQ(label_of(editions().last->text), "rotated");
 }
 
 TEST_F(Joining, NumbersBeginAgainWithANewAdminToken) {
@@ -487,8 +499,8 @@ TEST_F(Joining, AnEdgePassesOverAShieldThatVouchesForAnotherFileThanItIsToldToGe
       one.answer.reset();
       one.client.ask(
           {{"shield-0", 90}, {"shield-1", 90}}, sign_join(one.request, one.token, one.secret), 4s,
-          [&](const auto& answer) { one.answer = answer; }, config::revision_of(wanted));
-      return outcome_of(one) == "welcome" ? one.answer->value().edition->text.view() : "";
+          [&](const auto& answer) { one.answer = answer; }, config::revision_of(labelled(wanted).view()));
+      return outcome_of(one) == "welcome" ? label_of(one.answer->value().edition->text) : "";
     };
     EXPECT_NE(given_for("one that no shield has"), "");
     EXPECT_EQ(given_for("after it"), "after it");

@@ -9,6 +9,8 @@
 #include "config/editions.h"
 #include "config/files.h"
 #include "config/folder.h"
+#include "config/host_settings.h"
+#include "config/keys.h"
 #include "config/machine_tls.h"
 #include "config/sites.h"
 #include "net/io/kept_listeners.h"
@@ -283,6 +285,11 @@ bool JoinedFolder::has_newer_keys(const timeline::State& state) const {
 decltype(config::Cluster::sent_secrets) JoinedFolder::keys_in(const timeline::State& state) const {
   const auto files = token_.decrypt(newest_files(state).view()).value_or(config::JoinToken::Files());
   return {files.begin(), files.end()};
+}
+
+bool JoinedFolder::has_withdrawn_certificate(const timeline::State& state) const {
+  const std::string name = std::filesystem::path(config::HttpsSettings().certificate).filename();
+  return token_.https && config::is_withdrawn_certificate(keys_in(state)[name], state.membership()->editions);
 }
 
 bool JoinedFolder::is_revoked_in(const timeline::Membership& membership) const {

@@ -35,6 +35,9 @@ class JoinedFolder {
   // Whether they have changed since.
   bool has_newer_keys(const timeline::State& state) const;
 
+  // As after a restore that has undone later rules.
+  bool has_withdrawn_certificate(const timeline::State& state) const;
+
   std::filesystem::path file() const { return options_.dir / "cluster.toml"; }
   const std::filesystem::path& token_file() const { return options_.token_file; }
   const std::string& name() const { return welcome_.edge.name; }

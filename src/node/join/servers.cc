@@ -12,6 +12,8 @@ namespace {
 constexpr std::size_t kMostForwardedJoins = 256;
 constexpr Duration kOfferPeriod = 250ms;
 constexpr Duration kOfferTimeout = 3s;
+// Each offer costs an origin the parsing of two files.
+constexpr Duration kOfferPeriodIfRefused = 5s;
 
 }  // namespace
 
@@ -32,16 +34,19 @@ void ShieldJoins::offer_edition() {
   const bool is_wanted = !membership.invitations.empty() || membership.editions.last;
   if (!is_wanted || !membership.editions.is_outranked_by(*edition_) || !shield_.ready())
     return offer_edition_after(kOfferPeriod);
-  offer_ = transport_.send(cluster_.with_role(Role::kOrigin).at(working_origin_)->address(),
-                           {.method = http::Method::kPost,
-                            .target = kEditionPath,
-                            .body = Bytes(codec::encode(*edition_)),
-                            .timeout = kOfferTimeout},
-                           [this](const Result<http::Response>& reply) {
-                             if (!http::body_of(reply))
-                               working_origin_ = (working_origin_ + 1) % ingest::kOrigins;
-                             offer_edition_after(kOfferPeriod);
-                           });
+  offer_ = transport_.send(
+      cluster_.with_role(Role::kOrigin).at(working_origin_)->address(),
+      {.method = http::Method::kPost,
+       .target = kEditionPath,
+       .body = Bytes(codec::encode(*edition_)),
+       .timeout = kOfferTimeout},
+      [this](const Result<http::Response>& reply) {
+        if (!http::body_of(reply)) working_origin_ = (working_origin_ + 1) % ingest::kOrigins;
+        const bool is_refused = reply && reply->status == 409;
+        if (is_refused)
+          log::warn("the origins refuse this folder's export", {{"reason", trim(reply->body.view())}});
+        offer_edition_after(is_refused ? kOfferPeriodIfRefused : kOfferPeriod);
+      });
 }
 
 Result<> ShieldJoins::can_supply(const timeline::Invitation& invitation, const SignedJoin& join) const {
@@ -121,37 +126,6 @@ http::Response ShieldJoins::welcome(Welcome welcome, const SignedJoin& join) {
   return {.body = Bytes(codec::encode(welcome))};
 }
 
-void OriginJoins::command(const Command& command, Node::CommandDone done) {
-  if (command.name == "read-editions") return read_editions(std::move(done));
-  if (command.name != "put-edition") return origin_.command(command, std::move(done));
-  const auto change = command.arguments.find("change");
-  const std::string encoded =
-      change == command.arguments.end() ? "" : from_base64(change->second).value_or("");
-  put_edition(codec::decode<timeline::PutEdition>(encoded), std::move(done));
-}
-
-// Before the first edition, this origin's own cluster.toml stands as the previous one.
-void OriginJoins::read_editions(Node::CommandDone done) {
-  origin_.commit(std::nullopt, [this, done = std::move(done)](const Result<ingest::IngestResult>& verdict) {
-    if (!verdict) return done(fail(verdict.error()));
-    timeline::Editions editions = origin_.state().membership()->editions;
-    if (!editions.last) editions.previous_text = cluster_.text;
-    done(to_base64(codec::encode(editions)));
-  });
-}
-
-void OriginJoins::put_edition(Result<timeline::PutEdition> change, Node::CommandDone done) {
-  if (!change) return done(fail(change.error()));
-  if (!config::is_signed_by(change->edition, cluster_.admin_key))
-    return done(fail("these settings were not signed with this cluster's admin token"));
-  origin_.commit(ingest::IngestRequest{.what = timeline::ChangeMembership{*std::move(change)}},
-                 [done = std::move(done)](const Result<ingest::IngestResult>& verdict) {
-                   if (!verdict) return done(fail(verdict.error()));
-                   verdict->kind == ingest::IngestResult::Kind::kDone ? done("done")
-                                                                      : done(fail(Error{verdict->message}));
-                 });
-}
-
 std::optional<http::Response> OriginJoins::screen(const http::Request& head) {
   if (head.path() == kEnrolPath) return answer_enrolment(head, cluster_, *origin_.state().membership());
   return origin_.peer_handler().screen(head);
@@ -167,8 +141,7 @@ void OriginJoins::handle(const http::Request& request, http::Responder responder
     auto edition = codec::decode<timeline::Edition>(request.body.view());
     if (!edition || !origin_.state().membership()->editions.is_outranked_by(*edition))
       return responder.send(http::text_response(409, "this is no later edition"));
-    return put_edition(timeline::PutEdition{*std::move(edition)}, [responder](
-                                                                      const Result<std::string>& put) {
+    return editions_.put({*std::move(edition)}, false, [responder](const Result<std::string>& put) {
       responder.send(put ? http::text_response(200, *put) : http::text_response(409, put.error().message));
     });
   }

@@ -5,6 +5,7 @@
 
 #include <list>
 
+#include "node/join/edition_desk.h"
 #include "node/join/request.h"
 #include "origin/origin.h"
 #include "shield/shield.h"
@@ -62,16 +63,15 @@ class OriginJoins final : public http::Handler {
 
   std::optional<http::Response> screen(const http::Request& head) override;
   void handle(const http::Request& request, http::Responder responder) override;
-  // Takes "read-editions" and "put-edition", and passes on all other commands.
-  void command(const Command& command, Node::CommandDone done);
+  void command(const Command& command, Node::CommandDone done) {
+    editions_.command(command, std::move(done));
+  }
 
  private:
-  void read_editions(Node::CommandDone done);
-  void put_edition(Result<timeline::PutEdition> change, Node::CommandDone done);
-
   Scheduler& loop_;
   const config::Cluster& cluster_;
   origin::Origin& origin_;
+  EditionDesk editions_{loop_, cluster_, origin_};
 };
 
 }  // namespace tidewave::node

@@ -6,11 +6,11 @@
 #include "config/editions.h"
 #include "config/files.h"
 #include "config/folder.h"
-#include "config/host_settings.h"
+#include "config/keys.h"
 #include "config/network_files.h"
 #include "config/schema.h"
 #include "config/setting_levels.h"
-#include "net/tls/certificates.h"
+#include "ops/control/certificate.h"
 #include "ops/control/editions.h"
 #include "ops/control/invitations.h"
 #include "ops/control/membership.h"
@@ -73,16 +73,6 @@ void name_restarts(const Cluster& before, const Cluster& after) {
   remarks.print();
 }
 
-// The nodes cannot be asked about it beforehand, and it would replace the good one in their folders.
-Result<> check_shared_certificate(const Cluster& cluster) {
-  const std::filesystem::path file = cluster.resolve(config::HttpsSettings().certificate);
-  const auto validity = net::validity_of(config::read_file(file).value_or(""));
-  const auto now = std::chrono::system_clock::now();
-  if (!validity || (validity->from <= now && now <= validity->until)) return {};
-  return fail("the certificate in {} {}, or the same holds for its issuer's; replace it", file.string(),
-              now < validity->from ? "is not valid yet" : "has expired");
-}
-
 // Others would call the new port at once, and the node would open it only at its restart.
 Result<> none_moves(Orders& orders, const NodeList& running) {
   const NodeList moved = orders.moved_among(running);
@@ -120,13 +110,51 @@ Result<> cuts_none_off(const Cluster& before, const Cluster& after, const NodeLi
               names_of(lost));
 }
 
+// Nothing can tell from here whether an `advertise` is right. If it is not, the correction must still get
+// through.
+Result<> keeps_a_way_back(const Cluster& before, const NodeList& running) {
+  for (const auto& [role, needed] : {std::pair(Role::kOrigin, 2), std::pair(Role::kShield, 1)}) {
+    NodeList moved;
+    int staying = 0;
+    for (const NodeConfig* node : only(running, role)) {
+      const auto was = before.find(node->name);
+      const bool is_moved =
+          was && (*was)->advertise != node->advertise && (*was)->address() != node->address();
+      if (is_moved) moved.push_back(node);
+      staying += is_moved || node->drained ? 0 : 1;
+    }
+    if (moved.empty() || staying >= needed) continue;
+    return fail(
+        "a mistake in the `advertise` of {} could not be undone; change it for one {} at a time, while the "
+        "others run",
+        names_of(moved), to_string(role));
+  }
+  return {};
+}
+
 Result<> nodes_can_take(Orders& orders, const Cluster& cluster, std::string_view in_force,
                         const NodeList& running) {
   const auto before = config::parse(cluster.file, in_force);
   const bool is_comparable = before && before->admin_key == cluster.admin_key;
-  return (is_comparable ? cuts_none_off(*before, cluster, running) : Result<>()).and_then([&] {
-    return orders.can_apply(running);
+  if (!is_comparable) return orders.can_apply(running);
+  return cuts_none_off(*before, cluster, running)
+      .and_then([&] { return keeps_a_way_back(*before, running); })
+      .and_then([&] { return orders.can_apply(running); })
+      .and_then([&] { return covers_new_names(*before, cluster); });
+}
+
+Result<> takes_nothing_back(const Cluster& folder, const timeline::Editions& editions,
+                            const ApplyOptions& options) {
+  return can_commit(folder, editions).and_then([&] {
+    Result<> seen = undoes_nothing_unseen(folder, editions);
+    return seen || !options.overwrite ? seen : take_certificate_in_force(folder, editions);
   });
+}
+
+Error without_origins(const Cluster& cluster, const Error& error) {
+  if (!spans_machines(cluster)) return error;
+  return {
+      fmt::format("{}. If you have replaced or rekeyed an origin, {}", error.message, kReloadOriginsFirst)};
 }
 
 }  // namespace
@@ -187,18 +215,18 @@ Result<> report_spread(Orders& orders, const Cluster& cluster, const NodeList& n
       "the settings are committed, but not in force everywhere; `tidewave status` shows when they are");
 }
 
-Result<> apply(const Cluster& cluster, const ApplyOptions& options) {
+Result<> apply(const Cluster& folder, const Cluster& cluster, const ApplyOptions& options) {
   if (const auto networks = packed_networks(cluster); !networks) return nothing_applied(networks.error());
   auto orders = Orders::open(cluster);
   if (!orders) return fail(orders.error());
   const auto editions = read_editions(*orders);
-  if (!editions) return nothing_applied(editions.error());
-  if (auto able = can_commit(cluster, *editions).and_then([&] { return check_shared_certificate(cluster); });
-      !able)
-    return nothing_applied(able.error());
-  if (auto known = check_file_at_level(cluster, level_of(*orders, cluster)); !known)
-    return nothing_applied(known.error());
-  if (auto safe = options.overwrite ? Result<>() : undoes_nothing_unseen(cluster, *editions); !safe)
+  if (!editions) return nothing_applied(without_origins(cluster, editions.error()));
+  const bool reinstates = options.overwrite && (!editions->last || made_the_last(folder, *editions));
+  if (auto safe = takes_nothing_back(folder, *editions, options)
+                      .and_then([&] { return check_new_certificate(cluster, *editions); })
+                      .and_then([&] { return check_file_at_level(cluster, level_of(*orders, cluster)); })
+                      .and_then([&] { return fits_the_log(*orders, cluster, reinstates); });
+      !safe)
     return nothing_applied(safe.error());
   const auto membership = orders->membership(cluster.with_role(Role::kOrigin));
   if (!membership) return nothing_applied(membership.error());
@@ -215,9 +243,13 @@ Result<> apply(const Cluster& cluster, const ApplyOptions& options) {
       !able)
     return nothing_applied({able.error().message + ". To apply it all the same, give --partly"});
 
+  if (cluster.revision != folder.revision) {
+    if (auto written = config::write_file(cluster.file, cluster.text.view()); !written) return written;
+    say("Changed {}.", cluster.file.string());
+  }
   const auto updated = update_folder(cluster);
   if (!updated) return nothing_applied(updated.error());
-  const auto number = commit_edition(*orders, *updated, *editions);
+  const auto number = commit_edition(*orders, *updated, *editions, reinstates);
   if (!number) {
     return fail("the origins did not confirm it: {}. `tidewave apply --diff` shows what is in force",
                 number.error().message);
@@ -246,7 +278,11 @@ Result<> show_changes(const Cluster& cluster) {
   const NodeList behind = orders->those_that(
       cluster.with_role(Role::kEdge), [&](const NodeReport& report) { return has_other_keys(report, keys); });
   if (!behind.empty()) say("{}: would get this folder's session and entry keys.", names_of(behind));
+  if (has_other_certificate(cluster, *editions))
+    say("This folder's HTTPS certificate is not the one that was applied last.");
   if (!undoes_nothing_unseen(cluster, *editions)) say("What is in force was applied from another folder.");
+  if (const auto fits = fits_the_log(*orders, cluster); !fits)
+    say("It would be refused: {}.", fits.error().message);
   return {};
 }
 
@@ -254,6 +290,11 @@ Result<Cluster> previous_file(const Cluster& cluster) {
   const auto editions = Orders::open(cluster).and_then([](Orders orders) { return read_editions(orders); });
   if (!editions) return fail(editions.error());
   if (!editions->last || editions->previous_text.empty()) return fail("no change has been applied");
+  if (editions->previous_text.view() == timeline::Editions::kNoPreviousText) {
+    return fail(
+        "nothing was undone, as the last change was one of keys, a certificate or networks files; edit the "
+        "files instead");
+  }
   if (text_in_force(*editions) != cluster.text.view()) {
     return fail(
         "nothing was undone, as {} is not the file that is in force, and its changes would be lost; "
@@ -262,13 +303,12 @@ Result<Cluster> previous_file(const Cluster& cluster) {
   }
   return config::parse(cluster.file, editions->previous_text.view())
       .and_then([&](Cluster previous) -> Result<Cluster> {
-        const auto keys_of = [](const Cluster& one) {
-          std::set<std::optional<config::PublicKey>> keys{one.admin_key};
-          for (const NodeConfig& node : one.nodes) keys.insert(node.public_key);
-          return keys;
-        };
-        if (previous.revoked != cluster.revoked || token_table(previous) != token_table(cluster) ||
-            keys_of(previous) != keys_of(cluster)) {
+        // A key that the operator has written may go again.
+        const config::KeySet before = keys_of_file(previous);
+        config::KeySet now = keys_of_file(cluster);
+        std::erase_if(now,
+                      [&](const config::Key& key) { return key.is_hand_written && !before.contains(key); });
+        if (previous.revoked != cluster.revoked || before != now) {
           return fail(
               "nothing was undone, as the last change added, removed or revoked a node or a key; edit the "
               "file, or use `tidewave add` or `tidewave remove`");

@@ -17,12 +17,13 @@ struct ApplyOptions {
   bool partly = false;
   // Goes on though that undoes what another folder has applied. Off, as that change would be lost unseen.
   // Turn it on once `--diff` has shown that it may go, or if that folder is lost. See
-  // journal/applying-settings.md.
+  // journal/applying-settings.md. In the folder that applied last, it lets a hand-written key come back.
   bool overwrite = false;
 };
 
+// `cluster` is the `folder`'s file, or one that takes its place once it has passed the checks.
 // Fails, after the commit, if a node that may be running does not confirm it.
-Result<> apply(const config::Cluster& cluster, const ApplyOptions& options);
+Result<> apply(const config::Cluster& folder, const config::Cluster& cluster, const ApplyOptions& options);
 // The last step of that: waits for `nodes` to take edition `number`, and to serve the chain whose checksum is
 // `certificate`, if one is given.
 Result<> report_spread(Orders& orders, const config::Cluster& cluster, const NodeList& nodes,

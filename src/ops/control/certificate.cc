@@ -71,18 +71,34 @@ net::Credential in_one_pair(const Chains& chains) {
 }
 
 // A renewal runs unattended. So it must neither put an unfinished edit in force, nor wait for one.
-Result<Cluster> cluster_in_force(const Cluster& folder, const timeline::Editions& editions) {
-  if (auto safe =
-          can_commit(folder, editions).and_then([&] { return undoes_nothing_unseen(folder, editions); });
-      !safe)
-    return fail(safe.error());
+Result<Cluster> file_in_force(Orders& orders, const Cluster& folder, const timeline::Editions& editions) {
   if (text_in_force(editions) == folder.text.view()) return folder;
-  // Otherwise some nodes may already run on the folder's file.
-  const bool is_only_here =
-      spans_machines(folder) && editions.last && last_edition(folder).number <= editions.last->number;
   auto in_force = config::parse(folder.file, text_in_force(editions));
-  if (is_only_here && in_force && in_force->admin_key == folder.admin_key) return in_force;
+  const auto runs_on_an_export = [&](const NodeReport& report) {
+    return report.edition > editions.last_number();
+  };
+  // Otherwise some nodes may already run on the folder's file.
+  if (spans_machines(folder) && editions.last && in_force && in_force->admin_key == folder.admin_key &&
+      orders.those_that(folder.all(), runs_on_an_export).empty())
+    return in_force;
   return fail("{} is not the file that is in force; run `tidewave apply` first", folder.file.string());
+}
+
+// The last edition, with the folder's certificate.
+Result<Cluster> cluster_in_force(Orders& orders, const Cluster& folder, const timeline::Editions& editions) {
+  auto cluster = can_commit(folder, editions)
+                     .and_then([&] { return undoes_nothing_unseen(folder, editions); })
+                     .and_then([&] { return file_in_force(orders, folder, editions); });
+  // On one machine the nodes read the folder in any case.
+  if (!cluster || !spans_machines(folder) || !editions.last) return cluster;
+  cluster->packed_networks = Bytes(std::string(config::networks_in(*editions.last)));
+  // Edges may have the keys of a later export, and joined ones have those of a rotation at once.
+  if (last_edition(folder).number > editions.last->number) return cluster;
+  config::ParcelFiles sent = secrets_in_force(*cluster, editions);
+  for (const std::string& name : config::secrets_of(Role::kEdge)) {
+    if (sent.contains(name)) cluster->sent_secrets[name] = sent[name];
+  }
+  return cluster;
 }
 
 struct Holders {
@@ -193,7 +209,8 @@ Result<std::uint64_t> commit_if_new(Orders& orders, const Cluster& cluster,
   if (same && editions.last && same->signature == editions.last->signature &&
       orders.those_that(holders, lacks_it).empty())
     return same->number;
-  return commit_edition(orders, cluster, editions);
+  // The operator has named this certificate, so it may be an earlier one.
+  return commit_edition(orders, cluster, editions, true);
 }
 
 Result<> store_certificate(const Cluster& cluster, const net::Credential& credential) {
@@ -223,9 +240,10 @@ Result<> set_certificate(const Cluster& folder, const NewCertificate& wish) {
   const auto chains = read_new_chains(folder, wish);
   if (!chains) return refuse(chains.error());
   const net::Credential credential = in_one_pair(*chains);
-  const auto editions = Orders::open(folder).and_then([](Orders orders) { return read_editions(orders); });
+  auto by_folder = Orders::open(folder);
+  const auto editions = by_folder.and_then([](Orders& open) { return read_editions(open); });
   if (!editions) return refuse(editions.error());
-  const auto cluster = cluster_in_force(folder, *editions);
+  const auto cluster = cluster_in_force(*by_folder, folder, *editions);
   if (!cluster) return refuse(cluster.error());
   auto orders = Orders::open(*cluster);
   const auto membership =
@@ -253,6 +271,58 @@ Result<> set_certificate(const Cluster& folder, const NewCertificate& wish) {
   }
   if (cluster->revision != folder.revision) say("The edits in {} were not applied.", folder.file.string());
   return supplied ? spread : fail("joined edges may have the older one: {}", supplied.error().message);
+}
+
+Result<> take_certificate_in_force(const Cluster& folder, const timeline::Editions& editions) {
+  const config::HttpsSettings names;
+  config::ParcelFiles sent = secrets_in_force(folder, editions);
+  const net::Credential in_force{sent[std::filesystem::path(names.certificate).filename()],
+                                 sent[std::filesystem::path(names.key).filename()]};
+  const std::filesystem::path file = folder.resolve(names.certificate);
+  const std::string own = config::read_file(file).value_or("");
+  const auto begins = [](const std::string& chain) {
+    return net::validity_of(chain).value_or(net::Validity()).from;
+  };
+  if (in_force.certificate.empty() || own == in_force.certificate ||
+      (!serial_in(folder, file) && begins(own) > begins(in_force.certificate)))
+    return {};
+  const std::string own_key = config::read_file(folder.resolve(names.key)).value_or("");
+  return config::write_file(file.string() + ".replaced", own + own_key, config::Access::kOwner)
+      .and_then([&] { return store_certificate(folder, in_force); })
+      .map([&] {
+        say("Took the HTTPS certificate that is in force. This folder's own, with its key, is now "
+            "{}.replaced.",
+            file.string());
+      });
+}
+
+// The nodes cannot be asked about it beforehand, and it would replace the good one in their folders.
+Result<> check_new_certificate(const Cluster& folder, const timeline::Editions& editions) {
+  if (editions.last && !has_other_certificate(folder, editions)) return {};
+  const std::filesystem::path file = folder.resolve(config::HttpsSettings().certificate);
+  const std::string chain = config::read_file(file).value_or("");
+  const auto validity = net::validity_of(chain);
+  const auto now = std::chrono::system_clock::now();
+  if (validity && (now < validity->from || validity->until < now)) {
+    return fail("the certificate in {} {}, or the same holds for its issuer's; replace it", file.string(),
+                now < validity->from ? "is not valid yet" : "has expired");
+  }
+  return net::check_dates_of_path(chain).map_error(
+      [&](const Error& error) { return Error{fmt::format("{}: {}", file.string(), error.message)}; });
+}
+
+Result<> covers_new_names(const Cluster& before, const Cluster& after) {
+  const std::filesystem::path file = after.resolve(config::HttpsSettings().certificate);
+  const auto chain = config::read_file(file);
+  if (!chain || serial_in(after, file)) return {};
+  const PublicNames known = find_holders(before, *chain).needed;
+  for (const auto& [name, reason] : find_holders(after, *chain).needed) {
+    if (known.contains(name) || net::names_host(*chain, name)) continue;
+    return fail(
+        "the HTTPS certificate does not cover {} ({}); run `tidewave certificate set` with one that does",
+        name, reason);
+  }
+  return {};
 }
 
 }  // namespace tidewave::ops

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "config/cluster.h"
+#include "timeline/edition.h"
 
 namespace tidewave::ops {
 
@@ -23,5 +24,12 @@ struct NewCertificate {
 
 // Changes nothing if a client would refuse it under any public name.
 Result<> set_certificate(const config::Cluster& folder, const NewCertificate& wish);
+
+// For a folder that has missed editions: gives it the certificate that is in force, unless its own is later.
+Result<> take_certificate_in_force(const config::Cluster& folder, const timeline::Editions& editions);
+// Fails if the folder's certificate is not the one in force, and clients would refuse it for its dates.
+Result<> check_new_certificate(const config::Cluster& folder, const timeline::Editions& editions);
+// Fails if it lacks a public name that `after` has, and `before` had not.
+Result<> covers_new_names(const config::Cluster& before, const config::Cluster& after);
 
 }  // namespace tidewave::ops

@@ -49,10 +49,6 @@ Result<net::TlsFiles> shared_https_files(const Cluster& cluster) {
 
 Result<JoinToken::Files> files_for_edges(const Cluster& cluster, bool https) {
   JoinToken::Files files;  // At first with paths in place of the contents.
-  for (const std::string& name : config::secrets_of(Role::kEdge)) {
-    if (const auto keys = read_keys(cluster, name); !keys) return fail(keys.error());
-    files[name] = secret_path(cluster, name);
-  }
   if (https) {
     const auto paths = shared_https_files(cluster);
     if (!paths) return fail(paths.error());
@@ -64,6 +60,12 @@ Result<JoinToken::Files> files_for_edges(const Cluster& cluster, bool https) {
     auto read = config::read_file(content);
     if (!read) return fail(read.error());
     content = *std::move(read);
+  }
+  for (const std::string& name : config::secrets_of(Role::kEdge)) {
+    const auto text =
+        read_keys(cluster, name).and_then([&](const auto&) { return text_of_secret(cluster, name); });
+    if (!text) return fail(text.error());
+    files[name] = *text;
   }
   return files;
 }
@@ -191,6 +193,8 @@ Result<std::string> invite(const Cluster& cluster, Invitation wish) {
   wish.key = config::PublicKey::of(token->secret).hex();
   wish.admin_key = token->admin_key;
   return complete(cluster, wish)
+      .and_then([&] { return read_editions(*orders); })
+      .and_then([&](const timeline::Editions& editions) { return has_newest_secrets(cluster, editions); })
       .and_then([&] { return add_certificate(cluster, *token, wish); })
       .and_then([&] { return files_for_edges(cluster, wish.https); })
       .and_then([&](const JoinToken::Files& files) {

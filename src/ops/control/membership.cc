@@ -167,6 +167,23 @@ Result<Cluster> write_change(const Cluster& cluster, ClusterChanges changes) {
 // What follows an edit of the file, on one machine with running nodes.
 using TakeEffect = std::function<Result<>(Orders&, const Cluster& edited)>;
 
+// Whether origins run, but cannot commit an edition.
+bool origins_wait(const Cluster& cluster) {
+  auto orders = Orders::open(cluster);
+  if (!orders) return false;
+  std::size_t running = 0;
+  const NodeList ready = orders->those_that(cluster.with_role(Role::kOrigin), [&](const NodeReport& report) {
+    ++running;
+    return report.waiting_for.empty();
+  });
+  return running > 0 && ready.size() < 2;
+}
+
+void advise_if_origins_wait(const Cluster& edited) {
+  if (spans_machines(edited) && origins_wait(edited))
+    say("Fewer than two origins are ready, so `apply` cannot reach them. Instead, {}.", kReloadOriginsFirst);
+}
+
 Result<> put_in_force(const Cluster& edited, const TakeEffect& take_effect) {
   if (spans_machines(edited)) {
     say("Copy {}/<host>/ to any host with a new node or a new key, start new nodes, and run `tidewave "
@@ -458,6 +475,7 @@ Result<> replace_origin(const Cluster& cluster, const NodeConfig& origin, const 
     const Result<> reloaded = reload_all(now, *edited);
     return both(await_start(now, *edited, *placed, reloaded ? kRefillLimit : kStartLimit), reloaded);
   });
+  advise_if_origins_wait(*edited);
   return both(both(stopped, in_force), all_are_revoked(*edited, {&origin}));
 }
 

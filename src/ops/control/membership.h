@@ -12,6 +12,11 @@
 
 namespace tidewave::ops {
 
+// The origins hear of an edition only through two that work.
+inline constexpr std::string_view kReloadOriginsFirst =
+    "copy each origin's folder from hosts/ to its host, run `tidewave reload origin`, and then `tidewave "
+    "apply`";
+
 struct NewPlace {
   std::string host;   // May be empty if the cluster has only one.
   std::string site;   // For edges. May be empty if the cluster has only one.

@@ -293,9 +293,15 @@ NodeList Orders::joined_edges(const timeline::Membership& membership) {
 Result<> Orders::supply_joined_edges(const NodeList& origins) {
   return membership(origins).and_then([&](const timeline::Membership& all) -> Result<> {
     if (all.invitations.empty()) return {};
-    return update_invitations(*this, cluster_, all).and_then([&] {
-      return commit_reloaded_edition(*this, cluster_);
-    });
+    return read_editions(*this)
+        .and_then([&](const timeline::Editions& editions) -> Result<> {
+          Result<> newest = has_newest_secrets(cluster_, editions);
+          if (newest) return update_invitations(*this, cluster_, all);
+          if (key_rotations(cluster_) > editions.last->rotations) return newest;
+          warn("Joined edges keep what they have, as {}.", newest.error().message);
+          return {};
+        })
+        .and_then([&] { return commit_reloaded_edition(*this, cluster_); });
   });
 }
 

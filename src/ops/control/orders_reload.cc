@@ -5,6 +5,7 @@
 
 #include "config/folder.h"
 #include "config/secrets.h"
+#include "ops/control/editions.h"
 #include "ops/control/orders.h"
 #include "ops/progress.h"
 #include "ops/status/fleet_status.h"
@@ -140,7 +141,10 @@ Result<> Orders::reload(NodeList nodes, const NodeList& excused, Refusal refusal
       roll.silent.insert(roll.silent.end(), theirs.silent.begin(), theirs.silent.end());
     });
   }
-  if (auto able = refusal == Refusal::kStopsAll ? can_reload(roll.answering) : Result<>(); !able) {
+  if (auto able = refusal == Refusal::kStopsAll
+                      ? can_reload(roll.answering).and_then([&] { return fits_the_log(*this, cluster_); })
+                      : Result<>();
+      !able) {
     return fail("no node was reloaded. {}. To reload the others all the same, give --partly",
                 able.error().message);
   }

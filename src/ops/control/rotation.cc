@@ -88,9 +88,12 @@ Result<> all_are_up_to_date(const Cluster& cluster) {
 }
 
 // At once, as nodes may be reloaded by a signal, which tells the origins nothing.
-Result<> give_to_joined_edges(const Cluster& cluster) {
-  return Orders::open(cluster)
-      .and_then([&](Orders orders) { return orders.supply_joined_edges(cluster.with_role(Role::kOrigin)); })
+Result<> give_to_joined_edges(const Cluster& before) {
+  return config::load(before.file)
+      .and_then([](const Cluster& cluster) {
+        return Orders::open(cluster).and_then(
+            [&](Orders orders) { return orders.supply_joined_edges(cluster.with_role(Role::kOrigin)); });
+      })
       .map_error([](const Error& error) {
         return Error{"the keys have changed, but no edge can join until `tidewave reload` succeeds: " +
                      error.message};
@@ -106,21 +109,21 @@ Result<> set_keys(const Cluster& cluster, std::string_view file, const Keys& key
                       fmt::format("{}\n{}", fmt::join(text, "\n"), config::retired_key_lines(retired)),
                       config::Access::kOwner);
   };
-  if (!is_ingest(file)) {
-    return config::write_file(cluster.resolve(config::kKeyRotationsFile),
-                              fmt::format("{}\n", key_rotations(cluster) + 1))
-        .and_then([&] { return write(file, lines); })
-        .and_then([&] { return change(cluster, {}); })
-        .and_then([&] { return spans_machines(cluster) ? give_to_joined_edges(cluster) : Result<>(); });
-  }
-  const config::ClusterChanges changes{.ingest_token = TokenCheck::of(keys)};
-  return config::check_edit(cluster, changes)
-      .and_then([&] { return write(config::secret::kIngestTokens, lines); })
-      .and_then([&] { return write(file, {keys.front()}); })
+  config::ClusterChanges changes;
+  if (is_ingest(file)) changes.ingest_token = TokenCheck::of(keys);
+  return (is_ingest(file) ? config::check_edit(cluster, changes) : Result<>())
       .and_then([&] {
-        if (keys.size() == 1) std::filesystem::remove(secret_path(cluster, config::secret::kIngestTokens));
+        return config::write_file(cluster.resolve(config::kKeyRotationsFile),
+                                  fmt::format("{}\n", key_rotations(cluster) + 1));
+      })
+      .and_then([&] { return write(is_ingest(file) ? config::secret::kIngestTokens : file, lines); })
+      .and_then([&] { return is_ingest(file) ? write(file, {keys.front()}) : Result<>(); })
+      .and_then([&] {
+        if (is_ingest(file) && keys.size() == 1)
+          std::filesystem::remove(secret_path(cluster, config::secret::kIngestTokens));
         return change(cluster, changes);
-      });
+      })
+      .and_then([&] { return spans_machines(cluster) ? give_to_joined_edges(cluster) : Result<>(); });
 }
 
 // On one machine both steps follow at once, and a node that missed them would refuse what the others sign.

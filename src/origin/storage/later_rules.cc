@@ -157,12 +157,19 @@ struct RuleKeeper {
     }
   }
 
+  // The later rules may need it.
+  void keep_level() {
+    if (const Level level = given_up.state().level(); level > restored.state().level())
+      give("", ingest::RaiseLevel{level});
+  }
+
   // Nodes never go back to an earlier one, so the log must not either.
   void keep_edition() {
     const timeline::Editions& earlier = restored.state().membership()->editions;
     const timeline::Editions& later = given_up.state().membership()->editions;
     if (later.last_number() <= earlier.last_number()) return;
-    give("", timeline::ChangeMembership{timeline::PutEdition{*later.last, {}, later.previous_text}});
+    give("", timeline::ChangeMembership{
+                 timeline::PutEdition{*later.last, {}, later.previous_text, later.withdrawn}});
   }
 
   void keep_take_downs() {
@@ -189,7 +196,7 @@ struct RuleKeeper {
 bool changed_no_rule(const ingest::Ledger& before, const ingest::Ledger& after) {
   // A state shares with the last one whatever the entry has not touched.
   const auto parts_of = [](const timeline::State& state) {
-    return std::tuple(&state.restrictions(), &state.stored_settings(), state.membership());
+    return std::tuple(&state.restrictions(), &state.stored_settings(), state.membership(), state.level());
   };
   const auto& earlier = before.notes().tables();
   const auto& later = after.notes().tables();
@@ -205,6 +212,7 @@ bool changed_no_rule(const ingest::Ledger& before, const ingest::Ledger& after) 
 LaterRules later_rules(const ingest::Ledger& restored, const ingest::Ledger& given_up,
                        std::optional<WallTime> only_after, std::uint64_t boot) {
   RuleKeeper keeper{restored, given_up, only_after, boot};
+  keeper.keep_level();
   keeper.keep_revocations();
   keeper.keep_blackouts();
   keeper.keep_settings();

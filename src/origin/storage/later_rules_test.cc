@@ -160,6 +160,17 @@ TEST_F(RulesAtARestore, TheLaterClusterTomlStays) {
   }
 }
 
+TEST_F(RulesAtARestore, TheLaterLevelStaysAndSoDoWithdrawnKeys) {
+  const CommittedLog sunday = after(CommittedLog(0), ingest::RaiseLevel{kLevel - 1});
+  ASSERT_EQ(sunday.state().level(), kLevel - 1);
+  const timeline::PutEdition change{.edition = {.number = 1}, .withdraws = Bytes("0123456789ab")};
+  const CommittedLog monday =
+      after(after(sunday, ingest::RaiseLevel{kLevel}), timeline::ChangeMembership{change});
+  const CommittedLog log = restored(sunday, {monday});
+  EXPECT_EQ(log.state().level(), kLevel);
+  EXPECT_EQ(log.state().membership()->editions.withdrawn.view(), "0123456789ab");
+}
+
 TEST_F(RulesAtARestore, AnOldDiskBringsNoOldRulesBackHoweverLongItRan) {
   const CommittedLog monday = denied(begun());
   const CommittedLog tuesday = allowed(monday);
