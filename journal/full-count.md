@@ -252,5 +252,8 @@ Deducting was not enough where one retry took far longer than the delay, so a de
 **What is left.** My first tests slowed three simulated origins, and failed with the fix too. With syncs of 0.7 s, or loops that wait 100 to 150 ms for each turn, the measured delay was zero: it is what exceeds three commit times, and those had grown too.
 These tests now pin `slow-retries`. The fix's tests, in `overload_test.cc`, give the decision a delay, and four of them fail without it.
 
+**A later check.** 100 numbered encoders sent random bytes for 70 s to three origins of 0.6.0, each of which was paused for 0.1 to 3.5 s at a time and ran for 0.02 to 0.2 s between. About four in ten requests timed out, and were tried again.
+Every segment whose playlist had got 200 was then looked for at an edge by its bytes. None of 873, 1,040 and 1,108 was missing in three runs.
+
 **Unknown.** The 455 cannot be checked any more, and the rehearsal counts a 202 as acknowledged too. Of the 145,621, the records keep 260 examples, which are all gap entries. The large run has not been repeated.
 The rehearsal still counts a gap entry as wrong, and its sweep still knows one numbering.

@@ -23,6 +23,7 @@
 One pair cannot be told apart. Encoders that share timestamps, began at the same frame, and whose own clocks differ by a whole number of segments within 0.1 s, send what two ffmpegs send that began so far apart. They are joined by their dates.
 
 **In DASH,** the new period now begins with the old source's last sound if the timestamps run on, and the codec, rate, channels, track and edit list are equal. That changes an MPD's text, so it needs level 3.
-Encrypted sound is not shared, as its init segment holds the key's id and IV. It keeps the old rule.
+Encrypted sound is not shared, as its init segment holds the key's id and IV. Two encoders may choose different IVs, and sound under the wrong one could stop a player. That stays open, as `encrypted-sound-at-a-takeover`.
+The timeline would have to store each init segment's checksum without its times, which was not tried.
 
 **Tests.** `LockedTakeovers.*` and `StraddledTakeovers.LeaveDashNoSoundToLose`. On real processes all three cases then lost nothing, and the first two waited 2.9 s (one run each).

@@ -20,6 +20,7 @@ In the last case Shaka Packager's `EXTINF` counts a hole that is already over. P
 Packets that are lost after the encoder move both times alike, so their offsets stay as they are.
 
 **Test.** `Mending.KeepsReorderedPicturesInOrderWhereverTheHoleLies` tries 53 places. On real processes hls.js then froze for 1.5 s (one run).
+Ten more feeds had a hole at five places around a key frame, under Shaka Packager and under ffmpeg. Each got one discontinuity and no gap, and HLS had every frame, in step.
 
 ## A still picture
 

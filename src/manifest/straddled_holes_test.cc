@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "manifest/mpd_fixture.h"
+#include "support/known_issue.h"
 #include "timeline/clip.h"
 
 namespace tidewave::timeline {
@@ -94,30 +95,35 @@ TEST(StraddledHoles, AreNotAssumedWhereAllTracksResumeTogether) {
   EXPECT_EQ(match.first_of_clip(19s), 5);
 }
 
-// The sound is cut 1.3 s after the pictures, and each encoder's init segment has the time at which it began.
+// A locked backup takes over with number 3. The sound is cut 1.3 s after the pictures, and each encoder's
+// init segment has the time at which it began. Gives the number of the first sound in the backup's period.
+Number first_sound_after_takeover(std::uint8_t backups_channels, bool is_encrypted) {
+  Fmp4Broadcast match;
+  match.publish(5, [&](AddSegment& each) {
+    const bool is_backups = each.number >= 3;
+    each.placement.discontinuity_sequence = is_backups ? 1 : 0;
+    if (is_backups) each.decoding.init = object_of(fmt::format("backup {}", each.track), Format::kInit);
+    if (each.track < Fmp4Broadcast::kEnglish) return;
+    each.decoding.movie_track = {.id = 1, .timescale = 48'000, .is_protected = is_encrypted};
+    if (is_backups) each.decoding.streams.front().channels = backups_channels;
+    if (each.number == 1) {
+      each.timing.length += 62'400;
+    } else {
+      each.timing.start += 62'400;
+    }
+  });
+  const std::vector<DashPeriod> periods = match.live().periods;
+  EXPECT_EQ(periods.back().start.media_time, 6s);
+  return periods.back().intervals.front().members.back().first;
+}
+
 TEST(StraddledTakeovers, LeaveDashNoSoundToLose) {
-  for (const std::uint8_t channels : {2, 1}) {
-    Fmp4Broadcast match;
-    const auto cut = [&](AddSegment& each) {
-      const bool is_backups = each.number >= 3;
-      each.placement.discontinuity_sequence = is_backups ? 1 : 0;
-      if (is_backups) each.decoding.init = object_of(fmt::format("backup {}", each.track), Format::kInit);
-      if (each.track < Fmp4Broadcast::kEnglish) return;
-      each.decoding.movie_track = {1, 48'000};
-      if (is_backups) each.decoding.streams.front().channels = channels;
-      if (each.number == 1) {
-        each.timing.length += 62'400;
-      } else {
-        each.timing.start += 62'400;
-      }
-    };
-    match.publish(5, cut);
-    const std::vector<DashPeriod> periods = match.live().periods;
-    const Interval::Member sound = periods.back().intervals.front().members.back();
-    // Another layout cannot be played with the backup's init segment.
-    EXPECT_EQ(sound.first, channels == 2 ? 2U : 3U);
-    EXPECT_EQ(periods.back().start.media_time, 6s);
-  }
+  EXPECT_EQ(first_sound_after_takeover(2, false), 2U);
+  EXPECT_KNOWN_ISSUE("encrypted-sound-at-a-takeover", first_sound_after_takeover(2, true), 2U, 3U);
+}
+
+TEST(StraddledTakeovers, GiveNoSoundAnInitSegmentOfAnotherLayout) {
+  EXPECT_EQ(first_sound_after_takeover(1, false), 3U);
 }
 
 }  // namespace

@@ -212,6 +212,11 @@ TEST_F(Holes, InThePicturesAloneAreNotListedTwiceHoweverLong) {
       listed += track("v").at(number).listed_duration();
     EXPECT_EQ(listed, 16s + still * 1s) << outline("v");
     EXPECT_NEAR(offset("v"), 0, 0.01) << channel;
+    if (still < 30) {
+      EXPECT_THAT(outline("v"), HasSubstr("6+2 8+22 30+2"));
+    } else {
+      EXPECT_KNOWN_ISSUE("late-or-gone", outline("v"), HasSubstr(" 8+"), HasSubstr("6+2 filler+2"));
+    }
   }
 }
 
