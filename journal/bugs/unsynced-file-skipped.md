@@ -9,3 +9,5 @@ Its reads come in a burst four times a second, so it synced only about 16 files 
 **Fix.** Up to 250 files, or 16 MiB, wait for their sync. A file is left for the next pass only when the disk is really behind. `Repaired.FilesThatAKilledProcess*` shows it.
 
 **What is left.** A large store still takes as long as its disk needs to sync every file, four at a time. On a real machine the kernel has written such a file within about 30 s anyway.
+Until then the origin can count as repaired, which is the known issue `repaired-before-synced`. Two cures were weighed, and neither was built or measured.
+One `syncfs` at the start also waits for every other writer on that file system. Counting each file as missing until its own sync would make a large store's restart as slow as its disk's syncs.

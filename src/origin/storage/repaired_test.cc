@@ -52,6 +52,17 @@ TEST_F(Repaired, FilesThatAKilledProcessLeftUnsyncedAreSyncedWithinThirtySeconds
   EXPECT_TRUE(repaired_within(30s)) << summary();
 }
 
+TEST_F(Repaired, NotUntilTheFilesThatAKilledProcessLeftAreSynced) {
+  host(2).disk().sync_time = 1h;
+  while (published < 900) ASSERT_EQ(publish(0).status, 200);
+  host(2).kill();
+  host(2).disk().sync_time = 100ms;
+  start(2);
+  ASSERT_TRUE(world.run_until([&] { return says_so(); }, 1min)) << summary();
+  EXPECT_KNOWN_ISSUE("repaired-before-synced", has_full_copies(2), /*wanted=*/true, /*today=*/false);
+  EXPECT_TRUE(repaired_within(1min)) << summary();
+}
+
 // The third origin is sent no copies, and must fetch them.
 class StoppingOrigin : public Repaired, http::Handler {
  protected:
