@@ -12,6 +12,7 @@ Every developer, tester and reviewer that an entry names is a model.
 - [Clips lack sound after a discontinuity that the audio has first](audio-discontinuity-first.md)
 - [With a separate audio track, an edge did not see that its link was full](audio-hides-a-full-link.md)
 - [Audio that returned in an ad was listed in the ad before](audio-returns-in-an-earlier-ad.md)
+- [An edge that was away while all its shields were rekeyed never caught up](away-while-shields-were-rekeyed.md)
 - [Repair and rewinds filled the origins' links, and live viewers stalled](background-fills-origins-links.md)
 - [A backlog that began before an end was lost whole](backlog-across-an-end.md)
 - [An edge that came back from a cut got its site lowered](backlog-after-a-cut-lowers.md)

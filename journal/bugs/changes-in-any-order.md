@@ -58,7 +58,7 @@ A listed node that goes down still stops it, as the new program may be the cause
 `lacks-the-edition` was [fixed in 0.6.0](served-by-old-rules.md).
 
 **`away-while-all-shields-change`.** An edge or router was away while both shields were rekeyed. It signs its calls for the shields' old keys, so it got 401 and stayed unready. An edge closes its port.
-`status` advises `apply`, which cannot reach it. Joined edges, and enrolled hosts that started with their token, caught up. For rekeyed shields, a node could fetch the signed edition with its machine's certificate alone. That was not built.
+`status` advises `apply`, which cannot reach it. Joined edges, and enrolled hosts that started with their token, caught up. Rekeyed shields are [mended in 0.6.0](away-while-shields-were-rekeyed.md), and removed ones are still open.
 
 If an origin fails while `restart` has another down, two are out, and the stream pauses. That stalled 19 viewers once, for a pause of 10 s that began 27 ms after the order. The manual now says so.
 

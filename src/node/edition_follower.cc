@@ -64,17 +64,18 @@ void EditionFollower::follow() {
   if (!is_taking_one() && is_behind() && !is_loading_ && ports_.loop.now() >= retry_at_) load();
 }
 
+void EditionFollower::offer(const timeline::SharedEdition& edition) {
+  if (!edition || (newest_ && edition->number <= newest_->number) ||
+      !config::is_signed_by(*edition, ports_.in_force.admin_key))
+    return;
+  newest_ = edition;
+  newest_revision_ = config::revision_of(edition->text.view());
+}
+
 void EditionFollower::look_at_timeline() {
   const timeline::State& state = ports_.state();
   const timeline::SharedEdition& last = state.membership()->editions.last;
-  if (last != seen_) {
-    seen_ = last;
-    if (last && (!newest_ || last->number > newest_->number) &&
-        config::is_signed_by(*last, ports_.in_force.admin_key)) {
-      newest_ = last;
-      newest_revision_ = config::revision_of(last->text.view());
-    }
-  }
+  if (last != seen_) offer(seen_ = last);
   has_caught_up_ |= state.position() > 0 && !lacks_rules();
 }
 

@@ -29,6 +29,8 @@ class EditionFollower {
   // Once the node has started on `file`, whose folder had edition `number`. The other files of the node
   // `name` are read ahead for each use.
   void start(std::filesystem::path file, std::uint64_t number, std::string name = "");
+  // Takes one that has come another way than in the timeline, if it is signed and later.
+  void offer(const timeline::SharedEdition& edition);
   // Reads the folder again. If the log has a later edition, it first writes that there.
   void reload(Done done);
   // Whether the timeline has an edition whose access rules are not in force yet. If so, it begins at once.

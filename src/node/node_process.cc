@@ -138,6 +138,12 @@ Result<> NodeProcess::run() {
   sd_notify(0, "READY=1");
   follow_membership();
   editions_.start(file_, edition, name());
+  // Without mutual TLS, anybody could read the proof and use it again.
+  if (faces_viewers(role_) && !joined_ && cluster_.mutual_tls) {
+    edition_fetch_.emplace(EditionFetch::Ports{loop_, *links_, cluster_, secret_,
+                                               [this] { return ready().has_value(); },
+                                               std::bind_front(&EditionFollower::offer, &editions_)});
+  }
   loop_.run();
   // The successor keeps this process's id and environment, and says READY=1 again.
   if (restarting_) sd_notify(0, "RELOADING=1");

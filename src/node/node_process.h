@@ -14,6 +14,7 @@
 #include "node/edition_follower.h"
 #include "node/host.h"
 #include "node/https_certificate.h"
+#include "node/join/edition_fetch.h"
 #include "node/join/joined_folder.h"
 #include "node/links.h"
 #include "node/machine_survey.h"
@@ -153,6 +154,7 @@ class NodeProcess final : public Host, public Administered {
   AdminRoutes routes_{loop_, *this};
   std::unique_ptr<Links> links_;
   ShieldTrials shield_trials_{loop_};
+  std::optional<EditionFetch> edition_fetch_;
   std::unique_ptr<Service> service_;
 };
 

@@ -145,7 +145,7 @@ test("a router that returns refuses nobody by its old rules", async (t) => {
   assert.equal(status, 302);
 });
 
-test("an edge that was away while both shields were rekeyed", async (t) => {
+test("an edge that was away while both shields were rekeyed catches up", async (t) => {
   const fleet = await runningFleet(t);
   const edge = await fleet.node("edge-0");
   await fleet.running.get(edge.name)?.stop();
@@ -156,13 +156,26 @@ test("an edge that was away while both shields were rekeyed", async (t) => {
     await fleet.operator.run(`cp -r fleet/hosts/${shield.host}/. ${shield.host}`);
     assert.ok(await startsAgain(fleet, shield));
   }
+  assert.ok(await startsAgain(fleet, edge));
+});
+
+test("an edge that was away while both shields were replaced", async (t) => {
+  const fleet = await runningFleet(t);
+  const edge = await fleet.node("edge-0");
+  await fleet.running.get(edge.name)?.stop();
+  await fleet.run(`add shield --host ${fleet.net}.10`);
+  await fleet.run("apply");
+  await fleet.operator.run(`cp -r fleet/hosts/${fleet.net}.10 .`);
+  assert.ok(await startsAgain(fleet, await fleet.node("shield-2")));
+  await fleet.run("remove shield-0 shield-1");
+  await fleet.run("apply");
   fleet.startNode(edge);
   const { text } = await until("it to be ready or refused", async () => {
     const reply = await ask(`http://${edge.host}:${edge.admin_port}/readyz`);
-    return (reply.status === 200 || /status 401/.test(reply.text)) && reply;
+    return (reply.status === 200 || /refused/i.test(reply.text)) && reply;
   });
   expectKnownIssue(t, "away-while-all-shields-change", text, {
-    wanted: (said) => !/status 401/.test(said),
+    wanted: (said) => !/refused/i.test(said),
     today: (said) => /no shield gives a fresh timeline/.test(said),
   });
 

@@ -52,6 +52,18 @@ test("an edge that refuses a file obeys its access rules, also after a start on 
   }
 });
 
+test("an edge whose disk hangs obeys them too", async (t) => {
+  const fleet = await runningFleet(t);
+  const edge = await fleet.node("edge-0");
+  await fleet.operator.run(`rm ${edge.host}/edition`);
+  await fleet.operator.run(`mkfifo ${edge.host}/edition`);
+  await appendFile(fleet.config, PAID);
+  const applying = fleet.operator.start(`tidewave apply --config ${fleet.config}`);
+  await until("the channel to be paid", async () => (await masterStatus(edge)) === 403);
+  applying.process.kill("SIGKILL");
+  fleet.running.get(edge.name)?.process.kill("SIGKILL");
+});
+
 test("edges that cannot write new keys use them all the same", async (t) => {
   const fleet = await runningFleet(t);
   const { operator, net } = fleet;

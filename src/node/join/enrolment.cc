@@ -86,14 +86,17 @@ Result<> has_own_files(const config::Cluster& folder, const std::string& name) {
 }
 
 // Any key of the host will do.
-Result<std::string> enrolment_proof(const config::Cluster& folder) {
+Result<std::string> proof_of_host(const config::Cluster& folder) {
   return read_secret(folder, config::secret::kNodeKeys).map([](std::string_view line) {
-    const std::string_view secret = take_until(line, ' ');
-    return fmt::format("{}.{}", config::PublicKey::of(secret).hex(), config::sign(kEnrolmentMessage, secret));
+    return enrolment_proof(take_until(line, ' '));
   });
 }
 
 }  // namespace
+
+std::string enrolment_proof(std::string_view secret) {
+  return fmt::format("{}.{}", config::PublicKey::of(secret).hex(), config::sign(kEnrolmentMessage, secret));
+}
 
 http::Response answer_enrolment(const http::Request& request, const config::Cluster& cluster,
                                 const timeline::Membership& membership) {
@@ -118,7 +121,7 @@ Result<Enrolled> enrol(Role role, const JoinOptions& options, const config::Join
   const auto admin_key = config::PublicKey::from_hex(token.admin_key).value_or(config::PublicKey());
   const fs::path dir = options.dir.empty() ? fs::path("tidewave-" + token.host) : options.dir;
   const config::Cluster folder{.file = fs::absolute(dir / "cluster.toml")};
-  const auto proof = write_host_keys(folder, token).and_then([&] { return enrolment_proof(folder); });
+  const auto proof = write_host_keys(folder, token).and_then([&] { return proof_of_host(folder); });
   if (!proof) return fail(proof.error());
   const auto tls = has_tls ? net::TlsClient::load(machine_tls_files(folder)) : nullptr;
   if (!tls) return fail(tls.error());

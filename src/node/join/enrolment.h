@@ -12,6 +12,8 @@ namespace tidewave::node {
 
 inline constexpr const char* kEnrolPath = "/enrol";
 
+// What a node with this key of its own presents there, as a bearer token.
+std::string enrolment_proof(std::string_view secret);
 http::Response answer_enrolment(const http::Request& request, const config::Cluster& cluster,
                                 const timeline::Membership& membership);
 
