@@ -108,6 +108,30 @@ TEST(Config, ANodeOverridesItsRoleAndAChannelTheDefaults) {
   EXPECT_EQ(cluster.fleet().origins.at(1).address, (Address{"127.0.0.1", 6}));
 }
 
+TEST(Config, APaidChannelNeedsHttpsOrAProxyAtEveryEdgeThatIsNotOnLoopback) {
+  const auto text_with = [](const std::string& more) {
+    return replaced(sample(), "\nport = (\\d+)", "\nhost = \"h$1.example.net\"\nport = $1") + more;
+  };
+  const auto error_in = [](const std::string& text) {
+    const auto cluster = parse("c.toml", text);
+    return cluster ? "no error" : cluster.error().message;
+  };
+  EXPECT_THAT(error_in(text_with("")), HasSubstr("access tokens would reach e0 unencrypted"));
+  const std::string first_has_https = replaced(text_with(""), "max_viewers = 7", "tls_port = 443");
+  EXPECT_THAT(error_in(first_has_https), HasSubstr("reach e1 unencrypted"));
+  for (const char* more :
+       {"tls_port = 443", "trusted_proxies = '10.0.0.0/8'", "proxy_protocol_from = '10.0.0.1'",
+        "public_url = 'https://e1.example.net'", "[sites.north]\nurl = 'https://example.net'"})
+    EXPECT_EQ(error_in(first_has_https + more), "no error");
+  EXPECT_THAT(error_in(first_has_https + "[sites.north]\nurl = 'http://example.net'"),
+              HasSubstr("unencrypted"));
+
+  const Cluster free = parse("c.toml", replaced(text_with(""), "entry = true", "entry = false")).value();
+  EXPECT_THAT(check_stored_values(free, "final", {{"require_entry", true}}).error().message,
+              HasSubstr("unencrypted"));
+  EXPECT_TRUE(check_stored_values(free, "final", {{"require_entry", false}}));
+}
+
 TEST(Config, SomeOfAChannelsDefaultsFollowFromItsOtherSettings) {
   using Texts = std::vector<std::string>;
   Cluster cluster{.channel_defaults = {{"require_entry", true}, {"sources", Texts{"main", "backup"}}},

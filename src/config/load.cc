@@ -7,6 +7,7 @@
 #include "config/cluster.h"
 #include "config/files.h"
 #include "config/node_batches.h"
+#include "config/paid_channels.h"
 #include "config/schema.h"
 #include "config/sites.h"
 #include "config/stored_settings.h"
@@ -212,6 +213,10 @@ Result<Cluster> read_cluster(const std::filesystem::path& file, NodeBatches text
   root.finish();
   check_counts(root, cluster);
   check_default_entry(root, cluster);
+  if (toml->outcome && has_paid_channel(cluster)) {
+    if (const auto encrypted = check_tokens_are_encrypted(cluster); !encrypted)
+      root.reject("channels", encrypted.error().message);
+  }
   if (!toml->outcome) return fail(toml->outcome.error());
   return cluster;
 }

@@ -4,6 +4,7 @@
 
 #include "base/assets.h"
 #include "config/channel_tables.h"
+#include "config/paid_channels.h"
 #include "config/units.h"
 #include "edge/settings.h"
 #include "origin/settings.h"
@@ -146,7 +147,10 @@ Result<> check_stored_values(const Cluster& cluster, const std::string& channel,
   };
   if (!settings.countries.empty() && std::ranges::any_of(cluster.nodes, is_blind))
     return fail("`countries` needs a `country_database` at every edge; set it under [edge] in cluster.toml");
-  return channel_schema().check(all).and_then([&] { return check_is_guarded(own, settings.require_entry); });
+  return channel_schema()
+      .check(all)
+      .and_then([&] { return check_is_guarded(own, settings.require_entry); })
+      .and_then([&] { return settings.require_entry ? check_tokens_are_encrypted(cluster) : Result<>(); });
 }
 
 Result<> check_says_who_may_watch(const Cluster& cluster, const std::string& channel,

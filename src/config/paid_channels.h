@@ -1,0 +1,14 @@
+// What a cluster needs before any of its channels is a paid one. See journal/bugs/paid-channels-were-open.md.
+#pragma once
+
+#include "config/cluster.h"
+
+namespace tidewave::config {
+
+// By cluster.toml. The channels' API can make others paid.
+bool has_paid_channel(const Cluster& cluster);
+
+// Fails if viewers could reach an edge or a router only by plain HTTP.
+Result<> check_tokens_are_encrypted(const Cluster& cluster);
+
+}  // namespace tidewave::config
