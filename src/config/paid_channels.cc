@@ -15,6 +15,18 @@ bool has_paid_channel(const Cluster& cluster) {
          });
 }
 
+bool closes_unnamed_channels(const Cluster& cluster) {
+  return !cluster.channel_defaults.contains("require_entry") && has_paid_channel(cluster);
+}
+
+Result<> check_is_named(const Cluster& cluster, const std::string& channel) {
+  if (cluster.channels.contains(channel) || !closes_unnamed_channels(cluster)) return {};
+  return fail(
+      "edges would close the channel {0}, as it has no table beside a paid one, whose name may be misspelt; add "
+      "[channels.{0}], or set `require_entry` under [channels] for all that have no table",
+      channel);
+}
+
 Result<> check_tokens_are_encrypted(const Cluster& cluster) {
   std::shared_ptr<const overload::Directory> directory;
   for (const NodeConfig& node : cluster.nodes) {

@@ -8,6 +8,12 @@ namespace tidewave::config {
 // By cluster.toml. The channels' API can make others paid.
 bool has_paid_channel(const Cluster& cluster);
 
+// Whether edges close each channel that has no table. They do while some table is paid, and [channels] does
+// not set `require_entry`: that table's name may be misspelt.
+bool closes_unnamed_channels(const Cluster& cluster);
+// Fails if they would close this one.
+Result<> check_is_named(const Cluster& cluster, const std::string& channel);
+
 // Fails if viewers could reach an edge or a router only by plain HTTP.
 Result<> check_tokens_are_encrypted(const Cluster& cluster);
 

@@ -137,3 +137,17 @@ test(
     assert.ok(await origin.isReady());
   },
 );
+
+test("a paid table whose name is misspelt leaves no channel free, and `apply` closes none unasked", async (t) => {
+  const cluster = await Cluster.start(t, { shields: 1, toml: "[channels.finall]\nrequire_entry = true\n" });
+  await cluster.packager("final").putMaster({ low: 400_000 });
+  await cluster.packager("final").publish("low", 0, "a segment");
+  const statusOfMaster = async () => (await fetch(cluster.masterUrl("final"))).status;
+  await until("status to name it", async () => /keeps final closed/.test(await cluster.command("status")));
+  assert.equal(await statusOfMaster(), 503);
+
+  const text = await readFile(cluster.config, "utf8");
+  await writeFile(cluster.config, text.replace("[channels]\n", "$&require_entry = false\n"));
+  await cluster.command("apply");
+  await until("the channel to be free", async () => (await statusOfMaster()) === 200);
+});

@@ -305,7 +305,7 @@ void Worker::dispatch(PendingRequest& pending, Instant now) {
   if (!context_.configuration->channel(pending.where.channel).why_closed.empty())
     return context_.answer(pending, error_reply(503,
                                                 "this edge cannot use the channel's newest settings, or has "
-                                                "settings only for its name in another case",
+                                                "none for its name",
                                                 "Retry-After: 1\r\n"));
   // It may have come before this edge knew the timeline.
   if (pending.waiting_for) {

@@ -155,6 +155,21 @@ TEST_F(Waiting, NoRollBackBeginsWhileASettingIsInForceThatThisProgramLacks) {
               testing::ContainsRegex("nothing was restarted.*cannot read the settings in force.*holograms"));
 }
 
+TEST_F(Waiting, NoUpgradeBeginsThatWouldCloseAChannel) {
+  const auto error_with_a_paid_table = [&] {
+    cluster_.channels["final"] = {{"require_entry", true}};
+    Orders orders = with([](NodeReport& report) {
+      report.level = report.newest_level = kLevel - 1;
+      report.status.channels["news"]["ended"] = 1;
+    });
+    return error_of(orders.restart_in_turn(named("edge-0")));
+  };
+  EXPECT_THAT(error_with_a_paid_table(), testing::ContainsRegex("nothing was restarted.*close the channel news"));
+  EXPECT_THAT(ordered_, testing::IsEmpty());
+  cluster_.channel_defaults["require_entry"] = false;
+  EXPECT_EQ(error_with_a_paid_table(), "no error");
+}
+
 TEST_F(Waiting, OnlyNewSettingsWaitForTheLevel) {
   const auto error_with = [&](const std::string& more, Level level = kLevel - 1) {
     const std::string text = std::string(cluster_.text.view()) + "\n" + more + "\n";

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/level.h"
+#include "config/paid_channels.h"
 #include "config/folder.h"
 #include "config/stored_settings.h"
 #include "ops/control/editions.h"
@@ -72,6 +73,20 @@ Result<> has_this_level(const Result<NodeReport>& report) {
                                  : fail("has not heard of it yet, and will when it reaches the others");
 }
 
+// Of those that the program before this one serves.
+Result<> closes_no_channel(const std::vector<Result<NodeReport>>& origins, const config::Cluster& file, const timeline::StoredSettings& stored) {
+  if (has_paid_channel(channel_tables(file, stored))) {
+    if (auto encrypted = check_tokens_are_encrypted(file); !encrypted) return encrypted;
+  }
+  for (const Result<NodeReport>& report : origins) {
+    if (!report) continue;
+    for (const auto& [name, channel] : report->status.channels) {
+      if (auto named = check_is_named(file, name); !named) return named;
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<> upgrade(Orders& orders, const config::Cluster& cluster, const UpgradeOptions& options) {
@@ -115,13 +130,15 @@ Result<> can_take_over_settings(Orders& orders, const config::Cluster& cluster) 
   if (orders.those_that(cluster.all(), is_other).empty()) return {};
   // With no origin there is nothing to ask, and a restart may be the cure.
   const timeline::Editions editions = read_editions(orders).value_or(timeline::Editions());
+  std::optional<config::Cluster> applied;
   if (editions.last && spans_machines(cluster)) {
-    if (const auto read = config::parse(cluster.file, editions.last->text.view()); !read)
-      return fail("{}. Apply a file without that, using the program that runs now", read.error().message);
+    auto read = config::parse(cluster.file, editions.last->text.view());
+    if (!read) return fail("{}. Apply a file without that, using the program that runs now", read.error().message);
+    applied = *std::move(read);
   }
-  if (!goes_back) return {};
   const auto stored =
       orders.stored_settings(cluster.with_role(config::Role::kOrigin)).value_or(timeline::StoredSettings());
+  if (!goes_back) return closes_no_channel(orders.reports(cluster.with_role(config::Role::kOrigin)), applied ? *applied : cluster, stored);
   for (const auto& [name, channel] : stored.channels) {
     if (const auto read = check_says_who_may_watch(cluster, name, channel.json.view()); !read)
       return fail("channel \"{}\": {}. Change it through the API", name, read.error().message);
