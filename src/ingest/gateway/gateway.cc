@@ -148,7 +148,8 @@ class Gateway::Parts {
         monitor(scheduler, metrics),
         left_out_report(metrics),
         outbox_(scheduler, publisher, monitor, this->settings),
-        part_outbox_(scheduler, publisher, this->settings),
+        part_outbox_(scheduler, publisher, this->settings,
+                     [this](const std::string& channel) { return has_room(channel, 1); }),
         reads_(scheduler),
         stamp_{origin, scheduler.random()} {}
 
@@ -305,7 +306,8 @@ class Gateway::Parts {
 
   // The last quarter of the buffer is for the channels with priority, if there are any.
   bool has_room(const std::string& channel, std::size_t size) const {
-    const std::size_t all = settings.max_buffered.bytes;
+    const std::size_t all = settings.max_buffered.bytes -
+                            std::min<std::size_t>(settings.max_buffered.bytes, part_outbox_.bytes());
     return outbox_.has_room(channel, size, all / 4 * 3) ||
            (outbox_.has_room(channel, size, all) &&
             (settings.of(channel).priority || !settings.uses_priority()));

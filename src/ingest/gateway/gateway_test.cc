@@ -3,6 +3,7 @@
 
 #include "base/text.h"
 #include "support/ingest_rig.h"
+#include "support/segments.h"
 
 namespace tidewave::ingest {
 namespace {
@@ -348,6 +349,25 @@ TEST_F(GatewayTest, OneChannelCannotFillTheBuffer) {
   EXPECT_EQ(start_put("b.ts", std::string(40'000, 'b'))->response.status, 503);
   channel = "other";
   EXPECT_EQ(put("b.ts", std::string(40'000, 'b')), 200);
+}
+
+TEST_F(GatewayTest, TheCopiesThatPartsAreCountTowardsTheBuffer) {
+  settings.max_buffered = {100'000};
+  settings.defaults.low_latency = true;
+  reconfigure();
+  const auto taken_at_once = [&](std::string_view name) {
+    const std::string chunk =
+        segments::fmp4_segment({.length = 500ms, .payload = std::string(5000, name[0])});
+    int taken = 0;
+    for (int nth = 0; nth < 12; ++nth) {
+      channel = fmt::format("match{}", nth);
+      taken += start_put(name, chunk + chunk)->response.status == 503 ? 0 : 1;
+    }
+    return taken;
+  };
+  EXPECT_EQ(taken_at_once("a.m4s"), 5);
+  wait(1min);
+  EXPECT_EQ(taken_at_once("b.m4s"), 5);
 }
 
 TEST_F(GatewayTest, AChannelMayReserveItsEndForTheOperator) {

@@ -15,7 +15,7 @@ class PartOutbox::Upload : public std::enable_shared_from_this<Upload> {
         hints_{.is_sent_to_all = start.is_sent_to_all} {}
 
   void take(std::string_view so_far) {
-    if (cut(so_far, false) && !is_standing_by_) start();
+    if (outbox_.has_room_(fact_.channel) && cut(so_far, false) && !is_standing_by_) start();
   }
 
   void complete(std::string_view body, Then then) {
@@ -36,6 +36,7 @@ class PartOutbox::Upload : public std::enable_shared_from_this<Upload> {
   struct Unlisted {
     VerifiedBody body;
     Handle body_on_hand;            // From Publisher::received().
+    std::shared_ptr<void> counted;  // In PartOutbox::bytes().
     std::optional<Instant> stored;  // When the call that stored it was made.
   };
 
@@ -46,7 +47,12 @@ class PartOutbox::Upload : public std::enable_shared_from_this<Upload> {
     if (is_refused_) return false;
     std::vector<PartCutter::Cut> cuts = cutter_.cut(so_far, is_complete);
     for (auto& [body, part] : cuts) {
-      unlisted_.emplace(told().parts.size(), Unlisted{body, outbox_.publisher_.received(body)});
+      const std::size_t size = body.bytes().size();
+      *outbox_.bytes_ += size;
+      std::shared_ptr<void> counted(nullptr,
+                                    [bytes = outbox_.bytes_, size](void* /*none*/) { *bytes -= size; });
+      unlisted_.emplace(told().parts.size(),
+                        Unlisted{body, outbox_.publisher_.received(body), std::move(counted)});
       told().parts.push_back(std::move(part));
     }
     return !cuts.empty();

@@ -22,8 +22,13 @@ class PartOutbox {
     bool is_sent_to_all = false;
   };
 
-  PartOutbox(Scheduler& scheduler, Publisher& publisher, const Settings& settings)
-      : scheduler_(scheduler), publisher_(publisher), settings_(settings) {}
+  // While a channel has no room, its uploads are cut only once they are complete.
+  using HasRoom = std::function<bool(const std::string& channel)>;
+  PartOutbox(Scheduler& scheduler, Publisher& publisher, const Settings& settings, HasRoom has_room)
+      : scheduler_(scheduler), publisher_(publisher), settings_(settings), has_room_(std::move(has_room)) {}
+
+  // Of the parts that are not yet listed, which are copies.
+  std::size_t bytes() const { return *bytes_; }
 
   std::unique_ptr<http::BodyWatcher> watch(Start start);
 
@@ -36,7 +41,9 @@ class PartOutbox {
   Scheduler& scheduler_;
   Publisher& publisher_;
   const Settings& settings_;
-  std::set<std::shared_ptr<Upload>> busy_;  // These outlive their requests.
+  HasRoom has_room_;
+  std::shared_ptr<std::size_t> bytes_ = std::make_shared<std::size_t>();  // A request can outlive this.
+  std::set<std::shared_ptr<Upload>> busy_;                                // These outlive their requests.
 };
 
 }  // namespace tidewave::ingest
