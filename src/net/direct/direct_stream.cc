@@ -75,7 +75,9 @@ class DirectStream final : public Stream {
   std::optional<std::size_t> lost(const Socket& /*socket*/) const override {
     if (!endpoint_.has_ended()) return std::nullopt;
     const PinnedStream& output = endpoint_.output();
-    return output.end() + output.abandoned() - endpoint_.tcp().acknowledged();
+    const tcp::Connection& tcp = endpoint_.tcp();
+    const auto end = output.end() + output.abandoned();
+    return probably_lost(end - tcp.acknowledged(), std::cmp_greater_equal(tcp.sent(), end), tcp.mss());
   }
   bool must_stay_open() override { return endpoint_.ask_if_delivering(); }
 

@@ -317,7 +317,13 @@ std::size_t Connection::lost() const {
   if (!protocol_->has_receipts()) return 0;
   const std::size_t in_stream =
       stream_->lost(socket_).value_or(discards_ ? stream_->undelivered(socket_) : 0) + stream_->unsent();
-  return in_stream - std::min<std::size_t>(in_stream, goodbye_size_);
+  const std::size_t of_replies = in_stream - std::min<std::size_t>(in_stream, goodbye_size_);
+  if (service_.options.tls == nullptr) return of_replies;
+  // What TLS added is no part of them, and must not be taken from an earlier reply.
+  constexpr std::size_t kLargestRecord = 16 << 10;
+  constexpr std::size_t kMostOverhead = 29;
+  const std::size_t records = of_replies / kLargestRecord + 1;
+  return of_replies - std::min(of_replies, records * kMostOverhead);
 }
 
 // A client that has closed may have gone, or may still be reading. Only a reset or an acknowledgement tells.

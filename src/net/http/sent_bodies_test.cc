@@ -68,6 +68,18 @@ TEST_P(CutReplies, CountWholeIfTheClientReadsOnAfterItsEnd) {
   EXPECT_THAT(handler.cut, testing::IsEmpty());
 }
 
+TEST_P(CutReplies, CountWholeIfAResetOvertakesTheLastAcknowledgement) {
+  // After a few exchanges the client's kernel keeps its acknowledgement for the next request.
+  for (int nth = 0; nth < 20; ++nth) {
+    ask(1, 1000);
+    ASSERT_EQ(client_->reply().body.size(), 1000);
+  }
+  client_->socket().discard_on_close();
+  client_->close();
+  ASSERT_TRUE(all_closed());
+  EXPECT_THAT(handler.cut, testing::IsEmpty());
+}
+
 INSTANTIATE_TEST_SUITE_P(Bytes, CutReplies, testing::Values(400'000, 12'000'000));
 
 }  // namespace

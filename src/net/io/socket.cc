@@ -178,6 +178,11 @@ Duration Socket::input_age() const {
   return std::chrono::milliseconds(tcp_info_of(descriptor_).tcpi_last_data_recv);
 }
 
+std::size_t Socket::lost() const {
+  const auto info = tcp_info_of(descriptor_);
+  return probably_lost(undelivered(), info.tcpi_notsent_bytes == 0, info.tcpi_snd_mss);
+}
+
 bool Socket::has_ended() const {
   constexpr int kClosed = 7;  // <linux/tcp.h> has no names for the states.
   return tcp_info_of(descriptor_).tcpi_state == kClosed;

@@ -23,6 +23,12 @@ struct Transfer {
   static Transfer from_return_value(long value);
 };
 
+// Of a connection that has ended. A client may put off acknowledging the last two packets (RFC 9293,
+// 3.8.6.3), and its reset then overtakes that. So those count as delivered, if nothing was left to send.
+constexpr std::size_t probably_lost(std::size_t unacknowledged, bool has_sent_all, std::size_t packet_size) {
+  return has_sent_all && unacknowledged <= 2 * packet_size ? 0 : unacknowledged;
+}
+
 class Socket {
  public:
   static Result<Socket> listen(const Address& address, bool share_port);
@@ -66,6 +72,8 @@ class Socket {
   std::size_t undelivered() const;
   // Nothing more can be sent or received, as after a reset.
   bool has_ended() const;
+  // Once it has ended: the bytes that did not reach the client, by probably_lost().
+  std::size_t lost() const;
   // What the kernel holds for it, in both directions.
   std::size_t kernel_memory() const;
   // Since data last came from the client.

@@ -38,9 +38,9 @@ class Stream {
   // Whether closing now would lose replies that it has taken. If so, it becomes writable when that ends.
   virtual bool must_stay_open() { return false; }
   virtual std::size_t undelivered(const Socket& socket) const { return socket.undelivered(); }
-  // Once the connection has ended, as by a reset: how much of what it took was never acknowledged.
+  // Once the connection has ended, as by a reset: how much of what it took did not arrive.
   virtual std::optional<std::size_t> lost(const Socket& socket) const {
-    return socket.has_ended() ? std::optional(socket.undelivered()) : std::nullopt;
+    return socket.has_ended() ? std::optional(socket.lost()) : std::nullopt;
   }
   virtual http::SocketCounters counters(const Socket& socket) const { return socket.counters(); }
 
