@@ -28,7 +28,7 @@ Names are case-sensitive, so the paid table matched nothing, and `final` got the
 | **Edges close `final`** | Chosen. Settings from the file and from the API meet in one lookup, so both are covered |
 
 The edge answers 503, and `status` is critical and names the channel. Ingest goes on, so nothing is lost. Two channels that differ only in case still work if each has settings of its own.
-The map of settings is ordered so that such names are neighbours, and the check needs no second search. Its cost was not measured. Any other misspelling still gets the defaults.
+The map of settings is ordered so that such names are neighbours, and the check needs no second search. Its cost was not measured. Other misspellings were [closed later](bugs/paid-channels-were-open.md).
 
 The channels' API refuses a new name that differs only in case from one in the file, in the store or in the timeline. Storing it would close a channel that is on air, or leave a free one free.
 A name that is already known as written is taken, so that a closed channel can be given settings.

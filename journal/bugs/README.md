@@ -56,6 +56,8 @@ Every developer, tester and reviewer that an entry names is a model.
 - [A start ahead of live, with no end, overflowed a sum](open-ended-clip-overflows.md)
 - [Commands brought old keys, certificates and files back](old-keys-came-back.md)
 - [An upgrade tore the open segment of a low-latency event's sound](open-segment-torn-by-an-upgrade.md)
+- [A misspelt table left a paid channel free, and tokens travelled in the clear](paid-channels-were-open.md)
+- [Parts were not counted towards `max_buffered`](parts-outgrow-the-buffer.md)
 - [The password of an RTMP URL reached push's log](password-beside-a-stream-key.md)
 - [A test let GStreamer's old `playbin` hang, in about one run of 80](playbin-hangs-in-a-test.md)
 - [No origin opened a journal of 0.3.0 in which an encoder had restarted](retired-tag-used-again.md)
@@ -641,6 +643,7 @@ Every developer, tester and reviewer that an entry names is a model.
 - [After a start-over, the watch page promised the next event and did not play it](watch-page-never-plays-the-next.md)
 - [The watch page played on after an outage, though it was paused](watch-page-unpauses.md)
 - [What a stolen edge can do, and keeps](what-a-stolen-edge-keeps.md)
+- [The session log left out replies that had arrived whole](whole-replies-not-billed.md)
 - [An origin that lagged obeyed withdrawn keys](withdrawn-key-at-a-lagging-origin.md)
 - [A withdrawn ingest key read a playlist back from an origin that lagged](withdrawn-key-reads-back.md)
 - [A wrong clock cut ranges short](wrong-clock-cuts-ranges.md)

@@ -4,3 +4,14 @@
 
 **The cause is in the test.** The hang is a known fault of that player, which the manual lists: it switches rendition after its first fragment, and on fMP4 may then stop. The tests avoid it by setting `connection-speed`, with which 320 of 320 starts played.
 But they did so only for a URL with `/fmp4/` in it, and this test plays fMP4 on the channel `match`. It now names its format. Its assertions are unchanged.
+
+## Do we make it likelier?
+
+The tester saw only 1 hang in 626 starts from a small web server in Node, so we might have. The player's log shows the same requests in the same order from both, so I suspected the speed of the replies, and served ffmpeg's own files from nginx.
+
+| `playbin` plays, 14 at a time on two busy cores | Starts | Had not played after 20 s |
+|---|---|---|
+| ffmpeg's files, from nginx | 476 | 13 |
+| The same command, from an edge | 476 | 5 |
+
+The two runs came one after the other, on a machine whose load varied. They show that the hang needs no Tidewave, and give no sign that we add to it.

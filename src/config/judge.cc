@@ -5,6 +5,7 @@
 #include "base/level.h"
 #include "config/editions.h"
 #include "config/folder.h"
+#include "config/paid_channels.h"
 #include "config/setting_levels.h"
 #include "config/settings.h"
 #include "config/stored_settings.h"
@@ -60,6 +61,7 @@ Faults faults_of(const Cluster& cluster, const timeline::State& state) {
           fmt::format("the stored settings of {} would not fit it: {}", name, usable.error().message));
   }
   for (const auto& [name, channel] : state.channels()) {
+    if (const auto named = check_is_named(cluster, name); !named) faults.insert(named.error().message);
     if (ingest::check_case(name, cluster.channels, stored.channels)) continue;
     faults.insert(fmt::format(
         "edges would close the channel {}, as its name has settings only in another case; correct the "

@@ -22,7 +22,8 @@ bool closes_unnamed_channels(const Cluster& cluster) {
 Result<> check_is_named(const Cluster& cluster, const std::string& channel) {
   if (cluster.channels.contains(channel) || !closes_unnamed_channels(cluster)) return {};
   return fail(
-      "edges would close the channel {0}, as it has no table beside a paid one, whose name may be misspelt; add "
+      "edges would close the channel {0}, as it has no table beside a paid one, whose name may be misspelt; "
+      "add "
       "[channels.{0}], or set `require_entry` under [channels] for all that have no table",
       channel);
 }

@@ -73,7 +73,10 @@ class FullHouse : public EdgeFixture {
     return fmt::format("leaves=match/{}&", parse_route(playlist).token);
   }
   void require_entry() {
-    reconfigure([](Configuration& configuration) { configuration.channels["match"].require_entry = true; });
+    reconfigure([](Configuration& configuration) {
+      configuration.channels["match"].require_entry = true;
+      configuration.settings.proxy_protocol_from = "10.0.0.1";  // It ends TLS.
+    });
   }
 
   // Frees one place at a time. Those who wait ask last first, and so does a stranger. Gives who got in.

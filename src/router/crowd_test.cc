@@ -28,6 +28,7 @@ class CrowdAtOneSite : public testing::Test {
     directory[site_of(0)].settings.networks = {"10.0.0.0/8"};
     const auto configuration = std::make_shared<const edge::Configuration>(
         edge::Configuration{.name = "router",
+                            .settings = {.proxy_protocol_from = "10.0.0.1"},  // It ends TLS.
                             .keys = {{"session key"}, {"entry key"}},
                             .channel_defaults = {.require_entry = true},
                             .routers = routers,

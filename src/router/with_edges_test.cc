@@ -271,7 +271,10 @@ TEST_F(RoutersQueue, KeepsNobodyOutOnceItsRouterHasDied) {
 }
 
 TEST_F(RoutersQueue, YieldsToAHigherTierAtAnEdge) {
-  for (const auto& each : edges) each->configuration.channel_defaults.require_entry = true;
+  for (const auto& each : edges) {
+    each->configuration.channel_defaults.require_entry = true;
+    each->configuration.settings.proxy_protocol_from = "10.0.0.1";  // It ends TLS.
+  }
   start_full();
   queue_at_router(1, entry(2));
   open(10, 1);

@@ -18,6 +18,8 @@ test("a fleet is changed under a running match, with no file copied", async (t) 
   const fleet = new Fleet(await Workspace.open(t));
   const { operator, net } = fleet;
   await fleet.init();
+  await appendFile(fleet.config, "[channels.match]\n");
+  await fleet.run("export");
   await fleet.start();
   await operator.run("cp -r fleet/hosts first");
   const stream = await Stream.start(t, fleet.config);

@@ -31,7 +31,10 @@ const isRefusingConnections = (url) =>
 
 describe("sessions", { concurrency: true }, () => {
   test("a paid channel takes standard access tokens only, and its keys rotate with nobody dropped", async (t) => {
-    const cluster = await Cluster.start(t, { shields: 1, toml: "[channels.match]\nrequire_entry = true\n" });
+    const cluster = await Cluster.start(t, {
+      shields: 1,
+      toml: "[channels.match]\nrequire_entry = true\n[channels.free]\n",
+    });
     const channel = await RandomChannel.start(cluster, "match", 3, "encrypted");
     const free = await (await RandomChannel.start(cluster, "free")).join();
     const master = cluster.masterUrl("match");

@@ -9,7 +9,11 @@ import { until } from "./support/process.mjs";
 for (const player of ["hls.js", "the native player"]) {
   test(`the watch page names the cause, with ${player}`, async (t) => {
     const [cluster, page] = await Promise.all([
-      Cluster.start(t, { shields: 1, edges: 1, toml: "[channels.paid]\nrequire_entry = true\n" }),
+      Cluster.start(t, {
+        shields: 1,
+        edges: 1,
+        toml: "[channels.paid]\nrequire_entry = true\n[channels.match]\n",
+      }),
       openPage(t),
     ]);
     if (player !== "hls.js") await page.addInitScript(() => Reflect.deleteProperty(window, "MediaSource"));

@@ -37,7 +37,7 @@ const setPlaces = (cluster, places) =>
 
 describe("a full house", { concurrency: true }, () => {
   test("a router lets the library's viewers in by tier and arrival, beside a reserve", async (t) => {
-    const toml = '[channels.match]\nrequire_entry = true\nreserve = "50%"\n';
+    const toml = '[channels.match]\nrequire_entry = true\nreserve = "50%"\n[channels.free]\n';
     const init = ["--routers", "1", "--edge-max-viewers", "3"];
     const cluster = await Cluster.start(t, { shields: 1, init, toml });
     const [router] = cluster.routers;

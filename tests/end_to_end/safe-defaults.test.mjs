@@ -145,9 +145,13 @@ test("a paid table whose name is misspelt leaves no channel free, and `apply` cl
   const statusOfMaster = async () => (await fetch(cluster.masterUrl("final"))).status;
   await until("status to name it", async () => /keeps final closed/.test(await cluster.command("status")));
   assert.equal(await statusOfMaster(), 503);
+  assert.equal((await fetch(cluster.masterUrl("unheard-of"))).status, 404);
 
   const text = await readFile(cluster.config, "utf8");
   await writeFile(cluster.config, text.replace("[channels]\n", "$&require_entry = false\n"));
   await cluster.command("apply");
   await until("the channel to be free", async () => (await statusOfMaster()) === 200);
+  await writeFile(cluster.config, text);
+  await assert.rejects(cluster.command("apply"), /would close the channel final/);
+  assert.equal(await statusOfMaster(), 200);
 });

@@ -14,6 +14,7 @@ struct Approach {
   std::string host;     // As in its Host header, without the port. Empty if that is no plain name.
   bool direct = false;  // Nothing shows that a proxy or NAT stands between.
   IpAddress client;
+  bool via_proxy = false;  // A trusted one.
 };
 
 // A playing viewer's request.

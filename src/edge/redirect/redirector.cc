@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "edge/auth/tls_proxy.h"
 #include "edge/serve/replies.h"
 #include "edge/serve/web_origins.h"
 #include "overload/tuning.h"
@@ -77,6 +78,12 @@ http::Response redirect(int status, std::string_view base, std::string_view targ
                                     base, target, name, value, kCorsHeaders, headers))};
 }
 
+bool is_in_the_clear(const Approach& approach, const Configuration& node) {
+  static const NetworkSet kLoopback = parse_networks("127.0.0.0/8 ::1").value();
+  const bool crossed_a_network = approach.client != IpAddress() && !kLoopback.contains(approach.client);
+  return crossed_a_network && !approach.secure && !approach.via_proxy && !is_behind_tls_proxy(node);
+}
+
 }  // namespace
 
 Redirector::Redirector(Scheduler& loop, Balancer& balancer, metrics::Registry& registry,
@@ -111,7 +118,8 @@ Approach Redirector::approach_of(const http::Request& request) const {
   return {.secure = request.secure || request.secure_at_proxy,
           .host = is_plain_host(host) ? std::string(host) : "",
           .direct = !proxied && port == (request.secure ? configuration_->tls_port : configuration_->port),
-          .client = request.client};
+          .client = request.client,
+          .via_proxy = request.via_proxy};
 }
 
 std::string Redirector::base_url(const overload::Destination& to, const Approach& approach) const {
@@ -173,6 +181,8 @@ Result<Join> Redirector::read_join(const http::Request& request, std::string_vie
 Result<> Redirector::check_entry(Join& join) const {
   const bool is_paid = configuration_->channel(join.channel).require_entry;
   if (is_paid) join.grant.access_token = join.token_is_in_url ? "" : join.access_token;
+  if (is_paid && is_in_the_clear(join.approach, *configuration_))
+    return fail("this channel needs an access token, which only HTTPS may carry");
   if (!is_paid || configuration_->leaves_entry_to_edges) return {};
   Result<AccessClaims> claims = access_tokens_.check(join.access_token, join.channel, loop_.wall_time());
   if (!claims) return fail("this channel needs an access token, and {}", claims.error().message);

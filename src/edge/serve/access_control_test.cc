@@ -18,6 +18,7 @@ using timeline::Revoke;
 class PaidChannel : public EdgeFixture {
  protected:
   PaidChannel() {
+    is_behind_tls_proxy = true;
     configure_all([&](Configuration& configuration) {
       configuration.channels["match"].require_entry = true;
       configuration.keys.access = {pair.public_line};
@@ -146,6 +147,24 @@ TEST_F(PaidChannel, SettingsUnderAnotherCaseCloseTheChannel) {
   configure_all([](Configuration& configuration) { configuration.channels["match"] = {}; });
   EXPECT_TRUE(here().edge->status().problems.empty());
   EXPECT_EQ(get(playlist).status, 200);
+}
+
+TEST_F(PaidChannel, TakesNoAccessTokenThatCrossedANetworkInTheClear) {
+  const std::string target = master(token("fan"));
+  is_behind_tls_proxy = false;
+  EXPECT_EQ(status_from("192.0.2.1", target), 403);
+  EXPECT_THAT(get(target).body.view(), HasSubstr("only HTTPS"));
+  EXPECT_EQ(status_from("127.0.0.2", target), 200);
+  is_behind_tls_proxy = true;
+  EXPECT_EQ(status_from("192.0.2.1", target), 200);
+
+  // A balancer that ends TLS need not say so, unless the edge has HTTPS too.
+  is_behind_tls_proxy = false;
+  configure_all(
+      [](Configuration& configuration) { configuration.settings.proxy_protocol_from = "10.0.0.1"; });
+  EXPECT_EQ(status_from("192.0.2.1", target), 200);
+  configure_all([](Configuration& configuration) { configuration.tls_port = 443; });
+  EXPECT_EQ(status_from("192.0.2.1", target), 403);
 }
 
 TEST_F(PaidChannel, BindingHoldsForSessionsThatBeganBeforeIt) {

@@ -302,7 +302,13 @@ void Worker::charge_and_dispatch(PendingRequest& pending) {
 }
 
 void Worker::dispatch(PendingRequest& pending, Instant now) {
-  if (!context_.configuration->channel(pending.where.channel).why_closed.empty())
+  const std::string& channel = pending.where.channel;
+  // A name that nothing knows gets its 404. If it is a channel's after all, the request comes here again.
+  const auto is_unknown = [&] {
+    return pending.join && !context_.configuration->channels.contains(channel) &&
+           context_.barrier.newest().channel(channel) == nullptr;
+  };
+  if (!context_.configuration->channel(channel).why_closed.empty() && !is_unknown())
     return context_.answer(pending, error_reply(503,
                                                 "this edge cannot use the channel's newest settings, or has "
                                                 "none for its name",

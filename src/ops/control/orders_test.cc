@@ -164,7 +164,8 @@ TEST_F(Waiting, NoUpgradeBeginsThatWouldCloseAChannel) {
     });
     return error_of(orders.restart_in_turn(named("edge-0")));
   };
-  EXPECT_THAT(error_with_a_paid_table(), testing::ContainsRegex("nothing was restarted.*close the channel news"));
+  EXPECT_THAT(error_with_a_paid_table(),
+              testing::ContainsRegex("nothing was restarted.*close the channel news"));
   EXPECT_THAT(ordered_, testing::IsEmpty());
   cluster_.channel_defaults["require_entry"] = false;
   EXPECT_EQ(error_with_a_paid_table(), "no error");

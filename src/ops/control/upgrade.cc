@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "base/level.h"
-#include "config/paid_channels.h"
 #include "config/folder.h"
+#include "config/paid_channels.h"
 #include "config/stored_settings.h"
 #include "ops/control/editions.h"
 #include "ops/progress.h"
@@ -74,7 +74,8 @@ Result<> has_this_level(const Result<NodeReport>& report) {
 }
 
 // Of those that the program before this one serves.
-Result<> closes_no_channel(const std::vector<Result<NodeReport>>& origins, const config::Cluster& file, const timeline::StoredSettings& stored) {
+Result<> closes_no_channel(const std::vector<Result<NodeReport>>& origins, const config::Cluster& file,
+                           const timeline::StoredSettings& stored) {
   if (has_paid_channel(channel_tables(file, stored))) {
     if (auto encrypted = check_tokens_are_encrypted(file); !encrypted) return encrypted;
   }
@@ -133,12 +134,15 @@ Result<> can_take_over_settings(Orders& orders, const config::Cluster& cluster) 
   std::optional<config::Cluster> applied;
   if (editions.last && spans_machines(cluster)) {
     auto read = config::parse(cluster.file, editions.last->text.view());
-    if (!read) return fail("{}. Apply a file without that, using the program that runs now", read.error().message);
+    if (!read)
+      return fail("{}. Apply a file without that, using the program that runs now", read.error().message);
     applied = *std::move(read);
   }
   const auto stored =
       orders.stored_settings(cluster.with_role(config::Role::kOrigin)).value_or(timeline::StoredSettings());
-  if (!goes_back) return closes_no_channel(orders.reports(cluster.with_role(config::Role::kOrigin)), applied ? *applied : cluster, stored);
+  if (!goes_back)
+    return closes_no_channel(orders.reports(cluster.with_role(config::Role::kOrigin)),
+                             applied ? *applied : cluster, stored);
   for (const auto& [name, channel] : stored.channels) {
     if (const auto read = check_says_who_may_watch(cluster, name, channel.json.view()); !read)
       return fail("channel \"{}\": {}. Change it through the API", name, read.error().message);
