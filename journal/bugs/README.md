@@ -24,6 +24,7 @@ Every developer, tester and reviewer that an entry names is a model.
 - [A backup that cut its audio differently had no audio, or no video](backup-cut-differently.md)
 - [A backup that had been cut off never went on air, or got the main's init segment](backup-cut-off.md)
 - [A live backup did not take over, or took as long as the main's longest segment](backup-waits.md)
+- [A backup's ad markers were repeated](backups-cues-repeated.md)
 - [One bad EXTINF took the channel off the air](bad-duration.md)
 - [A folder that failed, hung or was full ended or froze its node](bad-folder-stops-a-node.md)
 - [A base URL lost renditions, and a remote ad got the programme's bytes](base-url-with-folders.md)
@@ -93,6 +94,7 @@ Every developer, tester and reviewer that an entry names is a model.
 - [In the first second of a cut, an edge refused a crowd by an old rule](crowd-refused-by-an-old-rule.md)
 - [Crowded home links looked like a full link](crowded-homes-look-like-a-full-link.md)
 - [What a crowd still costs](crowds.md)
+- [One lost segment gave DASH an ad cue twice](cue-twice-after-a-lost-segment.md)
 - [A router that had lost the shields sent newcomers to a dead edge](cut-off-router-guesses.md)
 - [dash.js waited 28 s if it joined as an event began](dash-at-kick-off.md)
 - [DASH dropped a segment at the end of a clear lead](dash-clear-lead.md)
@@ -110,6 +112,7 @@ Every developer, tester and reviewer that an entry names is a model.
 - [dash.js went back and paused, where it should have ended](dash-js-pauses-at-the-end.md)
 - [A period names the wrong key for its first audio segment](dash-key-of-the-period.md)
 - [DASH left out seconds between the video's discontinuity and the audio's](dash-long-audio-at-a-discontinuity.md)
+- [DASH lost the start of an ad break](dash-loses-the-start-of-a-break.md)
 - [DASH players did not report an event's end](dash-never-ends.md)
 - [After lost audio, DASH leaves out a segment that has most of its sound](dash-resumes-late.md)
 - [Stereo and 5.1 shared an adaptation set](dash-surround-with-stereo.md)
@@ -296,6 +299,7 @@ Every developer, tester and reviewer that an entry names is a model.
 - [A lossy relay kept its cell waiting](lossy-relay-keeps-its-cell.md)
 - [A file that no origin had blocked every restart of an origin](lost-file-blocks-restart.md)
 - [`status` saw nothing wrong while a listed segment was lost](lost-file-unreported.md)
+- [Low latency lost tags and segments when an upload was lost](low-latency-beside-tags.md)
 - [Low-latency viewers stall at three faults](low-latency-stalls.md)
 - [A site was lowered when a cut healed](lowered-after-a-cut.md)
 - [Where requests are the limit, a loss of capacity stalled viewers](lowering-saves-only-bytes.md)
@@ -326,12 +330,14 @@ Every developer, tester and reviewer that an entry names is a model.
 - [Behind the manual's nginx, a crowd waited 5 s for a key](nginx-key-queue.md)
 - [The manual's nginx served old playlists](nginx-old-playlists.md)
 - [A stream that ran through the upgrade from 0.2.0 got no DASH](no-dash-after-upgrade.md)
+- [DASH newcomers got 404 after long silence](no-mpd-within-silence.md)
 - [Two short unnamed processes with no rendition in common](no-rendition-in-common.md)
 - [Faults of relays and shields lowered a site](node-faults-lower-a-site.md)
 - [Fresh sweeps listed five numbered broadcasts wrongly](numbered-runs-in-fresh-sweeps.md)
 - [A named run that began again and changed origin replayed its last life](numbers-begin-again-elsewhere.md)
 - [A named run whose numbers or names began again](numbers-begin-again.md)
 - [A packager that numbered anew was told that it was too late](numbers-that-begin-again.md)
+- [A takeover announced old ad breaks again](old-breaks-at-a-takeover.md)
 - [A shield's old disk made its file the newest](old-disk-becomes-newest.md)
 - [An origin with an old disk voted, and acknowledged segments vanished](old-disk-votes.md)
 - [Init segments, keys and slates were forgotten after ten minutes](old-files-forgotten.md)
@@ -526,6 +532,7 @@ Every developer, tester and reviewer that an entry names is a model.
 - [The short piece before a discontinuity was refused](short-piece-refused.md)
 - [An unnamed ring lost a short segment at a late discontinuity](short-segment-at-a-late-discontinuity.md)
 - [A reload during a start ended the node](signals-at-start.md)
+- [Silence was too long, or missing at the start of an ad](silence-too-long-or-missing.md)
 - [Strangers on `control_port` took the descriptors kept for files](silent-connections-take-descriptors.md)
 - [A slate was listed after all three origins had deleted it](slate-deleted.md)
 - [A few slow viewers behind an HTTP/2 proxy lowered the site](slow-viewers-behind-http2.md)
@@ -546,6 +553,7 @@ Every developer, tester and reviewer that an entry names is a model.
 - [After a restart with another ladder, a video playlist listed sound](sound-in-a-video-playlist.md)
 - [A source whose video had died kept the air with its sound](sound-keeps-the-air.md)
 - [Sound or subtitles were offered as the only variant](sound-offered-as-variant.md)
+- [Opus sound counted as video](sound-that-counts-as-video.md)
 - [A shield's failed requests counted long after its fault](spent-requests-outlast-a-fault.md)
 - [A splice just after a cut got two discontinuities](splice-after-a-cut.md)
 - [Uploads that push had spooled passed for new ones](spooled-uploads-pass-for-new.md)

@@ -65,7 +65,8 @@ Duration length_of(const hls::Attributes& range) {
   return cue_length(range.find("DURATION").value_or(range.find("PLANNED-DURATION").value_or("")));
 }
 
-void add_date_range(const hls::Attributes& range, const timeline::Slot& slot, std::vector<Cue>& cues) {
+void add_date_range(Level level, const hls::Attributes& range, const timeline::Slot& slot,
+                    std::vector<Cue>& cues) {
   const auto offset_of = [&](std::string_view name) -> std::optional<Duration> {
     const Result<WallTime> date = hls::parse_date(range.find(name).value_or(""));
     return date && slot.date ? std::optional(*date - *slot.date) : std::nullopt;
@@ -75,9 +76,10 @@ void add_date_range(const hls::Attributes& range, const timeline::Slot& slot, st
     if (const auto section = hex.size() > 2 ? from_hex(hex.substr(2)) : std::nullopt)
       cues.push_back({*section, false, offset, length, identity_of(range)});
   };
-  // The tag that ends a break may repeat how it began.
   if (range.find("SCTE35-IN")) {
     const std::optional<Duration> start = offset_of("START-DATE");
+    // This may be the only tag that says how the break began.
+    if (level >= kLevelThree && start) add("SCTE35-OUT", *start, length_of(range));
     const Duration length = cue_length(range.find("DURATION").value_or(""));
     return add("SCTE35-IN", offset_of("END-DATE").value_or(start && length > 0s ? *start + length : 0s), 0s);
   }
@@ -85,15 +87,60 @@ void add_date_range(const hls::Attributes& range, const timeline::Slot& slot, st
     add(name, offset_of("START-DATE").value_or(0s), length_of(range));
 }
 
-std::vector<Cue> cues_of(const timeline::Slot& slot) {
+// A slot's track, and its number there. It is null if that track is no member of the interval.
+struct Place {
+  const timeline::Track* track = nullptr;
+  timeline::Number number = 0;
+};
+
+Place place_of(const timeline::Event& event, const timeline::Interval& interval, const timeline::Slot& slot) {
+  for (const timeline::Interval::Member& member : interval.members) {
+    const timeline::Track& track = *event.tracks[member.track];
+    for (timeline::Number number = member.last;
+         track.has(number) && !lies_before(track.at(number), slot.placement); --number) {
+      if (&track.at(number) == &slot) return {&track, number};
+    }
+  }
+  return {};
+}
+
+// A rendition that has lost a segment, or had its playlist late, lists that segment's markers with a later
+// one. Whether another rendition has had this marker in its place.
+bool is_belated(const timeline::Event& event, const Place& place, const timeline::Marker& marker) {
+  if (place.track == nullptr || event.level < kLevelThree) return false;
+  for (timeline::Number number = place.number - 1; place.track->has(number); --number) {
+    const timeline::Slot& lacking = place.track->at(number);
+    if (lacking.markers) break;
+    const auto has_it = [&](const auto& other) {
+      if (!other->has(number)) return false;
+      const timeline::Slot& slot = other->at(number);
+      return slot.markers && slot.placement.is_level_with(lacking.placement) &&
+             std::ranges::count(*slot.markers, marker.line, &timeline::Marker::line) > 0;
+    };
+    if (std::ranges::any_of(event.tracks, has_it)) return true;
+    if (lacking.kind == timeline::Slot::Kind::kSegment) break;
+  }
+  return false;
+}
+
+// The time just before the slot that its track's dates leave out, as a restart does.
+Duration skipped_before(const timeline::Event& event, const Place& place) {
+  if (place.track == nullptr || event.level < kLevelThree || !place.track->has(place.number - 1)) return 0s;
+  const timeline::Slot& before = place.track->at(place.number - 1);
+  const std::optional<WallTime>& date = place.track->at(place.number).date;
+  return date && before.date ? std::max<Duration>(*date - *before.date - before.duration, 0s) : 0s;
+}
+
+std::vector<Cue> cues_of(const timeline::Event& event, const Place& place, const timeline::Slot& slot) {
   std::vector<Cue> cues;
   std::vector<Cue> plain;
   for (const timeline::Marker& marker : *slot.markers) {
+    if (is_belated(event, place, marker)) continue;
     std::string_view value = marker.line;
     const std::string_view tag = take_until(value, ':');
     const hls::Attributes attributes = hls::Attributes::parse(value).value_or(hls::Attributes());
     if (tag == "#EXT-X-DATERANGE") {
-      add_date_range(attributes, slot, cues);
+      add_date_range(event.level, attributes, slot, cues);
     } else if (tag == "#EXT-X-CUE-OUT" || tag == "#EXT-X-CUE-IN") {
       plain.push_back(
           {"", tag == "#EXT-X-CUE-OUT", 0s, cue_length(attributes.find("DURATION").value_or(value))});
@@ -172,7 +219,9 @@ std::vector<Cue> cues_due(const timeline::Event& event, const timeline::Interval
   const auto is_ahead = [&](const Cue& cue) {
     return cue.offset > 0s && cue.offset + kDateError >= slot.duration;
   };
-  std::vector<Cue> cues = slot.markers ? cues_of(slot) : std::vector<Cue>();
+  const Place place = place_of(event, interval, slot);
+  const Duration skipped = skipped_before(event, place);
+  std::vector<Cue> cues = slot.markers ? cues_of(event, place, slot) : std::vector<Cue>();
   std::erase_if(cues, [&](const Cue& cue) {
     return is_ahead(cue) || (interval.covered > 0s && cue.offset < interval.covered);
   });
@@ -184,13 +233,17 @@ std::vector<Cue> cues_due(const timeline::Event& event, const timeline::Interval
       const bool is_earlier =
           number < member.first || (number < member.last && lies_before(track.at(number), slot.placement));
       std::string_view value = marker.line;
-      if (!is_earlier || marker.until < *slot.date - kDateError || !take_prefix(value, "#EXT-X-DATERANGE:") ||
-          value.find("SCTE35-") == std::string_view::npos)
+      if (!is_earlier || marker.until < *slot.date - skipped - kDateError ||
+          !take_prefix(value, "#EXT-X-DATERANGE:") || value.find("SCTE35-") == std::string_view::npos)
         continue;
-      add_date_range(hls::Attributes::parse(value).value_or(hls::Attributes()), slot, announced);
+      add_date_range(event.level, hls::Attributes::parse(value).value_or(hls::Attributes()), slot, announced);
     }
   }
   for (Cue& cue : announced) {
+    if (-skipped <= cue.offset + kDateError && cue.offset + kDateError < 0s) {
+      cue.offset = std::max<Duration>(interval.covered, 0s);
+      std::erase_if(cues, [&](const Cue& again) { return again.section == cue.section; });
+    }
     if (cue.offset + kDateError >= std::max<Duration>(interval.covered, 0s) && !is_ahead(cue) &&
         std::ranges::count(cues, cue.section, &Cue::section) == 0)
       cues.push_back(std::move(cue));
@@ -206,8 +259,8 @@ bool is_restated(const timeline::Event& event, const timeline::Interval& interva
              std::string_view value = earlier.marker.line;
              if (earlier.number >= member.first || !take_prefix(value, "#EXT-X-DATERANGE:")) return false;
              std::vector<Cue> stated;
-             add_date_range(hls::Attributes::parse(value).value_or(hls::Attributes()), *interval.lead,
-                            stated);
+             add_date_range(event.level, hls::Attributes::parse(value).value_or(hls::Attributes()),
+                            *interval.lead, stated);
              return std::ranges::any_of(stated, [&](const Cue& each) {
                return each.range == cue.range && each.section == cue.section;
              });

@@ -3,6 +3,7 @@
 #include "manifest/mpd_elements.h"
 #include "manifest/mpd_fixture.h"
 #include "support/known_issue.h"
+#include "timeline/gaps.h"
 #include "timeline/random_broadcast_fixture.h"
 
 namespace tidewave::timeline {
@@ -552,6 +553,27 @@ TEST(Mpd, SaysWhyAChannelCannotBeDash) {
   EXPECT_THAT(reason([](AddSegment& each) { each.decoding.keys = {{.method = "AES-128"}}; }),
               HasSubstr("AES-128"));
   EXPECT_THAT(reason([](AddSegment& each) { each.timing = {}; }), HasSubstr("timestamps"));
+}
+
+TEST(Mpd, IsOfferedThoughAllItsSoundIsSilence) {
+  Fmp4Broadcast match;
+  match.publish(1, [](AddSegment& each) {
+    if (each.track >= Fmp4Broadcast::kEnglish) each.decoding.movie_track = {1, 48'000};
+  });
+  for (int round = 0; round < 4; ++round) {
+    match.clock += 2s;
+    for (TrackId track = 0; track < Fmp4Broadcast::kEnglish; ++track)
+      match.commit({match.next_segment(track)});
+    for (const TrackId track : {Fmp4Broadcast::kEnglish, Fmp4Broadcast::kFrench}) {
+      AddStandIn gap = match.next_gap(track);
+      gap.silence = silence_after(match.event().tracks[track]->newest(), match.next_segment(track).timing);
+      match.commit({gap});
+    }
+  }
+  const auto clip =
+      manifest::replay_excerpt(match.event(), {WallTime(6500ms), WallTime(9500ms)}, match.archive.source());
+  if (!clip) FAIL() << "there is no MPD";
+  EXPECT_TRUE(manifest::check_dash(clip->event, *clip->event.master));
 }
 
 TEST(Mpd, NamesEachKeySystemAndNoKey) {

@@ -40,10 +40,11 @@ int outage_steps_of(const timeline::State& state, const Event& event, const Dash
   return std::min(static_cast<int>(std::bit_width(hold_backs)), kMostSteps);
 }
 
-// That of its newest segment.
+// That of its newest segment or silence.
 std::string_view obstacle_of(const timeline::Track& track) {
   for (Number number = track.next; number-- > track.first;) {
-    if (track.at(number).kind != Slot::Kind::kGap) return dash_obstacle(track.at(number));
+    const Slot& slot = track.at(number);
+    if (slot.kind != Slot::Kind::kGap || slot.is_silence()) return dash_obstacle(slot);
   }
   return "are missing";
 }

@@ -29,6 +29,7 @@ struct Script {
   std::optional<segments::Codec> codec;  // With `has_media`. None: as its name says.
   std::pair<int, double> hole;           // Before this segment, its input lacks so many seconds.
   bool has_more = false;                 // Its playlists say so, as those of `tidewave push` do.
+  bool is_packed = false;                // With `has_media`, its sound is packed audio.
 };
 
 class ScriptedRuns : public Rig {
@@ -136,7 +137,9 @@ class ScriptedRuns : public Rig {
       const auto [length, breaks] = cuts[nth];
       if (nth == script.hole.first) time += script.hole.second;
       const std::string file = fmt::format("{}_{}{}.{}", script.name, clock, script.first + nth,
-                                           script.name[0] == 's' ? "vtt" : "ts");
+                                           script.name[0] == 's' ? "vtt"
+                                           : script.is_packed    ? "aac"
+                                                                 : "ts");
       std::string bytes = fmt::format("{}:{}:{:g}", run, script.name, time);
       if (has_media && script.name[0] != 's')
         bytes = in_media(script, bytes, is_locked ? time : time - from, length);
@@ -160,7 +163,7 @@ class ScriptedRuns : public Rig {
   std::string in_media(const Script& script, const std::string& text, double start, double length) {
     using segments::Codec;
     if (timestamp_reset && start >= *timestamp_reset) start -= *timestamp_reset;
-    std::string bytes = segments::ts_segment(
+    std::string bytes = (script.is_packed ? segments::packed_audio : segments::ts_segment)(
         {.codecs = {script.codec.value_or(script.name[0] == 'a' ? Codec::kAac : Codec::kH264)},
          .start = span(first_timestamp + start),
          .length = span(length),

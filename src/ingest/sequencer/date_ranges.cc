@@ -108,6 +108,20 @@ void hand_on_date_ranges(InputPlaylist& from, InputPlaylist& to) {
   to.carried.insert(to.carried.begin(), ranges.begin(), ranges.end());
 }
 
+void drop_date_ranges_ended_by(WallTime date, std::vector<timeline::Marker>& markers) {
+  const auto identity_of = [](const timeline::Marker& marker) {
+    return fmt::format("{} {}", marker.id, attributes_of(marker.line).find("START-DATE").value_or(""));
+  };
+  // A range's last line says when it ends.
+  ByName<WallTime> ends;
+  for (const timeline::Marker& marker : markers) {
+    if (marker.until) ends[identity_of(marker)] = *marker.until;
+  }
+  std::erase_if(markers, [&](const timeline::Marker& marker) {
+    return is_date_range(marker) && ends.at(identity_of(marker)) < date;
+  });
+}
+
 void reconcile_date_ranges(const timeline::Event& event, std::vector<timeline::Marker>& markers) {
   ByName<Namesakes> by_id;
   for (const timeline::Marker& marker : markers) {

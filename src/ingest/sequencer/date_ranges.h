@@ -17,4 +17,7 @@ void hand_on_date_ranges(InputPlaylist& from, InputPlaylist& to);
 // given.
 void reconcile_date_ranges(const timeline::Event& event, std::vector<timeline::Marker>& markers);
 
+// A source that stood by has kept its date ranges however old, and the event may have forgotten them.
+void drop_date_ranges_ended_by(WallTime date, std::vector<timeline::Marker>& markers);
+
 }  // namespace tidewave::ingest::sequencer

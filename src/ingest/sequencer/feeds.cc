@@ -54,6 +54,20 @@ class NewDateRanges {
   std::set<std::uint64_t> seen_;
 };
 
+void carry(InputPlaylist& feed, timeline::Marker marker) {
+  if (feed.carried.size() >= kMostMarkers) feed.carried.erase(feed.carried.begin());
+  feed.carried.push_back(std::move(marker));
+}
+
+// Its slot cannot change, so the next one gets its tags.
+void hear_late(InputPlaylist& feed, const PlaylistEntry& entry) {
+  feed.unheard.reset();
+  feed.owes_discontinuity |= entry.discontinuity;
+  for (const timeline::Marker& marker : entry.markers) {
+    if (!marker.until) carry(feed, marker);
+  }
+}
+
 void note_fate(InputPlaylist& feed, Sequence from, Fate fate) {
   if (!feed.fates.empty() && feed.fates.rbegin()->second == fate) return;
   feed.fates[from] = fate;
@@ -110,6 +124,7 @@ void take_listing(const Context& context, InputPlaylist& feed, const Listing& st
       ranges.keep_in(added.entry.markers);
       if (entry.gap) feed.supplied = context.now();
     } else if (is_current) {
+      if (sequence == feed.unheard) hear_late(feed, entry);
       ranges.carry_from(entry.markers, listing.ended ? kMostDateRanges : kMostMarkers);
     }
   }
@@ -176,11 +191,10 @@ void pop_entry(InputPlaylist& feed, Fate fate, bool keeps_markers) {
   if (follows && !mark.timestamp && feed.done->timestamp && !pending.entry.discontinuity)
     mark.timestamp = *feed.done->timestamp + feed.done->duration;
   feed.done = mark;
+  feed.owes_discontinuity |= pending.hands_on_tag;
   feed.is_done_placed = pending.start.has_value();
   for (timeline::Marker& marker : pending.entry.markers) {
-    if (!keeps_markers && !marker.until) continue;
-    if (feed.carried.size() >= kMostMarkers) feed.carried.erase(feed.carried.begin());
-    feed.carried.push_back(std::move(marker));
+    if (keeps_markers || marker.until) carry(feed, std::move(marker));
   }
 }
 

@@ -119,7 +119,10 @@ class Wait {
         end = period_.end.value_or(0s) + (next_->cause == Period::Cause::kTag ? 0s : shortfall);
       if (own > spot_.start + kTolerance && (!end || own < end)) end = own;
       const Duration left = end.value_or(context_.live_edge()) - spot_.start;
-      spot_.duration = !end || left > usual * 3 / 2 ? usual : std::max(left, kTolerance);
+      // Rounded to whole seconds, no entry may be longer than the target duration.
+      const Duration too_long = std::chrono::seconds(context_.event()->policy.target_duration) + 500ms;
+      const bool fits = left <= usual * 3 / 2 && (left < too_long || left <= usual + kTolerance);
+      spot_.duration = end && fits ? std::max(left, kTolerance) : usual;
       // So long a time is a jump, which one gap stands for.
       if (left > kLongestFill) spot_.start += left - usual;
     }

@@ -131,6 +131,21 @@ bool is_audio_variant(const auto& variant) {
   return variant.ladder.starts_with('/');
 }
 
+bool lacks_codecs(const ListedRendition& variant) {
+  return variant.ladder.starts_with("unknown");
+}
+
+// Whether a variant is one of the master's audio renditions, though its CODECS are missing or new to us.
+// ffmpeg 5.1 lists Opus so. `kind` is that of its media, if any has been read.
+bool is_unnamed_sound(const MasterPlaylist& master, const ListedRendition& variant,
+                      std::optional<media::Kind> kind) {
+  const auto is_same = [&](const ListedRendition& each) {
+    return each.path == variant.path && each.group.starts_with("AUDIO=");
+  };
+  return std::ranges::any_of(master.alternatives, is_same) &&
+         (kind ? kind == media::Kind::kAudio : lacks_codecs(variant));
+}
+
 // A variant that names no codecs may hold sound.
 bool lacks_sound(const timeline::Master& master) {
   return std::ranges::all_of(master.variants, [](const timeline::Variant& variant) {
@@ -337,13 +352,22 @@ Roles roles_of(const State& state, const Run& run) {
   Roles roles;
   if (const Master* master = master_of(state, run)) {
     const std::vector<ListedRendition>& variants = master->playlist->variants;
+    const auto kind_of = [&](const ListedRendition& variant) {
+      const InputPlaylist* feed = find(feeds, path_in(feeds, variant));
+      return feed == nullptr ? std::nullopt : feed->kind;
+    };
+    const auto is_sound = [&](const ListedRendition& variant) {
+      return is_audio_variant(variant) || is_unnamed_sound(*master->playlist, variant, kind_of(variant));
+    };
     const bool has_video = std::ranges::any_of(variants, [&](const ListedRendition& variant) {
-      return !is_audio_variant(variant) && !variant.ladder.starts_with("unknown");
+      return !is_sound(variant) && (!lacks_codecs(variant) || kind_of(variant) == media::Kind::kVideo);
     });
     for (const ListedRendition& variant : variants) {
-      roles[std::string(path_in(feeds, variant))] = {!has_video || !is_audio_variant(variant),
-                                                     variant.ladder.empty() ? variant.family : variant.ladder,
-                                                     variant.bandwidth};
+      Role& role = roles[std::string(path_in(feeds, variant))] = {
+          !has_video || !is_sound(variant), variant.ladder.empty() ? variant.family : variant.ladder,
+          variant.bandwidth};
+      // Its ladder does not tell languages apart.
+      if (!role.is_main && !is_audio_variant(variant)) role.ladder.clear();
     }
     for (const auto& [path, feed] : feeds) {
       if (!roles.empty() && !feed.ladder.empty())

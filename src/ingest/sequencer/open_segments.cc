@@ -89,7 +89,9 @@ void tear(Context& context, const std::string& path, Duration least, Fate fate) 
   if (const std::optional<SegmentTimes> last = end.last_entry()) {
     const Pending unlisted{.entry = {std::max(last->duration, spot.duration), parts.date},
                            .made = last->made + last->duration};
-    Pending& own = end.feed->pending.try_emplace(last->sequence + 1, unlisted).first->second;
+    const auto [entry, is_made_up] = end.feed->pending.try_emplace(last->sequence + 1, unlisted);
+    if (is_made_up && context.event()->level >= kLevelThree) end.feed->unheard = entry->first;
+    Pending& own = entry->second;
     own.start = spot.start;
     if (!needs_filler) torn.entry.markers = std::exchange(own.entry.markers, {});
     end.feed->owes_discontinuity = own.entry.discontinuity;
@@ -158,6 +160,28 @@ bool close_whole_segment(Context& context, const std::string& path) {
   pop_entry(*end.feed, Fate::kListed, false);
   list_segment(context, spot, listed, pause);
   return true;
+}
+
+void put_off_tag(const Context& context, const std::string& path) {
+  if (context.event()->policy.part_target == 0s || context.event()->level < kLevelThree) return;
+  const TrackEnd end(context, path);
+  if (end.feed == nullptr || end.feed->pending.empty()) return;
+  Pending& own = end.feed->pending.begin()->second;
+  if (!own.entry.discontinuity || own.follows_hole || !own.start) return;
+  const SegmentTimes mark = mark_of(end.feed->pending.begin()->first, own);
+  const auto has_passed_it = [&](const auto& each) {
+    const timeline::Track& other = context.slots(each.second);
+    return each.first != path && std::ranges::any_of(other.parts, [&](const auto& parts) {
+             if (!other.has(parts->number - 1)) return false;
+             const Slot& before = other.at(parts->number - 1);
+             const Duration timestamp = before.timing.start_time() + before.timing.duration();
+             return before.placement.discontinuity_sequence == end.period.id &&
+                    agree(end_of(before), mark.start) && agree(mark.timestamp.value_or(timestamp), timestamp);
+           });
+  };
+  if (std::ranges::none_of(context.program.tracks, has_passed_it)) return;
+  own.entry.discontinuity = false;
+  own.hands_on_tag = true;
 }
 
 bool awaits_last_parts(const Context& context, const std::string& path) {

@@ -24,6 +24,10 @@ IngestResult::Kind add_parts(Context& context, const std::string& path, const Pa
 
 // Closes the track's open segment if its feed has listed it whole.
 bool close_whole_segment(Context& context, const std::string& path);
+
+// If another track has listed parts from the discontinuity of this one's next entry on, that comes a segment
+// later here too. All tracks must enter it at one time.
+void put_off_tag(const Context& context, const std::string& path);
 // Whether the feed's next entry may be the open segment, whose last parts are on their way.
 bool awaits_last_parts(const Context& context, const std::string& path);
 // Closes the track's open segment as torn. If `in_place_of` is the same slot and longer, that gets a stand-in

@@ -115,4 +115,11 @@ std::optional<timeline::Silence> silence_at(const Context& context, const timeli
   return timeline::silence_after(last, {start, static_cast<std::uint32_t>(length), grid.timescale});
 }
 
+bool awaits_timestamps(const Context& context, const Spot& spot, const Pending& gap) {
+  const Track* own = find(context.program.tracks, spot.path);
+  return own != nullptr && timeline::takes_silence(context.slots(*own).newest()) &&
+         !context.role(spot.period.run, spot.path).is_main && !timestamp_by_others(context, spot, false) &&
+         !context.reached(gap.since + kTimeout);
+}
+
 }  // namespace tidewave::ingest::sequencer

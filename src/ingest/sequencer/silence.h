@@ -9,4 +9,7 @@ namespace tidewave::ingest::sequencer {
 std::optional<timeline::Silence> silence_at(const Context& context, const timeline::Track& track,
                                             const Spot& spot);
 
+// Whether a gap that the packager has marked could be silence, once another track shows the period's clock.
+bool awaits_timestamps(const Context& context, const Spot& spot, const Pending& gap);
+
 }  // namespace tidewave::ingest::sequencer

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "ingest/sequencer/cues.h"
 #include "ingest/sequencer/date_ranges.h"
 #include "ingest/sequencer/feeds.h"
 #include "ingest/sequencer/holes.h"
@@ -162,13 +163,16 @@ class SlotWriter {
     context_.output.emit(std::move(change));
   }
 
-  // `declared` is the packager's EXT-X-GAP, if it listed one.
-  void add_filler(Pending* declared) {
+  // `declared` is the packager's EXT-X-GAP, if it listed one, and `missing` an entry whose files never came.
+  void add_filler(Pending* declared, Pending* missing = nullptr) {
     timeline::AddStandIn change{track_.id, slots().next, lender_for(context_, spot_), spot_.duration};
     change.placement = place();
     if (!change.source) change.silence = silence_at(context_, slots(), spot_);
     if (change.silence && feed_ != nullptr)
       change.padding = take_padding(context_, *feed_, 0s, spot_.duration);
+    // Players pass over a gap, so its markers wait for the next segment. But they play silence.
+    if (change.silence && missing != nullptr && context_.event()->level >= kLevelThree)
+      change.markers = take_markers(*missing);
     if (declared != nullptr) {
       change.declared = true;
       change.date = declared->entry.date;
@@ -301,6 +305,17 @@ class SlotWriter {
            !context_.state.runs.at(spot_.period.run).rules.locked_encoders;
   }
 
+  // The track's last own segment, if that is from another run.
+  const Slot* last_of_other_run() const {
+    for (Number number = slots().next - 1; slots().has(number); --number) {
+      const Slot& slot = slots().at(number);
+      if (slot.kind != Slot::Kind::kSegment && !slot.declared) continue;
+      const Period* period = context_.period(slot.placement.discontinuity_sequence);
+      return period == nullptr || period->run != spot_.period.run ? &slot : nullptr;
+    }
+    return nullptr;
+  }
+
   // The entry's own, after those of the entries that were passed, unless a stand-in or another source has
   // listed them.
   std::vector<timeline::Marker> take_markers(Pending& pending) {
@@ -319,7 +334,15 @@ class SlotWriter {
       std::erase_if(pending.entry.markers,
                     [&](const timeline::Marker& marker) { return has_cue(*last(), marker); });
     }
+    if (spot_.period.cause == Period::Cause::kTakeover) {
+      std::erase_if(pending.entry.markers, [&](const timeline::Marker& marker) {
+        return is_in_force(slots(), spot_.period, marker);
+      });
+    }
     std::ranges::move(std::exchange(pending.entry.markers, {}), std::back_inserter(markers));
+    if (const Slot* before = markers.empty() ? nullptr : last_of_other_run();
+        before != nullptr && before->date && pending.entry.date)
+      drop_date_ranges_ended_by(std::min(*before->date, *pending.entry.date) - kMostLag, markers);
     reconcile_date_ranges(*context_.event(), markers);
     return markers;
   }
@@ -347,8 +370,8 @@ void list_segment(Context& context, const Spot& spot, Pending& pending, const Pa
   SlotWriter(context, spot).add_segment(pending, pause);
 }
 
-void list_filler(Context& context, const Spot& spot) {
-  SlotWriter(context, spot).add_filler(nullptr);
+void list_filler(Context& context, const Spot& spot, Pending* missing) {
+  SlotWriter(context, spot).add_filler(nullptr, missing);
 }
 
 std::optional<timeline::TrackId> lender_for(const Context& context, const Spot& spot) {

@@ -20,7 +20,7 @@ void list_entry(Context& context, const Spot& spot, InputPlaylist& feed);
 // Lists a segment that is in no feed. The input stood still for `pause` while it was made.
 void list_segment(Context& context, const Spot& spot, Pending& pending, const Pause& pause = {});
 // Lists a stand-in, or else a gap.
-void list_filler(Context& context, const Spot& spot);
+void list_filler(Context& context, const Spot& spot, Pending* missing = nullptr);
 
 // The variant whose segment best stands in: the nearest below, else above, that has the same time.
 std::optional<timeline::TrackId> lender_for(const Context& context, const Spot& spot);

@@ -284,7 +284,14 @@ class Chooser {
 
   // Where a run that stood by takes up from the one on air, if it has that segment yet.
   std::optional<Duration> continuation(const Run& run) const {
-    if (const auto same_time = run.rules.locked_encoders ? locked_edge(context_, run) : std::nullopt) {
+    if (auto same_time = run.rules.locked_encoders ? locked_edge(context_, run) : std::nullopt) {
+      // Viewers may have had all of that segment as parts.
+      const Duration shown = shown_in_parts(context_);
+      const auto is_shown = [&](const auto& each) {
+        const auto next = is_main(run, each.first) ? first_ready(each.second, *same_time) : std::nullopt;
+        return next && agree(next->start, *same_time) && agree(next->duration, shown);
+      };
+      if (std::ranges::any_of(feeds_of(run), is_shown)) *same_time += shown;
       const auto has_it = [&](const auto& each) {
         return is_main(run, each.first) && first_ready(each.second, *same_time);
       };

@@ -52,13 +52,14 @@ struct Pending {
   StreamClock spooled = kNever;            // As `made`, by when its sender had the playlist.
   std::optional<SenderTime> sender;        // The same on the upload clock.
   bool follows_hole = false;  // Its discontinuity is for a step in the timestamps, and not the packager's.
+  bool hands_on_tag = false;  // Its discontinuity stands before the next entry, as in renditions with parts.
 
   bool is_whole() const { return segment || entry.gap; }
   bool is_ready() const { return start && is_whole(); }
   bool operator==(const Pending&) const = default;
 
   TIDEWAVE_TAGS(Pending, (1, entry), (2, segment), (3, start), (4, made), (5, since), (6, last),
-                (10, spooled), (11, sender), (12, follows_hole));
+                (10, spooled), (11, sender), (12, follows_hole), (13, hands_on_tag));
 };
 
 struct InputPlaylist {
@@ -88,6 +89,7 @@ struct InputPlaylist {
   // As in its Role, if the next run's master has replaced the one that gave it that, as at a fixed URL.
   std::string ladder;
   std::uint64_t bandwidth = 0;
+  std::optional<Sequence> unheard;  // An entry whose parts were listed and closed before any playlist had it.
 
   bool operator==(const InputPlaylist&) const = default;
 
@@ -95,7 +97,7 @@ struct InputPlaylist {
                 (6, supplied), (7, usual), (8, target), (9, promised), (10, ended), (11, kind), (12, doubted),
                 (13, owes_discontinuity), (14, carried), (15, date_ranges), (16, is_shifted),
                 (17, own_numbers), (18, begins_run), (20, overstated), (21, unlisted), (22, foretold),
-                (30, ladder), (31, bandwidth));
+                (30, ladder), (31, bandwidth), (32, unheard));
 };
 
 struct Run {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "ingest/sequencer/cues.h"
 #include "ingest/sequencer/date_ranges.h"
 #include "ingest/sequencer/feeds.h"
 #include "ingest/sequencer/fillers.h"
@@ -11,6 +12,7 @@
 #include "ingest/sequencer/masters.h"
 #include "ingest/sequencer/open_segments.h"
 #include "ingest/sequencer/run_time.h"
+#include "ingest/sequencer/silence.h"
 #include "ingest/sequencer/slots.h"
 #include "ingest/sequencer/sources.h"
 #include "timeline/gaps.h"
@@ -82,7 +84,8 @@ class Cursor {
     }
     if (!may_fill) return false;
     if (next != nullptr && next->entry.gap)
-      return !awaits_lender(context_, spot_of(*next), *next) && list(*next);
+      return !awaits_lender(context_, spot_of(*next), *next) &&
+             !awaits_timestamps(context_, spot_of(*next), *next) && list(*next);
     if (track_ == nullptr) return false;
     if (next == nullptr && has_step_to_silence())
       return fill(filler_at(context_, {path_, *period_, reach_}, nullptr), nullptr);
@@ -127,6 +130,9 @@ class Cursor {
 
   // Those whose time the track has listed, or that are from before the period.
   void pass_old_entries() {
+    if (track_ != nullptr && feed_ != nullptr && is_at_start_ && period_->cause == Cause::kTakeover)
+      drop_listed_cues(context_.slots(*track_), *period_, is_locked(*period_) ? 2 * half() : kLongestAwaited,
+                       *feed_);
     while (track_ != nullptr && front() != nullptr && !is_sequel()) {
       const SegmentTimes mark = front_mark();
       if (front()->start ? !is_old(mark) || is_off_air(mark) : !first_ready(*feed_)) return;
@@ -529,20 +535,20 @@ class Cursor {
       hand_on_date_ranges(*last_feed_, *feed_);
   }
 
-  bool fill(const Spot& spot, const Pending* missing) {
+  bool fill(const Spot& spot, Pending* missing) {
     if (close_torn_segment(context_, spot)) return true;
     if (feed_ == nullptr && is_at_start_ && period_->run == context_.program.air && !context_.is_ending &&
         !lender_for(context_, spot) && strands_sessions(context_, path_))
       return ask_for_next_event();
     leave_last_period(spot);
-    list_filler(context_, spot);
+    list_filler(context_, spot, missing);
     if (missing == nullptr) return true;
     feed_->owes_discontinuity = is_tagged(*missing) && !is_at_start_;
     pop_entry(*feed_, Fate::kPassed, true);
     return true;
   }
 
-  bool pass_hole(const Pending* missing) {
+  bool pass_hole(Pending* missing) {
     const std::optional<SegmentTimes> later =
         feed_ == nullptr || period_->end ? std::nullopt : first_ready(*feed_);
     if (!later) return false;
@@ -724,6 +730,7 @@ bool step_each(Context& context, bool may_fill) {
   bool moved = false;
   for (auto& [path, track] : program.tracks) {
     const Period last = program.periods.back();
+    put_off_tag(context, path);
     moved |= close_whole_segment(context, path) || Cursor(context, path, track).step(may_fill);
     // In a new period too, segments go before fillers.
     if (may_fill && program.periods.back() != last) return true;

@@ -82,6 +82,7 @@ void ChunkedEncoder::begin_segment(std::size_t index) {
   const auto segment = open_[index] =
       std::make_shared<Segment>(Segment{index, renditions_[index].serial / kChunksInSegment});
   if (options_.way != Way::kRetrying) segment->was_accepted = true;
+  if (options_.lost_files.contains({index, segment->number})) return;
   for (const Address& to : destinations()) {
     Call call{.method = http::Method::kPut,
               .target = options_.base_path + '/' + segment_path(index, segment->number),
@@ -107,6 +108,7 @@ void ChunkedEncoder::conclude(const std::shared_ptr<Segment>& segment) {
 }
 
 void ChunkedEncoder::list(std::size_t index, int number, bool is_last) {
+  if (options_.lost_playlists.contains({index, number})) return;
   const auto tags = [&](int each) {
     const auto second = each * 2 + hole_before(each * kChunksInSegment) / 1s;
     return fmt::format("{}#EXT-X-PROGRAM-DATE-TIME:2027-01-01T00:{:02}:{:02}Z\n", options_.tags(each),

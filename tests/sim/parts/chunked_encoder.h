@@ -2,6 +2,7 @@
 #pragma once
 
 #include <list>
+#include <set>
 
 #include "base/growing_body.h"
 #include "sim/tree.h"
@@ -42,6 +43,9 @@ class ChunkedEncoder {
     // The input stops for so long in the middle of that chunk, and one sample spans that time.
     Duration hole{};
     int holed_serial = 0;
+    // By rendition and number: the playlists that end with that segment, and the segments, that never come.
+    std::set<std::pair<std::size_t, int>> lost_playlists;
+    std::set<std::pair<std::size_t, int>> lost_files;
   };
 
   ChunkedEncoder(Host& host, MadeChunks& made, Options options);

@@ -351,6 +351,50 @@ TEST(Parts, PutOffADiscontinuityThatIsToldAfterThem) {
   EXPECT_NE(rig.event().tracks[0]->at(3).markers, nullptr);
 }
 
+TEST(Parts, WhosePlaylistComesLateLoseNoAdMarker) {
+  PartsRig rig;
+  ChunkedEncoder::Options options = rig.direct();
+  options.tags = [](int number) { return number == 3 ? "#EXT-X-CUE-IN\n" : ""; };
+  options.lost_playlists = {{0, 3}, {0, 4}, {2, 3}, {2, 4}};
+  finish(rig, *rig.start(options), 17s);
+  for (const auto& track : rig.event().tracks) {
+    int marked = 0;
+    for (timeline::Number number = 0; number < track->next; ++number)
+      marked += track->at(number).markers ? 1 : 0;
+    EXPECT_EQ(marked, 1);
+  }
+}
+
+TEST(Parts, AreNotRepeatedByALockedBackupWhenPlaylistsAreLost) {
+  PartsRig rig({.low_latency = true, .locked_encoders = true});
+  ChunkedEncoder::Options options = rig.direct();
+  options.lost_playlists = {{0, 3}, {1, 3}};
+  const auto main = rig.start(options);
+  rig.world.run_for(200ms);
+  const auto backup = rig.start(rig.direct(Way::kCopies, "backup"));
+  rig.world.run_for(15s);
+  main->finish();
+  finish(rig, *backup, 0s);
+  for (std::size_t rendition = 0; rendition < kChunkedRenditions; ++rendition) {
+    std::string listed = rig.listed(rendition);
+    std::erase_if(listed, [](char each) { return each == '*' || each == '|'; });
+    EXPECT_THAT(listed, testing::MatchesRegex("0-3 4-7 8-11 12-15 +16-19 +20-23 24-27 28-31"));
+  }
+}
+
+TEST(Parts, BesideADiscontinuityLoseOnlyWhatWasLost) {
+  for (const int lost : {3, 4}) {
+    PartsRig rig;
+    ChunkedEncoder::Options options = rig.direct();
+    options.tags = [](int number) { return number == 4 ? "#EXT-X-DISCONTINUITY\n" : ""; };
+    options.lost_files = {{2, lost}};
+    if (lost == 3) options.lost_playlists = {{2, lost}};
+    finish(rig, *rig.start(options), 17s);
+    EXPECT_THAT(rig.listed(0), HasSubstr("8-11* 12-15* 16-19* | 20-23"));
+    EXPECT_THAT(rig.listed(2), HasSubstr(lost == 3 ? "8-11* gap 16-19 | 20-23" : "8-11* 12-15* gap | 20-23"));
+  }
+}
+
 TEST(Parts, ThatAreMissingShowInTheStatus) {
   const auto problems_of = [](const std::function<void(ChunkedEncoder::Options&)>& edit) {
     PartsRig rig;

@@ -131,7 +131,7 @@ endfunction()
 
 mislist(late_is_acknowledged gateway/reply.cc "if (its == Fate::kListed)" "if (its == Fate::kListed || its == Fate::kPassed)"
   numbered/stall untrue:200)
-mislist(hole_is_unmarked sequencer/tracks.cc "list_filler(context_, spot)" "if (!missing) list_filler(context_, spot)"
+mislist(hole_is_unmarked sequencer/tracks.cc "list_filler(context_, spot, missing)" "if (!missing) list_filler(context_, spot)"
   numbered/lapses wrong:slip "has_step_to_silence()) return nullptr" "has_step_to_silence()) return has_hole ? front() : nullptr")
 mislist(tag_is_ignored sequencer/tracks.cc "if (!is_tagged(pending))" "if (true)" numbered/delays wrong:no-discontinuity)
 mislist(any_marker_ends sequencer/ending.cc "&run == &air || follows(run, air)" true numbered/stall wrong:false-end)
