@@ -8,7 +8,7 @@ An edge behind a proxy can give it only if the viewer came by its `public_url` o
 
 **hls.js.** With parts, 16 of 45 players froze for 2.5 to 4.8 s when steering changed their pathway, though the library had already moved them. That also happened when steering sent them home, with no fault at all.
 To hls.js 1.7.5 a change of pathway is a change of audio track, and its audio loader can then rest until the buffer is empty. The library's loader now takes the steering tag out of a master that has parts, as it needs no steering to move a player.
-Stock hls.js still freezes. Leaving steering out of such masters at the edge would leave it with no way to learn of a silent site, which costs more.
+Stock hls.js still freezes when its edge dies, for about 4 s in 6 of 8 players, which `tests/long/steered-with-parts.test.mjs` shows. On busy cores that test took three runs to show it, and then had a freeze of 14.9 s. None of 48 froze on the way home. Leaving steering out of such masters at the edge would leave it with no way to learn of a silent site, which costs more.
 
 **Tests.** `SiteLoss.DashPlayersAreToldWhereToAskAlsoIfThatStaysTheSame`, and "hls.js is not steered while it plays parts" in `player/test/untidy.test.mjs`.
 
